@@ -1,0 +1,79 @@
+// Package quorum computes the thresholds of a masking quorum system.
+package quorum
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// MaxGroupSize is the number of members that a Set can hold.
+const MaxGroupSize = 64
+
+// AckWindow is how long after a request was sent its reply still proves that a server
+// holds a version. Catch-up waits longer than this, so an acknowledgement from before
+// a restart cannot complete a write that the catch-up missed.
+const AckWindow = 2 * time.Second
+
+// Thresholds are the reply counts for one group.
+type Thresholds struct {
+	Faults      int // b: Byzantine members that are masked
+	GroupSize   int // n
+	WriteQuorum int // q: any two write quorums share 2b+1 members
+	Vouch       int // b+1: includes a correct member
+	Exclusion   int // x: includes a correct member of any write quorum
+}
+
+// NewThresholds returns the thresholds for a group of groupSize members of which faults may be Byzantine.
+func NewThresholds(faults, groupSize int) (Thresholds, error) {
+	if faults < 0 || faults > (MaxGroupSize-1)/4 {
+		return Thresholds{}, fmt.Errorf("faults is %d, expected 0 to %d", faults, (MaxGroupSize-1)/4)
+	}
+	if groupSize < 4*faults+1 || groupSize > MaxGroupSize {
+		return Thresholds{}, fmt.Errorf("group size is %d, expected %d to %d for faults=%d", groupSize, 4*faults+1, MaxGroupSize, faults)
+	}
+	writeQuorum := (groupSize + 2*faults + 2) / 2
+	return Thresholds{
+		Faults:      faults,
+		GroupSize:   groupSize,
+		WriteQuorum: writeQuorum,
+		Vouch:       faults + 1,
+		Exclusion:   groupSize - writeQuorum + faults + 1,
+	}, nil
+}
+
+// SelectCounter returns the highest counter in use, given one Query reply from each of
+// len(counters) members, and false if they do not determine it yet. It sorts counters.
+//
+// The (b+1)th highest is at most a correct member's counter, and the x-th lowest is at
+// least the counter of every completed write. Any q replies determine the result.
+func (t Thresholds) SelectCounter(counters []uint64) (uint64, bool) {
+	if len(counters) < max(t.Exclusion, t.Vouch) {
+		return 0, false
+	}
+	slices.Sort(counters)
+	selected := counters[len(counters)-t.Vouch]
+	return selected, selected >= counters[t.Exclusion-1]
+}
+
+// Set is a set of group members, by index. Adding a member twice counts once.
+type Set uint64
+
+// Add inserts member.
+func (s *Set) Add(member int) { *s |= 1 << member }
+
+// Remove deletes member.
+func (s *Set) Remove(member int) { *s &^= 1 << member }
+
+// Contains reports whether member is in the set.
+func (s Set) Contains(member int) bool { return s&(1<<member) != 0 }
+
+// Len returns the number of members.
+func (s Set) Len() int { return bits.OnesCount64(uint64(s)) }
+
+// All iterates over the members in ascending order.
+func (s Set) All(yield func(member int) bool) {
+	for ; s != 0 && yield(bits.TrailingZeros64(uint64(s))); s &= s - 1 {
+	}
+}

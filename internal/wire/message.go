@@ -1,0 +1,185 @@
+// Package wire defines the messages between clients and servers and their binary encoding.
+package wire
+
+import "fmt"
+
+// Protocol is the ALPN name of this wire format version.
+const Protocol = "maskstore/1"
+
+// Limits that both ends enforce.
+const (
+	MaxKeyBytes       = 512
+	MaxValueBytes     = 4 << 20              // a caller's value
+	MaxStoredBytes    = MaxValueBytes + 4096 // a value in its envelope
+	MaxPendingCount   = 1 << 16              // per record; a server refuses a Store beyond it
+	MaxFetchCount     = 64                   // versions in one Fetch
+	MaxListEntryCount = 4096                 // entries in one List reply
+	MaxFrameBytes     = 8 << 20              // fits MaxStoredBytes and MaxPendingCount versions
+)
+
+// Kind is the type of a request and of its reply.
+type Kind uint8
+
+// The first five kinds are the record requests. Summarize, List and Activate
+// require the repair or admin role.
+const (
+	KindQuery Kind = iota + 1
+	KindStore
+	KindCommit // has no reply
+	KindRead
+	KindFetch
+	KindExchange // exchanges the signed map and revocation list; accepted under any MapID
+	KindStatus   // accepted under any MapID
+	KindSummarize
+	KindList
+	KindActivate
+)
+
+var kindNames = []string{1: "Query", "Store", "Commit", "Read", "Fetch", "Exchange", "Status", "Summarize", "List", "Activate"}
+
+func (k Kind) String() string { return getName(kindNames, k) }
+
+// Status says whether a server executed a request.
+type Status uint8
+
+// A reply with any status but StatusOK has no body.
+const (
+	StatusOK           Status = iota
+	StatusWrongMap            // Request.Map is not the server's map, which Reply.Map names
+	StatusNotMember           // the server is not in the record's group
+	StatusRecovering          // the partition or the record is not active
+	StatusOverloaded          // a queue or limit is full
+	StatusForbidden           // the certificate's role does not permit the request
+	StatusInvalid             // an argument is invalid, such as a value that does not match its digest
+	StatusStorageError        // the disk failed or is full
+	StatusStaleBootID         // Activate named a BootID that is no longer current
+)
+
+var statusNames = []string{"ok", "wrong map", "not a group member", "recovering", "overloaded", "forbidden", "invalid request", "storage error", "stale boot ID"}
+
+func (s Status) String() string { return getName(statusNames, s) }
+
+// State is the recovery state of a partition or of an undecided record on one server.
+type State uint8
+
+// The client role gets StatusRecovering in any state but StateActive.
+const (
+	StateActive     State = iota
+	StateRecovering       // the data may be an old copy
+	StateIncomplete       // the data is missing, corrupt or newly assigned
+)
+
+var stateNames = []string{"active", "recovering", "incomplete"}
+
+func (s State) String() string { return getName(stateNames, s) }
+
+// ValueChoice selects the value that a Read or Fetch reply carries.
+type ValueChoice uint8
+
+// In a Fetch, any choice but ValueNone selects the first of Request.Versions that the server holds.
+const (
+	ValueNone      ValueChoice = iota
+	ValueHighest               // the highest pending version, or else the committed one
+	ValueCommitted             // the committed version
+)
+
+// Request is any request. Each field's comment names the kinds that use it.
+type Request struct {
+	Kind Kind
+	ID   uint32 // chosen by the transport; the reply repeats it
+	Map  MapID
+
+	Record      RecordID    // the record requests; List: the first record ID to return
+	Version     Version     // Store, Commit
+	Value       []byte      // Store
+	ValueChoice ValueChoice // Read, Fetch
+	Versions    []Version   // Fetch, in any order
+
+	Control *ControlRequest // Exchange, Summarize, List, Activate
+}
+
+// ControlRequest holds the arguments of the requests outside the record path.
+type ControlRequest struct {
+	SignedMap         []byte // Exchange: a map to install if it is newer; may be empty
+	SignedRevocations []byte // Exchange: likewise
+	RevocationVersion uint64 // Exchange: the version that the sender has
+
+	Partitions []uint32 // Summarize, Activate; List: exactly one
+	Limit      uint32   // List: the most entries to return
+
+	BootID    uint64     // Activate
+	Undecided []RecordID // Activate: records of Partitions that keep their state
+	Decided   []RecordID // Activate: undecided records of any active partition that become active
+}
+
+// Reply is any reply. Each field's comment names the kinds that use it.
+type Reply struct {
+	Kind   Kind
+	ID     uint32
+	Status Status
+	State  State // the record requests: of the record; List: of the partition
+	Map    MapID // StatusWrongMap, Exchange, Status: the server's map
+
+	Counter      uint64 // Query: the highest counter held
+	PendingCount uint32 // Query
+	Superseded   bool   // Store: the server holds a higher version
+
+	Committed Version   // Read, Fetch
+	Versions  []Version // strictly ascending. Read: the pending versions, all above Committed. Fetch: those held.
+	// ValueVersion is the version of Value, or the zero Version if the reply has no value.
+	ValueVersion Version
+	Value        []byte
+
+	Control *ControlReply // Exchange, Status, Summarize, List
+}
+
+// ControlReply holds the results of the requests outside the record path.
+type ControlReply struct {
+	BootID uint64 // redrawn whenever any partition enters recovery
+
+	SignedMap         []byte // Exchange: the server's map, if it is newer than Request.Map
+	SignedRevocations []byte // Exchange: the server's list, if it is newer than the sender's
+	RevocationVersion uint64 // Exchange, Status
+
+	Server ServerStatus // Status
+
+	Summaries []Summary // Summarize: one for each of ControlRequest.Partitions, in order
+
+	Entries []ListEntry // List: strictly ascending by Record
+	More    bool        // List: the partition has records above the last entry
+}
+
+// ServerStatus is a server's report on itself. The counts cover the partitions of its current groups.
+type ServerStatus struct {
+	ActiveCount     uint32
+	RecoveringCount uint32
+	IncompleteCount uint32
+	RecordCount     uint64
+	StoredBytes     uint64
+	UndecidedCount  uint32
+	Undecided       []RecordID // at most MaxListEntryCount of them
+	StorageFailed   bool
+}
+
+// Summary describes one partition on one server.
+type Summary struct {
+	State          State
+	Hash           [16]byte // over each record's committed and durable pending versions; zero if empty
+	RecordCount    uint32
+	UndecidedCount uint32
+}
+
+// ListEntry is one record's state on one server. Undecided records are listed even if they have no version.
+type ListEntry struct {
+	Record    RecordID
+	State     State
+	Committed Version
+	Pending   []Version // strictly ascending, all above Committed
+}
+
+func getName[T ~uint8](names []string, value T) string {
+	if int(value) < len(names) && names[value] != "" {
+		return names[value]
+	}
+	return fmt.Sprintf("unknown(%d)", uint8(value))
+}
