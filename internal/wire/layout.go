@@ -1,0 +1,156 @@
+package wire
+
+// maxPartitionCount bounds the partitions in one Summarize or Activate.
+const maxPartitionCount = 1 << 18
+
+// getControl returns the control part of a message. An absent part is allocated
+// when decoding, and encoded as if it were empty.
+func getControl[T any](c *codec, control **T) *T {
+	if *control != nil {
+		return *control
+	}
+	empty := new(T)
+	if c.isDecoding {
+		*control = empty
+	}
+	return empty
+}
+
+func (c *codec) codeRequest(r *Request) {
+	codeEnum(c, &r.Kind, KindActivate)
+	c.codeUint32(&r.ID)
+	c.codeMapID(&r.Map)
+	c.codeArray(r.Record[:])
+	switch r.Kind {
+	case KindQuery, KindStatus:
+	case KindStore:
+		c.codeVersion(&r.Version)
+		c.codeBytes(&r.Value, MaxStoredBytes)
+	case KindCommit:
+		c.codeVersion(&r.Version)
+	case KindRead:
+		codeEnum(c, &r.ValueChoice, ValueCommitted)
+	case KindFetch:
+		codeEnum(c, &r.ValueChoice, ValueCommitted)
+		c.codeVersions(&r.Versions, MaxFetchCount)
+	case KindExchange, KindSummarize, KindList, KindActivate:
+		c.codeControlRequest(getControl(c, &r.Control))
+	default:
+		c.rejectKind(r.Kind)
+	}
+}
+
+func (c *codec) codeControlRequest(r *ControlRequest) {
+	c.codeCopiedBytes(&r.SignedMap)
+	c.codeCopiedBytes(&r.SignedRevocations)
+	c.codeUint64(&r.RevocationVersion)
+	codeLength(c, &r.Partitions, 4, maxPartitionCount)
+	for index := range r.Partitions {
+		c.codeUint32(&r.Partitions[index])
+	}
+	c.codeUint32(&r.Limit)
+	c.codeUint64(&r.BootID)
+	c.codeRecordIDs(&r.Undecided, MaxFrameBytes)
+	c.codeRecordIDs(&r.Decided, MaxFrameBytes)
+}
+
+func (c *codec) codeReply(r *Reply) {
+	codeEnum(c, &r.Kind, KindActivate)
+	c.codeUint32(&r.ID)
+	codeEnum(c, &r.Status, StatusStaleBootID)
+	codeEnum(c, &r.State, StateIncomplete)
+	if r.Status == StatusWrongMap || r.Kind == KindExchange || r.Kind == KindStatus {
+		c.codeMapID(&r.Map)
+	}
+	if r.Status != StatusOK {
+		return
+	}
+	switch r.Kind {
+	case KindQuery:
+		c.codeUint64(&r.Counter)
+		c.codeUint32(&r.PendingCount)
+	case KindStore:
+		c.codeBool(&r.Superseded)
+	case KindRead:
+		c.codeVersion(&r.Committed)
+		c.codeAscendingVersions(&r.Versions, r.Committed, MaxPendingCount)
+		c.codeValue(r)
+	case KindFetch:
+		c.codeVersion(&r.Committed)
+		c.codeAscendingVersions(&r.Versions, Version{}, MaxFetchCount)
+		c.codeValue(r)
+	case KindActivate:
+	case KindExchange, KindStatus, KindSummarize, KindList:
+		c.codeControlReply(r.Kind, getControl(c, &r.Control))
+	default:
+		c.rejectKind(r.Kind)
+	}
+}
+
+func (c *codec) rejectKind(kind Kind) {
+	if c.isDecoding {
+		c.fail("unexpected kind %v", kind)
+	}
+}
+
+func (c *codec) codeValue(r *Reply) {
+	hasValue := !r.ValueVersion.IsZero()
+	if c.codeBool(&hasValue); hasValue {
+		c.codeVersion(&r.ValueVersion)
+		c.codeBytes(&r.Value, MaxStoredBytes)
+	}
+}
+
+func (c *codec) codeControlReply(kind Kind, r *ControlReply) {
+	c.codeUint64(&r.BootID)
+	c.codeUint64(&r.RevocationVersion)
+	switch kind {
+	case KindExchange:
+		c.codeCopiedBytes(&r.SignedMap)
+		c.codeCopiedBytes(&r.SignedRevocations)
+	case KindStatus:
+		c.codeServerStatus(&r.Server)
+	case KindSummarize:
+		c.codeSummaries(&r.Summaries)
+	case KindList:
+		c.codeEntries(&r.Entries)
+		c.codeBool(&r.More)
+	}
+}
+
+func (c *codec) codeServerStatus(s *ServerStatus) {
+	c.codeUint32(&s.ActiveCount)
+	c.codeUint32(&s.RecoveringCount)
+	c.codeUint32(&s.IncompleteCount)
+	c.codeUint64(&s.RecordCount)
+	c.codeUint64(&s.StoredBytes)
+	c.codeUint32(&s.UndecidedCount)
+	c.codeRecordIDs(&s.Undecided, MaxListEntryCount)
+	c.codeBool(&s.StorageFailed)
+}
+
+func (c *codec) codeSummaries(summaries *[]Summary) {
+	codeLength(c, summaries, 1+16+4+4, maxPartitionCount)
+	for index := range *summaries {
+		summary := &(*summaries)[index]
+		codeEnum(c, &summary.State, StateIncomplete)
+		c.codeArray(summary.Hash[:])
+		c.codeUint32(&summary.RecordCount)
+		c.codeUint32(&summary.UndecidedCount)
+	}
+}
+
+func (c *codec) codeEntries(entries *[]ListEntry) {
+	codeLength(c, entries, len(RecordID{})+1+versionBytes+4, MaxListEntryCount)
+	for index := range *entries {
+		entry := &(*entries)[index]
+		c.codeArray(entry.Record[:])
+		codeEnum(c, &entry.State, StateIncomplete)
+		c.codeVersion(&entry.Committed)
+		c.codeAscendingVersions(&entry.Pending, entry.Committed, MaxPendingCount)
+		if c.isDecoding && index > 0 && entry.Record.Compare((*entries)[index-1].Record) <= 0 {
+			c.fail("record at index %d is not above its predecessor", index)
+			return
+		}
+	}
+}
