@@ -1,0 +1,58 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	exitFailure = 1
+	exitUsage   = 2 // also an invalid key or an oversized value
+)
+
+// runError marks an error that a command's RunE returned. Every other error comes from
+// cobra's parsing of the command line.
+type runError struct{ error }
+
+func (e runError) Unwrap() error { return e.error }
+
+// usageError is a mistake in the command line that a command found itself.
+type usageError struct{ error }
+
+func (e usageError) Unwrap() error { return e.error }
+
+func newUsageError(format string, arguments ...any) error {
+	return usageError{fmt.Errorf(format, arguments...)}
+}
+
+func isUsageError(err error) bool {
+	return errors.As(err, new(usageError)) || !errors.As(err, new(runError))
+}
+
+// markRunErrors wraps the errors of every RunE below command in runError. It also makes a
+// command that only groups others reject an unknown subcommand, which cobra would accept.
+func markRunErrors(command *cobra.Command) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			if err := run(command, arguments); err != nil {
+				return runError{err}
+			}
+			return nil
+		}
+	} else if command.HasParent() && command.HasSubCommands() {
+		command.Args = cobra.NoArgs
+		command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+	}
+	for _, child := range command.Commands() {
+		markRunErrors(child)
+	}
+}
+
+func getExitCode(err error) int {
+	if isUsageError(err) {
+		return exitUsage
+	}
+	return exitFailure
+}

@@ -1,0 +1,83 @@
+// Command maskstore is the record store's client, its daemons and its administration tool.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"pickett.example/maskstore/internal/buildinfo"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	command, err := newRootCommand().ExecuteContextC(ctx)
+	if err == nil {
+		return
+	}
+	exitCode := getExitCode(err)
+	fmt.Fprintf(os.Stderr, "%s: %v\n", command.CommandPath(), err)
+	if isUsageError(err) {
+		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+	}
+	os.Exit(exitCode)
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "maskstore",
+		Short:         "A record store whose answers stay correct when storage servers lie",
+		Version:       buildinfo.GetVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	addCommandGroup(root, "Records")// get
+
+	// put
+
+	// delete
+
+	// inspect
+
+	addCommandGroup(root, "Daemons")// dev
+
+	// server
+
+	// repair
+
+	// gateway
+
+	addCommandGroup(root, "Administration")// init
+
+	// status
+
+	// cert
+
+	// key
+
+	// cluster
+
+	// settle
+
+	addCommandGroup(root, "Bulk data")// import
+
+	// export
+
+	// restore
+
+	markRunErrors(root)
+	return root
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
