@@ -36,45 +36,49 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addCommandGroup(root, "Records")// get
+	addCommandGroup(root, "Records", []*cobra.Command{
+		// get
 
-	// put
+		// put
 
-	// delete
+		// delete
 
-	// inspect
+		// inspect
+	})
+	addCommandGroup(root, "Daemons", []*cobra.Command{
+		// dev
 
-	addCommandGroup(root, "Daemons")// dev
+		// server
 
-	// server
+		// repair
 
-	// repair
+		// gateway
+	})
+	addCommandGroup(root, "Administration", []*cobra.Command{
+		// init
 
-	// gateway
+		// status
 
-	addCommandGroup(root, "Administration")// init
+		// cert
 
-	// status
+		// key
 
-	// cert
+		// cluster
 
-	// key
+		// settle
+	})
+	addCommandGroup(root, "Bulk data", []*cobra.Command{
+		// import
 
-	// cluster
+		// export
 
-	// settle
-
-	addCommandGroup(root, "Bulk data")// import
-
-	// export
-
-	// restore
-
+		// restore
+	})
 	markRunErrors(root)
 	return root
 }
 
-func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+func addCommandGroup(root *cobra.Command, title string, commands []*cobra.Command) {
 	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
 	for _, command := range commands {
 		command.GroupID = title
