@@ -30,8 +30,10 @@ func (c *codec) codeRequest(r *Request) {
 		c.codeVersion(&r.Version)
 	case KindRead:
 		codeEnum(c, &r.ValueChoice, ValueCommitted)
+		c.codeBool(&r.SmallValueOnly)
 	case KindFetch:
 		codeEnum(c, &r.ValueChoice, ValueCommitted)
+		c.codeBool(&r.SmallValueOnly)
 		c.codeVersions(&r.Versions, MaxFetchCount)
 	case KindExchange, KindSummarize, KindList, KindActivate:
 		c.codeControlRequest(getControl(c, &r.Control))

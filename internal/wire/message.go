@@ -8,13 +8,14 @@ const Protocol = "maskstore/1"
 
 // Limits that both ends enforce.
 const (
-	MaxKeyBytes       = 512
-	MaxValueBytes     = 4 << 20              // a caller's value
-	MaxStoredBytes    = MaxValueBytes + 4096 // a value in its envelope
-	MaxPendingCount   = 1 << 16              // per record; a server refuses a Store beyond it
-	MaxFetchCount     = 64                   // versions in one Fetch
-	MaxListEntryCount = 4096                 // entries in one List reply
-	MaxFrameBytes     = 8 << 20              // fits MaxStoredBytes and MaxPendingCount versions
+	MaxKeyBytes        = 512
+	MaxValueBytes      = 4 << 20              // a caller's value
+	MaxStoredBytes     = MaxValueBytes + 4096 // a value in its envelope
+	MaxSmallValueBytes = 32 << 10             // stored bytes; see Request.SmallValueOnly
+	MaxPendingCount    = 1 << 16              // per record; a server refuses a Store beyond it
+	MaxFetchCount      = 64                   // versions in one Fetch
+	MaxListEntryCount  = 4096                 // entries in one List reply
+	MaxFrameBytes      = 8 << 20              // fits MaxStoredBytes and MaxPendingCount versions
 )
 
 // Kind is the type of a request and of its reply.
@@ -94,6 +95,9 @@ type Request struct {
 	Value       []byte      // Store
 	ValueChoice ValueChoice // Read, Fetch
 	Versions    []Version   // Fetch, in any order
+	// SmallValueOnly, in a Read or Fetch, omits a value above MaxSmallValueBytes.
+	// A client sets it on the redundant value requests that mask a faulty server.
+	SmallValueOnly bool
 
 	Control *ControlRequest // Exchange, Summarize, List, Activate
 }
