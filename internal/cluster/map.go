@@ -1,0 +1,178 @@
+// Package cluster defines the signed cluster map, the placement of partitions on servers,
+// the signed revocation list, and a host's store of both documents.
+package cluster
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore/internal/quorum"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// Limits and defaults of a map.
+const (
+	DefaultPartitionCount = 1 << 14
+	MaxPartitionCount     = 1 << 18
+	MaxServerCount        = 1 << 13
+)
+
+// Server is one storage server. Its ID is the one in its certificate.
+type Server struct {
+	ID      string `json:"id" toml:"id"`
+	Site    string `json:"site" toml:"site,omitempty"`
+	Address string `json:"address" toml:"address"` // host:port
+}
+
+// Map is one epoch of a cluster's membership. A Map that SignMap or ParseMap returned is
+// immutable and safe for concurrent use. To derive another, change a copy and sign it.
+type Map struct {
+	ClusterID      string `json:"cluster_id"`
+	Epoch          uint64 `json:"epoch"` // starts at 1
+	Faults         int    `json:"faults"`
+	GroupSize      int    `json:"group_size"`
+	PartitionCount int    `json:"partition_count"`
+	// RecordIDCheck identifies the record ID secret, so that a wrong secret never looks like an absent record.
+	RecordIDCheck []byte `json:"record_id_check"`
+	// CreatedAt, if set, is a time at which no later epoch existed.
+	CreatedAt time.Time `json:"created_at,omitzero"`
+	Servers   []Server  `json:"servers"`
+	// PreviousServers is, during a change, the last membership whose groups were all active.
+	PreviousServers []Server `json:"previous_servers,omitempty"`
+
+	signed            []byte
+	publicKey         ed25519.PublicKey
+	id                wire.MapID
+	thresholds        quorum.Thresholds
+	placement         *placement
+	previousPlacement *placement // nil outside a change
+}
+
+// SignMap validates the exported fields of spec and returns a signed map that aliases none of them.
+func SignMap(spec Map, key ed25519.PrivateKey) (*Map, error) {
+	m := &spec
+	m.RecordIDCheck, m.Servers, m.PreviousServers = slices.Clone(m.RecordIDCheck), slices.Clone(m.Servers), slices.Clone(m.PreviousServers)
+	signed, err := signDocument(mapHeader, m, key)
+	if err == nil {
+		err = m.initialize(signed, key.Public().(ed25519.PublicKey))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cluster map: %w", err)
+	}
+	return m, nil
+}
+
+// parsedMaps is a direct-mapped cache, so that all clients in a process share one Map and its placement table.
+var (
+	parsedMaps    [16]atomic.Pointer[Map]
+	parsedMapSeed = maphash.MakeSeed()
+)
+
+// ParseMap verifies and decodes a signed map. The result does not alias signed.
+func ParseMap(signed []byte, key ed25519.PublicKey) (*Map, error) {
+	slot := &parsedMaps[maphash.Bytes(parsedMapSeed, signed)%uint64(len(parsedMaps))]
+	if cached := slot.Load(); cached != nil && cached.publicKey.Equal(key) && bytes.Equal(cached.signed, signed) {
+		return cached, nil
+	}
+	m := &Map{}
+	err := parseDocument(mapHeader, signed, key, m)
+	if err == nil {
+		err = m.initialize(slices.Clone(signed), slices.Clone(key))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cluster map: %w", err)
+	}
+	slot.Store(m)
+	return m, nil
+}
+
+// initialize validates the exported fields and sets all the others.
+func (m *Map) initialize(signed []byte, publicKey ed25519.PublicKey) (err error) {
+	if m.ClusterID == "" {
+		return errors.New("cluster ID is empty")
+	}
+	if m.Epoch == 0 {
+		return errors.New("epoch is 0, expected at least 1")
+	}
+	if m.thresholds, err = quorum.NewThresholds(m.Faults, m.GroupSize); err != nil {
+		return err
+	}
+	if m.PartitionCount < 1 || m.PartitionCount > MaxPartitionCount {
+		return fmt.Errorf("partition count is %d, expected 1 to %d", m.PartitionCount, MaxPartitionCount)
+	}
+	if err := ValidateServers(m.Servers, m.GroupSize); err != nil {
+		return err
+	}
+	m.placement, m.previousPlacement = newPlacement(m.Servers, m.GroupSize, m.PartitionCount), nil
+	if len(m.PreviousServers) > 0 {
+		if err := ValidateServers(m.PreviousServers, m.GroupSize); err != nil {
+			return fmt.Errorf("previous servers: %w", err)
+		}
+		m.previousPlacement = newPlacement(m.PreviousServers, m.GroupSize, m.PartitionCount)
+	}
+	digest := sha256.Sum256(signed)
+	m.signed, m.publicKey = signed, publicKey
+	m.id = wire.MapID{Epoch: m.Epoch, Hash: binary.BigEndian.Uint64(digest[:])}
+	return nil
+}
+
+// Signed returns the signed document. The caller must not modify it.
+func (m *Map) Signed() []byte { return m.signed }
+
+// ID returns the name that requests use for this map.
+func (m *Map) ID() wire.MapID { return m.id }
+
+// Thresholds returns the reply counts of every group.
+func (m *Map) Thresholds() quorum.Thresholds { return m.thresholds }
+
+// GetPartition returns the partition of record. Partitions are contiguous ranges of record IDs.
+func (m *Map) GetPartition(record wire.RecordID) uint32 {
+	return uint32(uint64(binary.BigEndian.Uint32(record[:])) * uint64(m.PartitionCount) >> 32)
+}
+
+// GetFirstRecordID returns the lowest record ID of partition.
+func (m *Map) GetFirstRecordID(partition uint32) (record wire.RecordID) {
+	count := uint64(m.PartitionCount)
+	binary.BigEndian.PutUint32(record[:], uint32((uint64(partition)<<32+count-1)/count))
+	return record
+}
+
+// GetGroup returns the members of partition as indexes into Servers, in an order that is
+// pseudorandom for each partition. The caller must not modify the result.
+func (m *Map) GetGroup(partition uint32) []uint16 { return m.placement.getGroup(partition) }
+
+// GetPreviousGroup is like GetGroup for PreviousServers. It returns nil outside a change.
+func (m *Map) GetPreviousGroup(partition uint32) []uint16 {
+	if m.previousPlacement == nil {
+		return nil
+	}
+	return m.previousPlacement.getGroup(partition)
+}
+
+// FindServer returns the index in Servers of the server with the given ID.
+func (m *Map) FindServer(id string) (index int, ok bool) {
+	index, ok = m.placement.indexByID[id]
+	return index, ok
+}
+
+// GetPartitionsOf returns, in ascending order, the partitions whose groups contain the server.
+func (m *Map) GetPartitionsOf(serverID string) []uint32 { return m.placement.getPartitionsOf(serverID) }
+
+// GetPreviousPartitionsOf is like GetPartitionsOf for PreviousServers. It returns nil outside a change.
+func (m *Map) GetPreviousPartitionsOf(serverID string) []uint32 {
+	if m.previousPlacement == nil {
+		return nil
+	}
+	return m.previousPlacement.getPartitionsOf(serverID)
+}
+
+// GetSites returns the distinct sites of Servers, in order of first appearance. The caller must not modify the result.
+func (m *Map) GetSites() []string { return m.placement.sites }

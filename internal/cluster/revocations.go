@@ -1,0 +1,82 @@
+package cluster
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/pki"
+)
+
+// Revocations is a signed list of revoked certificates. It is versioned apart from the map, so that
+// a revocation never waits for a migration. A list that SignRevocations or ParseRevocations
+// returned is immutable. A nil *Revocations is the empty list, with version 0.
+type Revocations struct {
+	Version uint64           `json:"version"` // starts at 1
+	Serials []string         `json:"serials,omitempty"`
+	Sites   []SiteRevocation `json:"sites,omitempty"`
+
+	signed []byte
+}
+
+// SiteRevocation revokes every certificate of Site that was issued at or before IssuedBefore.
+type SiteRevocation struct {
+	Site         string    `json:"site"`
+	IssuedBefore time.Time `json:"issued_before"`
+}
+
+// SignRevocations returns a signed list that aliases no field of spec.
+func SignRevocations(spec Revocations, key ed25519.PrivateKey) (*Revocations, error) {
+	spec.Serials = slices.Compact(slices.Sorted(slices.Values(spec.Serials)))
+	signed, err := signDocument(revocationsHeader, spec, key)
+	if err != nil {
+		return nil, fmt.Errorf("revocation list: %w", err)
+	}
+	return ParseRevocations(signed, key.Public().(ed25519.PublicKey))
+}
+
+// ParseRevocations verifies and decodes a signed list. The result does not alias signed.
+func ParseRevocations(signed []byte, key ed25519.PublicKey) (*Revocations, error) {
+	r := &Revocations{}
+	err := parseDocument(revocationsHeader, signed, key, r)
+	if err == nil && r.Version == 0 {
+		err = errors.New("version is 0, expected at least 1")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("revocation list: %w", err)
+	}
+	slices.Sort(r.Serials)
+	r.signed = slices.Clone(signed)
+	return r, nil
+}
+
+// Signed returns the signed document, or nil for a nil list. The caller must not modify it.
+func (r *Revocations) Signed() []byte {
+	if r == nil {
+		return nil
+	}
+	return r.signed
+}
+
+// GetVersion returns Version, or 0 for a nil list.
+func (r *Revocations) GetVersion() uint64 {
+	if r == nil {
+		return 0
+	}
+	return r.Version
+}
+
+// IsRevoked reports whether the list revokes the certificate.
+func (r *Revocations) IsRevoked(identity pki.Identity) bool {
+	if r == nil {
+		return false
+	}
+	if _, ok := slices.BinarySearch(r.Serials, identity.Serial); ok {
+		return true
+	}
+	return identity.Site != "" && slices.ContainsFunc(r.Sites, func(entry SiteRevocation) bool {
+		return !identity.IssuedAt().After(entry.IssuedBefore) && GetSiteKey(entry.Site) == GetSiteKey(identity.Site)
+	})
+}

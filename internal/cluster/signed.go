@@ -1,0 +1,66 @@
+package cluster
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+)
+
+// A signed document is three lines of text:
+//
+//	maskstore-map/1     the type and format version
+//	{...}               the contents, as JSON
+//	base64              the Ed25519 signature of the first two lines
+//
+// The first line separates the document types from each other and from certificates, which the same key signs.
+const (
+	mapHeader         = "maskstore-map/1\n"
+	revocationsHeader = "maskstore-revocations/1\n"
+
+	signatureLineBytes = 88 + 1
+	// maxDocumentBytes lets one frame carry both a map and a revocation list.
+	maxDocumentBytes = 3 << 20
+)
+
+// ErrSignature means that a document was altered or that another cluster's authority signed it.
+var ErrSignature = errors.New("signature is not from this cluster's authority")
+
+var signatureEncoding = base64.StdEncoding.Strict()
+
+func signDocument(header string, contents any, key ed25519.PrivateKey) ([]byte, error) {
+	encoded, err := json.Marshal(contents)
+	if err != nil {
+		return nil, err
+	}
+	size := len(header) + len(encoded) + 1 + signatureLineBytes
+	if size > maxDocumentBytes {
+		return nil, fmt.Errorf("document has %d bytes, expected at most %d", size, maxDocumentBytes)
+	}
+	signed := append(append(append(make([]byte, 0, size), header...), encoded...), '\n')
+	return append(signatureEncoding.AppendEncode(signed, ed25519.Sign(key, signed)), '\n'), nil
+}
+
+// parseDocument verifies the signature before it decodes anything. No two byte strings carry the
+// same signature, so a document cannot be given a second hash without the key.
+func parseDocument(header string, signed []byte, key ed25519.PublicKey, contents any) error {
+	if len(key) != ed25519.PublicKeySize {
+		return fmt.Errorf("public key has %d bytes, expected %d", len(key), ed25519.PublicKeySize)
+	}
+	if minBytes := len(header) + signatureLineBytes; len(signed) < minBytes || len(signed) > maxDocumentBytes {
+		return fmt.Errorf("document has %d bytes, expected %d to %d", len(signed), minBytes, maxDocumentBytes)
+	}
+	if !bytes.HasPrefix(signed, []byte(header)) {
+		return fmt.Errorf("document starts with %q, expected %q", signed[:len(header)], header)
+	}
+	message, signatureLine := signed[:len(signed)-signatureLineBytes], signed[len(signed)-signatureLineBytes:]
+	signature, err := signatureEncoding.AppendDecode(nil, signatureLine[:signatureLineBytes-1])
+	if err != nil || signatureLine[signatureLineBytes-1] != '\n' || !ed25519.Verify(key, message, signature) {
+		return ErrSignature
+	}
+	decoder := json.NewDecoder(bytes.NewReader(message[len(header):]))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(contents)
+}

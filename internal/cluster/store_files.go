@@ -1,0 +1,138 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"pickett.example/maskstore/internal/atomicfile"
+)
+
+// The files in a store's directory. Each is replaced atomically, so only writers take the lock.
+const (
+	mapFileName         = "cluster.map"
+	revocationsFileName = "revocations.list"
+	confirmedFileName   = "confirmed-at"
+	lockFileName        = "state.lock"
+
+	lockTimeout       = 10 * time.Second
+	lockRetryInterval = 2 * time.Millisecond
+)
+
+// OpenStore returns a store that starts with the newer of the map in mapFile and the map in
+// directory. It never writes mapFile. If directory is empty, the store persists nothing.
+func OpenStore(mapFile, directory string, key ed25519.PublicKey) (*Store, error) {
+	initial, err := loadDocument(mapFile, key, ParseMap)
+	if err != nil {
+		return nil, err
+	}
+	store := NewMemoryStore(initial)
+	if directory == "" {
+		return store, nil
+	}
+	store.directory = directory
+	state := *store.state.Load()
+	if _, err := store.mergeDirectory(&state); err != nil {
+		return nil, err
+	}
+	if !isWritableDirectory(directory) {
+		state.confirmedAt = time.Time{}
+	}
+	store.state.Store(&state)
+	return store, nil
+}
+
+// Reload installs the documents that other processes have persisted in the store's directory.
+func (s *Store) Reload() error {
+	return s.updateState(true, func(*storeState) error { return nil })
+}
+
+func isWritableDirectory(directory string) bool {
+	if os.MkdirAll(directory, 0o755) != nil {
+		return false
+	}
+	file, err := os.CreateTemp(directory, ".probe.*")
+	return err == nil && errors.Join(file.Close(), os.Remove(file.Name())) == nil
+}
+
+func (s *Store) lockDirectory() (unlock func() error, err error) {
+	if err := os.MkdirAll(s.directory, 0o755); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
+	defer cancel()
+	lock := flock.New(filepath.Join(s.directory, lockFileName), flock.SetPermissions(0o644))
+	if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil {
+		return nil, fmt.Errorf("lock %s: %w", lock.Path(), err)
+	}
+	return lock.Unlock, nil
+}
+
+// mergeDirectory merges the persisted state into state, and returns the former. A damaged
+// document is an error, because ignoring it would go back to an older one.
+func (s *Store) mergeDirectory(state *storeState) (persisted storeState, err error) {
+	// The time is read first and written last, so it never vouches for a map older than the one that was confirmed.
+	// A missing, damaged or future time only causes another confirmation.
+	text, _ := os.ReadFile(filepath.Join(s.directory, confirmedFileName))
+	if persisted.confirmedAt.UnmarshalText(bytes.TrimSpace(text)) != nil || persisted.confirmedAt.After(time.Now()) {
+		persisted.confirmedAt = time.Time{}
+	}
+	persisted.clusterMap, err = loadDocument(filepath.Join(s.directory, mapFileName), s.publicKey, ParseMap)
+	if err == nil {
+		err = state.mergeMap(persisted.clusterMap)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return persisted, err
+	}
+	if persisted.clusterMap != nil && persisted.confirmedAt.After(state.confirmedAt) {
+		state.confirmedAt = persisted.confirmedAt
+	}
+	persisted.revocations, err = loadDocument(filepath.Join(s.directory, revocationsFileName), s.publicKey, ParseRevocations)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return persisted, err
+	}
+	state.mergeRevocations(persisted.revocations)
+	return persisted, nil
+}
+
+// writeDirectory writes the parts of next that differ from persisted.
+func (s *Store) writeDirectory(persisted, next storeState) error {
+	if persisted.clusterMap == nil || persisted.clusterMap.Epoch < next.clusterMap.Epoch {
+		if err := s.writeFile(mapFileName, next.clusterMap.signed); err != nil {
+			return err
+		}
+	}
+	if persisted.revocations.GetVersion() < next.revocations.GetVersion() {
+		if err := s.writeFile(revocationsFileName, next.revocations.signed); err != nil {
+			return err
+		}
+	}
+	if persisted.confirmedAt.Equal(next.confirmedAt) {
+		return nil
+	}
+	return s.writeFile(confirmedFileName, []byte(next.confirmedAt.UTC().Format(time.RFC3339Nano)+"\n"))
+}
+
+func (s *Store) writeFile(name string, data []byte) error {
+	return atomicfile.Write(filepath.Join(s.directory, name), data, 0o644)
+}
+
+func loadDocument[T any](path string, key ed25519.PublicKey, parse func([]byte, ed25519.PublicKey) (*T, error)) (*T, error) {
+	signed, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	document, err := parse(signed, key)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return document, nil
+}

@@ -1,0 +1,125 @@
+package cluster
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"pickett.example/maskstore/internal/pki"
+)
+
+// Validate checks the ID, site and address.
+func (s Server) Validate() error {
+	if err := (pki.Identity{ID: s.ID, Site: s.Site, Role: pki.RoleServer}).Validate(); err != nil {
+		return err
+	}
+	return ValidateAddress(s.Address)
+}
+
+// ValidateAddress checks that address is a host and a port to connect to.
+func ValidateAddress(address string) error {
+	host, portText, err := net.SplitHostPort(address)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	isInvalid := func(character rune) bool { return character <= ' ' || character > unicode.MaxASCII || character == '/' }
+	if err != nil || portErr != nil || port == 0 || host == "" || strings.ContainsFunc(host, isInvalid) {
+		return fmt.Errorf("address is %q, expected host:port with a port from 1 to 65535", address)
+	}
+	return nil
+}
+
+// ValidateServers checks that servers can form groups of groupSize members at distinct sites.
+// It rejects two spellings of one site, which would give that site two votes.
+func ValidateServers(servers []Server, groupSize int) error {
+	if len(servers) > MaxServerCount {
+		return fmt.Errorf("server count is %d, expected at most %d", len(servers), MaxServerCount)
+	}
+	ids, idByAddress, siteByKey := map[string]bool{}, map[string]string{}, map[string]string{}
+	for _, server := range servers {
+		if err := server.Validate(); err != nil {
+			return fmt.Errorf("server %q: %w", server.ID, err)
+		}
+		id, address, siteKey := strings.ToLower(server.ID), strings.ToLower(server.Address), GetSiteKey(server.Site)
+		if ids[id] {
+			return fmt.Errorf("server ID %q appears more than once", server.ID)
+		}
+		if otherID, ok := idByAddress[address]; ok {
+			return fmt.Errorf("servers %q and %q have the same address %q", otherID, server.ID, server.Address)
+		}
+		if otherSite, ok := siteByKey[siteKey]; ok && otherSite != server.Site {
+			return fmt.Errorf("sites %q and %q differ only in letter case, spaces or punctuation; use one spelling", otherSite, server.Site)
+		}
+		ids[id], idByAddress[address], siteByKey[siteKey] = true, server.ID, server.Site
+	}
+	if len(siteByKey) < groupSize {
+		return fmt.Errorf("site count is %d, expected at least %d: each member of a group is at a different site", len(siteByKey), groupSize)
+	}
+	return nil
+}
+
+// GetSiteKey returns a string that is equal for spellings of a site that differ only in letter
+// case, spaces or punctuation. Separators after a digit count, so "1-11" and "11-1" stay distinct.
+func GetSiteKey(site string) string {
+	var key strings.Builder
+	var followsDigit, isSeparated bool
+	for _, character := range site {
+		if unicode.IsSpace(character) || unicode.IsPunct(character) {
+			isSeparated = true
+			continue
+		}
+		if followsDigit && isSeparated && unicode.IsDigit(character) {
+			key.WriteByte('-')
+		}
+		key.WriteRune(unicode.ToLower(character))
+		followsDigit, isSeparated = unicode.IsDigit(character), false
+	}
+	return key.String()
+}
+
+// CheckSuccessor returns an error if next changes a parameter that is fixed for the cluster's lifetime.
+func (m *Map) CheckSuccessor(next *Map) error {
+	const format = "cluster %q with faults=%d, group size=%d, partition count=%d"
+	expected := fmt.Sprintf(format, m.ClusterID, m.Faults, m.GroupSize, m.PartitionCount)
+	if actual := fmt.Sprintf(format, next.ClusterID, next.Faults, next.GroupSize, next.PartitionCount); actual != expected {
+		return fmt.Errorf("map of epoch %d is for %s, expected %s", next.Epoch, actual, expected)
+	}
+	if !bytes.Equal(m.RecordIDCheck, next.RecordIDCheck) {
+		return fmt.Errorf("map of epoch %d has record ID check %x, expected %x", next.Epoch, next.RecordIDCheck, m.RecordIDCheck)
+	}
+	return nil
+}
+
+// GetChange returns the IDs of the servers that join and leave the group of partition between
+// PreviousServers and Servers. Both are nil outside a change.
+func (m *Map) GetChange(partition uint32) (joining, leaving []string) {
+	previousGroup := m.GetPreviousGroup(partition)
+	if previousGroup == nil {
+		return nil, nil
+	}
+	for _, index := range m.GetGroup(partition) {
+		joining = append(joining, m.Servers[index].ID)
+	}
+	for _, index := range previousGroup {
+		id := m.PreviousServers[index].ID
+		if position := slices.Index(joining, id); position >= 0 {
+			joining = slices.Delete(joining, position, position+1)
+		} else {
+			leaving = append(leaving, id)
+		}
+	}
+	return joining, leaving
+}
+
+// CheckChange returns an error if any group differs from its previous group in more than one member.
+// A change that is confined to one site always passes. It computes every group.
+func (m *Map) CheckChange() error {
+	for partition := range uint32(m.PartitionCount) {
+		if joining, leaving := m.GetChange(partition); len(joining) > 1 {
+			return fmt.Errorf("partition %d replaces %v with %v, expected at most one new member in an epoch", partition, leaving, joining)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package pki
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"fmt"
+	"math/big"
+	"time"
+)
+
+const (
+	// DefaultValidity is the lifetime of a host's certificate.
+	DefaultValidity = 2 * 365 * 24 * time.Hour
+	// authorityValidityYears is long because the authority's key is the cluster's identity.
+	authorityValidityYears = 50
+)
+
+// extendedKeyUsages keeps a server's certificate from authenticating a TLS client.
+var extendedKeyUsages = map[Role][]x509.ExtKeyUsage{
+	RoleServer: {x509.ExtKeyUsageServerAuth},
+	RoleClient: {x509.ExtKeyUsageClientAuth},
+	RoleRepair: {x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
+	RoleAdmin:  {x509.ExtKeyUsageClientAuth},
+}
+
+// Authority is a cluster's certificate authority. Its key also signs the cluster map and
+// the revocation list, so a host's one trust anchor binds all three to the same cluster.
+type Authority struct {
+	certificate *x509.Certificate
+	key         ed25519.PrivateKey
+}
+
+// NewAuthority creates the authority of the cluster with the given ID.
+func NewAuthority(clusterID string) (*Authority, error) {
+	key, now := GenerateKey(), time.Now()
+	template := &x509.Certificate{
+		Subject:               pkix.Name{CommonName: clusterID},
+		NotBefore:             now.Add(-clockSkewAllowance),
+		NotAfter:              now.AddDate(authorityValidityYears, 0, 0),
+		KeyUsage:              x509.KeyUsageCertSign,
+		BasicConstraintsValid: true,
+		IsCA:                  true,
+		MaxPathLenZero:        true,
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("create the authority of cluster %q: %w", clusterID, err)
+	}
+	certificate, err := x509.ParseCertificate(der)
+	return &Authority{certificate: certificate, key: key}, err
+}
+
+// LoadAuthority reads an authority's certificate and private key.
+func LoadAuthority(caFile, keyFile string) (*Authority, error) {
+	certificate, err := loadFile(caFile, parseCertificate)
+	if err != nil {
+		return nil, err
+	}
+	key, err := LoadKey(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	if !key.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
+		return nil, fmt.Errorf("%s is not the private key of %s", keyFile, caFile)
+	}
+	return &Authority{certificate: certificate, key: key}, nil
+}
+
+// ClusterID returns the ID of the authority's cluster.
+func (a *Authority) ClusterID() string { return a.certificate.Subject.CommonName }
+
+// Key returns the key that signs certificates, maps and revocation lists.
+func (a *Authority) Key() ed25519.PrivateKey { return a.key }
+
+// PublicKey returns the public half of Key.
+func (a *Authority) PublicKey() ed25519.PublicKey { return a.certificate.PublicKey.(ed25519.PublicKey) }
+
+// CertificatePEM returns the trust anchor that every host needs.
+func (a *Authority) CertificatePEM() []byte {
+	return encodeBlock(certificateBlockType, a.certificate.Raw)
+}
+
+// Issue returns a PEM certificate for the ID, site and role of identity that expires validity after now.
+func (a *Authority) Issue(identity Identity, publicKey ed25519.PublicKey, now time.Time, validity time.Duration) ([]byte, error) {
+	if err := identity.Validate(); err != nil {
+		return nil, err
+	}
+	if limit := a.certificate.NotAfter; validity <= 0 || now.Add(validity).After(limit) {
+		return nil, fmt.Errorf("validity is %s, expected a positive duration that ends before %s", validity, limit.Format(time.DateOnly))
+	}
+	serial := make([]byte, 12)
+	rand.Read(serial)
+	serial[0] = serial[0]&0x3f | 0x40 // A constant length in DER and in hexadecimal.
+	template := &x509.Certificate{
+		SerialNumber: new(big.Int).SetBytes(serial),
+		Subject:      identity.getSubject(),
+		NotBefore:    now.Add(-clockSkewAllowance),
+		NotAfter:     now.Add(validity),
+		ExtKeyUsage:  extendedKeyUsages[identity.Role],
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, a.certificate, publicKey, a.key)
+	if err != nil {
+		return nil, fmt.Errorf("issue a certificate to %s %q: %w", identity.Role, identity.ID, err)
+	}
+	return encodeBlock(certificateBlockType, der), nil
+}
+
+// NewCredentials issues credentials that exist only in memory.
+func (a *Authority) NewCredentials(identity Identity) (*Credentials, error) {
+	key := GenerateKey()
+	certificatePEM, err := a.Issue(identity, key.Public().(ed25519.PublicKey), time.Now(), DefaultValidity)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := parseCertificate(certificatePEM)
+	if err != nil {
+		return nil, err
+	}
+	credentials := newCredentials(a.certificate)
+	return credentials, credentials.installKeyPair(certificate, key)
+}

@@ -1,0 +1,157 @@
+package pki
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	reloadInterval        = 2 * time.Second
+	expiryWarningInterval = 24 * time.Hour
+)
+
+// Credentials are a host's certificate, private key and trust anchor. They are safe for concurrent use.
+type Credentials struct {
+	authority *x509.Certificate
+	roots     *x509.CertPool
+
+	certificateFile, keyFile string // empty for credentials in memory
+
+	reloadMutex sync.Mutex
+	current     atomic.Pointer[keyPair]
+}
+
+// keyPair is immutable. TLS sessions belong to one keyPair, so none outlives a reload.
+type keyPair struct {
+	certificate tls.Certificate
+	identity    Identity
+	ticketKeys  *tls.Config // used only for its rotating session ticket keys
+}
+
+func newCredentials(authority *x509.Certificate) *Credentials {
+	roots := x509.NewCertPool()
+	roots.AddCert(authority)
+	return &Credentials{authority: authority, roots: roots}
+}
+
+// LoadCredentials reads three PEM files and checks that the certificate is valid, is signed by the authority and matches the key.
+func LoadCredentials(caFile, certificateFile, keyFile string) (*Credentials, error) {
+	authority, err := loadFile(caFile, parseCertificate)
+	if err != nil {
+		return nil, err
+	}
+	credentials := newCredentials(authority)
+	credentials.certificateFile, credentials.keyFile = certificateFile, keyFile
+	if _, err := credentials.Reload(); err != nil {
+		return nil, err
+	}
+	return credentials, nil
+}
+
+// Identity returns the identity in the current certificate.
+func (c *Credentials) Identity() Identity { return c.current.Load().identity }
+
+// ClusterID returns the cluster ID in the authority's certificate.
+func (c *Credentials) ClusterID() string { return c.authority.Subject.CommonName }
+
+// AuthorityKey returns the key that verifies the cluster's maps and revocation lists.
+func (c *Credentials) AuthorityKey() ed25519.PublicKey {
+	return c.authority.PublicKey.(ed25519.PublicKey)
+}
+
+// Reload reads the certificate and key files again and reports whether the certificate changed.
+// Later handshakes use the new certificate. After an error the previous one stays in use.
+func (c *Credentials) Reload() (bool, error) {
+	if c.certificateFile == "" {
+		return false, nil
+	}
+	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
+	certificate, err := loadFile(c.certificateFile, parseCertificate)
+	if err != nil {
+		return false, err
+	}
+	if previous := c.current.Load(); previous != nil && previous.certificate.Leaf.Equal(certificate) {
+		return false, nil
+	}
+	key, err := LoadKey(c.keyFile)
+	if err != nil {
+		return false, err
+	}
+	if err := c.installKeyPair(certificate, key); err != nil {
+		return false, fmt.Errorf("%s: %w", c.certificateFile, err)
+	}
+	return true, nil
+}
+
+func (c *Credentials) installKeyPair(certificate *x509.Certificate, key ed25519.PrivateKey) error {
+	identity, err := getIdentity(certificate)
+	if err != nil {
+		return err
+	}
+	if err := identity.CheckValidity(time.Now()); err != nil {
+		return err
+	}
+	if err := c.verifyChain(certificate, x509.ExtKeyUsageAny); err != nil {
+		return err
+	}
+	if !key.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
+		return errors.New("certificate does not match the private key " + c.keyFile)
+	}
+	if previous := c.current.Load(); previous != nil && (previous.identity.ID != identity.ID || previous.identity.Role != identity.Role) {
+		return fmt.Errorf("certificate is for %s %q, expected %s %q", identity.Role, identity.ID, previous.identity.Role, previous.identity.ID)
+	}
+	c.current.Store(&keyPair{
+		certificate: tls.Certificate{Certificate: [][]byte{certificate.Raw}, PrivateKey: key, Leaf: certificate},
+		identity:    identity,
+		ticketKeys:  &tls.Config{},
+	})
+	return nil
+}
+
+func (c *Credentials) verifyChain(certificate *x509.Certificate, usage x509.ExtKeyUsage) error {
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+		return fmt.Errorf("certificate is not valid in cluster %q: %w", c.ClusterID(), err)
+	}
+	return nil
+}
+
+// WatchFiles calls Reload periodically until ctx ends. It logs each new certificate, each
+// distinct failure, and a daily warning from ExpiryWarningPeriod before the expiry.
+func (c *Credentials) WatchFiles(ctx context.Context, logger *slog.Logger) {
+	ticker := time.NewTicker(reloadInterval)
+	defer ticker.Stop()
+	var lastFailure string
+	var warnedAt time.Time
+	for {
+		changed, err := c.Reload()
+		identity := c.Identity()
+		switch {
+		case err == nil:
+			lastFailure = ""
+		case err.Error() != lastFailure:
+			lastFailure = err.Error()
+			logger.Error("certificate reload failed; the previous certificate stays in use", "error", err)
+		}
+		if changed {
+			logger.Info("certificate reloaded", "serial", identity.Serial, "not_after", identity.NotAfter)
+		}
+		if now := time.Now(); identity.ExpiresSoon(now) && now.Sub(warnedAt) >= expiryWarningInterval {
+			warnedAt = now
+			logger.Warn("certificate expires soon; run maskstore cert renew", "id", identity.ID, "not_after", identity.NotAfter)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// ErrRevoked is wrapped by a handshake error if the peer's certificate is revoked.
+var ErrRevoked = errors.New("certificate is revoked")
+
+// curvePreferences omits the hybrid post-quantum exchange, which doubles the cost of a resumed
+// handshake. Values are already encrypted under a symmetric key. See journal/tls-handshake.md.
+var curvePreferences = []tls.CurveID{tls.X25519}
+
+// NewServerTLSConfig returns a configuration that accepts the client, repair and admin roles.
+// Every check also runs on a resumed session. isRevoked may be nil. The caller sets NextProtos.
+func (c *Credentials) NewServerTLSConfig(isRevoked func(Identity) bool) *tls.Config {
+	return &tls.Config{
+		MinVersion:       tls.VersionTLS13,
+		CurvePreferences: curvePreferences,
+		// VerifyConnection verifies the chain, so that no connection retains one.
+		ClientAuth: tls.RequireAnyClientCert,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return &c.current.Load().certificate, nil
+		},
+		WrapSession: func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+			return c.current.Load().ticketKeys.EncryptTicket(state, session)
+		},
+		UnwrapSession: func(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
+			return c.current.Load().ticketKeys.DecryptTicket(ticket, state)
+		},
+		VerifyConnection: func(state tls.ConnectionState) error {
+			peer, err := c.verifyPeer(state, x509.ExtKeyUsageClientAuth, isRevoked)
+			if err == nil && peer.Role == RoleServer {
+				return fmt.Errorf("peer %q has role server, expected client, repair or admin", peer.ID)
+			}
+			return err
+		},
+	}
+}
+
+// NewClientTLSConfig returns a configuration that accepts only the peer with peerID and peerRole,
+// at any address. It holds that peer's session, so use one configuration for all connections to
+// the peer. isRevoked may be nil. The caller sets NextProtos.
+func (c *Credentials) NewClientTLSConfig(peerID string, peerRole Role, isRevoked func(Identity) bool) *tls.Config {
+	return &tls.Config{
+		MinVersion:       tls.VersionTLS13,
+		CurvePreferences: curvePreferences,
+		// This disables the host name check. VerifyConnection verifies the chain and the identity.
+		InsecureSkipVerify: true,
+		ClientSessionCache: &sessionCache{credentials: c},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &c.current.Load().certificate, nil
+		},
+		VerifyConnection: func(state tls.ConnectionState) error {
+			peer, err := c.verifyPeer(state, x509.ExtKeyUsageServerAuth, isRevoked)
+			if err == nil && (peer.ID != peerID || peer.Role != peerRole) {
+				return fmt.Errorf("peer is %s %q, expected %s %q", peer.Role, peer.ID, peerRole, peerID)
+			}
+			return err
+		},
+	}
+}
+
+func (c *Credentials) verifyPeer(state tls.ConnectionState, usage x509.ExtKeyUsage, isRevoked func(Identity) bool) (Identity, error) {
+	// A connection retains every certificate that it received.
+	if count := len(state.PeerCertificates); count != 1 {
+		return Identity{}, fmt.Errorf("peer presented %d certificates, expected 1", count)
+	}
+	// A resumed session's certificate comes from this process's own ticket or cache, and was verified before.
+	if !state.DidResume {
+		if err := c.verifyChain(state.PeerCertificates[0], usage); err != nil {
+			return Identity{}, err
+		}
+	}
+	peer, err := GetPeerIdentity(state)
+	if err != nil {
+		return Identity{}, err
+	}
+	if isRevoked != nil && isRevoked(peer) {
+		return Identity{}, fmt.Errorf("%w: %s %q, serial %s", ErrRevoked, peer.Role, peer.ID, peer.Serial)
+	}
+	return peer, peer.CheckValidity(time.Now())
+}
+
+// sessionCache holds the latest session with one peer. A resumed session presents the certificate
+// of its first handshake, so a reload of the credentials discards it.
+type sessionCache struct {
+	credentials *Credentials
+	dialedWith  atomic.Pointer[keyPair] // the key pair at the start of the latest handshake
+	session     atomic.Pointer[tls.ClientSessionState]
+}
+
+func (s *sessionCache) Get(string) (*tls.ClientSessionState, bool) {
+	if current := s.credentials.current.Load(); s.dialedWith.Swap(current) != current {
+		s.session.Store(nil)
+	}
+	session := s.session.Load()
+	return session, session != nil
+}
+
+func (s *sessionCache) Put(_ string, session *tls.ClientSessionState) { s.session.Store(session) }
