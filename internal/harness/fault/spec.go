@@ -1,0 +1,104 @@
+// Package fault schedules and injects faults into a running cluster.
+package fault
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/harness/load"
+)
+
+// The kinds of fault. docs/harness.md describes each.
+const (
+	Lie         = "lie"
+	Kill        = "kill"
+	Pause       = "pause"
+	Cut         = "cut"
+	CutRequests = "cut-requests"
+	CutReplies  = "cut-replies"
+	SlowLink    = "slow-link"
+	Rollback    = "rollback"
+	Wipe        = "wipe"
+	WriterCrash = "writer-crash"
+	Mark        = "mark" // injects nothing: marks a fault that something else causes
+)
+
+// The values of Spec.Target.
+const (
+	targetAll          = "all"
+	targetRandomServer = "random-server"
+	targetRandomSite   = "random-site"
+)
+
+var injectedKinds = []string{Lie, Kill, Pause, Cut, CutRequests, CutReplies, SlowLink, Rollback, Wipe, WriterCrash}
+
+// Spec is a timed fault. Times are relative to the start of the run, warm-up included.
+type Spec struct {
+	Kind     string        `toml:"kind"`
+	Label    string        `toml:"label"`
+	At       load.Duration `toml:"at"`
+	Duration load.Duration `toml:"duration"` // 0: until the run and its read-back have ended
+	Every    load.Duration `toml:"every"`
+
+	Servers []int  `toml:"servers"` // indexes into the map's servers
+	Sites   []int  `toml:"sites"`   // indexes into the sorted site names
+	Target  string `toml:"target"`
+
+	Behavior          string        `toml:"behavior"`
+	Delay             load.Duration `toml:"delay"`
+	MegabitsPerSecond float64       `toml:"megabits_per_second"`
+}
+
+// Normalize fills in the defaults and validates the fields that do not depend on the cluster.
+func (s *Spec) Normalize() error {
+	errs := []error{load.CheckChoice("kind", s.Kind, append(slices.Clone(injectedKinds), Mark)...)}
+	switch s.Kind {
+	case Lie:
+		s.Behavior = cmp.Or(s.Behavior, "forge")
+	case SlowLink:
+		s.Delay.Duration = cmp.Or(s.Delay.Duration, 200*time.Millisecond)
+		errs = append(errs, load.CheckRange("megabits_per_second", s.MegabitsPerSecond, 0, 1e6))
+	case WriterCrash:
+		s.Duration.Duration = cmp.Or(s.Duration.Duration, writerCrashDelay)
+	case Rollback, Wipe:
+		errs = append(errs, load.CheckRange("duration", s.Duration.Duration, time.Millisecond, 24*time.Hour))
+	}
+	if s.Every.Duration > 0 {
+		errs = append(errs, load.CheckRange("duration (at most every)", s.Duration.Duration, time.Millisecond, s.Every.Duration))
+	}
+	if s.Target != "" {
+		errs = append(errs, load.CheckChoice("target", s.Target, targetAll, targetRandomServer, targetRandomSite))
+	} else if len(s.Servers)+len(s.Sites) == 0 && s.Kind != WriterCrash && s.Kind != Mark {
+		errs = append(errs, fmt.Errorf("kind %q has no target, expected servers, sites or target", s.Kind))
+	}
+	return errors.Join(errs...)
+}
+
+// RandomSpec draws faults at random. Each of Concurrency sequences affects one site at a
+// time, and starts its next fault only when that site's servers are active again.
+type RandomSpec struct {
+	Concurrency int           `toml:"concurrency"`
+	Kinds       []string      `toml:"kinds"`
+	MeanGap     load.Duration `toml:"mean_gap"`
+	MaxDuration load.Duration `toml:"max_duration"`
+}
+
+// Normalize fills in the defaults and validates the fields.
+func (s *RandomSpec) Normalize() error {
+	if len(s.Kinds) == 0 {
+		s.Kinds = injectedKinds
+	}
+	s.MeanGap.Duration = cmp.Or(s.MeanGap.Duration, 2*time.Second)
+	s.MaxDuration.Duration = cmp.Or(s.MaxDuration.Duration, 10*time.Second)
+	errs := []error{load.CheckRange("concurrency", s.Concurrency, 0, 1000)}
+	for _, kind := range s.Kinds {
+		errs = append(errs, load.CheckChoice("kinds", kind, injectedKinds...))
+	}
+	return errors.Join(errs...)
+}
+
+// writerCrashDelay is how long the write of a WriterCrash runs before its client is stopped.
+const writerCrashDelay = 300 * time.Millisecond

@@ -1,0 +1,136 @@
+// Package report checks a recorded run and summarizes it as text, JSON and a plot.
+package report
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"pickett.example/maskstore/internal/harness/history"
+	"pickett.example/maskstore/internal/harness/load"
+	"pickett.example/maskstore/internal/harness/usage"
+)
+
+// FormatVersion is the version of the JSON report.
+const FormatVersion = 1
+
+// CheckTimeout is the time after which the history check, and so the run, fails.
+const CheckTimeout = 10 * time.Minute
+
+// Mark is a fault on the time axis. Times are relative to the start of the run, warm-up included.
+type Mark struct {
+	Label      string
+	Start, End time.Duration
+}
+
+// Input is what Build needs. Name, Plan and Recording are required.
+type Input struct {
+	Name      string
+	Plan      *load.Plan
+	Recording load.Recording
+	Marks     []Mark
+	// HasFaultyMember reports whether a server of the operation's group was faulty during it.
+	HasFaultyMember func(*history.Operation) bool
+	// GetRoundTripLimit returns the lowest latency that the network allows for a read.
+	GetRoundTripLimit func(*history.Operation) time.Duration
+}
+
+// Report summarizes one run. Except for Check, Series and TotalFailureCount, it covers
+// the operations that arrived in the measured window.
+type Report struct {
+	FormatVersion       int     `json:"format_version"`
+	Name                string  `json:"name"`
+	WarmupSeconds       float64 `json:"warmup_seconds"`
+	Seconds             float64 `json:"seconds"`
+	ClientCount         int     `json:"client_count"`
+	OperationsPerSecond float64 `json:"operations_per_second"` // successful ones that ended in the window
+	WritesPerSecond     float64 `json:"writes_per_second"`
+
+	Overall      Latencies   `json:"overall"`
+	Subsets      []Latencies `json:"subsets"` // hot records, groups with a faulty member, each workload
+	DispatchLag  Percentiles `json:"dispatch_lag"`
+	NetworkLimit Percentiles `json:"network_limit,omitzero"` // of GetRoundTripLimit over the reads
+
+	ReadRounds        Rounds         `json:"read_rounds"`
+	HandshakeShare    float64        `json:"handshake_share"`
+	Writers           Fairness       `json:"writers"`
+	Failures          map[string]int `json:"failures"`
+	TotalFailureCount int            `json:"total_failure_count"` // warm-up included
+	ErrorSamples      []string       `json:"error_samples,omitempty"`
+
+	Usage                       []usage.Group `json:"usage"`
+	CPUMicrosecondsPerOperation float64       `json:"cpu_us_per_operation"`
+
+	Series []Second            `json:"series"`
+	Faults []FaultImpact       `json:"faults,omitempty"`
+	Check  history.CheckResult `json:"check"`
+
+	Notes    []string `json:"notes,omitempty"`    // further observations, printed as they are
+	Problems []string `json:"problems,omitempty"` // why the run failed; empty if it passed
+}
+
+// Build checks the history and computes the report.
+func Build(ctx context.Context, input Input) *Report {
+	plan := input.Plan
+	report := &Report{
+		FormatVersion: FormatVersion, Name: input.Name, ClientCount: plan.CountClients(),
+		WarmupSeconds: plan.Warmup.Seconds(), Seconds: plan.Duration.Seconds(),
+		Usage: usage.Merge(input.Recording.Usage), ErrorSamples: input.Recording.ErrorSamples,
+	}
+	ctx, cancel := context.WithTimeout(ctx, CheckTimeout)
+	defer cancel()
+	var tasks sync.WaitGroup
+	tasks.Go(func() { report.Check = history.Check(ctx, input.Recording.Operations, plan.MayBeInitial) })
+	tasks.Go(func() { report.addCounts(&input) })
+	tasks.Go(func() { report.addLatencies(&input) })
+	tasks.Go(func() { report.addSeries(&input) })
+	tasks.Wait()
+
+	if report.Check.TimedOut {
+		report.AddProblem("the history check did not finish within %v", CheckTimeout)
+	}
+	for _, violation := range report.Check.Violations {
+		report.AddProblem("not linearizable: %s", violation)
+	}
+	if report.OperationsPerSecond == 0 {
+		report.AddProblem("no operation succeeded in the measured window")
+	}
+	return report
+}
+
+// AddProblem marks the run as failed.
+func (r *Report) AddProblem(format string, arguments ...any) {
+	r.Problems = append(r.Problems, fmt.Sprintf(format, arguments...))
+}
+
+// AddNote adds an observation.
+func (r *Report) AddNote(format string, arguments ...any) {
+	r.Notes = append(r.Notes, fmt.Sprintf(format, arguments...))
+}
+
+// isLoad reports whether operation belongs to a workload, unlike the read-back and injected writes.
+func (i *Input) isLoad(operation *history.Operation) bool {
+	return int(operation.Workload) < len(i.Plan.Workloads)
+}
+
+func (i *Input) isInWindow(at time.Duration) bool {
+	return at >= i.Plan.Warmup.Duration && at < i.Plan.GetEnd()
+}
+
+// measuredOperations iterates over the operations that arrived in the measured window.
+func (i *Input) measuredOperations(yield func(*history.Operation) bool) {
+	for operation := range i.Recording.Operations.All {
+		if i.isLoad(operation) && i.isInWindow(operation.Scheduled) && !yield(operation) {
+			return
+		}
+	}
+}
+
+// getLatency counts a failed operation as its timeout.
+func (i *Input) getLatency(operation *history.Operation) time.Duration {
+	if operation.Outcome != history.Succeeded {
+		return max(operation.Return-operation.Scheduled, i.Plan.Timeout.Duration)
+	}
+	return operation.Return - operation.Scheduled
+}

@@ -1,0 +1,98 @@
+// Package scenario reads scenario files: a cluster, a load, faults and the expected result.
+package scenario
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"pickett.example/maskstore/internal/harness/fault"
+	"pickett.example/maskstore/internal/harness/load"
+)
+
+// Scenario is a scenario file. docs/harness.md documents the fields.
+type Scenario struct {
+	Name string `toml:"name"`
+	load.Plan
+	Cluster      Cluster          `toml:"cluster"`
+	Network      Network          `toml:"network"`
+	Faults       []fault.Spec     `toml:"faults"`
+	RandomFaults fault.RandomSpec `toml:"random_faults"`
+	Expect       Expectations     `toml:"expect"`
+}
+
+// Cluster describes the cluster to start. Zero values select the defaults of `maskstore dev`.
+type Cluster struct {
+	ServerCount    int  `toml:"servers"`
+	SiteCount      int  `toml:"sites"`
+	Faults         *int `toml:"faults"`
+	GroupSize      int  `toml:"group_size"`
+	PartitionCount int  `toml:"partitions"`
+}
+
+// Network gives each pair of client and site a fixed round trip, uniform in a range.
+type Network struct {
+	MinRoundTrip load.Duration `toml:"min_round_trip"`
+	MaxRoundTrip load.Duration `toml:"max_round_trip"`
+}
+
+// Expectations are conditions for a run to pass, besides a linearizable history. A zero limit is not checked.
+type Expectations struct {
+	AllowFailures     bool          `toml:"allow_failures"`
+	MinOperationCount int           `toml:"min_operations"`
+	MaxReadRoundsP99  int           `toml:"max_read_rounds_p99"`
+	ActiveWithin      load.Duration `toml:"active_within"`
+	LiarsNamedWithin  load.Duration `toml:"liars_named_within"`
+}
+
+// Load reads a scenario file, applies overrides of the form "path=value" and validates the result.
+func Load(path string, overrides []string) (*Scenario, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	scenario, err := parse(bytes.TrimPrefix(text, []byte("\ufeff")), overrides)
+	if err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", path, err)
+	}
+	scenario.Name = cmp.Or(scenario.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
+	return scenario, nil
+}
+
+func parse(text []byte, overrides []string) (*Scenario, error) {
+	text, err := applyOverrides(text, overrides)
+	scenario := &Scenario{}
+	if err == nil {
+		err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(scenario)
+	}
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return nil, fmt.Errorf("unknown setting %s", strings.Join(unknown.Errors[0].Key(), "."))
+	} else if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		return nil, fmt.Errorf("%w\n%s", err, invalid.String())
+	} else if err != nil {
+		return nil, err
+	}
+	return scenario, scenario.normalize()
+}
+
+func (s *Scenario) normalize() error {
+	errs := []error{
+		s.Normalize(),
+		load.CheckRange("network.min_round_trip", s.Network.MinRoundTrip.Duration, 0, s.Network.MaxRoundTrip.Duration),
+	}
+	if err := s.RandomFaults.Normalize(); err != nil {
+		errs = append(errs, fmt.Errorf("random_faults: %w", err))
+	}
+	for index := range s.Faults {
+		if err := s.Faults[index].Normalize(); err != nil {
+			errs = append(errs, fmt.Errorf("faults.%d: %w", index, err))
+		}
+	}
+	return errors.Join(errs...)
+}

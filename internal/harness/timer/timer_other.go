@@ -1,0 +1,10 @@
+//go:build !linux
+
+package timer
+
+import (
+	"errors"
+	"time"
+)
+
+func sleep(time.Duration) error { return errors.ErrUnsupported }
