@@ -1,0 +1,164 @@
+package repair
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// The default poll interval grows with the cluster, so that an agent sends
+// at most 1,000 Status requests a second up to 1,000 servers.
+const (
+	pollIntervalPerServer = time.Millisecond
+	minPollInterval       = 200 * time.Millisecond
+	maxPollInterval       = time.Second
+
+	defaultAntiEntropyInterval = 10 * time.Second
+)
+
+// Options configure an Agent. A zero field selects its default. No option affects safety.
+type Options struct {
+	Logger *slog.Logger
+	// PollInterval is the time between two Status requests to one server.
+	PollInterval time.Duration
+	// AntiEntropyInterval is the time between two comparisons of every partition.
+	AntiEntropyInterval time.Duration
+	// PageSize is the number of records in one List reply.
+	PageSize int
+}
+
+// Agent catches up every server that is not active, repairs active ones, and names those that lie.
+// It keeps no durable state, and several agents work without coordination.
+type Agent struct {
+	*Session
+	options   Options
+	logger    *slog.Logger
+	watches   map[string]*watch // by server ID; never iterated
+	openRound *summaryRound
+	pace      pacer // of anti-entropy
+
+	activatedPartitionCount uint64
+}
+
+// watch is the agent's state for one server.
+type watch struct {
+	isRunning bool
+	status    *wire.ServerStatus // nil if the last poll failed
+	catchUp   *catchUp
+
+	isRepairing bool
+	evidence    evidence
+}
+
+// NewAgent returns an agent that does nothing until Run.
+func NewAgent(env Environment, options Options) *Agent {
+	options.AntiEntropyInterval = cmp.Or(options.AntiEntropyInterval, defaultAntiEntropyInterval)
+	session := NewSession(env)
+	session.pageSize = min(cmp.Or(options.PageSize, defaultPageSize), wire.MaxListEntryCount)
+	return &Agent{
+		Session: session,
+		options: options,
+		logger:  cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		watches: map[string]*watch{},
+		pace:    pacer{interval: time.Second / antiEntropyRate},
+	}
+}
+
+// Run is the agent's main task. It returns when the environment stops.
+func (a *Agent) Run() {
+	a.env.Go(a.runAntiEntropy)
+	var watchedMap *cluster.Map
+	for a.env.Err() == nil {
+		if clusterMap := a.env.Store().Map(); clusterMap != watchedMap {
+			watchedMap = clusterMap
+			for _, server := range GetServers(clusterMap) {
+				if watch := a.getWatch(server.ID); !watch.isRunning {
+					watch.isRunning = true
+					a.env.Go(func() { a.watchServer(server.ID, watch) })
+				}
+			}
+		}
+		Sleep(a.env, a.getPollInterval())
+	}
+}
+
+func (a *Agent) getWatch(serverID string) *watch {
+	if a.watches[serverID] == nil {
+		a.watches[serverID] = &watch{}
+	}
+	return a.watches[serverID]
+}
+
+func (a *Agent) getPollInterval() time.Duration {
+	scaled := pollIntervalPerServer * time.Duration(len(a.env.Store().Map().Servers))
+	return cmp.Or(a.options.PollInterval, min(max(scaled, minPollInterval), maxPollInterval))
+}
+
+// watchServer polls one server for as long as the map names it. Each server has
+// its own tasks, so a silent or lying one delays no other.
+func (a *Agent) watchServer(serverID string, watch *watch) {
+	for a.env.Err() == nil {
+		server, ok := findServer(a.env.Store().Map(), serverID)
+		if !ok {
+			break
+		}
+		reply, err := a.pollServer(server)
+		if err == nil {
+			watch.status = &reply.Control.Server
+			a.updateCatchUp(watch, server, reply)
+		} else {
+			if watch.status != nil && a.env.Err() == nil {
+				a.logger.Warn("server is unreachable", "server", serverID, "error", err)
+			}
+			watch.status = nil
+		}
+		Sleep(a.env, addJitter(a.env, a.getPollInterval()))
+	}
+	watch.cancelCatchUp()
+	watch.isRunning, watch.status = false, nil
+}
+
+// updateCatchUp starts, keeps or cancels the server's catch-up, according to its Status reply.
+func (a *Agent) updateCatchUp(watch *watch, server cluster.Server, reply *wire.Reply) {
+	clusterMap, status := a.env.Store().Map(), &reply.Control.Server
+	index, isMember := clusterMap.FindServer(server.ID)
+	switch current := watch.catchUp; {
+	case reply.Map != clusterMap.ID() || !isMember:
+		watch.cancelCatchUp()
+	case status.RecoveringCount == 0 && status.IncompleteCount == 0 && status.UndecidedCount == 0:
+		if current != nil {
+			a.logger.Info("server is active", "server", server.ID, "records", status.RecordCount)
+		}
+		watch.cancelCatchUp()
+	case current == nil || current.bootID != reply.Control.BootID || current.clusterMap != clusterMap:
+		if current == nil {
+			a.logger.Info("catch-up starts", "server", server.ID, "epoch", clusterMap.Epoch,
+				"recovering_partitions", status.RecoveringCount, "incomplete_partitions", status.IncompleteCount)
+		}
+		watch.cancelCatchUp()
+		watch.catchUp = &catchUp{agent: a, clusterMap: clusterMap, target: clusterMap.Servers[index], bootID: reply.Control.BootID}
+		a.env.Go(watch.catchUp.run)
+	}
+}
+
+func (w *watch) cancelCatchUp() {
+	if w.catchUp != nil {
+		w.catchUp.isCanceled, w.catchUp = true, nil
+	}
+}
+
+// findServer looks in the current membership first, and then in the previous one.
+func findServer(clusterMap *cluster.Map, serverID string) (cluster.Server, bool) {
+	if index, ok := clusterMap.FindServer(serverID); ok {
+		return clusterMap.Servers[index], true
+	}
+	for _, server := range clusterMap.PreviousServers {
+		if server.ID == serverID {
+			return server, true
+		}
+	}
+	return cluster.Server{}, false
+}

@@ -1,0 +1,90 @@
+package repair
+
+import (
+	"errors"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/wire"
+)
+
+const (
+	// antiEntropyRate bounds the partitions listed plus the records copied, per second and agent.
+	antiEntropyRate = 1000
+	// sweepBatchSize is the number of partitions that one summarize call of a sweep covers.
+	sweepBatchSize = 4096
+	// maxRepairScanCount bounds the concurrent scans for one active server.
+	maxRepairScanCount = 8
+	// maxIdleScanCount consecutive scans without a missed record end a repair: the server's summaries are wrong.
+	maxIdleScanCount = 32
+)
+
+var errNoProgress = errors.New("the summaries differ but the listings do not")
+
+// runAntiEntropy compares every partition once per interval.
+func (a *Agent) runAntiEntropy() {
+	for Sleep(a.env, addJitter(a.env, a.options.AntiEntropyInterval)); a.env.Err() == nil; {
+		a.sweepPartitions(a.env.Store().Map())
+		Sleep(a.env, addJitter(a.env, a.options.AntiEntropyInterval))
+	}
+}
+
+// sweepPartitions starts a repair of each active server whose summaries differ from their groups', and samples reads.
+func (a *Agent) sweepPartitions(clusterMap *cluster.Map) {
+	differing := make([][]uint32, len(clusterMap.Servers)) // partitions, by server
+	var populated []uint32
+	for first := 0; first < clusterMap.PartitionCount && a.env.Err() == nil; first += sweepBatchSize {
+		partitions := make([]uint32, min(sweepBatchSize, clusterMap.PartitionCount-first))
+		for index := range partitions {
+			partitions[index] = uint32(first + index)
+		}
+		for index, row := range a.summarize(clusterMap, partitions) {
+			partition := partitions[index]
+			for member, server := range clusterMap.GetGroup(partition) {
+				if row.isOutvoted(member, clusterMap.Thresholds()) {
+					differing[server] = append(differing[server], partition)
+				}
+			}
+			if row.countPopulated() > clusterMap.Faults {
+				populated = append(populated, partition)
+			}
+		}
+	}
+	for index, server := range clusterMap.Servers {
+		if watch := a.getWatch(server.ID); len(differing[index]) > 0 && !watch.isRepairing {
+			watch.isRepairing = true
+			a.env.Go(func() {
+				if err := a.repairServer(clusterMap, server, differing[index]); err != nil {
+					a.logger.Debug("anti-entropy ended early", "server", server.ID, "error", err)
+				}
+				watch.isRepairing = false
+			})
+		}
+	}
+	a.sampleServers(clusterMap, populated)
+}
+
+// repairServer copies the records that an active server missed. It stops at the
+// first sign that copying has no effect, so a lying server costs little.
+func (a *Agent) repairServer(clusterMap *cluster.Map, server cluster.Server, partitions []uint32) error {
+	copier := a.newCopier(clusterMap, server)
+	defer copier.close()
+	copyCount, idleScanCount := 0, 0
+	afterCopy := func(record wire.RecordID, version wire.Version) error {
+		idleScanCount = 0
+		if copyCount++; copyCount&(copyCount-1) != 0 {
+			return nil
+		}
+		return a.verifyStore(clusterMap, server, record, version)
+	}
+	slots := &semaphore{env: a.env, getLimit: func() int { return min(maxRepairScanCount, copier.scanSlots.getLimit()) }}
+	return runEach(slots, rotateRandomly(a.env, partitions), func(partition uint32) error {
+		a.pace.wait(a.env)
+		if err := copier.copyMissedRecords(partition, &a.pace, afterCopy); errors.Is(err, errTargetFailed) {
+			return err
+		}
+		if idleScanCount++; idleScanCount > maxIdleScanCount {
+			return errNoProgress
+		}
+		return nil
+	})
+}

@@ -1,0 +1,101 @@
+package repair
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/quorum"
+)
+
+const (
+	// catchUpDelay outlasts every acknowledgement that a client may still count. The margin covers clock rate error.
+	catchUpDelay = quorum.AckWindow + quorum.AckWindow/10
+	// activeSourceTimeout is how long active sources get to decide before recovering ones count too.
+	activeSourceTimeout = time.Second
+
+	minRetryDelay = activeSourceTimeout / 2
+	maxRetryDelay = 10 * time.Second
+)
+
+var errCanceled = errors.New("catch-up was canceled")
+
+// catchUp activates one target under one boot ID and one map. The server ignores its
+// Activate requests once either has changed, and the agent then cancels it and starts another.
+type catchUp struct {
+	agent      *Agent
+	clusterMap *cluster.Map
+	target     cluster.Server
+	bootID     uint64
+	isCanceled bool
+
+	unfenced   []uint32      // joined partitions whose previous group may still answer under the old map
+	fallbackAt time.Duration // when recovering sources begin to count
+}
+
+// run retries until it is canceled. The caller has already received bootID from the target.
+func (c *catchUp) run() {
+	env := c.agent.env
+	readyAt := env.Now() + catchUpDelay
+	c.unfenced = GetJoinedPartitions(c.clusterMap, c.target.ID)
+	for attempt := 0; !c.isCanceled && env.Err() == nil; attempt++ {
+		if c.fenceJoinedPartitions() {
+			readyAt = max(readyAt, env.Now()+catchUpDelay)
+		}
+		if Sleep(env, readyAt-env.Now()); c.isCanceled {
+			return
+		}
+		startedAt := env.Now()
+		if attempt == 0 {
+			c.fallbackAt = startedAt + activeSourceTimeout
+		}
+		if err := c.runPass(); err != nil && !c.isCanceled && env.Err() == nil && attempt&(attempt-1) == 0 {
+			c.agent.logger.Warn("catch-up is incomplete and will be retried", "server", c.target.ID, "attempt", attempt+1, "error", err)
+		}
+		readyAt = env.Now() + getRetryDelay(attempt, env.Now()-startedAt)
+	}
+}
+
+// getRetryDelay grows with the duration of a pass, which bounds the cost of a target that only pretends to recover.
+func getRetryDelay(attempt int, passDuration time.Duration) time.Duration {
+	if attempt < 4 {
+		return minRetryDelay
+	}
+	return min(max(2*minRetryDelay, passDuration), maxRetryDelay)
+}
+
+// fenceJoinedPartitions reports whether it removed any partition from unfenced.
+func (c *catchUp) fenceJoinedPartitions() bool {
+	if len(c.unfenced) == 0 {
+		return false
+	}
+	fenced := c.agent.FencePreviousEpoch(c.clusterMap, c.unfenced)
+	c.unfenced = subtractPartitions(c.unfenced, fenced)
+	return len(fenced) > 0
+}
+
+// subtractPartitions returns the elements of partitions that the ascending list removed does not contain.
+func subtractPartitions(partitions, removed []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(partitions), func(partition uint32) bool {
+		_, isRemoved := slices.BinarySearch(removed, partition)
+		return isRemoved
+	})
+}
+
+// runPass tries once to activate every partition and undecided record of the target.
+func (c *catchUp) runPass() error {
+	isFallbackDue := c.agent.env.Now() >= c.fallbackAt
+	partitions := subtractPartitions(c.clusterMap.GetPartitionsOf(c.target.ID), c.unfenced)
+	partitions, err := c.agent.FindInactivePartitions(c.clusterMap, c.target, partitions)
+	if err != nil || len(partitions) == 0 {
+		return err
+	}
+	rows := c.agent.summarizeShared(c.clusterMap, partitions)
+	pass := newCatchUpPass(c)
+	defer pass.close()
+	for index, row := range rows {
+		pass.compareSummaries(partitions[index], row, isFallbackDue)
+	}
+	return pass.runScans()
+}

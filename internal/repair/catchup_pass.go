@@ -1,0 +1,194 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/register"
+	"pickett.example/maskstore/internal/wire"
+)
+
+const (
+	// After decisionTimeout a record is left undecided, so that it does not block its partition.
+	decisionTimeout = 2 * time.Second
+	// activationInterval is the least time between two Activate requests, each of which may cost an fsync.
+	activationInterval = 50 * time.Millisecond
+	// maxUndecidedCount bounds the undecided records of a partition. With more, its sources have failed.
+	maxUndecidedCount = wire.MaxListEntryCount
+)
+
+var errUndecided = errors.New("the record is undecided")
+
+// catchUpPass is one attempt of a catchUp.
+type catchUpPass struct {
+	*copier
+	catchUp *catchUp
+	scans   []*scan
+	err     error // the first failure that did not end the pass
+	// needsRecoveringSources is set once they have decided a record that the active sources did not.
+	needsRecoveringSources bool
+
+	queued       []uint32 // partitions that are current and wait for an Activate
+	isActivating bool
+}
+
+func newCatchUpPass(catchUp *catchUp) *catchUpPass {
+	return &catchUpPass{copier: catchUp.agent.newCopier(catchUp.clusterMap, catchUp.target), catchUp: catchUp}
+}
+
+// compareSummaries activates partition if its summary equals that of enough sources, and otherwise schedules a scan.
+func (p *catchUpPass) compareSummaries(partition uint32, row summaryRow, isFallbackDue bool) {
+	isTarget := func(server uint16) bool { return p.clusterMap.Servers[server].ID == p.target.ID }
+	own := row[slices.IndexFunc(p.clusterMap.GetGroup(partition), isTarget)]
+	if own == nil {
+		p.recordFailure(errTargetFailed)
+		return
+	}
+	equal, replied := row.compareWith(own)
+	rule := sourceRule{Thresholds: p.clusterMap.Thresholds()}
+	// If every member has answered and too few are active, waiting for active sources would add no reply.
+	rule.allowsRecovering = isFallbackDue || !slices.Contains(row, nil) && replied.activeCount < rule.Exclusion
+	switch {
+	case own.State == wire.StateActive && own.UndecidedCount == 0:
+	case own.State != wire.StateActive && rule.isEnough(equal):
+		p.queueActivation(partition)
+	case rule.isEnough(replied):
+		scan := p.newScan(p.clusterMap, partition, &p.target)
+		scan.rule = rule
+		p.scans = append(p.scans, scan)
+	default:
+		p.recordFailure(errTooFewSources)
+	}
+}
+
+func (p *catchUpPass) recordFailure(err error) {
+	if p.err == nil {
+		p.err = err
+	}
+}
+
+func (p *catchUpPass) runScans() error {
+	err := runEach(p.scanSlots, rotateRandomly(p.env, p.scans), func(scan *scan) error {
+		err := p.catchUpPartition(scan)
+		if errors.Is(err, errTargetFailed) || errors.Is(err, errCanceled) {
+			return err
+		}
+		p.recordFailure(err)
+		return nil
+	})
+	return errors.Join(err, p.err)
+}
+
+// catchUpPartition brings each record of one partition up to date, or names it as undecided, and activates the partition.
+func (p *catchUpPass) catchUpPartition(scan *scan) error {
+	var activation wire.ControlRequest
+	wasActive := false
+	for !scan.isFinished {
+		if p.catchUp.isCanceled {
+			return errCanceled
+		}
+		page, err := scan.readPage()
+		if err != nil {
+			return err
+		}
+		// In an active partition, which another agent may just have activated, only undecided records remain.
+		wasActive = wasActive || page.targetState == wire.StateActive
+		if err := p.catchUpPage(scan, page, &activation); err != nil {
+			return err
+		}
+	}
+	if wasActive {
+		if len(activation.Decided) == 0 {
+			return nil
+		}
+		return p.activate(wire.ControlRequest{Decided: activation.Decided[:min(len(activation.Decided), maxUndecidedCount)]})
+	}
+	if len(activation.Undecided) == 0 {
+		p.queueActivation(scan.partition)
+		return nil
+	}
+	return p.activate(wire.ControlRequest{Partitions: []uint32{scan.partition}, Undecided: activation.Undecided})
+}
+
+// catchUpPage adds the outcome of each record in page to activation.
+func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, activation *wire.ControlRequest) error {
+	activation.Decided = append(activation.Decided, page.decided...)
+	inactive := slices.DeleteFunc(page.differences, func(found difference) bool { return found.targetState == wire.StateActive })
+	return runEach(p.copySlots, inactive, func(found difference) error {
+		if p.catchUp.isCanceled {
+			return errCanceled
+		}
+		err := p.catchUpRecord(scan, page, found)
+		switch {
+		case errors.Is(err, errUndecided) && len(activation.Undecided) < maxUndecidedCount:
+			activation.Undecided = append(activation.Undecided, found.record)
+			return nil
+		case err == nil && page.targetState == wire.StateActive:
+			activation.Decided = append(activation.Decided, found.record)
+		}
+		return err
+	})
+}
+
+// catchUpRecord runs an ordinary read, with all four conditions, and stores its result on the target.
+func (p *catchUpPass) catchUpRecord(scan *scan, page *comparison, found difference) error {
+	timeout := decisionTimeout
+	if page.targetState == wire.StateActive {
+		timeout = valueTimeout // The record blocks nothing else, and its value may be large.
+	}
+	triesActiveSources := page.activeSourceCount >= scan.rule.Exclusion && !p.needsRecoveringSources
+	if triesActiveSources {
+		if result, err := p.readRecord(found.record, &register.CatchUp{Target: scan.target}, activeSourceTimeout); err == nil {
+			return p.storeResult(found.record, result)
+		}
+	}
+	result, err := p.readRecord(found.record, &register.CatchUp{Target: scan.target, RecoveringSources: true}, timeout)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUndecided, err)
+	}
+	p.needsRecoveringSources = p.needsRecoveringSources || triesActiveSources
+	// The read may have missed replies that the listings had. A version that they vouch for
+	// is never excluded: the target gets it as a pending version, without a Commit.
+	for _, version := range found.vouched {
+		if result.Version.Less(version) {
+			value, ok := p.fetchValue(p.clusterMap, found.record, version)
+			if !ok {
+				return errUndecided
+			}
+			if err := p.storeVersion(found.record, version, value); err != nil {
+				return err
+			}
+		}
+	}
+	return p.storeResult(found.record, result)
+}
+
+// queueActivation activates partition in the background, together with others.
+// If the request fails, the next pass finds the partition inactive.
+func (p *catchUpPass) queueActivation(partition uint32) {
+	p.queued = append(p.queued, partition)
+	if p.isActivating {
+		return
+	}
+	p.isActivating = true
+	p.env.Go(func() {
+		for len(p.queued) > 0 && p.env.Err() == nil {
+			partitions := p.queued
+			p.queued = nil
+			p.recordFailure(p.activate(wire.ControlRequest{Partitions: partitions}))
+			Sleep(p.env, activationInterval)
+		}
+		p.isActivating = false
+	})
+}
+
+func (p *catchUpPass) activate(activation wire.ControlRequest) error {
+	activation.BootID = p.catchUp.bootID
+	if _, err := p.call(p.target, &wire.Request{Kind: wire.KindActivate, Map: p.clusterMap.ID(), Control: &activation}); err != nil {
+		return fmt.Errorf("%w: %w", errTargetFailed, err)
+	}
+	p.catchUp.agent.activatedPartitionCount += uint64(len(activation.Partitions))
+	return nil
+}

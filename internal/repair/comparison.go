@@ -1,0 +1,154 @@
+package repair
+
+import (
+	"bytes"
+	"slices"
+
+	"pickett.example/maskstore/internal/wire"
+)
+
+var lastRecordID = wire.RecordID(bytes.Repeat([]byte{0xff}, len(wire.RecordID{})))
+
+// comparison is the result of comparing one page of listings with the target's.
+type comparison struct {
+	end               wire.RecordID // the last record ID that the comparison covers
+	targetState       wire.State    // of the partition
+	activeSourceCount int
+	differences       []difference    // records for which too few sources agree with the target
+	decided           []wire.RecordID // undecided records of an active target for which enough do
+	openCount         int             // differences that at most b sources cause
+	hasVouchedRecord  bool            // b+1 members list some record
+}
+
+// difference is a record on which the target may miss a completed write.
+type difference struct {
+	record      wire.RecordID
+	targetState wire.State
+	isMissed    bool           // more than b sources have a version that the target lacks
+	vouched     []wire.Version // versions that b+1 members list and the target lacks
+}
+
+// makesProgress is false if Byzantine listings alone could have set the end of the page.
+func (c *comparison) makesProgress() bool { return c.end == lastRecordID || c.hasVouchedRecord }
+
+// compareListings compares listings up to the furthest record that enough sources and the target
+// have reached. It returns nil if too few sources replied. Only the first rule.GroupSize listings are sources.
+func compareListings(listings []*wire.Reply, target int, rule sourceRule) *comparison {
+	page := findCommonRange(listings[:rule.GroupSize], rule)
+	if page == nil {
+		return nil
+	}
+	if target != noTarget {
+		page.targetState = listings[target].State
+		if end := getListingEnd(listings[target]); end.Compare(page.end) < 0 {
+			page.end = end
+		}
+	}
+	remaining := make([][]wire.ListEntry, len(listings))
+	for index, listing := range listings {
+		if listing != nil {
+			remaining[index] = listing.Control.Entries
+		}
+	}
+	entries := make([]*wire.ListEntry, len(listings))
+	for {
+		record, ok := popLowestRecord(remaining, entries)
+		if !ok || record.Compare(page.end) > 0 {
+			return page
+		}
+		page.compareRecord(record, listings, entries, target, rule)
+	}
+}
+
+func findCommonRange(sources []*wire.Reply, rule sourceRule) *comparison {
+	var activeEnds, mixedEnds []wire.RecordID
+	for _, listing := range sources {
+		if listing == nil || listing.State != wire.StateActive && listing.State != wire.StateRecovering {
+			continue
+		}
+		mixedEnds = append(mixedEnds, getListingEnd(listing))
+		if listing.State == wire.StateActive {
+			activeEnds = append(activeEnds, getListingEnd(listing))
+		}
+	}
+	var candidates []wire.RecordID
+	addCandidate := func(ends []wire.RecordID, sourceCount int) {
+		if len(ends) >= sourceCount {
+			slices.SortFunc(ends, wire.RecordID.Compare)
+			candidates = append(candidates, ends[len(ends)-sourceCount])
+		}
+	}
+	addCandidate(activeEnds, rule.Exclusion)
+	if rule.allowsRecovering {
+		addCandidate(mixedEnds, rule.getMixedSourceCount())
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	return &comparison{end: slices.MaxFunc(candidates, wire.RecordID.Compare), activeSourceCount: len(activeEnds)}
+}
+
+func getListingEnd(listing *wire.Reply) wire.RecordID {
+	if !listing.Control.More {
+		return lastRecordID
+	}
+	return listing.Control.Entries[len(listing.Control.Entries)-1].Record
+}
+
+// popLowestRecord removes the lowest record from remaining, and sets entries to each server's entry for it, or nil.
+func popLowestRecord(remaining [][]wire.ListEntry, entries []*wire.ListEntry) (record wire.RecordID, ok bool) {
+	for _, list := range remaining {
+		if len(list) > 0 && (!ok || list[0].Record != record && list[0].Record.Compare(record) < 0) {
+			record, ok = list[0].Record, true
+		}
+	}
+	for index, list := range remaining {
+		entries[index] = nil
+		if len(list) > 0 && list[0].Record == record {
+			entries[index], remaining[index] = &list[0], list[1:]
+		}
+	}
+	return record, ok
+}
+
+func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply, entries []*wire.ListEntry, target int, rule sourceRule) {
+	targetEntry := &wire.ListEntry{}
+	if target != noTarget && entries[target] != nil {
+		targetEntry = entries[target]
+	}
+	var sources tally
+	listerCount := 0
+	for member, listing := range listings[:rule.GroupSize] {
+		if entry := entries[member]; entry != nil {
+			listerCount++
+			sources.add(max(listing.State, entry.State), covers(targetEntry, entry))
+		} else if listing != nil && getListingEnd(listing).Compare(record) >= 0 {
+			sources.add(listing.State, true)
+		}
+	}
+	c.hasVouchedRecord = c.hasVouchedRecord || listerCount >= rule.Vouch
+	targetState := max(c.targetState, targetEntry.State)
+	if rule.isEnough(sources) {
+		if c.targetState == wire.StateActive && targetState != wire.StateActive {
+			c.decided = append(c.decided, record)
+		}
+		return
+	}
+	found := difference{record: record, targetState: targetState, isMissed: sources.differingCount > rule.Faults}
+	if !found.isMissed {
+		c.openCount++
+	}
+	found.vouched = slices.DeleteFunc(findVouchedVersions(entries[:rule.GroupSize], rule.Vouch), func(version wire.Version) bool {
+		return holdsVersion(targetEntry.Committed, targetEntry.Pending, version)
+	})
+	c.differences = append(c.differences, found)
+}
+
+func (c *comparison) getMissedRecords() (records []wire.RecordID) {
+	for _, difference := range c.differences {
+		if difference.isMissed {
+			records = append(records, difference.record)
+		}
+	}
+	return records
+}

@@ -1,0 +1,135 @@
+package repair
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/register"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// Limits for all the copiers of a Session together.
+const (
+	maxScanCount  = 128
+	maxCopyCount  = 256
+	maxValueBytes = 64 << 20 // estimated from the largest recent value
+)
+
+// copier copies records to one target under one map.
+type copier struct {
+	*Session
+	clusterMap *cluster.Map
+	target     cluster.Server
+	scanSlots  *semaphore
+	copySlots  *semaphore
+}
+
+// newCopier returns a copier that holds a share of the Session's limits until close.
+func (s *Session) newCopier(clusterMap *cluster.Map, target cluster.Server) *copier {
+	s.copierCount++
+	getScanLimit := func() int { return maxScanCount / s.copierCount }
+	getCopyLimit := func() int { return min(maxCopyCount, maxValueBytes/max(1, s.peakValueBytes)) / s.copierCount }
+	return &copier{
+		Session: s, clusterMap: clusterMap, target: target,
+		scanSlots: &semaphore{env: s.env, getLimit: getScanLimit},
+		copySlots: &semaphore{env: s.env, getLimit: getCopyLimit},
+	}
+}
+
+func (c *copier) close() { c.copierCount-- }
+
+// readRecord runs a register read under the copier's map. catchUp is nil for an ordinary read.
+func (c *copier) readRecord(record wire.RecordID, catchUp *register.CatchUp, timeout time.Duration) (register.ReadResult, error) {
+	result, err := c.env.Read(record, register.ReadOptions{CatchUp: catchUp, Map: c.clusterMap.ID()}, timeout)
+	if len(result.Value) > 0 {
+		c.peakValueBytes = max(len(result.Value), c.peakValueBytes-c.peakValueBytes/32)
+	}
+	return result, err
+}
+
+// storeResult stores and commits the result of a read on the target.
+func (c *copier) storeResult(record wire.RecordID, result register.ReadResult) error {
+	if result.Version.IsZero() {
+		return nil
+	}
+	if err := c.storeVersion(record, result.Version, result.Value); err != nil {
+		return err
+	}
+	c.env.Send(c.target, &wire.Request{Kind: wire.KindCommit, Map: c.clusterMap.ID(), Record: record, Version: result.Version}, callTimeout, nil)
+	return nil
+}
+
+func (c *copier) storeVersion(record wire.RecordID, version wire.Version, value []byte) error {
+	if _, err := c.call(c.target, newStoreRequest(c.clusterMap, record, version, value)); err != nil {
+		return fmt.Errorf("%w: %w", errTargetFailed, err)
+	}
+	c.copiedRecordCount++
+	return nil
+}
+
+func newStoreRequest(clusterMap *cluster.Map, record wire.RecordID, version wire.Version, value []byte) *wire.Request {
+	return &wire.Request{Kind: wire.KindStore, Map: clusterMap.ID(), Record: record, Version: version, Value: value}
+}
+
+// fetchValue returns bytes that hash to the digest of version, from the first member that supplies them.
+func (s *Session) fetchValue(clusterMap *cluster.Map, record wire.RecordID, version wire.Version) (value []byte, ok bool) {
+	fanOut{
+		session: s,
+		servers: getMembers(clusterMap, clusterMap.GetPartition(record)),
+		getRequest: func(int) *wire.Request {
+			return &wire.Request{Kind: wire.KindFetch, Map: clusterMap.ID(), Record: record, Versions: []wire.Version{version}, ValueChoice: wire.ValueHighest}
+		},
+		handleReply: func(_ int, reply *wire.Reply) {
+			if !ok && reply != nil && reply.ValueVersion == version && sha256.Sum256(reply.Value) == version.Digest {
+				value, ok = reply.Value, true
+			}
+		},
+		isComplete: func() bool { return ok },
+	}.run()
+	return value, ok
+}
+
+// copyMissedRecords copies the records of partition that more than b sources have and the target lacks.
+// It proves nothing about the target, and so needs no wait. Each copy first waits for pace, and then calls
+// afterCopy, whose error ends the partition.
+func (c *copier) copyMissedRecords(partition uint32, pace *pacer, afterCopy func(wire.RecordID, wire.Version) error) error {
+	for scan := c.newScan(c.clusterMap, partition, &c.target); !scan.isFinished; {
+		page, err := scan.readPage()
+		if err != nil {
+			return err
+		}
+		err = runEach(c.copySlots, page.getMissedRecords(), func(record wire.RecordID) error {
+			pace.wait(c.env)
+			result, err := c.readRecord(record, nil, valueTimeout)
+			if err != nil {
+				return err
+			}
+			if err := c.storeResult(record, result); err != nil {
+				return err
+			}
+			return afterCopy(record, result.Version)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CopyAhead copies partitions to a target that will join their groups in the next epoch, which shortens its catch-up.
+// It calls reportPartition after each partition. It skips what it cannot read, and fails only if the target does.
+func (s *Session) CopyAhead(clusterMap *cluster.Map, target cluster.Server, partitions []uint32, reportPartition func()) error {
+	copier := s.newCopier(clusterMap, target)
+	defer copier.close()
+	return runEach(copier.scanSlots, partitions, func(partition uint32) error {
+		err := copier.copyMissedRecords(partition, nil, func(wire.RecordID, wire.Version) error { return nil })
+		if errors.Is(err, errTargetFailed) {
+			return err
+		}
+		reportPartition()
+		return nil
+	})
+}

@@ -1,0 +1,190 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/wire"
+)
+
+const (
+	// listGracePeriod is how long a scan waits for further listings that could spare it some reads.
+	listGracePeriod = 100 * time.Millisecond
+	// With more than maxOpenCount records that too few sources list, a scan waits for every listing.
+	maxOpenCount = 32
+	// maxUnvouchedPageCount ends a scan whose cursor advances only through records that b+1 members do not list.
+	maxUnvouchedPageCount = 64
+	// Scans retain at most maxLargePageCount pages above largePageVersionCount versions from one server.
+	largePageVersionCount = 4096
+	maxLargePageCount     = 2
+
+	noTarget = -1
+)
+
+var (
+	errTooFewSources = errors.New("too few sources replied")
+	errTargetFailed  = errors.New("the target failed")
+)
+
+// scan compares one partition's listings with a target's, page by page. It retains one page from each server.
+type scan struct {
+	session    *Session
+	clusterMap *cluster.Map
+	partition  uint32
+	pageSize   int
+	rule       sourceRule
+	servers    []cluster.Server // the group, followed by the target if it is not a member
+	target     int              // an index into servers, or noTarget to compare with an empty partition
+
+	cursor             wire.RecordID
+	isFinished         bool
+	unvouchedPageCount int
+}
+
+func (s *Session) newScan(clusterMap *cluster.Map, partition uint32, target *cluster.Server) *scan {
+	scan := &scan{
+		session: s, clusterMap: clusterMap, partition: partition, pageSize: s.pageSize, target: noTarget,
+		rule: sourceRule{Thresholds: clusterMap.Thresholds()}, servers: getMembers(clusterMap, partition),
+		cursor: clusterMap.GetFirstRecordID(partition),
+	}
+	if target != nil {
+		scan.target = slices.IndexFunc(scan.servers, func(member cluster.Server) bool { return member.ID == target.ID })
+		if scan.target < 0 {
+			scan.target, scan.servers = len(scan.servers), append(scan.servers, *target)
+		}
+	}
+	return scan
+}
+
+// readPage compares the next range of records and advances the cursor past it.
+func (s *scan) readPage() (*comparison, error) {
+	listings := s.collectListings()
+	if s.target != noTarget && listings[s.target] == nil {
+		return nil, fmt.Errorf("list partition %d on server %s: %w", s.partition, s.servers[s.target].ID, errTargetFailed)
+	}
+	page := compareListings(listings, s.target, s.rule)
+	if page == nil {
+		return nil, fmt.Errorf("list partition %d: %w", s.partition, errTooFewSources)
+	}
+	if !page.makesProgress() {
+		if s.unvouchedPageCount++; s.unvouchedPageCount > maxUnvouchedPageCount {
+			return nil, fmt.Errorf("list partition %d: %d pages had no record that %d members list: %w",
+				s.partition, s.unvouchedPageCount, s.rule.Vouch, errTargetFailed)
+		}
+	}
+	s.cursor, s.isFinished = getNextRecordID(page.end), page.end == lastRecordID
+	return page, nil
+}
+
+// collectListings returns one page from each server, or nil where none arrived in time.
+func (s *scan) collectListings() []*wire.Reply {
+	listings := make([]*wire.Reply, len(s.servers))
+	var largePagePeers []*peer
+	hasTargetFailed, gracePeriod := false, listGracePeriod
+	if s.rule.allowsRecovering {
+		gracePeriod = activeSourceTimeout
+	}
+	compare := func(rule sourceRule) *comparison {
+		if s.target != noTarget && listings[s.target] == nil {
+			return nil
+		}
+		return compareListings(listings, s.target, rule)
+	}
+	fanOut{
+		session: s.session,
+		servers: s.servers,
+		getRequest: func(int) *wire.Request {
+			control := &wire.ControlRequest{Partitions: []uint32{s.partition}, Limit: uint32(s.pageSize)}
+			return &wire.Request{Kind: wire.KindList, Map: s.clusterMap.ID(), Record: s.cursor, Control: control}
+		},
+		handleReply: func(index int, reply *wire.Reply) {
+			isValid := reply != nil && s.isValidPage(reply.Control)
+			if isValid && countPendingVersions(reply.Control.Entries) > largePageVersionCount {
+				peer := s.session.getPeer(s.servers[index].ID)
+				if isValid = peer.largePageCount < maxLargePageCount; isValid {
+					peer.largePageCount++
+					largePagePeers = append(largePagePeers, peer)
+				}
+			}
+			if isValid {
+				listings[index] = reply
+			} else if index == s.target {
+				hasTargetFailed = true
+			}
+		},
+		// Only active sources end the wait early. With recovering ones, every reply that can be had counts.
+		isComplete: func() bool {
+			page := compare(sourceRule{Thresholds: s.rule.Thresholds})
+			return hasTargetFailed || page != nil && page.makesProgress() && page.openCount == 0
+		},
+		isSufficient: func() bool {
+			page := compare(s.rule)
+			return page != nil && page.makesProgress() && page.openCount <= maxOpenCount
+		},
+		gracePeriod: gracePeriod,
+	}.run()
+	for _, peer := range largePagePeers {
+		peer.largePageCount--
+	}
+	return listings
+}
+
+func (s *scan) isValidPage(page *wire.ControlReply) bool {
+	if len(page.Entries) == 0 {
+		return !page.More
+	}
+	first, last := page.Entries[0].Record, page.Entries[len(page.Entries)-1].Record
+	return len(page.Entries) <= s.pageSize && first.Compare(s.cursor) >= 0 &&
+		s.clusterMap.GetPartition(first) == s.partition && s.clusterMap.GetPartition(last) == s.partition
+}
+
+func countPendingVersions(entries []wire.ListEntry) (count int) {
+	for index := range entries {
+		count += len(entries[index].Pending)
+	}
+	return count
+}
+
+func getNextRecordID(record wire.RecordID) wire.RecordID {
+	for index := len(record) - 1; index >= 0; index-- {
+		if record[index]++; record[index] != 0 {
+			break
+		}
+	}
+	return record
+}
+
+// ListPartition returns, in ascending order, every record of partition that may have a completed write:
+// those whose absence x active members do not confirm. It retries until timeout.
+func (s *Session) ListPartition(partition uint32, timeout time.Duration) ([]wire.RecordID, error) {
+	deadline := s.env.Now() + timeout
+	for {
+		clusterMap := s.env.Store().Map()
+		records, err := s.listRecords(clusterMap, partition)
+		if s.env.Err() != nil {
+			return nil, s.env.Err()
+		}
+		if err == nil || s.env.Now() >= deadline {
+			return records, err
+		}
+		s.ExchangeMaps(getMembers(clusterMap, partition))
+		Sleep(s.env, addJitter(s.env, listGracePeriod))
+	}
+}
+
+func (s *Session) listRecords(clusterMap *cluster.Map, partition uint32) ([]wire.RecordID, error) {
+	var records []wire.RecordID
+	for scan := s.newScan(clusterMap, partition, nil); !scan.isFinished; {
+		page, err := scan.readPage()
+		if err != nil {
+			return nil, err
+		}
+		for _, difference := range page.differences {
+			records = append(records, difference.record)
+		}
+	}
+	return records, nil
+}

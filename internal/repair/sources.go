@@ -1,0 +1,83 @@
+package repair
+
+import (
+	"slices"
+
+	"pickett.example/maskstore/internal/quorum"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// tally counts the sources of one partition or record. An incomplete member is never a source.
+type tally struct {
+	activeCount     int // active sources that agree with the target
+	recoveringCount int // recovering sources that agree with the target
+	differingCount  int
+}
+
+func (t *tally) add(state wire.State, agrees bool) {
+	switch {
+	case state != wire.StateActive && state != wire.StateRecovering:
+	case !agrees:
+		t.differingCount++
+	case state == wire.StateActive:
+		t.activeCount++
+	default:
+		t.recoveringCount++
+	}
+}
+
+// sourceRule says how many sources prove that a target misses no completed write.
+type sourceRule struct {
+	quorum.Thresholds
+	// allowsRecovering also accepts x+1 sources that are active or recovering, unless more than b differ.
+	// The extra source masks one old disk on top of b Byzantine servers.
+	allowsRecovering bool
+}
+
+func (r sourceRule) isEnough(t tally) bool {
+	return t.activeCount >= r.Exclusion ||
+		r.allowsRecovering && t.activeCount+t.recoveringCount >= r.getMixedSourceCount() && t.differingCount <= r.Faults
+}
+
+// getMixedSourceCount returns x+1, except for a group of one, which has only itself to ask.
+func (r sourceRule) getMixedSourceCount() int { return min(r.Exclusion+1, r.GroupSize) }
+
+// covers reports whether target holds, or has committed past, every version in source.
+// A completed write that source took part in is then safe on target.
+func covers(target, source *wire.ListEntry) bool {
+	if target.Committed.Less(source.Committed) {
+		return false
+	}
+	for _, version := range source.Pending {
+		if !holdsVersion(target.Committed, target.Pending, version) {
+			return false
+		}
+	}
+	return true
+}
+
+// holdsVersion reports whether a server with the given state does not exclude version.
+func holdsVersion(committed wire.Version, pending []wire.Version, version wire.Version) bool {
+	if !committed.Less(version) {
+		return true
+	}
+	_, isPending := slices.BinarySearchFunc(pending, version, wire.Version.Compare)
+	return isPending
+}
+
+// findVouchedVersions returns, in ascending order, the nonzero versions that at least voteCount of entries list.
+func findVouchedVersions(entries []*wire.ListEntry, voteCount int) []wire.Version {
+	var listed, vouched []wire.Version
+	for _, entry := range entries {
+		if entry != nil {
+			listed = append(append(listed, entry.Committed), entry.Pending...)
+		}
+	}
+	slices.SortFunc(listed, wire.Version.Compare)
+	for index := voteCount - 1; index < len(listed); index++ {
+		if version := listed[index]; version == listed[index-voteCount+1] && !version.IsZero() {
+			vouched = append(vouched, version)
+		}
+	}
+	return slices.Compact(vouched)
+}

@@ -1,0 +1,157 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/quorum"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// summaryBatchDelay is how long a summary round stays open for other targets to join it.
+const summaryBatchDelay = 50 * time.Millisecond
+
+// summaryRow holds one partition's summary from each member, or nil where a member did not reply.
+type summaryRow []*wire.Summary
+
+// summarize returns a row for each of partitions, with one request to each server involved.
+func (s *Session) summarize(clusterMap *cluster.Map, partitions []uint32) []summaryRow {
+	type cell struct{ row, member int32 }
+	rule := sourceRule{Thresholds: clusterMap.Thresholds()}
+	rows := make([]summaryRow, len(partitions))
+	cells := make(summaryRow, len(partitions)*rule.GroupSize)
+	cellsByServer := make([][]cell, len(clusterMap.Servers))
+	for row, partition := range partitions {
+		rows[row] = cells[row*rule.GroupSize : (row+1)*rule.GroupSize]
+		for member, server := range clusterMap.GetGroup(partition) {
+			cellsByServer[server] = append(cellsByServer[server], cell{int32(row), int32(member)})
+		}
+	}
+	replyCounts, shortRowCount := make([]int, len(rows)), len(rows)
+	fanOut{
+		session: s,
+		servers: clusterMap.Servers,
+		getRequest: func(server int) *wire.Request {
+			if len(cellsByServer[server]) == 0 {
+				return nil
+			}
+			requested := make([]uint32, len(cellsByServer[server]))
+			for index, cell := range cellsByServer[server] {
+				requested[index] = partitions[cell.row]
+			}
+			return newSummarizeRequest(clusterMap, requested)
+		},
+		handleReply: func(server int, reply *wire.Reply) {
+			if reply == nil {
+				return
+			}
+			for index, cell := range cellsByServer[server] {
+				rows[cell.row][cell.member] = &reply.Control.Summaries[index]
+				if replyCounts[cell.row]++; replyCounts[cell.row] == rule.getMixedSourceCount() {
+					shortRowCount--
+				}
+			}
+		},
+		isSufficient: func() bool { return shortRowCount == 0 },
+		gracePeriod:  silenceTimeout,
+	}.run()
+	return rows
+}
+
+func newSummarizeRequest(clusterMap *cluster.Map, partitions []uint32) *wire.Request {
+	return &wire.Request{Kind: wire.KindSummarize, Map: clusterMap.ID(), Control: &wire.ControlRequest{Partitions: partitions}}
+}
+
+// FindInactivePartitions returns those of partitions that server reports as not active or as having undecided records.
+func (s *Session) FindInactivePartitions(clusterMap *cluster.Map, server cluster.Server, partitions []uint32) ([]uint32, error) {
+	reply, err := s.call(server, newSummarizeRequest(clusterMap, partitions))
+	if err != nil {
+		return nil, err
+	}
+	var inactive []uint32
+	for index, summary := range reply.Control.Summaries {
+		if summary.State != wire.StateActive || summary.UndecidedCount > 0 {
+			inactive = append(inactive, partitions[index])
+		}
+	}
+	return inactive, nil
+}
+
+// compareWith counts the sources whose summary equals target, and the sources that replied at all.
+func (r summaryRow) compareWith(target *wire.Summary) (equal, replied tally) {
+	for _, summary := range r {
+		if summary == nil {
+			continue
+		}
+		replied.add(summary.State, true)
+		// A source abstains on its undecided records, so its summary proves nothing. Its listing still counts.
+		if isEqual := summary.Hash == target.Hash && summary.RecordCount == target.RecordCount; !isEqual || summary.UndecidedCount == 0 {
+			equal.add(summary.State, isEqual)
+		}
+	}
+	return equal, replied
+}
+
+// isOutvoted reports whether member is active and more than b sources have another summary.
+func (r summaryRow) isOutvoted(member int, thresholds quorum.Thresholds) bool {
+	if r[member] == nil || r[member].State != wire.StateActive {
+		return false
+	}
+	equal, _ := r.compareWith(r[member])
+	return equal.differingCount > thresholds.Faults
+}
+
+// countPopulated returns the number of members that report records.
+func (r summaryRow) countPopulated() (count int) {
+	for _, summary := range r {
+		if summary != nil && summary.RecordCount > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// summaryRound is one summarize call that several targets share. When a whole cluster
+// restarts, this makes the request count linear instead of quadratic in the server count.
+type summaryRound struct {
+	clusterMap *cluster.Map
+	partitions []uint32
+	rows       []summaryRow
+	waiters    []Signal
+}
+
+// summarizeShared returns a row for each of partitions, from requests sent after the call, or nil if the agent stops.
+func (a *Agent) summarizeShared(clusterMap *cluster.Map, partitions []uint32) []summaryRow {
+	round := a.openRound
+	if round == nil || round.clusterMap != clusterMap {
+		round = &summaryRound{clusterMap: clusterMap}
+		a.openRound = round
+		a.env.Go(func() { a.runSummaryRound(round) })
+	}
+	signal := a.env.NewSignal()
+	round.partitions, round.waiters = append(round.partitions, partitions...), append(round.waiters, signal)
+	waitUntil(a.env, signal, NoDeadline, func() bool { return round.rows != nil })
+	if round.rows == nil {
+		return nil
+	}
+	rows := make([]summaryRow, len(partitions))
+	for index, partition := range partitions {
+		row, _ := slices.BinarySearch(round.partitions, partition)
+		rows[index] = round.rows[row]
+	}
+	return rows
+}
+
+func (a *Agent) runSummaryRound(round *summaryRound) {
+	Sleep(a.env, summaryBatchDelay)
+	if a.openRound == round {
+		a.openRound = nil
+	}
+	slices.Sort(round.partitions)
+	round.partitions = slices.Compact(round.partitions)
+	round.rows = a.summarize(round.clusterMap, round.partitions)
+	for _, signal := range round.waiters {
+		signal.Notify()
+	}
+}
