@@ -11,12 +11,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"pickett.example/maskstore/internal/reload"
 )
 
-const (
-	reloadInterval        = 2 * time.Second
-	expiryWarningInterval = 24 * time.Hour
-)
+const expiryWarningInterval = 24 * time.Hour
 
 // Credentials are a host's certificate, private key and trust anchor. They are safe for concurrent use.
 type Credentials struct {
@@ -124,34 +123,16 @@ func (c *Credentials) verifyChain(certificate *x509.Certificate, usage x509.ExtK
 	return nil
 }
 
-// WatchFiles calls Reload periodically until ctx ends. It logs each new certificate, each
-// distinct failure, and a daily warning from ExpiryWarningPeriod before the expiry.
+// WatchFiles calls Reload periodically until ctx ends. It logs a daily warning from
+// ExpiryWarningPeriod before the expiry. logger may be nil.
 func (c *Credentials) WatchFiles(ctx context.Context, logger *slog.Logger) {
-	ticker := time.NewTicker(reloadInterval)
-	defer ticker.Stop()
-	var lastFailure string
 	var warnedAt time.Time
-	for {
+	reload.Poll(ctx, logger, "certificate", func(now time.Time) (bool, error) {
 		changed, err := c.Reload()
-		identity := c.Identity()
-		switch {
-		case err == nil:
-			lastFailure = ""
-		case err.Error() != lastFailure:
-			lastFailure = err.Error()
-			logger.Error("certificate reload failed; the previous certificate stays in use", "error", err)
-		}
-		if changed {
-			logger.Info("certificate reloaded", "serial", identity.Serial, "not_after", identity.NotAfter)
-		}
-		if now := time.Now(); identity.ExpiresSoon(now) && now.Sub(warnedAt) >= expiryWarningInterval {
+		if identity := c.Identity(); logger != nil && identity.ExpiresSoon(now) && now.Sub(warnedAt) >= expiryWarningInterval {
 			warnedAt = now
 			logger.Warn("certificate expires soon; run maskstore cert renew", "id", identity.ID, "not_after", identity.NotAfter)
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-	}
+		return changed, err
+	})
 }

@@ -1,0 +1,130 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"path/filepath"
+	"strconv"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/tomlfile"
+)
+
+const defaultStateDirectory = "state"
+
+// LoadClient reads client.toml or admin.toml.
+func LoadClient(path string) (Client, error) { return loadFile(path, (*resolver).resolveClient) }
+
+// LoadServer reads server.toml.
+func LoadServer(path string) (Server, error) {
+	return loadFile(path, func(r *resolver, server *Server) {
+		r.resolveHost(&server.Host)
+		r.checkListeners(server.Listen, server.MonitorListen)
+		r.requirePath("data_directory", &server.DataDirectory)
+	})
+}
+
+// LoadRepair reads repair.toml.
+func LoadRepair(path string) (Repair, error) {
+	return loadFile(path, func(r *resolver, repair *Repair) {
+		r.resolveHost(&repair.Host)
+		r.checkListeners(repair.Listen, repair.MonitorListen)
+	})
+}
+
+// LoadGateway reads gateway.toml.
+func LoadGateway(path string) (Gateway, error) {
+	return loadFile(path, func(r *resolver, gateway *Gateway) {
+		r.resolveClient(&gateway.Client)
+		r.checkListeners(gateway.Listen, gateway.MonitorListen)
+		r.requirePath("token_file", &gateway.TokenFile)
+		r.resolvePath(&gateway.AuditLogFile)
+		if gateway.TLSCertificateFile != "" || gateway.TLSKeyFile != "" {
+			r.requirePath("tls_certificate_file", &gateway.TLSCertificateFile)
+			r.requirePath("tls_key_file", &gateway.TLSKeyFile)
+		}
+	})
+}
+
+func loadFile[T any](path string, resolve func(*resolver, *T)) (T, error) {
+	var loaded, zero T
+	if err := tomlfile.Load(path, &loaded); err != nil {
+		return zero, err
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return zero, err
+	}
+	r := resolver{directory: directory}
+	if resolve(&r, &loaded); r.err != nil {
+		return zero, fmt.Errorf("%s: %w", path, r.err)
+	}
+	return loaded, nil
+}
+
+// resolver makes paths absolute and keeps the first validation error.
+type resolver struct {
+	directory string
+	err       error
+}
+
+func (r *resolver) resolveHost(host *Host) {
+	r.requirePath("ca_file", &host.CAFile)
+	r.requirePath("certificate_file", &host.CertificateFile)
+	r.requirePath("key_file", &host.KeyFile)
+	r.requirePath("map_file", &host.MapFile)
+	host.StateDirectory = cmp.Or(host.StateDirectory, defaultStateDirectory)
+	r.resolvePath(&host.StateDirectory)
+}
+
+func (r *resolver) resolveClient(client *Client) {
+	r.resolveHost(&client.Host)
+	r.requirePath("secrets_file", &client.SecretsFile)
+	for _, agent := range client.RepairAgents {
+		if err := cmp.Or(pki.ValidateID(agent.ID), cluster.ValidateAddress(agent.Address)); err != nil {
+			r.err = cmp.Or(r.err, fmt.Errorf("repair_agents: %w", err))
+		}
+	}
+	if client.Admin != nil {
+		r.requirePath("admin.authority_key_file", &client.Admin.AuthorityKeyFile)
+		r.requirePath("admin.issued_directory", &client.Admin.IssuedDirectory)
+	}
+}
+
+func (r *resolver) requirePath(key string, path *string) {
+	if *path == "" {
+		r.err = cmp.Or(r.err, fmt.Errorf("%s is missing", key))
+	}
+	r.resolvePath(path)
+}
+
+func (r *resolver) resolvePath(path *string) {
+	if *path != "" && !filepath.IsAbs(*path) {
+		*path = filepath.Join(r.directory, *path)
+	}
+}
+
+func (r *resolver) checkListeners(listen, monitorListen string) {
+	r.err = cmp.Or(r.err, ValidateListeners(listen, monitorListen))
+}
+
+// ValidateListeners checks the values of listen and monitor_listen. The latter may be empty.
+func ValidateListeners(listen, monitorListen string) error {
+	if err := validateListenAddress("listen", listen); err != nil || monitorListen == "" {
+		return err
+	}
+	return validateListenAddress("monitor_listen", monitorListen)
+}
+
+func validateListenAddress(key, address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is %q, expected host:port or :port", key, address)
+	}
+	return nil
+}
