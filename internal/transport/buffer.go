@@ -1,0 +1,47 @@
+package transport
+
+import (
+	"sync"
+
+	"pickett.example/maskstore/internal/wire"
+)
+
+const (
+	readBufferBytes = 64 << 10
+	// maxPooledBytes keeps a few large values from inflating every buffer in the pool.
+	maxPooledBytes = 256 << 10
+)
+
+// writeBuffer holds outgoing plaintext or ciphertext.
+type writeBuffer struct{ bytes []byte }
+
+var writeBufferPool = sync.Pool{New: func() any { return new(writeBuffer) }}
+
+func getWriteBuffer() *writeBuffer { return writeBufferPool.Get().(*writeBuffer) }
+
+func putWriteBuffer(buffer *writeBuffer) {
+	if cap(buffer.bytes) <= maxPooledBytes {
+		buffer.bytes = buffer.bytes[:0]
+		writeBufferPool.Put(buffer)
+	}
+}
+
+// readBuffers is the scratch space of one read batch. A connection returns it to the pool before it waits.
+type readBuffers struct {
+	request    wire.Request
+	reply      wire.Reply
+	header     messageHeader
+	ciphertext [readBufferBytes]byte
+	plaintext  [readBufferBytes]byte
+}
+
+var readBuffersPool = sync.Pool{New: func() any { return new(readBuffers) }}
+
+func getReadBuffers() *readBuffers { return readBuffersPool.Get().(*readBuffers) }
+
+func putReadBuffers(buffers *readBuffers) {
+	// The decoded messages may refer to a large frame.
+	buffers.request.Value, buffers.request.Control = nil, nil
+	buffers.reply.Value, buffers.reply.Control = nil, nil
+	readBuffersPool.Put(buffers)
+}

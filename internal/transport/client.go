@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// maxUnsentReplyBytes is the queue size above which a Listener stops reading from a connection.
+const maxUnsentReplyBytes = 256 << 10
+
+// Client is the server end of one connection. Its methods are safe for concurrent use, never
+// block, and do nothing once the connection is closed.
+type Client interface {
+	// Respond queues reply without retaining it. It is written after the current read batch,
+	// or else by the next Flush or Listener.FlushReplies.
+	Respond(reply *wire.Reply)
+	// WriteRaw queues bytes that need not be a frame.
+	WriteRaw(data []byte)
+	Flush()
+	Identity() pki.Identity
+	Close()
+	IsClosed() bool
+}
+
+// Handler handles a request on its connection's reading goroutine. It must not retain request.
+type Handler func(client Client, request *wire.Request)
+
+// acceptedConnection implements Client.
+type acceptedConnection struct {
+	connection
+	listener *Listener
+
+	lastReadAt   atomic.Int64
+	isInBatch    atomic.Bool // the reader will flush
+	isUnflushed  atomic.Bool // listed in listener.unflushed
+	hasLongQueue atomic.Bool // more than maxUnsentReplyBytes were unsent at some time since the last wait
+	requestCount uint64      // in the current batch
+}
+
+func (a *acceptedConnection) Respond(reply *wire.Reply) {
+	a.enqueue(func(queue []byte) []byte { return wire.AppendReply(queue, reply) })
+}
+
+func (a *acceptedConnection) WriteRaw(data []byte) {
+	a.enqueue(func(queue []byte) []byte { return append(queue, data...) })
+}
+
+func (a *acceptedConnection) Flush() { a.flush() }
+
+func (a *acceptedConnection) Identity() pki.Identity { return a.identity }
+
+func (a *acceptedConnection) Close() { _ = a.fail(ErrClosed) }
+
+func (a *acceptedConnection) IsClosed() bool { return a.hasFailed.Load() }
+
+func (a *acceptedConnection) enqueue(appendFrames func([]byte) []byte) {
+	a.mutex.Lock()
+	if a.err == nil {
+		a.enqueueLocked(appendFrames)
+		if a.getUnsentBytesLocked() > maxUnsentReplyBytes {
+			a.hasLongQueue.Store(true)
+		}
+	}
+	a.mutex.Unlock()
+	if !a.isInBatch.Load() && !a.isUnflushed.Swap(true) {
+		a.listener.addUnflushed(a)
+	}
+}
+
+func (a *acceptedConnection) beginBatch() {
+	a.isInBatch.Store(true)
+	a.lastReadAt.Store(int64(clock.Now()))
+}
+
+func (a *acceptedConnection) handleFrame(body []byte, buffers *readBuffers) error {
+	if a.hasLongQueue.Load() {
+		a.hasLongQueue.Store(false)
+		a.finishRequests()
+		a.waitForQueue(maxUnsentReplyBytes)
+	}
+	if err := wire.DecodeRequest(body, &buffers.request); err != nil {
+		return err
+	}
+	a.requestCount++
+	a.listener.options.Handler(a, &buffers.request)
+	return nil
+}
+
+func (a *acceptedConnection) endBatch() {
+	a.isInBatch.Store(false)
+	a.finishRequests()
+	a.flush()
+	a.listener.FlushReplies() // a request may have completed those of other connections
+}
+
+// finishRequests reports the requests handled since its last call.
+func (a *acceptedConnection) finishRequests() {
+	if a.requestCount == 0 {
+		return
+	}
+	l := a.listener
+	l.counters.requestCount.Add(a.requestCount)
+	l.counters.batchCount.Add(1)
+	a.requestCount = 0
+	if l.options.OnBatchEnd != nil {
+		l.options.OnBatchEnd()
+	}
+}
+
+func (a *acceptedConnection) getIdleTime(now time.Duration) time.Duration {
+	return now - time.Duration(a.lastReadAt.Load())
+}
+
+// closeAsIdle closes the connection with close_notify, which tells the Peer to reconnect only on demand.
+func (a *acceptedConnection) closeAsIdle() {
+	_ = a.tlsConn.CloseWrite()
+	a.drainAndClose(ErrClosed)
+	if a.raw != nil {
+		// The alert has been written unless the client is not reading.
+		a.Close()
+	}
+}

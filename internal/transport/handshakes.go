@@ -1,0 +1,100 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+)
+
+const (
+	// maxHandshakeCount bounds the handshakes in progress. Further connections wait in the kernel's backlog.
+	maxHandshakeCount = 512
+	// stalledHandshakeTime is how long a handshake may wait for its client, in total, while others wait for its slot.
+	stalledHandshakeTime = time.Second
+)
+
+var errHandshakeStalled = fmt.Errorf("%w: the client stalled for %v while all %d handshake slots were in use", ErrTimeout, stalledHandshakeTime, maxHandshakeCount)
+
+// handshakeLimiter bounds the memory and the CPU share of a Listener's handshakes.
+type handshakeLimiter struct {
+	slots     chan struct{} // one element for each handshake in progress
+	cpuTokens chan struct{} // one element for each handshake that is computing rather than waiting for its client
+
+	mutex      sync.Mutex
+	handshakes map[*handshake]struct{}
+}
+
+// handshake is the io.Reader of one handshake. It holds a CPU token except while it reads.
+type handshake struct {
+	limiter      *handshakeLimiter
+	connection   *connection
+	waitTime     time.Duration // spent in finished reads
+	waitingSince atomic.Int64  // the start of the current read minus waitTime, or 0
+}
+
+func newHandshakeLimiter() *handshakeLimiter {
+	return &handshakeLimiter{
+		slots:      make(chan struct{}, maxHandshakeCount),
+		cpuTokens:  make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		handshakes: make(map[*handshake]struct{}),
+	}
+}
+
+// acquireSlot waits for a slot, and closes stalled handshakes to obtain one. It returns nil if ctx ends.
+func (l *handshakeLimiter) acquireSlot(ctx context.Context, c *connection) *handshake {
+	for {
+		if len(l.slots) == cap(l.slots) {
+			l.closeHandshakes(stalledHandshakeTime, errHandshakeStalled)
+		}
+		select {
+		case l.slots <- struct{}{}:
+			h := &handshake{limiter: l, connection: c}
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.handshakes[h] = struct{}{}
+			return h
+		case <-time.After(stalledHandshakeTime / 10):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// closeHandshakes closes the handshakes that have waited for their clients for at least minWaitTime.
+func (l *handshakeLimiter) closeHandshakes(minWaitTime time.Duration, reason error) {
+	now := clock.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for h := range l.handshakes {
+		if since := time.Duration(h.waitingSince.Load()); minWaitTime == 0 || (since != 0 && now-since >= minWaitTime) {
+			_ = h.connection.fail(reason)
+		}
+	}
+}
+
+// run calls function with a CPU token and then releases the slot.
+func (h *handshake) run(function func() error) error {
+	l := h.limiter
+	l.cpuTokens <- struct{}{}
+	err := function()
+	<-l.cpuTokens
+	l.mutex.Lock()
+	delete(l.handshakes, h)
+	l.mutex.Unlock()
+	<-l.slots
+	return err
+}
+
+func (h *handshake) Read(destination []byte) (int, error) {
+	<-h.limiter.cpuTokens
+	h.waitingSince.Store(int64(clock.Now() - h.waitTime))
+	byteCount, err := h.connection.socket.Conn.Read(destination)
+	h.waitTime = clock.Now() - time.Duration(h.waitingSince.Swap(0))
+	h.limiter.cpuTokens <- struct{}{}
+	return byteCount, err
+}

@@ -1,0 +1,287 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/wire"
+)
+
+const (
+	// evictionDivisor sets the share of the connections that one eviction closes, which amortizes its sort.
+	evictionDivisor = 64
+	// acceptRetryDelay follows a failed accept.
+	acceptRetryDelay = 20 * time.Millisecond
+	// partialFrameTimeout closes a connection that stops in the middle of a frame.
+	partialFrameTimeout = 30 * time.Second
+)
+
+// ListenerOptions configures a Listener. TLSConfig and Handler are required.
+type ListenerOptions struct {
+	TLSConfig *tls.Config
+	Handler   Handler
+	// OnBatchEnd, if set, is called after the Handler calls of one read.
+	OnBatchEnd func()
+	// IsRejected, if set, reports whether a certificate has been revoked or has expired since its handshake.
+	IsRejected func(pki.Identity) bool
+	// MaxConnectionCount is the number of established connections above which the longest-idle ones
+	// are closed. If it is 0, it is derived from the process's file descriptor limit.
+	MaxConnectionCount int
+	Logger             *slog.Logger
+}
+
+// ListenerStats holds a Listener's current connection count and its totals.
+type ListenerStats struct {
+	ConnectionCount       int
+	FullHandshakeCount    uint64
+	ResumedHandshakeCount uint64
+	FailedHandshakeCount  uint64
+	EvictedCount          uint64
+	MalformedCount        uint64
+	RequestCount          uint64
+	BatchCount            uint64
+}
+
+type listenerCounters struct {
+	fullHandshakeCount, resumedHandshakeCount, failedHandshakeCount atomic.Uint64
+	evictedCount, malformedCount, requestCount, batchCount          atomic.Uint64
+}
+
+// Listener is the server end of the transport.
+type Listener struct {
+	netListener net.Listener
+	options     ListenerOptions
+	handshakes  *handshakeLimiter
+	goroutines  sync.WaitGroup
+	counters    listenerCounters
+	warnings    rate.Sometimes // remote hosts must not be able to fill the log
+
+	mutex       sync.Mutex
+	connections map[*acceptedConnection]struct{} // established ones
+	isClosed    bool
+
+	hasUnflushed   atomic.Bool
+	unflushedMutex sync.Mutex
+	unflushed      []*acceptedConnection // have replies that were queued outside a read batch
+}
+
+// Listen opens a TCP listener whose connections send no keepalive probes.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAlive: -1}
+	// Go listens with Multipath TCP by default, which adds work to every accept.
+	config.SetMultipathTCP(false)
+	return config.Listen(ctx, "tcp", address)
+}
+
+// NewListener returns a Listener that owns netListener.
+func NewListener(netListener net.Listener, options ListenerOptions) *Listener {
+	options.TLSConfig = newTLSConfig(options.TLSConfig)
+	if options.MaxConnectionCount == 0 {
+		// The reserve is for handshakes and storage files.
+		limit := getDescriptorLimit()
+		options.MaxConnectionCount = limit - min(limit/2, 2*maxHandshakeCount)
+	}
+	if options.IsRejected == nil {
+		options.IsRejected = func(pki.Identity) bool { return false }
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	return &Listener{
+		netListener: netListener,
+		options:     options,
+		handshakes:  newHandshakeLimiter(),
+		warnings:    rate.Sometimes{First: 10, Interval: 10 * time.Second},
+		connections: make(map[*acceptedConnection]struct{}),
+	}
+}
+
+// Serve accepts connections until ctx ends. It then closes them all and returns after the last Handler call.
+func (l *Listener) Serve(ctx context.Context) error {
+	defer l.shutDown()
+	defer context.AfterFunc(ctx, func() { _ = l.netListener.Close() })()
+	for {
+		conn, err := l.netListener.Accept()
+		switch {
+		case err == nil:
+			l.startHandshake(ctx, conn)
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept on %v: %w", l.netListener.Addr(), err)
+		default:
+			l.warn("accept failed", "error", err)
+			if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+				l.evictAbove(0)
+			}
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
+	a := &acceptedConnection{listener: l}
+	a.initialize(a)
+	a.attach(conn)
+	slot := l.handshakes.acquireSlot(ctx, &a.connection)
+	if slot == nil {
+		a.Close()
+		return
+	}
+	l.goroutines.Go(func() {
+		err := slot.run(func() error { return a.handshake(tls.Server(&a.socket, l.options.TLSConfig), slot) })
+		switch {
+		case err != nil:
+			l.counters.failedHandshakeCount.Add(1)
+			l.warn("handshake failed", "address", conn.RemoteAddr(), "error", err)
+			return
+		case a.tlsConn.ConnectionState().DidResume:
+			l.counters.resumedHandshakeCount.Add(1)
+		default:
+			l.counters.fullHandshakeCount.Add(1)
+		}
+		// The handshake has grown this goroutine's stack, so a new one waits for requests.
+		l.goroutines.Go(func() { l.serveConnection(a) })
+	})
+}
+
+func (l *Listener) serveConnection(a *acceptedConnection) {
+	a.lastReadAt.Store(int64(clock.Now()))
+	l.evictAbove(l.options.MaxConnectionCount - 1)
+	l.mutex.Lock()
+	l.connections[a] = struct{}{}
+	if l.isClosed || l.options.IsRejected(a.identity) {
+		a.Close()
+	}
+	l.mutex.Unlock()
+
+	if err := a.run(); errors.Is(err, wire.ErrMalformed) {
+		l.counters.malformedCount.Add(1)
+		l.warn("closed a connection that sent a malformed frame", "client", a.identity.ID, "error", err)
+	}
+	l.mutex.Lock()
+	delete(l.connections, a)
+	l.mutex.Unlock()
+}
+
+// evictAbove closes the longest-idle connections if there are more than maxCount.
+func (l *Listener) evictAbove(maxCount int) {
+	type candidate struct {
+		connection *acceptedConnection
+		lastReadAt int64
+	}
+	l.mutex.Lock()
+	if len(l.connections) <= maxCount {
+		l.mutex.Unlock()
+		return
+	}
+	candidates := make([]candidate, 0, len(l.connections))
+	for a := range l.connections {
+		candidates = append(candidates, candidate{a, a.lastReadAt.Load()})
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.lastReadAt, b.lastReadAt) })
+	evicted := candidates[:max(len(candidates)/evictionDivisor, 1)]
+	for _, candidate := range evicted {
+		delete(l.connections, candidate.connection)
+	}
+	l.mutex.Unlock()
+
+	l.counters.evictedCount.Add(uint64(len(evicted)))
+	for _, candidate := range evicted {
+		candidate.connection.closeAsIdle()
+	}
+}
+
+// CheckConnections closes the connections whose identity IsRejected, and those that
+// stopped in the middle of a frame. It returns the number rejected.
+func (l *Listener) CheckConnections() (rejectedCount int) {
+	now := clock.Now()
+	for _, a := range l.listConnections() {
+		switch {
+		case a.hasFailed.Load():
+		case l.options.IsRejected(a.identity):
+			a.Close()
+			rejectedCount++
+		case a.partialBytes.Load() > 0 && a.getIdleTime(now) > partialFrameTimeout:
+			a.Close()
+		}
+	}
+	return rejectedCount
+}
+
+func (l *Listener) listConnections() []*acceptedConnection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.AppendSeq(make([]*acceptedConnection, 0, len(l.connections)), maps.Keys(l.connections))
+}
+
+func (l *Listener) addUnflushed(a *acceptedConnection) {
+	l.unflushedMutex.Lock()
+	defer l.unflushedMutex.Unlock()
+	l.unflushed = append(l.unflushed, a)
+	l.hasUnflushed.Store(true)
+}
+
+// FlushReplies writes the replies that were queued outside a read batch, with one system call for each connection.
+func (l *Listener) FlushReplies() {
+	if !l.hasUnflushed.Load() {
+		return
+	}
+	l.unflushedMutex.Lock()
+	unflushed := l.unflushed
+	l.unflushed = nil
+	l.hasUnflushed.Store(false)
+	l.unflushedMutex.Unlock()
+	for _, a := range unflushed {
+		a.isUnflushed.Store(false)
+		a.flush()
+	}
+}
+
+// Stats returns the current counts.
+func (l *Listener) Stats() ListenerStats {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return ListenerStats{
+		ConnectionCount:       len(l.connections),
+		FullHandshakeCount:    l.counters.fullHandshakeCount.Load(),
+		ResumedHandshakeCount: l.counters.resumedHandshakeCount.Load(),
+		FailedHandshakeCount:  l.counters.failedHandshakeCount.Load(),
+		EvictedCount:          l.counters.evictedCount.Load(),
+		MalformedCount:        l.counters.malformedCount.Load(),
+		RequestCount:          l.counters.requestCount.Load(),
+		BatchCount:            l.counters.batchCount.Load(),
+	}
+}
+
+func (l *Listener) warn(message string, attributes ...any) {
+	l.warnings.Do(func() { l.options.Logger.Warn(message, attributes...) })
+}
+
+// shutDown closes connections without close_notify, so that their Peers reconnect by themselves.
+func (l *Listener) shutDown() {
+	_ = l.netListener.Close()
+	l.mutex.Lock()
+	l.isClosed = true
+	l.mutex.Unlock()
+	l.handshakes.closeHandshakes(0, ErrClosed)
+	for _, a := range l.listConnections() {
+		a.Close()
+	}
+	l.goroutines.Wait()
+}

@@ -1,0 +1,117 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// rawSocket performs non-blocking system calls on a TCP connection. They bypass the
+// scheduler's system call accounting, which wakes its monitor thread in an idle process.
+type rawSocket struct {
+	conn syscall.RawConn
+
+	// The argument and results of send, which is bound once so that tryWrite does not allocate.
+	send      func(descriptor uintptr)
+	unsent    []byte
+	sentBytes uintptr
+	errno     syscall.Errno
+}
+
+// newRawSocket returns nil unless conn is a plain TCP connection. A wrapper that embeds one
+// also has SyscallConn, but its Read and Write must not be bypassed.
+func newRawSocket(conn net.Conn) *rawSocket {
+	tcpConn, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return nil
+	}
+	rawConn, err := tcpConn.SyscallConn()
+	if err != nil {
+		return nil
+	}
+	r := &rawSocket{conn: rawConn}
+	r.send = func(descriptor uintptr) {
+		r.sentBytes, _, r.errno = unix.RawSyscall6(unix.SYS_SENDTO, descriptor,
+			uintptr(unsafe.Pointer(unsafe.SliceData(r.unsent))), uintptr(len(r.unsent)), unix.MSG_NOSIGNAL, 0, 0)
+	}
+	// Without TCP_INQ, receive reports that input may remain, which costs one more system call.
+	_ = rawConn.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INQ, 1) })
+	return r
+}
+
+// tryWrite writes as much of data as the send buffer accepts. Calls must not overlap.
+func (r *rawSocket) tryWrite(data []byte) (int, error) {
+	r.unsent = data
+	err := r.conn.Control(r.send)
+	r.unsent = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case r.errno == 0:
+		return int(r.sentBytes), nil
+	case r.errno == unix.EAGAIN || r.errno == unix.EINTR:
+		return 0, nil
+	}
+	return 0, os.NewSyscallError("sendto", r.errno)
+}
+
+// read passes input to c until an error occurs. It stays inside one RawConn.Read call, because
+// each call resets the poller's readiness flag and would need a system call that fails with EAGAIN.
+func (r *rawSocket) read(c *connection) error {
+	var err error
+	waitErr := r.conn.Read(func(descriptor uintptr) (isDone bool) {
+		err = readAvailable(descriptor, c)
+		return err != nil
+	})
+	if err != nil {
+		return err
+	}
+	return waitErr
+}
+
+// readAvailable passes input to c until the receive buffer is empty.
+func readAvailable(descriptor uintptr, c *connection) error {
+	buffers := getReadBuffers()
+	defer putReadBuffers(buffers)
+	for {
+		byteCount, hasMore, errno := buffers.header.receive(descriptor, buffers.ciphertext[:])
+		switch {
+		case errno == unix.EINTR:
+			continue
+		case errno == unix.EAGAIN:
+			return nil
+		case errno != 0:
+			return os.NewSyscallError("recvmsg", errno)
+		case byteCount == 0:
+			return io.ErrUnexpectedEOF
+		}
+		if err := c.processInput(buffers.ciphertext[:byteCount], buffers); err != nil || !hasMore {
+			return err
+		}
+	}
+}
+
+// messageHeader holds the arguments of recvmsg.
+type messageHeader struct {
+	message unix.Msghdr
+	vector  unix.Iovec
+	control struct {
+		header      unix.Cmsghdr
+		queuedBytes int32 // TCP_INQ; at least 1 if a FIN is pending
+	}
+}
+
+// receive reads into destination. hasMore is false only if the kernel reports that neither data nor a FIN is pending.
+func (h *messageHeader) receive(descriptor uintptr, destination []byte) (byteCount int, hasMore bool, errno syscall.Errno) {
+	h.vector.Base = &destination[0]
+	h.vector.SetLen(len(destination))
+	h.control.queuedBytes = 1
+	h.message = unix.Msghdr{Iov: &h.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&h.control))}
+	h.message.SetControllen(int(unsafe.Sizeof(h.control)))
+	result, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, descriptor, uintptr(unsafe.Pointer(&h.message)), 0)
+	return int(result), h.control.queuedBytes != 0, errno
+}

@@ -1,0 +1,132 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"pickett.example/maskstore/internal/wire"
+)
+
+// idleReadBytes is the buffer that a connection without a rawSocket holds while it waits for input.
+const idleReadBytes = 2560
+
+// run starts writing after a handshake, dispatches frames until the connection fails, and returns the reason.
+func (c *connection) run() error {
+	// The handshake may have read beyond its last record. Replies to those frames share a packet with its last flight.
+	buffers := getReadBuffers()
+	c.startWriting()
+	err := c.processInput(nil, buffers)
+	putReadBuffers(buffers)
+	c.flush()
+	if err == nil && c.raw != nil {
+		err = c.raw.read(c)
+	} else if err == nil {
+		err = c.readBlocking()
+	}
+	return c.fail(err)
+}
+
+// readBlocking reads with net.Conn.Read. It uses the large buffer only after a read has filled the small one.
+func (c *connection) readBlocking() error {
+	idleBuffer := make([]byte, idleReadBytes)
+	var buffers *readBuffers
+	for input := idleBuffer; ; {
+		byteCount, readErr := c.socket.Conn.Read(input)
+		if buffers == nil {
+			buffers = getReadBuffers()
+		}
+		err := c.processInput(input[:byteCount], buffers)
+		if err == nil && readErr == nil && byteCount == len(input) {
+			input = buffers.ciphertext[:]
+			continue
+		}
+		putReadBuffers(buffers)
+		buffers, input = nil, idleBuffer
+		switch {
+		case err != nil:
+			return err
+		case errors.Is(readErr, io.EOF):
+			return io.ErrUnexpectedEOF
+		case readErr != nil:
+			return readErr
+		}
+	}
+}
+
+// processInput decrypts ciphertext and dispatches every frame that it completes.
+func (c *connection) processInput(ciphertext []byte, buffers *readBuffers) error {
+	c.socket.input = ciphertext
+	c.endpoint.beginBatch()
+	var decryptErr, err error
+	for decryptErr == nil && err == nil {
+		var byteCount int
+		byteCount, decryptErr = c.decrypt(buffers.plaintext[:])
+		err = c.dispatchFrames(buffers.plaintext[:byteCount], buffers)
+	}
+	c.socket.input = nil
+	c.endpoint.endBatch()
+	switch {
+	case err != nil:
+		return err
+	case errors.Is(decryptErr, errWouldBlock):
+		return nil
+	case errors.Is(decryptErr, io.EOF):
+		return errCloseNotify // socket.Read never returns io.EOF
+	}
+	return decryptErr
+}
+
+// decrypt fills destination, or returns the error that prevented it.
+func (c *connection) decrypt(destination []byte) (totalBytes int, err error) {
+	for totalBytes < len(destination) && err == nil {
+		var byteCount int
+		byteCount, err = c.tlsConn.Read(destination[totalBytes:])
+		totalBytes += byteCount
+	}
+	return totalBytes, err
+}
+
+// dispatchFrames handles complete frames in place, and copies only a frame that spans reads.
+func (c *connection) dispatchFrames(plaintext []byte, buffers *readBuffers) error {
+	for len(plaintext) > 0 {
+		if c.hasFailed.Load() {
+			return ErrClosed
+		}
+		var body []byte
+		var err error
+		if body, plaintext, err = c.takeFrame(plaintext); err != nil {
+			return err
+		}
+		if body != nil {
+			if err := c.endpoint.handleFrame(body, buffers); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// takeFrame consumes a prefix of plaintext and returns the body of the frame that it completes, if any.
+func (c *connection) takeFrame(plaintext []byte) (body, rest []byte, err error) {
+	if c.partialFrame == nil {
+		body, frameBytes, err := wire.SplitFrame(plaintext)
+		if body != nil || err != nil {
+			return body, plaintext[frameBytes:], err
+		}
+	}
+	// The header was validated when it became complete.
+	_, frameBytes, _ := wire.SplitFrame(c.partialFrame)
+	missingBytes := max(frameBytes, wire.HeaderBytes) - len(c.partialFrame)
+	takenBytes := min(missingBytes, len(plaintext))
+	if cap(c.partialFrame)-len(c.partialFrame) < takenBytes {
+		// Capacity follows the bytes received, not the length that the header claims.
+		c.partialFrame = slices.Grow(c.partialFrame, min(missingBytes, 3*(len(c.partialFrame)+takenBytes)))
+	}
+	c.partialFrame = append(c.partialFrame, plaintext[:takenBytes]...)
+	if body, _, err = wire.SplitFrame(c.partialFrame); body != nil {
+		c.partialFrame = nil
+	}
+	c.partialBytes.Store(int32(len(c.partialFrame)))
+	return body, plaintext[takenBytes:], err
+}

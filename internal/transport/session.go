@@ -1,0 +1,250 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/wire"
+)
+
+const (
+	// maxUnsentRequestBytes is the queue size at which Send refuses requests.
+	maxUnsentRequestBytes = 40 << 20
+
+	// A connection is closed if it has outstanding requests and completes no reply for
+	// silenceTimeout, or if one request stays unanswered for requestTimeout. Both are extended
+	// by the time that the largest frame in transit takes at minBytesPerSecond.
+	silenceTimeout    = 5 * time.Second
+	requestTimeout    = 30 * time.Second
+	minBytesPerSecond = 64 << 10
+)
+
+var (
+	errTooManyBytes    = fmt.Errorf("%w: %w: %d bytes are unsent", ErrNotSent, ErrQueueFull, maxUnsentRequestBytes)
+	errTooManyRequests = fmt.Errorf("%w: %w: %d requests are unanswered", ErrNotSent, ErrQueueFull, maxOutstandingCount)
+)
+
+// session is one connection of a Peer, from its dial to its failure. A reply can match only a call of the same session.
+type session struct {
+	connection
+	peer       *Peer
+	cancelDial context.CancelFunc
+	done       chan struct{} // closed after the last ReplyHandler call
+
+	// Owned by the reading goroutine.
+	connectedAt time.Duration
+	batchTime   time.Duration // 0 until the batch has a reply
+
+	// Guarded by peer.mutex.
+	calls        callTable
+	timeoutTimer *time.Timer // nil unless a check is scheduled
+}
+
+func (s *session) connect(ctx context.Context, dialDelay time.Duration) {
+	if dialDelay > 0 {
+		time.Sleep(dialDelay)
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	options := &s.peer.options
+	dialedAt := clock.Now()
+	conn, err := options.Dialer(ctx, "tcp", options.Address)
+	if err != nil {
+		s.finish(s.fail(err))
+		return
+	}
+	dialDuration := clock.Now() - dialedAt
+	s.attach(conn)
+	if err := s.handshake(tls.Client(&s.socket, options.TLSConfig), conn); err != nil {
+		s.finish(err)
+		return
+	}
+	s.markConnected(dialDuration)
+	// The handshake has grown this goroutine's stack, so a new one waits for replies.
+	s.peer.goroutines.Go(func() { s.finish(s.run()) })
+}
+
+func (s *session) markConnected(dialDuration time.Duration) {
+	p := s.peer
+	s.connectedAt = clock.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.session.Load() == s {
+		if p.roundTrip.Load() == 0 {
+			p.addRoundTripLocked(dialDuration)
+		}
+		p.isConnected.Store(true)
+	}
+}
+
+func (s *session) abort(err error) {
+	_ = s.fail(err)
+	s.cancelDial()
+}
+
+func (s *session) sendLocked(now time.Duration, request *wire.Request, handler ReplyHandler, tag uint64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.getUnsentBytesLocked() >= maxUnsentRequestBytes {
+		return errTooManyBytes
+	}
+	numbered := *request
+	appendFrame := func(queue []byte) []byte { return wire.AppendRequest(queue, &numbered) }
+	if handler == nil {
+		s.enqueueLocked(appendFrame)
+		return nil
+	}
+	switch s.calls.getCount() {
+	case maxOutstandingCount:
+		return errTooManyRequests
+	case 0:
+		s.peer.waitingSince.Store(int64(now))
+		if s.timeoutTimer == nil {
+			s.timeoutTimer = time.AfterFunc(silenceTimeout, s.checkTimeouts)
+		}
+	}
+	slot := s.calls.allocate()
+	numbered.ID = slot.id
+	slot.handler, slot.tag, slot.kind, slot.queuedAt, slot.streamOffset = handler, tag, request.Kind, now, s.enqueuedBytes
+	slot.frameBytes = int32(s.enqueueLocked(appendFrame))
+	return nil
+}
+
+func (s *session) beginBatch() { s.batchTime = 0 }
+
+func (s *session) endBatch() {
+	if s.batchTime != 0 && s.peer.options.OnBatchEnd != nil {
+		s.peer.options.OnBatchEnd()
+	}
+}
+
+func (s *session) handleFrame(body []byte, buffers *readBuffers) error {
+	reply := &buffers.reply
+	if err := wire.DecodeReply(body, reply); err != nil {
+		return err
+	}
+	answered, isFound := s.removeCall(reply)
+	if !isFound {
+		return fmt.Errorf("%w: no %v request with ID %d is outstanding", wire.ErrMalformed, reply.Kind, reply.ID)
+	}
+	answered.handler.HandleReply(answered.tag, reply)
+	return nil
+}
+
+// removeCall removes the call that reply answers and updates the Peer's health.
+func (s *session) removeCall(reply *wire.Reply) (call, bool) {
+	p, isFirstInBatch := s.peer, s.batchTime == 0
+	if isFirstInBatch {
+		s.batchTime = clock.Now()
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	answered, isFound := s.calls.remove(reply.ID, reply.Kind)
+	if !isFound || p.session.Load() != s {
+		return answered, isFound
+	}
+	if isFirstInBatch {
+		p.lastReplyAt.Store(int64(s.batchTime))
+		p.waitingSince.Store(int64(s.batchTime))
+	}
+	if s.calls.getCount() == 0 {
+		p.waitingSince.Store(0)
+	}
+	// A call queued during this batch can match only if the server guessed its ID.
+	if kind := reply.Kind; (kind == wire.KindRead || kind == wire.KindQuery || kind == wire.KindFetch) && answered.queuedAt < s.batchTime {
+		p.addRoundTripLocked(s.batchTime - answered.queuedAt)
+	}
+	return answered, true
+}
+
+// checkTimeouts closes a stalled connection. Requests expire together with their connection,
+// so that a late reply from a correct server is never taken for an unsolicited one.
+func (s *session) checkTimeouts() {
+	p, now := s.peer, clock.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.session.Load() != s {
+		return
+	}
+	if s.calls.getCount() == 0 {
+		s.calls.removeAll()
+		s.timeoutTimer = nil
+		return
+	}
+	oldestQueuedAt, largestFrameBytes := now, s.partialBytes.Load()
+	for index := range s.calls.slots {
+		if slot := &s.calls.slots[index]; slot.handler != nil {
+			oldestQueuedAt, largestFrameBytes = min(oldestQueuedAt, slot.queuedAt), max(largestFrameBytes, slot.frameBytes)
+		}
+	}
+	transferTime := time.Duration(largestFrameBytes) * time.Second / minBytesPerSecond
+	silence, age := now-time.Duration(p.waitingSince.Load()), now-oldestQueuedAt
+	switch {
+	case silence >= silenceTimeout+transferTime:
+		s.abort(fmt.Errorf("%w: no reply for %v", ErrTimeout, silence.Round(time.Second)))
+	case age >= requestTimeout+transferTime:
+		s.abort(fmt.Errorf("%w: a request is unanswered after %v", ErrTimeout, age.Round(time.Second)))
+	default:
+		s.timeoutTimer.Reset(max(silenceTimeout-silence, time.Second))
+	}
+}
+
+// waitUntilDrained closes the session once its queue is written, and waits for that or for ctx.
+func (s *session) waitUntilDrained(ctx context.Context) {
+	s.mutex.Lock()
+	isUnused := s.enqueuedBytes == 0
+	s.mutex.Unlock()
+	if isUnused {
+		return
+	}
+	s.drainAndClose(ErrClosed)
+	select {
+	case <-s.done:
+	case <-ctx.Done():
+	}
+}
+
+// finish detaches the failed session from its Peer and fails its calls.
+func (s *session) finish(err error) {
+	defer close(s.done)
+	s.cancelDial()
+	p := s.peer
+	switch {
+	case errors.Is(err, wire.ErrMalformed):
+		err = fmt.Errorf("%w: %w", ErrMalformedReply, err)
+		p.malformedCount.Add(1)
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		err = fmt.Errorf("the server closed the connection: %w", err)
+	}
+
+	p.mutex.Lock()
+	if p.session.Load() == s {
+		p.detachLocked()
+		p.planReconnectLocked(s.connectedAt, err)
+	}
+	if s.timeoutTimer != nil {
+		s.timeoutTimer.Stop()
+	}
+	calls := s.calls.removeAll()
+	p.mutex.Unlock()
+
+	// encryptedBytes no longer changes, because the connection has failed.
+	notSentErr := fmt.Errorf("%w: %w", ErrNotSent, err)
+	for _, failed := range calls {
+		switch {
+		case failed.handler == nil:
+		case failed.streamOffset >= s.encryptedBytes:
+			failed.handler.HandleFailure(failed.tag, notSentErr)
+		default:
+			failed.handler.HandleFailure(failed.tag, err)
+		}
+	}
+	if len(calls) > 0 && p.options.OnBatchEnd != nil {
+		p.options.OnBatchEnd()
+	}
+}

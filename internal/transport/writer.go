@@ -1,0 +1,159 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+)
+
+const (
+	// writeChunkBytes is the most plaintext that one write system call carries.
+	writeChunkBytes = 128 << 10
+	// maxInlineWriteCount bounds the time that a caller of flush spends on large values and on other callers' frames.
+	maxInlineWriteCount = 3
+	// writeTimeout closes a connection whose other end does not accept one chunk in this time.
+	writeTimeout = 30 * time.Second
+)
+
+// enqueueLocked queues the frames that appendFrames appends and returns their size.
+func (c *connection) enqueueLocked(appendFrames func([]byte) []byte) int {
+	if c.queued == nil {
+		c.queued = getWriteBuffer()
+	}
+	previousBytes := len(c.queued.bytes)
+	c.queued.bytes = appendFrames(c.queued.bytes)
+	frameBytes := len(c.queued.bytes) - previousBytes
+	c.enqueuedBytes += int64(frameBytes)
+	return frameBytes
+}
+
+func (c *connection) getUnsentBytesLocked() int64 { return c.enqueuedBytes - c.encryptedBytes }
+
+// startWriting lets flush write, beginning with the handshake's last flight.
+func (c *connection) startWriting() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isWriting, c.hasRecords = false, true
+}
+
+// flush writes the queued frames without blocking. If another goroutine is writing, that one takes them.
+func (c *connection) flush() {
+	c.mutex.Lock()
+	if c.isWriting || (c.queued == nil && !c.hasRecords) {
+		c.mutex.Unlock()
+		return
+	}
+	c.isWriting = true
+	c.mutex.Unlock()
+
+	for writeCount := 0; ; writeCount++ {
+		chunk := c.encryptChunk()
+		if chunk == nil {
+			return
+		}
+		writtenBytes := 0
+		if c.raw != nil && writeCount < maxInlineWriteCount {
+			var err error
+			if writtenBytes, err = c.raw.tryWrite(chunk.bytes); err != nil {
+				_ = c.fail(err)
+				return
+			}
+		}
+		if writtenBytes < len(chunk.bytes) {
+			go c.drain(chunk, writtenBytes)
+			return
+		}
+		putWriteBuffer(chunk)
+	}
+}
+
+// drain writes the rest of chunk and then the queue, with blocking calls.
+func (c *connection) drain(chunk *writeBuffer, writtenBytes int) {
+	for ; chunk != nil; chunk, writtenBytes = c.encryptChunk(), 0 {
+		_ = c.socket.Conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		_, err := c.socket.Conn.Write(chunk.bytes[writtenBytes:])
+		_ = c.socket.Conn.SetWriteDeadline(time.Time{})
+		putWriteBuffer(chunk)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			err = fmt.Errorf("%w: the other end did not read for %v", ErrTimeout, writeTimeout)
+		}
+		if err != nil {
+			_ = c.fail(err)
+			return
+		}
+	}
+}
+
+// encryptChunk returns the next ciphertext to write. If it returns nil, the caller is no longer the writer.
+func (c *connection) encryptChunk() *writeBuffer {
+	for {
+		plaintext, hasOutput := c.takePlaintext()
+		if !hasOutput {
+			return nil
+		}
+		if err := c.encrypt(plaintext); err != nil {
+			_ = c.fail(err)
+			return nil
+		}
+		if chunk := c.socket.takeOutput(); chunk != nil {
+			return chunk
+		}
+	}
+}
+
+func (c *connection) encrypt(plaintext []byte) error {
+	if len(plaintext) == 0 {
+		return nil
+	}
+	_, err := c.tlsConn.Write(plaintext)
+	return err
+}
+
+// takePlaintext returns the next chunk of the queue. If there is no output, it clears isWriting.
+func (c *connection) takePlaintext() (plaintext []byte, hasOutput bool) {
+	if c.writing != nil && c.writingOffset == len(c.writing.bytes) {
+		putWriteBuffer(c.writing)
+		c.writing = nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err != nil {
+		return nil, false
+	}
+	if c.writing == nil {
+		c.writing, c.writingOffset, c.queued = c.queued, 0, nil
+	}
+	if c.writing != nil {
+		plaintext = c.writing.bytes[c.writingOffset:min(len(c.writing.bytes), c.writingOffset+writeChunkBytes)]
+		c.writingOffset += len(plaintext)
+		c.encryptedBytes += int64(len(plaintext))
+		c.queueShrank.Broadcast()
+	}
+	hasOutput, c.hasRecords = c.writing != nil || c.hasRecords, false
+	if !hasOutput {
+		c.isWriting = false
+		if c.closeWhenDrained != nil {
+			_ = c.failLocked(c.closeWhenDrained)
+		}
+	}
+	return plaintext, hasOutput
+}
+
+// drainAndClose closes the connection with reason once everything that is queued has been written. It does not block.
+func (c *connection) drainAndClose(reason error) {
+	c.mutex.Lock()
+	c.closeWhenDrained, c.hasRecords = reason, true
+	c.mutex.Unlock()
+	c.flush()
+}
+
+// waitForQueue flushes and blocks while more than maxBytes are unsent.
+func (c *connection) waitForQueue(maxBytes int64) {
+	c.flush()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.err == nil && c.getUnsentBytesLocked() > maxBytes {
+		c.queueShrank.Wait()
+	}
+}
