@@ -16,6 +16,9 @@ const (
 	minPollInterval       = 200 * time.Millisecond
 	maxPollInterval       = time.Second
 
+	// formerServerPollCount polls bring a removed server the map that lets it delete its copies.
+	formerServerPollCount = 5
+
 	defaultAntiEntropyInterval = 10 * time.Second
 )
 
@@ -70,15 +73,11 @@ func NewAgent(env Environment, options Options) *Agent {
 // Run is the agent's main task. It returns when the environment stops.
 func (a *Agent) Run() {
 	a.env.Go(a.runAntiEntropy)
-	var watchedMap *cluster.Map
 	for a.env.Err() == nil {
-		if clusterMap := a.env.Store().Map(); clusterMap != watchedMap {
-			watchedMap = clusterMap
-			for _, server := range GetServers(clusterMap) {
-				if watch := a.getWatch(server.ID); !watch.isRunning {
-					watch.isRunning = true
-					a.env.Go(func() { a.watchServer(server.ID, watch) })
-				}
+		for _, server := range GetServers(a.env.Store().Map()) {
+			if watch := a.getWatch(server.ID); !watch.isRunning {
+				watch.isRunning = true
+				a.env.Go(func() { a.watchServer(server, watch) })
 			}
 		}
 		Sleep(a.env, a.getPollInterval())
@@ -99,10 +98,11 @@ func (a *Agent) getPollInterval() time.Duration {
 
 // watchServer polls one server for as long as the map names it. Each server has
 // its own tasks, so a silent or lying one delays no other.
-func (a *Agent) watchServer(serverID string, watch *watch) {
-	for a.env.Err() == nil {
-		server, ok := findServer(a.env.Store().Map(), serverID)
-		if !ok {
+func (a *Agent) watchServer(server cluster.Server, watch *watch) {
+	for remainingPollCount := formerServerPollCount; a.env.Err() == nil; {
+		if current, ok := findServer(a.env.Store().Map(), server.ID); ok {
+			server, remainingPollCount = current, formerServerPollCount
+		} else if remainingPollCount--; remainingPollCount < 0 {
 			break
 		}
 		reply, err := a.pollServer(server)
@@ -111,7 +111,7 @@ func (a *Agent) watchServer(serverID string, watch *watch) {
 			a.updateCatchUp(watch, server, reply)
 		} else {
 			if watch.status != nil && a.env.Err() == nil {
-				a.logger.Warn("server is unreachable", "server", serverID, "error", err)
+				a.logger.Warn("server is unreachable", "server", server.ID, "error", err)
 			}
 			watch.status = nil
 		}

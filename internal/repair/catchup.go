@@ -70,9 +70,9 @@ func (c *catchUp) fenceJoinedPartitions() bool {
 	if len(c.unfenced) == 0 {
 		return false
 	}
-	fenced := c.agent.FencePreviousEpoch(c.clusterMap, c.unfenced)
-	c.unfenced = subtractPartitions(c.unfenced, fenced)
-	return len(fenced) > 0
+	previousCount := len(c.unfenced)
+	c.unfenced = c.agent.FencePreviousEpoch(c.clusterMap, c.unfenced)
+	return len(c.unfenced) < previousCount
 }
 
 // subtractPartitions returns the elements of partitions that the ascending list removed does not contain.
@@ -87,7 +87,7 @@ func subtractPartitions(partitions, removed []uint32) []uint32 {
 func (c *catchUp) runPass() error {
 	isFallbackDue := c.agent.env.Now() >= c.fallbackAt
 	partitions := subtractPartitions(c.clusterMap.GetPartitionsOf(c.target.ID), c.unfenced)
-	partitions, err := c.agent.FindInactivePartitions(c.clusterMap, c.target, partitions)
+	partitions, err := c.agent.findInactivePartitions(c.clusterMap, c.target, partitions)
 	if err != nil || len(partitions) == 0 {
 		return err
 	}

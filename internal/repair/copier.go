@@ -1,8 +1,6 @@
 package repair
 
 import (
-	"crypto/sha256"
-	"errors"
 	"fmt"
 	"time"
 
@@ -83,7 +81,7 @@ func (s *Session) fetchValue(clusterMap *cluster.Map, record wire.RecordID, vers
 			return &wire.Request{Kind: wire.KindFetch, Map: clusterMap.ID(), Record: record, Versions: []wire.Version{version}, ValueChoice: wire.ValueHighest}
 		},
 		handleReply: func(_ int, reply *wire.Reply) {
-			if !ok && reply != nil && reply.ValueVersion == version && sha256.Sum256(reply.Value) == version.Digest {
+			if !ok && reply != nil && reply.ValueVersion == version && hasValidValue(reply) {
 				value, ok = reply.Value, true
 			}
 		},
@@ -119,17 +117,23 @@ func (c *copier) copyMissedRecords(partition uint32, pace *pacer, afterCopy func
 	return nil
 }
 
-// CopyAhead copies partitions to a target that will join their groups in the next epoch, which shortens its catch-up.
-// It calls reportPartition after each partition. It skips what it cannot read, and fails only if the target does.
-func (s *Session) CopyAhead(clusterMap *cluster.Map, target cluster.Server, partitions []uint32, reportPartition func()) error {
-	copier := s.newCopier(clusterMap, target)
-	defer copier.close()
-	return runEach(copier.scanSlots, partitions, func(partition uint32) error {
-		err := copier.copyMissedRecords(partition, nil, func(wire.RecordID, wire.Version) error { return nil })
-		if errors.Is(err, errTargetFailed) {
-			return err
-		}
-		reportPartition()
+// Join is a server and the partitions whose groups it joins in one epoch.
+type Join struct {
+	Server     cluster.Server
+	Partitions []uint32
+}
+
+// CopyAhead copies records to the servers that join groups in the epoch after clusterMap's, which shortens their
+// catch-up. It calls reportPartition after each partition. What fails to copy is left to the catch-up.
+func (s *Session) CopyAhead(clusterMap *cluster.Map, joins []Join, reportPartition func()) {
+	slots := &semaphore{env: s.env, getLimit: func() int { return maxScanCount }}
+	_ = runEach(slots, joins, func(join Join) error {
+		copier := s.newCopier(clusterMap, join.Server)
+		defer copier.close()
+		_ = runEach(copier.scanSlots, join.Partitions, func(partition uint32) error {
+			defer reportPartition()
+			return copier.copyMissedRecords(partition, nil, func(wire.RecordID, wire.Version) error { return nil })
+		})
 		return nil
 	})
 }

@@ -96,18 +96,17 @@ func (s *Session) ExchangeMaps(servers []cluster.Server) []*wire.Reply {
 	return replies
 }
 
-// FencePreviousEpoch returns those of partitions, which are ascending, for which a write quorum of the previous group confirmed,
-// within one quorum.AckWindow, that clusterMap is durable. Such a group can no longer answer under an older map.
+// FencePreviousEpoch has a write quorum of each partition's previous group confirm, within one quorum.AckWindow, that
+// clusterMap is durable. Such a group can no longer answer under an older map. It returns the partitions that remain unfenced.
 //
 // Older confirmations do not count, because a server may since have been restored to the old map.
-func (s *Session) FencePreviousEpoch(clusterMap *cluster.Map, partitions []uint32) []uint32 {
+func (s *Session) FencePreviousEpoch(clusterMap *cluster.Map, partitions []uint32) (unfenced []uint32) {
 	isNeeded := make([]bool, len(clusterMap.PreviousServers))
 	for _, partition := range partitions {
 		for _, index := range clusterMap.GetPreviousGroup(partition) {
 			isNeeded[index] = true
 		}
 	}
-	var unfenced []uint32
 	lastReplies := make([]*wire.Reply, len(isNeeded))
 	for range 2 { // The second round sends the map to the servers that the first found behind.
 		hasConfirmed := make([]bool, len(isNeeded))
@@ -148,7 +147,7 @@ func (s *Session) FencePreviousEpoch(clusterMap *cluster.Map, partitions []uint3
 			break
 		}
 	}
-	return subtractPartitions(partitions, unfenced)
+	return unfenced
 }
 
 // GetJoinedPartitions returns, in ascending order, the partitions whose group

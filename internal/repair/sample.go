@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -60,7 +59,7 @@ func (a *Agent) sampleRecord(clusterMap *cluster.Map, record wire.RecordID) {
 	members := getMembers(clusterMap, clusterMap.GetPartition(record))
 	replies := a.readMembers(clusterMap, record, wire.ValueHighest)
 	for member, reply := range replies {
-		if reply != nil && !reply.ValueVersion.IsZero() && sha256.Sum256(reply.Value) != reply.ValueVersion.Digest {
+		if reply != nil && !reply.ValueVersion.IsZero() && !hasValidValue(reply) {
 			a.recordForgery(members[member].ID, &a.getWatch(members[member].ID).evidence.digestMismatchCount, "a value that does not match its digest")
 		}
 	}

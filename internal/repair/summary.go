@@ -63,19 +63,41 @@ func newSummarizeRequest(clusterMap *cluster.Map, partitions []uint32) *wire.Req
 	return &wire.Request{Kind: wire.KindSummarize, Map: clusterMap.ID(), Control: &wire.ControlRequest{Partitions: partitions}}
 }
 
-// FindInactivePartitions returns those of partitions that server reports as not active or as having undecided records.
-func (s *Session) FindInactivePartitions(clusterMap *cluster.Map, server cluster.Server, partitions []uint32) ([]uint32, error) {
+// findInactivePartitions returns those of partitions that server reports as not active or as having undecided records.
+func (s *Session) findInactivePartitions(clusterMap *cluster.Map, server cluster.Server, partitions []uint32) ([]uint32, error) {
 	reply, err := s.call(server, newSummarizeRequest(clusterMap, partitions))
 	if err != nil {
 		return nil, err
 	}
-	var inactive []uint32
+	return selectInactivePartitions(partitions, reply), nil
+}
+
+func selectInactivePartitions(partitions []uint32, reply *wire.Reply) (inactive []uint32) {
 	for index, summary := range reply.Control.Summaries {
 		if summary.State != wire.StateActive || summary.UndecidedCount > 0 {
 			inactive = append(inactive, partitions[index])
 		}
 	}
-	return inactive, nil
+	return inactive
+}
+
+// FindUnfinishedJoins returns joins without the partitions that their servers report as active and fully decided.
+func (s *Session) FindUnfinishedJoins(clusterMap *cluster.Map, joins []Join) []Join {
+	unfinished, servers := slices.Clone(joins), make([]cluster.Server, len(joins))
+	for index, join := range joins {
+		servers[index] = join.Server
+	}
+	fanOut{
+		session:    s,
+		servers:    servers,
+		getRequest: func(index int) *wire.Request { return newSummarizeRequest(clusterMap, joins[index].Partitions) },
+		handleReply: func(index int, reply *wire.Reply) {
+			if reply != nil {
+				unfinished[index].Partitions = selectInactivePartitions(joins[index].Partitions, reply)
+			}
+		},
+	}.run()
+	return slices.DeleteFunc(unfinished, func(join Join) bool { return len(join.Partitions) == 0 })
 }
 
 // compareWith counts the sources whose summary equals target, and the sources that replied at all.

@@ -1,0 +1,39 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/register"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// listTimeout outlasts the restart of a whole cluster.
+const listTimeout = 15 * time.Second
+
+// Lister lists records by vote. It needs the repair or admin role, and is safe for concurrent use.
+type Lister struct {
+	env     *LiveEnvironment
+	session *Session
+}
+
+// NewLister returns a Lister that works until ctx ends or Close is called.
+func NewLister(ctx context.Context, network Network, store *cluster.Store) *Lister {
+	env := NewLiveEnvironment(ctx, network, store)
+	return &Lister{env: env, session: NewSession(env)}
+}
+
+// Close releases the Lister's goroutines.
+func (l *Lister) Close() { l.env.Close() }
+
+// ListPartition returns, in ascending order, every record of partition that may have a completed write.
+// A read of one of them may still find no record. Every error wraps register.ErrUnavailable.
+func (l *Lister) ListPartition(partition uint32) (records []wire.RecordID, err error) {
+	l.env.RunTask(func() { records, err = l.session.ListPartition(partition, listTimeout) })
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
+	}
+	return records, nil
+}
