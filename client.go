@@ -1,0 +1,124 @@
+// Package maskstore is the client of a record store whose answers stay correct when storage servers lie.
+//
+// Each record is a linearizable register on a group of servers, of which up to b may forge
+// replies, serve old data, crash or be cut off. The client encrypts every value and votes on
+// every answer. Concurrent writes to one key are last-writer-wins; there is no compare-and-swap.
+package maskstore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"pickett.example/maskstore/internal/coordinator"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/register"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// Version identifies one write of a record. Its Compare method orders the writes of one record
+// as they took effect, and equal versions mean equal values.
+type Version = wire.Version
+
+// Record is the result of a read.
+type Record struct {
+	Value   []byte // owned by the caller
+	Version Version
+	Writer  string // the ID in the writer's certificate
+}
+
+// Client reads and writes records. It is safe for concurrent use, and a process normally needs one.
+// A call whose context has no deadline gets 10 s.
+type Client struct {
+	coordinator *coordinator.Coordinator
+	credentials *pki.Credentials
+	keyring     *envelope.Keyring
+}
+
+// Open checks the files that config names and returns a client that connects in the background.
+// It does not wait for any server. ctx does not affect the client once Open has returned.
+func Open(ctx context.Context, config Config) (*Client, error) {
+	files := config.getFiles()
+	credentials, store, err := files.Open()
+	if err != nil {
+		return nil, err
+	}
+	keyring, err := files.LoadKeyring(store.Map())
+	if err != nil {
+		return nil, err
+	}
+	logger := cmp.Or(config.Logger, slog.Default())
+	c := &Client{credentials: credentials, keyring: keyring}
+	c.coordinator, err = coordinator.Open(ctx, coordinator.Options{
+		Credentials: credentials, Store: store, Dialer: config.Dialer, Logger: logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.coordinator.StartTask(func(ctx context.Context) { keyring.WatchFile(ctx, logger) })
+	return c, nil
+}
+
+// Close sends the requests that completed operations left in the background, and closes the
+// connections. Operations in progress fail.
+func (c *Client) Close() error { return c.coordinator.Close() }
+
+// Get returns the record's current value: that of the last write acknowledged before the call, or a newer one.
+func (c *Client) Get(ctx context.Context, key string) (Record, error) {
+	if err := ValidateKey(key); err != nil {
+		return Record{}, err
+	}
+	record := c.keyring.GetRecordID(key)
+	result, err := c.coordinator.Read(ctx, record, register.ReadOptions{})
+	if err != nil {
+		return Record{}, err
+	}
+	if result.Version.IsZero() {
+		return Record{}, ErrNotFound
+	}
+	plaintext, err := c.keyring.Open(record, result.Version, result.Value)
+	switch {
+	case err != nil:
+		return Record{}, fmt.Errorf("%w: %w", ErrUndecryptable, err)
+	case plaintext.Key != key:
+		return Record{}, fmt.Errorf("%w: record %v was written under another key", ErrUndecryptable, record)
+	case plaintext.Deleted:
+		return Record{}, ErrNotFound
+	}
+	return Record{Value: plaintext.Value, Version: result.Version, Writer: plaintext.Writer}, nil
+}
+
+// Put replaces the record's value, and returns once a write quorum has it on disk.
+// It does not retain value.
+func (c *Client) Put(ctx context.Context, key string, value []byte) (Version, error) {
+	if len(value) > MaxValueBytes {
+		return Version{}, fmt.Errorf("%w: length is %d bytes, expected at most %d", ErrValueTooLarge, len(value), MaxValueBytes)
+	}
+	return c.write(ctx, envelope.Plaintext{Key: key, Value: value})
+}
+
+// Delete writes a tombstone, after which Get returns ErrNotFound. The record need not exist.
+func (c *Client) Delete(ctx context.Context, key string) (Version, error) {
+	return c.write(ctx, envelope.Plaintext{Key: key, Deleted: true})
+}
+
+func (c *Client) write(ctx context.Context, plaintext envelope.Plaintext) (Version, error) {
+	if err := ValidateKey(plaintext.Key); err != nil {
+		return Version{}, err
+	}
+	plaintext.Writer = c.credentials.Identity().ID
+	record := c.keyring.GetRecordID(plaintext.Key)
+	result, err := c.coordinator.Write(ctx, record, register.WriteOptions{Seal: func(counter uint64) (wire.Version, []byte) {
+		return c.keyring.Seal(record, counter, time.Now().UnixNano(), plaintext)
+	}})
+	return result.Version, err
+}
+
+// WaitUntilConnected connects to every server now, instead of in the background, and returns an
+// error that names those it could not reach. The client is usable whatever the result.
+func (c *Client) WaitUntilConnected(ctx context.Context) error {
+	return c.coordinator.WaitUntilConnected(ctx)
+}

@@ -1,0 +1,44 @@
+package maskstore
+
+import (
+	"context"
+	"log/slog"
+	"net"
+
+	"pickett.example/maskstore/internal/config"
+)
+
+// Config names the files of a client's bundle. LoadConfig reads it from client.toml.
+type Config struct {
+	CAFile          string // the cluster's certificate authority
+	CertificateFile string
+	KeyFile         string
+	MapFile         string // the signed cluster map with which the client starts
+	// StateDirectory receives newer maps and revocation lists. If it is empty or
+	// read-only, they are kept in memory.
+	StateDirectory string
+	SecretsFile    string // the record ID secret and the value encryption keys
+
+	// Dialer opens the connections over which the client runs TLS. If it is nil, the client dials TCP.
+	Dialer func(ctx context.Context, network, address string) (net.Conn, error)
+	// Logger receives warnings, such as a forged reply or a certificate that expires soon.
+	// It never receives a key or a value. If it is nil, the client uses slog.Default.
+	Logger *slog.Logger
+}
+
+// LoadConfig reads a client.toml or admin.toml file. Paths in the file are relative to it.
+func LoadConfig(path string) (Config, error) {
+	file, err := config.LoadClient(path)
+	if err != nil {
+		return Config{}, err
+	}
+	return Config{
+		CAFile: file.CAFile, CertificateFile: file.CertificateFile, KeyFile: file.KeyFile,
+		MapFile: file.MapFile, StateDirectory: file.StateDirectory, SecretsFile: file.SecretsFile,
+	}, nil
+}
+
+func (c Config) getFiles() config.Client {
+	host := config.Host{CAFile: c.CAFile, CertificateFile: c.CertificateFile, KeyFile: c.KeyFile, MapFile: c.MapFile, StateDirectory: c.StateDirectory}
+	return config.Client{Host: host, SecretsFile: c.SecretsFile}
+}

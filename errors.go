@@ -1,0 +1,45 @@
+package maskstore
+
+import (
+	"errors"
+	"fmt"
+	"unicode/utf8"
+
+	"pickett.example/maskstore/internal/register"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// Size limits, in bytes.
+const (
+	MaxKeyBytes   = wire.MaxKeyBytes
+	MaxValueBytes = wire.MaxValueBytes
+)
+
+// Test for these errors with errors.Is. An error's text never contains a key or a value.
+var (
+	// ErrNotFound means that the vote says that the record is absent or deleted.
+	// An outage or a wrong secret never causes it.
+	ErrNotFound = errors.New("record not found")
+	// ErrUnavailable means that no decision was reached in time, and that a write had no effect.
+	// The error names the servers that failed, and why.
+	ErrUnavailable = register.ErrUnavailable
+	// ErrOutcomeUnknown means that a write was not acknowledged but may take effect, also later.
+	ErrOutcomeUnknown = register.ErrOutcomeUnknown
+	// ErrInvalidKey means that a key is not 1 to MaxKeyBytes bytes of UTF-8.
+	ErrInvalidKey = errors.New("invalid key")
+	// ErrValueTooLarge means that a value is longer than MaxValueBytes.
+	ErrValueTooLarge = errors.New("value too large")
+	// ErrUndecryptable means that the record exists, but that this client's secrets do not decrypt it.
+	ErrUndecryptable = errors.New("record cannot be decrypted")
+)
+
+// ValidateKey returns an error that wraps ErrInvalidKey unless key is valid.
+func ValidateKey(key string) error {
+	if len(key) == 0 || len(key) > MaxKeyBytes {
+		return fmt.Errorf("%w: length is %d bytes, expected 1 to %d", ErrInvalidKey, len(key), MaxKeyBytes)
+	}
+	if !utf8.ValidString(key) {
+		return fmt.Errorf("%w: not valid UTF-8", ErrInvalidKey)
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// callbackHandler adapts a function to transport.ReplyHandler.
+type callbackHandler func(*wire.Reply, error)
+
+func (h callbackHandler) HandleReply(_ uint64, reply *wire.Reply) { h(reply.Clone(), nil) }
+func (h callbackHandler) HandleFailure(_ uint64, err error)       { h(nil, err) }
+
+// Send sends one request to any server without waiting. Unless it returns an error or the request
+// is a Commit, it calls callback exactly once, on a connection's goroutine, which callback must not block.
+func (c *Coordinator) Send(description cluster.Server, request *wire.Request, callback func(*wire.Reply, error)) error {
+	s := c.getServer(description)
+	defer s.peer.Flush()
+	if request.Kind == wire.KindCommit {
+		return s.peer.Send(request, nil, 0)
+	}
+	return s.peer.Send(request, callbackHandler(callback), 0)
+}
+
+// Call sends one request to any server and returns its reply, or nil for a Commit.
+// It does not retry. The caller sets request.Map and checks the reply's status.
+func (c *Coordinator) Call(ctx context.Context, description cluster.Server, request *wire.Request) (*wire.Reply, error) {
+	type outcome struct {
+		reply *wire.Reply
+		err   error
+	}
+	outcomes := make(chan outcome, 1)
+	err := c.Send(description, request, func(reply *wire.Reply, err error) { outcomes <- outcome{reply, err} })
+	if err != nil || request.Kind == wire.KindCommit {
+		return nil, err
+	}
+	ctx, cancel := applyDefaultTimeout(ctx)
+	defer cancel()
+	select {
+	case result := <-outcomes:
+		return result.reply, result.err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("no reply: %w", context.Cause(ctx))
+	}
+}

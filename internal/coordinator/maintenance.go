@@ -1,0 +1,83 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore/internal/wire"
+)
+
+const (
+	// connectInterval separates background connections, so that the workstations of a whole
+	// site can start together, and a one-shot command connects to little more than one group.
+	connectInterval = 50 * time.Millisecond
+	// pollInterval separates exchanges with one random server, which bring new maps and revocations.
+	pollInterval = time.Minute
+	// renewalMargin is how long before its expiry the map's confirmation is renewed.
+	renewalMargin = confirmationLifetime / 2
+	// connectConcurrency bounds the handshakes of WaitUntilConnected.
+	connectConcurrency = 16
+)
+
+// runMaintenance connects to every server once, and then polls until ctx ends.
+func (c *Coordinator) runMaintenance(ctx context.Context) {
+	initial := c.getView()
+	for _, index := range rand.Perm(len(initial.servers)) {
+		if initial.servers[index].Load() != nil {
+			continue
+		}
+		if !sleep(ctx, addJitter(connectInterval)) {
+			return
+		}
+		if initial.servers[index].Load() == nil {
+			c.getServerAt(initial, index).peer.Connect()
+		}
+	}
+	for sleep(ctx, addJitter(pollInterval)) {
+		c.poll(ctx)
+	}
+}
+
+func (c *Coordinator) poll(ctx context.Context) {
+	c.disconnectRevokedServers()
+	servers := c.Map().Servers
+	c.requestExchange(c.getServer(servers[rand.N(len(servers))]))
+	if err := c.ensureMapConfirmed(ctx, renewalMargin); err != nil && ctx.Err() == nil {
+		c.options.Logger.Warn("cannot confirm the cluster map", "error", err)
+	}
+}
+
+// disconnectRevokedServers closes the connections to servers whose certificate is revoked.
+func (c *Coordinator) disconnectRevokedServers() {
+	for _, s := range c.listServers() {
+		if identity, isConnected := s.peer.Identity(); isConnected && c.options.Store.IsRevoked(identity) {
+			s.peer.Disconnect()
+		}
+	}
+}
+
+// WaitUntilConnected completes one round trip with every server, and returns the failures.
+func (c *Coordinator) WaitUntilConnected(ctx context.Context) error {
+	ctx, cancel := applyDefaultTimeout(ctx)
+	defer cancel()
+	current := c.getView()
+	failures := make([]error, len(current.servers))
+	var connecting errgroup.Group
+	connecting.SetLimit(connectConcurrency)
+	for _, index := range rand.Perm(len(current.servers)) {
+		connecting.Go(func() error {
+			s := c.getServerAt(current, index)
+			// Any reply to a Query, a refusal too, gives the transport a round-trip time.
+			if _, err := c.Call(ctx, s.Server, &wire.Request{Kind: wire.KindQuery, Map: current.clusterMap.ID()}); err != nil {
+				failures[index] = fmt.Errorf("%s: %w", s.ID, err)
+			}
+			return nil
+		})
+	}
+	return errors.Join(connecting.Wait(), errors.Join(failures...))
+}

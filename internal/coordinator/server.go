@@ -1,0 +1,30 @@
+package coordinator
+
+import (
+	"sync/atomic"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/transport"
+)
+
+// server is the connection to one server and what this client has observed of it.
+// Times are clock.Now values.
+type server struct {
+	cluster.Server
+	peer *transport.Peer
+
+	dissentRate    atomic.Int32 // moving average of unhelpful replies, out of dissentScale
+	avoidedUntil   atomic.Int64
+	nextExchangeAt atomic.Int64
+	nextAuditAt    atomic.Int64
+
+	replyCount, laggingCount                              atomic.Uint64
+	digestMismatchCount, falseCommitCount atomic.Uint64
+}
+
+// claimInterval reports whether the time in next has come, and if so moves it interval ahead.
+// Of concurrent callers, one succeeds.
+func claimInterval[T ~int64](next *atomic.Int64, now, interval T) bool {
+	due := next.Load()
+	return int64(now) >= due && next.CompareAndSwap(due, int64(now+interval))
+}

@@ -1,0 +1,32 @@
+package maskstore
+
+import (
+	"context"
+	"time"
+
+	"pickett.example/maskstore/internal/coordinator"
+)
+
+// Trace describes how one successful operation ran: its Rounds, and whether it WaitedForHandshake.
+type Trace = coordinator.Trace
+
+// WithTrace returns a context that makes one Get, Put or Delete fill in trace before it returns.
+func WithTrace(ctx context.Context, trace *Trace) context.Context {
+	return coordinator.WithTrace(ctx, trace)
+}
+
+// ServerStats counts one server's replies: Replies and LaggingReplies, and the DigestMismatches,
+// FalseCommits and MalformedReplies that no correct server causes.
+type ServerStats = coordinator.Evidence
+
+// Stats is a snapshot of a client's state.
+type Stats struct {
+	Epoch             uint64 // of the cluster map in use
+	CertificateExpiry time.Time
+	Servers           []ServerStats // the servers that the client has used, ordered by ID
+}
+
+// Stats returns the client's current state and its counts since Open.
+func (c *Client) Stats() Stats {
+	return Stats{Epoch: c.coordinator.Map().Epoch, CertificateExpiry: c.credentials.Identity().NotAfter, Servers: c.coordinator.Evidence()}
+}
