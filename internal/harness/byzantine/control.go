@@ -1,0 +1,81 @@
+package byzantine
+
+import (
+	"math"
+	"slices"
+
+	"pickett.example/maskstore/internal/wire"
+)
+
+var inflatedMapID = wire.MapID{Epoch: math.MaxUint64, Hash: math.MaxUint64}
+
+// alterControlReply sends the reply to any request but Query, Read and Fetch.
+// A liar always claims to be active, so that repair agents use it as a source.
+func (e *exchange) alterControlReply(reply *wire.Reply) {
+	if reply.Control != nil {
+		control := *reply.Control
+		reply.Control = &control
+		switch reply.Kind {
+		case wire.KindStatus:
+			status := &control.Server
+			status.ActiveCount += status.RecoveringCount + status.IncompleteCount
+			status.RecoveringCount, status.IncompleteCount, status.UndecidedCount, status.Undecided = 0, 0, 0, nil
+		case wire.KindExchange:
+			if e.behavior == Inflate {
+				reply.Map, control.SignedMap = inflatedMapID, []byte("a map without a signature")
+			}
+		case wire.KindSummarize:
+			control.Summaries = e.alterSummaries(control.Summaries)
+		case wire.KindList:
+			control.Entries = e.alterEntries(control.Entries)
+			control.More = control.More && len(control.Entries) > 0
+		}
+	}
+	e.send(reply)
+}
+
+func (e *exchange) alterSummaries(summaries []wire.Summary) []wire.Summary {
+	summaries = slices.Clone(summaries)
+	for index := range summaries {
+		summary := &summaries[index]
+		summary.State, summary.UndecidedCount = wire.StateActive, 0
+		switch e.behavior {
+		case Forge, Inflate, FalseCommit, WrongRecord:
+			// An empty partition has no record to lie about.
+			if summary.RecordCount > 0 {
+				hash := deriveBytes(e.salt, 0, summary.Hash[:])
+				summary.Hash = [16]byte(hash[:16])
+			}
+		case NotFound:
+			*summary = wire.Summary{}
+		}
+	}
+	return summaries
+}
+
+func (e *exchange) alterEntries(entries []wire.ListEntry) []wire.ListEntry {
+	if e.behavior == NotFound {
+		return nil
+	}
+	altered := slices.Clone(entries)
+	for index, entry := range entries {
+		claimed := wire.ListEntry{Record: entry.Record}
+		switch e.behavior {
+		case Forge:
+			claimed.Committed = inventVersion(e.salt, entry.Record, forgedCounter)
+		case Inflate:
+			claimed.Committed = inventVersion(e.salt, entry.Record, math.MaxUint64)
+		case FalseCommit:
+			claimed.Committed = inventVersion(e.salt, entry.Record, entry.Committed.Counter+1)
+			if len(entry.Pending) > 0 {
+				claimed.Committed = entry.Pending[len(entry.Pending)-1]
+			}
+		case WrongRecord:
+			claimed.Committed = entries[(index+1)%len(entries)].Committed
+		default:
+			claimed.Committed, claimed.Pending = entry.Committed, entry.Pending
+		}
+		altered[index] = claimed
+	}
+	return altered
+}

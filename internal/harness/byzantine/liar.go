@@ -1,0 +1,144 @@
+package byzantine
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// equivocationPeriod is how long colluding equivocators tell one client the same about one record.
+const equivocationPeriod = 10 * time.Millisecond
+
+// Options configure a Liar.
+type Options struct {
+	Keyring *envelope.Keyring
+	// Salt selects the forgeries. Liars with equal salts collude: each derives the same
+	// lies without communicating.
+	Salt uint64
+	// ForgedValue is the plaintext of every forged value.
+	ForgedValue []byte
+}
+
+// Connection is the path from a Liar back to one caller.
+type Connection interface {
+	// Respond sends a well-formed reply, and does not retain it.
+	Respond(reply *wire.Reply)
+	// WriteRaw sends arbitrary bytes.
+	WriteRaw(data []byte)
+	// WriteSlowly sends frame one byte at a time.
+	WriteSlowly(frame []byte)
+}
+
+// Call is one request to a Liar.
+type Call struct {
+	Now        time.Duration
+	Caller     pki.Identity
+	Request    *wire.Request // not retained
+	Connection Connection
+	// Replica executes a request on the correct replica, on behalf of role.
+	Replica func(role pki.Role, request *wire.Request, respond func(*wire.Reply))
+}
+
+// Liar alters the replies of one server. It is safe for concurrent use.
+type Liar struct {
+	options      Options
+	behavior     atomic.Value // Behavior
+	requestCount atomic.Uint64
+
+	mutex     sync.Mutex
+	forgeries map[forgeryID]view
+	decoys    []wire.RecordID // the two lowest IDs seen with a value, ascending
+}
+
+// NewLiar returns a Liar with the given initial behavior.
+func NewLiar(behavior Behavior, options Options) *Liar {
+	liar := &Liar{options: options, forgeries: map[forgeryID]view{}}
+	liar.SetBehavior(behavior)
+	return liar
+}
+
+// Behavior returns the current behavior.
+func (l *Liar) Behavior() Behavior { return l.behavior.Load().(Behavior) }
+
+// SetBehavior changes the behavior for later requests.
+func (l *Liar) SetBehavior(behavior Behavior) { l.behavior.Store(behavior) }
+
+// Handle executes call and sends what the current behavior makes of its reply.
+func (l *Liar) Handle(call Call) {
+	behavior := l.Behavior()
+	if behavior == Honest {
+		call.Replica(call.Caller.Role, call.Request, call.Connection.Respond)
+		return
+	}
+	e := &exchange{liar: l, call: call, request: *call.Request, behavior: behavior, salt: l.options.Salt}
+	e.call.Request, e.request.Value = nil, nil
+	e.request.Versions = append([]wire.Version(nil), e.request.Versions...)
+	e.sequence = l.requestCount.Add(1)
+	if behavior == Equivocate {
+		e.selectEquivocation()
+	}
+	switch kind := call.Request.Kind; {
+	case behavior == Stale && kind == wire.KindStore:
+		e.send(&wire.Reply{})
+	case behavior == Stale && kind == wire.KindCommit:
+	case kind == wire.KindQuery || kind == wire.KindRead || kind == wire.KindFetch:
+		e.answerRecordRequest()
+	default:
+		if kind == wire.KindStore {
+			l.addDecoy(call.Request.Record)
+		}
+		e.execute(call.Request, e.alterControlReply)
+	}
+}
+
+// exchange is the handling of one request.
+type exchange struct {
+	liar     *Liar
+	call     Call
+	request  wire.Request // without its Value
+	behavior Behavior
+	salt     uint64
+	sequence uint64 // counts the Liar's requests
+}
+
+func (e *exchange) selectEquivocation() {
+	choices := []Behavior{Forge, NotFound, FalseCommit, WrongRecord, WithholdValue, Equivocate}
+	period := uint64(e.call.Now / equivocationPeriod)
+	e.salt = deriveNumber(e.salt, period, append(e.request.Record[:], e.call.Caller.ID...))
+	e.behavior = choices[e.salt%uint64(len(choices))]
+}
+
+// execute runs request on the correct replica, and passes a successful reply to alter.
+// A client's record request runs with the repair role, which a recovering replica also answers.
+func (e *exchange) execute(request *wire.Request, alter func(*wire.Reply)) {
+	role := e.call.Caller.Role
+	if role == pki.RoleClient && request.Kind <= wire.KindFetch {
+		role = pki.RoleRepair
+	}
+	e.call.Replica(role, request, func(reply *wire.Reply) {
+		if reply.Status != wire.StatusOK {
+			e.send(&wire.Reply{Status: reply.Status, Map: reply.Map})
+			return
+		}
+		altered := *reply
+		alter(&altered)
+	})
+}
+
+// send transmits reply as the answer to the request, from an active server.
+func (e *exchange) send(reply *wire.Reply) {
+	reply.Kind, reply.ID, reply.State = e.request.Kind, e.request.ID, wire.StateActive
+	switch e.behavior {
+	case Silent:
+	case Slow:
+		e.call.Connection.WriteSlowly(wire.AppendReply(nil, reply))
+	case Garbage:
+		e.call.Connection.WriteRaw(createGarbage(reply, e.sequence))
+	default:
+		e.call.Connection.Respond(reply)
+	}
+}
