@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/transport"
 	"pickett.example/maskstore/internal/wire"
 )
 
@@ -14,15 +16,27 @@ type callbackHandler func(*wire.Reply, error)
 func (h callbackHandler) HandleReply(_ uint64, reply *wire.Reply) { h(reply.Clone(), nil) }
 func (h callbackHandler) HandleFailure(_ uint64, err error)       { h(nil, err) }
 
-// Send sends one request to any server without waiting. Unless it returns an error or the request
-// is a Commit, it calls callback exactly once, on a connection's goroutine, which callback must not block.
-func (c *Coordinator) Send(description cluster.Server, request *wire.Request, callback func(*wire.Reply, error)) error {
-	s := c.getServer(description)
-	defer s.peer.Flush()
+// Enqueue queues one request for any server, and returns the connection, which the caller flushes.
+// Unless it returns an error or the request is a Commit, callback is called exactly once, on a
+// connection's goroutine, which callback must not block.
+func (c *Coordinator) Enqueue(description cluster.Server, request *wire.Request, callback func(*wire.Reply, error)) (*transport.Peer, error) {
+	peer := c.getServer(description).peer
 	if request.Kind == wire.KindCommit {
-		return s.peer.Send(request, nil, 0)
+		return peer, peer.Send(request, nil, 0)
 	}
-	return s.peer.Send(request, callbackHandler(callback), 0)
+	return peer, peer.Send(request, callbackHandler(callback), 0)
+}
+
+// Send is Enqueue followed by a flush.
+func (c *Coordinator) Send(description cluster.Server, request *wire.Request, callback func(*wire.Reply, error)) error {
+	peer, err := c.Enqueue(description, request, callback)
+	peer.Flush()
+	return err
+}
+
+// GetServerIdentity returns the identity in a server's certificate, if the server is connected.
+func (c *Coordinator) GetServerIdentity(description cluster.Server) (pki.Identity, bool) {
+	return c.getServer(description).peer.Identity()
 }
 
 // Call sends one request to any server and returns its reply, or nil for a Commit.

@@ -18,7 +18,7 @@ type server struct {
 	nextExchangeAt atomic.Int64
 	nextAuditAt    atomic.Int64
 
-	replyCount, laggingCount                              atomic.Uint64
+	replyCount, laggingCount              atomic.Uint64
 	digestMismatchCount, falseCommitCount atomic.Uint64
 }
 

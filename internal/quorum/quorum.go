@@ -74,6 +74,7 @@ func (s Set) Len() int { return bits.OnesCount64(uint64(s)) }
 
 // All iterates over the members in ascending order.
 func (s Set) All(yield func(member int) bool) {
-	for ; s != 0 && yield(bits.TrailingZeros64(uint64(s))); s &= s - 1 {
+	for s != 0 && yield(bits.TrailingZeros64(uint64(s))) {
+		s &= s - 1
 	}
 }

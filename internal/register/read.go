@@ -246,7 +246,7 @@ func (r *Read) findLowestFresh() (bound wire.Version, isFound bool) {
 	if !r.catchUp.RecoveringSources || !r.hasHeardEveryone() {
 		return bound, isFound
 	}
-	if recoveringBound, isFound := r.findFreshnessBound(complete, exclusionCount+1); isFound {
+	if recoveringBound, isFound := r.findFreshnessBound(complete, min(exclusionCount+1, r.group.Thresholds.GroupSize)); isFound {
 		if vouched := r.findVouched(maxVersion); recoveringBound.Less(vouched) {
 			recoveringBound = vouched
 		}

@@ -101,6 +101,9 @@ func (c *codec) codeValue(r *Reply) {
 		c.codeVersion(&r.ValueVersion)
 		c.codeBytes(&r.Value, MaxStoredBytes)
 	}
+	if hasValue && r.ValueVersion.IsZero() {
+		c.fail("value has the zero version")
+	}
 }
 
 func (c *codec) codeControlReply(kind Kind, r *ControlReply) {

@@ -1,0 +1,115 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"reflect"
+	"testing"
+)
+
+var (
+	low, high = Version{1, 2, [32]byte{3}}, Version{1, -2, [32]byte{4}}
+	testMap   = MapID{Epoch: 7, Hash: 8}
+
+	sampleRequests = []Request{
+		{Kind: KindQuery, ID: 1, Map: testMap, Record: RecordID{9}},
+		{Kind: KindStore, Version: low, Value: []byte("value")},
+		{Kind: KindCommit, Version: high},
+		{Kind: KindRead, ValueChoice: ValueCommitted, SmallValueOnly: true},
+		{Kind: KindFetch, ValueChoice: ValueHighest, Versions: []Version{high, low}},
+		{Kind: KindStatus},
+		{Kind: KindExchange, Control: &ControlRequest{SignedMap: []byte("map"), SignedRevocations: []byte("list"), RevocationVersion: 2}},
+		{Kind: KindSummarize, Control: &ControlRequest{Partitions: []uint32{1, 2}}},
+		{Kind: KindList, Record: RecordID{1}, Control: &ControlRequest{Partitions: []uint32{1}, Limit: 5}},
+		{Kind: KindActivate, Control: &ControlRequest{BootID: 3, Undecided: []RecordID{{1}}, Decided: []RecordID{{2}}}},
+	}
+	sampleReplies = []Reply{
+		{Kind: KindQuery, ID: 1, Counter: 5, PendingCount: 6},
+		{Kind: KindStore, State: StateIncomplete, Superseded: true},
+		{Kind: KindRead, Committed: low, Versions: []Version{high}, ValueVersion: high, Value: []byte("value")},
+		{Kind: KindRead, Status: StatusWrongMap, Map: testMap},
+		{Kind: KindFetch, Committed: high, Versions: []Version{low, high}},
+		{Kind: KindActivate, Status: StatusStaleBootID},
+		{Kind: KindExchange, Map: testMap, Control: &ControlReply{BootID: 1, SignedMap: []byte("map"), SignedRevocations: []byte("list"), RevocationVersion: 2}},
+		{Kind: KindStatus, Control: &ControlReply{Server: ServerStatus{1, 2, 3, 4, 5, 6, []RecordID{{7}}, true}}},
+		{Kind: KindSummarize, Control: &ControlReply{Summaries: []Summary{{StateRecovering, [16]byte{1}, 2, 3}}}},
+		{Kind: KindList, Control: &ControlReply{More: true, Entries: []ListEntry{{RecordID{1}, StateActive, low, []Version{high}}, {Record: RecordID{2}}}}},
+	}
+)
+
+// checkRoundTrip also requires an error for every truncation of the body and for a trailing byte.
+func checkRoundTrip[T any](t *testing.T, samples []T, encode func([]byte, *T) []byte, decode func([]byte, *T) error) {
+	t.Helper()
+	for _, expected := range samples {
+		frame := encode([]byte("prefix"), &expected)[len("prefix"):]
+		body, frameBytes, err := SplitFrame(frame)
+		var actual T
+		if err = errors.Join(err, decode(body, &actual)); err != nil || frameBytes != len(frame) || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
+		}
+		for length := range body {
+			if partial, _, err := SplitFrame(frame[:length]); partial != nil || err != nil {
+				t.Errorf("%d bytes of a frame gave body %x, %v", length, partial, err)
+			}
+			if err := decode(body[:length], &actual); !errors.Is(err, ErrMalformed) {
+				t.Errorf("%+v truncated to %d bytes: error is %v", expected, length, err)
+			}
+		}
+		if err := decode(append(body, 0), &actual); !errors.Is(err, ErrMalformed) {
+			t.Errorf("%+v with a trailing byte: error is %v", expected, err)
+		}
+	}
+}
+
+func TestRoundTrip(t *testing.T) {
+	checkRoundTrip(t, sampleRequests, AppendRequest, DecodeRequest)
+	checkRoundTrip(t, sampleReplies, AppendReply, DecodeReply)
+}
+
+func TestFormatVersion1(t *testing.T) {
+	const expected = "00000025" + "01" + "00000001" + "00000000000000070000000000000008" + "09000000000000000000000000000000"
+	if actual := hex.EncodeToString(AppendRequest(nil, &sampleRequests[0])); actual != expected {
+		t.Errorf("Query frame is %s, expected %s; a new layout needs a new Protocol name", actual, expected)
+	}
+}
+
+func TestInvalidRepliesAreRejected(t *testing.T) {
+	for name, reply := range map[string]Reply{
+		"pending equals committed": {Kind: KindRead, Committed: low, Versions: []Version{low}},
+		"descending versions":      {Kind: KindFetch, Versions: []Version{high, low}},
+		"reply to Commit":          {Kind: KindCommit},
+		"unknown state":            {Kind: KindQuery, State: 3},
+		"oversized value":          {Kind: KindRead, ValueVersion: low, Value: make([]byte, MaxStoredBytes+1)},
+		"repeated record":          {Kind: KindList, Control: &ControlReply{Entries: make([]ListEntry, 2)}},
+	} {
+		if err := DecodeReply(AppendReply(nil, &reply)[HeaderBytes:], new(Reply)); !errors.Is(err, ErrMalformed) {
+			t.Errorf("%s: error is %v", name, err)
+		}
+	}
+	for _, header := range [][]byte{{0, 0, 0, 0}, {0xff, 0xff, 0xff, 0xff}} {
+		if _, _, err := SplitFrame(header); !errors.Is(err, ErrMalformed) {
+			t.Errorf("header %x: error is %v", header, err)
+		}
+	}
+}
+
+// fuzzDecoder checks that every accepted body is the canonical encoding of its message.
+func fuzzDecoder[T any](f *testing.F, samples []T, encode func([]byte, *T) []byte, decode func([]byte, *T) error) {
+	f.Helper()
+	for _, sample := range samples {
+		f.Add(encode(nil, &sample)[HeaderBytes:])
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		var message T
+		if decode(body, &message) != nil {
+			return
+		}
+		if encoded := encode(nil, &message)[HeaderBytes:]; !bytes.Equal(encoded, body) {
+			t.Errorf("%x encodes back to %x", body, encoded)
+		}
+	})
+}
+
+func FuzzDecodeRequest(f *testing.F) { fuzzDecoder(f, sampleRequests, AppendRequest, DecodeRequest) }
+func FuzzDecodeReply(f *testing.F)   { fuzzDecoder(f, sampleReplies, AppendReply, DecodeReply) }
