@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"time"
+
+	"pickett.example/maskstore/internal/storage"
+)
+
+// Limits of one Maintain call. A compaction step shares one fsync with the clients' Stores and delays them by its write.
+const (
+	maxCompactionStepBytes = 512 << 10
+	maxScrubStepBytes      = 4 << 20
+	entryCostBytes         = 128 // charged besides the value, so that small values are bounded too
+)
+
+// maintenance is the progress of the background work. Replica.maintenanceMutex guards it.
+type maintenance struct {
+	valueBuffer       []byte
+	observedSyncCount uint64
+	compactionQueue   []storage.Entry
+
+	scrubQueue         []recordVersion
+	nextScrubPartition int
+	nextScrubAt        time.Duration // zero before the first Maintain
+}
+
+// NeedsMaintenance reports whether Maintain should be called again without a pause.
+func (r *Replica) NeedsMaintenance() bool {
+	r.maintenanceMutex.Lock()
+	defer r.maintenanceMutex.Unlock()
+	return r.Err() == nil && (len(r.maintenance.compactionQueue) > 0 || r.engine.NeedsMaintenance())
+}
+
+// Maintain expires superseded versions, and does one bounded step of compaction and of scrubbing.
+// It may call Sync. The caller calls it about every 100 ms, and again while NeedsMaintenance.
+func (r *Replica) Maintain(now time.Duration) error {
+	r.maintenanceMutex.Lock()
+	defer r.maintenanceMutex.Unlock()
+	if err := r.Err(); err != nil {
+		return err
+	}
+	m := &r.maintenance
+	r.retention.expireVersions(now)
+	// Commits reach the disk with the next Store's fsync, or here if no Store came.
+	if r.syncCount.Load() == m.observedSyncCount {
+		if err := r.Sync(now); err != nil {
+			return err
+		}
+	}
+	if err := r.compactStep(now); err != nil {
+		return err
+	}
+	m.observedSyncCount = r.syncCount.Load()
+	r.scrubStep(now)
+	if cap(m.valueBuffer) > maxCompactionStepBytes {
+		m.valueBuffer = nil
+	}
+	return r.Err()
+}
+
+// move is a value that compaction has appended again.
+type move struct {
+	recordVersion
+	destination storage.Location
+}
+
+// compactStep copies needed values out of the segment that the engine is compacting.
+// The index changes only after the copies are durable.
+func (r *Replica) compactStep(now time.Duration) (err error) {
+	m := &r.maintenance
+	if len(m.compactionQueue) == 0 {
+		if m.compactionQueue, err = r.engine.Maintain(); err != nil {
+			return r.recordFailure(err)
+		}
+	}
+	var moves []move
+	for cost := 0; cost < maxCompactionStepBytes && len(m.compactionQueue) > 0; m.compactionQueue = m.compactionQueue[1:] {
+		if copied, ok := r.copyValue(m.compactionQueue[0]); ok {
+			moves = append(moves, copied)
+			cost += entryCostBytes + int(copied.location.ValueBytes)
+		}
+	}
+	if len(m.compactionQueue) == 0 {
+		m.compactionQueue = nil
+	}
+	if len(moves) == 0 {
+		return nil
+	}
+	if err := r.Sync(now); err != nil {
+		return err
+	}
+	for _, copied := range moves {
+		r.completeMove(copied)
+	}
+	return nil
+}
+
+// copyValue appends the value of entry again if the index needs entry. A commit entry is needed
+// while its version is committed; unless the value is being compacted too, it is copied in its place.
+func (r *Replica) copyValue(entry storage.Entry) (move, bool) {
+	p := r.getPartition(entry.Record)
+	p.mutex.Lock()
+	location, isCommitted, found := p.findVersion(entry.Record, entry.Version)
+	p.mutex.Unlock()
+	carriesCommit := entry.Kind != storage.KindValue && isCommitted && location.Segment != entry.Location.Segment
+	if !found || location != entry.Location && !carriesCommit {
+		return move{}, false
+	}
+	source := recordVersion{entry.Record, storedVersion{entry.Version, location}}
+	value, err := r.engine.ReadValue(&r.maintenance.valueBuffer, source.record, source.version, location)
+	if err != nil {
+		r.discardCorruptValue(source, err)
+		return move{}, false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.holdsValue(source.record, source.storedVersion) {
+		return move{}, false
+	}
+	kind := storage.KindValue
+	if p.committed[source.record].version == source.version {
+		kind = storage.KindCommittedValue
+	}
+	return move{source, r.appendEntry(kind, source.record, source.version, value)}, true
+}
+
+func (r *Replica) completeMove(copied move) {
+	p := r.getPartition(copied.record)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	unused := copied.destination
+	if p.holdsValue(copied.record, copied.storedVersion) {
+		p.setLocation(copied.record, storedVersion{copied.version, copied.destination})
+		unused = copied.location
+	}
+	r.engine.Release(copied.record, copied.version, unused)
+}
+
+// scrubStep verifies values that no client may read for years. It starts one partition
+// after another, evenly spread over ScrubInterval.
+func (r *Replica) scrubStep(now time.Duration) {
+	m := &r.maintenance
+	partitionInterval := max(r.options.ScrubInterval/time.Duration(len(r.partitions)), 1)
+	if m.nextScrubAt == 0 {
+		m.nextScrubAt = now + partitionInterval
+	}
+	m.nextScrubAt = max(m.nextScrubAt, now-r.options.ScrubInterval)
+	for cost := 0; cost < maxScrubStepBytes; {
+		if len(m.scrubQueue) > 0 {
+			stored := m.scrubQueue[0]
+			m.scrubQueue = m.scrubQueue[1:]
+			cost += entryCostBytes + int(stored.location.ValueBytes)
+			if _, err := r.engine.ReadValue(&m.valueBuffer, stored.record, stored.version, stored.location); err != nil {
+				r.discardCorruptValue(stored, err)
+			}
+			continue
+		}
+		if now < m.nextScrubAt {
+			return
+		}
+		p := &r.partitions[m.nextScrubPartition]
+		m.nextScrubPartition = (m.nextScrubPartition + 1) % len(r.partitions)
+		m.nextScrubAt += partitionInterval
+		p.mutex.Lock()
+		m.scrubQueue = p.listVersions()
+		p.mutex.Unlock()
+	}
+}

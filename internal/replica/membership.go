@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/wire"
+)
+
+func (r *Replica) handleExchange(request *wire.Request, reply *wire.Reply) wire.Status {
+	err := r.installSignedState(request.Control)
+	if r.Err() != nil {
+		return wire.StatusStorageError
+	}
+	if err != nil {
+		return wire.StatusInvalid
+	}
+	// The boot ID changes before the map does, so it is never older than the map in the reply.
+	clusterMap, revocations := r.Map(), r.Revocations()
+	reply.Map = clusterMap.ID()
+	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: revocations.GetVersion()}
+	if clusterMap.Epoch > request.Map.Epoch {
+		reply.Control.SignedMap = clusterMap.Signed()
+	}
+	if reply.Control.RevocationVersion > request.Control.RevocationVersion {
+		reply.Control.SignedRevocations = revocations.Signed()
+	}
+	return wire.StatusOK
+}
+
+func (r *Replica) installSignedState(control *wire.ControlRequest) error {
+	if len(control.SignedRevocations) > 0 {
+		revocations, err := cluster.ParseRevocations(control.SignedRevocations, r.options.PublicKey)
+		if err != nil {
+			return err
+		}
+		if err := r.installRevocations(revocations); err != nil {
+			return err
+		}
+	}
+	if len(control.SignedMap) == 0 || bytes.Equal(control.SignedMap, r.Map().Signed()) {
+		return nil
+	}
+	next, err := r.parseMap(control.SignedMap)
+	if err != nil {
+		return err
+	}
+	return r.installMap(next)
+}
+
+func (r *Replica) installRevocations(next *cluster.Revocations) error {
+	r.controlMutex.Lock()
+	defer r.controlMutex.Unlock()
+	if next.Version <= r.Revocations().GetVersion() {
+		return nil
+	}
+	if err := r.saveMetadata(r.Map(), next); err != nil {
+		return err
+	}
+	r.revocations.Store(next)
+	return nil
+}
+
+// parseMap verifies that signed is a map of this server's cluster.
+func (r *Replica) parseMap(signed []byte) (*cluster.Map, error) {
+	parsed, err := cluster.ParseMap(signed, r.options.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	expected := r.options.BootstrapMap
+	if parsed.ClusterID != expected.ClusterID || parsed.Thresholds() != expected.Thresholds() || parsed.PartitionCount != expected.PartitionCount {
+		return nil, fmt.Errorf("cluster ID, faults, group size and partition count are %s, %d, %d and %d, expected %s, %d, %d and %d",
+			parsed.ClusterID, parsed.Faults, parsed.GroupSize, parsed.PartitionCount,
+			expected.ClusterID, expected.Faults, expected.GroupSize, expected.PartitionCount)
+	}
+	return parsed, nil
+}
+
+// getMembership reports, for each partition, whether this server is in its group under clusterMap.
+func (r *Replica) getMembership(clusterMap *cluster.Map) []bool {
+	membership := make([]bool, len(r.partitions))
+	for _, index := range clusterMap.GetPartitionsOf(r.options.ServerID) {
+		membership[index] = true
+	}
+	return membership
+}
+
+// installMap makes next the current map if it is newer. Every partition stays locked until next is
+// durable, so no request sees the new map early, and none completes under the old map afterwards.
+func (r *Replica) installMap(next *cluster.Map) error {
+	r.controlMutex.Lock()
+	defer r.controlMutex.Unlock()
+	current := r.Map()
+	if next.Epoch <= current.Epoch {
+		return nil
+	}
+	membership := r.getMembership(next)
+	// In an epoch that it never saw, the server may have been outside any of its groups.
+	skipsEpoch := next.Epoch > current.Epoch+1
+	entersRecovery := false
+	var deleted []*partition
+	for index := range r.partitions {
+		p := &r.partitions[index]
+		p.mutex.Lock()
+		if isMember := membership[index]; isMember != p.isMember || skipsEpoch {
+			p.isMember, p.state, p.undecided = isMember, wire.StateIncomplete, nil
+			entersRecovery = entersRecovery || isMember
+		}
+		if !p.isMember && len(next.PreviousServers) == 0 && len(p.committed)+len(p.pending) > 0 {
+			r.deletedAt[uint32(index)] = next.Epoch
+			deleted = append(deleted, p.detachRecords())
+		}
+	}
+	if entersRecovery {
+		r.bootID.Store(r.options.Random())
+	}
+	err := r.saveMetadata(next, r.Revocations())
+	if err == nil {
+		r.clusterMap.Store(next)
+	}
+	for index := range r.partitions {
+		r.partitions[index].mutex.Unlock()
+	}
+	if err != nil {
+		return err
+	}
+	for _, p := range deleted {
+		for _, stored := range p.listVersions() {
+			r.releaseValue(stored.record, stored.storedVersion)
+		}
+	}
+	r.options.Logger.Info("installed a cluster map", "epoch", next.Epoch, "previous_epoch", current.Epoch, "deleted_partitions", len(deleted))
+	return nil
+}
+
+// detachRecords empties p and returns a partition that has its records.
+func (p *partition) detachRecords() *partition {
+	detached := &partition{committed: p.committed, pending: p.pending}
+	p.committed, p.pending, p.hash, p.storedBytes = nil, nil, xxh3.Uint128{}, 0
+	return detached
+}
