@@ -70,7 +70,7 @@ func (c *connection) attach(conn net.Conn) {
 
 // handshake runs the TLS handshake of tlsConn, which must wrap c.socket, with input from reader.
 func (c *connection) handshake(tlsConn *tls.Conn, reader io.Reader) error {
-	timer := time.AfterFunc(handshakeTimeout, func() { c.fail(fmt.Errorf("%w after %v", ErrTimeout, handshakeTimeout)) })
+	timer := time.AfterFunc(handshakeTimeout, func() { _ = c.fail(fmt.Errorf("%w after %v", ErrTimeout, handshakeTimeout)) })
 	defer timer.Stop()
 	c.tlsConn, c.socket.handshakeReader = tlsConn, reader
 	err := tlsConn.Handshake()

@@ -104,12 +104,8 @@ type testServer struct {
 }
 
 func startServer(t testing.TB, options ListenerOptions) testServer {
-	return startServerAt(t, "127.0.0.1:0", options)
-}
-
-func startServerAt(t testing.TB, address string, options ListenerOptions) testServer {
 	t.Helper()
-	netListener, err := Listen(t.Context(), address)
+	netListener, err := Listen(t.Context(), "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
