@@ -48,7 +48,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Daemons", []*cobra.Command{
 		// dev
 
-		// server
+		newServerCommand(),
 
 		// repair
 

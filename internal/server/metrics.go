@@ -1,0 +1,72 @@
+package server
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pickett.example/maskstore/internal/monitor"
+	"pickett.example/maskstore/internal/pki"
+)
+
+const metricPrefix = "maskstore_server_"
+
+// metrics is a prometheus.Collector that reads the replica and the listener at each scrape.
+type metrics struct {
+	server          *server
+	registry        *prometheus.Registry
+	syncDuration    prometheus.Histogram
+	storageFailures prometheus.Counter
+}
+
+func newMetrics(s *server, credentials *pki.Credentials) *metrics {
+	m := &metrics{
+		server:   s,
+		registry: monitor.NewRegistry("server", func() time.Time { return credentials.Identity().NotAfter }),
+		syncDuration: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name:    metricPrefix + "sync_duration_seconds",
+			Help:    "Duration of a group commit, including its fsync.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15),
+		}),
+		storageFailures: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "storage_failures_total",
+			Help: "Storage errors after which the server reopened its data directory.",
+		}),
+	}
+	m.registry.MustRegister(m, m.syncDuration, m.storageFailures)
+	return m
+}
+
+// Describe sends nothing, which registers m as an unchecked collector.
+func (*metrics) Describe(chan<- *prometheus.Desc) {}
+
+func (m *metrics) Collect(output chan<- prometheus.Metric) {
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	send := func(valueType prometheus.ValueType, name, help string, value uint64, labels prometheus.Labels) {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), valueType, float64(value))
+	}
+	current := m.server.replica.Load()
+	status, stats := current.Status(), m.server.listener.Stats()
+	var storageFailed uint64
+	if current.Err() != nil {
+		storageFailed = 1
+	}
+
+	for state, count := range map[string]uint32{"active": status.ActiveCount, "recovering": status.RecoveringCount, "incomplete": status.IncompleteCount} {
+		send(gauge, "partitions", "Partitions of the server's groups, by state.", uint64(count), prometheus.Labels{"state": state})
+	}
+	send(gauge, "records", "Records held, including tombstones.", status.RecordCount, nil)
+	send(gauge, "stored_bytes", "Size of the values held.", status.StoredBytes, nil)
+	send(gauge, "undecided_records", "Records on which the server abstains.", uint64(status.UndecidedCount), nil)
+	send(gauge, "storage_failed", "1 while the storage is unusable after an error.", storageFailed, nil)
+	send(gauge, "map_epoch", "Epoch of the server's cluster map.", current.Map().Epoch, nil)
+
+	for result, count := range map[string]uint64{"full": stats.FullHandshakeCount, "resumed": stats.ResumedHandshakeCount, "failed": stats.FailedHandshakeCount} {
+		send(counter, "handshakes_total", "TLS handshakes, by result.", count, prometheus.Labels{"result": result})
+	}
+	send(gauge, "connections", "Established connections.", uint64(stats.ConnectionCount), nil)
+	send(counter, "evicted_connections_total", "Idle connections closed near the file descriptor limit.", stats.EvictedCount, nil)
+	send(counter, "malformed_requests_total", "Connections closed because of a malformed frame.", stats.MalformedCount, nil)
+	send(counter, "requests_total", "Requests received.", stats.RequestCount, nil)
+	send(counter, "read_batches_total", "Reads from a connection that held at least one request.", stats.BatchCount, nil)
+}

@@ -1,0 +1,159 @@
+// Package server runs a storage server: it connects a replica to the network, the clock and the monitor endpoint.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/monitor"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/replica"
+	"pickett.example/maskstore/internal/transport"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// connectionCheckInterval bounds how long a connection outlives its certificate's expiry.
+const connectionCheckInterval = 5 * time.Second
+
+// Options holds the optional arguments of Run.
+type Options struct {
+	Logger *slog.Logger
+	// WrapHandler returns the handler to use instead of next, which passes requests to the replica.
+	WrapHandler func(next transport.Handler) transport.Handler
+	// OnListen is called once the server accepts connections.
+	OnListen func(address net.Addr)
+	// ConfigureReplica may change the options that the replica is opened with, such as its file system.
+	ConfigureReplica func(options *replica.Options)
+}
+
+type server struct {
+	logger         *slog.Logger
+	listener       *transport.Listener
+	metrics        *metrics
+	replicaOptions replica.Options
+	// replica is never nil. Between a storage error and the next successful Open it is a closed replica, which refuses requests.
+	replica      atomic.Pointer[replica.Replica]
+	syncRequests chan struct{}
+}
+
+// Run serves until ctx ends, and then closes every connection and the storage. It returns nil after a clean shutdown.
+func Run(ctx context.Context, configuration config.Server, options Options) (err error) {
+	credentials, store, err := configuration.Open()
+	if err != nil {
+		return err
+	}
+	identity := credentials.Identity()
+	if identity.Role != pki.RoleServer {
+		return fmt.Errorf("%s: certificate has role %s, expected server", configuration.CertificateFile, identity.Role)
+	}
+	s := &server{logger: slog.New(slog.DiscardHandler), syncRequests: make(chan struct{}, 1)}
+	if options.Logger != nil {
+		s.logger = options.Logger.With("server", identity.ID)
+	}
+	s.metrics = newMetrics(s, credentials)
+	s.replicaOptions = replica.Options{
+		ServerID:             identity.ID,
+		Directory:            configuration.DataDirectory,
+		BootstrapMap:         store.Map(),
+		BootstrapRevocations: store.Revocations(),
+		PublicKey:            store.PublicKey(),
+		Logger:               s.logger,
+	}
+	if options.ConfigureReplica != nil {
+		options.ConfigureReplica(&s.replicaOptions)
+	}
+	if err := s.openReplica(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.replica.Load().Close()) }()
+	return s.serve(ctx, configuration, credentials, options)
+}
+
+func (s *server) serve(ctx context.Context, configuration config.Server, credentials *pki.Credentials, options Options) error {
+	netListener, err := transport.Listen(ctx, configuration.Listen)
+	if err != nil {
+		return err
+	}
+	handler := transport.Handler(s.handleRequest)
+	if options.WrapHandler != nil {
+		handler = options.WrapHandler(handler)
+	}
+	s.listener = transport.NewListener(netListener, transport.ListenerOptions{
+		TLSConfig:  credentials.NewServerTLSConfig(s.isRevoked),
+		Handler:    handler,
+		OnBatchEnd: s.requestSync,
+		IsRejected: func(client pki.Identity) bool { return s.isRevoked(client) || client.CheckValidity(time.Now()) != nil },
+		Logger:     s.logger,
+	})
+	s.logger.Info("listening", "address", netListener.Addr(), "epoch", s.replica.Load().Map().Epoch)
+	if options.OnListen != nil {
+		options.OnListen(netListener.Addr())
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.listener.Serve(ctx) })
+	group.Go(func() error { return monitor.Serve(ctx, configuration.MonitorListen, s.metrics.registry, s.checkReady) })
+	group.Go(func() error { credentials.WatchFiles(ctx, s.logger); return nil })
+	group.Go(func() error { s.runStorage(ctx); return nil })
+	group.Go(func() error {
+		for sleep(ctx, connectionCheckInterval) {
+			s.checkConnections()
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (s *server) handleRequest(client transport.Client, request *wire.Request) {
+	current := s.replica.Load()
+	if request.Kind != wire.KindExchange {
+		current.Handle(clock.Now(), client.Identity().Role, request, client)
+		return
+	}
+	revocations := current.Revocations()
+	current.Handle(clock.Now(), client.Identity().Role, request, client)
+	if current.Revocations() != revocations {
+		s.checkConnections()
+	}
+}
+
+func (s *server) isRevoked(client pki.Identity) bool {
+	return s.replica.Load().Revocations().IsRevoked(client)
+}
+
+func (s *server) checkConnections() {
+	if count := s.listener.CheckConnections(); count > 0 {
+		s.logger.Warn("closed connections whose certificates are revoked or expired", "count", count)
+	}
+}
+
+// checkReady returns nil only if every partition is active.
+func (s *server) checkReady() error {
+	current := s.replica.Load()
+	if err := current.Err(); err != nil {
+		return fmt.Errorf("storage failed: %w", err)
+	}
+	if status := current.Status(); status.RecoveringCount+status.IncompleteCount > 0 {
+		return fmt.Errorf("%d partitions are recovering and %d are incomplete; a repair agent activates them", status.RecoveringCount, status.IncompleteCount)
+	}
+	return nil
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

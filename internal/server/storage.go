@@ -1,0 +1,110 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/replica"
+)
+
+const (
+	maintenanceInterval = 100 * time.Millisecond
+	// The delay before the storage is reopened doubles while it fails again within stableStorageTime.
+	minReopenDelay    = 100 * time.Millisecond
+	maxReopenDelay    = 5 * time.Second
+	stableStorageTime = 30 * time.Second
+)
+
+func (s *server) openReplica() error {
+	opened, err := replica.Open(s.replicaOptions)
+	if err != nil {
+		return err
+	}
+	s.replica.Store(opened)
+	return nil
+}
+
+// runStorage runs the replica's loops until ctx ends. After a storage error it reopens the
+// replica, which then refuses clients until a repair agent has activated it.
+func (s *server) runStorage(ctx context.Context) {
+	reopenDelay := minReopenDelay
+	for {
+		openedAt := time.Now()
+		err := s.runReplica(ctx, s.replica.Load())
+		if err == nil {
+			return
+		}
+		s.logger.Error("storage failed; reopening it", "error", err, "close_error", s.replica.Load().Close())
+		s.metrics.storageFailures.Inc()
+		s.listener.FlushReplies() // Close has refused the waiting Stores
+		if time.Since(openedAt) >= stableStorageTime {
+			reopenDelay = minReopenDelay
+		}
+		for err != nil {
+			if !sleep(ctx, reopenDelay) {
+				return
+			}
+			reopenDelay = min(2*reopenDelay, maxReopenDelay)
+			if err = s.openReplica(); err != nil {
+				s.logger.Error("reopening the storage failed", "error", err, "retry_in", reopenDelay)
+			}
+		}
+		s.logger.Info("storage reopened")
+	}
+}
+
+// runReplica returns nil when ctx ends, or the error that makes current unusable.
+func (s *server) runReplica(ctx context.Context, current *replica.Replica) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.runGroupCommit(ctx, current) })
+	group.Go(func() error { return s.runMaintenance(ctx, current) })
+	return group.Wait()
+}
+
+// requestSync runs after each read batch, so that all Stores of a batch share one fsync.
+func (s *server) requestSync() {
+	if s.replica.Load().NeedsSync() {
+		select {
+		case s.syncRequests <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (s *server) runGroupCommit(ctx context.Context, current *replica.Replica) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.syncRequests:
+		}
+		if !current.NeedsSync() {
+			continue
+		}
+		startedAt := clock.Now()
+		err := current.Sync(startedAt)
+		s.metrics.syncDuration.Observe((clock.Now() - startedAt).Seconds())
+		s.listener.FlushReplies()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *server) runMaintenance(ctx context.Context, current *replica.Replica) error {
+	for ctx.Err() == nil {
+		err := current.Maintain(clock.Now())
+		s.listener.FlushReplies()
+		s.requestSync()
+		if err != nil {
+			return err
+		}
+		if !current.NeedsMaintenance() {
+			sleep(ctx, maintenanceInterval)
+		}
+	}
+	return nil
+}
