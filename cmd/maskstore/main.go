@@ -50,7 +50,7 @@ func newRootCommand() *cobra.Command {
 
 		newServerCommand(),
 
-		// repair
+		newRepairCommand(),
 
 		// gateway
 	})

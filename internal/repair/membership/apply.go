@@ -66,7 +66,7 @@ func Apply(env repair.Environment, options Options) error {
 		options.ReportProgress = func(Progress) {}
 	}
 	c := &change{Options: options, env: env, session: repair.NewSession(env)}
-	if err := c.contactSiteMajority(); err != nil {
+	if err := c.confirmCurrentMap(); err != nil {
 		return err
 	}
 	c.current = env.Store().Map()
@@ -166,12 +166,12 @@ func (c *change) publishClosingEpoch() error {
 			return err
 		}
 	}
-	return c.contactSiteMajority()
+	return c.confirmCurrentMap()
 }
 
 // publish signs the next map, makes it durable, and only then sends it.
 func (c *change) publish(servers, previous []cluster.Server) error {
-	if err := c.contactSiteMajority(); err != nil {
+	if err := c.confirmCurrentMap(); err != nil {
 		return err
 	}
 	if err := c.checkConflict(); err != nil {
@@ -199,20 +199,27 @@ func (c *change) checkConflict() error {
 	return c.env.Err()
 }
 
-// contactSiteMajority returns once a majority of sites have this host's map. A host whose
-// state is outdated so learns the later epochs, instead of signing one of them a second time.
-func (c *change) contactSiteMajority() error {
+// confirmCurrentMap returns once a write quorum of every group has this host's map. A server that skips an
+// epoch is no longer a source for catch-up, so going on earlier could leave a group without enough of them.
+// A host whose state is outdated also learns the later epochs here, instead of signing one a second time.
+func (c *change) confirmCurrentMap() error {
 	return c.retryContact(func() error {
-		servers := updateAddresses(c.env.Store().Map().Servers, c.Target)
+		clusterMap := c.env.Store().Map()
+		servers := updateAddresses(clusterMap.Servers, c.Target)
 		replies := c.session.ExchangeMaps(servers)
-		clusterMap, confirmedSites := c.env.Store().Map(), map[string]bool{}
-		for index, reply := range replies {
-			if _, isMember := clusterMap.FindServer(servers[index].ID); isMember && hasMap(reply, clusterMap) {
-				confirmedSites[servers[index].Site] = true
+		for partition := range uint32(clusterMap.PartitionCount) {
+			var unconfirmed []cluster.Server
+			for _, index := range clusterMap.GetGroup(partition) {
+				if !hasMap(replies[index], c.env.Store().Map()) {
+					unconfirmed = append(unconfirmed, servers[index])
+				}
+			}
+			if len(unconfirmed) > clusterMap.GroupSize-clusterMap.Thresholds().WriteQuorum {
+				return fmt.Errorf("partition %d has no write quorum in epoch %d: no answer from %s", partition, clusterMap.Epoch, FormatServers(unconfirmed))
 			}
 		}
-		if siteCount := len(clusterMap.GetSites()); len(confirmedSites) <= siteCount/2 {
-			return fmt.Errorf("%d of %d sites confirmed the map of epoch %d, expected a majority", len(confirmedSites), siteCount, clusterMap.Epoch)
+		if c.env.Store().Map() != clusterMap {
+			return fmt.Errorf("epoch %d is outdated", clusterMap.Epoch)
 		}
 		return nil
 	})
@@ -221,17 +228,26 @@ func (c *change) contactSiteMajority() error {
 // contactNewServers returns once each of servers is running and has the current map.
 func (c *change) contactNewServers(servers []cluster.Server) error {
 	return c.retryContact(func() error {
-		var unreachable []string
+		var unreachable []cluster.Server
 		for index, reply := range c.session.ExchangeMaps(servers) {
 			if !hasMap(reply, c.env.Store().Map()) {
-				unreachable = append(unreachable, fmt.Sprintf("%s at %s", servers[index].ID, servers[index].Address))
+				unreachable = append(unreachable, servers[index])
 			}
 		}
 		if len(unreachable) > 0 {
-			return fmt.Errorf("new servers must be running, with valid certificates, before they join; no answer from %s", strings.Join(unreachable, ", "))
+			return fmt.Errorf("a new server must be running, with a valid certificate, before it joins: no answer from %s", FormatServers(unreachable))
 		}
 		return nil
 	})
+}
+
+// FormatServers returns the IDs and addresses of servers, for a message.
+func FormatServers(servers []cluster.Server) string {
+	descriptions := make([]string, len(servers))
+	for index, server := range servers {
+		descriptions[index] = fmt.Sprintf("%s (%s)", server.ID, server.Address)
+	}
+	return strings.Join(descriptions, ", ")
 }
 
 func (c *change) retryContact(attempt func() error) error {

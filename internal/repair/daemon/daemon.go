@@ -1,0 +1,67 @@
+// Package daemon runs a repair agent as a process, and serves and fetches its report.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/monitor"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// daemon gives other goroutines access to a running agent.
+type daemon struct {
+	*Connection
+	agent *repair.Agent
+}
+
+// Run runs a repair agent until ctx ends or one of its listeners fails.
+func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) error {
+	connection, err := Connect(ctx, configuration.Host, logger)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	listener, err := net.Listen("tcp", configuration.Listen)
+	if err != nil {
+		return err
+	}
+	d := &daemon{Connection: connection, agent: repair.NewAgent(connection, repair.Options{Logger: logger})}
+	d.Go(d.agent.Run)
+	logger.Info("repair agent started", "id", d.Credentials.Identity().ID, "listen", listener.Addr().String(), "epoch", d.Store().Map().Epoch)
+
+	registry := monitor.NewRegistry("repair", func() time.Time { return d.Credentials.Identity().NotAfter })
+	registry.MustRegister(collector{d})
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return monitor.Serve(ctx, configuration.MonitorListen, registry, func() error { return nil }) })
+	group.Go(func() error { return serveReport(ctx, listener, d.Credentials, d.Store(), d.getReport, logger) })
+	return group.Wait()
+}
+
+// getReport adds the evidence from the coordinator's reads and connections to that from the agent's samples.
+func (d *daemon) getReport() (report repair.Report) {
+	d.RunTask(func() { report = d.agent.GetReport() })
+	for _, evidence := range d.coordinator.Evidence() {
+		_, isMember := d.coordinator.Map().FindServer(evidence.ID)
+		if !isMember || evidence.DigestMismatches+evidence.FalseCommits+evidence.MalformedReplies == 0 {
+			continue
+		}
+		index := slices.IndexFunc(report.Suspects, func(suspect repair.Suspect) bool { return suspect.ID == evidence.ID })
+		if index < 0 {
+			index, report.Suspects = len(report.Suspects), append(report.Suspects, repair.Suspect{ID: evidence.ID, Site: evidence.Site})
+		}
+		suspect := &report.Suspects[index]
+		suspect.DigestMismatches += evidence.DigestMismatches
+		suspect.FalseCommits += evidence.FalseCommits
+		suspect.MalformedReplies += evidence.MalformedReplies
+	}
+	slices.SortFunc(report.Suspects, func(a, b repair.Suspect) int { return cmp.Compare(a.ID, b.ID) })
+	return report
+}

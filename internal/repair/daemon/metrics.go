@@ -1,0 +1,55 @@
+package daemon
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pickett.example/maskstore/internal/repair"
+)
+
+var (
+	serversMetric   = newMetric("servers", "Servers by their state at the last poll.", "state")
+	copiedMetric    = newMetric("copied_records_total", "Versions stored on servers that lacked them.")
+	activatedMetric = newMetric("activated_partitions_total", "Partitions named in accepted Activate requests.")
+	undecidedMetric = newMetric("undecided_records", "Records on which some server abstains.")
+	forgeriesMetric = newMetric("forged_replies_total", "Replies that no correct server sends.", "server", "site", "kind")
+	suspectsMetric  = newMetric("suspect_servers", "Servers that have sent a forged reply since the agent started.")
+	laggingMetric   = newMetric("lagging_servers", "Active servers that stay behind although they are being repaired.")
+	epochMetric     = newMetric("map_epoch", "Epoch of the agent's cluster map.")
+)
+
+func newMetric(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("maskstore_repair_"+name, help, labels, nil)
+}
+
+// collector reads the agent's state at each scrape.
+type collector struct{ *daemon }
+
+// Describe sends nothing, because the set of suspects changes.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	sendGauge := func(metric *prometheus.Desc, value int, labels ...string) {
+		metrics <- prometheus.MustNewConstMetric(metric, prometheus.GaugeValue, float64(value), labels...)
+	}
+	sendCounter := func(metric *prometheus.Desc, value uint64, labels ...string) {
+		metrics <- prometheus.MustNewConstMetric(metric, prometheus.CounterValue, float64(value), labels...)
+	}
+	var statistics repair.Statistics
+	c.RunTask(func() { statistics = c.agent.GetStatistics() })
+	sendGauge(serversMetric, statistics.ActiveServerCount, "active")
+	sendGauge(serversMetric, statistics.RecoveringServerCount, "recovering")
+	sendGauge(serversMetric, statistics.UnreachableServerCount, "unreachable")
+	sendCounter(copiedMetric, statistics.CopiedRecordCount)
+	sendCounter(activatedMetric, statistics.ActivatedPartitionCount)
+	sendGauge(epochMetric, int(c.coordinator.Map().Epoch))
+
+	report := c.getReport()
+	sendGauge(undecidedMetric, len(report.Undecided))
+	sendGauge(suspectsMetric, len(report.Suspects))
+	sendGauge(laggingMetric, len(report.Lagging))
+	for _, suspect := range report.Suspects {
+		sendCounter(forgeriesMetric, suspect.DigestMismatches, suspect.ID, suspect.Site, "digest_mismatch")
+		sendCounter(forgeriesMetric, suspect.FalseCommits, suspect.ID, suspect.Site, "false_commit")
+		sendCounter(forgeriesMetric, suspect.MalformedReplies, suspect.ID, suspect.Site, "malformed")
+	}
+}
