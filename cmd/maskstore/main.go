@@ -65,7 +65,7 @@ func newRootCommand() *cobra.Command {
 
 		// cluster
 
-		// settle
+		newSettleCommand(),
 	})
 	addCommandGroup(root, "Bulk data", []*cobra.Command{
 		// import

@@ -10,12 +10,13 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/register"
+	"pickett.example/maskstore/internal/transport"
 	"pickett.example/maskstore/internal/wire"
 )
 
 // Network is the part of coordinator.Coordinator that a LiveEnvironment uses.
 type Network interface {
-	Send(server cluster.Server, request *wire.Request, callback func(*wire.Reply, error)) error
+	Enqueue(server cluster.Server, request *wire.Request, callback func(*wire.Reply, error)) (*transport.Peer, error)
 	Read(ctx context.Context, record wire.RecordID, options register.ReadOptions) (register.ReadResult, error)
 }
 
@@ -31,13 +32,14 @@ type LiveEnvironment struct {
 	goroutines sync.WaitGroup
 	sends      *workQueue
 	callbacks  *workQueue
+	unflushed  map[*transport.Peer]struct{} // belongs to the goroutine of sends
 }
 
 // NewLiveEnvironment returns an environment that stops when ctx ends or at Close.
 func NewLiveEnvironment(ctx context.Context, network Network, store *cluster.Store) *LiveEnvironment {
-	e := &LiveEnvironment{network: network, store: store, sends: newWorkQueue(), callbacks: newWorkQueue()}
+	e := &LiveEnvironment{network: network, store: store, sends: newWorkQueue(), callbacks: newWorkQueue(), unflushed: map[*transport.Peer]struct{}{}}
 	e.ctx, e.cancel = context.WithCancel(ctx)
-	e.goroutines.Go(func() { e.sends.drain(e.ctx, func(runBatch func()) { runBatch() }) })
+	e.goroutines.Go(func() { e.sends.drain(e.ctx, e.sendBatch) })
 	e.goroutines.Go(func() { e.callbacks.drain(e.ctx, e.RunTask) })
 	return e
 }
@@ -77,7 +79,7 @@ func (e *LiveEnvironment) NewSignal() Signal { return liveSignal{e, make(chan st
 func (e *LiveEnvironment) Send(server cluster.Server, request *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
 	e.sends.add(func() {
 		if done == nil {
-			_ = e.network.Send(server, request, nil) // A lost Commit only leaves the version pending.
+			_ = e.enqueue(server, request, nil) // A lost Commit only leaves the version pending.
 			return
 		}
 		finish := func(reply *wire.Reply, err error) { e.callbacks.add(func() { done(reply, err) }) }
@@ -87,10 +89,27 @@ func (e *LiveEnvironment) Send(server cluster.Server, request *wire.Request, tim
 				finish(reply, err)
 			}
 		}
-		if err := e.network.Send(server, request, finishInTime); err != nil {
+		if err := e.enqueue(server, request, finishInTime); err != nil {
 			finishInTime(nil, err)
 		}
 	})
+}
+
+func (e *LiveEnvironment) enqueue(server cluster.Server, request *wire.Request, callback func(*wire.Reply, error)) error {
+	peer, err := e.network.Enqueue(server, request, callback)
+	if err == nil {
+		e.unflushed[peer] = struct{}{}
+	}
+	return err
+}
+
+// sendBatch writes to each connection once per batch.
+func (e *LiveEnvironment) sendBatch(enqueueAll func()) {
+	enqueueAll()
+	for peer := range e.unflushed {
+		peer.Flush()
+	}
+	clear(e.unflushed)
 }
 
 // Read implements Environment.

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
@@ -239,15 +238,6 @@ func (c *change) contactNewServers(servers []cluster.Server) error {
 		}
 		return nil
 	})
-}
-
-// FormatServers returns the IDs and addresses of servers, for a message.
-func FormatServers(servers []cluster.Server) string {
-	descriptions := make([]string, len(servers))
-	for index, server := range servers {
-		descriptions[index] = fmt.Sprintf("%s (%s)", server.ID, server.Address)
-	}
-	return strings.Join(descriptions, ", ")
 }
 
 func (c *change) retryContact(attempt func() error) error {
