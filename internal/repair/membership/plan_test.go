@@ -113,7 +113,7 @@ func TestPlanRejectsInvalidTargets(t *testing.T) {
 		return append(newServers("a1", "b1", "c1", "d1"), cluster.Server{ID: "e1", Site: site, Address: "e1.example:7400"})
 	}
 	for expected, target := range map[string][]cluster.Server{
-		"sites":          newServers("a1", "a2", "b1", "c1", "d1"),
+		"site count":     newServers("a1", "a2", "b1", "c1", "d1"),
 		"needs a new ID": withSite("site f"),
 		"spelling":       withSite("Site E"),
 	} {
