@@ -68,11 +68,9 @@ func newRootCommand() *cobra.Command {
 		newSettleCommand(),
 	})
 	addCommandGroup(root, "Bulk data", []*cobra.Command{
-		// import
-
-		// export
-
-		// restore
+		newImportCommand(),
+		newExportCommand(),
+		newRestoreCommand(),
 	})
 	markRunErrors(root)
 	return root

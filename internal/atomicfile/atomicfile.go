@@ -4,6 +4,7 @@ package atomicfile
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -24,13 +25,20 @@ func Create(path string, data []byte, mode fs.FileMode) error {
 
 // Write durably replaces the file at path with data and gives it mode.
 func Write(path string, data []byte, mode fs.FileMode) error {
+	return WriteStream(path, mode, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
+}
+
+// WriteStream is like Write for the content that writeContent produces. If that fails, path is unchanged.
+func WriteStream(path string, mode fs.FileMode, writeContent func(io.Writer) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	defer os.Remove(file.Name())
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(writeContent(file), file.Chmod(mode), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

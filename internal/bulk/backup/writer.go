@@ -1,0 +1,66 @@
+package backup
+
+import (
+	"encoding/binary"
+	"io"
+
+	"filippo.io/age"
+	"github.com/klauspost/compress/zstd"
+
+	"pickett.example/maskstore/internal/envelope"
+)
+
+// Writer writes a backup. It is not safe for concurrent use.
+type Writer struct {
+	encrypter   io.WriteCloser
+	compressor  *zstd.Encoder
+	recordCount uint64
+}
+
+// NewWriter starts a backup on output that keyring's secrets can read.
+func NewWriter(output io.Writer, keyring *envelope.Keyring, header Header) (*Writer, error) {
+	encrypter, err := age.Encrypt(output, keyringRecipient{keyring})
+	if err != nil {
+		return nil, err
+	}
+	compressor, err := zstd.NewWriter(encrypter, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{encrypter: encrypter, compressor: compressor}
+	return w, w.writeFields(fileHeader{header.StartedAt.UnixNano(), uint16(len(header.ClusterID))}, []byte(header.ClusterID))
+}
+
+// WriteRecord appends record.
+func (w *Writer) WriteRecord(record Record) error {
+	kind := kindValue
+	if record.Deleted {
+		kind = kindTombstone
+	}
+	w.recordCount++
+	header := entryHeader{kind, record.Counter, record.UnixNano, uint16(len(record.Key)), uint16(len(record.Writer)), uint32(len(record.Value))}
+	return w.writeFields(header, []byte(record.Key), []byte(record.Writer), record.Value)
+}
+
+// Finish ends the backup. Without it, readers reject the output as truncated.
+func (w *Writer) Finish() error {
+	if err := w.writeFields(entryHeader{Kind: kindEnd, Counter: w.recordCount}); err != nil {
+		return err
+	}
+	if err := w.compressor.Close(); err != nil {
+		return err
+	}
+	return w.encrypter.Close()
+}
+
+func (w *Writer) writeFields(header any, fields ...[]byte) error {
+	if err := binary.Write(w.compressor, binary.BigEndian, header); err != nil {
+		return err
+	}
+	for _, field := range fields {
+		if _, err := w.compressor.Write(field); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore/internal/bulk/backup"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/progress"
+	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// listConcurrency is the number of partitions that are listed at a time.
+const listConcurrency = 32
+
+// Export writes a backup to output while the cluster serves clients. Both the list of
+// records and each value come from a vote. The backup is no snapshot of one instant: each
+// record has a value that was current at some time during the call.
+func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options) (BackupSummary, error) {
+	summary := BackupSummary{Header: backup.Header{ClusterID: c.coordinator.Map().ClusterID, StartedAt: time.Now().UTC()}}
+	if c.identity.Role != pki.RoleAdmin {
+		return summary, fmt.Errorf("the certificate's role is %s, and only %s may list records; use admin.toml", c.identity.Role, pki.RoleAdmin)
+	}
+	writer, err := backup.NewWriter(output, c.keyring, summary.Header)
+	if err != nil {
+		return summary, err
+	}
+	var mutex sync.Mutex // guards writer and summary
+	exportRecord := func(ctx context.Context, id wire.RecordID) error {
+		current, err := c.readRecord(ctx, id)
+		if err != nil {
+			return fmt.Errorf("record %s: %w", id, err)
+		}
+		if current.version.IsZero() {
+			return nil // a faulty server listed it, or its only write did not complete
+		}
+		record := backup.Record{Plaintext: current.Plaintext, Counter: current.version.Counter, UnixNano: current.version.UnixNano}
+		mutex.Lock()
+		defer mutex.Unlock()
+		summary.addRecord(record)
+		return writer.WriteRecord(record)
+	}
+	err = runTasks(ctx, options, func(ctx context.Context, submit submitFunc) error {
+		return c.visitRecordIDs(ctx, options, func(id wire.RecordID) error {
+			return submit(task{run: func(ctx context.Context) error { return exportRecord(ctx, id) }})
+		})
+	})
+	if err != nil {
+		return summary, err
+	}
+	return summary, writer.Finish()
+}
+
+// visitRecordIDs calls visit, concurrently, once for every record that may have a completed write.
+func (c *Cluster) visitRecordIDs(ctx context.Context, options Options, visit func(wire.RecordID) error) error {
+	partitionCount := c.coordinator.Map().PartitionCount
+	bar := progress.NewBar(options.Progress, "exporting", int64(partitionCount), "partitions")
+	defer bar.Exit() //nolint:errcheck // a progress bar's output is optional
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(listConcurrency)
+	lister := repair.NewLister(groupCtx, c.coordinator, c.store)
+	defer lister.Close()
+	for partition := range uint32(partitionCount) {
+		group.Go(func() error {
+			if err := groupCtx.Err(); err != nil {
+				return err
+			}
+			ids, err := lister.ListPartition(partition)
+			if err != nil {
+				return fmt.Errorf("list partition %d: %w", partition, err)
+			}
+			for _, id := range ids {
+				if err := visit(id); err != nil {
+					return err
+				}
+			}
+			_ = bar.Add(1)
+			return nil
+		})
+	}
+	return group.Wait()
+}

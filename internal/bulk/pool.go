@@ -1,0 +1,86 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+)
+
+// The defaults of Options.
+const (
+	DefaultConcurrency = 256
+	DefaultTimeout     = time.Minute
+)
+
+// maxInFlightBytes keeps large values within the connections' send queues.
+const maxInFlightBytes = 8 << 20
+
+// Options are common to Import, Export and Restore.
+type Options struct {
+	RecordsPerSecond float64       // 0 means no limit
+	Concurrency      int           // records in flight; 0 means DefaultConcurrency
+	Timeout          time.Duration // for each record; 0 means DefaultTimeout
+	Progress         io.Writer     // receives progress bars; may be nil
+}
+
+// task is the operation on one record.
+type task struct {
+	valueBytes int
+	run        func(ctx context.Context) error
+}
+
+// submitFunc queues a task. It blocks on the limits, and fails once any task has failed.
+type submitFunc func(task) error
+
+// runTasks runs the tasks that produce submits, within the limits of options, and returns the first error.
+func runTasks(ctx context.Context, options Options, produce func(context.Context, submitFunc) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	tasks := make(chan task)
+	inFlightBytes := semaphore.NewWeighted(maxInFlightBytes)
+	for range cmp.Or(options.Concurrency, DefaultConcurrency) {
+		group.Go(func() error {
+			for next := range tasks {
+				taskCtx, cancel := context.WithTimeout(ctx, cmp.Or(options.Timeout, DefaultTimeout))
+				err := next.run(taskCtx)
+				cancel()
+				if err != nil {
+					return err
+				}
+				inFlightBytes.Release(int64(next.valueBytes))
+			}
+			return nil
+		})
+	}
+	limiter := newRateLimiter(options.RecordsPerSecond)
+	group.Go(func() error {
+		defer close(tasks)
+		return produce(ctx, func(next task) error {
+			if err := limiter.Wait(ctx); err != nil {
+				return err
+			}
+			if err := inFlightBytes.Acquire(ctx, int64(next.valueBytes)); err != nil {
+				return err
+			}
+			select {
+			case tasks <- next:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	})
+	return group.Wait()
+}
+
+// newRateLimiter allows a burst of 10 ms of records, because timers are coarser than one record at high rates.
+func newRateLimiter(recordsPerSecond float64) *rate.Limiter {
+	if recordsPerSecond == 0 {
+		return rate.NewLimiter(rate.Inf, 0)
+	}
+	return rate.NewLimiter(rate.Limit(recordsPerSecond), 1+int(min(recordsPerSecond/100, DefaultConcurrency)))
+}
