@@ -21,6 +21,7 @@ func newRootCommand() *cobra.Command {
 	}
 	for _, newCommand := range []func() *cobra.Command{
 		// One constructor per line.
+		newServerCommand,
 	} {
 		root.AddCommand(newCommand())
 	}

@@ -13,9 +13,15 @@ import (
 // equivocationPeriod is how long colluding equivocators tell one client the same about one record.
 const equivocationPeriod = 10 * time.Millisecond
 
+// Keyring is the part of an envelope.Keyring that a forger needs.
+type Keyring interface {
+	Open(record wire.RecordID, version wire.Version, stored []byte) (envelope.Plaintext, error)
+	SealWithNonce(record wire.RecordID, counter uint64, unixNano int64, plaintext envelope.Plaintext, nonce [24]byte) (wire.Version, []byte)
+}
+
 // Options configure a Liar.
 type Options struct {
-	Keyring *envelope.Keyring
+	Keyring Keyring
 	// Salt selects the forgeries. Liars with equal salts collude: each derives the same
 	// lies without communicating.
 	Salt uint64
