@@ -55,13 +55,14 @@ func newRootCommand() *cobra.Command {
 		// gateway
 	})
 	addCommandGroup(root, "Administration", []*cobra.Command{
-		// init
+		newInitCommand(),
+		newBundleCommand(),
 
 		// status
 
-		// cert
+		newCertCommand(),
 
-		// key
+		newKeyCommand(),
 
 		// cluster
 

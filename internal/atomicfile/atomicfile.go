@@ -11,13 +11,15 @@ import (
 	"runtime"
 )
 
-// Create is like Write, but fails with fs.ErrExist if path exists.
+// Create writes and syncs a new file, and fails with fs.ErrExist if path exists.
+// The file's name is durable only after SyncDirectory.
 func Create(path string, data []byte, mode fs.FileMode) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(file.Close(), Write(path, data, mode)); err != nil {
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil

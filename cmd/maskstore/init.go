@@ -1,0 +1,105 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/inventory"
+	"pickett.example/maskstore/internal/provision"
+)
+
+// defaultRepairAgent runs on the administrator's machine.
+var defaultRepairAgent = cluster.Server{ID: "repair-1", Address: "127.0.0.1:7490"}
+
+func newInitCommand() *cobra.Command {
+	var spec provision.Spec
+	var inventoryPath, directory string
+	var repairAgents []string
+	command := &cobra.Command{
+		Use:   "init --inventory FILE --dir DIRECTORY",
+		Short: "Create a cluster's map, certificate authority, secrets and host bundles",
+		Long: `Create a cluster's map, certificate authority, secrets and host bundles.
+
+The inventory is a CSV file with the columns id, site and address, and optionally
+listen and monitor_listen. Each member of a group is at a different site, so it
+needs at least as many sites as the group size. No existing file is replaced.`,
+		Example: "  maskstore init --inventory servers.csv --dir cluster \\\n    --repair-agent repair-1=10.0.0.11:7490 --repair-agent repair-2=10.0.0.12:7490",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if spec.RepairAgents, err = parseRepairAgents(repairAgents); err != nil {
+				return err
+			}
+			if spec.Servers, err = inventory.Load(inventoryPath); err != nil {
+				return err
+			}
+			if err := provision.CreateCluster(directory, spec); err != nil {
+				return err
+			}
+			return printInitSummary(command.OutOrStdout(), directory, spec)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&inventoryPath, "inventory", "", "CSV `FILE` of the servers")
+	flags.StringVar(&directory, "dir", "", "`DIRECTORY` to write")
+	flags.IntVar(&spec.Faults, "faults", 2, "Byzantine servers that each group masks (b)")
+	flags.IntVar(&spec.GroupSize, "group-size", 0, "servers that store each record (default 4b+1)")
+	flags.IntVar(&spec.PartitionCount, "partitions", cluster.DefaultPartitionCount, "number of partitions")
+	flags.StringArrayVar(&repairAgents, "repair-agent", []string{defaultRepairAgent.ID + "=" + defaultRepairAgent.Address}, "a repair agent, as `ID=HOST:PORT`; repeatable")
+	flags.StringVar(&spec.GatewayListen, "gateway-listen", provision.DefaultGatewayListen, "`ADDRESS` in gateway.toml")
+	flags.StringVar(&spec.SecretsFile, "secrets", "", "reuse the secrets `FILE` of another cluster, to restore its backup")
+	requireFlags(command, "inventory", "dir")
+	return command
+}
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+func parseRepairAgents(values []string) ([]provision.Daemon, error) {
+	var agents []provision.Daemon
+	for _, value := range values {
+		id, address, ok := strings.Cut(value, "=")
+		if !ok {
+			return nil, newUsageError("--repair-agent is %q, expected ID=HOST:PORT", value)
+		}
+		agents = append(agents, provision.Daemon{Server: cluster.Server{ID: id, Address: address}})
+	}
+	return agents, nil
+}
+
+func printInitSummary(output io.Writer, directory string, spec provision.Spec) error {
+	sites := map[string]bool{}
+	for _, server := range spec.Servers {
+		sites[server.Site] = true
+	}
+	summary := fmt.Sprintf(`Created a cluster of %d servers at %d sites that masks %d faults in each group.
+
+Copy each of these directories to its host. They contain no cluster secrets.
+  %s: run "maskstore server --config server.toml"
+  %s: run "maskstore repair --config repair.toml", not on a server's host
+Servers answer clients only after a repair agent has activated them.
+
+client.toml, gateway.toml and admin.toml work in this directory.
+For another workstation or gateway, run "maskstore bundle".
+
+Back up these files now, keep them off the servers, and repeat after each change:
+  %s: without it, no record can be decrypted
+  %s: the authority's key, the issued certificates and the latest map
+  admin.toml, ca.crt and cluster.map
+`, len(spec.Servers), len(sites), spec.Faults,
+		provision.GetServerDirectory(directory, "<id>"), provision.GetRepairDirectory(directory, "<id>"),
+		filepath.Join(directory, provision.SecretsFileName), filepath.Join(directory, provision.AdminDirectoryName))
+	if slices.Equal(inventory.GetServers(spec.RepairAgents), []cluster.Server{defaultRepairAgent}) {
+		summary += "\nThe only repair agent is on this machine. In production, name two or more with --repair-agent.\n"
+	}
+	_, err := io.WriteString(output, summary)
+	return err
+}

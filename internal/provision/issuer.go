@@ -1,0 +1,199 @@
+package provision
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/pki"
+)
+
+const certificateExtension = ".crt"
+
+// Issuer issues and revokes certificates, and keeps a copy of each one. It is safe for concurrent use.
+type Issuer struct {
+	authority *pki.Authority
+	store     *cluster.Store
+	admin     config.Client
+}
+
+// Certificate is an issued certificate.
+type Certificate struct {
+	pki.Identity
+	IsRevoked bool              `json:"revoked"`
+	PublicKey ed25519.PublicKey `json:"-"`
+	PEM       []byte            `json:"-"`
+}
+
+// OpenIssuer returns the issuer of admin.toml. It does not need the administrator's own
+// certificate, so it can renew that certificate after it has expired.
+func OpenIssuer(admin config.Client) (*Issuer, error) {
+	authority, err := admin.LoadAuthority()
+	if err != nil {
+		return nil, err
+	}
+	store, err := cluster.OpenStore(admin.MapFile, admin.StateDirectory, authority.PublicKey())
+	if err != nil {
+		return nil, err
+	}
+	return &Issuer{authority: authority, store: store, admin: admin}, nil
+}
+
+// Issue certifies publicKey for the ID, site and role of identity. It refuses the key of a revoked certificate.
+func (i *Issuer) Issue(identity pki.Identity, publicKey ed25519.PublicKey, validity time.Duration) (Certificate, error) {
+	if i.store.Revocations() != nil {
+		issued, err := i.ListCertificates()
+		if err != nil {
+			return Certificate{}, err
+		}
+		for _, certificate := range issued {
+			if certificate.IsRevoked && certificate.PublicKey.Equal(publicKey) {
+				return Certificate{}, fmt.Errorf("the key is that of revoked certificate %s; create a new key with cert request", certificate.Serial)
+			}
+		}
+	}
+	return i.signCertificate(identity, publicKey, validity)
+}
+
+// IssueRequest is Issue for a PEM signing request, which must ask for exactly the expected ID, site and role.
+func (i *Issuer) IssueRequest(expected pki.Identity, requestPEM []byte, validity time.Duration) (Certificate, error) {
+	requested, publicKey, err := pki.ParseRequest(requestPEM)
+	if err != nil {
+		return Certificate{}, fmt.Errorf("signing request: %w", err)
+	}
+	if requested.ID != expected.ID || requested.Role != expected.Role || requested.Site != expected.Site {
+		return Certificate{}, fmt.Errorf("signing request is for %s %q at site %q, expected %s %q at site %q",
+			requested.Role, requested.ID, requested.Site, expected.Role, expected.ID, expected.Site)
+	}
+	return i.Issue(expected, publicKey, validity)
+}
+
+// Renew issues a certificate with the identity and key of previous, which ListCurrent returned.
+func (i *Issuer) Renew(previous Certificate, validity time.Duration) (Certificate, error) {
+	if i.store.IsRevoked(previous.Identity) {
+		return Certificate{}, fmt.Errorf("certificate %s of %q is revoked; create a new key with cert request", previous.Serial, previous.ID)
+	}
+	return i.signCertificate(previous.Identity, previous.PublicKey, validity)
+}
+
+func (i *Issuer) signCertificate(identity pki.Identity, publicKey ed25519.PublicKey, validity time.Duration) (Certificate, error) {
+	m := i.store.Map()
+	if index, ok := m.FindServer(identity.ID); ok && (identity.Role != pki.RoleServer || identity.Site != m.Servers[index].Site) {
+		return Certificate{}, fmt.Errorf("ID %q belongs to a server at site %q, not to a %s at site %q", identity.ID, m.Servers[index].Site, identity.Role, identity.Site)
+	}
+	// Issuance times have a resolution of one second, and an earlier site revocation must not cover this certificate.
+	issuedAt := time.Now()
+	if revocations := i.store.Revocations(); revocations != nil {
+		for _, entry := range revocations.Sites {
+			if earliest := entry.IssuedBefore.Add(time.Second); earliest.After(issuedAt) {
+				issuedAt = earliest
+			}
+		}
+	}
+	certificatePEM, err := i.authority.Issue(identity, publicKey, issuedAt, validity)
+	if err != nil {
+		return Certificate{}, err
+	}
+	certificate, err := i.parseCertificate(certificatePEM)
+	if err != nil {
+		return Certificate{}, err
+	}
+	path := filepath.Join(i.admin.Admin.IssuedDirectory, certificate.ID+"-"+certificate.Serial+certificateExtension)
+	return certificate, atomicfile.Write(path, certificatePEM, publicFileMode)
+}
+
+// ListCertificates returns every issued certificate, ordered by ID, role and time of issuance.
+func (i *Issuer) ListCertificates() ([]Certificate, error) {
+	entries, err := os.ReadDir(i.admin.Admin.IssuedDirectory)
+	if err != nil {
+		return nil, err
+	}
+	var certificates []Certificate
+	for _, entry := range entries {
+		if !strings.HasSuffix(entry.Name(), certificateExtension) {
+			continue
+		}
+		path := filepath.Join(i.admin.Admin.IssuedDirectory, entry.Name())
+		certificatePEM, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		certificate, err := i.parseCertificate(certificatePEM)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		certificates = append(certificates, certificate)
+	}
+	slices.SortFunc(certificates, func(a, b Certificate) int {
+		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Role, b.Role), a.NotBefore.Compare(b.NotBefore), a.NotAfter.Compare(b.NotAfter))
+	})
+	return certificates, nil
+}
+
+// ListCurrent returns, for each ID and role, the latest certificate that is not revoked.
+func (i *Issuer) ListCurrent() ([]Certificate, error) {
+	certificates, err := i.ListCertificates()
+	if err != nil {
+		return nil, err
+	}
+	certificates = slices.DeleteFunc(certificates, func(certificate Certificate) bool { return certificate.IsRevoked })
+	slices.Reverse(certificates)
+	certificates = slices.CompactFunc(certificates, func(a, b Certificate) bool { return a.ID == b.ID && a.Role == b.Role })
+	slices.Reverse(certificates)
+	return certificates, nil
+}
+
+func (i *Issuer) parseCertificate(certificatePEM []byte) (Certificate, error) {
+	identity, publicKey, err := pki.ParseCertificate(certificatePEM)
+	return Certificate{Identity: identity, IsRevoked: i.store.IsRevoked(identity), PublicKey: publicKey, PEM: certificatePEM}, err
+}
+
+// CreateRequest writes a new private key to keyFile and its signing request to requestFile. It replaces neither.
+func CreateRequest(identity pki.Identity, keyFile, requestFile string) error {
+	key := pki.GenerateKey()
+	requestPEM, err := pki.CreateRequest(identity, key)
+	if err = cmp.Or(err, CheckAbsent(keyFile, requestFile)); err != nil {
+		return err
+	}
+	if err := atomicfile.Create(keyFile, pki.EncodeKey(key), secretFileMode); err != nil {
+		return err
+	}
+	if err := atomicfile.Create(requestFile, requestPEM, publicFileMode); err != nil {
+		return errors.Join(err, os.Remove(keyFile))
+	}
+	return atomicfile.SyncDirectory(filepath.Dir(keyFile))
+}
+
+// CheckCertificateDestination returns an error unless path is absent or holds a certificate with the
+// ID and role of identity. So a mistyped path never destroys a key or another host's certificate.
+func CheckCertificateDestination(path string, identity pki.Identity) error {
+	existingPEM, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err = os.Stat(filepath.Dir(path))
+		return err
+	} else if err != nil {
+		return err
+	}
+	if existing, _, err := pki.ParseCertificate(existingPEM); err != nil || existing.ID != identity.ID || existing.Role != identity.Role {
+		return fmt.Errorf("%s exists and is not a certificate of %s %q", path, identity.Role, identity.ID)
+	}
+	return nil
+}
+
+// Save atomically writes the certificate to path, if CheckCertificateDestination permits it.
+func (c Certificate) Save(path string) error {
+	if err := CheckCertificateDestination(path, c.Identity); err != nil {
+		return err
+	}
+	return atomicfile.Write(path, c.PEM, publicFileMode)
+}
