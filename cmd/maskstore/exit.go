@@ -5,11 +5,16 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+
+	"pickett.example/maskstore"
 )
 
 const (
-	exitFailure = 1
-	exitUsage   = 2 // also an invalid key or an oversized value
+	exitFailure        = 1
+	exitUsage          = 2 // also an invalid key or an oversized value
+	exitNotFound       = 3
+	exitUnavailable    = 4
+	exitOutcomeUnknown = 5
 )
 
 // runError marks an error that a command's RunE returned. Every other error comes from
@@ -51,8 +56,15 @@ func markRunErrors(command *cobra.Command) {
 }
 
 func getExitCode(err error) int {
-	if isUsageError(err) {
+	switch {
+	case isUsageError(err), errors.Is(err, maskstore.ErrInvalidKey), errors.Is(err, maskstore.ErrValueTooLarge):
 		return exitUsage
+	case errors.Is(err, maskstore.ErrOutcomeUnknown):
+		return exitOutcomeUnknown
+	case errors.Is(err, maskstore.ErrUnavailable):
+		return exitUnavailable
+	case errors.Is(err, maskstore.ErrNotFound):
+		return exitNotFound
 	}
 	return exitFailure
 }

@@ -37,28 +37,28 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	addCommandGroup(root, "Records", []*cobra.Command{
-		// get
+		newGetCommand(),
 
-		// put
+		newPutCommand(),
 
-		// delete
+		newDeleteCommand(),
 
-		// inspect
+		newInspectCommand(),
 	})
 	addCommandGroup(root, "Daemons", []*cobra.Command{
-		// dev
+		newDevCommand(),
 
 		newServerCommand(),
 
 		newRepairCommand(),
 
-		// gateway
+		newGatewayCommand(),
 	})
 	addCommandGroup(root, "Administration", []*cobra.Command{
 		newInitCommand(),
 		newBundleCommand(),
 
-		// status
+		newStatusCommand(),
 
 		newCertCommand(),
 

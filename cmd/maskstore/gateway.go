@@ -1,0 +1,28 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/gateway"
+)
+
+func newGatewayCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Serve the HTTP API",
+		Long: `Serve the HTTP API. The gateway holds the secrets and sees records in plain text,
+so run it on the workstation or application host, never on a storage server.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			file, err := loadConfig(command, config.LoadGateway)
+			if err != nil {
+				return err
+			}
+			return gateway.Run(command.Context(), file, gateway.Options{Logger: newLogger(command), Timeout: getTimeout(command)})
+		},
+	}
+	addConfigFlag(command, "gateway.toml")
+	addTimeoutFlag(command, defaultTimeout)
+	return command
+}

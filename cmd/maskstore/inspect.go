@@ -1,0 +1,48 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"pickett.example/maskstore/internal/inspect"
+)
+
+func newInspectCommand() *cobra.Command {
+	var showValues bool
+	command := addClientFlags(&cobra.Command{
+		Use:   "inspect KEY",
+		Short: "Show each group member's reply for a record, and the vote",
+		Long: `Show what each member of the record's group replies, and the result of the vote.
+
+It exits with 0 if the vote decides, even that there is no record, and with 4 if it does not.`,
+		Args: requireKey(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runInspect(command, arguments[0], showValues)
+		},
+		ValidArgsFunction: cobra.NoFileCompletions,
+	})
+	command.Flags().BoolVar(&showValues, "values", false, "also show the decrypted values")
+	addJSONFlag(command)
+	return command
+}
+
+func runInspect(command *cobra.Command, key string, showValues bool) error {
+	session, err := openSession(command)
+	if err != nil {
+		return err
+	}
+	defer session.coordinator.Close()
+	keyring, err := session.config.LoadKeyring(session.coordinator.Map())
+	if err != nil {
+		return err
+	}
+	ctx, cancel := newTimeoutContext(command)
+	defer cancel()
+	report := inspect.Inspect(ctx, session.coordinator, keyring, key)
+	if !showValues {
+		report.RemoveValues()
+	}
+	if err := printReport(command, report, func() error { return report.WriteText(command.OutOrStdout(), showValues) }); err != nil {
+		return err
+	}
+	return report.Vote.Err
+}

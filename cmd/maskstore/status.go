@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/daemon"
+	"pickett.example/maskstore/internal/status"
+)
+
+func newStatusCommand() *cobra.Command {
+	var stoppedServers, stoppedSites []string
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show each server's state, the suspects and the remaining fault tolerance",
+		Long: `Show each server's state, the servers that the repair agents suspect, undecided records,
+certificates that expire within 30 days, and how many more failures the weakest group tolerates.
+
+It exits with 0 only if all servers are active. With --can-stop or --can-stop-site, it
+exits with 0 only if every affected group would keep a write quorum. It stops nothing.`,
+		Example: "  maskstore status\n  maskstore status --can-stop s3 --can-stop-site site-7",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			report, err := collectStatus(command)
+			if err != nil {
+				return err
+			}
+			if len(stoppedServers)+len(stoppedSites) > 0 {
+				if err := report.CheckStop(stoppedServers, stoppedSites); err != nil {
+					return usageError{err}
+				}
+			}
+			if err := printReport(command, report, func() error { return report.WriteText(command.OutOrStdout()) }); err != nil {
+				return err
+			}
+			return report.Err()
+		},
+	}
+	addConfigFlag(command, "client.toml")
+	addTimeoutFlag(command, 5*time.Second)
+	addJSONFlag(command)
+	command.Flags().StringSliceVar(&stoppedServers, "can-stop", nil, "check whether stopping the server with this `ID` is safe (repeatable)")
+	command.Flags().StringArrayVar(&stoppedSites, "can-stop-site", nil, "check whether stopping all servers of this `SITE` is safe (repeatable)")
+	return command
+}
+
+func collectStatus(command *cobra.Command) (*status.Report, error) {
+	session, err := openSession(command)
+	if err != nil {
+		return nil, err
+	}
+	defer session.coordinator.Close()
+	return status.Collect(command.Context(), status.Options{
+		Coordinator: session.coordinator,
+		Identity:    session.credentials.Identity(),
+		Agents:      session.config.RepairAgents,
+		Timeout:     getTimeout(command),
+		FetchReport: func(ctx context.Context, agent cluster.Server) (repair.Report, error) {
+			return daemon.FetchReport(ctx, session.credentials, session.store, agent)
+		},
+	}), nil
+}

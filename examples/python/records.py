@@ -1,0 +1,94 @@
+"""Writes, reads and deletes an allergy list through the gateway.
+
+Usage: python3 records.py GATEWAY_URL TOKEN_FILE
+"""
+
+from __future__ import annotations
+
+import base64
+import json
+import sys
+from pathlib import Path
+from typing import Any
+from urllib.error import HTTPError
+from urllib.parse import quote
+from urllib.request import ProxyHandler, Request, build_opener
+
+TIMEOUT_SECONDS: float = 15.0  # longer than the gateway's own timeout
+
+
+class GatewayError(Exception):
+    """An error response. If code is "outcome_unknown", the write may still take effect."""
+
+    def __init__(self, problem: dict[str, Any]) -> None:
+        self.code: str = problem["code"]
+        super().__init__(f"{self.code}: {problem.get('detail', '')}")
+
+
+class Gateway:
+    """A client of the gateway. None means that a record does not exist; an outage raises."""
+
+    def __init__(self, url: str, token: str) -> None:
+        self._url = url.rstrip("/")
+        self._token = token
+        self._opener = build_opener(ProxyHandler({}))  # patient data must not pass through a proxy
+
+    def get_record(self, key: str) -> bytes | None:
+        try:
+            return self._send_request("GET", format_record_path(key))
+        except GatewayError as error:
+            if error.code == "not_found":
+                return None
+            raise
+
+    def get_records(self, keys: list[str]) -> dict[str, bytes | None]:
+        body = json.dumps({"keys": keys}).encode()
+        response = self._send_request("POST", "/v1/batch-read", body, "application/json")
+        return {result["key"]: decode_batch_result(result) for result in json.loads(response)["records"]}
+
+    def put_record(self, key: str, value: bytes) -> None:
+        self._send_request("PUT", format_record_path(key), value)
+
+    def delete_record(self, key: str) -> None:
+        self._send_request("DELETE", format_record_path(key))
+
+    def _send_request(
+        self, method: str, path: str, body: bytes | None = None, content_type: str = "application/octet-stream"
+    ) -> bytes:
+        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": content_type}
+        request = Request(self._url + path, body, headers, method=method)
+        try:
+            with self._opener.open(request, timeout=TIMEOUT_SECONDS) as response:
+                return bytes(response.read())
+        except HTTPError as error:
+            if error.headers.get_content_type() == "application/problem+json":
+                raise GatewayError(json.load(error)) from None
+            raise
+
+
+def format_record_path(key: str) -> str:
+    return "/v1/records/" + quote(key, safe="")
+
+
+def decode_batch_result(result: dict[str, Any]) -> bytes | None:
+    if result["status"] == 200:
+        return base64.b64decode(result["value"])
+    if result["code"] == "not_found":
+        return None
+    raise GatewayError(result)
+
+
+def main() -> None:
+    if len(sys.argv) != 3:
+        sys.exit(__doc__)
+    gateway = Gateway(sys.argv[1], Path(sys.argv[2]).read_text().strip())
+    key = "Patient/1042/AllergyIntolerance"
+    gateway.put_record(key, json.dumps({"allergies": ["penicillin"]}).encode())
+    print(gateway.get_record(key))
+    print(gateway.get_records([key, "Patient/1042/MedicationRequest"]))
+    gateway.delete_record(key)
+    print("after delete:", gateway.get_record(key))
+
+
+if __name__ == "__main__":
+    main()

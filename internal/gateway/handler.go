@@ -1,0 +1,138 @@
+// Package gateway serves the record store over HTTP, for programs that are not written in Go.
+// It is a trusted client: it holds the secrets and sees records in plain text.
+//
+// Neither a key nor a value is ever logged or used as a metric label. The audit log
+// names a record by its record ID.
+package gateway
+
+import (
+	"context"
+	_ "embed"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/wire"
+)
+
+const (
+	recordsPrefix = "/v1/records/"
+	batchReadPath = "/v1/batch-read"
+	openAPIPath   = "/v1/openapi.yaml"
+
+	// maxConcurrentOperations also bounds memory: an operation holds one value.
+	maxConcurrentOperations = 512
+	admissionTimeout        = time.Second
+)
+
+//go:embed openapi.yaml
+var openAPIDocument []byte
+
+// recordStore is the part of *maskstore.Client that the handler uses.
+type recordStore interface {
+	Get(ctx context.Context, key string) (maskstore.Record, error)
+	Put(ctx context.Context, key string, value []byte) (maskstore.Version, error)
+	Delete(ctx context.Context, key string) (maskstore.Version, error)
+}
+
+// handler routes requests itself, because http.ServeMux redirects paths
+// that contain "//", "/./" or "/../", and all of these are valid in a key.
+type handler struct {
+	store       recordStore
+	getRecordID func(key string) wire.RecordID
+	tokens      *tokenSet
+	auditLog    *auditLog
+	metrics     *metrics
+	logger      *slog.Logger
+	timeout     time.Duration       // for one request's operations on the cluster
+	operations  *semaphore.Weighted // of maxConcurrentOperations
+}
+
+// call is an authenticated request.
+type call struct {
+	response http.ResponseWriter
+	request  *http.Request
+	client   string // the name of the caller's token
+}
+
+func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	header := response.Header()
+	header.Set("Cache-Control", "no-store")
+	header.Set("X-Content-Type-Options", "nosniff")
+	if refusal := h.route(response, request); refusal != nil {
+		h.metrics.refusals.WithLabelValues(refusal.Code).Inc()
+		writeProblem(response, refusal)
+	}
+}
+
+// route serves the request, or returns the reason for refusing it before any operation has started.
+func (h *handler) route(response http.ResponseWriter, request *http.Request) *problem {
+	client, ok := h.tokens.authenticate(request.Header.Get("Authorization"))
+	if !ok {
+		response.Header().Set("WWW-Authenticate", `Bearer realm="maskstore"`)
+		return problemUnauthorized.withDetail("expected the header Authorization: Bearer TOKEN, with a token from the gateway's token file")
+	}
+	if request.URL.RawQuery != "" || request.URL.ForceQuery {
+		return problemInvalidRequest.withDetail("the URL has a query string; write a question mark in a key as %%3F")
+	}
+	c := call{response, request, client}
+	path := request.URL.Path // percent-decoded exactly once
+	if key, ok := strings.CutPrefix(path, recordsPrefix); ok {
+		return h.routeRecord(c, key)
+	}
+	switch {
+	case path == batchReadPath && request.Method == http.MethodPost:
+		return h.serveBatchRead(c)
+	case path == batchReadPath:
+		return refuseMethod(c, "POST")
+	case path == openAPIPath && request.Method == http.MethodGet:
+		response.Header().Set("Content-Type", "application/yaml")
+		_, _ = response.Write(openAPIDocument)
+		return nil
+	case path == openAPIPath:
+		return refuseMethod(c, "GET")
+	}
+	// Not 404: callers take that status to mean that the record does not exist.
+	return problemUnknownRoute.withDetail("expected the path %s{key}, %s or %s", recordsPrefix, batchReadPath, openAPIPath)
+}
+
+func (h *handler) routeRecord(c call, key string) *problem {
+	var serve func(call, string) *problem
+	switch c.request.Method {
+	case http.MethodGet, http.MethodHead:
+		serve = h.serveGet
+	case http.MethodPut:
+		serve = h.servePut
+	case http.MethodDelete:
+		serve = h.serveDelete
+	default:
+		return refuseMethod(c, "GET, HEAD, PUT, DELETE")
+	}
+	if refusal := h.admit(c, 1); refusal != nil {
+		return refusal
+	}
+	defer h.operations.Release(1)
+	return serve(c, key)
+}
+
+func refuseMethod(c call, allowedMethods string) *problem {
+	c.response.Header().Set("Allow", allowedMethods)
+	return problemMethodNotAllowed.withDetail("the method is %s, expected one of: %s", c.request.Method, allowedMethods)
+}
+
+// admit acquires operationCount units of h.operations, which the caller releases.
+func (h *handler) admit(c call, operationCount int64) *problem {
+	if h.operations.TryAcquire(operationCount) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.request.Context(), admissionTimeout)
+	defer cancel()
+	if h.operations.Acquire(ctx, operationCount) != nil {
+		return problemOverloaded.withDetail("the limit of %d concurrent operations was reached for %v", maxConcurrentOperations, admissionTimeout)
+	}
+	return nil
+}

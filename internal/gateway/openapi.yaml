@@ -1,0 +1,168 @@
+openapi: 3.0.3
+info:
+  title: maskstore gateway
+  version: "1"
+  description: |
+    Linearizable reads and writes of single records. Concurrent writes to one key are
+    last-writer-wins. Status 404 always means that the servers' vote found no record;
+    an outage or a wrong path never produces it.
+servers:
+  - url: http://127.0.0.1:7480
+security:
+  - bearerToken: []
+paths:
+  /v1/records/{key}:
+    parameters:
+      - name: key
+        in: path
+        required: true
+        description: 1 to 512 bytes of UTF-8, percent-encoded. It is decoded once and never normalized.
+        schema: {type: string, minLength: 1, maxLength: 512}
+        example: Patient/1042/AllergyIntolerance
+    get:
+      operationId: getRecord
+      summary: Read a record
+      responses:
+        "200":
+          description: The value, byte for byte.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Maskstore-Writer:
+              description: The certificate ID of the client that wrote the value.
+              schema: {type: string}
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putRecord
+      summary: Write a record
+      requestBody:
+        description: The value, 0 to 4 MiB. Its content type is not stored.
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary, maxLength: 4194304}
+      responses:
+        "204": {$ref: "#/components/responses/Written"}
+        "501": {$ref: "#/components/responses/ConditionalWrite"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteRecord
+      summary: Delete a record, whether or not it exists
+      responses:
+        "204": {$ref: "#/components/responses/Written"}
+        "501": {$ref: "#/components/responses/ConditionalWrite"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/batch-read:
+    post:
+      operationId: readRecords
+      summary: Read several records
+      description: Each read is linearizable by itself. The batch is not a snapshot.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [keys]
+              properties:
+                keys:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items: {type: string}
+      responses:
+        "200":
+          description: One result for each key, in the same order. Check each result's status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records]
+                properties:
+                  records:
+                    type: array
+                    items: {$ref: "#/components/schemas/BatchResult"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/openapi.yaml:
+    get:
+      operationId: getOpenAPIDocument
+      summary: Return this document
+      responses:
+        "200":
+          description: This document.
+          content:
+            application/yaml: {}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    bearerToken: {type: http, scheme: bearer}
+  headers:
+    ETag:
+      description: The record's version, in double quotes.
+      schema: {type: string}
+  responses:
+    Written:
+      description: A write quorum has stored the write durably.
+      headers:
+        ETag: {$ref: "#/components/headers/ETag"}
+    NotFound:
+      description: The vote says that the record is absent or deleted.
+      content: &problem
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    ConditionalWrite:
+      description: The request has If-Match, If-None-Match or If-Unmodified-Since. Nothing was written.
+      content: *problem
+    Unavailable:
+      description: No decision. A write had no effect. It is safe to retry.
+      content: *problem
+    OutcomeUnknown:
+      description: The write was not acknowledged, but it may take effect, now or later.
+      content: *problem
+    Problem:
+      description: Any other error.
+      content: *problem
+  schemas:
+    Code:
+      type: string
+      enum:
+        - invalid_request
+        - invalid_key
+        - unknown_route
+        - unauthorized
+        - not_found
+        - method_not_allowed
+        - value_too_large
+        - internal_error
+        - conditional_write_unsupported
+        - unavailable
+        - overloaded
+        - audit_log_unavailable
+        - outcome_unknown
+    Problem:
+      type: object
+      required: [status, code, title]
+      properties:
+        status: {type: integer}
+        code: {$ref: "#/components/schemas/Code"}
+        title: {type: string}
+        detail: {type: string, description: For people. Its wording may change.}
+    BatchResult:
+      type: object
+      required: [key, status]
+      properties:
+        key: {type: string}
+        status: {type: integer, description: The status that a GET of this key would have.}
+        value: {type: string, format: byte, description: Base64. Present if status is 200.}
+        version: {type: string}
+        writer: {type: string}
+        code: {$ref: "#/components/schemas/Code"}
+        detail: {type: string}

@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"pickett.example/maskstore"
+)
+
+// problem is an RFC 9457 error response. Code is stable; Detail is for people.
+type problem struct {
+	Status int    `json:"status"`
+	Code   string `json:"code"`
+	Title  string `json:"title"`
+	Detail string `json:"detail,omitempty"`
+}
+
+var (
+	problemInvalidRequest   = newProblem(http.StatusBadRequest, "invalid_request")
+	problemInvalidKey       = newProblem(http.StatusBadRequest, "invalid_key")
+	problemUnknownRoute     = newProblem(http.StatusBadRequest, "unknown_route")
+	problemUnauthorized     = newProblem(http.StatusUnauthorized, "unauthorized")
+	problemNotFound         = newProblem(http.StatusNotFound, "not_found")
+	problemMethodNotAllowed = newProblem(http.StatusMethodNotAllowed, "method_not_allowed")
+	problemValueTooLarge    = newProblem(http.StatusRequestEntityTooLarge, "value_too_large")
+	problemInternal         = newProblem(http.StatusInternalServerError, "internal_error")
+	problemConditionalWrite = newProblem(http.StatusNotImplemented, "conditional_write_unsupported")
+	problemUnavailable      = newProblem(http.StatusServiceUnavailable, "unavailable")
+	problemOverloaded       = newProblem(http.StatusServiceUnavailable, "overloaded")
+	problemAuditUnavailable = newProblem(http.StatusServiceUnavailable, "audit_log_unavailable")
+	problemOutcomeUnknown   = newProblem(http.StatusGatewayTimeout, "outcome_unknown")
+)
+
+func newProblem(status int, code string) problem {
+	return problem{Status: status, Code: code, Title: http.StatusText(status)}
+}
+
+func (p problem) withDetail(format string, arguments ...any) *problem {
+	p.Detail = fmt.Sprintf(format, arguments...)
+	return &p
+}
+
+// convertError returns the problem for an error of the client, or nil for nil.
+func convertError(err error) *problem {
+	kind := problemInternal
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, maskstore.ErrOutcomeUnknown):
+		kind = problemOutcomeUnknown
+	case errors.Is(err, maskstore.ErrUnavailable):
+		kind = problemUnavailable
+	case errors.Is(err, maskstore.ErrNotFound):
+		kind = problemNotFound
+	case errors.Is(err, maskstore.ErrInvalidKey):
+		kind = problemInvalidKey
+	case errors.Is(err, maskstore.ErrValueTooLarge):
+		kind = problemValueTooLarge
+	}
+	return kind.withDetail("%v", err)
+}
+
+func writeProblem(response http.ResponseWriter, p *problem) {
+	response.Header().Set("Content-Type", "application/problem+json")
+	if p.Status == http.StatusServiceUnavailable {
+		response.Header().Set("Retry-After", "1")
+	}
+	response.WriteHeader(p.Status)
+	_ = json.NewEncoder(response).Encode(p) // fails only if the caller has disconnected
+}

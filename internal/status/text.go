@@ -1,0 +1,81 @@
+package status
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+)
+
+const maxListedRecordCount = 20
+
+// WriteText prints the servers as a table, and then the findings.
+func (r *Report) WriteText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "SERVER\tSITE\tRECORDS\tSTATE")
+	for _, server := range r.Servers {
+		if server.State == StateUnreachable {
+			fmt.Fprintf(table, "%s\t%s\t-\t%s: %s\n", server.ID, server.Site, server.State, server.Detail)
+		} else {
+			fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", server.ID, server.Site, server.RecordCount, strings.TrimSuffix(server.State+": "+server.Detail, ": "))
+		}
+	}
+	fmt.Fprintf(table, "\nCluster %s, epoch %d: b=%d, groups of %d, write quorum %d.\n", r.ClusterID, r.Epoch, r.Faults, r.GroupSize, r.WriteQuorum)
+	if r.MembershipChanging {
+		fmt.Fprintln(table, "A membership change is in progress.")
+	}
+	fmt.Fprintf(table, "Servers: %d active, %d recovering, %d unreachable.\n",
+		r.countServers(StateActive), r.countServers(StateRecovering), r.countServers(StateUnreachable))
+	fmt.Fprintf(table, "Tolerance: %v.\n", r.Tolerance)
+	r.writeFindings(table)
+	for _, certificate := range r.ExpiringCertificates {
+		fmt.Fprintf(table, "Certificate of %s expires on %s.\n", certificate.ID, certificate.Expiry.Format(time.DateOnly))
+	}
+	if check := r.StopCheck; check != nil {
+		answer := "safe"
+		if !check.Safe {
+			answer = "NOT safe"
+		}
+		fmt.Fprintf(table, "Stopping %s is %s: then %v.\n", strings.Join(check.Servers, ", "), answer, check.Tolerance)
+	}
+	return table.Flush()
+}
+
+func (t Tolerance) String() string {
+	switch {
+	case t.BelowQuorumCount > 0:
+		return fmt.Sprintf("%d partitions lack a write quorum, and the weakest group needs %d more healthy members", t.BelowQuorumCount, -t.ToleratedFailureCount)
+	case t.ToleratedFailureCount == 1:
+		return "the weakest group tolerates 1 more failure"
+	}
+	return fmt.Sprintf("the weakest group tolerates %d more failures", t.ToleratedFailureCount)
+}
+
+func (r *Report) writeFindings(output io.Writer) {
+	hasAnswer := false
+	for _, agent := range r.RepairAgents {
+		hasAnswer = hasAnswer || agent.Reachable
+		if !agent.Reachable {
+			fmt.Fprintf(output, "Repair agent %s is unreachable: %s\n", agent.ID, agent.Detail)
+		}
+	}
+	if !hasAnswer {
+		fmt.Fprintf(output, "Suspects: unknown, because none of the %d configured repair agents answered.\n", len(r.RepairAgents))
+	} else if len(r.Suspects) == 0 {
+		fmt.Fprintln(output, "Suspects: none.")
+	}
+	for _, s := range r.Suspects {
+		fmt.Fprintf(output, "Suspect: %s at %s (digest mismatches %d, false commits %d, malformed replies %d).\n",
+			s.ID, s.Site, s.DigestMismatches, s.FalseCommits, s.MalformedReplies)
+	}
+	for _, s := range r.Lagging {
+		fmt.Fprintf(output, "Lagging: %s at %s stayed behind in %d checks. That is no proof of forgery.\n", s.ID, s.Site, s.LagCount)
+	}
+	for _, record := range r.Undecided[:min(len(r.Undecided), maxListedRecordCount)] {
+		fmt.Fprintf(output, "Undecided record: %s on %s.\n", record.Record, strings.Join(record.Servers, ", "))
+	}
+	if len(r.Undecided) > maxListedRecordCount {
+		fmt.Fprintf(output, "%d records are undecided; --json lists them all.\n", len(r.Undecided))
+	}
+}

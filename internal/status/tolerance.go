@@ -1,0 +1,96 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+
+	"pickett.example/maskstore/internal/cluster"
+)
+
+// Tolerance describes the weakest of a set of groups. A member is healthy if it is active and not a suspect.
+type Tolerance struct {
+	// ToleratedFailureCount is the group's healthy members minus the write quorum.
+	// It is negative if the group lacks a write quorum.
+	ToleratedFailureCount int `json:"tolerated_failure_count"`
+	// BelowQuorumCount is the number of partitions whose groups lack a write quorum of healthy members.
+	BelowQuorumCount int `json:"partitions_below_quorum"`
+}
+
+// StopCheck says what would happen if Servers stopped. Its Tolerance covers only their groups.
+type StopCheck struct {
+	Servers []string `json:"servers"`
+	Safe    bool     `json:"safe"` // each of their groups keeps a write quorum of healthy members
+	Tolerance
+}
+
+// CheckStop sets r.StopCheck for the servers with the given IDs together with all servers of the given sites.
+func (r *Report) CheckStop(serverIDs, sites []string) error {
+	isStopped := make([]bool, len(r.Servers))
+	for _, id := range serverIDs {
+		index, ok := r.clusterMap.FindServer(id)
+		if !ok {
+			return fmt.Errorf("server %q is not in the cluster map", id)
+		}
+		isStopped[index] = true
+	}
+	for _, site := range sites {
+		isKnown := false
+		for index, server := range r.Servers {
+			if cluster.GetSiteKey(server.Site) == cluster.GetSiteKey(site) {
+				isStopped[index], isKnown = true, true
+			}
+		}
+		if !isKnown {
+			return fmt.Errorf("site %q is not in the cluster map", site)
+		}
+	}
+
+	check, isHealthy := &StopCheck{}, r.findHealthyServers()
+	for index, server := range r.Servers {
+		if isStopped[index] {
+			check.Servers, isHealthy[index] = append(check.Servers, server.ID), false
+		}
+	}
+	check.Tolerance = computeTolerance(r.clusterMap, isHealthy, func(group []uint16) bool {
+		return slices.ContainsFunc(group, func(index uint16) bool { return isStopped[index] })
+	})
+	check.Safe = check.BelowQuorumCount == 0
+	r.StopCheck = check
+	return nil
+}
+
+// findHealthyServers returns a slice that is parallel to r.Servers.
+func (r *Report) findHealthyServers() []bool {
+	isHealthy := make([]bool, len(r.Servers))
+	for index, server := range r.Servers {
+		isHealthy[index] = server.State == StateActive
+	}
+	for _, suspect := range r.Suspects {
+		if index, ok := r.clusterMap.FindServer(suspect.ID); ok {
+			isHealthy[index] = false
+		}
+	}
+	return isHealthy
+}
+
+func computeTolerance(clusterMap *cluster.Map, isHealthy []bool, isIncluded func(group []uint16) bool) Tolerance {
+	writeQuorum := clusterMap.Thresholds().WriteQuorum
+	tolerance := Tolerance{ToleratedFailureCount: clusterMap.GroupSize - writeQuorum}
+	for partition := range uint32(clusterMap.PartitionCount) {
+		group := clusterMap.GetGroup(partition)
+		if !isIncluded(group) {
+			continue
+		}
+		spareCount := -writeQuorum
+		for _, index := range group {
+			if isHealthy[index] {
+				spareCount++
+			}
+		}
+		tolerance.ToleratedFailureCount = min(tolerance.ToleratedFailureCount, spareCount)
+		if spareCount < 0 {
+			tolerance.BelowQuorumCount++
+		}
+	}
+	return tolerance
+}
