@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	maxSampleCount = 8  // concurrent samples
-	samplePageSize = 16 // records from which a sample draws one
+	minSampleCount           = 8 // per sweep, so that a small cluster also catches a server that lies only now and then
+	maxConcurrentSampleCount = 8
+	samplePageSize           = 16 // records from which a sample draws one
 )
 
 // sampleServers reads one record from every server, as a client would, so that
@@ -27,7 +28,10 @@ func (a *Agent) sampleServers(clusterMap *cluster.Map, populated []uint32) {
 			}
 		}
 	}
-	slots := &semaphore{env: a.env, getLimit: func() int { return maxSampleCount }}
+	for len(populated) > 0 && len(partitions) < min(minSampleCount, clusterMap.PartitionCount) {
+		partitions = append(partitions, populated[a.env.Random()%uint64(len(populated))])
+	}
+	slots := &semaphore{env: a.env, getLimit: func() int { return maxConcurrentSampleCount }}
 	_ = runEach(slots, partitions, func(partition uint32) error { // It fails only when the agent stops.
 		if record, ok := a.chooseRecord(clusterMap, partition); ok {
 			a.sampleRecord(clusterMap, record)
