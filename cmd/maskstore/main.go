@@ -64,7 +64,7 @@ func newRootCommand() *cobra.Command {
 
 		newKeyCommand(),
 
-		// cluster
+		newClusterCommand(),
 
 		newSettleCommand(),
 	})

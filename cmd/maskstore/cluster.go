@@ -1,0 +1,220 @@
+package main
+
+import (
+	"encoding/csv"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/inventory"
+	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/daemon"
+	"pickett.example/maskstore/internal/repair/membership"
+)
+
+func newClusterCommand() *cobra.Command {
+	command := &cobra.Command{Use: "cluster", Short: "Add, remove, replace or quarantine servers and sites"}
+	command.AddCommand(newClusterInventoryCommand(), newClusterPlanCommand(), newClusterApplyCommand(), newClusterQuarantineCommand())
+	return command
+}
+
+func newClusterInventoryCommand() *cobra.Command {
+	return addAdministration(&cobra.Command{
+		Use:     "inventory",
+		Short:   "Print the current servers as an inventory",
+		Example: "  maskstore cluster inventory --config admin.toml > inventory.csv",
+		Args:    cobra.NoArgs,
+	}, func(a *administration, _ []string) error {
+		a.refreshMap()
+		writer := csv.NewWriter(a.command.OutOrStdout())
+		rows := [][]string{{"id", "site", "address"}}
+		for _, server := range a.Store().Map().Servers {
+			rows = append(rows, []string{server.ID, server.Site, server.Address})
+		}
+		return writer.WriteAll(rows)
+	})
+}
+
+func newClusterPlanCommand() *cobra.Command {
+	command := addAdministration(&cobra.Command{
+		Use:     "plan --inventory FILE",
+		Short:   "Show the epochs and the data movement that an inventory needs",
+		Example: "  maskstore cluster plan --config admin.toml --inventory inventory.csv",
+		Args:    cobra.NoArgs,
+	}, func(a *administration, _ []string) error {
+		target, err := a.loadInventory()
+		if err != nil {
+			return err
+		}
+		a.refreshMap()
+		plan, err := membership.MakePlan(a.Store(), target)
+		if err != nil {
+			return err
+		}
+		return printReport(a.command, plan, func() error { return plan.WriteText(a.command.OutOrStdout()) })
+	})
+	addInventoryFlag(command, true)
+	addJSONFlag(command)
+	return command
+}
+
+func newClusterApplyCommand() *cobra.Command {
+	command := addAdministration(&cobra.Command{
+		Use:   "apply --inventory FILE",
+		Short: "Change the cluster's servers to those of an inventory",
+		Long: `Change the cluster's servers to those of an inventory, while it serves clients.
+
+The inventory lists every server that the cluster should have. Start the new servers first,
+and keep the removed ones running until the command ends. A repair agent must be running.
+After an interruption, run the command again.`,
+		Example: "  maskstore cluster apply --config admin.toml --inventory inventory.csv",
+		Args:    cobra.NoArgs,
+	}, func(a *administration, _ []string) error {
+		target, err := a.loadInventory()
+		if err != nil {
+			return err
+		}
+		return a.applyChange(func() []cluster.Server { return target })
+	})
+	addInventoryFlag(command, true)
+	return command
+}
+
+func newClusterQuarantineCommand() *cobra.Command {
+	command := addAdministration(&cobra.Command{
+		Use:   "quarantine SITE",
+		Short: "Revoke a site's certificates and re-replicate its records",
+		Long: `Revoke every server and client certificate of a site, remove its servers, and
+re-replicate its records from the other sites. The site need not cooperate.
+
+If too few sites would remain, pass an inventory that adds one.
+After an interruption, run the command again.`,
+		Example: `  maskstore cluster quarantine --config admin.toml "Mercy General"`,
+		Args:    cobra.ExactArgs(1),
+	}, runQuarantine)
+	addInventoryFlag(command, false)
+	return command
+}
+
+func runQuarantine(a *administration, arguments []string) error {
+	servers, err := a.loadInventory()
+	if err != nil {
+		return err
+	}
+	authority, err := a.configuration.LoadAuthority()
+	if err != nil {
+		return err
+	}
+	site, err := membership.FindSite(a.Store(), arguments[0])
+	if err != nil {
+		return err
+	}
+	if identity := a.Credentials.Identity(); cluster.GetSiteKey(identity.Site) == cluster.GetSiteKey(site) {
+		return fmt.Errorf("certificate %s belongs to site %q and would be revoked too; issue one without that site first", identity.ID, site)
+	}
+	// The revocation does not wait for the lock, so a running change cannot delay it.
+	unconfirmed, err := membership.RevokeSite(a, site, time.Now(), authority.Key())
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(a.command.OutOrStdout(), "Revoked every certificate of site %q.\n", site)
+	if len(unconfirmed) > 0 {
+		fmt.Fprintf(a.command.OutOrStdout(), "The repair agents will deliver the revocation to: %s\n", membership.FormatServers(unconfirmed))
+	}
+	err = a.applyChange(func() []cluster.Server {
+		if servers == nil {
+			servers = a.Store().Map().Servers
+		}
+		return membership.RemoveSite(servers, site)
+	})
+	if err != nil {
+		return fmt.Errorf("site %q is revoked, but its records are not re-replicated yet: %w", site, err)
+	}
+	return nil
+}
+
+// administration is the state of one cluster subcommand. Its methods run in a task of the connection.
+type administration struct {
+	*daemon.Connection
+	command       *cobra.Command
+	configuration config.Client
+}
+
+// addAdministration makes command connect with admin.toml and call run.
+func addAdministration(command *cobra.Command, run func(a *administration, arguments []string) error) *cobra.Command {
+	addConfigFlag(command, "admin.toml")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		configuration, err := loadConfig(command, config.LoadClient)
+		if err != nil {
+			return err
+		}
+		connection, err := daemon.Connect(command.Context(), configuration.Host, nil)
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		connection.RunTask(func() { err = run(&administration{connection, command, configuration}, arguments) })
+		return err
+	}
+	return command
+}
+
+func addInventoryFlag(command *cobra.Command, isRequired bool) {
+	command.Flags().String("inventory", "", "CSV `FILE` with the id, site and address of every server that the cluster should have")
+	cobra.CheckErr(command.MarkFlagFilename("inventory", "csv"))
+	if isRequired {
+		requireFlags(command, "inventory")
+	}
+}
+
+// loadInventory returns nil if --inventory is not set.
+func (a *administration) loadInventory() ([]cluster.Server, error) {
+	flag := a.command.Flag("inventory")
+	if !flag.Changed {
+		return nil, nil
+	}
+	entries, err := inventory.Load(flag.Value.String())
+	return inventory.GetServers(entries), err
+}
+
+// refreshMap installs the latest map that any reachable server has.
+func (a *administration) refreshMap() {
+	repair.NewSession(a).ExchangeMaps(a.Store().Map().Servers)
+}
+
+// applyChange calls getTarget under the lock, with the latest map installed.
+func (a *administration) applyChange(getTarget func() []cluster.Server) error {
+	authority, err := a.configuration.LoadAuthority()
+	if err != nil {
+		return err
+	}
+	unlock, err := membership.LockChanges(a.configuration.StateDirectory)
+	if err != nil {
+		return err
+	}
+	defer unlock() //nolint:errcheck // The process ends, which releases the lock too.
+	if err := a.Store().Reload(); err != nil {
+		return err
+	}
+	a.refreshMap()
+	target, output := getTarget(), a.command.OutOrStdout()
+	plan, err := membership.MakePlan(a.Store(), target)
+	if err != nil {
+		return err
+	}
+	if err := plan.WriteText(output); err != nil {
+		return err
+	}
+	printer := membership.ProgressPrinter{Output: a.command.ErrOrStderr()}
+	err = membership.Apply(a, membership.Options{Target: target, SigningKey: authority.Key(), ReportProgress: printer.Print})
+	printer.Close()
+	if err != nil {
+		return fmt.Errorf("stopped in epoch %d; run the command again to resume: %w", a.Store().Map().Epoch, err)
+	}
+	final := a.Store().Map()
+	fmt.Fprintf(output, "Done: epoch %d has %d servers at %d sites.\n", final.Epoch, len(final.Servers), len(final.GetSites()))
+	return nil
+}
