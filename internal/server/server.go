@@ -31,11 +31,12 @@ type Options struct {
 	WrapHandler func(next transport.Handler) transport.Handler
 	// OnListen is called once the server accepts connections.
 	OnListen func(address net.Addr)
-	// ConfigureReplica may change the options that the replica is opened with, such as its file system.
+	// ConfigureReplica may change the replica's options, such as its engine, before each Open.
 	ConfigureReplica func(options *replica.Options)
 }
 
 type server struct {
+	options        Options
 	logger         *slog.Logger
 	listener       *transport.Listener
 	metrics        *metrics
@@ -55,7 +56,7 @@ func Run(ctx context.Context, configuration config.Server, options Options) (err
 	if identity.Role != pki.RoleServer {
 		return fmt.Errorf("%s: certificate has role %s, expected server", configuration.CertificateFile, identity.Role)
 	}
-	s := &server{logger: slog.New(slog.DiscardHandler), syncRequests: make(chan struct{}, 1)}
+	s := &server{options: options, logger: slog.New(slog.DiscardHandler), syncRequests: make(chan struct{}, 1)}
 	if options.Logger != nil {
 		s.logger = options.Logger.With("server", identity.ID)
 	}
@@ -68,24 +69,21 @@ func Run(ctx context.Context, configuration config.Server, options Options) (err
 		PublicKey:            store.PublicKey(),
 		Logger:               s.logger,
 	}
-	if options.ConfigureReplica != nil {
-		options.ConfigureReplica(&s.replicaOptions)
-	}
 	if err := s.openReplica(); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.replica.Load().Close()) }()
-	return s.serve(ctx, configuration, credentials, options)
+	return s.serve(ctx, configuration, credentials)
 }
 
-func (s *server) serve(ctx context.Context, configuration config.Server, credentials *pki.Credentials, options Options) error {
+func (s *server) serve(ctx context.Context, configuration config.Server, credentials *pki.Credentials) error {
 	netListener, err := transport.Listen(ctx, configuration.Listen)
 	if err != nil {
 		return err
 	}
 	handler := transport.Handler(s.handleRequest)
-	if options.WrapHandler != nil {
-		handler = options.WrapHandler(handler)
+	if s.options.WrapHandler != nil {
+		handler = s.options.WrapHandler(handler)
 	}
 	s.listener = transport.NewListener(netListener, transport.ListenerOptions{
 		TLSConfig:  credentials.NewServerTLSConfig(s.isRevoked),
@@ -95,8 +93,8 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 		Logger:     s.logger,
 	})
 	s.logger.Info("listening", "address", netListener.Addr(), "epoch", s.replica.Load().Map().Epoch)
-	if options.OnListen != nil {
-		options.OnListen(netListener.Addr())
+	if s.options.OnListen != nil {
+		s.options.OnListen(netListener.Addr())
 	}
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -19,7 +19,11 @@ const (
 )
 
 func (s *server) openReplica() error {
-	opened, err := replica.Open(s.replicaOptions)
+	options := s.replicaOptions
+	if s.options.ConfigureReplica != nil {
+		s.options.ConfigureReplica(&options)
+	}
+	opened, err := replica.Open(options)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,166 @@
+package server
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"log"
+	"net"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/transport"
+	"pickett.example/maskstore/internal/wire"
+)
+
+const testTimeout = 60 * time.Second
+
+func TestMain(m *testing.M) {
+	clustertest.Main(m)
+	if err := goleak.Find(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// fixture is a cluster of one server, which has not been started.
+type fixture struct {
+	testing.TB
+	process       *devcluster.Process
+	configuration config.Server
+	authority     *pki.Authority
+	clusterMap    *cluster.Map
+}
+
+func newFixture(t testing.TB, binaryPath string) *fixture {
+	c := clustertest.Open(t, devcluster.Options{BinaryPath: binaryPath, Faults: new(0)})
+	return &fixture{
+		TB:            t,
+		process:       c.Servers[0],
+		configuration: must(config.LoadServer(c.Servers[0].ConfigPath)),
+		authority:     must(must(config.LoadClient(c.AdminConfigPath())).LoadAuthority()),
+		clusterMap:    c.Map(),
+	}
+}
+
+func newInProcessFixture(t *testing.T) *fixture {
+	t.Parallel()
+	return newFixture(t, "unused")
+}
+
+// runServer starts the server in this process and returns the function that stops it.
+func (f *fixture) runServer(options Options) (stop func()) {
+	f.Helper()
+	addresses, finished := make(chan net.Addr, 1), make(chan error, 1)
+	options.OnListen = func(address net.Addr) { addresses <- address }
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() { finished <- Run(ctx, f.configuration, options) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-finished; err != nil {
+			f.Errorf("Run returned %v", err)
+		}
+	})
+	select {
+	case err := <-finished:
+		f.Fatalf("Run returned %v before it listened", err)
+	case <-addresses:
+	}
+	f.Cleanup(stop)
+	return stop
+}
+
+func (f *fixture) newCredentials(role pki.Role) *pki.Credentials {
+	return must(f.authority.NewCredentials(pki.Identity{ID: role.String() + "-9", Site: "site-9", Role: role}))
+}
+
+// writeCertificate issues a certificate for a new key and writes both files.
+func (f *fixture) writeCertificate(identity pki.Identity, validity time.Duration, certificateFile, keyFile string) {
+	key := pki.GenerateKey()
+	certificate := must(f.authority.Issue(identity, key.Public().(ed25519.PublicKey), time.Now(), validity))
+	for path, content := range map[string][]byte{keyFile: pki.EncodeKey(key), certificateFile: certificate} {
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			f.Fatal(err)
+		}
+	}
+}
+
+func (f *fixture) newPeer(credentials *pki.Credentials) *transport.Peer {
+	peer := transport.NewPeer(transport.PeerOptions{Address: f.process.Address, TLSConfig: credentials.NewClientTLSConfig(f.process.ID, pki.RoleServer, nil)})
+	f.Cleanup(func() { peer.Close(f.Context()) })
+	return peer
+}
+
+// resultFunction is a transport.ReplyHandler.
+type resultFunction func(reply *wire.Reply, err error)
+
+func (r resultFunction) HandleReply(_ uint64, reply *wire.Reply) { r(reply, nil) }
+
+func (r resultFunction) HandleFailure(_ uint64, err error) { r(nil, err) }
+
+func (f *fixture) call(peer *transport.Peer, request wire.Request) (reply *wire.Reply, err error) {
+	request.Map = f.clusterMap.ID()
+	done := make(chan struct{})
+	handler := resultFunction(func(received *wire.Reply, failure error) {
+		if err = failure; err == nil {
+			reply = received.Clone()
+		}
+		close(done)
+	})
+	if err := peer.Send(&request, handler, 0); err != nil {
+		return nil, err
+	}
+	peer.Flush()
+	<-done
+	return reply, err
+}
+
+func (f *fixture) expectStatus(peer *transport.Peer, request wire.Request, expected wire.Status) *wire.Reply {
+	f.Helper()
+	reply, err := f.call(peer, request)
+	if err != nil {
+		f.Fatalf("%v failed: %v", request.Kind, err)
+	}
+	if reply.Status != expected {
+		f.Fatalf("%v has status %q, expected %q", request.Kind, reply.Status, expected)
+	}
+	return reply
+}
+
+// activate does what a repair agent does once it has compared the server with its groups.
+func (f *fixture) activate(agent *transport.Peer) {
+	f.Helper()
+	bootID := f.expectStatus(agent, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.BootID
+	control := &wire.ControlRequest{BootID: bootID, Partitions: f.clusterMap.GetPartitionsOf(f.process.ID)}
+	f.expectStatus(agent, wire.Request{Kind: wire.KindActivate, Control: control}, wire.StatusOK)
+}
+
+func newStore(counter uint64, value []byte) wire.Request {
+	return wire.Request{Kind: wire.KindStore, Version: wire.Version{Counter: counter, Digest: sha256.Sum256(value)}, Value: value}
+}
+
+var readRequest = wire.Request{Kind: wire.KindRead, ValueChoice: wire.ValueHighest}
+
+func (f *fixture) waitUntil(description string, condition func() bool) {
+	f.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.Fatalf("not true within %v: %s", testTimeout, description)
+		}
+	}
+}
