@@ -10,6 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/storage/memfs"
 	"pickett.example/maskstore/internal/wire"
 )
 
@@ -92,7 +93,7 @@ type fixture struct {
 
 func newOptions(t testing.TB) Options {
 	return Options{
-		ServerID: testServerID, Directory: t.TempDir(), BootstrapMap: signMap(t, 1, withServer, nil),
+		ServerID: testServerID, FS: memfs.New(), SegmentBytes: 1024, BootstrapMap: signMap(t, 1, withServer, nil),
 		PublicKey: signingKey.Public().(ed25519.PublicKey),
 	}
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"fmt"
 
 	"github.com/zeebo/xxh3"
 
@@ -70,13 +69,7 @@ func (r *Replica) parseMap(signed []byte) (*cluster.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	expected := r.options.BootstrapMap
-	if parsed.ClusterID != expected.ClusterID || parsed.Thresholds() != expected.Thresholds() || parsed.PartitionCount != expected.PartitionCount {
-		return nil, fmt.Errorf("cluster ID, faults, group size and partition count are %s, %d, %d and %d, expected %s, %d, %d and %d",
-			parsed.ClusterID, parsed.Faults, parsed.GroupSize, parsed.PartitionCount,
-			expected.ClusterID, expected.Faults, expected.GroupSize, expected.PartitionCount)
-	}
-	return parsed, nil
+	return parsed, r.options.BootstrapMap.CheckSuccessor(parsed)
 }
 
 // getMembership reports, for each partition, whether this server is in its group under clusterMap.

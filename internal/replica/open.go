@@ -30,12 +30,9 @@ func openReplica(options Options, isNewCluster bool) (*Replica, error) {
 	if options.ServerID == "" || options.BootstrapMap == nil {
 		return nil, errors.New("replica options ServerID and BootstrapMap are required")
 	}
-	engine := options.Engine
-	if engine == nil {
-		var err error
-		if engine, err = storage.OpenPebble(nil, options.Directory); err != nil {
-			return nil, err
-		}
+	engine, err := openEngine(options)
+	if err != nil {
+		return nil, fmt.Errorf("data directory %s: %w", options.Directory, err)
 	}
 	r := &Replica{
 		options:    options,
@@ -48,6 +45,16 @@ func openReplica(options Options, isNewCluster bool) (*Replica, error) {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.Directory, err), engine.Close())
 	}
 	return r, nil
+}
+
+func openEngine(options Options) (storage.Engine, error) {
+	switch {
+	case options.Engine != nil:
+		return options.Engine, nil
+	case options.FS != nil:
+		return storage.OpenLog(options.FS, options.SegmentBytes)
+	}
+	return storage.OpenPebble(nil, options.Directory)
 }
 
 func (r *Replica) loadState(isNewCluster bool) error {

@@ -35,6 +35,10 @@ type Options struct {
 	Directory string
 	// Engine replaces the engine in Directory. The Replica closes it.
 	Engine storage.Engine
+	// FS replaces Directory.
+	FS storage.FS
+	// SegmentBytes fixes the size of the log's files, which by default grows with the data.
+	SegmentBytes int
 
 	// BootstrapMap and BootstrapRevocations apply unless the data directory has newer ones.
 	BootstrapMap         *cluster.Map

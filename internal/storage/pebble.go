@@ -69,7 +69,7 @@ func OpenPebble(fileSystem vfs.FS, directory string) (Engine, error) {
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open data directory %s: %w", directory, err)
+		return nil, err
 	}
 	return engine, nil
 }
