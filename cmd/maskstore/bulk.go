@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/bulk"
-	"pickett.example/maskstore/internal/config"
 )
 
 const maxBulkConcurrency = 4096
@@ -65,13 +64,15 @@ func (f *bulkFlags) runWrites(write func(bulk.WriteOptions) (bulk.Counts, error)
 }
 
 func connectBulkCluster(command *cobra.Command) (*bulk.Cluster, error) {
-	clientConfig, err := loadConfig(command, config.LoadClient)
+	s, err := openSession(command)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := newTimeoutContext(command)
-	defer cancel()
-	return bulk.Connect(ctx, clientConfig)
+	keyring, err := s.config.LoadKeyring(s.store.Map())
+	if err != nil {
+		return nil, errors.Join(err, s.coordinator.Close())
+	}
+	return bulk.NewCluster(s.coordinator, s.store, keyring, s.credentials.Identity()), nil
 }
 
 func printCounts(output io.Writer, counts bulk.Counts) {

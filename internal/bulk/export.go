@@ -71,7 +71,7 @@ func (c *Cluster) visitRecordIDs(ctx context.Context, options Options, visit fun
 			if err := groupCtx.Err(); err != nil {
 				return err
 			}
-			ids, err := lister.ListPartition(partition)
+			ids, err := lister.ListPartition(partition, options.getTimeout())
 			if err != nil {
 				return fmt.Errorf("list partition %d: %w", partition, err)
 			}

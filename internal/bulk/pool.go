@@ -28,6 +28,8 @@ type Options struct {
 	Progress         io.Writer     // receives progress bars; may be nil
 }
 
+func (o Options) getTimeout() time.Duration { return cmp.Or(o.Timeout, DefaultTimeout) }
+
 // task is the operation on one record.
 type task struct {
 	valueBytes int
@@ -45,7 +47,7 @@ func runTasks(ctx context.Context, options Options, produce func(context.Context
 	for range cmp.Or(options.Concurrency, DefaultConcurrency) {
 		group.Go(func() error {
 			for next := range tasks {
-				taskCtx, cancel := context.WithTimeout(ctx, cmp.Or(options.Timeout, DefaultTimeout))
+				taskCtx, cancel := context.WithTimeout(ctx, options.getTimeout())
 				err := next.run(taskCtx)
 				cancel()
 				if err != nil {

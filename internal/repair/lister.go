@@ -10,9 +10,6 @@ import (
 	"pickett.example/maskstore/internal/wire"
 )
 
-// listTimeout outlasts the restart of a whole cluster.
-const listTimeout = 15 * time.Second
-
 // Lister lists records by vote. It needs the repair or admin role, and is safe for concurrent use.
 type Lister struct {
 	env     *LiveEnvironment
@@ -30,8 +27,8 @@ func (l *Lister) Close() { l.env.Close() }
 
 // ListPartition returns, in ascending order, every record of partition that may have a completed write.
 // A read of one of them may still find no record. Every error wraps register.ErrUnavailable.
-func (l *Lister) ListPartition(partition uint32) (records []wire.RecordID, err error) {
-	l.env.RunTask(func() { records, err = l.session.ListPartition(partition, listTimeout) })
+func (l *Lister) ListPartition(partition uint32, timeout time.Duration) (records []wire.RecordID, err error) {
+	l.env.RunTask(func() { records, err = l.session.ListPartition(partition, timeout) })
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
 	}

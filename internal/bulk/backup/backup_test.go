@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -108,7 +109,7 @@ func TestMissingChunkIsDetected(t *testing.T) {
 	macLine := bytes.Index(content, []byte("\n--- ")) + 1
 	payloadOffset := macLine + bytes.IndexByte(content[macLine:], '\n') + 1 + nonceBytes
 	for offset := payloadOffset; offset < len(content); offset += chunkBytes {
-		withoutChunk := append(content[:offset:offset], content[min(offset+chunkBytes, len(content)):]...)
+		withoutChunk := slices.Concat(content[:offset], content[min(offset+chunkBytes, len(content)):])
 		for _, damaged := range [][]byte{content[:offset], withoutChunk} {
 			if _, _, err := decodeBackup(damaged, keyring); !errors.Is(err, ErrDamaged) {
 				t.Errorf("without the chunk at offset %d, error = %v, expected ErrDamaged", offset, err)

@@ -152,7 +152,7 @@ func TestPatientIsFound(t *testing.T) {
 }
 
 func TestResourcesWithoutPatientAreCounted(t *testing.T) {
-	summary := checkRecords(t, map[string]string{}, Options{}, "", `{"resourceType":"Practitioner","id":"1"}
+	summary := checkRecords(t, map[string]string{}, Options{}, `{"resourceType":"Practitioner","id":"1"}
 {"resourceType":"Practitioner","id":"2"}
 {"resourceType":"Observation","id":"1","subject":{"reference":"Location/1"}}`)
 	if expected := map[string]int64{"Practitioner": 2, "Observation": 1}; !maps.Equal(summary.WithoutPatient, expected) {
@@ -196,9 +196,9 @@ func TestOnlyTheFirstProblemsAreListed(t *testing.T) {
 
 func TestTruncatedGzipIsRefusedAtEveryLength(t *testing.T) {
 	compressed := compressText(t, formatAllergy("1", "Patient/p")+"\n"+formatAllergy("2", "Patient/p")+"\n")
-	for length := len(gzipMagic); length < len(compressed); length++ {
+	for length := 0; length < len(compressed); length++ {
 		_, _, err := loadContents(t, Options{}, compressed[:length])
-		checkProblems(t, err, "0.ndjson:", "truncated")
+		checkProblems(t, err, "0.ndjson:", []string{"empty", "not a JSON object", "truncated"}[min(length, len(gzipMagic))])
 	}
 }
 

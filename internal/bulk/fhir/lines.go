@@ -27,6 +27,7 @@ var gzipMagic = []byte{0x1f, 0x8b}
 type lineReader struct {
 	text       *bufio.Reader
 	lineNumber int // of the last line or error that readLine returned
+	hasLine    bool
 }
 
 func newLineReader(input io.Reader) (*lineReader, error) {
@@ -54,9 +55,12 @@ func (r *lineReader) readLine() ([]byte, error) {
 			return nil, describeReadError(err)
 		}
 		if line = bytes.Trim(line, linePadding); len(line) > 0 {
+			r.hasLine = true
 			return bytes.Clone(line), nil
 		}
-		if err != nil {
+		if err != nil && !r.hasLine {
+			return nil, errors.New("the file is empty, as after a failed download; omit it if that is intended")
+		} else if err != nil {
 			return nil, io.EOF
 		}
 	}

@@ -87,7 +87,7 @@ func describeJSONError(err error) error {
 	if semantic, ok := errors.AsType[*json.SemanticError](err); ok {
 		return fmt.Errorf("%s is not a JSON string", semantic.JSONPointer.LastToken())
 	}
-	return fmt.Errorf("invalid JSON: %s", strings.TrimPrefix(err.Error(), "jsontext: "))
+	return fmt.Errorf("invalid JSON: %s; expected one resource per line, ended by LF or CRLF", strings.TrimPrefix(err.Error(), "jsontext: "))
 }
 
 func isValidID(id string) bool { return len(id) <= maxIDBytes && idPattern.MatchString(id) }
