@@ -93,6 +93,9 @@ func (p *Process) StartCommand(binaryPath string, arguments ...string) error {
 		return fmt.Errorf("start %s: %w", p.ID, err)
 	}
 	p.current = next
+	if p.pidPath == "" {
+		return nil
+	}
 	return os.WriteFile(p.pidPath, []byte(strconv.Itoa(next.process.Pid)+"\n"), 0o644)
 }
 
