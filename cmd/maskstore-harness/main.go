@@ -21,6 +21,11 @@ func newRootCommand() *cobra.Command {
 	}
 	for _, newCommand := range []func() *cobra.Command{
 		// One constructor per line.
+		newRunCommand,
+		newPreloadCommand,
+		newLoadCommand,
+		newInjectCommand,
+		newCollectCommand,
 		newServerCommand,
 	} {
 		root.AddCommand(newCommand())

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/harness/load"
 )
 
@@ -44,7 +45,7 @@ type Spec struct {
 	Every    load.Duration `toml:"every"`
 
 	Servers []int  `toml:"servers"` // indexes into the map's servers
-	Sites   []int  `toml:"sites"`   // indexes into the sorted site names
+	Sites   []int  `toml:"sites"`   // indexes into the map's sites
 	Target  string `toml:"target"`
 
 	Behavior          string        `toml:"behavior"`
@@ -57,12 +58,14 @@ func (s *Spec) Normalize() error {
 	errs := []error{load.CheckChoice("kind", s.Kind, append(slices.Clone(injectedKinds), Mark)...)}
 	switch s.Kind {
 	case Lie:
-		s.Behavior = cmp.Or(s.Behavior, "forge")
+		s.Behavior = cmp.Or(s.Behavior, string(byzantine.Forge))
+		_, err := byzantine.ParseBehavior(s.Behavior)
+		errs = append(errs, err)
 	case SlowLink:
 		s.Delay.Duration = cmp.Or(s.Delay.Duration, 200*time.Millisecond)
 		errs = append(errs, load.CheckRange("megabits_per_second", s.MegabitsPerSecond, 0, 1e6))
 	case WriterCrash:
-		s.Duration.Duration = cmp.Or(s.Duration.Duration, writerCrashDelay)
+		s.Duration.Duration = cmp.Or(s.Duration.Duration, WriterCrashDelay)
 	case Rollback, Wipe:
 		errs = append(errs, load.CheckRange("duration", s.Duration.Duration, time.Millisecond, 24*time.Hour))
 	}
@@ -100,5 +103,5 @@ func (s *RandomSpec) Normalize() error {
 	return errors.Join(errs...)
 }
 
-// writerCrashDelay is how long the write of a WriterCrash runs before its client is stopped.
-const writerCrashDelay = 300 * time.Millisecond
+// WriterCrashDelay is how long the write of a WriterCrash runs before its client is stopped.
+const WriterCrashDelay = 300 * time.Millisecond

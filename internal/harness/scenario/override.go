@@ -1,21 +1,22 @@
 package scenario
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"pickett.example/maskstore/internal/tomlfile"
 )
 
-// applyOverrides returns the TOML document text with each "path=value" applied. A path
+// loadWithOverrides returns the scenario file with each "path=value" applied. A path
 // has table keys and array indexes, separated by dots. A value that is not TOML is a string.
-func applyOverrides(text []byte, overrides []string) ([]byte, error) {
-	if len(overrides) == 0 {
-		return text, nil
-	}
+func loadWithOverrides(filePath string, overrides []string) (*Scenario, error) {
 	document := map[string]any{}
-	if err := toml.Unmarshal(text, &document); err != nil {
+	if err := tomlfile.Load(filePath, &document); err != nil {
 		return nil, err
 	}
 	for _, override := range overrides {
@@ -31,25 +32,43 @@ func applyOverrides(text []byte, overrides []string) ([]byte, error) {
 			return nil, fmt.Errorf("override %q: %w", override, err)
 		}
 	}
-	return toml.Marshal(document)
+	text, err := toml.Marshal(document)
+	if err != nil {
+		return nil, err
+	}
+	scenario := &Scenario{}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(scenario); err != nil {
+		if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+			err = fmt.Errorf("unknown key %q", strings.Join(unknown.Errors[0].Key(), "."))
+		}
+		return nil, fmt.Errorf("overrides %q: %w", overrides, err)
+	}
+	return scenario, nil
 }
 
-// setValue returns node with the element at path replaced by value.
+// setValue returns node with the element at path replaced by value. The index after an array's last element appends.
 func setValue(node any, path []string, value any) (_ any, err error) {
 	if len(path) == 0 {
 		return value, nil
 	}
 	switch container := node.(type) {
 	case nil:
+		if path[0] == "0" {
+			return setValue([]any{}, path, value)
+		}
 		return setValue(map[string]any{}, path, value)
 	case map[string]any:
 		container[path[0]], err = setValue(container[path[0]], path[1:], value)
 	case []any:
 		index, parseErr := strconv.Atoi(path[0])
-		if parseErr != nil || index < 0 || index >= len(container) {
-			return nil, fmt.Errorf("array index is %q, expected 0 to %d", path[0], len(container)-1)
+		if parseErr != nil || index < 0 || index > len(container) {
+			return nil, fmt.Errorf("array index is %q, expected 0 to %d", path[0], len(container))
+		}
+		if index == len(container) {
+			container = append(container, nil)
 		}
 		container[index], err = setValue(container[index], path[1:], value)
+		return container, err
 	default:
 		return nil, fmt.Errorf("the parent of %q is %v, expected a table or an array", path[0], node)
 	}

@@ -2,24 +2,22 @@
 package scenario
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"pickett.example/maskstore/internal/harness/fault"
 	"pickett.example/maskstore/internal/harness/load"
+	"pickett.example/maskstore/internal/tomlfile"
 )
 
 // Scenario is a scenario file. docs/harness.md documents the fields.
 type Scenario struct {
 	Name string `toml:"name"`
 	load.Plan
+	ColdStart    bool             `toml:"cold_start"` // start the load without waiting for connections
 	Cluster      Cluster          `toml:"cluster"`
 	Network      Network          `toml:"network"`
 	Faults       []fault.Spec     `toml:"faults"`
@@ -53,32 +51,19 @@ type Expectations struct {
 
 // Load reads a scenario file, applies overrides of the form "path=value" and validates the result.
 func Load(path string, overrides []string) (*Scenario, error) {
-	text, err := os.ReadFile(path)
+	scenario := &Scenario{}
+	err := tomlfile.Load(path, scenario)
+	if err == nil && len(overrides) > 0 {
+		scenario, err = loadWithOverrides(path, overrides)
+	}
 	if err != nil {
 		return nil, err
-	}
-	scenario, err := parse(bytes.TrimPrefix(text, []byte("\ufeff")), overrides)
-	if err != nil {
-		return nil, fmt.Errorf("scenario %s: %w", path, err)
 	}
 	scenario.Name = cmp.Or(scenario.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
+	if err := scenario.normalize(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	return scenario, nil
-}
-
-func parse(text []byte, overrides []string) (*Scenario, error) {
-	text, err := applyOverrides(text, overrides)
-	scenario := &Scenario{}
-	if err == nil {
-		err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(scenario)
-	}
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		return nil, fmt.Errorf("unknown setting %s", strings.Join(unknown.Errors[0].Key(), "."))
-	} else if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
-		return nil, fmt.Errorf("%w\n%s", err, invalid.String())
-	} else if err != nil {
-		return nil, err
-	}
-	return scenario, scenario.normalize()
 }
 
 func (s *Scenario) normalize() error {

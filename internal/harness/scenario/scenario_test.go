@@ -8,7 +8,14 @@ import (
 	"time"
 )
 
-const minimalScenario = "duration = \"3s\"\n[[workloads]]\nclients = 2\n"
+// writeScenario writes a file with a byte order mark and CRLF line ends.
+func writeScenario(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "small.toml")
+	if err := os.WriteFile(path, []byte("\ufeffduration = \"3s\"\r\n[[workloads]]\r\nclients = 2\r\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
 
 func TestEveryScenarioFileLoads(t *testing.T) {
 	paths, err := filepath.Glob("../../../scenarios/*.toml")
@@ -22,12 +29,8 @@ func TestEveryScenarioFileLoads(t *testing.T) {
 	}
 }
 
-func TestLoadAppliesOverridesToFileWithByteOrderMark(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "small.toml")
-	if err := os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(minimalScenario, "\n", "\r\n")), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	loaded, err := Load(path, []string{"warmup=1s", "workloads.0.rate=500", "cluster.faults=3", `faults=[{kind="kill",servers=[1]}]`})
+func TestLoadAppliesOverrides(t *testing.T) {
+	loaded, err := Load(writeScenario(t), []string{"warmup=1s", "workloads.0.rate=500", "cluster.faults=3", `faults.0={kind="kill",servers=[1]}`})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,11 +43,11 @@ func TestLoadAppliesOverridesToFileWithByteOrderMark(t *testing.T) {
 func TestInvalidSettingIsNamed(t *testing.T) {
 	for override, expected := range map[string]string{
 		"duration":                      "expected path=value",
-		"durations=1s":                  "unknown setting durations",
+		"durations=1s":                  `unknown key "durations"`,
 		"duration=soon":                 `"soon"`,
 		"duration=-1s":                  "duration is -1s",
 		"duration.unit=s":               "expected a table",
-		"workloads.1.rate=5":            `array index is "1"`,
+		"workloads.2.rate=5":            `array index is "2"`,
 		"workloads.0.rate=-5":           "rate is -5",
 		"workloads.0.outstanding=1":     "outstanding is 1",
 		"workloads=[]":                  "number of workloads is 0",
@@ -54,7 +57,7 @@ func TestInvalidSettingIsNamed(t *testing.T) {
 		`faults=[{kind="kill"}]`:        "has no target",
 		`random_faults.kinds=["flood"]`: `kinds is "flood"`,
 	} {
-		if _, err := parse([]byte(minimalScenario), []string{override}); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := Load(writeScenario(t), []string{override}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error for %s is %v, expected it to contain %q", override, err, expected)
 		}
 	}

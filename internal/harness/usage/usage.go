@@ -94,3 +94,12 @@ func sampleProcess(name string, processID int) (Group, error) {
 	status, err := process.NewStatus()
 	return Group{Name: name, CPUSeconds: stat.CPUTime(), PeakMemoryBytes: status.VmHWM}, err
 }
+
+// ReadArguments returns the command line of a process.
+func ReadArguments(processID int) ([]string, error) {
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return nil, err
+	}
+	return process.CmdLine()
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"pickett.example/maskstore/internal/harness/runner"
+	"pickett.example/maskstore/internal/harness/scenario"
+)
+
+func newRunCommand() *cobra.Command {
+	var (
+		flags  scenarioFlags
+		output reportFlags
+	)
+	command := &cobra.Command{
+		Use:   "run SCENARIO",
+		Short: "Apply a scenario's load and faults, check the history and report",
+		Long:  "Starts a local cluster, or joins the one that --config names. Exits with 1 unless the run passes.",
+		Args:  cobra.ExactArgs(1),
+	}
+	flags.bindScenario(command, func(loaded *scenario.Scenario) error {
+		if flags.options.ClientConfigPath == "" {
+			if err := findBinaries(&flags.options); err != nil {
+				return err
+			}
+		}
+		r, err := runner.Run(command.Context(), loaded, flags.options)
+		return output.writeReport(command, r, err)
+	})
+	flags.bindDaemonDirectory(command)
+	output.bindReport(command)
+	command.Flags().StringVar(&flags.options.Directory, "dir", "", "keep the cluster and its logs in `DIRECTORY` (default: a temporary one)")
+	command.Flags().StringVar(&flags.options.BinaryPath, "binary", "", "the maskstore executable `FILE` (default: beside this one)")
+	command.Flags().StringVar(&flags.options.ProfileDirectory, "cpu-profile", "", "write CPU profiles of the load, one server and one agent to `DIRECTORY`")
+	command.MarkFlagsMutuallyExclusive("config", "dir")
+	return command
+}
+
+func findBinaries(options *runner.Options) (err error) {
+	if options.HarnessPath, err = os.Executable(); err != nil {
+		return err
+	}
+	if options.BinaryPath == "" {
+		options.BinaryPath = filepath.Join(filepath.Dir(options.HarnessPath), "maskstore")
+	}
+	if options.BinaryPath, err = exec.LookPath(options.BinaryPath); err != nil {
+		return fmt.Errorf("%w; build both programs with \"go build -o bin/ ./cmd/...\", or pass --binary", err)
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+// Package network delays, throttles and cuts the TCP connections of clients in this process.
+package network
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/harness/timer"
+)
+
+// Condition is the state of the links between all clients and one server. The zero value is
+// healthy. Like TCP during an outage, a cut holds bytes back and delivers them when it ends.
+type Condition struct {
+	CutsRequests      bool
+	CutsReplies       bool
+	CutsRequestsAbove int // if positive, cuts requests from the first write of more bytes than this
+	Delay             time.Duration
+	BytesPerSecond    float64 // for each connection and direction; 0 is unlimited
+}
+
+func (c *Condition) getTransferTime(byteCount int) time.Duration {
+	if c.BytesPerSecond == 0 {
+		return 0
+	}
+	return time.Duration(float64(byteCount) / c.BytesPerSecond * float64(time.Second))
+}
+
+type linkState struct {
+	Condition
+	replaced chan struct{} // closed when a newer state is stored
+}
+
+type link struct{ state atomic.Pointer[linkState] }
+
+// waitWhile blocks while isCut holds for the link's condition.
+func (l *link) waitWhile(ctx context.Context, isCut func(*Condition) bool) (*Condition, error) {
+	for {
+		state := l.state.Load()
+		if !isCut(&state.Condition) {
+			return &state.Condition, nil
+		}
+		select {
+		case <-state.replaced:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Options give each pair of client and site a round trip, uniform between the limits.
+type Options struct {
+	MinRoundTrip, MaxRoundTrip time.Duration
+	Seed                       uint64
+}
+
+// Dialer has the type of maskstore.Config.Dialer.
+type Dialer = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Network holds the links to a set of servers. It is safe for concurrent use.
+type Network struct {
+	options        Options
+	servers        []cluster.Server
+	links          []link
+	indexByAddress map[string]int
+}
+
+// New returns a network with healthy links to servers.
+func New(servers []cluster.Server, options Options) *Network {
+	n := &Network{options: options, servers: servers, links: make([]link, len(servers)), indexByAddress: map[string]int{}}
+	for index, server := range servers {
+		n.indexByAddress[server.Address] = index
+		n.links[index].state.Store(&linkState{replaced: make(chan struct{})})
+	}
+	return n
+}
+
+// SetCondition replaces the condition of the links to the server with the given index.
+func (n *Network) SetCondition(server int, condition Condition) {
+	close(n.links[server].state.Swap(&linkState{Condition: condition, replaced: make(chan struct{})}).replaced)
+}
+
+// GetRoundTrip returns the round trip of the healthy link between a client and a server.
+func (n *Network) GetRoundTrip(client, server int) time.Duration {
+	hash := xxh3.HashStringSeed(n.servers[server].Site, n.options.Seed<<32+uint64(client))
+	return n.options.MinRoundTrip + time.Duration(hash%uint64(n.options.MaxRoundTrip-n.options.MinRoundTrip+1))
+}
+
+// NewDialer returns the dialer of the client with the given index.
+func (n *Network) NewDialer(client int) Dialer {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		server, ok := n.indexByAddress[address]
+		if !ok {
+			return nil, fmt.Errorf("address %s is not in the cluster map that the run started with", address)
+		}
+		link, roundTrip := &n.links[server], n.GetRoundTrip(client, server)
+		condition, err := link.waitWhile(ctx, func(c *Condition) bool { return c.CutsRequests || c.CutsReplies })
+		if err != nil {
+			return nil, err
+		}
+		if err := timer.SleepUntil(ctx, time.Now().Add(roundTrip+condition.Delay)); err != nil {
+			return nil, err
+		}
+		conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return newConnection(conn, link, roundTrip), nil
+	}
+}

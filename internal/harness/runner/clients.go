@@ -1,0 +1,132 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/harness/fault"
+	"pickett.example/maskstore/internal/harness/load"
+	"pickett.example/maskstore/internal/harness/network"
+)
+
+const (
+	connectTimeout = 10 * time.Second // for each client
+	// concurrentConnectCount clients of a process connect at a time, each to every server.
+	concurrentConnectCount = 4
+	// maxQueryBytes lies between the sizes of a Query and the smallest Store, as TLS records.
+	maxQueryBytes = 140
+	hotKeyCount   = 10
+)
+
+// client adapts a maskstore client to load.Client.
+type client struct{ store *maskstore.Client }
+
+func (c client) Get(ctx context.Context, key string) ([]byte, load.Trace, error) {
+	var trace maskstore.Trace
+	record, err := c.store.Get(maskstore.WithTrace(ctx, &trace), key)
+	return record.Value, convertTrace(trace), convertError(err)
+}
+
+func (c client) Put(ctx context.Context, key string, value []byte) (load.Trace, error) {
+	var trace maskstore.Trace
+	_, err := c.store.Put(maskstore.WithTrace(ctx, &trace), key, value)
+	return convertTrace(trace), convertError(err)
+}
+
+func convertTrace(trace maskstore.Trace) load.Trace {
+	return load.Trace{Rounds: trace.Rounds, WaitedForHandshake: trace.WaitedForHandshake}
+}
+
+func convertError(err error) error {
+	switch {
+	case errors.Is(err, maskstore.ErrNotFound):
+		return load.ErrNotFound
+	case errors.Is(err, maskstore.ErrUndecryptable):
+		return nil // the vote chose bytes that no client wrote; the empty value is recorded as corrupt
+	case errors.Is(err, maskstore.ErrUnavailable):
+		return fmt.Errorf("%w: %w", load.ErrUnavailable, err)
+	}
+	return err
+}
+
+// clientSet holds clients that share no state and no connection.
+type clientSet []load.Client
+
+// openClients opens the clients of shard.
+func (e *experiment) openClients(ctx context.Context, shard load.Shard) (clientSet, error) {
+	// Without a dialer the client keeps its fastest path, which needs a plain TCP connection.
+	needsDialer := e.Network.MaxRoundTrip.Duration > 0 || e.hasFault(fault.NeedsNetwork)
+	var clients clientSet
+	for _, index := range shard.ListClients(&e.Plan) {
+		config := e.clientConfig
+		if needsDialer {
+			config.Dialer = e.network.NewDialer(index)
+		}
+		store, err := maskstore.Open(ctx, config)
+		if err != nil {
+			clients.close()
+			return nil, err
+		}
+		clients = append(clients, client{store})
+	}
+	return clients, nil
+}
+
+// connectClients waits until each client has tried every server, or ctx ends.
+func (e *experiment) connectClients(ctx context.Context, clients clientSet) {
+	if e.ColdStart {
+		return
+	}
+	var group errgroup.Group
+	group.SetLimit(concurrentConnectCount)
+	for _, next := range clients {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+			defer cancel()
+			return next.(client).store.WaitUntilConnected(ctx)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		e.logger.Warn("not every client is connected to every server", "error", err)
+	}
+}
+
+func (s clientSet) close() {
+	var closing sync.WaitGroup
+	for _, next := range s {
+		closing.Go(func() { next.(client).store.Close() })
+	}
+	closing.Wait()
+}
+
+// crashWriter writes through a new client whose Stores reach fewer servers than a write
+// quorum, and closes it when ctx ends. Half of these writes are to hot keys.
+func (e *experiment) crashWriter(ctx context.Context, generator *load.Generator, random *rand.Rand) error {
+	key := uint32(random.IntN([]int{min(hotKeyCount, e.KeyCount), e.KeyCount}[random.IntN(2)]))
+	links, config := network.New(e.clusterMap.Servers, network.Options{}), e.clientConfig
+	config.Dialer = links.NewDialer(0)
+	store, err := maskstore.Open(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	connectContext, cancel := context.WithTimeout(ctx, fault.WriterCrashDelay/2)
+	defer cancel()
+	_ = store.WaitUntilConnected(connectContext) // other faults may keep some servers unreachable
+
+	group := e.clusterMap.GetGroup(e.getPartition(key))
+	reachedCount := 1 + random.IntN(max(e.clusterMap.Thresholds().WriteQuorum-1, 1))
+	for _, member := range random.Perm(len(group))[reachedCount:] {
+		links.SetCondition(int(group[member]), network.Condition{CutsRequestsAbove: maxQueryBytes})
+	}
+	outcome := generator.InjectWrite(ctx, client{store}, key)
+	e.logger.Info("writer crashed", "key_index", key, "reachable_servers", reachedCount, "outcome", outcome)
+	return nil
+}

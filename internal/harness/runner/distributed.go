@@ -1,0 +1,211 @@
+package runner
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore/internal/harness/distributed"
+	"pickett.example/maskstore/internal/harness/load"
+	"pickett.example/maskstore/internal/harness/report"
+	"pickett.example/maskstore/internal/harness/scenario"
+	"pickett.example/maskstore/internal/harness/timer"
+	"pickett.example/maskstore/internal/harness/usage"
+)
+
+// finalClockReadingLead is how long before the start a process fixes it on its own clock.
+const finalClockReadingLead = 500 * time.Millisecond
+
+// Rendezvous is what all processes of a distributed run are told alike.
+type Rendezvous struct {
+	CollectorAddress string
+	Start            time.Time // on the collector's clock; it also identifies the run
+	// RecordingDirectory, if set, receives a copy of what the process sends to the collector.
+	RecordingDirectory string
+}
+
+func (r Rendezvous) getRunID() uint64 { return uint64(r.Start.Unix()) }
+
+// waitForStart returns shortly before the start, with the start on the local clock.
+func (r Rendezvous) waitForStart(ctx context.Context, clock *distributed.Clock) (time.Time, error) {
+	start := clock.ToLocalTime(r.Start)
+	if late := time.Since(start); late > 0 {
+		return start, fmt.Errorf("the process was ready %v after the start time %d", late.Round(time.Millisecond), r.Start.Unix())
+	}
+	err := timer.SleepUntil(ctx, start.Add(-finalClockReadingLead))
+	return clock.ToLocalTime(r.Start), err
+}
+
+// sendPart also reports runErr to the collector, which would otherwise wait for the part.
+func (r Rendezvous) sendPart(ctx context.Context, part *distributed.Part, runErr error) error {
+	if runErr != nil {
+		part.Problem = fmt.Sprintf("%.2000s", runErr)
+	}
+	var encoded bytes.Buffer
+	if err := part.Encode(&encoded); err != nil {
+		return err
+	}
+	if r.RecordingDirectory != "" {
+		path := filepath.Join(r.RecordingDirectory, fmt.Sprintf("%d-%d.recording", part.Shard.RunID, part.Shard.Index))
+		runErr = errors.Join(runErr, os.MkdirAll(r.RecordingDirectory, 0o755), os.WriteFile(path, encoded.Bytes(), 0o644))
+	}
+	return errors.Join(runErr, distributed.Upload(ctx, r.CollectorAddress, encoded.Bytes()))
+}
+
+// RunLoadProcess runs one shard of the load, and sends its recording to the collector.
+func RunLoadProcess(ctx context.Context, s *scenario.Scenario, options Options, rendezvous Rendezvous, machine Machine, processIndex int) error {
+	e, err := joinCluster(s, options)
+	if err != nil {
+		return err
+	}
+	processCount, err := e.countProcesses(machine)
+	if err != nil {
+		return err
+	}
+	if processIndex > 0 {
+		e.logger = slog.New(slog.DiscardHandler)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	clock, err := distributed.TrackClock(ctx, rendezvous.CollectorAddress, rendezvous.Start)
+	if err != nil {
+		return err
+	}
+	part := &distributed.Part{Shard: load.Shard{Index: processIndex*machine.Count + machine.Index, Count: processCount * machine.Count, RunID: rendezvous.getRunID()}}
+	return rendezvous.sendPart(ctx, part, e.recordShard(ctx, rendezvous, clock, part))
+}
+
+func (e *experiment) recordShard(ctx context.Context, rendezvous Rendezvous, clock *distributed.Clock, part *distributed.Part) error {
+	clients, err := e.openClients(ctx, part.Shard)
+	if err != nil {
+		return err
+	}
+	defer clients.close()
+	setupContext, cancel := context.WithDeadline(ctx, clock.ToLocalTime(rendezvous.Start).Add(-finalClockReadingLead))
+	defer cancel()
+	generator, err := e.prepareLoad(setupContext, part.Shard, clients)
+	if err != nil {
+		return fmt.Errorf("before the start time: %w", err)
+	}
+	start, err := rendezvous.waitForStart(ctx, clock)
+	if err != nil {
+		return err
+	}
+	err = e.applyLoad(ctx, generator, e.newInjector(start, nil), nil, part.Shard.Index == 0)
+	part.Recording = generator.GetRecording()
+	clock.ConvertHistory(part.Operations, start, rendezvous.Start)
+	return err
+}
+
+// RunInjector applies the scenario's lies and pauses to the servers in options.DaemonDirectory,
+// and sends their CPU and memory use to the collector.
+func RunInjector(ctx context.Context, s *scenario.Scenario, options Options, rendezvous Rendezvous) error {
+	e, err := joinCluster(s, options)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	clock, err := distributed.TrackClock(ctx, rendezvous.CollectorAddress, rendezvous.Start)
+	if err != nil {
+		return err
+	}
+	part := &distributed.Part{Shard: load.Shard{Index: rand.Int(), RunID: rendezvous.getRunID()}}
+	return rendezvous.sendPart(ctx, part, e.injectFaults(ctx, rendezvous, clock, options.DaemonDirectory, part))
+}
+
+func (e *experiment) injectFaults(ctx context.Context, rendezvous Rendezvous, clock *distributed.Clock, directory string, part *distributed.Part) error {
+	processes, listProcesses, err := e.attachDaemons(directory)
+	if err != nil {
+		return err
+	}
+	start, err := rendezvous.waitForStart(ctx, clock)
+	if err != nil {
+		return err
+	}
+	injector := e.newInjector(start, processes)
+	var faults errgroup.Group
+	faults.Go(func() error { return injector.RunSchedule(ctx, e.schedule) })
+	measured := usage.Measure(ctx, start.Add(e.Warmup.Duration), start.Add(e.GetEnd()), listProcesses)
+	part.Usage = slices.DeleteFunc(measured, func(group usage.Group) bool { return group.Name == usage.LoadGroup })
+	// Faults without a duration last for one more timeout, until the load's last operation has ended.
+	return errors.Join(faults.Wait(), timer.SleepUntil(ctx, start.Add(e.GetEnd()+e.Timeout.Duration)), injector.EndPermanentFaults())
+}
+
+// CollectOptions say what the collector waits for.
+type CollectOptions struct {
+	Listener       net.Listener
+	Start          time.Time
+	InjectorCount  int
+	Timeout        time.Duration // from the end of the load
+	RecordingPaths []string      // recordings that are read from files instead
+}
+
+// Collect is the reference clock of a distributed run. It merges and checks the recordings.
+func Collect(ctx context.Context, s *scenario.Scenario, options Options, collect CollectOptions) (*report.Report, error) {
+	e, err := joinCluster(s, options)
+	if err != nil {
+		return nil, err
+	}
+	collector := distributed.NewCollector(Rendezvous{Start: collect.Start}.getRunID(), e.KeyCount, collect.InjectorCount)
+	for _, path := range collect.RecordingPaths {
+		encoded, err := os.ReadFile(path)
+		if err = cmp.Or(err, collector.AddPart(bytes.NewReader(encoded))); err != nil {
+			return nil, fmt.Errorf("recording %s: %w", path, err)
+		}
+	}
+	e.logger.Info("waiting for recordings", "address", collect.Listener.Addr(), "start_in", time.Until(collect.Start).Round(time.Second))
+	collectContext, cancel := context.WithDeadline(ctx, collect.Start.Add(e.GetEnd()+collect.Timeout))
+	defer cancel()
+	stopWatching := e.watchAgents(ctx, collect.Start)
+	parts, missingErr := collector.Collect(collectContext, collect.Listener)
+	found := stopWatching()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	r := e.buildMergedReport(ctx, parts)
+	e.addDetection(r, found, e.schedule, false)
+	if missingErr != nil {
+		r.AddProblem("%v; a read of a value from a missing recording shows as a violation", missingErr)
+	}
+	return r, nil
+}
+
+func (e *experiment) buildMergedReport(ctx context.Context, parts []*distributed.Part) *report.Report {
+	const maxMessageCount = 5
+	var (
+		merged   load.Recording
+		problems []string
+	)
+	for _, part := range parts {
+		merged.Operations, merged.Usage = append(merged.Operations, part.Operations...), append(merged.Usage, part.Usage...)
+		if len(merged.ErrorSamples) < maxMessageCount {
+			merged.ErrorSamples = append(merged.ErrorSamples, part.ErrorSamples...)
+		}
+		if part.Problem != "" {
+			problems = append(problems, part.Problem)
+		}
+	}
+	var totalError, maxError, operationCount float64
+	for operation := range merged.Operations.All {
+		milliseconds := float64(operation.ClockErrorMicroseconds) / 1000
+		totalError, maxError, operationCount = totalError+milliseconds, max(maxError, milliseconds), operationCount+1
+	}
+	r := e.buildReport(ctx, merged, e.schedule)
+	r.AddNote("merged %d recordings; the check allows for a clock error of %.3f ms on average, %.3f ms at most", len(parts), totalError/max(operationCount, 1), maxError)
+	if len(problems) > 0 {
+		r.AddProblem("%d processes failed: %q", len(problems), problems[:min(len(problems), maxMessageCount)])
+	}
+	return r
+}

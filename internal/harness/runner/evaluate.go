@@ -1,0 +1,94 @@
+package runner
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/harness/fault"
+	"pickett.example/maskstore/internal/harness/history"
+	"pickett.example/maskstore/internal/harness/load"
+	"pickett.example/maskstore/internal/harness/report"
+	"pickett.example/maskstore/internal/quorum"
+)
+
+// buildReport checks the recording and the scenario's expectations.
+func (e *experiment) buildReport(ctx context.Context, recording load.Recording, events []fault.Event) *report.Report {
+	e.logger.Info("checking the history")
+	input := report.Input{Name: e.Name, Plan: &e.Plan, Recording: recording}
+	for _, event := range events {
+		input.Marks = append(input.Marks, report.Mark{Label: event.Label, Start: event.Start, End: min(event.End, e.GetEnd())})
+	}
+	timeline, getGroup := fault.NewTimeline(events, len(e.clusterMap.Servers), e.GetEnd()), e.newGroupCache()
+	if len(events) > 0 {
+		input.HasFaultyMember = func(operation *history.Operation) bool {
+			return slices.ContainsFunc(getGroup(operation.Key), func(server uint16) bool { return isFaultyDuring(timeline, server, operation) })
+		}
+	}
+	if e.Network.MaxRoundTrip.Duration > 0 {
+		input.GetRoundTripLimit = func(operation *history.Operation) time.Duration {
+			return e.getRoundTripLimit(timeline, getGroup(operation.Key), operation)
+		}
+	}
+	r := report.Build(ctx, input)
+	thresholds := e.clusterMap.Thresholds()
+	r.AddNote("cluster: %d servers at %d sites, b=%d, n=%d; clients share no state and no connection",
+		len(e.clusterMap.Servers), len(e.clusterMap.GetSites()), thresholds.Faults, thresholds.GroupSize)
+	e.checkExpectations(r)
+	e.addRecoveries(r, events)
+	return r
+}
+
+func isFaultyDuring(timeline fault.Timeline, server uint16, operation *history.Operation) bool {
+	return timeline.IsFaulty(int(server), operation.Scheduled) || timeline.IsFaulty(int(server), operation.Return)
+}
+
+// getRoundTripLimit returns the round trip to the x-th nearest correct member of group.
+func (e *experiment) getRoundTripLimit(timeline fault.Timeline, group []uint16, operation *history.Operation) time.Duration {
+	roundTrips := make([]time.Duration, 0, quorum.MaxGroupSize)
+	for _, server := range group {
+		if !isFaultyDuring(timeline, server, operation) {
+			roundTrips = append(roundTrips, e.network.GetRoundTrip(int(operation.Client), int(server)))
+		}
+	}
+	slices.Sort(roundTrips)
+	if replyCount := e.clusterMap.Thresholds().Exclusion; len(roundTrips) >= replyCount {
+		return roundTrips[replyCount-1]
+	}
+	return e.Timeout.Duration
+}
+
+func (e *experiment) checkExpectations(r *report.Report) {
+	if r.TotalFailureCount > 0 && !e.Expect.AllowFailures {
+		r.AddProblem("%d operations failed, expected none", r.TotalFailureCount)
+	}
+	if r.Check.OperationCount < e.Expect.MinOperationCount {
+		r.AddProblem("%d operations were checked, expected at least %d", r.Check.OperationCount, e.Expect.MinOperationCount)
+	}
+	if limit := e.Expect.MaxReadRoundsP99; limit > 0 && r.ReadRounds.P99 > limit {
+		r.AddProblem("p99 of rounds per read is %d, expected at most %d", r.ReadRounds.P99, limit)
+	}
+}
+
+func (e *experiment) addRecoveries(r *report.Report, events []fault.Event) {
+	limit := e.Expect.ActiveWithin.Duration
+	recoveriesByKind := map[string][]time.Duration{}
+	for _, event := range events {
+		switch {
+		case event.Recovery == 0:
+			continue
+		case event.Recovery == fault.Forever:
+			r.AddProblem("after %q at %.1fs, the servers did not become active", event.Label, event.Start.Seconds())
+			continue
+		case limit > 0 && event.Recovery > limit:
+			r.AddProblem("after %q at %.1fs, the servers were active in %.1fs, expected at most %v", event.Label, event.Start.Seconds(), event.Recovery.Seconds(), limit)
+		}
+		recoveriesByKind[event.Kind] = append(recoveriesByKind[event.Kind], event.Recovery)
+	}
+	for _, kind := range slices.Sorted(maps.Keys(recoveriesByKind)) {
+		recoveries := slices.Sorted(slices.Values(recoveriesByKind[kind]))
+		r.AddNote("from restart until active, after %s (%d times): median %.2fs, max %.2fs",
+			kind, len(recoveries), recoveries[len(recoveries)/2].Seconds(), slices.Max(recoveries).Seconds())
+	}
+}

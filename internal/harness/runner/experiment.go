@@ -1,0 +1,81 @@
+// Package runner runs a scenario against maskstore, in one process or in several on many machines.
+package runner
+
+import (
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/harness/fault"
+	"pickett.example/maskstore/internal/harness/network"
+	"pickett.example/maskstore/internal/harness/scenario"
+	"pickett.example/maskstore/internal/pki"
+)
+
+// experiment is a scenario bound to a cluster. Every process of a run derives the same one.
+type experiment struct {
+	*scenario.Scenario
+	logger       *slog.Logger
+	clientConfig maskstore.Config
+	agents       []cluster.Server
+	credentials  *pki.Credentials
+	store        *cluster.Store
+	keyring      *envelope.Keyring
+	clusterMap   *cluster.Map // as of the start; server indexes refer to it
+	schedule     []fault.Event
+	network      *network.Network
+}
+
+func newExperiment(s *scenario.Scenario, clientConfigPath string, logger *slog.Logger) (*experiment, error) {
+	file, err := config.LoadClient(clientConfigPath)
+	if err != nil {
+		return nil, err
+	}
+	e := &experiment{Scenario: s, logger: logger, agents: file.RepairAgents}
+	if e.clientConfig, err = maskstore.LoadConfig(clientConfigPath); err != nil {
+		return nil, err
+	}
+	e.clientConfig.Logger = slog.New(slog.DiscardHandler)
+	if e.credentials, e.store, err = file.Open(); err != nil {
+		return nil, err
+	}
+	if e.keyring, err = file.LoadKeyring(e.store.Map()); err != nil {
+		return nil, err
+	}
+	e.clusterMap = e.store.Map()
+	e.network = network.New(e.clusterMap.Servers, network.Options{
+		MinRoundTrip: s.Network.MinRoundTrip.Duration, MaxRoundTrip: s.Network.MaxRoundTrip.Duration, Seed: s.Seed,
+	})
+	e.schedule, err = fault.Schedule(s.Faults, e.clusterMap, s.GetEnd(), s.Seed)
+	return e, err
+}
+
+// hasFault reports whether the scenario may apply a fault whose kind matches.
+func (e *experiment) hasFault(matches func(kind string) bool) bool {
+	return slices.ContainsFunc(e.schedule, func(event fault.Event) bool { return matches(event.Kind) }) ||
+		(e.RandomFaults.Concurrency > 0 && slices.ContainsFunc(e.RandomFaults.Kinds, matches))
+}
+
+func (e *experiment) newInjector(start time.Time, processes map[int]fault.Process) *fault.Injector {
+	return &fault.Injector{Map: e.clusterMap, Processes: processes, Network: e.network, Logger: e.logger, Start: start}
+}
+
+func (e *experiment) getPartition(key uint32) uint32 {
+	return e.clusterMap.GetPartition(e.keyring.GetRecordID(e.GetKeyName(key)))
+}
+
+// newGroupCache returns a concurrent-safe function from a key to the indexes of its servers.
+func (e *experiment) newGroupCache() func(key uint32) []uint16 {
+	partitions := make([]atomic.Uint32, e.KeyCount) // the partition plus 1, or 0 if not computed
+	return func(key uint32) []uint16 {
+		if partitions[key].Load() == 0 {
+			partitions[key].Store(e.getPartition(key) + 1)
+		}
+		return e.clusterMap.GetGroup(partitions[key].Load() - 1)
+	}
+}

@@ -1,0 +1,156 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/harness/fault"
+	"pickett.example/maskstore/internal/harness/scenario"
+)
+
+// The names of the process groups in the usage report.
+const (
+	serverGroup = "servers"
+	agentGroup  = "agents"
+)
+
+// behaviorFileName is the file, beside a server's pid file, that switches its behavior.
+const behaviorFileName = "behavior"
+
+// childServer is a server of a cluster that the harness started.
+type childServer struct {
+	*devcluster.Process
+	liarCommand []string // nil for a server that runs the product binary
+	isKilled    atomic.Bool
+}
+
+func (s *childServer) getBehaviorFile() string {
+	return filepath.Join(filepath.Dir(s.ConfigPath), behaviorFileName)
+}
+
+func (s *childServer) SetBehavior(behavior byzantine.Behavior) error {
+	return byzantine.WriteBehaviorFile(s.getBehaviorFile(), behavior)
+}
+
+func (s *childServer) GetDataDirectory() string { return s.DataDirectory }
+
+func (s *childServer) Start() error {
+	defer s.isKilled.Store(false)
+	if s.liarCommand == nil {
+		return s.Process.Start()
+	}
+	return s.StartCommand(s.liarCommand[0], s.liarCommand[1:]...)
+}
+
+// Kill fails if the server has exited by itself, which a restart would otherwise hide.
+func (s *childServer) Kill() error {
+	if !s.isKilled.Swap(true) {
+		if err := checkIsRunning(s.Process); err != nil {
+			return err
+		}
+	}
+	return s.Process.Kill()
+}
+
+func checkIsRunning(process *devcluster.Process) error {
+	if process.IsRunning() {
+		return nil
+	}
+	return fmt.Errorf("%s exited by itself; its log ends with:\n%s", process.ID, process.ReadLogTail())
+}
+
+// localCluster is a cluster of child processes, without a gateway.
+type localCluster struct {
+	*devcluster.Cluster
+	servers            []*childServer
+	temporaryDirectory string
+}
+
+func createLocalCluster(spec scenario.Cluster, options Options) (_ *localCluster, err error) {
+	c, directory := &localCluster{}, options.Directory
+	if directory == "" {
+		if c.temporaryDirectory, err = os.MkdirTemp("", "maskstore-harness-"); err != nil {
+			return nil, err
+		}
+		directory = c.temporaryDirectory
+	}
+	c.Cluster, err = devcluster.Open(devcluster.Options{
+		Directory: directory, BinaryPath: options.BinaryPath, ServerCount: spec.ServerCount, SiteCount: spec.SiteCount,
+		Faults: spec.Faults, GroupSize: spec.GroupSize, PartitionCount: spec.PartitionCount,
+	})
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(c.temporaryDirectory))
+	}
+	return c, nil
+}
+
+// start returns the servers by index once all are active. Only those that may lie run the harness binary.
+func (c *localCluster) start(ctx context.Context, e *experiment, harnessPath string) (map[int]fault.Process, error) {
+	processes := map[int]fault.Process{}
+	for _, process := range c.Servers {
+		server := &childServer{Process: process}
+		index, _ := e.clusterMap.FindServer(process.ID)
+		if e.mayLie(index) {
+			server.liarCommand = []string{
+				harnessPath, "server", "--config", process.ConfigPath, "--secrets", c.ClientConfigPath(),
+				"--behavior", string(byzantine.Honest), "--behavior-file", server.getBehaviorFile(),
+			}
+		}
+		if err := errors.Join(os.RemoveAll(server.getBehaviorFile()), server.Start()); err != nil {
+			return nil, err
+		}
+		c.servers, processes[index] = append(c.servers, server), server
+	}
+	for _, agent := range c.RepairAgents {
+		if err := agent.Start(); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, fault.RecoveryTimeout)
+	defer cancel()
+	return processes, c.WaitUntilActive(ctx, c.Servers...)
+}
+
+func (e *experiment) mayLie(server int) bool {
+	return (e.RandomFaults.Concurrency > 0 && slices.Contains(e.RandomFaults.Kinds, fault.Lie)) ||
+		slices.ContainsFunc(e.schedule, func(event fault.Event) bool {
+			return event.Kind == fault.Lie && slices.Contains(event.ServerIndexes, server)
+		})
+}
+
+func (c *localCluster) listProcesses() map[string][]int {
+	processIDs := map[string][]int{}
+	for name, group := range map[string][]*devcluster.Process{serverGroup: c.Servers, agentGroup: c.RepairAgents} {
+		for _, process := range group {
+			if id := process.PID(); id != 0 {
+				processIDs[name] = append(processIDs[name], id)
+			}
+		}
+	}
+	return processIDs
+}
+
+// checkProcesses fails if a daemon exited that no fault killed.
+func (c *localCluster) checkProcesses() error {
+	var errs []error
+	for _, server := range c.servers {
+		if !server.isKilled.Load() {
+			errs = append(errs, checkIsRunning(server.Process))
+		}
+	}
+	for _, agent := range c.RepairAgents {
+		errs = append(errs, checkIsRunning(agent))
+	}
+	return errors.Join(errs...)
+}
+
+func (c *localCluster) close() error {
+	return errors.Join(c.Close(), os.RemoveAll(c.temporaryDirectory))
+}

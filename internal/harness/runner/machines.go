@@ -1,0 +1,102 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"pickett.example/maskstore/internal/harness/load"
+	"pickett.example/maskstore/internal/harness/scenario"
+)
+
+const (
+	// connectionsPerProcess leaves 2,000 of 20,000 descriptors for timers, files and reconnects.
+	connectionsPerProcess = 18_000
+	preloadClientCount    = 4 // for each machine
+)
+
+// Machine is one of the Count machines that generate load.
+type Machine struct {
+	Index, Count int
+	// ClientsPerProcess is the most that one process opens. 0 derives it from the server count.
+	ClientsPerProcess int
+}
+
+func (m Machine) validate() error {
+	return errors.Join(
+		load.CheckRange("machine count", m.Count, 1, 100_000),
+		load.CheckRange("machine index", m.Index, 0, max(m.Count-1, 0)),
+		load.CheckRange("clients per process", m.ClientsPerProcess, 0, 1<<20),
+	)
+}
+
+// countProcesses returns the number of load processes on each machine.
+func (e *experiment) countProcesses(machine Machine) (int, error) {
+	if err := errors.Join(machine.validate(), load.CheckRange("machine count (at most the client count)", machine.Count, 1, e.CountClients())); err != nil {
+		return 0, err
+	}
+	clientsPerProcess := cmp.Or(machine.ClientsPerProcess, max(connectionsPerProcess/len(e.clusterMap.Servers), 1))
+	capacity := machine.Count * clientsPerProcess
+	return min((e.CountClients()+capacity-1)/capacity, e.CountClients()/machine.Count), nil
+}
+
+// StartLoadProcesses runs as many copies of command as the machine's clients need, each
+// with its process index as one more argument, and waits for them. Each must call RunLoadProcess.
+func StartLoadProcesses(ctx context.Context, s *scenario.Scenario, options Options, machine Machine, command []string) error {
+	e, err := joinCluster(s, options)
+	if err != nil {
+		return err
+	}
+	processCount, err := e.countProcesses(machine)
+	if err != nil {
+		return err
+	}
+	e.logger.Info("starting load processes", "count", processCount, "all_clients", e.CountClients())
+	// Many runtimes that each use every core would waste them on spinning threads.
+	threadCount := min(max(2*runtime.GOMAXPROCS(0)/processCount, 2), runtime.GOMAXPROCS(0))
+	errs := make([]error, processCount)
+	var processes sync.WaitGroup
+	for index := range processCount {
+		child := exec.CommandContext(ctx, command[0], append(slices.Clone(command[1:]), strconv.Itoa(index))...)
+		child.Env, child.Stderr = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadCount)), os.Stderr
+		processes.Go(func() {
+			if err := child.Run(); err != nil {
+				errs[index] = fmt.Errorf("load process %d: %w", index, err)
+			}
+		})
+	}
+	processes.Wait()
+	return errors.Join(errs...)
+}
+
+// Preload writes the machine's share of the scenario's keys, for later runs with preload = "existing".
+func Preload(ctx context.Context, s *scenario.Scenario, options Options, machine Machine) error {
+	if err := machine.validate(); err != nil {
+		return err
+	}
+	preloading := &scenario.Scenario{Plan: s.Plan}
+	preloading.Preload, preloading.Workloads = load.PreloadWrite, []load.Workload{{ClientCount: preloadClientCount * machine.Count}}
+	if err := preloading.Normalize(); err != nil {
+		return err
+	}
+	e, err := joinCluster(preloading, options)
+	if err != nil {
+		return err
+	}
+	shard := load.Shard{Index: machine.Index, Count: machine.Count, RunID: uint64(time.Now().UnixNano())}
+	clients, err := e.openClients(ctx, shard)
+	if err != nil {
+		return err
+	}
+	defer clients.close()
+	_, err = e.prepareLoad(ctx, shard, clients)
+	return err
+}

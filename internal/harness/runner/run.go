@@ -1,0 +1,155 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore/internal/harness/fault"
+	"pickett.example/maskstore/internal/harness/load"
+	"pickett.example/maskstore/internal/harness/report"
+	"pickett.example/maskstore/internal/harness/scenario"
+	"pickett.example/maskstore/internal/harness/usage"
+)
+
+// Options say where a scenario runs.
+type Options struct {
+	// ClientConfigPath selects a running cluster. If it is empty, Run starts one.
+	ClientConfigPath string
+	// DaemonDirectory has a subdirectory with a pid file for each local daemon of a running cluster.
+	DaemonDirectory string
+
+	// Directory holds the cluster that Run starts. If it is empty, a temporary one is used and deleted.
+	Directory        string
+	BinaryPath       string // of maskstore
+	HarnessPath      string // of maskstore-harness, for servers that lie
+	ProfileDirectory string // receives CPU profiles, if set
+
+	Logger *slog.Logger
+}
+
+// target is what a process can observe and control of the cluster under test.
+type target struct {
+	processes     map[int]fault.Process
+	listProcesses usage.ListProcesses
+	local         *localCluster // nil in a cluster that the harness did not start
+}
+
+// Run runs a scenario in this process. A run that completes but does not pass has Problems in its report.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.Report, err error) {
+	if options.ClientConfigPath != "" {
+		return runOnJoinedCluster(ctx, s, options)
+	}
+	local, err := createLocalCluster(s.Cluster, options)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, local.close()) }()
+	e, err := newExperiment(s, local.ClientConfigPath(), options.Logger)
+	if err != nil {
+		return nil, err
+	}
+	e.logger.Info("starting the cluster", "servers", len(local.Servers))
+	processes, err := local.start(ctx, e, options.HarnessPath)
+	if err != nil {
+		return nil, err
+	}
+	return e.runAndReport(ctx, target{processes: processes, listProcesses: local.listProcesses, local: local}, options.ProfileDirectory)
+}
+
+func runOnJoinedCluster(ctx context.Context, s *scenario.Scenario, options Options) (*report.Report, error) {
+	e, err := joinCluster(s, options)
+	if err != nil {
+		return nil, err
+	}
+	var joined target
+	if options.DaemonDirectory != "" {
+		if joined.processes, joined.listProcesses, err = e.attachDaemons(options.DaemonDirectory); err != nil {
+			return nil, err
+		}
+	}
+	for _, event := range e.schedule {
+		for _, server := range event.ServerIndexes {
+			if fault.NeedsProcess(event.Kind) && joined.processes[server] == nil {
+				return nil, fmt.Errorf("fault %q needs the pid file of %s in the daemon directory", event.Label, e.clusterMap.Servers[server].ID)
+			}
+		}
+	}
+	return e.runAndReport(ctx, joined, options.ProfileDirectory)
+}
+
+func joinCluster(s *scenario.Scenario, options Options) (*experiment, error) {
+	e, err := newExperiment(s, options.ClientConfigPath, options.Logger)
+	if err != nil {
+		return nil, err
+	}
+	return e, e.checkJoinedFaults()
+}
+
+func (e *experiment) runAndReport(ctx context.Context, cluster target, profileDirectory string) (*report.Report, error) {
+	clients, err := e.openClients(ctx, load.Shard{})
+	if err != nil {
+		return nil, err
+	}
+	generator, err := e.prepareLoad(ctx, load.Shard{}, clients)
+	if err != nil {
+		clients.close()
+		return nil, err
+	}
+	start := time.Now()
+	injector, stopWatching := e.newInjector(start, cluster.processes), e.watchAgents(ctx, start)
+	var profiling errgroup.Group
+	if profileDirectory != "" {
+		profiling.Go(func() error { return e.writeProfiles(ctx, start, cluster.local, profileDirectory) })
+	}
+	runErr := e.applyLoad(ctx, generator, injector, cluster.listProcesses, true)
+	found := stopWatching()
+	clients.close()
+	if cluster.local != nil {
+		runErr = errors.Join(runErr, cluster.local.checkProcesses())
+	} else {
+		runErr = errors.Join(runErr, injector.EndPermanentFaults())
+	}
+	if err := errors.Join(ctx.Err(), profiling.Wait()); err != nil {
+		return nil, err
+	}
+
+	events := injector.GetEvents()
+	r := e.buildReport(ctx, generator.GetRecording(), events)
+	e.addDetection(r, found, events, cluster.local != nil)
+	if runErr != nil {
+		r.AddProblem("%v", runErr)
+	}
+	return r, nil
+}
+
+// prepareLoad connects the clients and preloads the shard's keys.
+func (e *experiment) prepareLoad(ctx context.Context, shard load.Shard, clients clientSet) (*load.Generator, error) {
+	e.logger.Info("connecting", "clients", len(clients))
+	e.connectClients(ctx, clients)
+	generator, startedAt := load.NewGenerator(&e.Plan, shard, clients), time.Now()
+	if err := generator.Preload(ctx); err != nil {
+		return nil, err
+	}
+	e.logger.Info("ready for load", "preload", e.Preload, "preload_duration", time.Since(startedAt).Round(time.Millisecond))
+	return generator, nil
+}
+
+// applyLoad runs the workloads and the faults, and then reads the keys back.
+func (e *experiment) applyLoad(ctx context.Context, generator *load.Generator, injector *fault.Injector, listProcesses usage.ListProcesses, crashesWriters bool) error {
+	if crashesWriters {
+		injector.CrashWriter = func(ctx context.Context, random *rand.Rand) error { return e.crashWriter(ctx, generator, random) }
+	}
+	var faults errgroup.Group
+	faults.Go(func() error { return injector.RunSchedule(ctx, e.schedule) })
+	faults.Go(func() error { return injector.RunRandom(ctx, e.RandomFaults, e.GetEnd(), e.Seed) })
+	generator.Run(ctx, injector.Start, listProcesses)
+	faultErr := faults.Wait()
+	e.logger.Info("reading back")
+	return errors.Join(faultErr, generator.ReadBack(ctx))
+}
