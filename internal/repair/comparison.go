@@ -18,6 +18,7 @@ type comparison struct {
 	decided           []wire.RecordID // undecided records of an active target for which enough do
 	openCount         int             // differences that at most b sources cause
 	hasVouchedRecord  bool            // b+1 members list some record
+	isFull            bool            // no further listing would extend the page, or a correct source's page ends within it
 }
 
 // difference is a record on which the target may miss a completed write.
@@ -40,8 +41,8 @@ func compareListings(listings []*wire.Reply, target int, rule sourceRule) *compa
 	}
 	if target != noTarget {
 		page.targetState = listings[target].State
-		if end := getListingEnd(listings[target]); end.Compare(page.end) < 0 {
-			page.end = end
+		if end := getListingEnd(listings[target]); end.Compare(page.end) <= 0 {
+			page.end, page.isFull = end, true
 		}
 	}
 	remaining := make([][]wire.ListEntry, len(listings))
@@ -85,7 +86,10 @@ func findCommonRange(sources []*wire.Reply, rule sourceRule) *comparison {
 	if len(candidates) == 0 {
 		return nil
 	}
-	return &comparison{end: slices.MaxFunc(candidates, wire.RecordID.Compare), activeSourceCount: len(activeEnds)}
+	page := &comparison{end: slices.MaxFunc(candidates, wire.RecordID.Compare), activeSourceCount: len(activeEnds)}
+	endedCount := len(slices.DeleteFunc(mixedEnds, func(end wire.RecordID) bool { return end.Compare(page.end) > 0 }))
+	page.isFull = page.end == lastRecordID || endedCount > rule.Faults
+	return page
 }
 
 func getListingEnd(listing *wire.Reply) wire.RecordID {

@@ -148,6 +148,10 @@ func TestCompareListingsIgnoresShortPagesOfLiars(t *testing.T) {
 	if page := compareListings(listings, 0, rule); page.end != lastRecordID {
 		t.Errorf("page ends at %v, expected the end of the partition", page.end)
 	}
+	clear(listings[6:])
+	if page := compareListings(listings, 0, rule); page.isFull {
+		t.Errorf("the liars end the page at %v, expected the scan to wait for more sources", page.end)
+	}
 }
 
 func TestCompareSummariesSkipsSourcesWithUndecidedRecords(t *testing.T) {

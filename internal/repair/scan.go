@@ -118,7 +118,7 @@ func (s *scan) collectListings() []*wire.Reply {
 		// Only active sources end the wait early. With recovering ones, every reply that can be had counts.
 		isComplete: func() bool {
 			page := compare(sourceRule{Thresholds: s.rule.Thresholds})
-			return hasTargetFailed || page != nil && page.makesProgress() && page.openCount == 0
+			return hasTargetFailed || page != nil && page.isFull && page.openCount == 0
 		},
 		isSufficient: func() bool {
 			page := compare(s.rule)

@@ -1,0 +1,233 @@
+package daemon_test
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/daemon"
+	"pickett.example/maskstore/internal/server"
+	"pickett.example/maskstore/internal/transport"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// callServer sends one request under the connection's map, and returns an error unless its status is wire.StatusOK.
+func callServer(connection *daemon.Connection, process *devcluster.Process, request wire.Request) (*wire.Reply, error) {
+	request.Map = connection.Store().Map().ID()
+	var reply *wire.Reply
+	done := make(chan error)
+	connection.Send(cluster.Server{ID: process.ID, Site: process.Site, Address: process.Address}, &request, operationTimeout,
+		func(received *wire.Reply, err error) { reply = received; done <- err })
+	if err := <-done; err != nil {
+		return nil, err
+	}
+	if reply.Status != wire.StatusOK {
+		return nil, fmt.Errorf("%s on %s has status %q", request.Kind, process.ID, reply.Status)
+	}
+	return reply, nil
+}
+
+// requireRecordCount checks a server's count once it has answered.
+func (f fixture) requireRecordCount(connection *daemon.Connection, process *devcluster.Process, expected uint64) {
+	f.Helper()
+	var reply *wire.Reply
+	f.waitUntil(func() (err error) {
+		reply, err = callServer(connection, process, wire.Request{Kind: wire.KindStatus})
+		return err
+	})
+	if actual := reply.Control.Server.RecordCount; actual != expected {
+		f.Fatalf("%s has %d records, expected %d", process.ID, actual, expected)
+	}
+}
+
+func TestServersRecoverUnderLoad(t *testing.T) {
+	f := startFixture(t, 64, 2)
+	connection, _ := f.connectAdmin()
+	restarted, wiped, restored := f.Servers[0], f.Servers[1], f.Servers[2]
+	snapshot := t.TempDir()
+	f.runUnderLoad(func() {
+		f.killServers(restored)
+		f.requireSuccess(os.CopyFS(snapshot, os.DirFS(restored.DataDirectory)))
+		f.killServers(restarted)
+		f.startServers(restarted, restored)
+
+		f.killServers(wiped, restored)
+		f.requireSuccess(errors.Join(os.RemoveAll(wiped.DataDirectory), os.RemoveAll(restored.DataDirectory), os.CopyFS(restored.DataDirectory, os.DirFS(snapshot))))
+		f.startServers(wiped, restored)
+		f.requireRecordCount(connection, wiped, keyCount)
+
+		f.killServers(f.Servers...)
+		f.startServers(f.Servers[:7]...)
+	})
+	if report := f.fetchReport(); len(report.Suspects)+len(report.Lagging) > 0 {
+		t.Errorf("report is %+v, expected no accusation of a correct server", report)
+	}
+}
+
+// endlessLister answers every List with a full page of records that do not exist.
+type endlessLister struct {
+	transport.Client
+	cursor wire.RecordID
+	limit  uint32
+}
+
+func (l endlessLister) Respond(reply *wire.Reply) {
+	altered := wire.Reply{Kind: reply.Kind, ID: reply.ID, Control: &wire.ControlReply{More: true}}
+	for record := l.cursor; len(altered.Control.Entries) < int(l.limit); {
+		binary.BigEndian.PutUint64(record[8:], binary.BigEndian.Uint64(record[8:])+1)
+		altered.Control.Entries = append(altered.Control.Entries, wire.ListEntry{Record: record, Committed: wire.Version{Counter: 1}})
+	}
+	l.Client.Respond(&altered)
+}
+
+func (f fixture) startEndlessLister(process *devcluster.Process) {
+	f.killServers(process)
+	configuration, err := config.LoadServer(process.ConfigPath)
+	f.requireSuccess(err)
+	wrap := func(next transport.Handler) transport.Handler {
+		return func(client transport.Client, request *wire.Request) {
+			if request.Kind == wire.KindList {
+				client = endlessLister{Client: client, cursor: request.Record, limit: request.Control.Limit}
+			}
+			next(client, request)
+		}
+	}
+	stopped := make(chan error)
+	go func() {
+		stopped <- server.Run(f.Context(), configuration, server.Options{Logger: slog.New(slog.DiscardHandler), WrapHandler: wrap})
+	}()
+	f.Cleanup(func() { f.requireSuccess(<-stopped) })
+}
+
+func TestEndlessListingsBlockNeitherCatchUpNorExport(t *testing.T) {
+	const recordCount = 2500 // more than one page in each partition
+	f := startFixture(t, 2, 1)
+	client := f.openClient(f.ClientConfigPath())
+	connection, admin := f.connectAdmin()
+	keyring, err := admin.LoadKeyring(f.Map())
+	f.requireSuccess(err)
+	var expected []wire.RecordID
+	var writes errgroup.Group
+	writes.SetLimit(64)
+	for index := range recordCount {
+		key := fmt.Sprint("key-", index)
+		expected = append(expected, keyring.GetRecordID(key))
+		writes.Go(func() error {
+			_, err := client.Put(t.Context(), key, nil)
+			return err
+		})
+	}
+	f.requireSuccess(writes.Wait())
+
+	wiped := f.Servers[2]
+	f.startEndlessLister(f.Servers[0])
+	f.startEndlessLister(f.Servers[1])
+	f.killServers(wiped)
+	f.requireSuccess(os.RemoveAll(wiped.DataDirectory))
+	f.startServers(wiped)
+	f.requireRecordCount(connection, wiped, recordCount)
+
+	var listed []wire.RecordID
+	for partition := range uint32(2) {
+		var records []wire.RecordID
+		connection.RunTask(func() { records, err = repair.NewSession(connection).ListPartition(partition, operationTimeout) })
+		f.requireSuccess(err)
+		listed = append(listed, records...)
+	}
+	for _, record := range expected {
+		if _, isListed := slices.BinarySearchFunc(listed, record, wire.RecordID.Compare); !isListed {
+			t.Fatalf("the listing of %d records lacks %v", len(listed), record)
+		}
+	}
+}
+
+// storeDirectly stores a new value of key on the given servers only, as a writer that crashes would.
+func (f fixture) storeDirectly(key, value string, servers ...*devcluster.Process) wire.RecordID {
+	connection, admin := f.connectAdmin()
+	keyring, err := admin.LoadKeyring(f.Map())
+	f.requireSuccess(err)
+	record := keyring.GetRecordID(key)
+	version, stored := keyring.Seal(record, 100, 1, envelope.Plaintext{Key: key, Writer: "crashed", Value: []byte(value)})
+	for _, process := range servers {
+		_, err := callServer(connection, process, wire.Request{Kind: wire.KindStore, Record: record, Version: version, Value: stored})
+		f.requireSuccess(err)
+	}
+	return record
+}
+
+func TestUndecidedRecordBlocksOnlyItselfUntilSettled(t *testing.T) {
+	f := startFixture(t, 1, 1)
+	client := f.openClient(f.ClientConfigPath())
+	for _, key := range []string{"undecided", "neighbor"} {
+		_, err := client.Put(t.Context(), key, []byte("old"))
+		f.requireSuccess(err)
+	}
+	record := f.storeDirectly("undecided", "new", f.Servers[:2]...)
+	f.killServers(f.Servers...)
+	f.startServers(f.Servers[:7]...)
+
+	requireValue := func(key, expected string) {
+		f.waitUntil(func() error {
+			actual, err := client.Get(t.Context(), key)
+			if err == nil && string(actual.Value) != expected {
+				t.Fatalf("%s is %q, expected %q", key, actual.Value, expected)
+			}
+			return err
+		})
+	}
+	requireValue("neighbor", "old")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := client.Get(ctx, "undecided"); !errors.Is(err, maskstore.ErrUnavailable) {
+		t.Fatalf("read of the undecided record returned %v, expected %v", err, maskstore.ErrUnavailable)
+	}
+	f.waitUntil(func() error {
+		if undecided := f.fetchReport().Undecided; len(undecided) != 1 || undecided[0].Record != record.String() {
+			return fmt.Errorf("undecided records are %v, expected only %v", undecided, record)
+		}
+		return nil
+	})
+	if output := f.runAdminCommand("settle", record.String()); !strings.Contains(output, "has version 100-1-") {
+		t.Fatalf("settle printed %q, expected the crashed writer's version", output)
+	}
+	requireValue("undecided", "new")
+}
+
+func TestAntiEntropyCompletesWriteAndNamesOnlyLiars(t *testing.T) {
+	f := startFixture(t, 8, 1)
+	connection, _ := f.connectAdmin()
+	// These two behaviors leave a server's summaries and listings correct, or merely old.
+	f.startLiar(f.Servers[7], "corrupt-value")
+	f.startLiar(f.Servers[8], "stale")
+	f.storeDirectly("crashed early", "value", f.Servers[0])
+	record := f.storeDirectly("crashed late", "value", f.Servers[:4]...)
+	f.waitUntil(func() error {
+		reply, err := callServer(connection, f.Servers[6], wire.Request{Kind: wire.KindRead, Record: record})
+		if err == nil && reply.Committed.IsZero() {
+			return errors.New("the write that no client read is not committed on the server that missed it")
+		}
+		return err
+	})
+	f.waitUntil(func() error {
+		report := f.fetchReport()
+		if len(report.Suspects) != 1 || report.Suspects[0].ID != f.Servers[7].ID || len(report.Lagging) != 1 || report.Lagging[0].ID != f.Servers[8].ID {
+			return fmt.Errorf("report is %+v, expected the suspect %s and the lagging server %s", report, f.Servers[7].ID, f.Servers[8].ID)
+		}
+		return nil
+	})
+}
