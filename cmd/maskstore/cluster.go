@@ -3,13 +3,14 @@ package main
 import (
 	"encoding/csv"
 	"fmt"
-	"time"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/inventory"
+	"pickett.example/maskstore/internal/provision"
 	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/daemon"
 	"pickett.example/maskstore/internal/repair/membership"
@@ -96,6 +97,8 @@ After an interruption, run the command again.`,
 		Args:    cobra.ExactArgs(1),
 	}, runQuarantine)
 	addInventoryFlag(command, false)
+	addTimeoutFlag(command, defaultTimeout)
+	command.Flag("timeout").Usage += " to confirm the revocation"
 	return command
 }
 
@@ -104,31 +107,28 @@ func runQuarantine(a *administration, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	authority, err := a.configuration.LoadAuthority()
+	issuer, err := provision.OpenIssuer(a.configuration)
 	if err != nil {
 		return err
-	}
-	site, err := membership.FindSite(a.Store(), arguments[0])
-	if err != nil {
-		return err
-	}
-	if identity := a.Credentials.Identity(); cluster.GetSiteKey(identity.Site) == cluster.GetSiteKey(site) {
-		return fmt.Errorf("certificate %s belongs to site %q and would be revoked too; issue one without that site first", identity.ID, site)
 	}
 	// The revocation does not wait for the lock, so a running change cannot delay it.
-	unconfirmed, err := membership.RevokeSite(a, site, time.Now(), authority.Key())
+	site := arguments[0]
+	ctx, cancel := newTimeoutContext(a.command)
+	defer cancel()
+	report, err := issuer.RevokeSite(ctx, site)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(a.command.OutOrStdout(), "Revoked every certificate of site %q.\n", site)
-	if len(unconfirmed) > 0 {
-		fmt.Fprintf(a.command.OutOrStdout(), "The repair agents will deliver the revocation to: %s\n", membership.FormatServers(unconfirmed))
+	if err := printRevocationReport(a.command.OutOrStdout(), report); err != nil {
+		return err
 	}
 	err = a.applyChange(func() []cluster.Server {
 		if servers == nil {
 			servers = a.Store().Map().Servers
 		}
-		return membership.RemoveSite(servers, site)
+		return slices.DeleteFunc(slices.Clone(servers), func(server cluster.Server) bool {
+			return cluster.GetSiteKey(server.Site) == cluster.GetSiteKey(site)
+		})
 	})
 	if err != nil {
 		return fmt.Errorf("site %q is revoked, but its records are not re-replicated yet: %w", site, err)

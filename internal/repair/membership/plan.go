@@ -202,3 +202,9 @@ func indexByID(servers []cluster.Server) map[string]cluster.Server {
 	}
 	return byID
 }
+
+func isSiteRevoked(revocations *cluster.Revocations, site string) bool {
+	return revocations != nil && slices.ContainsFunc(revocations.Sites, func(revoked cluster.SiteRevocation) bool {
+		return cluster.GetSiteKey(revoked.Site) == cluster.GetSiteKey(site)
+	})
+}
