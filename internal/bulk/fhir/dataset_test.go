@@ -196,7 +196,7 @@ func TestOnlyTheFirstProblemsAreListed(t *testing.T) {
 
 func TestTruncatedGzipIsRefusedAtEveryLength(t *testing.T) {
 	compressed := compressText(t, formatAllergy("1", "Patient/p")+"\n"+formatAllergy("2", "Patient/p")+"\n")
-	for length := 0; length < len(compressed); length++ {
+	for length := range len(compressed) {
 		_, _, err := loadContents(t, Options{}, compressed[:length])
 		checkProblems(t, err, "0.ndjson:", []string{"empty", "not a JSON object", "truncated"}[min(length, len(gzipMagic))])
 	}
