@@ -12,6 +12,9 @@ import (
 	"pickett.example/maskstore/internal/pki"
 )
 
+// hostCharacters are those of a DNS name, an IP address and an IPv6 zone.
+const hostCharacters = "abcdefghijklmnopqrstuvwxyz0123456789.-_:%"
+
 // Validate checks the ID, site and address.
 func (s Server) Validate() error {
 	if err := (pki.Identity{ID: s.ID, Site: s.Site, Role: pki.RoleServer}).Validate(); err != nil {
@@ -24,8 +27,7 @@ func (s Server) Validate() error {
 func ValidateAddress(address string) error {
 	host, portText, err := net.SplitHostPort(address)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
-	isInvalid := func(character rune) bool { return character <= ' ' || character > unicode.MaxASCII || character == '/' }
-	if err != nil || portErr != nil || port == 0 || host == "" || strings.ContainsFunc(host, isInvalid) {
+	if err != nil || portErr != nil || port == 0 || host == "" || strings.Trim(strings.ToLower(host), hostCharacters) != "" {
 		return fmt.Errorf("address is %q, expected host:port with a port from 1 to 65535", address)
 	}
 	return nil

@@ -106,7 +106,7 @@ func findHeaderSeparator(line string) (rune, bool) {
 
 func newReader(text string, separator rune) *csv.Reader {
 	reader := csv.NewReader(strings.NewReader(text))
-	reader.Comma, reader.Comment, reader.FieldsPerRecord = separator, '#', -1
+	reader.Comma, reader.FieldsPerRecord = separator, -1
 	reader.TrimLeadingSpace = separator != '\t'
 	return reader
 }
@@ -134,6 +134,9 @@ func parseTable(reader *csv.Reader) ([]Entry, error) {
 		if index := findColumn(header, column); index >= 0 && findColumn(header[index+1:], column) >= 0 {
 			return nil, fmt.Errorf("header has two columns named %q", header[index])
 		}
+	}
+	if !strings.HasPrefix(header[0], "#") { // Otherwise the first column numbers the rows.
+		reader.Comment = '#'
 	}
 	var entries []Entry
 	lineByID := map[string]int{}

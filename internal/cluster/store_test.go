@@ -1,0 +1,160 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// storeFixture is a host whose map file has epoch 1.
+type storeFixture struct {
+	*testing.T
+	mapFile, directory string
+	createdAt          time.Time
+}
+
+func newStoreFixture(t *testing.T) storeFixture {
+	root, spec := t.TempDir(), newSpec(1)
+	spec.CreatedAt = time.Now().Add(-time.Hour)
+	fixture := storeFixture{t, filepath.Join(root, mapFileName), filepath.Join(root, "state"), spec.CreatedAt}
+	fixture.check(os.WriteFile(fixture.mapFile, signMap(t, spec).Signed(), 0o444))
+	return fixture
+}
+
+func (f storeFixture) check(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f storeFixture) openStore() *Store {
+	f.Helper()
+	store, err := OpenStore(f.mapFile, f.directory, testPublicKey)
+	f.check(err)
+	return store
+}
+
+func (f storeFixture) installEpoch(store *Store, epoch uint64, expectedChanged bool) {
+	f.Helper()
+	if changed, err := store.InstallMap(signMap(f.T, newSpec(epoch)).Signed()); err != nil || changed != expectedChanged {
+		f.Errorf("InstallMap of epoch %d returned %t and %v, expected %t", epoch, changed, err, expectedChanged)
+	}
+}
+
+func TestStoreNeverGoesBack(t *testing.T) {
+	f := newStoreFixture(t)
+	first, second := f.openStore(), f.openStore()
+	if !first.ConfirmedAt().Equal(f.createdAt) {
+		t.Errorf("ConfirmedAt is %v, expected the map's CreatedAt %v", first.ConfirmedAt(), f.createdAt)
+	}
+	f.installEpoch(first, 5, true)
+	f.installEpoch(first, 5, false)
+	f.installEpoch(first, 4, false)
+	f.installEpoch(second, 3, true) // This store finds epoch 5 on disk.
+	for _, version := range []uint64{2, 1} {
+		if changed, err := first.InstallRevocations(signRevocations(t, Revocations{Version: version}).Signed()); err != nil || changed != (version == 2) {
+			t.Errorf("InstallRevocations of version %d returned %t and %v", version, changed, err)
+		}
+	}
+	confirmedAt := time.Now()
+	f.check(second.MarkConfirmed(confirmedAt))
+	for _, store := range []*Store{second, f.openStore()} {
+		if store.Map().Epoch != 5 || store.Revocations().GetVersion() != 2 || !store.ConfirmedAt().Equal(confirmedAt) {
+			t.Errorf("state is %d, %d, %v, expected 5, 2, %v", store.Map().Epoch, store.Revocations().GetVersion(), store.ConfirmedAt(), confirmedAt)
+		}
+	}
+}
+
+func TestStoreRejectsForeignAndIncompatibleMaps(t *testing.T) {
+	store := NewMemoryStore(signMap(t, newSpec(1)))
+	foreign, err := SignMap(newSpec(2), foreignKey)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := store.InstallMap(foreign.Signed()); !errors.Is(err, ErrSignature) || !errors.Is(store.PublishMap(foreign), ErrSignature) {
+		t.Errorf("error is %v, expected ErrSignature from InstallMap and PublishMap", err)
+	}
+	for expectedText, change := range map[string]func(*Map){
+		"group size=11":         func(m *Map) { m.GroupSize = 11 },
+		"partition count=8":     func(m *Map) { m.PartitionCount = 8 },
+		"record ID check 02":    func(m *Map) { m.RecordIDCheck = []byte{2} },
+		"two maps have epoch 1": func(m *Map) { m.Epoch, m.Servers = 1, m.Servers[1:] },
+	} {
+		spec := newSpec(2)
+		change(&spec)
+		_, err := store.InstallMap(signMap(t, spec).Signed())
+		expectError(t, err, expectedText)
+	}
+	if store.Map().ID() != signMap(t, newSpec(1)).ID() {
+		t.Errorf("map changed to %s", store.Map().Signed())
+	}
+}
+
+func TestConcurrentPublishersShareOneHistory(t *testing.T) {
+	const publisherCount = 8
+	f := newStoreFixture(t)
+	var publishers sync.WaitGroup
+	var publishedCount atomic.Int32
+	for index := range publisherCount {
+		store, spec := f.openStore(), newSpec(2)
+		spec.Servers[0].Address = fmt.Sprint("moved:", index+1)
+		next := signMap(t, spec)
+		publishers.Go(func() {
+			if err := store.PublishMap(next); err == nil {
+				publishedCount.Add(1)
+			} else if !errors.Is(err, ErrConflict) || store.Map().ID() == next.ID() {
+				t.Errorf("error is %v, expected ErrConflict and no change", err)
+			}
+			if _, err := store.PublishRevocations([]string{fmt.Sprint(index)}, nil, testKey); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	publishers.Wait()
+	if revocations := f.openStore().Revocations(); publishedCount.Load() != 1 || revocations.Version != publisherCount || len(revocations.Serials) != publisherCount {
+		t.Errorf("%d maps were published and the list is %s, expected 1 map and %d serials", publishedCount.Load(), revocations.Signed(), publisherCount)
+	}
+}
+
+func TestUnwritableDirectoryRequiresConfirmation(t *testing.T) {
+	f := newStoreFixture(t)
+	// Not even root can create a directory through a dangling link.
+	if err := os.Symlink(filepath.Join(f.directory+"-absent", "state"), f.directory); err != nil {
+		t.Skip("symbolic links are unavailable:", err)
+	}
+	store, next := f.openStore(), signMap(t, newSpec(2))
+	if err := store.PublishMap(next); err == nil || store.Map().Epoch != 1 {
+		t.Errorf("PublishMap returned %v and the epoch is %d, expected an error and 1", err, store.Map().Epoch)
+	}
+	if changed, err := store.InstallMap(next.Signed()); !changed || !errors.Is(err, ErrNotPersisted) || store.Map().Epoch != 2 {
+		t.Errorf("InstallMap returned %t and %v, expected true and ErrNotPersisted", changed, err)
+	}
+	if err := store.MarkConfirmed(time.Now()); !errors.Is(err, ErrNotPersisted) || store.ConfirmedAt().IsZero() {
+		t.Errorf("MarkConfirmed returned %v, expected ErrNotPersisted and a time in memory", err)
+	}
+	if confirmedAt := f.openStore().ConfirmedAt(); !confirmedAt.IsZero() {
+		t.Errorf("the next process has ConfirmedAt %v, expected zero", confirmedAt)
+	}
+}
+
+func TestDamagedStateIsNeverTrusted(t *testing.T) {
+	f := newStoreFixture(t)
+	store := f.openStore()
+	f.installEpoch(store, 2, true)
+	f.check(store.MarkConfirmed(time.Now()))
+	statePath := filepath.Join(f.directory, mapFileName)
+	f.check(os.Truncate(statePath, 300))
+	_, err := OpenStore(f.mapFile, f.directory, testPublicKey)
+	expectError(t, err, statePath)
+
+	f.check(os.Remove(statePath))
+	if confirmedAt := f.openStore().ConfirmedAt(); !confirmedAt.Equal(f.createdAt) {
+		t.Errorf("ConfirmedAt is %v, expected %v: the later confirmation was of the deleted map", confirmedAt, f.createdAt)
+	}
+}
