@@ -47,6 +47,8 @@ type Map struct {
 	Servers   []Server  `json:"servers"`
 	// PreviousServers is, during a change, the last membership whose groups were all active.
 	PreviousServers []Server `json:"previous_servers,omitempty"`
+	// History holds the changes of the latest epochs, the oldest first.
+	History []Change `json:"history,omitempty"`
 
 	signed            []byte
 	publicKey         ed25519.PublicKey
@@ -60,6 +62,7 @@ type Map struct {
 func SignMap(spec Map, key ed25519.PrivateKey) (*Map, error) {
 	m := &spec
 	m.RecordIDCheck, m.Servers, m.PreviousServers = slices.Clone(m.RecordIDCheck), slices.Clone(m.Servers), slices.Clone(m.PreviousServers)
+	m.History = slices.Clone(m.History)
 	signed, err := signDocument(mapHeader, m, key)
 	if err == nil {
 		err = m.initialize(signed, key.Public().(ed25519.PublicKey))

@@ -28,8 +28,8 @@ type copier struct {
 // newCopier returns a copier that holds a share of the Session's limits until close.
 func (s *Session) newCopier(clusterMap *cluster.Map, target cluster.Server) *copier {
 	s.copierCount++
-	getScanLimit := func() int { return maxScanCount / s.copierCount }
-	getCopyLimit := func() int { return min(maxCopyCount, maxValueBytes/max(1, s.peakValueBytes)) / s.copierCount }
+	getScanLimit := func() int { return maxScanCount / max(1, s.copierCount) }
+	getCopyLimit := func() int { return min(maxCopyCount, maxValueBytes/max(1, s.peakValueBytes)) / max(1, s.copierCount) }
 	return &copier{
 		Session: s, clusterMap: clusterMap, target: target,
 		scanSlots: &semaphore{env: s.env, getLimit: getScanLimit},

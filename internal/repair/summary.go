@@ -100,6 +100,19 @@ func (s *Session) FindUnfinishedJoins(clusterMap *cluster.Map, joins []Join) []J
 	return slices.DeleteFunc(unfinished, func(join Join) bool { return len(join.Partitions) == 0 })
 }
 
+// FindIncompleteMembers returns, for each of partitions, the members that report it as incomplete.
+func (s *Session) FindIncompleteMembers(clusterMap *cluster.Map, partitions []uint32) [][]cluster.Server {
+	incomplete := make([][]cluster.Server, len(partitions))
+	for index, row := range s.summarize(clusterMap, partitions) {
+		for member, server := range clusterMap.GetGroup(partitions[index]) {
+			if row[member] != nil && row[member].State == wire.StateIncomplete {
+				incomplete[index] = append(incomplete[index], clusterMap.Servers[server])
+			}
+		}
+	}
+	return incomplete
+}
+
 // compareWith counts the sources whose summary equals target, and the sources that replied at all.
 func (r summaryRow) compareWith(target *wire.Summary) (equal, replied tally) {
 	for _, summary := range r {

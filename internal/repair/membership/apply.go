@@ -109,7 +109,25 @@ func (c *change) startStep(draft *cluster.Map) error {
 			c.ReportProgress(progress)
 		})
 	}
+	if err := c.retryContact(func() error { return c.checkSourceCount(draft) }); err != nil {
+		return err
+	}
 	return c.publish(draft.Servers, draft.PreviousServers)
+}
+
+// checkSourceCount returns an error if a group that draft changes has too many incomplete members. Its new member
+// starts incomplete too, and should b others fall silent, fewer than x sources would remain to activate any of them.
+func (c *change) checkSourceCount(draft *cluster.Map) error {
+	thresholds, partitions := c.current.Thresholds(), listPartitions(findJoins(draft))
+	spareCount := thresholds.GroupSize - 1 - thresholds.Faults - thresholds.Exclusion
+	for index, incomplete := range c.session.FindIncompleteMembers(c.current, partitions) {
+		_, leaving := draft.GetChange(partitions[index])
+		incomplete = slices.DeleteFunc(incomplete, func(server cluster.Server) bool { return slices.Contains(leaving, server.ID) })
+		if len(incomplete) > spareCount {
+			return fmt.Errorf("partition %d cannot change a member until these servers have caught up: %s", partitions[index], FormatServers(incomplete))
+		}
+	}
+	return nil
 }
 
 // finishStep returns once the current epoch's new members are active, and no group can answer under an older map.
@@ -118,11 +136,7 @@ func (c *change) startStep(draft *cluster.Map) error {
 // Once the previous epoch is fenced, such a member is no worse than one with a wiped disk, and it leaves next.
 func (c *change) finishStep() error {
 	joins := findJoins(c.current)
-	var unfenced []uint32
-	for _, join := range joins {
-		unfenced = append(unfenced, join.Partitions...)
-	}
-	slices.Sort(unfenced)
+	unfenced := listPartitions(joins)
 	err := c.pollPhase(PhaseFence, len(unfenced), func() (int, []string) {
 		unfenced = c.session.FencePreviousEpoch(c.current, unfenced)
 		return len(unfenced), nil
@@ -176,7 +190,7 @@ func (c *change) publish(servers, previous []cluster.Server) error {
 	if err := c.checkConflict(); err != nil {
 		return err
 	}
-	next, err := signSuccessor(c.current, servers, previous, c.SigningKey)
+	next, err := cluster.SignMap(c.current.NewSuccessor(servers, previous), c.SigningKey)
 	if err != nil {
 		return err
 	}
@@ -199,7 +213,7 @@ func (c *change) checkConflict() error {
 }
 
 // confirmCurrentMap returns once a write quorum of every group has this host's map. A server that skips an
-// epoch is no longer a source for catch-up, so going on earlier could leave a group without enough of them.
+// epoch has to catch up before it votes again, so going on earlier could take a group out of service.
 // A host whose state is outdated also learns the later epochs here, instead of signing one a second time.
 func (c *change) confirmCurrentMap() error {
 	return c.retryContact(func() error {
@@ -254,6 +268,14 @@ func (c *change) retryContact(attempt func() error) error {
 
 func hasMap(reply *wire.Reply, clusterMap *cluster.Map) bool {
 	return reply != nil && reply.Map == clusterMap.ID()
+}
+
+func listPartitions(joins []repair.Join) (partitions []uint32) {
+	for _, join := range joins {
+		partitions = append(partitions, join.Partitions...)
+	}
+	slices.Sort(partitions)
+	return partitions
 }
 
 func countPartitions(joins []repair.Join) (count int) {

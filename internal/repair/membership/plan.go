@@ -5,6 +5,7 @@ package membership
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -63,6 +64,9 @@ func validateTarget(current *cluster.Map, target []cluster.Server) error {
 	if err := cluster.ValidateServers(target, current.GroupSize); err != nil {
 		return err
 	}
+	if current.GroupSize == 1 && len(findChangedSites(current, target, nil)) > 0 {
+		return errors.New("group size is 1, expected at least 2: a new member would have no source to catch up from")
+	}
 	siteByID, siteByKey := map[string]string{}, map[string]string{}
 	for _, server := range repair.GetServers(current) {
 		siteByID[server.ID], siteByKey[cluster.GetSiteKey(server.Site)] = server.Site, server.Site
@@ -99,7 +103,7 @@ func planStep(current *cluster.Map, target []cluster.Server, revocations *cluste
 					candidate = append(candidate, server)
 				}
 			}
-			draft, err := signSuccessor(current, candidate, previous, draftKey)
+			draft, err := cluster.SignMap(current.NewSuccessor(candidate, previous), draftKey)
 			if err == nil {
 				err = draft.CheckChange()
 			}
@@ -119,12 +123,6 @@ func planStep(current *cluster.Map, target []cluster.Server, revocations *cluste
 
 // draftKey signs the maps that only serve to compute placements. No host accepts its signature.
 var draftKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-
-func signSuccessor(current *cluster.Map, servers, previous []cluster.Server, key ed25519.PrivateKey) (*cluster.Map, error) {
-	spec := *current
-	spec.Epoch, spec.Servers, spec.PreviousServers = current.Epoch+1, servers, previous
-	return cluster.SignMap(spec, key)
-}
 
 // findChangedSites orders the sites whose servers differ. Servers that may hold no usable data leave first:
 // those of a revoked site, and those that join groups in the current epoch. Additions come before other removals.

@@ -1,0 +1,59 @@
+package cluster
+
+import "slices"
+
+// maxHistoryLength is the number of epochs that a server can skip and still tell which groups it stayed in.
+const maxHistoryLength = 64
+
+// Change is how the servers of an epoch differ from those of the epoch before it.
+type Change struct {
+	Epoch   uint64   `json:"epoch"`
+	Added   []string `json:"added,omitempty"`   // server IDs
+	Removed []Server `json:"removed,omitempty"` // without addresses
+}
+
+// NewSuccessor returns the unsigned map of the next epoch, with the change recorded in its History.
+func (m *Map) NewSuccessor(servers, previousServers []Server) Map {
+	change := Change{Epoch: m.Epoch + 1}
+	isKept := make([]bool, len(m.Servers))
+	for _, server := range servers {
+		if index, ok := m.FindServer(server.ID); ok && m.Servers[index].Site == server.Site {
+			isKept[index] = true
+		} else {
+			change.Added = append(change.Added, server.ID)
+		}
+	}
+	for index, server := range m.Servers {
+		if !isKept[index] {
+			change.Removed = append(change.Removed, Server{ID: server.ID, Site: server.Site})
+		}
+	}
+	next := *m
+	next.Epoch, next.Servers, next.PreviousServers = change.Epoch, servers, previousServers
+	next.History = append(slices.Clone(m.History[max(0, len(m.History)-maxHistoryLength+1):]), change)
+	return next
+}
+
+// GetUninterruptedPartitions returns, in ascending order, the partitions whose groups contained the
+// server in every epoch above sinceEpoch, up to m's. It returns nil if History does not reach back that far.
+func (m *Map) GetUninterruptedPartitions(serverID string, sinceEpoch uint64) []uint32 {
+	partitions, servers, history := m.GetPartitionsOf(serverID), m.Servers, m.History
+	for epoch := m.Epoch; epoch > sinceEpoch+1 && len(partitions) > 0; epoch-- {
+		if len(history) == 0 || history[len(history)-1].Epoch != epoch {
+			return nil
+		}
+		change := history[len(history)-1]
+		if history = history[:len(history)-1]; len(change.Added)+len(change.Removed) == 0 {
+			continue
+		}
+		// Undoing the change gives the servers of epoch-1.
+		servers = slices.DeleteFunc(slices.Clone(servers), func(server Server) bool { return slices.Contains(change.Added, server.ID) })
+		servers = append(servers, change.Removed...)
+		earlier := newPlacement(servers, m.GroupSize, m.PartitionCount)
+		index, ok := earlier.indexByID[serverID]
+		partitions = slices.DeleteFunc(partitions, func(partition uint32) bool {
+			return !ok || !slices.Contains(earlier.getGroup(partition), uint16(index))
+		})
+	}
+	return partitions
+}
