@@ -27,6 +27,7 @@ func newRootCommand() *cobra.Command {
 		newInjectCommand,
 		newCollectCommand,
 		newServerCommand,
+		newDemoCommand,
 	} {
 		root.AddCommand(newCommand())
 	}
