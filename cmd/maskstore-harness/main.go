@@ -28,6 +28,8 @@ func newRootCommand() *cobra.Command {
 		newCollectCommand,
 		newServerCommand,
 		newDemoCommand,
+		newSimulateCommand,
+		newMutateCommand,
 	} {
 		root.AddCommand(newCommand())
 	}

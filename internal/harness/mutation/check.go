@@ -1,0 +1,108 @@
+// Package mutation checks the simulation: it injects one flaw at a time, and requires a violation.
+// A flaw in the source is applied with "go build -overlay", so the product has no hook for it.
+package mutation
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"pickett.example/maskstore/internal/harness/simulation"
+)
+
+// Options are the arguments of Check.
+type Options struct {
+	ModuleDirectory string
+	SeedCount       uint64
+	WorkerCount     int
+	// ChecksOnlyResults has the meaning that it has in simulation.Options.
+	ChecksOnlyResults bool
+}
+
+// Check returns the violation of the first seed that catches m, which is nil if m.IsBeyondSeeds.
+// It fails if no seed gives a wrong answer, or if m.Test passes.
+func (m Mutation) Check(ctx context.Context, options Options) (*simulation.Violation, error) {
+	directory, err := os.MkdirTemp("", "maskstore-mutation-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(directory)
+	overlayFlag, err := m.writeOverlay(options.ModuleDirectory, directory)
+	if err != nil {
+		return nil, err
+	}
+	if m.Test != "" {
+		output, err := runGo(ctx, options.ModuleDirectory, "test", overlayFlag, "-run", "^"+m.Test+"$", "./internal/harness/simulation")
+		if !bytes.Contains(output, []byte("--- FAIL: "+m.Test)) {
+			return nil, errors.Join(fmt.Errorf("%s did not fail:\n%s", m.Test, output), err)
+		}
+	}
+	if m.IsBeyondSeeds {
+		return nil, nil
+	}
+	return m.runSeeds(ctx, options, overlayFlag)
+}
+
+func (m Mutation) runSeeds(ctx context.Context, options Options, overlayFlag string) (*simulation.Violation, error) {
+	arguments := []string{
+		"run", overlayFlag, "./cmd/maskstore-harness", "simulate", "--json", "--max-violations=1",
+		fmt.Sprint("--seeds=", options.SeedCount), fmt.Sprint("--workers=", options.WorkerCount), fmt.Sprint("--results-only=", options.ChecksOnlyResults),
+	}
+	if m.File == "" {
+		arguments = append(arguments, "--mutation="+m.Name)
+	}
+	output, runErr := runGo(ctx, options.ModuleDirectory, arguments...)
+	var summary simulation.Summary
+	if err := json.Unmarshal(output, &summary); err != nil {
+		return nil, errors.Join(runErr, err)
+	}
+	if len(summary.Violations) == 0 {
+		return nil, fmt.Errorf("%d seeds passed", summary.SeedCount)
+	}
+	first := summary.Violations[0]
+	if !first.Kind.IsWrongAnswer() {
+		return nil, fmt.Errorf("expected a wrong answer, got %w", first)
+	}
+	return first, nil
+}
+
+func runGo(ctx context.Context, directory string, arguments ...string) ([]byte, error) {
+	var diagnostics strings.Builder
+	command := exec.CommandContext(ctx, "go", arguments...)
+	command.Dir, command.Stderr = directory, &diagnostics
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("go %s: %w: %s", arguments[0], err, diagnostics.String())
+	}
+	return output, err
+}
+
+// writeOverlay writes the mutated file to outputDirectory, and returns the flag that makes the go command use it.
+func (m Mutation) writeOverlay(moduleDirectory, outputDirectory string) (flag string, err error) {
+	replacements := map[string]string{}
+	if m.File != "" {
+		source, err := os.ReadFile(filepath.Join(moduleDirectory, m.File))
+		if err != nil {
+			return "", err
+		}
+		if count := bytes.Count(source, []byte(m.Old)); count != 1 {
+			return "", fmt.Errorf("%s contains %q %d times, expected once: update internal/harness/mutation/mutations.go", m.File, m.Old, count)
+		}
+		replacements[m.File] = filepath.Join(outputDirectory, "mutated.go")
+		if err := os.WriteFile(replacements[m.File], bytes.Replace(source, []byte(m.Old), []byte(m.New), 1), 0o600); err != nil {
+			return "", err
+		}
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(outputDirectory, "overlay.json")
+	return "-overlay=" + path, os.WriteFile(path, overlay, 0o600)
+}

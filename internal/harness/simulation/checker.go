@@ -1,0 +1,213 @@
+package simulation
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/register"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// record is the checker's knowledge of one record.
+type record struct {
+	id     wire.RecordID
+	writes []write // in the order in which they were sealed
+	// floor is the highest version that an operation has returned. If no operation returns less than
+	// the floor at its start, then version order agrees with real-time order, and the history is linearizable.
+	floor wire.Version
+	// stable is the highest version that an operation has returned or sent a Commit for.
+	stable wire.Version
+}
+
+type write struct {
+	version wire.Version
+	value   []byte
+}
+
+func (r *record) String() string { return fmt.Sprintf("record %x", r.id[:1]) }
+
+func (r *record) findValue(version wire.Version) (value []byte, isWritten bool) {
+	for _, w := range r.writes {
+		if w.version == version {
+			return w.value, true
+		}
+	}
+	return nil, false
+}
+
+// getRecord also returns a record that only a Byzantine server has named.
+func (s *simulation) getRecord(id wire.RecordID) *record {
+	for _, r := range s.records {
+		if r.id == id {
+			return r
+		}
+	}
+	return &record{id: id}
+}
+
+// createVersion returns a value that is unique in the run, stamped by an arbitrary wall clock.
+func (s *simulation) createVersion(r *record, counter uint64, valueBytes int) (wire.Version, []byte) {
+	value := bytes.Repeat([]byte{0xff}, max(valueBytes, 8)) // like ciphertext, it has no sector of zeros
+	binary.BigEndian.PutUint32(value, uint32(len(r.writes)))
+	copy(value[4:8], r.id[:])
+	version := wire.Version{Counter: counter, UnixNano: 1, Digest: sha256.Sum256(value)}
+	if !s.hasFrozenWallClock {
+		version.UnixNano += s.random.Int64N(1000)
+	}
+	if counter > uint64(len(r.writes))+1 {
+		s.reportViolation(ViolationInflatedCounter, "write %d of %v has counter %d", len(r.writes)+1, r, counter)
+	}
+	r.writes = append(r.writes, write{version, value})
+	return version, value
+}
+
+// checkOutcome checks promises 2, 3 and 4 for one operation, be it a client's or a repair agent's.
+func (s *simulation) checkOutcome(e *execution) {
+	r := e.record
+	if e.err != nil {
+		s.counts[CountAbandoned]++
+		s.tracef("%s abandons its %s of %v: %v", e.host.name, e.kind, r, e.err)
+		return
+	}
+	switch operation := e.operation.(type) {
+	case *register.Read:
+		e.version = operation.Result().Version
+		s.checkRead(e, operation)
+	case *register.Write:
+		e.version = operation.Result().Version
+		s.checkWrite(e, operation.Result())
+	}
+	s.tracef("%s completes its %s of %v with %v", e.host.name, e.kind, r, e.version)
+	if r.floor.Less(e.version) {
+		r.floor = e.version
+		s.markStable(r, e.version)
+	}
+}
+
+func (s *simulation) checkRead(e *execution, read *register.Read) {
+	s.counts[CountReads]++
+	value, isWritten := e.record.findValue(e.version)
+	switch {
+	case !e.version.IsZero() && (!isWritten || !bytes.Equal(value, read.Result().Value)):
+		s.reportViolation(ViolationForgedRead, "a %s by %s returned %v of %v, which no client wrote", e.kind, e.host.name, e.version, e.record)
+	case e.version.Less(e.lowerBound):
+		s.reportViolation(ViolationStaleRead, "a %s by %s returned %v of %v, expected at least %v", e.kind, e.host.name, e.version, e.record, e.lowerBound)
+	}
+	for member := range read.Observations().Mismatched.All {
+		s.checkAccusation(e.host, e.members[member])
+	}
+}
+
+func (s *simulation) checkWrite(e *execution, result register.WriteResult) {
+	if e.kind == kindImport {
+		s.counts[CountImports]++
+		if result.Skipped && !slices.ContainsFunc(e.record.writes, func(w write) bool { return e.version.Less(w.version) }) {
+			s.reportViolation(ViolationLostWrite, "the import of %v was skipped, but %v has no higher version", e.version, e.record)
+		}
+		return
+	}
+	s.counts[CountWrites]++
+	if !e.lowerBound.Less(e.version) {
+		s.reportViolation(ViolationLostWrite, "a write by %s got %v of %v, expected more than %v", e.host.name, e.version, e.record, e.lowerBound)
+	}
+}
+
+func (s *simulation) checkAccusation(accuser *host, accused *server) {
+	if !accused.isByzantine {
+		s.reportViolation(ViolationFalseAccusation, "%s suspects the correct server %s of forgery", accuser.name, accused.ID)
+	}
+}
+
+func (s *simulation) checkSuspects(h *host) {
+	for _, suspect := range h.agent.GetReport().Suspects {
+		s.counts[CountSuspects]++
+		s.checkAccusation(h, s.serversByID[suspect.ID])
+	}
+}
+
+// checkCommit holds the sender of a Commit to its claim, because b liars
+// and one correct server that commits a version make a read return it.
+func (s *simulation) checkCommit(c *call) {
+	s.markStable(s.getRecord(c.request.Record), c.request.Version)
+}
+
+func (s *simulation) markStable(r *record, version wire.Version) {
+	if r.stable.Less(version) {
+		r.stable = version
+		s.checkExclusions(r)
+	}
+}
+
+func (s *simulation) checkAllExclusions() {
+	for _, r := range s.records {
+		s.checkExclusions(r)
+	}
+}
+
+// checkExclusions checks the invariant behind every promise: under any map, some version at or above the
+// stable one is excluded by at most n-q correct servers that answer clients. With one more, b liars would
+// complete x exclusions. So a flaw is found even if no later read happens to meet the schedule that exposes it.
+func (s *simulation) checkExclusions(r *record) {
+	if s.checksOnlyResults || r.stable.IsZero() {
+		return
+	}
+	var states []recordState
+	for _, server := range s.servers {
+		if server.isByzantine {
+			continue
+		}
+		if state, isServing := server.readState(r.id, pki.RoleClient); isServing && state.excludes(r.stable) {
+			states = append(states, state)
+		}
+	}
+	maxExcluderCount := s.thresholds.GroupSize - s.thresholds.WriteQuorum
+	for _, state := range states {
+		excluders := slices.DeleteFunc(slices.Clone(states), func(other recordState) bool { return other.epoch != state.epoch })
+		if len(excluders) <= maxExcluderCount || slices.ContainsFunc(r.writes, func(w write) bool {
+			return r.stable.Less(w.version) && s.countExcluders(r, w.version, state.epoch) <= maxExcluderCount
+		}) {
+			continue
+		}
+		s.reportViolation(ViolationExcluded, "in epoch %d, %d correct active servers exclude the stable version %v of %v, expected at most %d: %v",
+			state.epoch, len(excluders), r.stable, r, maxExcluderCount, excluders)
+		return
+	}
+}
+
+func (s *simulation) countExcluders(r *record, version wire.Version, epoch uint64) (count int) {
+	for _, server := range s.servers {
+		state, isServing := server.readState(r.id, pki.RoleClient)
+		if isServing && !server.isByzantine && state.epoch == epoch && state.excludes(version) {
+			count++
+		}
+	}
+	return count
+}
+
+// recordState is what one server's replica holds of one record.
+type recordState struct {
+	server    *server
+	epoch     uint64
+	state     wire.State
+	committed wire.Version
+	pending   []wire.Version
+}
+
+func (r recordState) excludes(version wire.Version) bool {
+	return r.committed.Less(version) && !slices.Contains(r.pending, version)
+}
+
+func (r recordState) getHighest() wire.Version {
+	if len(r.pending) > 0 {
+		return r.pending[len(r.pending)-1]
+	}
+	return r.committed
+}
+
+func (r recordState) String() string {
+	return fmt.Sprintf("%s(%v in epoch %d, committed %v, pending %v)", r.server.ID, r.state, r.epoch, r.committed, r.pending)
+}

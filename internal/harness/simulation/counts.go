@@ -1,0 +1,42 @@
+package simulation
+
+// Counts say how often something happened, which shows what the seeds really reached.
+type Counts map[string]int
+
+// The keys of Counts, besides one for each group size.
+const (
+	CountEvents           = "events"
+	CountSimulatedSeconds = "simulated seconds"
+	CountReads            = "operations: reads"
+	CountWrites           = "operations: writes"
+	CountImports          = "operations: imports"
+	CountAbandoned        = "operations: crashed or timed out"
+
+	CountCrashes      = "faults: process crashes"
+	CountPowerLosses  = "faults: power losses"
+	CountWipes        = "faults: empty disks"
+	CountRollbacks    = "faults: old disks"
+	CountCorruptions  = "faults: flipped bits"
+	CountDiskErrors   = "faults: disk errors"
+	CountPauses       = "faults: pauses"
+	CountAgentCrashes = "faults: agent and administrator crashes"
+	CountLinkFaults   = "faults: partitions and held messages"
+
+	CountActivations = "repair: Activate requests"
+	CountUndecided   = "repair: undecided records"
+	CountSettled     = "repair: records that needed settle"
+	CountSuspects    = "repair: liars named"
+	CountEpochs      = "repair: new epochs"
+
+	CountLiveWithQuorum    = "seeds: progress checked with q servers"
+	CountLiveWithAll       = "seeds: progress checked with all servers"
+	CountTooManyIncomplete = "seeds: a membership change left too many incomplete members"
+	CountSafetyOnly        = "seeds: too many lost disks to require progress"
+)
+
+// Add adds other to c.
+func (c Counts) Add(other Counts) {
+	for name, count := range other {
+		c[name] += count
+	}
+}

@@ -1,0 +1,164 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"runtime/debug"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// nominalClockRate is the rate of a clock that does not drift.
+const nominalClockRate = 1000
+
+var errHostStopped = errors.New("the host has stopped")
+
+// host is one trusted process: a client, a repair agent or the administrator's command.
+// It implements repair.Environment, with a coroutine for each task.
+type host struct {
+	sim   *simulation
+	name  string
+	index int
+	role  pki.Role
+	store *cluster.Store
+
+	clockOffset  time.Duration
+	clockRate    time.Duration // relative to nominalClockRate
+	pausedUntil  time.Duration
+	uplinkFreeAt time.Duration
+	err          error
+
+	agent      *repair.Agent
+	exchanging serverSet // servers with which a map exchange is in progress
+}
+
+func (s *simulation) addHost(role pki.Role, store *cluster.Store) *host {
+	h := &host{
+		sim: s, name: fmt.Sprintf("%v%d", role, len(s.hosts)), index: len(s.hosts), role: role, store: store,
+		clockOffset: time.Second + s.drawUniformDuration(time.Hour),
+		clockRate:   nominalClockRate + drawElement(s.random, -s.clockDrift, 0, s.clockDrift),
+	}
+	s.hosts = append(s.hosts, h)
+	return h
+}
+
+// Now implements repair.Environment.
+func (h *host) Now() time.Duration { return h.clockOffset + h.sim.now*h.clockRate/nominalClockRate }
+
+// Random implements repair.Environment.
+func (h *host) Random() uint64 { return h.sim.random.Uint64() }
+
+// Store implements repair.Environment.
+func (h *host) Store() *cluster.Store { return h.store }
+
+// Err implements repair.Environment.
+func (h *host) Err() error { return h.err }
+
+// scheduleAt calls run once the host's own clock has reached deadline.
+func (h *host) scheduleAt(deadline time.Duration, run func()) {
+	h.sim.scheduleOn(h, (deadline-h.Now())*nominalClockRate/h.clockRate+2, run)
+}
+
+// stop ends the process. Messages that it has sent stay in the network.
+func (h *host) stop() {
+	if h.err != nil {
+		return
+	}
+	h.err = errHostStopped
+	for _, c := range h.sim.coroutines {
+		if c.host == h {
+			c.resume()
+		}
+	}
+}
+
+// coroutine runs one task after another, so that its stack grows only once.
+type coroutine struct {
+	sim   *simulation
+	host  *host // nil while idle
+	task  func()
+	next  func() (struct{}, bool)
+	close func()
+	yield func(struct{}) bool
+}
+
+// Go implements repair.Environment.
+func (h *host) Go(task func()) {
+	s := h.sim
+	s.scheduleOn(h, 0, func() {
+		if len(s.idleCoroutines) == 0 {
+			c := &coroutine{sim: s}
+			c.next, c.close = iter.Pull(c.runTasks)
+			s.coroutines, s.idleCoroutines = append(s.coroutines, c), append(s.idleCoroutines, c)
+		}
+		c := s.idleCoroutines[len(s.idleCoroutines)-1]
+		s.idleCoroutines = s.idleCoroutines[:len(s.idleCoroutines)-1]
+		c.host, c.task = h, task
+		c.resume()
+	})
+}
+
+func (c *coroutine) runTasks(yield func(struct{}) bool) {
+	for c.yield = yield; ; {
+		c.sim.runProtected(c.task)
+		c.host, c.sim.idleCoroutines = nil, append(c.sim.idleCoroutines, c)
+		if !yield(struct{}{}) {
+			return
+		}
+	}
+}
+
+func (c *coroutine) resume() {
+	previous := c.sim.runningCoroutine
+	c.sim.runningCoroutine = c
+	c.next()
+	c.sim.runningCoroutine = previous
+}
+
+// runProtected turns a panic into a violation, so that it is reported with its seed.
+func (s *simulation) runProtected(run func()) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.reportViolation(ViolationPanic, "%v\n%s", cause, debug.Stack())
+		}
+	}()
+	run()
+}
+
+// signal implements repair.Signal.
+type signal struct {
+	host   *host
+	isSet  bool
+	wakeUp func() // nil unless a task waits
+}
+
+// NewSignal implements repair.Environment.
+func (h *host) NewSignal() repair.Signal { return &signal{host: h} }
+
+func (s *signal) Notify() {
+	if !s.isSet && s.wakeUp != nil {
+		s.host.sim.scheduleOn(s.host, 0, s.wakeUp)
+	}
+	s.isSet = true
+}
+
+func (s *signal) Wait(deadline time.Duration) {
+	if h := s.host; !s.isSet && h.err == nil && h.Now() < deadline {
+		waiter, isWaiting := h.sim.runningCoroutine, true
+		s.wakeUp = func() {
+			if isWaiting {
+				waiter.resume()
+			}
+		}
+		if deadline != repair.NoDeadline {
+			h.scheduleAt(deadline, s.wakeUp)
+		}
+		waiter.yield(struct{}{})
+		isWaiting, s.wakeUp = false, nil
+	}
+	s.isSet = false
+}

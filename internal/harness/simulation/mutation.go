@@ -1,0 +1,63 @@
+package simulation
+
+import (
+	"pickett.example/maskstore/internal/quorum"
+	"pickett.example/maskstore/internal/storage"
+)
+
+// Mutation is a deliberate flaw that some seed must expose, or else the simulation is too weak.
+// These alter what the production code is given. Package mutation has those that alter its source.
+type Mutation string
+
+// The empty Mutation changes nothing.
+const (
+	LowerVouch            Mutation = "vouch"
+	LowerExclusion        Mutation = "exclusion"
+	LowerQueryCount       Mutation = "query"
+	LowerWriteQuorum      Mutation = "write-quorum"
+	LowerWriteBackQuorum  Mutation = "write-back-quorum"
+	LowerCatchUpExclusion Mutation = "catch-up-read-sources"
+	SkipWriteBack         Mutation = "skip-write-back"
+	SkipCatchUpWriteBack  Mutation = "skip-catch-up-write-back"
+	SkipSync              Mutation = "skip-fsync"
+	SkipCatchUp           Mutation = "skip-catch-up"
+)
+
+// Mutations lists every Mutation.
+var Mutations = []Mutation{
+	LowerVouch, LowerExclusion, LowerQueryCount, LowerWriteQuorum, LowerWriteBackQuorum,
+	LowerCatchUpExclusion, SkipWriteBack, SkipCatchUpWriteBack, SkipSync, SkipCatchUp,
+}
+
+func (m Mutation) alterThresholds(t quorum.Thresholds, kind operationKind) quorum.Thresholds {
+	switch {
+	case m == LowerVouch && kind == kindRead:
+		t.Vouch--
+	case m == LowerExclusion && kind == kindRead, m == LowerQueryCount && kind == kindWrite, m == LowerCatchUpExclusion && kind == kindCatchUpRead:
+		t.Exclusion--
+	case m == LowerWriteQuorum && kind == kindWrite, m == LowerWriteBackQuorum && kind == kindRead:
+		t.WriteQuorum--
+	case m == SkipWriteBack && kind == kindRead, m == SkipCatchUpWriteBack && kind == kindCatchUpRead:
+		t.WriteQuorum = t.Vouch // a vouched version counts as stable
+	}
+	return t
+}
+
+func (m Mutation) alterDisk(disk storage.FS) storage.FS {
+	if m == SkipSync {
+		return unsyncedFS{disk}
+	}
+	return disk
+}
+
+// unsyncedFS ignores the fsync of the files that existed when the server started, which include its log.
+type unsyncedFS struct{ storage.FS }
+
+func (f unsyncedFS) Open(name string) (storage.File, error) {
+	file, err := f.FS.Open(name)
+	return unsyncedFile{file}, err
+}
+
+type unsyncedFile struct{ storage.File }
+
+func (unsyncedFile) Sync() error { return nil }

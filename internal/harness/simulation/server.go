@@ -1,0 +1,222 @@
+package simulation
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/replica"
+	"pickett.example/maskstore/internal/storage/memfs"
+	"pickett.example/maskstore/internal/wire"
+)
+
+const (
+	// After a write, maintenance runs until maintenancePeriod has passed, which outlasts the retention.
+	maintenancePeriod = 6 * time.Second
+	reopenDelay       = 100 * time.Millisecond
+)
+
+// server drives one production replica, as the server process does.
+type server struct {
+	cluster.Server
+	sim   *simulation
+	index int
+
+	bootstrapMap *cluster.Map
+	disk         *memfs.FS        // nil until the server is provisioned
+	replica      *replica.Replica // nil while the server is down
+	snapshots    []*memfs.FS
+
+	isSyncScheduled        bool
+	isMaintenanceScheduled bool
+	lastWriteAt            time.Duration
+
+	isByzantine  bool // for the whole run, even while it is not lying
+	isLying      bool
+	liar         *byzantine.Liar
+	hasDiskFault bool // the disk may fail, so an error from the replica is no violation
+}
+
+type responderFunc func(*wire.Reply)
+
+func (f responderFunc) Respond(reply *wire.Reply) { f(reply) }
+
+func (s *server) getOptions() replica.Options {
+	return replica.Options{
+		ServerID: s.ID, FS: s.sim.mutation.alterDisk(s.disk),
+		BootstrapMap: s.bootstrapMap, PublicKey: signingKey.Public().(ed25519.PublicKey), Random: s.sim.random.Uint64,
+		SegmentBytes: s.sim.segmentBytes, Retention: s.sim.retention, ScrubInterval: 4 * time.Second,
+	}
+}
+
+// provision gives the server a disk and the latest map, and starts it.
+func (s *server) provision(isNewCluster bool) {
+	s.bootstrapMap, s.disk = s.sim.adminStore.Map(), memfs.New()
+	if isNewCluster {
+		options := s.getOptions()
+		options.FS = s.disk
+		if err := replica.Format(options); err != nil {
+			panic(err)
+		}
+	}
+	s.takeSnapshot()
+	s.start()
+}
+
+func (s *server) isRunning() bool { return s.replica != nil }
+
+func (s *server) start() {
+	if s.isRunning() {
+		return
+	}
+	var err error
+	s.replica, err = replica.Open(s.getOptions())
+	s.sim.tracef("%s starts: %v", s.ID, err)
+	if s.handleError(err); err == nil && s.sim.mutation == SkipCatchUp {
+		s.activate()
+	}
+}
+
+// activate skips the catch-up, which is right only in a new cluster.
+func (s *server) activate() {
+	status := s.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus})
+	control := &wire.ControlRequest{Partitions: s.replica.Map().GetPartitionsOf(s.ID), BootID: status.Control.BootID}
+	s.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindActivate, Control: control})
+}
+
+// crash ends the process without a Close. A power loss also drops a random part of the unsynced data.
+func (s *server) crash(losesPower bool) {
+	s.sim.tracef("%s crashes, power loss: %t", s.ID, losesPower)
+	s.replica, s.isSyncScheduled, s.isMaintenanceScheduled = nil, false, false
+	if losesPower {
+		s.sim.counts[CountPowerLosses]++
+		s.disk.Crash(s.sim.random)
+	} else {
+		s.sim.counts[CountCrashes]++
+		s.disk.Kill()
+	}
+}
+
+// handleError closes and reopens a replica whose storage has failed.
+func (s *server) handleError(err error) {
+	if err == nil {
+		return
+	}
+	if !s.hasDiskFault {
+		s.sim.reportViolation(ViolationFailure, "the storage of %s failed: %v", s.ID, err)
+	}
+	s.sim.tracef("%s has a storage failure: %v", s.ID, err)
+	if s.isRunning() {
+		_ = s.replica.Close() // It repeats err.
+	}
+	s.replica, s.isSyncScheduled, s.isMaintenanceScheduled = nil, false, false
+	if s.sim.drawBool(0.5) {
+		s.disk.EvictCache()
+	}
+	s.sim.schedule(reopenDelay, s.start)
+}
+
+func (s *server) takeSnapshot() { s.snapshots = append(s.snapshots, s.disk.Clone()) }
+
+func (s *server) handleCall(c *call) {
+	switch {
+	case !s.isRunning():
+		if s.sim.drawBool(0.8) {
+			c.fail(errRefused)
+		}
+	case s.isLying:
+		s.sim.adversary.handleCall(c)
+	default:
+		s.execute(c.host.role, c.request, c)
+	}
+}
+
+// execute passes request to the replica, and schedules the work that it leaves.
+func (s *server) execute(role pki.Role, request *wire.Request, responder replica.Responder) {
+	current := s.replica
+	if current == nil {
+		return
+	}
+	current.Handle(s.sim.now, role, request, responder)
+	switch request.Kind {
+	case wire.KindStore, wire.KindCommit:
+		s.lastWriteAt = s.sim.now
+		s.scheduleSync()
+		s.scheduleMaintenance(s.sim.drawUniformDuration(time.Second))
+	case wire.KindActivate:
+		s.sim.counts[CountActivations]++
+		s.sim.counts[CountUndecided] += len(request.Control.Undecided)
+		s.sim.checkAllExclusions()
+	case wire.KindExchange:
+		s.sim.checkAllExclusions()
+	}
+	s.handleError(current.Err())
+}
+
+// scheduleWork calls work after delay, unless the process has ended by then.
+func (s *server) scheduleWork(delay time.Duration, work func(*replica.Replica) error) {
+	current := s.replica
+	s.sim.schedule(delay, func() {
+		if s.replica == current {
+			s.handleError(work(current))
+		}
+	})
+}
+
+func (s *server) scheduleSync() {
+	if s.isSyncScheduled || !s.replica.NeedsSync() {
+		return
+	}
+	s.isSyncScheduled = true
+	s.scheduleWork(s.sim.drawDuration(50*time.Microsecond, s.sim.maxSyncDuration), func(r *replica.Replica) error {
+		s.isSyncScheduled = false
+		return r.Sync(s.sim.now)
+	})
+}
+
+func (s *server) scheduleMaintenance(delay time.Duration) {
+	if s.isMaintenanceScheduled {
+		return
+	}
+	s.isMaintenanceScheduled = true
+	s.scheduleWork(delay, func(r *replica.Replica) error {
+		s.isMaintenanceScheduled = false
+		err := r.Maintain(s.sim.now)
+		if r.NeedsMaintenance() {
+			s.scheduleMaintenance(s.sim.drawDuration(time.Millisecond, time.Second))
+		} else if s.sim.now < s.lastWriteAt+maintenancePeriod {
+			s.scheduleMaintenance(time.Second + s.sim.drawUniformDuration(time.Second))
+		}
+		return err
+	})
+}
+
+// callDirectly executes a request that needs no fsync, under the server's own map and outside the network.
+func (s *server) callDirectly(role pki.Role, request wire.Request) (result *wire.Reply) {
+	request.Map = s.replica.Map().ID()
+	s.replica.Handle(s.sim.now, role, &request, responderFunc(func(reply *wire.Reply) { result = reply.Clone() }))
+	return result
+}
+
+// readState returns false unless the server answers role's requests for the record.
+func (s *server) readState(id wire.RecordID, role pki.Role) (recordState, bool) {
+	if !s.isRunning() {
+		return recordState{}, false
+	}
+	reply := s.callDirectly(role, wire.Request{Kind: wire.KindRead, Record: id})
+	state := recordState{server: s, epoch: s.replica.Map().Epoch, state: reply.State, committed: reply.Committed, pending: reply.Versions}
+	return state, reply.Status == wire.StatusOK
+}
+
+// getPartitionState returns StateIncomplete for a server that is down or whose storage has failed.
+func (s *server) getPartitionState(partition uint32) wire.State {
+	if s.isRunning() {
+		request := wire.Request{Kind: wire.KindSummarize, Control: &wire.ControlRequest{Partitions: []uint32{partition}}}
+		if reply := s.callDirectly(pki.RoleRepair, request); reply.Status == wire.StatusOK {
+			return reply.Control.Summaries[0].State
+		}
+	}
+	return wire.StateIncomplete
+}

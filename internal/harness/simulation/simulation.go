@@ -1,0 +1,215 @@
+// Package simulation runs the production register, replica, storage engine, repair agent and
+// membership change under simulated time, network and disks. A seed determines a run completely.
+//
+// A run has a fault phase, in which the seed selects a few kinds of fault and a workload, and a
+// recovery phase, in which every operation must finish. Safety is checked throughout.
+// docs/guarantees.md states the fault model that the runs stay within.
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/quorum"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// maxEventCount ends a run that makes no progress in simulated time.
+const maxEventCount = 5_000_000
+
+// Options apply to every seed.
+type Options struct {
+	Mutation Mutation
+	// ChecksOnlyResults turns off the check of the servers' states, so that only a wrong result is a violation.
+	ChecksOnlyResults bool
+	// Trace, if set, receives one line for each message, fault and operation.
+	Trace io.Writer
+}
+
+// ViolationKind classifies a Violation.
+type ViolationKind string
+
+// The kinds of violation.
+const (
+	ViolationStaleRead       ViolationKind = "stale read"
+	ViolationForgedRead      ViolationKind = "forged read"
+	ViolationLostWrite       ViolationKind = "lost write"
+	ViolationInflatedCounter ViolationKind = "inflated counter"
+	ViolationExcluded        ViolationKind = "stable version excluded"
+	ViolationFalseAccusation ViolationKind = "false accusation"
+	ViolationNoProgress      ViolationKind = "no progress"
+	ViolationMalformed       ViolationKind = "malformed message"
+	ViolationFailure         ViolationKind = "unexpected error"
+	ViolationPanic           ViolationKind = "panic"
+)
+
+// IsWrongAnswer reports whether a client got, or could have got, an answer that breaks a promise.
+func (k ViolationKind) IsWrongAnswer() bool {
+	return slices.Contains([]ViolationKind{ViolationStaleRead, ViolationForgedRead, ViolationLostWrite, ViolationInflatedCounter, ViolationExcluded}, k)
+}
+
+// Violation is the first broken promise of a run.
+type Violation struct {
+	Seed        uint64        `json:"seed"`
+	Kind        ViolationKind `json:"kind"`
+	At          time.Duration `json:"simulated_nanoseconds"`
+	Description string        `json:"description"`
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("seed %d: %s at %v: %s", v.Seed, v.Kind, v.At.Round(time.Microsecond), v.Description)
+}
+
+// Result is the outcome of one seed.
+type Result struct {
+	Violation   *Violation // nil if the run passed
+	Counts      Counts
+	Fingerprint uint64 // a hash of every reply, in order
+}
+
+// simulation is the state of one run.
+type simulation struct {
+	scheduler
+	settings
+	seed              uint64
+	mutation          Mutation
+	checksOnlyResults bool
+	trace             io.Writer
+
+	initialMap  *cluster.Map
+	thresholds  quorum.Thresholds
+	servers     []*server
+	serversByID map[string]*server
+	hosts       []*host
+	agents      []*host
+	adminStore  *cluster.Store // has the latest map
+	records     []*record
+	adversary   adversary
+
+	rules []*linkRule
+	// interceptMessage sees each message before the rules do.
+	interceptMessage func(message)
+	frameBuffer      []byte
+
+	coroutines       []*coroutine
+	idleCoroutines   []*coroutine
+	runningCoroutine *coroutine
+
+	counts      Counts
+	fingerprint *xxh3.Hasher
+	violation   *Violation
+}
+
+// settings are the properties of a run's environment that are not faults with a start and an end.
+type settings struct {
+	network            networkProfile
+	clockDrift         time.Duration // relative to nominalClockRate
+	hasFrozenWallClock bool
+	hasRandomPlans     bool
+	maxSyncDuration    time.Duration
+	segmentBytes       int
+	retention          time.Duration
+}
+
+// Run executes one seed.
+func Run(seed uint64, options Options) Result {
+	s := newSimulation(seed, options)
+	s.runProtected(func() {
+		run := s.drawRun()
+		run.injectFaults()
+		run.checkLiveness()
+	})
+	s.close()
+	s.counts[CountEvents] = s.eventCount
+	s.counts[CountSimulatedSeconds] = int(s.now.Round(time.Second) / time.Second)
+	return Result{Violation: s.violation, Counts: s.counts, Fingerprint: s.fingerprint.Sum64()}
+}
+
+func newSimulation(seed uint64, options Options) *simulation {
+	s := &simulation{
+		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, seed*0x9e3779b97f4a7c15))},
+		settings:  settings{maxSyncDuration: time.Millisecond, segmentBytes: 2048},
+		seed:      seed, mutation: options.Mutation, checksOnlyResults: options.ChecksOnlyResults, trace: options.Trace,
+		serversByID: map[string]*server{}, counts: Counts{}, fingerprint: xxh3.New(),
+	}
+	s.adversary = adversary{sim: s, period: time.Hour, isColluding: true}
+	s.adversary.random = rand.New(&s.adversary.source)
+	return s
+}
+
+// close ends every task, so that no coroutine outlives the run.
+func (s *simulation) close() {
+	for _, h := range s.hosts {
+		h.stop()
+	}
+	for _, c := range s.coroutines {
+		c.close()
+	}
+}
+
+func (s *simulation) runFor(duration time.Duration) {
+	for deadline := s.now + duration; s.violation == nil && s.runNextEvent(deadline); {
+		if s.eventCount > maxEventCount {
+			s.reportViolation(ViolationNoProgress, "the run exceeds %d events", maxEventCount)
+		}
+	}
+}
+
+// runUntil reports whether isDone, which it polls, became true within timeout.
+func (s *simulation) runUntil(timeout time.Duration, isDone func() bool) bool {
+	const pollInterval = 100 * time.Millisecond
+	for deadline := s.now + timeout; s.violation == nil; s.runFor(pollInterval) {
+		if isDone() {
+			return true
+		}
+		if s.now >= deadline {
+			break
+		}
+	}
+	return false
+}
+
+func (s *simulation) reportViolation(kind ViolationKind, format string, arguments ...any) {
+	if s.violation == nil {
+		s.violation = &Violation{Seed: s.seed, Kind: kind, At: s.now, Description: fmt.Sprintf(format, arguments...)}
+	}
+}
+
+func (s *simulation) tracef(format string, arguments ...any) {
+	if s.trace != nil {
+		fmt.Fprintf(s.trace, "%10.6f %s\n", s.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (s *simulation) traceMessage(m message) {
+	if s.trace == nil {
+		return
+	}
+	request, reply := m.request, m.reply
+	switch {
+	case reply == nil:
+		s.tracef("  %s -> %s %v epoch=%d record=%x version=%v %v %s", m.host.name, m.server.ID,
+			request.Kind, request.Map.Epoch, request.Record[:1], request.Version, request.Versions, formatControlRequest(request.Control))
+	case reply.Control != nil:
+		control := *reply.Control
+		control.SignedMap = nil
+		s.tracef("  %s <- %s %v %v %v epoch=%d %v", m.host.name, m.server.ID, reply.Kind, reply.Status, reply.State, reply.Map.Epoch, control)
+	default:
+		s.tracef("  %s <- %s %v %v %v record=%x counter=%d committed=%v %v value=%v", m.host.name, m.server.ID,
+			reply.Kind, reply.Status, reply.State, request.Record[:1], reply.Counter, reply.Committed, reply.Versions, reply.ValueVersion)
+	}
+}
+
+func formatControlRequest(control *wire.ControlRequest) string {
+	if control == nil {
+		return ""
+	}
+	return fmt.Sprintf("map=%t partitions=%v boot=%d undecided=%v decided=%v",
+		len(control.SignedMap) > 0, control.Partitions, control.BootID, control.Undecided, control.Decided)
+}

@@ -1,0 +1,76 @@
+package simulation
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"testing"
+)
+
+const (
+	testSeedCount     = 2000
+	mutationSeedCount = 5000
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(GCPercent)
+	os.Exit(m.Run())
+}
+
+func TestSeedsKeepThePromises(t *testing.T) {
+	summary := Campaign{SeedCount: testSeedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxViolationCount: 3}.Run(t.Context())
+	for _, violation := range summary.Violations {
+		t.Errorf("%v\nto see the run: maskstore-harness simulate --first-seed %d --seeds 1 --trace", violation, violation.Seed)
+	}
+	for _, name := range []string{
+		CountReads, CountWrites, CountImports, CountAbandoned, CountCrashes, CountPowerLosses, CountWipes, CountRollbacks,
+		CountCorruptions, CountDiskErrors, CountPauses, CountAgentCrashes, CountLinkFaults, CountActivations, CountUndecided,
+		CountSuspects, CountEpochs, CountLiveWithQuorum, CountLiveWithAll,
+	} {
+		if summary.Counts[name] == 0 {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+	if liveCount := summary.Counts[CountLiveWithQuorum]; liveCount < int(summary.SeedCount)*3/4 {
+		t.Errorf("%d of %d seeds required progress with q servers, expected three quarters", liveCount, summary.SeedCount)
+	}
+}
+
+func TestASeedDeterminesItsRun(t *testing.T) {
+	fingerprints := map[uint64]bool{}
+	const seedCount = 100
+	for seed := range uint64(seedCount) {
+		var firstTrace, secondTrace strings.Builder
+		first, second, untraced := Run(seed, Options{Trace: &firstTrace}), Run(seed, Options{Trace: &secondTrace}), Run(seed, Options{})
+		if firstTrace.String() != secondTrace.String() || first.Fingerprint != second.Fingerprint || first.Fingerprint != untraced.Fingerprint {
+			t.Errorf("the runs of seed %d differ", seed)
+		}
+		fingerprints[first.Fingerprint] = true
+	}
+	if len(fingerprints) != seedCount {
+		t.Errorf("%d seeds gave %d distinct runs", seedCount, len(fingerprints))
+	}
+}
+
+func TestEveryMutationIsCaught(t *testing.T) {
+	for _, mutation := range Mutations {
+		t.Run(string(mutation), func(t *testing.T) {
+			summary := Campaign{
+				Options: Options{Mutation: mutation}, SeedCount: mutationSeedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxViolationCount: 1,
+			}.Run(t.Context())
+			if len(summary.Violations) == 0 {
+				t.Fatalf("%d seeds passed", summary.SeedCount)
+			}
+			if violation := summary.Violations[0]; !violation.Kind.IsWrongAnswer() {
+				t.Errorf("expected a safety violation, got %v", violation)
+			}
+		})
+	}
+}
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(0); b.Loop(); seed++ {
+		Run(seed, Options{})
+	}
+}

@@ -1,0 +1,163 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/register"
+	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/wire"
+)
+
+// run is a random workload and fault schedule on a simulation.
+//
+// Each seed enables only a few features (swarm testing). With all of them in every
+// run, one fault would mostly undo the rare state that another has prepared.
+type run struct {
+	*simulation
+	duration     time.Duration // of the fault phase
+	agentOptions repair.Options
+	clients      []*host
+	operations   []*execution // the clients'
+	// isFaulty is false once the fault phase has ended, which cancels the faults that are still scheduled.
+	isFaulty bool
+
+	// oldDisks are the correct servers that may have run on an old copy of their disk.
+	oldDisks serverSet
+	// lostDisks are the correct servers whose disk was wiped or corrupted.
+	lostDisks        serverSet
+	maxLostDiskCount int
+
+	change *membershipChange // nil if the run has none
+}
+
+func (s *simulation) drawRun() *run {
+	r := &run{simulation: s, duration: s.drawDuration(200*time.Millisecond, 12*time.Second), isFaulty: true}
+	s.settings = s.drawSettings()
+	s.createCluster(s.drawTopology(), drawElement(s.random, 1, 1, 1, 2, 3))
+	s.drawAdversary()
+	r.maxLostDiskCount = s.thresholds.GroupSize - s.thresholds.WriteQuorum
+	if s.drawBool(0.1) {
+		r.maxLostDiskCount = len(s.servers)
+	}
+	r.agentOptions = repair.Options{
+		PollInterval:        drawElement(s.random, 200*time.Millisecond, time.Second, time.Second, 2*time.Second),
+		AntiEntropyInterval: drawElement(s.random, 500*time.Millisecond, 3*time.Second, 10*time.Second, 10*time.Second),
+		PageSize:            drawElement(s.random, 1, 2, 0),
+	}
+	for range drawElement(s.random, 1, 1, 2) {
+		s.startAgent(r.agentOptions)
+	}
+	s.counts[fmt.Sprintf("seeds: b=%d n=%d", s.thresholds.Faults, s.thresholds.GroupSize)]++
+	s.tracef("%+v %+v %+v, faults for %v", s.thresholds, s.settings, r.agentOptions, r.duration)
+	return r
+}
+
+func (s *simulation) drawTopology() topology {
+	t := topology{faults: drawElement(s.random, 1, 1, 1, 1, 2, 2, 2, 3), partitionCount: drawElement(s.random, 1, 1, 2)}
+	t.groupSize = 4*t.faults + 1 + drawElement(s.random, 0, 0, 0, 0, 1, 2)
+	t.serverCount = t.groupSize + drawElement(s.random, 0, 0, 0, 1)
+	return t
+}
+
+func (s *simulation) drawSettings() settings {
+	return settings{
+		network: networkProfile{
+			lossRate:        drawElement(s.random, 0, 0, 0, 0.01, 0.1),
+			duplicationRate: drawElement(s.random, 0, 0, 0.05),
+			delayRate:       drawElement(s.random, 0, 0.02, 0.2, 0.4),
+			maxDelay:        s.drawDuration(10*time.Millisecond, 4*time.Second),
+			timePerByte:     drawElement(s.random, 0, 0, 10*time.Microsecond),
+			hasFastLiars:    s.drawBool(0.7),
+		},
+		clockDrift:         drawElement[time.Duration](s.random, 0, 40),
+		hasFrozenWallClock: s.drawBool(0.3),
+		hasRandomPlans:     s.drawBool(0.8),
+		maxSyncDuration:    drawElement(s.random, time.Millisecond, time.Millisecond, 100*time.Millisecond, 3*time.Second),
+		segmentBytes:       drawElement(s.random, 256, 512, 2048),
+		retention:          drawElement(s.random, time.Millisecond, 0, 0),
+	}
+}
+
+// drawAdversary makes up to b servers Byzantine, mostly members of the first record's group.
+func (s *simulation) drawAdversary() {
+	a := &s.adversary
+	enabled := drawSample(s.random, strategies, drawElement(s.random, 1, 2, 3, len(strategies)))
+	if s.drawBool(0.4) {
+		enabled = append(enabled[1:], imitateOldest, imitateOldest)
+	}
+	a.selectStrategy = func(*call) strategy { return drawElement(a.random, enabled...) }
+	a.behaviors = drawSample(s.random, byzantine.Behaviors, drawElement(s.random, 1, 3))
+	a.period, a.isColluding = s.drawDuration(time.Millisecond, 10*time.Second), s.drawBool(0.9)
+
+	liarCount, candidates := s.thresholds.Faults, s.getMembers(s.initialMap, s.records[0].id)
+	if s.drawBool(0.15) {
+		liarCount = s.random.IntN(liarCount)
+	}
+	if s.drawBool(0.1) {
+		candidates = s.servers
+	}
+	for _, server := range drawSample(s.random, candidates, liarCount) {
+		s.makeByzantine(server)
+		s.tracef("%s is Byzantine: %v %v", server.ID, enabled, a.behaviors)
+	}
+}
+
+// workload is the mix of operations that every client of a run draws from.
+type workload struct {
+	writeRate      float64
+	importRate     float64 // of writes
+	largeValueRate float64
+	crashRate      float64
+	burstRate      float64 // of operations that follow the last one at once
+	meanThinkTime  time.Duration
+}
+
+func (r *run) startClients() {
+	clientCount, operationCount := 2+r.random.IntN(4), drawElement(r.random, 2, 4, 8, 12)
+	w := workload{
+		writeRate:      drawElement(r.random, 0.2, 0.5, 0.8),
+		importRate:     drawElement(r.random, 0, 0, 0, 0.5),
+		largeValueRate: drawElement(r.random, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0.2),
+		crashRate:      drawElement(r.random, 0, 0.1, 0.4),
+		burstRate:      drawElement(r.random, 0, 0.5, 0.9),
+		meanThinkTime:  r.duration / time.Duration(operationCount),
+	}
+	for range clientCount {
+		client := r.addClient()
+		r.clients = append(r.clients, client)
+		r.scheduleOperation(client, w, operationCount)
+	}
+}
+
+func (r *run) scheduleOperation(client *host, w workload, remainingCount int) {
+	thinkTime := r.drawUniformDuration(2 * w.meanThinkTime)
+	if r.drawBool(w.burstRate) {
+		thinkTime = r.drawUniformDuration(time.Millisecond)
+	}
+	r.scheduleOn(client, thinkTime, func() {
+		if !r.isFaulty || remainingCount == 0 {
+			return
+		}
+		e := r.drawOperation(client, w)
+		if r.drawBool(w.crashRate) {
+			e.crashAfter = 1 + r.random.IntN(3*r.thresholds.GroupSize)
+		}
+		e.onDone = func() { r.scheduleOperation(client, w, remainingCount-1) }
+		r.operations = append(r.operations, e)
+		e.start(drawElement(r.random, 0, 0, 300*time.Millisecond, 10*time.Second))
+	})
+}
+
+func (r *run) drawOperation(client *host, w workload) *execution {
+	record := drawElement(r.random, r.records...)
+	if !r.drawBool(w.writeRate) {
+		return client.newRead(record, register.ReadOptions{Audit: r.drawBool(0.05)})
+	}
+	valueBytes := 0
+	if r.drawBool(w.largeValueRate) {
+		valueBytes = wire.MaxSmallValueBytes + 1
+	}
+	return client.newWrite(record, valueBytes, r.drawBool(w.importRate))
+}
