@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"reflect"
-	"testing"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
@@ -19,10 +18,18 @@ const (
 	testPartitionCount = 4
 )
 
+// testingT is what testing.TB and rapid.T share.
+type testingT interface {
+	Helper()
+	Cleanup(func())
+	Fatal(...any)
+	Fatalf(string, ...any)
+}
+
 var signingKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 // signMap returns a map with groups of 5. The lists name servers by number, and each server is its own site.
-func signMap(t testing.TB, epoch uint64, servers, previousServers []int) *cluster.Map {
+func signMap(t testingT, epoch uint64, servers, previousServers []int) *cluster.Map {
 	t.Helper()
 	buildServers := func(numbers []int) (result []cluster.Server) {
 		for _, number := range numbers {
@@ -41,14 +48,14 @@ func signMap(t testing.TB, epoch uint64, servers, previousServers []int) *cluste
 
 var withServer, withoutServer = []int{0, 1, 2, 3, 4}, []int{1, 2, 3, 4, 5}
 
-func requireNoError(t testing.TB, err error) {
+func requireNoError(t testingT, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func requireEqual[T any](t testing.TB, name string, actual, expected T) {
+func requireEqual[T any](t testingT, name string, actual, expected T) {
 	t.Helper()
 	if !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("%s is %v, expected %v", name, actual, expected)
@@ -86,12 +93,12 @@ func newWriteWithValue(recordNumber int, counter uint64, value []byte) write {
 // fixture drives one replica.
 type fixture struct {
 	*Replica
-	t       testing.TB
+	t       testingT
 	options Options
 	now     time.Duration
 }
 
-func newOptions(t testing.TB) Options {
+func newOptions(t testingT) Options {
 	return Options{
 		ServerID: testServerID, FS: memfs.New(), SegmentBytes: 1024, BootstrapMap: signMap(t, 1, withServer, nil),
 		PublicKey: signingKey.Public().(ed25519.PublicKey),
@@ -99,7 +106,7 @@ func newOptions(t testing.TB) Options {
 }
 
 // startFixture formats and opens a replica, and activates its partitions.
-func startFixture(t testing.TB, options Options) *fixture {
+func startFixture(t testingT, options Options) *fixture {
 	t.Helper()
 	requireNoError(t, Format(options))
 	f := openFixture(t, options)
@@ -107,7 +114,7 @@ func startFixture(t testing.TB, options Options) *fixture {
 	return f
 }
 
-func openFixture(t testing.TB, options Options) *fixture {
+func openFixture(t testingT, options Options) *fixture {
 	t.Helper()
 	r, err := Open(options)
 	requireNoError(t, err)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -72,15 +73,6 @@ func (r *Replica) parseMap(signed []byte) (*cluster.Map, error) {
 	return parsed, r.options.BootstrapMap.CheckSuccessor(parsed)
 }
 
-// getMembership reports, for each partition, whether this server is in its group under clusterMap.
-func (r *Replica) getMembership(clusterMap *cluster.Map) []bool {
-	membership := make([]bool, len(r.partitions))
-	for _, index := range clusterMap.GetPartitionsOf(r.options.ServerID) {
-		membership[index] = true
-	}
-	return membership
-}
-
 // installMap makes next the current map if it is newer. Every partition stays locked until next is
 // durable, so no request sees the new map early, and none completes under the old map afterwards.
 func (r *Replica) installMap(next *cluster.Map) error {
@@ -90,15 +82,15 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	if next.Epoch <= current.Epoch {
 		return nil
 	}
-	membership := r.getMembership(next)
+	members := next.GetPartitionsOf(r.options.ServerID)
 	// In an epoch that it never saw, the server may have been outside any of its groups.
 	skipsEpoch := next.Epoch > current.Epoch+1
 	entersRecovery := false
 	var deleted []*partition
+	r.lockPartitions()
 	for index := range r.partitions {
 		p := &r.partitions[index]
-		p.mutex.Lock()
-		if isMember := membership[index]; isMember != p.isMember || skipsEpoch {
+		if _, isMember := slices.BinarySearch(members, uint32(index)); isMember != p.isMember || skipsEpoch {
 			p.isMember, p.state, p.undecided = isMember, wire.StateIncomplete, nil
 			entersRecovery = entersRecovery || isMember
 		}
@@ -112,11 +104,10 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	}
 	err := r.saveMetadata(next, r.Revocations())
 	if err == nil {
+		r.members.Store(&members)
 		r.clusterMap.Store(next)
 	}
-	for index := range r.partitions {
-		r.partitions[index].mutex.Unlock()
-	}
+	r.unlockPartitions()
 	if err != nil {
 		return err
 	}

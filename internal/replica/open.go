@@ -86,10 +86,15 @@ func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
 	if err := r.loadSignedState(stored); err != nil {
 		return err
 	}
-	for index, isMember := range r.getMembership(r.Map()) {
+	for index := range r.partitions {
+		r.partitions[index].state = wire.StateIncomplete
+	}
+	members := r.Map().GetPartitionsOf(r.options.ServerID)
+	r.members.Store(&members)
+	for _, index := range members {
 		p := &r.partitions[index]
-		p.isMember, p.state = isMember, wire.StateIncomplete
-		if isMember && (isNewCluster || stored.isComplete(index)) {
+		p.isMember = true
+		if isNewCluster || stored.isComplete(int(index)) {
 			p.state = wire.StateRecovering
 		}
 	}

@@ -151,7 +151,7 @@ func (r *Replica) handleStatus(reply *wire.Reply) wire.Status {
 // Status counts the partitions, records and undecided records of the server's current groups.
 func (r *Replica) Status() wire.ServerStatus {
 	status := wire.ServerStatus{StorageFailed: r.Err() != nil}
-	for index := range r.partitions {
+	for _, index := range *r.members.Load() {
 		r.partitions[index].addToStatus(&status)
 	}
 	status.Undecided = status.Undecided[:min(len(status.Undecided), wire.MaxListEntryCount)]
@@ -161,9 +161,6 @@ func (r *Replica) Status() wire.ServerStatus {
 func (p *partition) addToStatus(status *wire.ServerStatus) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.isMember {
-		return
-	}
 	switch p.state {
 	case wire.StateActive:
 		status.ActiveCount++

@@ -78,6 +78,7 @@ type Replica struct {
 	// controlMutex serializes changes to the fields below, to partition states and to the metadata.
 	controlMutex sync.Mutex
 	clusterMap   atomic.Pointer[cluster.Map] // changes only while every partition is locked
+	members      atomic.Pointer[[]uint32]    // the partitions with isMember
 	revocations  atomic.Pointer[cluster.Revocations]
 	bootID       atomic.Uint64
 	deletedAt    map[uint32]uint64 // see metadata.DeletedAt
@@ -182,6 +183,18 @@ func (r *Replica) getPartition(record wire.RecordID) *partition {
 	return &r.partitions[r.Map().GetPartition(record)]
 }
 
+func (r *Replica) lockPartitions() {
+	for index := range r.partitions {
+		r.partitions[index].mutex.Lock()
+	}
+}
+
+func (r *Replica) unlockPartitions() {
+	for index := range r.partitions {
+		r.partitions[index].mutex.Unlock()
+	}
+}
+
 // Map returns the current cluster map.
 func (r *Replica) Map() *cluster.Map { return r.clusterMap.Load() }
 
@@ -215,7 +228,9 @@ func (r *Replica) Close() error {
 		return nil
 	}
 	r.failure.Store(&ErrClosed)
-	r.Status()    // locks each partition, so every admitted Store has added its waiter afterwards
+	// Every admitted Store has added its waiter once its partition has been locked.
+	r.lockPartitions()
+	r.unlockPartitions()
 	_ = r.Sync(0) // returns ErrClosed
 	r.controlMutex.Lock()
 	defer r.controlMutex.Unlock()

@@ -105,7 +105,7 @@ func (l *Log) rotateHead() error {
 	}
 	previous.isSealed = true // the next manifest records its length
 	previous.writeIndexFile(l.fileSystem, index)
-	return nil
+	return l.recordFailure(previous.file.Truncate(int64(previous.length.Load())))
 }
 
 func (l *Log) drainSegment(s *segment) ([]Entry, error) {
