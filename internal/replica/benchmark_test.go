@@ -85,6 +85,7 @@ func BenchmarkWrite(b *testing.B) {
 	for b.Loop() {
 		c.writeRecord(random.IntN(*benchmarkRecordCount))
 	}
+	requireNoError(b, c.Sync(c.now))
 }
 
 func BenchmarkRestart(b *testing.B) {

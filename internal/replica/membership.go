@@ -83,16 +83,20 @@ func (r *Replica) installMap(next *cluster.Map) error {
 		return nil
 	}
 	members := next.GetPartitionsOf(r.options.ServerID)
-	// In an epoch that it never saw, the server may have been outside any of its groups.
+	// In an epoch that it never saw, the server may have been outside one of its groups.
+	uninterrupted := next.GetUninterruptedPartitions(r.options.ServerID, current.Epoch)
 	skipsEpoch := next.Epoch > current.Epoch+1
 	entersRecovery := false
 	var deleted []*partition
 	r.lockPartitions()
 	for index := range r.partitions {
 		p := &r.partitions[index]
-		if _, isMember := slices.BinarySearch(members, uint32(index)); isMember != p.isMember || skipsEpoch {
-			p.isMember, p.state, p.undecided = isMember, wire.StateIncomplete, nil
-			entersRecovery = entersRecovery || isMember
+		if _, isUninterrupted := slices.BinarySearch(uninterrupted, uint32(index)); !p.isMember || !isUninterrupted {
+			_, p.isMember = slices.BinarySearch(members, uint32(index))
+			p.state, p.undecided = wire.StateIncomplete, nil
+			entersRecovery = entersRecovery || p.isMember
+		} else if skipsEpoch {
+			p.state, entersRecovery = max(p.state, wire.StateRecovering), true
 		}
 		if !p.isMember && len(next.PreviousServers) == 0 && len(p.committed)+len(p.pending) > 0 {
 			r.deletedAt[uint32(index)] = next.Epoch

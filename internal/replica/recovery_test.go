@@ -109,14 +109,33 @@ func TestExchangePersistsAndNeverGoesBack(t *testing.T) {
 	requireEqual(t, "status for another cluster's map", f.send(pki.RoleAdmin, request).reply.Status, wire.StatusInvalid)
 }
 
-func TestSkippedEpochMakesPartitionsIncomplete(t *testing.T) {
-	f := startFixture(t, newOptions(t))
-	bootID := f.getBootID()
-	if f.sendMap(signMap(t, 3, withServer, withoutServer)).Control.BootID == bootID {
-		t.Fatal("the boot ID did not change")
+func TestSkippedEpoch(t *testing.T) {
+	for name, test := range map[string]struct {
+		skippedServers []int
+		hasHistory     bool
+		expected       wire.State
+	}{
+		"stayed a member":   {[]int{0, 1, 2, 3, 5}, true, wire.StateRecovering},
+		"left and rejoined": {withoutServer, true, wire.StateIncomplete},
+		"cannot tell":       {withServer, false, wire.StateIncomplete},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, newOptions(t))
+			bootID := f.getBootID()
+			skipped, err := cluster.SignMap(f.Map().NewSuccessor(signMap(t, 1, test.skippedServers, nil).Servers, nil), signingKey)
+			requireNoError(t, err)
+			spec := skipped.NewSuccessor(f.Map().Servers, nil)
+			if !test.hasHistory {
+				spec.History = nil
+			}
+			next, err := cluster.SignMap(spec, signingKey)
+			requireNoError(t, err)
+			requireEqual(t, "the boot ID is unchanged", f.sendMap(next).Control.BootID == bootID, false)
+			f.requireAllStates(test.expected)
+			f.reopen()
+			f.requireAllStates(test.expected)
+		})
 	}
-	f.reopen()
-	f.requireAllStates(wire.StateIncomplete)
 }
 
 func TestNewMemberKeepsDataCopiedAhead(t *testing.T) {
