@@ -53,7 +53,7 @@ func TestBothSystemsRun(t *testing.T) {
 	if err := command.ExecuteContext(t.Context()); err != nil {
 		t.Fatalf("%v\n%s", err, &output)
 	}
-	if text := output.String(); strings.Count(text, "; ratio ") != 2 || strings.Contains(text, ": 0 operations checked") {
-		t.Errorf("output = %s, expected two ratios and checked operations for both systems", text)
+	if text := output.String(); strings.Count(text, "; ratio ") != 2 || strings.Count(text, "1 of 1 histories linearizable") != 2 {
+		t.Errorf("output = %s, expected two ratios and a linearizable history for both systems", text)
 	}
 }

@@ -60,20 +60,32 @@ func printSummary(output io.Writer, caseNames []string, results []runResult) err
 			fmt.Fprintf(output, "%s, %s:%s\n", caseName, m.name, m.formatComparison(caseName, results))
 		}
 	}
-	checkedCounts, failureCounts, problemCount := map[string]int{}, map[string]int{}, 0
-	for _, result := range results {
-		checkedCounts[result.system] += result.report.Check.OperationCount
-		failureCounts[result.system] += result.report.TotalFailureCount
-		problemCount += min(len(result.report.Problems), 1)
-	}
-	for _, system := range []string{maskstoreSystem, etcdSystem} {
-		fmt.Fprintf(output, "%s: %d operations checked, %d failed\n", system, checkedCounts[system], failureCounts[system])
-	}
+	problemCount := printTotals(output, maskstoreSystem, results) + printTotals(output, etcdSystem, results)
 	if problemCount > 0 {
 		return fmt.Errorf("%d of %d runs had problems, listed with each run", problemCount, len(results))
 	}
-	_, err := fmt.Fprintln(output, "every history is linearizable")
-	return err
+	return nil
+}
+
+// printTotals prints the checks of one system's runs, and returns how many runs had a problem.
+func printTotals(output io.Writer, system string, results []runResult) (problemCount int) {
+	var runCount, linearizableCount, checkedCount, failureCount int
+	for _, result := range results {
+		if result.system != system {
+			continue
+		}
+		runCount++
+		if result.report.Check.IsLinearizable() {
+			linearizableCount++
+		}
+		checkedCount += result.report.Check.OperationCount
+		failureCount += result.report.TotalFailureCount
+		problemCount += min(len(result.report.Problems), 1)
+	}
+	if runCount > 0 {
+		fmt.Fprintf(output, "%s: %d of %d histories linearizable, %d operations checked, %d failed\n", system, linearizableCount, runCount, checkedCount, failureCount)
+	}
+	return problemCount
 }
 
 func (m metric) formatComparison(caseName string, results []runResult) string {
