@@ -113,7 +113,7 @@ func (c *connection) failLocked(err error) error {
 	return err
 }
 
-// newTLSConfig returns a copy of config that negotiates the wire format and fills every TLS record.
+// newTLSConfig returns a copy of config that negotiates the wire format and does not split records further.
 func newTLSConfig(config *tls.Config) *tls.Config {
 	config = config.Clone()
 	config.NextProtos = []string{wire.Protocol}

@@ -155,12 +155,13 @@ func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
 		default:
 			l.counters.fullHandshakeCount.Add(1)
 		}
-		// The handshake has grown this goroutine's stack, so a new one waits for requests.
-		l.goroutines.Go(func() { l.serveConnection(a) })
+		l.addConnection(a)
+		a.start()
+		l.goroutines.Go(func() { l.removeConnection(a, a.read()) })
 	})
 }
 
-func (l *Listener) serveConnection(a *acceptedConnection) {
+func (l *Listener) addConnection(a *acceptedConnection) {
 	a.lastReadAt.Store(int64(clock.Now()))
 	l.evictAbove(l.options.MaxConnectionCount - 1)
 	l.mutex.Lock()
@@ -169,8 +170,10 @@ func (l *Listener) serveConnection(a *acceptedConnection) {
 		a.Close()
 	}
 	l.mutex.Unlock()
+}
 
-	if err := a.run(); errors.Is(err, wire.ErrMalformed) {
+func (l *Listener) removeConnection(a *acceptedConnection, err error) {
+	if errors.Is(err, wire.ErrMalformed) {
 		l.counters.malformedCount.Add(1)
 		l.warn("closed a connection that sent a malformed frame", "client", a.identity.ID, "error", err)
 	}

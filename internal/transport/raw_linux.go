@@ -62,9 +62,11 @@ func (r *rawSocket) tryWrite(data []byte) (int, error) {
 // read passes input to c until an error occurs. It stays inside one RawConn.Read call, because
 // each call resets the poller's readiness flag and would need a system call that fails with EAGAIN.
 func (r *rawSocket) read(c *connection) error {
+	workers.addConnections(1)
+	defer workers.addConnections(-1)
 	var err error
 	waitErr := r.conn.Read(func(descriptor uintptr) (isDone bool) {
-		err = readAvailable(descriptor, c)
+		err = workers.readAvailable(descriptor, c)
 		return err != nil
 	})
 	if err != nil {

@@ -11,20 +11,24 @@ import (
 // idleReadBytes is the buffer that a connection without a rawSocket holds while it waits for input.
 const idleReadBytes = 2560
 
-// run starts writing after a handshake, dispatches frames until the connection fails, and returns the reason.
-func (c *connection) run() error {
-	// The handshake may have read beyond its last record. Replies to those frames share a packet with its last flight.
+// start dispatches the frames that the handshake has read, and writes its last flight together with the queued frames.
+func (c *connection) start() {
 	buffers := getReadBuffers()
+	defer putReadBuffers(buffers)
 	c.startWriting()
-	err := c.processInput(nil, buffers)
-	putReadBuffers(buffers)
-	c.flush()
-	if err == nil && c.raw != nil {
-		err = c.raw.read(c)
-	} else if err == nil {
-		err = c.readBlocking()
+	if err := c.processInput(c.socket.input, buffers); err != nil {
+		_ = c.fail(err)
 	}
-	return c.fail(err)
+	c.flush()
+}
+
+// read dispatches frames until the connection fails, and returns the reason.
+// It should run on a new goroutine, because the handshake has grown its own stack.
+func (c *connection) read() error {
+	if c.raw != nil {
+		return c.fail(c.raw.read(c))
+	}
+	return c.fail(c.readBlocking())
 }
 
 // readBlocking reads with net.Conn.Read. It uses the large buffer only after a read has filled the small one.
@@ -83,6 +87,10 @@ func (c *connection) decrypt(destination []byte) (totalBytes int, err error) {
 		var byteCount int
 		byteCount, err = c.tlsConn.Read(destination[totalBytes:])
 		totalBytes += byteCount
+		if err == nil && totalBytes < len(destination) && len(c.socket.input) == 0 {
+			// tlsConn holds no further record, and asking it for one would allocate.
+			err = errWouldBlock
+		}
 	}
 	return totalBytes, err
 }

@@ -65,8 +65,8 @@ func (s *session) connect(ctx context.Context, dialDelay time.Duration) {
 		return
 	}
 	s.markConnected(dialDuration)
-	// The handshake has grown this goroutine's stack, so a new one waits for replies.
-	s.peer.goroutines.Go(func() { s.finish(s.run()) })
+	s.start()
+	s.peer.goroutines.Go(func() { s.finish(s.read()) })
 }
 
 func (s *session) markConnected(dialDuration time.Duration) {

@@ -8,9 +8,13 @@ import (
 	"time"
 )
 
-// maxOutputBytes bounds the ciphertext in a socket. Frames are encrypted one chunk at a time,
-// so only the responses to a flood of TLS KeyUpdate messages can reach it.
-const maxOutputBytes = 4 * writeChunkBytes
+const (
+	recordHeaderBytes  = 5
+	handshakeReadBytes = 1024
+	// maxOutputBytes bounds the ciphertext in a socket. Frames are encrypted one chunk at a time,
+	// so only the responses to a flood of TLS KeyUpdate messages can reach it.
+	maxOutputBytes = 4 * writeChunkBytes
+)
 
 // wouldBlockError is temporary, so tls.Conn keeps a partial record and stays usable.
 type wouldBlockError struct{}
@@ -29,26 +33,51 @@ type socket struct {
 	// Owned by the reading goroutine.
 	handshakeReader io.Reader // nil after the handshake
 	input           []byte
+	headerBytes     int    // of the current record, already returned by Read
+	remainingBytes  uint16 // of the current record's body, once its header is complete
 
 	// The reading goroutine also writes, for alerts and KeyUpdate responses.
 	outputMutex sync.Mutex
 	output      *writeBuffer
 }
 
-func (s *socket) Read(destination []byte) (int, error) {
-	if s.handshakeReader != nil {
-		// The last flight is not followed by a Read, so it shares a packet with the first frames.
-		if err := s.writeOutput(); err != nil {
+// Read returns at most the rest of one TLS record. tls.Conn doubles its input buffer, and never
+// shrinks it, if it holds the start of a further record.
+func (s *socket) Read(destination []byte) (byteCount int, err error) {
+	if len(s.input) == 0 {
+		if err := s.readHandshakeInput(); err != nil {
 			return 0, err
 		}
-		return s.handshakeReader.Read(destination)
 	}
-	if len(s.input) == 0 {
-		return 0, errWouldBlock
+	input := s.input[:min(len(s.input), len(destination))]
+	for ; s.headerBytes < recordHeaderBytes && byteCount < len(input); byteCount++ {
+		s.headerBytes++
+		s.remainingBytes = s.remainingBytes<<8 | uint16(input[byteCount]) // the header ends with the length
 	}
-	byteCount := copy(destination, s.input)
-	s.input = s.input[byteCount:]
+	if s.headerBytes == recordHeaderBytes {
+		bodyBytes := min(int(s.remainingBytes), len(input)-byteCount)
+		byteCount += bodyBytes
+		if s.remainingBytes -= uint16(bodyBytes); s.remainingBytes == 0 {
+			s.headerBytes = 0
+		}
+	}
+	s.input = s.input[copy(destination, input[:byteCount]):]
 	return byteCount, nil
+}
+
+// readHandshakeInput blocks until it has refilled input. After the handshake it returns errWouldBlock.
+func (s *socket) readHandshakeInput() error {
+	if s.handshakeReader == nil {
+		return errWouldBlock
+	}
+	// The last flight is not followed by a read, so it shares a packet with the first frames.
+	if err := s.writeOutput(); err != nil {
+		return err
+	}
+	buffer := make([]byte, handshakeReadBytes)
+	byteCount, err := io.ReadAtLeast(s.handshakeReader, buffer, 1)
+	s.input = buffer[:byteCount]
+	return err
 }
 
 func (s *socket) Write(records []byte) (int, error) {

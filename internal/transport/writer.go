@@ -4,10 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 )
 
 const (
+	// maxRecordBytes is the plaintext in one TLS record. The other end's tls.Conn keeps a buffer
+	// for the largest record that it has received, also while idle. This size holds a 2 KiB value
+	// in its frame, and keeps that buffer at 3 KiB. See journal/connections.md.
+	maxRecordBytes = 2530
 	// writeChunkBytes is the most plaintext that one write system call carries.
 	writeChunkBytes = 128 << 10
 	// maxInlineWriteCount bounds the time that a caller of flush spends on large values and on other callers' frames.
@@ -103,11 +108,12 @@ func (c *connection) encryptChunk() *writeBuffer {
 }
 
 func (c *connection) encrypt(plaintext []byte) error {
-	if len(plaintext) == 0 {
-		return nil
+	for record := range slices.Chunk(plaintext, maxRecordBytes) {
+		if _, err := c.tlsConn.Write(record); err != nil {
+			return err
+		}
 	}
-	_, err := c.tlsConn.Write(plaintext)
-	return err
+	return nil
 }
 
 // takePlaintext returns the next chunk of the queue. If there is no output, it clears isWriting.
