@@ -157,7 +157,11 @@ func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
 		}
 		l.addConnection(a)
 		a.start()
-		l.goroutines.Go(func() { l.removeConnection(a, a.read()) })
+		l.goroutines.Add(1)
+		a.startReading(func(err error) {
+			l.removeConnection(a, err)
+			l.goroutines.Done()
+		})
 	})
 }
 
