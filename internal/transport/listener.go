@@ -157,11 +157,7 @@ func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
 		}
 		l.addConnection(a)
 		a.start()
-		l.goroutines.Add(1)
-		a.startReading(func(err error) {
-			l.removeConnection(a, err)
-			l.goroutines.Done()
-		})
+		l.goroutines.Go(func() { l.removeConnection(a, a.read()) })
 	})
 }
 

@@ -13,8 +13,7 @@ import (
 // rawSocket performs non-blocking system calls on a TCP connection. They bypass the
 // scheduler's system call accounting, which wakes its monitor thread in an idle process.
 type rawSocket struct {
-	conn    syscall.RawConn
-	control func(func(uintptr)) error
+	conn syscall.RawConn
 
 	// The argument and results of send, which is bound once so that tryWrite does not allocate.
 	send      func(descriptor uintptr)
@@ -34,7 +33,7 @@ func newRawSocket(conn net.Conn) *rawSocket {
 	if err != nil {
 		return nil
 	}
-	r := &rawSocket{conn: rawConn, control: rawConn.Control}
+	r := &rawSocket{conn: rawConn}
 	r.send = func(descriptor uintptr) {
 		r.sentBytes, _, r.errno = unix.RawSyscall6(unix.SYS_SENDTO, descriptor,
 			uintptr(unsafe.Pointer(unsafe.SliceData(r.unsent))), uintptr(len(r.unsent)), unix.MSG_NOSIGNAL, 0, 0)
@@ -47,7 +46,7 @@ func newRawSocket(conn net.Conn) *rawSocket {
 // tryWrite writes as much of data as the send buffer accepts. Calls must not overlap.
 func (r *rawSocket) tryWrite(data []byte) (int, error) {
 	r.unsent = data
-	err := r.control(r.send)
+	err := r.conn.Control(r.send)
 	r.unsent = nil
 	switch {
 	case err != nil:

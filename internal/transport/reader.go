@@ -15,7 +15,6 @@ const idleReadBytes = 2560
 func (c *connection) start() {
 	buffers := getReadBuffers()
 	defer putReadBuffers(buffers)
-	c.detach()
 	c.startWriting()
 	if err := c.processInput(c.socket.input, buffers); err != nil {
 		_ = c.fail(err)

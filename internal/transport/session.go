@@ -66,11 +66,7 @@ func (s *session) connect(ctx context.Context, dialDelay time.Duration) {
 	}
 	s.markConnected(dialDuration)
 	s.start()
-	s.peer.goroutines.Add(1)
-	s.startReading(func(err error) {
-		s.finish(err)
-		s.peer.goroutines.Done()
-	})
+	s.peer.goroutines.Go(func() { s.finish(s.read()) })
 }
 
 func (s *session) markConnected(dialDuration time.Duration) {
