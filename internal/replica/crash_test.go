@@ -3,10 +3,8 @@ package replica
 import (
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -21,32 +19,6 @@ const (
 	workloadStepCount   = 160
 )
 
-// disk is a crashable file system under one engine.
-type disk interface {
-	openReplica(options Options, isNewCluster bool) (*Replica, error)
-	setFault(fault memfs.Fault)
-	// cloneAfterCrash returns the state after a power loss; a nil random keeps no unsynced data.
-	cloneAfterCrash(random *rand.Rand) disk
-	evictCache()
-}
-
-type logDisk struct{ *memfs.FS }
-
-func (d logDisk) openReplica(options Options, isNewCluster bool) (*Replica, error) {
-	options.FS, options.SegmentBytes = d.FS, 4096
-	return openReplica(options, isNewCluster)
-}
-
-func (d logDisk) setFault(fault memfs.Fault) { d.SetFault(fault) }
-
-func (d logDisk) evictCache() { d.EvictCache() }
-
-func (d logDisk) cloneAfterCrash(random *rand.Rand) disk {
-	clone := d.Clone()
-	clone.Crash(random)
-	return logDisk{clone}
-}
-
 // obligations are what a replica has acknowledged or shown, and so must keep.
 type obligations struct {
 	writes map[wire.Version]write
@@ -57,7 +29,7 @@ type obligations struct {
 type workload struct {
 	t       *testing.T
 	random  *rand.Rand
-	disk    disk
+	disk    *memfs.FS
 	options Options
 	replica *Replica
 	now     time.Duration
@@ -65,20 +37,18 @@ type workload struct {
 	// onFailure runs before each attempt to reopen.
 	onFailure func()
 
-	mutex       sync.Mutex
 	obligations obligations
 	commits     map[wire.Version]bool // Commit was sent
 }
 
-func newWorkload(t *testing.T, d disk, seed uint64) *workload {
+func newWorkload(t *testing.T, seed uint64) *workload {
 	w := &workload{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), disk: d, options: newOptions(t), now: time.Second,
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), disk: memfs.New(), options: newOptions(t), now: time.Second,
 		obligations: obligations{writes: map[wire.Version]write{}}, commits: map[wire.Version]bool{}, onFailure: func() {},
 	}
 	w.options.Retention, w.options.ScrubInterval = 2*time.Second, 1000*time.Hour
-	formatted, err := d.openReplica(w.options, true)
-	requireNoError(t, err)
-	requireNoError(t, formatted.Close())
+	w.options.FS, w.options.SegmentBytes = w.disk, 4096
+	requireNoError(t, Format(w.options))
 	return w
 }
 
@@ -96,8 +66,6 @@ func (w *workload) send(request wire.Request, onSuccess func(*wire.Reply)) {
 		if err := r.Err(); err != nil {
 			w.t.Errorf("%v succeeded after the failure %v", reply.Kind, err)
 		}
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
 		onSuccess(reply)
 	}))
 }
@@ -110,7 +78,7 @@ func (w *workload) reopenReplica() {
 	for attempt := 0; ; attempt++ {
 		w.onFailure()
 		var err error
-		if w.replica, err = w.disk.openReplica(w.options, false); err == nil {
+		if w.replica, err = Open(w.options); err == nil {
 			break
 		}
 		if attempt == 5 {
@@ -143,9 +111,7 @@ func (w *workload) sendStore(step int) {
 
 func (w *workload) sendCommit() {
 	issued := w.issued[len(w.issued)-1-w.random.IntN(min(len(w.issued), 2))]
-	w.mutex.Lock()
 	w.commits[issued.version] = true
-	w.mutex.Unlock()
 	w.send(wire.Request{Kind: wire.KindCommit, Record: issued.record, Version: issued.version}, nil)
 }
 
@@ -179,16 +145,17 @@ func (w *workload) runSteps() {
 
 // checkCrash reports an error unless a power loss at this moment keeps every obligation and is not taken for corruption.
 func (w *workload) checkCrash(name string, random *rand.Rand) {
-	w.mutex.Lock()
-	expected := obligations{maps.Clone(w.obligations.writes), w.obligations.epoch}
-	w.mutex.Unlock()
-	if err := w.verifyDisk(w.disk.cloneAfterCrash(random), expected); err != nil {
+	crashed := w.disk.Clone()
+	crashed.Crash(random)
+	if err := w.verifyDisk(crashed); err != nil {
 		w.t.Errorf("power loss %s: %v", name, err)
 	}
 }
 
-func (w *workload) verifyDisk(crashed disk, expected obligations) error {
-	r, err := crashed.openReplica(w.options, false)
+func (w *workload) verifyDisk(crashed *memfs.FS) error {
+	options, expected := w.options, w.obligations
+	options.FS = crashed
+	r, err := Open(options)
 	if err != nil {
 		return err
 	}
@@ -209,8 +176,6 @@ func (w *workload) verifyDisk(crashed disk, expected obligations) error {
 // itself may be lost: it proves that a quorum holds the higher version, so no read returns a lower one.
 func (w *workload) verifyVersion(f *fixture, kept write) error {
 	state := f.sendRead(pki.RoleRepair, kept.record)
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	if !state.Committed.IsZero() && !w.commits[state.Committed] {
 		return fmt.Errorf("version %v is committed, but no Commit was sent", state.Committed)
 	}
@@ -225,69 +190,51 @@ func (w *workload) verifyVersion(f *fixture, kept write) error {
 	return fmt.Errorf("version %v is lost: status %v, committed %v, pending %v", kept.version, state.Status, state.Committed, state.Versions)
 }
 
-func runOnEachEngine(t *testing.T, test func(t *testing.T, newDisk func() disk)) {
-	t.Run("log", func(t *testing.T) { test(t, func() disk { return logDisk{memfs.New()} }) })
-	if *testsPebble {
-		t.Run("pebble", func(t *testing.T) { test(t, newPebbleDisk) })
-	}
-}
-
 func TestPowerLossAtEveryFileOperation(t *testing.T) {
-	runOnEachEngine(t, func(t *testing.T, newDisk func() disk) {
-		for seed := range uint64(8) {
-			w := newWorkload(t, newDisk(), seed)
-			var mutex sync.Mutex
-			random, operationCount := rand.New(rand.NewPCG(seed, 1)), 0
-			w.disk.setFault(func(operation memfs.Operation, name string) error {
-				mutex.Lock()
-				defer mutex.Unlock()
-				operationCount++
-				description := fmt.Sprintf("with seed %d before operation %d (%s %s)", seed, operationCount, operation, name)
-				for _, source := range []*rand.Rand{nil, random, random} {
-					w.checkCrash(description, source)
-				}
-				return nil
-			})
-			w.runSteps()
-			requireNoError(t, w.replica.Close())
-			t.Logf("seed %d: %d operations", seed, operationCount)
-		}
-	})
+	for seed := range uint64(8) {
+		w := newWorkload(t, seed)
+		random, operationCount := rand.New(rand.NewPCG(seed, 1)), 0
+		w.disk.SetFault(func(operation memfs.Operation, name string) error {
+			operationCount++
+			description := fmt.Sprintf("with seed %d before operation %d (%s %s)", seed, operationCount, operation, name)
+			for _, source := range []*rand.Rand{nil, random, random} {
+				w.checkCrash(description, source)
+			}
+			return nil
+		})
+		w.runSteps()
+		requireNoError(t, w.replica.Close())
+		t.Logf("seed %d: %d operations", seed, operationCount)
+	}
 }
 
 // TestWorkloadCompacts guards the coverage of the tests in this file.
 func TestWorkloadCompacts(t *testing.T) {
-	w := newWorkload(t, logDisk{memfs.New()}, 0)
+	w := newWorkload(t, 0)
 	w.runSteps()
-	if contents := w.disk.(logDisk).GetContents("0000000001.segment"); contents != nil {
+	if contents := w.disk.GetContents("0000000001.segment"); contents != nil {
 		t.Fatalf("the first segment still has %d bytes, expected that it is compacted", len(contents))
 	}
 }
 
-// runWithFaultAtEveryOperation runs one workload for each file operation. newFault gets a
-// function that reports whether that operation has been reached, and may set w.onFailure.
+// runWithFaultAtEveryOperation runs one workload for each file operation. newFault may set w.onFailure.
 func runWithFaultAtEveryOperation(t *testing.T, newFault func(w *workload, failingIndex int) func(index int, operation memfs.Operation) error) {
-	runOnEachEngine(t, func(t *testing.T, newDisk func() disk) {
-		for failingIndex, operationCount := 1, 1; failingIndex <= operationCount && !t.Failed(); failingIndex++ {
-			w := newWorkload(t, newDisk(), 0)
-			fault := newFault(w, failingIndex)
-			var mutex sync.Mutex
-			operationCount = 0
-			w.disk.setFault(func(operation memfs.Operation, _ string) error {
-				if operation == memfs.OperationRead {
-					return nil // an unreadable value is corruption; see corruption_test.go
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				operationCount++
-				return fault(operationCount, operation)
-			})
-			w.runSteps()
-			w.checkCrash(fmt.Sprintf("after a fault in operation %d", failingIndex), nil)
-			w.disk.setFault(nil)
-			_ = w.replica.Close()
-		}
-	})
+	for failingIndex, operationCount := 1, 1; failingIndex <= operationCount && !t.Failed(); failingIndex++ {
+		w := newWorkload(t, 0)
+		fault := newFault(w, failingIndex)
+		operationCount = 0
+		w.disk.SetFault(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationRead {
+				return nil // an unreadable value is corruption; see corruption_test.go
+			}
+			operationCount++
+			return fault(operationCount, operation)
+		})
+		w.runSteps()
+		w.checkCrash(fmt.Sprintf("after a fault in operation %d", failingIndex), nil)
+		w.disk.SetFault(nil)
+		_ = w.replica.Close()
+	}
 }
 
 func TestIOErrorAtEveryFileOperation(t *testing.T) {
@@ -295,7 +242,7 @@ func TestIOErrorAtEveryFileOperation(t *testing.T) {
 		runWithFaultAtEveryOperation(t, func(w *workload, failingIndex int) func(int, memfs.Operation) error {
 			w.onFailure = func() {
 				if evictsCache {
-					w.disk.evictCache()
+					w.disk.EvictCache()
 				}
 			}
 			return func(index int, _ memfs.Operation) error {

@@ -40,7 +40,7 @@ func (r *Replica) handleLookup(role pki.Role, request *wire.Request, s *scratch)
 			reply.ValueVersion, reply.Value = selected.version, selected.value
 			return wire.StatusOK
 		}
-		value, err := r.engine.ReadValue(&s.valueBuffer, request.Record, selected.version, selected.location)
+		value, err := r.log.ReadValue(&s.valueBuffer, selected.location)
 		if err == nil {
 			reply.ValueVersion, reply.Value = selected.version, value
 			return wire.StatusOK

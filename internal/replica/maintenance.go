@@ -28,7 +28,7 @@ type maintenance struct {
 func (r *Replica) NeedsMaintenance() bool {
 	r.maintenanceMutex.Lock()
 	defer r.maintenanceMutex.Unlock()
-	return r.Err() == nil && (len(r.maintenance.compactionQueue) > 0 || r.engine.NeedsMaintenance())
+	return r.Err() == nil && (len(r.maintenance.compactionQueue) > 0 || r.log.NeedsMaintenance())
 }
 
 // Maintain expires superseded versions, and does one bounded step of compaction and of scrubbing.
@@ -64,12 +64,12 @@ type move struct {
 	destination storage.Location
 }
 
-// compactStep copies needed values out of the segment that the engine is compacting.
+// compactStep copies needed values out of the segment that the log is compacting.
 // The index changes only after the copies are durable.
 func (r *Replica) compactStep(now time.Duration) (err error) {
 	m := &r.maintenance
 	if len(m.compactionQueue) == 0 {
-		if m.compactionQueue, err = r.engine.Maintain(); err != nil {
+		if m.compactionQueue, err = r.log.Maintain(); err != nil {
 			return r.recordFailure(err)
 		}
 	}
@@ -107,7 +107,7 @@ func (r *Replica) copyValue(entry storage.Entry) (move, bool) {
 		return move{}, false
 	}
 	source := recordVersion{entry.Record, storedVersion{entry.Version, location}}
-	value, err := r.engine.ReadValue(&r.maintenance.valueBuffer, source.record, source.version, location)
+	value, err := r.log.ReadValue(&r.maintenance.valueBuffer, location)
 	if err != nil {
 		r.discardCorruptValue(source, err)
 		return move{}, false
@@ -133,7 +133,7 @@ func (r *Replica) completeMove(copied move) {
 		p.setLocation(copied.record, storedVersion{copied.version, copied.destination})
 		unused = copied.location
 	}
-	r.engine.Release(copied.record, copied.version, unused)
+	r.log.Release(unused)
 }
 
 // scrubStep verifies values that no client may read for years. It starts one partition
@@ -150,7 +150,7 @@ func (r *Replica) scrubStep(now time.Duration) {
 			stored := m.scrubQueue[0]
 			m.scrubQueue = m.scrubQueue[1:]
 			cost += entryCostBytes + int(stored.location.ValueBytes)
-			if _, err := r.engine.ReadValue(&m.valueBuffer, stored.record, stored.version, stored.location); err != nil {
+			if _, err := r.log.ReadValue(&m.valueBuffer, stored.location); err != nil {
 				r.discardCorruptValue(stored, err)
 			}
 			continue

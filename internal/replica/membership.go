@@ -117,7 +117,7 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	}
 	for _, p := range deleted {
 		for _, stored := range p.listVersions() {
-			r.releaseValue(stored.record, stored.storedVersion)
+			r.log.Release(stored.location)
 		}
 	}
 	r.options.Logger.Info("installed a cluster map", "epoch", next.Epoch, "previous_epoch", current.Epoch, "deleted_partitions", len(deleted))

@@ -12,7 +12,7 @@ import (
 
 const metadataFormatVersion = 1
 
-// metadata is the durable state besides the records. The engine replaces it atomically.
+// metadata is the durable state besides the records. The log replaces it atomically.
 type metadata struct {
 	FormatVersion     int
 	ServerID          string
@@ -82,5 +82,5 @@ func (r *Replica) saveMetadata(clusterMap *cluster.Map, revocations *cluster.Rev
 	if err := r.Err(); err != nil {
 		return err
 	}
-	return r.recordFailure(r.engine.SaveMetadata(r.encodeMetadata(clusterMap, revocations)))
+	return r.recordFailure(r.log.SaveMetadata(r.encodeMetadata(clusterMap, revocations)))
 }

@@ -27,50 +27,42 @@ func Format(options Options) error {
 
 func openReplica(options Options, isNewCluster bool) (*Replica, error) {
 	options.applyDefaults()
-	if options.ServerID == "" || options.BootstrapMap == nil {
-		return nil, errors.New("replica options ServerID and BootstrapMap are required")
+	if options.ServerID == "" || options.BootstrapMap == nil || options.FS == storage.DirectoryFS("") {
+		return nil, errors.New("replica options ServerID, Directory and BootstrapMap are required")
 	}
-	engine, err := openEngine(options)
+	log, err := storage.OpenLog(options.FS, options.SegmentBytes)
 	if err != nil {
 		return nil, fmt.Errorf("data directory %s: %w", options.Directory, err)
 	}
 	r := &Replica{
 		options:    options,
-		engine:     engine,
+		log:        log,
 		partitions: make([]partition, options.BootstrapMap.PartitionCount),
-		retention:  retention{engine: engine, duration: options.Retention, maxBytes: options.MaxRetainedBytes},
+		retention:  retention{log: log, duration: options.Retention, maxBytes: options.MaxRetainedBytes},
 		deletedAt:  map[uint32]uint64{},
 	}
 	if err := r.loadState(isNewCluster); err != nil {
-		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.Directory, err), engine.Close())
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.Directory, err), log.Close())
 	}
 	return r, nil
 }
 
-func openEngine(options Options) (storage.Engine, error) {
-	switch {
-	case options.Engine != nil:
-		return options.Engine, nil
-	case options.FS != nil:
-		return storage.OpenLog(options.FS, options.SegmentBytes)
-	}
-	return storage.OpenPebble(nil, options.Directory)
-}
-
 func (r *Replica) loadState(isNewCluster bool) error {
-	if isNewCluster && r.engine.Metadata() != nil {
+	if isNewCluster && r.log.Metadata() != nil {
 		return errors.New("it is already formatted")
 	}
 	r.bootID.Store(r.options.Random())
+	// A random start lets the scrub reach every partition even if the server restarts often.
+	r.maintenance.nextScrubPartition = int(r.bootID.Load() % uint64(len(r.partitions)))
 	if err := r.loadMetadata(isNewCluster); err != nil {
 		return err
 	}
-	damage, err := r.engine.Replay(r.replayEntry)
+	damage, err := r.log.Replay(r.replayEntry)
 	if err != nil {
 		return err
 	}
 	r.verifyIndex(damage)
-	if err := r.engine.Start(r.encodeMetadata(r.Map(), r.Revocations())); err != nil {
+	if err := r.log.Start(r.encodeMetadata(r.Map(), r.Revocations())); err != nil {
 		return err
 	}
 	return r.installMap(r.options.BootstrapMap)
@@ -78,7 +70,7 @@ func (r *Replica) loadState(isNewCluster bool) error {
 
 func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
 	var stored metadata
-	if encoded := r.engine.Metadata(); encoded != nil {
+	if encoded := r.log.Metadata(); encoded != nil {
 		if stored, err = decodeMetadata(encoded, r.options.ServerID); err != nil {
 			return err
 		}
@@ -146,24 +138,24 @@ func (r *Replica) replayEntry(entry storage.Entry) {
 	}
 	order := entry.Version.Compare(committed.version)
 	if order < 0 || entry.Epoch < r.deletedAt[partitionIndex] {
-		r.releaseValue(record, stored)
+		r.log.Release(stored.location)
 		return
 	}
 	if order == 0 {
-		p.committed[record] = r.selectCopy(record, committed, stored)
+		p.committed[record] = r.selectCopy(committed, stored)
 		return
 	}
 	index, found := findPending(pending, entry.Version)
 	if found {
-		stored = r.selectCopy(record, pending[index].storedVersion, stored)
+		stored = r.selectCopy(pending[index].storedVersion, stored)
 		pending = slices.Delete(pending, index, index+1)
 	}
 	if entry.Kind == storage.KindValue {
 		pending = slices.Insert(pending, index, pendingVersion{storedVersion: stored, isDurable: true})
 	} else {
-		r.releaseValue(record, committed)
+		r.log.Release(committed.location)
 		for _, lower := range pending[:index] {
-			r.releaseValue(record, lower.storedVersion)
+			r.log.Release(lower.location)
 		}
 		committed, pending = stored, pending[index:]
 	}
@@ -172,18 +164,12 @@ func (r *Replica) replayEntry(entry storage.Entry) {
 }
 
 // selectCopy keeps the later of two copies of a version, which may replace a corrupt one.
-func (r *Replica) selectCopy(record wire.RecordID, earlier, later storedVersion) storedVersion {
+func (r *Replica) selectCopy(earlier, later storedVersion) storedVersion {
 	if later.location.IsZero() {
 		return earlier
 	}
-	r.releaseValue(record, earlier)
+	r.log.Release(earlier.location)
 	return later
-}
-
-func (r *Replica) releaseValue(record wire.RecordID, stored storedVersion) {
-	if !stored.location.IsZero() {
-		r.engine.Release(record, stored.version, stored.location)
-	}
 }
 
 // verifyIndex builds the summaries and discards the corrupt versions. It reads every value of an
@@ -207,9 +193,9 @@ func (r *Replica) verifyIndex(damage storage.Damage) {
 			continue
 		}
 		for _, stored := range p.listVersions() {
-			if _, err := r.engine.ReadValue(&buffer, stored.record, stored.version, stored.location); err != nil {
+			if _, err := r.log.ReadValue(&buffer, stored.location); err != nil {
 				r.removeCorruptVersion(stored, err)
-				r.releaseValue(stored.record, stored.storedVersion)
+				r.log.Release(stored.location)
 			}
 		}
 	}

@@ -127,7 +127,7 @@ func (r *Replica) discardCorruptValue(corrupt recordVersion, cause error) bool {
 	p.mutex.Unlock()
 	// Compaction may erase the evidence once it is released, so the mark must be durable first.
 	if isHeld && r.saveMetadata(r.Map(), r.Revocations()) == nil {
-		r.engine.Release(corrupt.record, corrupt.version, corrupt.location)
+		r.log.Release(corrupt.location)
 	}
 	return isHeld
 }

@@ -3,7 +3,7 @@
 // or socket, and it is deterministic when one goroutine drives it.
 //
 // Lock order: maintenanceMutex, syncMutex, controlMutex, partitions in ascending order, and then
-// any one of waiterMutex, the retention mutex and the engine's locks.
+// any one of waiterMutex, the retention mutex and the log's locks.
 package replica
 
 import (
@@ -33,10 +33,7 @@ type Responder interface{ Respond(reply *wire.Reply) }
 type Options struct {
 	ServerID  string
 	Directory string
-	// Engine replaces the engine in Directory. The Replica closes it.
-	Engine storage.Engine
-	// FS replaces Directory.
-	FS storage.FS
+	FS        storage.FS // replaces Directory, for simulation
 	// SegmentBytes fixes the size of the log's files, which by default grows with the data.
 	SegmentBytes int
 
@@ -59,6 +56,9 @@ func (o *Options) applyDefaults() {
 	o.MaxRetainedBytes = cmp.Or(o.MaxRetainedBytes, 32<<20)
 	o.MaxUnsyncedBytes = cmp.Or(o.MaxUnsyncedBytes, 32<<20)
 	o.ScrubInterval = cmp.Or(o.ScrubInterval, time.Hour)
+	if o.FS == nil {
+		o.FS = storage.DirectoryFS(o.Directory)
+	}
 	if o.Random == nil {
 		o.Random = rand.Uint64
 	}
@@ -70,7 +70,7 @@ func (o *Options) applyDefaults() {
 // Replica is one server's state. Its methods are safe for concurrent use, also during and after Close.
 type Replica struct {
 	options    Options
-	engine     storage.Engine
+	log        *storage.Log
 	partitions []partition
 	retention  retention
 	failure    atomic.Pointer[error]
@@ -219,12 +219,11 @@ func (r *Replica) recordFailure(err error) error {
 	return r.Err()
 }
 
-// Close refuses the waiting Stores, writes buffered Commits and closes the engine.
+// Close refuses the waiting Stores, writes buffered Commits and closes the log.
 func (r *Replica) Close() error {
 	r.maintenanceMutex.Lock()
 	defer r.maintenanceMutex.Unlock()
-	previousErr := r.Err()
-	if errors.Is(previousErr, ErrClosed) {
+	if errors.Is(r.Err(), ErrClosed) {
 		return nil
 	}
 	r.failure.Store(&ErrClosed)
@@ -234,9 +233,5 @@ func (r *Replica) Close() error {
 	_ = r.Sync(0) // returns ErrClosed
 	r.controlMutex.Lock()
 	defer r.controlMutex.Unlock()
-	var syncErr error
-	if previousErr == nil {
-		syncErr = r.engine.Sync()
-	}
-	return errors.Join(syncErr, r.engine.Close())
+	return r.log.Close()
 }

@@ -30,7 +30,7 @@ type retentionDeadline struct {
 // retention holds superseded versions for Fetch. Over its byte limit it drops the oldest.
 // It owns the locations that it holds, and releases them.
 type retention struct {
-	engine   storage.Engine
+	log      *storage.Log
 	duration time.Duration
 	maxBytes int
 
@@ -110,7 +110,5 @@ func (t *retention) dropVersion(key retentionKey) {
 	}
 	delete(t.versions, key)
 	t.usedBytes -= len(retained.value)
-	if !retained.location.IsZero() {
-		t.engine.Release(key.record, key.version, retained.location)
-	}
+	t.log.Release(retained.location)
 }

@@ -65,7 +65,7 @@ func (p *partition) holdsHigher(record wire.RecordID, version wire.Version) bool
 
 // appendEntry requires the partition's lock, which orders the entry with other changes to the record.
 func (r *Replica) appendEntry(kind storage.Kind, record wire.RecordID, version wire.Version, value []byte) storage.Location {
-	return r.engine.Append(storage.Entry{Kind: kind, Epoch: r.Map().Epoch, Record: record, Version: version}, value)
+	return r.log.Append(storage.Entry{Kind: kind, Epoch: r.Map().Epoch, Record: record, Version: version}, value)
 }
 
 func (r *Replica) addWaiter(w waiter) {
@@ -96,7 +96,7 @@ func (r *Replica) handleCommit(now time.Duration, role pki.Role, request *wire.R
 func (r *Replica) commitPending(now time.Duration, p *partition, record wire.RecordID, index int) {
 	pending := p.pending[record]
 	committed := pending[index].storedVersion
-	// The entry precedes every Release that it allows.
+	// The entry precedes every Release that it allows, so the log syncs it before it deletes those values.
 	r.appendEntry(storage.KindCommit, record, committed.version, nil)
 	if previous := p.committed[record]; !previous.version.IsZero() {
 		p.removeFromSummary(record, previous, true)
@@ -129,7 +129,7 @@ func (r *Replica) Sync(now time.Duration) error {
 
 	err := r.Err()
 	if err == nil {
-		err = r.recordFailure(r.engine.Sync())
+		err = r.recordFailure(r.log.Sync())
 	}
 	r.syncCount.Add(1)
 	s := scratchPool.Get().(*scratch)

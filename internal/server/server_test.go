@@ -14,7 +14,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/replica"
-	"pickett.example/maskstore/internal/storage"
+	"pickett.example/maskstore/internal/storage/memfs"
 	"pickett.example/maskstore/internal/transport"
 	"pickett.example/maskstore/internal/wire"
 )
@@ -112,32 +112,19 @@ func TestCertificateIsReloaded(t *testing.T) {
 	f.waitUntil("a handshake shows the new certificate", func() bool { return getIdentity().Serial != previous.Serial })
 }
 
-// failingEngine fails Sync and Start while *failure is set.
-type failingEngine struct {
-	storage.Engine
-	failure *atomic.Pointer[syscall.Errno]
-}
-
-func (e failingEngine) Sync() error {
-	if failure := e.failure.Load(); failure != nil {
-		return *failure
-	}
-	return e.Engine.Sync()
-}
-
-func (e failingEngine) Start(metadata []byte) error {
-	if failure := e.failure.Load(); failure != nil {
-		return *failure
-	}
-	return e.Engine.Start(metadata)
-}
-
 func TestStorageIsReopenedAfterFailure(t *testing.T) {
 	f := newInProcessFixture(t)
 	var failure atomic.Pointer[syscall.Errno]
 	var openCount atomic.Int64
+	disk := memfs.New()
+	disk.SetFault(func(operation memfs.Operation, _ string) error {
+		if errno := failure.Load(); errno != nil && operation == memfs.OperationSync {
+			return *errno
+		}
+		return nil
+	})
 	f.runServer(Options{ConfigureReplica: func(options *replica.Options) {
-		options.Engine = failingEngine{must(storage.OpenPebble(nil, options.Directory)), &failure}
+		options.FS = disk
 		openCount.Add(1)
 	}})
 	client, agent := f.newPeer(f.newCredentials(pki.RoleClient)), f.newPeer(f.newCredentials(pki.RoleRepair))

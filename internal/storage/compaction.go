@@ -54,7 +54,7 @@ func (l *Log) planMaintenance() (plan maintenancePlan) {
 	return plan
 }
 
-// NeedsMaintenance implements Engine.
+// NeedsMaintenance reports whether Maintain has work to do.
 func (l *Log) NeedsMaintenance() bool {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
@@ -62,7 +62,8 @@ func (l *Log) NeedsMaintenance() bool {
 	return plan.rotatesHead || len(plan.unused) > 0 || plan.victim != nil
 }
 
-// Maintain implements Engine. The caller must have synced the copies for the previous result.
+// Maintain rotates and deletes segments, and returns the entries of the next segment to compact. Before it calls
+// Maintain again, the caller must append and sync copies of those that it still needs, and release the originals.
 func (l *Log) Maintain() ([]Entry, error) {
 	if err := l.guardTail(true); err != nil {
 		return nil, err

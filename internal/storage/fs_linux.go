@@ -14,7 +14,7 @@ func (f osFile) Sync() error {
 	}
 	var syncErr error = unix.EINTR
 	err = connection.Control(func(descriptor uintptr) {
-		for syncErr == unix.EINTR { //nolint:errorlint // Fdatasync returns a bare errno
+		for syncErr == unix.EINTR {
 			syncErr = unix.Fdatasync(int(descriptor))
 		}
 	})

@@ -7,8 +7,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-
-	"pickett.example/maskstore/internal/wire"
 )
 
 const (
@@ -25,7 +23,11 @@ const (
 
 var zeros [preallocationBytes]byte
 
-// Log is an Engine that appends entries to segment files. It has no goroutine.
+// Log appends entries to segment files. It has no goroutine. After OpenLog, the caller calls Replay
+// and Start once. The other methods are then safe for concurrent use, except Maintain with itself.
+//
+// Entries become durable in the order of their Append calls. After any
+// write has failed, every later one fails until the log is reopened.
 //
 // Lock order: manifestMutex, syncMutex, appendMutex.
 type Log struct {
@@ -52,7 +54,7 @@ type Log struct {
 	batchOffset uint32
 }
 
-// Append implements Engine.
+// Append buffers entry and a copy of value until the next Sync.
 func (l *Log) Append(entry Entry, value []byte) Location {
 	valueChecksum := computeChecksum(value)
 	l.appendMutex.Lock()
@@ -75,7 +77,8 @@ func (l *Log) beginBatch() {
 	}
 }
 
-// Sync implements Engine. Append and ReadValue proceed while it waits for the disk.
+// Sync makes every entry appended before the call durable and readable.
+// Append and ReadValue proceed while it waits for the disk.
 func (l *Log) Sync() error {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
@@ -164,8 +167,8 @@ func (l *Log) findSegment(number uint32) *segment {
 	return nil
 }
 
-// ReadValue implements Engine with one pread.
-func (l *Log) ReadValue(buffer *[]byte, _ wire.RecordID, _ wire.Version, location Location) ([]byte, error) {
+// ReadValue reads and verifies the value of a synced entry. It uses *buffer, and may grow it.
+func (l *Log) ReadValue(buffer *[]byte, location Location) ([]byte, error) {
 	s := l.findSegment(location.Segment)
 	if s == nil {
 		return nil, fmt.Errorf("%w: segment %d does not exist", ErrCorrupt, location.Segment)
@@ -181,17 +184,17 @@ func (l *Log) ReadValue(buffer *[]byte, _ wire.RecordID, _ wire.Version, locatio
 	return nil, fmt.Errorf("%w: %s at offset %d: %w", ErrCorrupt, formatFileName(s.number, segmentSuffix), location.Offset, err)
 }
 
-// Release implements Engine.
-func (l *Log) Release(_ wire.RecordID, _ wire.Version, location Location) {
+// Release declares that a value from Replay or Append is no longer needed. It ignores the zero Location.
+func (l *Log) Release(location Location) {
 	if s := l.findSegment(location.Segment); s != nil {
 		s.liveBytes.Add(-getLiveCost(location))
 	}
 }
 
-// Metadata implements Engine.
+// Metadata returns, before Start, the bytes last passed to Start or SaveMetadata, or nil if there are none.
 func (l *Log) Metadata() []byte { return l.metadata }
 
-// SaveMetadata implements Engine.
+// SaveMetadata replaces the metadata atomically and durably.
 func (l *Log) SaveMetadata(metadata []byte) error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
@@ -244,10 +247,12 @@ func (l *Log) recordFailure(err error) error {
 	return err
 }
 
-// Close implements Engine.
+// Close syncs the buffered entries, unless a write has failed, and releases the files.
 func (l *Log) Close() (err error) {
 	if l.recovery == nil && l.getFailure() == nil {
-		err = l.guardTail(false)
+		if err = l.Sync(); err == nil {
+			err = l.guardTail(false)
+		}
 	}
 	l.failure.CompareAndSwap(nil, &os.ErrClosed)
 	for _, s := range *l.segments.Load() {

@@ -39,7 +39,7 @@ func TestEntriesSurviveReopening(t *testing.T) {
 
 	l, entries := startLog(t, directory)
 	defer l.Close()
-	value, err := l.ReadValue(new([]byte), entry.Record, entry.Version, entry.Location)
+	value, err := l.ReadValue(new([]byte), entry.Location)
 	requireNoError(t, err)
 	if !slices.Equal(entries, []Entry{entry}) || string(value) != "value" {
 		t.Fatalf("entries are %v with value %q, expected %v with \"value\"", entries, value, entry)

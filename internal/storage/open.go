@@ -66,7 +66,8 @@ func (l *Log) loadManifest() (err error) {
 	return nil
 }
 
-// Replay implements Engine. It changes no segment, so a crash before Start leaves the damage detectable.
+// Replay passes every stored entry to apply, oldest first.
+// It changes no segment, so a crash before Start leaves the damage detectable.
 func (l *Log) Replay(apply func(Entry)) (Damage, error) {
 	r := l.recovery
 	damage := Damage{Loss: r.loss}
@@ -124,7 +125,9 @@ func (l *Log) replaySegment(s *segment, expectedLength uint32, buffer *[]byte, a
 	return contents, nil
 }
 
-// Start implements Engine. It needs no free space unless the manifest has changed.
+// Start makes metadata and everything that Replay reported durable, and permits writes. The
+// next Replay may not report the same Damage, so metadata must account for it.
+// Start needs no free space unless the manifest has changed.
 func (l *Log) Start(metadata []byte) (err error) {
 	r := l.recovery
 	for _, t := range r.tails {

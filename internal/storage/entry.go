@@ -1,0 +1,47 @@
+// Package storage is a log-structured store for a server's versions and values. Its
+// caller keeps the index in memory. docs/storage.md describes the format and the recovery.
+package storage
+
+import (
+	"errors"
+
+	"pickett.example/maskstore/internal/wire"
+)
+
+// ErrCorrupt marks stored data that fails its checksum or is missing.
+var ErrCorrupt = errors.New("stored data is corrupt")
+
+// Kind is the type of an Entry.
+type Kind uint8
+
+// The entry kinds. Their numbers are part of the disk format.
+const (
+	KindValue          Kind = iota + 1 // a pending version and its value
+	KindCommit                         // the version is committed; has no value
+	KindCommittedValue                 // both at once; written by compaction
+)
+
+// Location addresses one entry. It is never reused while the log is open.
+type Location struct {
+	Segment    uint32
+	Offset     uint32
+	ValueBytes uint32
+}
+
+// IsZero reports whether l addresses nothing.
+func (l Location) IsZero() bool { return l == Location{} }
+
+// Entry is one change to one record.
+type Entry struct {
+	Kind     Kind
+	Epoch    uint64 // of the cluster map when the entry was appended
+	Record   wire.RecordID
+	Version  wire.Version
+	Location Location // set by the log
+}
+
+// Damage is the corruption that Replay found.
+type Damage struct {
+	Values []Entry // replayed entries whose values fail their checksums
+	Loss   error   // non-nil if entries of unknown records are lost
+}
