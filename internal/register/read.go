@@ -20,17 +20,6 @@ type ReadOptions struct {
 	Map wire.MapID
 }
 
-// CatchUp says which members count in a repair agent's read.
-// Active and recovering members count toward a write quorum.
-type CatchUp struct {
-	// Target is the member being caught up, or -1. It counts toward a write quorum even if incomplete.
-	Target int
-	// RecoveringSources also lets x+1 members that are not incomplete exclude a version,
-	// unless it is vouched. That masks one old disk on top of b Byzantine members. The rule
-	// applies once every member has answered or the plan's HedgeDelay has passed.
-	RecoveringSources bool
-}
-
 // ReadResult is the outcome of a Read.
 type ReadResult struct {
 	Version wire.Version // zero if the record does not exist
@@ -56,7 +45,8 @@ type Read struct {
 	valueProviders quorum.Set // asked members whose Read requested a value
 	sortBuffer     []wire.Version
 
-	writeBack *candidate
+	refutation refutation
+	writeBack  *candidate
 	// anyValueDeadline is when the outstanding request for a value of any size is given up, or 0.
 	anyValueDeadline time.Duration
 	anyValueTimeout  time.Duration
@@ -84,6 +74,7 @@ func (r *Read) Start(now time.Duration, group Group) {
 	r.start(now, group)
 	r.reports = resizeAndClear(r.reports, group.Thresholds.GroupSize)
 	r.reported, r.asked, r.awaited, r.valueProviders, r.mismatched, r.withheld = 0, 0, 0, 0, 0, 0
+	r.refutation = refutation{}
 	r.writeBack, r.anyValueDeadline, r.anyValueTimeout = nil, 0, initialAnyValueTimeout
 	r.advance()
 }
@@ -102,6 +93,7 @@ func (r *Read) HandleFailure(now time.Duration, tag uint32, err error) {
 func (r *Read) Tick(now time.Duration) {
 	isDue, isRetry := r.advanceTimer(now)
 	if isRetry {
+		r.recordClaims()
 		r.prepareRetry()
 	}
 	if isDue {
@@ -226,33 +218,4 @@ func (r *Read) markFreshCandidates() (bound wire.Version, hasBound bool) {
 		c.isFresh = c.isFresh || !c.version.Less(bound)
 	}
 	return bound, true
-}
-
-func (r *Read) findLowestFresh() (bound wire.Version, isFound bool) {
-	exclusionCount := r.group.Thresholds.Exclusion
-	if r.catchUp == nil {
-		return r.findFreshnessBound(r.reported, exclusionCount)
-	}
-	var active, complete quorum.Set
-	for member := range r.reported.All {
-		if r.reports[member].state == wire.StateActive {
-			active.Add(member)
-		}
-		if r.reports[member].state != wire.StateIncomplete {
-			complete.Add(member)
-		}
-	}
-	bound, isFound = r.findFreshnessBound(active, exclusionCount)
-	if !r.catchUp.RecoveringSources || !r.hasHeardEveryone() {
-		return bound, isFound
-	}
-	if recoveringBound, isFound := r.findFreshnessBound(complete, min(exclusionCount+1, r.group.Thresholds.GroupSize)); isFound {
-		if vouched := r.findVouched(maxVersion); recoveringBound.Less(vouched) {
-			recoveringBound = vouched
-		}
-		if !bound.Less(recoveringBound) {
-			return recoveringBound, true
-		}
-	}
-	return bound, isFound
 }

@@ -118,6 +118,31 @@ func TestRecoveringSourcesNeverExcludeVouchedVersion(t *testing.T) {
 	f.checkRead(2, 1)
 }
 
+func TestRefutedForgersDoNotLeaveRecordUndecided(t *testing.T) {
+	for _, isClaimTrue := range []bool{false, true} {
+		f := startFixture(t, NewRead(wire.RecordID{}, ReadOptions{CatchUp: &CatchUp{Target: 8, RecoveringSources: true}}), 9, 9)
+		answer := func(report wire.Reply, members ...int) {
+			report.State = wire.StateRecovering
+			f.answer(wire.KindRead, report, members...)
+		}
+		answer(makeReport(1, 2), 2, 3) // the write that the power loss interrupted
+		answer(attachValue(makeReport(1), 1), 4, 5, 6, 7, 8)
+		answer(makeReport(9), 0, 1)
+		f.checkDone(false)
+		f.tick()
+		f.tick()
+		answer(makeReport(9), 0, 1)
+		answer(attachValue(makeReport(1), 1), 4, 5, 6, 7, 8)
+		if isClaimTrue {
+			answer(makeReport(1, 2, 9), 2, 3)
+			f.checkDone(false)
+		} else {
+			answer(makeReport(1, 2), 2)
+			f.checkRead(1, 2)
+		}
+	}
+}
+
 // isExcluded is the definition that findFreshnessBound must agree with.
 func isExcluded(reports []wire.Reply, version wire.Version, exclusionCount int) bool {
 	for _, report := range reports {

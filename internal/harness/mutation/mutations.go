@@ -40,11 +40,11 @@ var sourceMutations = []Mutation{
 		Test: "TestRestoredServerIsNotItsOwnFifthSource",
 	},
 	{
-		Name: "catch-up-read-recovering-sources", File: "internal/register/read.go",
-		Old: "exclusionCount+1", New: "exclusionCount",
+		Name: "catch-up-read-recovering-sources", File: "internal/register/sources.go",
+		Old: "thresholds.Exclusion+1", New: "thresholds.Exclusion",
 	},
 	{
-		Name: "incomplete-member-is-a-source", File: "internal/register/read.go",
+		Name: "incomplete-member-is-a-source", File: "internal/register/sources.go",
 		Old: ".state == wire.StateActive", New: ".state != wire.StateRecovering",
 		Test: "TestSourceThatLosesItsDiskDuringACatchUpExcludesNothing",
 	},
