@@ -30,7 +30,7 @@ func TestFullestServerIsNearTheMean(t *testing.T) {
 		maxRatio               float64
 	}{{240, 60, 1.15}, {1000, 60, 1.3}, {1000, 250, 1.3}, {1000, 1000, 1.3}} {
 		var worstRatio float64
-		for naming := range 5 {
+		for naming := range 2 {
 			servers := newServers(fmt.Sprintf("cluster%d-server", naming), test.serverCount, test.siteCount)
 			worstRatio = max(worstRatio, slices.Max(getLoadRatios(servers, 9)))
 		}

@@ -73,10 +73,22 @@ func (r *Revocations) IsRevoked(identity pki.Identity) bool {
 	if r == nil {
 		return false
 	}
-	if _, ok := slices.BinarySearch(r.Serials, identity.Serial); ok {
-		return true
+	_, isListed := slices.BinarySearch(r.Serials, identity.Serial)
+	return isListed || r.coversSite(identity.Site, identity.IssuedAt())
+}
+
+// Subtract returns the entries of r that other lacks.
+func (r *Revocations) Subtract(other *Revocations) (serials []string, sites []SiteRevocation) {
+	if r == nil {
+		return nil, nil
 	}
-	return identity.Site != "" && slices.ContainsFunc(r.Sites, func(entry SiteRevocation) bool {
-		return !identity.IssuedAt().After(entry.IssuedBefore) && GetSiteKey(entry.Site) == GetSiteKey(identity.Site)
+	serials = slices.DeleteFunc(slices.Clone(r.Serials), func(serial string) bool { return other.IsRevoked(pki.Identity{Serial: serial}) })
+	sites = slices.DeleteFunc(slices.Clone(r.Sites), func(entry SiteRevocation) bool { return other.coversSite(entry.Site, entry.IssuedBefore) })
+	return serials, sites
+}
+
+func (r *Revocations) coversSite(site string, issuedAt time.Time) bool {
+	return r != nil && site != "" && slices.ContainsFunc(r.Sites, func(entry SiteRevocation) bool {
+		return !issuedAt.After(entry.IssuedBefore) && GetSiteKey(entry.Site) == GetSiteKey(site)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -150,9 +151,9 @@ func (s *Store) updateState(requireDurable bool, change func(*storeState) error)
 	var persisted storeState
 	var diskErr error
 	if s.directory != "" {
-		var unlock func() error
-		if unlock, diskErr = s.lockDirectory(); diskErr == nil {
-			defer unlock()
+		var lock io.Closer
+		if lock, diskErr = s.lockDirectory(); diskErr == nil {
+			defer lock.Close()
 			persisted, diskErr = s.mergeDirectory(&next)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -63,7 +64,7 @@ func isWritableDirectory(directory string) bool {
 	return err == nil && errors.Join(file.Close(), os.Remove(file.Name())) == nil
 }
 
-func (s *Store) lockDirectory() (unlock func() error, err error) {
+func (s *Store) lockDirectory() (io.Closer, error) {
 	if err := os.MkdirAll(s.directory, 0o755); err != nil {
 		return nil, err
 	}
@@ -73,7 +74,7 @@ func (s *Store) lockDirectory() (unlock func() error, err error) {
 	if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil {
 		return nil, fmt.Errorf("lock %s: %w", lock.Path(), err)
 	}
-	return lock.Unlock, nil
+	return lock, nil
 }
 
 // mergeDirectory merges the persisted state into state, and returns the former. A damaged

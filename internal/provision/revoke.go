@@ -8,18 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
-)
-
-const (
-	// pullTimeout bounds how long silent servers delay a revocation.
-	pullTimeout = 2 * time.Second
-	// exchangeConcurrency is large, so that silent servers do not keep the list from the others.
-	exchangeConcurrency = 1024
 )
 
 // Selection names certificates. A certificate is selected if it matches any element.
@@ -65,29 +56,20 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection) (RevocationRep
 	}
 	defer client.Close()
 
-	// If the admin directory was restored from a backup, the servers have a newer list, which the next one must extend.
-	pullContext, cancel := context.WithTimeout(ctx, getPullTimeout(ctx))
-	i.exchangeWithAll(pullContext, client)
-	cancel()
-
-	revoked, err := i.RevokeLocally(selection)
+	if err := i.pullRevocations(ctx, client); err != nil {
+		return RevocationReport{}, err
+	}
+	revoked, err := i.revokeLocally(selection)
 	if err != nil {
 		return RevocationReport{}, err
 	}
-	report := i.exchangeWithAll(ctx, client)
+	report := i.pushRevocations(ctx, client)
 	report.Revoked = revoked
 	return report, nil
 }
 
-func getPullTimeout(ctx context.Context) time.Duration {
-	if deadline, ok := ctx.Deadline(); ok {
-		return min(pullTimeout, time.Until(deadline)/4)
-	}
-	return pullTimeout
-}
-
-// RevokeLocally is Revoke without contact to any server. It returns the newly revoked certificates.
-func (i *Issuer) RevokeLocally(selection Selection) ([]Certificate, error) {
+// revokeLocally is Revoke without contact to any server. It returns the newly revoked certificates.
+func (i *Issuer) revokeLocally(selection Selection) ([]Certificate, error) {
 	selected, err := i.selectCertificates(selection)
 	if err != nil {
 		return nil, err
@@ -156,53 +138,4 @@ func (i *Issuer) selectCertificates(selection Selection) ([]Certificate, error) 
 
 func containsSite(sites []string, site string) bool {
 	return site != "" && slices.ContainsFunc(sites, func(other string) bool { return cluster.GetSiteKey(other) == cluster.GetSiteKey(site) })
-}
-
-// exchangeWithAll exchanges the revocation list with every server of the current and the previous
-// membership that has a certificate which is not revoked.
-func (i *Issuer) exchangeWithAll(ctx context.Context, client *coordinator.Coordinator) RevocationReport {
-	servers, version := i.listTrustedServers(), i.store.Revocations().GetVersion()
-	failures := make([]error, len(servers))
-	var group errgroup.Group
-	group.SetLimit(exchangeConcurrency)
-	for index, server := range servers {
-		group.Go(func() error {
-			reply, err := client.Exchange(ctx, server)
-			if err == nil && reply.Control.RevocationVersion < version {
-				err = fmt.Errorf("server reports list version %d, expected %d", reply.Control.RevocationVersion, version)
-			}
-			failures[index] = err
-			return nil
-		})
-	}
-	_ = group.Wait() // No task returns an error.
-	report := RevocationReport{Version: version, Unconfirmed: []ServerFailure{}}
-	for index, err := range failures {
-		if err == nil {
-			report.ConfirmedCount++
-		} else {
-			report.Unconfirmed = append(report.Unconfirmed, ServerFailure{ID: servers[index].ID, Error: err.Error()})
-		}
-	}
-	return report
-}
-
-func (i *Issuer) listTrustedServers() []cluster.Server {
-	m := i.store.Map()
-	servers := slices.Clone(m.Servers)
-	for _, server := range m.PreviousServers {
-		if _, ok := m.FindServer(server.ID); !ok {
-			servers = append(servers, server)
-		}
-	}
-	// If the certificates cannot be listed, every server is tried.
-	issued, _ := i.ListCertificates()
-	hasValidCertificate := map[string]bool{}
-	for _, certificate := range issued {
-		hasValidCertificate[certificate.ID] = hasValidCertificate[certificate.ID] || !certificate.IsRevoked
-	}
-	return slices.DeleteFunc(servers, func(server cluster.Server) bool {
-		isValid, isKnown := hasValidCertificate[server.ID]
-		return isKnown && !isValid
-	})
 }
