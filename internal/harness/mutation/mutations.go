@@ -65,7 +65,7 @@ var sourceMutations = []Mutation{
 	},
 	{
 		Name: "skipped-epoch-is-ignored", File: "internal/replica/membership.go",
-		Old: "next.Epoch > current.Epoch+1", New: "false",
+		Old: "next.GetUninterruptedPartitions(r.options.ServerID, current.Epoch)", New: "members; current = next",
 		Test: "TestServerThatMissedItsRemovalAndReturnCatchesUp",
 	},
 	{
@@ -76,7 +76,7 @@ var sourceMutations = []Mutation{
 	{
 		Name: "store-is-acknowledged-under-a-new-map", File: "internal/replica/store.go",
 		Old: "wire.KindStore, w.mapID,", New: "wire.KindStore, r.Map().ID(),",
-		Test: "TestStoreAwaitingFsyncIsNotAcknowledgedUnderANewMap",
+		Test: "TestStoreAwaitingFsyncIsNotAcknowledgedUnderANewMap", IsBeyondSeeds: true,
 	},
 }
 

@@ -30,9 +30,12 @@ var timedFaults = []timedFault{
 
 // injectFaults runs the fault phase.
 func (r *run) injectFaults() {
+	if r.drawBool(0.25) {
+		r.scheduleMembershipChanges()
+	}
 	r.startClients()
 	if r.drawBool(0.5) {
-		r.scheduleFault(r.drawUniformDuration(r.duration/2)*drawElement[time.Duration](r.random, 0, 1), r.createLaggingServers)
+		r.scheduleFault(r.drawUniformDuration(r.duration/2)*drawElement[time.Duration](r.random, 0, 1), r.withholdStores)
 	}
 	for _, fault := range timedFaults {
 		if r.drawBool(fault.seedRate) {
@@ -40,9 +43,6 @@ func (r *run) injectFaults() {
 				r.scheduleFault(r.drawUniformDuration(r.duration), func() { fault.inject(r) })
 			}
 		}
-	}
-	if r.drawBool(0.25) {
-		r.scheduleMembershipChanges()
 	}
 	r.installTriggers()
 	r.runFor(r.duration)
@@ -97,16 +97,11 @@ func (r *run) cutLinks() {
 	})
 }
 
-// createLaggingServers keeps every Store, and perhaps every new map, from n-q correct servers. Together with
-// the liars they are one short of x, which leaves no margin for an error anywhere else.
-func (r *run) createLaggingServers() {
-	correct := slices.DeleteFunc(r.getMembers(r.initialMap, r.records[0].id), func(s *server) bool { return s.isByzantine })
-	lagging := getServerSet(drawSample(r.random, correct, r.thresholds.GroupSize-r.thresholds.WriteQuorum)...)
-	missesMaps := r.drawBool(0.5)
-	r.tracef("servers %b lag, miss maps: %t", lagging, missesMaps)
+// withholdStores keeps every Store from the lagging servers.
+func (r *run) withholdStores() {
+	r.tracef("servers %b get no Store", r.lagging)
 	r.addTimedRule(drawElement(r.random, dropMessage, refuseMessage), time.Hour, func(m message) bool {
-		return m.reply == nil && lagging.Contains(m.server.index) &&
-			(m.request.Kind == wire.KindStore || missesMaps && m.request.Kind == wire.KindExchange)
+		return m.reply == nil && r.lagging.Contains(m.server.index) && m.request.Kind == wire.KindStore
 	})
 }
 

@@ -19,7 +19,7 @@ import (
 
 func TestRepeatedRepliesCountAsOneVote(t *testing.T) {
 	s := newScript(t)
-	v1 := s.write()
+	v1 := s.writeToAll()
 	s.startLying(staySilent, staySilent)
 	forged, replyCount := forgeWrite(s.record.id, 2, nil), 0
 	s.adversary.selectStrategy = func(c *call) strategy {
@@ -94,7 +94,7 @@ func TestRetriedWriteIsNotAppliedTwice(t *testing.T) {
 
 func TestPartialWriteIsNotReturnedBeforeItIsStable(t *testing.T) {
 	s := newScript(t)
-	v1 := s.write()
+	v1 := s.writeToAll()
 	s.startDefaultAgent()
 	withValue, full := s.servers[:3], s.servers[3:6]
 	v2 := s.writePartially(withValue...)
@@ -130,7 +130,7 @@ func TestServerWithLostDiskDoesNotVote(t *testing.T) {
 	for name, loseDisk := range diskLosses {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t)
-			s.write()
+			s.writeToAll()
 			s.startLying(imitateOldest, imitateOldest)
 			s.startDefaultAgent()
 			s.holders[0].takeSnapshot()
@@ -150,7 +150,7 @@ func TestAcknowledgementFromBeforeALostDiskDoesNotCompleteAWrite(t *testing.T) {
 	for name, loseDisk := range diskLosses {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t)
-			s.write()
+			s.writeToAll()
 			s.startLying(imitateOldest, imitateOldest)
 			agent, lost, seventh := s.startDefaultAgent(), s.holders[0], s.holders[4]
 			lost.takeSnapshot()

@@ -7,8 +7,10 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/quorum"
 	"pickett.example/maskstore/internal/register"
 	"pickett.example/maskstore/internal/repair/membership"
+	"pickett.example/maskstore/internal/wire"
 )
 
 // membershipChange is one run of the administrator's command.
@@ -39,29 +41,55 @@ func (s *simulation) startChange(target []cluster.Server) *membershipChange {
 	return change
 }
 
-// scheduleMembershipChanges starts up to three changes. Each kills the last one, and resumes it or has another target.
+// scheduleMembershipChanges starts up to three changes, at any times or a catch-up apart.
 func (r *run) scheduleMembershipChanges() {
-	r.duration += r.drawUniformDuration(6 * time.Second)
-	for range 1 + r.random.IntN(3) {
-		r.scheduleFault(r.drawUniformDuration(r.duration*2/3), func() {
-			target := r.drawTarget()
-			if r.change != nil && !r.change.isDone {
-				r.counts[CountAgentCrashes]++
-				r.change.host.stop()
-				target = drawElement(r.random, target, r.change.target)
-			}
-			for _, server := range r.selectServers((*server).isRunning) {
-				server.takeSnapshot()
-			}
-			r.change = r.startChange(target)
-		})
+	changeCount, interval := 1+r.random.IntN(3), drawElement(r.random, 0, 3*quorum.AckWindow)
+	r.duration += r.drawUniformDuration(3*quorum.AckWindow) + time.Duration(changeCount-1)*interval
+	for index := range changeCount {
+		delay := r.drawUniformDuration(r.duration * 2 / 3)
+		if interval > 0 {
+			delay = time.Duration(index)*interval + r.drawUniformDuration(quorum.AckWindow)
+		}
+		r.scheduleFault(delay, r.changeMembership)
 	}
+	if r.drawBool(0.7) {
+		r.withholdMaps()
+	}
+}
+
+// changeMembership kills the last change if it is unfinished, and resumes it or starts another.
+func (r *run) changeMembership() {
+	target := r.drawTarget()
+	if r.change != nil && !r.change.isDone {
+		r.counts[CountAgentCrashes]++
+		r.change.host.stop()
+		target = drawElement(r.random, target, r.change.target)
+	}
+	for _, server := range r.selectServers((*server).isRunning) {
+		server.takeSnapshot()
+	}
+	r.change = r.startChange(target)
+}
+
+// withholdMaps keeps the latest map from the lagging servers, from those that it removes from the first
+// record's group, or from both. With both, the old group can still answer clients on the old map.
+func (r *run) withholdMaps() {
+	lagging, includesDeparted := drawElement(r.random, 0, r.lagging, r.lagging), r.drawBool(0.8)
+	firstMembers := getServerSet(r.getMembers(r.initialMap, r.records[0].id)...)
+	r.tracef("servers %b get no map; nor do departed ones: %t", lagging, includesDeparted)
+	r.addTimedRule(r.drawAction(), drawElement(r.random, r.drawUniformDuration(r.duration), time.Hour), func(m message) bool {
+		if m.reply != nil || m.request.Kind != wire.KindExchange || len(m.request.Control.SignedMap) == 0 || m.server.isByzantine {
+			return false
+		}
+		departed := firstMembers &^ getServerSet(r.getMembers(r.adminStore.Map(), r.records[0].id)...)
+		return lagging.Contains(m.server.index) || includesDeparted && departed.Contains(m.server.index)
+	})
 }
 
 // drawTarget returns the first membership again, or one that adds, removes or replaces one or two servers.
 func (r *run) drawTarget() []cluster.Server {
 	target := slices.Clone(r.adminStore.Map().Servers)
-	if r.change != nil && r.drawBool(0.4) {
+	if r.change != nil && r.drawBool(0.5) {
 		return r.initialMap.Servers
 	}
 	for range drawElement(r.random, 1, 1, 2) {
@@ -70,7 +98,7 @@ func (r *run) drawTarget() []cluster.Server {
 			target = append(target, drawElement(r.random, absent...).Server)
 		}
 		index := r.random.IntN(len(target))
-		if reduced := slices.Delete(slices.Clone(target), index, index+1); cluster.ValidateServers(reduced, r.thresholds.GroupSize) == nil {
+		if reduced := slices.Delete(slices.Clone(target), index, index+1); cluster.ValidateServers(reduced, r.thresholds.GroupSize) == nil && r.drawBool(0.7) {
 			target = reduced
 		}
 	}

@@ -16,7 +16,7 @@ import (
 
 func TestCatchUpWritesBackBeforeItCommits(t *testing.T) {
 	s := newScript(t)
-	s.write()
+	s.writeToAll()
 	s.startLying(imitateOldest, imitateNewest)
 	v2 := s.writePartially(s.holders[0])
 	s.restartAllServers()
@@ -32,7 +32,7 @@ func TestCatchUpWritesBackBeforeItCommits(t *testing.T) {
 
 func TestRestoredServerIsNotItsOwnFifthSource(t *testing.T) {
 	s := newScript(t)
-	s.write()
+	s.writeToAll()
 	s.startLying(imitateOldest, imitateOldest)
 	restored := s.holders[0]
 	restored.takeSnapshot()
@@ -45,9 +45,8 @@ func TestRestoredServerIsNotItsOwnFifthSource(t *testing.T) {
 
 func TestStoreAwaitingFsyncIsNotAcknowledgedUnderANewMap(t *testing.T) {
 	s := newScript(t)
-	s.write()
+	s.writeToAll()
 	s.startLying(imitateOldest, imitateOldest)
-	s.runFor(2 * maintenancePeriod)
 	slow := s.holders[0]
 	slow.isSyncScheduled, slow.isMaintenanceScheduled = true, true // so neither runs
 	s.dropStores(s.lagging...)
@@ -66,7 +65,7 @@ func TestStoreAwaitingFsyncIsNotAcknowledgedUnderANewMap(t *testing.T) {
 
 func TestServerThatMissedItsRemovalAndReturnCatchesUp(t *testing.T) {
 	s := newScript(t)
-	s.write()
+	s.writeToAll()
 	s.startLying(imitateOldest, imitateOldest)
 	agent := s.startDefaultAgent()
 	s.interruptLink(dropMessage, link{to: []*server{s.departing}})
@@ -82,7 +81,7 @@ func TestServerThatMissedItsRemovalAndReturnCatchesUp(t *testing.T) {
 
 func TestWriterDoesNotAddUpAcknowledgementsOfTwoEpochs(t *testing.T) {
 	s := newScript(t)
-	s.write()
+	s.writeToAll()
 	s.startLying(imitateOldest, imitateOldest)
 	s.dropStores(append(slices.Clone(s.lagging), s.holders[0])...)
 	write := s.startWrite(s.addClient())
@@ -99,7 +98,7 @@ func TestWriterDoesNotAddUpAcknowledgementsOfTwoEpochs(t *testing.T) {
 
 func TestSourceThatLosesItsDiskDuringACatchUpExcludesNothing(t *testing.T) {
 	s := newScript(t)
-	s.write()
+	s.writeToAll()
 	s.startLying(imitateOldest, imitateOldest)
 	v2 := s.writeToExactQuorum()
 	target, source := s.holders[0], s.holders[1]
@@ -117,7 +116,7 @@ func TestSourceThatLosesItsDiskDuringACatchUpExcludesNothing(t *testing.T) {
 
 func TestNewMemberDoesNotCountBeforeTheOldGroupHasTheMap(t *testing.T) {
 	s := newScript(t)
-	v1 := s.write()
+	v1 := s.writeToAll()
 	s.startLying(imitateOldest, imitateNewest)
 	v2 := s.writePartially(s.holders[:4]...)
 	onOldMap := append(slices.Clone(s.lagging), s.departing)
@@ -157,7 +156,7 @@ func TestRestoredServerIsNotTheFifthSourceOfAWipedOne(t *testing.T) {
 
 func TestConfirmationOfANewMapExpires(t *testing.T) {
 	s := newScript(t)
-	v1 := s.write()
+	v1 := s.writeToAll()
 	s.startLying(imitateOldest, imitateOldest)
 	restored, late := s.holders[0], s.holders[1]
 	onOldMap, onNewMap := []*server{s.lagging[0], s.departing}, []*server{s.lagging[1], s.holders[2], s.holders[3]}
@@ -215,7 +214,7 @@ func TestUndecidedRecordDoesNotBlockItsPartition(t *testing.T) {
 
 func TestActivateIsIgnoredAfterCorruptionIsFound(t *testing.T) {
 	s := newScript(t)
-	s.write()
+	s.writeToAll()
 	s.startLying(imitateOldest, imitateOldest)
 	v2, damaged := s.writeToExactQuorum(), s.holders[0]
 	s.runFor(maintenancePeriod)

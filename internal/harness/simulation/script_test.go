@@ -122,6 +122,14 @@ func (s *script) write() wire.Version {
 	return s.waitForResult(s.startWrite(s.addClient()))
 }
 
+// writeToAll returns once every server has committed the write on its disk.
+func (s *script) writeToAll() wire.Version {
+	s.t.Helper()
+	version := s.write()
+	s.runFor(2 * maintenancePeriod)
+	return version
+}
+
 // writeToExactQuorum completes a write that the lagging servers never get.
 func (s *script) writeToExactQuorum() wire.Version {
 	s.t.Helper()
@@ -188,8 +196,7 @@ func (s *script) publishMap(servers []cluster.Server, hosts ...*host) *cluster.M
 	if s.joining.disk == nil {
 		s.joining.provision(false)
 	}
-	spec := *s.adminStore.Map()
-	spec.Epoch, spec.Servers, spec.PreviousServers = spec.Epoch+1, servers, spec.Servers
+	spec := s.adminStore.Map().NewSuccessor(servers, s.adminStore.Map().Servers)
 	next, err := cluster.SignMap(spec, signingKey)
 	s.require(err == nil, "sign epoch %d: %v", spec.Epoch, err)
 	s.require(s.adminStore.PublishMap(next) == nil, "cannot publish epoch %d", spec.Epoch)

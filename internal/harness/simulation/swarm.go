@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/harness/byzantine"
@@ -23,6 +24,9 @@ type run struct {
 	// isFaulty is false once the fault phase has ended, which cancels the faults that are still scheduled.
 	isFaulty bool
 
+	// lagging are n-q correct servers from which faults keep writes and maps. Together with
+	// the liars they are one short of x, which leaves no margin for an error anywhere else.
+	lagging serverSet
 	// oldDisks are the correct servers that may have run on an old copy of their disk.
 	oldDisks serverSet
 	// lostDisks are the correct servers whose disk was wiped or corrupted.
@@ -38,6 +42,8 @@ func (s *simulation) drawRun() *run {
 	s.createCluster(s.drawTopology(), drawElement(s.random, 1, 1, 1, 2, 3))
 	s.drawAdversary()
 	r.maxLostDiskCount = s.thresholds.GroupSize - s.thresholds.WriteQuorum
+	correct := slices.DeleteFunc(s.getMembers(s.initialMap, s.records[0].id), func(member *server) bool { return member.isByzantine })
+	r.lagging = getServerSet(drawSample(s.random, correct, s.thresholds.GroupSize-s.thresholds.WriteQuorum)...)
 	if s.drawBool(0.1) {
 		r.maxLostDiskCount = len(s.servers)
 	}
