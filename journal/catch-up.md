@@ -1,0 +1,57 @@
+# Catch-up: structure and source rules
+
+## Problem
+
+Every start of a server needs an agent, so the agent decides the recovery time. It is also the part of the
+protocol that had never been model-checked. It had to run unchanged in the simulator, activate a whole cluster of 1,000 servers
+at once, and stay independent of servers that are silent, slow or list records without end.
+
+## How the logic is written
+
+| Option | Verdict |
+|---|---|
+| A state machine, like the register's | Rejected before it was written: fence, wait, summaries, pages, reads and activation nest four deep, for many targets at once. |
+| Goroutines and channels | Not deterministic. |
+| Sequential code over an `Environment` with cooperative tasks | Chosen. The simulator runs tasks as coroutines. The daemon runs them as goroutines under one mutex, so both have the same interleaving points. |
+
+The mutex limits the agent's own logic to one core. Register reads, TLS and socket writes run outside it.
+
+## By target or by partition
+
+Catching up each target by itself isolates a Byzantine target, but the summaries become quadratic: at 1,000 servers a
+target's 147 partitions involve about 700 other servers, so a whole restart would need 700,000 Summarize requests (computed, not run).
+One pass over all partitions needs 1,000, but one slow target would hold up the others. The agent does both: each target has its own tasks and an
+equal share of the concurrency limits, and targets that become ready within 50 ms share one round of summaries.
+
+## Three changes to the rules
+
+**Covering instead of equality.** The first design skipped a record only if the target's state equals that of x sources. The proof needs less:
+the target holds, or has committed past, every version of each source. A server that holds a crashed writer's version then needs no read,
+and an export is the same comparison with an empty target.
+
+**No idle second.** Recovering sources count once the active ones have had a second. If all n members have answered and fewer than x are active,
+that second can add no reply, so the agent skips it. That is 1 s of the 5 s for a whole cluster.
+
+**A vouched version survives the read.** With recovering sources, a version that b+1 members report is never excluded. The read enforces that on its own replies, but
+may miss members that the listings heard. The agent now also stores each version that the listings vouch for on the target, without a Commit.
+Refusing to activate instead would let b liars and one crashed writer keep a record undecided for good.
+`TestRecoveringSourcesNeverExcludeAVersionThatListingsVouchFor` fails without this.
+
+## Lying listings
+
+A page ends at the furthest record that x sources have reached, but a liar can be among the first x replies.
+
+- It lists records that do not exist. Each would cost a read. The scan waits for further replies while a record is neither confirmed nor missed by b+1.
+- It ends its page early. The first version accepted any page with one real record, so a liar could force one round per record. Now the scan
+  goes on at once only if b+1 listings end within the page.
+- It sends 8 MiB frames. The agent retains at most two large pages of one server.
+
+## What the simulator found
+
+Its first 10,000 seeds found no safety violation, a division by zero at shutdown, and a permanent outage after a
+membership change ([membership](membership.md)).
+
+## Not done
+
+A server that pretends to have lost its disk again and again is refilled again and again. It delays no other target and the pause between passes grows to 10 s,
+but the copying is load on its groups. `maskstore_repair_copied_records_total` shows it.
