@@ -50,7 +50,7 @@ func (c *catchUp) run() {
 		if attempt == 0 {
 			c.fallbackAt = startedAt + activeSourceTimeout
 		}
-		if err := c.runPass(); err != nil && !c.isCanceled && env.Err() == nil && attempt&(attempt-1) == 0 {
+		if err := c.runPass(attempt); err != nil && !c.isCanceled && env.Err() == nil && attempt&(attempt-1) == 0 {
 			c.agent.logger.Warn("catch-up is incomplete and will be retried", "server", c.target.ID, "attempt", attempt+1, "error", err)
 		}
 		readyAt = env.Now() + getRetryDelay(attempt, env.Now()-startedAt)
@@ -84,7 +84,7 @@ func subtractPartitions(partitions, removed []uint32) []uint32 {
 }
 
 // runPass tries once to activate every partition and undecided record of the target.
-func (c *catchUp) runPass() error {
+func (c *catchUp) runPass(attempt int) error {
 	isFallbackDue := c.agent.env.Now() >= c.fallbackAt
 	partitions := subtractPartitions(c.clusterMap.GetPartitionsOf(c.target.ID), c.unfenced)
 	partitions, err := c.agent.findInactivePartitions(c.clusterMap, c.target, partitions)
@@ -92,7 +92,7 @@ func (c *catchUp) runPass() error {
 		return err
 	}
 	rows := c.agent.summarizeShared(c.clusterMap, partitions)
-	pass := newCatchUpPass(c)
+	pass := newCatchUpPass(c, attempt)
 	defer pass.close()
 	for index, row := range rows {
 		pass.compareSummaries(partitions[index], row, isFallbackDue)

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// After decisionTimeout a record is left undecided, so that it does not block its partition.
-	decisionTimeout = 2 * time.Second
+	// decisionTimeout is the first pass's readTimeout. It doubles with each pass, for the sake of large values.
+	decisionTimeout = time.Second
 	// activationInterval is the least time between two Activate requests, each of which may cost an fsync.
 	activationInterval = 50 * time.Millisecond
 	// maxUndecidedCount bounds the undecided records of a partition. With more, its sources have failed.
@@ -25,8 +25,10 @@ var errUndecided = errors.New("the record is undecided")
 type catchUpPass struct {
 	*copier
 	catchUp *catchUp
-	scans   []*scan
-	err     error // the first failure that did not end the pass
+	// After readTimeout a record is left undecided, so that it does not block its partition.
+	readTimeout time.Duration
+	scans       []*scan
+	err         error // the first failure that did not end the pass
 	// needsRecoveringSources is set once they have decided a record that the active sources did not.
 	needsRecoveringSources bool
 
@@ -34,8 +36,11 @@ type catchUpPass struct {
 	isActivating bool
 }
 
-func newCatchUpPass(catchUp *catchUp) *catchUpPass {
-	return &catchUpPass{copier: catchUp.agent.newCopier(catchUp.clusterMap, catchUp.target), catchUp: catchUp}
+func newCatchUpPass(catchUp *catchUp, attempt int) *catchUpPass {
+	return &catchUpPass{
+		copier: catchUp.agent.newCopier(catchUp.clusterMap, catchUp.target), catchUp: catchUp,
+		readTimeout: min(decisionTimeout<<min(attempt, 4), valueTimeout),
+	}
 }
 
 // compareSummaries activates partition if its summary equals that of enough sources, and otherwise schedules a scan.
@@ -134,21 +139,19 @@ func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, activation *wire
 
 // catchUpRecord runs an ordinary read, with all four conditions, and stores its result on the target.
 func (p *catchUpPass) catchUpRecord(scan *scan, page *comparison, found difference) error {
-	timeout := decisionTimeout
-	if page.targetState == wire.StateActive {
-		timeout = valueTimeout // The record blocks nothing else, and its value may be large.
-	}
-	triesActiveSources := page.activeSourceCount >= scan.rule.Exclusion && !p.needsRecoveringSources
-	if triesActiveSources {
-		if result, err := p.readRecord(found.record, &register.CatchUp{Target: scan.target}, activeSourceTimeout); err == nil {
-			return p.storeResult(found.record, result)
-		}
-	}
-	result, err := p.readRecord(found.record, &register.CatchUp{Target: scan.target, RecoveringSources: true}, timeout)
+	options := &register.CatchUp{Target: scan.target, RecoveringSources: page.activeSourceCount < scan.rule.Exclusion || p.needsRecoveringSources}
+	result, err := p.readRecord(found.record, options, activeSourceTimeout)
 	if err != nil {
-		return fmt.Errorf("%w: %w", errUndecided, err)
+		hadRecoveringSources := options.RecoveringSources
+		options = &register.CatchUp{Target: scan.target, RecoveringSources: true, Liars: p.findLiars(p.clusterMap, found.record)}
+		if result, err = p.readRecord(found.record, options, p.readTimeout); err != nil {
+			return fmt.Errorf("%w: %w", errUndecided, err)
+		}
+		p.needsRecoveringSources = p.needsRecoveringSources || !hadRecoveringSources
 	}
-	p.needsRecoveringSources = p.needsRecoveringSources || triesActiveSources
+	if !options.RecoveringSources {
+		return p.storeResult(found.record, result)
+	}
 	// The read may have missed replies that the listings had. A version that they vouch for
 	// is never excluded: the target gets it as a pending version, without a Commit.
 	for _, version := range found.vouched {

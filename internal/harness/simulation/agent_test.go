@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/wire"
 )
@@ -45,4 +46,18 @@ func TestServersThatWereDownDuringAChangeRemainSources(t *testing.T) {
 	}
 	s.waitUntil("a server that skipped an epoch is active", s.isServing(s.lagging[0]))
 	s.requireRead(v1)
+}
+
+func TestForgersLeaveNoRecordUndecided(t *testing.T) {
+	s := newScript(t)
+	s.write()
+	v2 := s.writeToExactQuorum()
+	s.writePartially(s.holders[:2]...)
+	s.adversary.behaviors = []byzantine.Behavior{byzantine.Forge}
+	s.startLying(useBehavior, useBehavior)
+	s.restartAllServers()
+	s.removeAllRules()
+	s.startDefaultAgent()
+	s.waitUntil("all servers are active", s.areAllServersActive)
+	s.requireRead(v2)
 }
