@@ -5,6 +5,7 @@ import (
 	"html"
 	"io"
 	"math"
+	"slices"
 	"strings"
 )
 
@@ -29,6 +30,7 @@ type plot struct {
 	strings.Builder
 	seconds                         float64
 	lowestExponent, highestExponent float64
+	labelRowEnds                    [4]float64 // where the last label of each row ends
 }
 
 func (p *plot) getX(seconds float64) float64 {
@@ -58,9 +60,9 @@ func (r *Report) WritePlot(output io.Writer) error {
 	p.WriteString(`<rect width="960" height="450" fill="white"/>` + "\n")
 	p.drawText(plotLeft, 22, `font-size="15"`, fmt.Sprintf("%s: %.0f operations/s, %d clients, %d failed", r.Name, r.OperationsPerSecond, r.ClientCount, r.TotalFailureCount))
 	p.drawAxes()
-	p.drawBand("warm-up", "#777777", 0, r.WarmupSeconds, 0)
-	for index, fault := range r.Faults {
-		p.drawBand(fault.Name, "#d55e00", fault.StartSeconds, fault.EndSeconds, index+1)
+	p.drawBand("warm-up", "#777777", 0, r.WarmupSeconds)
+	for _, fault := range r.Faults {
+		p.drawBand(fault.Name, "#d55e00", fault.StartSeconds, fault.EndSeconds)
 	}
 	p.drawSeries(r.Series)
 	p.WriteString("</svg>\n")
@@ -69,6 +71,7 @@ func (r *Report) WritePlot(output io.Writer) error {
 }
 
 func (p *plot) drawAxes() {
+	const maxTickCount = 12
 	for exponent := p.lowestExponent; exponent <= p.highestExponent; exponent++ {
 		for _, factor := range []float64{1, 2, 5} {
 			milliseconds := factor * math.Pow(10, exponent)
@@ -78,26 +81,29 @@ func (p *plot) drawAxes() {
 			}
 		}
 	}
-	step := math.Ceil(p.seconds / 10)
-	if step > 5 {
-		step = 10 * math.Ceil(step/10)
+	step := 60 * math.Ceil(p.seconds/60/maxTickCount)
+	for _, shorter := range []float64{30, 10, 5, 2, 1} {
+		if p.seconds/shorter <= maxTickCount {
+			step = shorter
+		}
 	}
 	for seconds := 0.0; seconds <= p.seconds; seconds += step {
 		p.drawText(p.getX(seconds), plotBottom+18, `text-anchor="middle"`, fmt.Sprintf("%g s", seconds))
 	}
 }
 
-// drawBand shades an interval. Labels of consecutive bands go on different rows.
-func (p *plot) drawBand(label, color string, startSeconds, endSeconds float64, index int) {
-	const maxLabelCount, labelRowCount = 24, 4
+// drawBand shades an interval. Its label goes on the first row with room, and is otherwise only a tooltip.
+func (p *plot) drawBand(label, color string, startSeconds, endSeconds float64) {
+	const characterWidth = 6
 	if endSeconds == 0 {
 		return
 	}
 	left := p.getX(startSeconds)
 	fmt.Fprintf(p, "<rect x=\"%.1f\" y=\"%g\" width=\"%.1f\" height=\"%g\" fill=\"%s\" opacity=\"0.1\"><title>%s</title></rect>\n",
 		left, plotTop, max(p.getX(endSeconds)-left, 2), plotBottom-plotTop, color, html.EscapeString(label))
-	if index <= maxLabelCount {
-		p.drawText(left+2, plotTop+12+12*float64(index%labelRowCount), fmt.Sprintf(`fill="%s" font-size="10"`, color), label)
+	if row := slices.IndexFunc(p.labelRowEnds[:], func(end float64) bool { return end <= left }); row >= 0 {
+		p.labelRowEnds[row] = left + characterWidth*float64(len(label)+1)
+		p.drawText(left+2, plotTop+12+12*float64(row), fmt.Sprintf(`fill="%s" font-size="10"`, color), label)
 	}
 }
 

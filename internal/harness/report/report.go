@@ -36,7 +36,7 @@ type Input struct {
 	GetRoundTripLimit func(*history.Operation) time.Duration
 }
 
-// Report summarizes one run. Except for Check, Series and TotalFailureCount, it covers
+// Report summarizes one run. Except for Check, Series, Outage and TotalFailureCount, it covers
 // the operations that arrived in the measured window.
 type Report struct {
 	FormatVersion       int     `json:"format_version"`
@@ -57,6 +57,7 @@ type Report struct {
 	Writers           Fairness       `json:"writers"`
 	Failures          map[string]int `json:"failures"`
 	TotalFailureCount int            `json:"total_failure_count"` // warm-up included
+	Outage            Outage         `json:"outage,omitzero"`
 	ErrorSamples      []string       `json:"error_samples,omitempty"`
 
 	Usage                       []usage.Group `json:"usage"`
@@ -85,6 +86,7 @@ func Build(ctx context.Context, input Input) *Report {
 	tasks.Go(func() { report.addCounts(&input) })
 	tasks.Go(func() { report.addLatencies(&input) })
 	tasks.Go(func() { report.addSeries(&input) })
+	tasks.Go(func() { report.Outage = findOutage(&input) })
 	tasks.Wait()
 
 	if report.Check.TimedOut {

@@ -57,6 +57,9 @@ func TestFailedOperationCountsAsTimeout(t *testing.T) {
 	if report.Overall.Writes.P50 != 10_000 || report.Failures["write unavailable"] != 1 || report.Writers != (Fairness{ClientCount: 1}) {
 		t.Fatalf("writes are %+v, failures %v, writers %+v", report.Overall.Writes, report.Failures, report.Writers)
 	}
+	if expected := (Outage{FirstFailureSeconds: 1, LastFailureSeconds: 1, LongestSeconds: 0.99}); report.Outage != expected {
+		t.Fatalf("outage is %+v, expected %+v", report.Outage, expected)
+	}
 }
 
 func TestViolationFailsRun(t *testing.T) {

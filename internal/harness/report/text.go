@@ -80,6 +80,10 @@ func (r *Report) writeCounts(text *strings.Builder) {
 	for _, kind := range slices.Sorted(maps.Keys(r.Failures)) {
 		fmt.Fprintf(text, "failures: %d %s\n", r.Failures[kind], kind)
 	}
+	if r.TotalFailureCount > 0 {
+		fmt.Fprintf(text, "failed operations arrived from %.2fs to %.2fs; longest time without a success: %.2fs\n",
+			r.Outage.FirstFailureSeconds, r.Outage.LastFailureSeconds, r.Outage.LongestSeconds)
+	}
 	for _, sample := range r.ErrorSamples {
 		fmt.Fprintln(text, "error sample:", sample)
 	}
