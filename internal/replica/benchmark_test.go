@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/wire"
@@ -34,7 +36,7 @@ func (c *benchmarkClient) Respond(reply *wire.Reply) {
 
 func (c *benchmarkClient) sendRequest(kind wire.Kind, recordNumber int) {
 	c.request.Kind, c.request.Map = kind, c.Map().ID()
-	binary.BigEndian.PutUint64(c.request.Record[:], uint64(recordNumber)*0x9e3779b97f4a7c15)
+	c.request.Record = xxh3.Hash128Seed(nil, uint64(recordNumber)).Bytes()
 	c.Handle(c.now, pki.RoleRepair, &c.request, c)
 }
 
@@ -75,8 +77,14 @@ func startBenchmarkClient(b *testing.B) *benchmarkClient {
 
 func BenchmarkRead(b *testing.B) {
 	c, random := startBenchmarkClient(b), rand.New(rand.NewPCG(1, 1))
-	for b.Loop() {
-		c.sendRequest(wire.KindRead, random.IntN(*benchmarkRecordCount))
+	for _, name := range []string{"version", "value"} {
+		c.request.ValueChoice = map[string]wire.ValueChoice{"version": wire.ValueNone, "value": wire.ValueHighest}[name]
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				c.sendRequest(wire.KindRead, random.IntN(*benchmarkRecordCount))
+			}
+		})
 	}
 }
 

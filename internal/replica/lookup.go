@@ -71,7 +71,7 @@ func (r *Replica) lookUpVersions(p *partition, role pki.Role, request *wire.Requ
 		reply.Counter, reply.PendingCount = highest.version.Counter, uint32(pendingCount)
 		return selected, status
 	}
-	committed := p.committed[record]
+	committed := p.committed.getVersion(record)
 	reply.Committed = committed.version
 	if request.Kind == wire.KindFetch {
 		return r.fetchVersions(p, request, committed, reply), status

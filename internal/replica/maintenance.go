@@ -118,7 +118,7 @@ func (r *Replica) copyValue(entry storage.Entry) (move, bool) {
 		return move{}, false
 	}
 	kind := storage.KindValue
-	if p.committed[source.record].version == source.version {
+	if p.committed.getVersion(source.record).version == source.version {
 		kind = storage.KindCommittedValue
 	}
 	return move{source, r.appendEntry(kind, source.record, source.version, value)}, true

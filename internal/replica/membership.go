@@ -98,7 +98,7 @@ func (r *Replica) installMap(next *cluster.Map) error {
 		} else if skipsEpoch {
 			p.state, entersRecovery = max(p.state, wire.StateRecovering), true
 		}
-		if !p.isMember && len(next.PreviousServers) == 0 && len(p.committed)+len(p.pending) > 0 {
+		if !p.isMember && len(next.PreviousServers) == 0 && p.committed.count+len(p.pending) > 0 {
 			r.deletedAt[uint32(index)] = next.Epoch
 			deleted = append(deleted, p.detachRecords())
 		}
@@ -127,6 +127,6 @@ func (r *Replica) installMap(next *cluster.Map) error {
 // detachRecords empties p and returns a partition that has its records.
 func (p *partition) detachRecords() *partition {
 	detached := &partition{committed: p.committed, pending: p.pending}
-	p.committed, p.pending, p.hash, p.storedBytes = nil, nil, xxh3.Uint128{}, 0
+	p.committed, p.pending, p.hash, p.storedBytes = recordTable{}, nil, xxh3.Uint128{}, 0
 	return detached
 }

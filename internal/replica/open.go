@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/storage"
@@ -57,11 +56,9 @@ func (r *Replica) loadState(isNewCluster bool) error {
 	if err := r.loadMetadata(isNewCluster); err != nil {
 		return err
 	}
-	damage, err := r.log.Replay(r.replayEntry)
-	if err != nil {
+	if err := r.replayLog(); err != nil {
 		return err
 	}
-	r.verifyIndex(damage)
 	if err := r.log.Start(r.encodeMetadata(r.Map(), r.Revocations())); err != nil {
 		return err
 	}
@@ -124,93 +121,4 @@ func (r *Replica) loadSignedState(stored metadata) (err error) {
 	r.clusterMap.Store(clusterMap)
 	r.revocations.Store(revocations)
 	return nil
-}
-
-// replayEntry adds an entry to the index, but not to the summary. Compaction reorders entries,
-// so a commit may precede its value: the committed location is then zero until the value follows.
-func (r *Replica) replayEntry(entry storage.Entry) {
-	partitionIndex := r.Map().GetPartition(entry.Record)
-	p, record := &r.partitions[partitionIndex], entry.Record
-	committed, pending := p.committed[record], p.pending[record]
-	stored := storedVersion{version: entry.Version}
-	if entry.Kind != storage.KindCommit {
-		stored.location = entry.Location
-	}
-	order := entry.Version.Compare(committed.version)
-	if order < 0 || entry.Epoch < r.deletedAt[partitionIndex] {
-		r.log.Release(stored.location)
-		return
-	}
-	if order == 0 {
-		p.committed[record] = r.selectCopy(committed, stored)
-		return
-	}
-	index, found := findPending(pending, entry.Version)
-	if found {
-		stored = r.selectCopy(pending[index].storedVersion, stored)
-		pending = slices.Delete(pending, index, index+1)
-	}
-	if entry.Kind == storage.KindValue {
-		pending = slices.Insert(pending, index, pendingVersion{storedVersion: stored, isDurable: true})
-	} else {
-		r.log.Release(committed.location)
-		for _, lower := range pending[:index] {
-			r.log.Release(lower.location)
-		}
-		committed, pending = stored, pending[index:]
-	}
-	p.setCommitted(record, committed)
-	p.setPending(record, pending)
-}
-
-// selectCopy keeps the later of two copies of a version, which may replace a corrupt one.
-func (r *Replica) selectCopy(earlier, later storedVersion) storedVersion {
-	if later.location.IsZero() {
-		return earlier
-	}
-	r.log.Release(earlier.location)
-	return later
-}
-
-// verifyIndex builds the summaries and discards the corrupt versions. It reads every value of an
-// incomplete partition, because Replay may have restored a version that was discarded before the restart.
-func (r *Replica) verifyIndex(damage storage.Damage) {
-	if damage.Loss != nil {
-		r.options.Logger.Error("stored entries are lost; every partition is incomplete until it is repaired", "error", damage.Loss)
-	}
-	for _, entry := range damage.Values {
-		if p := r.getPartition(entry.Record); p.holdsValue(entry.Record, storedVersion{entry.Version, entry.Location}) {
-			p.state = wire.StateIncomplete
-		}
-	}
-	var buffer []byte
-	for index := range r.partitions {
-		p := &r.partitions[index]
-		if lacksValue := p.buildSummary(); lacksValue || damage.Loss != nil {
-			p.state = wire.StateIncomplete
-		}
-		if p.state != wire.StateIncomplete || len(p.committed) == 0 {
-			continue
-		}
-		for _, stored := range p.listVersions() {
-			if _, err := r.log.ReadValue(&buffer, stored.location); err != nil {
-				r.removeCorruptVersion(stored, err)
-				r.log.Release(stored.location)
-			}
-		}
-	}
-}
-
-// buildSummary reports whether a committed version lacks its value.
-func (p *partition) buildSummary() (lacksValue bool) {
-	for record, committed := range p.committed {
-		p.addToSummary(record, committed, true)
-		lacksValue = lacksValue || !committed.version.IsZero() && committed.location.IsZero()
-	}
-	for record, versions := range p.pending {
-		for _, pending := range versions {
-			p.addToSummary(record, pending.storedVersion, false)
-		}
-	}
-	return lacksValue
 }

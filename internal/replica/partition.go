@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 	"sync"
 
@@ -35,7 +34,7 @@ type partition struct {
 	undecided map[wire.RecordID]wire.State
 
 	// committed has every record with a durable version, even if its committed version is zero.
-	committed map[wire.RecordID]storedVersion
+	committed recordTable
 	// pending lists are ascending, above the committed version and not empty.
 	pending     map[wire.RecordID][]pendingVersion
 	hash        xxh3.Uint128 // XOR of the hashes of all committed and durable pending versions
@@ -48,13 +47,6 @@ func (p *partition) getRecordState(record wire.RecordID) wire.State {
 
 func findPending(pending []pendingVersion, version wire.Version) (index int, found bool) {
 	return slices.BinarySearchFunc(pending, version, func(p pendingVersion, v wire.Version) int { return p.version.Compare(v) })
-}
-
-func (p *partition) setCommitted(record wire.RecordID, committed storedVersion) {
-	if p.committed == nil {
-		p.committed = map[wire.RecordID]storedVersion{}
-	}
-	p.committed[record] = committed
 }
 
 func (p *partition) setPending(record wire.RecordID, pending []pendingVersion) {
@@ -103,7 +95,7 @@ func (p *partition) toggleHash(record wire.RecordID, version wire.Version, isCom
 
 // findVersion returns the location of a committed or pending version, which may not be durable yet.
 func (p *partition) findVersion(record wire.RecordID, version wire.Version) (location storage.Location, isCommitted, found bool) {
-	if committed := p.committed[record]; committed.version == version {
+	if committed := p.committed.getVersion(record); committed.version == version {
 		return committed.location, true, !version.IsZero()
 	}
 	pending := p.pending[record]
@@ -125,7 +117,7 @@ func (p *partition) setLocation(record wire.RecordID, stored storedVersion) {
 	if index, found := findPending(pending, stored.version); found {
 		pending[index].location = stored.location
 	} else {
-		p.committed[record] = stored
+		p.committed.setVersion(record, stored)
 	}
 }
 
@@ -139,10 +131,10 @@ func (p *partition) removeVersion(record wire.RecordID, stored storedVersion) {
 		p.setPending(record, slices.Delete(pending, index, index+1))
 	} else {
 		p.removeFromSummary(record, stored, true)
-		p.committed[record] = storedVersion{}
+		p.committed.setVersion(record, storedVersion{})
 	}
 	if highest, _ := p.getHighest(record); highest.version.IsZero() {
-		delete(p.committed, record)
+		p.committed.removeRecord(record)
 	}
 }
 
@@ -156,7 +148,7 @@ func (p *partition) getHighest(record wire.RecordID) (highest storedVersion, pen
 		}
 	}
 	if pendingCount == 0 {
-		highest = p.committed[record]
+		highest = p.committed.getVersion(record)
 	}
 	return highest, pendingCount
 }
@@ -177,11 +169,11 @@ type recordVersion struct {
 	storedVersion
 }
 
-// listVersions returns every committed and durable pending version, ordered by record and version.
+// listVersions returns every committed and durable pending version.
 func (p *partition) listVersions() []recordVersion {
 	var versions []recordVersion
-	for _, record := range slices.SortedFunc(maps.Keys(p.committed), wire.RecordID.Compare) {
-		if committed := p.committed[record]; !committed.version.IsZero() {
+	for record, committed := range p.committed.all {
+		if !committed.version.IsZero() {
 			versions = append(versions, recordVersion{record, committed})
 		}
 		for _, pending := range p.pending[record] {

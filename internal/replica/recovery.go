@@ -43,13 +43,13 @@ func (r *Replica) handleRepairRequest(request *wire.Request, reply *wire.Reply) 
 func (p *partition) getSummary() wire.Summary {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return wire.Summary{State: p.state, Hash: p.hash.Bytes(), RecordCount: uint32(len(p.committed)), UndecidedCount: uint32(len(p.undecided))}
+	return wire.Summary{State: p.state, Hash: p.hash.Bytes(), RecordCount: uint32(p.committed.count), UndecidedCount: uint32(len(p.undecided))}
 }
 
 // listRecords returns up to limit records, starting at first. The caller holds controlMutex.
 func (p *partition) listRecords(first wire.RecordID, limit int) (entries []wire.ListEntry, more bool) {
 	p.mutex.Lock()
-	records := slices.AppendSeq(make([]wire.RecordID, 0, len(p.committed)+len(p.undecided)), maps.Keys(p.committed))
+	records := p.committed.listRecords()
 	p.mutex.Unlock()
 	records = slices.AppendSeq(records, maps.Keys(p.undecided))
 	records = slices.DeleteFunc(records, func(record wire.RecordID) bool { return record.Compare(first) < 0 })
@@ -66,7 +66,7 @@ func (p *partition) listRecords(first wire.RecordID, limit int) (entries []wire.
 		}
 		pending := p.appendPendingVersions(nil, record)
 		versionCount += len(pending)
-		entries = append(entries, wire.ListEntry{Record: record, State: p.getRecordState(record), Committed: p.committed[record].version, Pending: pending})
+		entries = append(entries, wire.ListEntry{Record: record, State: p.getRecordState(record), Committed: p.committed.getVersion(record).version, Pending: pending})
 	}
 	return entries, false
 }
@@ -169,7 +169,7 @@ func (p *partition) addToStatus(status *wire.ServerStatus) {
 	case wire.StateIncomplete:
 		status.IncompleteCount++
 	}
-	status.RecordCount += uint64(len(p.committed))
+	status.RecordCount += uint64(p.committed.count)
 	status.StoredBytes += p.storedBytes
 	status.UndecidedCount += uint32(len(p.undecided))
 	if len(p.undecided) > 0 && len(status.Undecided) < wire.MaxListEntryCount {

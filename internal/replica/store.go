@@ -36,7 +36,7 @@ func (r *Replica) handleStore(now time.Duration, role pki.Role, request *wire.Re
 	if status, reply.State = r.admitRequest(p, role, wire.KindStore, request.Map, record); status != wire.StatusOK {
 		return status
 	}
-	committed, pending := p.committed[record].version, p.pending[record]
+	committed, pending := p.committed.getVersion(record).version, p.pending[record]
 	index, isPending := findPending(pending, version)
 	if version.Less(committed) && r.retention.findVersion(record, version).version.IsZero() {
 		r.retention.addVersion(now, record, heldVersion{storedVersion{version: version}, bytes.Clone(request.Value)})
@@ -98,7 +98,7 @@ func (r *Replica) commitPending(now time.Duration, p *partition, record wire.Rec
 	committed := pending[index].storedVersion
 	// The entry precedes every Release that it allows, so the log syncs it before it deletes those values.
 	r.appendEntry(storage.KindCommit, record, committed.version, nil)
-	if previous := p.committed[record]; !previous.version.IsZero() {
+	if previous := p.committed.getVersion(record); !previous.version.IsZero() {
 		p.removeFromSummary(record, previous, true)
 		r.retention.addVersion(now, record, heldVersion{storedVersion: previous})
 	}
@@ -110,7 +110,7 @@ func (r *Replica) commitPending(now time.Duration, p *partition, record wire.Rec
 	}
 	p.removeFromSummary(record, committed, false)
 	p.addToSummary(record, committed, true)
-	p.committed[record] = committed
+	p.committed.setVersion(record, committed)
 	p.setPending(record, slices.Delete(pending, 0, index+1))
 }
 
@@ -162,7 +162,7 @@ func (r *Replica) completeStore(now time.Duration, w *waiter, reply *wire.Reply)
 	}
 	pending := p.pending[w.record]
 	index, isPending := findPending(pending, w.version)
-	if p.committed[w.record].version.Less(w.version) && (!isPending || !pending[index].isDurable) {
+	if p.committed.getVersion(w.record).version.Less(w.version) && (!isPending || !pending[index].isDurable) {
 		return wire.StatusStorageError // discarded as corrupt meanwhile
 	}
 	reply.Superseded = p.holdsHigher(w.record, w.version)
@@ -178,7 +178,7 @@ func (r *Replica) markDurable(now time.Duration, p *partition, stored recordVers
 	}
 	pending[index].isDurable = true
 	p.addToSummary(record, stored.storedVersion, false)
-	p.setCommitted(record, p.committed[record])
+	p.committed.setVersion(record, p.committed.getVersion(record))
 	if pending[index].commitRequested {
 		r.commitPending(now, p, record, index)
 	}
