@@ -52,7 +52,6 @@ needs at least as many sites as the group size. No existing file is replaced.`,
 	flags.IntVar(&spec.PartitionCount, "partitions", cluster.DefaultPartitionCount, "number of partitions")
 	flags.StringArrayVar(&repairAgents, "repair-agent", []string{defaultRepairAgent.ID + "=" + defaultRepairAgent.Address}, "a repair agent, as `ID=HOST:PORT`; repeatable")
 	flags.StringVar(&spec.GatewayListen, "gateway-listen", provision.DefaultGatewayListen, "`ADDRESS` in gateway.toml")
-	flags.StringVar(&spec.SecretsFile, "secrets", "", "reuse the secrets `FILE` of another cluster, to restore its backup")
 	requireFlags(command, "inventory", "dir")
 	return command
 }

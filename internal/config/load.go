@@ -40,7 +40,7 @@ func LoadGateway(path string) (Gateway, error) {
 		r.resolveClient(&gateway.Client)
 		r.checkListeners(gateway.Listen, gateway.MonitorListen)
 		r.requirePath("token_file", &gateway.TokenFile)
-		r.resolvePath(&gateway.AuditLogFile)
+		r.requirePath("audit_log_file", &gateway.AuditLogFile)
 		if gateway.TLSCertificateFile != "" || gateway.TLSKeyFile != "" {
 			r.requirePath("tls_certificate_file", &gateway.TLSCertificateFile)
 			r.requirePath("tls_key_file", &gateway.TLSKeyFile)

@@ -44,7 +44,7 @@ func getLoadError[T any](t *testing.T, load func(string) (T, error), text string
 }
 
 func TestErrorsNameTheKey(t *testing.T) {
-	gatewayText := clientText + "listen = '127.0.0.1:1'\ntoken_file = 'token'\n"
+	gatewayText := clientText + "listen = '127.0.0.1:1'\ntoken_file = 'token'\naudit_log_file = 'audit.log'\n"
 	for expectedText, err := range map[string]error{
 		`host.toml:7: unknown key "monitor"`:  getLoadError(t, LoadServer, serverText+"monitor = ':1'"),
 		`unknown key "secrets_file"`:          getLoadError(t, LoadRepair, clientText),

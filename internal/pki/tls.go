@@ -12,9 +12,9 @@ import (
 // ErrRevoked is wrapped by a handshake error if the peer's certificate is revoked.
 var ErrRevoked = errors.New("certificate is revoked")
 
-// curvePreferences omits the hybrid post-quantum exchange, which doubles the cost of a resumed
-// handshake. Values are already encrypted under a symmetric key. See journal/tls-handshake.md.
-var curvePreferences = []tls.CurveID{tls.X25519}
+// curvePreferences selects the cheapest key exchange. It omits the hybrid post-quantum one, because
+// values are already encrypted under a symmetric key. See journal/tls-handshake.md.
+var curvePreferences = []tls.CurveID{tls.CurveP256}
 
 // NewServerTLSConfig returns a configuration that accepts the client, repair and admin roles.
 // Every check also runs on a resumed session. isRevoked may be nil. The caller sets NextProtos.

@@ -54,9 +54,6 @@ type Spec struct {
 
 	GatewayListen        string // empty means DefaultGatewayListen
 	GatewayMonitorListen string
-
-	// SecretsFile, if set, supplies the secrets, so that the cluster can restore another's backup.
-	SecretsFile string
 }
 
 // GetServerDirectory returns the bundle of a server in a cluster directory.
@@ -73,12 +70,6 @@ func GetRepairDirectory(directory, id string) string {
 // admin.toml last, and after a failure removes what it created.
 func CreateCluster(directory string, spec Spec) error {
 	secrets := envelope.GenerateSecrets()
-	if spec.SecretsFile != "" {
-		var err error
-		if secrets, err = envelope.LoadSecrets(spec.SecretsFile); err != nil {
-			return err
-		}
-	}
 	issuer, err := newClusterIssuer(directory, spec, secrets)
 	if err != nil {
 		return err

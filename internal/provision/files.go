@@ -17,7 +17,7 @@ const (
 	publicFileMode = 0o644
 	secretFileMode = 0o600
 
-	configComment = "# Paths are relative to this file. The manual's configuration page describes every key.\n"
+	configComment = "# Paths are relative to this file. docs/configuration.md describes every key.\n"
 )
 
 // fileSet collects files, by relative path, that are then created together.

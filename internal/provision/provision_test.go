@@ -146,16 +146,9 @@ func TestInvalidSpecWritesNothing(t *testing.T) {
 	}
 }
 
-func TestOnlyReusedSecretsMatchAnotherCluster(t *testing.T) {
-	f, spec := newFixture(t), newSpec()
-	spec.SecretsFile = f.admin.SecretsFile
-	directory := t.TempDir()
-	f.check(CreateCluster(directory, spec))
-	client, err := config.LoadClient(filepath.Join(directory, "client.toml"))
-	f.check(err)
-	_, err = client.LoadKeyring(f.store.Map())
-	f.check(err)
-	_, err = client.LoadKeyring(newFixture(t).store.Map())
+func TestFilesOfAnotherClusterAreRefused(t *testing.T) {
+	f, client := newFixture(t), newFixture(t).admin
+	_, err := client.LoadKeyring(f.store.Map())
 	f.expectError(err, "record ID secret does not match")
 	client.MapFile = f.admin.MapFile
 	if _, _, err := client.Open(); !errors.Is(err, cluster.ErrSignature) {
