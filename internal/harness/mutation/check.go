@@ -69,6 +69,9 @@ func (m Mutation) runSeeds(ctx context.Context, options Options, overlayFlag str
 	if !first.Kind.IsWrongAnswer() {
 		return nil, fmt.Errorf("expected a wrong answer, got %w", first)
 	}
+	if unmutated := simulation.Run(first.Seed, simulation.Options{}).Violation; unmutated != nil {
+		return nil, fmt.Errorf("the seed also fails without the mutation: %w", unmutated)
+	}
 	return first, nil
 }
 

@@ -61,7 +61,7 @@ var sourceMutations = []Mutation{
 	{
 		Name: "map-confirmation-never-expires", File: "internal/repair/exchange.go",
 		Old: "s.env.Now() + quorum.AckWindow", New: "s.env.Now() + 1000*quorum.AckWindow",
-		Test: "TestConfirmationOfANewMapExpires",
+		Test: "TestConfirmationOfANewMapExpires", IsBeyondSeeds: true,
 	},
 	{
 		Name: "skipped-epoch-is-ignored", File: "internal/replica/membership.go",

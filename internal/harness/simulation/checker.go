@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/register"
 	"pickett.example/maskstore/internal/wire"
@@ -164,8 +165,11 @@ func (s *simulation) checkExclusions(r *record) {
 			states = append(states, state)
 		}
 	}
-	maxExcluderCount := s.thresholds.GroupSize - s.thresholds.WriteQuorum
+	if len(states) <= s.thresholds.GroupSize-s.thresholds.WriteQuorum {
+		return
+	}
 	for _, state := range states {
+		maxExcluderCount := s.getMaxExcluderCount(state.server.replica.Map(), r)
 		excluders := slices.DeleteFunc(slices.Clone(states), func(other recordState) bool { return other.epoch != state.epoch })
 		if len(excluders) <= maxExcluderCount || slices.ContainsFunc(r.writes, func(w write) bool {
 			return r.stable.Less(w.version) && s.countExcluders(r, w.version, state.epoch) <= maxExcluderCount
@@ -176,6 +180,13 @@ func (s *simulation) checkExclusions(r *record) {
 			state.epoch, len(excluders), r.stable, r, maxExcluderCount, excluders)
 		return
 	}
+}
+
+// getMaxExcluderCount returns n-q, plus one for each liar outside the group. Such a liar can stand in
+// for a correct member in the write quorum of another epoch, but cannot exclude in this one.
+func (s *simulation) getMaxExcluderCount(clusterMap *cluster.Map, r *record) int {
+	liars := getServerSet(s.selectServers(func(server *server) bool { return server.isByzantine })...)
+	return s.thresholds.GroupSize - s.thresholds.WriteQuorum + (liars &^ getServerSet(s.getMembers(clusterMap, r.id)...)).Len()
 }
 
 func (s *simulation) countExcluders(r *record, version wire.Version, epoch uint64) (count int) {

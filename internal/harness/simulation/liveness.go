@@ -118,7 +118,7 @@ func (r *run) checkFullProgress() {
 			r.reportNoProgress("with all servers")
 			return
 		}
-		if r.change != nil && r.hasTooManyIncompleteMembers() {
+		if r.change != nil && r.lostDisks|r.oldDisks != 0 && r.hasTooManyIncompleteMembers() {
 			r.counts[CountTooManyIncomplete]++
 			return
 		}

@@ -43,7 +43,7 @@ func (s *simulation) startChange(target []cluster.Server) *membershipChange {
 
 // scheduleMembershipChanges starts up to three changes, at any times or a catch-up apart.
 func (r *run) scheduleMembershipChanges() {
-	changeCount, interval := 1+r.random.IntN(3), drawElement(r.random, 0, 3*quorum.AckWindow)
+	changeCount, interval := 1+r.random.IntN(3), drawElement(r.random, 0, 2*quorum.AckWindow, 4*quorum.AckWindow)
 	r.duration += r.drawUniformDuration(3*quorum.AckWindow) + time.Duration(changeCount-1)*interval
 	for index := range changeCount {
 		delay := r.drawUniformDuration(r.duration * 2 / 3)
@@ -74,7 +74,7 @@ func (r *run) changeMembership() {
 // withholdMaps keeps the latest map from the lagging servers, from those that it removes from the first
 // record's group, or from both. With both, the old group can still answer clients on the old map.
 func (r *run) withholdMaps() {
-	lagging, includesDeparted := drawElement(r.random, 0, r.lagging, r.lagging), r.drawBool(0.8)
+	lagging, includesDeparted := drawElement(r.random, 0, r.lagging), r.drawBool(0.8)
 	firstMembers := getServerSet(r.getMembers(r.initialMap, r.records[0].id)...)
 	r.tracef("servers %b get no map; nor do departed ones: %t", lagging, includesDeparted)
 	r.addTimedRule(r.drawAction(), drawElement(r.random, r.drawUniformDuration(r.duration), time.Hour), func(m message) bool {
@@ -92,13 +92,14 @@ func (r *run) drawTarget() []cluster.Server {
 	if r.change != nil && r.drawBool(0.5) {
 		return r.initialMap.Servers
 	}
+	removesServers := r.drawBool(0.6) // otherwise new servers only displace members, who may return later
 	for range drawElement(r.random, 1, 1, 2) {
 		absent := slices.DeleteFunc(slices.Clone(r.servers), func(s *server) bool { return slices.Contains(target, s.Server) })
 		if len(absent) > 0 && r.drawBool(0.9) {
 			target = append(target, drawElement(r.random, absent...).Server)
 		}
 		index := r.random.IntN(len(target))
-		if reduced := slices.Delete(slices.Clone(target), index, index+1); cluster.ValidateServers(reduced, r.thresholds.GroupSize) == nil && r.drawBool(0.7) {
+		if reduced := slices.Delete(slices.Clone(target), index, index+1); cluster.ValidateServers(reduced, r.thresholds.GroupSize) == nil && removesServers {
 			target = reduced
 		}
 	}

@@ -163,7 +163,7 @@ func TestConfirmationOfANewMapExpires(t *testing.T) {
 	restored.takeSnapshot()
 	firstAgent, secondAgent := s.startDefaultAgent(), s.startDefaultAgent()
 	s.interruptLink(dropMessage, link{from: firstAgent, to: onOldMap})
-	s.interruptLink(dropMessage, link{from: secondAgent, kinds: []wire.Kind{wire.KindExchange}})
+	s.interruptLink(refuseMessage, link{from: secondAgent, kinds: []wire.Kind{wire.KindExchange}})
 	delay := s.interruptLink(holdMessage, link{from: firstAgent, to: []*server{late}, kinds: []wire.Kind{wire.KindExchange}})
 	next := s.publishMap(s.getReplacedMembership(), firstAgent)
 	installMap(next, append(onNewMap, restored, s.joining)...)

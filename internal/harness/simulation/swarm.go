@@ -101,7 +101,7 @@ func (s *simulation) drawAdversary() {
 	if s.drawBool(0.15) {
 		liarCount = s.random.IntN(liarCount)
 	}
-	if s.drawBool(0.1) {
+	if s.drawBool(0.15) {
 		candidates = s.servers
 	}
 	for _, server := range drawSample(s.random, candidates, liarCount) {
