@@ -50,7 +50,7 @@ func (s *stream) startWorkers(ctx context.Context, workers *sync.WaitGroup) {
 	dispatcherCount := min(int(math.Ceil(rate/maxDispatcherRate)), outstanding)
 	for index := range dispatcherCount {
 		workers.Go(func() {
-			s.runOpenLoop(s.newStreamWorker(ctx, index), rate/float64(dispatcherCount), outstanding/dispatcherCount, workers)
+			s.runOpenLoop(ctx, s.newStreamWorker(ctx, index), rate/float64(dispatcherCount), outstanding/dispatcherCount, workers)
 		})
 	}
 }
@@ -95,7 +95,7 @@ func (s *stream) runClosedLoop(w *worker, client int) {
 
 // runOpenLoop dispatches Poisson arrivals, whatever the store's speed. An arrival that
 // finds maxOutstanding operations in progress is recorded as dropped.
-func (s *stream) runOpenLoop(dispatcher *worker, rate float64, maxOutstanding int, workers *sync.WaitGroup) {
+func (s *stream) runOpenLoop(ctx context.Context, dispatcher *worker, rate float64, maxOutstanding int, workers *sync.WaitGroup) {
 	defer dispatcher.close()
 	arrivals := make(chan history.Operation)
 	defer close(arrivals)
@@ -116,7 +116,7 @@ func (s *stream) runOpenLoop(dispatcher *worker, rate float64, maxOutstanding in
 		default:
 			if workerCount < maxOutstanding {
 				workerCount++
-				s.startArrivalWorker(dispatcher, operation, arrivals, workers)
+				s.startArrivalWorker(ctx, operation, arrivals, workers)
 			} else {
 				operation.Call, operation.Return, operation.Outcome = scheduled, scheduled, history.Dropped
 				dispatcher.operations.Append(operation)
@@ -125,8 +125,8 @@ func (s *stream) runOpenLoop(dispatcher *worker, rate float64, maxOutstanding in
 	}
 }
 
-func (s *stream) startArrivalWorker(dispatcher *worker, operation history.Operation, arrivals <-chan history.Operation, workers *sync.WaitGroup) {
-	w := s.newWorker(dispatcher.parent, uint64(operation.Scheduled))
+func (s *stream) startArrivalWorker(ctx context.Context, operation history.Operation, arrivals <-chan history.Operation, workers *sync.WaitGroup) {
+	w := s.newWorker(ctx, uint64(operation.Scheduled))
 	workers.Go(func() {
 		defer w.close()
 		for isOpen := true; isOpen; operation, isOpen = <-arrivals {

@@ -35,11 +35,13 @@ const deadlineReuseDivisor = 50
 
 // worker runs one operation at a time and records it without any lock.
 type worker struct {
-	generator  *Generator
-	parent     context.Context
-	random     *rand.Rand
-	operations history.History
-	buffer     []byte
+	generator *Generator
+	// parent is the worker's own, because deriving a context locks the one it derives from.
+	parent       context.Context
+	cancelParent context.CancelFunc
+	random       *rand.Rand
+	operations   history.History
+	buffer       []byte
 
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -49,12 +51,14 @@ type worker struct {
 // newWorker returns a worker whose random sequence depends on the plan's seed and on stream.
 func (g *Generator) newWorker(ctx context.Context, stream uint64) *worker {
 	random := rand.New(rand.NewPCG(g.plan.Seed+uint64(g.shard.Index)<<32, stream))
-	return &worker{generator: g, parent: ctx, random: random, cancel: func() {}, refreshAt: math.MinInt64}
+	w := &worker{generator: g, random: random, cancel: func() {}, refreshAt: math.MinInt64}
+	w.parent, w.cancelParent = context.WithCancel(ctx)
+	return w
 }
 
 // close hands the recorded operations to the generator.
 func (w *worker) close() {
-	w.cancel()
+	w.cancelParent()
 	w.generator.mutex.Lock()
 	defer w.generator.mutex.Unlock()
 	w.generator.recording.Operations = append(w.generator.recording.Operations, w.operations...)

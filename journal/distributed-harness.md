@@ -1,0 +1,34 @@
+# Merging histories from many machines
+
+## Problem
+
+40,000 workstations with 240 connections each need over 500 processes at 20,000 descriptors. A linearizability check compares
+times between them. An uncorrected offset of a few milliseconds makes correct reads of a hot record look stale, and a generous
+fixed allowance hides real stale reads.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Trust NTP and allow a fixed error | Not built. Nothing proves the bound, and a step of the wall clock breaks it. |
+| Measure the offset before and after the run | Not built. Clocks may differ by 500 ppm while NTP slews them, which is up to 150 ms in the middle of ten minutes. |
+| Give each process its own keys | Not built. It needs no clock, but removes the contention between sites that the run is meant to test. |
+| Read a reference clock every second, and bound the error of each operation | Chosen |
+
+Each reading says that the reference showed a time between two local monotonic times. That bounds the offset without assuming
+symmetric delay, and the bound loosens by 500 ppm with distance. An operation gets the intersection of all readings' bounds, so
+slow readings under load do no harm. The checker widens its interval by that error, which can only remove violations, never add one.
+
+On one machine, with 240 servers and four load processes, the bound was 0.56 ms on average and 1.2 ms at most. Over a network it is
+about half the round trip to the collector. Staleness below that is left to the one-process scenarios and the simulator.
+
+## Faults without a control channel
+
+Every process derives the same fault schedule from the scenario, its seed and the cluster map, and applies the part that it
+controls: `inject` signals local servers, and `load` cuts its own links. Nothing that arrives over the network makes a process act.
+The cost is that random faults, which wait for recoveries, work only in a cluster that `run` starts.
+
+## Size
+
+A recording is a JSON line followed by varints: 29 bytes per operation against 56 in memory. Eight of them are the random value ID.
+40 million synthetic operations decoded in 7 s on one core, and the process that encoded, decoded and checked them peaked at 11 GB.
