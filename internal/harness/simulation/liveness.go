@@ -118,7 +118,7 @@ func (r *run) checkFullProgress() {
 			r.reportNoProgress("with all servers")
 			return
 		}
-		if r.change != nil && r.lostDisks|r.oldDisks != 0 && r.hasTooManyIncompleteMembers() {
+		if r.change != nil && r.hasLostData() && r.hasTooManyIncompleteMembers() {
 			r.counts[CountTooManyIncomplete]++
 			return
 		}
@@ -193,8 +193,21 @@ func (s *simulation) hasEnoughSources(servers serverSet) bool {
 	return true
 }
 
-// hasTooManyIncompleteMembers reports whether more than n-q members of a group lack a partition or a record.
-// Only a membership change gets there within the limit on lost disks, because it adds incomplete members of its own.
+// hasLostData reports whether a disk was lost or restored, or a former liar has not kept a partition.
+func (r *run) hasLostData() bool {
+	for partition := range uint32(r.initialMap.PartitionCount) {
+		for _, member := range r.getGroup(r.adminStore.Map(), partition) {
+			if member.isByzantine && member.getPartitionState(partition) == wire.StateIncomplete {
+				return true
+			}
+		}
+	}
+	return r.lostDisks|r.oldDisks != 0
+}
+
+// hasTooManyIncompleteMembers reports whether too few members have a partition or a record for a catch-up, which
+// needs x+1 sources and, with its target, a write quorum. Within the limit on lost disks only a
+// membership change gets there, because its new member is incomplete too.
 func (s *simulation) hasTooManyIncompleteMembers() bool {
 	ids := []wire.RecordID{}
 	for partition := range uint32(s.initialMap.PartitionCount) {
@@ -208,7 +221,7 @@ func (s *simulation) hasTooManyIncompleteMembers() bool {
 			state, _ := member.readState(id, pki.RoleRepair)
 			return state.state == wire.StateIncomplete
 		})
-		return len(complete) < s.thresholds.WriteQuorum
+		return len(complete) < max(s.thresholds.Exclusion+1, s.thresholds.WriteQuorum-1)
 	})
 }
 
