@@ -39,6 +39,7 @@ type adversary struct {
 	behaviors      []byzantine.Behavior
 	period         time.Duration
 	isColluding    bool
+	feignsRecovery bool
 	source         rand.PCG
 	random         *rand.Rand
 }
@@ -76,8 +77,25 @@ func (a *adversary) handleCall(c *call) {
 	default:
 		reply = a.imitateReply(c, selected)
 	}
-	if reply.Kind, reply.ID, reply.State = request.Kind, request.ID, wire.StateActive; request.Kind != wire.KindCommit {
+	reply.Kind, reply.ID, reply.State = request.Kind, request.ID, wire.StateActive
+	if a.feignsRecovery && a.random.IntN(2) == 0 {
+		feignRecovery(reply, drawElement(a.random, wire.StateRecovering, wire.StateIncomplete))
+	}
+	if request.Kind != wire.KindCommit {
 		c.Respond(reply)
+	}
+}
+
+// feignRecovery makes the agents treat a liar as a target, and turn to recovering sources sooner.
+func feignRecovery(reply *wire.Reply, state wire.State) {
+	reply.State = state
+	switch reply.Kind {
+	case wire.KindStatus:
+		reply.Control = &wire.ControlReply{BootID: uint64(state), Server: wire.ServerStatus{RecoveringCount: 1}}
+	case wire.KindSummarize:
+		for index := range reply.Control.Summaries {
+			reply.Control.Summaries[index].State = state
+		}
 	}
 }
 
