@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/storage/memfs"
 	"pickett.example/maskstore/internal/wire"
 )
 
@@ -30,6 +31,37 @@ func TestNothingIsShownOrAcknowledgedBeforeSync(t *testing.T) {
 	requireEqual(t, "statuses", []wire.Status{first.reply.Status, duplicate.reply.Status}, []wire.Status{wire.StatusOK, wire.StatusOK})
 	f.requireRecord(w.record, w) // the early Commit took effect
 	requireEqual(t, "NeedsSync", f.NeedsSync(), false)
+}
+
+func TestRequestsProceedWhileFsyncIsBlocked(t *testing.T) {
+	f, previous, w := startFixture(t, newOptions(t)), newWrite(0, 1), newWrite(0, 2)
+	f.storeAndCommit(previous)
+	first := f.sendStore(pki.RoleClient, w)
+	var duplicate, later *replyRecorder
+	f.getFS().SetFault(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationSync {
+			duplicate, later = f.sendStore(pki.RoleClient, w), f.sendStore(pki.RoleClient, newWrite(0, 3))
+			f.requireRecord(w.record, previous)
+			requireEqual(t, "early replies", []*wire.Reply{first.reply, duplicate.reply}, []*wire.Reply{nil, nil})
+		}
+		return nil
+	})
+	requireNoError(t, f.Sync(f.now))
+	f.getFS().SetFault(nil)
+	requireEqual(t, "reply to a Store that the fsync did not cover", later.reply, nil)
+	f.requireRecord(w.record, previous, w)
+	requireNoError(t, f.Sync(f.now))
+	for _, recorder := range []*replyRecorder{first, duplicate, later} {
+		requireEqual(t, "Store status", recorder.reply.Status, wire.StatusOK)
+	}
+}
+
+func TestReadDoesNotAllocate(t *testing.T) {
+	f, w := startFixture(t, newOptions(t)), newWrite(0, 1)
+	f.storeAndCommit(w)
+	request, s := wire.Request{Kind: wire.KindRead, Map: f.Map().ID(), Record: w.record, ValueChoice: wire.ValueHighest}, new(scratch)
+	requireEqual(t, "allocations", testing.AllocsPerRun(100, func() { f.handleLookup(pki.RoleClient, &request, s) }), 0)
+	requireEqual(t, "value", s.reply.Value, w.value)
 }
 
 func TestCommitSupersedesLowerVersions(t *testing.T) {

@@ -32,7 +32,7 @@ func (l *Log) planMaintenance() (plan maintenancePlan) {
 	for _, s := range segments {
 		length, live := int64(s.length.Load()), s.liveBytes.Load()
 		if s.isDrained {
-			if live == 0 {
+			if live <= 0 {
 				plan.unused = append(plan.unused, s)
 			}
 			continue
