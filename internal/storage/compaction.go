@@ -93,17 +93,21 @@ func (l *Log) rotateHead() error {
 	if err != nil {
 		return err
 	}
+	// Growing the index would copy megabytes during a group commit.
+	nextIndex := make([]byte, 0, l.previousIndexBytes*9/8)
 	l.syncMutex.Lock()
 	l.appendMutex.Lock()
-	previous, index, batch := l.head, l.headIndex, l.takeBatch()
-	l.head, l.headIndex, l.batchOffset = next, nil, 0
+	previous, batch := l.head, l.takeBatch()
+	l.head, l.batchOffset = next, 0
 	l.appendMutex.Unlock()
 	err = l.writeBatch(previous, batch)
-	l.allocatedEnd = 0
+	index := l.headIndex
+	l.headIndex, l.allocatedEnd = nextIndex, 0
 	l.syncMutex.Unlock()
 	if err != nil {
 		return err
 	}
+	l.previousIndexBytes = len(index)
 	previous.isSealed = true // the next manifest records its length
 	previous.writeIndexFile(l.fileSystem, index)
 	return l.recordFailure(previous.file.Truncate(int64(previous.length.Load())))

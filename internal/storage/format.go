@@ -131,6 +131,14 @@ func appendIndexEntry(index []byte, offset uint32, header []byte) []byte {
 	return append(byteOrder.AppendUint32(index, offset), header[:entryHeaderBytes]...)
 }
 
+// appendBatchToIndex indexes a batch that is known to be valid.
+func appendBatchToIndex(index, batch []byte, batchOffset uint32) []byte {
+	for start := uint32(batchHeaderBytes); int(start) < len(batch)-1; start += entryHeaderBytes + byteOrder.Uint32(batch[start+8:]) {
+		index = appendIndexEntry(index, batchOffset+start, batch[start:])
+	}
+	return index
+}
+
 func visitIndexEntries(index []byte, segmentNumber uint32, visit func(Entry)) {
 	for ; len(index) >= indexEntryBytes; index = index[indexEntryBytes:] {
 		visit(decodeEntryHeader(index[4:], segmentNumber, byteOrder.Uint32(index)))

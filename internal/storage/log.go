@@ -37,19 +37,20 @@ type Log struct {
 	failure           atomic.Pointer[error]
 	recovery          *recovery // nil after Start
 
-	manifestMutex sync.Mutex
-	metadata      []byte
-	segments      atomic.Pointer[[]*segment] // ascending; the last is the head. Copied on write.
+	manifestMutex      sync.Mutex
+	metadata           []byte
+	previousIndexBytes int
+	segments           atomic.Pointer[[]*segment] // ascending; the last is the head. Copied on write.
 
 	syncMutex     sync.Mutex
 	spareBatch    []byte
+	headIndex     []byte // the head's future index file
 	allocatedEnd  uint32 // the size of the head's file
 	isTailGuarded bool   // the last batch has no entry; see guardTail
 	isIdle        bool   // no batch since the last guardTail
 
 	appendMutex sync.Mutex
 	head        *segment // changing it also requires syncMutex
-	headIndex   []byte   // the head's future index file
 	batch       []byte   // the next batch, or empty
 	batchOffset uint32
 }
@@ -60,10 +61,8 @@ func (l *Log) Append(entry Entry, value []byte) Location {
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
 	l.beginBatch()
-	start := len(l.batch)
-	entry.Location = Location{Segment: l.head.number, Offset: l.batchOffset + uint32(start), ValueBytes: uint32(len(value))}
+	entry.Location = Location{Segment: l.head.number, Offset: l.batchOffset + uint32(len(l.batch)), ValueBytes: uint32(len(value))}
 	l.batch = append(appendEntryHeader(l.batch, &entry, valueChecksum), value...)
-	l.headIndex = appendIndexEntry(l.headIndex, entry.Location.Offset, l.batch[start:])
 	if entry.Kind != KindCommit {
 		l.head.liveBytes.Add(getLiveCost(entry.Location))
 	}
@@ -125,6 +124,7 @@ func (l *Log) writeBatch(s *segment, batch []byte) error {
 		return l.recordFailure(err)
 	}
 	s.length.Store(end)
+	l.headIndex = appendBatchToIndex(l.headIndex, batch, offset)
 	l.isTailGuarded, l.isIdle = len(batch) == batchHeaderBytes+1, false
 	if cap(batch) <= maxSpareBufferBytes {
 		l.spareBatch = batch[:0]
