@@ -9,10 +9,10 @@ import (
 	"pickett.example/maskstore/internal/wire"
 )
 
-// The default poll interval grows with the cluster, so that an agent sends
-// at most 1,000 Status requests a second up to 1,000 servers.
 const (
-	pollIntervalPerServer = time.Millisecond
+	// By default an unreachable or recovering server is polled every minPollInterval.
+	// For active servers the interval grows with the cluster.
+	pollIntervalPerServer = 10 * time.Millisecond
 	minPollInterval       = 200 * time.Millisecond
 	maxPollInterval       = time.Second
 
@@ -80,7 +80,7 @@ func (a *Agent) Run() {
 				a.env.Go(func() { a.watchServer(server, watch) })
 			}
 		}
-		Sleep(a.env, a.getPollInterval())
+		a.waitForPoll(false)
 	}
 }
 
@@ -91,9 +91,15 @@ func (a *Agent) getWatch(serverID string) *watch {
 	return a.watches[serverID]
 }
 
-func (a *Agent) getPollInterval() time.Duration {
-	scaled := pollIntervalPerServer * time.Duration(len(a.env.Store().Map().Servers))
-	return cmp.Or(a.options.PollInterval, min(max(scaled, minPollInterval), maxPollInterval))
+// waitForPoll sleeps until a multiple of the shortest interval, so that the polls of
+// all servers share their thread wake-ups, which cost more than the requests.
+func (a *Agent) waitForPoll(isUrgent bool) {
+	tick := cmp.Or(a.options.PollInterval, minPollInterval)
+	interval := tick
+	if !isUrgent && a.options.PollInterval == 0 {
+		interval = min(max(pollIntervalPerServer*time.Duration(len(a.env.Store().Map().Servers)), tick), maxPollInterval)
+	}
+	Sleep(a.env, interval.Truncate(tick)-a.env.Now()%tick)
 }
 
 // watchServer polls one server for as long as the map names it. Each server has
@@ -115,7 +121,7 @@ func (a *Agent) watchServer(server cluster.Server, watch *watch) {
 			}
 			watch.status = nil
 		}
-		Sleep(a.env, addJitter(a.env, a.getPollInterval()))
+		a.waitForPoll(watch.status == nil || watch.catchUp != nil)
 	}
 	watch.cancelCatchUp()
 	watch.isRunning, watch.status = false, nil
