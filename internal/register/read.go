@@ -128,9 +128,6 @@ func (r *Read) handleOutcome(now time.Duration, tag uint32, reply *wire.Reply, e
 }
 
 func (r *Read) addReport(request sentRequest, reply *wire.Reply) {
-	if r.catchUp != nil && r.catchUp.Liars.Contains(request.member) {
-		reply = &wire.Reply{State: reply.State}
-	}
 	report := &r.reports[request.member]
 	report.request, report.state, report.committed = request, reply.State, reply.Committed
 	report.pending = append(report.pending[:0], reply.Versions...)

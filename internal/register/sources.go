@@ -19,9 +19,6 @@ type CatchUp struct {
 	// unless it is vouched. That masks one old disk on top of b Byzantine members. The rule
 	// applies once every member has answered or the plan's HedgeDelay has passed.
 	RecoveringSources bool
-	// Liars are proven Byzantine. Their Read replies count as "no record", which excludes
-	// every version. They could have sent that themselves, so it weakens no guarantee.
-	Liars quorum.Set
 }
 
 // refutation identifies Byzantine members in a read with RecoveringSources.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// decisionTimeout is the first pass's readTimeout. It doubles with each pass, for the sake of large values.
-	decisionTimeout = time.Second
+	decisionTimeout = 1500 * time.Millisecond
 	// activationInterval is the least time between two Activate requests, each of which may cost an fsync.
 	activationInterval = 50 * time.Millisecond
 	// maxUndecidedCount bounds the undecided records of a partition. With more, its sources have failed.
@@ -139,19 +139,17 @@ func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, activation *wire
 
 // catchUpRecord runs an ordinary read, with all four conditions, and stores its result on the target.
 func (p *catchUpPass) catchUpRecord(scan *scan, page *comparison, found difference) error {
-	options := &register.CatchUp{Target: scan.target, RecoveringSources: page.activeSourceCount < scan.rule.Exclusion || p.needsRecoveringSources}
-	result, err := p.readRecord(found.record, options, activeSourceTimeout)
-	if err != nil {
-		hadRecoveringSources := options.RecoveringSources
-		options = &register.CatchUp{Target: scan.target, RecoveringSources: true, Liars: p.findLiars(p.clusterMap, found.record)}
-		if result, err = p.readRecord(found.record, options, p.readTimeout); err != nil {
-			return fmt.Errorf("%w: %w", errUndecided, err)
+	triesActiveSources := page.activeSourceCount >= scan.rule.Exclusion && !p.needsRecoveringSources
+	if triesActiveSources {
+		if result, err := p.readRecord(found.record, &register.CatchUp{Target: scan.target}, activeSourceTimeout); err == nil {
+			return p.storeResult(found.record, result)
 		}
-		p.needsRecoveringSources = p.needsRecoveringSources || !hadRecoveringSources
 	}
-	if !options.RecoveringSources {
-		return p.storeResult(found.record, result)
+	result, err := p.readRecord(found.record, &register.CatchUp{Target: scan.target, RecoveringSources: true}, p.readTimeout)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUndecided, err)
 	}
+	p.needsRecoveringSources = p.needsRecoveringSources || triesActiveSources
 	// The read may have missed replies that the listings had. A version that they vouch for
 	// is never excluded: the target gets it as a pending version, without a Commit.
 	for _, version := range found.vouched {

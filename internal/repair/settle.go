@@ -17,8 +17,7 @@ func Settle(env Environment, record wire.RecordID, isAuthentic func(wire.Version
 	session := NewSession(env)
 	session.ExchangeMaps(getMembers(env.Store().Map(), env.Store().Map().GetPartition(record)))
 	clusterMap := env.Store().Map()
-	catchUp := &register.CatchUp{Target: noTarget, RecoveringSources: true, Liars: session.findLiars(clusterMap, record)}
-	options := register.ReadOptions{CatchUp: catchUp, Map: clusterMap.ID()}
+	options := register.ReadOptions{CatchUp: &register.CatchUp{Target: noTarget, RecoveringSources: true}, Map: clusterMap.ID()}
 	if result, err := env.Read(record, options, decisionTimeout); err == nil {
 		return result.Version, nil
 	}
