@@ -84,9 +84,10 @@ func TestWriterDoesNotAddUpAcknowledgementsOfTwoEpochs(t *testing.T) {
 	s.writeToAll()
 	s.startLying(imitateOldest, imitateOldest)
 	s.dropStores(append(slices.Clone(s.lagging), s.holders[0])...)
-	write := s.startWrite(s.addClient())
+	writer := s.addClient()
+	write := s.startWrite(writer)
 	s.runFor(quorum.AckWindow / 10)
-	s.publishMap(s.getReplacedMembership(), s.startDefaultAgent())
+	s.publishMap(s.getReplacedMembership(), s.startDefaultAgent(), writer)
 	s.waitUntil("the new member has the write", func() bool {
 		state, isServing := s.joining.readState(s.record.id, pki.RoleClient)
 		return isServing && !state.excludes(s.record.writes[1].version)
