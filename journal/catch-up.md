@@ -46,6 +46,12 @@ A page ends at the furthest record that x sources have reached, but a liar can b
   goes on at once only if b+1 listings end within the page.
 - It sends 8 MiB frames. The agent retains at most two large pages of one server.
 
+## Polling
+
+The first agent polled each server on its own jittered timer, 1,000 polls a second in all. At 240 servers it used 18.1 s of CPU in 30 idle seconds, and the profile showed thread wake-ups
+and one write per request. Polls now share 200 ms ticks, and active servers of a large cluster are polled once a second: 1.75 s. The two changes were measured together;
+the rate accounts for a factor of about four. Both runs were on a machine with other load.
+
 ## What the simulator found
 
 Its first 10,000 seeds found no safety violation, a division by zero at shutdown, and a permanent outage after a

@@ -1,6 +1,7 @@
 # Is there a safe rule that leaves no record undecided?
 
-No, not for an agent without secrets at n=4b+1. One spare member removes the case.
+Not at n=4b+1 while b members are silent, for an agent without secrets. One spare member removes the case.
+Liars that forge can be refuted, and leave none.
 
 ## The case
 
@@ -31,6 +32,20 @@ So a safe rule has to abstain.
 | Activate a server that holds every listed version | Safe and built: the two holders need no decision. It does not restore service for the record. |
 | Decrypt h | Tells A from B, but needs the secret. This is `maskstore settle`. |
 
+## Forgers are not silent
+
+A forged committed version excludes nothing, so at first two forgers had the same effect as two silent servers. `scenarios/kill-all-lying.toml` ended with two undecided records,
+one of them unreadable for the whole 60 s of the final reads. The argument above had seemed to cover this, but it does not: a forger has made a claim that can be tested.
+
+A correct member commits a version only after a write quorum holds it or a higher one. If x+1 replies to later requests have nothing that high, the claim is false
+and the member is Byzantine. It then counts as excluding every version. That is safe because it could have sent such a reply itself.
+
+| Use of the proof | Verdict |
+|---|---|
+| Let b+1-k votes vouch, with k refuted members | Rejected: two old disks could make correct members look refuted, and a forgery would then be written back. |
+| Two extra rounds in the agent, then a read that is told the liars | Built in 2f5031a, and removed. |
+| The read tests the claims of its previous attempt | Chosen: no extra request. |
+
 ## How narrow it is
 
 With b members silent, let k of the others hold h. For k > b it is vouched. Otherwise n-b-k members exclude it, and x+1 are needed.
@@ -41,7 +56,8 @@ With b members silent, let k of the others hold h. For k > b it is vouched. Othe
 | 4b+2 | 2b+2 | no k |
 | 4b+3 | 2b+3 | no k |
 
-So it takes a restart of most of a group, b silent members, and a writer that crashed after exactly b Stores, or liars that pretend so.
+So it takes a restart of most of a group, b silent members, and a write that was interrupted after exactly b Stores.
+A member that is incomplete counts as silent here.
 A deployment that cannot accept this uses a group size of 4b+2 or more.
 
 ## Settling
