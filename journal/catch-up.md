@@ -29,8 +29,9 @@ equal share of the concurrency limits, and targets that become ready within 50 m
 the target holds, or has committed past, every version of each source. A server that holds a crashed writer's version then needs no read,
 and an export is the same comparison with an empty target.
 
-**No idle second.** Recovering sources count once the active ones have had a second. If all n members have answered and fewer than x are active,
-that second can add no reply, so the agent skips it. That is 1 s of the 5 s for a whole cluster.
+**No idle second.** Recovering sources count once the active ones have had a second. If all n members have answered,
+that second can add no reply, so the agent skips it. That is 1 s of the 5 s for a whole cluster. At first it did so only while fewer than x were active.
+But two forgers always claim to be active, so once three correct servers were, the other four had "enough" active sources, no equal summaries, and read every record.
 
 **A vouched version survives the read.** With recovering sources, a version that b+1 members report is never excluded. The read enforces that on its own replies, but
 may miss members that the listings heard. The agent now also stores each version that the listings vouch for on the target, without a Commit.

@@ -53,12 +53,17 @@ func (p *catchUpPass) compareSummaries(partition uint32, row summaryRow, isFallb
 	}
 	equal, replied := row.compareWith(own)
 	rule := sourceRule{Thresholds: p.clusterMap.Thresholds()}
-	// If every member has answered and too few are active, waiting for active sources would add no reply.
-	rule.allowsRecovering = isFallbackDue || !slices.Contains(row, nil) && replied.activeCount < rule.Exclusion
+	fallbackRule := sourceRule{Thresholds: rule.Thresholds, allowsRecovering: true}
+	// If every member has answered, waiting for the active sources would add no reply.
+	if isFallbackDue || !slices.Contains(row, nil) && (replied.recoveringCount > 1 || replied.activeCount < rule.Exclusion) {
+		rule = fallbackRule
+	}
 	switch {
 	case own.State == wire.StateActive && own.UndecidedCount == 0:
 	case own.State != wire.StateActive && rule.isEnough(equal):
 		p.queueActivation(partition)
+	case own.State != wire.StateActive && fallbackRule.isEnough(equal):
+		// Waiting for the fallback is cheaper than a scan, in which active liars would cause a read of every record.
 	case rule.isEnough(replied):
 		scan := p.newScan(p.clusterMap, partition, &p.target)
 		scan.rule = rule
