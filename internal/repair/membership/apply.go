@@ -118,8 +118,7 @@ func (c *change) startStep(draft *cluster.Map) error {
 // checkSourceCount returns an error if a group that draft changes has too many incomplete members. Its new member
 // starts incomplete too, and should b others fall silent, fewer than x sources would remain to activate any of them.
 func (c *change) checkSourceCount(draft *cluster.Map) error {
-	thresholds, partitions := c.current.Thresholds(), listPartitions(findJoins(draft))
-	spareCount := thresholds.GroupSize - 1 - thresholds.Faults - thresholds.Exclusion
+	spareCount, partitions := countSpareSources(c.current.Thresholds()), listPartitions(findJoins(draft))
 	for index, incomplete := range c.session.FindIncompleteMembers(c.current, partitions) {
 		_, leaving := draft.GetChange(partitions[index])
 		incomplete = slices.DeleteFunc(incomplete, func(server cluster.Server) bool { return slices.Contains(leaving, server.ID) })

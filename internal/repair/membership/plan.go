@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/quorum"
 	"pickett.example/maskstore/internal/repair"
 )
 
@@ -22,6 +23,8 @@ type Plan struct {
 	Steps          []Step           `json:"steps"`
 	// ReplicaCount is the number of partition replicas in the cluster.
 	ReplicaCount int `json:"replica_count"`
+	// LacksSpareSource means that during a step, a group with b failed members cannot recover from a restart of the others.
+	LacksSpareSource bool `json:"lacks_spare_source"`
 }
 
 // Step is one epoch that changes groups.
@@ -56,8 +59,14 @@ func MakePlan(store *cluster.Store, target []cluster.Server) (Plan, error) {
 			step.MovedReplicaCount += len(join.Partitions)
 			step.ReceiverCount++
 		}
+		plan.LacksSpareSource = countSpareSources(current.Thresholds()) < 1
 		plan.Steps, current = append(plan.Steps, step), next
 	}
+}
+
+// countSpareSources returns how many sources beyond x a group has while one member joins and b others are silent.
+func countSpareSources(thresholds quorum.Thresholds) int {
+	return thresholds.GroupSize - 1 - thresholds.Faults - thresholds.Exclusion
 }
 
 func validateTarget(current *cluster.Map, target []cluster.Server) error {

@@ -87,6 +87,7 @@ Epoch 3: copy 128 of 640 partition replicas (20.0%); receiving servers: 1
   add    f1 at site f, f1.example:7400
   remove e1 at site e, e1.example:7400
 Epoch 4: former members delete their copies
+Warning: these groups have no spare member. Restart no server during the change: a group that also has a failed member may not recover.
 `
 	if text.String() != expected {
 		t.Errorf("plan is\n%s\nexpected\n%s", text.String(), expected)
