@@ -136,7 +136,7 @@ func runQuarantine(a *administration, arguments []string) error {
 	return nil
 }
 
-// administration is the state of one cluster subcommand. Its methods run in a task of the connection.
+// administration is the state of settle or of a cluster subcommand. Its methods run in a task of the connection.
 type administration struct {
 	*daemon.Connection
 	command       *cobra.Command

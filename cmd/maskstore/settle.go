@@ -7,14 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/repair"
-	"pickett.example/maskstore/internal/repair/daemon"
 	"pickett.example/maskstore/internal/wire"
 )
 
 func newSettleCommand() *cobra.Command {
-	command := &cobra.Command{
+	return addAdministration(&cobra.Command{
 		Use:   "settle RECORD_ID...",
 		Short: "Decide records that catch-up left undecided",
 		Long: `Decide records that catch-up left undecided. "maskstore status" lists their IDs.
@@ -25,13 +23,10 @@ no secret. This command decrypts it and, if a client wrote it, completes the wri
 A record that is not undecided keeps its value.`,
 		Example: "  maskstore settle --config admin.toml 6f1c0d5e8a7b49c2b3d4e5f60718293a",
 		Args:    cobra.MinimumNArgs(1),
-		RunE:    runSettle,
-	}
-	addConfigFlag(command, "admin.toml")
-	return command
+	}, runSettle)
 }
 
-func runSettle(command *cobra.Command, arguments []string) error {
+func runSettle(a *administration, arguments []string) error {
 	records := make([]wire.RecordID, len(arguments))
 	for index, argument := range arguments {
 		decoded, err := hex.DecodeString(argument)
@@ -40,16 +35,7 @@ func runSettle(command *cobra.Command, arguments []string) error {
 		}
 		records[index] = wire.RecordID(decoded)
 	}
-	configuration, err := loadConfig(command, config.LoadClient)
-	if err != nil {
-		return err
-	}
-	connection, err := daemon.Connect(command.Context(), configuration.Host, nil)
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	keyring, err := configuration.LoadKeyring(connection.Store().Map())
+	keyring, err := a.configuration.LoadKeyring(a.Store().Map())
 	if err != nil {
 		return err
 	}
@@ -59,15 +45,13 @@ func runSettle(command *cobra.Command, arguments []string) error {
 			_, err := keyring.Open(record, version, stored)
 			return err == nil
 		}
-		var version wire.Version
-		connection.RunTask(func() { version, err = repair.Settle(connection, record, isAuthentic) })
-		switch {
+		switch version, err := repair.Settle(a, record, isAuthentic); {
 		case err != nil:
 			failures = append(failures, err)
 		case version.IsZero():
-			fmt.Fprintf(command.OutOrStdout(), "%s does not exist\n", record)
+			fmt.Fprintf(a.command.OutOrStdout(), "%s does not exist\n", record)
 		default:
-			fmt.Fprintf(command.OutOrStdout(), "%s has version %s\n", record, version)
+			fmt.Fprintf(a.command.OutOrStdout(), "%s has version %s\n", record, version)
 		}
 	}
 	return errors.Join(failures...)
