@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,8 @@ type Options struct {
 	Logger *slog.Logger
 	// WrapHandler returns the handler to use instead of next, which passes requests to the replica.
 	WrapHandler func(next transport.Handler) transport.Handler
+	// TuneCollector lets the server set the garbage collector's target for the whole process, unless GOGC is set.
+	TuneCollector bool
 	// OnListen is called once the server accepts connections.
 	OnListen func(address net.Addr)
 	// ConfigureReplica may change the replica's options, such as its engine, before each Open.
@@ -108,6 +111,9 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 		}
 		return nil
 	})
+	if s.options.TuneCollector && os.Getenv("GOGC") == "" {
+		group.Go(func() error { tuneCollector(ctx); return nil })
+	}
 	return group.Wait()
 }
 

@@ -32,7 +32,8 @@ type Handler func(client Client, request *wire.Request)
 // acceptedConnection implements Client.
 type acceptedConnection struct {
 	connection
-	listener *Listener
+	listener  *Listener
+	roundTrip time.Duration // 0 if unknown
 
 	lastReadAt   atomic.Int64
 	isInBatch    atomic.Bool // the reader will flush
@@ -113,14 +114,4 @@ func (a *acceptedConnection) finishRequests() {
 
 func (a *acceptedConnection) getIdleTime(now time.Duration) time.Duration {
 	return now - time.Duration(a.lastReadAt.Load())
-}
-
-// closeAsIdle closes the connection with close_notify, which tells the Peer to reconnect only on demand.
-func (a *acceptedConnection) closeAsIdle() {
-	_ = a.tlsConn.CloseWrite()
-	a.drainAndClose(ErrClosed)
-	if a.raw != nil {
-		// The alert has been written unless the client is not reading.
-		a.Close()
-	}
 }

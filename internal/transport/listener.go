@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,8 +22,6 @@ import (
 )
 
 const (
-	// evictionDivisor sets the share of the connections that one eviction closes, which amortizes its sort.
-	evictionDivisor = 64
 	// acceptRetryDelay follows a failed accept.
 	acceptRetryDelay = 20 * time.Millisecond
 	// partialFrameTimeout closes a connection that stops in the middle of a frame.
@@ -39,7 +36,7 @@ type ListenerOptions struct {
 	OnBatchEnd func()
 	// IsRejected, if set, reports whether a certificate has been revoked or has expired since its handshake.
 	IsRejected func(pki.Identity) bool
-	// MaxConnectionCount is the number of established connections above which the longest-idle ones
+	// MaxConnectionCount is the number of established connections above which idle ones
 	// are closed. If it is 0, it is derived from the process's file descriptor limit.
 	MaxConnectionCount int
 	Logger             *slog.Logger
@@ -82,7 +79,7 @@ type Listener struct {
 
 // Listen opens a TCP listener whose connections send no keepalive probes.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
-	config := net.ListenConfig{KeepAlive: -1}
+	config := net.ListenConfig{KeepAlive: -1, Control: enableFastOpenListen}
 	// Go listens with Multipath TCP by default, which adds work to every accept.
 	config.SetMultipathTCP(false)
 	return config.Listen(ctx, "tcp", address)
@@ -162,6 +159,9 @@ func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
 }
 
 func (l *Listener) addConnection(a *acceptedConnection) {
+	if a.raw != nil {
+		a.roundTrip = a.raw.getMinRoundTrip()
+	}
 	a.lastReadAt.Store(int64(clock.Now()))
 	l.evictAbove(l.options.MaxConnectionCount - 1)
 	l.mutex.Lock()
@@ -180,34 +180,6 @@ func (l *Listener) removeConnection(a *acceptedConnection, err error) {
 	l.mutex.Lock()
 	delete(l.connections, a)
 	l.mutex.Unlock()
-}
-
-// evictAbove closes the longest-idle connections if there are more than maxCount.
-func (l *Listener) evictAbove(maxCount int) {
-	type candidate struct {
-		connection *acceptedConnection
-		lastReadAt int64
-	}
-	l.mutex.Lock()
-	if len(l.connections) <= maxCount {
-		l.mutex.Unlock()
-		return
-	}
-	candidates := make([]candidate, 0, len(l.connections))
-	for a := range l.connections {
-		candidates = append(candidates, candidate{a, a.lastReadAt.Load()})
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.lastReadAt, b.lastReadAt) })
-	evicted := candidates[:max(len(candidates)/evictionDivisor, 1)]
-	for _, candidate := range evicted {
-		delete(l.connections, candidate.connection)
-	}
-	l.mutex.Unlock()
-
-	l.counters.evictedCount.Add(uint64(len(evicted)))
-	for _, candidate := range evicted {
-		candidate.connection.closeAsIdle()
-	}
 }
 
 // CheckConnections closes the connections whose identity IsRejected, and those that

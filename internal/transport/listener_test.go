@@ -35,6 +35,26 @@ func TestEvictionClosesLongestIdleAndPeerResumesOnDemand(t *testing.T) {
 	}
 }
 
+func TestEvictionOrder(t *testing.T) {
+	const near, far = 3 * time.Millisecond, 30 * time.Millisecond
+	order := []struct{ idleTime, roundTrip time.Duration }{
+		{time.Minute, near},
+		{time.Hour, far},
+		{10 * time.Second, near},
+		{time.Minute, far},
+		{time.Minute, time.Second}, // a slow link earns a bounded advantage
+		{3 * time.Second, far},
+		{time.Second, 0}, // busy
+		{time.Millisecond, far},
+	}
+	for index := 1; index < len(order); index++ {
+		earlier, later := order[index-1], order[index]
+		if getEvictionScore(earlier.idleTime, earlier.roundTrip) <= getEvictionScore(later.idleTime, later.roundTrip) {
+			t.Errorf("%+v is not evicted before %+v", earlier, later)
+		}
+	}
+}
+
 func TestClientThatDoesNotReadGetsBackpressure(t *testing.T) {
 	t.Parallel()
 	const requestCount, valueBytes = 200, 1 << 20

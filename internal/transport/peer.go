@@ -44,6 +44,8 @@ type ReplyHandler interface {
 	HandleFailure(tag uint64, err error)
 }
 
+type dialFunction = func(ctx context.Context, network, address string) (net.Conn, error)
+
 // PeerOptions configures a Peer.
 type PeerOptions struct {
 	Address   string
@@ -84,6 +86,7 @@ type Peer struct {
 	mutex          sync.Mutex // also guards the sessions' calls; acquired before a connection's mutex
 	isClosed       bool
 	failureCount   int
+	wasEvicted     bool  // the server closed the last connection as idle
 	backoffErr     error // returned by Send until retryAt; nil if Send may queue until then
 	retryAt        time.Duration
 	reconnectUntil time.Duration
@@ -94,9 +97,6 @@ type Peer struct {
 // NewPeer returns an unconnected Peer.
 func NewPeer(options PeerOptions) *Peer {
 	options.TLSConfig = newTLSConfig(options.TLSConfig)
-	if options.Dialer == nil {
-		options.Dialer = (&net.Dialer{KeepAlive: -1}).DialContext
-	}
 	return &Peer{options: options}
 }
 
@@ -208,8 +208,20 @@ func (p *Peer) startSessionLocked(dialDelay time.Duration) *session {
 	s := &session{peer: p, cancelDial: cancel, done: make(chan struct{})}
 	s.initialize(s)
 	p.session.Store(s)
-	p.goroutines.Go(func() { s.connect(ctx, dialDelay) })
+	dial := p.getDialerLocked()
+	p.goroutines.Go(func() { s.connect(ctx, dial, dialDelay) })
 	return s
+}
+
+func (p *Peer) getDialerLocked() dialFunction {
+	switch {
+	case p.options.Dialer != nil:
+		return p.options.Dialer
+	case p.wasEvicted:
+		// Only here, because such a dial neither measures the round trip nor shows that the server is up.
+		return (&net.Dialer{KeepAlive: -1, Control: enableFastOpenConnect}).DialContext
+	}
+	return (&net.Dialer{KeepAlive: -1}).DialContext
 }
 
 func (p *Peer) detachLocked() {
@@ -221,7 +233,7 @@ func (p *Peer) detachLocked() {
 // planReconnectLocked decides when to dial again after the current session, connected at connectedAt or never, ended with err.
 func (p *Peer) planReconnectLocked(connectedAt time.Duration, err error) {
 	now := clock.Now()
-	if errors.Is(err, errCloseNotify) {
+	if p.wasEvicted = errors.Is(err, errCloseNotify); p.wasEvicted {
 		// Reconnecting without demand would only evict another client.
 		p.failureCount, p.backoffErr, p.retryAt = 0, nil, connectedAt+minRedialInterval
 		return

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -39,8 +40,34 @@ func newRawSocket(conn net.Conn) *rawSocket {
 			uintptr(unsafe.Pointer(unsafe.SliceData(r.unsent))), uintptr(len(r.unsent)), unix.MSG_NOSIGNAL, 0, 0)
 	}
 	// Without TCP_INQ, receive reports that input may remain, which costs one more system call.
-	_ = rawConn.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INQ, 1) })
+	_ = requestTCPOption(rawConn, unix.TCP_INQ, 1)
 	return r
+}
+
+// requestTCPOption sets an option that is only an optimization, so the kernel may refuse it.
+func requestTCPOption(conn syscall.RawConn, option, value int) error {
+	return conn.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value) })
+}
+
+// enableFastOpenListen accepts a ClientHello in a SYN, if net.ipv4.tcp_fastopen permits it.
+// A repeated SYN is harmless, because TLS carries no early data.
+func enableFastOpenListen(_, _ string, conn syscall.RawConn) error {
+	return requestTCPOption(conn, unix.TCP_FASTOPEN, maxHandshakeCount)
+}
+
+// enableFastOpenConnect sends the first write in the SYN, which saves one round trip.
+func enableFastOpenConnect(_, _ string, conn syscall.RawConn) error {
+	return requestTCPOption(conn, unix.TCP_FASTOPEN_CONNECT, 1)
+}
+
+// getMinRoundTrip returns the kernel's measurement, which excludes the other end's CPU time, or 0.
+func (r *rawSocket) getMinRoundTrip() (roundTrip time.Duration) {
+	_ = r.conn.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			roundTrip = time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+		}
+	})
+	return roundTrip
 }
 
 // tryWrite writes as much of data as the send buffer accepts. Calls must not overlap.

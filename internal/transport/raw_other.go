@@ -5,6 +5,8 @@ package transport
 import (
 	"errors"
 	"net"
+	"syscall"
+	"time"
 )
 
 // rawSocket exists only on Linux. Elsewhere, connections use net.Conn's blocking calls.
@@ -12,7 +14,13 @@ type rawSocket struct{}
 
 type messageHeader struct{}
 
+func enableFastOpenListen(_, _ string, _ syscall.RawConn) error { return nil }
+
+func enableFastOpenConnect(_, _ string, _ syscall.RawConn) error { return nil }
+
 func newRawSocket(net.Conn) *rawSocket { return nil }
+
+func (*rawSocket) getMinRoundTrip() time.Duration { return 0 }
 
 func (*rawSocket) tryWrite([]byte) (int, error) { return 0, errors.ErrUnsupported }
 

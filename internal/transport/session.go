@@ -45,7 +45,7 @@ type session struct {
 	timeoutTimer *time.Timer // nil unless a check is scheduled
 }
 
-func (s *session) connect(ctx context.Context, dialDelay time.Duration) {
+func (s *session) connect(ctx context.Context, dial dialFunction, dialDelay time.Duration) {
 	if dialDelay > 0 {
 		time.Sleep(dialDelay)
 	}
@@ -53,7 +53,7 @@ func (s *session) connect(ctx context.Context, dialDelay time.Duration) {
 	defer cancel()
 	options := &s.peer.options
 	dialedAt := clock.Now()
-	conn, err := options.Dialer(ctx, "tcp", options.Address)
+	conn, err := dial(ctx, "tcp", options.Address)
 	if err != nil {
 		s.finish(s.fail(err))
 		return
@@ -157,7 +157,7 @@ func (s *session) removeCall(reply *wire.Reply) (call, bool) {
 	}
 	// A call queued during this batch can match only if the server guessed its ID.
 	if kind := reply.Kind; (kind == wire.KindRead || kind == wire.KindQuery || kind == wire.KindFetch) && answered.queuedAt < s.batchTime {
-		p.addRoundTripLocked(s.batchTime - answered.queuedAt)
+		p.addRoundTripLocked(s.batchTime - max(answered.queuedAt, s.connectedAt))
 	}
 	return answered, true
 }
