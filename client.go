@@ -79,7 +79,11 @@ func (c *Client) Get(ctx context.Context, key string) (Record, error) {
 	if result.Version.IsZero() {
 		return Record{}, ErrNotFound
 	}
-	plaintext, err := c.keyring.Open(record, result.Version, result.Value)
+	open := c.keyring.OpenInPlace
+	if xCopy {
+		open = c.keyring.Open
+	}
+	plaintext, err := open(record, result.Version, result.Value)
 	switch {
 	case err != nil:
 		return Record{}, fmt.Errorf("%w: %w", ErrUndecryptable, err)

@@ -15,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/transport"
+	"pickett.example/maskstore/internal/wire"
 )
 
 // DefaultTimeout applies to a call whose context has no deadline.
@@ -48,6 +49,9 @@ type Coordinator struct {
 	confirmedUntil atomic.Int64
 	confirmation   chan struct{} // semaphore: one confirmation runs at a time
 	operationCount atomic.Int64  // operations in progress
+	slots          chan struct{} // semaphore; see slotCount
+	batcher        batcher
+	planner        planner
 
 	background     context.Context // ends at Close
 	stopBackground context.CancelFunc
@@ -72,6 +76,8 @@ func Open(ctx context.Context, options Options) (*Coordinator, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	c := &Coordinator{options: options, confirmation: make(chan struct{}, 1), servers: map[cluster.Server]*server{}}
+	c.slots = make(chan struct{}, xSlots)
+	c.batcher.reads = map[wire.RecordID]*execution{}
 	c.background, c.stopBackground = context.WithCancel(context.Background())
 	c.setConfirmedAt(options.Store.ConfirmedAt())
 	c.StartTask(c.runMaintenance)
@@ -134,9 +140,10 @@ func (c *Coordinator) getServer(description cluster.Server) *server {
 	s := c.servers[description]
 	if s == nil {
 		s = &server{Server: description, peer: transport.NewPeer(transport.PeerOptions{
-			Address:   description.Address,
-			TLSConfig: c.options.Credentials.NewClientTLSConfig(description.ID, pki.RoleServer, c.options.Store.IsRevoked),
-			Dialer:    c.options.Dialer,
+			Address:    description.Address,
+			TLSConfig:  c.options.Credentials.NewClientTLSConfig(description.ID, pki.RoleServer, c.options.Store.IsRevoked),
+			Dialer:     c.options.Dialer,
+			OnBatchEnd: c.batcher.flushUnlessBatchPending,
 		})}
 		c.servers[description] = s
 		if c.background.Err() != nil {

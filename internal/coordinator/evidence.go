@@ -54,9 +54,12 @@ func (c *Coordinator) Evidence() []Evidence {
 
 func (c *Coordinator) recordObservations(record wire.RecordID, read *register.Read, members []*server) {
 	observations := read.Observations()
+	c.planner.recordContention(record, observations.IsContended)
 	for member := range observations.Reported.All {
 		members[member].replyCount.Add(1)
-		members[member].updateDissentRate(observations.Dissenting.Contains(member))
+		if !observations.IsContended {
+			members[member].updateDissentRate(observations.Dissenting.Contains(member))
+		}
 	}
 	for member := range observations.Lagging.All {
 		members[member].laggingCount.Add(1)

@@ -15,106 +15,178 @@ import (
 	"pickett.example/maskstore/internal/wire"
 )
 
-// maxOperationCount bounds one coordinator's concurrent operations, and so its memory.
-const maxOperationCount = 1 << 14
-
-var errOverloaded = fmt.Errorf("client has %d operations in progress", maxOperationCount)
-
-// execution drives one register operation. Replies advance it on the connections' reader
-// goroutines; the caller's goroutine wakes only for a tick or for the result.
+// execution drives one register operation. Replies advance it on the connections' reader goroutines
+// and ticks on a timer's, so the caller's goroutine wakes only for the outcome.
+//
+// Executions are reused while late replies to their earlier operations are still outstanding.
+// The transport's tag therefore holds a generation, above the member and the operation's own tag.
 type execution struct {
+	task
+	outcome chan error  // receives one value when isRunning becomes false
+	timer   *time.Timer // calls handleTimer
+
+	// Guarded by the batcher's mutex.
+	shared      *sharedRead
+	batchNumber uint64
+
+	mutex              sync.Mutex // guards the fields below, and writes to task
+	generation         uint32
+	isRunning          bool
+	hasSlot            bool
+	waitedForHandshake bool
+	connecting         quorum.Set         // members that were asked while unconnected
+	operation          register.Operation // read or write
+	view               *view              // nil until the operation starts
+	members            []*server
+	order              [quorum.MaxGroupSize]uint8
+	read               register.Read
+	write              register.Write
+}
+
+// task holds the arguments of an execution.
+type task struct {
 	coordinator  *Coordinator
 	record       wire.RecordID
 	pinnedMap    wire.MapID
-	isCollecting bool // the operation waits for every member until its hedge delay
-	done         chan struct{}
-
-	mutex     sync.Mutex // guards the fields below
-	operation register.Operation
-	isRunning bool
-	view      *view
-	members   []*server
-	unflushed quorum.Set
-	// connecting holds the members that were asked while unconnected.
-	connecting         quorum.Set
-	waitedForHandshake bool
+	deadline     time.Duration // a clock.Now value, or 0 if the context has a deadline
+	isCollecting bool          // the operation waits for every member until its hedge delay
+	isBatched    bool          // the client is busy, so the operation may wait for others to start with it
+	mayWait      bool          // a shareable read that may wait for the record's read in flight, and then share the next
+	isShareable  bool          // an ordinary read, which may join another or be joined
 }
 
-// run executes operation until it is done or ctx ends. Afterwards, nothing else calls operation.
-func (e *execution) run(ctx context.Context, operation register.Operation) error {
-	c := e.coordinator
-	defer c.operationCount.Add(-1)
-	if c.operationCount.Add(1) > maxOperationCount {
-		return errOverloaded
-	}
-	ctx, cancel := applyDefaultTimeout(ctx)
-	defer cancel()
-	if err := c.ensureMapConfirmed(ctx, 0); err != nil {
-		return err
-	}
-	e.operation, e.done, e.isRunning = operation, make(chan struct{}), true
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
-	for {
-		delay, err := e.tick(ctx)
-		if err != nil {
-			return e.stop(err)
-		}
-		timer.Reset(delay)
-		select {
-		case <-e.done:
-			return nil
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-}
+const (
+	memberShift     = 32
+	generationShift = memberShift + 6
+)
 
-// tick starts the operation, restarts it under a new map, or lets it hedge or retry.
-// It returns the delay until the next tick.
-func (e *execution) tick(ctx context.Context) (time.Duration, error) {
-	current := e.coordinator.getView()
-	switch {
-	case ctx.Err() != nil:
-		return 0, context.Cause(ctx)
-	case e.coordinator.background.Err() != nil:
-		return 0, ErrClosed
-	case e.pinnedMap != wire.MapID{} && e.pinnedMap != current.clusterMap.ID():
-		return 0, ErrMapChanged
-	}
-	now := clock.Now()
+var executionPool = sync.Pool{New: func() any { return &execution{outcome: make(chan error, 1)} }}
+
+// acquireExecution returns an execution for t whose operation is the result of prepare. It takes over the caller's slot.
+func acquireExecution(t task, prepare func(*execution) register.Operation) *execution {
+	e := executionPool.Get().(*execution)
 	e.mutex.Lock()
-	defer e.flushAndUnlock()
+	defer e.mutex.Unlock()
+	e.task, e.operation, e.isRunning, e.hasSlot = t, prepare(e), true, true
+	e.shared, e.view, e.waitedForHandshake = nil, nil, false
+	e.generation = (e.generation + 1) % (1 << (64 - generationShift))
+	return e
+}
+
+// release drops the values, which a silent server's outstanding requests would otherwise keep alive.
+// Only an execution that the batcher no longer refers to is reusable.
+func (e *execution) release(isReusable bool) {
+	e.mutex.Lock()
+	e.isRunning = false
+	e.releaseSlot()
+	if e.operation == &e.read {
+		e.read.Reset(wire.RecordID{}, register.ReadOptions{})
+	} else {
+		e.write.Reset(wire.RecordID{}, register.WriteOptions{})
+	}
+	e.mutex.Unlock()
+	if isReusable && xPool > 0 {
+		executionPool.Put(e)
+	}
+}
+
+// wait returns the outcome of a submitted execution. Afterwards, nothing else calls its operation.
+func (e *execution) wait(ctx context.Context) error {
+	select {
+	case err := <-e.outcome:
+		return err
+	case <-ctx.Done():
+	}
+	e.mutex.Lock()
+	if e.isRunning {
+		e.finish(e.explain(context.Cause(ctx)))
+	}
+	e.mutex.Unlock()
+	return <-e.outcome
+}
+
+// start queues the first requests, unless the caller has given up.
+func (e *execution) start(now time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isRunning {
+		e.advance(now)
+	}
+}
+
+// handleTimer may also run late, for an earlier operation. It never starts the current one,
+// because other reads may join that until the batcher starts it.
+func (e *execution) handleTimer() {
+	e.mutex.Lock()
+	if !e.isRunning || e.view == nil {
+		e.mutex.Unlock()
+		return
+	}
+	if e.operation.IsHedged() {
+		e.releaseSlot() // a group that is unavailable must not hold up the others
+	}
+	e.advance(clock.Now())
+	c := e.coordinator
+	e.mutex.Unlock()
+	c.batcher.flushUnlessBatchPending()
+}
+
+// advance starts the operation, restarts it under a new map, or lets it hedge or retry.
+func (e *execution) advance(now time.Duration) {
+	current := e.coordinator.getView()
+	var err error
 	switch {
-	case !e.isRunning:
-		return time.Hour, nil
+	case e.deadline != 0 && now >= e.deadline:
+		err = context.DeadlineExceeded
+	case e.coordinator.background.Err() != nil:
+		err = ErrClosed
+	case e.pinnedMap != wire.MapID{} && e.pinnedMap != current.clusterMap.ID():
+		err = ErrMapChanged
 	case e.view == nil || e.view.clusterMap.Epoch < current.clusterMap.Epoch:
-		e.start(now, current)
+		e.startInEpoch(now, current)
 	default:
 		e.operation.Tick(now)
 	}
-	return e.operation.NextTick() - now, nil
+	if err != nil || e.operation.IsDone() {
+		e.finish(e.explain(err))
+		return
+	}
+	nextTick := e.operation.NextTick()
+	if e.deadline != 0 {
+		nextTick = min(nextTick, e.deadline)
+	}
+	if e.timer == nil {
+		e.timer = time.AfterFunc(nextTick-now, e.handleTimer)
+	} else {
+		e.timer.Reset(nextTick - now)
+	}
 }
 
-func (e *execution) start(now time.Duration, v *view) {
-	group := v.clusterMap.GetGroup(v.clusterMap.GetPartition(e.record))
-	e.view, e.members, e.connecting = v, make([]*server, len(group)), 0
-	for member, index := range group {
-		e.members[member] = e.coordinator.getServerAt(v, int(index))
+func (e *execution) startInEpoch(now time.Duration, v *view) {
+	e.view, e.members, e.connecting = v, e.members[:0], 0
+	for _, index := range v.clusterMap.GetGroup(v.clusterMap.GetPartition(e.record)) {
+		e.members = append(e.members, e.coordinator.getServerAt(v, int(index)))
 	}
-	thresholds := v.clusterMap.Thresholds()
-	plan := makePlan(now, thresholds, e.members, make([]uint8, 0, len(group)))
+	group := register.Group{Map: v.clusterMap.ID(), Thresholds: v.clusterMap.Thresholds(), Sender: e, Seed: rand.Uint64()}
+	group.Plan = e.coordinator.planner.makePlan(now, e.record, group.Thresholds, e.members, e.order[:0])
 	if e.isCollecting {
-		plan.HedgeDelay = max(plan.HedgeDelay, collectionDelay)
+		group.Plan.OmitsCommit = false
+		group.Plan.HedgeDelay = max(group.Plan.HedgeDelay, collectionDelay)
 	}
-	e.operation.Start(now, register.Group{Map: v.clusterMap.ID(), Thresholds: thresholds, Plan: plan, Sender: e, Seed: rand.Uint64()})
+	e.operation.Start(now, group)
 }
 
-// stop ends the operation and returns cause with each member's failure, or nil if it was done.
-func (e *execution) stop(cause error) error {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.isRunning = false; e.operation.IsDone() {
+func (e *execution) finish(err error) {
+	e.isRunning = false
+	if e.timer != nil {
+		e.timer.Stop()
+	}
+	e.outcome <- err
+}
+
+// explain adds each member's failure to cause, unless that is nil.
+func (e *execution) explain(cause error) error {
+	if cause == nil {
 		return nil
 	}
 	var reasons []string
@@ -127,54 +199,51 @@ func (e *execution) stop(cause error) error {
 	return fmt.Errorf("%w; %d of %d servers failed: %s", cause, len(reasons), len(e.members), strings.Join(reasons, "; "))
 }
 
-// flushAndUnlock writes the requests that the operation queued, outside the mutex, and
-// then wakes the caller if the operation is done.
-func (e *execution) flushAndUnlock() {
-	members, unflushed := e.members, e.unflushed
-	isFinishing := e.isRunning && e.operation.IsDone()
-	e.unflushed, e.isRunning = 0, e.isRunning && !isFinishing
-	e.mutex.Unlock()
-	for member := range unflushed.All {
-		members[member].peer.Flush()
-	}
-	if isFinishing {
-		close(e.done)
-	}
-}
-
-// Send implements register.Sender. The transport's tag also carries the member.
+// Send implements register.Sender. It only queues the request; the batcher flushes it.
 func (e *execution) Send(member int, tag uint32, request *wire.Request) error {
 	var handler transport.ReplyHandler = e
 	if request.Kind == wire.KindCommit {
 		handler = nil
 	}
-	peer := e.members[member].peer
-	if !peer.Health().Connected {
+	s := e.members[member]
+	if !s.peer.Health().Connected {
 		e.connecting.Add(member)
 	}
-	e.unflushed.Add(member)
-	return peer.Send(request, handler, uint64(member)<<32|uint64(tag))
+	err := s.peer.Send(request, handler, uint64(e.generation)<<generationShift|uint64(member)<<memberShift|uint64(tag))
+	if handler == nil && xCommit > 0 {
+		e.coordinator.batcher.flushLater(s)
+		return err
+	}
+	e.coordinator.batcher.markUnflushed(s)
+	return err
 }
 
 // HandleReply implements transport.ReplyHandler.
-func (e *execution) HandleReply(tag uint64, reply *wire.Reply) {
-	member := int(tag >> 32)
+func (e *execution) HandleReply(tag uint64, reply *wire.Reply) { e.handleOutcome(tag, reply, nil) }
+
+// HandleFailure implements transport.ReplyHandler.
+func (e *execution) HandleFailure(tag uint64, err error) { e.handleOutcome(tag, nil, err) }
+
+func (e *execution) handleOutcome(tag uint64, reply *wire.Reply, err error) {
 	e.mutex.Lock()
-	defer e.flushAndUnlock()
-	if reply.Status == wire.StatusWrongMap {
-		e.coordinator.requestExchange(e.members[member])
+	defer e.mutex.Unlock()
+	if !e.isRunning || uint32(tag>>generationShift) != e.generation {
+		return
 	}
-	if e.isRunning {
+	if err != nil {
+		e.operation.HandleFailure(clock.Now(), uint32(tag), err)
+	} else {
+		member := int(tag>>memberShift) % quorum.MaxGroupSize
+		if reply.Status == wire.StatusWrongMap {
+			e.coordinator.requestExchange(e.members[member])
+		}
 		e.waitedForHandshake = e.waitedForHandshake || e.connecting.Contains(member)
 		e.operation.HandleReply(clock.Now(), uint32(tag), reply)
 	}
-}
-
-// HandleFailure implements transport.ReplyHandler.
-func (e *execution) HandleFailure(tag uint64, err error) {
-	e.mutex.Lock()
-	defer e.flushAndUnlock()
-	if e.isRunning {
-		e.operation.HandleFailure(clock.Now(), uint32(tag), err)
+	if e.operation.IsDone() {
+		if e.operation == &e.read {
+			e.coordinator.planner.recordHedge(e.operation.IsHedged())
+		}
+		e.finish(nil)
 	}
 }

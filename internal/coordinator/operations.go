@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -32,33 +33,91 @@ func fillTrace(ctx context.Context, value Trace) {
 
 // Read returns record's current version and stored bytes. Every error wraps register.ErrUnavailable.
 func (c *Coordinator) Read(ctx context.Context, record wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
-	read := register.NewRead(record, options)
-	e := &execution{coordinator: c, record: record, pinnedMap: options.Map, isCollecting: options.Audit || options.CatchUp != nil}
-	if err := e.run(ctx, read); err != nil {
+	t := task{
+		record: record, pinnedMap: options.Map,
+		isCollecting: options.Audit || options.CatchUp != nil, isShareable: options == register.ReadOptions{},
+	}
+	if err := c.admit(ctx, &t); err != nil {
 		return register.ReadResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
 	}
-	c.recordObservations(record, read, e.members)
-	fillTrace(ctx, Trace{Rounds: read.Result().Rounds, WaitedForHandshake: e.waitedForHandshake})
-	return read.Result(), nil
+	defer c.operationCount.Add(-1)
+	result, trace, err := c.runRead(ctx, t, options)
+	if err != nil {
+		return register.ReadResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
+	}
+	fillTrace(ctx, trace)
+	return result, nil
+}
+
+func (c *Coordinator) runRead(ctx context.Context, t task, options register.ReadOptions) (result register.ReadResult, trace Trace, err error) {
+	if err := c.acquireSlot(ctx); err != nil {
+		return result, trace, err
+	}
+	e := acquireExecution(t, func(e *execution) register.Operation {
+		e.read.Reset(t.record, options)
+		return &e.read
+	})
+	if shared, isJoined := c.batcher.submit(e); shared != nil {
+		e.release(true)
+		if shared.wait(ctx) && isJoined {
+			result = shared.result
+			result.Value = bytes.Clone(result.Value)
+			return result, shared.trace, nil
+		}
+		t.isShareable, t.mayWait = !isJoined, false
+		return c.runRead(ctx, t, options)
+	}
+	if err = e.wait(ctx); err == nil {
+		result = e.read.Result()
+		trace = Trace{Rounds: result.Rounds, WaitedForHandshake: e.waitedForHandshake}
+		c.recordObservations(t.record, &e.read, e.members)
+	}
+	if shared := c.batcher.withdraw(e); shared != nil {
+		shared.isSuccessful, shared.result, shared.trace = err == nil, result, trace
+		close(shared.done)
+		result.Value = bytes.Clone(result.Value)
+	}
+	e.release(err == nil)
+	return result, trace, err
 }
 
 // Write stores a new version of record at a write quorum. Every error wraps register.ErrOutcomeUnknown
 // if the write may take effect, and register.ErrUnavailable otherwise.
 func (c *Coordinator) Write(ctx context.Context, record wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
-	write := register.NewWrite(record, options)
-	e := &execution{coordinator: c, record: record}
-	switch err := e.run(ctx, write); {
-	case err != nil && write.MayTakeEffect():
+	t := task{record: record}
+	if err := c.admit(ctx, &t); err != nil {
+		return register.WriteResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
+	}
+	defer c.operationCount.Add(-1)
+	if err := c.acquireSlot(ctx); err != nil {
+		return register.WriteResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
+	}
+	e := acquireExecution(t, func(e *execution) register.Operation {
+		e.write.Reset(record, options)
+		return &e.write
+	})
+	c.batcher.submit(e)
+	err := e.wait(ctx)
+	result, mayTakeEffect, waitedForHandshake := e.write.Result(), e.write.MayTakeEffect(), e.waitedForHandshake
+	e.release(err == nil)
+	switch {
+	case err != nil && mayTakeEffect:
 		return register.WriteResult{}, fmt.Errorf("%w: %w", register.ErrOutcomeUnknown, err)
 	case err != nil:
 		return register.WriteResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
-	case write.Result().NeedsPruning:
-		if _, err := c.Read(ctx, record, register.ReadOptions{}); err != nil {
-			return register.WriteResult{}, err
-		}
-		options.IsPruned = true
-		return c.Write(ctx, record, options)
+	case result.NeedsPruning:
+		return c.pruneAndWrite(ctx, record, options)
 	}
-	fillTrace(ctx, Trace{Rounds: write.Result().Rounds, WaitedForHandshake: e.waitedForHandshake})
-	return write.Result(), nil
+	fillTrace(ctx, Trace{Rounds: result.Rounds, WaitedForHandshake: waitedForHandshake})
+	return result, nil
+}
+
+func (c *Coordinator) pruneAndWrite(ctx context.Context, record wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
+	ctx, cancel := applyDefaultTimeout(ctx)
+	defer cancel()
+	if _, err := c.Read(ctx, record, register.ReadOptions{Audit: true}); err != nil {
+		return register.WriteResult{}, err
+	}
+	options.IsPruned = true
+	return c.Write(ctx, record, options)
 }

@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"pickett.example/maskstore/internal/quorum"
@@ -12,18 +14,39 @@ import (
 const (
 	// unknownRoundTrip is assumed for a server that is not connected.
 	unknownRoundTrip = 100 * time.Millisecond
-	minHedgeDelay    = 2 * time.Millisecond
-	maxHedgeDelay    = 500 * time.Millisecond
+	// avoidedDelay is added to the delay of a server that has been unhelpful or has lied.
+	avoidedDelay = time.Hour
+	// responsiveAge is how long a reply shows that its server is responsive.
+	responsiveAge = 100 * time.Millisecond
+	// One operation in probeInterval asks every member, which refreshes the other members' round-trip times.
+	probeInterval = 128
+	minHedgeDelay = 2 * time.Millisecond
+	maxHedgeDelay = 500 * time.Millisecond
+	// A busy client aims to hedge one operation in hedgeInterval.
+	hedgeInterval    = 50
+	hedgeMarginScale = 1 << 10
+	maxHedgeMargin   = 3 * hedgeMarginScale
 	// collectionDelay is the least time for which an audit or catch-up read waits for every member.
 	collectionDelay = 100 * time.Millisecond
 )
 
-// makePlan orders members by their expected delay, and asks all of them.
-func makePlan(now time.Duration, thresholds quorum.Thresholds, members []*server, order []uint8) register.Plan {
+// planner holds what a client has learned from its earlier operations.
+type planner struct {
+	hedgeMargin atomic.Int32       // the share, out of hedgeMarginScale, that is added to the expected delay
+	contended   [256]atomic.Uint32 // fingerprints of record IDs
+}
+
+// makePlan orders members by their expected delay; order supplies the capacity.
+//
+// A busy client has just heard from the x fastest members, and asks only those, one of them for the
+// value. An idle client cannot know who has failed since, and a second round would double its
+// latency, so it asks every member, b+1 of them for the value. See journal/request-plan.md.
+func (p *planner) makePlan(now time.Duration, record wire.RecordID, thresholds quorum.Thresholds, members []*server, order []uint8) register.Plan {
 	var delays, timeouts [quorum.MaxGroupSize]time.Duration
+	var responsive quorum.Set
 	for member, s := range members {
 		health := s.peer.Health()
-		delay, timeout := health.RoundTrip, health.RoundTrip+4*health.RoundTripDeviation
+		delay, timeout := health.RoundTrip, health.RoundTrip+2*health.RoundTripDeviation
 		if !health.Connected {
 			delay, timeout = unknownRoundTrip, unknownRoundTrip
 		}
@@ -31,7 +54,9 @@ func makePlan(now time.Duration, thresholds quorum.Thresholds, members []*server
 			delay = max(delay, now-health.WaitingSince)
 		}
 		if int64(now) < s.avoidedUntil.Load() {
-			delay += time.Hour
+			delay += avoidedDelay
+		} else if health.Connected && now-health.LastReplyAt < responsiveAge {
+			responsive.Add(member)
 		}
 		delays[member], timeouts[member] = delay, timeout
 
@@ -40,11 +65,59 @@ func makePlan(now time.Duration, thresholds quorum.Thresholds, members []*server
 			order[index], order[index-1] = order[index-1], order[index]
 		}
 	}
-	plan := register.Plan{Order: order, AskCount: len(members), ValueCount: thresholds.Vouch, ValueChoice: wire.ValueHighest, HedgeDelay: minHedgeDelay}
-	for _, member := range order[:thresholds.WriteQuorum] {
-		plan.HedgeDelay = min(max(plan.HedgeDelay, timeouts[member]), maxHedgeDelay)
+
+	isBusy := rand.N(probeInterval) != 0 && xNarrow > 0
+	for _, member := range order[:thresholds.Exclusion] {
+		isBusy = isBusy && responsive.Contains(int(member))
+	}
+	plan := register.Plan{Order: order, AskCount: len(members), ValueCount: thresholds.Vouch, ValueChoice: wire.ValueChoice(xChoice), OmitsCommit: isBusy && xOmit > 0}
+	switch {
+	case isBusy && xHint > 0 && p.isContended(record):
+		plan.ValueCount = xHotValues
+	case isBusy:
+		plan.AskCount, plan.ValueCount = thresholds.Exclusion, xValues
+	}
+	for _, member := range order[:min(plan.AskCount, thresholds.WriteQuorum)] {
+		plan.HedgeDelay = max(plan.HedgeDelay, timeouts[member])
+	}
+	plan.HedgeDelay += plan.HedgeDelay * time.Duration(p.hedgeMargin.Load()) / hedgeMarginScale
+	plan.HedgeDelay = min(max(plan.HedgeDelay, time.Duration(xHedge)*time.Microsecond), maxHedgeDelay)
+	for member := range members {
+		if delays[member]%avoidedDelay > plan.HedgeDelay {
+			plan.Silent.Add(member)
+		}
 	}
 	return plan
+}
+
+// recordHedge moves the hedge delay toward the quantile at which one operation in hedgeInterval
+// is hedged. Round-trip estimates alone hedge far too often once replies arrive in batches.
+func (p *planner) recordHedge(isHedged bool) {
+	switch margin := p.hedgeMargin.Load(); {
+	case isHedged && margin < maxHedgeMargin:
+		p.hedgeMargin.Add(int32(xHedgeInterval))
+	case !isHedged && margin > 0:
+		p.hedgeMargin.CompareAndSwap(margin, margin-1)
+	}
+}
+
+func (p *planner) getContentionSlot(record wire.RecordID) (slot *atomic.Uint32, fingerprint uint32) {
+	return &p.contended[record[4]], binary.BigEndian.Uint32(record[8:]) | 1
+}
+
+// isContended reports whether this client's last read of record met a write in flight.
+// Five replies would then probably not decide the next one either.
+func (p *planner) isContended(record wire.RecordID) bool {
+	slot, fingerprint := p.getContentionSlot(record)
+	return slot.Load() == fingerprint
+}
+
+func (p *planner) recordContention(record wire.RecordID, isContended bool) {
+	if slot, fingerprint := p.getContentionSlot(record); isContended {
+		slot.Store(fingerprint)
+	} else if slot.Load() == fingerprint {
+		slot.Store(0)
+	}
 }
 
 // addJitter returns a random duration from half of interval to one and a half times it.

@@ -13,6 +13,7 @@ type server struct {
 	cluster.Server
 	peer *transport.Peer
 
+	isUnflushed    atomic.Bool  // listed in batcher.unflushed
 	dissentRate    atomic.Int32 // moving average of unhelpful replies, out of dissentScale
 	avoidedUntil   atomic.Int64
 	nextExchangeAt atomic.Int64

@@ -13,6 +13,7 @@
 package envelope
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -84,6 +85,11 @@ func (k *Keyring) SealWithNonce(record wire.RecordID, counter uint64, unixNano i
 // Open authenticates and decrypts stored, which it leaves unchanged. The result aliases nothing.
 // It does not check version.Digest.
 func (k *Keyring) Open(record wire.RecordID, version wire.Version, stored []byte) (Plaintext, error) {
+	return k.OpenInPlace(record, version, bytes.Clone(stored))
+}
+
+// OpenInPlace is Open without the copy: it overwrites stored, which the result's Value aliases.
+func (k *Keyring) OpenInPlace(record wire.RecordID, version wire.Version, stored []byte) (Plaintext, error) {
 	if len(stored) < minStoredBytes {
 		return Plaintext{}, fmt.Errorf("%w: envelope has %d bytes, expected at least %d", ErrInvalid, len(stored), minStoredBytes)
 	}
@@ -96,7 +102,7 @@ func (k *Keyring) Open(record wire.RecordID, version wire.Version, stored []byte
 	}
 	scratch := k.getScratch()
 	associatedData := appendAssociatedData(scratch.buffer[:0], stored, record, version)
-	plaintext, err := aead.Open(nil, stored[nonceOffset:headerBytes], stored[headerBytes:], associatedData)
+	plaintext, err := aead.Open(stored[headerBytes:headerBytes], stored[nonceOffset:headerBytes], stored[headerBytes:], associatedData)
 	k.scratchPool.Put(scratch)
 	if err != nil {
 		return Plaintext{}, fmt.Errorf("%w: decryption of version %s failed", ErrInvalid, version)

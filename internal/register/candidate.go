@@ -36,9 +36,21 @@ func (o *operation) insertCandidate(version wire.Version) (c *candidate, isNew b
 	if isFound {
 		return o.candidates[index], false
 	}
-	c = &candidate{version: version}
+	if last := len(o.spare) - 1; last >= 0 {
+		c, o.spare = o.spare[last], o.spare[:last]
+	} else {
+		c = new(candidate)
+	}
+	c.version = version
 	o.candidates = slices.Insert(o.candidates, index, c)
 	return c, true
+}
+
+func (o *operation) releaseCandidates() {
+	for _, c := range o.candidates {
+		*c = candidate{}
+	}
+	o.spare, o.candidates = append(o.spare, o.candidates...), o.candidates[:0]
 }
 
 // addVote records that the member to which request went holds c in the given state.
@@ -129,10 +141,9 @@ func (o *operation) stabilize(c *candidate) {
 	}
 }
 
-// finish ends the operation on the stable candidate c. It sends Commit only if a write quorum
-// holds c itself, and only to members that may hold c and have not committed it.
-func (o *operation) finish(c *candidate) {
-	o.isDone = true
+// sendCommit sends Commit only if a write quorum holds c itself, and only
+// to members that may hold c and have not committed it.
+func (o *operation) sendCommit(c *candidate) {
 	if !o.isAtQuorum(c) {
 		return
 	}

@@ -17,12 +17,18 @@ type Observations struct {
 	// Unconfirmed members claimed a committed version above the result, with at most b such
 	// claims in all. The claim is false if a read that starts later returns a lower version.
 	Unconfirmed quorum.Set
+	// IsContended means that a correct member had a pending version, or that correct members disagreed.
+	IsContended bool
 }
 
 // Observations returns the observations of a read that IsDone.
 func (r *Read) Observations() Observations {
 	observations := Observations{Reported: r.reported, Mismatched: r.mismatched, Dissenting: r.mismatched | r.withheld}
+	unsettled := observations.Dissenting
 	for member := range r.reported.All {
+		if report := &r.reports[member]; len(report.pending) > 0 || report.committed != r.result.Version {
+			unsettled.Add(member)
+		}
 		highest := r.reports[member].getHighest()
 		if highest != r.result.Version {
 			observations.Dissenting.Add(member)
@@ -34,6 +40,7 @@ func (r *Read) Observations() Observations {
 			observations.Unconfirmed.Add(member)
 		}
 	}
+	observations.IsContended = unsettled.Len() > r.group.Thresholds.Faults
 	return observations
 }
 

@@ -3,6 +3,7 @@ package register
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/quorum"
@@ -12,6 +13,8 @@ import (
 const (
 	minRetryInterval = 50 * time.Millisecond
 	maxRetryInterval = time.Second
+	// inlineMemberCount is the group size up to which an operation's state is one allocation.
+	inlineMemberCount = 9
 )
 
 var errNoReply = errors.New("no reply")
@@ -61,15 +64,39 @@ type operation struct {
 	jitter        rand.PCG
 
 	candidates []*candidate   // ascending by version
+	spare      []*candidate   // zeroed, for reuse
 	claims     []wire.Version // by member: the highest committed version that it reported
 	// Only requests sent since windowStart show that a member holds a version now.
 	windowStart time.Duration
+
+	// The initial capacity of the lists above. With thousands of operations in flight, every reply
+	// finds its operation out of the cache, and each further memory page costs a TLB miss.
+	inline struct {
+		candidates [2]*candidate
+		spare      [2]*candidate
+		candidate  candidate
+		requests   [2 * inlineMemberCount]sentRequest
+		lastErrors [inlineMemberCount]error
+		claims     [inlineMemberCount]wire.Version
+	}
+}
+
+// reset prepares a new operation. It keeps the buffers and the sequence of tags, and no value.
+func (o *operation) reset(record wire.RecordID, catchUp *CatchUp) {
+	if inline := &o.inline; o.requests == nil && xInline {
+		o.candidates, o.spare = inline.candidates[:0], append(inline.spare[:0], &inline.candidate)
+		o.requests, o.lastErrors, o.claims = inline.requests[:0], inline.lastErrors[:0], inline.claims[:0]
+	}
+	o.record, o.catchUp, o.isDone, o.round, o.request.Value = record, catchUp, false, 0, nil
+	o.lastErrors = o.lastErrors[:0]
+	o.releaseCandidates()
 }
 
 func (o *operation) start(now time.Duration, group Group) {
 	o.group, o.now, o.windowStart = group, now, now
 	o.firstTag += uint32(len(o.requests))
-	o.requests, o.candidates = o.requests[:0], o.candidates[:0]
+	o.requests = o.requests[:0]
+	o.releaseCandidates()
 	o.lastErrors = resizeAndClear(o.lastErrors, group.Thresholds.GroupSize)
 	o.claims = resizeAndClear(o.claims, group.Thresholds.GroupSize)
 	o.backingOff, o.isHedged = 0, false
@@ -79,11 +106,16 @@ func (o *operation) start(now time.Duration, group Group) {
 }
 
 func resizeAndClear[T any](list []T, length int) []T {
-	return append(list[:0], make([]T, length)...)
+	list = slices.Grow(list[:0], length)[:length]
+	clear(list)
+	return list
 }
 
 // IsDone reports whether the result is available.
 func (o *operation) IsDone() bool { return o.isDone }
+
+// IsHedged reports whether the plan's HedgeDelay passed before the result.
+func (o *operation) IsHedged() bool { return o.isHedged }
 
 // NextTick returns the time at which to call Tick.
 func (o *operation) NextTick() time.Duration { return o.nextTick }

@@ -3,6 +3,7 @@ package register
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/quorum"
@@ -23,7 +24,7 @@ type ReadOptions struct {
 // ReadResult is the outcome of a Read.
 type ReadResult struct {
 	Version wire.Version // zero if the record does not exist
-	Value   []byte       // the stored bytes
+	Value   []byte       // the stored bytes; owned by the caller
 	Rounds  int
 }
 
@@ -38,13 +39,14 @@ type Read struct {
 	options ReadOptions
 	result  ReadResult
 
-	reports        []report   // by member
+	reports        []report   // by member; valid for those in reported
 	reported       quorum.Set // members with a report
 	asked          quorum.Set // members with an outstanding or answered Read since the last retry
 	awaited        quorum.Set // members with an outstanding Read
 	valueProviders quorum.Set // asked members whose Read requested a value
 	sortBuffer     []wire.Version
 
+	isRetried  bool
 	refutation refutation
 	writeBack  *candidate
 	// anyValueDeadline is when the outstanding request for a value of any size is given up, or 0.
@@ -53,11 +55,25 @@ type Read struct {
 
 	mismatched quorum.Set // members that sent a value with the wrong digest
 	withheld   quorum.Set // members that omitted a value that they reported and were asked for
+
+	inlineReports    [inlineMemberCount]report
+	inlineSortBuffer [inlineMemberCount]wire.Version
 }
 
 // NewRead returns a read of record that is ready to Start.
 func NewRead(record wire.RecordID, options ReadOptions) *Read {
-	return &Read{operation: operation{record: record, catchUp: options.CatchUp}, options: options}
+	r := new(Read)
+	r.Reset(record, options)
+	return r
+}
+
+// Reset turns r into a new read that reuses its buffers.
+func (r *Read) Reset(record wire.RecordID, options ReadOptions) {
+	r.reset(record, options.CatchUp)
+	if r.reports == nil && xInline {
+		r.reports, r.sortBuffer = r.inlineReports[:0], r.inlineSortBuffer[:0]
+	}
+	r.options, r.result = options, ReadResult{}
 }
 
 // Result returns the outcome once IsDone.
@@ -72,9 +88,9 @@ func (r *Read) Start(now time.Duration, group Group) {
 		group.Plan.ValueCount = group.Thresholds.GroupSize
 	}
 	r.start(now, group)
-	r.reports = resizeAndClear(r.reports, group.Thresholds.GroupSize)
+	r.reports = slices.Grow(r.reports[:0], group.Thresholds.GroupSize)[:group.Thresholds.GroupSize]
 	r.reported, r.asked, r.awaited, r.valueProviders, r.mismatched, r.withheld = 0, 0, 0, 0, 0, 0
-	r.refutation = refutation{}
+	r.isRetried, r.refutation = false, refutation{}
 	r.writeBack, r.anyValueDeadline, r.anyValueTimeout = nil, 0, initialAnyValueTimeout
 	r.advance()
 }
@@ -176,7 +192,10 @@ func (r *Read) advance() {
 	for _, c := range r.candidates {
 		if !isCollecting && r.isReturnable(c) && r.isVerified(c) && r.isStable(c) {
 			r.result = ReadResult{Version: c.version, Value: c.value, Rounds: r.round}
-			r.finish(c)
+			r.isDone = true
+			if !r.group.Plan.OmitsCommit {
+				r.sendCommit(c)
+			}
 			return
 		}
 	}

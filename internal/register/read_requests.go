@@ -72,6 +72,10 @@ func (r *Read) sendWithValue(member int, value valueRequest) bool {
 
 // requestEvidence asks for what the fresh candidates lack. bound is the lowest fresh version.
 func (r *Read) requestEvidence(bound wire.Version) {
+	if r.writeBack != nil {
+		r.stabilize(r.writeBack)
+		return
+	}
 	var verified, unverified *candidate // the lowest of each: the most widely held
 	for _, c := range r.candidates {
 		switch {
@@ -83,41 +87,61 @@ func (r *Read) requestEvidence(bound wire.Version) {
 		case r.isStable(c) && !r.isHedged:
 			r.fetchValue(c)
 			return
-		case unverified == nil:
+		case unverified == nil || r.isRetried: // the vouchers of a lower one may no longer have its value
 			unverified = c
 		}
 	}
 
-	// While Reads are outstanding, they may decide without another round. But when the
-	// remaining members are only now being asked, a Fetch in the same round is free.
 	previouslyAsked := r.asked
-	if r.writeBack == nil {
+	if verified != nil || unverified != nil {
+		r.sendReads(r.group.Thresholds.GroupSize, 0)
+	} else {
 		r.askRemainingMembers()
 	}
+	// While Reads are outstanding, they may decide without another round. But when the
+	// remaining members are only now being asked, a Fetch in the same round adds no delay.
+	isNewRound := r.asked != previouslyAsked
 	hasQuorum := r.reported.Len() >= r.group.Thresholds.WriteQuorum || r.hasHeardEveryone()
 	switch {
-	case r.writeBack != nil:
-		r.stabilize(r.writeBack)
-	case hasQuorum && verified != nil:
-		r.writeBack = verified
-		r.stabilize(verified)
-	case hasQuorum || r.asked != previouslyAsked:
-		lowest := r.trackVersion(bound)
-		lowest.isFresh = true
-		r.fetchVotes(lowest)
-		if unverified != nil && verified == nil {
-			r.fetchValue(unverified)
+	case verified != nil:
+		if hasQuorum {
+			r.writeBack = verified
+			r.stabilize(verified)
 		}
+	case unverified != nil:
+		if hasQuorum || isNewRound {
+			r.fetchValue(r.chooseValueTarget(unverified))
+		}
+		if r.isRetried {
+			r.fetchVotes(nil)
+		}
+	case hasQuorum && (r.awaited&^r.group.Plan.Silent == 0 || r.isHedged):
+		// Each further report lowers the bound to a more widely held version, so
+		// a Fetch before the last one would often need a second.
+		r.fetchVotes(nil)
+	case isNewRound:
+		r.fetchVotes(r.trackVersion(bound))
 	}
 }
 
-// fetchVotes asks the group which of the fresh candidates that are not yet fetched it holds.
-// b+1 members are also asked for a small value of the lowest one that they hold.
-func (r *Read) fetchVotes(lowest *candidate) {
+// chooseValueTarget keeps to a candidate whose value is already requested, although late reports may make a lower one fresh.
+func (r *Read) chooseValueTarget(lowest *candidate) *candidate {
+	for _, c := range r.candidates {
+		if r.isReturnable(c) && c.smallValueAsked != 0 {
+			return c
+		}
+	}
+	return lowest
+}
+
+// fetchVotes asks the group which of the fresh candidates that are not yet
+// fetched it holds. b+1 members are also asked for a small value of the lowest one that they hold.
+// guess, if not nil, is a further candidate that is neither vouched nor reported as committed.
+func (r *Read) fetchVotes(guess *candidate) {
 	request := r.prepareRequest(wire.KindFetch)
 	var first *candidate
 	for _, c := range r.candidates {
-		isEligible := r.isReturnable(c) || (c.isFresh && c.isClaimed) || c == lowest
+		isEligible := c == guess || (c.isFresh && c.isClaimed) || r.isReturnable(c)
 		if isEligible && !c.isFetched && !c.version.IsZero() && len(request.Versions) < wire.MaxFetchCount {
 			c.isFetched = true
 			request.Versions = append(request.Versions, c.version)
@@ -144,7 +168,7 @@ func (r *Read) fetchVotes(lowest *candidate) {
 	}
 }
 
-// fetchValue asks one voucher of c for the value whatever its size, and b more for a small value.
+// fetchValue asks one voucher of c for the value whatever its size, and up to b more for a small value.
 func (r *Read) fetchValue(c *candidate) {
 	request := r.prepareRequest(wire.KindFetch)
 	request.Versions = append(request.Versions, c.version)
@@ -158,7 +182,11 @@ func (r *Read) fetchValue(c *candidate) {
 			r.sendWithValue(member, anyValue)
 		}
 	}
+	// The further replies also bring the committed claims that may make c stable.
 	providerCount := r.group.Thresholds.Vouch
+	if r.isStable(c) {
+		providerCount = max(r.group.Plan.ValueCount, 1)
+	}
 	if r.isHedged {
 		providerCount = r.group.Thresholds.GroupSize
 	}
@@ -181,7 +209,7 @@ func (r *Read) selectMembers(eligible quorum.Set, count int) (selected quorum.Se
 // prepareRetry lets every answered request be sent again. A restart or the end of the retention
 // period can remove the versions that the reports named, so a read may need newer reports.
 func (r *Read) prepareRetry() {
-	r.asked, r.valueProviders = r.awaited, 0
+	r.asked, r.valueProviders, r.isRetried = r.awaited, 0, true
 	for _, c := range r.candidates {
 		c.isFetched, c.smallValueAsked = false, 0
 		if r.selectMembers(c.vouchers&^c.anyValueAsked, 1) == 0 {

@@ -75,6 +75,8 @@ func TestSupersededVersionIsFetched(t *testing.T) {
 	for member, committed := range []uint64{1, 2, 3, 4, 5, 6, 7} {
 		f.answer(wire.KindRead, makeReport(committed), member)
 	}
+	f.checkUnanswered(wire.KindFetch)
+	f.tick()
 	f.answer(wire.KindFetch, attachValue(makeReport(8, 5), 5), 0) // the second vote, after member 4's report
 	f.checkDone(false)
 	f.answer(wire.KindFetch, makeReport(8, 5), 1)

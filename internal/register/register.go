@@ -37,6 +37,7 @@ type Operation interface {
 	Tick(now time.Duration)
 	NextTick() time.Duration
 	IsDone() bool
+	IsHedged() bool
 	// Failures explains why the operation is not done.
 	Failures() []Failure
 }
@@ -69,6 +70,11 @@ type Plan struct {
 	ValueCount  int
 	ValueChoice wire.ValueChoice
 	HedgeDelay  time.Duration
+	// Silent members are not expected to answer within HedgeDelay.
+	Silent quorum.Set
+	// OmitsCommit stops a read from committing its result. That is needed only after
+	// a writer crashed, and one read in many suffices.
+	OmitsCommit bool
 }
 
 // Failure is the reason why one member has not contributed to a decision.

@@ -50,7 +50,15 @@ type Write struct {
 
 // NewWrite returns a write of record that is ready to Start.
 func NewWrite(record wire.RecordID, options WriteOptions) *Write {
-	return &Write{operation: operation{record: record}, options: options}
+	w := new(Write)
+	w.Reset(record, options)
+	return w
+}
+
+// Reset turns w into a new write that reuses its buffers.
+func (w *Write) Reset(record wire.RecordID, options WriteOptions) {
+	w.reset(record, nil)
+	w.options, w.result, w.value = options, WriteResult{}, nil
 }
 
 // Result returns the outcome once IsDone.
@@ -123,7 +131,8 @@ func (w *Write) advance() {
 	}
 	w.result.Rounds = w.round
 	w.result.Skipped = w.options.Import && w.superseded.Len() >= w.group.Thresholds.Vouch
-	w.finish(w.target)
+	w.isDone = true
+	w.sendCommit(w.target)
 }
 
 // selectVersion seals the value once the Query replies determine the counter.

@@ -1,0 +1,5 @@
+package maskstore
+
+import "os"
+
+var xCopy = os.Getenv("X_COPY") != ""

@@ -1,0 +1,5 @@
+package register
+
+import "os"
+
+var xInline = os.Getenv("X_NOINLINE") == ""
