@@ -79,11 +79,7 @@ func (c *Client) Get(ctx context.Context, key string) (Record, error) {
 	if result.Version.IsZero() {
 		return Record{}, ErrNotFound
 	}
-	open := c.keyring.OpenInPlace
-	if xCopy {
-		open = c.keyring.Open
-	}
-	plaintext, err := open(record, result.Version, result.Value)
+	plaintext, err := c.keyring.OpenInPlace(record, result.Version, result.Value)
 	switch {
 	case err != nil:
 		return Record{}, fmt.Errorf("%w: %w", ErrUndecryptable, err)

@@ -47,9 +47,9 @@ func (c *Coordinator) admit(ctx context.Context, t *task) error {
 		c.operationCount.Add(-1)
 		return errTooManyOperations
 	}
-	t.isBatched = operationCount >= int64(xYield)
-	t.isShareable = t.isShareable && t.isBatched && xShare > 0
-	t.mayWait = operationCount >= int64(xWait)
+	t.isBatched = operationCount >= batchingOperationCount
+	t.isShareable = t.isShareable && t.isBatched
+	t.mayWait = operationCount >= waitingOperationCount
 	return nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/register"
@@ -119,10 +118,6 @@ func (b *batcher) markUnflushed(s *server) {
 		defer b.mutex.Unlock()
 		b.unflushed = append(b.unflushed, s)
 	}
-}
-
-func (b *batcher) flushLater(s *server) {
-	time.AfterFunc(time.Millisecond, s.peer.Flush)
 }
 
 // flush writes the queued requests of every marked server.

@@ -76,7 +76,7 @@ func Open(ctx context.Context, options Options) (*Coordinator, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	c := &Coordinator{options: options, confirmation: make(chan struct{}, 1), servers: map[cluster.Server]*server{}}
-	c.slots = make(chan struct{}, xSlots)
+	c.slots = make(chan struct{}, slotCount)
 	c.batcher.reads = map[wire.RecordID]*execution{}
 	c.background, c.stopBackground = context.WithCancel(context.Background())
 	c.setConfirmedAt(options.Store.ConfirmedAt())

@@ -85,7 +85,7 @@ func (e *execution) release(isReusable bool) {
 		e.write.Reset(wire.RecordID{}, register.WriteOptions{})
 	}
 	e.mutex.Unlock()
-	if isReusable && xPool > 0 {
+	if isReusable {
 		executionPool.Put(e)
 	}
 }
@@ -210,10 +210,6 @@ func (e *execution) Send(member int, tag uint32, request *wire.Request) error {
 		e.connecting.Add(member)
 	}
 	err := s.peer.Send(request, handler, uint64(e.generation)<<generationShift|uint64(member)<<memberShift|uint64(tag))
-	if handler == nil && xCommit > 0 {
-		e.coordinator.batcher.flushLater(s)
-		return err
-	}
 	e.coordinator.batcher.markUnflushed(s)
 	return err
 }

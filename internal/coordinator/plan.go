@@ -66,22 +66,22 @@ func (p *planner) makePlan(now time.Duration, record wire.RecordID, thresholds q
 		}
 	}
 
-	isBusy := rand.N(probeInterval) != 0 && xNarrow > 0
+	isBusy := rand.N(probeInterval) != 0
 	for _, member := range order[:thresholds.Exclusion] {
 		isBusy = isBusy && responsive.Contains(int(member))
 	}
-	plan := register.Plan{Order: order, AskCount: len(members), ValueCount: thresholds.Vouch, ValueChoice: wire.ValueChoice(xChoice), OmitsCommit: isBusy && xOmit > 0}
+	plan := register.Plan{Order: order, AskCount: len(members), ValueCount: thresholds.Vouch, ValueChoice: wire.ValueHighest, OmitsCommit: isBusy}
 	switch {
-	case isBusy && xHint > 0 && p.isContended(record):
-		plan.ValueCount = xHotValues
+	case isBusy && p.isContended(record):
+		plan.ValueCount = 1
 	case isBusy:
-		plan.AskCount, plan.ValueCount = thresholds.Exclusion, xValues
+		plan.AskCount, plan.ValueCount = thresholds.Exclusion, 1
 	}
 	for _, member := range order[:min(plan.AskCount, thresholds.WriteQuorum)] {
 		plan.HedgeDelay = max(plan.HedgeDelay, timeouts[member])
 	}
 	plan.HedgeDelay += plan.HedgeDelay * time.Duration(p.hedgeMargin.Load()) / hedgeMarginScale
-	plan.HedgeDelay = min(max(plan.HedgeDelay, time.Duration(xHedge)*time.Microsecond), maxHedgeDelay)
+	plan.HedgeDelay = min(max(plan.HedgeDelay, minHedgeDelay), maxHedgeDelay)
 	for member := range members {
 		if delays[member]%avoidedDelay > plan.HedgeDelay {
 			plan.Silent.Add(member)
@@ -95,7 +95,7 @@ func (p *planner) makePlan(now time.Duration, record wire.RecordID, thresholds q
 func (p *planner) recordHedge(isHedged bool) {
 	switch margin := p.hedgeMargin.Load(); {
 	case isHedged && margin < maxHedgeMargin:
-		p.hedgeMargin.Add(int32(xHedgeInterval))
+		p.hedgeMargin.Add(hedgeInterval)
 	case !isHedged && margin > 0:
 		p.hedgeMargin.CompareAndSwap(margin, margin-1)
 	}

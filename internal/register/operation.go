@@ -83,7 +83,7 @@ type operation struct {
 
 // reset prepares a new operation. It keeps the buffers and the sequence of tags, and no value.
 func (o *operation) reset(record wire.RecordID, catchUp *CatchUp) {
-	if inline := &o.inline; o.requests == nil && xInline {
+	if inline := &o.inline; o.requests == nil {
 		o.candidates, o.spare = inline.candidates[:0], append(inline.spare[:0], &inline.candidate)
 		o.requests, o.lastErrors, o.claims = inline.requests[:0], inline.lastErrors[:0], inline.claims[:0]
 	}

@@ -70,7 +70,7 @@ func NewRead(record wire.RecordID, options ReadOptions) *Read {
 // Reset turns r into a new read that reuses its buffers.
 func (r *Read) Reset(record wire.RecordID, options ReadOptions) {
 	r.reset(record, options.CatchUp)
-	if r.reports == nil && xInline {
+	if r.reports == nil {
 		r.reports, r.sortBuffer = r.inlineReports[:0], r.inlineSortBuffer[:0]
 	}
 	r.options, r.result = options, ReadResult{}

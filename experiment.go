@@ -1,5 +1,0 @@
-package maskstore
-
-import "os"
-
-var xCopy = os.Getenv("X_COPY") != ""

@@ -1,5 +1,0 @@
-package register
-
-import "os"
-
-var xInline = os.Getenv("X_NOINLINE") == ""
