@@ -67,6 +67,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	send(gauge, "connections", "Established connections.", uint64(stats.ConnectionCount), nil)
 	send(counter, "evicted_connections_total", "Idle connections closed near the file descriptor limit.", stats.EvictedCount, nil)
 	send(counter, "malformed_requests_total", "Connections closed because of a malformed frame.", stats.MalformedCount, nil)
+	send(counter, "overloaded_requests_total", "Requests refused because a queue was full.", stats.OverloadedCount, nil)
 	send(counter, "requests_total", "Requests received.", stats.RequestCount, nil)
 	send(counter, "read_batches_total", "Reads from a connection that held at least one request.", stats.BatchCount, nil)
 }

@@ -174,3 +174,11 @@ func TestMonitorReportsReadinessAndMetrics(t *testing.T) {
 		}
 	}
 }
+
+func TestGCPercentFallsAsTheHeapGrows(t *testing.T) {
+	for liveBytes, expected := range map[uint64]int{0: 100, 24 << 20: 100, 48 << 20: 50, 1 << 30: 20} {
+		if actual := getGCPercent(liveBytes); actual != expected {
+			t.Errorf("getGCPercent(%d) = %d, expected %d", liveBytes, actual, expected)
+		}
+	}
+}

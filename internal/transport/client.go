@@ -43,6 +43,9 @@ type acceptedConnection struct {
 }
 
 func (a *acceptedConnection) Respond(reply *wire.Reply) {
+	if reply.Status == wire.StatusOverloaded {
+		a.listener.counters.overloadedCount.Add(1)
+	}
 	a.enqueue(func(queue []byte) []byte { return wire.AppendReply(queue, reply) })
 }
 

@@ -13,8 +13,13 @@ import (
 	"pickett.example/maskstore/internal/wire"
 )
 
-// handshakeTimeout bounds a TLS handshake at both ends, and a dial.
-const handshakeTimeout = 5 * time.Second
+const (
+	// handshakeTimeout bounds a TLS handshake at both ends, and a dial.
+	handshakeTimeout = 5 * time.Second
+	// maxIdleTime replaces keepalive probes. After it, a firewall may have dropped the connection
+	// or the client may be gone, so a Peer does not reuse it and a Listener closes it.
+	maxIdleTime = 5 * time.Minute
+)
 
 // endpoint is the client or server logic above a connection. The reading goroutine calls it.
 type endpoint interface {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -123,6 +124,30 @@ func TestTakeFrameAtEverySplit(t *testing.T) {
 		}
 		if !bytes.Equal(reassembled, stream) || c.partialFrame != nil {
 			t.Fatalf("pieces of %d bytes: the frames differ or a partial frame remains", pieceBytes)
+		}
+	}
+}
+
+func TestSocketReturnsOneRecordAtATime(t *testing.T) {
+	var stream []byte
+	var recordEnds []int
+	for _, bodyBytes := range []int{3, 0, 300, 1} {
+		stream = append(append(stream, 23, 3, 3, byte(bodyBytes>>8), byte(bodyBytes)), patternValue[:bodyBytes]...)
+		recordEnds = append(recordEnds, len(stream))
+	}
+	for pieceBytes := 1; pieceBytes <= len(stream); pieceBytes++ {
+		var s socket
+		var received []byte
+		var readEnds []int
+		destination := make([]byte, 100)
+		for s.input = range slices.Chunk(stream, pieceBytes) {
+			for len(s.input) > 0 {
+				received = append(received, destination[:must(s.Read(destination))]...)
+				readEnds = append(readEnds, len(received))
+			}
+		}
+		if !bytes.Equal(received, stream) || slices.ContainsFunc(recordEnds, func(end int) bool { return !slices.Contains(readEnds, end) }) {
+			t.Fatalf("pieces of %d bytes: reads end at %v, records at %v", pieceBytes, readEnds, recordEnds)
 		}
 	}
 }

@@ -24,6 +24,8 @@ import (
 const (
 	// acceptRetryDelay follows a failed accept.
 	acceptRetryDelay = 20 * time.Millisecond
+	// idleTimeMargin lets a request that was sent just within maxIdleTime arrive.
+	idleTimeMargin = 10 * time.Second
 	// partialFrameTimeout closes a connection that stops in the middle of a frame.
 	partialFrameTimeout = 30 * time.Second
 )
@@ -50,13 +52,15 @@ type ListenerStats struct {
 	FailedHandshakeCount  uint64
 	EvictedCount          uint64
 	MalformedCount        uint64
+	OverloadedCount       uint64 // replies with wire.StatusOverloaded
 	RequestCount          uint64
 	BatchCount            uint64
 }
 
 type listenerCounters struct {
 	fullHandshakeCount, resumedHandshakeCount, failedHandshakeCount atomic.Uint64
-	evictedCount, malformedCount, requestCount, batchCount          atomic.Uint64
+	evictedCount, malformedCount, overloadedCount                   atomic.Uint64
+	requestCount, batchCount                                        atomic.Uint64
 }
 
 // Listener is the server end of the transport.
@@ -182,8 +186,8 @@ func (l *Listener) removeConnection(a *acceptedConnection, err error) {
 	l.mutex.Unlock()
 }
 
-// CheckConnections closes the connections whose identity IsRejected, and those that
-// stopped in the middle of a frame. It returns the number rejected.
+// CheckConnections closes the connections whose identity IsRejected, those that stopped in the middle
+// of a frame, and those idle beyond maxIdleTime. It returns the number rejected. Call it every few seconds.
 func (l *Listener) CheckConnections() (rejectedCount int) {
 	now := clock.Now()
 	for _, a := range l.listConnections() {
@@ -194,6 +198,8 @@ func (l *Listener) CheckConnections() (rejectedCount int) {
 			rejectedCount++
 		case a.partialBytes.Load() > 0 && a.getIdleTime(now) > partialFrameTimeout:
 			a.Close()
+		case a.getIdleTime(now) > maxIdleTime+idleTimeMargin:
+			a.closeAsIdle()
 		}
 	}
 	return rejectedCount
@@ -239,6 +245,7 @@ func (l *Listener) Stats() ListenerStats {
 		FailedHandshakeCount:  l.counters.failedHandshakeCount.Load(),
 		EvictedCount:          l.counters.evictedCount.Load(),
 		MalformedCount:        l.counters.malformedCount.Load(),
+		OverloadedCount:       l.counters.overloadedCount.Load(),
 		RequestCount:          l.counters.requestCount.Load(),
 		BatchCount:            l.counters.batchCount.Load(),
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -53,6 +54,42 @@ func TestEvictionOrder(t *testing.T) {
 			t.Errorf("%+v is not evicted before %+v", earlier, later)
 		}
 	}
+}
+
+func TestCheckConnectionsClosesAbandonedConnections(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, ListenerOptions{})
+	peer := newTestPeer(t, server.address, nil)
+	mustExchange(t, peer, newRead(0))
+	must(dialTLS(t, server.address).Write(wire.AppendRequest(nil, newStore(100))[:50]))
+	waitUntil(t, "the partial frame has arrived", func() bool {
+		return slices.ContainsFunc(server.listConnections(), func(a *acceptedConnection) bool { return a.partialBytes.Load() > 0 })
+	})
+	advanceIdleTime := func(duration time.Duration, expectedCount int) {
+		for _, a := range server.listConnections() {
+			a.lastReadAt.Add(-int64(duration))
+		}
+		server.CheckConnections()
+		waitUntil(t, "the abandoned connection is closed", func() bool { return server.Stats().ConnectionCount == expectedCount })
+	}
+	advanceIdleTime(partialFrameTimeout, 1)
+	advanceIdleTime(maxIdleTime, 0)
+	waitUntil(t, "the peer knows that it was closed as idle", func() bool {
+		peer.mutex.Lock()
+		defer peer.mutex.Unlock()
+		return peer.wasEvicted && peer.reconnectTimer == nil
+	})
+}
+
+func TestSocketOutputIsBounded(t *testing.T) {
+	var s socket
+	record := make([]byte, 27)
+	for writtenBytes := 0; writtenBytes <= 2*maxOutputBytes; writtenBytes += len(record) {
+		if _, err := s.Write(record); err != nil {
+			return
+		}
+	}
+	t.Errorf("socket accepted %d bytes that nobody took", 2*maxOutputBytes)
 }
 
 func TestClientThatDoesNotReadGetsBackpressure(t *testing.T) {

@@ -189,7 +189,11 @@ func (p *Peer) getSessionLocked(now time.Duration) (*session, error) {
 		return nil, errPeerClosed
 	}
 	if s := p.session.Load(); s != nil {
-		return s, nil
+		if now-s.lastSendAt < maxIdleTime {
+			return s, nil
+		}
+		p.detachLocked()
+		s.abort(ErrClosed)
 	}
 	p.reconnectUntil = now + reconnectPeriod
 	if now < p.retryAt && p.backoffErr != nil {
@@ -199,13 +203,13 @@ func (p *Peer) getSessionLocked(now time.Duration) (*session, error) {
 		}
 		return nil, p.backoffErr
 	}
-	return p.startSessionLocked(p.retryAt - now), nil
+	return p.startSessionLocked(now, p.retryAt-now), nil
 }
 
-func (p *Peer) startSessionLocked(dialDelay time.Duration) *session {
+func (p *Peer) startSessionLocked(now, dialDelay time.Duration) *session {
 	p.stopReconnectLocked()
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &session{peer: p, cancelDial: cancel, done: make(chan struct{})}
+	s := &session{peer: p, lastSendAt: now, cancelDial: cancel, done: make(chan struct{})}
 	s.initialize(s)
 	p.session.Store(s)
 	dial := p.getDialerLocked()
@@ -257,7 +261,7 @@ func (p *Peer) scheduleReconnectLocked(delay time.Duration) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if p.reconnectTimer == timer && !p.isClosed {
-			p.startSessionLocked(0)
+			p.startSessionLocked(clock.Now(), 0)
 		}
 	})
 	p.reconnectTimer = timer

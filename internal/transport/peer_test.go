@@ -55,6 +55,31 @@ func TestRepeatedReplyIsDeliveredOnce(t *testing.T) {
 	}
 }
 
+func TestUnsolicitedPartialFrameClosesTheConnection(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, ListenerOptions{Handler: func(client Client, request *wire.Request) {
+		respond(client, request)
+		client.WriteRaw([]byte{0, 1, 0, 0, 1})
+	}})
+	peer := newTestPeer(t, server.address, nil)
+	mustExchange(t, peer, newRead(0))
+	waitUntil(t, "the partial frame is counted", func() bool { return peer.MalformedCount() == 1 })
+}
+
+func TestLongIdleConnectionIsNotReused(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, ListenerOptions{})
+	peer := newTestPeer(t, server.address, nil)
+	mustExchange(t, peer, newRead(0))
+	peer.mutex.Lock()
+	peer.session.Load().lastSendAt -= maxIdleTime
+	peer.mutex.Unlock()
+	mustExchange(t, peer, newRead(0))
+	if stats := server.Stats(); stats.ResumedHandshakeCount != 1 {
+		t.Errorf("stats are %+v, expected one resumed handshake", stats)
+	}
+}
+
 func TestPausedServerFillsBoundedQueue(t *testing.T) {
 	runWithEachDialer(t, func(t *testing.T, dialer dialFunction) {
 		resume := make(chan struct{})

@@ -41,6 +41,7 @@ type session struct {
 	batchTime   time.Duration // 0 until the batch has a reply
 
 	// Guarded by peer.mutex.
+	lastSendAt   time.Duration
 	calls        callTable
 	timeoutTimer *time.Timer // nil unless a check is scheduled
 }
@@ -93,6 +94,7 @@ func (s *session) sendLocked(now time.Duration, request *wire.Request, handler R
 	if s.getUnsentBytesLocked() >= maxUnsentRequestBytes {
 		return errTooManyBytes
 	}
+	s.lastSendAt = now
 	numbered := *request
 	appendFrame := func(queue []byte) []byte { return wire.AppendRequest(queue, &numbered) }
 	if handler == nil {
@@ -121,6 +123,16 @@ func (s *session) endBatch() {
 	if s.batchTime != 0 && s.peer.options.OnBatchEnd != nil {
 		s.peer.options.OnBatchEnd()
 	}
+	if s.partialFrame != nil && !s.hasCalls() {
+		// No timeout would ever release these bytes.
+		s.abort(fmt.Errorf("%w: a frame began while no request was outstanding", wire.ErrMalformed))
+	}
+}
+
+func (s *session) hasCalls() bool {
+	s.peer.mutex.Lock()
+	defer s.peer.mutex.Unlock()
+	return s.calls.getCount() > 0
 }
 
 func (s *session) handleFrame(body []byte, buffers *readBuffers) error {
