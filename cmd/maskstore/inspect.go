@@ -8,7 +8,7 @@ import (
 
 func newInspectCommand() *cobra.Command {
 	var showValues bool
-	command := addClientFlags(&cobra.Command{
+	command := configureRecordCommand(&cobra.Command{
 		Use:   "inspect KEY",
 		Short: "Show each group member's reply for a record, and the vote",
 		Long: `Show what each member of the record's group replies, and the result of the vote.

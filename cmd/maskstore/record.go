@@ -6,11 +6,15 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore"
 )
+
+// recordCommandMemoryBytes is the size at which a record command starts to collect garbage.
+const recordCommandMemoryBytes = 256 << 20
 
 const exitCodeHelp = `
 
@@ -18,7 +22,7 @@ Exit codes: 0 success, 2 invalid key, value or command line, 3 not found,
 4 unavailable (a write had no effect), 5 the write may take effect, 1 any other error.`
 
 func newGetCommand() *cobra.Command {
-	return addClientFlags(&cobra.Command{
+	return configureRecordCommand(&cobra.Command{
 		Use:     "get KEY",
 		Short:   "Write a record's value to standard output",
 		Long:    "Write a record's value to standard output, byte for byte, with no newline added." + exitCodeHelp,
@@ -40,7 +44,7 @@ func newGetCommand() *cobra.Command {
 }
 
 func newPutCommand() *cobra.Command {
-	return addClientFlags(&cobra.Command{
+	return configureRecordCommand(&cobra.Command{
 		Use:     "put KEY [FILE]",
 		Short:   "Store a file or standard input as a record's value",
 		Long:    "Store FILE as the record's value, byte for byte. Without FILE, or if it is -, read standard input.\nA value has at most 4 MiB." + exitCodeHelp,
@@ -63,7 +67,7 @@ func newPutCommand() *cobra.Command {
 }
 
 func newDeleteCommand() *cobra.Command {
-	return addClientFlags(&cobra.Command{
+	return configureRecordCommand(&cobra.Command{
 		Use:   "delete KEY",
 		Short: "Delete a record",
 		Long:  "Delete a record. It is not an error if the record does not exist." + exitCodeHelp,
@@ -78,7 +82,13 @@ func newDeleteCommand() *cobra.Command {
 	})
 }
 
-func addClientFlags(command *cobra.Command) *cobra.Command {
+// configureRecordCommand adds the flags of a command that handles one record and exits. Collecting
+// its few megabytes of garbage would cost it much of its time; see journal/command-latency.md.
+func configureRecordCommand(command *cobra.Command) *cobra.Command {
+	command.PreRun = func(*cobra.Command, []string) {
+		debug.SetGCPercent(-1)
+		debug.SetMemoryLimit(recordCommandMemoryBytes)
+	}
 	addConfigFlag(command, "client.toml")
 	addTimeoutFlag(command, defaultTimeout)
 	return command
