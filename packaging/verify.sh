@@ -1,0 +1,53 @@
+#!/usr/bin/env bash
+# Checks that maskstore works outside the checkout: from the .deb, from a clone of HEAD,
+# and as a library of a separate Go module. It installs nothing on the machine.
+#
+# Usage: packaging/verify.sh [BASE_PORT]
+set -euo pipefail
+repository=$(realpath "$(dirname "$0")/..")
+base_port=${1:-19480}
+work_directory=$(mktemp -d)
+dev_pid=
+
+stop_cluster() {
+	if [[ -n $dev_pid ]]; then
+		kill "$dev_pid" && wait "$dev_pid"
+		dev_pid=
+	fi
+}
+trap 'stop_cluster || true; rm -rf "$work_directory"' EXIT
+
+# Starts a new cluster with the given binary, checks a round trip, and leaves the cluster running.
+check_binary() {
+	local binary=$1 ready_line
+	stop_cluster
+	rm -rf cluster
+	"$binary" --version
+	exec {dev_output}< <(exec "$binary" dev --dir cluster --base-port "$base_port" --timeout 2m)
+	dev_pid=$!
+	read -r -u "$dev_output" ready_line
+	echo "$ready_line"
+	head -c 2048 /dev/urandom >value
+	"$binary" put --config cluster/client.toml key value
+	"$binary" get --config cluster/client.toml key | cmp - value
+	"$binary" status --config cluster/client.toml >/dev/null
+}
+
+cd "$work_directory"
+git clone --quiet "file://$repository" clone
+
+echo "== .deb"
+OUTPUT_DIRECTORY=dist clone/packaging/build.sh "linux/$(go env GOARCH)"
+dpkg-deb --extract dist/*.deb root
+check_binary root/usr/bin/maskstore
+
+echo "== go install in a clone"
+GOBIN=$PWD/bin go -C clone install ./cmd/maskstore
+check_binary bin/maskstore
+
+echo "== separate module"
+mkdir application
+cp clone/examples/go/main.go application
+go -C application mod init example.com/application
+go -C application mod edit -require pickett.example/maskstore@v0.0.0 -replace pickett.example/maskstore=../clone
+go -C application run -mod=mod . "$PWD/cluster/client.toml"
