@@ -49,7 +49,8 @@ server that exits. SIGINT or SIGTERM stops the cluster. A reopened cluster keeps
 	flags.IntVar(&options.GroupSize, "group-size", 0, "servers that store each record (default: 4*faults+1)")
 	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("the gateway's port; the other ports follow it (default %d)", defaultBasePort))
 	addTimeoutFlag(command, 10*time.Minute)
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("dir"), command.MarkFlagDirname("dir")))
+	requireFlags(command, "dir")
+	cobra.CheckErr(command.MarkFlagDirname("dir"))
 	return command
 }
 
@@ -67,7 +68,9 @@ func runDev(command *cobra.Command, options devcluster.Options) (err error) {
 		}
 	}
 	cluster, err := devcluster.Open(options)
-	if err != nil {
+	if errors.As(err, new(devcluster.OptionsError)) {
+		return usageError{err}
+	} else if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()

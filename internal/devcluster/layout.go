@@ -24,6 +24,9 @@ const (
 	maxPort        = 65535
 )
 
+// OptionsError means that the options are invalid, or contradict the cluster that is in the directory.
+type OptionsError struct{ error }
+
 // layout holds the parameters with which a cluster was created. Its file is written last,
 // so a directory that has one is complete.
 type layout struct {
@@ -117,8 +120,8 @@ func (l layout) checkOptions(options Options) error {
 		{"base-port", l.BasePort, cmp.Or(options.BasePort, l.BasePort)},
 	} {
 		if parameter.requested != parameter.existing {
-			return fmt.Errorf("%s is %d, but the cluster in %s was created with %d; omit the option or use another directory",
-				parameter.name, parameter.requested, options.Directory, parameter.existing)
+			return OptionsError{fmt.Errorf("%s is %d, but the cluster in %s was created with %d; omit the option or use another directory",
+				parameter.name, parameter.requested, options.Directory, parameter.existing)}
 		}
 	}
 	return nil
@@ -143,7 +146,7 @@ func openOrCreate(options Options) (*PortRange, error) {
 func create(options Options) (ports *PortRange, err error) {
 	l, err := newLayout(options)
 	if err != nil {
-		return nil, err
+		return nil, OptionsError{err}
 	}
 	if l.BasePort == 0 {
 		if ports, err = ReservePorts(l.countPorts()); err != nil {

@@ -52,14 +52,27 @@ type auditLog struct {
 }
 
 func openAuditLog(path string, logger *slog.Logger) (*auditLog, error) {
-	if path == "" {
-		return nil, errors.New("audit_log_file is missing")
-	}
 	file, err := openForAppend(path)
 	if err != nil {
 		return nil, fmt.Errorf("audit_log_file: %w", err)
 	}
-	return &auditLog{path: path, logger: logger, file: file}, nil
+	return &auditLog{path: path, logger: logger, file: file, isTorn: endsWithPartialLine(path)}, nil
+}
+
+// endsWithPartialLine reports whether a power loss or a full disk cut off the file's last entry.
+func endsWithPartialLine(path string) bool {
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var last [1]byte
+	_, err = file.ReadAt(last[:], info.Size()-1)
+	return err == nil && last[0] != '\n'
 }
 
 func openForAppend(path string) (*os.File, error) {

@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"reflect"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pickett.example/maskstore"
+)
+
+func (f *fixture) readBatch(keys []string) []batchResult {
+	f.t.Helper()
+	body, err := json.Marshal(map[string]any{"keys": keys})
+	requireNoError(f.t, err)
+	var response struct{ Records []batchResult }
+	requireNoError(f.t, json.Unmarshal(f.send(http.MethodPost, batchReadPath, strings.NewReader(byteOrderMark+string(body))).Body.Bytes(), &response))
+	return response.Records
+}
+
+func TestBatchReportsEachKeySeparately(t *testing.T) {
+	f := newFixture(t)
+	f.putRecord("binary", "\x00\xff")
+	f.putRecord("empty", "")
+	f.store.intercept = func(_ context.Context, key string) error {
+		if key == "down" {
+			return maskstore.ErrUnavailable
+		}
+		return nil
+	}
+	actual := f.readBatch([]string{"binary", "absent", "down", "empty"})
+	expected := []batchResult{
+		{Key: "binary", Status: 200, Value: []byte("\x00\xff"), Version: maskstore.Version{Counter: 1}.String(), Writer: "gateway"},
+		{Key: "absent", Status: 404, Code: "not_found", Detail: maskstore.ErrNotFound.Error()},
+		{Key: "down", Status: 503, Code: "unavailable", Detail: maskstore.ErrUnavailable.Error()},
+		{Key: "empty", Status: 200, Value: []byte{}, Version: maskstore.Version{Counter: 2}.String(), Writer: "gateway"},
+	}
+	if !reflect.DeepEqual(actual, expected) {
+		t.Errorf("results are\n%+v, expected\n%+v", actual, expected)
+	}
+}
+
+func TestBatchKeepsOrderAndBoundsConcurrency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		var mutex sync.Mutex
+		var runningCount, peakCount int
+		addRunning := func(delta int) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			runningCount += delta
+			peakCount = max(peakCount, runningCount)
+		}
+		f.store.intercept = func(_ context.Context, key string) error {
+			addRunning(1)
+			defer addRunning(-1)
+			time.Sleep(time.Duration('9'+1-key[len(key)-1]) * time.Millisecond)
+			return nil
+		}
+		keys := make([]string, maxBatchKeyCount)
+		for index := range keys {
+			keys[index] = strconv.Itoa(index)
+		}
+		results := f.readBatch(keys)
+		if len(results) != len(keys) || peakCount != batchWindow {
+			t.Fatalf("%d results and %d concurrent reads, expected %d and %d", len(results), peakCount, len(keys), batchWindow)
+		}
+		for index, result := range results {
+			if result.Key != keys[index] {
+				t.Fatalf("result %d is for key %q", index, result.Key)
+			}
+		}
+	})
+}
+
+func TestBatchRefusesInvalidBodies(t *testing.T) {
+	for body, expectedCode := range map[string]string{
+		``: "invalid_request", `["a"]`: "invalid_request", `{"keys":[]}`: "invalid_request", `{"keys":["a"]} x`: "invalid_request",
+		`{"keys":["a"` + strings.Repeat(`,"a"`, maxBatchKeyCount) + `]}`: "invalid_request",
+		"{\"keys\":[\"M\xfcller\"]}":                                     "invalid_key", `{"keys":["\ud800"]}`: "invalid_key",
+	} {
+		requireProblem(t, newFixture(t).send(http.MethodPost, batchReadPath, strings.NewReader(body)), 400, expectedCode)
+	}
+}

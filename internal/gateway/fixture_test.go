@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/envelope"
+)
+
+const testToken = "0123456789abcdef0123"
+
+// memoryStore is a recordStore whose operations first call intercept, if it is set.
+type memoryStore struct {
+	intercept func(ctx context.Context, key string) error
+
+	mutex   sync.Mutex
+	counter uint64
+	records map[string]maskstore.Record
+}
+
+func (s *memoryStore) begin(ctx context.Context, key string) error {
+	if err := maskstore.ValidateKey(key); err != nil || s.intercept == nil {
+		return err
+	}
+	return s.intercept(ctx, key)
+}
+
+func (s *memoryStore) Get(ctx context.Context, key string) (maskstore.Record, error) {
+	if err := s.begin(ctx, key); err != nil {
+		return maskstore.Record{}, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if record, ok := s.records[key]; ok {
+		return record, nil
+	}
+	return maskstore.Record{}, maskstore.ErrNotFound
+}
+
+func (s *memoryStore) Put(ctx context.Context, key string, value []byte) (maskstore.Version, error) {
+	if err := s.begin(ctx, key); err != nil {
+		return maskstore.Version{}, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.counter++
+	s.records[key] = maskstore.Record{Value: value, Version: maskstore.Version{Counter: s.counter}, Writer: "gateway"}
+	return s.records[key].Version, nil
+}
+
+func (s *memoryStore) Delete(ctx context.Context, key string) (maskstore.Version, error) {
+	version, err := s.Put(ctx, key, nil)
+	if err == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.records, key)
+	}
+	return version, err
+}
+
+type fixture struct {
+	t        *testing.T
+	file     config.Gateway
+	store    *memoryStore
+	handler  *handler
+	registry *prometheus.Registry
+	log      bytes.Buffer
+}
+
+func newFixture(t *testing.T) *fixture {
+	directory := t.TempDir()
+	secrets, err := envelope.GenerateSecrets().Encode()
+	requireNoError(t, err)
+	f := &fixture{t: t, store: &memoryStore{records: map[string]maskstore.Record{}}, registry: prometheus.NewRegistry()}
+	f.file.SecretsFile, f.file.TokenFile, f.file.AuditLogFile = filepath.Join(directory, "secrets.toml"), filepath.Join(directory, "token"), filepath.Join(directory, "audit.log")
+	requireNoError(t, os.WriteFile(f.file.SecretsFile, secrets, 0o600))
+	requireNoError(t, os.WriteFile(f.file.TokenFile, []byte(testToken+" pharmacy\n"), 0o600))
+	f.handler, err = openHandler(f.file, Options{Logger: slog.New(slog.NewTextHandler(&f.log, nil)), Timeout: time.Minute}, f.store, f.registry)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = f.handler.auditLog.close() })
+	return f
+}
+
+// send serves one request with the valid token. headers are name-value pairs, which may replace it.
+func (f *fixture) send(method, target string, body io.Reader, headers ...string) *httptest.ResponseRecorder {
+	request := httptest.NewRequest(method, target, body)
+	request.Header.Set("Authorization", "Bearer "+testToken)
+	for index := 0; index < len(headers); index += 2 {
+		request.Header.Set(headers[index], headers[index+1])
+	}
+	response := httptest.NewRecorder()
+	f.handler.ServeHTTP(response, request)
+	if cacheControl := response.Header().Get("Cache-Control"); cacheControl != "no-store" {
+		f.t.Errorf("%s %s: Cache-Control is %q, expected no-store", method, target, cacheControl)
+	}
+	return response
+}
+
+func (f *fixture) putRecord(encodedKey, value string) *httptest.ResponseRecorder {
+	f.t.Helper()
+	response := f.send(http.MethodPut, recordsPrefix+encodedKey, strings.NewReader(value))
+	if response.Code != http.StatusNoContent {
+		f.t.Fatalf("PUT %s: status %d, expected 204: %s", encodedKey, response.Code, response.Body)
+	}
+	return response
+}
+
+func requireProblem(t *testing.T, response *httptest.ResponseRecorder, expectedStatus int, expectedCode string) {
+	t.Helper()
+	var actual problem
+	err := json.Unmarshal(response.Body.Bytes(), &actual)
+	if err != nil || response.Code != expectedStatus || actual.Status != expectedStatus || actual.Code != expectedCode ||
+		response.Header().Get("Content-Type") != "application/problem+json" {
+		t.Fatalf("status %d, body %q; expected problem %d %s", response.Code, response.Body, expectedStatus, expectedCode)
+	}
+	if !bytes.Contains(openAPIDocument, []byte("- "+expectedCode+"\n")) {
+		t.Errorf("openapi.yaml does not list the code %s", expectedCode)
+	}
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
