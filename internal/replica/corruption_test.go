@@ -170,6 +170,7 @@ func TestTailTornAtEveryOffsetRecovers(t *testing.T) {
 			torn := f.openCrashedCopy(func(fileSystem *memfs.FS) {
 				overwriteFile(t, fileSystem, firstSegmentName, append(slices.Clone(log[:length]), make([]byte, zeroCount)...))
 			})
+			requireEqual(t, "length after recovery", len(torn.getFS().GetContents(firstSegmentName)), syncedLength)
 			torn.store(next)
 			torn.reopen()
 			torn.requireAllStates(wire.StateRecovering)
@@ -271,4 +272,9 @@ func TestMapIsNotConfirmedUnlessDurable(t *testing.T) {
 	request := wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedMap: signMap(t, 2, withServer, nil).Signed()}}
 	requireEqual(t, "Exchange status", f.send(pki.RoleAdmin, request).reply.Status, wire.StatusStorageError)
 	requireEqual(t, "epoch", f.call(wire.Request{Kind: wire.KindStatus}).Map.Epoch, 1)
+	// The reopened replica finds the renamed manifest and shows its map, so it must make that durable.
+	f.getFS().SetFault(nil)
+	f.reopen()
+	requireEqual(t, "epoch after reopening", f.Map().Epoch, 2)
+	requireEqual(t, "epoch after a power loss", f.openCrashedCopy(func(*memfs.FS) {}).Map().Epoch, 2)
 }

@@ -126,6 +126,21 @@ func TestCompactionBoundsDiskUsageAndKeepsRetainedValues(t *testing.T) {
 	}
 }
 
+func TestCompactionKeepsCommitOfValueInAnotherSegment(t *testing.T) {
+	f, w := startFixture(t, newOptions(t)), newWriteWithValue(0, 1, make([]byte, 1024))
+	f.store(w)
+	f.maintainUntilIdle() // seals the first segment
+	f.commit(w)
+	for counter := range uint64(100) {
+		f.storeAndCommit(newWrite(1, counter))
+		f.now += time.Second
+		f.maintainUntilIdle()
+	}
+	requireEqual(t, "the commit's segment exists", slices.Contains(f.listFiles(), "0000000002.segment"), false)
+	f.reopen()
+	f.requireRecord(w.record, w)
+}
+
 // TestConcurrentWritersDuringCompaction runs 200 writers of one record, and 20 of other records, on a real directory.
 func TestConcurrentWritersDuringCompaction(t *testing.T) {
 	options := newOptions(t)
