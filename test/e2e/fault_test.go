@@ -79,7 +79,7 @@ func TestByzantineServers(t *testing.T) {
 		server := cluster.FindServer(id)
 		requireNoError(t, server.Kill())
 		requireNoError(t, server.StartCommand(clustertest.BuildBinary(t, "maskstore-harness"),
-			"server", "--config", server.ConfigPath, "--secrets", cluster.ClientConfigPath(), "--behavior", "false-commit"))
+			"server", "--config", server.ConfigPath, "--secrets", cluster.ClientConfigPath(), "--behavior", "forge"))
 	}
 	for index := range 10 {
 		key := fmt.Sprint("key", index)
