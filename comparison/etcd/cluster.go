@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,7 +23,7 @@ const (
 	startTimeout    = time.Minute
 )
 
-// tuningFlags are the only settings that differ from etcd's defaults, besides addresses and TLS.
+// tuningFlags are the only flags that differ from etcd's defaults, besides addresses and TLS.
 // fsync stays on. README.md gives the reason for each.
 var tuningFlags = []string{
 	"--quota-backend-bytes=8589934592",
@@ -29,6 +31,12 @@ var tuningFlags = []string{
 	"--auto-compaction-retention=5m",
 	fmt.Sprint("--max-request-bytes=", maxRequestBytes),
 	"--log-level=error",
+}
+
+// getTunedEnvironment returns the Go runtime settings with which etcd was fastest: a larger heap,
+// and an equal share of the cores, as maskstore's servers get. See journal/etcd-tuning.md.
+func getTunedEnvironment() map[string]string {
+	return map[string]string{"GOGC": "400", "GOMAXPROCS": strconv.Itoa(max(2, (runtime.NumCPU()+memberCount-1)/memberCount))}
 }
 
 // etcdCluster is memberCount processes on the loopback interface.

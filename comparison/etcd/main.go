@@ -58,7 +58,7 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().StringVar(&c.dataDirectory, "dir", "", "`DIRECTORY` on the disk under test (default the system's temporary directory)")
 	root.PersistentFlags().StringArrayVar(&c.overrides, "set", nil, "override a scenario setting for both systems, as `PATH=VALUE`")
 	root.PersistentFlags().StringArrayVar(&c.etcdFlags, "etcd-flag", nil, "pass `FLAG` to every etcd member")
-	root.PersistentFlags().StringToStringVar(&c.etcdEnvironment, "etcd-env", nil, "set environment variables of every etcd member, as `NAME=VALUE`")
+	root.PersistentFlags().StringToStringVar(&c.etcdEnvironment, "etcd-env", getTunedEnvironment(), "environment variables of every etcd member, as `NAME=VALUE`, instead of the default ones")
 	root.AddCommand(&cobra.Command{
 		Use:    runCommandName + " SCENARIO",
 		Hidden: true,
