@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,11 +33,15 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options)
 		return summary, err
 	}
 	var mutex sync.Mutex // guards writer and summary
+	// A value's size is unknown until it is read, so a moving average limits the bytes in flight.
+	var estimatedBytes atomic.Int64
+	estimatedBytes.Store(wire.MaxValueBytes)
 	exportRecord := func(ctx context.Context, id wire.RecordID) error {
 		current, err := c.readRecord(ctx, id)
 		if err != nil {
 			return fmt.Errorf("record %s: %w", id, err)
 		}
+		estimatedBytes.Store((7*estimatedBytes.Load() + int64(len(current.Value))) / 8)
 		if current.version.IsZero() {
 			return nil // a faulty server listed it, or its only write did not complete
 		}
@@ -48,7 +53,7 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options)
 	}
 	err = runTasks(ctx, options, func(ctx context.Context, submit submitFunc) error {
 		return c.visitRecordIDs(ctx, options, func(id wire.RecordID) error {
-			return submit(task{run: func(ctx context.Context) error { return exportRecord(ctx, id) }})
+			return submit(task{int(estimatedBytes.Load()), func(ctx context.Context) error { return exportRecord(ctx, id) }})
 		})
 	})
 	if err != nil {

@@ -40,8 +40,8 @@ type task struct {
 type submitFunc func(task) error
 
 // runTasks runs the tasks that produce submits, within the limits of options, and returns the first error.
-func runTasks(ctx context.Context, options Options, produce func(context.Context, submitFunc) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+func runTasks(parent context.Context, options Options, produce func(context.Context, submitFunc) error) error {
+	group, ctx := errgroup.WithContext(parent)
 	tasks := make(chan task)
 	inFlightBytes := semaphore.NewWeighted(maxInFlightBytes)
 	for range cmp.Or(options.Concurrency, DefaultConcurrency) {
@@ -76,7 +76,11 @@ func runTasks(ctx context.Context, options Options, produce func(context.Context
 			}
 		})
 	})
-	return group.Wait()
+	err := group.Wait()
+	if err != nil && parent.Err() != nil {
+		return context.Cause(parent) // a task's error would blame the servers for the cancellation
+	}
+	return err
 }
 
 // newRateLimiter allows a burst of 10 ms of records, because timers are coarser than one record at high rates.

@@ -90,7 +90,7 @@ func (r keyringRecipient) Unwrap(stanzas []*age.Stanza) ([]byte, error) {
 	}
 	sealed, err := r.keyring.Open(r.keyring.GetRecordID(fileKeyName), wire.Version{}, stanza.Body)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrWrongSecrets, err)
+		return nil, ErrWrongSecrets
 	}
 	return sealed.Value, nil
 }
