@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/wire"
 )
 
@@ -16,6 +17,8 @@ const (
 	// connectInterval separates background connections, so that the workstations of a whole
 	// site can start together, and a one-shot command connects to little more than one group.
 	connectInterval = 50 * time.Millisecond
+	// maxConnectWait is how long one background connection may delay the next.
+	maxConnectWait = 3 * time.Second
 	// pollInterval separates exchanges with one random server, which bring new maps and revocations.
 	pollInterval = time.Minute
 	// renewalMargin is how long before its expiry the map's confirmation is renewed.
@@ -26,20 +29,30 @@ const (
 
 // runMaintenance connects to every server once, and then polls until ctx ends.
 func (c *Coordinator) runMaintenance(ctx context.Context) {
+	c.connectInBackground(ctx)
+	for sleep(ctx, addJitter(pollInterval)) {
+		c.poll(ctx)
+	}
+}
+
+// connectInBackground keeps one handshake in progress, so that it slows down when the servers do. At a fixed
+// rate, thousands of clients that start together make most handshakes time out; see journal/scale-bottlenecks.md.
+func (c *Coordinator) connectInBackground(ctx context.Context) {
 	initial := c.getView()
-	for _, index := range rand.Perm(len(initial.servers)) {
-		if initial.servers[index].Load() != nil {
+	var connecting *server
+	var waitUntil time.Duration
+	for pending := rand.Perm(len(initial.servers)); len(pending) > 0; {
+		if initial.servers[pending[0]].Load() != nil {
+			pending = pending[1:]
 			continue
 		}
 		if !sleep(ctx, addJitter(connectInterval)) {
 			return
 		}
-		if initial.servers[index].Load() == nil {
-			c.getServerAt(initial, index).peer.Connect()
+		if now := clock.Now(); now >= waitUntil || connecting.peer.Health().Connected {
+			connecting, waitUntil = c.getServerAt(initial, pending[0]), now+maxConnectWait
+			connecting.peer.Connect()
 		}
-	}
-	for sleep(ctx, addJitter(pollInterval)) {
-		c.poll(ctx)
 	}
 }
 
