@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// unknownRoundTrip is assumed for a server that is not connected.
-	unknownRoundTrip = 100 * time.Millisecond
+	// handshakeDelay is added to the delay of a server that is not connected.
+	handshakeDelay = 100 * time.Millisecond
+	// handshakeRoundTripCount covers TCP, TLS and the request.
+	handshakeRoundTripCount = 3
 	// avoidedDelay is added to the delay of a server that has been unhelpful or has lied.
 	avoidedDelay = time.Hour
 	// responsiveAge is how long a reply shows that its server is responsive.
@@ -43,12 +45,16 @@ type planner struct {
 // latency, so it asks every member, b+1 of them for the value. See journal/request-plan.md.
 func (p *planner) makePlan(now time.Duration, record wire.RecordID, thresholds quorum.Thresholds, members []*server, order []uint8) register.Plan {
 	var delays, timeouts [quorum.MaxGroupSize]time.Duration
-	var responsive quorum.Set
+	var responsive, disconnected quorum.Set
 	for member, s := range members {
 		health := s.peer.Health()
 		delay, timeout := health.RoundTrip, health.RoundTrip+2*health.RoundTripDeviation
 		if !health.Connected {
-			delay, timeout = unknownRoundTrip, unknownRoundTrip
+			delay += handshakeDelay
+			timeout = max(handshakeDelay, handshakeRoundTripCount*timeout)
+			if health.RoundTrip != 0 {
+				disconnected.Add(member)
+			}
 		}
 		if health.WaitingSince != 0 {
 			delay = max(delay, now-health.WaitingSince)
@@ -70,7 +76,7 @@ func (p *planner) makePlan(now time.Duration, record wire.RecordID, thresholds q
 	for _, member := range order[:thresholds.Exclusion] {
 		isBusy = isBusy && responsive.Contains(int(member))
 	}
-	plan := register.Plan{Order: order, AskCount: len(members), ValueCount: thresholds.Vouch, ValueChoice: wire.ValueHighest, OmitsCommit: isBusy}
+	plan := register.Plan{Order: order, AskCount: countMembersToAsk(thresholds, order, disconnected), ValueCount: thresholds.Vouch, ValueChoice: wire.ValueHighest, OmitsCommit: isBusy}
 	switch {
 	case isBusy && p.isContended(record):
 		plan.ValueCount = 1
@@ -88,6 +94,17 @@ func (p *planner) makePlan(now time.Duration, record wire.RecordID, thresholds q
 		}
 	}
 	return plan
+}
+
+// countMembersToAsk returns the length of the prefix of order that an idle client asks. It reconnects to a
+// member only while fewer than x+b are ahead of it, because those decide in one round whichever b are faulty.
+// On a server at its connection limit, each further handshake would evict another client.
+func countMembersToAsk(thresholds quorum.Thresholds, order []uint8, disconnected quorum.Set) int {
+	count := thresholds.Exclusion + thresholds.Faults
+	for count < len(order) && !disconnected.Contains(int(order[count])) {
+		count++
+	}
+	return count
 }
 
 // recordHedge moves the hedge delay toward the quantile at which one operation in hedgeInterval
