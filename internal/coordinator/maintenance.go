@@ -18,7 +18,7 @@ const (
 	// site can start together, and a one-shot command connects to little more than one group.
 	connectInterval = 50 * time.Millisecond
 	// maxConnectWait is how long one background connection may delay the next.
-	maxConnectWait = 3 * time.Second
+	maxConnectWait = 10 * time.Second
 	// pollInterval separates exchanges with one random server, which bring new maps and revocations.
 	pollInterval = time.Minute
 	// renewalMargin is how long before its expiry the map's confirmation is renewed.

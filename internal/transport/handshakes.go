@@ -14,6 +14,9 @@ import (
 const (
 	// maxHandshakeCount bounds the handshakes in progress. Further connections wait in the kernel's backlog.
 	maxHandshakeCount = 512
+	// maxBacklogTime is the wait in that backlog after which a connection is refused. Its client would time out
+	// during the handshake, and a server that computes such handshakes completes none and never catches up.
+	maxBacklogTime = 2 * time.Second
 	// stalledHandshakeTime is how long a handshake may wait for its client, in total, while others wait for its slot.
 	stalledHandshakeTime = time.Second
 )

@@ -139,6 +139,12 @@ func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
 	a := &acceptedConnection{listener: l}
 	a.initialize(a)
 	a.attach(conn)
+	if a.raw != nil && a.raw.getInputAge() > maxBacklogTime {
+		l.counters.failedHandshakeCount.Add(1)
+		l.warn("refused a connection that waited too long in the backlog", "max_backlog_time", maxBacklogTime)
+		a.Close()
+		return
+	}
 	slot := l.handshakes.acquireSlot(ctx, &a.connection)
 	if slot == nil {
 		a.Close()

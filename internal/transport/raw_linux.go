@@ -60,14 +60,25 @@ func enableFastOpenConnect(_, _ string, conn syscall.RawConn) error {
 	return requestTCPOption(conn, unix.TCP_FASTOPEN_CONNECT, 1)
 }
 
-// getMinRoundTrip returns the kernel's measurement, which excludes the other end's CPU time, or 0.
-func (r *rawSocket) getMinRoundTrip() (roundTrip time.Duration) {
+// getTCPInfo returns zeros if the socket is closed.
+func (r *rawSocket) getTCPInfo() (info unix.TCPInfo) {
 	_ = r.conn.Control(func(descriptor uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			roundTrip = time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+		if current, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *current
 		}
 	})
-	return roundTrip
+	return info
+}
+
+// getMinRoundTrip returns the kernel's measurement, which excludes the other end's CPU time, or 0.
+func (r *rawSocket) getMinRoundTrip() time.Duration {
+	info := r.getTCPInfo()
+	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+}
+
+// getInputAge returns the time since the kernel last received data, or since the connection began.
+func (r *rawSocket) getInputAge() time.Duration {
+	return time.Duration(r.getTCPInfo().Last_data_recv) * time.Millisecond
 }
 
 // tryWrite writes as much of data as the send buffer accepts. Calls must not overlap.

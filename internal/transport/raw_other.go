@@ -22,6 +22,8 @@ func newRawSocket(net.Conn) *rawSocket { return nil }
 
 func (*rawSocket) getMinRoundTrip() time.Duration { return 0 }
 
+func (*rawSocket) getInputAge() time.Duration { return 0 }
+
 func (*rawSocket) tryWrite([]byte) (int, error) { return 0, errors.ErrUnsupported }
 
 func (*rawSocket) read(*connection) error { return errors.ErrUnsupported }
