@@ -19,7 +19,12 @@ func TestConnectionThatWaitedInTheBacklogIsRefusedWithoutAHandshake(t *testing.T
 	ctx, cancel := context.WithCancel(t.Context())
 	served := make(chan error)
 	go func() { served <- listener.Serve(ctx) }()
-	defer func() { cancel(); <-served }()
+	defer func() {
+		cancel()
+		if err := <-served; err != nil {
+			t.Error(err)
+		}
+	}()
 
 	// Connections are accepted in order, and a handshake would still be waiting for the first one's input.
 	mustExchange(t, newTestPeer(t, address, nil), newRead(0))
