@@ -10,6 +10,9 @@ import (
 	"pickett.example/maskstore/internal/wire"
 )
 
+// maxReusedPendingCount bounds each pending list that Reset keeps, because a Byzantine member chooses its length.
+const maxReusedPendingCount = 512
+
 // ReadOptions are the arguments of a Read. The zero value is a client's ordinary read.
 type ReadOptions struct {
 	// CatchUp admits members that are not active. Only a repair agent sets it.
@@ -72,6 +75,11 @@ func (r *Read) Reset(record wire.RecordID, options ReadOptions) {
 	r.reset(record, options.CatchUp)
 	if r.reports == nil {
 		r.reports, r.sortBuffer = r.inlineReports[:0], r.inlineSortBuffer[:0]
+	}
+	for member := range r.reports {
+		if cap(r.reports[member].pending) > maxReusedPendingCount {
+			r.reports[member].pending = nil
+		}
 	}
 	r.options, r.result = options, ReadResult{}
 }
@@ -175,6 +183,9 @@ func (r *Read) addValue(request sentRequest, reply *wire.Reply) {
 			r.withheld.Add(request.member)
 		}
 		return
+	}
+	if request.value == smallValue && len(reply.Value) > wire.MaxSmallValueBytes {
+		return // only a Byzantine member sends it, and could send another in every retry
 	}
 	c := r.trackVersion(reply.ValueVersion)
 	switch {
