@@ -76,12 +76,12 @@ func (r *Read) Reset(record wire.RecordID, options ReadOptions) {
 	if r.reports == nil {
 		r.reports, r.sortBuffer = r.inlineReports[:0], r.inlineSortBuffer[:0]
 	}
-	for member := range r.reports {
+	for member := range r.reported.All {
 		if cap(r.reports[member].pending) > maxReusedPendingCount {
 			r.reports[member].pending = nil
 		}
 	}
-	r.options, r.result = options, ReadResult{}
+	r.options, r.result, r.reported = options, ReadResult{}, 0
 }
 
 // Result returns the outcome once IsDone.
