@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,7 +14,12 @@ import (
 	"pickett.example/maskstore/internal/bulk"
 )
 
-const maxBulkConcurrency = 4096
+// A bulk command allocates each value several times and retains little, so by default it
+// would collect garbage hundreds of times a second. The limit keeps the process under 512 MiB.
+const (
+	bulkGCPercent   = 800
+	bulkMemoryLimit = 320 << 20
+)
 
 // bulkFlags are the flags that import, export and restore share.
 type bulkFlags struct {
@@ -32,8 +38,12 @@ func (f *bulkFlags) addCommonFlags(command *cobra.Command, configName string) {
 		if rate := f.options.RecordsPerSecond; !(rate >= 0) { // also NaN
 			return newUsageError("--rate is %v, expected a positive number of records per second", rate)
 		}
-		if f.options.Concurrency < 1 || f.options.Concurrency > maxBulkConcurrency {
-			return newUsageError("--concurrency is %d, expected 1 to %d", f.options.Concurrency, maxBulkConcurrency)
+		if f.options.Concurrency < 1 || f.options.Concurrency > bulk.DefaultConcurrency {
+			return newUsageError("--concurrency is %d, expected 1 to %d", f.options.Concurrency, bulk.DefaultConcurrency)
+		}
+		if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetGCPercent(bulkGCPercent)
+			debug.SetMemoryLimit(bulkMemoryLimit)
 		}
 		f.options.Timeout, f.options.Progress = getTimeout(command), command.ErrOrStderr()
 		return nil

@@ -13,7 +13,7 @@ import (
 
 // The defaults of Options.
 const (
-	DefaultConcurrency = 256
+	DefaultConcurrency = 512 // as many as a coordinator runs without queueing them
 	DefaultTimeout     = time.Minute
 )
 

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	defaultSortBufferBytes = 64 << 20
+	defaultSortBufferBytes = 128 << 20
 	batchBytes             = 256 << 10 // of lines that one goroutine parses at a time
 	maxParserCount         = 8
 )
@@ -26,7 +26,7 @@ const (
 // Options configure Load.
 type Options struct {
 	TemporaryDirectory string    // empty means the system's
-	SortBufferBytes    int       // 0 means 64 MiB
+	SortBufferBytes    int       // 0 means 128 MiB
 	OmitOversized      bool      // omit a Bundle above wire.MaxValueBytes instead of refusing the input
 	Progress           io.Writer // receives progress bars; may be nil
 }

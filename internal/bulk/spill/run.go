@@ -11,6 +11,9 @@ import (
 	"filippo.io/age"
 )
 
+// blockBytes is the size at which a block of entries is encoded.
+const blockBytes = 64 << 10
+
 // run is a temporary file of sorted entries. Its key exists only in this process's
 // memory, so the file is unreadable once the process ends.
 type run struct {
@@ -42,33 +45,49 @@ func (r *run) writeEntries(source entrySource) error {
 		return err
 	}
 	encoder := gob.NewEncoder(plaintext)
-	for {
+	var block []Entry
+	for size := 0; ; {
 		entry, err := source()
 		if errors.Is(err, io.EOF) {
-			return plaintext.Close()
+			return errors.Join(encoder.Encode(block), plaintext.Close())
 		}
 		if err != nil {
 			return err
 		}
-		if err := encoder.Encode(&entry); err != nil {
-			return err
+		block = append(block, entry)
+		if size += entry.getSize(); size >= blockBytes {
+			if err := encoder.Encode(block); err != nil {
+				return err
+			}
+			block, size = block[:0], 0
 		}
 	}
 }
 
+// openSource decrypts one block ahead on another goroutine, so that a merge uses several cores.
 func (r *run) openSource() (entrySource, error) {
 	plaintext, err := age.Decrypt(io.NewSectionReader(r.file, 0, math.MaxInt64), r.key)
 	if err != nil {
 		return nil, r.newReadError(err)
 	}
 	decoder := gob.NewDecoder(plaintext)
+	var block, nextBlock []Entry
+	decoded := make(chan error, 1) // a receive passes nextBlock to the source
+	decodeBlock := func() { decoded <- decoder.Decode(&nextBlock) }
+	go decodeBlock()
 	return func() (Entry, error) {
-		var entry Entry
-		err := decoder.Decode(&entry)
-		if err != nil && !errors.Is(err, io.EOF) {
-			err = r.newReadError(err)
+		for len(block) == 0 {
+			if err := <-decoded; errors.Is(err, io.EOF) {
+				return Entry{}, io.EOF
+			} else if err != nil {
+				return Entry{}, r.newReadError(err)
+			}
+			block, nextBlock = nextBlock, nil
+			go decodeBlock()
 		}
-		return entry, err
+		entry := block[0]
+		block = block[1:]
+		return entry, nil
 	}, nil
 }
 

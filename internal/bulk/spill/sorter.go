@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	maxMergeWidth      = 64 // runs that one merge reads at a time
-	entryOverheadBytes = 96 // an Entry and its allocation padding
+	maxWriterCount     = 3   // full buffers that are sorted and written at a time
+	maxMergeWidth      = 128 // runs that one merge reads at a time
+	entryOverheadBytes = 96  // an Entry and its allocation padding
 )
 
 // Entry is one item. Entries are ordered by Key, then Value, then Origin.
@@ -25,6 +26,8 @@ type Entry struct {
 	Origin uint64 // the caller's position of the entry in its input
 }
 
+func (e Entry) getSize() int { return len(e.Key) + len(e.Value) + entryOverheadBytes }
+
 func compareEntries(a, b Entry) int {
 	if order := strings.Compare(a.Key, b.Key); order != 0 {
 		return order
@@ -32,31 +35,56 @@ func compareEntries(a, b Entry) int {
 	return cmp.Or(bytes.Compare(a.Value, b.Value), cmp.Compare(a.Origin, b.Origin))
 }
 
-// Sorter is an external merge sort. It is not safe for concurrent use.
+// Sorter is an external merge sort. It is not safe for concurrent use. After an error, only Close may be called.
 type Sorter struct {
 	directory      string
 	maxBufferBytes int
 
 	buffer      []Entry
 	bufferBytes int
+	writers     []chan writeResult // the runs that are being written, oldest first
 	runs        []*run
 }
 
-// NewSorter returns a Sorter that writes a sorted run to directory whenever it holds
-// maxBufferBytes. An empty directory means the system's temporary directory.
-func NewSorter(directory string, maxBufferBytes int) *Sorter {
-	return &Sorter{directory: directory, maxBufferBytes: maxBufferBytes}
+type writeResult struct {
+	run *run
+	err error
+}
+
+// NewSorter returns a Sorter that holds up to maxBytes of entries in memory, and writes
+// the others to directory. An empty directory means the system's temporary directory.
+func NewSorter(directory string, maxBytes int) *Sorter {
+	return &Sorter{directory: directory, maxBufferBytes: maxBytes / (maxWriterCount + 1)}
 }
 
 // Add inserts entry and takes ownership of its Value.
 func (s *Sorter) Add(entry Entry) error {
 	s.buffer = append(s.buffer, entry)
-	s.bufferBytes += len(entry.Key) + len(entry.Value) + entryOverheadBytes
+	s.bufferBytes += entry.getSize()
 	if s.bufferBytes < s.maxBufferBytes {
 		return nil
 	}
-	err := s.appendRun(s.sortBuffer())
-	s.buffer, s.bufferBytes = nil, 0
+	if err := s.waitForWriters(maxWriterCount - 1); err != nil {
+		return err
+	}
+	entries, writer := s.buffer, make(chan writeResult, 1)
+	s.buffer, s.bufferBytes, s.writers = nil, 0, append(s.writers, writer)
+	go func() {
+		newRun, err := writeRun(s.directory, sortEntries(entries))
+		writer <- writeResult{newRun, err}
+	}()
+	return nil
+}
+
+// waitForWriters collects runs until at most remainingCount are being written.
+func (s *Sorter) waitForWriters(remainingCount int) error {
+	var err error
+	for ; len(s.writers) > remainingCount; s.writers = s.writers[1:] {
+		result := <-s.writers[0]
+		if err = cmp.Or(err, result.err); result.err == nil {
+			s.runs = append(s.runs, result.run)
+		}
+	}
 	return err
 }
 
@@ -79,17 +107,17 @@ func (s *Sorter) All(ctx context.Context) iter.Seq2[Entry, error] {
 
 // Close deletes the temporary files.
 func (s *Sorter) Close() error {
+	_ = s.waitForWriters(0) // a run that nobody will read may fail
 	err := removeRuns(s.runs)
 	s.runs, s.buffer = nil, nil
 	return err
 }
 
-// entrySource returns the next entry in order, or io.EOF after the last one.
+// entrySource returns the next entry in order, or io.EOF after the last one. It must not be called after an error.
 type entrySource func() (Entry, error)
 
-func (s *Sorter) sortBuffer() entrySource {
-	slices.SortFunc(s.buffer, compareEntries)
-	remaining := s.buffer
+func sortEntries(remaining []Entry) entrySource {
+	slices.SortFunc(remaining, compareEntries)
 	return func() (Entry, error) {
 		if len(remaining) == 0 {
 			return Entry{}, io.EOF
@@ -100,32 +128,28 @@ func (s *Sorter) sortBuffer() entrySource {
 	}
 }
 
-func (s *Sorter) appendRun(source entrySource) error {
-	newRun, err := writeRun(s.directory, source)
-	if err == nil {
-		s.runs = append(s.runs, newRun)
-	}
-	return err
-}
-
 // openSource merges runs until at most maxMergeWidth remain, which bounds the memory
 // of the final merge, and returns that merge.
 func (s *Sorter) openSource(ctx context.Context) (entrySource, error) {
+	if err := s.waitForWriters(0); err != nil {
+		return nil, err
+	}
 	for len(s.runs) > maxMergeWidth {
 		inputs := s.runs[:min(maxMergeWidth, len(s.runs)-maxMergeWidth+1)]
 		source, err := mergeRuns(ctx, inputs)
 		if err != nil {
 			return nil, err
 		}
-		if err := s.appendRun(source); err != nil {
+		merged, err := writeRun(s.directory, source)
+		if err != nil {
 			return nil, err
 		}
-		s.runs = s.runs[len(inputs):]
+		s.runs = append(s.runs[len(inputs):], merged)
 		if err := removeRuns(inputs); err != nil {
 			return nil, err
 		}
 	}
-	return mergeRuns(ctx, s.runs, s.sortBuffer())
+	return mergeRuns(ctx, s.runs, sortEntries(s.buffer))
 }
 
 func mergeRuns(ctx context.Context, runs []*run, sources ...entrySource) (entrySource, error) {
