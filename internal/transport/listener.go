@@ -95,7 +95,7 @@ func NewListener(netListener net.Listener, options ListenerOptions) *Listener {
 	if options.MaxConnectionCount == 0 {
 		// The reserve is for handshakes and storage files.
 		limit := getDescriptorLimit()
-		options.MaxConnectionCount = limit - min(limit/2, 2*maxHandshakeCount)
+		options.MaxConnectionCount = limit - min(limit-limit/4, 2*maxHandshakeCount)
 	}
 	if options.IsRejected == nil {
 		options.IsRejected = func(pki.Identity) bool { return false }
