@@ -65,6 +65,10 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		send(counter, "handshakes_total", "TLS handshakes, by result.", count, prometheus.Labels{"result": result})
 	}
 	send(gauge, "connections", "Established connections.", uint64(stats.ConnectionCount), nil)
+	send(gauge, "detached_sessions", "TLS sessions whose connections were closed as idle.", uint64(stats.DetachedCount), nil)
+	for result, count := range map[string]uint64{"ok": stats.ReattachCount, "failed": stats.FailedReattachCount} {
+		send(counter, "reattachments_total", "Attempts to continue a detached session, by result.", count, prometheus.Labels{"result": result})
+	}
 	send(counter, "evicted_connections_total", "Idle connections closed near the file descriptor limit.", stats.EvictedCount, nil)
 	send(counter, "malformed_requests_total", "Connections closed because of a malformed frame.", stats.MalformedCount, nil)
 	send(counter, "overloaded_requests_total", "Requests refused because a queue was full.", stats.OverloadedCount, nil)

@@ -35,6 +35,8 @@ type acceptedConnection struct {
 	listener  *Listener
 	roundTrip time.Duration // 0 if unknown
 
+	token token // set by detach, under mutex
+
 	lastReadAt   atomic.Int64
 	isInBatch    atomic.Bool // the reader will flush
 	isUnflushed  atomic.Bool // listed in listener.unflushed
@@ -55,7 +57,7 @@ func (a *acceptedConnection) WriteRaw(data []byte) {
 
 func (a *acceptedConnection) Flush() { a.flush() }
 
-func (a *acceptedConnection) Identity() pki.Identity { return a.identity }
+func (a *acceptedConnection) Identity() pki.Identity { return a.socket.identity }
 
 func (a *acceptedConnection) Close() { _ = a.fail(ErrClosed) }
 

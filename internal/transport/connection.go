@@ -3,13 +3,11 @@ package transport
 import (
 	"crypto/tls"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/wire"
 )
 
@@ -30,13 +28,12 @@ type endpoint interface {
 	handleFrame(body []byte, buffers *readBuffers) error
 }
 
-// connection is one TLS connection, at either end. Frames may be queued before its handshake.
+// connection carries frames over one network connection, at either end. Frames may be queued before its handshake.
 type connection struct {
 	endpoint endpoint
-	socket   socket
-	raw      *rawSocket // nil if the connection supports only blocking calls
-	tlsConn  *tls.Conn
-	identity pki.Identity // of the other end; set by the handshake
+	conn     net.Conn
+	raw      *rawSocket // nil if conn supports only blocking calls
+	socket   *socket
 
 	partialFrame []byte       // owned by the reading goroutine
 	partialBytes atomic.Int32 // len(partialFrame), for timeouts
@@ -63,38 +60,19 @@ func (c *connection) initialize(endpoint endpoint) {
 	c.isWriting = true
 }
 
-// attach supplies the network connection, which c owns from then on.
-func (c *connection) attach(conn net.Conn) {
+// setConn supplies the network connection, which c owns from then on.
+func (c *connection) setConn(conn net.Conn) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.socket.Conn, c.raw = conn, newRawSocket(conn)
+	c.conn, c.raw = conn, newRawSocket(conn)
 	if c.err != nil {
 		_ = conn.Close()
 	}
 }
 
-// handshake runs the TLS handshake of tlsConn, which must wrap c.socket, with input from reader.
-func (c *connection) handshake(tlsConn *tls.Conn, reader io.Reader) error {
-	timer := time.AfterFunc(handshakeTimeout, func() { _ = c.fail(fmt.Errorf("%w after %v", ErrTimeout, handshakeTimeout)) })
-	defer timer.Stop()
-	c.tlsConn, c.socket.handshakeReader = tlsConn, reader
-	err := tlsConn.Handshake()
-	c.socket.handshakeReader = nil
-	if err == nil {
-		c.identity, err = checkConnectionState(tlsConn.ConnectionState())
-	}
-	if err != nil {
-		_ = c.socket.writeOutput() // the alert that names the cause
-		return fmt.Errorf("TLS handshake: %w", c.fail(err))
-	}
-	return nil
-}
-
-func checkConnectionState(state tls.ConnectionState) (pki.Identity, error) {
-	if state.NegotiatedProtocol != wire.Protocol {
-		return pki.Identity{}, fmt.Errorf("ALPN protocol is %q, expected %q", state.NegotiatedProtocol, wire.Protocol)
-	}
-	return pki.GetPeerIdentity(state)
+// startHandshakeTimer closes the connection after handshakeTimeout, unless the timer is stopped.
+func (c *connection) startHandshakeTimer() *time.Timer {
+	return time.AfterFunc(handshakeTimeout, func() { _ = c.fail(fmt.Errorf("%w after %v", ErrTimeout, handshakeTimeout)) })
 }
 
 // fail closes the connection without blocking and returns the first reason that it was given.
@@ -111,9 +89,9 @@ func (c *connection) failLocked(err error) error {
 	c.err = err
 	c.hasFailed.Store(true)
 	c.queueShrank.Broadcast()
-	if c.socket.Conn != nil {
+	if c.conn != nil {
 		// Close waits for the reader to leave RawConn.Read, and the caller may be that reader.
-		go c.socket.Close()
+		go c.conn.Close()
 	}
 	return err
 }

@@ -20,6 +20,6 @@ var (
 	// ErrClosed is wrapped when this end closed the connection.
 	ErrClosed = errors.New("connection closed")
 
-	// errCloseNotify reports a TLS close_notify alert. A Listener sends one only when it evicts an idle connection.
-	errCloseNotify = errors.New("connection closed as idle by the other end")
+	// errDetached ends a connection whose TLS session may continue on another one.
+	errDetached = errors.New("the server closed the connection as idle")
 )

@@ -18,7 +18,7 @@ const (
 	busyIdleTime = 2 * time.Second
 )
 
-// getEvictionScore is highest for the connection to close first. A reconnect costs two round trips,
+// getEvictionScore is highest for the connection to close first. A reconnect may cost round trips,
 // and those of distant clients set the tail latency, so they keep an idle connection for longer.
 // See journal/connections.md.
 func getEvictionScore(idleTime, roundTrip time.Duration) float64 {
@@ -34,7 +34,7 @@ func (l *Listener) evictAbove(maxCount int) {
 	evicted := l.removeEvictedConnections(maxCount)
 	l.counters.evictedCount.Add(uint64(len(evicted)))
 	for _, candidate := range evicted {
-		candidate.connection.closeAsIdle()
+		candidate.connection.detach()
 	}
 }
 
@@ -59,14 +59,4 @@ func (l *Listener) removeEvictedConnections(maxCount int) []evictionCandidate {
 		delete(l.connections, candidate.connection)
 	}
 	return evicted
-}
-
-// closeAsIdle closes the connection with close_notify, which tells the Peer to reconnect only on demand.
-func (a *acceptedConnection) closeAsIdle() {
-	_ = a.tlsConn.CloseWrite()
-	a.drainAndClose(ErrClosed)
-	if a.raw != nil {
-		// The alert has been written unless the client is not reading.
-		a.Close()
-	}
 }

@@ -44,6 +44,8 @@ var (
 	}()
 )
 
+type dialFunction = func(ctx context.Context, network, address string) (net.Conn, error)
+
 // dialWrapped returns a connection without a rawSocket.
 func dialWrapped(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := (&net.Dialer{}).DialContext(ctx, network, address)

@@ -32,10 +32,11 @@ type handshakeLimiter struct {
 	handshakes map[*handshake]struct{}
 }
 
-// handshake is the io.Reader of one handshake. It holds a CPU token except while it reads.
+// handshake is the slot and the io.ReadWriter of one handshake.
 type handshake struct {
 	limiter      *handshakeLimiter
 	connection   *connection
+	isComputing  bool
 	waitTime     time.Duration // spent in finished reads
 	waitingSince atomic.Int64  // the start of the current read minus waitTime, or 0
 }
@@ -80,24 +81,32 @@ func (l *handshakeLimiter) closeHandshakes(minWaitTime time.Duration, reason err
 	}
 }
 
-// run calls function with a CPU token and then releases the slot.
-func (h *handshake) run(function func() error) error {
+// startComputing acquires a CPU token, which the handshake holds from then on except while it reads.
+func (h *handshake) startComputing() {
+	h.limiter.cpuTokens <- struct{}{}
+	h.isComputing = true
+}
+
+func (h *handshake) release() {
 	l := h.limiter
-	l.cpuTokens <- struct{}{}
-	err := function()
-	<-l.cpuTokens
+	if h.isComputing {
+		<-l.cpuTokens
+	}
 	l.mutex.Lock()
 	delete(l.handshakes, h)
 	l.mutex.Unlock()
 	<-l.slots
-	return err
 }
 
 func (h *handshake) Read(destination []byte) (int, error) {
-	<-h.limiter.cpuTokens
+	if h.isComputing {
+		<-h.limiter.cpuTokens
+		defer h.startComputing()
+	}
 	h.waitingSince.Store(int64(clock.Now() - h.waitTime))
-	byteCount, err := h.connection.socket.Conn.Read(destination)
+	byteCount, err := h.connection.conn.Read(destination)
 	h.waitTime = clock.Now() - time.Duration(h.waitingSince.Swap(0))
-	h.limiter.cpuTokens <- struct{}{}
 	return byteCount, err
 }
+
+func (h *handshake) Write(data []byte) (int, error) { return h.connection.conn.Write(data) }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -44,9 +45,12 @@ type ListenerOptions struct {
 	Logger             *slog.Logger
 }
 
-// ListenerStats holds a Listener's current connection count and its totals.
+// ListenerStats holds a Listener's current connection and session counts, and its totals.
 type ListenerStats struct {
 	ConnectionCount       int
+	DetachedCount         int // TLS sessions without a connection
+	ReattachCount         uint64
+	FailedReattachCount   uint64
 	FullHandshakeCount    uint64
 	ResumedHandshakeCount uint64
 	FailedHandshakeCount  uint64
@@ -60,6 +64,7 @@ type ListenerStats struct {
 type listenerCounters struct {
 	fullHandshakeCount, resumedHandshakeCount, failedHandshakeCount atomic.Uint64
 	evictedCount, malformedCount, overloadedCount                   atomic.Uint64
+	reattachCount, failedReattachCount                              atomic.Uint64
 	requestCount, batchCount                                        atomic.Uint64
 }
 
@@ -74,6 +79,7 @@ type Listener struct {
 
 	mutex       sync.Mutex
 	connections map[*acceptedConnection]struct{} // established ones
+	detached    map[token]*detachedSession
 	isClosed    bool
 
 	hasUnflushed   atomic.Bool
@@ -108,6 +114,7 @@ func NewListener(netListener net.Listener, options ListenerOptions) *Listener {
 		options:     options,
 		handshakes:  newHandshakeLimiter(),
 		warnings:    rate.Sometimes{First: 10, Interval: 10 * time.Second},
+		detached:    make(map[token]*detachedSession),
 		connections: make(map[*acceptedConnection]struct{}),
 	}
 }
@@ -138,7 +145,7 @@ func (l *Listener) Serve(ctx context.Context) error {
 func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
 	a := &acceptedConnection{listener: l}
 	a.initialize(a)
-	a.attach(conn)
+	a.setConn(conn)
 	if a.raw != nil && a.raw.getInputAge() > maxBacklogTime {
 		l.counters.failedHandshakeCount.Add(1)
 		l.warn("refused a connection that waited too long in the backlog", "max_backlog_time", maxBacklogTime)
@@ -151,16 +158,10 @@ func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
 		return
 	}
 	l.goroutines.Go(func() {
-		err := slot.run(func() error { return a.handshake(tls.Server(&a.socket, l.options.TLSConfig), slot) })
-		switch {
-		case err != nil:
-			l.counters.failedHandshakeCount.Add(1)
-			l.warn("handshake failed", "address", conn.RemoteAddr(), "error", err)
+		err := l.establishSession(a, slot)
+		slot.release()
+		if err != nil {
 			return
-		case a.tlsConn.ConnectionState().DidResume:
-			l.counters.resumedHandshakeCount.Add(1)
-		default:
-			l.counters.fullHandshakeCount.Add(1)
 		}
 		l.addConnection(a)
 		a.start()
@@ -168,15 +169,46 @@ func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
 	})
 }
 
+// establishSession reattaches a TLS session or starts one, as the first bytes ask. After an error, the connection has failed.
+func (l *Listener) establishSession(a *acceptedConnection, slot *handshake) error {
+	defer a.startHandshakeTimer().Stop()
+	input := make([]byte, handshakeReadBytes)
+	byteCount, err := io.ReadAtLeast(slot, input, tokenBodyBytes)
+	if err == nil && input[0] == tokenKind {
+		if err := l.reattach(a, slot, input[:byteCount]); err != nil {
+			l.counters.failedReattachCount.Add(1)
+			return a.fail(err)
+		}
+		l.counters.reattachCount.Add(1)
+		return nil
+	}
+	if err == nil {
+		slot.startComputing()
+		a.socket = &socket{Conn: a.conn, input: input[:byteCount]}
+		err = a.socket.handshake(slot, tls.Server, l.options.TLSConfig)
+	}
+	switch {
+	case err != nil:
+		err = a.fail(err)
+		l.counters.failedHandshakeCount.Add(1)
+		l.warn("TLS handshake failed", "address", a.conn.RemoteAddr(), "error", err)
+	case a.socket.tlsConn.ConnectionState().DidResume:
+		l.counters.resumedHandshakeCount.Add(1)
+	default:
+		l.counters.fullHandshakeCount.Add(1)
+	}
+	return err
+}
+
 func (l *Listener) addConnection(a *acceptedConnection) {
-	if a.raw != nil {
+	if a.raw != nil && a.roundTrip == 0 {
 		a.roundTrip = a.raw.getMinRoundTrip()
 	}
 	a.lastReadAt.Store(int64(clock.Now()))
 	l.evictAbove(l.options.MaxConnectionCount - 1)
 	l.mutex.Lock()
 	l.connections[a] = struct{}{}
-	if l.isClosed || l.options.IsRejected(a.identity) {
+	if l.isClosed || l.options.IsRejected(a.socket.identity) {
 		a.Close()
 	}
 	l.mutex.Unlock()
@@ -185,11 +217,14 @@ func (l *Listener) addConnection(a *acceptedConnection) {
 func (l *Listener) removeConnection(a *acceptedConnection, err error) {
 	if errors.Is(err, wire.ErrMalformed) {
 		l.counters.malformedCount.Add(1)
-		l.warn("closed a connection that sent a malformed frame", "client", a.identity.ID, "error", err)
+		l.warn("closed a connection that sent a malformed frame", "client", a.socket.identity.ID, "error", err)
 	}
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	delete(l.connections, a)
-	l.mutex.Unlock()
+	if errors.Is(err, errDetached) && len(l.detached) < maxDetachedCount {
+		l.detached[a.token] = &detachedSession{socket: a.socket, lastUsedAt: time.Duration(a.lastReadAt.Load()), roundTrip: a.roundTrip}
+	}
 }
 
 // CheckConnections closes the connections whose identity IsRejected, those that stopped in the middle
@@ -199,15 +234,20 @@ func (l *Listener) CheckConnections() (rejectedCount int) {
 	for _, a := range l.listConnections() {
 		switch {
 		case a.hasFailed.Load():
-		case l.options.IsRejected(a.identity):
+		case l.options.IsRejected(a.socket.identity):
 			a.Close()
 			rejectedCount++
 		case a.partialBytes.Load() > 0 && a.getIdleTime(now) > partialFrameTimeout:
 			a.Close()
 		case a.getIdleTime(now) > maxIdleTime+idleTimeMargin:
-			a.closeAsIdle()
+			a.detach()
 		}
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maps.DeleteFunc(l.detached, func(_ token, detached *detachedSession) bool {
+		return now-detached.lastUsedAt > maxIdleTime+idleTimeMargin
+	})
 	return rejectedCount
 }
 
@@ -246,6 +286,9 @@ func (l *Listener) Stats() ListenerStats {
 	defer l.mutex.Unlock()
 	return ListenerStats{
 		ConnectionCount:       len(l.connections),
+		DetachedCount:         len(l.detached),
+		ReattachCount:         l.counters.reattachCount.Load(),
+		FailedReattachCount:   l.counters.failedReattachCount.Load(),
 		FullHandshakeCount:    l.counters.fullHandshakeCount.Load(),
 		ResumedHandshakeCount: l.counters.resumedHandshakeCount.Load(),
 		FailedHandshakeCount:  l.counters.failedHandshakeCount.Load(),
@@ -261,7 +304,7 @@ func (l *Listener) warn(message string, attributes ...any) {
 	l.warnings.Do(func() { l.options.Logger.Warn(message, attributes...) })
 }
 
-// shutDown closes connections without close_notify, so that their Peers reconnect by themselves.
+// shutDown closes connections without detaching them, so that their Peers reconnect by themselves.
 func (l *Listener) shutDown() {
 	_ = l.netListener.Close()
 	l.mutex.Lock()

@@ -13,7 +13,7 @@ import (
 	"pickett.example/maskstore/internal/wire"
 )
 
-func TestEvictionClosesLongestIdleAndPeerResumesOnDemand(t *testing.T) {
+func TestEvictionClosesLongestIdleAndPeerReattachesOnDemand(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, ListenerOptions{MaxConnectionCount: 3})
 	peers := make([]*Peer, 4)
@@ -31,8 +31,8 @@ func TestEvictionClosesLongestIdleAndPeerResumesOnDemand(t *testing.T) {
 
 	mustExchange(t, peers[1], newRead(0))
 	waitUntil(t, "peer 2 is evicted", func() bool { return !peers[2].Health().Connected })
-	if stats := server.Stats(); stats.ResumedHandshakeCount != 1 || stats.FullHandshakeCount != 4 {
-		t.Errorf("stats are %+v, expected 4 full handshakes and 1 resumed", stats)
+	if stats := server.Stats(); stats.ReattachCount != 1 || stats.ResumedHandshakeCount != 0 || stats.FullHandshakeCount != 4 {
+		t.Errorf("stats are %+v, expected 4 full handshakes and 1 reattachment", stats)
 	}
 }
 
@@ -77,8 +77,12 @@ func TestCheckConnectionsClosesAbandonedConnections(t *testing.T) {
 	waitUntil(t, "the peer knows that it was closed as idle", func() bool {
 		peer.mutex.Lock()
 		defer peer.mutex.Unlock()
-		return peer.wasEvicted && peer.reconnectTimer == nil
+		return peer.detached.Load() != nil && peer.reconnectTimer == nil
 	})
+	server.CheckConnections()
+	if count := server.Stats().DetachedCount; count != 0 {
+		t.Errorf("%d sessions outlive maxIdleTime", count)
+	}
 }
 
 func TestSocketOutputIsBounded(t *testing.T) {

@@ -22,7 +22,7 @@ const (
 	maxBackoff = 500 * time.Millisecond
 	// stableLifetime is the age at which a connection resets the backoff.
 	stableLifetime = time.Second
-	// minRedialInterval bounds the handshakes that a server can cause by closing connections as idle.
+	// minRedialInterval bounds the dials that a server can cause by closing connections as idle.
 	minRedialInterval = 20 * time.Millisecond
 
 	// Without demand, a Peer redials for reconnectPeriod. Each attempt is delayed by a random
@@ -44,8 +44,6 @@ type ReplyHandler interface {
 	HandleFailure(tag uint64, err error)
 }
 
-type dialFunction = func(ctx context.Context, network, address string) (net.Conn, error)
-
 // PeerOptions configures a Peer.
 type PeerOptions struct {
 	Address   string
@@ -60,6 +58,9 @@ type PeerOptions struct {
 // Health is a snapshot of a Peer. Its times are clock.Now values.
 type Health struct {
 	Connected bool
+	// Detached reports that the server closed the connection as idle and keeps its TLS session.
+	// A request then takes one round trip with TCP Fast Open, and two without it.
+	Detached bool
 	// RoundTrip and RoundTripDeviation are moving averages over Read, Query and Fetch, seeded from the first dial.
 	RoundTrip          time.Duration
 	RoundTripDeviation time.Duration
@@ -75,7 +76,8 @@ type Peer struct {
 	goroutines sync.WaitGroup
 
 	// Written under mutex and read without it.
-	session            atomic.Pointer[session] // connecting or connected
+	session            atomic.Pointer[session]         // connecting or connected
+	detached           atomic.Pointer[detachedSession] // only while session is nil
 	isConnected        atomic.Bool
 	roundTrip          atomic.Int64
 	roundTripDeviation atomic.Int64
@@ -86,7 +88,6 @@ type Peer struct {
 	mutex          sync.Mutex // also guards the sessions' calls; acquired before a connection's mutex
 	isClosed       bool
 	failureCount   int
-	wasEvicted     bool  // the server closed the last connection as idle
 	backoffErr     error // returned by Send until retryAt; nil if Send may queue until then
 	retryAt        time.Duration
 	reconnectUntil time.Duration
@@ -139,6 +140,7 @@ func (p *Peer) Flush() {
 func (p *Peer) Health() Health {
 	return Health{
 		Connected:          p.isConnected.Load(),
+		Detached:           p.detached.Load() != nil,
 		RoundTrip:          time.Duration(p.roundTrip.Load()),
 		RoundTripDeviation: time.Duration(p.roundTripDeviation.Load()),
 		LastReplyAt:        time.Duration(p.lastReplyAt.Load()),
@@ -156,7 +158,7 @@ func (p *Peer) Identity() (pki.Identity, bool) {
 	if !p.isConnected.Load() {
 		return pki.Identity{}, false
 	}
-	return p.session.Load().identity, true
+	return p.session.Load().socket.identity, true
 }
 
 // Disconnect closes the connection and fails its outstanding requests. The next Send or Connect opens a new one.
@@ -165,8 +167,9 @@ func (p *Peer) Disconnect() {
 	defer p.mutex.Unlock()
 	p.stopReconnectLocked()
 	p.backoffErr, p.retryAt = nil, 0
+	p.detached.Store(nil)
 	if s := p.session.Load(); s != nil {
-		p.detachLocked()
+		p.clearSessionLocked()
 		s.abort(ErrClosed)
 	}
 }
@@ -192,7 +195,7 @@ func (p *Peer) getSessionLocked(now time.Duration) (*session, error) {
 		if now-s.lastSendAt < maxIdleTime {
 			return s, nil
 		}
-		p.detachLocked()
+		p.clearSessionLocked()
 		s.abort(ErrClosed)
 	}
 	p.reconnectUntil = now + reconnectPeriod
@@ -212,23 +215,15 @@ func (p *Peer) startSessionLocked(now, dialDelay time.Duration) *session {
 	s := &session{peer: p, lastSendAt: now, cancelDial: cancel, done: make(chan struct{})}
 	s.initialize(s)
 	p.session.Store(s)
-	dial := p.getDialerLocked()
-	p.goroutines.Go(func() { s.connect(ctx, dial, dialDelay) })
+	detached := p.detached.Swap(nil)
+	if detached != nil && now-detached.lastUsedAt >= maxIdleTime {
+		detached = nil
+	}
+	p.goroutines.Go(func() { s.connect(ctx, detached, dialDelay) })
 	return s
 }
 
-func (p *Peer) getDialerLocked() dialFunction {
-	switch {
-	case p.options.Dialer != nil:
-		return p.options.Dialer
-	case p.wasEvicted:
-		// Only here, because such a dial neither measures the round trip nor shows that the server is up.
-		return (&net.Dialer{KeepAlive: -1, Control: enableFastOpenConnect}).DialContext
-	}
-	return (&net.Dialer{KeepAlive: -1}).DialContext
-}
-
-func (p *Peer) detachLocked() {
+func (p *Peer) clearSessionLocked() {
 	p.session.Store(nil)
 	p.isConnected.Store(false)
 	p.waitingSince.Store(0)
@@ -237,7 +232,7 @@ func (p *Peer) detachLocked() {
 // planReconnectLocked decides when to dial again after the current session, connected at connectedAt or never, ended with err.
 func (p *Peer) planReconnectLocked(connectedAt time.Duration, err error) {
 	now := clock.Now()
-	if p.wasEvicted = errors.Is(err, errCloseNotify); p.wasEvicted {
+	if errors.Is(err, errDetached) {
 		// Reconnecting without demand would only evict another client.
 		p.failureCount, p.backoffErr, p.retryAt = 0, nil, connectedAt+minRedialInterval
 		return

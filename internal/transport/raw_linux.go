@@ -49,8 +49,8 @@ func requestTCPOption(conn syscall.RawConn, option, value int) error {
 	return conn.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value) })
 }
 
-// enableFastOpenListen accepts a ClientHello in a SYN, if net.ipv4.tcp_fastopen permits it.
-// A repeated SYN is harmless, because TLS carries no early data.
+// enableFastOpenListen accepts data in a SYN, if net.ipv4.tcp_fastopen permits it.
+// A repeated SYN is harmless, because a token is valid once.
 func enableFastOpenListen(_, _ string, conn syscall.RawConn) error {
 	return requestTCPOption(conn, unix.TCP_FASTOPEN, maxHandshakeCount)
 }

@@ -25,10 +25,19 @@ func (c *connection) start() {
 // read dispatches frames until the connection fails, and returns the reason.
 // It should run on a new goroutine, because the handshake has grown its own stack.
 func (c *connection) read() error {
+	var err error
 	if c.raw != nil {
-		return c.fail(c.raw.read(c))
+		err = c.raw.read(c)
+	} else {
+		err = c.readBlocking()
 	}
-	return c.fail(c.readBlocking())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// The client may react to the token frame before the writer has returned from sending it.
+	for c.err == nil && errors.Is(c.closeWhenDrained, errDetached) {
+		c.queueShrank.Wait()
+	}
+	return c.failLocked(err)
 }
 
 // readBlocking reads with net.Conn.Read. It uses the large buffer only after a read has filled the small one.
@@ -36,7 +45,7 @@ func (c *connection) readBlocking() error {
 	idleBuffer := make([]byte, idleReadBytes)
 	var buffers *readBuffers
 	for input := idleBuffer; ; {
-		byteCount, readErr := c.socket.Conn.Read(input)
+		byteCount, readErr := c.conn.Read(input)
 		if buffers == nil {
 			buffers = getReadBuffers()
 		}
@@ -75,8 +84,6 @@ func (c *connection) processInput(ciphertext []byte, buffers *readBuffers) error
 		return err
 	case errors.Is(decryptErr, errWouldBlock):
 		return nil
-	case errors.Is(decryptErr, io.EOF):
-		return errCloseNotify // socket.Read never returns io.EOF
 	}
 	return decryptErr
 }
@@ -85,7 +92,7 @@ func (c *connection) processInput(ciphertext []byte, buffers *readBuffers) error
 func (c *connection) decrypt(destination []byte) (totalBytes int, err error) {
 	for totalBytes < len(destination) && err == nil {
 		var byteCount int
-		byteCount, err = c.tlsConn.Read(destination[totalBytes:])
+		byteCount, err = c.socket.tlsConn.Read(destination[totalBytes:])
 		totalBytes += byteCount
 		if err == nil && totalBytes < len(destination) && len(c.socket.input) == 0 {
 			// tlsConn holds no further record, and asking it for one would allocate.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"syscall"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
@@ -38,6 +40,8 @@ type session struct {
 
 	// Owned by the reading goroutine.
 	connectedAt time.Duration
+	earlyBytes  int64         // of the queue, sent with an attempt to reattach
+	token       token         // from the server's token frame
 	batchTime   time.Duration // 0 until the batch has a reply
 
 	// Guarded by peer.mutex.
@@ -46,41 +50,61 @@ type session struct {
 	timeoutTimer *time.Timer // nil unless a check is scheduled
 }
 
-func (s *session) connect(ctx context.Context, dial dialFunction, dialDelay time.Duration) {
+// connect continues the detached TLS session, if there is one and the server still has it, or else starts a new one.
+func (s *session) connect(ctx context.Context, detached *detachedSession, dialDelay time.Duration) {
 	if dialDelay > 0 {
 		time.Sleep(dialDelay)
 	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	options := &s.peer.options
-	dialedAt := clock.Now()
-	conn, err := dial(ctx, "tcp", options.Address)
-	if err != nil {
-		s.finish(s.fail(err))
-		return
+	if detached == nil || s.reattach(ctx, detached) != nil {
+		if err := s.handshake(ctx); err != nil {
+			s.finish(err)
+			return
+		}
 	}
-	dialDuration := clock.Now() - dialedAt
-	s.attach(conn)
-	if err := s.handshake(tls.Client(&s.socket, options.TLSConfig), conn); err != nil {
-		s.finish(err)
-		return
-	}
-	s.markConnected(dialDuration)
-	s.start()
-	s.peer.goroutines.Go(func() { s.finish(s.read()) })
-}
-
-func (s *session) markConnected(dialDuration time.Duration) {
 	p := s.peer
 	s.connectedAt = clock.Now()
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if p.session.Load() == s {
-		if p.roundTrip.Load() == 0 {
-			p.addRoundTripLocked(dialDuration)
-		}
 		p.isConnected.Store(true)
 	}
+	p.mutex.Unlock()
+	s.start()
+	p.goroutines.Go(func() { s.finish(s.read()) })
+}
+
+// dial uses control, which may be nil, unless the Peer has its own Dialer.
+func (s *session) dial(ctx context.Context, control func(string, string, syscall.RawConn) error) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	dialer := s.peer.options.Dialer
+	if dialer == nil {
+		dialer = (&net.Dialer{KeepAlive: -1, Control: control}).DialContext
+	}
+	conn, err := dialer(ctx, "tcp", s.peer.options.Address)
+	if err == nil {
+		s.setConn(conn)
+	}
+	return err
+}
+
+// handshake dials and starts a TLS session. After an error, the connection has failed.
+func (s *session) handshake(ctx context.Context) error {
+	p, dialedAt := s.peer, clock.Now()
+	if err := s.dial(ctx, nil); err != nil {
+		return s.fail(err)
+	}
+	dialDuration := clock.Now() - dialedAt
+	defer s.startHandshakeTimer().Stop()
+	s.socket = &socket{Conn: s.conn}
+	if err := s.socket.handshake(s.conn, tls.Client, p.options.TLSConfig); err != nil {
+		return fmt.Errorf("TLS handshake: %w", s.fail(err))
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.roundTrip.Load() == 0 {
+		p.addRoundTripLocked(dialDuration)
+	}
+	return nil
 }
 
 func (s *session) abort(err error) {
@@ -136,6 +160,10 @@ func (s *session) hasCalls() bool {
 }
 
 func (s *session) handleFrame(body []byte, buffers *readBuffers) error {
+	if len(body) == tokenBodyBytes && body[0] == tokenKind {
+		s.token = token(body[1:])
+		return errDetached
+	}
 	reply := &buffers.reply
 	if err := wire.DecodeReply(body, reply); err != nil {
 		return err
@@ -221,7 +249,7 @@ func (s *session) waitUntilDrained(ctx context.Context) {
 	}
 }
 
-// finish detaches the failed session from its Peer and fails its calls.
+// finish removes the failed session from its Peer and fails its calls.
 func (s *session) finish(err error) {
 	defer close(s.done)
 	s.cancelDial()
@@ -236,8 +264,11 @@ func (s *session) finish(err error) {
 
 	p.mutex.Lock()
 	if p.session.Load() == s {
-		p.detachLocked()
+		p.clearSessionLocked()
 		p.planReconnectLocked(s.connectedAt, err)
+		if errors.Is(err, errDetached) {
+			p.detached.Store(s.getDetachedSessionLocked())
+		}
 	}
 	if s.timeoutTimer != nil {
 		s.timeoutTimer.Stop()
@@ -250,7 +281,7 @@ func (s *session) finish(err error) {
 	for _, failed := range calls {
 		switch {
 		case failed.handler == nil:
-		case failed.streamOffset >= s.encryptedBytes:
+		case failed.streamOffset >= max(s.encryptedBytes, s.earlyBytes):
 			failed.handler.HandleFailure(failed.tag, notSentErr)
 		default:
 			failed.handler.HandleFailure(failed.tag, err)

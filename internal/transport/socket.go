@@ -1,11 +1,15 @@
 package transport
 
 import (
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
-	"time"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/wire"
 )
 
 const (
@@ -25,27 +29,54 @@ func (wouldBlockError) Temporary() bool { return true }
 
 var errWouldBlock error = wouldBlockError{}
 
-// socket is the net.Conn under a tls.Conn. After the handshake it performs no I/O: Read
+// socket is a TLS session and the net.Conn under it. Outside negotiate it performs no I/O: Read
 // returns the ciphertext in input, and Write collects ciphertext for takeOutput.
 type socket struct {
-	net.Conn
+	net.Conn // the session's first connection; crypto/tls asks only for its address
+	tlsConn  *tls.Conn
+	identity pki.Identity // of the other end; set by the handshake
 
 	// Owned by the reading goroutine.
-	handshakeReader io.Reader // nil after the handshake
-	input           []byte
-	headerBytes     int    // of the current record, already returned by Read
-	remainingBytes  uint16 // of the current record's body, once its header is complete
+	blockingConn   io.ReadWriter // nil outside negotiate
+	input          []byte
+	headerBytes    int    // of the current record, already returned by Read
+	remainingBytes uint16 // of the current record's body, once its header is complete
 
 	// The reading goroutine also writes, for alerts and KeyUpdate responses.
 	outputMutex sync.Mutex
 	output      *writeBuffer
 }
 
+// negotiate runs step, during which the TLS connection reads from and writes to conn with blocking calls.
+func (s *socket) negotiate(conn io.ReadWriter, step func() error) error {
+	s.blockingConn = conn
+	defer func() { s.blockingConn = nil }()
+	err := step()
+	if err != nil {
+		_ = s.writeOutput() // the alert that names the cause
+	}
+	return err
+}
+
+// handshake starts a session over conn. newTLSConn is tls.Client or tls.Server.
+func (s *socket) handshake(conn io.ReadWriter, newTLSConn func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (err error) {
+	s.tlsConn = newTLSConn(s, config)
+	if err := s.negotiate(conn, s.tlsConn.Handshake); err != nil {
+		return err
+	}
+	state := s.tlsConn.ConnectionState()
+	if state.NegotiatedProtocol != wire.Protocol {
+		return fmt.Errorf("ALPN protocol is %q, expected %q", state.NegotiatedProtocol, wire.Protocol)
+	}
+	s.identity, err = pki.GetPeerIdentity(state)
+	return err
+}
+
 // Read returns at most the rest of one TLS record. tls.Conn doubles its input buffer, and never
 // shrinks it, if it holds the start of a further record.
 func (s *socket) Read(destination []byte) (byteCount int, err error) {
 	if len(s.input) == 0 {
-		if err := s.readHandshakeInput(); err != nil {
+		if err := s.readBlocking(); err != nil {
 			return 0, err
 		}
 	}
@@ -65,9 +96,9 @@ func (s *socket) Read(destination []byte) (byteCount int, err error) {
 	return byteCount, nil
 }
 
-// readHandshakeInput blocks until it has refilled input. After the handshake it returns errWouldBlock.
-func (s *socket) readHandshakeInput() error {
-	if s.handshakeReader == nil {
+// readBlocking blocks until it has refilled input. Outside negotiate it returns errWouldBlock.
+func (s *socket) readBlocking() error {
+	if s.blockingConn == nil {
 		return errWouldBlock
 	}
 	// The last flight is not followed by a read, so it shares a packet with the first frames.
@@ -75,7 +106,7 @@ func (s *socket) readHandshakeInput() error {
 		return err
 	}
 	buffer := make([]byte, handshakeReadBytes)
-	byteCount, err := io.ReadAtLeast(s.handshakeReader, buffer, 1)
+	byteCount, err := io.ReadAtLeast(s.blockingConn, buffer, 1)
 	s.input = buffer[:byteCount]
 	return err
 }
@@ -93,9 +124,6 @@ func (s *socket) Write(records []byte) (int, error) {
 	return len(records), nil
 }
 
-// SetWriteDeadline ignores the deadline that tls.Conn sets around close_notify, because Write never blocks.
-func (s *socket) SetWriteDeadline(time.Time) error { return nil }
-
 // takeOutput passes ownership of the collected ciphertext to the caller. It returns nil if there is none.
 func (s *socket) takeOutput() *writeBuffer {
 	s.outputMutex.Lock()
@@ -105,6 +133,16 @@ func (s *socket) takeOutput() *writeBuffer {
 	return output
 }
 
+// encrypt adds plaintext to the output.
+func (s *socket) encrypt(plaintext []byte) error {
+	for record := range slices.Chunk(plaintext, maxRecordBytes) {
+		if _, err := s.tlsConn.Write(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // writeOutput writes the collected ciphertext and may block.
 func (s *socket) writeOutput() error {
 	output := s.takeOutput()
@@ -112,6 +150,6 @@ func (s *socket) writeOutput() error {
 		return nil
 	}
 	defer putWriteBuffer(output)
-	_, err := s.Conn.Write(output.bytes)
+	_, err := s.blockingConn.Write(output.bytes)
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 )
 
@@ -76,9 +75,9 @@ func (c *connection) flush() {
 // drain writes the rest of chunk and then the queue, with blocking calls.
 func (c *connection) drain(chunk *writeBuffer, writtenBytes int) {
 	for ; chunk != nil; chunk, writtenBytes = c.encryptChunk(), 0 {
-		_ = c.socket.Conn.SetWriteDeadline(time.Now().Add(writeTimeout))
-		_, err := c.socket.Conn.Write(chunk.bytes[writtenBytes:])
-		_ = c.socket.Conn.SetWriteDeadline(time.Time{})
+		_ = c.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		_, err := c.conn.Write(chunk.bytes[writtenBytes:])
+		_ = c.conn.SetWriteDeadline(time.Time{})
 		putWriteBuffer(chunk)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			err = fmt.Errorf("%w: the other end did not read for %v", ErrTimeout, writeTimeout)
@@ -97,7 +96,7 @@ func (c *connection) encryptChunk() *writeBuffer {
 		if !hasOutput {
 			return nil
 		}
-		if err := c.encrypt(plaintext); err != nil {
+		if err := c.socket.encrypt(plaintext); err != nil {
 			_ = c.fail(err)
 			return nil
 		}
@@ -105,15 +104,6 @@ func (c *connection) encryptChunk() *writeBuffer {
 			return chunk
 		}
 	}
-}
-
-func (c *connection) encrypt(plaintext []byte) error {
-	for record := range slices.Chunk(plaintext, maxRecordBytes) {
-		if _, err := c.tlsConn.Write(record); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // takePlaintext returns the next chunk of the queue. If there is no output, it clears isWriting.

@@ -1,0 +1,156 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"time"
+
+	"pickett.example/maskstore/internal/wire"
+)
+
+// A server has fewer file descriptors than clients, so a TLS session may outlive its TCP connection:
+//
+//	server -> client  token frame; the server closes the connection
+//	                  (both ends keep the tls.Conn; later, on a new connection:)
+//	client -> server  the token frame's body in plain text, then in TLS: token frame, requests
+//	server -> client  in TLS: token frame, replies
+//
+// The token only selects a session, once. crypto/tls sees one uninterrupted stream, so its keys
+// and sequence numbers authenticate the new connection, and a record that was lost or replayed
+// fails to decrypt. After any failure the client repeats its requests, which are idempotent,
+// in a new session. See journal/connections.md.
+const (
+	// tokenKind is neither a wire.Kind nor a TLS content type.
+	tokenKind      = 0
+	tokenBodyBytes = 1 + len(token{})
+	// maxDetachedCount bounds a Listener's detached sessions, of about 10 KiB each.
+	maxDetachedCount = 1 << 16
+	// detachTimeout frees the descriptor of a client that does not read the token frame.
+	detachTimeout = time.Second
+	// maxEarlyBytes bounds the requests that are sent before the server has confirmed the session.
+	maxEarlyBytes = 16 << 10
+)
+
+var errUnknownToken = errors.New("no detached session has the token")
+
+type token [16]byte
+
+func (t token) appendFrame(queue []byte) []byte {
+	return append(append(queue, 0, 0, 0, byte(tokenBodyBytes), tokenKind), t[:]...)
+}
+
+// detachedSession is a TLS session that no goroutine uses.
+type detachedSession struct {
+	socket     *socket
+	lastUsedAt time.Duration
+	token      token         // in a Peer
+	roundTrip  time.Duration // in a Listener
+}
+
+// readFrame blocks until it has read the expected frame or another one.
+func (s *socket) readFrame(expected []byte) error {
+	received := make([]byte, len(expected))
+	if _, err := io.ReadFull(s.tlsConn, received); err != nil {
+		return err
+	}
+	if !bytes.Equal(received, expected) {
+		return errUnknownToken
+	}
+	return nil
+}
+
+// detach closes the connection and keeps its session. The Peer then reconnects only on demand.
+func (a *acceptedConnection) detach() {
+	a.mutex.Lock()
+	if a.closeWhenDrained == nil && a.err == nil {
+		rand.Read(a.token[:])
+		a.enqueueLocked(a.token.appendFrame)
+		a.closeWhenDrained = errDetached
+	}
+	a.mutex.Unlock()
+	a.flush()
+	if !a.IsClosed() {
+		time.AfterFunc(detachTimeout, a.Close)
+	}
+}
+
+// reattach continues the session that input, the first bytes from a's client, names.
+func (l *Listener) reattach(a *acceptedConnection, conn io.ReadWriter, input []byte) error {
+	t := token(input[1:tokenBodyBytes])
+	l.mutex.Lock()
+	detached := l.detached[t]
+	delete(l.detached, t)
+	l.mutex.Unlock()
+	if detached == nil || l.options.IsRejected(detached.socket.identity) {
+		return errUnknownToken
+	}
+	a.socket, a.roundTrip = detached.socket, detached.roundTrip
+	a.socket.input = input[tokenBodyBytes:]
+	// The confirmation is sent only once a record from the client has been authenticated.
+	frame := t.appendFrame(nil)
+	if err := a.socket.negotiate(conn, func() error { return a.socket.readFrame(frame) }); err != nil {
+		return err
+	}
+	return a.socket.encrypt(frame)
+}
+
+// getDetachedSessionLocked returns nil if the server may have missed a record. The connection has failed.
+func (s *session) getDetachedSessionLocked() *detachedSession {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isWriting || s.calls.getCount() > 0 {
+		return nil
+	}
+	return &detachedSession{socket: s.socket, lastUsedAt: s.lastSendAt, token: s.token}
+}
+
+// reattach dials and continues detached. After an error, the queue is unchanged and s may dial again.
+func (s *session) reattach(ctx context.Context, detached *detachedSession) error {
+	// The server's certificate may have been revoked or have expired. Its chain is already verified.
+	state := detached.socket.tlsConn.ConnectionState()
+	state.DidResume = true
+	if verify := s.peer.options.TLSConfig.VerifyConnection; verify != nil {
+		if err := verify(state); err != nil {
+			return err
+		}
+	}
+	if err := s.dial(ctx, enableFastOpenConnect); err != nil {
+		return err
+	}
+	defer s.startHandshakeTimer().Stop()
+	s.socket = detached.socket
+	frame := detached.token.appendFrame(nil)
+	_, _ = s.socket.Write(frame[wire.HeaderBytes:]) // the output is empty
+	err := s.socket.negotiate(s.conn, func() error {
+		if err := s.socket.encrypt(s.appendEarlyBytes(frame)); err != nil {
+			return err
+		}
+		return s.socket.readFrame(frame)
+	})
+	if err != nil {
+		_ = s.conn.Close()
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writing, s.queued = s.queued, nil
+	s.writingOffset, s.encryptedBytes = int(s.earlyBytes), s.earlyBytes
+	return nil
+}
+
+// appendEarlyBytes appends the start of the queue without removing it.
+func (s *session) appendEarlyBytes(destination []byte) []byte {
+	// The Send that started s holds the Peer's mutex until it has queued its request.
+	s.peer.mutex.Lock()
+	defer s.peer.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.queued == nil {
+		return destination
+	}
+	s.earlyBytes = min(s.enqueuedBytes, maxEarlyBytes)
+	return append(destination, s.queued.bytes[:s.earlyBytes]...)
+}
