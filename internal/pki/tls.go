@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -17,22 +18,14 @@ var ErrRevoked = errors.New("certificate is revoked")
 var curvePreferences = []tls.CurveID{tls.CurveP256}
 
 // NewServerTLSConfig returns a configuration that accepts the client, repair and admin roles.
-// Every check also runs on a resumed session. isRevoked may be nil. The caller sets NextProtos.
+// Every check also runs on a resumed session. isRevoked may be nil. The caller sets NextProtos
+// on the result itself, before its first use: a clone's fields would be ignored.
 func (c *Credentials) NewServerTLSConfig(isRevoked func(Identity) bool) *tls.Config {
-	return &tls.Config{
+	base := &tls.Config{
 		MinVersion:       tls.VersionTLS13,
 		CurvePreferences: curvePreferences,
 		// VerifyConnection verifies the chain, so that no connection retains one.
 		ClientAuth: tls.RequireAnyClientCert,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return &c.current.Load().certificate, nil
-		},
-		WrapSession: func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
-			return c.current.Load().ticketKeys.EncryptTicket(state, session)
-		},
-		UnwrapSession: func(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
-			return c.current.Load().ticketKeys.DecryptTicket(ticket, state)
-		},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			peer, err := c.verifyPeer(state, x509.ExtKeyUsageClientAuth, isRevoked)
 			if err == nil && peer.Role == RoleServer {
@@ -41,6 +34,22 @@ func (c *Credentials) NewServerTLSConfig(isRevoked func(Identity) bool) *tls.Con
 			return err
 		},
 	}
+	// A handshake uses one key pair throughout. Otherwise a reload between its certificate
+	// and its ticket would let a session of the previous certificate resume indefinitely.
+	var mutex sync.Mutex
+	var pair *keyPair
+	var config *tls.Config
+	base.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if current := c.current.Load(); current != pair {
+			pair, config = current, base.Clone()
+			config.Certificates = []tls.Certificate{pair.certificate}
+			config.WrapSession, config.UnwrapSession = pair.ticketKeys.EncryptTicket, pair.ticketKeys.DecryptTicket
+		}
+		return config, nil
+	}
+	return base
 }
 
 // NewClientTLSConfig returns a configuration that accepts only the peer with peerID and peerRole,

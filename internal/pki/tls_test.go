@@ -193,6 +193,23 @@ func TestReloadEndsSessionsOfThePreviousCertificate(t *testing.T) {
 	}
 }
 
+func TestReloadDuringHandshakeEndsItsSession(t *testing.T) {
+	f, directory := newFixture(t), t.TempDir()
+	f.writeKeyPair(directory, serverIdentity, time.Now())
+	server, err := loadDirectory(directory)
+	f.check(err)
+	client, previous := f.newCredentials(clientIdentity), server.Identity()
+	f.writeKeyPair(directory, serverIdentity, time.Now())
+	// This runs after the server has sent its certificate and before it sends a ticket.
+	serverConfig := server.NewServerTLSConfig(func(Identity) bool {
+		_, err := server.Reload()
+		return err != nil
+	})
+	clientConfig := client.NewClientTLSConfig(serverIdentity.ID, RoleServer, nil)
+	f.expectHandshake(clientConfig, serverConfig, client.Identity(), previous, false)
+	f.expectHandshake(clientConfig, serverConfig, client.Identity(), server.Identity(), false)
+}
+
 // BenchmarkHandshake measures both sides of a connection, TCP included. Run it with -cpu 1 for CPU time.
 func BenchmarkHandshake(b *testing.B) {
 	for _, name := range []string{"full", "resumed"} {

@@ -96,9 +96,8 @@ func (c *connection) failLocked(err error) error {
 	return err
 }
 
-// newTLSConfig returns a copy of config that negotiates the wire format and does not split records further.
-func newTLSConfig(config *tls.Config) *tls.Config {
-	config = config.Clone()
+// configureTLS makes config negotiate the wire format and not split records further, and returns it.
+func configureTLS(config *tls.Config) *tls.Config {
 	config.NextProtos = []string{wire.Protocol}
 	config.DynamicRecordSizingDisabled = true
 	return config

@@ -140,7 +140,7 @@ func newTestPeer(t testing.TB, address string, dialer dialFunction) *Peer {
 // dialTLS returns a connection on which a test writes its own bytes.
 func dialTLS(t *testing.T, address string) *tls.Conn {
 	t.Helper()
-	conn, err := tls.Dial("tcp", address, newTLSConfig(newClientTLSConfig()))
+	conn, err := tls.Dial("tcp", address, configureTLS(newClientTLSConfig()))
 	if err != nil {
 		t.Fatal(err)
 	}

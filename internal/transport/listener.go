@@ -95,9 +95,9 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 	return config.Listen(ctx, "tcp", address)
 }
 
-// NewListener returns a Listener that owns netListener.
+// NewListener returns a Listener that owns netListener and options.TLSConfig.
 func NewListener(netListener net.Listener, options ListenerOptions) *Listener {
-	options.TLSConfig = newTLSConfig(options.TLSConfig)
+	configureTLS(options.TLSConfig)
 	if options.MaxConnectionCount == 0 {
 		// The reserve is for handshakes and storage files.
 		limit := getDescriptorLimit()

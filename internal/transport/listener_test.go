@@ -171,10 +171,10 @@ func TestHandshakeRequiresClientRoleAndProtocol(t *testing.T) {
 	otherProtocol := newClientTLSConfig()
 	otherProtocol.NextProtos = []string{"maskstore/0"}
 	foreign := must(must(pki.NewAuthority("other")).NewCredentials(pki.Identity{ID: "client-1", Role: pki.RoleClient}))
-	foreignCertificate := newTLSConfig(newClientTLSConfig())
+	foreignCertificate := configureTLS(newClientTLSConfig())
 	foreignCertificate.GetClientCertificate = foreign.NewClientTLSConfig(serverID, pki.RoleServer, nil).GetClientCertificate
 	configs := []*tls.Config{
-		newTLSConfig(serverCredentials.NewClientTLSConfig(serverID, pki.RoleServer, nil)),
+		configureTLS(serverCredentials.NewClientTLSConfig(serverID, pki.RoleServer, nil)),
 		foreignCertificate,
 		otherProtocol,
 		newClientTLSConfig(), // no ALPN

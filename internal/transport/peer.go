@@ -97,7 +97,7 @@ type Peer struct {
 
 // NewPeer returns an unconnected Peer.
 func NewPeer(options PeerOptions) *Peer {
-	options.TLSConfig = newTLSConfig(options.TLSConfig)
+	options.TLSConfig = configureTLS(options.TLSConfig.Clone())
 	return &Peer{options: options}
 }
 
