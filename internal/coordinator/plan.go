@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/quorum"
 	"pickett.example/maskstore/internal/register"
+	"pickett.example/maskstore/internal/transport"
 	"pickett.example/maskstore/internal/wire"
 )
 
@@ -16,6 +17,8 @@ const (
 	handshakeDelay = 100 * time.Millisecond
 	// handshakeRoundTripCount covers TCP, TLS and the request.
 	handshakeRoundTripCount = 3
+	// reattachRoundTripCount covers TCP, without Fast Open, and the request.
+	reattachRoundTripCount = 2
 	// avoidedDelay is added to the delay of a server that has been unhelpful or has lied.
 	avoidedDelay = time.Hour
 	// responsiveAge is how long a reply shows that its server is responsive.
@@ -48,13 +51,9 @@ func (p *planner) makePlan(now time.Duration, record wire.RecordID, thresholds q
 	var responsive, disconnected quorum.Set
 	for member, s := range members {
 		health := s.peer.Health()
-		delay, timeout := health.RoundTrip, health.RoundTrip+2*health.RoundTripDeviation
-		if !health.Connected {
-			delay += handshakeDelay
-			timeout = max(handshakeDelay, handshakeRoundTripCount*timeout)
-			if health.RoundTrip != 0 {
-				disconnected.Add(member)
-			}
+		delay, timeout := estimateDelay(health)
+		if !health.Connected && health.RoundTrip != 0 {
+			disconnected.Add(member)
 		}
 		if health.WaitingSince != 0 {
 			delay = max(delay, now-health.WaitingSince)
@@ -96,9 +95,21 @@ func (p *planner) makePlan(now time.Duration, record wire.RecordID, thresholds q
 	return plan
 }
 
+// estimateDelay returns the expected time until a reply, and the time after which it is late.
+func estimateDelay(health transport.Health) (delay, timeout time.Duration) {
+	delay, timeout = health.RoundTrip, health.RoundTrip+2*health.RoundTripDeviation
+	switch {
+	case health.Connected:
+		return delay, timeout
+	case health.Detached:
+		return reattachRoundTripCount * delay, reattachRoundTripCount * timeout
+	}
+	return handshakeDelay + delay, max(handshakeDelay, handshakeRoundTripCount*timeout)
+}
+
 // countMembersToAsk returns the length of the prefix of order that an idle client asks. It reconnects to a
 // member only while fewer than x+b are ahead of it, because those decide in one round whichever b are faulty.
-// On a server at its connection limit, each further handshake would evict another client.
+// On a server at its connection limit, each further connection would evict another client.
 func countMembersToAsk(thresholds quorum.Thresholds, order []uint8, disconnected quorum.Set) int {
 	count := thresholds.Exclusion + thresholds.Faults
 	for count < len(order) && !disconnected.Contains(int(order[count])) {
