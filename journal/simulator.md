@@ -59,7 +59,7 @@ outlasts the acknowledgement anyway. `map-confirmation-never-expires` was not ru
 
 **The membership faults were too weak.** The first version cut servers off at random during a change. Three membership mutations then passed 30,000 seeds each,
 so the seeds that passed had said little about those rules. A new fault withholds the map from exactly the departing member, the lagging servers, or both.
-Two of the three were then caught within 2,400 seeds. The third needed changes that only add a server and are undone later, and a longer pause between them.
+Two of the three were then caught within 2,400 seeds. The third was caught after two more additions: changes that only add a server and are undone later, and a longer pause between changes.
 The clients had also used up their operations before a change was finished.
 
 **The invariant was too strict.** Seeds 9,540 and 20,621 reported n-q+1 correct servers on the old map that lacked an acknowledged write. In both, the
