@@ -118,7 +118,7 @@ func (r *run) checkFullProgress() {
 			r.reportNoProgress("with all servers")
 			return
 		}
-		if r.change != nil && r.hasLostData() && r.hasTooManyIncompleteMembers() {
+		if r.change != nil && r.hasLostTooMuchData() {
 			r.counts[CountTooManyIncomplete]++
 			return
 		}
@@ -193,35 +193,32 @@ func (s *simulation) hasEnoughSources(servers serverSet) bool {
 	return true
 }
 
-// hasLostData reports whether a disk was lost or restored, or a former liar has not kept a partition.
-func (r *run) hasLostData() bool {
-	for partition := range uint32(r.initialMap.PartitionCount) {
-		for _, member := range r.getGroup(r.adminStore.Map(), partition) {
-			if member.isByzantine && member.getPartitionState(partition) == wire.StateIncomplete {
-				return true
-			}
-		}
-	}
-	return r.lostDisks|r.oldDisks != 0
-}
-
-// hasTooManyIncompleteMembers reports whether too few members have a partition or a record for a catch-up, which
-// needs x+1 sources and, with its target, a write quorum. Within the limit on lost disks only a
-// membership change gets there, because its new member is incomplete too.
-func (s *simulation) hasTooManyIncompleteMembers() bool {
-	ids := []wire.RecordID{}
+// listIncompleteMembers returns, for each partition and each record, the members of its group that lack it.
+func (s *simulation) listIncompleteMembers() (lists [][]*server) {
+	var ids []wire.RecordID
 	for partition := range uint32(s.initialMap.PartitionCount) {
 		ids = append(ids, s.initialMap.GetFirstRecordID(partition))
 	}
 	for _, r := range s.records {
 		ids = append(ids, r.id)
 	}
-	return slices.ContainsFunc(ids, func(id wire.RecordID) bool {
-		complete := slices.DeleteFunc(s.getMembers(s.adminStore.Map(), id), func(member *server) bool {
+	for _, id := range ids {
+		lists = append(lists, slices.DeleteFunc(s.getMembers(s.adminStore.Map(), id), func(member *server) bool {
 			state, _ := member.readState(id, pki.RoleRepair)
-			return state.state == wire.StateIncomplete
-		})
-		return len(complete) < max(s.thresholds.Exclusion+1, s.thresholds.WriteQuorum-1)
+			return state.state != wire.StateIncomplete
+		}))
+	}
+	return lists
+}
+
+// hasLostTooMuchData reports whether a group has too few complete members for a catch-up, which needs x+1 sources
+// and, with its target, a write quorum. Within the limit on lost disks only a membership change gets there, because
+// its new member is incomplete too. That is excused only if a disk was lost or restored, or a former liar kept no data.
+func (r *run) hasLostTooMuchData() bool {
+	t := r.thresholds
+	return slices.ContainsFunc(r.listIncompleteMembers(), func(incomplete []*server) bool {
+		return t.GroupSize-len(incomplete) < max(t.Exclusion+1, t.WriteQuorum-1) &&
+			(r.lostDisks|r.oldDisks != 0 || slices.ContainsFunc(incomplete, func(member *server) bool { return member.isByzantine }))
 	})
 }
 

@@ -33,13 +33,20 @@ type script struct {
 }
 
 func newScript(t *testing.T) *script {
+	s := newScriptWithTopology(t, topology{faults: 2, groupSize: 9, serverCount: 9, partitionCount: 1})
+	s.lagging, s.liars, s.holders = s.servers[:2], s.servers[2:4], s.servers[4:9]
+	s.departing, s.joining = s.servers[8], s.servers[9]
+	return s
+}
+
+// newScriptWithTopology assigns the servers no roles.
+func newScriptWithTopology(t *testing.T, layout topology) *script {
 	s := &script{simulation: newSimulation(1, Options{}), t: t}
 	if *printsTrace {
 		s.trace = t.Output()
 	}
-	s.createCluster(topology{faults: 2, groupSize: 9, serverCount: 9, partitionCount: 1}, 2)
-	s.record, s.lagging, s.liars, s.holders = s.records[0], s.servers[:2], s.servers[2:4], s.servers[4:9]
-	s.departing, s.joining = s.servers[8], s.servers[9]
+	s.createCluster(layout, 2)
+	s.record = s.records[0]
 	t.Cleanup(func() {
 		if s.close(); s.violation != nil {
 			t.Error(s.violation)
