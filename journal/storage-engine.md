@@ -50,8 +50,31 @@ Nine concurrent writers on ext4, 500 syncs each, two runs, noisy. Each cell is t
 | `fallocate` with `O_DIRECT` and `O_DSYNC` | 1,113 / 187; 1,134 / 193 | 1,287 / 198; 1,368 / 216 |
 
 The first guess was `fallocate`. It gains little, probably because the sync still converts unwritten extents. Zeros halve the cost of a sync
-but double the bytes written, so a batch above 64 KiB writes none. `O_DIRECT` would need a value cache of our own.
+but double the bytes written, so a large batch writes none. `O_DIRECT` would need a value cache of our own.
 Recycling old segments would avoid the zeros, but the torn-write rule below needs them.
+
+## Sync rate and zeros on the whole job
+
+At `af50dd0`, nine servers on one disk of an otherwise idle machine; three rounds of 4 s runs. The first two rows ran together, alternating with the last two.
+The host took more CPU time from the first two (70, 44 and 14 s per round against 6, 9 and 4), so their third runs are the fairest.
+
+| Variant | Read p99 at 33,000/s, ms | Write p99, ms | Write p50, ms | Peak, 1,000 operations/s | Server CPU per operation at peak, µs |
+|---|---|---|---|---|---|
+| Sync at once, zeros for batches up to 64 KiB | 17.9; 7.0; 7.6 | 26.7; 13.0; 12.6 | 7.2; 4.3; 4.2 | 121; 160; 164 | 92; 72; 72 |
+| No zeros | 13.0; 7.7; 5.4 | 21.6; 14.0; 9.7 | 7.1; 5.4; 4.5 | 154; 161; 175 | 75; 73; 68 |
+| **1 ms between sync starts** | 5.3; 5.0; 5.0 | 9.6; 8.8; 8.3 | 3.8; 3.8; 3.6 | not run | not run |
+| 2 ms between sync starts | 4.9; 5.2; 4.6 | 9.1; 9.1; 8.6 | 4.2; 4.5; 4.3 | 174; 172; 176 | 67; 66; 65 |
+
+The guess was that an interval trades write latency for CPU. It did neither: latency fell, and server CPU at 33,000/s stayed at 326 to 351 µs
+per operation in every variant. So syncs are not that cost. In a noisy profile at that rate, socket calls and scheduling took about half, and the log a tenth.
+
+Zeros show no gain on a saturated disk, although they halve a sync's time in isolation, and a server at the contract load is nearly idle.
+They now apply only to batches up to 16 KiB. That threshold together with the interval was not timed separately.
+
+## A value cache
+
+`pread` and its checksum are 6 to 7% of a server's CPU at peak. A direct-mapped cache of 8,192 values gained nothing in three alternated noisy runs:
+66.7, 64.4 and 70.9 µs of server CPU per operation against 64.8, 62.5 and 71.5, with 11 to 17 MiB more memory. It was dropped.
 
 ## The index
 

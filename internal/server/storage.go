@@ -12,6 +12,9 @@ import (
 
 const (
 	maintenanceInterval = 100 * time.Millisecond
+	// minSyncInterval separates the starts of group commits, so it never delays a Store on an
+	// idle server. On a busy one, fewer syncs lower the tail latency; see journal/storage-engine.md.
+	minSyncInterval = time.Millisecond
 	// The delay before the storage is reopened doubles while it fails again within stableStorageTime.
 	minReopenDelay    = 100 * time.Millisecond
 	maxReopenDelay    = 5 * time.Second
@@ -95,6 +98,7 @@ func (s *server) runGroupCommit(ctx context.Context, current *replica.Replica) e
 		if err != nil {
 			return err
 		}
+		time.Sleep(minSyncInterval - (clock.Now() - startedAt))
 	}
 }
 

@@ -14,7 +14,7 @@ const (
 	// blocks takes half the time of one that allocates them; fallocate does not achieve that.
 	preallocationBytes = 256 << 10
 	// A batch above maxPreallocatingBatchBytes would use up the zeros too soon to pay for them.
-	maxPreallocatingBatchBytes = preallocationBytes / 4
+	maxPreallocatingBatchBytes = preallocationBytes / 16
 	// maxSpareBufferBytes limits the batch buffer that is kept for reuse.
 	maxSpareBufferBytes = 6 << 20
 	// maxSegmentLength keeps offsets within 32 bits. A segment reaches it only if Maintain is not called.
