@@ -21,6 +21,9 @@ import (
 // DefaultTimeout applies to a call whose context has no deadline.
 const DefaultTimeout = 10 * time.Second
 
+// maxRedialCount bounds a client's concurrent dials to servers that have timed out.
+const maxRedialCount = 16
+
 // closeTimeout bounds how long Close waits for queued requests to be written.
 const closeTimeout = time.Second
 
@@ -47,6 +50,7 @@ type Coordinator struct {
 	view    atomic.Pointer[view]
 	// confirmedUntil is the clock.Now value at which the map's confirmation expires.
 	confirmedUntil atomic.Int64
+	redialSlots    chan struct{} // see transport.PeerOptions
 	confirmation   chan struct{} // semaphore: one confirmation runs at a time
 	operationCount atomic.Int64  // operations in progress
 	slots          chan struct{} // semaphore; see slotCount
@@ -76,6 +80,9 @@ func Open(ctx context.Context, options Options) (*Coordinator, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	c := &Coordinator{options: options, confirmation: make(chan struct{}, 1), servers: map[cluster.Server]*server{}}
+	if options.Credentials.Identity().Role == pki.RoleClient { // agents are few, and must see a server return at once
+		c.redialSlots = make(chan struct{}, maxRedialCount)
+	}
 	c.slots = make(chan struct{}, slotCount)
 	c.batcher.reads = map[wire.RecordID]*execution{}
 	c.background, c.stopBackground = context.WithCancel(context.Background())
@@ -140,10 +147,11 @@ func (c *Coordinator) getServer(description cluster.Server) *server {
 	s := c.servers[description]
 	if s == nil {
 		s = &server{Server: description, peer: transport.NewPeer(transport.PeerOptions{
-			Address:    description.Address,
-			TLSConfig:  c.options.Credentials.NewClientTLSConfig(description.ID, pki.RoleServer, c.options.Store.IsRevoked),
-			Dialer:     c.options.Dialer,
-			OnBatchEnd: c.batcher.flushUnlessBatchPending,
+			Address:     description.Address,
+			TLSConfig:   c.options.Credentials.NewClientTLSConfig(description.ID, pki.RoleServer, c.options.Store.IsRevoked),
+			Dialer:      c.options.Dialer,
+			OnBatchEnd:  c.batcher.flushUnlessBatchPending,
+			RedialSlots: c.redialSlots,
 		})}
 		c.servers[description] = s
 		if c.background.Err() != nil {

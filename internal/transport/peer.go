@@ -53,6 +53,9 @@ type PeerOptions struct {
 	// OnBatchEnd, if set, is called after the ReplyHandler calls of one read or of one connection
 	// failure, so that the requests which they queued can be flushed together.
 	OnBatchEnd func()
+	// RedialSlots, if set, is a semaphore that the Peers of one client share. After a timeout, an attempt to connect
+	// holds a slot or fails at once. Without it, the redials can keep a congested link congested.
+	RedialSlots chan struct{}
 }
 
 // Health is a snapshot of a Peer. Its times are clock.Now values.
@@ -79,6 +82,7 @@ type Peer struct {
 	session            atomic.Pointer[session]         // connecting or connected
 	detached           atomic.Pointer[detachedSession] // only while session is nil
 	isConnected        atomic.Bool
+	hasTimedOut        atomic.Bool // the last session ended with a timeout
 	roundTrip          atomic.Int64
 	roundTripDeviation atomic.Int64
 	lastReplyAt        atomic.Int64
@@ -232,6 +236,8 @@ func (p *Peer) clearSessionLocked() {
 // planReconnectLocked decides when to dial again after the current session, connected at connectedAt or never, ended with err.
 func (p *Peer) planReconnectLocked(connectedAt time.Duration, err error) {
 	now := clock.Now()
+	netErr, isNetError := errors.AsType[net.Error](err)
+	p.hasTimedOut.Store(errors.Is(err, ErrTimeout) || (isNetError && netErr.Timeout()))
 	if errors.Is(err, errDetached) {
 		// Reconnecting without demand would only evict another client.
 		p.failureCount, p.backoffErr, p.retryAt = 0, nil, connectedAt+minRedialInterval

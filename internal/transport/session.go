@@ -28,6 +28,7 @@ const (
 
 var (
 	errTooManyBytes    = fmt.Errorf("%w: %w: %d bytes are unsent", ErrNotSent, ErrQueueFull, maxUnsentRequestBytes)
+	errNoRedialSlot    = fmt.Errorf("%w on the last attempt, and too many other servers are being redialed", ErrTimeout)
 	errTooManyRequests = fmt.Errorf("%w: %w: %d requests are unanswered", ErrNotSent, ErrQueueFull, maxOutstandingCount)
 )
 
@@ -90,6 +91,14 @@ func (s *session) dial(ctx context.Context, control func(string, string, syscall
 // handshake dials and starts a TLS session. After an error, the connection has failed.
 func (s *session) handshake(ctx context.Context) error {
 	p, dialedAt := s.peer, clock.Now()
+	if slots := p.options.RedialSlots; slots != nil && p.hasTimedOut.Load() {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		default:
+			return s.fail(errNoRedialSlot)
+		}
+	}
 	if err := s.dial(ctx, nil); err != nil {
 		return s.fail(err)
 	}
