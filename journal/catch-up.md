@@ -48,6 +48,19 @@ A page ends at the furthest record that x sources have reached, but a liar can b
   goes on at once only if b+1 listings end within the page.
 - It sends 8 MiB frames. The agent retains at most two large pages of one server.
 
+## Time to activate
+
+One server with 300,000 records, at 33,000 operations/s, took 4.3, 4.9 and 5.5 s against a target of 5 s. The logs split that into about 1.1 s to open the storage,
+0.4 s to reconnect, the wait of 2.2 s, and the rest for the records written meanwhile. That rest was bound by latency, not CPU: a listing, a read and an fsync in sequence, for 128 partitions at a time.
+
+| Change, cumulative | Time after the wait, three alternated runs |
+|---|---|
+| Before | 1.0, 1.0, 1.0 s |
+| 512 partitions at a time, with pages of 256 records instead of 1,024 for the same memory | 0.8, 0.8, 0.8 s |
+| Copy during the wait | 0.4, 0.6, 0.8 s |
+
+These runs had 3,000 writes/s and 13,500 reads/s, on a machine with other load. The times come from the agent's log, in steps of its 0.2 s poll.
+
 ## Polling
 
 The first agent polled each server on its own jittered timer, 1,000 polls a second in all. At 240 servers it used 18.1 s of CPU in 30 idle seconds, and the profile showed thread wake-ups

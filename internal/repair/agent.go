@@ -51,6 +51,8 @@ type watch struct {
 	isRunning bool
 	status    *wire.ServerStatus // nil if the last poll failed
 	catchUp   *catchUp
+	// nextEarlyCopyAt limits the work that a server can cause by changing its boot ID.
+	nextEarlyCopyAt time.Duration
 
 	isRepairing bool
 	evidence    evidence
@@ -147,6 +149,10 @@ func (a *Agent) updateCatchUp(watch *watch, server cluster.Server, reply *wire.R
 		watch.cancelCatchUp()
 		watch.catchUp = &catchUp{agent: a, clusterMap: clusterMap, target: clusterMap.Servers[index], bootID: reply.Control.BootID}
 		a.env.Go(watch.catchUp.run)
+		if now := a.env.Now(); now >= watch.nextEarlyCopyAt {
+			watch.nextEarlyCopyAt = now + maxRetryDelay
+			a.env.Go(watch.catchUp.copyDuringWait)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/quorum"
+	"pickett.example/maskstore/internal/wire"
 )
 
 const (
@@ -55,6 +56,41 @@ func (c *catchUp) run() {
 		}
 		readyAt = env.Now() + getRetryDelay(attempt, env.Now()-startedAt)
 	}
+}
+
+// copyDuringWait copies what the target missed while it was down, until the wait ends.
+// That proves nothing, but leaves the first pass only the writes of the wait itself.
+func (c *catchUp) copyDuringWait() {
+	env := c.agent.env
+	deadline := env.Now() + catchUpDelay
+	partitions := c.clusterMap.GetPartitionsOf(c.target.ID)
+	var behind []uint32
+	for index, row := range c.agent.summarizeShared(c.clusterMap, partitions) {
+		if own := row[c.findTargetMember(partitions[index])]; own != nil && own.State != wire.StateActive {
+			if equal, replied := row.compareWith(own); equal.differingCount > c.clusterMap.Faults && replied.activeCount >= c.clusterMap.Thresholds().Exclusion {
+				behind = append(behind, partitions[index])
+			}
+		}
+	}
+	copier := c.agent.newCopier(c.clusterMap, c.target)
+	defer copier.close()
+	checkDeadline := func(wire.RecordID, wire.Version) error {
+		if c.isCanceled || env.Now() >= deadline {
+			return errCanceled
+		}
+		return nil
+	}
+	_ = runEach(copier.scanSlots, rotateRandomly(env, behind), func(partition uint32) error { // The passes copy the rest.
+		if err := checkDeadline(wire.RecordID{}, wire.Version{}); err != nil {
+			return err
+		}
+		return copier.copyMissedRecords(partition, nil, checkDeadline)
+	})
+}
+
+// findTargetMember returns the target's index in the group of one of its partitions.
+func (c *catchUp) findTargetMember(partition uint32) int {
+	return slices.IndexFunc(c.clusterMap.GetGroup(partition), func(server uint16) bool { return c.clusterMap.Servers[server].ID == c.target.ID })
 }
 
 // getRetryDelay grows with the duration of a pass, which bounds the cost of a target that only pretends to recover.

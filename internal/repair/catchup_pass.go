@@ -45,8 +45,7 @@ func newCatchUpPass(catchUp *catchUp, attempt int) *catchUpPass {
 
 // compareSummaries activates partition if its summary equals that of enough sources, and otherwise schedules a scan.
 func (p *catchUpPass) compareSummaries(partition uint32, row summaryRow, isFallbackDue bool) {
-	isTarget := func(server uint16) bool { return p.clusterMap.Servers[server].ID == p.target.ID }
-	own := row[slices.IndexFunc(p.clusterMap.GetGroup(partition), isTarget)]
+	own := row[p.catchUp.findTargetMember(partition)]
 	if own == nil {
 		p.recordFailure(errTargetFailed)
 		return

@@ -11,7 +11,7 @@ import (
 
 // Limits for all the copiers of a Session together.
 const (
-	maxScanCount  = 128
+	maxScanCount  = 512
 	maxCopyCount  = 256
 	maxValueBytes = 64 << 20 // estimated from the largest recent value
 )

@@ -13,7 +13,7 @@ const (
 	callTimeout     = 3 * time.Second
 	valueTimeout    = 10 * time.Second // of a request that may carry wire.MaxStoredBytes
 	silenceTimeout  = time.Second      // a server that leaves requests unanswered this long is silent
-	defaultPageSize = 1024
+	defaultPageSize = 256
 
 	// A silent server gets few requests, so its timeouts neither delay nor enlarge the agent.
 	maxOutstandingCount       = 2048
