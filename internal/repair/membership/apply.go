@@ -119,7 +119,14 @@ func (c *change) startStep(draft *cluster.Map) error {
 // starts incomplete too, and should b others fall silent, fewer than x sources would remain to activate any of them.
 func (c *change) checkSourceCount(draft *cluster.Map) error {
 	spareCount, partitions := countSpareSources(c.current.Thresholds()), listPartitions(findJoins(draft))
+	// A new member that finishStep did not wait for counts until it reports that it has every record.
+	unfinished := c.session.FindUnfinishedJoins(c.current, findJoins(c.current))
 	for index, incomplete := range c.session.FindIncompleteMembers(c.current, partitions) {
+		for _, join := range unfinished {
+			if _, isUnfinished := slices.BinarySearch(join.Partitions, partitions[index]); isUnfinished && !slices.Contains(incomplete, join.Server) {
+				incomplete = append(incomplete, join.Server)
+			}
+		}
 		_, leaving := draft.GetChange(partitions[index])
 		incomplete = slices.DeleteFunc(incomplete, func(server cluster.Server) bool { return slices.Contains(leaving, server.ID) })
 		if len(incomplete) > spareCount {
