@@ -27,6 +27,11 @@ A server that discards writes was then listed as lagging after three sweeps, and
 
 A server can tell an agent from a client by its certificate, and lie to clients only. Clients run the same checks and log the result.
 
+## Partial writes
+
+Anti-entropy first copied only the result of a read. A crashed writer's version on four of nine servers is vouched, but the other five exclude it, so a read may return either,
+and the summaries could differ for good. A process test found this once reads became faster. Anti-entropy now waits for all listings and also copies vouched versions, as pending.
+
 ## Cost
 
 A server that discards writes differs in every partition, so anti-entropy would copy records to it at its full rate forever.

@@ -68,6 +68,7 @@ func (a *Agent) sweepPartitions(clusterMap *cluster.Map) {
 func (a *Agent) repairServer(clusterMap *cluster.Map, server cluster.Server, partitions []uint32) error {
 	copier := a.newCopier(clusterMap, server)
 	defer copier.close()
+	copier.spreadsPartialWrites = true
 	copyCount, idleScanCount := 0, 0
 	afterCopy := func(record wire.RecordID, version wire.Version) error {
 		idleScanCount = 0

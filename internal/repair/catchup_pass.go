@@ -154,18 +154,9 @@ func (p *catchUpPass) catchUpRecord(scan *scan, page *comparison, found differen
 		return fmt.Errorf("%w: %w", errUndecided, err)
 	}
 	p.needsRecoveringSources = p.needsRecoveringSources || triesActiveSources
-	// The read may have missed replies that the listings had. A version that they vouch for
-	// is never excluded: the target gets it as a pending version, without a Commit.
-	for _, version := range found.vouched {
-		if result.Version.Less(version) {
-			value, ok := p.fetchValue(p.clusterMap, found.record, version)
-			if !ok {
-				return errUndecided
-			}
-			if err := p.storeVersion(found.record, version, value); err != nil {
-				return err
-			}
-		}
+	// The read may have missed replies that the listings had. Recovering sources never exclude a vouched version.
+	if err := p.storeVouchedVersions(found, result.Version); err != nil {
+		return err
 	}
 	return p.storeResult(found.record, result)
 }

@@ -15,17 +15,17 @@ type comparison struct {
 	targetState       wire.State    // of the partition
 	activeSourceCount int
 	differences       []difference    // records for which too few sources agree with the target
+	missed            []difference    // records of which more than b sources have a version that the target lacks
 	decided           []wire.RecordID // undecided records of an active target for which enough do
 	openCount         int             // differences that at most b sources cause
 	hasVouchedRecord  bool            // b+1 members list some record
 	isFull            bool            // no further listing would extend the page, or a correct source's page ends within it
 }
 
-// difference is a record on which the target may miss a completed write.
+// difference is a record on which the target lacks a version.
 type difference struct {
 	record      wire.RecordID
 	targetState wire.State
-	isMissed    bool           // more than b sources have a version that the target lacks
 	vouched     []wire.Version // versions that b+1 members list and the target lacks
 }
 
@@ -132,27 +132,22 @@ func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 	}
 	c.hasVouchedRecord = c.hasVouchedRecord || listerCount >= rule.Vouch
 	targetState := max(c.targetState, targetEntry.State)
-	if rule.isEnough(sources) {
-		if c.targetState == wire.StateActive && targetState != wire.StateActive {
-			c.decided = append(c.decided, record)
+	found := difference{record: record, targetState: targetState}
+	isCurrent, isMissed := rule.isEnough(sources), sources.differingCount > rule.Faults
+	if !isCurrent || isMissed {
+		found.vouched = slices.DeleteFunc(findVouchedVersions(entries[:rule.GroupSize], rule.Vouch), func(version wire.Version) bool {
+			return holdsVersion(targetEntry.Committed, targetEntry.Pending, version)
+		})
+	}
+	if isMissed {
+		c.missed = append(c.missed, found)
+	}
+	switch {
+	case !isCurrent:
+		if c.differences = append(c.differences, found); !isMissed {
+			c.openCount++
 		}
-		return
+	case c.targetState == wire.StateActive && targetState != wire.StateActive:
+		c.decided = append(c.decided, record)
 	}
-	found := difference{record: record, targetState: targetState, isMissed: sources.differingCount > rule.Faults}
-	if !found.isMissed {
-		c.openCount++
-	}
-	found.vouched = slices.DeleteFunc(findVouchedVersions(entries[:rule.GroupSize], rule.Vouch), func(version wire.Version) bool {
-		return holdsVersion(targetEntry.Committed, targetEntry.Pending, version)
-	})
-	c.differences = append(c.differences, found)
-}
-
-func (c *comparison) getMissedRecords() (records []wire.RecordID) {
-	for _, difference := range c.differences {
-		if difference.isMissed {
-			records = append(records, difference.record)
-		}
-	}
-	return records
 }

@@ -13,7 +13,7 @@ import (
 const (
 	maxScanCount  = 512
 	maxCopyCount  = 256
-	maxValueBytes = 64 << 20 // estimated from the largest recent value
+	maxValueBytes = 24 << 20 // estimated from the largest recent value; below a connection's queue limit
 )
 
 // copier copies records to one target under one map.
@@ -23,6 +23,9 @@ type copier struct {
 	target     cluster.Server
 	scanSlots  *semaphore
 	copySlots  *semaphore
+	// spreadsPartialWrites also copies a crashed writer's vouched version, which
+	// a read may exclude. Otherwise the members' summaries would differ for good.
+	spreadsPartialWrites bool
 }
 
 // newCopier returns a copier that holds a share of the Session's limits until close.
@@ -60,6 +63,24 @@ func (c *copier) storeResult(record wire.RecordID, result register.ReadResult) e
 	return nil
 }
 
+// storeVouchedVersions stores the vouched versions above floor on the target. They stay
+// pending, because no quorum is known to hold them. It returns errUndecided if it cannot get a value.
+func (c *copier) storeVouchedVersions(found difference, floor wire.Version) error {
+	for _, version := range found.vouched {
+		if !floor.Less(version) {
+			continue
+		}
+		value, ok := c.fetchValue(c.clusterMap, found.record, version)
+		if !ok {
+			return errUndecided
+		}
+		if err := c.storeVersion(found.record, version, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *copier) storeVersion(record wire.RecordID, version wire.Version, value []byte) error {
 	if _, err := c.call(c.target, newStoreRequest(c.clusterMap, record, version, value)); err != nil {
 		return fmt.Errorf("%w: %w", errTargetFailed, err)
@@ -94,21 +115,25 @@ func (s *Session) fetchValue(clusterMap *cluster.Map, record wire.RecordID, vers
 // It proves nothing about the target, and so needs no wait. Each copy first waits for pace, and then calls
 // afterCopy, whose error ends the partition.
 func (c *copier) copyMissedRecords(partition uint32, pace *pacer, afterCopy func(wire.RecordID, wire.Version) error) error {
-	for scan := c.newScan(c.clusterMap, partition, &c.target); !scan.isFinished; {
+	scan := c.newScan(c.clusterMap, partition, &c.target)
+	for scan.awaitsAll = c.spreadsPartialWrites; !scan.isFinished; {
 		page, err := scan.readPage()
 		if err != nil {
 			return err
 		}
-		err = runEach(c.copySlots, page.getMissedRecords(), func(record wire.RecordID) error {
+		err = runEach(c.copySlots, page.missed, func(found difference) error {
 			pace.wait(c.env)
-			result, err := c.readRecord(record, nil, valueTimeout)
+			result, err := c.readRecord(found.record, nil, valueTimeout)
+			if err == nil {
+				err = c.storeResult(found.record, result)
+			}
+			if err == nil && c.spreadsPartialWrites {
+				err = c.storeVouchedVersions(found, result.Version)
+			}
 			if err != nil {
 				return err
 			}
-			if err := c.storeResult(record, result); err != nil {
-				return err
-			}
-			return afterCopy(record, result.Version)
+			return afterCopy(found.record, result.Version)
 		})
 		if err != nil {
 			return err

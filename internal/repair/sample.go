@@ -43,16 +43,12 @@ func (a *Agent) sampleServers(clusterMap *cluster.Map, populated []uint32) {
 // chooseRecord returns a random one of the first records of partition that more than b members list.
 func (a *Agent) chooseRecord(clusterMap *cluster.Map, partition uint32) (wire.RecordID, bool) {
 	scan := a.newScan(clusterMap, partition, nil)
-	scan.pageSize = min(scan.pageSize, samplePageSize)
+	scan.pageSize, scan.awaitsAll = min(scan.pageSize, samplePageSize), true
 	page, err := scan.readPage()
-	if err != nil {
+	if err != nil || len(page.missed) == 0 {
 		return wire.RecordID{}, false
 	}
-	records := page.getMissedRecords()
-	if len(records) == 0 {
-		return wire.RecordID{}, false
-	}
-	return records[a.env.Random()%uint64(len(records))], true
+	return page.missed[a.env.Random()%uint64(len(page.missed))].record, true
 }
 
 // sampleRecord compares each active member's Read reply with a voted read that starts afterwards.

@@ -38,6 +38,8 @@ type scan struct {
 	rule       sourceRule
 	servers    []cluster.Server // the group, followed by the target if it is not a member
 	target     int              // an index into servers, or noTarget to compare with an empty partition
+	// awaitsAll also waits for the listings that only show incomplete writes.
+	awaitsAll bool
 
 	cursor             wire.RecordID
 	isFinished         bool
@@ -118,7 +120,7 @@ func (s *scan) collectListings() []*wire.Reply {
 		// Only active sources end the wait early. With recovering ones, every reply that can be had counts.
 		isComplete: func() bool {
 			page := compare(sourceRule{Thresholds: s.rule.Thresholds})
-			return hasTargetFailed || page != nil && page.isFull && page.openCount == 0
+			return hasTargetFailed || !s.awaitsAll && page != nil && page.isFull && page.openCount == 0
 		},
 		isSufficient: func() bool {
 			page := compare(s.rule)

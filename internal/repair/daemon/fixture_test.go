@@ -20,6 +20,7 @@ import (
 )
 
 const (
+	keyPrefix         = "load/"
 	keyCount          = 1000
 	minOperationCount = keyCount + 500 // the final reads, and the load of one catch-up delay
 	operationTimeout  = time.Minute
@@ -175,7 +176,7 @@ func (c loadClient) Put(ctx context.Context, key string, value []byte) (load.Tra
 func (f fixture) runUnderLoad(action func()) {
 	plan := load.Plan{
 		Seed: 1, Duration: load.Duration{Duration: time.Hour}, Timeout: load.Duration{Duration: operationTimeout},
-		KeyCount: keyCount, PreloadOutstanding: 64, ReadBackAll: true,
+		KeyCount: keyCount, KeyPrefix: keyPrefix, PreloadOutstanding: 64, ReadBackAll: true,
 		Workloads: []load.Workload{{ClientCount: 4, Rate: 300, ReadWeight: 2, WriteWeight: 1}, {ClientCount: 1, Rate: 4, ReadWeight: 1, WriteWeight: 1}},
 	}
 	f.requireSuccess(plan.Normalize())

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -55,6 +56,70 @@ func (f fixture) requireRecordCount(connection *daemon.Connection, process *devc
 	}
 }
 
+// listUndecidedRecords waits until every partition of servers is active.
+func (f fixture) listUndecidedRecords(connection *daemon.Connection, servers []*devcluster.Process) (undecided []wire.RecordID) {
+	f.Helper()
+	for _, process := range servers {
+		f.waitUntil(func() error {
+			reply, err := callServer(connection, process, wire.Request{Kind: wire.KindStatus})
+			if err != nil {
+				return err
+			}
+			status := reply.Control.Server
+			if status.RecoveringCount+status.IncompleteCount > 0 {
+				return fmt.Errorf("%s has inactive partitions: %+v", process.ID, status)
+			}
+			undecided = append(undecided, status.Undecided...)
+			return nil
+		})
+	}
+	return undecided
+}
+
+// requireDecidedRecordsReadable starts servers and reads every key of the load that none of them lists as undecided.
+// An undecided record needs a version that exactly b of them hold.
+func (f fixture) requireDecidedRecordsReadable(servers []*devcluster.Process) {
+	f.Helper()
+	for _, process := range servers {
+		f.requireSuccess(process.Start())
+	}
+	connection, admin := f.connectAdmin()
+	undecided, client := f.listUndecidedRecords(connection, servers), f.openClient(f.ClientConfigPath())
+	keyring, err := admin.LoadKeyring(f.Map())
+	f.requireSuccess(err)
+	for index := range keyCount {
+		key := fmt.Sprint(keyPrefix, index)
+		if record := keyring.GetRecordID(key); slices.Contains(undecided, record) {
+			f.requirePartialWrite(connection, servers, record)
+			continue
+		}
+		_, _, err := loadClient{client: client}.Get(f.Context(), key)
+		f.requireSuccess(err)
+	}
+}
+
+// requirePartialWrite waits until exactly b of servers hold some version of record, or none abstains on it.
+func (f fixture) requirePartialWrite(connection *daemon.Connection, servers []*devcluster.Process, record wire.RecordID) {
+	f.Helper()
+	f.waitUntil(func() error {
+		holderCounts, hasAbstainer := map[wire.Version]int{}, false
+		for _, process := range servers {
+			reply, err := callServer(connection, process, wire.Request{Kind: wire.KindRead, Record: record})
+			if err != nil {
+				return err
+			}
+			hasAbstainer = hasAbstainer || reply.State != wire.StateActive
+			for _, version := range reply.Versions {
+				holderCounts[version]++
+			}
+		}
+		if hasAbstainer && !slices.Contains(slices.Collect(maps.Values(holderCounts)), f.Map().Faults) {
+			return fmt.Errorf("record %v is undecided with the pending versions %v", record, holderCounts)
+		}
+		return nil
+	})
+}
+
 func TestServersRecoverUnderLoad(t *testing.T) {
 	f := startFixture(t, 64, 2)
 	connection, _ := f.connectAdmin()
@@ -71,8 +136,16 @@ func TestServersRecoverUnderLoad(t *testing.T) {
 		f.startServers(wiped, restored)
 		f.requireRecordCount(connection, wiped, keyCount)
 
+		// The kill interrupts writes. While b servers stay down, those records alone may be undecided.
 		f.killServers(f.Servers...)
-		f.startServers(f.Servers[:7]...)
+		f.requireDecidedRecordsReadable(f.Servers[:7])
+		f.startServers(f.Servers[7:]...)
+		f.waitUntil(func() error {
+			if undecided := f.listUndecidedRecords(connection, f.Servers); len(undecided) > 0 {
+				return fmt.Errorf("records %v are undecided although all servers run", undecided)
+			}
+			return nil
+		})
 	})
 	if report := f.fetchReport(); len(report.Suspects)+len(report.Lagging) > 0 {
 		t.Errorf("report is %+v, expected no accusation of a correct server", report)
