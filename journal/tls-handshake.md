@@ -34,5 +34,8 @@ can pin a server's ID instead of its address. A connection then retains one cert
 A resumed session presents the certificate of its first handshake. Without further care, a client would keep seeing a server's replaced
 certificate until its ticket expired, and would fail once that certificate was revoked. So ticket keys and cached sessions belong to one key pair and end with it.
 
+The first version looked up the key pair separately for the certificate and for the ticket. A reload between the two wrapped a session of the old certificate
+under the new keys, and a test that handshakes continuously during a reload failed once. A handshake now takes its key pair at the ClientHello.
+
 Rejected: ticket keys derived from the server's private key, so that sessions survive a restart. It saves about 0.4 ms for each reconnection, over both sides,
 but a stolen server key could then forge a ticket that names the administrator.
