@@ -1,0 +1,53 @@
+# Bottlenecks at scale
+
+What the runs on separate machines revealed, in the order found. [Scale](../docs/scale.md) describes the hardware and has the final figures.
+Each configuration ran once, because a run takes minutes on 700 cores. The effects below are large enough for that, unless stated.
+
+The rehearsals used 36 servers on nine 4-core machines and six 8-core load machines, with the full run's records, requests and connections per server.
+Each client then has only 36 servers to connect to, so clients that start together press 6.7 times harder on each server than in the full run.
+
+## 1. Clients connected at a fixed rate
+
+A client opened one background connection every 50 ms, whatever happened to the earlier ones. 18,000 clients therefore offered 360,000 handshakes a second
+to machines that can complete about 13,000. Each server completed 354 a second and failed 514, the failed ones were redialed, and after 45 s a third of the
+connections were still missing (ff10ef6).
+
+| Option | Verdict |
+|---|---|
+| A longer fixed interval | Any constant is too slow for one workstation or too fast for 40,000. |
+| Connect only on demand | Every first use of a server waits for a handshake, and the storm moves to the start of the working day. |
+| One attempt in progress per client | Chosen. The offered rate follows the servers' speed. |
+
+With 240 servers, 18,000 clients then made their 4.3 million connections in about 35 s, and the server that was sampled counted no failed handshake.
+
+## 2. A backlog older than the clients' timeout
+
+The wrong guess was that the first change would be enough. With 40,000 clients on 36 servers (38107ac), one server completed 7,004 handshakes in 20 s and then **two in the next 30 s**,
+at full CPU, while failing 600 a second. Its accept backlog held 4,096 connections, more than 5 s of work, so every client had timed out before its turn.
+The server computed a key exchange and a signature for each all the same, and the clients' retries kept the backlog full. The state outlasted its cause: 124,943 of about 150,000 operations failed.
+
+| Option | Verdict |
+|---|---|
+| Refuse as soon as the 512 handshake slots are taken | Refuses harmless bursts too, and the quick retries cost the clients a key each. Not run. |
+| Skip only connections that the client has closed | The queue settles at the timeout, so the handshakes that do start are the ones about to expire. Not run. |
+| Refuse a connection whose input is more than 2 s old | Chosen. `TCP_INFO` gives the age for one system call. |
+
+In the same storm (59e6d39, which also lets one background attempt delay the next for 10 s instead of 3 s), the same server completed 230 to 390 handshakes a second for the 70 s observed,
+and refused up to 1,500 a second.
+
+## 3. Redials kept a congested link congested
+
+The first 10-minute run (f293024) failed, and was stopped after four minutes without a check of its history. It had 32 load machines with 562 workstations each.
+A machine's traffic passes through one tunnel thread, which was 80% busy. On one machine the host took away 2.9 of 8 cores for a few seconds, and requests timed out.
+From then on that machine dialed 17,500 times and retransmitted 70,000 segments a second, and its clients never recovered, although the host's CPU was back.
+A handshake needs about three times the packets of a request, and every client was redialing nearly all of its 240 servers. A hospital's uplink can do the same.
+
+| Option | Verdict |
+|---|---|
+| A longer backoff | Slows the recovery from every ordinary restart, and 240 peers multiply any rate. |
+| Limit all of a client's dials | Unreachable servers would hold the slots that healthy ones need. |
+| Queue the redials after a timeout | A queued request expires after 5 s and loses its turn, so a server that has returned can starve behind dead ones. |
+| At most 16 redials after a timeout; others fail at once | Chosen. It bounds that machine to about 1,800 unanswered dials a second (computed). |
+
+The test bed was changed as well, to 88 smaller load machines, because a link that is 80% busy measures the tunnel and not the store.
+The later runs therefore do not show what the limit gains by itself.
