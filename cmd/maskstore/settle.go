@@ -18,8 +18,8 @@ func newSettleCommand() *cobra.Command {
 		Long: `Decide records that catch-up left undecided. "maskstore status" lists their IDs.
 
 A record is undecided when a crashed writer left a version on a few servers while others
-are silent. The repair agents cannot tell that version from a forgery, because they hold
-no secret. This command decrypts it and, if a client wrote it, completes the write.
+are silent or have lost their data. The repair agents cannot tell that version from a forgery,
+because they hold no secret. This command decrypts it and, if a client wrote it, completes the write.
 A record that is not undecided keeps its value.`,
 		Example: "  maskstore settle --config admin.toml 6f1c0d5e8a7b49c2b3d4e5f60718293a",
 		Args:    cobra.MinimumNArgs(1),

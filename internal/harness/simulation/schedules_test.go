@@ -213,6 +213,22 @@ func TestUndecidedRecordDoesNotBlockItsPartition(t *testing.T) {
 	}
 }
 
+func TestLostDisksLeaveARecordUndecidedUntilItIsSettled(t *testing.T) {
+	s := newScript(t)
+	s.write()
+	partial := s.writePartially(s.holders[:2]...)
+	for _, wiped := range s.holders[2:4] {
+		diskLosses["empty"](wiped)
+	}
+	s.restartAllServers()
+	s.startDefaultAgent()
+	s.waitUntil("the record is undecided", func() bool { return s.lagging[0].isUndecided(s.record) })
+	s.requireNever("the agent decides the record", func() bool { return !s.lagging[0].isUndecided(s.record) })
+	s.startSettle(s.record)
+	s.waitUntil("every server answers for the record", s.isServing(slices.Concat(s.lagging, s.holders, s.liars)...))
+	s.requireRead(partial)
+}
+
 func TestActivateIsIgnoredAfterCorruptionIsFound(t *testing.T) {
 	s := newScript(t)
 	s.writeToAll()
