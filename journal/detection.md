@@ -31,6 +31,7 @@ A server can tell an agent from a client by its certificate, and lie to clients 
 
 Anti-entropy first copied only the result of a read. A crashed writer's version on four of nine servers is vouched, but the other five exclude it, so a read may return either,
 and the summaries could differ for good. A process test found this once reads became faster. Anti-entropy now waits for all listings and also copies vouched versions, as pending.
+That alone still failed in half the runs: a busy client's read omits its Commit, so the version stayed pending on most members. The copy now uses a catch-up read, which always commits.
 
 ## Cost
 

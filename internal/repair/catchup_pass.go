@@ -145,11 +145,11 @@ func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, activation *wire
 func (p *catchUpPass) catchUpRecord(scan *scan, page *comparison, found difference) error {
 	triesActiveSources := page.activeSourceCount >= scan.rule.Exclusion && !p.needsRecoveringSources
 	if triesActiveSources {
-		if result, err := p.readRecord(found.record, &register.CatchUp{Target: scan.target}, activeSourceTimeout); err == nil {
+		if result, err := p.readRecord(found.record, register.CatchUp{Target: scan.target}, activeSourceTimeout); err == nil {
 			return p.storeResult(found.record, result)
 		}
 	}
-	result, err := p.readRecord(found.record, &register.CatchUp{Target: scan.target, RecoveringSources: true}, p.readTimeout)
+	result, err := p.readRecord(found.record, register.CatchUp{Target: scan.target, RecoveringSources: true}, p.readTimeout)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUndecided, err)
 	}

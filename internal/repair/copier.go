@@ -2,6 +2,7 @@ package repair
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
@@ -42,9 +43,9 @@ func (s *Session) newCopier(clusterMap *cluster.Map, target cluster.Server) *cop
 
 func (c *copier) close() { c.copierCount-- }
 
-// readRecord runs a register read under the copier's map. catchUp is nil for an ordinary read.
-func (c *copier) readRecord(record wire.RecordID, catchUp *register.CatchUp, timeout time.Duration) (register.ReadResult, error) {
-	result, err := c.env.Read(record, register.ReadOptions{CatchUp: catchUp, Map: c.clusterMap.ID()}, timeout)
+// readRecord runs a register read under the copier's map.
+func (c *copier) readRecord(record wire.RecordID, catchUp register.CatchUp, timeout time.Duration) (register.ReadResult, error) {
+	result, err := c.env.Read(record, register.ReadOptions{CatchUp: &catchUp, Map: c.clusterMap.ID()}, timeout)
 	if len(result.Value) > 0 {
 		c.peakValueBytes = max(len(result.Value), c.peakValueBytes-c.peakValueBytes/32)
 	}
@@ -123,23 +124,33 @@ func (c *copier) copyMissedRecords(partition uint32, pace *pacer, afterCopy func
 		}
 		err = runEach(c.copySlots, page.missed, func(found difference) error {
 			pace.wait(c.env)
-			result, err := c.readRecord(found.record, nil, valueTimeout)
-			if err == nil {
-				err = c.storeResult(found.record, result)
-			}
-			if err == nil && c.spreadsPartialWrites {
-				err = c.storeVouchedVersions(found, result.Version)
+			version, err := c.copyRecord(found.record)
+			if err == nil && c.spreadsPartialWrites && slices.ContainsFunc(found.vouched, version.Less) {
+				// Once too few members exclude the partial write, a read completes and commits it.
+				if err = c.storeVouchedVersions(found, version); err == nil {
+					version, err = c.copyRecord(found.record)
+				}
 			}
 			if err != nil {
 				return err
 			}
-			return afterCopy(found.record, result.Version)
+			return afterCopy(found.record, version)
 		})
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// copyRecord reads record from active sources and stores the result on the target. Unlike a
+// client's read, a catch-up read always commits its result on the members that hold it.
+func (c *copier) copyRecord(record wire.RecordID) (wire.Version, error) {
+	result, err := c.readRecord(record, register.CatchUp{Target: noTarget}, valueTimeout)
+	if err != nil {
+		return wire.Version{}, err
+	}
+	return result.Version, c.storeResult(record, result)
 }
 
 // Join is a server and the partitions whose groups it joins in one epoch.

@@ -201,7 +201,7 @@ func TestEndlessListingsBlockNeitherCatchUpNorExport(t *testing.T) {
 		key := fmt.Sprint("key-", index)
 		expected = append(expected, keyring.GetRecordID(key))
 		writes.Go(func() error {
-			_, err := client.Put(t.Context(), key, nil)
+			_, err := loadClient{client: client}.Put(t.Context(), key, nil)
 			return err
 		})
 	}
