@@ -42,9 +42,9 @@ func (c *Coordinator) admit(ctx context.Context, t *task) error {
 	if err := c.ensureMapConfirmed(ctx, 0); err != nil {
 		return err
 	}
-	operationCount := c.operationCount.Add(1)
+	operationCount := c.batcher.operationCount.Add(1)
 	if operationCount > maxOperationCount {
-		c.operationCount.Add(-1)
+		c.batcher.operationCount.Add(-1)
 		return errTooManyOperations
 	}
 	t.isBatched = operationCount >= batchingOperationCount

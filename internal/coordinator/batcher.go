@@ -5,20 +5,28 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/register"
 	"pickett.example/maskstore/internal/wire"
 )
 
+const (
+	// minBatchDelay is the resolution of the runtime's timers in an idle process.
+	minBatchDelay = time.Millisecond
+)
+
 // batcher starts a client's concurrent operations together, so that each server gets one write
 // system call for all of them, and reads of one record share their requests.
 //
 // The first caller to submit an operation leads the batch. If the client is busy, the leader yields
-// once, which lets the callers that are ready to run join. No timer is involved: on an idle
-// processor the yield returns at once, and batches grow only as the processors saturate.
+// once, which lets the callers that are ready to run join. On an idle processor the yield returns
+// at once. The leader sleeps instead only when requests already queue. See journal/client-batching.md.
 type batcher struct {
-	hasLeader atomic.Bool // written under mutex
+	operationCount atomic.Int64 // the client's operations in progress
+	queueingDelay  atomic.Int64 // the latest plan's round-trip time above the lowest seen
+	hasLeader      atomic.Bool  // written under mutex
 
 	mutex       sync.Mutex
 	submitted   []*execution
@@ -74,10 +82,29 @@ func (b *batcher) submit(e *execution) (shared *sharedRead, isJoined bool) {
 	isLeader := !b.hasLeader.Swap(true)
 	b.mutex.Unlock()
 	if isLeader {
-		runtime.Gosched()
-		b.startBatch()
+		b.leadBatch()
 	}
 	return nil, false
+}
+
+// leadBatch lets other operations and requests join the batch, and then starts it.
+func (b *batcher) leadBatch() {
+	if delay := b.getBatchDelay(); delay > 0 {
+		time.Sleep(delay)
+	} else {
+		runtime.Gosched()
+	}
+	b.startBatch()
+}
+
+// getBatchDelay returns how long a batch stays open. Requests that would only wait in a queue
+// may as well wait here, where they share system calls, so it is a share of the queueing delay.
+func (b *batcher) getBatchDelay() time.Duration {
+	delay := time.Duration(b.queueingDelay.Load()) / time.Duration(xDivisor)
+	if delay < minBatchDelay || b.operationCount.Load() < waitingOperationCount {
+		return 0
+	}
+	return min(delay, time.Duration(xMax)*time.Millisecond)
 }
 
 func (b *batcher) startBatch() {
@@ -133,10 +160,18 @@ func (b *batcher) flush() {
 	}
 }
 
-// flushUnlessBatchPending lets the requests that replies caused, such as a
-// write's Store and Commit, travel with the next batch if that is about to start.
-func (b *batcher) flushUnlessBatchPending() {
-	if !b.hasLeader.Load() {
+// requestFlush lets the requests that replies caused, such as a
+// write's Store and Commit, travel with the next batch if that is about to start or the client is saturated.
+func (b *batcher) requestFlush() {
+	switch {
+	case b.hasLeader.Load():
+	case b.getBatchDelay() == 0:
 		b.flush()
+	default:
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		if len(b.unflushed) > 0 && !b.hasLeader.Swap(true) {
+			go b.leadBatch()
+		}
 	}
 }

@@ -52,7 +52,6 @@ type Coordinator struct {
 	confirmedUntil atomic.Int64
 	redialSlots    chan struct{} // see transport.PeerOptions
 	confirmation   chan struct{} // semaphore: one confirmation runs at a time
-	operationCount atomic.Int64  // operations in progress
 	slots          chan struct{} // semaphore; see slotCount
 	batcher        batcher
 	planner        planner
@@ -150,7 +149,7 @@ func (c *Coordinator) getServer(description cluster.Server) *server {
 			Address:     description.Address,
 			TLSConfig:   c.options.Credentials.NewClientTLSConfig(description.ID, pki.RoleServer, c.options.Store.IsRevoked),
 			Dialer:      c.options.Dialer,
-			OnBatchEnd:  c.batcher.flushUnlessBatchPending,
+			OnBatchEnd:  c.batcher.requestFlush,
 			RedialSlots: c.redialSlots,
 		})}
 		c.servers[description] = s

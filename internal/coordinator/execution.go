@@ -128,7 +128,7 @@ func (e *execution) handleTimer() {
 	e.advance(clock.Now())
 	c := e.coordinator
 	e.mutex.Unlock()
-	c.batcher.flushUnlessBatchPending()
+	c.batcher.requestFlush()
 }
 
 // advance starts the operation, restarts it under a new map, or lets it hedge or retry.
@@ -169,8 +169,12 @@ func (e *execution) startInEpoch(now time.Duration, v *view) {
 	}
 	group := register.Group{Map: v.clusterMap.ID(), Thresholds: v.clusterMap.Thresholds(), Sender: e, Seed: rand.Uint64()}
 	group.Plan = e.coordinator.planner.makePlan(now, e.record, group.Thresholds, e.members, e.order[:0])
+	var queueingDelay time.Duration
+	for _, member := range group.Plan.Order[:group.Thresholds.Exclusion] {
+		queueingDelay += e.members[member].getQueueingDelay()
+	}
+	e.coordinator.batcher.queueingDelay.Store(int64(queueingDelay) / int64(group.Thresholds.Exclusion))
 	if e.isCollecting {
-		group.Plan.OmitsCommit = false
 		group.Plan.HedgeDelay = max(group.Plan.HedgeDelay, collectionDelay)
 	}
 	e.operation.Start(now, group)

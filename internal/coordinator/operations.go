@@ -40,7 +40,7 @@ func (c *Coordinator) Read(ctx context.Context, record wire.RecordID, options re
 	if err := c.admit(ctx, &t); err != nil {
 		return register.ReadResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
 	}
-	defer c.operationCount.Add(-1)
+	defer c.batcher.operationCount.Add(-1)
 	result, trace, err := c.runRead(ctx, t, options)
 	if err != nil {
 		return register.ReadResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
@@ -88,7 +88,7 @@ func (c *Coordinator) Write(ctx context.Context, record wire.RecordID, options r
 	if err := c.admit(ctx, &t); err != nil {
 		return register.WriteResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
 	}
-	defer c.operationCount.Add(-1)
+	defer c.batcher.operationCount.Add(-1)
 	if err := c.acquireSlot(ctx); err != nil {
 		return register.WriteResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
 	}
@@ -115,7 +115,7 @@ func (c *Coordinator) Write(ctx context.Context, record wire.RecordID, options r
 func (c *Coordinator) pruneAndWrite(ctx context.Context, record wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	if _, err := c.Read(ctx, record, register.ReadOptions{Audit: true}); err != nil {
+	if _, err := c.Read(ctx, record, register.ReadOptions{}); err != nil {
 		return register.WriteResult{}, err
 	}
 	options.IsPruned = true

@@ -75,7 +75,7 @@ func (p *planner) makePlan(now time.Duration, record wire.RecordID, thresholds q
 	for _, member := range order[:thresholds.Exclusion] {
 		isBusy = isBusy && responsive.Contains(int(member))
 	}
-	plan := register.Plan{Order: order, AskCount: countMembersToAsk(thresholds, order, disconnected), ValueCount: thresholds.Vouch, ValueChoice: wire.ValueHighest, OmitsCommit: isBusy}
+	plan := register.Plan{Order: order, AskCount: countMembersToAsk(thresholds, order, disconnected), ValueCount: thresholds.Vouch, ValueChoice: wire.ValueHighest}
 	switch {
 	case isBusy && p.isContended(record):
 		plan.ValueCount = 1

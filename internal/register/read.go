@@ -204,9 +204,7 @@ func (r *Read) advance() {
 		if !isCollecting && r.isReturnable(c) && r.isVerified(c) && r.isStable(c) {
 			r.result = ReadResult{Version: c.version, Value: c.value, Rounds: r.round}
 			r.isDone = true
-			if !r.group.Plan.OmitsCommit {
-				r.sendCommit(c)
-			}
+			r.sendCommit(c)
 			return
 		}
 	}

@@ -72,9 +72,6 @@ type Plan struct {
 	HedgeDelay  time.Duration
 	// Silent members are not expected to answer within HedgeDelay.
 	Silent quorum.Set
-	// OmitsCommit stops a read from committing its result. That is needed only after
-	// a writer crashed, and one read in many suffices.
-	OmitsCommit bool
 }
 
 // Failure is the reason why one member has not contributed to a decision.

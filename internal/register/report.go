@@ -22,11 +22,7 @@ type report struct {
 }
 
 func (r *report) lists(version wire.Version) bool {
-	if version == r.committed {
-		return true
-	}
-	_, isFound := slices.BinarySearchFunc(r.pending, version, wire.Version.Compare)
-	return isFound
+	return version == r.committed || (!version.IsZero() && r.findListed(version) == version)
 }
 
 func (r *report) getHighest() wire.Version {
@@ -38,6 +34,9 @@ func (r *report) getHighest() wire.Version {
 
 // findListed returns the highest version at or below bound that the report lists, or the zero version.
 func (r *report) findListed(bound wire.Version) wire.Version {
+	if highest := r.getHighest(); !bound.Less(highest) {
+		return highest
+	}
 	index, isFound := slices.BinarySearchFunc(r.pending, bound, wire.Version.Compare)
 	switch {
 	case isFound:

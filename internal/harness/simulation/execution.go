@@ -195,7 +195,7 @@ func (s *simulation) drawPlan(e *execution) register.Plan {
 	plan.AskCount = drawElement(s.random, thresholds.Exclusion, thresholds.Exclusion+1, thresholds.WriteQuorum, thresholds.GroupSize)
 	plan.ValueCount = drawElement(s.random, 0, 1, thresholds.Vouch, thresholds.GroupSize)
 	plan.ValueChoice = drawElement(s.random, wire.ValueHighest, wire.ValueCommitted)
-	plan.Silent, plan.OmitsCommit = quorum.Set(s.random.Uint64()&s.random.Uint64()), e.kind != kindCatchUpRead && s.drawBool(0.5)
+	plan.Silent = quorum.Set(s.random.Uint64() & s.random.Uint64())
 	if e.kind != kindCatchUpRead || s.drawBool(0.5) {
 		plan.HedgeDelay = s.drawDuration(500*time.Microsecond, 500*time.Millisecond)
 	}
