@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// minBatchDelay is the resolution of the runtime's timers in an idle process.
-	minBatchDelay = time.Millisecond
+	// A queueing delay below minBatchDelay is ordinary jitter.
+	minBatchDelay = 2 * time.Millisecond
+	maxBatchDelay = 10 * time.Millisecond
 )
 
 // batcher starts a client's concurrent operations together, so that each server gets one write
@@ -98,13 +99,13 @@ func (b *batcher) leadBatch() {
 }
 
 // getBatchDelay returns how long a batch stays open. Requests that would only wait in a queue
-// may as well wait here, where they share system calls, so it is a share of the queueing delay.
+// may as well wait here, where they share system calls, so it follows the queueing delay.
 func (b *batcher) getBatchDelay() time.Duration {
-	delay := time.Duration(b.queueingDelay.Load()) / time.Duration(xDivisor)
+	delay := time.Duration(b.queueingDelay.Load())
 	if delay < minBatchDelay || b.operationCount.Load() < waitingOperationCount {
 		return 0
 	}
-	return min(delay, time.Duration(xMax)*time.Millisecond)
+	return min(delay, maxBatchDelay)
 }
 
 func (b *batcher) startBatch() {

@@ -136,10 +136,10 @@ func (c *Cluster) AddServer(server cluster.Server, configPath string) (*Process,
 	}
 	process := c.newProcess(server, "server", configPath)
 	process.MonitorAddress, process.DataDirectory = file.MonitorListen, file.DataDirectory
-	// The servers share the cores. Without this, each would run a scheduler and a collector
-	// for all of them. A later entry wins, so an explicit GOMAXPROCS overrides this one.
+	// The servers share half of the cores, and clients get the rest. Without this, each would run
+	// a scheduler and a collector for all of them. A later entry wins, so an explicit GOMAXPROCS overrides this one.
 	serverCount := len(c.clusterMap.Servers)
-	processorCount := max(minServerProcessorCount, (runtime.NumCPU()+serverCount-1)/serverCount)
+	processorCount := max(minServerProcessorCount, (runtime.NumCPU()/2+serverCount-1)/serverCount)
 	process.environment = slices.Insert(process.environment, 0, "GOMAXPROCS="+strconv.Itoa(processorCount))
 	c.Servers = append(c.Servers, process)
 	return process, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -71,6 +72,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, listProcesses usag
 	if g.plan.GCPercent > 0 {
 		defer debug.SetGCPercent(debug.SetGCPercent(g.plan.GCPercent))
 	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.plan.ProcessorCount)) // 0 changes nothing
 	g.start = start
 	close(g.started)
 	var workers sync.WaitGroup

@@ -51,6 +51,7 @@ type Plan struct {
 	ReadBackAll        bool       `toml:"read_back_all"`
 	Values             Sizes      `toml:"values"`
 	GCPercent          int        `toml:"gc_percent"`
+	ProcessorCount     int        `toml:"processors"`
 	Workloads          []Workload `toml:"workloads"`
 }
 
@@ -84,6 +85,7 @@ func (p *Plan) Normalize() error {
 		CheckChoice("preload", p.Preload, PreloadWrite, PreloadNone, PreloadExisting),
 		CheckRange("preload_outstanding", p.PreloadOutstanding, 1, 1<<20),
 		CheckRange("gc_percent", p.GCPercent, 0, 10_000),
+		CheckRange("processors", p.ProcessorCount, 0, 1024),
 		CheckRange("number of workloads", len(p.Workloads), 1, int(InjectedWorkload)),
 		p.Values.normalize(),
 	}
