@@ -60,6 +60,10 @@ One server with 300,000 records, at 33,000 operations/s, took 4.3, 4.9 and 5.5 s
 | Copy during the wait | 0.4, 0.6, 0.8 s |
 
 These runs had 3,000 writes/s and 13,500 reads/s, on a machine with other load. The times come from the agent's log, in steps of its 0.2 s poll.
+With both changes, the full scenario took 4.3, 4.4 and 4.4 s on that loaded machine.
+
+With 300 values of 4 MiB, 64 MiB in flight overflowed the target's connection queue and ended three passes early. At 24 MiB no pass failed, and the wiped
+server was active in 8.0 s instead of 10.2 s (one run each). The agent still peaks near 720 MiB with such values.
 
 ## Polling
 
