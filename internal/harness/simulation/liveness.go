@@ -202,6 +202,9 @@ func (s *simulation) listIncompleteMembers() (lists [][]*server) {
 	for _, r := range s.records {
 		ids = append(ids, r.id)
 	}
+	for _, server := range s.selectServers((*server).isRunning) {
+		ids = append(ids, server.replica.Status().Undecided...) // including records that only a liar has listed
+	}
 	for _, id := range ids {
 		lists = append(lists, slices.DeleteFunc(s.getMembers(s.adminStore.Map(), id), func(member *server) bool {
 			state, _ := member.readState(id, pki.RoleRepair)
