@@ -20,9 +20,9 @@ const (
 
 	// batchingOperationCount is the number of concurrent operations from which they start in batches.
 	batchingOperationCount = 4
-	// waitingOperationCount is the number from which a read waits for the same record's read in flight,
-	// and then shares the next one. That can double its latency, so only a saturated client does it.
-	waitingOperationCount = 32
+	// saturatedOperationCount is the number from which a client trades latency for throughput. For example,
+	// a read then waits for the same record's read in flight, and shares the next one.
+	saturatedOperationCount = 32
 )
 
 var (
@@ -49,7 +49,8 @@ func (c *Coordinator) admit(ctx context.Context, t *task) error {
 	}
 	t.isBatched = operationCount >= batchingOperationCount
 	t.isShareable = t.isShareable && t.isBatched
-	t.mayWait = operationCount >= waitingOperationCount
+	t.isSaturated = operationCount >= saturatedOperationCount
+	t.mayWait = t.isSaturated
 	return nil
 }
 

@@ -102,7 +102,7 @@ func (b *batcher) leadBatch() {
 // may as well wait here, where they share system calls, so it follows the queueing delay.
 func (b *batcher) getBatchDelay() time.Duration {
 	delay := time.Duration(b.queueingDelay.Load())
-	if delay < minBatchDelay || b.operationCount.Load() < waitingOperationCount {
+	if delay < minBatchDelay || b.operationCount.Load() < saturatedOperationCount {
 		return 0
 	}
 	return min(delay, maxBatchDelay)

@@ -51,6 +51,7 @@ type task struct {
 	deadline     time.Duration // a clock.Now value, or 0 if the context has a deadline
 	isCollecting bool          // the operation waits for every member until its hedge delay
 	isBatched    bool          // the client is busy, so the operation may wait for others to start with it
+	isSaturated  bool          // the client has at least saturatedOperationCount operations in progress
 	mayWait      bool          // a shareable read that may wait for the record's read in flight, and then share the next
 	isShareable  bool          // an ordinary read, which may join another or be joined
 }
@@ -174,6 +175,7 @@ func (e *execution) startInEpoch(now time.Duration, v *view) {
 		queueingDelay += e.members[member].getQueueingDelay()
 	}
 	e.coordinator.batcher.queueingDelay.Store(int64(queueingDelay) / int64(group.Thresholds.Exclusion))
+	group.Plan.AsksPendingValues = !e.isSaturated // it saves a round, for more bytes
 	if e.isCollecting {
 		group.Plan.HedgeDelay = max(group.Plan.HedgeDelay, collectionDelay)
 	}

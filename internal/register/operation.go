@@ -35,7 +35,8 @@ type sentRequest struct {
 type valueRequest uint8
 
 const (
-	noValue valueRequest = iota
+	noValue      valueRequest = iota
+	pendingValue              // a small value, and only of a pending version
 	smallValue
 	anyValue
 )

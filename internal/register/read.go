@@ -184,7 +184,7 @@ func (r *Read) addValue(request sentRequest, reply *wire.Reply) {
 		}
 		return
 	}
-	if request.value == smallValue && len(reply.Value) > wire.MaxSmallValueBytes {
+	if request.value != anyValue && len(reply.Value) > wire.MaxSmallValueBytes {
 		return // only a Byzantine member sends it, and could send another in every retry
 	}
 	c := r.trackVersion(reply.ValueVersion)

@@ -38,18 +38,20 @@ func (r *Read) sendReads(askCount, valueCount int) {
 		}
 		r.prepareRequest(wire.KindRead)
 		value := noValue
-		if r.valueProviders.Len() < valueCount {
+		switch isProvider := r.valueProviders.Len() < valueCount; {
+		case isProvider && len(r.requests) == 0:
+			value = anyValue
+		case isProvider:
 			value = smallValue
-			if len(r.requests) == 0 {
-				value = anyValue
-			}
+		case r.group.Plan.AsksPendingValues:
+			value = pendingValue
 		}
 		if !r.sendWithValue(member, value) {
 			continue
 		}
 		r.asked.Add(member)
 		r.awaited.Add(member)
-		if value != noValue {
+		if value >= smallValue {
 			r.valueProviders.Add(member)
 		}
 	}
@@ -57,8 +59,13 @@ func (r *Read) sendReads(askCount, valueCount int) {
 
 // sendWithValue sends the prepared Read or Fetch.
 func (r *Read) sendWithValue(member int, value valueRequest) bool {
-	r.request.ValueChoice, r.request.SmallValueOnly = wire.ValueNone, value == smallValue
-	if value != noValue {
+	r.request.SmallValueOnly = value == pendingValue || value == smallValue
+	switch value {
+	case noValue:
+		r.request.ValueChoice = wire.ValueNone
+	case pendingValue:
+		r.request.ValueChoice = wire.ValuePending
+	default:
 		r.request.ValueChoice = max(r.group.Plan.ValueChoice, wire.ValueHighest)
 	}
 	if !r.send(member, value, nil) {

@@ -70,6 +70,9 @@ type Plan struct {
 	ValueCount  int
 	ValueChoice wire.ValueChoice
 	HedgeDelay  time.Duration
+	// AsksPendingValues asks the other members for the value of their highest pending version, if
+	// they have one. The version that a contended read writes back is nearly always among those.
+	AsksPendingValues bool
 	// Silent members are not expected to answer within HedgeDelay.
 	Silent quorum.Set
 }

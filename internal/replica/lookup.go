@@ -76,10 +76,11 @@ func (r *Replica) lookUpVersions(p *partition, role pki.Role, request *wire.Requ
 	if request.Kind == wire.KindFetch {
 		return r.fetchVersions(p, request, committed, reply), status
 	}
-	selected.storedVersion = committed
 	reply.Versions = p.appendPendingVersions(reply.Versions, record)
-	if len(reply.Versions) > 0 && request.ValueChoice == wire.ValueHighest {
+	if len(reply.Versions) > 0 && request.ValueChoice != wire.ValueCommitted {
 		selected.storedVersion, _ = p.getHighest(record)
+	} else if request.ValueChoice != wire.ValuePending {
+		selected.storedVersion = committed
 	}
 	return selected, status
 }

@@ -113,6 +113,7 @@ func TestValueChoices(t *testing.T) {
 	f := startFixture(t, newOptions(t))
 	small, large := newWrite(0, 1), newWriteWithValue(0, 2, make([]byte, wire.MaxStoredBytes))
 	f.storeAndCommit(small)
+	requireEqual(t, "value without a pending version", len(f.call(wire.Request{Kind: wire.KindRead, Record: small.record, ValueChoice: wire.ValuePending}).Value), 0)
 	f.store(large)
 	for _, test := range []struct {
 		choice         wire.ValueChoice
@@ -122,6 +123,7 @@ func TestValueChoices(t *testing.T) {
 		{wire.ValueNone, false, write{}},
 		{wire.ValueCommitted, true, small},
 		{wire.ValueHighest, false, large},
+		{wire.ValuePending, false, large},
 		{wire.ValueHighest, true, write{}},
 	} {
 		reply := f.call(wire.Request{Kind: wire.KindRead, Record: small.record, ValueChoice: test.choice, SmallValueOnly: test.smallValueOnly})

@@ -29,10 +29,10 @@ func (c *codec) codeRequest(r *Request) {
 	case KindCommit:
 		c.codeVersion(&r.Version)
 	case KindRead:
-		codeEnum(c, &r.ValueChoice, ValueCommitted)
+		codeEnum(c, &r.ValueChoice, ValuePending)
 		c.codeBool(&r.SmallValueOnly)
 	case KindFetch:
-		codeEnum(c, &r.ValueChoice, ValueCommitted)
+		codeEnum(c, &r.ValueChoice, ValuePending)
 		c.codeBool(&r.SmallValueOnly)
 		c.codeVersions(&r.Versions, MaxFetchCount)
 	case KindExchange, KindSummarize, KindList, KindActivate:

@@ -82,6 +82,7 @@ const (
 	ValueNone      ValueChoice = iota
 	ValueHighest               // the highest pending version, or else the committed one
 	ValueCommitted             // the committed version
+	ValuePending               // the highest pending version, or else none
 )
 
 // Request is any request. Each field's comment names the kinds that use it.
