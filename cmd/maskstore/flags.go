@@ -19,7 +19,7 @@ const (
 
 // addConfigFlag adds --config. fileName is the usual name of the file, such as "client.toml".
 func addConfigFlag(command *cobra.Command, fileName string) {
-	command.Flags().StringP("config", "c", "", "path of the `FILE` "+fileName+" (default $"+configVariable+")")
+	command.Flags().StringP("config", "c", "", "configuration `FILE`: "+fileName+" (default $"+configVariable+")")
 	cobra.CheckErr(command.MarkFlagFilename("config", "toml"))
 }
 

@@ -2,10 +2,14 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
@@ -15,11 +19,13 @@ import (
 const defaultStateDirectory = "state"
 
 // LoadClient reads client.toml or admin.toml.
-func LoadClient(path string) (Client, error) { return loadFile(path, (*resolver).resolveClient) }
+func LoadClient(path string) (Client, error) {
+	return loadFile(path, []string{"client.toml", "admin.toml"}, (*resolver).resolveClient)
+}
 
 // LoadServer reads server.toml.
 func LoadServer(path string) (Server, error) {
-	return loadFile(path, func(r *resolver, server *Server) {
+	return loadFile(path, []string{"server.toml"}, func(r *resolver, server *Server) {
 		r.resolveHost(&server.Host)
 		r.checkListeners(server.Listen, server.MonitorListen)
 		r.requirePath("data_directory", &server.DataDirectory)
@@ -28,7 +34,7 @@ func LoadServer(path string) (Server, error) {
 
 // LoadRepair reads repair.toml.
 func LoadRepair(path string) (Repair, error) {
-	return loadFile(path, func(r *resolver, repair *Repair) {
+	return loadFile(path, []string{"repair.toml"}, func(r *resolver, repair *Repair) {
 		r.resolveHost(&repair.Host)
 		r.checkListeners(repair.Listen, repair.MonitorListen)
 	})
@@ -36,7 +42,7 @@ func LoadRepair(path string) (Repair, error) {
 
 // LoadGateway reads gateway.toml.
 func LoadGateway(path string) (Gateway, error) {
-	return loadFile(path, func(r *resolver, gateway *Gateway) {
+	return loadFile(path, []string{"gateway.toml"}, func(r *resolver, gateway *Gateway) {
 		r.resolveClient(&gateway.Client)
 		r.checkListeners(gateway.Listen, gateway.MonitorListen)
 		r.requirePath("token_file", &gateway.TokenFile)
@@ -48,7 +54,17 @@ func LoadGateway(path string) (Gateway, error) {
 	})
 }
 
-func loadFile[T any](path string, resolve func(*resolver, *T)) (T, error) {
+// loadFile accepts any file name. If the content is invalid and the name is not in usualNames, the error
+// lists them, because the likely cause is a configuration of another kind.
+func loadFile[T any](path string, usualNames []string, resolve func(*resolver, *T)) (T, error) {
+	loaded, err := decodeFile(path, resolve)
+	if _, isUnreadable := errors.AsType[*fs.PathError](err); err != nil && !isUnreadable && !slices.Contains(usualNames, filepath.Base(path)) {
+		err = fmt.Errorf("%w (this command expects a configuration like %s)", err, strings.Join(usualNames, " or "))
+	}
+	return loaded, err
+}
+
+func decodeFile[T any](path string, resolve func(*resolver, *T)) (T, error) {
 	var loaded, zero T
 	if err := tomlfile.Load(path, &loaded); err != nil {
 		return zero, err

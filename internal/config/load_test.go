@@ -50,6 +50,8 @@ func TestErrorsNameTheKey(t *testing.T) {
 		`unknown key "secrets_file"`:          getLoadError(t, LoadRepair, clientText),
 		"host.toml:5:":                        getLoadError(t, LoadServer, hostText+"listen = 7400"),
 		`monitor_listen is "9100"`:            getLoadError(t, LoadServer, serverText+"monitor_listen = '9100'"),
+		"like server.toml":                    getLoadError(t, LoadServer, clientText),
+		"like client.toml or admin.toml":      getLoadError(t, LoadClient, serverText),
 		"ca_file is missing":                  getLoadError(t, LoadClient, ""),
 		"secrets_file is missing":             getLoadError(t, LoadClient, hostText),
 		"admin.authority_key_file is missing": getLoadError(t, LoadClient, clientText+"[admin]\nissued_directory = 'issued'"),
