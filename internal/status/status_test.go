@@ -56,6 +56,17 @@ func TestTolerance(t *testing.T) {
 	}
 }
 
+func TestTextCallsToleranceAWorstCaseOnlyDuringRecovery(t *testing.T) {
+	for state, isExpected := range map[string]bool{StateRecovering: true, StateUnreachable: false} {
+		report := newTestReport(t, nil)
+		report.Servers[0].State = state
+		var text strings.Builder
+		if err := report.WriteText(&text); err != nil || strings.Contains(text.String(), "worst case") != isExpected {
+			t.Errorf("with one %s server, WriteText returned %v and wrote:\n%s", state, err, &text)
+		}
+	}
+}
+
 func TestCheckStop(t *testing.T) {
 	for _, test := range []struct {
 		serverIDs, sites []string

@@ -28,6 +28,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "Servers: %d active, %d recovering, %d unreachable.\n",
 		r.countServers(StateActive), r.countServers(StateRecovering), r.countServers(StateUnreachable))
 	fmt.Fprintf(table, "Tolerance: %v.\n", r.Tolerance)
+	if r.countServers(StateRecovering) > 0 {
+		fmt.Fprintln(table, "That is the worst case: a recovering server counts as failed in all its groups, although it serves its active partitions.")
+	}
 	r.writeFindings(table)
 	for _, certificate := range r.ExpiringCertificates {
 		fmt.Fprintf(table, "Certificate of %s expires on %s.\n", certificate.ID, certificate.Expiry.Format(time.DateOnly))
@@ -45,7 +48,7 @@ func (r *Report) WriteText(output io.Writer) error {
 func (t Tolerance) String() string {
 	switch {
 	case t.BelowQuorumCount > 0:
-		return fmt.Sprintf("%d partitions lack a write quorum, and the weakest group needs %d more healthy members", t.BelowQuorumCount, -t.ToleratedFailureCount)
+		return fmt.Sprintf("%d partitions lack a write quorum, and the weakest group is short by %d", t.BelowQuorumCount, -t.ToleratedFailureCount)
 	case t.ToleratedFailureCount == 1:
 		return "the weakest group tolerates 1 more failure"
 	}
