@@ -96,6 +96,9 @@ Back up these files now, keep them off the servers, and repeat after each change
 `, len(spec.Servers), len(sites), spec.Faults,
 		provision.GetServerDirectory(directory, "<id>"), provision.GetRepairDirectory(directory, "<id>"),
 		filepath.Join(directory, provision.SecretsFileName), filepath.Join(directory, provision.AdminDirectoryName))
+	if spec.Faults == 1 && spec.GroupSize < 6 {
+		summary += "\nA group of five cannot recover from one lost disk and a restart during a membership change.\nIn production, use --group-size 6 with --faults 1.\n"
+	}
 	if slices.Equal(inventory.GetServers(spec.RepairAgents), []cluster.Server{defaultRepairAgent}) {
 		summary += "\nThe only repair agent is on this machine. In production, name two or more with --repair-agent.\n"
 	}
