@@ -15,7 +15,7 @@ report 0 or 2^64-1.
 | **(b+1)th highest, as soon as it is at least the x-th lowest** | Chosen. 5 replies when they agree, never more than q. |
 
 The (b+1)th highest is at most a correct server's counter, so liars cannot inflate it. The x-th lowest is
-at least every completed write's counter. Lowering x by one gave 2,209 stale reads in 120,000 in the model.
+at least every completed write's counter. Lowering x by one gave 2,209 stale reads in 120,000 in the protocol model that preceded the implementation.
 `TestSelectCounterMasksByzantineReplies` checks both bounds after every reply, on 20,000 random groups.
 
 Concurrent writers choose equal counters. A writer ID does not break the tie, since 200 processes may

@@ -9,7 +9,7 @@ return an older one.
 
 | Option | Cost | Outcome |
 |---|---|---|
-| Never write back | None | Not linearizable. In the model, even q-1 acknowledgements gave 450 stale reads in 120,000. |
+| Never write back | None | Not linearizable. In the protocol model that preceded the implementation, even q-1 acknowledgements gave 450 stale reads in 120,000. |
 | Always write back | Two rounds and 7 requests more for every read | Correct, but doubles the latency of the main job. |
 | Skip it when q servers hold the version | 7 replies for every read | Correct, but waits for the seventh server. |
 | **Also skip it when b+1 report a committed version at or above it** | One one-way Commit per server and write | Chosen. A quiet record is read with 5 replies. |
