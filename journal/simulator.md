@@ -80,6 +80,7 @@ disk made the summaries differ, so the shortcut under test never ran. In the oth
 | At b=1 and n=5, a new member, one liar that keeps no data and one restart leave 3 sources where 4 are needed | Seed 13,481 at 9bbee3a | Open, and stated in the guarantees |
 
 The last cannot be fixed by a lower threshold: the three could as well be a liar, a lagging server and an old disk. A sixth member removes it. The simulation counts the
-seeds that end this way, and excuses them only if a disk was lost or restored, or a liar kept no data.
+seeds that end this way, and excuses them only if a disk was lost or restored, or a liar kept no data. If the stalled record is one that only a liar
+listed (seed 330,112 at a3499c6), the agents first get their whole timeout, and every client operation must have finished.
 
 No seed has produced a wrong answer from the unmutated code.

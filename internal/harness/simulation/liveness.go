@@ -114,12 +114,13 @@ func (r *run) checkFullProgress() {
 		return r.areOperationsDone() && r.areAllServersActive() && (r.change == nil || r.change.isDone)
 	}
 	for deadline := r.now + 2*progressTimeout; !r.runUntil(settleDelay, isDone); {
-		if r.now >= deadline || r.violation != nil {
-			r.reportNoProgress("with all servers")
+		isLate := r.now >= deadline
+		if r.violation == nil && r.change != nil && r.isStallExcused(isLate) {
+			r.counts[CountTooManyIncomplete]++
 			return
 		}
-		if r.change != nil && r.hasLostTooMuchData() {
-			r.counts[CountTooManyIncomplete]++
+		if isLate || r.violation != nil {
+			r.reportNoProgress("with all servers")
 			return
 		}
 		if maySettle {
@@ -193,18 +194,36 @@ func (s *simulation) hasEnoughSources(servers serverSet) bool {
 	return true
 }
 
-// listIncompleteMembers returns, for each partition and each record, the members of its group that lack it.
-func (s *simulation) listIncompleteMembers() (lists [][]*server) {
-	var ids []wire.RecordID
+// isStallExcused reports whether a membership change lacks the sources to finish. A record that only a liar has
+// listed excuses nothing else: the agents get their whole timeout, and every operation must have finished.
+func (r *run) isStallExcused(isLate bool) bool {
+	if isLate {
+		return r.areOperationsDone() && r.hasLostTooMuchData(r.listUndecidedIDs())
+	}
+	return r.hasLostTooMuchData(r.listWorkloadIDs())
+}
+
+// listWorkloadIDs returns the IDs of the clients' records, and one ID in each partition.
+func (s *simulation) listWorkloadIDs() (ids []wire.RecordID) {
 	for partition := range uint32(s.initialMap.PartitionCount) {
 		ids = append(ids, s.initialMap.GetFirstRecordID(partition))
 	}
 	for _, r := range s.records {
 		ids = append(ids, r.id)
 	}
+	return ids
+}
+
+// listUndecidedIDs includes the records that only a liar has listed.
+func (s *simulation) listUndecidedIDs() (ids []wire.RecordID) {
 	for _, server := range s.selectServers((*server).isRunning) {
-		ids = append(ids, server.replica.Status().Undecided...) // including records that only a liar has listed
+		ids = append(ids, server.replica.Status().Undecided...)
 	}
+	return ids
+}
+
+// listIncompleteMembers returns, for each of ids, the members of its group that lack the record.
+func (s *simulation) listIncompleteMembers(ids []wire.RecordID) (lists [][]*server) {
 	for _, id := range ids {
 		lists = append(lists, slices.DeleteFunc(s.getMembers(s.adminStore.Map(), id), func(member *server) bool {
 			state, _ := member.readState(id, pki.RoleRepair)
@@ -214,12 +233,12 @@ func (s *simulation) listIncompleteMembers() (lists [][]*server) {
 	return lists
 }
 
-// hasLostTooMuchData reports whether a group has too few complete members for a catch-up, which needs x+1 sources
+// hasLostTooMuchData reports whether one of ids has too few complete members for a catch-up, which needs x+1 sources
 // and, with its target, a write quorum. Within the limit on lost disks only a membership change gets there, because
 // its new member is incomplete too. That is excused only if a disk was lost or restored, or a former liar kept no data.
-func (r *run) hasLostTooMuchData() bool {
+func (r *run) hasLostTooMuchData(ids []wire.RecordID) bool {
 	t := r.thresholds
-	return slices.ContainsFunc(r.listIncompleteMembers(), func(incomplete []*server) bool {
+	return slices.ContainsFunc(r.listIncompleteMembers(ids), func(incomplete []*server) bool {
 		return t.GroupSize-len(incomplete) < max(t.Exclusion+1, t.WriteQuorum-1) &&
 			(r.lostDisks|r.oldDisks != 0 || slices.ContainsFunc(incomplete, func(member *server) bool { return member.isByzantine }))
 	})

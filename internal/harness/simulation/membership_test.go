@@ -29,7 +29,8 @@ func TestAbandonedNewMemberIsNotJoinedByASecond(t *testing.T) {
 	s.interruptLink(refuseMessage, link{to: []*server{abandoned}})
 	second := s.startChange(describe(0, 1, 4, 6, 2))
 	s.requireNever("two members of the group lack its data", func() bool {
-		return slices.ContainsFunc(s.listIncompleteMembers(), func(incomplete []*server) bool { return len(incomplete) > 1 })
+		ids := append(s.listWorkloadIDs(), s.listUndecidedIDs()...)
+		return slices.ContainsFunc(s.listIncompleteMembers(ids), func(incomplete []*server) bool { return len(incomplete) > 1 })
 	})
 	s.removeAllRules()
 	s.require(s.runUntil(3*observationTime, func() bool { return second.isDone }), "the change did not finish")
