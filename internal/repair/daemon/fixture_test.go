@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os/exec"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ import (
 const (
 	keyPrefix         = "load/"
 	keyCount          = 1000
-	minOperationCount = keyCount + 500 // the final reads, and the load of one catch-up delay
+	minOperationCount = 2000 // including the final read of every key
 	operationTimeout  = time.Minute
 )
 
@@ -137,12 +138,16 @@ func (f fixture) openClient(path string) *maskstore.Client {
 type loadClient struct {
 	client        *maskstore.Client
 	configuration maskstore.Config
+	finishedCount *atomic.Int64 // of operations; may be nil
 }
 
 // runOperation lets the operation finish even if the load is stopped.
 func (c loadClient) runOperation(ctx context.Context, operation func(context.Context, *maskstore.Client) error) (err error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
 	defer cancel()
+	if c.finishedCount != nil {
+		defer c.finishedCount.Add(1)
+	}
 	if c.client == nil {
 		if c.client, err = maskstore.Open(ctx, c.configuration); err != nil {
 			return err
@@ -181,15 +186,17 @@ func (f fixture) runUnderLoad(action func()) {
 	}
 	f.requireSuccess(plan.Normalize())
 	var clients []load.Client
+	var finishedCount atomic.Int64
 	for range plan.CountClients() {
-		clients = append(clients, loadClient{client: f.openClient(f.ClientConfigPath())})
+		clients = append(clients, loadClient{client: f.openClient(f.ClientConfigPath()), finishedCount: &finishedCount})
 	}
 	generator := load.NewGenerator(&plan, load.Shard{}, clients)
 	f.requireSuccess(generator.Preload(f.Context()))
+	finishedCount.Store(0)
 
 	last := len(clients) - 1
 	longLived := clients[last]
-	clients[last] = loadClient{configuration: f.loadClientConfig(f.ClientConfigPath())}
+	clients[last] = loadClient{configuration: f.loadClientConfig(f.ClientConfigPath()), finishedCount: &finishedCount}
 	ctx, stop := context.WithCancel(f.Context())
 	stopped := make(chan struct{})
 	go func() {
@@ -199,6 +206,12 @@ func (f fixture) runUnderLoad(action func()) {
 	func() {
 		defer func() { stop(); <-stopped }()
 		action()
+		f.waitUntil(func() error {
+			if count := finishedCount.Load(); count < minOperationCount-keyCount {
+				return fmt.Errorf("the load finished %d operations, expected at least %d", count, minOperationCount-keyCount)
+			}
+			return nil
+		})
 	}()
 	clients[last] = longLived
 	f.requireSuccess(generator.ReadBack(f.Context()))
