@@ -41,54 +41,69 @@ type planner struct {
 	contended   [256]atomic.Uint32 // fingerprints of record IDs
 }
 
-// makePlan orders members by their expected delay; order supplies the capacity.
+// ranking orders a group's members by their expected delay.
+type ranking struct {
+	order                    []uint8
+	delays, timeouts         [quorum.MaxGroupSize]time.Duration // by member
+	responsive, disconnected quorum.Set
+}
+
+// addMember inserts the member whose number is the count of those added before it.
+func (r *ranking) addMember(now time.Duration, health transport.Health, avoidedUntil time.Duration) {
+	member := len(r.order)
+	delay, timeout := estimateDelay(health)
+	if !health.Connected && health.RoundTrip != 0 {
+		r.disconnected.Add(member)
+	}
+	if health.WaitingSince != 0 {
+		delay = max(delay, now-health.WaitingSince)
+	}
+	if now < avoidedUntil {
+		delay += avoidedDelay
+	} else if health.Connected && now-health.LastReplyAt < responsiveAge {
+		r.responsive.Add(member)
+	}
+	r.delays[member], r.timeouts[member] = delay, timeout
+
+	r.order = append(r.order, uint8(member))
+	for index := member; index > 0 && delay < r.delays[r.order[index-1]]; index-- {
+		r.order[index], r.order[index-1] = r.order[index-1], r.order[index]
+	}
+}
+
+// makePlan returns the plan for an operation on record; order supplies the capacity.
+func (p *planner) makePlan(now time.Duration, record wire.RecordID, thresholds quorum.Thresholds, members []*server, order []uint8) register.Plan {
+	r := ranking{order: order}
+	for _, s := range members {
+		r.addMember(now, s.peer.Health(), time.Duration(s.avoidedUntil.Load()))
+	}
+	return p.choosePlan(record, thresholds, &r, rand.N(probeInterval) == 0)
+}
+
+// choosePlan decides how many members to ask, and when to hedge.
 //
 // A busy client has just heard from the x fastest members, and asks only those, one of them for the
 // value. An idle client cannot know who has failed since, and a second round would double its
 // latency, so it asks every member, b+1 of them for the value. See journal/request-plan.md.
-func (p *planner) makePlan(now time.Duration, record wire.RecordID, thresholds quorum.Thresholds, members []*server, order []uint8) register.Plan {
-	var delays, timeouts [quorum.MaxGroupSize]time.Duration
-	var responsive, disconnected quorum.Set
-	for member, s := range members {
-		health := s.peer.Health()
-		delay, timeout := estimateDelay(health)
-		if !health.Connected && health.RoundTrip != 0 {
-			disconnected.Add(member)
-		}
-		if health.WaitingSince != 0 {
-			delay = max(delay, now-health.WaitingSince)
-		}
-		if int64(now) < s.avoidedUntil.Load() {
-			delay += avoidedDelay
-		} else if health.Connected && now-health.LastReplyAt < responsiveAge {
-			responsive.Add(member)
-		}
-		delays[member], timeouts[member] = delay, timeout
-
-		order = append(order, uint8(member))
-		for index := member; index > 0 && delay < delays[order[index-1]]; index-- {
-			order[index], order[index-1] = order[index-1], order[index]
-		}
+func (p *planner) choosePlan(record wire.RecordID, thresholds quorum.Thresholds, r *ranking, isProbe bool) register.Plan {
+	isBusy := !isProbe
+	for _, member := range r.order[:thresholds.Exclusion] {
+		isBusy = isBusy && r.responsive.Contains(int(member))
 	}
-
-	isBusy := rand.N(probeInterval) != 0
-	for _, member := range order[:thresholds.Exclusion] {
-		isBusy = isBusy && responsive.Contains(int(member))
-	}
-	plan := register.Plan{Order: order, AskCount: countMembersToAsk(thresholds, order, disconnected), ValueCount: thresholds.Vouch, ValueChoice: wire.ValueHighest}
+	plan := register.Plan{Order: r.order, AskCount: countMembersToAsk(thresholds, r.order, r.disconnected), ValueCount: thresholds.Vouch, ValueChoice: wire.ValueHighest}
 	switch {
 	case isBusy && p.isContended(record):
 		plan.ValueCount = 1
 	case isBusy:
 		plan.AskCount, plan.ValueCount = thresholds.Exclusion, 1
 	}
-	for _, member := range order[:min(plan.AskCount, thresholds.WriteQuorum)] {
-		plan.HedgeDelay = max(plan.HedgeDelay, timeouts[member])
+	for _, member := range r.order[:min(plan.AskCount, thresholds.WriteQuorum)] {
+		plan.HedgeDelay = max(plan.HedgeDelay, r.timeouts[member])
 	}
 	plan.HedgeDelay += plan.HedgeDelay * time.Duration(p.hedgeMargin.Load()) / hedgeMarginScale
 	plan.HedgeDelay = min(max(plan.HedgeDelay, minHedgeDelay), maxHedgeDelay)
-	for member := range members {
-		if delays[member]%avoidedDelay > plan.HedgeDelay {
+	for member := range r.order {
+		if r.delays[member]%avoidedDelay > plan.HedgeDelay {
 			plan.Silent.Add(member)
 		}
 	}
