@@ -44,6 +44,7 @@ type fixture struct {
 
 	mutex         sync.Mutex // guards the fields below
 	value         string
+	pendingCount  uint32 // in replies to Query
 	isHolding     bool
 	heldReplies   []func()
 	requestCounts map[wire.Kind]int
@@ -87,6 +88,8 @@ func (f *fixture) handleRequest(client transport.Client, request *wire.Request) 
 	switch request.Kind {
 	case wire.KindCommit:
 		return
+	case wire.KindQuery:
+		reply.PendingCount = f.pendingCount
 	case wire.KindRead:
 		reply.Committed, reply.ValueVersion, reply.Value = getVersion(f.value), getVersion(f.value), []byte(f.value)
 	}
@@ -166,7 +169,9 @@ func (f *fixture) requireValue(read <-chan readOutcome, expected string) []byte 
 	return outcome.value
 }
 
+var writeOptions = register.WriteOptions{Seal: func(uint64) (wire.Version, []byte) { return getVersion("new"), []byte("new") }}
+
 func (f *fixture) writeValue(ctx context.Context) error {
-	_, err := f.Write(ctx, wire.RecordID{}, register.WriteOptions{Seal: func(uint64) (wire.Version, []byte) { return getVersion("new"), []byte("new") }})
+	_, err := f.Write(ctx, wire.RecordID{}, writeOptions)
 	return err
 }

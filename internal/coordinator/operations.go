@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/register"
 	"pickett.example/maskstore/internal/wire"
 )
@@ -106,18 +107,22 @@ func (c *Coordinator) Write(ctx context.Context, record wire.RecordID, options r
 	case err != nil:
 		return register.WriteResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
 	case result.NeedsPruning:
-		return c.pruneAndWrite(ctx, record, options)
+		return c.pruneAndWrite(ctx, t, options)
 	}
 	fillTrace(ctx, Trace{Rounds: result.Rounds, WaitedForHandshake: waitedForHandshake})
 	return result, nil
 }
 
-func (c *Coordinator) pruneAndWrite(ctx context.Context, record wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
-	ctx, cancel := applyDefaultTimeout(ctx)
-	defer cancel()
-	if _, err := c.Read(ctx, record, register.ReadOptions{}); err != nil {
+// pruneAndWrite completes a read, and repeats the write t within its original deadline.
+func (c *Coordinator) pruneAndWrite(ctx context.Context, t task, options register.WriteOptions) (register.WriteResult, error) {
+	if t.deadline != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, t.deadline-clock.Now())
+		defer cancel()
+	}
+	if _, err := c.Read(ctx, t.record, register.ReadOptions{}); err != nil {
 		return register.WriteResult{}, err
 	}
 	options.IsPruned = true
-	return c.Write(ctx, record, options)
+	return c.Write(ctx, t.record, options)
 }
