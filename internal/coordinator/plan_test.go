@@ -48,7 +48,7 @@ func TestPlanFollowsMemberHealth(t *testing.T) {
 		change               func(*planInput)
 		order                []uint8
 		askCount, valueCount int
-		hedgeMilliseconds    time.Duration
+		hedgeMilliseconds    int
 		silent               []int
 	}{
 		{"busy", func(*planInput) {}, fastestFirst, 5, 1, 16, []int{0, 1}},
@@ -70,7 +70,7 @@ func TestPlanFollowsMemberHealth(t *testing.T) {
 			}
 			requireEqual(t, "AskCount", plan.AskCount, test.askCount)
 			requireEqual(t, "ValueCount", plan.ValueCount, test.valueCount)
-			requireEqual(t, "HedgeDelay", plan.HedgeDelay, test.hedgeMilliseconds*time.Millisecond)
+			requireEqual(t, "HedgeDelay", plan.HedgeDelay, time.Duration(test.hedgeMilliseconds)*time.Millisecond)
 		})
 	}
 }
