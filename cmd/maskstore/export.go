@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"os"
 
@@ -12,7 +14,7 @@ import (
 
 func newExportCommand() *cobra.Command {
 	var flags bulkFlags
-	var replaceFile bool
+	var replaceFile, omitUndecryptable bool
 	command := &cobra.Command{
 		Use:   "export FILE",
 		Short: "Write an encrypted backup of every record",
@@ -26,15 +28,16 @@ only once it is complete. It is encrypted with the cluster's secrets, and unread
 			} else if err == nil && !replaceFile {
 				return newUsageError("%s exists; choose another name or add --force", arguments[0])
 			}
-			return runExport(command, arguments[0], flags.options.Options)
+			return runExport(command, arguments[0], bulk.ExportOptions{Options: flags.options.Options, OmitUndecryptable: omitUndecryptable})
 		},
 	}
 	flags.addCommonFlags(command, "admin.toml")
 	command.Flags().BoolVar(&replaceFile, "force", false, "replace FILE if it exists")
+	command.Flags().BoolVar(&omitUndecryptable, "omit-undecryptable", false, "leave out and list the records that do not decrypt, instead of failing")
 	return command
 }
 
-func runExport(command *cobra.Command, path string, options bulk.Options) error {
+func runExport(command *cobra.Command, path string, options bulk.ExportOptions) error {
 	cluster, err := connectBulkCluster(command)
 	if err != nil {
 		return err
@@ -45,11 +48,17 @@ func runExport(command *cobra.Command, path string, options bulk.Options) error 
 		summary, err = cluster.Export(command.Context(), output, options)
 		return err
 	})
+	if _, isUndecryptable := errors.AsType[bulk.UndecryptableError](err); isUndecryptable {
+		return fmt.Errorf("%w\nIf the secrets file is current, --omit-undecryptable exports the other records", err)
+	}
 	if err != nil {
 		return err
 	}
 	return printReport(command, summary, func() error {
 		printBackupSummary(command.OutOrStdout(), "exported", summary)
+		for _, id := range summary.OmittedRecordIDs {
+			fmt.Fprintf(command.OutOrStdout(), "omitted undecryptable record %s\n", id)
+		}
 		return nil
 	})
 }

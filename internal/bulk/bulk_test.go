@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -21,6 +23,9 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/register"
+	"pickett.example/maskstore/internal/wire"
 )
 
 const patientCount = 200
@@ -124,7 +129,7 @@ func (c *testCluster) editValue(patient int, text string) {
 func (c *testCluster) exportBackup() *Backup {
 	c.t.Helper()
 	var content bytes.Buffer
-	summary, err := c.Export(c.t.Context(), &content, Options{})
+	summary, err := c.Export(c.t.Context(), &content, ExportOptions{})
 	requireNoError(c.t, err)
 	path := filepath.Join(c.t.TempDir(), "backup")
 	requireNoError(c.t, os.WriteFile(path, content.Bytes(), 0o600))
@@ -291,6 +296,27 @@ func TestByzantineServersChangeNoCountOrBackup(t *testing.T) {
 	}
 }
 
+func TestExportOmitsUndecryptableRecordsOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.editValue(0, "peanut")
+	expected := c.exportBackup().Summary
+	id := c.keyring.GetRecordID("unknown key")
+	_, err := c.coordinator.Write(t.Context(), id, register.WriteOptions{Seal: func(counter uint64) (wire.Version, []byte) {
+		// An envelope of another record does not decrypt under id.
+		return c.keyring.Seal(wire.RecordID{}, counter, 1, envelope.Plaintext{Key: "another key"})
+	}})
+	requireNoError(t, err)
+
+	if _, err := c.Export(t.Context(), io.Discard, ExportOptions{}); !errors.Is(err, envelope.ErrInvalid) {
+		t.Errorf("the default export returned %v, expected %v", err, envelope.ErrInvalid)
+	}
+	summary, err := c.Export(t.Context(), io.Discard, ExportOptions{OmitUndecryptable: true})
+	if err != nil || summary.Checksum != expected.Checksum || !slices.Equal(summary.OmittedRecordIDs, []string{id.String()}) {
+		t.Errorf("the export returned %+v and %v, expected checksum %s and the omitted record %s", summary, err, expected.Checksum, id)
+	}
+}
+
 func TestOutageFailsImportAndExport(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
@@ -302,7 +328,7 @@ func TestOutageFailsImportAndExport(t *testing.T) {
 	if err == nil || counts != (Counts{}) {
 		t.Errorf("counts = %+v, error %v; expected an error and no record", counts, err)
 	}
-	if summary, err := c.Export(t.Context(), &bytes.Buffer{}, options); !errors.Is(err, maskstore.ErrUnavailable) {
+	if summary, err := c.Export(t.Context(), &bytes.Buffer{}, ExportOptions{Options: options}); !errors.Is(err, maskstore.ErrUnavailable) {
 		t.Errorf("summary = %+v, error %v; expected ErrUnavailable", summary, err)
 	}
 }

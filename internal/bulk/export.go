@@ -2,8 +2,10 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,10 +22,19 @@ import (
 // listConcurrency is the number of partitions that are listed at a time.
 const listConcurrency = 32
 
+// ExportOptions configures Export.
+type ExportOptions struct {
+	Options
+	// OmitUndecryptable leaves out and reports the records that do not decrypt, instead of failing.
+	// A breached client can write them under keys that nobody else knows, and so nobody can delete.
+	// It is off by default, because an omitted record reads as absent in a restored cluster.
+	OmitUndecryptable bool
+}
+
 // Export writes a backup to output while the cluster serves clients. Both the list of
 // records and each value come from a vote. The backup is no snapshot of one instant: each
 // record has a value that was current at some time during the call.
-func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options) (BackupSummary, error) {
+func (c *Cluster) Export(ctx context.Context, output io.Writer, options ExportOptions) (BackupSummary, error) {
 	summary := BackupSummary{Header: backup.Header{ClusterID: c.coordinator.Map().ClusterID, StartedAt: time.Now().UTC()}}
 	if c.identity.Role != pki.RoleAdmin {
 		return summary, fmt.Errorf("the certificate's role is %s, and only %s may list records; use admin.toml", c.identity.Role, pki.RoleAdmin)
@@ -38,6 +49,12 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options)
 	estimatedBytes.Store(wire.MaxValueBytes)
 	exportRecord := func(ctx context.Context, id wire.RecordID) error {
 		current, err := c.readRecord(ctx, id)
+		if _, isUndecryptable := errors.AsType[UndecryptableError](err); isUndecryptable && options.OmitUndecryptable {
+			mutex.Lock()
+			defer mutex.Unlock()
+			summary.OmittedRecordIDs = append(summary.OmittedRecordIDs, id.String())
+			return nil
+		}
 		if err != nil {
 			return fmt.Errorf("record %s: %w", id, err)
 		}
@@ -51,14 +68,15 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options)
 		summary.addRecord(record)
 		return writer.WriteRecord(record)
 	}
-	err = runTasks(ctx, options, func(ctx context.Context, submit submitFunc) error {
-		return c.visitRecordIDs(ctx, options, func(id wire.RecordID) error {
+	err = runTasks(ctx, options.Options, func(ctx context.Context, submit submitFunc) error {
+		return c.visitRecordIDs(ctx, options.Options, func(id wire.RecordID) error {
 			return submit(task{int(estimatedBytes.Load()), func(ctx context.Context) error { return exportRecord(ctx, id) }})
 		})
 	})
 	if err != nil {
 		return summary, err
 	}
+	slices.Sort(summary.OmittedRecordIDs)
 	return summary, writer.Finish()
 }
 

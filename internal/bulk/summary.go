@@ -55,6 +55,8 @@ type BackupSummary struct {
 	TombstoneCount int64    `json:"tombstones"`
 	ValueBytes     int64    `json:"valueBytes"`
 	Checksum       Checksum `json:"checksum"`
+	// OmittedRecordIDs is set only by an export with OmitUndecryptable. The backup does not store it.
+	OmittedRecordIDs []string `json:"omittedRecordIds,omitempty"`
 }
 
 func (s *BackupSummary) addRecord(record backup.Record) {

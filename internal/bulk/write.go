@@ -77,8 +77,17 @@ func (c *Cluster) readRecord(ctx context.Context, id wire.RecordID) (votedRecord
 		return votedRecord{}, err
 	}
 	plaintext, err := c.keyring.Open(id, result.Version, result.Value)
-	return votedRecord{result.Version, plaintext}, err
+	if err != nil {
+		return votedRecord{}, UndecryptableError{err}
+	}
+	return votedRecord{result.Version, plaintext}, nil
 }
+
+// UndecryptableError means that the keyring does not open a record's voted value.
+type UndecryptableError struct{ error }
+
+// Unwrap returns the keyring's error.
+func (e UndecryptableError) Unwrap() error { return e.error }
 
 // explainSkip returns the outcome for a record that v takes precedence over.
 func (v votedRecord) explainSkip(record envelope.Plaintext) Outcome {
