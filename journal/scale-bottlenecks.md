@@ -22,7 +22,7 @@ With 240 servers, 18,000 clients then made their 4.3 million connections in abou
 
 ## 2. A backlog older than the clients' timeout
 
-The wrong guess was that the first change would be enough. With 40,000 clients on 36 servers (38107ac), one server completed 7,004 handshakes in 20 s and then **two in the next 30 s**,
+The wrong guess was that the first change would be enough. With 40,000 clients on 36 servers (682d508), one server completed 7,004 handshakes in 20 s and then **two in the next 30 s**,
 at full CPU, while failing 600 a second. Its accept backlog held 4,096 connections, more than 5 s of work, so every client had timed out before its turn.
 The server computed a key exchange and a signature for each all the same, and the clients' retries kept the backlog full. The state outlasted its cause: 124,943 of about 150,000 operations failed.
 
@@ -32,7 +32,7 @@ The server computed a key exchange and a signature for each all the same, and th
 | Skip only connections that the client has closed | The queue settles at the timeout, so the handshakes that do start are the ones about to expire. Not run. |
 | Refuse a connection whose input is more than 2 s old | Chosen. `TCP_INFO` gives the age for one system call. |
 
-In the same storm (59e6d39, which also lets one background attempt delay the next for 10 s instead of 3 s), the same server completed 230 to 390 handshakes a second for the 70 s observed,
+In the same storm (d85be10, which also lets one background attempt delay the next for 10 s instead of 3 s), the same server completed 230 to 390 handshakes a second for the 70 s observed,
 and refused up to 1,500 a second.
 
 ## 3. Redials kept a congested link congested
