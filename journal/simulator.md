@@ -77,10 +77,22 @@ disk made the summaries differ, so the shortcut under test never ran. In the oth
 |---|---|---|
 | The agent divided by zero when it stopped during a copy | Seed 232 of the first run | Fixed |
 | A server that was only down during a membership change lost its status as a source, which could stop a group for good | 8 of about 2,500 seeds with a change and no lost disk | Fixed; see [membership](membership.md) |
+| If a change was redirected before its new member had caught up, the next step could replace another member. Two incomplete members of five never recover from a restart. | 3 of the first 1,000,000 seeds, one of them with no liar and no lost disk | Fixed; `TestAbandonedNewMemberIsNotJoinedByASecond` |
 | At b=1 and n=5, a new member, one liar that keeps no data and one restart leave 3 sources where 4 are needed | Seed 13,481 at 9bbee3a | Open, and stated in the guarantees |
 
 The last cannot be fixed by a lower threshold: the three could as well be a liar, a lagging server and an old disk. A sixth member removes it. The simulation counts the
 seeds that end this way, and excuses them only if a disk was lost or restored, or a liar kept no data. If the stalled record is one that only a liar
 listed (seed 330,112 at a3499c6), the agents first get their whole timeout, and every client operation must have finished.
 
-No seed has produced a wrong answer from the unmutated code.
+## Three runs of 1,000,000 seeds
+
+| Commit | Wrong answers | Stalls | Cause |
+|---|---|---|---|
+| b8bcd5c | 0 | 4 | Three were the redirected change above. In the fourth, the liar lacked one record and not its whole partition, which the exception did not look at. |
+| a3499c6 | 0 | 1 | A wiped member and a new one both lacked a record that a liar had invented. The exception looked only at the records that clients use. |
+| 2035160 | 0 | 0 | |
+
+So the check's exception was widened twice after a failure, each time to the same condition on another record. It applied to 5,868 seeds of the last run.
+
+A seed costs 11 ms of CPU on a loaded machine, against a goal of 5 ms. It has 3,800 events and 10 simulated seconds, since every recovery
+contains a 2.2 s wait. The profile is flat, with allocation at 20%, so the runs were left as long as they are.
