@@ -51,3 +51,33 @@ A handshake needs about three times the packets of a request, and every client w
 
 The test bed was changed as well, to 88 smaller load machines, because a link that is 80% busy measures the tunnel and not the store.
 The later runs therefore do not show what the limit gains by itself.
+
+## 4. More clients than descriptors: packets, not CPU
+
+With 40,000 clients and 20,000 descriptors, half of a group is disconnected at any time. No choice of servers avoids that: a client that holds 47% of the servers
+finds five members of a random group connected in 44% of its reads (computed). Two changes lowered the price. [Detached sessions](connections.md) removed the handshake.
+And an idle client now reconnects only until it has asked x+b members, the fewest that decide in one round whichever b are faulty: 2.8 reconnects per read instead of 4.7 (computed; not measured by itself).
+Asking only x would save more, but a single liar among them would cost a second round, with reconnects of its own.
+
+That was not enough for the full load on this test bed (19347fd). The servers reattached 114,000 sessions a second, and the busiest used 0.9 cores. But opening and closing a connection
+takes more packets than the request in it, and the mean server machine sent 61,000 segments a second instead of 39,000, the tunnel's own included. The machines with the hottest records,
+already at 65,000, passed the limit of their tunnel thread.
+
+## 5. A congested hot record has long replies (open)
+
+The overload above did not stay mild. A Read reply lists every pending version, at 48 bytes each, and a record has about write rate × write latency of them.
+The hottest record had some 1,800 reads/s and 180 writes/s. Once its writes took seconds, its servers' stored bytes grew by about 600 versions, which makes replies of about 30 KB.
+They kept the links saturated: a minute after the load had ended, such a machine answered 250 requests a second while sending 140,000 segments, and the record was still unreadable.
+It was readable again, with a version from the run, after the clients were stopped and the servers restarted. No answer was wrong.
+
+A second attempt showed the same state from another cause: a run that was started by mistake while 33 servers were still catching up, among them three of that record's group. It was stopped after 30 s.
+
+Not fixed. A shorter list changes the read rule, because a truncated list must not exclude the versions that it omits, and needs the simulator first.
+The other candidate is a lower threshold at which writers must first complete a read, now 1,024 pending versions; bursts of 200 writers set its floor.
+
+## 6. Catch-up lists a partition once for each server (open)
+
+After that second attempt every process was killed, with many writes missing on many servers. All 240 servers were active again only after 135 s.
+Both agents ran at 1.7 cores throughout, and one of them copied just 25,000 records. The time goes into comparing: one differing record makes the agent list the partition's 490 records
+from all nine members, and it does so separately for each of the nine. Tests with 20,000 records had never shown it.
+Sharing one listing among the targets whose wait has ended would save up to a factor of nine. Summaries of smaller ranges, or more partitions, would save the rest.
