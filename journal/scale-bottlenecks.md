@@ -1,7 +1,7 @@
 # Bottlenecks at scale
 
 What the runs on separate machines revealed, in the order found. [Scale](../docs/scale.md) describes the hardware and has the final figures.
-Each configuration ran once, because a run takes minutes on 700 cores. The effects below are large enough for that, unless stated.
+Each configuration ran once, because a run takes minutes on 700 cores.
 
 The rehearsals used 36 servers on nine 4-core machines and six 8-core load machines, with the full run's records, requests and connections per server.
 Each client then has only 36 servers to connect to, so clients that start together press 6.7 times harder on each server than in the full run.
@@ -59,7 +59,7 @@ finds five members of a random group connected in 44% of its reads (computed). T
 And an idle client now reconnects only until it has asked x+b members, the fewest that decide in one round whichever b are faulty: 2.8 reconnects per read instead of 4.7 (computed; not measured by itself).
 Asking only x would save more, but a single liar among them would cost a second round, with reconnects of its own.
 
-That was not enough for the full load on this test bed (19347fd). The servers reattached 114,000 sessions a second, and the busiest used 0.9 cores. But opening and closing a connection
+That carried 22,000 operations/s, but not the full load on this test bed (19347fd). The servers reattached 114,000 sessions a second, and the busiest used 0.9 cores. But opening and closing a connection
 takes more packets than the request in it, and the mean server machine sent 61,000 segments a second instead of 39,000, the tunnel's own included. The machines with the hottest records,
 already at 65,000, passed the limit of their tunnel thread.
 
@@ -67,10 +67,10 @@ already at 65,000, passed the limit of their tunnel thread.
 
 The overload above did not stay mild. A Read reply lists every pending version, at 48 bytes each, and a record has about write rate × write latency of them.
 The hottest record had some 1,800 reads/s and 180 writes/s. Once its writes took seconds, its servers' stored bytes grew by about 600 versions, which makes replies of about 30 KB.
-They kept the links saturated: a minute after the load had ended, such a machine answered 250 requests a second while sending 140,000 segments, and the record was still unreadable.
+They kept the links saturated: a minute after the load had ended, such a server answered 250 requests a second while its machine sent 140,000 segments, and the record was still unreadable.
 It was readable again, with a version from the run, after the clients were stopped and the servers restarted. No answer was wrong.
 
-A second attempt showed the same state from another cause: a run that was started by mistake while 33 servers were still catching up, among them three of that record's group. It was stopped after 30 s.
+A second attempt showed the same state from another cause: a run that was started by mistake while 33 servers were still catching up, among them three of that record's group. It was stopped within half a minute, without a check of its history.
 
 Not fixed. A shorter list changes the read rule, because a truncated list must not exclude the versions that it omits, and needs the simulator first.
 The other candidate is a lower threshold at which writers must first complete a read, now 1,024 pending versions; bursts of 200 writers set its floor.
@@ -81,3 +81,19 @@ After that second attempt every process was killed, with many writes missing on 
 Both agents ran at 1.7 cores throughout, and one of them copied just 25,000 records. The time goes into comparing: one differing record makes the agent list the partition's 490 records
 from all nine members, and it does so separately for each of the nine. Tests with 20,000 records had never shown it.
 Sharing one listing among the targets whose wait has ended would save up to a factor of nine. Summaries of smaller ranges, or more partitions, would save the rest.
+After a power loss of a healthy cluster, 95% of the servers were active in 10 s.
+
+## 7. Every workstation reconnects after a power loss (open)
+
+With 18,000 workstations under load (41e4fc3), the servers were back within seconds of a power loss, but 42% of operations still failed 90 s later.
+The same 4.3 million handshakes take 35 s when the clients connect in the background, one at a time. Here each client redialed about 25 times a second, for its waiting operations and by its timers.
+That saturated the load machines, their handshakes stalled for more than a second, and the servers closed them: one server completed 5,800 and failed 47,000 in 50 s.
+The rate of completions rose steadily, so this is a slow recovery and not the deadlock of section 2. Real workstations each have their own CPU, which would remove the stalls but not the refusals.
+
+The wrong guess was that section 3's limit would cover it. It applies only after a timeout, and these attempts ended with a reset or a close.
+The next thing to measure is that limit after any failed handshake, together with session tickets that survive a restart. No machine time was left for it.
+
+## What was not a bottleneck
+
+The map, at 54 KB for 1,000 servers. The collector, which checked 22 million operations in 21 s. Server CPU: the busiest server never used a whole core.
+The agents did not limit any operation outside catch-up, but their cost grows faster than the load: 0.1 cores each at 33,000 operations/s on 240 servers, and 1.1 at 137,000 on 1,000. That was not profiled.
