@@ -31,7 +31,6 @@ than the window to transfer.
 
 ## Who commits
 
-At first every read that saw q holders sent Commit to all of them. Under contention that repeats what the
-writer is about to do, up to nine messages a read. Only a crashed writer's version needs a reader's Commit, so a
-busy client now sends it in one read of 128; idle clients, anti-entropy and the read that precedes a write to
-an overlong pending list always do. The gain is in [client-batching.md](client-batching.md).
+Every read that sees q holders sends Commit to those that have not committed, which finishes a crashed writer's write.
+Under contention that repeats what the writer is about to do, so we tried omitting it in all but one of a busy client's
+128 reads. It [gained nothing](client-batching.md), and it left the writes that anti-entropy completed pending. It was removed.
