@@ -34,3 +34,20 @@ no consistent order, and was discarded.
 ## Not tried
 
 Other values of the two variables, clients that all connect to the leader, and other numbers of outstanding operations.
+
+## The first comparison
+
+The comparison at 072a517 ran twice. In the first series the virtual CPUs waited 17 to 342 s per run for the host, against 9 to 102 s
+in the second, which the manual reports.
+
+| | maskstore | etcd |
+|---|---|---|
+| Peak, thousand operations/s | 218, 102, 148 | 93, 40, 71 |
+| CPU µs per operation | 118, 193, 147 | 262, 441, 312 |
+| Read p99 at 33,000/s, ms | 3.8, 61.8, 4.9 | 26.0, 898, 468 |
+| Write p99, ms | 7.5, 90.9, 9.1 | 19.9, 842, 446 |
+| Writes/s on one record | 3,180, 3,544, 3,869 | 15,678, 6,059, 7,726 |
+
+We blamed the low figure for one record on the pending values that reads now ask for. Turning them off for busy clients
+gave 5,755 against 5,378 writes/s in one noisy run, which does not explain it, so they stayed. The cause is not known.
+Limiting the load process to 16 processors may cost etcd something: its best p99 here is 26 ms, against 17 to 18 ms above on a quieter host.
