@@ -69,6 +69,9 @@ Commit 88e0f3d passes every check, in 4 minutes on a shared 32-core AMD EPYC vir
 These 519,459 calls met 103 kills, 97 cuts, 50 changes of Byzantine behavior, 21 damaged disks, 7 pauses and 9 membership changes.
 The failed calls include those that were canceled or made without a quorum. Three earlier runs, of 1.3 million calls, had no wrong answer either.
 
+The check was repeated at 072a517, after the last change to the code. All 12 verdicts passed, on 506,502 calls under 103 kills, 97 cuts,
+50 changes of Byzantine behavior, 21 damaged disks and 9 membership changes, and all 660 doctored histories were rejected.
+
 ## Findings
 
 A reading of the register, coordinator, replica, storage, repair, membership and transport packages found no way to a wrong answer or a lost write. It found these:

@@ -93,7 +93,7 @@ listed (seed 330,112 at a3499c6), the agents first get their whole timeout, and 
 | 2035160 | 0 | 0 | |
 
 So the check's exception was widened twice after a failure, each time to the same condition on another record. It applied to 5,868 seeds of the last run.
-The second widening proved too loose, because it also excused stalled client operations, and was tightened after that run. The tightened check has passed 100,000 seeds, at 3b2d952.
+The second widening proved too loose, because it also excused stalled client operations, and was tightened after that run. A fourth run of 1,000,000 seeds, with the tightened check at 13e0c75, found no violation.
 
 A seed costs 11 ms of CPU on a loaded machine, against a goal of 5 ms. It has 3,800 events and 10 simulated seconds, since every recovery
 contains a 2.2 s wait. The profile is flat, with allocation at 20%, so the runs were left as long as they are.
