@@ -27,13 +27,6 @@ func (c *Coordinator) Enqueue(description cluster.Server, request *wire.Request,
 	return peer, peer.Send(request, callbackHandler(callback), 0)
 }
 
-// Send is Enqueue followed by a flush.
-func (c *Coordinator) Send(description cluster.Server, request *wire.Request, callback func(*wire.Reply, error)) error {
-	peer, err := c.Enqueue(description, request, callback)
-	peer.Flush()
-	return err
-}
-
 // GetServerIdentity returns the identity in a server's certificate, if the server is connected.
 func (c *Coordinator) GetServerIdentity(description cluster.Server) (pki.Identity, bool) {
 	return c.getServer(description).peer.Identity()
@@ -47,7 +40,8 @@ func (c *Coordinator) Call(ctx context.Context, description cluster.Server, requ
 		err   error
 	}
 	outcomes := make(chan outcome, 1)
-	err := c.Send(description, request, func(reply *wire.Reply, err error) { outcomes <- outcome{reply, err} })
+	peer, err := c.Enqueue(description, request, func(reply *wire.Reply, err error) { outcomes <- outcome{reply, err} })
+	peer.Flush()
 	if err != nil || request.Kind == wire.KindCommit {
 		return nil, err
 	}

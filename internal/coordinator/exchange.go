@@ -169,18 +169,8 @@ func (c *Coordinator) contactSite(ctx context.Context, servers []cluster.Server)
 		if err == nil {
 			return nil
 		}
-		if !sleep(ctx, addJitter(confirmationRetryInterval)) {
+		if !clock.Sleep(ctx, addJitter(confirmationRetryInterval)) {
 			return fmt.Errorf("%s: %w", description.ID, err)
 		}
-	}
-}
-
-// sleep waits for duration, and returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

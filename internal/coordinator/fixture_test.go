@@ -11,6 +11,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/register"
@@ -126,7 +127,7 @@ func (f *fixture) getRequestCount(kind wire.Kind) int {
 func (f *fixture) waitUntil(description string, isTrue func() bool) {
 	f.Helper()
 	for !isTrue() {
-		if !sleep(f.ctx, time.Millisecond) {
+		if !clock.Sleep(f.ctx, time.Millisecond) {
 			f.Fatalf("timeout while waiting until %s", description)
 		}
 	}

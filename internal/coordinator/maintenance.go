@@ -30,7 +30,7 @@ const (
 // runMaintenance connects to every server once, and then polls until ctx ends.
 func (c *Coordinator) runMaintenance(ctx context.Context) {
 	c.connectInBackground(ctx)
-	for sleep(ctx, addJitter(pollInterval)) {
+	for clock.Sleep(ctx, addJitter(pollInterval)) {
 		c.poll(ctx)
 	}
 }
@@ -46,7 +46,7 @@ func (c *Coordinator) connectInBackground(ctx context.Context) {
 			pending = pending[1:]
 			continue
 		}
-		if !sleep(ctx, addJitter(connectInterval)) {
+		if !clock.Sleep(ctx, addJitter(connectInterval)) {
 			return
 		}
 		if now := clock.Now(); now >= waitUntil || connecting.peer.Health().Connected {

@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"time"
+
+	"pickett.example/maskstore/internal/clock"
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 // mostly the index and idle connections, and requests allocate almost nothing. See journal/connections.md.
 func tuneCollector(ctx context.Context) {
 	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for current := maxGCPercent; sleep(ctx, tuningInterval); {
+	for current := maxGCPercent; clock.Sleep(ctx, tuningInterval); {
 		runtimemetrics.Read(samples)
 		// SetGCPercent stops the world, so an unchanged value is not set again.
 		if percent := getGCPercent(samples[0].Value.Uint64()); percent != current {

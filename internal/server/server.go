@@ -106,7 +106,7 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 	group.Go(func() error { credentials.WatchFiles(ctx, s.logger); return nil })
 	group.Go(func() error { s.runStorage(ctx); return nil })
 	group.Go(func() error {
-		for sleep(ctx, connectionCheckInterval) {
+		for clock.Sleep(ctx, connectionCheckInterval) {
 			s.checkConnections()
 		}
 		return nil
@@ -150,14 +150,4 @@ func (s *server) checkReady() error {
 		return fmt.Errorf("%d partitions are recovering and %d are incomplete; a repair agent activates them", status.RecoveringCount, status.IncompleteCount)
 	}
 	return nil
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

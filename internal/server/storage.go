@@ -51,7 +51,7 @@ func (s *server) runStorage(ctx context.Context) {
 			reopenDelay = minReopenDelay
 		}
 		for err != nil {
-			if !sleep(ctx, reopenDelay) {
+			if !clock.Sleep(ctx, reopenDelay) {
 				return
 			}
 			reopenDelay = min(2*reopenDelay, maxReopenDelay)
@@ -111,7 +111,7 @@ func (s *server) runMaintenance(ctx context.Context, current *replica.Replica) e
 			return err
 		}
 		if !current.NeedsMaintenance() {
-			sleep(ctx, maintenanceInterval)
+			clock.Sleep(ctx, maintenanceInterval)
 		}
 	}
 	return nil
