@@ -69,8 +69,9 @@ Commit 88e0f3d passes every check, in 4 minutes on a shared 32-core AMD EPYC vir
 These 519,459 calls met 103 kills, 97 cuts, 50 changes of Byzantine behavior, 21 damaged disks, 7 pauses and 9 membership changes.
 The failed calls include those that were canceled or made without a quorum. Three earlier runs, of 1.3 million calls, had no wrong answer either.
 
-The check was repeated at 072a517, after the last change to the code. All 12 verdicts passed, on 506,502 calls under 103 kills, 97 cuts,
+The check was repeated at 072a517, after the last fix. All 12 verdicts passed, on 506,502 calls under 103 kills, 97 cuts,
 50 changes of Byzantine behavior, 21 damaged disks and 9 membership changes, and all 660 doctored histories were rejected.
+It passed again, on 495,159 calls, with the refactoring in 4cc5a97.
 
 ## Findings
 
