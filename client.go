@@ -15,8 +15,8 @@ import (
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/register"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // Version identifies one write of a record. Its Compare method orders the writes of one record

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"unicode/utf8"
 
-	"pickett.example/maskstore/internal/register"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // Size limits, in bytes.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/bulk"
+	"pickett.example/maskstore/internal/admin/bulk"
 )
 
 // A bulk command allocates each value several times and retains little, so by default it

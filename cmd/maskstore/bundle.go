@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/provision"
+	"pickett.example/maskstore/internal/admin/provision"
 )
 
 func newBundleCommand() *cobra.Command {

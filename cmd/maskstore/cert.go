@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/provision"
 )
 
 const (

@@ -7,13 +7,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/inventory"
+	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/inventory"
-	"pickett.example/maskstore/internal/provision"
 	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/daemon"
-	"pickett.example/maskstore/internal/repair/membership"
 )
 
 func newClusterCommand() *cobra.Command {

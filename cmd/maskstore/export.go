@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/atomicfile"
-	"pickett.example/maskstore/internal/bulk"
 )
 
 func newExportCommand() *cobra.Command {

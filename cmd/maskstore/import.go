@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/bulk"
-	"pickett.example/maskstore/internal/bulk/fhir"
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
 )
 
 type importFlags struct {

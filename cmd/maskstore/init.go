@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/inventory"
+	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/inventory"
-	"pickett.example/maskstore/internal/provision"
 )
 
 // defaultRepairAgent runs on the administrator's machine.

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/inspect"
+	"pickett.example/maskstore/internal/admin/inspect"
 )
 
 func newInspectCommand() *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/provision"
 )
 
 func newKeyCommand() *cobra.Command {

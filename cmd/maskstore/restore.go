@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore/internal/bulk"
-	"pickett.example/maskstore/internal/bulk/backup"
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
 )

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
-	"pickett.example/maskstore/internal/wire"
 )
 
 func newSettleCommand() *cobra.Command {

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/status"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/daemon"
-	"pickett.example/maskstore/internal/status"
 )
 
 func newStatusCommand() *cobra.Command {

@@ -14,8 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/quorum"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // Limits and defaults of a map.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 var (

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"pickett.example/maskstore/internal/quorum"
+	"pickett.example/maskstore/internal/protocol/quorum"
 )
 
 // placement assigns groups by rendezvous hashing. Every server has a score for each partition.

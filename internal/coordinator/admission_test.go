@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/register"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func requireErrors(t *testing.T, err error, expected ...error) {

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/register"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // waitForLatestRead returns the record's shareable read once it exists and, if needsFollower, another read waits for it.

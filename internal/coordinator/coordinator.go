@@ -14,8 +14,8 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport"
-	"pickett.example/maskstore/internal/wire"
 )
 
 // DefaultTimeout applies to a call whose context has no deadline.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/register"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (

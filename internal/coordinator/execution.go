@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/quorum"
-	"pickett.example/maskstore/internal/register"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport"
-	"pickett.example/maskstore/internal/wire"
 )
 
 // execution drives one register operation. Replies advance it on the connections' reader goroutines

@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/register"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // Trace receives details of the operation whose context carries it.

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/register"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func TestWritePrunesWithinItsOriginalDeadline(t *testing.T) {

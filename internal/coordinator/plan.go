@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/quorum"
-	"pickett.example/maskstore/internal/register"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport"
-	"pickett.example/maskstore/internal/wire"
 )
 
 const (

@@ -18,9 +18,9 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
+	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/provision"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/provision"
-	"pickett.example/maskstore/internal/quorum"
+	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/tomlfile"
 )
 

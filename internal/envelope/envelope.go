@@ -23,7 +23,7 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (

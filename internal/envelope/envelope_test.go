@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 var examplePlaintext = Plaintext{Key: "Patient/1/allergies", Writer: "ward-7", Value: []byte("penicillin")}

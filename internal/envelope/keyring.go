@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/reload"
-	"pickett.example/maskstore/internal/wire"
 )
 
 // Keyring holds a cluster's secrets in usable form. It is safe for concurrent use.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func writeSecrets(t *testing.T, path string, secrets *Secrets, replacements ...string) {

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (

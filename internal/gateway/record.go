@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const writerHeader = "Maskstore-Writer"

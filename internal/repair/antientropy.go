@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (

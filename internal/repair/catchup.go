@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/quorum"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (

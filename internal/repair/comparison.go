@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 var lastRecordID = wire.RecordID(bytes.Repeat([]byte{0xff}, len(wire.RecordID{})))

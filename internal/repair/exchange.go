@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/quorum"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // GetServers returns the servers of clusterMap, followed by those that only its previous membership has.

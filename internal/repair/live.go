@@ -9,9 +9,9 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/register"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport"
-	"pickett.example/maskstore/internal/wire"
 )
 
 // Network is the part of coordinator.Coordinator that a LiveEnvironment uses.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // A server lags persistently once minLagCount checks, less than lagExpiry apart, have

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/register"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (

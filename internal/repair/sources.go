@@ -3,8 +3,8 @@ package repair
 import (
 	"slices"
 
-	"pickett.example/maskstore/internal/quorum"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // tally counts the sources of one partition or record. An incomplete member is never a source.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/quorum"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // summaryBatchDelay is how long a summary round stays open for other targets to join it.

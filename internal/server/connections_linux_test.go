@@ -18,8 +18,8 @@ import (
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/harness/timer"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport"
-	"pickett.example/maskstore/internal/wire"
 )
 
 // These benchmarks measure one server process, with this process as its clients. Run them with -benchtime 1x.

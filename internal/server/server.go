@@ -17,9 +17,9 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/monitor"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/replica"
+	"pickett.example/maskstore/internal/protocol/replica"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport"
-	"pickett.example/maskstore/internal/wire"
 )
 
 // connectionCheckInterval bounds how long a connection outlives its certificate's expiry.

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/replica"
+	"pickett.example/maskstore/internal/protocol/replica"
 )
 
 const (

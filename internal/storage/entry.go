@@ -5,7 +5,7 @@ package storage
 import (
 	"errors"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // ErrCorrupt marks stored data that fails its checksum or is missing.

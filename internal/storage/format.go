@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // The disk format. Integers are little-endian, and checksums are CRC-32C.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // The crash and corruption tests are in package replica, which interprets the entries.

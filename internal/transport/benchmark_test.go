@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func getCPUTime() time.Duration {

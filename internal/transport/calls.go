@@ -3,7 +3,7 @@ package transport
 import (
 	"time"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (

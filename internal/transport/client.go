@@ -6,7 +6,7 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // maxUnsentReplyBytes is the queue size above which a Listener stops reading from a connection.

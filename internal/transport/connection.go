@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"io"
 	"time"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // A server has fewer file descriptors than clients, so a TLS session may outlive its TCP connection:

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // detachPeer evicts the server's only connection and waits until both ends have kept its session.

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func TestConcurrentSendersGetTheirOwnReplies(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"go.uber.org/goleak"
 
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (

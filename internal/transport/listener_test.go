@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func TestEvictionClosesLongestIdleAndPeerReattachesOnDemand(t *testing.T) {

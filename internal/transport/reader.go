@@ -5,7 +5,7 @@ import (
 	"io"
 	"slices"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // idleReadBytes is the buffer that a connection without a rawSocket holds while it waits for input.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 var inflatedMapID = wire.MapID{Epoch: math.MaxUint64, Hash: math.MaxUint64}

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // maxForgeryCount bounds the cache of forgeries.

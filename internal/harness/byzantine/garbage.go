@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const frameHeaderBytes = 4

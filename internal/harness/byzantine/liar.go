@@ -7,7 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // equivocationPeriod is how long colluding equivocators tell one client the same about one record.

@@ -14,8 +14,8 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/replica"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/replica"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (

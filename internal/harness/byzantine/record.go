@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (

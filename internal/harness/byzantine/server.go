@@ -13,9 +13,9 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/server"
 	"pickett.example/maskstore/internal/transport"
-	"pickett.example/maskstore/internal/wire"
 )
 
 // pollInterval is the time between two reads of the behavior file, and between two bytes of a slow reply.

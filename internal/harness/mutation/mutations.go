@@ -16,11 +16,11 @@ type Mutation struct {
 
 var sourceMutations = []Mutation{
 	{
-		Name: "commit-claims", File: "internal/register/candidate.go",
+		Name: "commit-claims", File: "internal/protocol/register/candidate.go",
 		Old: "o.countClaims(c.version) >= o.group.Thresholds.Vouch", New: "o.countClaims(c.version) >= o.group.Thresholds.Vouch-1",
 	},
 	{
-		Name: "skip-ack-window-in-client", File: "internal/register/operation.go",
+		Name: "skip-ack-window-in-client", File: "internal/protocol/register/operation.go",
 		Old: "o.now-o.windowStart < quorum.AckWindow", New: "o.now-o.windowStart < 1000*quorum.AckWindow",
 		Test: "TestAcknowledgementFromBeforeALostDiskDoesNotCompleteAWrite",
 	},
@@ -40,16 +40,16 @@ var sourceMutations = []Mutation{
 		Test: "TestRestoredServerIsNotItsOwnFifthSource",
 	},
 	{
-		Name: "catch-up-read-recovering-sources", File: "internal/register/sources.go",
+		Name: "catch-up-read-recovering-sources", File: "internal/protocol/register/sources.go",
 		Old: "thresholds.Exclusion+1", New: "thresholds.Exclusion",
 	},
 	{
-		Name: "incomplete-member-is-a-source", File: "internal/register/sources.go",
+		Name: "incomplete-member-is-a-source", File: "internal/protocol/register/sources.go",
 		Old: ".state == wire.StateActive", New: ".state != wire.StateRecovering",
 		Test: "TestSourceThatLosesItsDiskDuringACatchUpExcludesNothing",
 	},
 	{
-		Name: "incomplete-member-counts-toward-quorum", File: "internal/register/candidate.go",
+		Name: "incomplete-member-counts-toward-quorum", File: "internal/protocol/register/candidate.go",
 		Old: "state != wire.StateIncomplete ||", New: "state <= wire.StateIncomplete ||",
 		Test: "TestNewMemberDoesNotCountBeforeTheOldGroupHasTheMap",
 	},
@@ -64,17 +64,17 @@ var sourceMutations = []Mutation{
 		Test: "TestConfirmationOfANewMapExpires", IsBeyondSeeds: true,
 	},
 	{
-		Name: "skipped-epoch-is-ignored", File: "internal/replica/membership.go",
+		Name: "skipped-epoch-is-ignored", File: "internal/protocol/replica/membership.go",
 		Old: "next.GetUninterruptedPartitions(r.options.ServerID, current.Epoch)", New: "members; current = next",
 		Test: "TestServerThatMissedItsRemovalAndReturnCatchesUp",
 	},
 	{
-		Name: "boot-id-is-ignored", File: "internal/replica/recovery.go",
+		Name: "boot-id-is-ignored", File: "internal/protocol/replica/recovery.go",
 		Old: "control.BootID != r.bootID.Load()", New: "false",
 		Test: "TestActivateIsIgnoredAfterCorruptionIsFound",
 	},
 	{
-		Name: "store-is-acknowledged-under-a-new-map", File: "internal/replica/store.go",
+		Name: "store-is-acknowledged-under-a-new-map", File: "internal/protocol/replica/store.go",
 		Old: "wire.KindStore, w.mapID,", New: "wire.KindStore, r.Map().ID(),",
 		Test: "TestStoreAwaitingFsyncIsNotAcknowledgedUnderANewMap", IsBeyondSeeds: true,
 	},

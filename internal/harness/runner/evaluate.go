@@ -10,7 +10,7 @@ import (
 	"pickett.example/maskstore/internal/harness/history"
 	"pickett.example/maskstore/internal/harness/load"
 	"pickett.example/maskstore/internal/harness/report"
-	"pickett.example/maskstore/internal/quorum"
+	"pickett.example/maskstore/internal/protocol/quorum"
 )
 
 // buildReport checks the recording and the scenario's expectations.

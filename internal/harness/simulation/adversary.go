@@ -11,7 +11,7 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // strategy is how the Byzantine servers answer. The adaptive strategies see every server's state

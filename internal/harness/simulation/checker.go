@@ -9,8 +9,8 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/register"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // record is the checker's knowledge of one record.

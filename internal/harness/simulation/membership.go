@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/quorum"
-	"pickett.example/maskstore/internal/register"
-	"pickett.example/maskstore/internal/repair/membership"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // membershipChange is one run of the administrator's command.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // In a group of five, two members without data and one restart would leave too few sources for good.

@@ -1,7 +1,7 @@
 package simulation
 
 import (
-	"pickett.example/maskstore/internal/quorum"
+	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/storage"
 )
 

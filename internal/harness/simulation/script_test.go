@@ -8,9 +8,9 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/register"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
-	"pickett.example/maskstore/internal/wire"
 )
 
 var printsTrace = flag.Bool("messages", false, "print every message of the scripted tests")

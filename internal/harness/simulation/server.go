@@ -7,9 +7,9 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/replica"
+	"pickett.example/maskstore/internal/protocol/replica"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage/memfs"
-	"pickett.example/maskstore/internal/wire"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/quorum"
-	"pickett.example/maskstore/internal/wire"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // maxEventCount ends a run that makes no progress in simulated time.

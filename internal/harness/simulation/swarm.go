@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/harness/byzantine"
-	"pickett.example/maskstore/internal/register"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
-	"pickett.example/maskstore/internal/wire"
 )
 
 // run is a random workload and fault schedule on a simulation.

@@ -8,9 +8,9 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/quorum"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
-	"pickett.example/maskstore/internal/wire"
 )
 
 // standbyCount servers are outside the first map. The first replaces a server

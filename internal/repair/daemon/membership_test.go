@@ -15,9 +15,9 @@ import (
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/daemon"
-	"pickett.example/maskstore/internal/wire"
 )
 
 // startNewServer starts a server that no map names yet.

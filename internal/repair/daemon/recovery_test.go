@@ -20,11 +20,11 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/daemon"
 	"pickett.example/maskstore/internal/server"
 	"pickett.example/maskstore/internal/transport"
-	"pickett.example/maskstore/internal/wire"
 )
 
 // callServer sends one request under the connection's map, and returns an error unless its status is wire.StatusOK.

@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"filippo.io/age"
+	"github.com/klauspost/compress/zstd"
+
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// ErrDamaged means that a backup was truncated or altered.
+var ErrDamaged = errors.New("the backup is truncated or damaged")
+
+// Reader reads a backup. Every record that it returns is authentic, but only
+// io.EOF from ReadRecord shows that the backup is complete.
+type Reader struct {
+	Header Header
+
+	plaintext   io.Reader
+	recordCount uint64
+}
+
+// NewReader reads the header of the backup in input.
+func NewReader(input io.Reader, keyring *envelope.Keyring) (*Reader, error) {
+	compressed, err := age.Decrypt(input, keyringRecipient{keyring})
+	if errors.Is(err, ErrWrongSecrets) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("not a readable maskstore backup: %w", err)
+	}
+	// With a concurrency of 1 the decoder starts no goroutine, and needs no Close.
+	plaintext, err := zstd.NewReader(compressed, zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return nil, err
+	}
+	r := &Reader{plaintext: plaintext}
+	var header fileHeader
+	if err := binary.Read(plaintext, binary.BigEndian, &header); err != nil {
+		return nil, r.newDamageError(err)
+	}
+	clusterID := make([]byte, header.ClusterIDBytes)
+	if _, err := io.ReadFull(plaintext, clusterID); err != nil {
+		return nil, r.newDamageError(err)
+	}
+	r.Header = Header{ClusterID: string(clusterID), StartedAt: time.Unix(0, header.StartedAtUnixNano).UTC()}
+	return r, nil
+}
+
+// ReadRecord returns the next record, or io.EOF at the intact end of the backup.
+func (r *Reader) ReadRecord() (Record, error) {
+	var header entryHeader
+	if err := binary.Read(r.plaintext, binary.BigEndian, &header); err != nil {
+		return Record{}, r.newDamageError(err)
+	}
+	if header.Kind == kindEnd {
+		return Record{}, r.checkEnd(header.Counter)
+	}
+	if header.Kind > kindTombstone || header.KeyBytes > wire.MaxKeyBytes || header.ValueBytes > wire.MaxValueBytes {
+		return Record{}, r.newDamageError(fmt.Errorf("invalid entry header %+v", header))
+	}
+	keyEnd := int(header.KeyBytes)
+	writerEnd := keyEnd + int(header.WriterBytes)
+	fields := make([]byte, writerEnd+int(header.ValueBytes))
+	if _, err := io.ReadFull(r.plaintext, fields); err != nil {
+		return Record{}, r.newDamageError(err)
+	}
+	r.recordCount++
+	return Record{
+		Plaintext: envelope.Plaintext{
+			Key:     string(fields[:keyEnd]),
+			Writer:  string(fields[keyEnd:writerEnd]),
+			Deleted: header.Kind == kindTombstone,
+			Value:   fields[writerEnd:],
+		},
+		Counter:  header.Counter,
+		UnixNano: header.UnixNano,
+	}, nil
+}
+
+// checkEnd reads to the end of the input, which authenticates the last chunk.
+func (r *Reader) checkEnd(expectedCount uint64) error {
+	extraBytes, err := io.Copy(io.Discard, r.plaintext)
+	if err != nil {
+		return r.newDamageError(err)
+	}
+	if extraBytes > 0 || r.recordCount != expectedCount {
+		return r.newDamageError(fmt.Errorf("the end entry has a record count of %d and is followed by %d bytes", expectedCount, extraBytes))
+	}
+	return io.EOF
+}
+
+// newDamageError does not wrap cause, which may be io.EOF.
+func (r *Reader) newDamageError(cause error) error {
+	return fmt.Errorf("%w after %d records: %s", ErrDamaged, r.recordCount, cause.Error())
+}

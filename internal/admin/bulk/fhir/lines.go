@@ -1,0 +1,77 @@
+package fhir
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	readBufferBytes = 256 << 10
+	maxLineBytes    = wire.MaxValueBytes
+	// Concatenating files leaves a byte order mark at the start of a later line.
+	linePadding = " \t\r\n\ufeff"
+)
+
+var gzipMagic = []byte{0x1f, 0x8b}
+
+// lineReader returns the lines of a plain or gzip stream, without padding or blank lines.
+type lineReader struct {
+	text       *bufio.Reader
+	lineNumber int // of the last line or error that readLine returned
+	hasLine    bool
+}
+
+func newLineReader(input io.Reader) (*lineReader, error) {
+	buffered := bufio.NewReaderSize(input, readBufferBytes)
+	magic, err := buffered.Peek(len(gzipMagic))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	input = buffered
+	if bytes.Equal(magic, gzipMagic) {
+		if input, err = gzip.NewReader(buffered); err != nil {
+			return nil, describeReadError(err)
+		}
+	}
+	text := transform.NewReader(input, unicode.BOMOverride(transform.Nop))
+	return &lineReader{text: bufio.NewReaderSize(text, maxLineBytes)}, nil
+}
+
+// readLine returns a newly allocated line, or io.EOF at the end of the input.
+func (r *lineReader) readLine() ([]byte, error) {
+	for {
+		r.lineNumber++
+		line, err := r.text.ReadSlice('\n')
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, describeReadError(err)
+		}
+		if line = bytes.Trim(line, linePadding); len(line) > 0 {
+			r.hasLine = true
+			return bytes.Clone(line), nil
+		}
+		if err != nil && !r.hasLine {
+			return nil, errors.New("the file is empty, as after a failed download; omit it if that is intended")
+		} else if err != nil {
+			return nil, io.EOF
+		}
+	}
+}
+
+func describeReadError(err error) error {
+	switch {
+	case errors.Is(err, bufio.ErrBufferFull):
+		return fmt.Errorf("the line exceeds the record limit of %d bytes", maxLineBytes)
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		return errors.New("the gzip stream is truncated")
+	}
+	return err
+}

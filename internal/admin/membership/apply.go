@@ -1,0 +1,292 @@
+package membership
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+const (
+	pollInterval = 250 * time.Millisecond
+	// contactTimeout is how long the servers that a step cannot begin without may stay unreachable.
+	contactTimeout = 15 * time.Second
+)
+
+// Phase names the part of an epoch that is in progress.
+type Phase string
+
+// The phases of an epoch, in order.
+const (
+	PhaseCopy    Phase = "copy ahead"
+	PhasePublish Phase = "publish"  // the map is durable on this host and has not been sent
+	PhaseFence   Phase = "fence"    // the previous groups confirm the map
+	PhaseCatchUp Phase = "catch-up" // the repair agents activate the new members
+)
+
+// Progress counts the partitions that have completed a phase.
+type Progress struct {
+	Epoch      uint64
+	Phase      Phase
+	DoneCount  int
+	TotalCount int
+	// WaitingFor names the servers that the phase waits for, if they are known.
+	WaitingFor []string
+}
+
+// Options are the arguments of Apply.
+type Options struct {
+	Target     []cluster.Server
+	SigningKey ed25519.PrivateKey
+	// ReportProgress may be nil. It does not block.
+	ReportProgress func(Progress)
+}
+
+type change struct {
+	Options
+	env     repair.Environment
+	session *repair.Session
+	// current is the map on which this change builds. Any other in the store is a conflict.
+	current *cluster.Map
+}
+
+// Apply changes the cluster's membership to options.Target, and returns once the closing epoch is sent.
+// Repair agents must be running. The caller holds the lock from LockChanges.
+//
+// The only state is the map in env.Store, and every map is durable there before it is sent.
+// So calling Apply again resumes an interrupted change, also toward another target.
+func Apply(env repair.Environment, options Options) error {
+	if options.ReportProgress == nil {
+		options.ReportProgress = func(Progress) {}
+	}
+	c := &change{Options: options, env: env, session: repair.NewSession(env)}
+	if err := c.confirmCurrentMap(); err != nil {
+		return err
+	}
+	c.current = env.Store().Map()
+	if err := validateTarget(c.current, c.Target); err != nil {
+		return err
+	}
+	if len(findAddressChanges(c.current, c.Target)) > 0 {
+		if err := c.publish(updateAddresses(c.current.Servers, c.Target), updateAddresses(c.current.PreviousServers, c.Target)); err != nil {
+			return err
+		}
+	}
+	for {
+		if err := c.finishStep(); err != nil {
+			return err
+		}
+		draft, err := planStep(c.current, c.Target, env.Store().Revocations())
+		if err != nil {
+			return err
+		}
+		if draft == nil {
+			return c.publishClosingEpoch()
+		}
+		if err := c.startStep(draft); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *change) startStep(draft *cluster.Map) error {
+	if err := c.contactNewServers(subtractServers(draft.Servers, c.current.Servers)); err != nil {
+		return err
+	}
+	// Copying ahead keeps the leaving member in service meanwhile, which is no gain if it is quarantined.
+	isRevoked := func(server cluster.Server) bool { return isSiteRevoked(c.env.Store().Revocations(), server.Site) }
+	if !slices.ContainsFunc(subtractServers(c.current.Servers, draft.Servers), isRevoked) {
+		joins := findJoins(draft)
+		progress := Progress{Epoch: draft.Epoch, Phase: PhaseCopy, TotalCount: countPartitions(joins)}
+		c.ReportProgress(progress)
+		c.session.CopyAhead(c.current, joins, func() {
+			progress.DoneCount++
+			c.ReportProgress(progress)
+		})
+	}
+	if err := c.retryContact(func() error { return c.checkSourceCount(draft) }); err != nil {
+		return err
+	}
+	return c.publish(draft.Servers, draft.PreviousServers)
+}
+
+// checkSourceCount returns an error if a group that draft changes has too many incomplete members. Its new member
+// starts incomplete too, and should b others fall silent, fewer than x sources would remain to activate any of them.
+func (c *change) checkSourceCount(draft *cluster.Map) error {
+	spareCount, partitions := countSpareSources(c.current.Thresholds()), listPartitions(findJoins(draft))
+	// A new member that finishStep did not wait for counts until it reports that it has every record.
+	unfinished := c.session.FindUnfinishedJoins(c.current, findJoins(c.current))
+	for index, incomplete := range c.session.FindIncompleteMembers(c.current, partitions) {
+		for _, join := range unfinished {
+			if _, isUnfinished := slices.BinarySearch(join.Partitions, partitions[index]); isUnfinished && !slices.Contains(incomplete, join.Server) {
+				incomplete = append(incomplete, join.Server)
+			}
+		}
+		_, leaving := draft.GetChange(partitions[index])
+		incomplete = slices.DeleteFunc(incomplete, func(server cluster.Server) bool { return slices.Contains(leaving, server.ID) })
+		if len(incomplete) > spareCount {
+			return fmt.Errorf("partition %d cannot change a member until these servers have caught up: %s", partitions[index], FormatServers(incomplete))
+		}
+	}
+	return nil
+}
+
+// finishStep returns once the current epoch's new members are active, and no group can answer under an older map.
+//
+// It does not wait for a new member that the target drops again, so a dead one cannot block the change for good.
+// Once the previous epoch is fenced, such a member is no worse than one with a wiped disk, and it leaves next.
+func (c *change) finishStep() error {
+	joins := findJoins(c.current)
+	unfenced := listPartitions(joins)
+	err := c.pollPhase(PhaseFence, len(unfenced), func() (int, []string) {
+		unfenced = c.session.FencePreviousEpoch(c.current, unfenced)
+		return len(unfenced), nil
+	})
+	if err != nil {
+		return err
+	}
+	targetByID := indexByID(c.Target)
+	joins = slices.DeleteFunc(joins, func(join repair.Join) bool { return targetByID[join.Server.ID].ID == "" })
+	return c.pollPhase(PhaseCatchUp, countPartitions(joins), func() (remainingCount int, waitingFor []string) {
+		joins = c.session.FindUnfinishedJoins(c.current, joins)
+		for _, join := range joins {
+			waitingFor = append(waitingFor, join.Server.ID)
+		}
+		return countPartitions(joins), waitingFor
+	})
+}
+
+// pollPhase calls poll until it reports no remaining partition.
+func (c *change) pollPhase(phase Phase, totalCount int, poll func() (remainingCount int, waitingFor []string)) error {
+	for totalCount > 0 {
+		remainingCount, waitingFor := poll()
+		if err := c.checkConflict(); err != nil {
+			return err
+		}
+		c.ReportProgress(Progress{Epoch: c.current.Epoch, Phase: phase, DoneCount: totalCount - remainingCount, TotalCount: totalCount, WaitingFor: waitingFor})
+		if remainingCount == 0 {
+			break
+		}
+		repair.Sleep(c.env, pollInterval)
+		c.session.ExchangeMaps(c.current.Servers)
+	}
+	return nil
+}
+
+// publishClosingEpoch drops PreviousServers, which lets former members delete their copies.
+func (c *change) publishClosingEpoch() error {
+	if len(c.current.PreviousServers) > 0 {
+		if err := c.publish(c.current.Servers, nil); err != nil {
+			return err
+		}
+	}
+	return c.confirmCurrentMap()
+}
+
+// publish signs the next map, makes it durable, and only then sends it.
+func (c *change) publish(servers, previous []cluster.Server) error {
+	if err := c.confirmCurrentMap(); err != nil {
+		return err
+	}
+	if err := c.checkConflict(); err != nil {
+		return err
+	}
+	next, err := cluster.SignMap(c.current.NewSuccessor(servers, previous), c.SigningKey)
+	if err != nil {
+		return err
+	}
+	if err := c.env.Store().PublishMap(next); err != nil {
+		return err
+	}
+	recipients := append(repair.GetServers(next), subtractServers(c.current.PreviousServers, repair.GetServers(next))...)
+	c.current = c.env.Store().Map()
+	c.ReportProgress(Progress{Epoch: next.Epoch, Phase: PhasePublish})
+	c.session.ExchangeMaps(recipients)
+	return nil
+}
+
+func (c *change) checkConflict() error {
+	if epoch := c.env.Store().Map().Epoch; epoch != c.current.Epoch {
+		return fmt.Errorf("%w: the cluster has epoch %d, expected %d: another administrator is changing the membership",
+			cluster.ErrConflict, epoch, c.current.Epoch)
+	}
+	return c.env.Err()
+}
+
+// confirmCurrentMap returns once a write quorum of every group has this host's map. A server that skips an
+// epoch has to catch up before it votes again, so going on earlier could take a group out of service.
+// A host whose state is outdated also learns the later epochs here, instead of signing one a second time.
+func (c *change) confirmCurrentMap() error {
+	return c.retryContact(func() error {
+		clusterMap := c.env.Store().Map()
+		servers := updateAddresses(clusterMap.Servers, c.Target)
+		replies := c.session.ExchangeMaps(servers)
+		for partition := range uint32(clusterMap.PartitionCount) {
+			var unconfirmed []cluster.Server
+			for _, index := range clusterMap.GetGroup(partition) {
+				if !hasMap(replies[index], c.env.Store().Map()) {
+					unconfirmed = append(unconfirmed, servers[index])
+				}
+			}
+			if len(unconfirmed) > clusterMap.GroupSize-clusterMap.Thresholds().WriteQuorum {
+				return fmt.Errorf("partition %d has no write quorum in epoch %d: no answer from %s", partition, clusterMap.Epoch, FormatServers(unconfirmed))
+			}
+		}
+		if c.env.Store().Map() != clusterMap {
+			return fmt.Errorf("epoch %d is outdated", clusterMap.Epoch)
+		}
+		return nil
+	})
+}
+
+// contactNewServers returns once each of servers is running and has the current map.
+func (c *change) contactNewServers(servers []cluster.Server) error {
+	return c.retryContact(func() error {
+		var unreachable []cluster.Server
+		for index, reply := range c.session.ExchangeMaps(servers) {
+			if !hasMap(reply, c.env.Store().Map()) {
+				unreachable = append(unreachable, servers[index])
+			}
+		}
+		if len(unreachable) > 0 {
+			return fmt.Errorf("a new server must be running, with a valid certificate, before it joins: no answer from %s", FormatServers(unreachable))
+		}
+		return nil
+	})
+}
+
+func (c *change) retryContact(attempt func() error) error {
+	for deadline := c.env.Now() + contactTimeout; ; repair.Sleep(c.env, pollInterval) {
+		err := attempt()
+		if err == nil || c.env.Err() != nil {
+			return c.env.Err()
+		}
+		if c.env.Now() >= deadline {
+			return fmt.Errorf("%w: %w", register.ErrUnavailable, err)
+		}
+	}
+}
+
+func hasMap(reply *wire.Reply, clusterMap *cluster.Map) bool {
+	return reply != nil && reply.Map == clusterMap.ID()
+}
+
+func listPartitions(joins []repair.Join) (partitions []uint32) {
+	for _, join := range joins {
+		partitions = append(partitions, join.Partitions...)
+	}
+	slices.Sort(partitions)
+	return partitions
+}
+
+func countPartitions(joins []repair.Join) (count int) {
+	for _, join := range joins {
+		count += len(join.Partitions)
+	}
+	return count
+}

@@ -1,0 +1,151 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/coordinator"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// Options are the arguments of Collect.
+type Options struct {
+	Coordinator *coordinator.Coordinator
+	Identity    pki.Identity // the caller's, for the expiry warning
+	Agents      []cluster.Server
+	FetchReport func(ctx context.Context, agent cluster.Server) (repair.Report, error)
+	Timeout     time.Duration // for each server and agent
+}
+
+// Collect asks all servers and agents concurrently. If a server has a newer map, it starts again with that map.
+func Collect(ctx context.Context, options Options) *Report {
+	for {
+		clusterMap := options.Coordinator.Map()
+		report := collectOnce(ctx, options, clusterMap)
+		if options.Coordinator.Map() == clusterMap {
+			return report
+		}
+	}
+}
+
+func collectOnce(ctx context.Context, options Options, clusterMap *cluster.Map) *Report {
+	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	servers := make([]Server, len(clusterMap.Servers))
+	for index, server := range clusterMap.Servers {
+		asking.Go(func() { servers[index] = askServer(ctx, options.Coordinator, server) })
+	}
+	agents, findings := make([]Agent, len(options.Agents)), make([]repair.Report, len(options.Agents))
+	for index, agent := range options.Agents {
+		asking.Go(func() {
+			agents[index] = Agent{ID: agent.ID, Address: agent.Address, Reachable: true}
+			var err error
+			if findings[index], err = options.FetchReport(ctx, agent); err != nil {
+				agents[index].Reachable, agents[index].Detail = false, err.Error()
+			}
+		})
+	}
+	asking.Wait()
+	report := newReport(clusterMap, servers, mergeFindings(findings))
+	report.RepairAgents = agents
+	report.ExpiringCertificates = findExpiringCertificates(options.Identity, servers, time.Now())
+	return report
+}
+
+func newReport(clusterMap *cluster.Map, servers []Server, findings repair.Report) *Report {
+	report := &Report{
+		ClusterID:          clusterMap.ClusterID,
+		Epoch:              clusterMap.Epoch,
+		Faults:             clusterMap.Faults,
+		GroupSize:          clusterMap.GroupSize,
+		WriteQuorum:        clusterMap.Thresholds().WriteQuorum,
+		MembershipChanging: len(clusterMap.PreviousServers) > 0,
+		Servers:            servers,
+		Report:             findings,
+		clusterMap:         clusterMap,
+	}
+	report.Tolerance = computeTolerance(clusterMap, report.findHealthyServers(), func([]uint16) bool { return true })
+	return report
+}
+
+func askServer(ctx context.Context, c *coordinator.Coordinator, server cluster.Server) Server {
+	result := Server{ID: server.ID, Site: server.Site, Address: server.Address}
+	reply, err := fetchStatus(ctx, c, server)
+	if identity, ok := c.GetServerIdentity(server); ok {
+		result.CertificateExpiry = identity.NotAfter
+	}
+	if err != nil {
+		result.State, result.Detail = StateUnreachable, err.Error()
+		return result
+	}
+	result.State, result.Detail = classifyServer(reply, c.Map().ID())
+	result.RecordCount, result.StoredBytes = reply.Control.Server.RecordCount, reply.Control.Server.StoredBytes
+	return result
+}
+
+// fetchStatus exchanges maps first, because a server's partition counts refer to its own map.
+func fetchStatus(ctx context.Context, c *coordinator.Coordinator, server cluster.Server) (*wire.Reply, error) {
+	if _, err := c.Exchange(ctx, server); err != nil {
+		return nil, err
+	}
+	reply, err := c.Call(ctx, server, &wire.Request{Kind: wire.KindStatus, Map: c.Map().ID()})
+	if err == nil && reply.Status != wire.StatusOK {
+		return nil, fmt.Errorf("status request refused: %v", reply.Status)
+	}
+	return reply, err
+}
+
+func classifyServer(reply *wire.Reply, expectedMap wire.MapID) (state, detail string) {
+	status := reply.Control.Server
+	switch inactiveCount := uint64(status.RecoveringCount) + uint64(status.IncompleteCount); {
+	case status.StorageFailed:
+		return StateRecovering, "storage has failed"
+	case reply.Map != expectedMap:
+		return StateRecovering, fmt.Sprintf("has another map, of epoch %d", reply.Map.Epoch)
+	case inactiveCount > 0:
+		return StateRecovering, fmt.Sprintf("%d of %d partitions are not active, %d of them incomplete",
+			inactiveCount, inactiveCount+uint64(status.ActiveCount), status.IncompleteCount)
+	}
+	return StateActive, ""
+}
+
+// mergeFindings lists each server and record once, as the first agent that names it reported it.
+func mergeFindings(findings []repair.Report) repair.Report {
+	merged := repair.Report{Suspects: []repair.Suspect{}, Lagging: []repair.LaggingServer{}, Undecided: []repair.UndecidedRecord{}}
+	for _, found := range findings {
+		merged.Suspects = appendMissing(merged.Suspects, found.Suspects, func(s repair.Suspect) string { return s.ID })
+		merged.Lagging = appendMissing(merged.Lagging, found.Lagging, func(s repair.LaggingServer) string { return s.ID })
+		merged.Undecided = appendMissing(merged.Undecided, found.Undecided, func(r repair.UndecidedRecord) string { return r.Record })
+	}
+	return merged
+}
+
+func appendMissing[T any](existing, additions []T, getID func(T) string) []T {
+	isListed := make(map[string]bool, len(existing))
+	for _, item := range existing {
+		isListed[getID(item)] = true
+	}
+	for _, item := range additions {
+		if !isListed[getID(item)] {
+			existing = append(existing, item)
+		}
+	}
+	return existing
+}
+
+func findExpiringCertificates(caller pki.Identity, servers []Server, now time.Time) []Certificate {
+	certificates := []Certificate{{caller.ID, caller.NotAfter}}
+	for _, server := range servers {
+		certificates = append(certificates, Certificate{server.ID, server.CertificateExpiry})
+	}
+	return slices.DeleteFunc(certificates, func(c Certificate) bool {
+		return c.Expiry.IsZero() || c.Expiry.Sub(now) > pki.ExpiryWarningPeriod
+	})
+}

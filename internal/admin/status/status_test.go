@@ -1,0 +1,136 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// newTestReport describes 12 sites of two servers each, at b=2. Servers 2i and 2i+1 are at site i.
+func newTestReport(t *testing.T, unreachableIndexes []int, suspectIDs ...string) *Report {
+	t.Helper()
+	spec := cluster.Map{ClusterID: "test", Epoch: 1, Faults: 2, GroupSize: 9, PartitionCount: 1024, RecordIDCheck: make([]byte, 32)}
+	var servers []Server
+	for index := range 24 {
+		server := cluster.Server{ID: fmt.Sprint("s", index), Site: fmt.Sprint("Site ", index/2), Address: fmt.Sprint("127.0.0.1:", 1+index)}
+		spec.Servers, servers = append(spec.Servers, server), append(servers, Server{ID: server.ID, Site: server.Site, State: StateActive})
+	}
+	for _, index := range unreachableIndexes {
+		servers[index].State = StateUnreachable
+	}
+	var findings repair.Report
+	for _, id := range suspectIDs {
+		findings.Suspects = append(findings.Suspects, repair.Suspect{ID: id})
+	}
+	clusterMap, err := cluster.SignMap(spec, pki.GenerateKey())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return newReport(clusterMap, servers, findings)
+}
+
+func TestTolerance(t *testing.T) {
+	for _, test := range []struct {
+		name               string
+		unreachableIndexes []int
+		suspectIDs         []string
+		expectedCount      int
+	}{
+		{"all active", nil, nil, 2},
+		{"a whole site is one failure", []int{0, 1}, nil, 1},
+		{"a suspect is a failure", []int{0}, []string{"s2"}, 0},
+		{"an unreachable suspect counts once", []int{0}, []string{"s0"}, 1},
+		{"three sites", []int{0, 2, 4}, nil, -1},
+	} {
+		actual := newTestReport(t, test.unreachableIndexes, test.suspectIDs...).Tolerance
+		if actual.ToleratedFailureCount != test.expectedCount || (actual.BelowQuorumCount > 0) != (test.expectedCount < 0) {
+			t.Errorf("%s: tolerance is %+v, expected %d failures", test.name, actual, test.expectedCount)
+		}
+	}
+}
+
+func TestTextCallsToleranceAWorstCaseOnlyDuringRecovery(t *testing.T) {
+	for state, isExpected := range map[string]bool{StateRecovering: true, StateUnreachable: false} {
+		report := newTestReport(t, nil)
+		report.Servers[0].State = state
+		var text strings.Builder
+		if err := report.WriteText(&text); err != nil || strings.Contains(text.String(), "worst case") != isExpected {
+			t.Errorf("with one %s server, WriteText returned %v and wrote:\n%s", state, err, &text)
+		}
+	}
+}
+
+func TestCheckStop(t *testing.T) {
+	for _, test := range []struct {
+		serverIDs, sites []string
+		isSafe           bool
+	}{
+		{[]string{"s1"}, nil, true},
+		{nil, []string{"site 0", "SITE-1"}, true},
+		{[]string{"s4"}, nil, false},
+		{nil, []string{"Site 2"}, false},
+	} {
+		report := newTestReport(t, []int{0, 2})
+		if err := report.CheckStop(test.serverIDs, test.sites); err != nil {
+			t.Fatal(err)
+		}
+		if report.StopCheck.Safe != test.isSafe || (report.Err() == nil) != test.isSafe {
+			t.Errorf("stopping %v and %v: %+v, error %v; expected safe=%t", test.serverIDs, test.sites, report.StopCheck, report.Err(), test.isSafe)
+		}
+	}
+	if err := newTestReport(t, nil).CheckStop(nil, []string{"Site 12"}); err == nil || !strings.Contains(err.Error(), "Site 12") {
+		t.Errorf("an unknown site gives the error %v, expected one that names it", err)
+	}
+}
+
+func TestClassifyServer(t *testing.T) {
+	current := wire.MapID{Epoch: 2}
+	for _, test := range []struct {
+		mapID         wire.MapID
+		status        wire.ServerStatus
+		expectedState string
+	}{
+		{current, wire.ServerStatus{ActiveCount: 5}, StateActive},
+		{current, wire.ServerStatus{ActiveCount: 5, IncompleteCount: 1}, StateRecovering},
+		{current, wire.ServerStatus{RecoveringCount: 1 << 31, IncompleteCount: 1 << 31}, StateRecovering},
+		{current, wire.ServerStatus{StorageFailed: true}, StateRecovering},
+		{wire.MapID{Epoch: 1}, wire.ServerStatus{ActiveCount: 5}, StateRecovering},
+	} {
+		if state, _ := classifyServer(&wire.Reply{Map: test.mapID, Control: &wire.ControlReply{Server: test.status}}, current); state != test.expectedState {
+			t.Errorf("%+v under map %v is %s, expected %s", test.status, test.mapID, state, test.expectedState)
+		}
+	}
+}
+
+func TestExpiringCertificates(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	soon, late := now.AddDate(0, 0, 29), now.AddDate(0, 0, 31)
+	servers := []Server{{ID: "soon", CertificateExpiry: soon}, {ID: "late", CertificateExpiry: late}, {ID: "never connected"}}
+	actual := findExpiringCertificates(pki.Identity{ID: "caller", NotAfter: soon}, servers, now)
+	if expected := []Certificate{{"caller", soon}, {"soon", soon}}; !slices.Equal(actual, expected) {
+		t.Errorf("expiring certificates are %v, expected %v", actual, expected)
+	}
+}
+
+func TestFindingsOfAllAgentsAreMerged(t *testing.T) {
+	merged := mergeFindings([]repair.Report{{Suspects: []repair.Suspect{{ID: "a"}}}, {}, {Suspects: []repair.Suspect{{ID: "a"}, {ID: "b"}}}})
+	if expected := []repair.Suspect{{ID: "a"}, {ID: "b"}}; !slices.Equal(merged.Suspects, expected) {
+		t.Errorf("suspects are %v, expected %v", merged.Suspects, expected)
+	}
+}
+
+func TestSuspectsAreUnknownWithoutAnAgent(t *testing.T) {
+	report := newTestReport(t, nil)
+	report.RepairAgents = []Agent{{ID: "repair-1", Detail: "connection refused"}}
+	var text strings.Builder
+	if err := report.WriteText(&text); err != nil || !strings.Contains(text.String(), "Suspects: unknown") {
+		t.Errorf("the text is %q (%v), expected unknown suspects", &text, err)
+	}
+}

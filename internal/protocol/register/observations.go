@@ -1,0 +1,48 @@
+package register
+
+import (
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// Observations say how each member's replies compare with a read's result.
+// Only Mismatched proves misbehavior; a correct member can be in any other set.
+type Observations struct {
+	Reported   quorum.Set // answered the Read
+	Mismatched quorum.Set // sent a value that does not hash to the digest of its version
+	Lagging    quorum.Set // reported only versions below the result
+	// Dissenting members did not help a one-round decision: their highest version was
+	// not the result, or they did not supply the value that they were asked for.
+	Dissenting quorum.Set
+	// Unconfirmed members claimed a committed version above the result, with at most b such
+	// claims in all. The claim is false if a read that starts later returns a lower version.
+	Unconfirmed quorum.Set
+	// IsContended means that a correct member had a pending version, or that correct members disagreed.
+	IsContended bool
+}
+
+// Observations returns the observations of a read that IsDone.
+func (r *Read) Observations() Observations {
+	observations := Observations{Reported: r.reported, Mismatched: r.mismatched, Dissenting: r.mismatched | r.withheld}
+	unsettled := observations.Dissenting
+	for member := range r.reported.All {
+		if report := &r.reports[member]; len(report.pending) > 0 || report.committed != r.result.Version {
+			unsettled.Add(member)
+		}
+		highest := r.reports[member].getHighest()
+		if highest != r.result.Version {
+			observations.Dissenting.Add(member)
+		}
+		if highest.Less(r.result.Version) {
+			observations.Lagging.Add(member)
+		}
+		if claim := r.claims[member]; r.result.Version.Less(claim) && r.countClaims(claim) < r.group.Thresholds.Vouch {
+			observations.Unconfirmed.Add(member)
+		}
+	}
+	observations.IsContended = unsettled.Len() > r.group.Thresholds.Faults
+	return observations
+}
+
+// GetClaim returns the highest committed version that member reported.
+func (r *Read) GetClaim(member int) wire.Version { return r.claims[member] }

@@ -1,0 +1,246 @@
+package register
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	minRetryInterval = 50 * time.Millisecond
+	maxRetryInterval = time.Second
+	// inlineMemberCount is the group size up to which an operation's state is one allocation.
+	inlineMemberCount = 9
+)
+
+var errNoReply = errors.New("no reply")
+
+// sentRequest is what an operation remembers of one request.
+type sentRequest struct {
+	member     int
+	kind       wire.Kind
+	round      int
+	sentAt     time.Duration
+	isAnswered bool
+	value      valueRequest
+	// target is the candidate that a Store, or the Fetch that confirms it, is about.
+	target *candidate
+}
+
+// valueRequest says whether a Read or Fetch asks for a value, and of what size.
+type valueRequest uint8
+
+const (
+	noValue      valueRequest = iota
+	pendingValue              // a small value, and only of a pending version
+	smallValue
+	anyValue
+)
+
+// operation is the part that Read and Write share: request tracking, retry timing,
+// and the evidence of who holds which version.
+type operation struct {
+	group   Group
+	record  wire.RecordID
+	catchUp *CatchUp
+	isDone  bool
+	now     time.Duration
+
+	// requests[i] has the tag firstTag+i, so the tags of an earlier epoch match nothing.
+	requests []sentRequest
+	firstTag uint32
+	request  wire.Request // reused for every Send
+	round    int          // the longest chain of exchanges so far
+
+	lastErrors []error    // by member; nil after a usable reply
+	backingOff quorum.Set // members that failed and are not asked until the next retry
+
+	isHedged      bool
+	nextTick      time.Duration
+	retryInterval time.Duration
+	jitter        rand.PCG
+
+	candidates []*candidate   // ascending by version
+	spare      []*candidate   // zeroed, for reuse
+	claims     []wire.Version // by member: the highest committed version that it reported
+	// Only requests sent since windowStart show that a member holds a version now.
+	windowStart time.Duration
+
+	// The initial capacity of the lists above. With thousands of operations in flight, every reply
+	// finds its operation out of the cache, and each further memory page costs a TLB miss.
+	inline struct {
+		candidates [2]*candidate
+		spare      [2]*candidate
+		candidate  candidate
+		requests   [2 * inlineMemberCount]sentRequest
+		lastErrors [inlineMemberCount]error
+		claims     [inlineMemberCount]wire.Version
+	}
+}
+
+// reset prepares a new operation. It keeps the buffers and the sequence of tags, and no value.
+func (o *operation) reset(record wire.RecordID, catchUp *CatchUp) {
+	if inline := &o.inline; o.requests == nil {
+		o.candidates, o.spare = inline.candidates[:0], append(inline.spare[:0], &inline.candidate)
+		o.requests, o.lastErrors, o.claims = inline.requests[:0], inline.lastErrors[:0], inline.claims[:0]
+	}
+	o.record, o.catchUp, o.isDone, o.round, o.request.Value = record, catchUp, false, 0, nil
+	o.lastErrors = o.lastErrors[:0]
+	o.releaseCandidates()
+}
+
+func (o *operation) start(now time.Duration, group Group) {
+	o.group, o.now, o.windowStart = group, now, now
+	o.firstTag += uint32(len(o.requests))
+	o.requests = o.requests[:0]
+	o.releaseCandidates()
+	o.lastErrors = resizeAndClear(o.lastErrors, group.Thresholds.GroupSize)
+	o.claims = resizeAndClear(o.claims, group.Thresholds.GroupSize)
+	o.backingOff, o.isHedged = 0, false
+	o.nextTick = now + group.Plan.HedgeDelay
+	o.retryInterval = min(max(4*group.Plan.HedgeDelay, minRetryInterval), maxRetryInterval)
+	o.jitter.Seed(group.Seed, 0)
+}
+
+func resizeAndClear[T any](list []T, length int) []T {
+	list = slices.Grow(list[:0], length)[:length]
+	clear(list)
+	return list
+}
+
+// IsDone reports whether the result is available.
+func (o *operation) IsDone() bool { return o.isDone }
+
+// IsHedged reports whether the plan's HedgeDelay passed before the result.
+func (o *operation) IsHedged() bool { return o.isHedged }
+
+// NextTick returns the time at which to call Tick.
+func (o *operation) NextTick() time.Duration { return o.nextTick }
+
+// Failures returns the members whose last request failed or has no reply.
+func (o *operation) Failures() []Failure {
+	var waiting quorum.Set
+	for _, request := range o.requests {
+		if !request.isAnswered {
+			waiting.Add(request.member)
+		}
+	}
+	var failures []Failure
+	for member, err := range o.lastErrors {
+		if err == nil && waiting.Contains(member) {
+			err = errNoReply
+		}
+		if err != nil {
+			failures = append(failures, Failure{Member: member, Err: err})
+		}
+	}
+	return failures
+}
+
+// prepareRequest resets and returns the request that send transmits.
+func (o *operation) prepareRequest(kind wire.Kind) *wire.Request {
+	o.request = wire.Request{Kind: kind, Map: o.group.Map, Record: o.record, Versions: o.request.Versions[:0]}
+	return &o.request
+}
+
+// send transmits the prepared request to member, and reports whether a reply can follow.
+func (o *operation) send(member int, value valueRequest, target *candidate) bool {
+	tag := o.firstTag + uint32(len(o.requests))
+	if err := o.group.Sender.Send(member, tag, &o.request); err != nil {
+		o.recordFailure(member, err)
+		return false
+	}
+	o.requests = append(o.requests, sentRequest{
+		member: member, kind: o.request.Kind, round: o.round + 1, sentAt: o.now, value: value, target: target,
+	})
+	return true
+}
+
+func (o *operation) recordFailure(member int, err error) {
+	o.lastErrors[member] = err
+	o.backingOff.Add(member)
+}
+
+// acceptOutcome matches a reply, or else err, to its request. isMatched is false if there
+// is no such request outstanding; isUsable is false if the outcome carries no evidence.
+func (o *operation) acceptOutcome(now time.Duration, tag uint32, reply *wire.Reply, err error) (request sentRequest, isMatched, isUsable bool) {
+	index := tag - o.firstTag
+	if o.isDone || index >= uint32(len(o.requests)) || o.requests[index].isAnswered {
+		return sentRequest{}, false, false
+	}
+	o.advanceClock(now)
+	o.requests[index].isAnswered = true
+	request = o.requests[index]
+	if request.target != nil {
+		request.target.outstanding.Remove(request.member)
+	}
+	if err == nil {
+		err = o.checkReply(request, reply)
+	}
+	if err != nil {
+		o.recordFailure(request.member, err)
+		return request, true, false
+	}
+	o.lastErrors[request.member] = nil
+	o.round = max(o.round, request.round)
+	return request, true, true
+}
+
+// refusalError is the status with which a server refused a request.
+type refusalError wire.Status
+
+func (e refusalError) Error() string { return wire.Status(e).String() }
+
+func (o *operation) checkReply(request sentRequest, reply *wire.Reply) error {
+	switch {
+	case reply.Kind != request.kind:
+		return wire.ErrMalformed
+	case reply.Status != wire.StatusOK:
+		return refusalError(reply.Status)
+	case reply.State != wire.StateActive && o.catchUp == nil:
+		// Servers answer the repair and admin roles in any state.
+		return refusalError(wire.StatusRecovering)
+	}
+	return nil
+}
+
+// advanceClock starts a new acknowledgement window when the current one has expired.
+func (o *operation) advanceClock(now time.Duration) {
+	o.now = max(o.now, now)
+	if o.now-o.windowStart < quorum.AckWindow {
+		return
+	}
+	o.windowStart = o.now
+	for _, c := range o.candidates {
+		c.recentHolders = 0
+	}
+}
+
+// advanceTimer reports whether a tick is due, and whether it is a retry and not the hedge.
+func (o *operation) advanceTimer(now time.Duration) (isDue, isRetry bool) {
+	if o.isDone || now < o.nextTick {
+		return false, false
+	}
+	o.advanceClock(now)
+	if isRetry = o.isHedged; isRetry {
+		o.backingOff = 0
+		o.retryInterval = min(2*o.retryInterval, maxRetryInterval)
+	}
+	o.isHedged = true
+	half := o.retryInterval / 2
+	o.nextTick = o.now + half + time.Duration(o.jitter.Uint64()%uint64(half))
+	return true, isRetry
+}
+
+// iterateReadyMembers iterates, in the plan's order, over the members that are not backing off.
+func (o *operation) iterateReadyMembers(yield func(member int) bool) {
+	for _, member := range o.group.Plan.Order {
+		if !o.backingOff.Contains(int(member)) && !yield(int(member)) {
+			return
+		}
+	}
+}

@@ -1,0 +1,84 @@
+// Package register implements a client's reads and writes of one record as state machines:
+// replies and ticks go in, requests and a result come out. It has no I/O, clock or goroutine.
+//
+// A driver calls Start, and then HandleReply, HandleFailure and Tick, one call at a time,
+// until IsDone or its own deadline. It must:
+//   - deliver a reply only with the tag of the request that it answers, and only from the
+//     authenticated member to which that request was sent;
+//   - report, sooner or later, a reply or a failure for every request except Commit;
+//   - pass times from a clock that includes suspend, read before the call;
+//   - call Start again when the cluster map changes.
+package register
+
+import (
+	"errors"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+var (
+	// ErrUnavailable means that an operation reached no decision and had no effect.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrOutcomeUnknown means that a write was not acknowledged but may take effect.
+	ErrOutcomeUnknown = errors.New("outcome unknown")
+)
+
+// Operation is a Read or a Write.
+type Operation interface {
+	// Start sends the first requests. A second call discards every reply so far,
+	// but a write keeps its version.
+	Start(now time.Duration, group Group)
+	// HandleReply does not retain reply. It ignores a tag that is unknown or already answered.
+	HandleReply(now time.Duration, tag uint32, reply *wire.Reply)
+	HandleFailure(now time.Duration, tag uint32, err error)
+	// Tick hedges or retries. It does nothing before NextTick.
+	Tick(now time.Duration)
+	NextTick() time.Duration
+	IsDone() bool
+	IsHedged() bool
+	// Failures explains why the operation is not done.
+	Failures() []Failure
+}
+
+// Sender transmits an operation's requests.
+type Sender interface {
+	// Send must not retain request, except for its immutable Value, and must not call the
+	// operation. An error means that the request was not sent and will have no reply.
+	Send(member int, tag uint32, request *wire.Request) error
+}
+
+// Group describes a record's servers in one epoch. Members are numbered from 0.
+type Group struct {
+	Map        wire.MapID
+	Thresholds quorum.Thresholds
+	Plan       Plan
+	Sender     Sender
+	// Seed determines the jitter of retries.
+	Seed uint64
+}
+
+// Plan says whom to ask first. It affects latency and cost, never the result.
+type Plan struct {
+	// Order lists every member, the most promising first. The operation does not modify it.
+	Order []uint8
+	// AskCount members get the first Read or Query. The rest are asked when those
+	// replies do not decide, or after HedgeDelay.
+	AskCount int
+	// ValueCount of them are asked for the value that ValueChoice selects.
+	ValueCount  int
+	ValueChoice wire.ValueChoice
+	HedgeDelay  time.Duration
+	// AsksPendingValues asks the other members for the value of their highest pending version, if
+	// they have one. The version that a contended read writes back is nearly always among those.
+	AsksPendingValues bool
+	// Silent members are not expected to answer within HedgeDelay.
+	Silent quorum.Set
+}
+
+// Failure is the reason why one member has not contributed to a decision.
+type Failure struct {
+	Member int
+	Err    error
+}

@@ -1,0 +1,181 @@
+package register
+
+import (
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// pruningThreshold is the pending count above which a writer first completes a read.
+const pruningThreshold = 1024
+
+// WriteOptions are the arguments of a Write.
+type WriteOptions struct {
+	// Seal returns the version and stored bytes for counter. It is called at most once.
+	Seal func(counter uint64) (wire.Version, []byte)
+	// Import skips the Query and uses counter 0, which is below every ordinary write.
+	Import bool
+	// IsPruned says that a read has just completed, so the write never ends with NeedsPruning.
+	IsPruned bool
+}
+
+// WriteResult is the outcome of a Write.
+type WriteResult struct {
+	Version wire.Version
+	Rounds  int
+	// Skipped, after an import, means that a correct server holds a higher version.
+	Skipped bool
+	// NeedsPruning means that nothing was written because the record has too many pending
+	// versions. The caller completes a read, which commits one, and writes again with IsPruned.
+	NeedsPruning bool
+}
+
+// Write is the state of one write: it queries the counter, and then stores the value at a write quorum.
+type Write struct {
+	operation
+	options WriteOptions
+	result  WriteResult
+
+	queried    quorum.Set // members with an outstanding or answered Query
+	answered   quorum.Set
+	counters   []uint64
+	overloaded quorum.Set // members that reported more than pruningThreshold pending versions
+
+	// value keeps result.Version through every retry and epoch, so that it is applied at most once.
+	value      []byte
+	target     *candidate // nil during the Query
+	superseded quorum.Set
+}
+
+// NewWrite returns a write of record that is ready to Start.
+func NewWrite(record wire.RecordID, options WriteOptions) *Write {
+	w := new(Write)
+	w.Reset(record, options)
+	return w
+}
+
+// Reset turns w into a new write that reuses its buffers.
+func (w *Write) Reset(record wire.RecordID, options WriteOptions) {
+	w.reset(record, nil)
+	w.options, w.result, w.value = options, WriteResult{}, nil
+}
+
+// Result returns the outcome once IsDone.
+func (w *Write) Result() WriteResult { return w.result }
+
+// MayTakeEffect reports whether a Store may have been sent.
+func (w *Write) MayTakeEffect() bool { return !w.result.Version.IsZero() }
+
+// Start implements Operation.
+func (w *Write) Start(now time.Duration, group Group) {
+	w.start(now, group)
+	w.queried, w.answered, w.overloaded, w.superseded = 0, 0, 0, 0
+	w.counters, w.target = w.counters[:0], nil
+	if w.options.Import && !w.MayTakeEffect() {
+		w.result.Version, w.value = w.options.Seal(0)
+	}
+	w.advance()
+}
+
+// HandleReply implements Operation.
+func (w *Write) HandleReply(now time.Duration, tag uint32, reply *wire.Reply) {
+	w.handleOutcome(now, tag, reply, nil)
+}
+
+// HandleFailure implements Operation.
+func (w *Write) HandleFailure(now time.Duration, tag uint32, err error) {
+	w.handleOutcome(now, tag, nil, err)
+}
+
+// Tick implements Operation.
+func (w *Write) Tick(now time.Duration) {
+	if isDue, _ := w.advanceTimer(now); isDue {
+		w.advance()
+	}
+}
+
+func (w *Write) handleOutcome(now time.Duration, tag uint32, reply *wire.Reply, err error) {
+	request, isMatched, isUsable := w.acceptOutcome(now, tag, reply, err)
+	switch {
+	case !isMatched:
+		return
+	case request.kind == wire.KindQuery && isUsable:
+		w.answered.Add(request.member)
+		w.counters = append(w.counters, reply.Counter)
+		if reply.PendingCount > pruningThreshold {
+			w.overloaded.Add(request.member)
+		}
+	case request.kind == wire.KindQuery:
+		w.queried.Remove(request.member)
+	case isUsable:
+		w.addHoldings(request, reply)
+		if reply.Superseded || w.result.Version.Less(reply.Committed) {
+			w.superseded.Add(request.member)
+		}
+	}
+	w.advance()
+}
+
+func (w *Write) advance() {
+	if !w.MayTakeEffect() && !w.selectVersion() {
+		return
+	}
+	if w.target == nil {
+		w.target, _ = w.insertCandidate(w.result.Version)
+		w.target.value = w.value
+	}
+	if !w.isStable(w.target) {
+		w.stabilize(w.target)
+		return
+	}
+	w.result.Rounds = w.round
+	w.result.Skipped = w.options.Import && w.superseded.Len() >= w.group.Thresholds.Vouch
+	w.isDone = true
+	w.sendCommit(w.target)
+}
+
+// selectVersion seals the value once the Query replies determine the counter.
+// Until then it sends Queries and returns false.
+func (w *Write) selectVersion() bool {
+	thresholds := w.group.Thresholds
+	counter, isDetermined := thresholds.SelectCounter(w.counters)
+	switch {
+	case !isDetermined || !w.canReachWriteQuorum():
+		w.sendQueries()
+		return false
+	case w.overloaded.Len() >= thresholds.Vouch && !w.options.IsPruned:
+		w.result.NeedsPruning, w.isDone = true, true
+		return false
+	}
+	w.result.Version, w.value = w.options.Seal(counter + 1)
+	return true
+}
+
+// canReachWriteQuorum is false while too many members are known to be failing. A Store would
+// then leave a version that is neither stable nor excluded, and so stall the record's reads.
+func (w *Write) canReachWriteQuorum() bool {
+	workingCount := 0
+	for _, err := range w.lastErrors {
+		if err == nil {
+			workingCount++
+		}
+	}
+	return workingCount >= w.group.Thresholds.WriteQuorum
+}
+
+func (w *Write) sendQueries() {
+	askCount := max(w.group.Plan.AskCount, w.group.Thresholds.Exclusion)
+	if w.isHedged || w.answered.Len() >= askCount {
+		askCount = w.group.Thresholds.GroupSize
+	}
+	w.prepareRequest(wire.KindQuery)
+	for member := range w.iterateReadyMembers {
+		if w.queried.Len() >= askCount {
+			return
+		}
+		if !w.queried.Contains(member) && w.send(member, noValue, nil) {
+			w.queried.Add(member)
+		}
+	}
+}

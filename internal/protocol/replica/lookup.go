@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"slices"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// admitRequest decides whether a record request may run, and returns the record's state. The caller holds p.mutex.
+func (r *Replica) admitRequest(p *partition, role pki.Role, kind wire.Kind, mapID wire.MapID, record wire.RecordID) (wire.Status, wire.State) {
+	state := p.getRecordState(record)
+	if status := r.checkMap(mapID); status != wire.StatusOK {
+		return status, state
+	}
+	// A repair agent copies data to a server before a map makes it a member.
+	isCopy := canRepair(role) && (kind == wire.KindStore || kind == wire.KindCommit)
+	switch {
+	case !p.isMember && !isCopy:
+		return wire.StatusNotMember, state
+	case state != wire.StateActive && !canRepair(role):
+		return wire.StatusRecovering, state
+	}
+	return wire.StatusOK, state
+}
+
+// handleLookup executes a Query, Read or Fetch. It reads the value with no lock held.
+func (r *Replica) handleLookup(role pki.Role, request *wire.Request, s *scratch) wire.Status {
+	if len(request.Versions) > wire.MaxFetchCount && request.Kind == wire.KindFetch {
+		return wire.StatusInvalid
+	}
+	p := r.getPartition(request.Record)
+	for {
+		reply := s.resetReply(request.Kind, request.ID)
+		selected, status := r.lookUpVersions(p, role, request, reply)
+		if status != wire.StatusOK || !isValueRequested(request, selected) {
+			return status
+		}
+		if selected.location.IsZero() {
+			reply.ValueVersion, reply.Value = selected.version, selected.value
+			return wire.StatusOK
+		}
+		value, err := r.log.ReadValue(&s.valueBuffer, selected.location)
+		if err == nil {
+			reply.ValueVersion, reply.Value = selected.version, value
+			return wire.StatusOK
+		}
+		if r.discardCorruptValue(recordVersion{request.Record, selected.storedVersion}, err) {
+			return wire.StatusStorageError
+		}
+		// The value was moved or superseded meanwhile, or it is a corrupt superseded one.
+		r.retention.removeVersion(request.Record, selected.storedVersion)
+	}
+}
+
+func isValueRequested(request *wire.Request, selected heldVersion) bool {
+	isLarge := max(int(selected.location.ValueBytes), len(selected.value)) > wire.MaxSmallValueBytes
+	return request.ValueChoice != wire.ValueNone && !selected.version.IsZero() && (!isLarge || !request.SmallValueOnly)
+}
+
+// lookUpVersions fills in reply, except for the value, and returns the version that request.ValueChoice selects.
+func (r *Replica) lookUpVersions(p *partition, role pki.Role, request *wire.Request, reply *wire.Reply) (selected heldVersion, status wire.Status) {
+	record := request.Record
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if status, reply.State = r.admitRequest(p, role, request.Kind, request.Map, record); status != wire.StatusOK {
+		return selected, status
+	}
+	if request.Kind == wire.KindQuery {
+		highest, pendingCount := p.getHighest(record)
+		reply.Counter, reply.PendingCount = highest.version.Counter, uint32(pendingCount)
+		return selected, status
+	}
+	committed := p.committed.getVersion(record)
+	reply.Committed = committed.version
+	if request.Kind == wire.KindFetch {
+		return r.fetchVersions(p, request, committed, reply), status
+	}
+	reply.Versions = p.appendPendingVersions(reply.Versions, record)
+	if len(reply.Versions) > 0 && request.ValueChoice != wire.ValueCommitted {
+		selected.storedVersion, _ = p.getHighest(record)
+	} else if request.ValueChoice != wire.ValuePending {
+		selected.storedVersion = committed
+	}
+	return selected, status
+}
+
+// fetchVersions lists the held versions of request.Versions in reply, and returns the first.
+func (r *Replica) fetchVersions(p *partition, request *wire.Request, committed storedVersion, reply *wire.Reply) (first heldVersion) {
+	pending := p.pending[request.Record]
+	for _, version := range request.Versions {
+		var held heldVersion
+		switch index, isPending := findPending(pending, version); {
+		case isPending && pending[index].isDurable:
+			held.storedVersion = pending[index].storedVersion
+		case version == committed.version:
+			held.storedVersion = committed
+		case version.Less(committed.version):
+			held = r.retention.findVersion(request.Record, version)
+		}
+		if held.version.IsZero() {
+			continue
+		}
+		if len(reply.Versions) == 0 {
+			first = held
+		}
+		reply.Versions = append(reply.Versions, version)
+	}
+	slices.SortFunc(reply.Versions, wire.Version.Compare)
+	reply.Versions = slices.Compact(reply.Versions)
+	return first
+}

@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+func (r *Replica) handleExchange(request *wire.Request, reply *wire.Reply) wire.Status {
+	err := r.installSignedState(request.Control)
+	if r.Err() != nil {
+		return wire.StatusStorageError
+	}
+	if err != nil {
+		return wire.StatusInvalid
+	}
+	// The boot ID changes before the map does, so it is never older than the map in the reply.
+	clusterMap, revocations := r.Map(), r.Revocations()
+	reply.Map = clusterMap.ID()
+	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: revocations.GetVersion()}
+	if clusterMap.Epoch > request.Map.Epoch {
+		reply.Control.SignedMap = clusterMap.Signed()
+	}
+	if reply.Control.RevocationVersion > request.Control.RevocationVersion {
+		reply.Control.SignedRevocations = revocations.Signed()
+	}
+	return wire.StatusOK
+}
+
+func (r *Replica) installSignedState(control *wire.ControlRequest) error {
+	if len(control.SignedRevocations) > 0 {
+		revocations, err := cluster.ParseRevocations(control.SignedRevocations, r.options.PublicKey)
+		if err != nil {
+			return err
+		}
+		if err := r.installRevocations(revocations); err != nil {
+			return err
+		}
+	}
+	if len(control.SignedMap) == 0 || bytes.Equal(control.SignedMap, r.Map().Signed()) {
+		return nil
+	}
+	next, err := r.parseMap(control.SignedMap)
+	if err != nil {
+		return err
+	}
+	return r.installMap(next)
+}
+
+func (r *Replica) installRevocations(next *cluster.Revocations) error {
+	r.controlMutex.Lock()
+	defer r.controlMutex.Unlock()
+	if next.Version <= r.Revocations().GetVersion() {
+		return nil
+	}
+	if err := r.saveMetadata(r.Map(), next); err != nil {
+		return err
+	}
+	r.revocations.Store(next)
+	return nil
+}
+
+// parseMap verifies that signed is a map of this server's cluster.
+func (r *Replica) parseMap(signed []byte) (*cluster.Map, error) {
+	parsed, err := cluster.ParseMap(signed, r.options.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	return parsed, r.options.BootstrapMap.CheckSuccessor(parsed)
+}
+
+// installMap makes next the current map if it is newer. Every partition stays locked until next is
+// durable, so no request sees the new map early, and none completes under the old map afterwards.
+func (r *Replica) installMap(next *cluster.Map) error {
+	r.controlMutex.Lock()
+	defer r.controlMutex.Unlock()
+	current := r.Map()
+	if next.Epoch <= current.Epoch {
+		return nil
+	}
+	members := next.GetPartitionsOf(r.options.ServerID)
+	// In an epoch that it never saw, the server may have been outside one of its groups.
+	uninterrupted := next.GetUninterruptedPartitions(r.options.ServerID, current.Epoch)
+	skipsEpoch := next.Epoch > current.Epoch+1
+	entersRecovery := false
+	var deleted []*partition
+	r.lockPartitions()
+	for index := range r.partitions {
+		p := &r.partitions[index]
+		if _, isUninterrupted := slices.BinarySearch(uninterrupted, uint32(index)); !p.isMember || !isUninterrupted {
+			_, p.isMember = slices.BinarySearch(members, uint32(index))
+			p.state, p.undecided = wire.StateIncomplete, nil
+			entersRecovery = entersRecovery || p.isMember
+		} else if skipsEpoch {
+			p.state, entersRecovery = max(p.state, wire.StateRecovering), true
+		}
+		if !p.isMember && len(next.PreviousServers) == 0 && p.committed.count+len(p.pending) > 0 {
+			r.deletedAt[uint32(index)] = next.Epoch
+			deleted = append(deleted, p.detachRecords())
+		}
+	}
+	if entersRecovery {
+		r.bootID.Store(r.options.Random())
+	}
+	err := r.saveMetadata(next, r.Revocations())
+	if err == nil {
+		r.members.Store(&members)
+		r.clusterMap.Store(next)
+	}
+	r.unlockPartitions()
+	if err != nil {
+		return err
+	}
+	for _, p := range deleted {
+		for _, stored := range p.listVersions() {
+			r.log.Release(stored.location)
+		}
+	}
+	r.options.Logger.Info("installed a cluster map", "epoch", next.Epoch, "previous_epoch", current.Epoch, "deleted_partitions", len(deleted))
+	return nil
+}
+
+// detachRecords empties p and returns a partition that has its records.
+func (p *partition) detachRecords() *partition {
+	detached := &partition{committed: p.committed, pending: p.pending}
+	p.committed, p.pending, p.hash, p.storedBytes = recordTable{}, nil, xxh3.Uint128{}, 0
+	return detached
+}

@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/storage"
+)
+
+// Open loads a data directory, or creates it. Every partition starts as recovering,
+// or as incomplete if its data is missing or corrupt.
+func Open(options Options) (*Replica, error) { return openReplica(options, false) }
+
+// Format creates the data directory of a server in a new cluster: empty, and yet complete.
+// Using it for a server of an existing cluster could lose acknowledged writes.
+func Format(options Options) error {
+	r, err := openReplica(options, true)
+	if err != nil {
+		return err
+	}
+	return r.Close()
+}
+
+func openReplica(options Options, isNewCluster bool) (*Replica, error) {
+	options.applyDefaults()
+	if options.ServerID == "" || options.BootstrapMap == nil || options.FS == storage.DirectoryFS("") {
+		return nil, errors.New("replica options ServerID, Directory and BootstrapMap are required")
+	}
+	log, err := storage.OpenLog(options.FS, options.SegmentBytes)
+	if err != nil {
+		return nil, fmt.Errorf("data directory %s: %w", options.Directory, err)
+	}
+	r := &Replica{
+		options:    options,
+		log:        log,
+		partitions: make([]partition, options.BootstrapMap.PartitionCount),
+		retention:  retention{log: log, duration: options.Retention, maxBytes: options.MaxRetainedBytes},
+		deletedAt:  map[uint32]uint64{},
+	}
+	if err := r.loadState(isNewCluster); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.Directory, err), log.Close())
+	}
+	return r, nil
+}
+
+func (r *Replica) loadState(isNewCluster bool) error {
+	if isNewCluster && r.log.Metadata() != nil {
+		return errors.New("it is already formatted")
+	}
+	r.bootID.Store(r.options.Random())
+	// A random start lets the scrub reach every partition even if the server restarts often.
+	r.maintenance.nextScrubPartition = int(r.bootID.Load() % uint64(len(r.partitions)))
+	if err := r.loadMetadata(isNewCluster); err != nil {
+		return err
+	}
+	if err := r.replayLog(); err != nil {
+		return err
+	}
+	if err := r.log.Start(r.encodeMetadata(r.Map(), r.Revocations())); err != nil {
+		return err
+	}
+	return r.installMap(r.options.BootstrapMap)
+}
+
+func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
+	var stored metadata
+	if encoded := r.log.Metadata(); encoded != nil {
+		if stored, err = decodeMetadata(encoded, r.options.ServerID); err != nil {
+			return err
+		}
+	}
+	if err := r.loadSignedState(stored); err != nil {
+		return err
+	}
+	for index := range r.partitions {
+		r.partitions[index].state = wire.StateIncomplete
+	}
+	members := r.Map().GetPartitionsOf(r.options.ServerID)
+	r.members.Store(&members)
+	for _, index := range members {
+		p := &r.partitions[index]
+		p.isMember = true
+		if isNewCluster || stored.isComplete(int(index)) {
+			p.state = wire.StateRecovering
+		}
+	}
+	for _, undecided := range stored.Undecided {
+		record := wire.RecordID(undecided.Record)
+		p := r.getPartition(record)
+		if p.undecided == nil {
+			p.undecided = map[wire.RecordID]wire.State{}
+		}
+		p.undecided[record] = undecided.State
+	}
+	if stored.DeletedAt != nil {
+		r.deletedAt = stored.DeletedAt
+	}
+	return nil
+}
+
+// loadSignedState selects the stored map, even if the bootstrap map is newer, and the newer revocation list.
+func (r *Replica) loadSignedState(stored metadata) (err error) {
+	clusterMap, revocations := r.options.BootstrapMap, r.options.BootstrapRevocations
+	if stored.SignedMap != nil && !bytes.Equal(stored.SignedMap, clusterMap.Signed()) {
+		if clusterMap, err = r.parseMap(stored.SignedMap); err != nil {
+			return fmt.Errorf("stored map: %w", err)
+		}
+	}
+	if stored.SignedRevocations != nil {
+		parsed, err := cluster.ParseRevocations(stored.SignedRevocations, r.options.PublicKey)
+		if err != nil {
+			return fmt.Errorf("stored revocation list: %w", err)
+		}
+		if parsed.Version >= revocations.GetVersion() {
+			revocations = parsed
+		}
+	}
+	r.clusterMap.Store(clusterMap)
+	r.revocations.Store(revocations)
+	return nil
+}

@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/storage"
+)
+
+// storedVersion is a version and the location of its value. It holds no pointer,
+// so the garbage collector does not scan the index.
+type storedVersion struct {
+	version  wire.Version
+	location storage.Location
+}
+
+type pendingVersion struct {
+	storedVersion
+	isDurable       bool // until then no reply shows the version
+	commitRequested bool // a Commit arrived before isDurable
+}
+
+// partition is the index and the recovery state of one partition.
+type partition struct {
+	mutex sync.Mutex
+
+	// Changing these three also requires Replica.controlMutex, so either lock permits reading them.
+	isMember  bool
+	state     wire.State // StateIncomplete unless isMember
+	undecided map[wire.RecordID]wire.State
+
+	// committed has every record with a durable version, even if its committed version is zero.
+	committed recordTable
+	// pending lists are ascending, above the committed version and not empty.
+	pending     map[wire.RecordID][]pendingVersion
+	hash        xxh3.Uint128 // XOR of the hashes of all committed and durable pending versions
+	storedBytes uint64       // of the same versions
+}
+
+func (p *partition) getRecordState(record wire.RecordID) wire.State {
+	return max(p.state, p.undecided[record])
+}
+
+func findPending(pending []pendingVersion, version wire.Version) (index int, found bool) {
+	return slices.BinarySearchFunc(pending, version, func(p pendingVersion, v wire.Version) int { return p.version.Compare(v) })
+}
+
+func (p *partition) setPending(record wire.RecordID, pending []pendingVersion) {
+	if len(pending) > 0 {
+		if p.pending == nil {
+			p.pending = map[wire.RecordID][]pendingVersion{}
+		}
+		p.pending[record] = pending
+		return
+	}
+	delete(p.pending, record)
+	if len(p.pending) == 0 {
+		p.pending = nil // a Go map never shrinks, and most partitions have no write in flight
+	}
+}
+
+// addToSummary and removeFromSummary account for one durable version.
+func (p *partition) addToSummary(record wire.RecordID, stored storedVersion, isCommitted bool) {
+	p.toggleHash(record, stored.version, isCommitted)
+	p.storedBytes += uint64(stored.location.ValueBytes)
+}
+
+func (p *partition) removeFromSummary(record wire.RecordID, stored storedVersion, isCommitted bool) {
+	p.toggleHash(record, stored.version, isCommitted)
+	p.storedBytes -= uint64(stored.location.ValueBytes)
+}
+
+// toggleHash needs no cryptographic hash: only trusted clients choose
+// its input, and a Byzantine server can report any summary anyway.
+func (p *partition) toggleHash(record wire.RecordID, version wire.Version, isCommitted bool) {
+	if version.IsZero() {
+		return
+	}
+	var input [65]byte
+	copy(input[:], record[:])
+	binary.BigEndian.PutUint64(input[16:], version.Counter)
+	binary.BigEndian.PutUint64(input[24:], uint64(version.UnixNano))
+	copy(input[32:], version.Digest[:])
+	if isCommitted {
+		input[64] = 1
+	}
+	hash := xxh3.Hash128(input[:])
+	p.hash.Hi ^= hash.Hi
+	p.hash.Lo ^= hash.Lo
+}
+
+// findVersion returns the location of a committed or pending version, which may not be durable yet.
+func (p *partition) findVersion(record wire.RecordID, version wire.Version) (location storage.Location, isCommitted, found bool) {
+	if committed := p.committed.getVersion(record); committed.version == version {
+		return committed.location, true, !version.IsZero()
+	}
+	pending := p.pending[record]
+	if index, found := findPending(pending, version); found {
+		return pending[index].location, false, true
+	}
+	return storage.Location{}, false, false
+}
+
+// holdsValue reports whether the index still refers to the value of stored.
+func (p *partition) holdsValue(record wire.RecordID, stored storedVersion) bool {
+	location, _, found := p.findVersion(record, stored.version)
+	return found && location == stored.location
+}
+
+// setLocation changes the location of a version that the index holds.
+func (p *partition) setLocation(record wire.RecordID, stored storedVersion) {
+	pending := p.pending[record]
+	if index, found := findPending(pending, stored.version); found {
+		pending[index].location = stored.location
+	} else {
+		p.committed.setVersion(record, stored)
+	}
+}
+
+// removeVersion deletes a version that the index holds.
+func (p *partition) removeVersion(record wire.RecordID, stored storedVersion) {
+	pending := p.pending[record]
+	if index, found := findPending(pending, stored.version); found {
+		if pending[index].isDurable {
+			p.removeFromSummary(record, stored, false)
+		}
+		p.setPending(record, slices.Delete(pending, index, index+1))
+	} else {
+		p.removeFromSummary(record, stored, true)
+		p.committed.setVersion(record, storedVersion{})
+	}
+	if highest, _ := p.getHighest(record); highest.version.IsZero() {
+		p.committed.removeRecord(record)
+	}
+}
+
+// getHighest returns the highest durable version and the number of durable pending versions.
+func (p *partition) getHighest(record wire.RecordID) (highest storedVersion, pendingCount int) {
+	pending := p.pending[record]
+	for index := range pending {
+		if pending[index].isDurable {
+			highest = pending[index].storedVersion
+			pendingCount++
+		}
+	}
+	if pendingCount == 0 {
+		highest = p.committed.getVersion(record)
+	}
+	return highest, pendingCount
+}
+
+func (p *partition) appendPendingVersions(versions []wire.Version, record wire.RecordID) []wire.Version {
+	pending := p.pending[record]
+	for index := range pending {
+		if pending[index].isDurable {
+			versions = append(versions, pending[index].version)
+		}
+	}
+	return versions
+}
+
+// recordVersion is a stored version of a named record.
+type recordVersion struct {
+	record wire.RecordID
+	storedVersion
+}
+
+// listVersions returns every committed and durable pending version.
+func (p *partition) listVersions() []recordVersion {
+	var versions []recordVersion
+	for record, committed := range p.committed.all {
+		if !committed.version.IsZero() {
+			versions = append(versions, recordVersion{record, committed})
+		}
+		for _, pending := range p.pending[record] {
+			if pending.isDurable {
+				versions = append(versions, recordVersion{record, pending.storedVersion})
+			}
+		}
+	}
+	return versions
+}

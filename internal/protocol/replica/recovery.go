@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// maxListVersionCount ends a List reply early, so that it fits in a frame even if its last entry has MaxPendingCount versions.
+const maxListVersionCount = 1 << 15
+
+// handleRepairRequest executes a Summarize, List or Activate. It holds
+// controlMutex, so the states in the reply belong to the reply's boot ID.
+func (r *Replica) handleRepairRequest(request *wire.Request, reply *wire.Reply) wire.Status {
+	r.controlMutex.Lock()
+	defer r.controlMutex.Unlock()
+	if status := r.checkMap(request.Map); status != wire.StatusOK {
+		return status
+	}
+	control := request.Control
+	if slices.ContainsFunc(control.Partitions, func(index uint32) bool { return index >= uint32(len(r.partitions)) }) {
+		return wire.StatusInvalid
+	}
+	switch {
+	case request.Kind == wire.KindActivate:
+		return r.activatePartitions(control)
+	case request.Kind == wire.KindSummarize:
+		reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), Summaries: make([]wire.Summary, len(control.Partitions))}
+		for position, index := range control.Partitions {
+			reply.Control.Summaries[position] = r.partitions[index].getSummary()
+		}
+	case request.Kind == wire.KindList && len(control.Partitions) == 1 && control.Limit > 0:
+		p := &r.partitions[control.Partitions[0]]
+		reply.State, reply.Control = p.state, &wire.ControlReply{BootID: r.bootID.Load()}
+		reply.Control.Entries, reply.Control.More = p.listRecords(request.Record, int(min(control.Limit, wire.MaxListEntryCount)))
+	default:
+		return wire.StatusInvalid
+	}
+	return wire.StatusOK
+}
+
+func (p *partition) getSummary() wire.Summary {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return wire.Summary{State: p.state, Hash: p.hash.Bytes(), RecordCount: uint32(p.committed.count), UndecidedCount: uint32(len(p.undecided))}
+}
+
+// listRecords returns up to limit records, starting at first. The caller holds controlMutex.
+func (p *partition) listRecords(first wire.RecordID, limit int) (entries []wire.ListEntry, more bool) {
+	p.mutex.Lock()
+	records := p.committed.listRecords()
+	p.mutex.Unlock()
+	records = slices.AppendSeq(records, maps.Keys(p.undecided))
+	records = slices.DeleteFunc(records, func(record wire.RecordID) bool { return record.Compare(first) < 0 })
+	slices.SortFunc(records, wire.RecordID.Compare)
+	records = slices.Compact(records)
+
+	entries = make([]wire.ListEntry, 0, min(limit, len(records)))
+	versionCount := 0
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, record := range records {
+		if len(entries) == limit || versionCount >= maxListVersionCount {
+			return entries, true
+		}
+		pending := p.appendPendingVersions(nil, record)
+		versionCount += len(pending)
+		entries = append(entries, wire.ListEntry{Record: record, State: p.getRecordState(record), Committed: p.committed.getVersion(record).version, Pending: pending})
+	}
+	return entries, false
+}
+
+// activatePartitions applies an Activate before it persists it. That
+// is safe because a crash in between only restores the stricter states.
+func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
+	if control.BootID != r.bootID.Load() {
+		return wire.StatusStaleBootID
+	}
+	if slices.ContainsFunc(control.Partitions, func(index uint32) bool { return !r.partitions[index].isMember }) {
+		return wire.StatusNotMember
+	}
+	undecided := map[*partition]map[wire.RecordID]wire.State{}
+	for _, record := range control.Undecided {
+		p := r.getPartition(record)
+		if undecided[p] == nil {
+			undecided[p] = map[wire.RecordID]wire.State{}
+		}
+		undecided[p][record] = p.getRecordState(record)
+	}
+	hasDurableChange := false
+	for _, index := range control.Partitions {
+		if p := &r.partitions[index]; p.state != wire.StateActive {
+			hasDurableChange = hasDurableChange || p.state == wire.StateIncomplete || !maps.Equal(p.undecided, undecided[p])
+			p.mutex.Lock()
+			p.state, p.undecided = wire.StateActive, undecided[p]
+			p.mutex.Unlock()
+		}
+	}
+	for _, record := range control.Decided {
+		if p := r.getPartition(record); p.state == wire.StateActive && p.undecided[record] != wire.StateActive {
+			hasDurableChange = true
+			p.mutex.Lock()
+			delete(p.undecided, record)
+			p.mutex.Unlock()
+		}
+	}
+	if hasDurableChange && r.saveMetadata(r.Map(), r.Revocations()) != nil {
+		return wire.StatusStorageError
+	}
+	return wire.StatusOK
+}
+
+// discardCorruptValue removes a version whose value is unreadable, so that a repair agent's
+// Store replaces it, and marks its partition incomplete. It reports false, and
+// does nothing, if the index no longer refers to that value or storage has failed.
+func (r *Replica) discardCorruptValue(corrupt recordVersion, cause error) bool {
+	r.controlMutex.Lock()
+	defer r.controlMutex.Unlock()
+	p := r.getPartition(corrupt.record)
+	p.mutex.Lock()
+	isHeld := r.Err() == nil && p.holdsValue(corrupt.record, corrupt.storedVersion)
+	if isHeld {
+		r.bootID.Store(r.options.Random())
+		r.removeCorruptVersion(corrupt, cause)
+	}
+	p.mutex.Unlock()
+	// Compaction may erase the evidence once it is released, so the mark must be durable first.
+	if isHeld && r.saveMetadata(r.Map(), r.Revocations()) == nil {
+		r.log.Release(corrupt.location)
+	}
+	return isHeld
+}
+
+func (r *Replica) removeCorruptVersion(corrupt recordVersion, cause error) {
+	p := r.getPartition(corrupt.record)
+	p.state = wire.StateIncomplete
+	p.removeVersion(corrupt.record, corrupt.storedVersion)
+	r.options.Logger.Error("discarded a corrupt value; its partition is incomplete until it is repaired",
+		"partition", r.Map().GetPartition(corrupt.record), "error", cause)
+}
+
+func (r *Replica) handleStatus(reply *wire.Reply) wire.Status {
+	r.controlMutex.Lock()
+	defer r.controlMutex.Unlock()
+	reply.Map = r.Map().ID()
+	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: r.Revocations().GetVersion(), Server: r.Status()}
+	return wire.StatusOK
+}
+
+// Status counts the partitions, records and undecided records of the server's current groups.
+func (r *Replica) Status() wire.ServerStatus {
+	status := wire.ServerStatus{StorageFailed: r.Err() != nil}
+	for _, index := range *r.members.Load() {
+		r.partitions[index].addToStatus(&status)
+	}
+	status.Undecided = status.Undecided[:min(len(status.Undecided), wire.MaxListEntryCount)]
+	return status
+}
+
+func (p *partition) addToStatus(status *wire.ServerStatus) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch p.state {
+	case wire.StateActive:
+		status.ActiveCount++
+	case wire.StateRecovering:
+		status.RecoveringCount++
+	case wire.StateIncomplete:
+		status.IncompleteCount++
+	}
+	status.RecordCount += uint64(p.committed.count)
+	status.StoredBytes += p.storedBytes
+	status.UndecidedCount += uint32(len(p.undecided))
+	if len(p.undecided) > 0 && len(status.Undecided) < wire.MaxListEntryCount {
+		status.Undecided = append(status.Undecided, slices.SortedFunc(maps.Keys(p.undecided), wire.RecordID.Compare)...)
+	}
+}

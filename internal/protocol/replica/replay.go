@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"slices"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/storage"
+)
+
+// replayLog builds the index. Nearly every version is pending for only a few
+// entries, so all partitions share one small map of pending lists until the end.
+func (r *Replica) replayLog() error {
+	pendingLists := map[wire.RecordID][]pendingVersion{}
+	damage, err := r.log.Replay(func(entry storage.Entry) {
+		if pending := r.replayEntry(entry, pendingLists[entry.Record]); len(pending) > 0 {
+			pendingLists[entry.Record] = pending
+		} else {
+			delete(pendingLists, entry.Record)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for record, pending := range pendingLists {
+		r.getPartition(record).setPending(record, pending)
+	}
+	r.verifyIndex(damage)
+	return nil
+}
+
+// replayEntry applies an entry to its record, and returns the record's new pending list. Compaction reorders
+// entries, so a commit may precede its value: the committed location is then zero until the value follows.
+func (r *Replica) replayEntry(entry storage.Entry, pending []pendingVersion) []pendingVersion {
+	partitionIndex := r.Map().GetPartition(entry.Record)
+	p, record := &r.partitions[partitionIndex], entry.Record
+	committed := p.committed.getVersion(record)
+	stored := storedVersion{version: entry.Version}
+	if entry.Kind != storage.KindCommit {
+		stored.location = entry.Location
+	}
+	order := entry.Version.Compare(committed.version)
+	if order < 0 || entry.Epoch < r.deletedAt[partitionIndex] {
+		r.log.Release(stored.location)
+		return pending
+	}
+	if order == 0 {
+		p.committed.setVersion(record, r.selectCopy(committed, stored))
+		return pending
+	}
+	index, found := findPending(pending, entry.Version)
+	if found {
+		stored = r.selectCopy(pending[index].storedVersion, stored)
+		pending = slices.Delete(pending, index, index+1)
+	}
+	if entry.Kind == storage.KindValue {
+		pending = slices.Insert(pending, index, pendingVersion{storedVersion: stored, isDurable: true})
+	} else {
+		r.log.Release(committed.location)
+		for _, lower := range pending[:index] {
+			r.log.Release(lower.location)
+		}
+		committed, pending = stored, pending[index:]
+	}
+	p.committed.setVersion(record, committed)
+	return pending
+}
+
+// selectCopy keeps the later of two copies of a version, which may replace a corrupt one.
+func (r *Replica) selectCopy(earlier, later storedVersion) storedVersion {
+	if later.location.IsZero() {
+		return earlier
+	}
+	r.log.Release(earlier.location)
+	return later
+}
+
+// verifyIndex builds the summaries and discards the corrupt versions. It reads every value of an
+// incomplete partition, because Replay may have restored a version that was discarded before the restart.
+func (r *Replica) verifyIndex(damage storage.Damage) {
+	if damage.Loss != nil {
+		r.options.Logger.Error("stored entries are lost; every partition is incomplete until it is repaired", "error", damage.Loss)
+	}
+	for _, entry := range damage.Values {
+		if p := r.getPartition(entry.Record); p.holdsValue(entry.Record, storedVersion{entry.Version, entry.Location}) {
+			p.state = wire.StateIncomplete
+		}
+	}
+	var buffer []byte
+	for index := range r.partitions {
+		p := &r.partitions[index]
+		if lacksValue := p.buildSummary(); lacksValue || damage.Loss != nil {
+			p.state = wire.StateIncomplete
+		}
+		if p.state != wire.StateIncomplete || p.committed.count == 0 {
+			continue
+		}
+		for _, stored := range p.listVersions() {
+			if _, err := r.log.ReadValue(&buffer, stored.location); err != nil {
+				r.removeCorruptVersion(stored, err)
+				r.log.Release(stored.location)
+			}
+		}
+	}
+}
+
+// buildSummary reports whether a committed version lacks its value.
+func (p *partition) buildSummary() (lacksValue bool) {
+	for record, committed := range p.committed.all {
+		p.addToSummary(record, committed, true)
+		lacksValue = lacksValue || !committed.version.IsZero() && committed.location.IsZero()
+	}
+	for record, versions := range p.pending {
+		for _, pending := range versions {
+			p.addToSummary(record, pending.storedVersion, false)
+		}
+	}
+	return lacksValue
+}

@@ -1,0 +1,237 @@
+// Package replica is the server side of the protocol: the versions of each record, the
+// recovery state of each partition, and the server's cluster map. It has no goroutine, clock
+// or socket, and it is deterministic when one goroutine drives it.
+//
+// Lock order: maintenanceMutex, syncMutex, controlMutex, partitions in ascending order, and then
+// any one of waiterMutex, the retention mutex and the log's locks.
+package replica
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/storage"
+)
+
+// ErrClosed is the result of Err after Close.
+var ErrClosed = errors.New("replica is closed")
+
+// Responder receives the reply to a request: exactly one, or none for a Commit. Respond is
+// called from Handle, Sync, Maintain or Close, and must not retain reply or call the last three.
+type Responder interface{ Respond(reply *wire.Reply) }
+
+// Options configure a Replica. A zero limit or duration selects its default.
+type Options struct {
+	ServerID  string
+	Directory string
+	FS        storage.FS // replaces Directory, for simulation
+	// SegmentBytes fixes the size of the log's files, which by default grows with the data.
+	SegmentBytes int
+
+	// BootstrapMap and BootstrapRevocations apply unless the data directory has newer ones.
+	BootstrapMap         *cluster.Map
+	BootstrapRevocations *cluster.Revocations
+	PublicKey            ed25519.PublicKey // verifies maps and revocation lists
+
+	Random func() uint64 // draws boot IDs
+	Logger *slog.Logger
+
+	Retention        time.Duration // how long Fetch finds a superseded version; default 5 s
+	MaxRetainedBytes int           // memory for superseded versions; default 32 MiB
+	MaxUnsyncedBytes int           // Stores that await fsync; default 32 MiB
+	ScrubInterval    time.Duration // time to verify every value once; default 1 hour
+}
+
+func (o *Options) applyDefaults() {
+	o.Retention = cmp.Or(o.Retention, 5*time.Second)
+	o.MaxRetainedBytes = cmp.Or(o.MaxRetainedBytes, 32<<20)
+	o.MaxUnsyncedBytes = cmp.Or(o.MaxUnsyncedBytes, 32<<20)
+	o.ScrubInterval = cmp.Or(o.ScrubInterval, time.Hour)
+	if o.FS == nil {
+		o.FS = storage.DirectoryFS(o.Directory)
+	}
+	if o.Random == nil {
+		o.Random = rand.Uint64
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+}
+
+// Replica is one server's state. Its methods are safe for concurrent use, also during and after Close.
+type Replica struct {
+	options    Options
+	log        *storage.Log
+	partitions []partition
+	retention  retention
+	failure    atomic.Pointer[error]
+
+	// controlMutex serializes changes to the fields below, to partition states and to the metadata.
+	controlMutex sync.Mutex
+	clusterMap   atomic.Pointer[cluster.Map] // changes only while every partition is locked
+	members      atomic.Pointer[[]uint32]    // the partitions with isMember
+	revocations  atomic.Pointer[cluster.Revocations]
+	bootID       atomic.Uint64
+	deletedAt    map[uint32]uint64 // see metadata.DeletedAt
+
+	waiterMutex   sync.Mutex
+	waiters       []waiter
+	unsyncedBytes atomic.Int64 // the cost of all waiters that have no reply yet
+	needsSync     atomic.Bool  // waiters is not empty
+	syncCount     atomic.Uint64
+
+	syncMutex    sync.Mutex
+	spareWaiters []waiter
+
+	maintenanceMutex sync.Mutex
+	maintenance      maintenance
+}
+
+// scratch is the reusable memory for one reply.
+type scratch struct {
+	reply       wire.Reply
+	valueBuffer []byte
+}
+
+var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+
+func (s *scratch) resetReply(kind wire.Kind, requestID uint32) *wire.Reply {
+	s.reply = wire.Reply{Kind: kind, ID: requestID, Versions: s.reply.Versions[:0]}
+	return &s.reply
+}
+
+// Handle executes request for a caller whose certificate has role. It does not retain request.
+// A Store is answered by the next Sync. Exchange and Activate may wait for an fsync.
+func (r *Replica) Handle(now time.Duration, role pki.Role, request *wire.Request, responder Responder) {
+	s := scratchPool.Get().(*scratch)
+	defer scratchPool.Put(s)
+	reply := s.resetReply(request.Kind, request.ID)
+	status := wire.StatusForbidden
+	if isPermitted(role, request.Kind) {
+		status = r.executeRequest(now, role, request, responder, s)
+	}
+	if status != statusDeferred && request.Kind != wire.KindCommit {
+		r.sendReply(responder, reply, status)
+	}
+}
+
+// statusDeferred means that Sync sends the reply. It never reaches the wire.
+const statusDeferred wire.Status = 0xff
+
+func (r *Replica) executeRequest(now time.Duration, role pki.Role, request *wire.Request, responder Responder, s *scratch) wire.Status {
+	switch request.Kind {
+	case wire.KindQuery, wire.KindRead, wire.KindFetch:
+		return r.handleLookup(role, request, s)
+	case wire.KindStore:
+		return r.handleStore(now, role, request, responder, &s.reply)
+	case wire.KindCommit:
+		return r.handleCommit(now, role, request)
+	case wire.KindStatus:
+		return r.handleStatus(&s.reply)
+	}
+	if request.Control == nil {
+		return wire.StatusInvalid
+	}
+	if request.Kind == wire.KindExchange {
+		return r.handleExchange(request, &s.reply)
+	}
+	return r.handleRepairRequest(request, &s.reply)
+}
+
+func (r *Replica) sendReply(responder Responder, reply *wire.Reply, status wire.Status) {
+	if status != wire.StatusOK {
+		*reply = wire.Reply{Kind: reply.Kind, ID: reply.ID, Status: status, State: reply.State, Versions: reply.Versions[:0]}
+	}
+	if status == wire.StatusWrongMap {
+		reply.Map = r.Map().ID()
+	}
+	responder.Respond(reply)
+}
+
+func isPermitted(role pki.Role, kind wire.Kind) bool {
+	switch kind {
+	case wire.KindSummarize, wire.KindList, wire.KindActivate:
+		return canRepair(role)
+	default:
+		return role == pki.RoleClient || canRepair(role)
+	}
+}
+
+func canRepair(role pki.Role) bool { return role == pki.RoleRepair || role == pki.RoleAdmin }
+
+// checkMap returns StatusOK if storage works and mapID names the current map.
+func (r *Replica) checkMap(mapID wire.MapID) wire.Status {
+	switch {
+	case r.failure.Load() != nil:
+		return wire.StatusStorageError
+	case mapID != r.Map().ID():
+		return wire.StatusWrongMap
+	}
+	return wire.StatusOK
+}
+
+func (r *Replica) getPartition(record wire.RecordID) *partition {
+	return &r.partitions[r.Map().GetPartition(record)]
+}
+
+func (r *Replica) lockPartitions() {
+	for index := range r.partitions {
+		r.partitions[index].mutex.Lock()
+	}
+}
+
+func (r *Replica) unlockPartitions() {
+	for index := range r.partitions {
+		r.partitions[index].mutex.Unlock()
+	}
+}
+
+// Map returns the current cluster map.
+func (r *Replica) Map() *cluster.Map { return r.clusterMap.Load() }
+
+// Revocations returns the current revocation list, which may be nil.
+func (r *Replica) Revocations() *cluster.Revocations { return r.revocations.Load() }
+
+// Err returns the storage failure, if there was one. The replica then refuses
+// every request but Status, and the caller must close and reopen it.
+func (r *Replica) Err() error {
+	if failure := r.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// recordFailure makes a non-nil err permanent, and returns Err.
+func (r *Replica) recordFailure(err error) error {
+	if err != nil {
+		failure := err
+		r.failure.CompareAndSwap(nil, &failure)
+	}
+	return r.Err()
+}
+
+// Close refuses the waiting Stores, writes buffered Commits and closes the log.
+func (r *Replica) Close() error {
+	r.maintenanceMutex.Lock()
+	defer r.maintenanceMutex.Unlock()
+	if errors.Is(r.Err(), ErrClosed) {
+		return nil
+	}
+	r.failure.Store(&ErrClosed)
+	// Every admitted Store has added its waiter once its partition has been locked.
+	r.lockPartitions()
+	r.unlockPartitions()
+	_ = r.Sync(0) // returns ErrClosed
+	r.controlMutex.Lock()
+	defer r.controlMutex.Unlock()
+	return r.log.Close()
+}

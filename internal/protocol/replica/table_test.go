@@ -1,0 +1,29 @@
+package replica
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+func TestRecordTableMatchesMap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var table recordTable
+	expected := map[wire.RecordID]storedVersion{}
+	for step := range uint64(20_000) {
+		var record wire.RecordID // includes the zero ID
+		record[random.IntN(len(record))] = byte(random.IntN(32))
+		if random.IntN(4) == 0 {
+			table.removeRecord(record)
+			delete(expected, record)
+		} else if random.IntN(2) == 0 {
+			expected[record] = storedVersion{version: wire.Version{Counter: step}}
+			table.setVersion(record, expected[record])
+		}
+		requireEqual(t, "version", table.getVersion(record), expected[record])
+		requireEqual(t, "record count", table.count, len(expected))
+	}
+	requireEqual(t, "records", maps.Collect(table.all), expected)
+}
