@@ -20,6 +20,9 @@ type ReadOptions struct {
 	// Audit asks every member for a value, and waits for all of them until the
 	// plan's HedgeDelay, so that the Observations cover slow members too.
 	Audit bool
+	// IsRegular omits the stable condition, and so the write-back: the result is at least the last
+	// write that completed before the read, but a later read may return a lower version.
+	IsRegular bool
 	// Map, unless zero, tells the driver to fail the read when the cluster map is another one.
 	Map wire.MapID
 }
@@ -221,6 +224,8 @@ func (r *Read) isReturnable(c *candidate) bool {
 	return c.isFresh && c.vouchers.Len() >= r.group.Thresholds.Vouch
 }
 
+func (r *Read) isStable(c *candidate) bool { return r.options.IsRegular || r.operation.isStable(c) }
+
 func (r *Read) isVerified(c *candidate) bool { return c.value != nil || c.version.IsZero() }
 
 // markFreshCandidates tracks the fresh versions that are vouched or reported as committed.
@@ -238,7 +243,7 @@ func (r *Read) markFreshCandidates() (bound wire.Version, hasBound bool) {
 		}
 	}
 	if hasPending {
-		for version := r.findVouched(maxVersion); !version.IsZero() && !version.Less(bound); version = r.findVouched(getPredecessor(version)) {
+		for version := r.findVouched(wire.MaxVersion); !version.IsZero() && !version.Less(bound); version = r.findVouched(version.GetPredecessor()) {
 			r.trackVersion(version)
 		}
 	}

@@ -184,8 +184,8 @@ func TestSearchesMatchTheirDefinitions(t *testing.T) {
 				expectedVouched = version
 			}
 		}
-		if bound, _ := read.findLowestFresh(); bound != expectedBound || read.findVouched(maxVersion) != expectedVouched {
-			t.Fatalf("reports %v: bound %v and vouched %v, expected %v and %v", reports, bound, read.findVouched(maxVersion), expectedBound, expectedVouched)
+		if bound, _ := read.findLowestFresh(); bound != expectedBound || read.findVouched(wire.MaxVersion) != expectedVouched {
+			t.Fatalf("reports %v: bound %v and vouched %v, expected %v and %v", reports, bound, read.findVouched(wire.MaxVersion), expectedBound, expectedVouched)
 		}
 	}
 }

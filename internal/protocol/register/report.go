@@ -11,8 +11,6 @@ import (
 // maxUnvouchedSteps bounds a search that Byzantine members alone could prolong with long lists.
 const maxUnvouchedSteps = 1024
 
-var maxVersion = getPredecessor(wire.Version{})
-
 // report is one member's latest Read reply.
 type report struct {
 	request   sentRequest
@@ -84,29 +82,16 @@ func (r *Read) findHighestShared(members quorum.Set, matchCount int, bound wire.
 func (r *Read) findFreshnessBound(sources quorum.Set, exclusionCount int) (bound wire.Version, isFound bool) {
 	objectorCount := sources.Len() - exclusionCount + 1
 	if objectorCount < 1 {
-		return maxVersion, false
+		return wire.MaxVersion, false
 	}
 	maxSteps := math.MaxInt
 	if objectorCount <= r.group.Thresholds.Faults {
 		maxSteps = maxUnvouchedSteps
 	}
-	return r.findHighestShared(sources, objectorCount, maxVersion, maxSteps, (*report).findUnexcluded), true
+	return r.findHighestShared(sources, objectorCount, wire.MaxVersion, maxSteps, (*report).findUnexcluded), true
 }
 
 // findVouched returns the highest version at or below bound that b+1 reports list, or the zero version.
 func (r *Read) findVouched(bound wire.Version) wire.Version {
 	return r.findHighestShared(r.reported, r.group.Thresholds.Vouch, bound, math.MaxInt, (*report).findListed)
-}
-
-// getPredecessor returns the next lower version. The zero version wraps to the highest.
-func getPredecessor(version wire.Version) wire.Version {
-	for index := len(version.Digest) - 1; index >= 0; index-- {
-		if version.Digest[index]--; version.Digest[index] != math.MaxUint8 {
-			return version
-		}
-	}
-	if version.UnixNano--; version.UnixNano == -1 {
-		version.Counter--
-	}
-	return version
 }

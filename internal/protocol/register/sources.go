@@ -63,7 +63,7 @@ func (r *Read) findRecoveringBound(complete quorum.Set) (bound wire.Version, isF
 	if bound, isFound = r.findFreshnessBound(complete&^refuted, exclusionCount-refuted.Len()); !isFound {
 		return bound, false
 	}
-	if vouched := r.findVouched(maxVersion); bound.Less(vouched) {
+	if vouched := r.findVouched(wire.MaxVersion); bound.Less(vouched) {
 		return vouched, true
 	}
 	return bound, true

@@ -14,6 +14,9 @@ const pruningThreshold = 1024
 type WriteOptions struct {
 	// Seal returns the version and stored bytes for counter. It is called at most once.
 	Seal func(counter uint64) (wire.Version, []byte)
+	// Version, unless zero, replaces the Query and Seal: the write stores Value with that version.
+	Version wire.Version
+	Value   []byte
 	// Import skips the Query and uses counter 0, which is below every ordinary write.
 	Import bool
 	// IsPruned says that a read has just completed, so the write never ends with NeedsPruning.
@@ -24,6 +27,8 @@ type WriteOptions struct {
 type WriteResult struct {
 	Version wire.Version
 	Rounds  int
+	// IsSuperseded means that b+1 members, and so a correct one, reported a higher version.
+	IsSuperseded bool
 	// Skipped, after an import, means that a correct server holds a higher version.
 	Skipped bool
 	// NeedsPruning means that nothing was written because the record has too many pending
@@ -72,6 +77,9 @@ func (w *Write) Start(now time.Duration, group Group) {
 	w.start(now, group)
 	w.queried, w.answered, w.overloaded, w.superseded = 0, 0, 0, 0
 	w.counters, w.target = w.counters[:0], nil
+	if !w.options.Version.IsZero() {
+		w.result.Version, w.value = w.options.Version, w.options.Value
+	}
 	if w.options.Import && !w.MayTakeEffect() {
 		w.result.Version, w.value = w.options.Seal(0)
 	}
@@ -130,7 +138,8 @@ func (w *Write) advance() {
 		return
 	}
 	w.result.Rounds = w.round
-	w.result.Skipped = w.options.Import && w.superseded.Len() >= w.group.Thresholds.Vouch
+	w.result.IsSuperseded = w.superseded.Len() >= w.group.Thresholds.Vouch
+	w.result.Skipped = w.options.Import && w.result.IsSuperseded
 	w.isDone = true
 	w.sendCommit(w.target)
 }

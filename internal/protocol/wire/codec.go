@@ -10,6 +10,7 @@ import (
 // ErrMalformed marks a frame that no correct peer sends.
 var ErrMalformed = errors.New("malformed frame")
 
+// versionBytes is the size of the fields that every version but the zero one has.
 const versionBytes = 8 + 8 + 32
 
 // codec encodes or decodes fields, so that one function states each message's layout
@@ -131,7 +132,37 @@ func (c *codec) codeMapID(id *MapID) {
 	c.codeUint64(&id.Hash)
 }
 
+// versionForm says which fields of a version follow it. The others are zero.
+type versionForm uint8
+
+const (
+	formZero        versionForm = iota
+	formBlind                   // counter, time and digest
+	formConditional             // also origin and sequence
+	formBallot                  // also the ballot
+)
+
+func getVersionForm(version *Version) versionForm {
+	switch {
+	case version.Sequence > 0 && version.Ballot != Ballot{}:
+		return formBallot
+	case version.Sequence > 0:
+		return formConditional
+	case version.IsZero():
+		return formZero
+	}
+	return formBlind
+}
+
+// codeVersion rejects every encoding but the shortest, so that versions which compare as equal are identical.
 func (c *codec) codeVersion(version *Version) {
+	if c.isDecoding {
+		*version = Version{}
+	}
+	form := getVersionForm(version)
+	if codeEnum(c, &form, formBallot); form == formZero {
+		return
+	}
 	if !c.isDecoding {
 		c.buffer = binary.BigEndian.AppendUint64(c.buffer, version.Counter)
 		c.buffer = binary.BigEndian.AppendUint64(c.buffer, uint64(version.UnixNano))
@@ -140,6 +171,16 @@ func (c *codec) codeVersion(version *Version) {
 		version.Counter = binary.BigEndian.Uint64(field)
 		version.UnixNano = int64(binary.BigEndian.Uint64(field[8:]))
 		version.Digest = [32]byte(field[16:])
+	}
+	if form >= formConditional {
+		c.codeUint64(&version.Origin)
+		c.codeUint64(&version.Sequence)
+	}
+	if form == formBallot {
+		c.codeArray(version.Ballot[:])
+	}
+	if c.isDecoding && form != getVersionForm(version) {
+		c.fail("version has form %d, expected %d", form, getVersionForm(version))
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	low, high = Version{1, 2, [32]byte{3}}, Version{1, -2, [32]byte{4}}
+	low, high = Version{Counter: 1, UnixNano: 2, Digest: [32]byte{3}}, Version{Counter: 1, UnixNano: -2, Digest: [32]byte{4}}
 	testMap   = MapID{Epoch: 7, Hash: 8}
 
 	sampleRequests = []Request{

@@ -146,7 +146,7 @@ func (c *codec) codeSummaries(summaries *[]Summary) {
 }
 
 func (c *codec) codeEntries(entries *[]ListEntry) {
-	codeLength(c, entries, len(RecordID{})+1+versionBytes+4, MaxListEntryCount)
+	codeLength(c, entries, len(RecordID{})+1+1+4, MaxListEntryCount)
 	for index := range *entries {
 		entry := &(*entries)[index]
 		c.codeArray(entry.Record[:])

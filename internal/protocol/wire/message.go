@@ -4,7 +4,7 @@ package wire
 import "fmt"
 
 // Protocol is the ALPN name of this wire format version.
-const Protocol = "maskstore/1"
+const Protocol = "maskstore/2"
 
 // Limits that both ends enforce.
 const (

@@ -3,51 +3,111 @@ package wire
 import (
 	"bytes"
 	"cmp"
-	"encoding/hex"
+	"encoding/binary"
 	"fmt"
+	"math"
 )
 
-// RecordID is the truncated HMAC of a record's key. Servers never see the key.
-type RecordID [16]byte
-
-// Compare orders record IDs bytewise, which also orders them by partition.
-func (r RecordID) Compare(other RecordID) int { return bytes.Compare(r[:], other[:]) }
-
-func (r RecordID) String() string { return hex.EncodeToString(r[:]) }
-
 // Version identifies one write. The zero Version means "no record".
+//
+// A blind write has Sequence 0, and then Origin and Ballot are zero too. A conditional write
+// keeps the counter, time and origin of the version that it replaces and increments Sequence,
+// so that no other write is ordered between the two.
 type Version struct {
 	Counter  uint64
 	UnixNano int64    // the writer's clock; it only breaks ties
+	Origin   uint64   // the first 8 bytes of the digest of the blind write that began the chain
+	Sequence uint64   // the number of conditional writes since that blind write
+	Ballot   Ballot   // zero except on an auxiliary register
 	Digest   [32]byte // SHA-256 of the stored bytes, so equal versions mean equal values
 }
 
-// Compare orders versions by Counter, UnixNano and Digest. UnixNano is compared
-// as an unsigned number, so that no version is below the zero Version.
-func (v Version) Compare(other Version) int {
-	if v.Counter != other.Counter {
-		return cmp.Compare(v.Counter, other.Counter)
+// Ballot orders the attempts to decide one conditional write, bytewise.
+type Ballot [16]byte
+
+// MaxVersion is above every other version.
+var MaxVersion = Version{}.GetPredecessor()
+
+// GetOrigin returns Origin or, for a blind write, the first 8 bytes of its own digest.
+func (v Version) GetOrigin() uint64 {
+	if v.Sequence == 0 {
+		return binary.BigEndian.Uint64(v.Digest[:])
 	}
-	if v.UnixNano != other.UnixNano {
-		return cmp.Compare(uint64(v.UnixNano), uint64(other.UnixNano))
-	}
-	return bytes.Compare(v.Digest[:], other.Digest[:])
+	return v.Origin
 }
+
+// Compare orders versions by Counter, UnixNano, GetOrigin, Sequence, Ballot and Digest. UnixNano
+// is compared as an unsigned number, so that no version is below the zero Version.
+func (v Version) Compare(other Version) int { return compareVersions(&v, &other) }
 
 // Less reports whether v is below other.
-func (v Version) Less(other Version) bool { return v.Compare(other) < 0 }
+func (v Version) Less(other Version) bool { return compareVersions(&v, &other) < 0 }
 
-// IsZero reports whether v means "no record".
-func (v Version) IsZero() bool { return v == Version{} }
-
-// String returns the counter, the time and the first 8 bytes of the digest.
-func (v Version) String() string {
-	return fmt.Sprintf("%d-%d-%x", v.Counter, v.UnixNano, v.Digest[:8])
+func compareVersions(a, b *Version) int {
+	switch {
+	case a.Counter != b.Counter:
+		return cmp.Compare(a.Counter, b.Counter)
+	case a.UnixNano != b.UnixNano:
+		return cmp.Compare(uint64(a.UnixNano), uint64(b.UnixNano))
+	case a.Sequence == 0 && b.Sequence == 0:
+		return bytes.Compare(a.Digest[:], b.Digest[:])
+	}
+	return cmp.Or(
+		cmp.Compare(a.GetOrigin(), b.GetOrigin()), cmp.Compare(a.Sequence, b.Sequence),
+		bytes.Compare(a.Ballot[:], b.Ballot[:]), bytes.Compare(a.Digest[:], b.Digest[:]),
+	)
 }
 
-// MapID names a cluster map by its epoch and the first 8 bytes of its SHA-256.
-// The administrator's signature authenticates a map; Hash only detects two maps in one epoch.
-type MapID struct {
-	Epoch uint64
-	Hash  uint64
+// IsZero reports whether v means "no record".
+func (v Version) IsZero() bool { return v.Counter == 0 && v == Version{} }
+
+// GetPredecessor returns the highest version below v. The zero Version wraps to MaxVersion.
+func (v Version) GetPredecessor() Version {
+	const originBytes = 8
+	if v.Sequence > 0 {
+		if decrement(v.Digest[:]) && decrement(v.Ballot[:]) {
+			v.Sequence--
+		}
+		if v.Sequence == 0 {
+			binary.BigEndian.PutUint64(v.Digest[:], v.Origin)
+			v.Origin, v.Ballot = 0, Ballot{}
+		}
+		return v
+	}
+	origin := v.GetOrigin()
+	if !decrement(v.Digest[originBytes:]) {
+		return v
+	}
+	// v is the lowest version of its origin, so the result is the end of the previous origin's chain.
+	v.Origin, v.Sequence = origin-1, math.MaxUint64
+	decrement(v.Ballot[:])
+	binary.BigEndian.PutUint64(v.Digest[:], math.MaxUint64)
+	if origin == 0 {
+		if v.UnixNano--; v.UnixNano == -1 {
+			v.Counter--
+		}
+	}
+	return v
+}
+
+// decrement subtracts one from a big-endian number, and reports whether it wrapped.
+func decrement(number []byte) (hasWrapped bool) {
+	for index := len(number) - 1; index >= 0; index-- {
+		if number[index]--; number[index] != math.MaxUint8 {
+			return false
+		}
+	}
+	return true
+}
+
+// String returns the counter, the time, the origin and, unless they are zero, the sequence and the ballot.
+func (v Version) String() string {
+	text := fmt.Sprintf("%d-%d-%016x", v.Counter, v.UnixNano, v.GetOrigin())
+	if v.Sequence > 0 {
+		text += fmt.Sprintf("-%d", v.Sequence)
+	}
+	if v.Ballot != (Ballot{}) {
+		text += fmt.Sprintf("-%x", v.Ballot[:])
+	}
+	return text
 }
