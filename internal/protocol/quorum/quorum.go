@@ -43,6 +43,15 @@ func NewThresholds(faults, groupSize int) (Thresholds, error) {
 	}, nil
 }
 
+// GetRecoveryExclusion returns the number of members that must exclude a version when some of them have restarted:
+// x+1, because one of those may run on an old disk. A group of one has only itself to ask.
+func (t Thresholds) GetRecoveryExclusion() int { return min(t.Exclusion+1, t.GroupSize) }
+
+// CanStall reports whether a group of this size can stay out of service for good within the fault model.
+// After n-q members have lost their data and another has joined, q-1 remain, and a restart needs x+1 of them.
+// A group with Faults = 0 promises no progress after a loss.
+func (t Thresholds) CanStall() bool { return t.Faults > 0 && t.WriteQuorum < t.Exclusion+2 }
+
 // SelectCounter returns the highest counter in use, given one Query reply from each of
 // len(counters) members, and false if they do not determine it yet. It sorts counters.
 //

@@ -31,6 +31,9 @@ func TestThresholdsAreMinimalAndAvailable(t *testing.T) {
 			if overlap := 2*q - n; overlap < 2*b+1 || overlap-2 >= 2*b+1 {
 				t.Errorf("b=%d n=%d: two write quorums share %d members, expected the least number from %d", b, n, overlap, 2*b+1)
 			}
+			if expected := b == 1 && n%2 == 1; thresholds.CanStall() != expected {
+				t.Errorf("b=%d n=%d: CanStall is %t, expected %t", b, n, !expected, expected)
+			}
 			if x+q-n != b+1 || q > n-b || x+b > q {
 				t.Errorf("b=%d n=%d: q=%d x=%d violate intersection or availability", b, n, q, x)
 			}
