@@ -4,6 +4,7 @@ package mutation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,7 +39,7 @@ func (m Mutation) Check(ctx context.Context, options Options) (*simulation.Viola
 		return nil, err
 	}
 	if m.Test != "" {
-		output, err := runGo(ctx, options.ModuleDirectory, "test", overlayFlag, "-run", "^"+m.Test+"$", "./internal/harness/simulation")
+		output, err := runGo(ctx, options.ModuleDirectory, "test", overlayFlag, "-run", "^"+m.Test+"$", cmp.Or(m.TestPackage, "./internal/harness/simulation"))
 		if !bytes.Contains(output, []byte("--- FAIL: "+m.Test)) {
 			return nil, errors.Join(fmt.Errorf("%s did not fail:\n%s", m.Test, output), err)
 		}
@@ -66,7 +67,7 @@ func (m Mutation) runSeeds(ctx context.Context, options Options, overlayFlag str
 		return nil, fmt.Errorf("%d seeds passed", summary.SeedCount)
 	}
 	first := summary.Violations[0]
-	if !first.Kind.IsWrongAnswer() {
+	if !first.Kind.IsWrongAnswer() && (!m.BreaksProgress || first.Kind != simulation.ViolationNoProgress) {
 		return nil, fmt.Errorf("expected a wrong answer, got %w", first)
 	}
 	if unmutated := simulation.Run(first.Seed, simulation.Options{}).Violation; unmutated != nil {
@@ -95,7 +96,7 @@ func (m Mutation) writeOverlay(moduleDirectory, outputDirectory string) (flag st
 			return "", err
 		}
 		if count := bytes.Count(source, []byte(m.Old)); count != 1 {
-			return "", fmt.Errorf("%s contains %q %d times, expected once: update internal/harness/mutation/mutations.go", m.File, m.Old, count)
+			return "", fmt.Errorf("%s contains %q %d times, expected once: update the mutation %s", m.File, m.Old, count, m.Name)
 		}
 		replacements[m.File] = filepath.Join(outputDirectory, "mutated.go")
 		if err := os.WriteFile(replacements[m.File], bytes.Replace(source, []byte(m.Old), []byte(m.New), 1), 0o600); err != nil {
