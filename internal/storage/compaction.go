@@ -118,7 +118,7 @@ func (l *Log) drainSegment(s *segment) ([]Entry, error) {
 	if err := cmp.Or(err, contents.loss); err != nil {
 		return nil, l.recordFailure(err)
 	}
-	entries := make([]Entry, 0, len(contents.index)/indexEntryBytes)
+	entries := make([]Entry, 0, len(contents.index)/entryHeaderBytes)
 	visitIndexEntries(contents.index, s.number, func(entry Entry) { entries = append(entries, entry) })
 	s.isDrained = true
 	return entries, nil

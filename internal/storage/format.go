@@ -18,12 +18,13 @@ import (
 //	N.index     {offset(4) entry header}... segment length(4) checksum(4)
 //
 //	batch         marker(1) checksum(4) entry bytes(4) marker(1) {entry header, value}... marker(1)
-//	entry header  checksum(4) value checksum(4) value bytes(4) kind(1) epoch(8) record(16) version(48)
+//	entry header  checksum(4) value checksum(4) value bytes(4) kind(1) epoch(8) record(16) version(48) [extension]
+//	extension     origin(8) sequence(8) ballot(16), present if kind has extensionFlag
 //
 // The checksum of a batch header or an entry header starts from its segment
 // number and offset, so that a block at the wrong position fails it.
 const (
-	formatVersion = 1
+	formatVersion = 2
 
 	manifestName          = "MANIFEST"
 	temporaryManifestName = "MANIFEST.new"
@@ -32,7 +33,8 @@ const (
 
 	batchHeaderBytes = 10
 	entryHeaderBytes = 85
-	indexEntryBytes  = 4 + entryHeaderBytes
+	extensionBytes   = 32
+	extensionFlag    = 0x80
 	checksumBytes    = 4
 
 	// marker has several bits set, so that a flipped bit cannot make it look unwritten.
@@ -104,43 +106,63 @@ func appendEntryHeader(data []byte, entry *Entry, valueChecksum uint32) []byte {
 	data = byteOrder.AppendUint64(data, entry.Version.Counter)
 	data = byteOrder.AppendUint64(data, uint64(entry.Version.UnixNano))
 	data = append(data, entry.Version.Digest[:]...)
+	if v := &entry.Version; v.Origin != 0 || v.Sequence != 0 || v.Ballot != (wire.Ballot{}) {
+		data[start+12] |= extensionFlag
+		data = append(byteOrder.AppendUint64(byteOrder.AppendUint64(data, v.Origin), v.Sequence), v.Ballot[:]...)
+	}
 	byteOrder.PutUint32(data[start:], computeChecksumAt(entry.Location.Segment, entry.Location.Offset, data[start+checksumBytes:]))
 	return data
 }
 
+func getEntryHeaderBytes(header []byte) int {
+	if header[12]&extensionFlag != 0 {
+		return entryHeaderBytes + extensionBytes
+	}
+	return entryHeaderBytes
+}
+
+func getEntryBytes(header []byte) int {
+	return getEntryHeaderBytes(header) + int(byteOrder.Uint32(header[8:]))
+}
+
 func isEntryHeaderValid(data []byte, segmentNumber, offset uint32) bool {
-	return len(data) >= entryHeaderBytes && byteOrder.Uint32(data) == computeChecksumAt(segmentNumber, offset, data[checksumBytes:entryHeaderBytes])
+	return len(data) >= entryHeaderBytes && len(data) >= getEntryHeaderBytes(data) &&
+		byteOrder.Uint32(data) == computeChecksumAt(segmentNumber, offset, data[checksumBytes:getEntryHeaderBytes(data)])
 }
 
 // isValueValid checks the value of an encoded entry, which is all of data.
 func isValueValid(data []byte) bool {
-	return byteOrder.Uint32(data[4:]) == computeChecksum(data[entryHeaderBytes:])
+	return byteOrder.Uint32(data[4:]) == computeChecksum(data[getEntryHeaderBytes(data):])
 }
 
 func decodeEntryHeader(header []byte, segmentNumber, offset uint32) Entry {
-	return Entry{
-		Kind:     Kind(header[12]),
+	entry := Entry{
+		Kind:     Kind(header[12] &^ extensionFlag),
 		Epoch:    byteOrder.Uint64(header[13:]),
 		Record:   wire.RecordID(header[21:]),
 		Version:  wire.Version{Counter: byteOrder.Uint64(header[37:]), UnixNano: int64(byteOrder.Uint64(header[45:])), Digest: [32]byte(header[53:])},
 		Location: Location{Segment: segmentNumber, Offset: offset, ValueBytes: byteOrder.Uint32(header[8:])},
 	}
+	if v := &entry.Version; header[12]&extensionFlag != 0 {
+		v.Origin, v.Sequence, v.Ballot = byteOrder.Uint64(header[85:]), byteOrder.Uint64(header[93:]), wire.Ballot(header[101:])
+	}
+	return entry
 }
 
 func appendIndexEntry(index []byte, offset uint32, header []byte) []byte {
-	return append(byteOrder.AppendUint32(index, offset), header[:entryHeaderBytes]...)
+	return append(byteOrder.AppendUint32(index, offset), header[:getEntryHeaderBytes(header)]...)
 }
 
 // appendBatchToIndex indexes a batch that is known to be valid.
 func appendBatchToIndex(index, batch []byte, batchOffset uint32) []byte {
-	for start := uint32(batchHeaderBytes); int(start) < len(batch)-1; start += entryHeaderBytes + byteOrder.Uint32(batch[start+8:]) {
+	for start := uint32(batchHeaderBytes); int(start) < len(batch)-1; start += uint32(getEntryBytes(batch[start:])) {
 		index = appendIndexEntry(index, batchOffset+start, batch[start:])
 	}
 	return index
 }
 
 func visitIndexEntries(index []byte, segmentNumber uint32, visit func(Entry)) {
-	for ; len(index) >= indexEntryBytes; index = index[indexEntryBytes:] {
+	for ; len(index) > 0; index = index[4+getEntryHeaderBytes(index[4:]):] {
 		visit(decodeEntryHeader(index[4:], segmentNumber, byteOrder.Uint32(index)))
 	}
 }
@@ -167,8 +189,8 @@ func decodeManifest(data []byte) (decoded manifest, err error) {
 	if !ok || len(body) < 8 {
 		return decoded, fmt.Errorf("%w: %s fails its checksum", ErrCorrupt, manifestName)
 	}
-	if version := byteOrder.Uint32(body); version != formatVersion {
-		return decoded, fmt.Errorf("format version is %d, expected %d", version, formatVersion)
+	if version := byteOrder.Uint32(body); version < 1 || version > formatVersion {
+		return decoded, fmt.Errorf("format version is %d, expected 1 to %d", version, formatVersion)
 	}
 	segmentCount, body := int(byteOrder.Uint32(body[4:])), body[8:]
 	if segmentCount > len(body)/8 {

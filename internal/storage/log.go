@@ -173,9 +173,13 @@ func (l *Log) ReadValue(buffer *[]byte, location Location) ([]byte, error) {
 	if s == nil {
 		return nil, fmt.Errorf("%w: segment %d does not exist", ErrCorrupt, location.Segment)
 	}
-	data, err := readRange(s.file, buffer, int64(location.Offset), entryHeaderBytes+int(location.ValueBytes))
-	if err == nil && isEntryHeaderValid(data, s.number, location.Offset) && isValueValid(data) {
-		return data[entryHeaderBytes:], nil
+	// A Location does not say whether the header has an extension, so the read allows for one.
+	byteCount := min(entryHeaderBytes+extensionBytes+location.ValueBytes, s.length.Load()-location.Offset)
+	data, err := readRange(s.file, buffer, int64(location.Offset), int(byteCount))
+	if err == nil && isEntryHeaderValid(data, s.number, location.Offset) && getEntryBytes(data) <= len(data) {
+		if data = data[:getEntryBytes(data)]; isValueValid(data) {
+			return data[getEntryHeaderBytes(data):], nil
+		}
 	}
 	if err == nil {
 		err = errors.New("checksum mismatch")

@@ -33,7 +33,7 @@ func startLog(t *testing.T, directory string) (l *Log, entries []Entry) {
 func TestEntriesSurviveReopening(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "new", "data")
 	l, _ := startLog(t, directory)
-	entry := Entry{Kind: KindValue, Epoch: 7, Record: wire.RecordID{1}, Version: wire.Version{Counter: 2, UnixNano: -3, Digest: [32]byte{4}}}
+	entry := Entry{Kind: KindValue, Epoch: 7, Record: wire.RecordID{1}, Version: wire.Version{Counter: 2, UnixNano: -3, Origin: 5, Sequence: 6, Ballot: wire.Ballot{7}, Digest: [32]byte{4}}}
 	entry.Location = l.Append(entry, []byte("value"))
 	requireNoError(t, errors.Join(l.Sync(), l.Close()))
 
@@ -57,8 +57,8 @@ func TestDirectoryIsLocked(t *testing.T) {
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, manifestName), appendChecksum([]byte{2, 0, 0, 0, 0, 0, 0, 0}), 0o600))
-	if _, err := OpenLog(DirectoryFS(directory), 0); err == nil || !strings.Contains(err.Error(), "format version is 2, expected 1") {
+	requireNoError(t, os.WriteFile(filepath.Join(directory, manifestName), appendChecksum([]byte{3, 0, 0, 0, 0, 0, 0, 0}), 0o600))
+	if _, err := OpenLog(DirectoryFS(directory), 0); err == nil || !strings.Contains(err.Error(), "format version is 3, expected 1 to 2") {
 		t.Fatalf("error is %v, expected one that names both versions", err)
 	}
 }

@@ -45,7 +45,7 @@ func (s *segment) readContents(fileSystem FS, expectedLength uint32, buffer *[]b
 	}
 	// The index file is only a cache: it is never synced, and a scan replaces it after any error.
 	data, _ := readFile(fileSystem, formatFileName(s.number, indexSuffix), buffer)
-	if body, ok := stripChecksum(data); ok && len(body)%indexEntryBytes == 4 {
+	if body, ok := stripChecksum(data); ok && len(body) >= 4 {
 		index := body[:len(body)-4]
 		length := byteOrder.Uint32(body[len(index):])
 		if expectedLength == unknownLength {
@@ -111,7 +111,7 @@ func (c *segmentContents) addEntries(data []byte, offset int, segmentNumber uint
 			return false
 		}
 		entry := decodeEntryHeader(data[offset:], segmentNumber, uint32(offset))
-		end := offset + entryHeaderBytes + int(entry.Location.ValueBytes)
+		end := offset + getEntryBytes(data[offset:])
 		if end > len(data) {
 			return false
 		}

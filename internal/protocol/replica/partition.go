@@ -80,7 +80,7 @@ func (p *partition) toggleHash(record wire.RecordID, version wire.Version, isCom
 	if version.IsZero() {
 		return
 	}
-	var input [65]byte
+	var input [97]byte
 	copy(input[:], record[:])
 	binary.BigEndian.PutUint64(input[16:], version.Counter)
 	binary.BigEndian.PutUint64(input[24:], uint64(version.UnixNano))
@@ -88,6 +88,9 @@ func (p *partition) toggleHash(record wire.RecordID, version wire.Version, isCom
 	if isCommitted {
 		input[64] = 1
 	}
+	binary.BigEndian.PutUint64(input[65:], version.Origin)
+	binary.BigEndian.PutUint64(input[73:], version.Sequence)
+	copy(input[81:], version.Ballot[:])
 	hash := xxh3.Hash128(input[:])
 	p.hash.Hi ^= hash.Hi
 	p.hash.Lo ^= hash.Lo

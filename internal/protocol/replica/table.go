@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/storage"
 )
 
 // recordTable maps a record to its committed version, by open addressing with linear probing. A lookup
@@ -13,12 +14,38 @@ import (
 type recordTable struct {
 	slots []tableSlot // at most four fifths are used
 	count int
+	// extensions has one element for each record that has ever had a conditional version.
+	extensions []versionExtension
 }
 
+// tableSlot has the fields of a blind version. The others are zero for most records, and would add 40% to the index.
 type tableSlot struct {
-	record    wire.RecordID
-	isUsed    bool
-	committed storedVersion
+	record   wire.RecordID
+	tag      uint32 // tagFree, tagBlind, or tagFirstExtension plus an index in recordTable.extensions
+	location storage.Location
+	counter  uint64
+	unixNano int64
+	digest   [32]byte
+}
+
+const (
+	tagFree = iota
+	tagBlind
+	tagFirstExtension
+)
+
+type versionExtension struct {
+	origin, sequence uint64
+	ballot           wire.Ballot
+}
+
+func (t *recordTable) decodeSlot(slot *tableSlot) storedVersion {
+	stored := storedVersion{wire.Version{Counter: slot.counter, UnixNano: slot.unixNano, Digest: slot.digest}, slot.location}
+	if v := &stored.version; slot.tag >= tagFirstExtension {
+		extension := &t.extensions[slot.tag-tagFirstExtension]
+		v.Origin, v.Sequence, v.Ballot = extension.origin, extension.sequence, extension.ballot
+	}
+	return stored
 }
 
 // findSlot returns the slot of record, or the free slot where it belongs. The table must have slots.
@@ -26,7 +53,7 @@ func (t *recordTable) findSlot(record wire.RecordID) *tableSlot {
 	// The records of a partition share their leading bits, and the product depends on all the others.
 	hash := (binary.BigEndian.Uint64(record[:]) ^ binary.BigEndian.Uint64(record[8:])) * 0x9e3779b97f4a7c15
 	index, _ := bits.Mul64(hash, uint64(len(t.slots)))
-	for t.slots[index].isUsed && t.slots[index].record != record {
+	for t.slots[index].tag != tagFree && t.slots[index].record != record {
 		if index++; index == uint64(len(t.slots)) {
 			index = 0
 		}
@@ -39,17 +66,23 @@ func (t *recordTable) getVersion(record wire.RecordID) storedVersion {
 	if t.count == 0 {
 		return storedVersion{}
 	}
-	return t.findSlot(record).committed
+	return t.decodeSlot(t.findSlot(record))
 }
 
 func (t *recordTable) setVersion(record wire.RecordID, committed storedVersion) {
-	if t.count == 0 || !t.findSlot(record).isUsed {
+	if t.count == 0 || t.findSlot(record).tag == tagFree {
 		if 5*(t.count+1) > 4*len(t.slots) {
 			t.rebuildSlots(len(t.slots)*3/2 + 4)
 		}
 		t.count++
 	}
-	*t.findSlot(record) = tableSlot{record, true, committed}
+	slot, v := t.findSlot(record), &committed.version
+	*slot = tableSlot{record, max(slot.tag, tagBlind), committed.location, v.Counter, v.UnixNano, v.Digest}
+	if extension := (versionExtension{v.Origin, v.Sequence, v.Ballot}); slot.tag >= tagFirstExtension {
+		t.extensions[slot.tag-tagFirstExtension] = extension
+	} else if extension != (versionExtension{}) {
+		slot.tag, t.extensions = tagFirstExtension+uint32(len(t.extensions)), append(t.extensions, extension)
+	}
 }
 
 // removeRecord takes linear time. Only corruption removes a record.
@@ -61,18 +94,20 @@ func (t *recordTable) removeRecord(record wire.RecordID) {
 }
 
 func (t *recordTable) rebuildSlots(slotCount int) {
-	previous := *t
-	*t = recordTable{slots: make([]tableSlot, slotCount)}
-	for record, committed := range previous.all {
-		*t.findSlot(record) = tableSlot{record, true, committed}
-		t.count++
+	previous := t.slots
+	t.slots, t.count = make([]tableSlot, slotCount), 0
+	for _, slot := range previous {
+		if slot.tag != tagFree {
+			*t.findSlot(slot.record) = slot
+			t.count++
+		}
 	}
 }
 
 // all iterates over the records and their committed versions.
 func (t *recordTable) all(yield func(wire.RecordID, storedVersion) bool) {
 	for index := range t.slots {
-		if slot := &t.slots[index]; slot.isUsed && !yield(slot.record, slot.committed) {
+		if slot := &t.slots[index]; slot.tag != tagFree && !yield(slot.record, t.decodeSlot(slot)) {
 			return
 		}
 	}

@@ -19,7 +19,11 @@ func TestRecordTableMatchesMap(t *testing.T) {
 			table.removeRecord(record)
 			delete(expected, record)
 		} else if random.IntN(2) == 0 {
-			expected[record] = storedVersion{version: wire.Version{Counter: step}}
+			version := wire.Version{Counter: step}
+			if random.IntN(2) == 0 {
+				version.Origin, version.Sequence, version.Ballot = random.Uint64(), step, wire.Ballot{byte(step)}
+			}
+			expected[record] = storedVersion{version: version}
 			table.setVersion(record, expected[record])
 		}
 		requireEqual(t, "version", table.getVersion(record), expected[record])
