@@ -29,8 +29,10 @@ type Injector struct {
 	Network   *network.Network
 	// CrashWriter starts a write, and stops its client when ctx ends.
 	CrashWriter func(ctx context.Context, random *rand.Rand) error
-	Logger      *slog.Logger
-	Start       time.Time // of the run
+	// CrashWriters performs the partial writes of a CrashedWriters event.
+	CrashWriters func(ctx context.Context, event Event, random *rand.Rand) error
+	Logger       *slog.Logger
+	Start        time.Time // of the run
 
 	mutex    sync.Mutex
 	applied  []Event
@@ -81,6 +83,9 @@ func (i *Injector) runEvent(ctx context.Context, event Event) error {
 		ctx, cancel := context.WithTimeout(ctx, event.Duration.Duration)
 		defer cancel()
 		return i.CrashWriter(ctx, rand.New(rand.NewPCG(event.seed, 0)))
+	}
+	if event.Kind == CrashedWriters && i.CrashWriters != nil {
+		return i.CrashWriters(ctx, event, rand.New(rand.NewPCG(event.seed, 0)))
 	}
 	i.countLies(&event, 1)
 	if err := i.applyToServers(&event, event.getCondition(), event.beginOnProcess); err != nil || event.End == Forever {

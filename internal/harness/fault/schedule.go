@@ -26,7 +26,7 @@ type Event struct {
 	// if they did not become active, and 0 if no server was restarted.
 	Recovery time.Duration
 
-	seed uint64 // for the choices that a WriterCrash makes
+	seed uint64 // for the choices of writers that crash
 }
 
 // Schedule expands specs into the events that start before end, in order of Start.
@@ -114,6 +114,9 @@ type Timeline [][]bool
 func NewTimeline(events []Event, serverCount int, end time.Duration) Timeline {
 	timeline := make(Timeline, serverCount)
 	for _, event := range events {
+		if event.Kind == CrashedWriters {
+			continue // Its servers hold the partial writes, and are correct.
+		}
 		last := min(min(event.End, end)+min(event.Recovery, end), end)
 		for _, server := range event.ServerIndexes {
 			if timeline[server] == nil {

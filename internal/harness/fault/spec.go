@@ -10,6 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/harness/load"
+	"pickett.example/maskstore/internal/protocol/quorum"
 )
 
 // The kinds of fault. docs/harness.md describes each.
@@ -24,7 +25,9 @@ const (
 	Rollback    = "rollback"
 	Wipe        = "wipe"
 	WriterCrash = "writer-crash"
-	Mark        = "mark" // injects nothing: marks a fault that something else causes
+	// CrashedWriters is many writes whose Stores reach only a few members each.
+	CrashedWriters = "crashed-writers"
+	Mark           = "mark" // injects nothing: marks a fault that something else causes
 )
 
 // The values of Spec.Target.
@@ -47,15 +50,33 @@ type Spec struct {
 	Servers []int  `toml:"servers"` // indexes into the map's servers
 	Sites   []int  `toml:"sites"`   // indexes into the map's sites
 	Target  string `toml:"target"`
+	// HotMembers are indexes into the group of the first key. AddHotMembers turns them into Servers.
+	HotMembers []int `toml:"hot_members"`
 
 	Behavior          string        `toml:"behavior"`
 	Delay             load.Duration `toml:"delay"`
 	MegabitsPerSecond float64       `toml:"megabits_per_second"`
+
+	WriteCount     int `toml:"writes"`
+	KeyCount       int `toml:"keys"`
+	MaxHolderCount int `toml:"max_holders"`
+}
+
+// AddHotMembers returns the spec with the servers that HotMembers selects from hotGroup.
+func (s Spec) AddHotMembers(hotGroup []uint16) (Spec, error) {
+	s.Servers = slices.Clone(s.Servers)
+	for _, member := range s.HotMembers {
+		if err := load.CheckRange("hot member index", member, 0, len(hotGroup)-1); err != nil {
+			return s, err
+		}
+		s.Servers = append(s.Servers, int(hotGroup[member]))
+	}
+	return s, nil
 }
 
 // Normalize fills in the defaults and validates the fields that do not depend on the cluster.
 func (s *Spec) Normalize() error {
-	errs := []error{load.CheckChoice("kind", s.Kind, append(slices.Clone(injectedKinds), Mark)...)}
+	errs := []error{load.CheckChoice("kind", s.Kind, append(slices.Clone(injectedKinds), CrashedWriters, Mark)...)}
 	switch s.Kind {
 	case Lie:
 		s.Behavior = cmp.Or(s.Behavior, string(byzantine.Forge))
@@ -66,6 +87,11 @@ func (s *Spec) Normalize() error {
 		errs = append(errs, load.CheckRange("megabits_per_second", s.MegabitsPerSecond, 0, 1e6))
 	case WriterCrash:
 		s.Duration.Duration = cmp.Or(s.Duration.Duration, WriterCrashDelay)
+	case CrashedWriters:
+		s.Duration.Duration = cmp.Or(s.Duration.Duration, time.Second)
+		s.WriteCount, s.KeyCount, s.MaxHolderCount = cmp.Or(s.WriteCount, 1000), cmp.Or(s.KeyCount, 1), cmp.Or(s.MaxHolderCount, 2)
+		errs = append(errs, load.CheckRange("writes", s.WriteCount, 1, 1<<24), load.CheckRange("keys", s.KeyCount, 1, 1<<30),
+			load.CheckRange("max_holders", s.MaxHolderCount, 1, quorum.MaxGroupSize))
 	case Rollback, Wipe:
 		errs = append(errs, load.CheckRange("duration", s.Duration.Duration, time.Millisecond, 24*time.Hour))
 	}
@@ -74,7 +100,7 @@ func (s *Spec) Normalize() error {
 	}
 	if s.Target != "" {
 		errs = append(errs, load.CheckChoice("target", s.Target, targetAll, targetRandomServer, targetRandomSite))
-	} else if len(s.Servers)+len(s.Sites) == 0 && s.Kind != WriterCrash && s.Kind != Mark {
+	} else if len(s.Servers)+len(s.Sites)+len(s.HotMembers) == 0 && s.Kind != WriterCrash && s.Kind != CrashedWriters && s.Kind != Mark {
 		errs = append(errs, fmt.Errorf("kind %q has no target, expected servers, sites or target", s.Kind))
 	}
 	return errors.Join(errs...)

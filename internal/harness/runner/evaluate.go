@@ -35,6 +35,7 @@ func (e *experiment) buildReport(ctx context.Context, recording load.Recording, 
 	thresholds := e.clusterMap.Thresholds()
 	r.AddNote("cluster: %d servers at %d sites, b=%d, n=%d; clients share no state and no connection",
 		len(e.clusterMap.Servers), len(e.clusterMap.GetSites()), thresholds.Faults, thresholds.GroupSize)
+	addPartialWriteCount(r, recording.Operations)
 	e.checkExpectations(r)
 	e.addRecoveries(r, events)
 	return r

@@ -2,6 +2,7 @@
 package runner
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -51,7 +52,13 @@ func newExperiment(s *scenario.Scenario, clientConfigPath string, logger *slog.L
 	e.network = network.New(e.clusterMap.Servers, network.Options{
 		MinRoundTrip: s.Network.MinRoundTrip.Duration, MaxRoundTrip: s.Network.MaxRoundTrip.Duration, Seed: s.Seed,
 	})
-	e.schedule, err = fault.Schedule(s.Faults, e.clusterMap, s.GetEnd(), s.Seed)
+	specs := make([]fault.Spec, len(s.Faults))
+	for index, spec := range s.Faults {
+		if specs[index], err = spec.AddHotMembers(e.getHotGroup()); err != nil {
+			return nil, fmt.Errorf("faults.%d: %w", index, err)
+		}
+	}
+	e.schedule, err = fault.Schedule(specs, e.clusterMap, s.GetEnd(), s.Seed)
 	return e, err
 }
 
@@ -68,6 +75,9 @@ func (e *experiment) newInjector(start time.Time, processes map[int]fault.Proces
 func (e *experiment) getPartition(key uint32) uint32 {
 	return e.clusterMap.GetPartition(e.keyring.GetRecordID(e.GetKeyName(key)))
 }
+
+// getHotGroup returns the indexes of the servers of the first key.
+func (e *experiment) getHotGroup() []uint16 { return e.clusterMap.GetGroup(e.getPartition(0)) }
 
 // newGroupCache returns a concurrent-safe function from a key to the indexes of its servers.
 func (e *experiment) newGroupCache() func(key uint32) []uint16 {

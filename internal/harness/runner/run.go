@@ -144,6 +144,9 @@ func (e *experiment) prepareLoad(ctx context.Context, shard load.Shard, clients 
 func (e *experiment) applyLoad(ctx context.Context, generator *load.Generator, injector *fault.Injector, listProcesses usage.ListProcesses, crashesWriters bool) error {
 	if crashesWriters {
 		injector.CrashWriter = func(ctx context.Context, random *rand.Rand) error { return e.crashWriter(ctx, generator, random) }
+		injector.CrashWriters = func(ctx context.Context, event fault.Event, random *rand.Rand) error {
+			return e.crashWriters(ctx, generator, event, random)
+		}
 	}
 	var faults errgroup.Group
 	faults.Go(func() error { return injector.RunSchedule(ctx, e.schedule) })
