@@ -35,13 +35,20 @@ type Server struct {
 // Map is one epoch of a cluster's membership. A Map that SignMap or ParseMap returned is
 // immutable and safe for concurrent use. To derive another, change a copy and sign it.
 type Map struct {
-	ClusterID      string `json:"cluster_id"`
-	Epoch          uint64 `json:"epoch"` // starts at 1
+	ClusterID string `json:"cluster_id"`
+	// Epoch is 0 until the cluster is activated.
+	Epoch          uint64 `json:"epoch"`
 	Faults         int    `json:"faults"`
 	GroupSize      int    `json:"group_size"`
 	PartitionCount int    `json:"partition_count"`
 	// RecordIDCheck identifies the record ID secret, so that a wrong secret never looks like an absent record.
 	RecordIDCheck []byte `json:"record_id_check"`
+	// ActivationID is drawn when the cluster is activated, and never changes. A host that has seen it
+	// therefore refuses a second activation of the same files, which would be empty. Format 1 has none.
+	ActivationID string `json:"activation_id,omitempty"`
+	// ValueKeyID names the only key with which clients may encrypt. If it is empty, as in format 1,
+	// they use the active key of their secrets file.
+	ValueKeyID []byte `json:"value_key_id,omitempty"`
 	// CreatedAt, if set, is a time at which no later epoch existed.
 	CreatedAt time.Time `json:"created_at,omitzero"`
 	Servers   []Server  `json:"servers"`
@@ -85,8 +92,11 @@ func ParseMap(signed []byte, key ed25519.PublicKey) (*Map, error) {
 	if cached := slot.Load(); cached != nil && cached.publicKey.Equal(key) && bytes.Equal(cached.signed, signed) {
 		return cached, nil
 	}
-	m := &Map{}
-	err := parseDocument(mapHeader, signed, key, m)
+	m, header := &Map{}, mapHeader
+	if bytes.HasPrefix(signed, []byte(version1MapHeader)) {
+		header = version1MapHeader
+	}
+	err := parseDocument(header, signed, key, m)
 	if err == nil {
 		err = m.initialize(slices.Clone(signed), slices.Clone(key))
 	}
@@ -101,9 +111,6 @@ func ParseMap(signed []byte, key ed25519.PublicKey) (*Map, error) {
 func (m *Map) initialize(signed []byte, publicKey ed25519.PublicKey) (err error) {
 	if m.ClusterID == "" {
 		return errors.New("cluster ID is empty")
-	}
-	if m.Epoch == 0 {
-		return errors.New("epoch is 0, expected at least 1")
 	}
 	if m.thresholds, err = quorum.NewThresholds(m.Faults, m.GroupSize); err != nil {
 		return err
@@ -132,6 +139,9 @@ func (m *Map) Signed() []byte { return m.signed }
 
 // ID returns the name that requests use for this map.
 func (m *Map) ID() wire.MapID { return m.id }
+
+// IsActivated reports whether records may be read and written under this map.
+func (m *Map) IsActivated() bool { return m.Epoch > 0 }
 
 // Thresholds returns the reply counts of every group.
 func (m *Map) Thresholds() quorum.Thresholds { return m.thresholds }

@@ -103,7 +103,6 @@ func TestInvalidMapsAreRejected(t *testing.T) {
 		`address is "host:65536"`:           func(m *Map) { m.Servers[0].Address = "host:65536" },
 		"group size is 8":                   func(m *Map) { m.GroupSize = 8 },
 		"partition count is 0":              func(m *Map) { m.PartitionCount = 0 },
-		"epoch is 0":                        func(m *Map) { m.Epoch = 0 },
 		"previous servers: site count is 1": func(m *Map) { m.PreviousServers = m.Servers[:1] },
 	} {
 		spec := newSpec(1)
@@ -117,6 +116,28 @@ func TestInvalidMapsAreRejected(t *testing.T) {
 		_, err = ParseMap(signed, testPublicKey)
 		expectError(t, err, expectedText)
 	}
+}
+
+func TestMapOfFormat1Loads(t *testing.T) {
+	spec := newSpec(1)
+	spec.Faults, spec.GroupSize = 1, 5 // a size that only an existing cluster can have
+	m, err := ParseMap(signText("maskstore-map/1\n", getContents(mapHeader, signMap(t, spec).Signed())), testPublicKey)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := m.CheckSuccessor(signMap(t, m.NewSuccessor(m.Servers, nil))); err != nil || !m.IsActivated() {
+		t.Errorf("CheckSuccessor returned %v and IsActivated %t, expected nil and true", err, m.IsActivated())
+	}
+}
+
+func TestSecondActivationIsRefused(t *testing.T) {
+	store, first, second := NewMemoryStore(signMap(t, newSpec(0))), newSpec(1), newSpec(2)
+	first.ActivationID, second.ActivationID = "first", "second"
+	if _, err := store.InstallMap(signMap(t, first).Signed()); err != nil {
+		t.Fatal(err)
+	}
+	_, err := store.InstallMap(signMap(t, second).Signed())
+	expectError(t, err, "activated twice")
 }
 
 func TestSiteKeyKeepsNumbersApart(t *testing.T) {

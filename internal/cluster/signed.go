@@ -11,13 +11,14 @@ import (
 
 // A signed document is three lines of text:
 //
-//	maskstore-map/1     the type and format version
+//	maskstore-map/2     the type and format version
 //	{...}               the contents, as JSON
 //	base64              the Ed25519 signature of the first two lines
 //
 // The first line separates the document types from each other and from certificates, which the same key signs.
 const (
-	mapHeader         = "maskstore-map/1\n"
+	mapHeader         = "maskstore-map/2\n"
+	version1MapHeader = "maskstore-map/1\n" // lacks only optional fields
 	revocationsHeader = "maskstore-revocations/1\n"
 
 	signatureLineBytes = 88 + 1

@@ -91,6 +91,10 @@ func (m *Map) CheckSuccessor(next *Map) error {
 	if !bytes.Equal(m.RecordIDCheck, next.RecordIDCheck) {
 		return fmt.Errorf("map of epoch %d has record ID check %x, expected %x", next.Epoch, next.RecordIDCheck, m.RecordIDCheck)
 	}
+	if m.IsActivated() && next.IsActivated() && m.ActivationID != next.ActivationID {
+		return fmt.Errorf("map of epoch %d has activation ID %q, expected %q: the cluster was activated twice, and the two share no record",
+			next.Epoch, next.ActivationID, m.ActivationID)
+	}
 	return nil
 }
 
