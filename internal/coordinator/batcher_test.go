@@ -105,7 +105,7 @@ func TestCommitIsFlushedWithoutALaterOperation(t *testing.T) {
 			f.batcher.operationCount.Store(saturatedOperationCount)
 			f.batcher.queueingDelay.Store(int64(delay))
 			s := f.listServers()[0]
-			requireEqual(t, "error of Send", s.peer.Send(&wire.Request{Kind: wire.KindCommit, Version: getVersion("old")}, nil, 0), nil)
+			requireEqual(t, "error of Send", s.peer.Send(&wire.Request{Kind: wire.KindCommit, Version: getVersion("old")}, nil, 0, DefaultTimeout), nil)
 			f.batcher.markUnflushed(s)
 			f.batcher.requestFlush()
 			f.waitForRequests(wire.KindCommit, 1)

@@ -7,10 +7,10 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/transport"
+	"pickett.example/maskstore/internal/rpc"
 )
 
-// callbackHandler adapts a function to transport.ReplyHandler.
+// callbackHandler adapts a function to rpc.ReplyHandler.
 type callbackHandler func(*wire.Reply, error)
 
 func (h callbackHandler) HandleReply(_ uint64, reply *wire.Reply) { h(reply.Clone(), nil) }
@@ -19,12 +19,12 @@ func (h callbackHandler) HandleFailure(_ uint64, err error)       { h(nil, err) 
 // Enqueue queues one request for any server, and returns the connection, which the caller flushes.
 // Unless it returns an error or the request is a Commit, callback is called exactly once, on a
 // connection's goroutine, which callback must not block.
-func (c *Coordinator) Enqueue(description cluster.Server, request *wire.Request, callback func(*wire.Reply, error)) (*transport.Peer, error) {
+func (c *Coordinator) Enqueue(description cluster.Server, request *wire.Request, callback func(*wire.Reply, error)) (*rpc.Peer, error) {
 	peer := c.getServer(description).peer
 	if request.Kind == wire.KindCommit {
-		return peer, peer.Send(request, nil, 0)
+		return peer, peer.Send(request, nil, 0, DefaultTimeout)
 	}
-	return peer, peer.Send(request, callbackHandler(callback), 0)
+	return peer, peer.Send(request, callbackHandler(callback), 0, DefaultTimeout)
 }
 
 // GetServerIdentity returns the identity in a server's certificate, if the server is connected.

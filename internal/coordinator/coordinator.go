@@ -12,9 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport"
 )
 
@@ -50,7 +52,7 @@ type Coordinator struct {
 	view    atomic.Pointer[view]
 	// confirmedUntil is the clock.Now value at which the map's confirmation expires.
 	confirmedUntil atomic.Int64
-	redialSlots    chan struct{} // see transport.PeerOptions
+	redialSlots    chan struct{} // see transport.LinkOptions
 	confirmation   chan struct{} // semaphore: one confirmation runs at a time
 	slots          chan struct{} // semaphore; see slotCount
 	batcher        batcher
@@ -145,12 +147,17 @@ func (c *Coordinator) getServer(description cluster.Server) *server {
 	defer c.mutex.Unlock()
 	s := c.servers[description]
 	if s == nil {
-		s = &server{Server: description, peer: transport.NewPeer(transport.PeerOptions{
-			Address:     description.Address,
-			TLSConfig:   c.options.Credentials.NewClientTLSConfig(description.ID, pki.RoleServer, c.options.Store.IsRevoked),
-			Dialer:      c.options.Dialer,
-			OnBatchEnd:  c.batcher.requestFlush,
-			RedialSlots: c.redialSlots,
+		s = &server{Server: description, peer: rpc.NewPeer(rpc.PeerOptions{
+			Clock:      clock.System{},
+			OnBatchEnd: c.batcher.requestFlush,
+			NewLink: func(receiver rpc.Receiver) rpc.Link {
+				return transport.NewLink(transport.LinkOptions{
+					Address:     description.Address,
+					TLSConfig:   c.options.Credentials.NewClientTLSConfig(description.ID, pki.RoleServer, c.options.Store.IsRevoked),
+					Dialer:      c.options.Dialer,
+					RedialSlots: c.redialSlots,
+				}, receiver)
+			},
 		})}
 		c.servers[description] = s
 		if c.background.Err() != nil {

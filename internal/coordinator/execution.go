@@ -12,7 +12,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/transport"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 // execution drives one register operation. Replies advance it on the connections' reader goroutines
@@ -207,7 +207,7 @@ func (e *execution) explain(cause error) error {
 
 // Send implements register.Sender. It only queues the request; the batcher flushes it.
 func (e *execution) Send(member int, tag uint32, request *wire.Request) error {
-	var handler transport.ReplyHandler = e
+	var handler rpc.ReplyHandler = e
 	if request.Kind == wire.KindCommit {
 		handler = nil
 	}
@@ -215,15 +215,15 @@ func (e *execution) Send(member int, tag uint32, request *wire.Request) error {
 	if !s.peer.Health().Connected {
 		e.connecting.Add(member)
 	}
-	err := s.peer.Send(request, handler, uint64(e.generation)<<generationShift|uint64(member)<<memberShift|uint64(tag))
+	err := s.peer.Send(request, handler, uint64(e.generation)<<generationShift|uint64(member)<<memberShift|uint64(tag), DefaultTimeout)
 	e.coordinator.batcher.markUnflushed(s)
 	return err
 }
 
-// HandleReply implements transport.ReplyHandler.
+// HandleReply implements rpc.ReplyHandler.
 func (e *execution) HandleReply(tag uint64, reply *wire.Reply) { e.handleOutcome(tag, reply, nil) }
 
-// HandleFailure implements transport.ReplyHandler.
+// HandleFailure implements rpc.ReplyHandler.
 func (e *execution) HandleFailure(tag uint64, err error) { e.handleOutcome(tag, nil, err) }
 
 func (e *execution) handleOutcome(tag uint64, reply *wire.Reply, err error) {

@@ -81,7 +81,7 @@ func getVersion(value string) wire.Version {
 	return wire.Version{Counter: 1, Digest: sha256.Sum256([]byte(value))}
 }
 
-func (f *fixture) handleRequest(client transport.Client, request *wire.Request) {
+func (f *fixture) handleRequest(client transport.Responder, request *wire.Request) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.requestCounts[request.Kind]++

@@ -9,7 +9,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/transport"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 const (
@@ -49,7 +49,7 @@ type ranking struct {
 }
 
 // addMember inserts the member whose number is the count of those added before it.
-func (r *ranking) addMember(now time.Duration, health transport.Health, avoidedUntil time.Duration) {
+func (r *ranking) addMember(now time.Duration, health rpc.Health, avoidedUntil time.Duration) {
 	member := len(r.order)
 	delay, timeout := estimateDelay(health)
 	if !health.Connected && health.RoundTrip != 0 {
@@ -111,7 +111,7 @@ func (p *planner) choosePlan(record wire.RecordID, thresholds quorum.Thresholds,
 }
 
 // estimateDelay returns the expected time until a reply, and the time after which it is late.
-func estimateDelay(health transport.Health) (delay, timeout time.Duration) {
+func estimateDelay(health rpc.Health) (delay, timeout time.Duration) {
 	delay, timeout = health.RoundTrip, health.RoundTrip+2*health.RoundTripDeviation
 	switch {
 	case health.Connected:

@@ -8,7 +8,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/transport"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 const planTime = time.Minute
@@ -17,7 +17,7 @@ var thresholds = must(quorum.NewThresholds(2, 9))
 
 // planInput describes a busy client. Member 8 has a round trip of 10 ms, and each lower member 1 ms more.
 type planInput struct {
-	health       [9]transport.Health
+	health       [9]rpc.Health
 	avoidedUntil [9]time.Duration
 	record       wire.RecordID
 	isProbe      bool
@@ -26,7 +26,7 @@ type planInput struct {
 func newPlanInput() *planInput {
 	input := new(planInput)
 	for member := range input.health {
-		input.health[member] = transport.Health{
+		input.health[member] = rpc.Health{
 			Connected: true, LastReplyAt: planTime, RoundTrip: time.Duration(18-member) * time.Millisecond, RoundTripDeviation: time.Millisecond,
 		}
 	}

@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/transport"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 // server is the connection to one server and what this client has observed of it.
 // Times are clock.Now values.
 type server struct {
 	cluster.Server
-	peer *transport.Peer
+	peer *rpc.Peer
 
 	isUnflushed    atomic.Bool // listed in batcher.unflushed
 	minRoundTrip   atomic.Int64

@@ -11,12 +11,12 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/transport"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 // Network is the part of coordinator.Coordinator that a LiveEnvironment uses.
 type Network interface {
-	Enqueue(server cluster.Server, request *wire.Request, callback func(*wire.Reply, error)) (*transport.Peer, error)
+	Enqueue(server cluster.Server, request *wire.Request, callback func(*wire.Reply, error)) (*rpc.Peer, error)
 	Read(ctx context.Context, record wire.RecordID, options register.ReadOptions) (register.ReadResult, error)
 }
 
@@ -32,12 +32,12 @@ type LiveEnvironment struct {
 	goroutines sync.WaitGroup
 	sends      *workQueue
 	callbacks  *workQueue
-	unflushed  map[*transport.Peer]struct{} // belongs to the goroutine of sends
+	unflushed  map[*rpc.Peer]struct{} // belongs to the goroutine of sends
 }
 
 // NewLiveEnvironment returns an environment that stops when ctx ends or at Close.
 func NewLiveEnvironment(ctx context.Context, network Network, store *cluster.Store) *LiveEnvironment {
-	e := &LiveEnvironment{network: network, store: store, sends: newWorkQueue(), callbacks: newWorkQueue(), unflushed: map[*transport.Peer]struct{}{}}
+	e := &LiveEnvironment{network: network, store: store, sends: newWorkQueue(), callbacks: newWorkQueue(), unflushed: map[*rpc.Peer]struct{}{}}
 	e.ctx, e.cancel = context.WithCancel(ctx)
 	e.goroutines.Go(func() { e.sends.drain(e.ctx, e.sendBatch) })
 	e.goroutines.Go(func() { e.callbacks.drain(e.ctx, e.RunTask) })

@@ -19,7 +19,7 @@ import (
 	"pickett.example/maskstore/internal/harness/timer"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/transport"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 // These benchmarks measure one server process, with this process as its clients. Run them with -benchtime 1x.
@@ -37,7 +37,7 @@ const (
 type benchmarkFixture struct {
 	*fixture
 	b     *testing.B
-	peers []*transport.Peer
+	peers []*rpc.Peer
 }
 
 // newBenchmarkFixture starts an active server that holds one record, and creates unconnected clients.
@@ -93,7 +93,7 @@ func (f *benchmarkFixture) sendFromEveryClient(request wire.Request, requestCoun
 		group.Go(func() error {
 			results := make(chan error, requestCount)
 			for range requestCount {
-				if err := peer.Send(&request, resultFunction(func(reply *wire.Reply, err error) { results <- checkReply(reply, err) }), 0); err != nil {
+				if err := peer.Send(&request, resultFunction(func(reply *wire.Reply, err error) { results <- checkReply(reply, err) }), 0, time.Minute); err != nil {
 					return err
 				}
 			}
@@ -174,7 +174,7 @@ func BenchmarkOpenLoopReads(b *testing.B) {
 				reconnectCount++
 			}
 			reads.Add(1)
-			if err := peer.Send(&request, resultFunction(finish), 0); err != nil {
+			if err := peer.Send(&request, resultFunction(finish), 0, time.Minute); err != nil {
 				finish(nil, err)
 			}
 			peer.Flush()
@@ -197,7 +197,7 @@ func BenchmarkRestart(b *testing.B) {
 	if err := f.process.Kill(); err != nil {
 		b.Fatal(err)
 	}
-	isConnected := func(peer *transport.Peer) bool { return peer.Health().Connected }
+	isConnected := func(peer *rpc.Peer) bool { return peer.Health().Connected }
 	f.waitUntil("every client is disconnected", func() bool { return !slices.ContainsFunc(f.peers, isConnected) })
 	time.Sleep(*loadDuration)
 	startedAt := time.Now()

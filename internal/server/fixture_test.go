@@ -13,12 +13,14 @@ import (
 
 	"go.uber.org/goleak"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport"
 )
 
@@ -100,20 +102,21 @@ func (f *fixture) writeCertificate(identity pki.Identity, validity time.Duration
 	}
 }
 
-func (f *fixture) newPeer(credentials *pki.Credentials) *transport.Peer {
-	peer := transport.NewPeer(transport.PeerOptions{Address: f.process.Address, TLSConfig: credentials.NewClientTLSConfig(f.process.ID, pki.RoleServer, nil)})
+func (f *fixture) newPeer(credentials *pki.Credentials) *rpc.Peer {
+	options := transport.LinkOptions{Address: f.process.Address, TLSConfig: credentials.NewClientTLSConfig(f.process.ID, pki.RoleServer, nil)}
+	peer := rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link { return transport.NewLink(options, receiver) }})
 	f.Cleanup(func() { peer.Close(f.Context()) })
 	return peer
 }
 
-// resultFunction is a transport.ReplyHandler.
+// resultFunction is a rpc.ReplyHandler.
 type resultFunction func(reply *wire.Reply, err error)
 
 func (r resultFunction) HandleReply(_ uint64, reply *wire.Reply) { r(reply, nil) }
 
 func (r resultFunction) HandleFailure(_ uint64, err error) { r(nil, err) }
 
-func (f *fixture) call(peer *transport.Peer, request wire.Request) (reply *wire.Reply, err error) {
+func (f *fixture) call(peer *rpc.Peer, request wire.Request) (reply *wire.Reply, err error) {
 	request.Map = f.clusterMap.ID()
 	done := make(chan struct{})
 	handler := resultFunction(func(received *wire.Reply, failure error) {
@@ -122,7 +125,7 @@ func (f *fixture) call(peer *transport.Peer, request wire.Request) (reply *wire.
 		}
 		close(done)
 	})
-	if err := peer.Send(&request, handler, 0); err != nil {
+	if err := peer.Send(&request, handler, 0, time.Minute); err != nil {
 		return nil, err
 	}
 	peer.Flush()
@@ -130,7 +133,7 @@ func (f *fixture) call(peer *transport.Peer, request wire.Request) (reply *wire.
 	return reply, err
 }
 
-func (f *fixture) expectStatus(peer *transport.Peer, request wire.Request, expected wire.Status) *wire.Reply {
+func (f *fixture) expectStatus(peer *rpc.Peer, request wire.Request, expected wire.Status) *wire.Reply {
 	f.Helper()
 	reply, err := f.call(peer, request)
 	if err != nil {
@@ -143,7 +146,7 @@ func (f *fixture) expectStatus(peer *transport.Peer, request wire.Request, expec
 }
 
 // activate does what a repair agent does once it has compared the server with its groups.
-func (f *fixture) activate(agent *transport.Peer) {
+func (f *fixture) activate(agent *rpc.Peer) {
 	f.Helper()
 	bootID := f.expectStatus(agent, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.BootID
 	control := &wire.ControlRequest{BootID: bootID, Partitions: f.clusterMap.GetPartitionsOf(f.process.ID)}

@@ -117,7 +117,7 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 	return group.Wait()
 }
 
-func (s *server) handleRequest(client transport.Client, request *wire.Request) {
+func (s *server) handleRequest(client transport.Responder, request *wire.Request) {
 	current := s.replica.Load()
 	if request.Kind != wire.KindExchange {
 		current.Handle(clock.Now(), client.Identity().Role, request, client)

@@ -15,8 +15,8 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/storage/memfs"
-	"pickett.example/maskstore/internal/transport"
 )
 
 func TestValueSurvivesRestartAndClientsWaitForActivation(t *testing.T) {
@@ -70,7 +70,7 @@ func TestRevocationRefusesOpenResumedAndNewConnections(t *testing.T) {
 	f.expectStatus(admin, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: list.Signed()}}, wire.StatusOK)
 	f.expectStatus(admin, status, wire.StatusOK)
 
-	expectRefusal := func(name string, peer *transport.Peer) {
+	expectRefusal := func(name string, peer *rpc.Peer) {
 		if _, err := f.call(peer, status); err == nil {
 			t.Errorf("%s connection was served", name)
 		}

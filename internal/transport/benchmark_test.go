@@ -21,7 +21,7 @@ func getCPUTime() time.Duration {
 
 // batchSender sends its next batch from the reading goroutine when the previous one is answered.
 type batchSender struct {
-	peer             *Peer
+	peer             *testPeer
 	request          *wire.Request
 	batchSize        int
 	unsentCount      int
@@ -37,7 +37,7 @@ func (s *batchSender) sendBatch() {
 	}
 	s.unsentCount, s.outstandingCount = s.unsentCount-count, count
 	for range count {
-		if err := s.peer.Send(s.request, s, 0); err != nil {
+		if err := s.peer.Send(s.request, s, 0, testTimeout); err != nil {
 			panic(err)
 		}
 	}

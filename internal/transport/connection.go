@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 const (
 	// handshakeTimeout bounds a TLS handshake at both ends, and a dial.
 	handshakeTimeout = 5 * time.Second
 	// maxIdleTime replaces keepalive probes. After it, a firewall may have dropped the connection
-	// or the client may be gone, so a Peer does not reuse it and a Listener closes it.
+	// or the client may be gone, so a Link does not reuse it and a Listener closes it.
 	maxIdleTime = 5 * time.Minute
 )
 
@@ -72,7 +73,7 @@ func (c *connection) setConn(conn net.Conn) {
 
 // startHandshakeTimer closes the connection after handshakeTimeout, unless the timer is stopped.
 func (c *connection) startHandshakeTimer() *time.Timer {
-	return time.AfterFunc(handshakeTimeout, func() { _ = c.fail(fmt.Errorf("%w after %v", ErrTimeout, handshakeTimeout)) })
+	return time.AfterFunc(handshakeTimeout, func() { _ = c.fail(fmt.Errorf("%w after %v", rpc.ErrTimeout, handshakeTimeout)) })
 }
 
 // fail closes the connection without blocking and returns the first reason that it was given.

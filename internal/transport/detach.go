@@ -46,7 +46,7 @@ func (t token) appendFrame(queue []byte) []byte {
 type detachedSession struct {
 	socket     *socket
 	lastUsedAt time.Duration
-	token      token         // in a Peer
+	token      token         // in a Link
 	roundTrip  time.Duration // in a Listener
 }
 
@@ -62,7 +62,7 @@ func (s *socket) readFrame(expected []byte) error {
 	return nil
 }
 
-// detach closes the connection and keeps its session. The Peer then reconnects only on demand.
+// detach closes the connection and keeps its session. The Link then reconnects only on demand.
 func (a *acceptedConnection) detach() {
 	a.mutex.Lock()
 	if a.closeWhenDrained == nil && a.err == nil {
@@ -97,60 +97,60 @@ func (l *Listener) reattach(a *acceptedConnection, conn io.ReadWriter, input []b
 	return a.socket.encrypt(frame)
 }
 
-// getDetachedSessionLocked returns nil if the server may have missed a record. The connection has failed.
-func (s *session) getDetachedSessionLocked() *detachedSession {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isWriting || s.calls.getCount() > 0 {
+// getDetachedSessionLocked returns the TLS session of a connection that failed with err, or nil if it cannot continue.
+func (d *dialedConnection) getDetachedSessionLocked(err error) *detachedSession {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isWriting || !errors.Is(err, errDetached) {
 		return nil
 	}
-	return &detachedSession{socket: s.socket, lastUsedAt: s.lastSendAt, token: s.token}
+	return &detachedSession{socket: d.socket, lastUsedAt: d.lastSendAt, token: d.token}
 }
 
-// reattach dials and continues detached. After an error, the queue is unchanged and s may dial again.
-func (s *session) reattach(ctx context.Context, detached *detachedSession) error {
+// reattach dials and continues detached. After an error, the queue is unchanged and d may dial again.
+func (d *dialedConnection) reattach(ctx context.Context, detached *detachedSession) error {
 	// The server's certificate may have been revoked or have expired. Its chain is already verified.
 	state := detached.socket.tlsConn.ConnectionState()
 	state.DidResume = true
-	if verify := s.peer.options.TLSConfig.VerifyConnection; verify != nil {
+	if verify := d.link.options.TLSConfig.VerifyConnection; verify != nil {
 		if err := verify(state); err != nil {
 			return err
 		}
 	}
-	if err := s.dial(ctx, enableFastOpenConnect); err != nil {
+	if err := d.dial(ctx, enableFastOpenConnect); err != nil {
 		return err
 	}
-	defer s.startHandshakeTimer().Stop()
-	s.socket = detached.socket
+	defer d.startHandshakeTimer().Stop()
+	d.socket = detached.socket
 	frame := detached.token.appendFrame(nil)
-	_, _ = s.socket.Write(frame[wire.HeaderBytes:]) // the output is empty
-	err := s.socket.negotiate(s.conn, func() error {
-		if err := s.socket.encrypt(s.appendEarlyBytes(frame)); err != nil {
+	_, _ = d.socket.Write(frame[wire.HeaderBytes:]) // the output is empty
+	err := d.socket.negotiate(d.conn, func() error {
+		if err := d.socket.encrypt(d.appendEarlyBytes(frame)); err != nil {
 			return err
 		}
-		return s.socket.readFrame(frame)
+		return d.socket.readFrame(frame)
 	})
 	if err != nil {
-		_ = s.conn.Close()
+		_ = d.conn.Close()
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.writing, s.queued = s.queued, nil
-	s.writingOffset, s.encryptedBytes = int(s.earlyBytes), s.earlyBytes
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.writing, d.queued = d.queued, nil
+	d.writingOffset, d.encryptedBytes = int(d.earlyBytes), d.earlyBytes
 	return nil
 }
 
 // appendEarlyBytes appends the start of the queue without removing it.
-func (s *session) appendEarlyBytes(destination []byte) []byte {
-	// The Send that started s holds the Peer's mutex until it has queued its request.
-	s.peer.mutex.Lock()
-	defer s.peer.mutex.Unlock()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.queued == nil {
+func (d *dialedConnection) appendEarlyBytes(destination []byte) []byte {
+	// The Send that started d holds the Link's mutex until it has queued its request.
+	d.link.mutex.Lock()
+	defer d.link.mutex.Unlock()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.queued == nil {
 		return destination
 	}
-	s.earlyBytes = min(s.enqueuedBytes, maxEarlyBytes)
-	return append(destination, s.queued.bytes[:s.earlyBytes]...)
+	d.earlyBytes = min(d.enqueuedBytes, maxEarlyBytes)
+	return append(destination, d.queued.bytes[:d.earlyBytes]...)
 }

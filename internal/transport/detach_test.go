@@ -14,15 +14,16 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 // detachPeer evicts the server's only connection and waits until both ends have kept its session.
-func detachPeer(t *testing.T, server testServer, peer *Peer) {
+func detachPeer(t *testing.T, server testServer, peer *testPeer) {
 	t.Helper()
 	mustExchange(t, peer, newRead(0))
 	waitUntil(t, "the connection is idle", func() bool {
 		connections := server.listConnections()
-		return len(connections) == 1 && connections[0].isIdle() && peer.session.Load().isIdle()
+		return len(connections) == 1 && connections[0].isIdle() && peer.link.current.Load().isIdle()
 	})
 	server.evictAbove(0)
 	waitUntil(t, "both ends are detached", func() bool { return peer.Health().Detached && server.Stats().DetachedCount == 1 })
@@ -78,7 +79,7 @@ func TestFailedReattachFallsBackToHandshake(t *testing.T) {
 			peer := newTestPeer(t, server.address, nil)
 			detachPeer(t, server, peer)
 			server.mutex.Lock()
-			damage(peer.detached.Load(), server.detached)
+			damage(peer.link.detached, server.detached)
 			server.mutex.Unlock()
 			mustExchange(t, peer, newStore(3*maxEarlyBytes))
 			if stats := server.Stats(); stats.ResumedHandshakeCount != 1 || stats.DetachedCount != 0 || peer.MalformedCount() != 0 {
@@ -112,7 +113,7 @@ func TestTokenAloneOrReplayedGetsNothing(t *testing.T) {
 	detachPeer(t, server, peer)
 	replayed := <-writes
 	withCurrentToken := bytes.Clone(replayed)
-	copy(withCurrentToken[1:], peer.detached.Load().token[:])
+	copy(withCurrentToken[1:], peer.link.detached.token[:])
 
 	requestCount := server.Stats().RequestCount
 	for _, input := range [][]byte{replayed, withCurrentToken} {
@@ -133,7 +134,7 @@ func TestRevocationAppliesToDetachedSessions(t *testing.T) {
 		var hasRevocation atomic.Bool
 		isRevoked := func(identity pki.Identity) bool { return hasRevocation.Load() && identity.Role == revokedRole }
 		server := startServer(t, ListenerOptions{IsRejected: isRevoked})
-		peer := NewPeer(PeerOptions{Address: server.address, TLSConfig: clientCredentials.NewClientTLSConfig(serverID, pki.RoleServer, isRevoked)})
+		peer := newPeer(LinkOptions{Address: server.address, TLSConfig: clientCredentials.NewClientTLSConfig(serverID, pki.RoleServer, isRevoked)})
 		defer peer.Close(t.Context())
 		detachPeer(t, server, peer)
 		hasRevocation.Store(true)
@@ -154,8 +155,8 @@ func TestEarlyRequestIsNotReportedAsUnsent(t *testing.T) {
 		return dialWrapped(ctx, network, address)
 	})
 	detachPeer(t, server, peer)
-	peer.detached.Load().token[0]++
-	if _, err := exchange(t, peer, newStore(1)); !errors.Is(err, errors.ErrUnsupported) || errors.Is(err, ErrNotSent) {
+	peer.link.detached.token[0]++
+	if _, err := exchange(t, peer, newStore(1)); !errors.Is(err, errors.ErrUnsupported) || errors.Is(err, rpc.ErrNotSent) {
 		t.Errorf("error is %v, expected the dial's error without ErrNotSent", err)
 	}
 }
@@ -173,7 +174,7 @@ func TestConstantEviction(t *testing.T) {
 				for answeredCount := 0; answeredCount < requestCount; time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond) {
 					valueBytes := random.IntN(1 << random.IntN(18))
 					if random.IntN(3) == 0 {
-						_ = peer.Send(&wire.Request{Kind: wire.KindCommit, Version: storedVersion}, nil, 0)
+						_ = peer.Send(&wire.Request{Kind: wire.KindCommit, Version: storedVersion}, nil, 0, testTimeout)
 						peer.Flush()
 					} else if reply, err := exchange(t, peer, newRead(valueBytes)); err == nil {
 						answeredCount++

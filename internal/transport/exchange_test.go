@@ -31,7 +31,7 @@ func TestConcurrentSendersGetTheirOwnReplies(t *testing.T) {
 					if index%2 == 0 {
 						request, replyBytes = newStore(valueBytes), 0
 					}
-					if err := peer.Send(request, queues[senderIndex], uint64(replyBytes)); err != nil {
+					if err := peer.Send(request, queues[senderIndex], uint64(replyBytes), testTimeout); err != nil {
 						t.Error(err)
 					}
 					peer.Flush()
@@ -59,7 +59,7 @@ func TestConcurrentSendersGetTheirOwnReplies(t *testing.T) {
 func TestDeferredRepliesArriveOutOfOrder(t *testing.T) {
 	t.Parallel()
 	deferred := make(chan func(), 1)
-	server := startServer(t, ListenerOptions{Handler: func(client Client, request *wire.Request) {
+	server := startServer(t, ListenerOptions{Handler: func(client Responder, request *wire.Request) {
 		if request.Kind == wire.KindStore {
 			request = request.Clone()
 			deferred <- func() { respond(client, request) }
@@ -85,7 +85,7 @@ func TestCloseWritesQueuedCommits(t *testing.T) {
 	runWithEachDialer(t, func(t *testing.T, dialer dialFunction) {
 		const commitCount = 5000
 		var receivedCount atomic.Int64
-		server := startServer(t, ListenerOptions{Handler: func(client Client, request *wire.Request) {
+		server := startServer(t, ListenerOptions{Handler: func(client Responder, request *wire.Request) {
 			receivedCount.Add(1)
 			respond(client, request)
 		}})

@@ -10,8 +10,10 @@ import (
 
 	"go.uber.org/goleak"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 const (
@@ -89,7 +91,7 @@ func setReply(reply *wire.Reply, request *wire.Request) *wire.Reply {
 var replyPool = sync.Pool{New: func() any { return new(wire.Reply) }}
 
 // respond is a correct Handler.
-func respond(client Client, request *wire.Request) {
+func respond(client Responder, request *wire.Request) {
 	if request.Kind != wire.KindCommit {
 		reply := replyPool.Get().(*wire.Reply)
 		client.Respond(setReply(reply, request))
@@ -131,8 +133,23 @@ func newClientTLSConfig() *tls.Config {
 	return clientCredentials.NewClientTLSConfig(serverID, pki.RoleServer, nil)
 }
 
-func newTestPeer(t testing.TB, address string, dialer dialFunction) *Peer {
-	peer := NewPeer(PeerOptions{Address: address, TLSConfig: newClientTLSConfig(), Dialer: dialer})
+// testPeer is a Peer over a Link, as a client has it.
+type testPeer struct {
+	*rpc.Peer
+	link *Link
+}
+
+func newPeer(options LinkOptions) *testPeer {
+	peer := &testPeer{}
+	peer.Peer = rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link {
+		peer.link = NewLink(options, receiver)
+		return peer.link
+	}})
+	return peer
+}
+
+func newTestPeer(t testing.TB, address string, dialer dialFunction) *testPeer {
+	peer := newPeer(LinkOptions{Address: address, TLSConfig: newClientTLSConfig(), Dialer: dialer})
 	t.Cleanup(func() { peer.Close(t.Context()) })
 	return peer
 }
@@ -174,17 +191,17 @@ func (q resultQueue) receive(t testing.TB) result {
 	}
 }
 
-func mustSend(t testing.TB, peer *Peer, request *wire.Request, handler ReplyHandler, tag uint64) {
+func mustSend(t testing.TB, peer *testPeer, request *wire.Request, handler rpc.ReplyHandler, tag uint64) {
 	t.Helper()
-	if err := peer.Send(request, handler, tag); err != nil {
+	if err := peer.Send(request, handler, tag, testTimeout); err != nil {
 		t.Fatalf("Send: %v", err)
 	}
 }
 
-func exchange(t testing.TB, peer *Peer, request *wire.Request) (*wire.Reply, error) {
+func exchange(t testing.TB, peer *testPeer, request *wire.Request) (*wire.Reply, error) {
 	t.Helper()
 	results := make(resultQueue, 1)
-	if err := peer.Send(request, results, 0); err != nil {
+	if err := peer.Send(request, results, 0, testTimeout); err != nil {
 		return nil, err
 	}
 	peer.Flush()
@@ -192,7 +209,7 @@ func exchange(t testing.TB, peer *Peer, request *wire.Request) (*wire.Reply, err
 	return received.reply, received.err
 }
 
-func mustExchange(t testing.TB, peer *Peer, request *wire.Request) {
+func mustExchange(t testing.TB, peer *testPeer, request *wire.Request) {
 	t.Helper()
 	if reply, err := exchange(t, peer, request); err != nil || reply.Status != wire.StatusOK {
 		t.Fatalf("exchange returned reply %v and error %v", reply, err)

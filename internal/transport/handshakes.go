@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 	stalledHandshakeTime = time.Second
 )
 
-var errHandshakeStalled = fmt.Errorf("%w: the client stalled for %v while all %d handshake slots were in use", ErrTimeout, stalledHandshakeTime, maxHandshakeCount)
+var errHandshakeStalled = fmt.Errorf("%w: the client stalled for %v while all %d handshake slots were in use", rpc.ErrTimeout, stalledHandshakeTime, maxHandshakeCount)
 
 // handshakeLimiter bounds the memory and the CPU share of a Listener's handshakes.
 type handshakeLimiter struct {

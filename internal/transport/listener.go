@@ -20,6 +20,7 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 const (
@@ -304,13 +305,13 @@ func (l *Listener) warn(message string, attributes ...any) {
 	l.warnings.Do(func() { l.options.Logger.Warn(message, attributes...) })
 }
 
-// shutDown closes connections without detaching them, so that their Peers reconnect by themselves.
+// shutDown closes connections without detaching them, so that their Links reconnect by themselves.
 func (l *Listener) shutDown() {
 	_ = l.netListener.Close()
 	l.mutex.Lock()
 	l.isClosed = true
 	l.mutex.Unlock()
-	l.handshakes.closeHandshakes(0, ErrClosed)
+	l.handshakes.closeHandshakes(0, rpc.ErrClosed)
 	for _, a := range l.listConnections() {
 		a.Close()
 	}

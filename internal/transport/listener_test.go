@@ -16,7 +16,7 @@ import (
 func TestEvictionClosesLongestIdleAndPeerReattachesOnDemand(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, ListenerOptions{MaxConnectionCount: 3})
-	peers := make([]*Peer, 4)
+	peers := make([]*testPeer, 4)
 	for index := range peers {
 		peers[index] = newTestPeer(t, server.address, nil)
 	}
@@ -75,9 +75,9 @@ func TestCheckConnectionsClosesAbandonedConnections(t *testing.T) {
 	advanceIdleTime(partialFrameTimeout, 1)
 	advanceIdleTime(maxIdleTime, 0)
 	waitUntil(t, "the peer knows that it was closed as idle", func() bool {
-		peer.mutex.Lock()
-		defer peer.mutex.Unlock()
-		return peer.detached.Load() != nil && peer.reconnectTimer == nil
+		peer.link.mutex.Lock()
+		defer peer.link.mutex.Unlock()
+		return peer.link.detached != nil && peer.link.reconnectTimer == nil
 	})
 	server.CheckConnections()
 	if count := server.Stats().DetachedCount; count != 0 {
@@ -100,7 +100,7 @@ func TestClientThatDoesNotReadGetsBackpressure(t *testing.T) {
 	t.Parallel()
 	const requestCount, valueBytes = 200, 1 << 20
 	var handledCount atomic.Int64
-	server := startServer(t, ListenerOptions{Handler: func(client Client, request *wire.Request) {
+	server := startServer(t, ListenerOptions{Handler: func(client Responder, request *wire.Request) {
 		if request.Map.Epoch == valueBytes {
 			handledCount.Add(1)
 		}
@@ -167,7 +167,7 @@ func TestInvalidRequestsCloseOnlyTheirConnection(t *testing.T) {
 
 func TestHandshakeRequiresClientRoleAndProtocol(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, ListenerOptions{Handler: func(Client, *wire.Request) { t.Error("a request was handled") }})
+	server := startServer(t, ListenerOptions{Handler: func(Responder, *wire.Request) { t.Error("a request was handled") }})
 	otherProtocol := newClientTLSConfig()
 	otherProtocol.NextProtos = []string{"maskstore/0"}
 	foreign := must(must(pki.NewAuthority("other")).NewCredentials(pki.Identity{ID: "client-1", Role: pki.RoleClient}))
@@ -211,7 +211,7 @@ func TestRejectedIdentityLosesOpenAndResumedConnections(t *testing.T) {
 func TestEndOfStreamBehindDataIsNoticed(t *testing.T) {
 	t.Parallel()
 	entered, resume := make(chan struct{}, 2), make(chan struct{})
-	server := startServer(t, ListenerOptions{Handler: func(Client, *wire.Request) {
+	server := startServer(t, ListenerOptions{Handler: func(Responder, *wire.Request) {
 		entered <- struct{}{}
 		<-resume
 	}})

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 // idleReadBytes is the buffer that a connection without a rawSocket holds while it waits for input.
@@ -106,7 +107,7 @@ func (c *connection) decrypt(destination []byte) (totalBytes int, err error) {
 func (c *connection) dispatchFrames(plaintext []byte, buffers *readBuffers) error {
 	for len(plaintext) > 0 {
 		if c.hasFailed.Load() {
-			return ErrClosed
+			return rpc.ErrClosed
 		}
 		var body []byte
 		var err error

@@ -7,6 +7,8 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+
+	"pickett.example/maskstore/internal/rpc"
 )
 
 func TestRedialAfterATimeoutNeedsASlot(t *testing.T) {
@@ -14,7 +16,7 @@ func TestRedialAfterATimeoutNeedsASlot(t *testing.T) {
 	server, slots := startServer(t, ListenerOptions{}), make(chan struct{}, 1)
 	slots <- struct{}{}
 	var dialCount atomic.Int64
-	peer := NewPeer(PeerOptions{
+	peer := newPeer(LinkOptions{
 		Address: server.address, TLSConfig: newClientTLSConfig(), RedialSlots: slots,
 		Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
 			if dialCount.Add(1) == 1 {
@@ -27,7 +29,7 @@ func TestRedialAfterATimeoutNeedsASlot(t *testing.T) {
 
 	waitUntil(t, "a request fails for lack of a slot", func() bool {
 		_, err := exchange(t, peer, newRead(0))
-		return errors.Is(err, errNoRedialSlot) && errors.Is(err, ErrNotSent)
+		return errors.Is(err, errNoRedialSlot) && errors.Is(err, rpc.ErrNotSent)
 	})
 	if count := dialCount.Load(); count != 1 {
 		t.Errorf("dialCount is %d, expected only the first dial, which needs no slot", count)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"pickett.example/maskstore/internal/rpc"
 )
 
 const (
@@ -20,16 +22,14 @@ const (
 	writeTimeout = 30 * time.Second
 )
 
-// enqueueLocked queues the frames that appendFrames appends and returns their size.
-func (c *connection) enqueueLocked(appendFrames func([]byte) []byte) int {
+// enqueueLocked queues the frames that appendFrames appends.
+func (c *connection) enqueueLocked(appendFrames func([]byte) []byte) {
 	if c.queued == nil {
 		c.queued = getWriteBuffer()
 	}
 	previousBytes := len(c.queued.bytes)
 	c.queued.bytes = appendFrames(c.queued.bytes)
-	frameBytes := len(c.queued.bytes) - previousBytes
-	c.enqueuedBytes += int64(frameBytes)
-	return frameBytes
+	c.enqueuedBytes += int64(len(c.queued.bytes) - previousBytes)
 }
 
 func (c *connection) getUnsentBytesLocked() int64 { return c.enqueuedBytes - c.encryptedBytes }
@@ -80,7 +80,7 @@ func (c *connection) drain(chunk *writeBuffer, writtenBytes int) {
 		_ = c.conn.SetWriteDeadline(time.Time{})
 		putWriteBuffer(chunk)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
-			err = fmt.Errorf("%w: the other end did not read for %v", ErrTimeout, writeTimeout)
+			err = fmt.Errorf("%w: the other end did not read for %v", rpc.ErrTimeout, writeTimeout)
 		}
 		if err != nil {
 			_ = c.fail(err)

@@ -56,7 +56,7 @@ func RunServer(ctx context.Context, options ServerOptions) error {
 func runUntilRestart(ctx context.Context, options ServerOptions) (isRestart bool, err error) {
 	serverContext, stopServer := context.WithCancel(ctx)
 	defer stopServer()
-	slow := &slowWriter{frames: map[transport.Client][]byte{}}
+	slow := &slowWriter{frames: map[transport.Responder][]byte{}}
 	stopped := make(chan error, 1)
 	go func() {
 		stopped <- server.Run(serverContext, options.Config, server.Options{
@@ -104,7 +104,7 @@ func applyBehaviorFile(options ServerOptions) error {
 }
 
 func wrapHandler(liar *Liar, slow *slowWriter, next transport.Handler) transport.Handler {
-	return func(client transport.Client, request *wire.Request) {
+	return func(client transport.Responder, request *wire.Request) {
 		if liar.Behavior() == Honest {
 			next(client, request)
 			return
@@ -113,30 +113,30 @@ func wrapHandler(liar *Liar, slow *slowWriter, next transport.Handler) transport
 			Now:        clock.Now(),
 			Caller:     client.Identity(),
 			Request:    request,
-			Connection: connection{Client: client, slow: slow},
+			Connection: connection{Responder: client, slow: slow},
 			Replica: func(role pki.Role, request *wire.Request, respond func(*wire.Reply)) {
-				next(&interceptor{Client: client, role: role, respond: respond}, request)
+				next(&interceptor{Responder: client, role: role, respond: respond}, request)
 			},
 		})
 	}
 }
 
 type connection struct {
-	transport.Client
+	transport.Responder
 	slow *slowWriter
 }
 
-func (c connection) WriteSlowly(frame []byte) { c.slow.addFrame(c.Client, frame) }
+func (c connection) WriteSlowly(frame []byte) { c.slow.addFrame(c.Responder, frame) }
 
 // interceptor presents a caller to the correct server under another role, and receives the reply.
 type interceptor struct {
-	transport.Client
+	transport.Responder
 	role    pki.Role
 	respond func(*wire.Reply)
 }
 
 func (i *interceptor) Identity() pki.Identity {
-	identity := i.Client.Identity()
+	identity := i.Responder.Identity()
 	identity.Role = i.role
 	return identity
 }

@@ -9,11 +9,11 @@ import (
 // slowWriter sends one frame at a time on each connection, one byte per call of writeNextBytes.
 type slowWriter struct {
 	mutex  sync.Mutex
-	frames map[transport.Client][]byte // the bytes that remain
+	frames map[transport.Responder][]byte // the bytes that remain
 }
 
 // addFrame drops frame if another is in progress on the connection.
-func (w *slowWriter) addFrame(client transport.Client, frame []byte) {
+func (w *slowWriter) addFrame(client transport.Responder, frame []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.frames[client] == nil {

@@ -104,7 +104,7 @@ type scratch struct {
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 
-func (s *scratch) resetReply(kind wire.Kind, requestID uint32) *wire.Reply {
+func (s *scratch) resetReply(kind wire.Kind, requestID uint64) *wire.Reply {
 	s.reply = wire.Reply{Kind: kind, ID: requestID, Versions: s.reply.Versions[:0]}
 	return &s.reply
 }

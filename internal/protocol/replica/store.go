@@ -19,7 +19,7 @@ type waiter struct {
 	recordVersion // the location is zero for a duplicate, which appended nothing
 	responder     Responder
 	mapID         wire.MapID
-	requestID     uint32
+	requestID     uint64
 	role          pki.Role
 }
 

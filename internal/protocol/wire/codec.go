@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 )
 
 // ErrMalformed marks a frame that no correct peer sends.
@@ -81,6 +83,22 @@ func (c *codec) codeUint64(value *uint64) {
 		c.buffer = binary.BigEndian.AppendUint64(c.buffer, *value)
 	} else if field := c.consume(8); field != nil {
 		*value = binary.BigEndian.Uint64(field)
+	}
+}
+
+// codeTime codes a clock value as 8 bytes of nanoseconds.
+func (c *codec) codeTime(value *time.Duration) {
+	nanoseconds := uint64(*value)
+	if c.codeUint64(&nanoseconds); c.isDecoding {
+		*value = time.Duration(nanoseconds)
+	}
+}
+
+// codeMicroseconds codes a duration in 4 bytes. Encoding clamps it to their range.
+func (c *codec) codeMicroseconds(value *time.Duration) {
+	microseconds := uint32(min(max(value.Microseconds(), 0), math.MaxUint32))
+	if c.codeUint32(&microseconds); c.isDecoding {
+		*value = time.Duration(microseconds) * time.Microsecond
 	}
 }
 

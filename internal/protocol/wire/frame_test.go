@@ -6,6 +6,7 @@ import (
 	"errors"
 	"reflect"
 	"testing"
+	"time"
 )
 
 var (
@@ -13,10 +14,10 @@ var (
 	testMap   = MapID{Epoch: 7, Hash: 8}
 
 	sampleRequests = []Request{
-		{Kind: KindQuery, ID: 1, Map: testMap, Record: RecordID{9}},
+		{Kind: KindQuery, ID: 1, Deadline: 2, Map: testMap, Record: RecordID{9}},
 		{Kind: KindStore, Version: low, Value: []byte("value")},
 		{Kind: KindCommit, Version: high},
-		{Kind: KindRead, ValueChoice: ValueCommitted, SmallValueOnly: true},
+		{Kind: KindRead, ValueChoice: ValueCommitted, SmallValueOnly: true, Window: 7 * time.Millisecond},
 		{Kind: KindFetch, ValueChoice: ValueHighest, Versions: []Version{high, low}},
 		{Kind: KindStatus},
 		{Kind: KindExchange, Control: &ControlRequest{SignedMap: []byte("map"), SignedRevocations: []byte("list"), RevocationVersion: 2}},
@@ -30,6 +31,7 @@ var (
 		{Kind: KindRead, Committed: low, Versions: []Version{high}, ValueVersion: high, Value: []byte("value")},
 		{Kind: KindRead, Status: StatusWrongMap, Map: testMap},
 		{Kind: KindFetch, Committed: high, Versions: []Version{low, high}},
+		{Kind: KindFollowUp, ID: 1 << 60, Committed: low, Versions: []Version{high}},
 		{Kind: KindActivate, Status: StatusStaleBootID},
 		{Kind: KindExchange, Map: testMap, Control: &ControlReply{BootID: 1, SignedMap: []byte("map"), SignedRevocations: []byte("list"), RevocationVersion: 2}},
 		{Kind: KindStatus, Control: &ControlReply{Server: ServerStatus{1, 2, 3, 4, 5, 6, []RecordID{{7}}, true}}},
@@ -67,8 +69,8 @@ func TestRoundTrip(t *testing.T) {
 	checkRoundTrip(t, sampleReplies, AppendReply, DecodeReply)
 }
 
-func TestFormatVersion1(t *testing.T) {
-	const expected = "00000025" + "01" + "00000001" + "00000000000000070000000000000008" + "09000000000000000000000000000000"
+func TestFormatVersion2(t *testing.T) {
+	const expected = "00000031" + "01" + "0000000000000001" + "0000000000000002" + "00000000000000070000000000000008" + "09000000000000000000000000000000"
 	if actual := hex.EncodeToString(AppendRequest(nil, &sampleRequests[0])); actual != expected {
 		t.Errorf("Query frame is %s, expected %s; a new layout needs a new Protocol name", actual, expected)
 	}

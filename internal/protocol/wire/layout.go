@@ -18,7 +18,8 @@ func getControl[T any](c *codec, control **T) *T {
 
 func (c *codec) codeRequest(r *Request) {
 	codeEnum(c, &r.Kind, KindActivate)
-	c.codeUint32(&r.ID)
+	c.codeUint64(&r.ID)
+	c.codeTime(&r.Deadline)
 	c.codeMapID(&r.Map)
 	c.codeArray(r.Record[:])
 	switch r.Kind {
@@ -31,6 +32,7 @@ func (c *codec) codeRequest(r *Request) {
 	case KindRead:
 		codeEnum(c, &r.ValueChoice, ValuePending)
 		c.codeBool(&r.SmallValueOnly)
+		c.codeMicroseconds(&r.Window)
 	case KindFetch:
 		codeEnum(c, &r.ValueChoice, ValuePending)
 		c.codeBool(&r.SmallValueOnly)
@@ -57,8 +59,8 @@ func (c *codec) codeControlRequest(r *ControlRequest) {
 }
 
 func (c *codec) codeReply(r *Reply) {
-	codeEnum(c, &r.Kind, KindActivate)
-	c.codeUint32(&r.ID)
+	codeEnum(c, &r.Kind, KindFollowUp)
+	c.codeUint64(&r.ID)
 	codeEnum(c, &r.Status, StatusStaleBootID)
 	codeEnum(c, &r.State, StateIncomplete)
 	if r.Status == StatusWrongMap || r.Kind == KindExchange || r.Kind == KindStatus {
@@ -81,6 +83,9 @@ func (c *codec) codeReply(r *Reply) {
 		c.codeVersion(&r.Committed)
 		c.codeAscendingVersions(&r.Versions, Version{}, MaxFetchCount)
 		c.codeValue(r)
+	case KindFollowUp:
+		c.codeVersion(&r.Committed)
+		c.codeAscendingVersions(&r.Versions, Version{}, MaxFollowUpCount)
 	case KindActivate:
 	case KindExchange, KindStatus, KindSummarize, KindList:
 		c.codeControlReply(r.Kind, getControl(c, &r.Control))

@@ -1,7 +1,10 @@
 // Package wire defines the messages between clients and servers and their binary encoding.
 package wire
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // Protocol is the ALPN name of this wire format version.
 const Protocol = "maskstore/2"
@@ -14,6 +17,7 @@ const (
 	MaxSmallValueBytes = 32 << 10             // stored bytes; see Request.SmallValueOnly
 	MaxPendingCount    = 1 << 16              // per record; a server refuses a Store beyond it
 	MaxFetchCount      = 64                   // versions in one Fetch
+	MaxFollowUpCount   = 8                    // follow-ups to one Read
 	MaxListEntryCount  = 4096                 // entries in one List reply
 	MaxFrameBytes      = 8 << 20              // fits MaxStoredBytes and MaxPendingCount versions
 )
@@ -34,9 +38,10 @@ const (
 	KindSummarize
 	KindList
 	KindActivate
+	KindFollowUp // only a reply: a version that became pending within the Window of the Read with this ID
 )
 
-var kindNames = []string{1: "Query", "Store", "Commit", "Read", "Fetch", "Exchange", "Status", "Summarize", "List", "Activate"}
+var kindNames = []string{1: "Query", "Store", "Commit", "Read", "Fetch", "Exchange", "Status", "Summarize", "List", "Activate", "FollowUp"}
 
 func (k Kind) String() string { return getName(kindNames, k) }
 
@@ -88,8 +93,10 @@ const (
 // Request is any request. Each field's comment names the kinds that use it.
 type Request struct {
 	Kind Kind
-	ID   uint32 // chosen by the transport; the reply repeats it
+	ID   uint64 // chosen by the transport; the reply repeats it
 	Map  MapID
+	// Deadline is the time on the server's clock after which it drops the request, or 0 for none. The transport sets it.
+	Deadline time.Duration
 
 	Record      RecordID    // the record requests; List: the first record ID to return
 	Version     Version     // Store, Commit
@@ -99,6 +106,8 @@ type Request struct {
 	// SmallValueOnly, in a Read or Fetch, omits a value above MaxSmallValueBytes.
 	// A client sets it on the redundant value requests that mask a faulty server.
 	SmallValueOnly bool
+	// Window, in a Read, is the time for which the server sends follow-ups. Its resolution is a microsecond.
+	Window time.Duration
 
 	Control *ControlRequest // Exchange, Summarize, List, Activate
 }
@@ -120,7 +129,7 @@ type ControlRequest struct {
 // Reply is any reply. Each field's comment names the kinds that use it.
 type Reply struct {
 	Kind   Kind
-	ID     uint32
+	ID     uint64
 	Status Status
 	State  State // the record requests: of the record; List: of the partition
 	Map    MapID // StatusWrongMap, Exchange, Status: the server's map
@@ -129,8 +138,8 @@ type Reply struct {
 	PendingCount uint32 // Query
 	Superseded   bool   // Store: the server holds a higher version
 
-	Committed Version   // Read, Fetch
-	Versions  []Version // strictly ascending. Read: the pending versions, all above Committed. Fetch: those held.
+	Committed Version   // Read, Fetch, FollowUp
+	Versions  []Version // strictly ascending. Read: the pending versions, all above Committed. Fetch, FollowUp: those held.
 	// ValueVersion is the version of Value, or the zero Version if the reply has no value.
 	ValueVersion Version
 	Value        []byte

@@ -154,7 +154,7 @@ func TestServersRecoverUnderLoad(t *testing.T) {
 
 // endlessLister answers every List with a full page of records that do not exist.
 type endlessLister struct {
-	transport.Client
+	transport.Responder
 	cursor wire.RecordID
 	limit  uint32
 }
@@ -165,7 +165,7 @@ func (l endlessLister) Respond(reply *wire.Reply) {
 		binary.BigEndian.PutUint64(record[8:], binary.BigEndian.Uint64(record[8:])+1)
 		altered.Control.Entries = append(altered.Control.Entries, wire.ListEntry{Record: record, Committed: wire.Version{Counter: 1}})
 	}
-	l.Client.Respond(&altered)
+	l.Responder.Respond(&altered)
 }
 
 func (f fixture) startEndlessLister(process *devcluster.Process) {
@@ -173,9 +173,9 @@ func (f fixture) startEndlessLister(process *devcluster.Process) {
 	configuration, err := config.LoadServer(process.ConfigPath)
 	f.requireSuccess(err)
 	wrap := func(next transport.Handler) transport.Handler {
-		return func(client transport.Client, request *wire.Request) {
+		return func(client transport.Responder, request *wire.Request) {
 			if request.Kind == wire.KindList {
-				client = endlessLister{Client: client, cursor: request.Record, limit: request.Control.Limit}
+				client = endlessLister{Responder: client, cursor: request.Record, limit: request.Control.Limit}
 			}
 			next(client, request)
 		}

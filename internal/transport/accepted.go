@@ -7,14 +7,15 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 // maxUnsentReplyBytes is the queue size above which a Listener stops reading from a connection.
 const maxUnsentReplyBytes = 256 << 10
 
-// Client is the server end of one connection. Its methods are safe for concurrent use, never
+// Responder sends replies to one client. Its methods are safe for concurrent use, never
 // block, and do nothing once the connection is closed.
-type Client interface {
+type Responder interface {
 	// Respond queues reply without retaining it. It is written after the current read batch,
 	// or else by the next Flush or Listener.FlushReplies.
 	Respond(reply *wire.Reply)
@@ -27,9 +28,9 @@ type Client interface {
 }
 
 // Handler handles a request on its connection's reading goroutine. It must not retain request.
-type Handler func(client Client, request *wire.Request)
+type Handler func(client Responder, request *wire.Request)
 
-// acceptedConnection implements Client.
+// acceptedConnection implements Responder.
 type acceptedConnection struct {
 	connection
 	listener  *Listener
@@ -59,7 +60,7 @@ func (a *acceptedConnection) Flush() { a.flush() }
 
 func (a *acceptedConnection) Identity() pki.Identity { return a.socket.identity }
 
-func (a *acceptedConnection) Close() { _ = a.fail(ErrClosed) }
+func (a *acceptedConnection) Close() { _ = a.fail(rpc.ErrClosed) }
 
 func (a *acceptedConnection) IsClosed() bool { return a.hasFailed.Load() }
 

@@ -11,28 +11,20 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 func TestInvalidRepliesCloseTheConnection(t *testing.T) {
 	t.Parallel()
 	for name, handler := range map[string]Handler{
-		"unknown ID": func(client Client, request *wire.Request) {
-			client.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID + 1})
-		},
-		"earlier ID of the slot": func(client Client, request *wire.Request) {
-			client.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID - maxOutstandingCount})
-		},
-		"wrong kind": func(client Client, request *wire.Request) {
-			client.Respond(&wire.Reply{Kind: wire.KindQuery, ID: request.ID})
-		},
-		"oversized frame": func(client Client, _ *wire.Request) { client.WriteRaw([]byte{0xff, 0xff, 0xff, 0xff}) },
-		"empty frame":     func(client Client, _ *wire.Request) { client.WriteRaw(make([]byte, 4)) },
-		"invalid body":    func(client Client, _ *wire.Request) { client.WriteRaw([]byte{0, 0, 0, 2, 0xff, 0xff}) },
+		"oversized frame": func(client Responder, _ *wire.Request) { client.WriteRaw([]byte{0xff, 0xff, 0xff, 0xff}) },
+		"empty frame":     func(client Responder, _ *wire.Request) { client.WriteRaw(make([]byte, 4)) },
+		"invalid body":    func(client Responder, _ *wire.Request) { client.WriteRaw([]byte{0, 0, 0, 2, 0xff, 0xff}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			peer := newTestPeer(t, startServer(t, ListenerOptions{Handler: handler}).address, nil)
 			_, err := exchange(t, peer, newRead(0))
-			if !errors.Is(err, ErrMalformedReply) || errors.Is(err, ErrNotSent) || peer.MalformedCount() == 0 {
+			if !errors.Is(err, rpc.ErrMalformedReply) || errors.Is(err, rpc.ErrNotSent) || peer.MalformedCount() == 0 {
 				t.Errorf("error is %v and MalformedCount is %d, expected ErrMalformedReply", err, peer.MalformedCount())
 			}
 		})
@@ -41,29 +33,29 @@ func TestInvalidRepliesCloseTheConnection(t *testing.T) {
 
 func TestRepeatedReplyIsDeliveredOnce(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, ListenerOptions{Handler: func(client Client, request *wire.Request) {
+	server := startServer(t, ListenerOptions{Handler: func(client Responder, request *wire.Request) {
 		respond(client, request)
 		respond(client, request)
 	}})
 	peer, results := newTestPeer(t, server.address, nil), make(resultQueue, 2)
 	mustSend(t, peer, newRead(0), results, 0)
 	peer.Flush()
-	waitUntil(t, "the repetition is counted", func() bool { return peer.MalformedCount() == 1 })
+	mustExchange(t, peer, newRead(0))
 	peer.Close(t.Context())
-	if len(results) != 1 {
-		t.Errorf("handler was called %d times, expected 1", len(results))
+	if len(results) != 1 || peer.MalformedCount() != 0 {
+		t.Errorf("handler was called %d times and MalformedCount is %d, expected 1 and 0", len(results), peer.MalformedCount())
 	}
 }
 
 func TestUnsolicitedPartialFrameClosesTheConnection(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, ListenerOptions{Handler: func(client Client, request *wire.Request) {
+	server := startServer(t, ListenerOptions{Handler: func(client Responder, request *wire.Request) {
 		respond(client, request)
 		client.WriteRaw([]byte{0, 1, 0, 0, 1})
 	}})
 	peer := newTestPeer(t, server.address, nil)
 	mustExchange(t, peer, newRead(0))
-	waitUntil(t, "the partial frame is counted", func() bool { return peer.MalformedCount() == 1 })
+	waitUntil(t, "the connection is closed", func() bool { return !peer.Health().Connected })
 }
 
 func TestLongIdleConnectionIsNotReused(t *testing.T) {
@@ -71,9 +63,9 @@ func TestLongIdleConnectionIsNotReused(t *testing.T) {
 	server := startServer(t, ListenerOptions{})
 	peer := newTestPeer(t, server.address, nil)
 	mustExchange(t, peer, newRead(0))
-	peer.mutex.Lock()
-	peer.session.Load().lastSendAt -= maxIdleTime
-	peer.mutex.Unlock()
+	peer.link.mutex.Lock()
+	peer.link.current.Load().lastSendAt -= maxIdleTime
+	peer.link.mutex.Unlock()
 	mustExchange(t, peer, newRead(0))
 	if stats := server.Stats(); stats.ResumedHandshakeCount != 1 {
 		t.Errorf("stats are %+v, expected one resumed handshake", stats)
@@ -84,7 +76,7 @@ func TestPausedServerFillsBoundedQueue(t *testing.T) {
 	runWithEachDialer(t, func(t *testing.T, dialer dialFunction) {
 		resume := make(chan struct{})
 		defer close(resume)
-		server := startServer(t, ListenerOptions{Handler: func(client Client, request *wire.Request) {
+		server := startServer(t, ListenerOptions{Handler: func(client Responder, request *wire.Request) {
 			if request.Kind == wire.KindStore {
 				<-resume
 			}
@@ -94,10 +86,10 @@ func TestPausedServerFillsBoundedQueue(t *testing.T) {
 		mustExchange(t, peer, newRead(0))
 		var err error
 		for err == nil && len(results) == 0 {
-			err = peer.Send(newStore(wire.MaxStoredBytes), results, 0)
+			err = peer.Send(newStore(wire.MaxStoredBytes), results, 0, testTimeout)
 			peer.Flush()
 		}
-		if !errors.Is(err, ErrQueueFull) || !errors.Is(err, ErrNotSent) {
+		if !errors.Is(err, rpc.ErrQueueFull) || !errors.Is(err, rpc.ErrNotSent) {
 			t.Fatalf("Send returned %v, expected ErrQueueFull", err)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
@@ -111,7 +103,7 @@ func TestPausedServerFillsBoundedQueue(t *testing.T) {
 		for len(results) > 0 {
 			last = <-results
 		}
-		if !errors.Is(first.err, ErrClosed) || errors.Is(first.err, ErrNotSent) || !errors.Is(last.err, ErrNotSent) {
+		if !errors.Is(first.err, rpc.ErrClosed) || errors.Is(first.err, rpc.ErrNotSent) || !errors.Is(last.err, rpc.ErrClosed) {
 			t.Errorf("first error is %q and last is %q, expected only the last to wrap ErrNotSent", first.err, last.err)
 		}
 	})
@@ -119,6 +111,7 @@ func TestPausedServerFillsBoundedQueue(t *testing.T) {
 
 func TestOutstandingRequestsAreBounded(t *testing.T) {
 	t.Parallel()
+	const maxOutstandingCount = 1 << 15
 	blockDial := func(ctx context.Context, _, _ string) (net.Conn, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -127,12 +120,12 @@ func TestOutstandingRequestsAreBounded(t *testing.T) {
 	for index := range maxOutstandingCount {
 		mustSend(t, peer, newRead(0), results, uint64(index))
 	}
-	if err := peer.Send(newRead(0), results, 0); !errors.Is(err, ErrQueueFull) {
+	if err := peer.Send(newRead(0), results, 0, testTimeout); !errors.Is(err, rpc.ErrQueueFull) {
 		t.Errorf("Send returned %v, expected ErrQueueFull", err)
 	}
 	peer.Disconnect()
 	for index := range maxOutstandingCount {
-		if received := results.receive(t); received.tag != uint64(index) || !errors.Is(received.err, ErrNotSent) {
+		if received := results.receive(t); received.tag != uint64(index) || !errors.Is(received.err, rpc.ErrNotSent) {
 			t.Fatalf("result %d is %+v, expected ErrNotSent", index, received)
 		}
 	}
@@ -140,7 +133,7 @@ func TestOutstandingRequestsAreBounded(t *testing.T) {
 
 // startTricklingServer returns a server that writes a reply in pieces of pieceBytes, one every 100 ms.
 func startTricklingServer(t *testing.T, pieceBytes int) testServer {
-	return startServer(t, ListenerOptions{Handler: func(client Client, request *wire.Request) {
+	return startServer(t, ListenerOptions{Handler: func(client Responder, request *wire.Request) {
 		frame := wire.AppendReply(nil, setReply(new(wire.Reply), request))
 		for len(frame) > 0 && !client.IsClosed() {
 			piece := frame[:min(pieceBytes, len(frame))]
@@ -154,7 +147,7 @@ func startTricklingServer(t *testing.T, pieceBytes int) testServer {
 
 func TestStalledServerTimesOut(t *testing.T) {
 	t.Parallel()
-	silent := startServer(t, ListenerOptions{Handler: func(Client, *wire.Request) {}})
+	silent := startServer(t, ListenerOptions{Handler: func(Responder, *wire.Request) {}})
 	neverAccepts := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer neverAccepts.Close()
 	names := []string{"silent", "one byte at a time", "no handshake"}
@@ -163,7 +156,7 @@ func TestStalledServerTimesOut(t *testing.T) {
 		mustSend(t, newTestPeer(t, address, nil), newRead(wire.MaxStoredBytes), results, uint64(index))
 	}
 	for range names {
-		if received := results.receive(t); !errors.Is(received.err, ErrTimeout) {
+		if received := results.receive(t); !errors.Is(received.err, rpc.ErrTimeout) {
 			t.Errorf("%s: error is %v, expected ErrTimeout", names[received.tag], received.err)
 		}
 	}
@@ -172,7 +165,7 @@ func TestStalledServerTimesOut(t *testing.T) {
 func TestLargeValueOutlastsSilenceTimeout(t *testing.T) {
 	t.Parallel()
 	slowReply := startTricklingServer(t, wire.MaxStoredBytes/70) // 7 s
-	slowStore := startServer(t, ListenerOptions{Handler: func(client Client, request *wire.Request) {
+	slowStore := startServer(t, ListenerOptions{Handler: func(client Responder, request *wire.Request) {
 		time.Sleep(7 * time.Second)
 		respond(client, request)
 	}})
@@ -188,22 +181,17 @@ func TestLargeValueOutlastsSilenceTimeout(t *testing.T) {
 
 func TestWithheldReplyExpires(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, ListenerOptions{Handler: func(client Client, request *wire.Request) {
+	server := startServer(t, ListenerOptions{Handler: func(client Responder, request *wire.Request) {
 		if request.Kind == wire.KindRead {
 			respond(client, request)
 		}
 	}})
 	peer, results := newTestPeer(t, server.address, nil), make(resultQueue, 1)
-	mustSend(t, peer, newStore(1), results, 0)
+	if err := peer.Send(newStore(1), results, 0, 100*time.Millisecond); err != nil {
+		t.Fatal(err)
+	}
 	mustExchange(t, peer, newRead(0))
-
-	// Make the withheld request old while the connection is not silent.
-	s := peer.session.Load()
-	peer.mutex.Lock()
-	s.calls.slots[0].queuedAt -= requestTimeout + time.Second
-	peer.mutex.Unlock()
-	s.checkTimeouts()
-	if received := results.receive(t); !errors.Is(received.err, ErrTimeout) {
+	if received := results.receive(t); !errors.Is(received.err, rpc.ErrTimeout) {
 		t.Errorf("error is %v, expected ErrTimeout", received.err)
 	}
 }
@@ -217,7 +205,7 @@ func TestBackoffLimitsDials(t *testing.T) {
 	})
 	startedAt := time.Now()
 	for dialCount.Load() < 8 {
-		if _, err := exchange(t, peer, newRead(0)); !errors.Is(err, ErrNotSent) || !errors.Is(err, syscall.ECONNREFUSED) {
+		if _, err := exchange(t, peer, newRead(0)); !errors.Is(err, rpc.ErrNotSent) || !errors.Is(err, syscall.ECONNREFUSED) {
 			t.Fatalf("error is %v, expected ErrNotSent and its cause", err)
 		}
 		time.Sleep(time.Millisecond)
@@ -254,20 +242,20 @@ func TestAttachedPeersReturnAfterRestart(t *testing.T) {
 func TestServerMustProveItsIdentity(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, ListenerOptions{})
-	peer := NewPeer(PeerOptions{Address: server.address, TLSConfig: clientCredentials.NewClientTLSConfig("server-2", pki.RoleServer, nil)})
+	peer := newPeer(LinkOptions{Address: server.address, TLSConfig: clientCredentials.NewClientTLSConfig("server-2", pki.RoleServer, nil)})
 	defer peer.Close(t.Context())
-	if _, err := exchange(t, peer, newRead(0)); !errors.Is(err, ErrNotSent) {
+	if _, err := exchange(t, peer, newRead(0)); !errors.Is(err, rpc.ErrNotSent) {
 		t.Errorf("error is %v, expected ErrNotSent", err)
 	}
 }
 
 func TestSendChecksHandlerAndClose(t *testing.T) {
 	peer := newTestPeer(t, "unused", nil)
-	if err := peer.Send(newRead(0), nil, 0); !errors.Is(err, ErrNotSent) {
+	if err := peer.Send(newRead(0), nil, 0, testTimeout); !errors.Is(err, rpc.ErrNotSent) {
 		t.Errorf("Send without a handler returned %v", err)
 	}
 	peer.Close(t.Context())
-	if _, err := exchange(t, peer, newRead(0)); !errors.Is(err, ErrClosed) {
+	if _, err := exchange(t, peer, newRead(0)); !errors.Is(err, rpc.ErrClosed) {
 		t.Errorf("Send after Close returned %v", err)
 	}
 }

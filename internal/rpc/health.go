@@ -1,0 +1,128 @@
+package rpc
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A reply is late if it takes more than twice the mean round trip, plus lateMargin.
+	lateMargin    = 5 * time.Millisecond
+	lateRateScale = 1 << 20
+	// The late rate averages over about lateRateSampleCount lookups. Where those take longer than
+	// lateRateDecayTime, it falls faster, so that a client with few requests does not keep an old verdict.
+	lateRateSampleCount = 32
+	lateRateDecayTime   = 2 * time.Second
+
+	// The round-trip averages restart after restartSampleCount consecutive samples far below them
+	// that span restartTime. Otherwise one pause would distort them for the next 40 replies.
+	restartSampleCount = 3
+	restartTime        = 500 * time.Millisecond
+)
+
+// Health is a snapshot of a Peer. Its times are values of the Peer's clock.
+type Health struct {
+	Connected bool
+	// Detached reports that the server closed the connection as idle and keeps its TLS session.
+	// A request then takes one round trip with TCP Fast Open, and two without it.
+	Detached bool
+	// RoundTrip and RoundTripDeviation are moving averages over the lookups (Read, Query and Fetch),
+	// including those answered after their timeout. The first connection seeds them.
+	RoundTrip          time.Duration
+	RoundTripDeviation time.Duration
+	// LateRate is the moving share, from 0 to 1, of the lookups that timed out or took far longer
+	// than RoundTrip. The timeouts of one silence count once, because WaitingSince shows that.
+	LateRate    float64
+	LastReplyAt time.Duration
+	// WaitingSince is when the current silence began, or 0 if no request is unanswered.
+	// A request still counts as unanswered for some seconds after its timeout.
+	WaitingSince time.Duration
+}
+
+// healthEstimator has one writer at a time. getHealth reads only its atomic fields.
+type healthEstimator struct {
+	roundTrip, roundTripDeviation atomic.Int64
+	lastReplyAt, waitingSince     atomic.Int64
+	lateRate                      atomic.Int32 // out of lateRateScale
+
+	hasCountedSilence bool // a timeout has been counted since the last reply
+	lastOutcomeAt     time.Duration
+	// These describe the current run of samples far below the averages.
+	lowSampleCount         int
+	lowSince, maxLowSample time.Duration
+}
+
+func (h *healthEstimator) getHealth(state LinkState) Health {
+	return Health{
+		Connected:          state == LinkConnected,
+		Detached:           state == LinkDetached,
+		RoundTrip:          time.Duration(h.roundTrip.Load()),
+		RoundTripDeviation: time.Duration(h.roundTripDeviation.Load()),
+		LateRate:           float64(h.lateRate.Load()) / lateRateScale,
+		LastReplyAt:        time.Duration(h.lastReplyAt.Load()),
+		WaitingSince:       time.Duration(h.waitingSince.Load()),
+	}
+}
+
+func (h *healthEstimator) setRoundTrip(mean, deviation time.Duration) {
+	h.roundTrip.Store(int64(mean))
+	h.roundTripDeviation.Store(int64(deviation))
+}
+
+// seedRoundTrip starts the averages, unless they have a value.
+func (h *healthEstimator) seedRoundTrip(sample time.Duration) {
+	if h.roundTrip.Load() == 0 {
+		h.setRoundTrip(sample, sample/2)
+	}
+}
+
+func (h *healthEstimator) recordReply(now time.Duration) {
+	// The replies of one batch have the same time, and an atomic store costs more than a load.
+	if h.hasCountedSilence = false; h.lastReplyAt.Load() != int64(now) {
+		h.lastReplyAt.Store(int64(now))
+		h.waitingSince.Store(int64(now))
+	}
+}
+
+// recordRoundTrip updates the averages with the gains of RFC 6298.
+func (h *healthEstimator) recordRoundTrip(now, sample time.Duration, hasTimedOut bool) {
+	h.seedRoundTrip(sample)
+	mean, deviation := time.Duration(h.roundTrip.Load()), time.Duration(h.roundTripDeviation.Load())
+	if !hasTimedOut {
+		h.recordOutcome(now, sample > 2*mean+lateMargin)
+	}
+	switch {
+	case 2*sample >= mean+deviation:
+		h.lowSampleCount = 0
+	case h.lowSampleCount == 0:
+		h.lowSampleCount, h.lowSince, h.maxLowSample = 1, now, sample
+	default:
+		h.lowSampleCount, h.maxLowSample = h.lowSampleCount+1, max(h.maxLowSample, sample)
+	}
+	if h.lowSampleCount >= restartSampleCount && now-h.lowSince >= restartTime {
+		h.lowSampleCount = 0
+		h.setRoundTrip(h.maxLowSample, h.maxLowSample/4)
+		return
+	}
+	h.setRoundTrip(mean+(sample-mean)/8, deviation+((sample-mean).Abs()-deviation)/4)
+}
+
+func (h *healthEstimator) recordTimeout(now, queuedAt time.Duration) {
+	isSilent := time.Duration(h.lastReplyAt.Load()) <= queuedAt
+	if !isSilent || !h.hasCountedSilence {
+		h.recordOutcome(now, true)
+	}
+	h.hasCountedSilence = h.hasCountedSilence || isSilent
+}
+
+func (h *healthEstimator) recordOutcome(now time.Duration, isLate bool) {
+	elapsed := now - h.lastOutcomeAt
+	h.lastOutcomeAt = now
+	switch rate := h.lateRate.Load(); {
+	case isLate:
+		h.lateRate.Store(rate + (lateRateScale-rate)/lateRateSampleCount)
+	case rate > 0:
+		elapsed = min(max(elapsed, lateRateDecayTime/lateRateSampleCount), lateRateDecayTime/2)
+		h.lateRate.Store(int32(int64(rate) * int64(lateRateDecayTime-elapsed) / int64(lateRateDecayTime)))
+	}
+}

@@ -1,0 +1,88 @@
+// Package rpc matches replies to requests over a Link that may lose, duplicate and reorder
+// messages. It owns request IDs, timeouts and the estimate of each server's health.
+//
+// It has no socket, goroutine, global clock or randomness, so it is deterministic when one
+// goroutine drives it.
+package rpc
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+var (
+	// ErrNotSent is wrapped by a failure only if no byte of the request left this process.
+	ErrNotSent = errors.New("request not sent")
+	// ErrMalformedReply is wrapped when an authenticated server sent bytes that no correct server sends.
+	ErrMalformedReply = errors.New("malformed reply")
+	// ErrQueueFull is wrapped when there are too many unsent bytes or unanswered requests.
+	ErrQueueFull = errors.New("queue full")
+	// ErrTimeout is wrapped when a request got no reply in time, or its connection made no progress.
+	ErrTimeout = errors.New("timeout")
+	// ErrClosed is wrapped when this end closed the connection.
+	ErrClosed = errors.New("connection closed")
+)
+
+// LinkState says what a Link must do before it can transmit a request.
+type LinkState uint8
+
+// A Link leaves LinkConnecting within a bounded time, and then calls HandleConnect or HandleFailure.
+const (
+	LinkDisconnected LinkState = iota // a request needs a handshake
+	LinkDetached                      // a request needs a new connection, but no handshake
+	LinkConnecting                    // requests wait, and do not time out
+	LinkConnected
+)
+
+// Attempt describes one transmission of a request. Its times are values of the Peer's clock.
+type Attempt struct {
+	// ID replaces Request.ID. It is positive and increases with each Send. It is unique only within
+	// one Peer, so a Link whose keys outlive the Peer must reject the replies to other Peers itself.
+	ID       uint64
+	QueuedAt time.Duration
+	// Deadline is the time after which the Link and the server should drop the request.
+	// A Link that has to connect first adds the time for which the request waited for that.
+	Deadline time.Duration
+}
+
+// Link carries requests to one server, and that server's authenticated replies to a Receiver.
+// It may lose, duplicate and reorder both. Only Close may block or call the Receiver before it returns.
+type Link interface {
+	// Send queues request, and connects if necessary. It neither modifies nor retains request.
+	// An error wraps ErrNotSent.
+	Send(request *wire.Request, attempt Attempt) error
+	// Flush transmits the queued requests, at once or when the Link has connected.
+	Flush()
+	// State takes no lock.
+	State() LinkState
+	// Identity returns the identity in the server's certificate, if the Link is connected.
+	Identity() (pki.Identity, bool)
+	// Connect starts connecting in the background, after any backoff.
+	Connect()
+	// Abort ends the connection as if the network had failed with err, so that the Link replaces it.
+	Abort(err error)
+	// Disconnect ends the connection with ErrClosed. Only the next Send or Connect opens another.
+	Disconnect()
+	// Close transmits what is queued until ctx ends, and returns after its last call of the Receiver.
+	Close(ctx context.Context)
+}
+
+// Receiver is the Peer as its Link sees it. The Link holds none of its locks during a call.
+type Receiver interface {
+	// HandleConnect precedes the change to LinkConnected. roundTrip is an estimate, or 0 if there is none.
+	HandleConnect(now, roundTrip time.Duration)
+	// HandleReply does not retain reply. It returns false if reply is a duplicate or answers no recent request.
+	HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool)
+	// HandleProgress reports input that completed no reply, and so shows only that the connection works.
+	// partialBytes is how much of a large reply has arrived so far, or 0 if none is arriving.
+	HandleProgress(now time.Duration, partialBytes int)
+	// HandleFailure reports that the requests with IDs from firstID to lastID will get no reply.
+	// If err wraps ErrMalformedReply and not ErrNotSent, it counts as evidence against the server.
+	HandleFailure(firstID, lastID uint64, err error)
+	// HandleBatchEnd follows one or more calls of HandleReply.
+	HandleBatchEnd()
+}

@@ -1,0 +1,188 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// writeGracePeriod is how long after its timeout a Store or Commit is still delivered. A slow member
+// that misses a write dissents on that record until it is repaired, which costs more than the write.
+const writeGracePeriod = 5 * time.Second
+
+var (
+	errPeerClosed      = fmt.Errorf("%w: %w", ErrNotSent, ErrClosed)
+	errTooManyRequests = fmt.Errorf("%w: %w: %d requests are unanswered", ErrNotSent, ErrQueueFull, maxCallCount)
+)
+
+// ReplyHandler receives one reply or one failure for each request that Send accepted. For a Read with a
+// Window it also receives up to wire.MaxFollowUpCount follow-ups, before or after the reply. No lock is
+// held, and a call never comes from inside Send or Flush. It must not block, nor call Close.
+type ReplyHandler interface {
+	// HandleReply receives a reply of the request's Kind or of wire.KindFollowUp, which is valid only during the call.
+	HandleReply(tag uint64, reply *wire.Reply)
+	// HandleFailure reports that no reply will come.
+	HandleFailure(tag uint64, err error)
+}
+
+// PeerOptions configures a Peer. Clock and NewLink are required.
+type PeerOptions struct {
+	Clock   clock.Clock
+	NewLink func(Receiver) Link
+	// OnBatchEnd, if set, is called after each batch of ReplyHandler calls,
+	// so that the requests which they queued can be flushed together.
+	OnBatchEnd func()
+}
+
+// Peer is a client's view of one server. It is safe for concurrent use.
+// An idle Peer has no timer and no call table.
+type Peer struct {
+	clock          clock.Clock
+	link           Link
+	onBatchEnd     func()
+	health         healthEstimator // written under mutex and read without it
+	malformedCount atomic.Uint64
+	timerCallbacks sync.WaitGroup
+
+	mutex         sync.Mutex // acquired before the Link's locks
+	calls         callTable
+	waitingCount  int32
+	timedOutCount int32
+	largeBytes    int // the sum over the waiting calls
+	timeouts      timeoutClock
+	silentSince   time.Duration // since when input of any kind has been due, or 0
+	timer         clock.Timer
+	timerAt       time.Duration // 0 unless timer is active
+	isClosed      bool
+}
+
+// NewPeer returns a Peer over the Link that options.NewLink returns.
+func NewPeer(options PeerOptions) *Peer {
+	p := &Peer{clock: options.Clock, onBatchEnd: options.OnBatchEnd}
+	p.link = options.NewLink(receiver{p})
+	return p
+}
+
+// Send queues request, which it neither modifies nor retains. handler is nil exactly for a Commit.
+// An error wraps ErrNotSent and means that handler will not be called.
+//
+// The request fails with ErrTimeout after timeout. That does not count the time in which the Link
+// connects or a large reply arrives, nor what this and earlier large values may need on a slow link.
+func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, timeout time.Duration) error {
+	if (handler == nil) != (request.Kind == wire.KindCommit) {
+		return fmt.Errorf("%w: kind is %v, but handler must be nil exactly for Commit", ErrNotSent, request.Kind)
+	}
+	if timeout <= 0 && handler != nil {
+		return errExpiredBeforeSend
+	}
+	largeBytes := 0
+	if len(request.Value) > wire.MaxSmallValueBytes {
+		largeBytes = len(request.Value)
+	}
+	now := p.clock.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	timeout += getTransferTime(p.largeBytes + largeBytes)
+	attempt := Attempt{QueuedAt: now, Deadline: now + timeout}
+	if request.Kind == wire.KindStore || request.Kind == wire.KindCommit {
+		attempt.Deadline += writeGracePeriod
+	}
+	switch {
+	case p.isClosed:
+		return errPeerClosed
+	case handler == nil:
+		attempt.ID = p.calls.allocateID(0)
+		return p.link.Send(request, attempt)
+	case p.calls.getCount() == maxCallCount:
+		return errTooManyRequests
+	}
+
+	c := p.calls.allocateCall()
+	attempt.ID = c.id
+	if err := p.link.Send(request, attempt); err != nil {
+		p.calls.freeCall(c)
+		return err
+	}
+	c.handler, c.tag, c.kind, c.state = handler, tag, request.Kind, callWaiting
+	c.queuedAt, c.expiresAt, c.largeBytes = now, p.timeouts.getTime(now)+timeout, int32(largeBytes)
+	if request.Kind == wire.KindRead {
+		c.window = request.Window
+	}
+	if p.waitingCount++; p.health.waitingSince.Load() == 0 {
+		p.health.waitingSince.Store(int64(now))
+	}
+	if p.largeBytes += largeBytes; p.silentSince == 0 {
+		p.silentSince = now
+	}
+	p.scheduleCheckLocked(now, min(timeout, silenceTimeout))
+	return nil
+}
+
+// Flush transmits the queued requests without blocking.
+func (p *Peer) Flush() { p.link.Flush() }
+
+// Connect starts connecting in the background, after any backoff.
+func (p *Peer) Connect() { p.link.Connect() }
+
+// Disconnect closes the connection and fails its outstanding requests. The next Send or Connect opens a new one.
+func (p *Peer) Disconnect() { p.link.Disconnect() }
+
+// Identity returns the identity in the server's certificate, if the Peer is connected.
+func (p *Peer) Identity() (pki.Identity, bool) { return p.link.Identity() }
+
+// Health takes no lock.
+func (p *Peer) Health() Health { return p.health.getHealth(p.link.State()) }
+
+// MalformedCount returns the number of failures with ErrMalformedReply that the Link has reported.
+func (p *Peer) MalformedCount() uint64 { return p.malformedCount.Load() }
+
+// Close transmits what is queued until ctx ends, closes the Link, and returns after the last ReplyHandler call.
+func (p *Peer) Close(ctx context.Context) {
+	p.mutex.Lock()
+	p.isClosed = true
+	if p.timer != nil {
+		p.timer.Stop()
+	}
+	p.mutex.Unlock()
+	p.link.Close(ctx)
+	receiver{p}.HandleFailure(0, math.MaxUint64, ErrClosed)
+	p.timerCallbacks.Wait()
+}
+
+// setStateLocked moves c out of its current state, and frees its slot if state is callFree.
+func (p *Peer) setStateLocked(c *call, state callState) {
+	switch c.state {
+	case callWaiting:
+		p.waitingCount--
+		p.largeBytes -= int(c.largeBytes)
+	case callTimedOut:
+		p.timedOutCount--
+	}
+	switch c.state = state; state {
+	case callTimedOut:
+		p.timedOutCount++
+		c.handler = nil
+	case callFree:
+		p.calls.freeCall(c)
+	}
+	if p.waitingCount+p.timedOutCount == 0 {
+		p.health.waitingSince.Store(0)
+	}
+}
+
+// reportFailures calls the handlers of failed, which are copies of calls. The mutex is not held.
+func (p *Peer) reportFailures(failed []call, err error) {
+	for index := range failed {
+		failed[index].handler.HandleFailure(failed[index].tag, err)
+	}
+	if len(failed) > 0 {
+		receiver{p}.HandleBatchEnd()
+	}
+}

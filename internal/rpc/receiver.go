@@ -1,0 +1,119 @@
+package rpc
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// followUpMargin is how much longer than its Read's reply a follow-up may be in transit.
+const followUpMargin = 50 * time.Millisecond
+
+// receiver implements Receiver, so that those methods are not part of the Peer's interface.
+type receiver struct{ *Peer }
+
+func (r receiver) HandleConnect(now, roundTrip time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.health.seedRoundTrip(roundTrip)
+	for index := range r.calls.slots {
+		if c := &r.calls.slots[index]; c.state == callWaiting && c.queuedAt < now {
+			c.queuedAt, c.expiresAt = now, c.expiresAt+now-c.queuedAt
+			r.scheduleCheckLocked(now, c.expiresAt-r.timeouts.getTime(now))
+		}
+	}
+	r.recordInputLocked(now)
+}
+
+func (r receiver) HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool) {
+	var handler ReplyHandler
+	var tag uint64
+	r.mutex.Lock()
+	r.timeouts.endTransfer(now)
+	if c := r.calls.findCall(reply.ID); c != nil {
+		handler, tag = c.handler, c.tag
+		if reply.Kind == wire.KindFollowUp {
+			isExpected = reply.Status == wire.StatusOK && r.acceptFollowUpLocked(now, c)
+		} else if isExpected = reply.Kind == c.kind && c.state != callAnswered; isExpected {
+			r.acceptReplyLocked(now, c)
+		}
+	}
+	r.recordInputLocked(now)
+	r.mutex.Unlock()
+	if isExpected && handler != nil {
+		handler.HandleReply(tag, reply)
+	}
+	return isExpected
+}
+
+func (r receiver) acceptFollowUpLocked(now time.Duration, c *call) bool {
+	if c.window <= 0 || c.followUpCount == wire.MaxFollowUpCount || r.timeouts.getTime(now) > c.expiresAt {
+		return false
+	}
+	c.followUpCount++
+	return true
+}
+
+func (r receiver) acceptReplyLocked(now time.Duration, c *call) {
+	r.health.recordReply(now)
+	// A call that was queued after its reply arrived can match only if the server guessed its ID.
+	if c.isLookup() && c.queuedAt < now {
+		r.health.recordRoundTrip(now, now-c.queuedAt, c.state == callTimedOut)
+	}
+	if c.window <= 0 {
+		r.setStateLocked(c, callFree)
+		return
+	}
+	r.setStateLocked(c, callAnswered)
+	c.expiresAt = r.timeouts.getTime(now) + c.window + followUpMargin
+	r.scheduleCheckLocked(now, c.window+followUpMargin+cleanupDelay)
+}
+
+func (r receiver) HandleProgress(now time.Duration, partialBytes int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if partialBytes > 0 {
+		// The rest of the reply is due even if no request is, because the Link holds its bytes until then.
+		r.timeouts.continueTransfer(now, partialBytes)
+		r.silentSince = cmp.Or(r.silentSince, now)
+		r.scheduleCheckLocked(now, silenceTimeout)
+	} else {
+		r.recordInputLocked(now)
+	}
+}
+
+// recordInputLocked ends the connection's silence. Another begins at once if replies are still due.
+func (r receiver) recordInputLocked(now time.Duration) {
+	if r.silentSince = 0; r.waitingCount > 0 {
+		r.silentSince = now
+	}
+}
+
+func (r receiver) HandleFailure(firstID, lastID uint64, err error) {
+	if errors.Is(err, ErrMalformedReply) && !errors.Is(err, ErrNotSent) {
+		r.malformedCount.Add(1)
+	}
+	var failed []call
+	now := r.clock.Now()
+	r.mutex.Lock()
+	for index := range r.calls.slots {
+		if c := &r.calls.slots[index]; c.state != callFree && firstID <= c.id && c.id <= lastID {
+			if c.state == callWaiting {
+				failed = append(failed, *c)
+			}
+			r.setStateLocked(c, callFree)
+		}
+	}
+	r.timeouts.endTransfer(now)
+	r.recordInputLocked(now)
+	r.mutex.Unlock()
+	r.reportFailures(failed, err)
+}
+
+func (r receiver) HandleBatchEnd() {
+	if r.onBatchEnd != nil {
+		r.onBatchEnd()
+	}
+}

@@ -1,0 +1,128 @@
+package rpc
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// silenceTimeout is how long a connection may deliver nothing after a request before it is replaced.
+	silenceTimeout = 5 * time.Second
+	// minBytesPerSecond is the slowest link on which large values do not time out.
+	minBytesPerSecond = 64 << 10
+	// maxTransferGap is the longest interruption of a large reply that still counts as progress.
+	maxTransferGap = time.Second
+
+	// A check scans the whole call table. The time until the next one is therefore at least
+	// minCheckInterval plus checkIntervalPerSlot for each slot, which bounds their share of the CPU.
+	minCheckInterval     = time.Millisecond
+	checkIntervalPerSlot = time.Microsecond
+	// connectingCheckInterval separates the checks while the Link connects, when nothing times out.
+	connectingCheckInterval = 500 * time.Millisecond
+	// cleanupDelay lets one check free many calls for which no handler waits.
+	cleanupDelay = 100 * time.Millisecond
+)
+
+var (
+	errExpiredBeforeSend = fmt.Errorf("%w: %w", ErrNotSent, ErrTimeout)
+	errRequestTimeout    = fmt.Errorf("%w: no reply to the request", ErrTimeout)
+	errSilentConnection  = fmt.Errorf("%w: no reply for %v", ErrTimeout, silenceTimeout)
+)
+
+func getTransferTime(byteCount int) time.Duration {
+	return time.Duration(byteCount) * (time.Second / minBytesPerSecond)
+}
+
+// timeoutClock is the Peer's clock, except that it stops while a large reply arrives at minBytesPerSecond
+// or faster. That extends the timeout of the reply's own request and of all those behind it.
+type timeoutClock struct {
+	stoppedTime             time.Duration // during the finished transfers
+	stoppedAt, stoppedUntil time.Duration // of the current transfer, or both 0
+}
+
+func (t *timeoutClock) getTime(now time.Duration) time.Duration {
+	return now - t.stoppedTime - (min(now, t.stoppedUntil) - t.stoppedAt)
+}
+
+func (t *timeoutClock) continueTransfer(now time.Duration, partialBytes int) {
+	if t.stoppedAt == 0 {
+		t.stoppedAt = now
+	}
+	t.stoppedUntil = min(t.stoppedAt+getTransferTime(partialBytes), now+maxTransferGap)
+}
+
+func (t *timeoutClock) endTransfer(now time.Duration) {
+	*t = timeoutClock{stoppedTime: now - t.getTime(now)}
+}
+
+// scheduleCheckLocked makes checkTimeouts run after delay at the latest. A reply does not stop
+// the timer, so a busy Peer sets it about once per timeout, and not once per request.
+func (p *Peer) scheduleCheckLocked(now, delay time.Duration) {
+	delay = max(delay, minCheckInterval+time.Duration(len(p.calls.slots))*checkIntervalPerSlot)
+	switch {
+	case p.isClosed || (p.timerAt != 0 && p.timerAt <= now+delay):
+		return
+	case p.timer == nil:
+		p.timer = p.clock.AfterFunc(delay, p.checkTimeouts)
+	default:
+		p.timer.Reset(delay)
+	}
+	p.timerAt = now + delay
+}
+
+// checkTimeouts fails the requests that have timed out, and replaces a silent connection.
+func (p *Peer) checkTimeouts() {
+	now := p.clock.Now()
+	p.mutex.Lock()
+	if p.timerAt = 0; p.isClosed || p.link.State() == LinkConnecting {
+		p.scheduleCheckLocked(now, connectingCheckInterval)
+		p.mutex.Unlock()
+		return
+	}
+	p.timerCallbacks.Add(1)
+	defer p.timerCallbacks.Done()
+	failed, delay, largestBytes := p.expireCallsLocked(now)
+	if p.silentSince != 0 {
+		silenceEnd := max(p.silentSince, p.timeouts.stoppedUntil) + silenceTimeout + getTransferTime(largestBytes)
+		if now < silenceEnd {
+			delay = min(delay, silenceEnd-now)
+		} else {
+			p.silentSince = 0
+			p.link.Abort(errSilentConnection)
+		}
+	}
+	if p.calls.getCount() > 0 || p.silentSince != 0 {
+		p.scheduleCheckLocked(now, delay)
+	} else {
+		p.calls.releaseMemory()
+		p.timer = nil
+	}
+	p.mutex.Unlock()
+	p.reportFailures(failed, errRequestTimeout)
+}
+
+// expireCallsLocked returns copies of the calls that have just timed out, the time until
+// the next check is due, and the size of the largest value that may still be in transit.
+func (p *Peer) expireCallsLocked(now time.Duration) (failed []call, delay time.Duration, largestBytes int) {
+	timeoutTime, delay := p.timeouts.getTime(now), silenceTimeout
+	for index := range p.calls.slots {
+		c := &p.calls.slots[index]
+		switch remaining := c.expiresAt - timeoutTime; {
+		case c.state == callFree:
+		case c.state == callWaiting && remaining > 0:
+			delay, largestBytes = min(delay, remaining), max(largestBytes, int(c.largeBytes))
+		case c.state == callWaiting:
+			failed = append(failed, *c)
+			if c.isLookup() {
+				p.health.recordTimeout(now, c.queuedAt)
+			}
+			p.setStateLocked(c, callTimedOut)
+			c.expiresAt = timeoutTime + silenceTimeout
+		case remaining > 0:
+			delay = min(delay, remaining+cleanupDelay)
+		default:
+			p.setStateLocked(c, callFree)
+		}
+	}
+	return failed, delay, largestBytes
+}

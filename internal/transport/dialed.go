@@ -1,0 +1,199 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
+)
+
+// maxUnsentRequestBytes is the queue size at which Send refuses requests.
+const maxUnsentRequestBytes = 40 << 20
+
+var (
+	errTooManyBytes = fmt.Errorf("%w: %w: %d bytes are unsent", rpc.ErrNotSent, rpc.ErrQueueFull, maxUnsentRequestBytes)
+	errNoRedialSlot = fmt.Errorf("%w on the last attempt, and too many other servers are being redialed", rpc.ErrTimeout)
+)
+
+// dialedConnection is the client end of one connection, from its dial to its failure.
+type dialedConnection struct {
+	connection
+	link       *Link
+	cancelDial context.CancelFunc
+	done       chan struct{} // closed after the last call of the receiver
+
+	// Owned by the reading goroutine.
+	connectedAt time.Duration
+	earlyBytes  int64         // of the queue, sent with an attempt to reattach
+	token       token         // from the server's token frame
+	batchTime   time.Duration // when the current read returned
+	hasReplies  bool          // in the current batch
+
+	// Guarded by link.mutex.
+	lastSendAt      time.Duration
+	firstID, lastID uint64 // of the requests that were queued; 0 if there were none
+}
+
+// connect continues the detached TLS session, if there is one and the server still has it, or else starts a new one.
+func (d *dialedConnection) connect(ctx context.Context, detached *detachedSession, dialDelay time.Duration) {
+	if dialDelay > 0 {
+		time.Sleep(dialDelay)
+	}
+	var dialDuration time.Duration
+	if detached == nil || d.reattach(ctx, detached) != nil {
+		var err error
+		if dialDuration, err = d.handshake(ctx); err != nil {
+			d.finish(err)
+			return
+		}
+	}
+	l := d.link
+	d.connectedAt = clock.Now()
+	l.receiver.HandleConnect(d.connectedAt, dialDuration)
+	l.mutex.Lock()
+	if l.current.Load() == d {
+		l.setStateLocked(rpc.LinkConnected, d, nil)
+	}
+	l.mutex.Unlock()
+	d.start()
+	l.goroutines.Go(func() { d.finish(d.read()) })
+}
+
+// dial uses control, which may be nil, unless the Link has its own Dialer.
+func (d *dialedConnection) dial(ctx context.Context, control func(string, string, syscall.RawConn) error) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	dialer := d.link.options.Dialer
+	if dialer == nil {
+		dialer = (&net.Dialer{KeepAlive: -1, Control: control}).DialContext
+	}
+	conn, err := dialer(ctx, "tcp", d.link.options.Address)
+	if err == nil {
+		d.setConn(conn)
+	}
+	return err
+}
+
+// handshake dials and starts a TLS session. After an error, the connection has failed.
+func (d *dialedConnection) handshake(ctx context.Context) (dialDuration time.Duration, err error) {
+	l, dialedAt := d.link, clock.Now()
+	l.mutex.Lock()
+	hasTimedOut := l.hasTimedOut
+	l.mutex.Unlock()
+	if slots := l.options.RedialSlots; slots != nil && hasTimedOut {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		default:
+			return 0, d.fail(errNoRedialSlot)
+		}
+	}
+	if err := d.dial(ctx, nil); err != nil {
+		return 0, d.fail(err)
+	}
+	dialDuration = clock.Now() - dialedAt
+	defer d.startHandshakeTimer().Stop()
+	d.socket = &socket{Conn: d.conn}
+	if err := d.socket.handshake(d.conn, tls.Client, l.options.TLSConfig); err != nil {
+		return 0, fmt.Errorf("TLS handshake: %w", d.fail(err))
+	}
+	return dialDuration, nil
+}
+
+func (d *dialedConnection) abort(err error) {
+	_ = d.fail(err)
+	d.cancelDial()
+}
+
+// sendLocked requires link.mutex.
+func (d *dialedConnection) sendLocked(request *wire.Request, attempt rpc.Attempt) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.getUnsentBytesLocked() >= maxUnsentRequestBytes {
+		return errTooManyBytes
+	}
+	d.lastSendAt, d.firstID, d.lastID = attempt.QueuedAt, cmp.Or(d.firstID, attempt.ID), attempt.ID
+	numbered := *request
+	numbered.ID = attempt.ID
+	d.enqueueLocked(func(queue []byte) []byte { return wire.AppendRequest(queue, &numbered) })
+	return nil
+}
+
+func (d *dialedConnection) beginBatch() { d.batchTime, d.hasReplies = clock.Now(), false }
+
+func (d *dialedConnection) endBatch() {
+	if d.hasReplies {
+		d.link.receiver.HandleBatchEnd()
+	}
+	if _, frameBytes, _ := wire.SplitFrame(d.partialFrame); frameBytes > wire.MaxSmallValueBytes {
+		d.link.receiver.HandleProgress(d.batchTime, len(d.partialFrame))
+	}
+}
+
+func (d *dialedConnection) handleFrame(body []byte, buffers *readBuffers) error {
+	if len(body) == tokenBodyBytes && body[0] == tokenKind {
+		d.token = token(body[1:])
+		return errDetached
+	}
+	if err := wire.DecodeReply(body, &buffers.reply); err != nil {
+		return err
+	}
+	d.hasReplies = true
+	d.link.receiver.HandleReply(d.batchTime, &buffers.reply)
+	return nil
+}
+
+// waitUntilDrained closes the connection once its queue is written, and waits for that or for ctx.
+func (d *dialedConnection) waitUntilDrained(ctx context.Context) {
+	d.mutex.Lock()
+	isUnused := d.enqueuedBytes == 0
+	d.mutex.Unlock()
+	if isUnused {
+		return
+	}
+	d.drainAndClose(rpc.ErrClosed)
+	select {
+	case <-d.done:
+	case <-ctx.Done():
+	}
+}
+
+// finish removes the failed connection from its Link and fails its requests.
+func (d *dialedConnection) finish(err error) {
+	defer close(d.done)
+	d.cancelDial()
+	l := d.link
+	switch {
+	case errors.Is(err, wire.ErrMalformed):
+		err = fmt.Errorf("%w: %w", rpc.ErrMalformedReply, err)
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		err = fmt.Errorf("the server closed the connection: %w", err)
+	}
+
+	l.mutex.Lock()
+	if l.current.Load() == d {
+		l.planReconnectLocked(d.connectedAt, err)
+		if detached := d.getDetachedSessionLocked(err); detached != nil {
+			l.setStateLocked(rpc.LinkDetached, nil, detached)
+		} else {
+			l.setStateLocked(rpc.LinkDisconnected, nil, nil)
+		}
+	}
+	firstID, lastID := d.firstID, d.lastID
+	l.mutex.Unlock()
+
+	// encryptedBytes no longer changes, because the connection has failed.
+	if max(d.encryptedBytes, d.earlyBytes) == 0 && d.connectedAt == 0 {
+		err = fmt.Errorf("%w: %w", rpc.ErrNotSent, err)
+	}
+	l.receiver.HandleFailure(firstID, lastID, err)
+}
