@@ -2,26 +2,20 @@
 //
 // Each record is a linearizable register on a group of servers, of which up to b may forge
 // replies, serve old data, crash or be cut off. The client encrypts every value and votes on
-// every answer. Concurrent writes to one key are last-writer-wins; there is no compare-and-swap.
+// every answer. Edit a record with Update or PutIf, which lose no concurrent edit. Put and Delete
+// replace whatever is there.
 package maskstore
 
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
-	"time"
 
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/protocol/register"
-	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
 )
-
-// Version identifies one write of a record. Its Compare method orders the writes of one record
-// as they took effect, and equal versions mean equal values.
-type Version = wire.Version
 
 // Record is the result of a read.
 type Record struct {
@@ -35,7 +29,7 @@ type Record struct {
 type Client struct {
 	coordinator *coordinator.Coordinator
 	credentials *pki.Credentials
-	keyring     *envelope.Keyring
+	records     *records.Store
 }
 
 // Open checks the files that config names and returns a client that connects in the background.
@@ -51,52 +45,41 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	logger := cmp.Or(config.Logger, slog.Default())
-	c := &Client{credentials: credentials, keyring: keyring}
+	c := &Client{credentials: credentials}
 	c.coordinator, err = coordinator.Open(ctx, coordinator.Options{
 		Credentials: credentials, Store: store, Dialer: config.Dialer, Logger: logger,
 	})
 	if err != nil {
 		return nil, err
 	}
+	c.records = records.NewStore(c.coordinator, keyring)
 	c.coordinator.StartTask(func(ctx context.Context) { keyring.WatchFile(ctx, logger) })
 	return c, nil
 }
 
 // Close sends the requests that completed operations left in the background, and closes the
 // connections. Operations in progress fail.
-func (c *Client) Close() error { return c.coordinator.Close() }
+func (c *Client) Close() error { return c.records.Close() }
 
 // Get returns the record's current value: that of the last write acknowledged before the call, or a newer one.
 func (c *Client) Get(ctx context.Context, key string) (Record, error) {
 	if err := ValidateKey(key); err != nil {
 		return Record{}, err
 	}
-	record := c.keyring.GetRecordID(key)
-	result, err := c.coordinator.Read(ctx, record, register.ReadOptions{})
-	if err != nil {
-		return Record{}, err
-	}
-	if result.Version.IsZero() {
+	record, err := c.records.Read(ctx, key)
+	if err == nil && !record.Exists() {
 		return Record{}, ErrNotFound
 	}
-	plaintext, err := c.keyring.OpenInPlace(record, result.Version, result.Value)
-	switch {
-	case err != nil:
-		return Record{}, fmt.Errorf("%w: %w", ErrUndecryptable, err)
-	case plaintext.Key != key:
-		return Record{}, fmt.Errorf("%w: record %v was written under another key", ErrUndecryptable, record)
-	case plaintext.Deleted:
-		return Record{}, ErrNotFound
-	}
-	return Record{Value: plaintext.Value, Version: result.Version, Writer: plaintext.Writer}, nil
+	return newRecord(record), err
 }
 
-// Put replaces the record's value, and returns once a write quorum has it on disk.
-// It does not retain value.
+func newRecord(record records.Record) Record {
+	return Record{Value: record.Value, Version: record.Version, Writer: record.Writer}
+}
+
+// Put replaces the record's value, whatever its version, and returns once a write quorum has it on
+// disk. It does not retain value. To edit a value that others may edit too, use Update or PutIf.
 func (c *Client) Put(ctx context.Context, key string, value []byte) (Version, error) {
-	if len(value) > MaxValueBytes {
-		return Version{}, fmt.Errorf("%w: length is %d bytes, expected at most %d", ErrValueTooLarge, len(value), MaxValueBytes)
-	}
 	return c.write(ctx, envelope.Plaintext{Key: key, Value: value})
 }
 
@@ -110,11 +93,7 @@ func (c *Client) write(ctx context.Context, plaintext envelope.Plaintext) (Versi
 		return Version{}, err
 	}
 	plaintext.Writer = c.credentials.Identity().ID
-	record := c.keyring.GetRecordID(plaintext.Key)
-	result, err := c.coordinator.Write(ctx, record, register.WriteOptions{Seal: func(counter uint64) (wire.Version, []byte) {
-		return c.keyring.Seal(record, counter, time.Now().UnixNano(), plaintext)
-	}})
-	return result.Version, err
+	return c.records.Write(ctx, plaintext)
 }
 
 // WaitUntilConnected connects to every server now, instead of in the background, and returns an

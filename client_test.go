@@ -60,6 +60,10 @@ func TestClient(t *testing.T) {
 	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
 	for name, run := range map[string]func(*testing.T, maskstore.Config){
 		"Lifecycle":                        testLifecycle,
+		"ConditionalLifecycle":             testConditionalLifecycle,
+		"InventedVersionBlocksNothing":     testInventedVersionBlocksNothing,
+		"UpdateRetriesWithNewerValue":      testUpdateRetriesWithNewerValue,
+		"FailedPromiseIsUnavailable":       testFailedPromiseIsUnavailable,
 		"InvalidArguments":                 testInvalidArguments,
 		"WrongSecrets":                     testWrongSecrets,
 		"ReadNeverSharesEarlierRound":      testReadNeverSharesEarlierRound,
@@ -95,6 +99,7 @@ func testInvalidArguments(t *testing.T, config maskstore.Config) {
 		checkError(t, getError(client.Get(t.Context(), key)), maskstore.ErrInvalidKey)
 		checkError(t, getError(client.Put(t.Context(), key, nil)), maskstore.ErrInvalidKey)
 		checkError(t, getError(client.Delete(t.Context(), key)), maskstore.ErrInvalidKey)
+		checkError(t, getError(client.PutIf(t.Context(), key, maskstore.Version{}, nil)), maskstore.ErrInvalidKey)
 	}
 	checkError(t, getError(client.Put(t.Context(), "key", make([]byte, maskstore.MaxValueBytes+1))), maskstore.ErrValueTooLarge)
 }

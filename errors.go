@@ -7,6 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
 )
 
 // Size limits, in bytes.
@@ -25,12 +26,16 @@ var (
 	ErrUnavailable = register.ErrUnavailable
 	// ErrOutcomeUnknown means that a write was not acknowledged but may take effect, also later.
 	ErrOutcomeUnknown = register.ErrOutcomeUnknown
+	// ErrConflict means that the record was not at the expected version. The write had no effect, and never will.
+	ErrConflict = errors.New("version conflict")
+	// ErrInvalidVersion means that a text is not the result of Version.String.
+	ErrInvalidVersion = errors.New("invalid version")
 	// ErrInvalidKey means that a key is not 1 to MaxKeyBytes bytes of UTF-8.
 	ErrInvalidKey = errors.New("invalid key")
 	// ErrValueTooLarge means that a value is longer than MaxValueBytes.
-	ErrValueTooLarge = errors.New("value too large")
+	ErrValueTooLarge = records.ErrValueTooLarge
 	// ErrUndecryptable means that the record exists, but that this client's secrets do not decrypt it.
-	ErrUndecryptable = errors.New("record cannot be decrypted")
+	ErrUndecryptable = records.ErrUndecryptable
 )
 
 // ValidateKey returns an error that wraps ErrInvalidKey unless key is valid.

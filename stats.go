@@ -10,7 +10,7 @@ import (
 // Trace describes how one successful operation ran: its Rounds, and whether it WaitedForHandshake.
 type Trace = coordinator.Trace
 
-// WithTrace returns a context that makes one Get, Put or Delete fill in trace before it returns.
+// WithTrace returns a context that makes one call of a Client fill in trace before it returns.
 func WithTrace(ctx context.Context, trace *Trace) context.Context {
 	return coordinator.WithTrace(ctx, trace)
 }

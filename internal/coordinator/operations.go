@@ -26,8 +26,14 @@ func WithTrace(ctx context.Context, trace *Trace) context.Context {
 	return context.WithValue(ctx, traceKey{}, trace)
 }
 
+// GetTrace returns the trace that ctx carries, or nil.
+func GetTrace(ctx context.Context) *Trace {
+	trace, _ := ctx.Value(traceKey{}).(*Trace)
+	return trace
+}
+
 func fillTrace(ctx context.Context, value Trace) {
-	if trace, isTraced := ctx.Value(traceKey{}).(*Trace); isTraced {
+	if trace := GetTrace(ctx); trace != nil {
 		*trace = value
 	}
 }

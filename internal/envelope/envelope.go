@@ -4,36 +4,45 @@
 //
 //	format (1) | value key ID (4) | nonce (24) | ciphertext | tag (16)
 //
-// under XChaCha20-Poly1305. The associated data is the format, the key ID, the record ID, the
-// counter and the time, so a value cannot be moved to another record or version. The plaintext is
+// under XChaCha20-Poly1305. The associated data is the format, the key ID, the record ID, and the
+// version's counter, time, origin and sequence, so a value cannot be moved to another record or
+// version. The plaintext is
 //
-//	flags (1) | key length (2) | writer length (1) | key | writer | value
+//	flags (1) | key length (2) | writer length (1) | provenance length (2) | key | writer | provenance | value
 //
-// Integers are big-endian.
+// Integers are big-endian. Format 1, which is only read, has no provenance or provenance length,
+// and its associated data ends with the time.
 package envelope
 
 import (
 	"bytes"
+	"crypto/cipher"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
+// MaxProvenanceBytes limits Plaintext.Provenance.
+const MaxProvenanceBytes = 2048
+
 const (
-	formatVersion = 1
+	firstFormat   = 1
+	currentFormat = 2
 	flagDeleted   = 1
 
-	nonceOffset          = 1 + 4
-	headerBytes          = nonceOffset + chacha20poly1305.NonceSizeX
-	plaintextHeaderBytes = 4
-	minStoredBytes       = headerBytes + plaintextHeaderBytes + chacha20poly1305.Overhead
+	nonceOffset               = 1 + 4
+	headerBytes               = nonceOffset + chacha20poly1305.NonceSizeX
+	firstPlaintextHeaderBytes = 4
+	plaintextHeaderBytes      = firstPlaintextHeaderBytes + 2
+	minStoredBytes            = headerBytes + chacha20poly1305.Overhead
 )
 
 var (
@@ -49,38 +58,64 @@ type Plaintext struct {
 	Writer  string // at most 255 bytes
 	Deleted bool
 	Value   []byte
+	// Provenance says where imports and restores got the value. This package does not interpret it.
+	Provenance []byte
 }
 
-// Seal encrypts p under the active value key and returns the version and the stored bytes.
+// Seal encrypts p for a blind write, under the secrets file's active value key, and returns the version and the stored bytes.
 func (k *Keyring) Seal(record wire.RecordID, counter uint64, unixNano int64, p Plaintext) (wire.Version, []byte) {
-	var nonce [chacha20poly1305.NonceSizeX]byte
-	rand.Read(nonce[:])
-	return k.SealWithNonce(record, counter, unixNano, p, nonce)
+	return k.SealWithNonce(record, counter, unixNano, p, drawNonce())
 }
 
 // SealWithNonce is Seal for a caller that needs reproducible bytes. A nonce must never be used for two different inputs.
 func (k *Keyring) SealWithNonce(record wire.RecordID, counter uint64, unixNano int64, p Plaintext, nonce [chacha20poly1305.NonceSizeX]byte) (wire.Version, []byte) {
-	if len(p.Key) > wire.MaxKeyBytes || len(p.Writer) > math.MaxUint8 {
-		panic(fmt.Sprintf("envelope: key has %d bytes and writer %d, expected at most %d and %d", len(p.Key), len(p.Writer), wire.MaxKeyBytes, math.MaxUint8))
+	keys := k.valueKeys.Load()
+	return k.sealPlaintext(keys.activeID, keys.active, record, wire.Version{Counter: counter, UnixNano: unixNano}, p, nonce)
+}
+
+// SealVersion encrypts p for version, and returns version with its digest, and the stored bytes.
+// It uses the value key that keyID names or, if keyID is empty, the secrets file's active one.
+func (k *Keyring) SealVersion(keyID []byte, record wire.RecordID, version wire.Version, p Plaintext) (wire.Version, []byte, error) {
+	id := k.ActiveKeyID()
+	copy(id[:], keyID)
+	aead, err := k.findValueKey(id)
+	if err != nil {
+		return wire.Version{}, nil, err
+	}
+	version, stored := k.sealPlaintext(id, aead, record, version, p, drawNonce())
+	return version, stored, nil
+}
+
+func drawNonce() (nonce [chacha20poly1305.NonceSizeX]byte) {
+	rand.Read(nonce[:])
+	return nonce
+}
+
+func (k *Keyring) sealPlaintext(id KeyID, aead cipher.AEAD, record wire.RecordID, version wire.Version, p Plaintext, nonce [chacha20poly1305.NonceSizeX]byte) (wire.Version, []byte) {
+	if len(p.Key) > wire.MaxKeyBytes || len(p.Writer) > math.MaxUint8 || len(p.Provenance) > MaxProvenanceBytes {
+		panic(fmt.Sprintf("envelope: key, writer and provenance have %d, %d and %d bytes, expected at most %d, %d and %d",
+			len(p.Key), len(p.Writer), len(p.Provenance), wire.MaxKeyBytes, math.MaxUint8, MaxProvenanceBytes))
 	}
 	var flags byte
 	if p.Deleted {
 		flags = flagDeleted
 	}
-	keys := k.valueKeys.Load()
-	stored := make([]byte, 0, minStoredBytes+len(p.Key)+len(p.Writer)+len(p.Value))
-	stored = append(append(append(stored, formatVersion), keys.activeID[:]...), nonce[:]...)
+	stored := make([]byte, 0, minStoredBytes+plaintextHeaderBytes+len(p.Key)+len(p.Writer)+len(p.Provenance)+len(p.Value))
+	stored = append(append(append(stored, currentFormat), id[:]...), nonce[:]...)
 	stored = append(binary.BigEndian.AppendUint16(append(stored, flags), uint16(len(p.Key))), byte(len(p.Writer)))
-	stored = append(append(append(stored, p.Key...), p.Writer...), p.Value...)
+	stored = binary.BigEndian.AppendUint16(stored, uint16(len(p.Provenance)))
+	stored = append(append(append(append(stored, p.Key...), p.Writer...), p.Provenance...), p.Value...)
 
-	version := wire.Version{Counter: counter, UnixNano: unixNano}
 	scratch := k.getScratch()
 	associatedData := appendAssociatedData(scratch.buffer[:0], stored, record, version)
-	stored = keys.active.Seal(stored[:headerBytes], stored[nonceOffset:headerBytes], stored[headerBytes:], associatedData)
+	stored = aead.Seal(stored[:headerBytes], stored[nonceOffset:headerBytes], stored[headerBytes:], associatedData)
 	k.scratchPool.Put(scratch)
 	version.Digest = sha256.Sum256(stored)
 	return version, stored
 }
+
+// IsFirstFormat reports whether release 0.1.0 wrote the envelope stored.
+func IsFirstFormat(stored []byte) bool { return len(stored) > 0 && stored[0] == firstFormat }
 
 // Open authenticates and decrypts stored, which it leaves unchanged. The result aliases nothing.
 // It does not check version.Digest.
@@ -93,8 +128,9 @@ func (k *Keyring) OpenInPlace(record wire.RecordID, version wire.Version, stored
 	if len(stored) < minStoredBytes {
 		return Plaintext{}, fmt.Errorf("%w: envelope has %d bytes, expected at least %d", ErrInvalid, len(stored), minStoredBytes)
 	}
-	if stored[0] != formatVersion {
-		return Plaintext{}, fmt.Errorf("%w: envelope format is %d, expected %d", ErrInvalid, stored[0], formatVersion)
+	// The first format does not authenticate a sequence, and no conditional write has used it.
+	if stored[0] != currentFormat && (!IsFirstFormat(stored) || version.Sequence != 0) {
+		return Plaintext{}, fmt.Errorf("%w: envelope format is %d, expected %d", ErrInvalid, stored[0], currentFormat)
 	}
 	aead, err := k.findValueKey(KeyID(stored[1:nonceOffset]))
 	if err != nil {
@@ -107,21 +143,39 @@ func (k *Keyring) OpenInPlace(record wire.RecordID, version wire.Version, stored
 	if err != nil {
 		return Plaintext{}, fmt.Errorf("%w: decryption of version %s failed", ErrInvalid, version)
 	}
-	return decodePlaintext(plaintext)
+	return decodePlaintext(plaintext, IsFirstFormat(stored))
 }
 
 func appendAssociatedData(dst, stored []byte, record wire.RecordID, version wire.Version) []byte {
 	dst = append(append(dst, stored[:nonceOffset]...), record[:]...)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, version.Counter), uint64(version.UnixNano))
+	dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, version.Counter), uint64(version.UnixNano))
+	if IsFirstFormat(stored) {
+		return dst
+	}
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, version.Origin), version.Sequence)
 }
 
-// decodePlaintext requires at least plaintextHeaderBytes.
-func decodePlaintext(plaintext []byte) (Plaintext, error) {
+func decodePlaintext(plaintext []byte, isFirstFormat bool) (Plaintext, error) {
+	bodyOffset, provenanceBytes := plaintextHeaderBytes, 0
+	if isFirstFormat {
+		bodyOffset = firstPlaintextHeaderBytes
+	}
+	if len(plaintext) < bodyOffset {
+		return Plaintext{}, fmt.Errorf("%w: plaintext has %d bytes, expected at least %d", ErrInvalid, len(plaintext), bodyOffset)
+	}
 	flags, keyBytes, writerBytes := plaintext[0], int(binary.BigEndian.Uint16(plaintext[1:])), int(plaintext[3])
-	body := plaintext[plaintextHeaderBytes:]
-	if flags&^flagDeleted != 0 || keyBytes > wire.MaxKeyBytes || keyBytes+writerBytes > len(body) {
-		return Plaintext{}, fmt.Errorf("%w: plaintext of %d bytes has flags %#x, key length %d and writer length %d", ErrInvalid, len(plaintext), flags, keyBytes, writerBytes)
+	if !isFirstFormat {
+		provenanceBytes = int(binary.BigEndian.Uint16(plaintext[firstPlaintextHeaderBytes:]))
+	}
+	body, valueOffset := plaintext[bodyOffset:], keyBytes+writerBytes+provenanceBytes
+	if flags&^flagDeleted != 0 || keyBytes > wire.MaxKeyBytes || provenanceBytes > MaxProvenanceBytes || valueOffset > len(body) {
+		return Plaintext{}, fmt.Errorf("%w: plaintext of %d bytes has flags %#x, and key, writer and provenance lengths %d, %d and %d",
+			ErrInvalid, len(plaintext), flags, keyBytes, writerBytes, provenanceBytes)
 	}
 	names := string(body[:keyBytes+writerBytes])
-	return Plaintext{Key: names[:keyBytes], Writer: names[keyBytes:], Deleted: flags == flagDeleted, Value: body[len(names):]}, nil
+	p := Plaintext{Key: names[:keyBytes], Writer: names[keyBytes:], Deleted: flags == flagDeleted, Value: body[valueOffset:]}
+	if provenanceBytes > 0 {
+		p.Provenance = slices.Clip(body[len(names):valueOffset])
+	}
+	return p, nil
 }

@@ -13,6 +13,7 @@ const pruningThreshold = 1024
 // WriteOptions are the arguments of a Write.
 type WriteOptions struct {
 	// Seal returns the version and stored bytes for counter. It is called at most once.
+	// If it returns the zero version, the write is done and has no effect.
 	Seal func(counter uint64) (wire.Version, []byte)
 	// Version, unless zero, replaces the Query and Seal: the write stores Value with that version.
 	Version wire.Version
@@ -158,7 +159,8 @@ func (w *Write) selectVersion() bool {
 		return false
 	}
 	w.result.Version, w.value = w.options.Seal(counter + 1)
-	return true
+	w.isDone = !w.MayTakeEffect()
+	return !w.isDone
 }
 
 // canReachWriteQuorum is false while too many members are known to be failing. A Store would

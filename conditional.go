@@ -1,0 +1,76 @@
+package maskstore
+
+import (
+	"context"
+	"fmt"
+
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/records"
+)
+
+// PutIf replaces the record's value if its version is expected, and otherwise returns ErrConflict.
+// A zero expected means that the record must be absent or deleted. It does not retain value.
+func (c *Client) PutIf(ctx context.Context, key string, expected Version, value []byte) (Version, error) {
+	next := envelope.Plaintext{Value: value}
+	if err := records.CheckSize(next); err != nil {
+		return Version{}, err
+	}
+	return c.writeIf(ctx, key, expected, next)
+}
+
+// DeleteIf deletes the record if its version is expected, and otherwise returns ErrConflict.
+// A zero expected means that the record must be absent or deleted.
+func (c *Client) DeleteIf(ctx context.Context, key string, expected Version) (Version, error) {
+	return c.writeIf(ctx, key, expected, envelope.Plaintext{Deleted: true})
+}
+
+// Update atomically replaces the record's value with the result of change, and returns the new record.
+// exists is false if the record is absent or deleted. change may modify and return current.
+//
+// If another write intervenes, Update backs off and calls change again with the newer value, until
+// the deadline. At most one result is ever stored, that of the last call, so change should have no
+// other effect. If change returns an error, Update stores nothing and returns that error.
+//
+// After ErrOutcomeUnknown the last result may or may not take effect. Repeat the call only with
+// a change that recognizes its own earlier result.
+func (c *Client) Update(ctx context.Context, key string, change func(current []byte, exists bool) ([]byte, error)) (Record, error) {
+	record, err := c.updateRecord(ctx, key, func(current records.Record) (envelope.Plaintext, error) {
+		if !current.Exists() {
+			current.Value = nil
+		}
+		value, err := change(current.Value, current.Exists())
+		return envelope.Plaintext{Value: value}, err
+	})
+	return newRecord(record), err
+}
+
+func (c *Client) writeIf(ctx context.Context, key string, expected Version, next envelope.Plaintext) (Version, error) {
+	record, err := c.updateRecord(ctx, key, func(current records.Record) (envelope.Plaintext, error) {
+		if !conditional.IsExpected(expected, current.Version, current.Exists()) {
+			return next, fmt.Errorf("%w: record is %s, expected it to be %s", ErrConflict,
+				describeVersion(current.Version, current.Exists()), describeVersion(expected, !expected.IsZero()))
+		}
+		return next, nil
+	})
+	return record.Version, err
+}
+
+func describeVersion(version Version, exists bool) string {
+	if !exists {
+		return "absent or deleted"
+	}
+	return "at version " + version.String()
+}
+
+// updateRecord keeps the record's provenance, from which a later import learns what this write changed.
+func (c *Client) updateRecord(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
+	if err := ValidateKey(key); err != nil {
+		return records.Record{}, err
+	}
+	return c.records.Update(ctx, key, func(current records.Record) (envelope.Plaintext, error) {
+		next, err := change(current)
+		next.Writer, next.Provenance = c.credentials.Identity().ID, current.Provenance
+		return next, err
+	})
+}

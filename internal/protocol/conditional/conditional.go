@@ -1,0 +1,82 @@
+// Package conditional replaces a record's value only if no other write has replaced it first.
+//
+// A conditional write stores the successor of the version that it read. No version lies between the
+// two, so the only question is which of several competing values becomes the successor. The clients
+// decide that by single-decree Paxos, in which two ordinary registers beside the record take the
+// part of the acceptors. Servers need no logic for it, and reads and blind writes take no part.
+//
+// The logic is sequential code that reaches the outside world only through an Environment, so the
+// deterministic simulator runs the same code as the client. docs/conditional-writes.md has the proof.
+package conditional
+
+import (
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// Environment supplies the registers, time and randomness for one call, and enforces its deadline.
+type Environment interface {
+	// Read runs a register read.
+	Read(id wire.RecordID, options register.ReadOptions) (register.ReadResult, error)
+	// Write runs a register write. Its error wraps register.ErrUnavailable only if nothing was sent.
+	Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error)
+	// StartWrite runs a register write in the background, where it may outlive the call.
+	StartWrite(id wire.RecordID, options register.WriteOptions)
+	// Sleep returns an error if the call is canceled, or reaches its deadline, within duration.
+	Sleep(duration time.Duration) error
+	// Now returns the wall-clock time. It affects only how soon competing writers finish.
+	Now() time.Time
+	// Random returns a uniformly distributed number.
+	Random() uint64
+}
+
+// Change returns the bytes to store in place of current. successor is the version that they will
+// have, without its digest. The digest identifies a proposal, so no two calls, by any client, may
+// return the same bytes. An envelope's random nonce ensures that.
+type Change func(current register.ReadResult, successor wire.Version) (stored []byte, err error)
+
+// Update reads record, and stores the result of change directly after the version that it read. If
+// another write gets there first, it starts again, but only once it knows that the earlier result
+// can never take effect.
+//
+// An error of change is returned as it is. Every other error wraps register.ErrOutcomeUnknown if
+// the last result of change may take effect, and register.ErrUnavailable otherwise.
+func Update(env Environment, record wire.RecordID, change Change) (wire.Version, error) {
+	for lossCount := 0; ; lossCount++ {
+		startedAt := env.Now()
+		current, err := env.Read(record, register.ReadOptions{})
+		if err != nil {
+			return wire.Version{}, outcomeError{register.ErrUnavailable, err}
+		}
+		readDuration := env.Now().Sub(startedAt)
+		stored, err := change(current, getSuccessor(current.Version))
+		if err != nil {
+			return wire.Version{}, err
+		}
+		p := newProposal(env, record, current.Version, stored)
+		result, err := p.run()
+		switch {
+		case err != nil && p.hasProposed:
+			return wire.Version{}, outcomeError{register.ErrOutcomeUnknown, err}
+		case err != nil:
+			return wire.Version{}, outcomeError{register.ErrUnavailable, err}
+		case result == outcomeWon:
+			return p.own.Version, nil
+		}
+		if err := env.Sleep(getUpdateBackoff(readDuration, lossCount, env.Random())); err != nil {
+			return wire.Version{}, outcomeError{register.ErrUnavailable, err}
+		}
+	}
+}
+
+// IsExpected reports whether a record at version current meets the condition expected. exists is
+// false for an absent record and for a tombstone, both of which a zero expected matches.
+// The digests are not compared, because the text of a version does not include them.
+func IsExpected(expected, current wire.Version, exists bool) bool {
+	if expected.IsZero() {
+		return !exists
+	}
+	return isSameChain(expected, current) && expected.Sequence == current.Sequence
+}

@@ -1,0 +1,63 @@
+package conditional
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// ballot orders the attempts to decide one slot, bytewise:
+//
+//	round (3) | priority (4) | random (8)
+//
+// Safety needs only that no two attempts share a ballot. The rest of this file affects only speed.
+type ballot [len(wire.Ballot{}) - 1]byte
+
+// markerBallot is above the ballot of every attempt.
+var markerBallot = ballot(bytes.Repeat([]byte{math.MaxUint8}, len(ballot{})))
+
+const (
+	maxRound = 1<<24 - 2
+	// priorityTick makes the priority wrap every five days, which costs one preempted attempt.
+	priorityTick = 100 * time.Microsecond
+	// minStepDuration keeps a backoff from vanishing on a coarse clock.
+	minStepDuration = 100 * time.Microsecond
+	// maxBackoff keeps one step that was slow by accident from using up the call's deadline.
+	maxBackoff = time.Second
+)
+
+// newBallot gives the earliest attempt of a round the highest priority. Later arrivals then yield
+// at their promise, before they have proposed anything, instead of preempting it.
+func newBallot(round uint32, now time.Time, random uint64) (b ballot) {
+	binary.BigEndian.PutUint32(b[0:], round<<8)
+	binary.BigEndian.PutUint32(b[3:], ^uint32(now.UnixNano()/int64(priorityTick)))
+	binary.BigEndian.PutUint64(b[7:], random)
+	return b
+}
+
+func getBallot(version wire.Version) ballot { return ballot(version.Ballot[:]) }
+
+func (b ballot) getRound() uint32 { return binary.BigEndian.Uint32(b[:]) >> 8 }
+
+func (b ballot) isBelow(other ballot) bool { return bytes.Compare(b[:], other[:]) < 0 }
+
+// getBallotBackoff returns how long a preempted proposer leaves the other one to finish: 4 to 12
+// times the duration of its own promise, doubling with each earlier wait up to 32-fold.
+func getBallotBackoff(promiseDuration time.Duration, waitCount int, random uint64) time.Duration {
+	limit := min(12*max(promiseDuration, minStepDuration)<<min(waitCount, 5), maxBackoff<<min(waitCount, 5))
+	return limit/3 + time.Duration(random%uint64(2*limit/3))
+}
+
+// getUpdateBackoff returns how long a writer that lost a slot waits before it reads the record
+// again. It does not wait the first time, because a write with an expected version then only has
+// to report the conflict. After that the limit doubles from 4 to 32 times the duration of its read.
+func getUpdateBackoff(readDuration time.Duration, earlierLossCount int, random uint64) time.Duration {
+	if earlierLossCount == 0 {
+		return 0
+	}
+	limit := min(2*max(readDuration, minStepDuration)<<min(earlierLossCount, 4), maxBackoff)
+	return time.Duration(random % uint64(limit))
+}

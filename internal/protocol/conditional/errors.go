@@ -1,0 +1,40 @@
+package conditional
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"pickett.example/maskstore/internal/protocol/register"
+)
+
+var (
+	errWinnerUnknown = errors.New("later writes have replaced the evidence of which conditional write won")
+	errSlotClosed    = errors.New("the record's version admits no further conditional write; an unconditional write replaces it")
+)
+
+// outcomeError gives the failure of one step the outcome of the whole call. The two often differ:
+// a promise that times out leaves the record unchanged, and a read that times out after the value
+// was proposed does not.
+type outcomeError struct {
+	outcome error // register.ErrUnavailable or register.ErrOutcomeUnknown
+	cause   error
+}
+
+var outcomes = []error{register.ErrUnavailable, register.ErrOutcomeUnknown}
+
+func (e outcomeError) Error() string {
+	text := e.cause.Error()
+	for _, outcome := range outcomes {
+		text = strings.TrimPrefix(text, outcome.Error()+": ")
+	}
+	return e.outcome.Error() + ": " + text
+}
+
+// Is matches the call's outcome, and everything that the cause wraps except the step's outcome.
+func (e outcomeError) Is(target error) bool {
+	if slices.Contains(outcomes, target) {
+		return errors.Is(e.outcome, target)
+	}
+	return errors.Is(e.cause, target)
+}

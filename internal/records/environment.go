@@ -1,0 +1,67 @@
+package records
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/coordinator"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// environment is the conditional.Environment of one call on a real cluster.
+type environment struct {
+	store *Store
+	ctx   context.Context
+	// callTrace, unless nil, receives the sum of the traces that the steps leave in stepTrace.
+	callTrace *coordinator.Trace
+	stepTrace coordinator.Trace
+}
+
+func (s *Store) newEnvironment(ctx context.Context) *environment {
+	e := &environment{store: s, ctx: ctx, callTrace: coordinator.GetTrace(ctx)}
+	if e.callTrace != nil {
+		*e.callTrace = coordinator.Trace{}
+		e.ctx = coordinator.WithTrace(ctx, &e.stepTrace)
+	}
+	return e
+}
+
+func (e *environment) Read(id wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
+	defer e.addStepTrace()
+	return e.store.coordinator.Read(e.ctx, id, options)
+}
+
+func (e *environment) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
+	defer e.addStepTrace()
+	return e.store.coordinator.Write(e.ctx, id, options)
+}
+
+func (e *environment) addStepTrace() {
+	if e.callTrace != nil {
+		e.callTrace.Rounds += e.stepTrace.Rounds
+		e.callTrace.WaitedForHandshake = e.callTrace.WaitedForHandshake || e.stepTrace.WaitedForHandshake
+		e.stepTrace = coordinator.Trace{}
+	}
+}
+
+func (e *environment) StartWrite(id wire.RecordID, options register.WriteOptions) {
+	if store := e.store; store.backgroundWrites.Acquire(context.Background(), 1) == nil {
+		go func() {
+			defer store.backgroundWrites.Release(1)
+			// A failure costs only disk space, until the record's next conditional write.
+			_, _ = store.coordinator.Write(context.Background(), id, options)
+		}()
+	}
+}
+
+func (e *environment) Sleep(duration time.Duration) error {
+	clock.Sleep(e.ctx, duration)
+	return context.Cause(e.ctx)
+}
+
+func (*environment) Now() time.Time { return time.Now() }
+
+func (*environment) Random() uint64 { return rand.Uint64() }

@@ -1,0 +1,158 @@
+// Package records reads and writes records by key: it joins the envelope, the coordinator and the
+// conditional write. Unlike the public client, it shows tombstones and provenance.
+package records
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"pickett.example/maskstore/internal/coordinator"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	// closeTimeout bounds how long Close waits for background writes.
+	closeTimeout = time.Second
+	// maxBackgroundWriteCount bounds the memory of background writes. Further updates wait for them.
+	maxBackgroundWriteCount = 1024
+)
+
+var (
+	// ErrUndecryptable means that the keyring does not open a record's voted value.
+	ErrUndecryptable = errors.New("record cannot be decrypted")
+	// ErrValueTooLarge means that a value or its provenance exceeds its limit.
+	ErrValueTooLarge = errors.New("value too large")
+)
+
+// Record is a decrypted version of a record. It is zero if the record was never written.
+type Record struct {
+	Version wire.Version
+	envelope.Plaintext
+	IsFirstFormat bool // release 0.1.0 wrote this version
+}
+
+// Exists reports whether the record is neither absent nor deleted.
+func (r Record) Exists() bool { return !r.Version.IsZero() && !r.Deleted }
+
+// Store is safe for concurrent use. Its callers validate the keys.
+type Store struct {
+	coordinator      *coordinator.Coordinator
+	keyring          *envelope.Keyring
+	backgroundWrites *semaphore.Weighted
+}
+
+// NewStore takes ownership of c.
+func NewStore(c *coordinator.Coordinator, keyring *envelope.Keyring) *Store {
+	return &Store{coordinator: c, keyring: keyring, backgroundWrites: semaphore.NewWeighted(maxBackgroundWriteCount)}
+}
+
+// Close lets the background writes of completed updates finish, and closes the coordinator.
+func (s *Store) Close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	if s.backgroundWrites.Acquire(ctx, maxBackgroundWriteCount) == nil {
+		defer s.backgroundWrites.Release(maxBackgroundWriteCount)
+	}
+	return s.coordinator.Close()
+}
+
+// Read returns the record's current version.
+func (s *Store) Read(ctx context.Context, key string) (Record, error) {
+	id := s.keyring.GetRecordID(key)
+	result, err := s.coordinator.Read(ctx, id, register.ReadOptions{})
+	if err != nil {
+		return Record{}, err
+	}
+	return s.openRecord(id, key, result)
+}
+
+// Write replaces the record that plaintext names, whatever its version.
+func (s *Store) Write(ctx context.Context, plaintext envelope.Plaintext) (wire.Version, error) {
+	if err := CheckSize(plaintext); err != nil {
+		return wire.Version{}, err
+	}
+	id := s.keyring.GetRecordID(plaintext.Key)
+	var sealErr error
+	result, err := s.coordinator.Write(ctx, id, register.WriteOptions{Seal: func(counter uint64) (version wire.Version, stored []byte) {
+		version, stored, sealErr = s.sealValue(id, wire.Version{Counter: counter, UnixNano: time.Now().UnixNano()}, plaintext)
+		return version, stored
+	}})
+	return result.Version, cmp.Or(sealErr, err)
+}
+
+// Update reads the record, and replaces exactly that version with the result of change, whose Key
+// it fills in. It calls change again if another write intervenes. See conditional.Update for the errors.
+func (s *Store) Update(ctx context.Context, key string, change func(current Record) (envelope.Plaintext, error)) (Record, error) {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, coordinator.DefaultTimeout)
+		defer cancel()
+	}
+	id := s.keyring.GetRecordID(key)
+	var next envelope.Plaintext
+	version, err := conditional.Update(s.newEnvironment(ctx), id, func(result register.ReadResult, successor wire.Version) ([]byte, error) {
+		current, err := s.openRecord(id, key, result)
+		if err != nil {
+			return nil, err
+		}
+		if next, err = change(current); err != nil {
+			return nil, err
+		}
+		next.Key = key
+		if err := CheckSize(next); err != nil {
+			return nil, err
+		}
+		_, stored, err := s.sealValue(id, successor, next)
+		return stored, err
+	})
+	if err != nil {
+		return Record{}, err
+	}
+	return Record{Version: version, Plaintext: next}, nil
+}
+
+// CheckSize returns an error that wraps ErrValueTooLarge if plaintext does not fit in an envelope.
+func CheckSize(plaintext envelope.Plaintext) error {
+	if len(plaintext.Value) > wire.MaxValueBytes {
+		return fmt.Errorf("%w: length is %d bytes, expected at most %d", ErrValueTooLarge, len(plaintext.Value), wire.MaxValueBytes)
+	}
+	if len(plaintext.Provenance) > envelope.MaxProvenanceBytes {
+		return fmt.Errorf("%w: provenance has %d bytes, expected at most %d", ErrValueTooLarge, len(plaintext.Provenance), envelope.MaxProvenanceBytes)
+	}
+	return nil
+}
+
+// sealValue encrypts under the value key that the cluster map names. It runs after a write's first
+// round, because a client that has just started learns the current map only from that round.
+func (s *Store) sealValue(id wire.RecordID, version wire.Version, plaintext envelope.Plaintext) (wire.Version, []byte, error) {
+	version, stored, err := s.keyring.SealVersion(s.coordinator.Map().ValueKeyID, id, version, plaintext)
+	if err != nil {
+		return version, nil, fmt.Errorf("%w: cannot encrypt under the cluster's active key: %w", register.ErrUnavailable, err)
+	}
+	return version, stored, nil
+}
+
+// openRecord overwrites result.Value.
+func (s *Store) openRecord(id wire.RecordID, key string, result register.ReadResult) (Record, error) {
+	if result.Version.IsZero() {
+		return Record{}, nil
+	}
+	plaintext, err := s.keyring.OpenInPlace(id, result.Version, result.Value)
+	if err != nil {
+		return Record{}, fmt.Errorf("%w: %w", ErrUndecryptable, err)
+	}
+	// An administrator who settles a record as absent knows only its ID.
+	isKeylessTombstone := plaintext.Deleted && plaintext.Key == ""
+	if plaintext.Key != key && !isKeylessTombstone {
+		return Record{}, fmt.Errorf("%w: record %v was written under another key", ErrUndecryptable, id)
+	}
+	return Record{result.Version, plaintext, envelope.IsFirstFormat(result.Value)}, nil
+}
