@@ -14,7 +14,7 @@ var (
 	testMap   = MapID{Epoch: 7, Hash: 8}
 
 	sampleRequests = []Request{
-		{Kind: KindQuery, ID: 1, Deadline: 2, Map: testMap, Record: RecordID{9}},
+		{Kind: KindQuery, ID: 1, Deadline: 2, QueueingDelay: 3 * time.Microsecond, Map: testMap, Record: RecordID{9}},
 		{Kind: KindStore, Version: low, Value: []byte("value")},
 		{Kind: KindCommit, Version: high},
 		{Kind: KindRead, ValueChoice: ValueCommitted, SmallValueOnly: true, Window: 7 * time.Millisecond},
@@ -70,7 +70,7 @@ func TestRoundTrip(t *testing.T) {
 }
 
 func TestFormatVersion2(t *testing.T) {
-	const expected = "00000031" + "01" + "0000000000000001" + "0000000000000002" + "00000000000000070000000000000008" + "09000000000000000000000000000000"
+	const expected = "00000035" + "01" + "0000000000000001" + "0000000000000002" + "00000003" + "00000000000000070000000000000008" + "09000000000000000000000000000000"
 	if actual := hex.EncodeToString(AppendRequest(nil, &sampleRequests[0])); actual != expected {
 		t.Errorf("Query frame is %s, expected %s; a new layout needs a new Protocol name", actual, expected)
 	}

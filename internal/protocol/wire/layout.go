@@ -20,6 +20,7 @@ func (c *codec) codeRequest(r *Request) {
 	codeEnum(c, &r.Kind, KindActivate)
 	c.codeUint64(&r.ID)
 	c.codeTime(&r.Deadline)
+	c.codeMicroseconds(&r.QueueingDelay)
 	c.codeMapID(&r.Map)
 	c.codeArray(r.Record[:])
 	switch r.Kind {

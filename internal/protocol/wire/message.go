@@ -13,7 +13,7 @@ const Protocol = "maskstore/2"
 const (
 	MaxKeyBytes        = 512
 	MaxValueBytes      = 4 << 20              // a caller's value
-	MaxStoredBytes     = MaxValueBytes + 4096 // a value in its envelope
+	MaxStoredBytes     = MaxValueBytes + 8192 // a value in its envelope, with a conditional write's list of winners
 	MaxSmallValueBytes = 32 << 10             // stored bytes; see Request.SmallValueOnly
 	MaxPendingCount    = 1 << 16              // per record; a server refuses a Store beyond it
 	MaxFetchCount      = 64                   // versions in one Fetch
@@ -97,6 +97,9 @@ type Request struct {
 	Map  MapID
 	// Deadline is the time on the server's clock after which it drops the request, or 0 for none. The transport sets it.
 	Deadline time.Duration
+	// QueueingDelay is how much longer than the shortest round trip the client's latest one to this
+	// server took, or 0 if it had none just now. The transport sets it. Its resolution is a microsecond.
+	QueueingDelay time.Duration
 
 	Record      RecordID    // the record requests; List: the first record ID to return
 	Version     Version     // Store, Commit
