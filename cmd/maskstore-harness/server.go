@@ -10,6 +10,7 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func newServerCommand() *cobra.Command {
@@ -34,7 +35,7 @@ func newServerCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			options := byzantine.Options{ForgedValue: []byte(forgedValue)}
+			options := byzantine.Options{ForgedValue: []byte(forgedValue), LargeValueBytes: wire.MaxValueBytes}
 			if options.Keyring, err = envelope.LoadKeyring(clientConfig.SecretsFile); err != nil {
 				return err
 			}

@@ -13,7 +13,7 @@ import (
 // Behavior names one way of lying.
 type Behavior string
 
-// The behaviors apply to clients and to repair agents alike.
+// The behaviors apply to clients and to repair agents alike, except for ForgeToClients.
 const (
 	// Honest is the correct server, including its recovery.
 	Honest Behavior = "honest"
@@ -41,12 +41,42 @@ const (
 	Slow Behavior = "slow"
 	// Garbage sends malformed, oversized, repeated and unsolicited frames.
 	Garbage Behavior = "garbage"
+	// ForgeToClients is Forge to clients, and Honest to repair agents and administrators.
+	ForgeToClients Behavior = "forge-to-clients"
+)
+
+// These behaviors aim at a caller's latency and resources instead of its answer.
+const (
+	// DropReads leaves one Read in ten unanswered.
+	DropReads Behavior = "drop-reads"
+	// DelayBelowHedge delays every reply by slightly less than the shortest hedge delay.
+	DelayBelowHedge Behavior = "delay-below-hedge"
+	// DelayGradually raises its delay so slowly that a caller's hedge delay follows it.
+	DelayGradually Behavior = "delay-gradually"
+	// DelayBelowTimeout delays one reply in ten by slightly less than one of a caller's timeouts.
+	DelayBelowTimeout Behavior = "delay-below-timeout"
+	// DelayValues delays only the replies that carry a value.
+	DelayValues Behavior = "delay-values"
+	// DropValues omits one value in ten.
+	DropValues Behavior = "drop-values"
+	// LargeValues adds an invented pending version, with a value of the largest size, to every Read.
+	LargeValues Behavior = "large-values"
+	// FloodDuplicates sends every reply many times.
+	FloodDuplicates Behavior = "flood-duplicates"
+	// FloodUnsolicited follows every reply with many that answer no request.
+	FloodUnsolicited Behavior = "flood-unsolicited"
+	// FloodMaps claims a newer map in every reply, and supplies invalid ones.
+	FloodMaps Behavior = "flood-maps"
+	// FloodKeyUpdates completes the TLS handshake and then sends only KeyUpdate messages. Without TLS it is Silent.
+	FloodKeyUpdates Behavior = "flood-key-updates"
 )
 
 // Behaviors lists every behavior, Honest first.
 var Behaviors = []Behavior{
 	Honest, Forge, Stale, Inflate, Equivocate, FalseCommit, WrongRecord,
-	NotFound, WithholdValue, CorruptValue, Silent, Slow, Garbage,
+	NotFound, WithholdValue, CorruptValue, Silent, Slow, Garbage, ForgeToClients,
+	DropReads, DelayBelowHedge, DelayGradually, DelayBelowTimeout, DelayValues, DropValues,
+	LargeValues, FloodDuplicates, FloodUnsolicited, FloodMaps, FloodKeyUpdates,
 }
 
 // ParseBehavior returns the behavior with the given name.
@@ -60,5 +90,5 @@ func ParseBehavior(name string) (Behavior, error) {
 // needsRestart reports whether the behavior leaves damage that outlasts it: acknowledged
 // writes that were never stored, or connections with unanswered requests or partial frames.
 func (b Behavior) needsRestart() bool {
-	return b == Stale || b == Silent || b == Slow || b == Garbage
+	return slices.Contains([]Behavior{Stale, Silent, Slow, Garbage, DropReads, FloodKeyUpdates}, b)
 }

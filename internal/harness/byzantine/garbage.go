@@ -31,7 +31,7 @@ var garbageGenerators = []func(reply wire.Reply, noise []byte) []byte{
 	},
 	// A reply to a request that was never sent.
 	func(reply wire.Reply, _ []byte) []byte {
-		reply.ID ^= 1 << 31
+		reply.ID ^= unusedIDBit
 		return wire.AppendReply(nil, &reply)
 	},
 	// One reply, often enough for a vote of its own.

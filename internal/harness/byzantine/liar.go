@@ -27,6 +27,8 @@ type Options struct {
 	Salt uint64
 	// ForgedValue is the plaintext of every forged value.
 	ForgedValue []byte
+	// LargeValueBytes is the size of the value that LargeValues invents.
+	LargeValueBytes int
 }
 
 // Connection is the path from a Liar back to one caller.
@@ -47,13 +49,16 @@ type Call struct {
 	Connection Connection
 	// Replica executes a request on the correct replica, on behalf of role.
 	Replica func(role pki.Role, request *wire.Request, respond func(*wire.Reply))
+	// Schedule calls send after delay, and transmits what it passes to Connection.
+	Schedule func(delay time.Duration, send func())
 }
 
 // Liar alters the replies of one server. It is safe for concurrent use.
 type Liar struct {
-	options      Options
-	behavior     atomic.Value // Behavior
-	requestCount atomic.Uint64
+	options       Options
+	behavior      atomic.Value // Behavior
+	requestCount  atomic.Uint64
+	getLargeValue func() view
 
 	mutex     sync.Mutex
 	forgeries map[forgeryID]view
@@ -63,6 +68,7 @@ type Liar struct {
 // NewLiar returns a Liar with the given initial behavior.
 func NewLiar(behavior Behavior, options Options) *Liar {
 	liar := &Liar{options: options, forgeries: map[forgeryID]view{}}
+	liar.getLargeValue = sync.OnceValue(func() view { return createLargeValue(options.LargeValueBytes) })
 	liar.SetBehavior(behavior)
 	return liar
 }
@@ -73,9 +79,21 @@ func (l *Liar) Behavior() Behavior { return l.behavior.Load().(Behavior) }
 // SetBehavior changes the behavior for later requests.
 func (l *Liar) SetBehavior(behavior Behavior) { l.behavior.Store(behavior) }
 
+// selectBehavior returns the current behavior toward a caller with the given role.
+func (l *Liar) selectBehavior(role pki.Role) Behavior {
+	switch behavior := l.Behavior(); {
+	case behavior != ForgeToClients:
+		return behavior
+	case role == pki.RoleClient:
+		return Forge
+	default:
+		return Honest
+	}
+}
+
 // Handle executes call and sends what the current behavior makes of its reply.
 func (l *Liar) Handle(call Call) {
-	behavior := l.Behavior()
+	behavior := l.selectBehavior(call.Caller.Role)
 	if behavior == Honest {
 		call.Replica(call.Caller.Role, call.Request, call.Connection.Respond)
 		return
@@ -93,6 +111,8 @@ func (l *Liar) Handle(call Call) {
 	case behavior == Stale && kind == wire.KindCommit:
 	case kind == wire.KindQuery || kind == wire.KindRead || kind == wire.KindFetch:
 		e.answerRecordRequest()
+	case behavior == FloodMaps && kind == wire.KindExchange:
+		e.sendInvalidMap()
 	default:
 		if kind == wire.KindStore {
 			l.addDecoy(call.Request.Record)
@@ -139,12 +159,18 @@ func (e *exchange) execute(request *wire.Request, alter func(*wire.Reply)) {
 func (e *exchange) send(reply *wire.Reply) {
 	reply.Kind, reply.ID, reply.State = e.request.Kind, e.request.ID, wire.StateActive
 	switch e.behavior {
-	case Silent:
+	case Silent, FloodKeyUpdates:
 	case Slow:
 		e.call.Connection.WriteSlowly(wire.AppendReply(nil, reply))
 	case Garbage:
 		e.call.Connection.WriteRaw(createGarbage(reply, e.sequence))
+	case FloodDuplicates, FloodUnsolicited:
+		e.floodReplies(reply)
+	case DropReads:
+		if reply.Kind != wire.KindRead || !e.isSelected() {
+			e.call.Connection.Respond(reply)
+		}
 	default:
-		e.call.Connection.Respond(reply)
+		e.respondAfter(e.selectDelay(reply), reply)
 	}
 }

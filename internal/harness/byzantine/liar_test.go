@@ -34,6 +34,8 @@ type fixture struct {
 	reply      *wire.Reply
 	rawBytes   []byte
 	slowFrames int
+	replies    []*wire.Reply // of the last call
+	delay      time.Duration // of the last call's reply
 }
 
 func must[T any](value T, err error) T {
@@ -50,7 +52,7 @@ func newFixture(t *testing.T, behavior Behavior, keyring *envelope.Keyring, salt
 	clusterMap := must(cluster.SignMap(cluster.Map{
 		ClusterID: "test", Epoch: 1, GroupSize: 1, PartitionCount: 1, Servers: []cluster.Server{{ID: "s1", Site: "site1", Address: "s1.invalid:1"}},
 	}, key))
-	f := &fixture{t: t, keyring: keyring, liar: NewLiar(behavior, Options{Keyring: keyring, Salt: salt, ForgedValue: []byte("forged")})}
+	f := &fixture{t: t, keyring: keyring, liar: NewLiar(behavior, Options{Keyring: keyring, Salt: salt, ForgedValue: []byte("forged"), LargeValueBytes: wire.MaxValueBytes})}
 	f.replica = must(replica.Open(replica.Options{ServerID: "s1", Directory: t.TempDir(), BootstrapMap: clusterMap, PublicKey: key.Public().(ed25519.PublicKey)}))
 	t.Cleanup(func() { f.replica.Close() })
 	return f
@@ -62,6 +64,7 @@ func (f *fixture) Respond(reply *wire.Reply) {
 	if err := wire.DecodeReply(wire.AppendReply(nil, reply)[frameHeaderBytes:], f.reply); err != nil {
 		f.t.Fatal(err)
 	}
+	f.replies = append(f.replies, f.reply)
 }
 func (f *fixture) WriteRaw(data []byte) { f.rawBytes = data }
 func (f *fixture) WriteSlowly([]byte)   { f.slowFrames++ }
@@ -71,12 +74,13 @@ type responderFunc func(*wire.Reply)
 func (f responderFunc) Respond(reply *wire.Reply) { f(reply) }
 
 func (f *fixture) call(role pki.Role, request wire.Request) *wire.Reply {
-	request.Map, f.reply = f.replica.Map().ID(), nil
+	request.Map, f.reply, f.replies, f.delay = f.replica.Map().ID(), nil, nil, 0
 	f.liar.Handle(Call{
 		Now: f.now, Caller: pki.Identity{ID: "caller", Role: role}, Request: &request, Connection: f,
 		Replica: func(role pki.Role, request *wire.Request, respond func(*wire.Reply)) {
 			f.replica.Handle(f.now, role, request, responderFunc(respond))
 		},
+		Schedule: func(delay time.Duration, send func()) { f.delay = delay; send() },
 	})
 	if err := f.replica.Sync(f.now); err != nil {
 		f.t.Fatal(err)

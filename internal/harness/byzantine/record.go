@@ -32,6 +32,8 @@ func (e *exchange) answerRecordRequest() {
 			return
 		}
 		e.sendForgery(math.MaxUint64)
+	case FloodMaps:
+		e.send(&wire.Reply{Status: wire.StatusWrongMap, Map: e.inventMapID()})
 	case NotFound:
 		e.sendView(view{})
 	case WrongRecord:
@@ -92,7 +94,10 @@ func (e *exchange) sendView(claimed view) {
 // alterValue sends the correct votes, with the value that the behavior allows.
 func (e *exchange) alterValue(reply *wire.Reply) {
 	switch {
-	case e.behavior == WithholdValue:
+	case e.behavior == LargeValues && e.request.Kind == wire.KindRead:
+		large := e.liar.getLargeValue()
+		reply = &wire.Reply{Committed: reply.Committed, Versions: []wire.Version{large.version}, ValueVersion: large.version, Value: large.value}
+	case e.behavior == WithholdValue, e.behavior == DropValues && e.isSelected():
 		reply.ValueVersion, reply.Value = wire.Version{}, nil
 	case e.behavior == CorruptValue && len(reply.Value) > 0:
 		reply.Value = slices.Clone(reply.Value)

@@ -58,7 +58,13 @@ func runUntilRestart(ctx context.Context, options ServerOptions) (isRestart bool
 	defer stopServer()
 	slow := &slowWriter{frames: map[transport.Responder][]byte{}}
 	stopped := make(chan error, 1)
+	behavior := options.Liar.Behavior()
+	floodsKeyUpdates := behavior == FloodKeyUpdates
 	go func() {
+		if floodsKeyUpdates {
+			stopped <- serveKeyUpdates(serverContext, options.Config)
+			return
+		}
 		stopped <- server.Run(serverContext, options.Config, server.Options{
 			Logger:      options.Logger,
 			WrapHandler: func(next transport.Handler) transport.Handler { return wrapHandler(options.Liar, slow, next) },
@@ -67,7 +73,7 @@ func runUntilRestart(ctx context.Context, options ServerOptions) (isRestart bool
 
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
-	for behavior := options.Liar.Behavior(); ; {
+	for {
 		select {
 		case err := <-stopped:
 			return false, err
@@ -76,7 +82,7 @@ func runUntilRestart(ctx context.Context, options ServerOptions) (isRestart bool
 		slow.writeNextBytes()
 		err := applyBehaviorFile(options)
 		previous := behavior
-		if behavior = options.Liar.Behavior(); err != nil || (behavior != previous && previous.needsRestart()) {
+		if behavior = options.Liar.Behavior(); err != nil || (behavior != previous && (previous.needsRestart() || behavior == FloodKeyUpdates)) {
 			stopServer()
 			return ctx.Err() == nil, errors.Join(err, <-stopped)
 		}
@@ -105,7 +111,7 @@ func applyBehaviorFile(options ServerOptions) error {
 
 func wrapHandler(liar *Liar, slow *slowWriter, next transport.Handler) transport.Handler {
 	return func(client transport.Responder, request *wire.Request) {
-		if liar.Behavior() == Honest {
+		if liar.selectBehavior(client.Identity().Role) == Honest {
 			next(client, request)
 			return
 		}
@@ -116,6 +122,9 @@ func wrapHandler(liar *Liar, slow *slowWriter, next transport.Handler) transport
 			Connection: connection{Responder: client, slow: slow},
 			Replica: func(role pki.Role, request *wire.Request, respond func(*wire.Reply)) {
 				next(&interceptor{Responder: client, role: role, respond: respond}, request)
+			},
+			Schedule: func(delay time.Duration, send func()) {
+				time.AfterFunc(delay, func() { send(); client.Flush() })
 			},
 		})
 	}

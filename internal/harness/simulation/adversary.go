@@ -106,6 +106,7 @@ func (a *adversary) applyBehavior(c *call) {
 		Replica: func(role pki.Role, request *wire.Request, respond func(*wire.Reply)) {
 			c.server.execute(role, request, responderFunc(respond))
 		},
+		Schedule: a.sim.schedule,
 	})
 }
 

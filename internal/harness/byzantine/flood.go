@@ -1,0 +1,48 @@
+package byzantine
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	// floodCount is the number of extra messages that a flooding liar sends for one request.
+	floodCount = 32
+	// unusedIDBit turns a request ID into one that the caller is not waiting for.
+	unusedIDBit = 1 << 31
+)
+
+// floodReplies sends the correct reply first, so that the caller has no reason to avoid the server.
+func (e *exchange) floodReplies(reply *wire.Reply) {
+	for range 1 + floodCount {
+		e.call.Connection.Respond(reply)
+		if e.behavior == FloodUnsolicited {
+			reply.ID = e.request.ID ^ unusedIDBit
+		}
+	}
+}
+
+// createLargeValue returns a value that matches its digest, so that a caller that checks it finds no proof of a lie.
+func createLargeValue(byteCount int) view {
+	value := make([]byte, max(byteCount, 1))
+	return view{version: wire.Version{Counter: forgedCounter, Digest: sha256.Sum256(value)}, value: value}
+}
+
+// inventMapID differs for each request, so that a caller gains nothing by remembering a false claim.
+func (e *exchange) inventMapID() wire.MapID {
+	return wire.MapID{Epoch: e.request.Map.Epoch + e.sequence, Hash: e.sequence}
+}
+
+// sendInvalidMap answers an Exchange with the genuine map, changed in one bit.
+func (e *exchange) sendInvalidMap() {
+	// A request without a MapID makes the replica send its map.
+	e.execute(&wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{}}, func(reply *wire.Reply) {
+		invalid := slices.Clone(reply.Control.SignedMap)
+		if len(invalid) > 0 {
+			invalid[deriveNumber(e.salt, e.sequence, nil)%uint64(len(invalid))] ^= 1
+		}
+		e.send(&wire.Reply{Map: e.inventMapID(), Control: &wire.ControlReply{BootID: reply.Control.BootID, SignedMap: invalid}})
+	})
+}
