@@ -139,6 +139,11 @@ func (w *Workload) getNextActiveTime(at time.Duration) time.Duration {
 	return at - at%interval + interval
 }
 
+// IsInBurst reports whether the workload has bursts, and one of them includes at.
+func (w *Workload) IsInBurst(at time.Duration) bool {
+	return w.BurstInterval.Duration > 0 && w.getNextActiveTime(at) == at
+}
+
 // CountClients returns the number of clients in all shards together.
 func (p *Plan) CountClients() int {
 	count := 0

@@ -4,14 +4,10 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"pickett.example/maskstore/internal/harness/history"
 )
-
-// hotKeyCount is the number of most used keys that count as hot records.
-const hotKeyCount = 10
 
 // Percentiles describes a set of durations exactly, in milliseconds.
 type Percentiles struct {
@@ -52,65 +48,6 @@ func (s *latencySamples) summarize(name string) Latencies {
 	return Latencies{Name: name, Reads: computePercentiles(s[history.Read]), Writes: computePercentiles(s[history.Write])}
 }
 
-type subset struct {
-	name     string
-	contains func(*history.Operation) bool
-}
-
-func (s subset) summarize(input *Input) Latencies {
-	var samples latencySamples
-	for operation := range input.measuredOperations {
-		if s.contains(operation) {
-			samples.add(input, operation)
-		}
-	}
-	return samples.summarize(s.name)
-}
-
-func listSubsets(input *Input) []subset {
-	hotKeys := findHotKeys(input.Recording.Operations)
-	subsets := []subset{{"hot records", func(operation *history.Operation) bool { return slices.Contains(hotKeys, operation.Key) }}}
-	if input.HasFaultyMember != nil {
-		subsets = append(subsets, subset{"faulty groups", input.HasFaultyMember})
-	}
-	if len(input.Plan.Workloads) > 1 {
-		for index, workload := range input.Plan.Workloads {
-			subsets = append(subsets, subset{workload.Name, func(operation *history.Operation) bool { return int(operation.Workload) == index }})
-		}
-	}
-	return subsets
-}
-
-func findHotKeys(operations history.History) []uint32 {
-	counts := operations.CountOperationsByKey()
-	var hotKeys []uint32
-	for key, count := range counts {
-		index, _ := slices.BinarySearchFunc(hotKeys, count, func(other uint32, count int) int { return cmp.Compare(count, counts[other]) })
-		hotKeys = slices.Insert(hotKeys, index, uint32(key))
-		hotKeys = hotKeys[:min(len(hotKeys), hotKeyCount)]
-	}
-	return hotKeys
-}
-
-func (r *Report) addLatencies(input *Input) {
-	var tasks sync.WaitGroup
-	subsets := listSubsets(input)
-	r.Subsets = make([]Latencies, len(subsets))
-	for index, subset := range subsets {
-		tasks.Go(func() { r.Subsets[index] = subset.summarize(input) })
-	}
-	tasks.Go(func() { r.Overall = subset{"all", func(*history.Operation) bool { return true }}.summarize(input) })
-	var lags, limits []time.Duration
-	for operation := range input.measuredOperations {
-		lags = append(lags, operation.Call-operation.Scheduled)
-		if input.GetRoundTripLimit != nil && operation.Kind == history.Read {
-			limits = append(limits, input.GetRoundTripLimit(operation))
-		}
-	}
-	r.DispatchLag, r.NetworkLimit = computePercentiles(lags), computePercentiles(limits)
-	tasks.Wait()
-}
-
 // Second describes the operations that arrived in one second of the run.
 type Second struct {
 	Latencies
@@ -121,8 +58,9 @@ type Second struct {
 // or were in progress when it did.
 type FaultImpact struct {
 	Latencies
-	StartSeconds float64 `json:"start_seconds"`
-	EndSeconds   float64 `json:"end_seconds"`
+	StartSeconds float64    `json:"start_seconds"`
+	EndSeconds   float64    `json:"end_seconds"`
+	Recoveries   []Recovery `json:"recoveries,omitempty"`
 }
 
 func (r *Report) addSeries(input *Input) {
@@ -148,6 +86,7 @@ func (r *Report) addSeries(input *Input) {
 		r.Series[second].Latencies = bySecond[second].summarize("")
 	}
 	for index, mark := range marks {
-		r.Faults = append(r.Faults, FaultImpact{byMark[index].summarize(mark.Label), mark.Start.Seconds(), mark.End.Seconds()})
+		r.Faults = append(r.Faults, FaultImpact{Latencies: byMark[index].summarize(mark.Label), StartSeconds: mark.Start.Seconds(), EndSeconds: mark.End.Seconds()})
 	}
+	r.addRecoveries(input, marks)
 }

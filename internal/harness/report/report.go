@@ -34,6 +34,8 @@ type Input struct {
 	HasFaultyMember func(*history.Operation) bool
 	// GetRoundTripLimit returns the lowest latency that the network allows for a read.
 	GetRoundTripLimit func(*history.Operation) time.Duration
+
+	hotKeys []uint32 // the most used first
 }
 
 // Report summarizes one run. Except for Check, Series, Outage and TotalFailureCount, it covers
@@ -47,8 +49,8 @@ type Report struct {
 	OperationsPerSecond float64 `json:"operations_per_second"` // successful ones that ended in the window
 	WritesPerSecond     float64 `json:"writes_per_second"`
 
-	Overall      Latencies   `json:"overall"`
-	Subsets      []Latencies `json:"subsets"` // hot records, groups with a faulty member, each workload
+	Overall      Subset      `json:"overall"`
+	Subsets      []Subset    `json:"subsets"` // hot and other records, groups with a faulty member, each workload
 	DispatchLag  Percentiles `json:"dispatch_lag"`
 	NetworkLimit Percentiles `json:"network_limit,omitzero"` // of GetRoundTripLimit over the reads
 
@@ -81,6 +83,7 @@ func Build(ctx context.Context, input Input) *Report {
 	}
 	ctx, cancel := context.WithTimeout(ctx, CheckTimeout)
 	defer cancel()
+	input.hotKeys = findHotKeys(input.Recording.Operations)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { report.Check = history.Check(ctx, input.Recording.Operations, plan.MayBeInitial) })
 	tasks.Go(func() { report.addCounts(&input) })

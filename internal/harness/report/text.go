@@ -15,8 +15,10 @@ const maxFaultsShown = 20
 // WriteText writes the report for a terminal. The last line is FormatHeadline.
 func (r *Report) WriteText(output io.Writer) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s: %d clients, %gs measured after %gs of warm-up\n\n", r.Name, r.ClientCount, r.Seconds, r.WarmupSeconds)
+	fmt.Fprintf(&text, "%s: %d clients, %gs measured after %gs of warm-up\n", r.Name, r.ClientCount, r.Seconds, r.WarmupSeconds)
 	r.writeLatencyTable(&text)
+	r.writeLimitTable(&text)
+	r.writeRecoveryTable(&text)
 	text.WriteString("\n")
 	r.writeCounts(&text)
 	fmt.Fprintf(&text, "history: %d operations on %d keys checked in %.1fs, %d violations\n",
@@ -44,14 +46,13 @@ func (r *Report) FormatHeadline() string {
 }
 
 func (r *Report) writeLatencyTable(text *strings.Builder) {
-	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
+	var rows []string
 	writeRow := func(name string, p Percentiles) {
 		if p.Count > 0 {
-			fmt.Fprintf(table, "%s\t%d\t%.3f\t%.3f\t%.3f\t%.3f\n", name, p.Count, p.P50, p.P99, p.P999, p.Max)
+			rows = append(rows, fmt.Sprintf("%s\t%d\t%.3f\t%.3f\t%.3f\t%.3f", name, p.Count, p.P50, p.P99, p.P999, p.Max))
 		}
 	}
-	fmt.Fprintln(table, "latency (ms)\tcount\tp50\tp99\tp99.9\tmax")
-	for _, latencies := range append([]Latencies{r.Overall}, r.Subsets...) {
+	for _, latencies := range append([]Subset{r.Overall}, r.Subsets...) {
 		writeRow("reads, "+latencies.Name, latencies.Reads)
 		writeRow("writes, "+latencies.Name, latencies.Writes)
 	}
@@ -60,14 +61,51 @@ func (r *Report) writeLatencyTable(text *strings.Builder) {
 	}
 	writeRow("network limit for reads", r.NetworkLimit)
 	writeRow("dispatch lag (included above)", r.DispatchLag)
-	_ = table.Flush() // a strings.Builder does not fail
+	writeTable(text, "latency (ms)\tcount\tp50\tp99\tp99.9\tmax", rows)
+}
+
+// writeTable writes nothing if there is no row. Tabs separate the cells.
+func writeTable(text *strings.Builder, header string, rows []string) {
+	if len(rows) > 0 {
+		table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
+		fmt.Fprintf(table, "\n%s\n%s\n", header, strings.Join(rows, "\n"))
+		_ = table.Flush() // a strings.Builder does not fail
+	}
+}
+
+func (r *Report) writeLimitTable(text *strings.Builder) {
+	var rows []string
+	for _, subset := range append([]Subset{r.Overall}, r.Subsets...) {
+		limit := "-\t-"
+		if subset.NetworkLimit.P99 > 0 {
+			limit = fmt.Sprintf("%.3f\t%.3f", subset.NetworkLimit.P99, subset.Reads.P99/subset.NetworkLimit.P99)
+		}
+		if subset.Reads.Count > 0 {
+			rows = append(rows, fmt.Sprintf("%s\t%.3f\t%s\t%.2f%%\t%d", subset.Name, subset.Reads.P99, limit, 100*subset.SecondRoundShare, subset.FailureCount))
+		}
+	}
+	writeTable(text, "reads\tp99 (ms)\tnetwork limit's p99\tratio\tsecond round\tfailed operations", rows)
+}
+
+func (r *Report) writeRecoveryTable(text *strings.Builder) {
+	var rows []string
+	for _, fault := range r.Faults[:min(len(r.Faults), maxFaultsShown)] {
+		for _, recovery := range fault.Recoveries {
+			formatSeconds := func(seconds int) string {
+				if seconds == len(recovery.WindowP99s) {
+					return "never"
+				}
+				return fmt.Sprintf("%ds", seconds)
+			}
+			rows = append(rows, fmt.Sprintf("%.1fs: %s\t%s\t%.3f\t%s\t%s\t%d of %d", fault.EndSeconds, fault.Name, recovery.Name, recovery.EarlierP99,
+				formatSeconds(recovery.FirstNormalSeconds), formatSeconds(recovery.StaysNormalSeconds), recovery.SlowWindowCount, len(recovery.WindowP99s)))
+		}
+	}
+	writeTable(text, fmt.Sprintf("after the end of\treads\tearlier p99 (ms)\tfirst within %gx\tstays from\tseconds above", recoveryFactor), rows)
 }
 
 func (r *Report) writeCounts(text *strings.Builder) {
 	fmt.Fprintf(text, "throughput: %.0f operations/s, of which %.0f writes/s\n", r.OperationsPerSecond, r.WritesPerSecond)
-	if r.NetworkLimit.P99 > 0 {
-		fmt.Fprintf(text, "read p99 over the p99 of the network limit: %.3f\n", r.Overall.Reads.P99/r.NetworkLimit.P99)
-	}
 	if r.ReadRounds.Max > 0 {
 		fmt.Fprintf(text, "rounds per read: mean %.3f, p99 %d, max %d; reads by rounds from 1: %v\n", r.ReadRounds.Mean, r.ReadRounds.P99, r.ReadRounds.Max, r.ReadRounds.Counts[1:])
 	}

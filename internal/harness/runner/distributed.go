@@ -86,7 +86,10 @@ func RunLoadProcess(ctx context.Context, s *scenario.Scenario, options Options, 
 	return rendezvous.sendPart(ctx, part, e.recordShard(ctx, rendezvous, clock, part))
 }
 
-func (e *experiment) recordShard(ctx context.Context, rendezvous Rendezvous, clock *distributed.Clock, part *distributed.Part) error {
+func (e *experiment) recordShard(ctx context.Context, rendezvous Rendezvous, clock *distributed.Clock, part *distributed.Part) (err error) {
+	if part.RoundTrips, err = e.measureRoundTrips(ctx); err != nil {
+		return err
+	}
 	clients, err := e.openClients(ctx, part.Shard)
 	if err != nil {
 		return err
@@ -202,7 +205,7 @@ func (e *experiment) buildMergedReport(ctx context.Context, parts []*distributed
 		milliseconds := float64(operation.ClockErrorMicroseconds) / 1000
 		totalError, maxError, operationCount = totalError+milliseconds, max(maxError, milliseconds), operationCount+1
 	}
-	r := e.buildReport(ctx, merged, e.schedule)
+	r := e.buildReport(ctx, merged, e.schedule, mergeRoundTrips(parts))
 	r.AddNote("merged %d recordings; the check allows for a clock error of %.3f ms on average, %.3f ms at most", len(parts), totalError/max(operationCount, 1), maxError)
 	if len(problems) > 0 {
 		r.AddProblem("%d processes failed: %q", len(problems), problems[:min(len(problems), maxMessageCount)])

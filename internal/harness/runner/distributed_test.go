@@ -83,6 +83,9 @@ func checkMergedReport(t *testing.T, r *report.Report) {
 	if count := r.Overall.Reads.Count + r.Overall.Writes.Count; count < 700 || count > 900 || r.Check.KeyCount != 200 {
 		t.Errorf("%d operations on %d keys were merged, expected about 800 on 200", count, r.Check.KeyCount)
 	}
+	if r.NetworkLimit.P50 <= 0 || r.NetworkLimit.Max >= float64(roundTripTimeout.Milliseconds()) {
+		t.Errorf("the network limit is %+v, expected measured round trips", r.NetworkLimit)
+	}
 	if !strings.Contains(strings.Join(r.Notes, "\n"), "merged 5 recordings") || len(r.Faults) != 1 {
 		t.Errorf("notes are %q and faults are %+v, expected 5 recordings and 1 fault", r.Notes, r.Faults)
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // buildReport checks the recording and the scenario's expectations.
-func (e *experiment) buildReport(ctx context.Context, recording load.Recording, events []fault.Event) *report.Report {
+func (e *experiment) buildReport(ctx context.Context, recording load.Recording, events []fault.Event, measured measuredRoundTrips) *report.Report {
 	e.logger.Info("checking the history")
 	input := report.Input{Name: e.Name, Plan: &e.Plan, Recording: recording}
 	for _, event := range events {
@@ -26,9 +26,9 @@ func (e *experiment) buildReport(ctx context.Context, recording load.Recording, 
 			return slices.ContainsFunc(getGroup(operation.Key), func(server uint16) bool { return isFaultyDuring(timeline, server, operation) })
 		}
 	}
-	if e.Network.MaxRoundTrip.Duration > 0 {
+	if e.Network.MaxRoundTrip.Duration > 0 || len(measured) > 0 {
 		input.GetRoundTripLimit = func(operation *history.Operation) time.Duration {
-			return e.getRoundTripLimit(timeline, getGroup(operation.Key), operation)
+			return e.getRoundTripLimit(timeline, measured, getGroup(operation.Key), operation)
 		}
 	}
 	r := report.Build(ctx, input)
@@ -46,11 +46,11 @@ func isFaultyDuring(timeline fault.Timeline, server uint16, operation *history.O
 }
 
 // getRoundTripLimit returns the round trip to the x-th nearest correct member of group.
-func (e *experiment) getRoundTripLimit(timeline fault.Timeline, group []uint16, operation *history.Operation) time.Duration {
+func (e *experiment) getRoundTripLimit(timeline fault.Timeline, measured measuredRoundTrips, group []uint16, operation *history.Operation) time.Duration {
 	roundTrips := make([]time.Duration, 0, quorum.MaxGroupSize)
 	for _, server := range group {
-		if !isFaultyDuring(timeline, server, operation) {
-			roundTrips = append(roundTrips, e.network.GetRoundTrip(int(operation.Client), int(server)))
+		if roundTrip, isReachable := measured.getRoundTrip(operation.Client, server); isReachable && !isFaultyDuring(timeline, server, operation) {
+			roundTrips = append(roundTrips, roundTrip+e.network.GetRoundTrip(int(operation.Client), int(server)))
 		}
 	}
 	slices.Sort(roundTrips)

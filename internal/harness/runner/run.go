@@ -92,6 +92,14 @@ func joinCluster(s *scenario.Scenario, options Options) (*experiment, error) {
 }
 
 func (e *experiment) runAndReport(ctx context.Context, cluster target, profileDirectory string) (*report.Report, error) {
+	var measured measuredRoundTrips
+	if cluster.local == nil {
+		roundTrips, err := e.measureRoundTrips(ctx)
+		if err != nil {
+			return nil, err
+		}
+		measured = measuredRoundTrips{roundTrips}
+	}
 	clients, err := e.openClients(ctx, load.Shard{})
 	if err != nil {
 		return nil, err
@@ -120,7 +128,7 @@ func (e *experiment) runAndReport(ctx context.Context, cluster target, profileDi
 	}
 
 	events := injector.GetEvents()
-	r := e.buildReport(ctx, generator.GetRecording(), events)
+	r := e.buildReport(ctx, generator.GetRecording(), events, measured)
 	e.addDetection(r, found, events, cluster.local != nil)
 	if runErr != nil {
 		r.AddProblem("%v", runErr)
