@@ -67,10 +67,10 @@ func (c *Client) Get(ctx context.Context, key string) (Record, error) {
 		return Record{}, err
 	}
 	record, err := c.records.Read(ctx, key)
-	if err == nil && !record.Exists() {
-		return Record{}, ErrNotFound
+	if err != nil || !record.Exists() {
+		return Record{}, cmp.Or(err, ErrNotFound)
 	}
-	return newRecord(record), err
+	return newRecord(record), nil
 }
 
 func newRecord(record records.Record) Record {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"unicode/utf8"
 
+	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
@@ -27,7 +28,7 @@ var (
 	// ErrOutcomeUnknown means that a write was not acknowledged but may take effect, also later.
 	ErrOutcomeUnknown = register.ErrOutcomeUnknown
 	// ErrConflict means that the record was not at the expected version. The write had no effect, and never will.
-	ErrConflict = errors.New("version conflict")
+	ErrConflict = conditional.ErrConflict
 	// ErrInvalidVersion means that a text is not the result of Version.String.
 	ErrInvalidVersion = errors.New("invalid version")
 	// ErrInvalidKey means that a key is not 1 to MaxKeyBytes bytes of UTF-8.

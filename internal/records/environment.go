@@ -20,13 +20,18 @@ type environment struct {
 	stepTrace coordinator.Trace
 }
 
-func (s *Store) newEnvironment(ctx context.Context) *environment {
+// newEnvironment applies the default timeout to the whole call, and not to each of its steps.
+func (s *Store) newEnvironment(ctx context.Context) (*environment, context.CancelFunc) {
+	cancel := func() {}
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		ctx, cancel = context.WithTimeout(ctx, coordinator.DefaultTimeout)
+	}
 	e := &environment{store: s, ctx: ctx, callTrace: coordinator.GetTrace(ctx)}
 	if e.callTrace != nil {
 		*e.callTrace = coordinator.Trace{}
 		e.ctx = coordinator.WithTrace(ctx, &e.stepTrace)
 	}
-	return e
+	return e, cancel
 }
 
 func (e *environment) Read(id wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {

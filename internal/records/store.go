@@ -64,14 +64,22 @@ func (s *Store) Close() error {
 	return s.coordinator.Close()
 }
 
-// Read returns the record's current version.
+// Read returns the record's current version. Beside ErrUndecryptable, the result has only its Version.
 func (s *Store) Read(ctx context.Context, key string) (Record, error) {
-	id := s.keyring.GetRecordID(key)
+	return s.readRecord(ctx, s.keyring.GetRecordID(key), key)
+}
+
+// ReadByID is Read for a caller that does not know the key. An auxiliary register reads as never written.
+func (s *Store) ReadByID(ctx context.Context, id wire.RecordID) (Record, error) {
+	return s.readRecord(ctx, id, "")
+}
+
+func (s *Store) readRecord(ctx context.Context, id wire.RecordID, key string) (Record, error) {
 	result, err := s.coordinator.Read(ctx, id, register.ReadOptions{})
-	if err != nil {
+	if err != nil || key == "" && conditional.IsAuxiliary(result.Version) {
 		return Record{}, err
 	}
-	return s.openRecord(id, key, result)
+	return s.openRecord(ctx, id, key, result)
 }
 
 // Write replaces the record that plaintext names, whatever its version.
@@ -82,7 +90,7 @@ func (s *Store) Write(ctx context.Context, plaintext envelope.Plaintext) (wire.V
 	id := s.keyring.GetRecordID(plaintext.Key)
 	var sealErr error
 	result, err := s.coordinator.Write(ctx, id, register.WriteOptions{Seal: func(counter uint64) (version wire.Version, stored []byte) {
-		version, stored, sealErr = s.sealValue(id, wire.Version{Counter: counter, UnixNano: time.Now().UnixNano()}, plaintext)
+		version, stored, sealErr = s.sealValue(ctx, id, wire.Version{Counter: counter, UnixNano: time.Now().UnixNano()}, plaintext)
 		return version, stored
 	}})
 	return result.Version, cmp.Or(sealErr, err)
@@ -91,15 +99,12 @@ func (s *Store) Write(ctx context.Context, plaintext envelope.Plaintext) (wire.V
 // Update reads the record, and replaces exactly that version with the result of change, whose Key
 // it fills in. It calls change again if another write intervenes. See conditional.Update for the errors.
 func (s *Store) Update(ctx context.Context, key string, change func(current Record) (envelope.Plaintext, error)) (Record, error) {
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, coordinator.DefaultTimeout)
-		defer cancel()
-	}
+	env, cancel := s.newEnvironment(ctx)
+	defer cancel()
 	id := s.keyring.GetRecordID(key)
 	var next envelope.Plaintext
-	version, err := conditional.Update(s.newEnvironment(ctx), id, func(result register.ReadResult, successor wire.Version) ([]byte, error) {
-		current, err := s.openRecord(id, key, result)
+	version, err := conditional.Update(env, id, func(result register.ReadResult, successor wire.Version) ([]byte, error) {
+		current, err := s.openRecord(ctx, id, key, result)
 		if err != nil {
 			return nil, err
 		}
@@ -107,16 +112,26 @@ func (s *Store) Update(ctx context.Context, key string, change func(current Reco
 			return nil, err
 		}
 		next.Key = key
-		if err := CheckSize(next); err != nil {
-			return nil, err
-		}
-		_, stored, err := s.sealValue(id, successor, next)
+		_, stored, err := s.sealValue(ctx, id, successor, next)
 		return stored, err
 	})
 	if err != nil {
 		return Record{}, err
 	}
 	return Record{Version: version, Plaintext: next}, nil
+}
+
+// Replace is one attempt of Update, for a caller that has already read base from the record that
+// plaintext names. See conditional.Replace.
+func (s *Store) Replace(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
+	env, cancel := s.newEnvironment(ctx)
+	defer cancel()
+	id := s.keyring.GetRecordID(plaintext.Key)
+	_, stored, err := s.sealValue(ctx, id, conditional.GetSuccessor(base), plaintext)
+	if err != nil {
+		return wire.Version{}, err
+	}
+	return conditional.Replace(env, id, base, stored)
 }
 
 // CheckSize returns an error that wraps ErrValueTooLarge if plaintext does not fit in an envelope.
@@ -132,27 +147,34 @@ func CheckSize(plaintext envelope.Plaintext) error {
 
 // sealValue encrypts under the value key that the cluster map names. It runs after a write's first
 // round, because a client that has just started learns the current map only from that round.
-func (s *Store) sealValue(id wire.RecordID, version wire.Version, plaintext envelope.Plaintext) (wire.Version, []byte, error) {
+func (s *Store) sealValue(ctx context.Context, id wire.RecordID, version wire.Version, plaintext envelope.Plaintext) (wire.Version, []byte, error) {
+	if err := CheckSize(plaintext); err != nil {
+		return wire.Version{}, nil, err
+	}
 	version, stored, err := s.keyring.SealVersion(s.coordinator.Map().ValueKeyID, id, version, plaintext)
 	if err != nil {
 		return version, nil, fmt.Errorf("%w: cannot encrypt under the cluster's active key: %w", register.ErrUnavailable, err)
 	}
+	if witness := getWitness(ctx); witness != nil {
+		witness.Sealed = version
+	}
 	return version, stored, nil
 }
 
-// openRecord overwrites result.Value.
-func (s *Store) openRecord(id wire.RecordID, key string, result register.ReadResult) (Record, error) {
-	if result.Version.IsZero() {
-		return Record{}, nil
+// openRecord overwrites result.Value. An empty key matches any.
+func (s *Store) openRecord(ctx context.Context, id wire.RecordID, key string, result register.ReadResult) (record Record, err error) {
+	record = Record{Version: result.Version, IsFirstFormat: envelope.IsFirstFormat(result.Value)}
+	if !result.Version.IsZero() {
+		if record.Plaintext, err = s.keyring.OpenInPlace(id, result.Version, result.Value); err != nil {
+			return Record{Version: result.Version}, fmt.Errorf("%w: %w", ErrUndecryptable, err)
+		}
 	}
-	plaintext, err := s.keyring.OpenInPlace(id, result.Version, result.Value)
-	if err != nil {
-		return Record{}, fmt.Errorf("%w: %w", ErrUndecryptable, err)
+	// An administrator who settles a record as absent knows only its ID, so that tombstone has no key.
+	if key != "" && record.Key != key && (record.Exists() || record.Key != "") {
+		return Record{Version: result.Version}, fmt.Errorf("%w: record %v was written under another key", ErrUndecryptable, id)
 	}
-	// An administrator who settles a record as absent knows only its ID.
-	isKeylessTombstone := plaintext.Deleted && plaintext.Key == ""
-	if plaintext.Key != key && !isKeylessTombstone {
-		return Record{}, fmt.Errorf("%w: record %v was written under another key", ErrUndecryptable, id)
+	if witness := getWitness(ctx); witness != nil {
+		witness.Read = record
 	}
-	return Record{result.Version, plaintext, envelope.IsFirstFormat(result.Value)}, nil
+	return record, nil
 }

@@ -10,6 +10,7 @@
 package conditional
 
 import (
+	"errors"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/register"
@@ -51,24 +52,34 @@ func Update(env Environment, record wire.RecordID, change Change) (wire.Version,
 			return wire.Version{}, outcomeError{register.ErrUnavailable, err}
 		}
 		readDuration := env.Now().Sub(startedAt)
-		stored, err := change(current, getSuccessor(current.Version))
+		stored, err := change(current, GetSuccessor(current.Version))
 		if err != nil {
 			return wire.Version{}, err
 		}
-		p := newProposal(env, record, current.Version, stored)
-		result, err := p.run()
-		switch {
-		case err != nil && p.hasProposed:
-			return wire.Version{}, outcomeError{register.ErrOutcomeUnknown, err}
-		case err != nil:
-			return wire.Version{}, outcomeError{register.ErrUnavailable, err}
-		case result == outcomeWon:
-			return p.own.Version, nil
+		if version, err := Replace(env, record, current.Version, stored); !errors.Is(err, ErrConflict) {
+			return version, err
 		}
 		if err := env.Sleep(getUpdateBackoff(readDuration, lossCount, env.Random())); err != nil {
 			return wire.Version{}, outcomeError{register.ErrUnavailable, err}
 		}
 	}
+}
+
+// Replace is one attempt of Update: it stores the bytes stored as the successor of base, or returns
+// ErrConflict. base must be the result of a read of record, which counts as the start of the call.
+// An invented base would block the record's later conditional writes.
+func Replace(env Environment, record wire.RecordID, base wire.Version, stored []byte) (wire.Version, error) {
+	p := newProposal(env, record, base, stored)
+	result, err := p.run()
+	switch {
+	case err != nil && p.hasProposed:
+		return wire.Version{}, outcomeError{register.ErrOutcomeUnknown, err}
+	case err != nil:
+		return wire.Version{}, outcomeError{register.ErrUnavailable, err}
+	case result == outcomeLost:
+		return wire.Version{}, ErrConflict
+	}
+	return p.own.Version, nil
 }
 
 // IsExpected reports whether a record at version current meets the condition expected. exists is

@@ -8,6 +8,9 @@ import (
 	"pickett.example/maskstore/internal/protocol/register"
 )
 
+// ErrConflict means that another write has replaced the version, and that this one never takes effect.
+var ErrConflict = errors.New("version conflict")
+
 var (
 	errWinnerUnknown = errors.New("later writes have replaced the evidence of which conditional write won")
 	errSlotClosed    = errors.New("the record's version admits no further conditional write; an unconditional write replaces it")

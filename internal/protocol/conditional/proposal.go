@@ -41,7 +41,7 @@ type proposal struct {
 }
 
 func newProposal(env Environment, record wire.RecordID, base wire.Version, stored []byte) *proposal {
-	p := &proposal{env: env, record: record, base: base, slot: getSuccessor(base)}
+	p := &proposal{env: env, record: record, base: base, slot: GetSuccessor(base)}
 	p.own = newWrite(p.slot, stored)
 	p.promiseRegister, p.acceptedRegister = getPair(p.slot)
 	return p

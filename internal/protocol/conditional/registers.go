@@ -44,10 +44,10 @@ func newWrite(version wire.Version, value []byte) register.WriteOptions {
 	return register.WriteOptions{Version: version, Value: value}
 }
 
-// getSuccessor returns the slot that follows a record's version. Absence and all versions with
+// GetSuccessor returns the slot that follows a record's version. Absence and all versions with
 // counter 0, which release 0.1.0 imported, share one successor. It is above all of them, so that
 // an import that is still pending on some server cannot replace an edit.
-func getSuccessor(version wire.Version) wire.Version {
+func GetSuccessor(version wire.Version) wire.Version {
 	if version.Counter == 0 {
 		return wire.Version{Counter: 1, Sequence: 1}
 	}
