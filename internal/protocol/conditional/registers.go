@@ -95,3 +95,16 @@ func NewFence(record, id wire.RecordID, counter uint64) register.WriteOptions {
 	}
 	return registerNumber(index+1).newWrite(wire.Version{Counter: counter, Sequence: 1}, ballot{}, acceptedValue{}.encode())
 }
+
+// CanFence reports whether a record that is stable at a version with counter needs no new write
+// before NewFence(record, id, counter), because its current chain uses another pair.
+func CanFence(record, id wire.RecordID, counter uint64) bool {
+	promise, accepted := getPair(wire.Version{Counter: counter})
+	return counter >= 2 && id != promise.getID(record) && id != accepted.getID(record)
+}
+
+// IsAheadOf reports whether the version of an auxiliary register proves that its record once had a version above current.
+func IsAheadOf(auxiliary, current wire.Version) bool {
+	slot, successor := getSlot(auxiliary), GetSuccessor(current)
+	return successor.Less(slot) || successor == slot && getBallot(auxiliary) == markerBallot
+}
