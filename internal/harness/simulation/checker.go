@@ -9,11 +9,12 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// record is the checker's knowledge of one record.
+// record is the checker's knowledge of one record, or of one auxiliary register.
 type record struct {
 	id     wire.RecordID
 	writes []write // in the order in which they were sealed
@@ -22,6 +23,14 @@ type record struct {
 	floor wire.Version
 	// stable is the highest version that an operation has returned or sent a Commit for.
 	stable wire.Version
+
+	auxiliaries []*record // the auxiliary registers that clients have used
+	deleteRate  float64   // the share of new values that are tombstones
+	valueCount  uint32
+
+	history      []*access
+	historyClock int64
+	sealedAt     map[wire.Version]int64 // the historyClock at which a blind write got its version
 }
 
 type write struct {
@@ -29,7 +38,44 @@ type write struct {
 	value   []byte
 }
 
-func (r *record) String() string { return fmt.Sprintf("record %x", r.id[:1]) }
+func (r *record) String() string {
+	if number := r.id[len(r.id)-1]; number != 0 {
+		return fmt.Sprintf("register %d of record %x", number, r.id[:1])
+	}
+	return fmt.Sprintf("record %x", r.id[:1])
+}
+
+// getRegisterNumber returns 1 to 8 for the record's auxiliary registers, and 0 for any other id.
+func (r *record) getRegisterNumber(id wire.RecordID) int {
+	related := conditional.ListRelatedIDs(r.id)
+	return 1 + slices.Index(related[:], id)
+}
+
+// getRegister returns the record itself or one of its auxiliary registers, which is checked from then on.
+func (r *record) getRegister(id wire.RecordID) *record {
+	if id == r.id {
+		return r
+	}
+	index := slices.IndexFunc(r.auxiliaries, func(other *record) bool { return other.id == id })
+	if index < 0 {
+		index, r.auxiliaries = len(r.auxiliaries), append(r.auxiliaries, &record{id: id})
+	}
+	return r.auxiliaries[index]
+}
+
+// listRegisters returns the records, each followed by its auxiliary registers.
+func (s *simulation) listRegisters() (registers []*record) {
+	for _, r := range s.records {
+		registers = append(append(registers, r), r.auxiliaries...)
+	}
+	return registers
+}
+
+// existsAt is false if version is zero or a tombstone.
+func (r *record) existsAt(version wire.Version) bool {
+	value, isWritten := r.findValue(version)
+	return isWritten && !bytes.HasPrefix(value, tombstonePrefix)
+}
 
 func (r *record) findValue(version wire.Version) (value []byte, isWritten bool) {
 	for _, w := range r.writes {
@@ -42,7 +88,7 @@ func (r *record) findValue(version wire.Version) (value []byte, isWritten bool) 
 
 // getRecord also returns a record that only a Byzantine server has named.
 func (s *simulation) getRecord(id wire.RecordID) *record {
-	for _, r := range s.records {
+	for _, r := range s.listRegisters() {
 		if r.id == id {
 			return r
 		}
@@ -50,20 +96,48 @@ func (s *simulation) getRecord(id wire.RecordID) *record {
 	return &record{id: id}
 }
 
-// createVersion returns a value that is unique in the run, stamped by an arbitrary wall clock.
-func (s *simulation) createVersion(r *record, counter uint64, valueBytes int) (wire.Version, []byte) {
+var tombstonePrefix = []byte("del")
+
+// createValue returns a value that is unique in the run.
+func (s *simulation) createValue(r *record, valueBytes int) []byte {
 	value := bytes.Repeat([]byte{0xff}, max(valueBytes, 8)) // like ciphertext, it has no sector of zeros
-	binary.BigEndian.PutUint32(value, uint32(len(r.writes)))
-	copy(value[4:8], r.id[:])
+	if s.drawBool(r.deleteRate) {
+		copy(value, tombstonePrefix)
+	}
+	r.valueCount++
+	value[3] = r.id[0]
+	binary.BigEndian.PutUint32(value[4:], r.valueCount)
+	return value
+}
+
+// createVersion returns a blind write's version, stamped by an arbitrary wall clock, and its value.
+func (s *simulation) createVersion(r *record, counter uint64, valueBytes int) (wire.Version, []byte) {
+	value := s.createValue(r, valueBytes)
 	version := wire.Version{Counter: counter, UnixNano: 1, Digest: sha256.Sum256(value)}
 	if !s.hasFrozenWallClock {
 		version.UnixNano += s.random.Int64N(1000)
 	}
-	if counter > uint64(len(r.writes))+1 {
+	if counter > 1 && !slices.ContainsFunc(r.writes, func(w write) bool { return w.version.Counter >= counter-1 }) {
 		s.reportViolation(ViolationInflatedCounter, "write %d of %v has counter %d", len(r.writes)+1, r, counter)
 	}
-	r.writes = append(r.writes, write{version, value})
+	if r.sealedAt == nil {
+		r.sealedAt = map[wire.Version]int64{}
+	}
+	r.writes, r.sealedAt[version] = append(r.writes, write{version, value}), r.historyClock
 	return version, value
+}
+
+// addGivenVersion records the write of a conditional write's step. Several clients may write one successor.
+func (s *simulation) addGivenVersion(r *record, options register.WriteOptions) {
+	if _, isWritten := r.findValue(options.Version); isWritten {
+		return
+	}
+	for _, w := range r.writes {
+		if w.version.Digest = options.Version.Digest; w.version == options.Version && !conditional.IsAuxiliary(w.version) && !s.checksOnlyResults {
+			s.reportViolation(ViolationTwoWinners, "two values of %v are written as %v", r, options.Version)
+		}
+	}
+	r.writes = append(r.writes, write{options.Version, options.Value})
 }
 
 // checkOutcome checks promises 2, 3 and 4 for one operation, be it a client's or a repair agent's.
@@ -83,7 +157,7 @@ func (s *simulation) checkOutcome(e *execution) {
 		s.checkWrite(e, operation.Result())
 	}
 	s.tracef("%s completes its %s of %v with %v", e.host.name, e.kind, r, e.version)
-	if r.floor.Less(e.version) {
+	if r.floor.Less(e.version) && e.kind != kindRegularRead {
 		r.floor = e.version
 		s.markStable(r, e.version)
 	}
@@ -104,11 +178,10 @@ func (s *simulation) checkRead(e *execution, read *register.Read) {
 }
 
 func (s *simulation) checkWrite(e *execution, result register.WriteResult) {
-	if e.kind == kindImport {
-		s.counts[CountImports]++
-		if result.Skipped && !slices.ContainsFunc(e.record.writes, func(w write) bool { return e.version.Less(w.version) }) {
-			s.reportViolation(ViolationLostWrite, "the import of %v was skipped, but %v has no higher version", e.version, e.record)
-		}
+	if result.IsSuperseded && !slices.ContainsFunc(e.record.writes, func(w write) bool { return e.version.Less(w.version) }) {
+		s.reportViolation(ViolationForgedRead, "the write of %v was superseded, but %v has no higher version", e.version, e.record)
+	}
+	if e.kind != kindWrite {
 		return
 	}
 	s.counts[CountWrites]++
@@ -144,7 +217,7 @@ func (s *simulation) markStable(r *record, version wire.Version) {
 }
 
 func (s *simulation) checkAllExclusions() {
-	for _, r := range s.records {
+	for _, r := range s.listRegisters() {
 		s.checkExclusions(r)
 	}
 }

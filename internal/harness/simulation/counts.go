@@ -5,12 +5,15 @@ type Counts map[string]int
 
 // The keys of Counts, besides one for each group size.
 const (
-	CountEvents           = "events"
-	CountSimulatedSeconds = "simulated seconds"
-	CountReads            = "operations: reads"
-	CountWrites           = "operations: writes"
-	CountImports          = "operations: imports"
-	CountAbandoned        = "operations: crashed or timed out"
+	CountEvents            = "events"
+	CountSimulatedSeconds  = "simulated seconds"
+	CountReads             = "operations: reads"
+	CountWrites            = "operations: writes"
+	CountImports           = "operations: imports by release 0.1.0"
+	CountConditionalWrites = "operations: conditional writes"
+	CountConflicts         = "operations: conflicts"
+	CountWinnerUnknown     = "operations: conditional writes whose evidence was replaced"
+	CountAbandoned         = "operations: crashed or timed out"
 
 	CountCrashes      = "faults: process crashes"
 	CountPowerLosses  = "faults: power losses"
@@ -28,6 +31,7 @@ const (
 	CountSuspects    = "repair: liars named"
 	CountEpochs      = "repair: new epochs"
 
+	CountConditionalSeeds  = "seeds: with conditional writes"
 	CountLiveWithQuorum    = "seeds: progress checked with q servers"
 	CountLiveWithAll       = "seeds: progress checked with all servers"
 	CountTooManyIncomplete = "seeds: a membership change left too many incomplete members"

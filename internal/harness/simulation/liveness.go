@@ -71,8 +71,8 @@ func (r *run) startProbes() {
 	client := r.addClient()
 	for _, record := range r.records {
 		read, write := client.newRead(record, register.ReadOptions{}), client.newWrite(record, 0, false)
-		read.onDone = func() { write.start(0) }
-		r.operations = append(r.operations, read.start(0), write)
+		read.onDone = func() { write.startRecorded(0) }
+		r.operations = append(r.operations, read.startRecorded(0), write)
 	}
 }
 
@@ -131,7 +131,7 @@ func (r *run) checkFullProgress() {
 }
 
 func (r *run) settleRecords() {
-	for _, record := range r.records {
+	for _, record := range r.listRegisters() {
 		if len(r.selectServers(func(s *server) bool { return s.isUndecided(record) })) > 0 {
 			r.counts[CountSettled]++
 			r.startSettle(record)
@@ -208,7 +208,7 @@ func (s *simulation) listWorkloadIDs() (ids []wire.RecordID) {
 	for partition := range uint32(s.initialMap.PartitionCount) {
 		ids = append(ids, s.initialMap.GetFirstRecordID(partition))
 	}
-	for _, r := range s.records {
+	for _, r := range s.listRegisters() {
 		ids = append(ids, r.id)
 	}
 	return ids
@@ -272,7 +272,7 @@ func (r *run) reportNoProgress(stage string) {
 			fmt.Fprintf(&details, "\n  the %s of %v by %s waits in epoch %d: %v", e.kind, e.record, e.host.name, e.clusterMap.Epoch, e.operation.Failures())
 		}
 	}
-	for _, record := range r.records {
+	for _, record := range r.listRegisters() {
 		fmt.Fprintf(&details, "\n  %v, stable at %v:", record, record.stable)
 		for _, server := range r.servers {
 			if state, isMember := server.readState(record.id, pki.RoleRepair); isMember {

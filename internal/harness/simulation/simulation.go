@@ -42,6 +42,8 @@ const (
 	ViolationLostWrite       ViolationKind = "lost write"
 	ViolationInflatedCounter ViolationKind = "inflated counter"
 	ViolationExcluded        ViolationKind = "stable version excluded"
+	ViolationTwoWinners      ViolationKind = "two winners"
+	ViolationNotLinearizable ViolationKind = "not linearizable"
 	ViolationFalseAccusation ViolationKind = "false accusation"
 	ViolationNoProgress      ViolationKind = "no progress"
 	ViolationMalformed       ViolationKind = "malformed message"
@@ -51,7 +53,9 @@ const (
 
 // IsWrongAnswer reports whether a client got, or could have got, an answer that breaks a promise.
 func (k ViolationKind) IsWrongAnswer() bool {
-	return slices.Contains([]ViolationKind{ViolationStaleRead, ViolationForgedRead, ViolationLostWrite, ViolationInflatedCounter, ViolationExcluded}, k)
+	return slices.Contains([]ViolationKind{
+		ViolationStaleRead, ViolationForgedRead, ViolationLostWrite, ViolationInflatedCounter, ViolationExcluded, ViolationTwoWinners, ViolationNotLinearizable,
+	}, k)
 }
 
 // Violation is the first broken promise of a run.
@@ -143,8 +147,9 @@ func newSimulation(seed uint64, options Options) *simulation {
 	return s
 }
 
-// close ends every task, so that no coroutine outlives the run.
+// close checks the histories and ends every task, so that no coroutine outlives the run.
 func (s *simulation) close() {
+	s.checkHistories()
 	for _, h := range s.hosts {
 		h.stop()
 	}

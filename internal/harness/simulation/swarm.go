@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/harness/byzantine"
-	"pickett.example/maskstore/internal/protocol/register"
-	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 )
 
@@ -108,62 +106,4 @@ func (s *simulation) drawAdversary() {
 		s.makeByzantine(server)
 		s.tracef("%s is Byzantine: %v %v", server.ID, enabled, a.behaviors)
 	}
-}
-
-// workload is the mix of operations that every client of a run draws from.
-type workload struct {
-	writeRate      float64
-	importRate     float64 // of writes
-	largeValueRate float64
-	crashRate      float64
-	burstRate      float64 // of operations that follow the last one at once
-	meanThinkTime  time.Duration
-}
-
-func (r *run) startClients() {
-	clientCount, operationCount := 2+r.random.IntN(4), drawElement(r.random, 2, 4, 8, 12)
-	w := workload{
-		writeRate:      drawElement(r.random, 0.2, 0.5, 0.8),
-		importRate:     drawElement(r.random, 0, 0, 0, 0.5),
-		largeValueRate: drawElement(r.random, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0.2),
-		crashRate:      drawElement(r.random, 0, 0.1, 0.4),
-		burstRate:      drawElement(r.random, 0, 0.5, 0.9),
-		meanThinkTime:  r.duration / time.Duration(operationCount),
-	}
-	for range clientCount {
-		client := r.addClient()
-		r.clients = append(r.clients, client)
-		r.scheduleOperation(client, w, operationCount)
-	}
-}
-
-func (r *run) scheduleOperation(client *host, w workload, remainingCount int) {
-	thinkTime := r.drawUniformDuration(2 * w.meanThinkTime)
-	if r.drawBool(w.burstRate) {
-		thinkTime = r.drawUniformDuration(time.Millisecond)
-	}
-	r.scheduleOn(client, thinkTime, func() {
-		if !r.isFaulty || remainingCount == 0 {
-			return
-		}
-		e := r.drawOperation(client, w)
-		if r.drawBool(w.crashRate) {
-			e.crashAfter = 1 + r.random.IntN(3*r.thresholds.GroupSize)
-		}
-		e.onDone = func() { r.scheduleOperation(client, w, remainingCount-1) }
-		r.operations = append(r.operations, e)
-		e.start(drawElement(r.random, 0, 0, 300*time.Millisecond, 10*time.Second))
-	})
-}
-
-func (r *run) drawOperation(client *host, w workload) *execution {
-	record := drawElement(r.random, r.records...)
-	if !r.drawBool(w.writeRate) {
-		return client.newRead(record, register.ReadOptions{Audit: r.drawBool(0.05)})
-	}
-	valueBytes := 0
-	if r.drawBool(w.largeValueRate) {
-		valueBytes = wire.MaxSmallValueBytes + 1
-	}
-	return client.newWrite(record, valueBytes, r.drawBool(w.importRate))
 }

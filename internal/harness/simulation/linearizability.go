@@ -1,0 +1,121 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// historyTimeout is the real time that Porcupine gets for one record. It needs under a millisecond.
+const historyTimeout = time.Minute
+
+// access is one call in a record's history.
+type access struct {
+	kind operationKind // kindRead, kindWrite or kindConditionalWrite
+	// version is the one returned or written. It is zero for a conditional write that had no effect.
+	version wire.Version
+	// expected is a conditional write's condition, and floor the version that it found to meet it.
+	expected, floor wire.Version
+	// startedAt and endedAt count the history's events. endedAt is 0 until the call has a result.
+	startedAt, endedAt int64
+}
+
+func (r *record) beginAccess(kind operationKind) *access {
+	r.historyClock++
+	r.history = append(r.history, &access{kind: kind, startedAt: r.historyClock})
+	return r.history[len(r.history)-1]
+}
+
+func (r *record) endAccess(a *access, version wire.Version) {
+	r.historyClock++
+	a.version, a.endedAt = version, r.historyClock
+}
+
+// startRecorded is start for a client's operation. It adds a read or a blind write to the record's history.
+func (e *execution) startRecorded(timeout time.Duration) *execution {
+	if e.kind != kindRead && e.kind != kindWrite {
+		return e.start(timeout)
+	}
+	entry, onDone := e.record.beginAccess(e.kind), e.onDone
+	e.onDone = func() {
+		if e.err == nil {
+			e.record.endAccess(entry, e.version)
+		}
+		if onDone != nil {
+			onDone()
+		}
+	}
+	return e.start(timeout)
+}
+
+// checkHistories has Porcupine search each record's history for a linearization. Unlike the checks
+// of single operations, it uses versions only as the names of values, and not for their order.
+func (s *simulation) checkHistories() {
+	for _, r := range s.records {
+		if result := r.checkHistory(); result != porcupine.Ok {
+			var details strings.Builder
+			for _, a := range r.history {
+				fmt.Fprintf(&details, "\n  [%d, %d] %s of %v (exists: %t), expecting %v", a.startedAt, a.endedAt, a.kind, a.version, r.existsAt(a.version), a.expected)
+			}
+			s.reportViolation(ViolationNotLinearizable, "Porcupine's result for %v is %s:%s", r, result, details.String())
+		}
+	}
+}
+
+func (r *record) checkHistory() porcupine.CheckResult {
+	model := porcupine.Model{
+		Init: func() any { return wire.Version{} },
+		Step: func(state, input, _ any) (bool, any) { return r.applyAccess(state.(wire.Version), input.(*access)) },
+	}
+	return porcupine.CheckOperationsTimeout(model, r.listOperations(), historyTimeout)
+}
+
+// applyAccess is the sequential specification of a record.
+func (r *record) applyAccess(current wire.Version, a *access) (isLegal bool, next wire.Version) {
+	isExpected := current == a.expected || a.expected.IsZero() && !r.existsAt(current)
+	switch {
+	case a.kind == kindRead:
+		return a.version == current, current
+	case a.kind == kindWrite:
+		return true, a.version
+	case a.version.IsZero():
+		return !isExpected, current
+	}
+	// An import that release 0.1.0 abandoned may become visible during the call, which then replaces it too.
+	// docs/conditional-writes.md explains why.
+	isAbandonedImport := current.Counter == 0 && a.floor.Less(current)
+	return isExpected || isAbandonedImport, a.version
+}
+
+// listOperations returns the calls that have a result, and the writes without one whose value was read.
+// Leaving out the other writes can only reject more histories, and keeps the search small.
+func (r *record) listOperations() (operations []porcupine.Operation) {
+	isUnexplained := map[wire.Version]bool{}
+	for _, a := range r.history {
+		if a.kind == kindRead && !a.version.IsZero() {
+			isUnexplained[a.version] = true
+		}
+	}
+	addOperation := func(a *access) {
+		operations = append(operations, porcupine.Operation{Input: a, Call: a.startedAt, Return: cmp.Or(a.endedAt, r.historyClock)})
+		if a.kind != kindRead {
+			delete(isUnexplained, a.version)
+		}
+	}
+	for _, a := range r.history {
+		if a.endedAt != 0 || isUnexplained[a.version] {
+			addOperation(a)
+		}
+	}
+	for _, w := range r.writes {
+		if isUnexplained[w.version] && w.version.Sequence == 0 {
+			addOperation(&access{kind: kindWrite, version: w.version, startedAt: r.sealedAt[w.version]})
+		}
+	}
+	return operations
+}

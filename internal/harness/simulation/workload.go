@@ -1,0 +1,119 @@
+package simulation
+
+import (
+	"math"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// workload is the mix of operations that every client of a run draws from.
+type workload struct {
+	writeRate       float64
+	conditionalRate float64 // of writes
+	pauseRate       float64 // of the steps of a conditional write
+	largeValueRate  float64
+	crashRate       float64
+	burstRate       float64 // of operations that follow the last one at once
+	meanThinkTime   time.Duration
+}
+
+func (r *run) startClients() {
+	clientCount, operationCount := 2+r.random.IntN(4), drawElement(r.random, 2, 4, 8, 12)
+	w := workload{
+		writeRate:       drawElement(r.random, 0.2, 0.5, 0.8),
+		conditionalRate: drawElement(r.random, 0, 0, 0, 0.5, 0.8, 1),
+		pauseRate:       drawElement(r.random, 0, 0.1, 0.3),
+		largeValueRate:  drawElement(r.random, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0.2),
+		crashRate:       drawElement(r.random, 0, 0.1, 0.4),
+		burstRate:       drawElement(r.random, 0, 0.5, 0.9),
+	}
+	if w.conditionalRate > 0 {
+		r.counts[CountConditionalSeeds]++
+		// A conditional write is seven register operations, one of which reads the record.
+		operationCount, w.writeRate = (operationCount+2)/2, max(w.writeRate, 0.5)
+	}
+	w.meanThinkTime = r.duration / time.Duration(operationCount)
+	hasImports := r.drawBool(0.25)
+	for _, record := range r.records {
+		record.deleteRate = drawElement(r.random, 0, 0.2, 0.7)
+		if hasImports {
+			r.startImports(record)
+		}
+	}
+	for range clientCount {
+		client := r.addClient()
+		r.clients = append(r.clients, client)
+		r.scheduleOperation(client, w, operationCount)
+	}
+}
+
+// startImports leaves the versions with counter 0 that release 0.1.0's imports stored, complete or not.
+func (r *run) startImports(record *record) {
+	importer := r.addClient()
+	for range 1 + r.random.IntN(3) {
+		r.counts[CountImports]++
+		version, value := r.createVersion(record, 0, 0)
+		e := importer.newStore(record, register.WriteOptions{Version: version, Value: value})
+		e.crashAfter = 1 + r.random.IntN(2*r.thresholds.GroupSize)
+		e.start(time.Second)
+	}
+}
+
+func (r *run) scheduleOperation(client *host, w workload, remainingCount int) {
+	thinkTime := r.drawUniformDuration(2 * w.meanThinkTime)
+	if r.drawBool(w.burstRate) {
+		thinkTime = r.drawUniformDuration(time.Millisecond)
+	}
+	r.scheduleOn(client, thinkTime, func() {
+		if r.isFaulty && remainingCount > 0 {
+			r.startOperation(client, w, func() { r.scheduleOperation(client, w, remainingCount-1) })
+		}
+	})
+}
+
+func (r *run) startOperation(client *host, w workload, onDone func()) {
+	record, timeout := drawElement(r.random, r.records...), drawElement(r.random, 0, 0, 300*time.Millisecond, 10*time.Second)
+	valueBytes := 0
+	if r.drawBool(w.largeValueRate) {
+		valueBytes = wire.MaxSmallValueBytes + 1
+	}
+	var e *execution
+	switch {
+	case !r.drawBool(w.writeRate):
+		e = client.newRead(record, register.ReadOptions{Audit: r.drawBool(0.05)})
+	case !r.drawBool(w.conditionalRate):
+		e = client.newWrite(record, valueBytes, false)
+	default:
+		c := r.drawConditionalCall(client, record, w)
+		c.valueBytes, c.progress.onDone = valueBytes, onDone
+		r.operations = append(r.operations, c.start(timeout).progress)
+		return
+	}
+	if r.drawBool(w.crashRate) {
+		e.crashAfter = 1 + r.random.IntN(3*r.thresholds.GroupSize)
+	}
+	e.onDone = onDone
+	r.operations = append(r.operations, e.startRecorded(timeout))
+}
+
+// drawConditionalCall mostly expects the record's current version, and otherwise no record, any
+// version that was ever written, or an invented one.
+func (r *run) drawConditionalCall(client *host, record *record, w workload) *conditionalCall {
+	current, written := record.floor, wire.Version{Counter: math.MaxUint32, Sequence: 1}
+	if len(record.writes) > 0 && r.drawBool(0.9) {
+		written = drawElement(r.random, record.writes...).version
+	}
+	c := client.newConditionalCall(record, drawElement(r.random, nil, nil, &current, &current, &current, &wire.Version{}, &written))
+	c.beforeStep = func(_ step, e *execution) {
+		const stepCount = 7
+		if r.isFaulty && r.drawBool(w.pauseRate) {
+			_ = c.Sleep(r.drawDuration(w.meanThinkTime/100, 3*w.meanThinkTime)) // The step then reports the error.
+		}
+		if r.isFaulty && r.drawBool(w.crashRate/stepCount) {
+			e.crashAfter = 1 + r.random.IntN(r.thresholds.GroupSize+1)
+		}
+	}
+	return c
+}
