@@ -56,11 +56,18 @@ func TestASeedDeterminesItsRun(t *testing.T) {
 func TestEveryMutationIsCaught(t *testing.T) {
 	for _, mutation := range Mutations {
 		t.Run(string(mutation), func(t *testing.T) {
-			summary := Campaign{
+			campaign := Campaign{
 				Options: Options{Mutation: mutation}, SeedCount: mutationSeedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxViolationCount: 1,
-			}.Run(t.Context())
+			}
+			summary := campaign.Run(t.Context())
+			// Some flaws also cause outages. Those do not count as catching them.
+			for len(summary.Violations) > 0 && summary.Violations[0].Kind == ViolationNoProgress {
+				campaign.FirstSeed = summary.Violations[0].Seed + 1
+				campaign.SeedCount = mutationSeedCount - campaign.FirstSeed
+				summary = campaign.Run(t.Context())
+			}
 			if len(summary.Violations) == 0 {
-				t.Fatalf("%d seeds passed", summary.SeedCount)
+				t.Fatalf("%d seeds gave no wrong answer", mutationSeedCount)
 			}
 			if violation := summary.Violations[0]; !violation.Kind.IsWrongAnswer() {
 				t.Errorf("expected a safety violation, got %v", violation)
