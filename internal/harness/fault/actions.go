@@ -31,7 +31,7 @@ type ChildProcess interface {
 
 // NeedsNetwork reports whether the kind of fault acts on the clients' connections.
 func NeedsNetwork(kind string) bool {
-	return kind == Cut || kind == CutRequests || kind == CutReplies || kind == SlowLink
+	return kind == Cut || kind == CutRequests || kind == CutReplies || kind == SlowLink || kind == Bandwidth
 }
 
 // NeedsProcess reports whether the kind of fault acts through a Process.
@@ -41,8 +41,8 @@ func NeedsProcess(kind string) bool { return kind == Lie || kind == Pause }
 func NeedsChildProcess(kind string) bool { return kind == Kill || kind == Rollback || kind == Wipe }
 
 func (e *Event) getCondition() network.Condition {
-	if e.Kind == SlowLink {
-		return network.Condition{Delay: e.Delay.Duration, BytesPerSecond: e.MegabitsPerSecond * 1e6 / 8}
+	if e.Kind == SlowLink || e.Kind == Bandwidth {
+		return network.Condition{Delay: e.Delay.Duration, BytesPerSecond: e.MegabitsPerSecond * network.BytesPerMegabit}
 	}
 	return network.Condition{CutsRequests: e.Kind != CutReplies, CutsReplies: e.Kind != CutRequests}
 }

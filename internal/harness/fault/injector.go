@@ -114,9 +114,12 @@ func (i *Injector) runEvent(ctx context.Context, event Event) error {
 func (i *Injector) applyToServers(event *Event, condition network.Condition, act func(Process) error) error {
 	var group errgroup.Group
 	for _, server := range event.ServerIndexes {
-		if NeedsNetwork(event.Kind) && i.Network != nil {
+		switch process := i.Processes[server]; {
+		case event.Kind == Bandwidth && i.Network != nil:
+			i.Network.SetBandwidth(server, condition.BytesPerSecond)
+		case NeedsNetwork(event.Kind) && i.Network != nil:
 			i.Network.SetCondition(server, condition)
-		} else if process := i.Processes[server]; process != nil {
+		case process != nil:
 			group.Go(func() error { return act(process) })
 		}
 	}

@@ -114,8 +114,8 @@ type Timeline [][]bool
 func NewTimeline(events []Event, serverCount int, end time.Duration) Timeline {
 	timeline := make(Timeline, serverCount)
 	for _, event := range events {
-		if event.Kind == CrashedWriters {
-			continue // Its servers hold the partial writes, and are correct.
+		if event.Kind == CrashedWriters || event.Kind == Bandwidth {
+			continue // These add load to their servers, which stay correct.
 		}
 		last := min(min(event.End, end)+min(event.Recovery, end), end)
 		for _, server := range event.ServerIndexes {

@@ -22,6 +22,7 @@ const (
 	CutRequests = "cut-requests"
 	CutReplies  = "cut-replies"
 	SlowLink    = "slow-link"
+	Bandwidth   = "bandwidth"
 	Rollback    = "rollback"
 	Wipe        = "wipe"
 	WriterCrash = "writer-crash"
@@ -76,7 +77,7 @@ func (s Spec) AddHotMembers(hotGroup []uint16) (Spec, error) {
 
 // Normalize fills in the defaults and validates the fields that do not depend on the cluster.
 func (s *Spec) Normalize() error {
-	errs := []error{load.CheckChoice("kind", s.Kind, append(slices.Clone(injectedKinds), CrashedWriters, Mark)...)}
+	errs := []error{load.CheckChoice("kind", s.Kind, append(slices.Clone(injectedKinds), Bandwidth, CrashedWriters, Mark)...)}
 	switch s.Kind {
 	case Lie:
 		s.Behavior = cmp.Or(s.Behavior, string(byzantine.Forge))
@@ -85,6 +86,8 @@ func (s *Spec) Normalize() error {
 	case SlowLink:
 		s.Delay.Duration = cmp.Or(s.Delay.Duration, 200*time.Millisecond)
 		errs = append(errs, load.CheckRange("megabits_per_second", s.MegabitsPerSecond, 0, 1e6))
+	case Bandwidth:
+		errs = append(errs, load.CheckRange("megabits_per_second", s.MegabitsPerSecond, 1e-3, 1e6))
 	case WriterCrash:
 		s.Duration.Duration = cmp.Or(s.Duration.Duration, WriterCrashDelay)
 	case CrashedWriters:

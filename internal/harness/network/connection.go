@@ -16,6 +16,8 @@ const maxQueuedBytes = 4 << 20
 type segment struct {
 	data  []byte
 	dueAt time.Time
+	// offset is where the segment ends among all bytes for the server.
+	offset float64
 }
 
 // connection delays what the client sends by the whole round trip. Replies then need no
@@ -55,7 +57,10 @@ func (c *connection) Write(data []byte) (int, error) {
 		c.linkFreeAt = now
 	}
 	c.linkFreeAt = c.linkFreeAt.Add(condition.getTransferTime(len(data)))
-	c.queue = append(c.queue, segment{data: bytes.Clone(data), dueAt: c.linkFreeAt.Add(c.roundTrip + condition.Delay)})
+	offset := c.link.requests.enqueue(len(data))
+	// Only a short wait is predicted here, because the rate may change. deliverSegment waits for the rest.
+	delay := c.roundTrip + condition.Delay + min(c.link.requests.getWait(offset), maxBottleneckWait)
+	c.queue = append(c.queue, segment{data: bytes.Clone(data), dueAt: c.linkFreeAt.Add(delay), offset: offset})
 	c.queuedBytes += len(data)
 	if len(c.queue) == 1 {
 		go c.deliverSegments(c.queue[0])
@@ -74,6 +79,9 @@ func (c *connection) deliverSegments(next segment) {
 
 func (c *connection) deliverSegment(next segment) error {
 	if err := timer.SleepUntil(c.ctx, next.dueAt); err != nil {
+		return err
+	}
+	if err := c.link.requests.waitUntilSent(c.ctx, next.offset); err != nil {
 		return err
 	}
 	_, err := c.link.waitWhile(c.ctx, func(condition *Condition) bool {
@@ -102,6 +110,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
 	if byteCount == 0 {
 		return 0, err
+	}
+	if c.link.replies.waitUntilSent(c.ctx, c.link.replies.enqueue(byteCount)) != nil {
+		return 0, net.ErrClosed
 	}
 	condition, waitErr := c.link.waitWhile(c.ctx, func(condition *Condition) bool { return condition.CutsReplies })
 	if waitErr != nil || timer.SleepUntil(c.ctx, time.Now().Add(condition.getTransferTime(byteCount))) != nil {

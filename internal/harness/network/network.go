@@ -2,6 +2,7 @@
 package network
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -36,7 +37,10 @@ type linkState struct {
 	replaced chan struct{} // closed when a newer state is stored
 }
 
-type link struct{ state atomic.Pointer[linkState] }
+type link struct {
+	state             atomic.Pointer[linkState]
+	requests, replies bottleneck
+}
 
 // waitWhile blocks while isCut holds for the link's condition.
 func (l *link) waitWhile(ctx context.Context, isCut func(*Condition) bool) (*Condition, error) {
@@ -57,6 +61,8 @@ func (l *link) waitWhile(ctx context.Context, isCut func(*Condition) bool) (*Con
 type Options struct {
 	MinRoundTrip, MaxRoundTrip time.Duration
 	Seed                       uint64
+	// BytesPerSecond is each server's bandwidth in each direction, for all connections together. 0 is unlimited.
+	BytesPerSecond float64
 }
 
 // Dialer has the type of maskstore.Config.Dialer.
@@ -76,6 +82,7 @@ func New(servers []cluster.Server, options Options) *Network {
 	for index, server := range servers {
 		n.indexByAddress[server.Address] = index
 		n.links[index].state.Store(&linkState{replaced: make(chan struct{})})
+		n.SetBandwidth(index, 0)
 	}
 	return n
 }
@@ -83,6 +90,13 @@ func New(servers []cluster.Server, options Options) *Network {
 // SetCondition replaces the condition of the links to the server with the given index.
 func (n *Network) SetCondition(server int, condition Condition) {
 	close(n.links[server].state.Swap(&linkState{Condition: condition, replaced: make(chan struct{})}).replaced)
+}
+
+// SetBandwidth replaces Options.BytesPerSecond for one server, also for the bytes already queued. 0 restores it.
+func (n *Network) SetBandwidth(server int, bytesPerSecond float64) {
+	bytesPerSecond = cmp.Or(bytesPerSecond, n.options.BytesPerSecond)
+	n.links[server].requests.setRate(bytesPerSecond)
+	n.links[server].replies.setRate(bytesPerSecond)
 }
 
 // GetRoundTrip returns the round trip of the healthy link between a client and a server.
@@ -106,7 +120,11 @@ func (n *Network) NewDialer(client int) Dialer {
 		if err := timer.SleepUntil(ctx, time.Now().Add(roundTrip+condition.Delay)); err != nil {
 			return nil, err
 		}
-		conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
+		dialer := net.Dialer{KeepAlive: -1}
+		if n.options.BytesPerSecond > 0 {
+			dialer.Control = limitReceiveWindow
+		}
+		conn, err := dialer.DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}

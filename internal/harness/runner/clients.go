@@ -62,11 +62,11 @@ type clientSet []load.Client
 // openClients opens the clients of shard.
 func (e *experiment) openClients(ctx context.Context, shard load.Shard) (clientSet, error) {
 	// Without a dialer the client keeps its fastest path, which needs a plain TCP connection.
-	needsDialer := e.Network.MaxRoundTrip.Duration > 0 || e.hasFault(fault.NeedsNetwork)
+	needsDialer := e.Network.MaxRoundTrip.Duration > 0 || e.Network.MegabitsPerSecond > 0 || e.hasFault(fault.NeedsNetwork)
 	var clients clientSet
 	for _, index := range shard.ListClients(&e.Plan) {
 		config := e.clientConfig
-		if needsDialer {
+		if needsDialer && e.network != nil {
 			config.Dialer = e.network.NewDialer(index)
 		}
 		store, err := maskstore.Open(ctx, config)

@@ -50,7 +50,10 @@ func (e *experiment) getRoundTripLimit(timeline fault.Timeline, measured measure
 	roundTrips := make([]time.Duration, 0, quorum.MaxGroupSize)
 	for _, server := range group {
 		if roundTrip, isReachable := measured.getRoundTrip(operation.Client, server); isReachable && !isFaultyDuring(timeline, server, operation) {
-			roundTrips = append(roundTrips, roundTrip+e.network.GetRoundTrip(int(operation.Client), int(server)))
+			if e.network != nil {
+				roundTrip += e.network.GetRoundTrip(int(operation.Client), int(server))
+			}
+			roundTrips = append(roundTrips, roundTrip)
 		}
 	}
 	slices.Sort(roundTrips)
@@ -61,7 +64,15 @@ func (e *experiment) getRoundTripLimit(timeline fault.Timeline, measured measure
 }
 
 func (e *experiment) checkExpectations(r *report.Report) {
-	if r.TotalFailureCount > 0 && !e.Expect.AllowFailures {
+	if limit := e.Expect.ServedWithin.Duration; limit > 0 {
+		lastFaultEnd := 0.0
+		for _, impact := range r.Faults {
+			lastFaultEnd = max(lastFaultEnd, impact.EndSeconds)
+		}
+		if seconds := r.Outage.LastFailureSeconds - lastFaultEnd; seconds > limit.Seconds() {
+			r.AddProblem("an operation failed that arrived %.1fs after the last fault, expected none after %v", seconds, limit)
+		}
+	} else if r.TotalFailureCount > 0 && !e.Expect.AllowFailures {
 		r.AddProblem("%d operations failed, expected none", r.TotalFailureCount)
 	}
 	if r.Check.OperationCount < e.Expect.MinOperationCount {

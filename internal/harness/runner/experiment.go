@@ -29,7 +29,7 @@ type experiment struct {
 	keyring      *envelope.Keyring
 	clusterMap   *cluster.Map // as of the start; server indexes refer to it
 	schedule     []fault.Event
-	network      *network.Network
+	network      *network.Network // nil if the links are real, and something else applies their faults
 }
 
 func newExperiment(s *scenario.Scenario, clientConfigPath string, logger *slog.Logger) (*experiment, error) {
@@ -51,6 +51,7 @@ func newExperiment(s *scenario.Scenario, clientConfigPath string, logger *slog.L
 	e.clusterMap = e.store.Map()
 	e.network = network.New(e.clusterMap.Servers, network.Options{
 		MinRoundTrip: s.Network.MinRoundTrip.Duration, MaxRoundTrip: s.Network.MaxRoundTrip.Duration, Seed: s.Seed,
+		BytesPerSecond: s.Network.MegabitsPerSecond * network.BytesPerMegabit,
 	})
 	specs := make([]fault.Spec, len(s.Faults))
 	for index, spec := range s.Faults {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"pickett.example/maskstore/internal/harness/fault"
 	"pickett.example/maskstore/internal/harness/load"
 	"pickett.example/maskstore/internal/harness/scenario"
 )
@@ -42,6 +43,9 @@ func (m Machine) validate() error {
 func (e *experiment) countProcesses(machine Machine) (int, error) {
 	if err := errors.Join(machine.validate(), load.CheckRange("machine count (at most the client count)", machine.Count, 1, e.CountClients())); err != nil {
 		return 0, err
+	}
+	if e.network != nil && (e.Network.MegabitsPerSecond > 0 || e.hasFault(func(kind string) bool { return kind == fault.Bandwidth })) {
+		return 0, errors.New("load processes cannot share an emulated bandwidth: limit the real links, and set network.local_only")
 	}
 	clientsPerProcess := cmp.Or(machine.ClientsPerProcess, max(connectionsPerProcess/len(e.clusterMap.Servers), 1))
 	capacity := machine.Count * clientsPerProcess

@@ -88,6 +88,9 @@ func joinCluster(s *scenario.Scenario, options Options) (*experiment, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s.Network.IsLocalOnly {
+		e.network = nil
+	}
 	return e, e.checkJoinedFaults()
 }
 

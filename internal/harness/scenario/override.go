@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -15,8 +17,8 @@ import (
 // loadWithOverrides returns the scenario file with each "path=value" applied. A path
 // has table keys and array indexes, separated by dots. A value that is not TOML is a string.
 func loadWithOverrides(filePath string, overrides []string) (*Scenario, error) {
-	document := map[string]any{}
-	if err := tomlfile.Load(filePath, &document); err != nil {
+	document, err := loadDocument(filePath, 0)
+	if err != nil {
 		return nil, err
 	}
 	for _, override := range overrides {
@@ -44,6 +46,27 @@ func loadWithOverrides(filePath string, overrides []string) (*Scenario, error) {
 		return nil, fmt.Errorf("overrides %q: %w", overrides, err)
 	}
 	return scenario, nil
+}
+
+// loadDocument returns the top-level settings of a file, and those of its bases that it does not replace.
+func loadDocument(filePath string, depth int) (map[string]any, error) {
+	const maxDepth = 8
+	document := map[string]any{}
+	if err := tomlfile.Load(filePath, &document); err != nil {
+		return nil, err
+	}
+	baseName, hasBase := document["base"].(string)
+	if !hasBase {
+		return document, nil
+	}
+	if depth == maxDepth {
+		return nil, fmt.Errorf("%s: base is %q, expected a chain of at most %d bases", filePath, baseName, maxDepth)
+	}
+	merged, err := loadDocument(filepath.Join(filepath.Dir(filePath), baseName), depth+1)
+	if err == nil {
+		maps.Copy(merged, document)
+	}
+	return merged, err
 }
 
 // setValue returns node with the element at path replaced by value. The index after an array's last element appends.

@@ -16,6 +16,7 @@ import (
 // Scenario is a scenario file. docs/harness.md documents the fields.
 type Scenario struct {
 	Name string `toml:"name"`
+	Base string `toml:"base"` // the file that supplies the top-level settings that this one omits
 	load.Plan
 	ColdStart    bool             `toml:"cold_start"` // start the load without waiting for connections
 	Cluster      Cluster          `toml:"cluster"`
@@ -36,8 +37,11 @@ type Cluster struct {
 
 // Network gives each pair of client and site a fixed round trip, uniform in a range.
 type Network struct {
-	MinRoundTrip load.Duration `toml:"min_round_trip"`
-	MaxRoundTrip load.Duration `toml:"max_round_trip"`
+	MinRoundTrip      load.Duration `toml:"min_round_trip"`
+	MaxRoundTrip      load.Duration `toml:"max_round_trip"`
+	MegabitsPerSecond float64       `toml:"megabits_per_second"` // of each server
+	// IsLocalOnly means that these settings stand in for the real network of a joined cluster.
+	IsLocalOnly bool `toml:"local_only"`
 }
 
 // Expectations are conditions for a run to pass, besides a linearizable history. A zero limit is not checked.
@@ -45,6 +49,7 @@ type Expectations struct {
 	AllowFailures     bool          `toml:"allow_failures"`
 	MinOperationCount int           `toml:"min_operations"`
 	MaxReadRoundsP99  int           `toml:"max_read_rounds_p99"`
+	ServedWithin      load.Duration `toml:"served_within"`
 	ActiveWithin      load.Duration `toml:"active_within"`
 	LiarsNamedWithin  load.Duration `toml:"liars_named_within"`
 }
@@ -53,7 +58,7 @@ type Expectations struct {
 func Load(path string, overrides []string) (*Scenario, error) {
 	scenario := &Scenario{}
 	err := tomlfile.Load(path, scenario)
-	if err == nil && len(overrides) > 0 {
+	if err == nil && (len(overrides) > 0 || scenario.Base != "") {
 		scenario, err = loadWithOverrides(path, overrides)
 	}
 	if err != nil {
@@ -70,6 +75,7 @@ func (s *Scenario) normalize() error {
 	errs := []error{
 		s.Normalize(),
 		load.CheckRange("network.min_round_trip", s.Network.MinRoundTrip.Duration, 0, s.Network.MaxRoundTrip.Duration),
+		load.CheckRange("network.megabits_per_second", s.Network.MegabitsPerSecond, 0, 1e6),
 	}
 	if err := s.RandomFaults.Normalize(); err != nil {
 		errs = append(errs, fmt.Errorf("random_faults: %w", err))

@@ -62,3 +62,16 @@ func TestInvalidSettingIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestBaseSuppliesOmittedSettings(t *testing.T) {
+	path := filepath.Join(filepath.Dir(writeScenario(t)), "derived.toml")
+	for base, isValid := range map[string]bool{"small.toml": true, "derived.toml": false, "missing.toml": false} {
+		if err := os.WriteFile(path, []byte("base = '"+base+"'\nduration = '7s'\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		loaded, err := Load(path, nil)
+		if (err == nil) != isValid || (isValid && (loaded.Name != "derived" || loaded.GetEnd() != 7*time.Second || loaded.CountClients() != 2)) {
+			t.Errorf("with base %s the scenario is %+v and the error is %v", base, loaded, err)
+		}
+	}
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package network
+
+import "syscall"
+
+func limitReceiveWindow(string, string, syscall.RawConn) error { return nil }
