@@ -13,8 +13,9 @@ import (
 func newBundleCommand() *cobra.Command {
 	var bundle provision.Bundle
 	var directory, requestPath string
+	var allowsUnlistedSite bool
 	command := &cobra.Command{
-		Use:   "bundle server|repair|client|gateway --id ID --dir DIRECTORY",
+		Use:   "bundle server|repair|client|gateway --id ID --site SITE --dir DIRECTORY",
 		Short: "Create the directory of a new server, repair agent, workstation or gateway",
 		Long: `Create a relocatable directory with the configuration, certificate and map of one host.
 
@@ -40,6 +41,7 @@ A new server stores nothing until "cluster apply" adds it to the map.`,
 			if err != nil {
 				return err
 			}
+			issuer.AllowsUnlistedSite = allowsUnlistedSite
 			if err := issuer.CreateBundle(directory, bundle); err != nil {
 				return err
 			}
@@ -60,6 +62,32 @@ A new server stores nothing until "cluster apply" adds it to the map.`,
 	flags.StringVar(&bundle.MonitorListen, "monitor-listen", "", "`ADDRESS` of the metrics and health endpoints")
 	flags.StringVar(&requestPath, "request", "", "the host's signing request `FILE`")
 	flags.StringVar(&directory, "dir", "", "`DIRECTORY` to create")
-	requireFlags(command, "id", "dir")
+	addUnlistedSiteFlag(command, &allowsUnlistedSite)
+	requireFlags(command, "id", "site", "dir")
+	command.AddCommand(newBundleInstallCommand())
 	return command
+}
+
+func newBundleInstallCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "install BUNDLE DIRECTORY",
+		Short: "Copy a bundle into the directory from which its host runs",
+		Long: `Copy a bundle into the directory from which its host runs.
+
+It copies only the files that DIRECTORY lacks, so repeating it keeps a renewed certificate, newer
+secrets and edited files. It refuses a directory that belongs to another cluster or host.`,
+		Example: "  maskstore bundle install north-1 /var/lib/maskstore/server",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			keptNames, err := provision.InstallBundle(arguments[0], arguments[1])
+			for _, name := range keptNames {
+				fmt.Fprintf(command.OutOrStdout(), "Kept %s, which differs from the bundle's.\n", filepath.Join(arguments[1], name))
+			}
+			return err
+		},
+	}
+}
+
+func addUnlistedSiteFlag(command *cobra.Command, isAllowed *bool) {
+	command.Flags().BoolVar(isAllowed, "unlisted-site", false, "accept a site that has no server")
 }

@@ -34,7 +34,7 @@ func newCertRequestCommand() *cobra.Command {
 	var identity pki.Identity
 	var keyPath, requestPath string
 	command := &cobra.Command{
-		Use:     "request --id ID --role ROLE [--site SITE]",
+		Use:     "request --id ID --role ROLE --site SITE",
 		Short:   "Create a private key and a signing request, on the host that will use them",
 		Example: "  maskstore cert request --id ward-7 --role client --site north",
 		Args:    cobra.NoArgs,
@@ -56,8 +56,9 @@ func newCertRequestCommand() *cobra.Command {
 func newCertIssueCommand() *cobra.Command {
 	var identity pki.Identity
 	var outputPath string
+	var allowsUnlistedSite bool
 	command := &cobra.Command{
-		Use:     "issue REQUEST --id ID --role ROLE [--site SITE]",
+		Use:     "issue REQUEST --id ID --role ROLE --site SITE",
 		Short:   "Issue a certificate for a signing request that asks for exactly this ID, role and site",
 		Example: "  maskstore cert issue ward-7.csr --id ward-7 --role client --site north",
 		Args:    cobra.ExactArgs(1),
@@ -71,6 +72,7 @@ func newCertIssueCommand() *cobra.Command {
 			if err = cmp.Or(err, identity.Validate(), provision.CheckCertificateDestination(outputPath, identity)); err != nil {
 				return err
 			}
+			issuer.AllowsUnlistedSite = allowsUnlistedSite
 			certificate, err := issuer.IssueRequest(identity, requestPEM, getValidity(command))
 			if err != nil {
 				return err
@@ -81,6 +83,7 @@ func newCertIssueCommand() *cobra.Command {
 	addConfigFlag(command, provision.AdminConfigFileName)
 	addIdentityFlags(command, &identity)
 	addValidityFlag(command)
+	addUnlistedSiteFlag(command, &allowsUnlistedSite)
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "certificate `FILE` to write (default ID.crt)")
 	return command
 }
@@ -110,11 +113,14 @@ Copy each result over the host's certificate_file. A running process uses it wit
 			if err = cmp.Or(err, os.MkdirAll(outputDirectory, 0o755)); err != nil {
 				return err
 			}
+			if outputPath != "" && len(selected) > 1 {
+				return fmt.Errorf("ID %q has certificates for %d keys; use --dir, or revoke the unused ones by serial", ids[0], len(selected))
+			}
 			if len(selected) == 0 {
 				fmt.Fprintln(command.OutOrStdout(), "No certificate expires within 30 days.")
 			}
 			for _, previous := range selected {
-				if err := renewCertificate(command, issuer, previous, cmp.Or(outputPath, filepath.Join(outputDirectory, previous.ID+".crt"))); err != nil {
+				if err := renewCertificate(command, issuer, previous, cmp.Or(outputPath, filepath.Join(outputDirectory, getRenewalFileName(previous, selected)))); err != nil {
 					return err
 				}
 			}
@@ -134,7 +140,7 @@ Copy each result over the host's certificate_file. A running process uses it wit
 func selectForRenewal(issuer *provision.Issuer, ids []string) ([]provision.Certificate, error) {
 	current, err := issuer.ListCurrent()
 	if err != nil || len(ids) == 0 {
-		return filterExpiring(current), err
+		return slices.DeleteFunc(current, func(certificate provision.Certificate) bool { return !certificate.ExpiresSoon(time.Now()) }), err
 	}
 	for _, id := range ids {
 		if !slices.ContainsFunc(current, func(certificate provision.Certificate) bool { return certificate.ID == id }) {
@@ -144,8 +150,14 @@ func selectForRenewal(issuer *provision.Issuer, ids []string) ([]provision.Certi
 	return slices.DeleteFunc(current, func(certificate provision.Certificate) bool { return !slices.Contains(ids, certificate.ID) }), nil
 }
 
-func filterExpiring(certificates []provision.Certificate) []provision.Certificate {
-	return slices.DeleteFunc(certificates, func(certificate provision.Certificate) bool { return !certificate.ExpiresSoon(time.Now()) })
+// getRenewalFileName adds the previous serial if several of the selected certificates have one ID.
+func getRenewalFileName(previous provision.Certificate, selected []provision.Certificate) string {
+	// selected is sorted by ID.
+	first, _ := slices.BinarySearchFunc(selected, previous.ID, func(other provision.Certificate, id string) int { return cmp.Compare(other.ID, id) })
+	if first+1 < len(selected) && selected[first+1].ID == previous.ID {
+		return previous.ID + "-" + previous.Serial + ".crt"
+	}
+	return previous.ID + ".crt"
 }
 
 func renewCertificate(command *cobra.Command, issuer *provision.Issuer, previous provision.Certificate, path string) error {
@@ -186,7 +198,7 @@ if a server did not confirm the list. Repeating the command sends the list again
 			if err == nil && len(report.Unconfirmed) > 0 {
 				err = fmt.Errorf("the list is signed, but %d servers did not confirm it; repeat the command when they are reachable", len(report.Unconfirmed))
 			}
-			return err
+			return errors.Join(err, checkSiteCoverage(report))
 		},
 	}
 	addConfigFlag(command, provision.AdminConfigFileName)
@@ -195,6 +207,14 @@ if a server did not confirm the list. Repeating the command sends the list again
 	command.Flags().StringArrayVar(&selection.Serials, "serial", nil, "revoke the certificate with this `SERIAL`; repeatable")
 	command.Flags().StringArrayVar(&selection.Sites, "site", nil, "revoke every certificate issued to this `SITE` so far; repeatable")
 	return command
+}
+
+// checkSiteCoverage fails if the revocation of a site may have missed some of its hosts.
+func checkSiteCoverage(report provision.RevocationReport) error {
+	if len(report.WithoutSite) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d certificates name no site and are still valid; revoke by ID those that were at the site, and replace the others with certificates that name theirs", len(report.WithoutSite))
 }
 
 func printRevocationReport(output io.Writer, report provision.RevocationReport) error {
@@ -206,6 +226,12 @@ func printRevocationReport(output io.Writer, report provision.RevocationReport) 
 	for _, failure := range report.Unconfirmed {
 		fmt.Fprintf(output, "unconfirmed: %s: %s\n", failure.ID, failure.Error)
 	}
+	for _, certificate := range report.WithoutSite {
+		fmt.Fprintf(output, "no site: %s %s, serial %s\n", certificate.Role, certificate.ID, certificate.Serial)
+	}
+	if len(report.UnlistedSites) > 0 {
+		fmt.Fprintf(output, "These sites have no server, and their certificates stay valid: %q\n", report.UnlistedSites)
+	}
 	_, err := fmt.Fprintf(output, "Certificates revoked: %d. Servers with list version %d: %d of %d.\n",
 		len(report.Revoked), report.Version, report.ConfirmedCount, report.ConfirmedCount+len(report.Unconfirmed))
 	return err
@@ -215,7 +241,7 @@ func newCertListCommand() *cobra.Command {
 	var isAllSelected, isExpiringSelected bool
 	command := &cobra.Command{
 		Use:   "list",
-		Short: "List each host's latest certificate",
+		Short: "List the latest certificate of each key",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			issuer, err := openIssuer(command)
@@ -226,12 +252,12 @@ func newCertListCommand() *cobra.Command {
 			if isAllSelected {
 				listCertificates = issuer.ListCertificates
 			}
+			if isExpiringSelected {
+				listCertificates = func() ([]provision.Certificate, error) { return issuer.ListExpiring(time.Now()) }
+			}
 			certificates, err := listCertificates()
 			if err != nil {
 				return err
-			}
-			if isExpiringSelected {
-				certificates = filterExpiring(certificates)
 			}
 			return printReport(command, map[string]any{"certificates": certificates}, func() error { return printCertificates(command.OutOrStdout(), certificates) })
 		},
@@ -239,7 +265,7 @@ func newCertListCommand() *cobra.Command {
 	addConfigFlag(command, provision.AdminConfigFileName)
 	addJSONFlag(command)
 	command.Flags().BoolVar(&isAllSelected, "all", false, "include replaced and revoked certificates")
-	command.Flags().BoolVar(&isExpiringSelected, "expiring", false, "list only certificates that expire within 30 days")
+	command.Flags().BoolVar(&isExpiringSelected, "expiring", false, "list the valid certificates that expire within 30 days, renewed ones included")
 	return command
 }
 
@@ -257,6 +283,8 @@ func getCertificateState(certificate provision.Certificate, now time.Time) strin
 	switch {
 	case certificate.IsRevoked:
 		return "revoked"
+	case certificate.IsRenewed:
+		return "renewed"
 	case now.After(certificate.NotAfter):
 		return "expired"
 	case certificate.ExpiresSoon(now):
@@ -284,7 +312,7 @@ func openIssuer(command *cobra.Command) (*provision.Issuer, error) {
 
 func addIdentityFlags(command *cobra.Command, identity *pki.Identity) {
 	command.Flags().StringVar(&identity.ID, "id", "", "the host's `ID`")
-	command.Flags().StringVar(&identity.Site, "site", "", "the host's `SITE`; required for a server")
+	command.Flags().StringVar(&identity.Site, "site", "", "the host's `SITE`; only an administrator may have none")
 	command.Flags().Func("role", "`ROLE`: server, client, repair or admin", func(name string) error { return identity.Role.UnmarshalText([]byte(name)) })
 	requireFlags(command, "id", "role")
 }

@@ -12,13 +12,15 @@ import (
 	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/daemon"
 )
 
 func newClusterCommand() *cobra.Command {
-	command := &cobra.Command{Use: "cluster", Short: "Add, remove, replace or quarantine servers and sites"}
-	command.AddCommand(newClusterInventoryCommand(), newClusterPlanCommand(), newClusterApplyCommand(), newClusterQuarantineCommand())
+	command := &cobra.Command{Use: "cluster", Short: "Activate a new cluster, and add, remove, replace or quarantine servers and sites"}
+	command.AddCommand(newClusterActivateCommand(), newClusterInventoryCommand(), newClusterPlanCommand(),
+		newClusterApplyCommand(), newClusterQuarantineCommand(), newClusterReconcileCommand())
 	return command
 }
 
@@ -133,7 +135,7 @@ func runQuarantine(a *administration, arguments []string) error {
 	if err != nil {
 		return fmt.Errorf("site %q is revoked, but its records are not re-replicated yet: %w", site, err)
 	}
-	return nil
+	return checkSiteCoverage(report)
 }
 
 // administration is the state of settle or of a cluster subcommand. Its methods run in a task of the connection.
@@ -185,13 +187,17 @@ func (a *administration) refreshMap() {
 	repair.NewSession(a).ExchangeMaps(a.Store().Map().Servers)
 }
 
+// lockChanges loads the signing key and takes the membership lock.
+func (a *administration) lockChanges() (authority *pki.Authority, unlock func() error, err error) {
+	if authority, err = a.configuration.LoadAuthority(); err == nil {
+		unlock, err = membership.LockChanges(a.configuration.StateDirectory)
+	}
+	return authority, unlock, err
+}
+
 // applyChange calls getTarget under the lock, with the latest map installed.
 func (a *administration) applyChange(getTarget func() []cluster.Server) error {
-	authority, err := a.configuration.LoadAuthority()
-	if err != nil {
-		return err
-	}
-	unlock, err := membership.LockChanges(a.configuration.StateDirectory)
+	authority, unlock, err := a.lockChanges()
 	if err != nil {
 		return err
 	}
@@ -205,16 +211,28 @@ func (a *administration) applyChange(getTarget func() []cluster.Server) error {
 	if err != nil {
 		return err
 	}
+	issuer, err := provision.OpenIssuer(a.configuration)
+	if err != nil {
+		return err
+	}
+	if err := issuer.CheckInventory(target); err != nil {
+		return err
+	}
 	if err := plan.WriteText(output); err != nil {
 		return err
 	}
 	printer := membership.ProgressPrinter{Output: a.command.ErrOrStderr()}
-	err = membership.Apply(a, membership.Options{Target: target, SigningKey: authority.Key(), ReportProgress: printer.Print})
+	err = membership.Apply(a, membership.Options{Target: target, SigningKey: authority.Key(), ReportProgress: printer.Print, SendMapToAgents: a.sendMapToAgents})
 	printer.Close()
 	if err != nil {
 		return fmt.Errorf("stopped in epoch %d; run the command again to resume: %w", a.Store().Map().Epoch, err)
 	}
-	final := a.Store().Map()
-	fmt.Fprintf(output, "Done: epoch %d has %d servers at %d sites.\n", final.Epoch, len(final.Servers), len(final.GetSites()))
-	return nil
+	return waitUntilServing(a.command, serviceTimeout)
+}
+
+// sendMapToAgents reports a failure but continues, because an agent normally gets the map from the servers too.
+func (a *administration) sendMapToAgents() {
+	if err := provision.ExchangeWithAgents(a.command.Context(), a.Credentials, a.Store(), a.configuration.RepairAgents); err != nil {
+		a.command.PrintErrf("These repair agents did not receive the map. If one knows no current server address, run the command again once it is reachable.\n%v\n", err)
+	}
 }

@@ -18,7 +18,7 @@ import (
 const defaultBasePort = 7480
 
 func newDevCommand() *cobra.Command {
-	options := devcluster.Options{DefaultBasePort: defaultBasePort}
+	options := devcluster.Options{DefaultBasePort: defaultBasePort, UsesPreferredGroupSize: true}
 	var faults int
 	command := &cobra.Command{
 		Use:   "dev --dir DIRECTORY",
@@ -43,10 +43,10 @@ server that exits. SIGINT or SIGTERM stops the cluster. A reopened cluster keeps
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "`DIRECTORY` for the cluster's configuration, data and logs")
-	flags.IntVar(&options.ServerCount, "servers", 0, "number of servers (default: the group size, 9)")
+	flags.IntVar(&options.ServerCount, "servers", 0, "number of servers (default: the group size, 10)")
 	flags.IntVar(&options.SiteCount, "sites", 0, "number of sites (default: one for each server)")
 	flags.IntVar(&faults, "faults", 2, "Byzantine servers that each group masks")
-	flags.IntVar(&options.GroupSize, "group-size", 0, "servers that store each record (default: 4*faults+1)")
+	flags.IntVar(&options.GroupSize, "group-size", 0, "servers that store each record (default: 4*faults+2 if there are that many sites)")
 	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("the gateway's port; the other ports follow it (default %d)", defaultBasePort))
 	addTimeoutFlag(command, 10*time.Minute)
 	requireFlags(command, "dir")
@@ -84,6 +84,7 @@ func runDev(command *cobra.Command, options devcluster.Options) (err error) {
 		return errors.Join(err, bar.Exit())
 	}
 	isServing.Store(true)
+	command.PrintErr(describeMissingSlack(cluster.Map().Faults, cluster.Map().GroupSize, len(cluster.Map().GetSites())))
 	fmt.Fprintf(command.OutOrStdout(), "ready: %d servers at %d sites, b=%d; gateway %s; client configuration %s\n",
 		len(cluster.Servers), len(cluster.Map().GetSites()), cluster.Map().Faults, cluster.GatewayURL(), filepath.Join(options.Directory, "client.toml"))
 	<-ctx.Done()

@@ -29,7 +29,7 @@ func newInitCommand() *cobra.Command {
 The inventory is a CSV file with the columns id, site and address, and optionally
 listen and monitor_listen. Each member of a group is at a different site, so it
 needs at least as many sites as the group size. No existing file is replaced.`,
-		Example: "  maskstore init --inventory servers.csv --dir cluster \\\n    --repair-agent repair-1=10.0.0.11:7490 --repair-agent repair-2=10.0.0.12:7490",
+		Example: "  maskstore init --inventory servers.csv --dir cluster \\\n    --repair-agent repair-1@north=10.0.0.11:7490 --repair-agent repair-2@south=10.0.0.12:7490",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if spec.RepairAgents, err = parseRepairAgents(repairAgents); err != nil {
@@ -48,10 +48,11 @@ needs at least as many sites as the group size. No existing file is replaced.`,
 	flags.StringVar(&inventoryPath, "inventory", "", "CSV `FILE` of the servers")
 	flags.StringVar(&directory, "dir", "", "`DIRECTORY` to write")
 	flags.IntVar(&spec.Faults, "faults", 2, "Byzantine servers that each group masks (b)")
-	flags.IntVar(&spec.GroupSize, "group-size", 0, "servers that store each record (default 4b+1)")
+	flags.IntVar(&spec.GroupSize, "group-size", 0, "servers that store each record (default 4b+2 if there are that many sites)")
 	flags.IntVar(&spec.PartitionCount, "partitions", cluster.DefaultPartitionCount, "number of partitions")
-	flags.StringArrayVar(&repairAgents, "repair-agent", []string{defaultRepairAgent.ID + "=" + defaultRepairAgent.Address}, "a repair agent, as `ID=HOST:PORT`; repeatable")
+	flags.StringArrayVar(&repairAgents, "repair-agent", []string{defaultRepairAgent.ID + "=" + defaultRepairAgent.Address}, "a repair agent, as `ID@SITE=HOST:PORT`; repeatable")
 	flags.StringVar(&spec.GatewayListen, "gateway-listen", provision.DefaultGatewayListen, "`ADDRESS` in gateway.toml")
+	addUnlistedSiteFlag(command, &spec.AllowsUnlistedSite)
 	requireFlags(command, "inventory", "dir")
 	return command
 }
@@ -65,26 +66,23 @@ func requireFlags(command *cobra.Command, names ...string) {
 func parseRepairAgents(values []string) ([]provision.Daemon, error) {
 	var agents []provision.Daemon
 	for _, value := range values {
-		id, address, ok := strings.Cut(value, "=")
+		name, address, ok := strings.Cut(value, "=")
+		id, site, _ := strings.Cut(name, "@")
 		if !ok {
-			return nil, newUsageError("--repair-agent is %q, expected ID=HOST:PORT", value)
+			return nil, newUsageError("--repair-agent is %q, expected ID@SITE=HOST:PORT", value)
 		}
-		agents = append(agents, provision.Daemon{Server: cluster.Server{ID: id, Address: address}})
+		agents = append(agents, provision.Daemon{Server: cluster.Server{ID: id, Site: site, Address: address}})
 	}
 	return agents, nil
 }
 
 func printInitSummary(output io.Writer, directory string, spec provision.Spec) error {
-	sites := map[string]bool{}
-	for _, server := range spec.Servers {
-		sites[server.Site] = true
-	}
-	summary := fmt.Sprintf(`Created a cluster of %d servers at %d sites that masks %d faults in each group.
+	summary := fmt.Sprintf(`Created a cluster of %d servers at %d sites that masks %d faults in each group of %d.
 
 Copy each of these directories to its host. They contain no cluster secrets.
   %s: run "maskstore server --config server.toml"
   %s: run "maskstore repair --config repair.toml", not on a server's host
-Servers answer clients only after a repair agent has activated them.
+Once they all run, put the cluster into service: maskstore cluster activate --config %s
 
 client.toml, gateway.toml and admin.toml work in this directory.
 For another workstation or gateway, run "maskstore bundle".
@@ -93,15 +91,27 @@ Back up these files now, keep them off the servers, and repeat after each change
   %s: without it, no record can be decrypted
   %s: the authority's key, the issued certificates and the latest map
   admin.toml, ca.crt and cluster.map
-`, len(spec.Servers), len(sites), spec.Faults,
-		provision.GetServerDirectory(directory, "<id>"), provision.GetRepairDirectory(directory, "<id>"),
+`, len(spec.Servers), spec.CountSites(), spec.Faults, spec.GetGroupSize(),
+		provision.GetServerDirectory(directory, "<id>"), provision.GetRepairDirectory(directory, "<id>"), filepath.Join(directory, provision.AdminConfigFileName),
 		filepath.Join(directory, provision.SecretsFileName), filepath.Join(directory, provision.AdminDirectoryName))
-	if spec.Faults == 1 && spec.GroupSize < 6 {
-		summary += "\nA group of five cannot recover from one lost disk and a restart during a membership change.\nIn production, use --group-size 6 with --faults 1.\n"
+	if notes := describeMissingSlack(spec.Faults, spec.GetGroupSize(), spec.CountSites()); notes != "" {
+		summary += "\n" + notes
 	}
 	if slices.Equal(inventory.GetServers(spec.RepairAgents), []cluster.Server{defaultRepairAgent}) {
 		summary += "\nThe only repair agent is on this machine. In production, name two or more with --repair-agent.\n"
 	}
 	_, err := io.WriteString(output, summary)
 	return err
+}
+
+// describeMissingSlack returns a line for each reserve that a cluster of this size lacks.
+func describeMissingSlack(faults, groupSize, siteCount int) (notes string) {
+	if preferred := provision.GetPreferredGroupSize(faults); groupSize < preferred {
+		notes += fmt.Sprintf("Groups of %d have no spare member: after a restart with %d members down, a record may need \"maskstore settle\". Groups of %d, at as many sites, avoid that.\n",
+			groupSize, faults, preferred)
+	}
+	if faults > 0 && siteCount == groupSize {
+		notes += fmt.Sprintf("No site is spare: every group uses all %d sites, so a quarantine can re-replicate a site's records only to a new site.\n", siteCount)
+	}
+	return notes
 }

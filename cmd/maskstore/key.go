@@ -1,13 +1,16 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/provision"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
 )
@@ -19,7 +22,7 @@ func newKeyCommand() *cobra.Command {
 		Long: `Rotate the key that encrypts values. Old keys stay in the secrets file, so old values stay readable.
 
   1. "key add", then back up the secrets file and copy it to every client and gateway.
-  2. "key activate ID", then copy the file again.
+  2. "key activate ID". From then on, a client that lacks the key refuses to write.
 
 A running client or gateway reads the file again within 2 s.`,
 	}
@@ -28,49 +31,69 @@ A running client or gateway reads the file again within 2 s.`,
 }
 
 func newKeyAddCommand() *cobra.Command {
-	command := &cobra.Command{
+	command := addAdministration(&cobra.Command{
 		Use:   "add",
 		Short: "Add a value key, for decryption only",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			var id envelope.KeyID
-			err := updateSecrets(command, func(secrets *envelope.Secrets) error {
-				id = secrets.AddValueKey()
-				return nil
-			})
-			if err != nil {
-				return err
-			}
-			return printReport(command, map[string]any{"id": id}, func() error {
-				_, err := fmt.Fprintf(command.OutOrStdout(), "Added value key %s. Back up the secrets file and copy it to every client and gateway.\nThen run: maskstore key activate %s\n", id, id)
-				return err
-			})
-		},
-	}
-	addConfigFlag(command, provision.AdminConfigFileName)
+	}, func(a *administration, _ []string) error {
+		a.refreshMap() // The latest map shows whether the secrets file is an old copy.
+		var id envelope.KeyID
+		err := updateSecrets(a.command, func(secrets *envelope.Secrets) error {
+			id = secrets.AddValueKey()
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return printReport(a.command, map[string]any{"id": id}, func() error {
+			_, err := fmt.Fprintf(a.command.OutOrStdout(), "Added value key %s. Back up the secrets file and copy it to every client and gateway.\nThen run: maskstore key activate %s\n", id, id)
+			return err
+		})
+	})
 	addJSONFlag(command)
 	return command
 }
 
 func newKeyActivateCommand() *cobra.Command {
-	command := &cobra.Command{
+	return addAdministration(&cobra.Command{
 		Use:   "activate ID",
-		Short: "Encrypt new values with a key that every client already has",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			var id envelope.KeyID
-			if err := id.UnmarshalText([]byte(arguments[0])); err != nil {
-				return newUsageError("%q: %w", arguments[0], err)
-			}
-			if err := updateSecrets(command, func(secrets *envelope.Secrets) error { return secrets.ActivateValueKey(id) }); err != nil {
-				return err
-			}
-			_, err := fmt.Fprintf(command.OutOrStdout(), "Activated value key %s. Copy the secrets file to every client and gateway.\n", id)
-			return err
-		},
+		Short: "Make every client encrypt new values with this key",
+		Long: `Sign a cluster map that names the key, and send it to the servers.
+
+Every write that starts afterwards uses the key. A client that lacks it refuses to write, and
+cannot read the new values. The command does not wait for a running membership change.`,
+		Args: cobra.ExactArgs(1),
+	}, runKeyActivate)
+}
+
+func runKeyActivate(a *administration, arguments []string) error {
+	var id envelope.KeyID
+	if err := id.UnmarshalText([]byte(arguments[0])); err != nil {
+		return newUsageError("%q: %w", arguments[0], err)
 	}
-	addConfigFlag(command, provision.AdminConfigFileName)
-	return command
+	authority, err := a.configuration.LoadAuthority()
+	if err != nil {
+		return err
+	}
+	secrets, err := envelope.LoadSecrets(a.configuration.SecretsFile)
+	if err != nil {
+		return err
+	}
+	err = membership.PublishValueKey(a, authority.Key(), id[:], func(current *cluster.Map) error {
+		newest, err := provision.SelectNewestKey(secrets, current.ValueKeyID, id[:])
+		if err == nil && newest != id {
+			return fmt.Errorf("value key %s was replaced by %s and may be stolen; add a new key instead", id, newest)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := updateSecrets(a.command, func(secrets *envelope.Secrets) error { return secrets.ActivateValueKey(id) }); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(a.command.OutOrStdout(), "Value key %s is active in epoch %d. A client that lacks it refuses to write.\n", id, a.Store().Map().Epoch)
+	return err
 }
 
 // valueKeyReport describes a value key without its secret.
@@ -94,11 +117,16 @@ func newKeyListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			_, store, err := client.Open()
+			if err != nil {
+				return err
+			}
+			activeID, missingKeyErr := provision.SelectNewestKey(secrets, store.Map().ValueKeyID)
 			var keys []valueKeyReport
 			for _, key := range secrets.ValueKeys {
-				keys = append(keys, valueKeyReport{ID: key.ID, CreatedAt: key.CreatedAt, IsActive: key.ID == secrets.ActiveValueKey})
+				keys = append(keys, valueKeyReport{ID: key.ID, CreatedAt: key.CreatedAt, IsActive: key.ID == activeID})
 			}
-			return printReport(command, map[string]any{"keys": keys}, func() error {
+			err = printReport(command, map[string]any{"keys": keys}, func() error {
 				table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 				fmt.Fprintln(table, "ID\tCREATED\tACTIVE")
 				for _, key := range keys {
@@ -106,6 +134,7 @@ func newKeyListCommand() *cobra.Command {
 				}
 				return table.Flush()
 			})
+			return errors.Join(err, missingKeyErr)
 		},
 	}
 	addConfigFlag(command, "client.toml")

@@ -12,6 +12,8 @@ import (
 	"pickett.example/maskstore/internal/repair/daemon"
 )
 
+const statusTimeout = 5 * time.Second
+
 func newStatusCommand() *cobra.Command {
 	var stoppedServers, stoppedSites []string
 	command := &cobra.Command{
@@ -20,12 +22,13 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show each server's state, the servers that the repair agents suspect, undecided records,
 certificates that expire within 30 days, and how many more failures the weakest group tolerates.
 
-It exits with 0 only if all servers are active. With --can-stop or --can-stop-site, it
-exits with 0 only if every affected group would keep a write quorum. It stops nothing.`,
+It exits with 0 only if all servers are active, no record is undecided and a repair agent reaches
+every server. With --can-stop or --can-stop-site, it exits with 0 only if every affected group would
+keep a write quorum and a repair agent could activate the servers again. It stops nothing.`,
 		Example: "  maskstore status\n  maskstore status --can-stop s3 --can-stop-site site-7",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			report, err := collectStatus(command)
+			report, err := collectStatus(command, getTimeout(command))
 			if err != nil {
 				return err
 			}
@@ -41,14 +44,14 @@ exits with 0 only if every affected group would keep a write quorum. It stops no
 		},
 	}
 	addConfigFlag(command, "client.toml")
-	addTimeoutFlag(command, 5*time.Second)
+	addTimeoutFlag(command, statusTimeout)
 	addJSONFlag(command)
 	command.Flags().StringSliceVar(&stoppedServers, "can-stop", nil, "check whether stopping the server with this `ID` is safe (repeatable)")
 	command.Flags().StringArrayVar(&stoppedSites, "can-stop-site", nil, "check whether stopping all servers of this `SITE` is safe (repeatable)")
 	return command
 }
 
-func collectStatus(command *cobra.Command) (*status.Report, error) {
+func collectStatus(command *cobra.Command, timeout time.Duration) (*status.Report, error) {
 	session, err := openSession(command)
 	if err != nil {
 		return nil, err
@@ -58,7 +61,7 @@ func collectStatus(command *cobra.Command) (*status.Report, error) {
 		Coordinator: session.coordinator,
 		Identity:    session.credentials.Identity(),
 		Agents:      session.config.RepairAgents,
-		Timeout:     getTimeout(command),
+		Timeout:     timeout,
 		FetchReport: func(ctx context.Context, agent cluster.Server) (repair.Report, error) {
 			return daemon.FetchReport(ctx, session.credentials, session.store, agent)
 		},

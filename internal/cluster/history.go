@@ -34,6 +34,13 @@ func (m *Map) NewSuccessor(servers, previousServers []Server) Map {
 	return next
 }
 
+// HasChangedServersSince reports whether History shows that an epoch above sinceEpoch added or removed a server.
+func (m *Map) HasChangedServersSince(sinceEpoch uint64) bool {
+	return slices.ContainsFunc(m.History, func(change Change) bool {
+		return change.Epoch > sinceEpoch && len(change.Added)+len(change.Removed) > 0
+	})
+}
+
 // GetUninterruptedPartitions returns, in ascending order, the partitions whose groups contained the
 // server in every epoch above sinceEpoch, up to m's. It returns nil if History does not reach back that far.
 func (m *Map) GetUninterruptedPartitions(serverID string, sinceEpoch uint64) []uint32 {

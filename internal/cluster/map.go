@@ -25,6 +25,9 @@ const (
 	MaxServerCount        = 1 << 13
 )
 
+// ErrNotActivated means that the cluster is still in epoch 0.
+var ErrNotActivated = errors.New(`the cluster is not activated; start every server and repair agent, and run "maskstore cluster activate"`)
+
 // Server is one storage server. Its ID is the one in its certificate.
 type Server struct {
 	ID      string `json:"id" toml:"id"`
@@ -69,7 +72,7 @@ type Map struct {
 func SignMap(spec Map, key ed25519.PrivateKey) (*Map, error) {
 	m := &spec
 	m.RecordIDCheck, m.Servers, m.PreviousServers = slices.Clone(m.RecordIDCheck), slices.Clone(m.Servers), slices.Clone(m.PreviousServers)
-	m.History = slices.Clone(m.History)
+	m.History, m.ValueKeyID = slices.Clone(m.History), slices.Clone(m.ValueKeyID)
 	signed, err := signDocument(mapHeader, m, key)
 	if err == nil {
 		err = m.initialize(signed, key.Public().(ed25519.PublicKey))
@@ -161,6 +164,16 @@ func (m *Map) GetFirstRecordID(partition uint32) (record wire.RecordID) {
 // GetGroup returns the members of partition as indexes into Servers, in an order that is
 // pseudorandom for each partition. The caller must not modify the result.
 func (m *Map) GetGroup(partition uint32) []uint16 { return m.placement.getGroup(partition) }
+
+// CountMembers returns how many members of partition are set in isSelected, which is parallel to Servers.
+func (m *Map) CountMembers(partition uint32, isSelected []bool) (count int) {
+	for _, index := range m.GetGroup(partition) {
+		if isSelected[index] {
+			count++
+		}
+	}
+	return count
+}
 
 // GetPreviousGroup is like GetGroup for PreviousServers. It returns nil outside a change.
 func (m *Map) GetPreviousGroup(partition uint32) []uint16 {

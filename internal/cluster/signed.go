@@ -22,8 +22,8 @@ const (
 	revocationsHeader = "maskstore-revocations/1\n"
 
 	signatureLineBytes = 88 + 1
-	// maxDocumentBytes lets one frame carry both a map and a revocation list.
-	maxDocumentBytes = 3 << 20
+	// MaxDocumentBytes lets one frame carry both a map and a revocation list.
+	MaxDocumentBytes = 3 << 20
 )
 
 // ErrSignature means that a document was altered or that another cluster's authority signed it.
@@ -37,8 +37,8 @@ func signDocument(header string, contents any, key ed25519.PrivateKey) ([]byte, 
 		return nil, err
 	}
 	size := len(header) + len(encoded) + 1 + signatureLineBytes
-	if size > maxDocumentBytes {
-		return nil, fmt.Errorf("document has %d bytes, expected at most %d", size, maxDocumentBytes)
+	if size > MaxDocumentBytes {
+		return nil, fmt.Errorf("document has %d bytes, expected at most %d", size, MaxDocumentBytes)
 	}
 	signed := append(append(append(make([]byte, 0, size), header...), encoded...), '\n')
 	return append(signatureEncoding.AppendEncode(signed, ed25519.Sign(key, signed)), '\n'), nil
@@ -50,8 +50,8 @@ func parseDocument(header string, signed []byte, key ed25519.PublicKey, contents
 	if len(key) != ed25519.PublicKeySize {
 		return fmt.Errorf("public key has %d bytes, expected %d", len(key), ed25519.PublicKeySize)
 	}
-	if minBytes := len(header) + signatureLineBytes; len(signed) < minBytes || len(signed) > maxDocumentBytes {
-		return fmt.Errorf("document has %d bytes, expected %d to %d", len(signed), minBytes, maxDocumentBytes)
+	if minBytes := len(header) + signatureLineBytes; len(signed) < minBytes || len(signed) > MaxDocumentBytes {
+		return fmt.Errorf("document has %d bytes, expected %d to %d", len(signed), minBytes, MaxDocumentBytes)
 	}
 	if !bytes.HasPrefix(signed, []byte(header)) {
 		return fmt.Errorf("document starts with %q, expected %q", signed[:len(header)], header)

@@ -20,7 +20,7 @@ import (
 // The files in a store's directory. Each is replaced atomically, so only writers take the lock.
 const (
 	mapFileName         = "cluster.map"
-	revocationsFileName = "revocations.list"
+	RevocationsFileName = "revocations.list"
 	confirmedFileName   = "confirmed-at"
 	lockFileName        = "state.lock"
 
@@ -29,13 +29,19 @@ const (
 )
 
 // OpenStore returns a store that starts with the newer of the map in mapFile and the map in
-// directory. It never writes mapFile. If directory is empty, the store persists nothing.
+// directory. Likewise it reads a RevocationsFileName beside mapFile, if there is one.
+// It writes neither. If directory is empty, the store persists nothing.
 func OpenStore(mapFile, directory string, key ed25519.PublicKey) (*Store, error) {
 	initial, err := loadDocument(mapFile, key, ParseMap)
 	if err != nil {
 		return nil, err
 	}
+	revocations, err := loadDocument(filepath.Join(filepath.Dir(mapFile), RevocationsFileName), key, ParseRevocations)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	store := NewMemoryStore(initial)
+	store.state.Load().revocations = revocations // No other goroutine has the store yet.
 	if directory == "" {
 		return store, nil
 	}
@@ -96,7 +102,7 @@ func (s *Store) mergeDirectory(state *storeState) (persisted storeState, err err
 	if persisted.clusterMap != nil && persisted.confirmedAt.After(state.confirmedAt) {
 		state.confirmedAt = persisted.confirmedAt
 	}
-	persisted.revocations, err = loadDocument(filepath.Join(s.directory, revocationsFileName), s.publicKey, ParseRevocations)
+	persisted.revocations, err = loadDocument(filepath.Join(s.directory, RevocationsFileName), s.publicKey, ParseRevocations)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return persisted, err
 	}
@@ -112,7 +118,7 @@ func (s *Store) writeDirectory(persisted, next storeState) error {
 		}
 	}
 	if persisted.revocations.GetVersion() < next.revocations.GetVersion() {
-		if err := s.writeFile(revocationsFileName, next.revocations.signed); err != nil {
+		if err := s.writeFile(RevocationsFileName, next.revocations.signed); err != nil {
 			return err
 		}
 	}

@@ -38,9 +38,12 @@ type Options struct {
 	ServerCount      int  // default: the group size
 	SiteCount        int  // default: one site for each server
 	Faults           *int // default 2
-	GroupSize        int  // default 4*Faults+1
+	GroupSize        int  // default provision.GetMinGroupSize
 	PartitionCount   int  // default cluster.DefaultPartitionCount
 	RepairAgentCount int  // default 1
+	// UsesPreferredGroupSize makes GroupSize default to that of "maskstore init". Tests leave it
+	// unset, because the smallest groups have the least slack.
+	UsesPreferredGroupSize bool
 
 	// BasePort is the gateway's port; the other ports follow it. If it is zero, a new
 	// cluster uses DefaultBasePort. If both are zero, it reserves a free range.
@@ -160,7 +163,7 @@ func (c *Cluster) newProcess(description cluster.Server, subcommand, configPath 
 	}
 }
 
-// Map returns the administrator's cluster map as it was at Open.
+// Map returns the administrator's cluster map as it was at Open, or else at the activation.
 func (c *Cluster) Map() *cluster.Map { return c.clusterMap }
 
 // ClientConfigPath returns the path of client.toml.
@@ -215,8 +218,8 @@ func (c *Cluster) Start(ctx context.Context) error {
 	return c.waitUntilReady(ctx, stopped)
 }
 
-// WaitUntilActive waits until all partitions of the given servers are active.
-// Without arguments it waits for every running server.
+// WaitUntilActive waits until all partitions of the given servers are active. Without arguments it waits for
+// every running server. It activates a new cluster, for which all servers and repair agents must have been started.
 func (c *Cluster) WaitUntilActive(ctx context.Context, servers ...*Process) error {
 	if len(servers) == 0 {
 		servers = slices.DeleteFunc(slices.Clone(c.Servers), func(p *Process) bool { return !p.IsRunning() })
@@ -225,17 +228,46 @@ func (c *Cluster) WaitUntilActive(ctx context.Context, servers ...*Process) erro
 }
 
 func (c *Cluster) waitUntilReady(ctx context.Context, processes []*Process) error {
+	if err := c.activateOnce(ctx); err != nil {
+		return err
+	}
+	return probeEach(ctx, processes, func(process *Process, ctx context.Context) error {
+		err := process.WaitUntilReady(ctx)
+		if err == nil && c.options.OnReady != nil {
+			c.options.OnReady(process)
+		}
+		return err
+	})
+}
+
+// activateOnce does what "maskstore cluster activate" does, unless the cluster is activated.
+func (c *Cluster) activateOnce(ctx context.Context) error {
+	if c.clusterMap.IsActivated() {
+		return nil
+	}
+	if err := probeEach(ctx, slices.Concat(c.Servers, c.RepairAgents), (*Process).WaitUntilLive); err != nil {
+		return err
+	}
+	admin, err := config.LoadClient(c.AdminConfigPath())
+	if err != nil {
+		return err
+	}
+	issuer, err := provision.OpenIssuer(admin)
+	if err != nil {
+		return err
+	}
+	if _, err = issuer.Activate(ctx); err == nil {
+		c.clusterMap = issuer.Map()
+	}
+	return err
+}
+
+func probeEach(ctx context.Context, processes []*Process, probe func(*Process, context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentProbeCount)
 	// The agents come first, because no server becomes active if they have failed to start.
 	for _, process := range slices.Backward(processes) {
-		group.Go(func() error {
-			err := process.WaitUntilReady(ctx)
-			if err == nil && c.options.OnReady != nil {
-				c.options.OnReady(process)
-			}
-			return err
-		})
+		group.Go(func() error { return probe(process, ctx) })
 	}
 	return group.Wait()
 }

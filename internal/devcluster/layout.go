@@ -13,7 +13,6 @@ import (
 	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/tomlfile"
 )
 
@@ -46,7 +45,11 @@ func newLayout(options Options) (layout, error) {
 	if options.Faults != nil {
 		l.Faults = *options.Faults
 	}
-	l.GroupSize = cmp.Or(options.GroupSize, 4*l.Faults+1)
+	l.GroupSize = provision.GetMinGroupSize(l.Faults)
+	if options.UsesPreferredGroupSize {
+		l.GroupSize = provision.SelectGroupSize(l.Faults, cmp.Or(options.SiteCount, options.ServerCount, cluster.MaxServerCount))
+	}
+	l.GroupSize = cmp.Or(options.GroupSize, l.GroupSize)
 	l.ServerCount = cmp.Or(options.ServerCount, max(l.GroupSize, options.SiteCount))
 	l.SiteCount = cmp.Or(options.SiteCount, l.ServerCount)
 	l.PartitionCount = cmp.Or(options.PartitionCount, cluster.DefaultPartitionCount)
@@ -55,7 +58,7 @@ func newLayout(options Options) (layout, error) {
 }
 
 func (l layout) validate() error {
-	if _, err := quorum.NewThresholds(l.Faults, l.GroupSize); err != nil {
+	if err := provision.ValidateGroupSize(l.Faults, l.GroupSize); err != nil {
 		return err
 	}
 	switch {
@@ -97,7 +100,11 @@ func (l layout) newSpec() provision.Spec {
 }
 
 // formatName numbers from 1, with enough leading zeros for count names to sort in order.
+// The default cluster is the exception, and has the names s1 to s10.
 func formatName(prefix string, index, count int) string {
+	if count <= provision.GetPreferredGroupSize(defaultFaults) {
+		return prefix + strconv.Itoa(index+1)
+	}
 	return fmt.Sprintf("%s%0*d", prefix, len(strconv.Itoa(count)), index+1)
 }
 

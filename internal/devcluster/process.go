@@ -182,14 +182,19 @@ func (p *Process) applyIfRunning(apply func(*os.Process) error) error {
 
 // WaitUntilReady waits until /readyz responds 200, which for a server means that all its
 // partitions are active. It fails as soon as the process exits.
-func (p *Process) WaitUntilReady(ctx context.Context) error {
+func (p *Process) WaitUntilReady(ctx context.Context) error { return p.waitForProbe(ctx, "/readyz") }
+
+// WaitUntilLive is like WaitUntilReady for /livez, which responds once the daemon listens.
+func (p *Process) WaitUntilLive(ctx context.Context) error { return p.waitForProbe(ctx, "/livez") }
+
+func (p *Process) waitForProbe(ctx context.Context, path string) error {
 	r := p.getRun()
 	if r == nil {
 		return fmt.Errorf("%s was never started", p.ID)
 	}
 	var lastError error
 	for {
-		err := p.probeReadiness(ctx)
+		err := p.sendProbe(ctx, path)
 		if err == nil {
 			return nil
 		}
@@ -206,8 +211,8 @@ func (p *Process) WaitUntilReady(ctx context.Context) error {
 	}
 }
 
-func (p *Process) probeReadiness(ctx context.Context) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.MonitorAddress+"/readyz", nil)
+func (p *Process) sendProbe(ctx context.Context, path string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.MonitorAddress+path, nil)
 	if err != nil {
 		return err
 	}
@@ -220,7 +225,7 @@ func (p *Process) probeReadiness(ctx context.Context) error {
 		return nil
 	}
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, logTailBytes))
-	return fmt.Errorf("/readyz: %s: %s", response.Status, bytes.TrimSpace(reason))
+	return fmt.Errorf("%s: %s: %s", path, response.Status, bytes.TrimSpace(reason))
 }
 
 // ReadLogTail returns the last kilobyte of the log, or the reason why it cannot be read.

@@ -50,6 +50,7 @@ type Agent struct {
 type watch struct {
 	isRunning bool
 	status    *wire.ServerStatus // nil if the last poll failed
+	mapID     wire.MapID         // the server's map at the last successful poll
 	catchUp   *catchUp
 	// nextEarlyCopyAt limits the work that a server can cause by changing its boot ID.
 	nextEarlyCopyAt time.Duration
@@ -115,7 +116,7 @@ func (a *Agent) watchServer(server cluster.Server, watch *watch) {
 		}
 		reply, err := a.pollServer(server)
 		if err == nil {
-			watch.status = &reply.Control.Server
+			watch.status, watch.mapID = &reply.Control.Server, reply.Map
 			a.updateCatchUp(watch, server, reply)
 		} else {
 			if watch.status != nil && a.env.Err() == nil {

@@ -19,6 +19,8 @@ type Report struct {
 	Suspects  []Suspect         `json:"suspects"`
 	Lagging   []LaggingServer   `json:"lagging"`
 	Undecided []UndecidedRecord `json:"undecided"`
+	// Unreachable holds the IDs of the servers whose last poll failed. The agent cannot activate them.
+	Unreachable []string `json:"unreachable,omitempty"`
 }
 
 // Suspect is a server that sent replies which no correct server sends, counted since the agent started.
@@ -92,6 +94,7 @@ func (a *Agent) GetReport() Report {
 			report.Lagging = append(report.Lagging, LaggingServer{ID: server.ID, Site: server.Site, LagCount: lagCount})
 		}
 		if watch.status == nil {
+			report.Unreachable = append(report.Unreachable, server.ID)
 			continue
 		}
 		for _, record := range watch.status.Undecided {

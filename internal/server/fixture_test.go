@@ -51,13 +51,17 @@ type fixture struct {
 
 func newFixture(t testing.TB, binaryPath string) *fixture {
 	c := clustertest.Open(t, devcluster.Options{BinaryPath: binaryPath, Faults: new(0)})
-	return &fixture{
+	f := &fixture{
 		TB:            t,
 		process:       c.Servers[0],
 		configuration: must(config.LoadServer(c.Servers[0].ConfigPath)),
 		authority:     must(must(config.LoadClient(c.AdminConfigPath())).LoadAuthority()),
-		clusterMap:    c.Map(),
 	}
+	f.clusterMap = must(cluster.SignMap(c.Map().NewSuccessor(c.Map().Servers, nil), f.authority.Key())) // Epoch 0 admits no record request.
+	if err := os.WriteFile(f.configuration.MapFile, f.clusterMap.Signed(), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return f
 }
 
 func newInProcessFixture(t *testing.T) *fixture {

@@ -160,7 +160,7 @@ func TestMonitorReportsReadinessAndMetrics(t *testing.T) {
 		return fmt.Sprintf("%d %s", response.StatusCode, must(io.ReadAll(response.Body)))
 	}
 	f.waitUntil("/livez responds", func() bool { return get("/livez") == "200 ok\n" })
-	if response := get("/readyz"); !strings.HasPrefix(response, "503 16384 partitions are recovering") {
+	if response := get("/readyz"); !strings.HasPrefix(response, "503 0 partitions are recovering and 16384 are incomplete") {
 		t.Errorf("/readyz before activation is %q", response)
 	}
 	f.activate(f.newPeer(f.newCredentials(pki.RoleRepair)))

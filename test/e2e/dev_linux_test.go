@@ -48,10 +48,10 @@ func readPIDs(t *testing.T, directory, pattern string, expectedCount int) (pids 
 	return pids
 }
 
-// readAllPIDs returns the nine servers, and then the repair agent and the gateway.
+// readAllPIDs returns the ten servers, and then the repair agent and the gateway.
 func readAllPIDs(t *testing.T, directory string) []int {
 	t.Helper()
-	pids := readPIDs(t, directory, "servers/*/pid", 9)
+	pids := readPIDs(t, directory, "servers/*/pid", 10)
 	return append(pids, readPIDs(t, directory, "repair/*/pid", 1)[0], readPIDs(t, directory, "gateway.pid", 1)[0])
 }
 
@@ -70,7 +70,7 @@ func waitForExits(t *testing.T, pids ...int) {
 
 func TestDev(t *testing.T) {
 	t.Parallel()
-	ports, err := devcluster.ReservePorts(22)
+	ports, err := devcluster.ReservePorts(24)
 	requireNoError(t, err)
 	t.Cleanup(ports.Release)
 	directory := filepath.Join(t.TempDir(), "a cluster")
@@ -109,7 +109,7 @@ func TestDev(t *testing.T) {
 
 	t.Log("a reopened cluster has every acknowledged write")
 	requireSubstrings(t, cli.requireExit(2, "dev", "--dir", directory, "--faults", "1").stderr, "faults is 1", "created with 2")
-	dev = startDev(cli, "--dir", directory, "--servers", "9")
+	dev = startDev(cli, "--dir", directory, "--servers", "10")
 	for index := range recordCount {
 		cli.requireValue(strconv.Itoa(index), fmt.Sprint("value ", index))
 	}

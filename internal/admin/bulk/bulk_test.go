@@ -49,7 +49,7 @@ func requireNoError(t *testing.T, err error) {
 
 func startCluster(t *testing.T, faults int) *testCluster {
 	t.Helper()
-	c := &testCluster{t: t, processes: clustertest.Start(t, devcluster.Options{ServerCount: 4*faults + 1, Faults: &faults, PartitionCount: 64})}
+	c := &testCluster{t: t, processes: clustertest.Start(t, devcluster.Options{Faults: &faults, PartitionCount: 64})}
 	adminConfig, err := config.LoadClient(c.processes.AdminConfigPath())
 	requireNoError(t, err)
 	credentials, store, err := adminConfig.Open()

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -45,14 +46,24 @@ type Options struct {
 	SigningKey ed25519.PrivateKey
 	// ReportProgress may be nil. It does not block.
 	ReportProgress func(Progress)
+	// SendMapToAgents, if set, is called once the store's map has the target's addresses.
+	// An agent that knows only the former ones cannot get the map from any server.
+	SendMapToAgents func()
 }
 
 type change struct {
 	Options
 	env     repair.Environment
 	session *repair.Session
-	// current is the map on which this change builds. Any other in the store is a conflict.
+	// current is the map on which this change builds. A map with other servers in the store is a conflict.
 	current *cluster.Map
+}
+
+func newChange(env repair.Environment, options Options) *change {
+	if options.ReportProgress == nil {
+		options.ReportProgress = func(Progress) {}
+	}
+	return &change{Options: options, env: env, session: repair.NewSession(env)}
 }
 
 // Apply changes the cluster's membership to options.Target, and returns once the closing epoch is sent.
@@ -61,10 +72,7 @@ type change struct {
 // The only state is the map in env.Store, and every map is durable there before it is sent.
 // So calling Apply again resumes an interrupted change, also toward another target.
 func Apply(env repair.Environment, options Options) error {
-	if options.ReportProgress == nil {
-		options.ReportProgress = func(Progress) {}
-	}
-	c := &change{Options: options, env: env, session: repair.NewSession(env)}
+	c := newChange(env, options)
 	if err := c.confirmCurrentMap(); err != nil {
 		return err
 	}
@@ -72,10 +80,16 @@ func Apply(env repair.Environment, options Options) error {
 	if err := validateTarget(c.current, c.Target); err != nil {
 		return err
 	}
-	if len(findAddressChanges(c.current, c.Target)) > 0 {
+	if moved := findAddressChanges(c.current, c.Target); len(moved) > 0 {
+		if err := c.contactServers(moved, "a server must answer at its new address before the map names it"); err != nil {
+			return err
+		}
 		if err := c.publish(updateAddresses(c.current.Servers, c.Target), updateAddresses(c.current.PreviousServers, c.Target)); err != nil {
 			return err
 		}
+	}
+	if c.SendMapToAgents != nil {
+		c.SendMapToAgents()
 	}
 	for {
 		if err := c.finishStep(); err != nil {
@@ -95,7 +109,7 @@ func Apply(env repair.Environment, options Options) error {
 }
 
 func (c *change) startStep(draft *cluster.Map) error {
-	if err := c.contactNewServers(subtractServers(draft.Servers, c.current.Servers)); err != nil {
+	if err := c.contactServers(subtractServers(draft.Servers, c.current.Servers), "a new server must be running, with a valid certificate, before it joins"); err != nil {
 		return err
 	}
 	// Copying ahead keeps the leaving member in service meanwhile, which is no gain if it is quarantined.
@@ -109,7 +123,7 @@ func (c *change) startStep(draft *cluster.Map) error {
 			c.ReportProgress(progress)
 		})
 	}
-	if err := c.retryContact(func() error { return c.checkSourceCount(draft) }); err != nil {
+	if err := c.retryContact(func() error { return errors.Join(c.checkConflict(), c.checkSourceCount(draft)) }); err != nil {
 		return err
 	}
 	return c.publish(draft.Servers, draft.PreviousServers)
@@ -173,7 +187,10 @@ func (c *change) pollPhase(phase Phase, totalCount int, poll func() (remainingCo
 			break
 		}
 		repair.Sleep(c.env, pollInterval)
-		c.session.ExchangeMaps(c.current.Servers)
+		replies := c.session.ExchangeMaps(c.current.Servers)
+		if len(findForks(c.env, c.env.Store().Map(), c.current.Servers, replies)) > 0 {
+			return cluster.ErrFork
+		}
 	}
 	return nil
 }
@@ -188,7 +205,7 @@ func (c *change) publishClosingEpoch() error {
 	return c.confirmCurrentMap()
 }
 
-// publish signs the next map, makes it durable, and only then sends it.
+// publish makes the next epoch, with the given servers.
 func (c *change) publish(servers, previous []cluster.Server) error {
 	if err := c.confirmCurrentMap(); err != nil {
 		return err
@@ -196,7 +213,19 @@ func (c *change) publish(servers, previous []cluster.Server) error {
 	if err := c.checkConflict(); err != nil {
 		return err
 	}
-	next, err := cluster.SignMap(c.current.NewSuccessor(servers, previous), c.SigningKey)
+	if err := c.signAndSend(c.current.NewSuccessor(servers, previous)); !errors.Is(err, cluster.ErrConflict) {
+		return err
+	}
+	// Another process signed this epoch first. If it only activated a value key, the change continues.
+	if err := c.checkConflict(); err != nil {
+		return err
+	}
+	return c.publish(servers, previous)
+}
+
+// signAndSend signs the next map, makes it durable, and only then sends it.
+func (c *change) signAndSend(spec cluster.Map) error {
+	next, err := cluster.SignMap(spec, c.SigningKey)
 	if err != nil {
 		return err
 	}
@@ -210,11 +239,17 @@ func (c *change) publish(servers, previous []cluster.Server) error {
 	return nil
 }
 
+// checkConflict fails if another process has changed the servers. It adopts a map that differs only in its value key.
 func (c *change) checkConflict() error {
-	if epoch := c.env.Store().Map().Epoch; epoch != c.current.Epoch {
-		return fmt.Errorf("%w: the cluster has epoch %d, expected %d: another administrator is changing the membership",
-			cluster.ErrConflict, epoch, c.current.Epoch)
+	if err := c.env.Store().Reload(); err != nil {
+		return err
 	}
+	latest := c.env.Store().Map()
+	if latest.HasChangedServersSince(c.current.Epoch) || !slices.Equal(latest.Servers, c.current.Servers) || !slices.Equal(latest.PreviousServers, c.current.PreviousServers) {
+		return fmt.Errorf("%w: the cluster has epoch %d, expected %d: another administrator is changing the membership",
+			cluster.ErrConflict, latest.Epoch, c.current.Epoch)
+	}
+	c.current = latest
 	return c.env.Err()
 }
 
@@ -226,6 +261,9 @@ func (c *change) confirmCurrentMap() error {
 		clusterMap := c.env.Store().Map()
 		servers := updateAddresses(clusterMap.Servers, c.Target)
 		replies := c.session.ExchangeMaps(servers)
+		if len(findForks(c.env, c.env.Store().Map(), servers, replies)) > 0 {
+			return cluster.ErrFork
+		}
 		for partition := range uint32(clusterMap.PartitionCount) {
 			var unconfirmed []cluster.Server
 			for _, index := range clusterMap.GetGroup(partition) {
@@ -244,8 +282,8 @@ func (c *change) confirmCurrentMap() error {
 	})
 }
 
-// contactNewServers returns once each of servers is running and has the current map.
-func (c *change) contactNewServers(servers []cluster.Server) error {
+// contactServers returns once each of servers is running and has the current map. An error starts with requirement.
+func (c *change) contactServers(servers []cluster.Server, requirement string) error {
 	return c.retryContact(func() error {
 		var unreachable []cluster.Server
 		for index, reply := range c.session.ExchangeMaps(servers) {
@@ -254,7 +292,7 @@ func (c *change) contactNewServers(servers []cluster.Server) error {
 			}
 		}
 		if len(unreachable) > 0 {
-			return fmt.Errorf("a new server must be running, with a valid certificate, before it joins: no answer from %s", FormatServers(unreachable))
+			return fmt.Errorf("%s: no answer from %s", requirement, FormatServers(unreachable))
 		}
 		return nil
 	})
@@ -265,6 +303,9 @@ func (c *change) retryContact(attempt func() error) error {
 		err := attempt()
 		if err == nil || c.env.Err() != nil {
 			return c.env.Err()
+		}
+		if errors.Is(err, cluster.ErrFork) || errors.Is(err, cluster.ErrConflict) {
+			return err
 		}
 		if c.env.Now() >= deadline {
 			return fmt.Errorf("%w: %w", register.ErrUnavailable, err)

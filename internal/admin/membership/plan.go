@@ -21,6 +21,8 @@ type Plan struct {
 	IsResumed      bool             `json:"resumed"`
 	AddressChanges []cluster.Server `json:"address_changes"`
 	Steps          []Step           `json:"steps"`
+	// ClientsNeedMap means that so many addresses change that a client may reach no correct member of some group.
+	ClientsNeedMap bool `json:"clients_need_map"`
 	// ReplicaCount is the number of partition replicas in the cluster.
 	ReplicaCount int `json:"replica_count"`
 	// LacksSpareSource means that during a step, a group with b failed members cannot recover from a restart of the others.
@@ -49,6 +51,13 @@ func MakePlan(store *cluster.Store, target []cluster.Server) (Plan, error) {
 		Epoch: current.Epoch, IsResumed: len(current.PreviousServers) > 0, Steps: []Step{},
 		AddressChanges: findAddressChanges(current, target), ReplicaCount: current.PartitionCount * current.GroupSize,
 	}
+	isUnmoved := make([]bool, len(current.Servers))
+	for index, server := range updateAddresses(current.Servers, target) {
+		isUnmoved[index] = server == current.Servers[index]
+	}
+	for partition := range uint32(current.PartitionCount) {
+		plan.ClientsNeedMap = plan.ClientsNeedMap || current.CountMembers(partition, isUnmoved) <= current.Faults
+	}
 	for {
 		next, err := planStep(current, target, store.Revocations())
 		if next == nil {
@@ -70,6 +79,9 @@ func countSpareSources(thresholds quorum.Thresholds) int {
 }
 
 func validateTarget(current *cluster.Map, target []cluster.Server) error {
+	if !current.IsActivated() {
+		return cluster.ErrNotActivated
+	}
 	if err := cluster.ValidateServers(target, current.GroupSize); err != nil {
 		return err
 	}

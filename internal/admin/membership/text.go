@@ -52,6 +52,9 @@ func (p Plan) WriteText(output io.Writer) error {
 	if p.IsResumed || len(p.Steps) > 0 {
 		fmt.Fprintf(&text, "Epoch %d: former members delete their copies\n", epoch+1)
 	}
+	if p.ClientsNeedMap {
+		text.WriteString("Too few servers keep their addresses to tell clients the new ones. Afterwards, copy admin/state/cluster.map over the map_file of every client and gateway, and restart it.\n")
+	}
 	if p.LacksSpareSource {
 		text.WriteString("Warning: these groups have no spare member. Restart no server during the change: a group that also has a failed member may not recover.\n")
 	}

@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"path"
-	"path/filepath"
 	"time"
 
 	"pickett.example/maskstore/internal/admin/inventory"
@@ -53,7 +52,7 @@ func (k Kind) GetConfigFileName() string { return string(k) + ".toml" }
 // GetKeyFileName returns the name of the kind's private key file.
 func (k Kind) GetKeyFileName() string { return string(k) + ".key" }
 
-// Daemon describes a host. A client needs only an ID. An empty MonitorListen disables monitoring.
+// Daemon describes a host. A client needs only an ID and a site. An empty MonitorListen disables monitoring.
 type Daemon = inventory.Entry
 
 // getListen defaults to Address if that is a loopback address, and otherwise to its port on every interface.
@@ -61,11 +60,16 @@ func (b Bundle) getListen() string {
 	if b.Listen != "" {
 		return b.Listen
 	}
-	host, port, err := net.SplitHostPort(b.Address)
-	if err != nil || host == "localhost" || net.ParseIP(host).IsLoopback() {
+	_, port, err := net.SplitHostPort(b.Address)
+	if err != nil || isLoopbackAddress(b.Address) {
 		return b.Address
 	}
 	return ":" + port
+}
+
+func isLoopbackAddress(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 // Bundle describes a directory with everything that one host needs. It can be moved anywhere.
@@ -93,17 +97,21 @@ func (b Bundle) validate() error {
 }
 
 // CreateBundle creates directory, which must not exist, for a host that joins an existing cluster.
-// A server's bundle has no data directory: the server creates one whose partitions are incomplete.
+// A bundle has no data or state directory, so copying it over a used one changes neither.
 func (i *Issuer) CreateBundle(directory string, bundle Bundle) error {
 	if _, ok := roleByKind[bundle.Kind]; !ok || bundle.Kind == kindAdmin {
 		return fmt.Errorf("bundle kind is %q, expected server, repair, client or gateway", bundle.Kind)
 	}
-	if err := cmp.Or(bundle.validate(), CheckAbsent(directory)); err != nil {
+	if err := cmp.Or(bundle.validate(), CheckAbsent(directory), i.checkIdentity(bundle.getIdentity(), true)); err != nil {
 		return err
 	}
+	return i.writeBundle(directory, bundle)
+}
+
+func (i *Issuer) writeBundle(directory string, bundle Bundle) error {
 	var files fileSet
 	if roleByKind[bundle.Kind] == pki.RoleClient {
-		if _, err := i.admin.LoadKeyring(i.store.Map()); err != nil {
+		if _, err := i.loadSecrets(); err != nil {
 			return err
 		}
 		secrets, err := os.ReadFile(i.admin.SecretsFile)
@@ -116,22 +124,15 @@ func (i *Issuer) CreateBundle(directory string, bundle Bundle) error {
 	if err := i.addHostFiles(&files, bundle, ""); err != nil {
 		return err
 	}
-	if err := files.createFiles(directory); err != nil {
-		return err
-	}
-	if revocations := i.store.Revocations(); revocations != nil {
-		store, err := cluster.OpenStore(filepath.Join(directory, MapFileName), filepath.Join(directory, stateDirectoryName), i.authority.PublicKey())
-		if err == nil {
-			_, err = store.InstallRevocations(revocations.Signed())
-		}
-		return err
-	}
-	return nil
+	return files.createFiles(directory)
 }
 
 func (i *Issuer) addTrustFiles(files *fileSet) {
 	files.addPublic(CAFileName, i.authority.CertificatePEM())
 	files.addPublic(MapFileName, i.store.Map().Signed())
+	if revocations := i.store.Revocations(); revocations != nil {
+		files.addPublic(cluster.RevocationsFileName, revocations.Signed())
+	}
 }
 
 // addHostFiles adds the host's configuration, and its certificate and key in subdirectory.

@@ -26,7 +26,6 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/protocol/replica"
 )
 
 // Paths in a cluster directory.
@@ -49,11 +48,27 @@ type Spec struct {
 	RepairAgents []Daemon
 
 	Faults         int
-	GroupSize      int // zero means 4*Faults+1
+	GroupSize      int // zero means the result of SelectGroupSize
 	PartitionCount int // zero means cluster.DefaultPartitionCount
+
+	AllowsUnlistedSite bool // for the repair agents; see Issuer
 
 	GatewayListen        string // empty means DefaultGatewayListen
 	GatewayMonitorListen string
+}
+
+// CountSites returns the number of sites that have a server.
+func (s Spec) CountSites() int {
+	sites := map[string]bool{}
+	for _, server := range s.Servers {
+		sites[cluster.GetSiteKey(server.Site)] = true
+	}
+	return len(sites)
+}
+
+// GetGroupSize returns GroupSize or its default.
+func (s Spec) GetGroupSize() int {
+	return cmp.Or(s.GroupSize, SelectGroupSize(s.Faults, s.CountSites()))
 }
 
 // GetServerDirectory returns the bundle of a server in a cluster directory.
@@ -67,14 +82,17 @@ func GetRepairDirectory(directory, id string) string {
 }
 
 // CreateCluster durably writes a new cluster into directory. It never replaces a file, writes
-// admin.toml last, and after a failure removes what it created.
+// admin.toml last, and after a failure removes what it created. The cluster serves once Issuer.Activate has run.
 func CreateCluster(directory string, spec Spec) error {
+	if err := ValidateGroupSize(spec.Faults, spec.GetGroupSize()); err != nil {
+		return err
+	}
 	secrets := envelope.GenerateSecrets()
 	issuer, err := newClusterIssuer(directory, spec, secrets)
 	if err != nil {
 		return err
 	}
-	if err := spec.validateHosts(); err != nil {
+	if err := spec.validateHosts(issuer.store.Map().GetSites()); err != nil {
 		return err
 	}
 	paths := getTopLevelPaths(directory)
@@ -117,11 +135,11 @@ func newClusterIssuer(directory string, spec Spec, secrets *envelope.Secrets) (*
 	}
 	m, err := cluster.SignMap(cluster.Map{
 		ClusterID:      authority.ClusterID(),
-		Epoch:          1,
 		Faults:         spec.Faults,
-		GroupSize:      cmp.Or(spec.GroupSize, 4*spec.Faults+1),
+		GroupSize:      spec.GetGroupSize(),
 		PartitionCount: cmp.Or(spec.PartitionCount, cluster.DefaultPartitionCount),
 		RecordIDCheck:  keyring.RecordIDCheck(),
+		ValueKeyID:     secrets.ActiveValueKey[:],
 		CreatedAt:      time.Now().UTC().Truncate(time.Second),
 		Servers:        inventory.GetServers(spec.Servers),
 	}, authority.Key())
@@ -153,13 +171,16 @@ func (s Spec) getRemoteBundles() []Bundle {
 	return bundles
 }
 
-func (s Spec) validateHosts() error {
+func (s Spec) validateHosts(sites []string) error {
 	kindByID, idByAddress := map[string]Kind{}, map[string]string{}
 	for _, bundle := range append(s.getRemoteBundles(), s.getLocalBundles()...) {
 		id, address := strings.ToLower(bundle.ID), strings.ToLower(bundle.Address)
 		var err error
 		if bundle.Kind == KindRepair {
 			err = cluster.ValidateAddress(bundle.Address)
+			if isLocal := bundle.Site == "" && isLoopbackAddress(bundle.Address); !isLocal {
+				err = cmp.Or(err, checkSite(bundle.getIdentity(), sites, s.AllowsUnlistedSite))
+			}
 		}
 		if kind, ok := kindByID[id]; ok {
 			err = fmt.Errorf("a %s has the same ID", kind)
@@ -181,7 +202,11 @@ func (i *Issuer) writeCluster(directory string, spec Spec, secrets *envelope.Sec
 	var group errgroup.Group
 	group.SetLimit(bundleConcurrency)
 	for _, bundle := range spec.getRemoteBundles() {
-		group.Go(func() error { return i.createInitialBundle(directory, bundle) })
+		getDirectory := GetServerDirectory
+		if bundle.Kind == KindRepair {
+			getDirectory = GetRepairDirectory
+		}
+		group.Go(func() error { return i.writeBundle(getDirectory(directory, bundle.ID), bundle) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -200,15 +225,4 @@ func (i *Issuer) writeCluster(directory string, spec Spec, secrets *envelope.Sec
 		}
 	}
 	return files.createFiles(directory)
-}
-
-func (i *Issuer) createInitialBundle(directory string, bundle Bundle) error {
-	if bundle.Kind == KindRepair {
-		return i.CreateBundle(GetRepairDirectory(directory, bundle.ID), bundle)
-	}
-	directory = GetServerDirectory(directory, bundle.ID)
-	if err := i.CreateBundle(directory, bundle); err != nil {
-		return err
-	}
-	return replica.Format(replica.Options{ServerID: bundle.ID, Directory: filepath.Join(directory, DataDirectoryName), BootstrapMap: i.store.Map()})
 }

@@ -3,7 +3,6 @@ package provision
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -87,11 +86,9 @@ func (i *Issuer) exchangeWithAll(ctx context.Context, client *coordinator.Coordi
 		exchanges.Go(func() {
 			// RevocationVersion is 0, so the reply carries the server's list.
 			control := &wire.ControlRequest{SignedRevocations: signedRevocations}
-			reply, err := client.Call(ctx, server, &wire.Request{Kind: wire.KindExchange, Map: client.Map().ID(), Control: control})
+			reply, err := callServer(ctx, client, server, &wire.Request{Kind: wire.KindExchange, Map: client.Map().ID(), Control: control})
 			result := exchangeResult{serverID: server.ID, err: err}
-			if err == nil && reply.Status != wire.StatusOK {
-				result.err = errors.New(reply.Status.String())
-			} else if err == nil {
+			if err == nil {
 				result.signedMap = reply.Control.SignedMap
 				if signed := reply.Control.SignedRevocations; len(signed) > 0 {
 					result.revocations, result.err = cluster.ParseRevocations(signed, i.store.PublicKey())

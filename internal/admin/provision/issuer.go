@@ -8,8 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"pickett.example/maskstore/internal/atomicfile"
@@ -22,6 +20,9 @@ const certificateExtension = ".crt"
 
 // Issuer issues and revokes certificates, and keeps a copy of each one. It is safe for concurrent use.
 type Issuer struct {
+	// AllowsUnlistedSite permits certificates for a site that has no server, such as a clinic with only workstations.
+	AllowsUnlistedSite bool
+
 	authority *pki.Authority
 	store     *cluster.Store
 	admin     config.Client
@@ -31,9 +32,12 @@ type Issuer struct {
 type Certificate struct {
 	pki.Identity
 	IsRevoked bool              `json:"revoked"`
+	IsRenewed bool              `json:"renewed"` // a later certificate has the same ID, role and key
 	PublicKey ed25519.PublicKey `json:"-"`
 	PEM       []byte            `json:"-"`
 }
+
+func (c Certificate) isUsable(now time.Time) bool { return !c.IsRevoked && !now.After(c.NotAfter) }
 
 // OpenIssuer returns the issuer of admin.toml. It does not need the administrator's own
 // certificate, so it can renew that certificate after it has expired.
@@ -48,6 +52,9 @@ func OpenIssuer(admin config.Client) (*Issuer, error) {
 	}
 	return &Issuer{authority: authority, store: store, admin: admin}, nil
 }
+
+// Map returns the administrator's latest map.
+func (i *Issuer) Map() *cluster.Map { return i.store.Map() }
 
 // Issue certifies publicKey for the ID, site and role of identity. It refuses the key of a revoked certificate.
 func (i *Issuer) Issue(identity pki.Identity, publicKey ed25519.PublicKey, validity time.Duration) (Certificate, error) {
@@ -67,6 +74,9 @@ func (i *Issuer) Issue(identity pki.Identity, publicKey ed25519.PublicKey, valid
 
 // IssueRequest is Issue for a PEM signing request, which must ask for exactly the expected ID, site and role.
 func (i *Issuer) IssueRequest(expected pki.Identity, requestPEM []byte, validity time.Duration) (Certificate, error) {
+	if err := i.checkIdentity(expected, false); err != nil {
+		return Certificate{}, err
+	}
 	requested, publicKey, err := pki.ParseRequest(requestPEM)
 	if err != nil {
 		return Certificate{}, fmt.Errorf("signing request: %w", err)
@@ -110,47 +120,6 @@ func (i *Issuer) signCertificate(identity pki.Identity, publicKey ed25519.Public
 	}
 	path := filepath.Join(i.admin.Admin.IssuedDirectory, certificate.ID+"-"+certificate.Serial+certificateExtension)
 	return certificate, atomicfile.Write(path, certificatePEM, publicFileMode)
-}
-
-// ListCertificates returns every issued certificate, ordered by ID, role and time of issuance.
-func (i *Issuer) ListCertificates() ([]Certificate, error) {
-	entries, err := os.ReadDir(i.admin.Admin.IssuedDirectory)
-	if err != nil {
-		return nil, err
-	}
-	var certificates []Certificate
-	for _, entry := range entries {
-		if !strings.HasSuffix(entry.Name(), certificateExtension) {
-			continue
-		}
-		path := filepath.Join(i.admin.Admin.IssuedDirectory, entry.Name())
-		certificatePEM, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		certificate, err := i.parseCertificate(certificatePEM)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		certificates = append(certificates, certificate)
-	}
-	slices.SortFunc(certificates, func(a, b Certificate) int {
-		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Role, b.Role), a.NotBefore.Compare(b.NotBefore), a.NotAfter.Compare(b.NotAfter))
-	})
-	return certificates, nil
-}
-
-// ListCurrent returns, for each ID and role, the latest certificate that is not revoked.
-func (i *Issuer) ListCurrent() ([]Certificate, error) {
-	certificates, err := i.ListCertificates()
-	if err != nil {
-		return nil, err
-	}
-	certificates = slices.DeleteFunc(certificates, func(certificate Certificate) bool { return certificate.IsRevoked })
-	slices.Reverse(certificates)
-	certificates = slices.CompactFunc(certificates, func(a, b Certificate) bool { return a.ID == b.ID && a.Role == b.Role })
-	slices.Reverse(certificates)
-	return certificates, nil
 }
 
 func (i *Issuer) parseCertificate(certificatePEM []byte) (Certificate, error) {

@@ -31,7 +31,7 @@ const waitTimeout = 30 * time.Second
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-// liveCluster is five server processes, and a working directory for commands.
+// liveCluster is six server processes, and a working directory for commands.
 type liveCluster struct {
 	*testing.T
 	*devcluster.Cluster
@@ -84,8 +84,8 @@ func (c liveCluster) waitUntil(description string, condition func() bool) {
 // createWorkstation creates a client bundle for a key that the administrator never has, and returns its client.toml.
 func (c liveCluster) createWorkstation(id string) string {
 	c.Helper()
-	c.runCommand(0, "cert", "request", "--id", id, "--role", "client")
-	c.runCommand(0, "bundle", "client", "--id", id, "--request", id+".csr", "--dir", id)
+	c.runCommand(0, "cert", "request", "--id", id, "--role", "client", "--site", c.Servers[0].Site)
+	c.runCommand(0, "bundle", "client", "--id", id, "--site", c.Servers[0].Site, "--request", id+".csr", "--dir", id)
 	c.check(os.Rename(c.getPath(id+".key"), c.getPath(id+"/client.key")))
 	return c.getPath(id + "/client.toml")
 }
@@ -361,7 +361,7 @@ func TestInitReadsASpreadsheetAndNeverOverwrites(t *testing.T) {
 		text += fmt.Sprintf("server-%d;Hospital %d;10.0.0.%d:7400\r\n", index, index, index+1)
 	}
 	c.check(os.WriteFile(c.getPath("servers.csv"), []byte(text), 0o600))
-	arguments := []string{"init", "--inventory", "servers.csv", "--dir", c.Directory, "--faults", "1", "--group-size", "6", "--repair-agent", "agent=10.0.1.1:7490"}
+	arguments := []string{"init", "--inventory", "servers.csv", "--dir", c.Directory, "--faults", "1", "--repair-agent", "agent@Hospital 0=10.0.1.1:7490"}
 	if output := c.runCommand(0, arguments...); !bytes.Contains(output, []byte("Back up these files")) {
 		t.Errorf("output is %q, expected the files to back up", output)
 	}

@@ -27,7 +27,7 @@ type fixture struct {
 
 func newSpec() Spec {
 	spec := Spec{Faults: 1, PartitionCount: 16, RepairAgents: []Daemon{{Server: cluster.Server{ID: "agent", Address: "127.0.0.1:7490"}}}}
-	for index := range 5 {
+	for index := range 6 {
 		spec.Servers = append(spec.Servers, Daemon{Server: cluster.Server{
 			ID: fmt.Sprint("server-", index), Site: fmt.Sprint("site-", index), Address: fmt.Sprintf("host-%d.example:7400", index),
 		}})
@@ -79,11 +79,10 @@ func TestServerBundleIsRelocatable(t *testing.T) {
 	f.check(err)
 	credentials, store, err := server.Open()
 	f.check(err)
-	entries, err := os.ReadDir(server.DataDirectory)
-	f.check(err)
+	f.check(CheckAbsent(server.DataDirectory))
 	if identity := credentials.Identity(); identity.ID != "server-2" || identity.Site != "site-2" || identity.Role != pki.RoleServer ||
-		store.Map().ID() != f.store.Map().ID() || server.Listen != ":7400" || len(entries) == 0 {
-		t.Errorf("bundle has %+v, %+v and %d data files", identity, server, len(entries))
+		store.Map().ID() != f.store.Map().ID() || server.Listen != ":7400" {
+		t.Errorf("bundle has %+v and %+v", identity, server)
 	}
 }
 
@@ -133,7 +132,7 @@ func TestCreateClusterNeverOverwrites(t *testing.T) {
 func TestInvalidSpecWritesNothing(t *testing.T) {
 	f := fixture{T: t, directory: filepath.Join(t.TempDir(), "cluster")}
 	for expectedText, change := range map[string]func(*Spec){
-		"site count is 5, expected at least 9": func(s *Spec) { s.Faults = 2 },
+		"site count is 6, expected at least 9": func(s *Spec) { s.Faults = 2 },
 		"a server has the same ID":             func(s *Spec) { s.Servers[0].ID = "Admin" },
 		"has the same address":                 func(s *Spec) { s.RepairAgents[0].Address = s.Servers[0].Address },
 		`id is "../agent"`:                     func(s *Spec) { s.RepairAgents[0].ID = "../agent" },
@@ -160,7 +159,7 @@ func TestLaterServerBundleHasRevocationsButNoData(t *testing.T) {
 	f, directory := newFixture(t), filepath.Join(t.TempDir(), "bundle")
 	_, err := f.revokeLocally(Selection{IDs: []string{"gateway"}})
 	f.check(err)
-	bundle := Bundle{Kind: KindServer, Daemon: Daemon{Server: cluster.Server{ID: "server-5", Site: "site-5", Address: "127.0.0.1:1"}}}
+	bundle := Bundle{Kind: KindServer, Daemon: Daemon{Server: cluster.Server{ID: "server-6", Site: "site-6", Address: "127.0.0.1:1"}}}
 	f.check(f.CreateBundle(directory, bundle))
 	f.expectError(f.CreateBundle(directory, bundle), "already exists")
 	server, err := config.LoadServer(filepath.Join(directory, "server.toml"))
@@ -219,7 +218,7 @@ func TestSiteRevocationCoversExactlyTheEarlierCertificates(t *testing.T) {
 			t.Fatalf("certificate %+v must be valid before the list %s and revoked after it", certificate.Identity, f.store.Revocations().Signed())
 		}
 	}
-	if servers := f.listTrustedServers(); len(servers) != 4 {
+	if servers := f.listTrustedServers(); len(servers) != 5 {
 		t.Errorf("trusted servers are %v, expected all but server-1", servers)
 	}
 }

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -27,6 +27,10 @@ type RevocationReport struct {
 	ConfirmedCount int           `json:"confirmed_count"`
 	// Unconfirmed lists the servers that may still accept the certificates. It omits revoked servers.
 	Unconfirmed []ServerFailure `json:"unconfirmed"`
+	// WithoutSite lists, if sites were selected, the valid certificates that may be at one of them but name no site.
+	WithoutSite []Certificate `json:"without_site,omitempty"`
+	// UnlistedSites lists, if sites were selected, the sites that have valid certificates but no server. One may be a misspelling.
+	UnlistedSites []string `json:"unlisted_sites,omitempty"`
 }
 
 // ServerFailure says why a server did not confirm the revocation list.
@@ -46,11 +50,7 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection) (RevocationRep
 	if _, err := i.selectCertificates(selection); err != nil {
 		return RevocationReport{}, err
 	}
-	credentials, err := pki.LoadCredentials(i.admin.CAFile, i.admin.CertificateFile, i.admin.KeyFile)
-	if err != nil {
-		return RevocationReport{}, err
-	}
-	client, err := coordinator.Open(ctx, coordinator.Options{Credentials: credentials, Store: i.store})
+	_, client, err := i.connect(ctx)
 	if err != nil {
 		return RevocationReport{}, err
 	}
@@ -65,7 +65,32 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection) (RevocationRep
 	}
 	report := i.pushRevocations(ctx, client)
 	report.Revoked = revoked
-	return report, nil
+	if len(selection.Sites) > 0 {
+		report.WithoutSite, report.UnlistedSites, err = i.findUnattributed()
+	}
+	return report, err
+}
+
+// findUnattributed returns RevocationReport.WithoutSite and UnlistedSites.
+func (i *Issuer) findUnattributed() (withoutSite []Certificate, unlistedSites []string, err error) {
+	current, err := i.ListCurrent()
+	for _, certificate := range current {
+		switch {
+		case !certificate.isUsable(time.Now()):
+		case certificate.Site != "":
+			unlistedSites = append(unlistedSites, certificate.Site)
+		case !i.isLocalHost(certificate.Identity):
+			withoutSite = append(withoutSite, certificate)
+		}
+	}
+	slices.Sort(unlistedSites)
+	return withoutSite, slices.DeleteFunc(slices.Compact(unlistedSites), func(site string) bool { return containsSite(i.store.Map().GetSites(), site) }), err
+}
+
+// isLocalHost reports whether identity is one that CreateCluster makes for the administrator's machine.
+func (i *Issuer) isLocalHost(identity pki.Identity) bool {
+	return identity.Role == pki.RoleAdmin || identity.ID == string(KindClient) || identity.ID == string(KindGateway) ||
+		slices.ContainsFunc(i.admin.RepairAgents, func(agent cluster.Server) bool { return agent.ID == identity.ID && isLoopbackAddress(agent.Address) })
 }
 
 // revokeLocally is Revoke without contact to any server. It returns the newly revoked certificates.
@@ -122,7 +147,13 @@ func (i *Issuer) selectCertificates(selection Selection) ([]Certificate, error) 
 	}
 	selectBy("ID", selection.IDs, func(c Certificate, id string) bool { return c.ID == id })
 	selectBy("serial", selection.Serials, func(c Certificate, serial string) bool { return c.Serial == serial })
-	selectBy("site", selection.Sites, func(c Certificate, site string) bool { return containsSite([]string{site}, c.Site) })
+	selectBy("site", selection.Sites, func(c Certificate, site string) bool {
+		// A similar name that is no site of the map is a misspelling in the certificate.
+		return containsSite([]string{site}, c.Site) || c.Site != "" && isSimilarSite(site, c.Site) && !containsSite(i.store.Map().GetSites(), c.Site)
+	})
+	for _, site := range selection.Sites { // A misspelled argument would select only such certificates, and none of the site's servers.
+		err = cmp.Or(err, checkSite(pki.Identity{Site: site}, i.store.Map().GetSites(), true))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,8 +1,10 @@
 package provision
 
 import (
+	"bytes"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -22,10 +24,7 @@ func (i *Issuer) UpdateSecrets(change func(*envelope.Secrets) error) error {
 		return fmt.Errorf("lock %s: %w", lock.Path(), err)
 	}
 	defer lock.Close()
-	if _, err := i.admin.LoadKeyring(i.store.Map()); err != nil {
-		return err
-	}
-	secrets, err := envelope.LoadSecrets(path)
+	secrets, err := i.loadSecrets()
 	if err != nil {
 		return err
 	}
@@ -37,4 +36,33 @@ func (i *Issuer) UpdateSecrets(change func(*envelope.Secrets) error) error {
 		return err
 	}
 	return atomicfile.Write(path, text, secretFileMode)
+}
+
+// loadSecrets refuses a file that lacks the map's value key. Such a file is an old copy, and
+// distributing it would replace the only copies of a key with which records are encrypted.
+func (i *Issuer) loadSecrets() (*envelope.Secrets, error) {
+	if _, err := i.admin.LoadKeyring(i.store.Map()); err != nil {
+		return nil, err
+	}
+	secrets, err := envelope.LoadSecrets(i.admin.SecretsFile)
+	if err == nil {
+		_, err = SelectNewestKey(secrets, i.store.Map().ValueKeyID)
+	}
+	return secrets, err
+}
+
+// SelectNewestKey returns the one of keyIDs that was added to secrets last. An empty ID stands for the active key of secrets.
+func SelectNewestKey(secrets *envelope.Secrets, keyIDs ...[]byte) (envelope.KeyID, error) {
+	newest := 0
+	for _, id := range keyIDs {
+		if len(id) == 0 {
+			id = secrets.ActiveValueKey[:]
+		}
+		index := slices.IndexFunc(secrets.ValueKeys, func(key envelope.ValueKey) bool { return bytes.Equal(key.ID[:], id) })
+		if index < 0 {
+			return envelope.KeyID{}, fmt.Errorf("%w: the secrets file lacks key %x; if another copy of the file has it, append its [[value_keys]] table", envelope.ErrUnknownKey, id)
+		}
+		newest = max(newest, index)
+	}
+	return secrets.ValueKeys[newest].ID, nil
 }

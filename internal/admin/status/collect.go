@@ -7,12 +7,16 @@ import (
 	"sync"
 	"time"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 )
+
+// agentRetryDelays give an agent time for its next poll before the report says that it does not reach a server.
+var agentRetryDelays = []time.Duration{300 * time.Millisecond, 2 * time.Second}
 
 // Options are the arguments of Collect.
 type Options struct {
@@ -25,12 +29,17 @@ type Options struct {
 
 // Collect asks all servers and agents concurrently. If a server has a newer map, it starts again with that map.
 func Collect(ctx context.Context, options Options) *Report {
-	for {
+	for retryCount := 0; ; {
 		clusterMap := options.Coordinator.Map()
 		report := collectOnce(ctx, options, clusterMap)
-		if options.Coordinator.Map() == clusterMap {
+		if options.Coordinator.Map() != clusterMap {
+			continue
+		}
+		missesServers := slices.ContainsFunc(report.RepairAgents, func(agent Agent) bool { return len(agent.MissedServers) > 0 })
+		if !missesServers || retryCount == len(agentRetryDelays) || !clock.Sleep(ctx, agentRetryDelays[retryCount]) {
 			return report
 		}
+		retryCount++
 	}
 }
 
@@ -45,7 +54,7 @@ func collectOnce(ctx context.Context, options Options, clusterMap *cluster.Map) 
 	agents, findings := make([]Agent, len(options.Agents)), make([]repair.Report, len(options.Agents))
 	for index, agent := range options.Agents {
 		asking.Go(func() {
-			agents[index] = Agent{ID: agent.ID, Address: agent.Address, Reachable: true}
+			agents[index] = Agent{ID: agent.ID, Site: agent.Site, Address: agent.Address, Reachable: true}
 			var err error
 			if findings[index], err = options.FetchReport(ctx, agent); err != nil {
 				agents[index].Reachable, agents[index].Detail = false, err.Error()
@@ -54,6 +63,12 @@ func collectOnce(ctx context.Context, options Options, clusterMap *cluster.Map) 
 	}
 	asking.Wait()
 	report := newReport(clusterMap, servers, mergeFindings(findings))
+	for index, found := range findings {
+		agents[index].MissedServers = slices.DeleteFunc(found.Unreachable, func(id string) bool {
+			serverIndex, isMember := clusterMap.FindServer(id)
+			return !isMember || servers[serverIndex].State == StateUnreachable
+		})
+	}
 	report.RepairAgents = agents
 	report.ExpiringCertificates = findExpiringCertificates(options.Identity, servers, time.Now())
 	return report
@@ -67,6 +82,7 @@ func newReport(clusterMap *cluster.Map, servers []Server, findings repair.Report
 		GroupSize:          clusterMap.GroupSize,
 		WriteQuorum:        clusterMap.Thresholds().WriteQuorum,
 		MembershipChanging: len(clusterMap.PreviousServers) > 0,
+		Forked:             slices.ContainsFunc(servers, func(server Server) bool { return server.hasForkedMap }),
 		Servers:            servers,
 		Report:             findings,
 		clusterMap:         clusterMap,
@@ -85,9 +101,22 @@ func askServer(ctx context.Context, c *coordinator.Coordinator, server cluster.S
 		result.State, result.Detail = StateUnreachable, err.Error()
 		return result
 	}
-	result.State, result.Detail = classifyServer(reply, c.Map().ID())
-	result.RecordCount, result.StoredBytes = reply.Control.Server.RecordCount, reply.Control.Server.StoredBytes
+	result.setStatus(reply, c.Map().ID())
+	if reply.Map != c.Map().ID() {
+		// A request that names epoch 0 makes the server send its map. Without that proof, it is only not active.
+		proof, _ := c.Call(ctx, server, &wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{}})
+		result.hasForkedMap = c.Map().FindFork(proof) != nil
+	}
 	return result
+}
+
+func (s *Server) setStatus(reply *wire.Reply, expectedMap wire.MapID) {
+	status := reply.Control.Server
+	s.RecordCount, s.StoredBytes, s.UndecidedCount = status.RecordCount, status.StoredBytes, status.UndecidedCount
+	s.State, s.Detail = classifyServer(reply, expectedMap)
+	if s.servesAllPartitions = s.State == StateActive; s.servesAllPartitions && s.UndecidedCount > 0 {
+		s.State, s.Detail = StateRecovering, fmt.Sprintf("abstains on %d undecided records", s.UndecidedCount)
+	}
 }
 
 // fetchStatus exchanges maps first, because a server's partition counts refer to its own map.

@@ -3,7 +3,9 @@
 package status
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
@@ -25,6 +27,8 @@ type Report struct {
 	GroupSize          int    `json:"group_size"`
 	WriteQuorum        int    `json:"write_quorum"`
 	MembershipChanging bool   `json:"membership_changing"`
+	// Forked means that a server has shown another signed map of Epoch.
+	Forked bool `json:"forked"`
 
 	Servers      []Server `json:"servers"` // parallel to the map's servers
 	RepairAgents []Agent  `json:"repair_agents"`
@@ -47,15 +51,22 @@ type Server struct {
 	Detail            string    `json:"detail,omitempty"` // why it is not active
 	RecordCount       uint64    `json:"record_count"`
 	StoredBytes       uint64    `json:"stored_bytes"`
+	UndecidedCount    uint32    `json:"undecided_count"`
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
+
+	hasForkedMap        bool
+	servesAllPartitions bool // although perhaps not all of their records
 }
 
 // Agent says whether a repair agent answered.
 type Agent struct {
 	ID        string `json:"id"`
+	Site      string `json:"site,omitempty"`
 	Address   string `json:"address"`
 	Reachable bool   `json:"reachable"`
 	Detail    string `json:"detail,omitempty"`
+	// MissedServers answered the caller but not this agent, which therefore cannot activate them.
+	MissedServers []string `json:"missed_servers,omitempty"`
 }
 
 // Certificate is a certificate that expires within pki.ExpiryWarningPeriod.
@@ -64,16 +75,38 @@ type Certificate struct {
 	Expiry time.Time `json:"expiry"`
 }
 
-// Err returns nil if all servers are active or, after CheckStop, if the stop is safe.
+// Err returns nil if the cluster serves every record and a restarted server would return to service.
+// After CheckStop, it returns nil if the stop is safe.
 func (r *Report) Err() error {
-	if r.StopCheck != nil {
-		if !r.StopCheck.Safe {
-			return fmt.Errorf("the stop would leave %d partitions without a write quorum", r.StopCheck.BelowQuorumCount)
-		}
+	inactiveCount := len(r.Servers) - r.countServers(StateActive)
+	switch {
+	case !r.clusterMap.IsActivated():
+		return cluster.ErrNotActivated
+	case r.Forked:
+		return cluster.ErrFork
+	case r.StopCheck != nil && r.StopCheck.Safe:
 		return nil
-	}
-	if inactiveCount := len(r.Servers) - r.countServers(StateActive); inactiveCount > 0 {
+	case r.StopCheck != nil:
+		return errors.New("the stop is not safe: " + r.StopCheck.Reason)
+	case len(r.Undecided) > 0:
+		return fmt.Errorf(`%d records are undecided; start every server, and run "maskstore settle" on those that remain`, len(r.Undecided))
+	case inactiveCount > 0:
 		return fmt.Errorf("%d of %d servers are not active", inactiveCount, len(r.Servers))
+	case r.BelowQuorumCount > 0:
+		return fmt.Errorf("%d partitions lack a write quorum of servers that are not suspects", r.BelowQuorumCount)
+	}
+	return checkAgents(r.RepairAgents, r.Servers)
+}
+
+// checkAgents returns an error unless, for each of servers, one of agents could activate it after a restart.
+func checkAgents(agents []Agent, servers []Server) error {
+	if !slices.ContainsFunc(agents, func(agent Agent) bool { return agent.Reachable }) {
+		return errors.New("no repair agent is available, so a restarted server would stay out of service; start one, and list it in [[repair_agents]]")
+	}
+	for _, server := range servers {
+		if !slices.ContainsFunc(agents, func(agent Agent) bool { return agent.Reachable && !slices.Contains(agent.MissedServers, server.ID) }) {
+			return fmt.Errorf("no repair agent reaches %s, which would stay out of service after a restart; see the agents' logs", server.ID)
+		}
 	}
 	return nil
 }

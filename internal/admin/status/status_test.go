@@ -33,7 +33,9 @@ func newTestReport(t *testing.T, unreachableIndexes []int, suspectIDs ...string)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return newReport(clusterMap, servers, findings)
+	report := newReport(clusterMap, servers, findings)
+	report.RepairAgents = []Agent{{ID: "repair-1", Site: "Site 11", Reachable: true}}
+	return report
 }
 
 func TestTolerance(t *testing.T) {
@@ -90,6 +92,39 @@ func TestCheckStop(t *testing.T) {
 	}
 }
 
+func TestStopNeedsAnAgentThatKeepsRunningAndReachesTheServers(t *testing.T) {
+	for name, agents := range map[string][]Agent{
+		"none configured":     nil,
+		"down":                {{}},
+		"at the stopped site": {{Site: "site-3", Reachable: true}, {Site: "Site 4"}},
+		"cut off":             {{Reachable: true, MissedServers: []string{"s7"}}},
+	} {
+		report := newTestReport(t, nil)
+		report.RepairAgents = agents
+		if err := report.CheckStop(nil, []string{"Site 3"}); err != nil {
+			t.Fatal(err)
+		}
+		if err := report.Err(); report.StopCheck.Safe || err == nil || !strings.Contains(err.Error(), "no repair agent") {
+			t.Errorf("%s: the check is %+v with the error %v, expected an unsafe stop", name, report.StopCheck, err)
+		}
+	}
+}
+
+func TestErrorWithEveryServerActive(t *testing.T) {
+	if err := newTestReport(t, nil, "s0").Err(); err != nil {
+		t.Errorf("error with one suspect is %v, expected nil", err)
+	}
+	undecided, withoutAgent := newTestReport(t, nil), newTestReport(t, nil)
+	undecided.Undecided, withoutAgent.RepairAgents = []repair.UndecidedRecord{{Record: "00"}}, nil
+	for expectedText, report := range map[string]*Report{
+		"maskstore settle": undecided, "no repair agent": withoutAgent, "lack a write quorum": newTestReport(t, nil, "s0", "s2", "s4"),
+	} {
+		if err := report.Err(); err == nil || !strings.Contains(err.Error(), expectedText) {
+			t.Errorf("error is %v, expected it to contain %q", err, expectedText)
+		}
+	}
+}
+
 func TestClassifyServer(t *testing.T) {
 	current := wire.MapID{Epoch: 2}
 	for _, test := range []struct {
@@ -100,10 +135,13 @@ func TestClassifyServer(t *testing.T) {
 		{current, wire.ServerStatus{ActiveCount: 5}, StateActive},
 		{current, wire.ServerStatus{ActiveCount: 5, IncompleteCount: 1}, StateRecovering},
 		{current, wire.ServerStatus{RecoveringCount: 1 << 31, IncompleteCount: 1 << 31}, StateRecovering},
+		{current, wire.ServerStatus{ActiveCount: 5, UndecidedCount: 1}, StateRecovering},
 		{current, wire.ServerStatus{StorageFailed: true}, StateRecovering},
 		{wire.MapID{Epoch: 1}, wire.ServerStatus{ActiveCount: 5}, StateRecovering},
 	} {
-		if state, _ := classifyServer(&wire.Reply{Map: test.mapID, Control: &wire.ControlReply{Server: test.status}}, current); state != test.expectedState {
+		var server Server
+		server.setStatus(&wire.Reply{Map: test.mapID, Control: &wire.ControlReply{Server: test.status}}, current)
+		if state := server.State; state != test.expectedState {
 			t.Errorf("%+v under map %v is %s, expected %s", test.status, test.mapID, state, test.expectedState)
 		}
 	}

@@ -30,19 +30,30 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "Tolerance: %v.\n", r.Tolerance)
 	if r.countServers(StateRecovering) > 0 {
 		fmt.Fprintln(table, "That is the worst case: a recovering server counts as failed in all its groups, although it serves its active partitions.")
+		if r.BelowQuorumCount > 0 && r.clusterMap.IsActivated() && !r.Forked {
+			fmt.Fprintln(table, `If servers stay recovering although all of them and a repair agent run, see "maskstore recover --dry-run".`)
+		}
 	}
 	r.writeFindings(table)
 	for _, certificate := range r.ExpiringCertificates {
 		fmt.Fprintf(table, "Certificate of %s expires on %s.\n", certificate.ID, certificate.Expiry.Format(time.DateOnly))
 	}
-	if check := r.StopCheck; check != nil {
-		answer := "safe"
-		if !check.Safe {
-			answer = "NOT safe"
-		}
-		fmt.Fprintf(table, "Stopping %s is %s: then %v.\n", strings.Join(check.Servers, ", "), answer, check.Tolerance)
+	if check := r.StopCheck; check != nil && check.Safe {
+		fmt.Fprintf(table, "Stopping %s is safe: then %v.\n", strings.Join(check.Servers, ", "), check.Tolerance)
+	} else if check != nil {
+		fmt.Fprintf(table, "Stopping %s is NOT safe: %s.\n", strings.Join(check.Servers, ", "), check.Reason)
 	}
 	return table.Flush()
+}
+
+// WriteCompletion prints the last lines of a command that has changed the map.
+func (r *Report) WriteCompletion(output io.Writer) error {
+	text := fmt.Sprintf("Done: epoch %d has %d servers at %d sites.\n", r.Epoch, len(r.Servers), len(r.clusterMap.GetSites()))
+	if err := r.Err(); err != nil {
+		text += fmt.Sprintf("Every group has a write quorum, but %v.\n", err)
+	}
+	_, err := io.WriteString(output, text)
+	return err
 }
 
 func (t Tolerance) String() string {
@@ -61,6 +72,8 @@ func (r *Report) writeFindings(output io.Writer) {
 		hasAnswer = hasAnswer || agent.Reachable
 		if !agent.Reachable {
 			fmt.Fprintf(output, "Repair agent %s is unreachable: %s\n", agent.ID, agent.Detail)
+		} else if len(agent.MissedServers) > 0 {
+			fmt.Fprintf(output, "Repair agent %s does not reach %s.\n", agent.ID, strings.Join(agent.MissedServers, ", "))
 		}
 	}
 	if !hasAnswer {

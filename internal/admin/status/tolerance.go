@@ -19,7 +19,10 @@ type Tolerance struct {
 // StopCheck says what would happen if Servers stopped. Its Tolerance covers only their groups.
 type StopCheck struct {
 	Servers []string `json:"servers"`
-	Safe    bool     `json:"safe"` // each of their groups keeps a write quorum of healthy members
+	// Safe means that each of their groups keeps a write quorum of healthy members, and that
+	// a repair agent which keeps running can activate them again.
+	Safe   bool   `json:"safe"`
+	Reason string `json:"reason,omitempty"` // why it is not safe
 	Tolerance
 }
 
@@ -46,17 +49,39 @@ func (r *Report) CheckStop(serverIDs, sites []string) error {
 	}
 
 	check, isHealthy := &StopCheck{}, r.findHealthyServers()
+	var stopped []Server
 	for index, server := range r.Servers {
 		if isStopped[index] {
+			stopped = append(stopped, server)
 			check.Servers, isHealthy[index] = append(check.Servers, server.ID), false
 		}
 	}
 	check.Tolerance = computeTolerance(r.clusterMap, isHealthy, func(group []uint16) bool {
 		return slices.ContainsFunc(group, func(index uint16) bool { return isStopped[index] })
 	})
-	check.Safe = check.BelowQuorumCount == 0
+	remainingAgents := slices.DeleteFunc(slices.Clone(r.RepairAgents), func(agent Agent) bool {
+		return slices.ContainsFunc(sites, func(site string) bool { return cluster.GetSiteKey(site) == cluster.GetSiteKey(agent.Site) })
+	})
+	switch err := checkAgents(remainingAgents, stopped); {
+	case r.Forked:
+		check.Reason = cluster.ErrFork.Error()
+	case check.BelowQuorumCount > 0:
+		check.Reason = fmt.Sprintf("it would leave %d partitions without a write quorum", check.BelowQuorumCount)
+	case err != nil:
+		check.Reason = "after it, " + err.Error()
+	}
+	check.Safe = check.Reason == ""
 	r.StopCheck = check
 	return nil
+}
+
+// CountUnservedPartitions is like BelowQuorumCount, but counts as failed only the servers that refuse whole partitions.
+func (r *Report) CountUnservedPartitions() int {
+	isServing := make([]bool, len(r.Servers))
+	for index, server := range r.Servers {
+		isServing[index] = server.servesAllPartitions
+	}
+	return computeTolerance(r.clusterMap, isServing, func([]uint16) bool { return true }).BelowQuorumCount
 }
 
 // findHealthyServers returns a slice that is parallel to r.Servers.
@@ -77,16 +102,10 @@ func computeTolerance(clusterMap *cluster.Map, isHealthy []bool, isIncluded func
 	writeQuorum := clusterMap.Thresholds().WriteQuorum
 	tolerance := Tolerance{ToleratedFailureCount: clusterMap.GroupSize - writeQuorum}
 	for partition := range uint32(clusterMap.PartitionCount) {
-		group := clusterMap.GetGroup(partition)
-		if !isIncluded(group) {
+		if !isIncluded(clusterMap.GetGroup(partition)) {
 			continue
 		}
-		spareCount := -writeQuorum
-		for _, index := range group {
-			if isHealthy[index] {
-				spareCount++
-			}
-		}
+		spareCount := clusterMap.CountMembers(partition, isHealthy) - writeQuorum
 		tolerance.ToleratedFailureCount = min(tolerance.ToleratedFailureCount, spareCount)
 		if spareCount < 0 {
 			tolerance.BelowQuorumCount++

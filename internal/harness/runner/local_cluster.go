@@ -115,7 +115,12 @@ func (c *localCluster) start(ctx context.Context, e *experiment, harnessPath str
 	}
 	ctx, cancel := context.WithTimeout(ctx, fault.RecoveryTimeout)
 	defer cancel()
-	return processes, c.WaitUntilActive(ctx, c.Servers...)
+	if err := c.WaitUntilActive(ctx, c.Servers...); err != nil {
+		return nil, err
+	}
+	e.clusterMap = c.Map() // The activation of a new cluster has signed another epoch, with the same servers.
+	_, err := e.store.InstallMap(e.clusterMap.Signed())
+	return processes, err
 }
 
 func (e *experiment) mayLie(server int) bool {

@@ -16,6 +16,8 @@ func (r *Replica) admitRequest(p *partition, role pki.Role, kind wire.Kind, mapI
 	// A repair agent copies data to a server before a map makes it a member.
 	isCopy := canRepair(role) && (kind == wire.KindStore || kind == wire.KindCommit)
 	switch {
+	case mapID.Epoch == 0: // No record may exist before the cluster's activation, which declares empty servers complete.
+		return wire.StatusRecovering, state
 	case !p.isMember && !isCopy:
 		return wire.StatusNotMember, state
 	case state != wire.StateActive && !canRepair(role):

@@ -154,6 +154,9 @@ func (r *Replica) Status() wire.ServerStatus {
 	for _, index := range *r.members.Load() {
 		r.partitions[index].addToStatus(&status)
 	}
+	if !r.Map().IsActivated() { // No partition serves clients yet.
+		status.ActiveCount, status.RecoveringCount = 0, status.ActiveCount+status.RecoveringCount
+	}
 	status.Undecided = status.Undecided[:min(len(status.Undecided), wire.MaxListEntryCount)]
 	return status
 }

@@ -8,6 +8,7 @@ import (
 
 var (
 	serversMetric   = newMetric("servers", "Servers by their state at the last poll.", "state")
+	quorumMetric    = newMetric("partitions_below_quorum", "Partitions with fewer active members than the write quorum.")
 	copiedMetric    = newMetric("copied_records_total", "Versions stored on servers that lacked them.")
 	activatedMetric = newMetric("activated_partitions_total", "Partitions named in accepted Activate requests.")
 	undecidedMetric = newMetric("undecided_records", "Records on which some server abstains.")
@@ -35,7 +36,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(metric, prometheus.CounterValue, float64(value), labels...)
 	}
 	var statistics repair.Statistics
-	c.RunTask(func() { statistics = c.agent.GetStatistics() })
+	var belowQuorumCount int
+	c.RunTask(func() { statistics, belowQuorumCount = c.agent.GetStatistics(), c.agent.CountPartitionsBelowQuorum() })
+	sendGauge(quorumMetric, belowQuorumCount)
 	sendGauge(serversMetric, statistics.ActiveServerCount, "active")
 	sendGauge(serversMetric, statistics.RecoveringServerCount, "recovering")
 	sendGauge(serversMetric, statistics.UnreachableServerCount, "unreachable")

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -31,6 +32,7 @@ func serveReport(ctx context.Context, listener net.Listener, credentials *pki.Cr
 		writer.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(writer).Encode(getReport()) // The caller sees a truncated body.
 	})
+	mux.Handle("POST "+mapPath, newMapHandler(store))
 	server := &http.Server{Handler: mux, ReadTimeout: reportTimeout, WriteTimeout: reportTimeout, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
 	server.SetKeepAlivesEnabled(false)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
@@ -42,21 +44,31 @@ func serveReport(ctx context.Context, listener net.Listener, credentials *pki.Cr
 
 // FetchReport returns the report of the repair agent with the given ID and address.
 func FetchReport(ctx context.Context, credentials *pki.Credentials, store *cluster.Store, agent cluster.Server) (report repair.Report, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+agent.Address+reportPath, nil)
+	body, err := callAgent(ctx, credentials, store, agent, http.MethodGet, reportPath, nil)
 	if err != nil {
 		return report, err
+	}
+	if err := json.Unmarshal(body, &report); err != nil {
+		return report, fmt.Errorf("decode the report: %w", err)
+	}
+	return report, nil
+}
+
+// callAgent sends one request and returns the body of a successful response.
+func callAgent(ctx context.Context, credentials *pki.Credentials, store *cluster.Store, agent cluster.Server, method, path string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+agent.Address+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
 	}
 	transport := &http.Transport{TLSClientConfig: credentials.NewClientTLSConfig(agent.ID, pki.RoleRepair, store.IsRevoked), DisableKeepAlives: true}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
-		return report, err
+		return nil, err
 	}
 	defer response.Body.Close()
+	body, err = io.ReadAll(io.LimitReader(response.Body, maxReportBytes))
 	if response.StatusCode != http.StatusOK {
-		return report, fmt.Errorf("report has HTTP status %d, expected %d", response.StatusCode, http.StatusOK)
+		return nil, fmt.Errorf("%s has HTTP status %d, expected %d: %.200s", path, response.StatusCode, http.StatusOK, bytes.TrimSpace(body))
 	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxReportBytes)).Decode(&report); err != nil {
-		return report, fmt.Errorf("decode the report: %w", err)
-	}
-	return report, nil
+	return body, err
 }

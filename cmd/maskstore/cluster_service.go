@@ -1,0 +1,105 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/admin/provision"
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/envelope"
+)
+
+const (
+	// serviceTimeout covers the catch-up of a whole cluster that has restarted with its data.
+	serviceTimeout      = 30 * time.Second
+	servicePollInterval = 500 * time.Millisecond
+)
+
+func newClusterActivateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "activate",
+		Short: "Put a new cluster into service",
+		Long: `Put a new cluster into service, once every server and repair agent from "init" is running.
+
+The command may be interrupted and repeated. If this directory, a server or a repair agent
+shows that the cluster was activated before, it declares no server complete.`,
+		Example: "  maskstore cluster activate --config cluster/admin.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			issuer, err := openIssuer(command)
+			if err != nil {
+				return err
+			}
+			ctx, cancel := newTimeoutContext(command)
+			defer cancel()
+			if isNew, err := issuer.Activate(ctx); err != nil {
+				return err
+			} else if !isNew {
+				fmt.Fprintln(command.OutOrStdout(), "The cluster was activated before.")
+			}
+			return waitUntilServing(command, getTimeout(command))
+		},
+	}
+	addConfigFlag(command, provision.AdminConfigFileName)
+	addTimeoutFlag(command, serviceTimeout)
+	return command
+}
+
+func newClusterReconcileCommand() *cobra.Command {
+	return addAdministration(&cobra.Command{
+		Use:   "reconcile",
+		Short: "Replace two maps of one epoch with a single map",
+		Long: `Replace two maps of one epoch, which two copies of the administrator's directory have signed.
+
+First stop every command in the other copy, and delete that copy. The new map has the servers from
+before that epoch, so apply the intended inventory again afterwards. Every server catches up, and
+the cluster answers nothing for a few seconds. If all servers have one map, nothing changes.`,
+		Args: cobra.NoArgs,
+	}, runReconcile)
+}
+
+func runReconcile(a *administration, _ []string) error {
+	authority, unlock, err := a.lockChanges()
+	if err != nil {
+		return err
+	}
+	defer unlock() //nolint:errcheck // The process ends, which releases the lock too.
+	secrets, err := envelope.LoadSecrets(a.configuration.SecretsFile)
+	if err != nil {
+		return err
+	}
+	wasForked, err := membership.Reconcile(a, authority.Key(), func(keyIDs ...[]byte) ([]byte, error) {
+		newest, err := provision.SelectNewestKey(secrets, keyIDs...)
+		return newest[:], err
+	})
+	if err != nil {
+		return err
+	}
+	if !wasForked {
+		fmt.Fprintln(a.command.OutOrStdout(), "No server has another map of this epoch.")
+	}
+	a.sendMapToAgents()
+	return waitUntilServing(a.command, serviceTimeout)
+}
+
+// waitUntilServing reports success once every group has a write quorum of active members.
+func waitUntilServing(command *cobra.Command, timeout time.Duration) error {
+	for deadline := time.Now().Add(timeout); ; {
+		report, err := collectStatus(command, statusTimeout)
+		if err != nil {
+			return err
+		}
+		unservedCount := report.CountUnservedPartitions()
+		if unservedCount == 0 {
+			return report.WriteCompletion(command.OutOrStdout())
+		}
+		if time.Now().After(deadline) || !clock.Sleep(command.Context(), servicePollInterval) {
+			return fmt.Errorf(`%w: epoch %d is in effect, but %d partitions lack a write quorum of active servers; "maskstore status" shows why`,
+				maskstore.ErrUnavailable, report.Epoch, unservedCount)
+		}
+	}
+}

@@ -1,0 +1,38 @@
+package membership
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// PublishValueKey returns once a write quorum of every group has a map that names keyID. From then on
+// no operation under an older map completes. check may refuse the change, given the latest map.
+//
+// It takes no lock and keeps the membership of the current epoch, so it does not wait for a
+// running change. Apply continues under the new epoch.
+func PublishValueKey(env repair.Environment, signingKey ed25519.PrivateKey, keyID []byte, check func(*cluster.Map) error) error {
+	c := newChange(env, Options{SigningKey: signingKey})
+	for {
+		if err := errors.Join(env.Store().Reload(), c.confirmCurrentMap()); err != nil {
+			return err
+		}
+		if c.current = env.Store().Map(); bytes.Equal(c.current.ValueKeyID, keyID) {
+			return nil
+		}
+		if !c.current.IsActivated() {
+			return cluster.ErrNotActivated
+		}
+		if err := check(c.current); err != nil {
+			return err
+		}
+		spec := c.current.NewSuccessor(c.current.Servers, c.current.PreviousServers)
+		spec.ValueKeyID = keyID
+		if err := c.signAndSend(spec); err != nil && !errors.Is(err, cluster.ErrConflict) { // Apply may have signed this epoch first.
+			return err
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/coordinator"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/daemon"
+)
+
+const agentTimeout = 5 * time.Second
+
+// connect opens a coordinator with the administrator's certificate. The caller closes it.
+func (i *Issuer) connect(ctx context.Context) (*pki.Credentials, *coordinator.Coordinator, error) {
+	credentials, err := pki.LoadCredentials(i.admin.CAFile, i.admin.CertificateFile, i.admin.KeyFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	client, err := coordinator.Open(ctx, coordinator.Options{Credentials: credentials, Store: i.store})
+	return credentials, client, err
+}
+
+// callServer returns a reply whose status is wire.StatusOK, or an error.
+func callServer(ctx context.Context, client *coordinator.Coordinator, server cluster.Server, request *wire.Request) (*wire.Reply, error) {
+	reply, err := client.Call(ctx, server, request)
+	if err == nil && reply.Status != wire.StatusOK {
+		return nil, errors.New(reply.Status.String())
+	}
+	return reply, err
+}
+
+// ExchangeWithAgents brings store and the repair agents up to date with each other on the map, and returns the failures.
+func ExchangeWithAgents(ctx context.Context, credentials *pki.Credentials, store *cluster.Store, agents []cluster.Server) error {
+	ctx, cancel := context.WithTimeout(ctx, agentTimeout)
+	defer cancel()
+	return forEachHost(agents, func(_ int, agent cluster.Server) error { return daemon.ExchangeMap(ctx, credentials, store, agent) })
+}
+
+// forEachHost calls contact concurrently, and returns the failures with the hosts' IDs.
+func forEachHost(hosts []cluster.Server, contact func(index int, host cluster.Server) error) error {
+	const maxListedCount = 10
+	failures := make([]error, len(hosts))
+	var contacting sync.WaitGroup
+	for index, host := range hosts {
+		contacting.Go(func() {
+			if err := contact(index, host); err != nil {
+				failures[index] = fmt.Errorf("%s: %w", host.ID, err)
+			}
+		})
+	}
+	contacting.Wait()
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > maxListedCount {
+		failures = append(failures[:maxListedCount], fmt.Errorf("and %d more hosts", len(failures)-maxListedCount))
+	}
+	return errors.Join(failures...)
+}
