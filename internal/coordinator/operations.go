@@ -112,6 +112,8 @@ func (c *Coordinator) Write(ctx context.Context, record wire.RecordID, options r
 		return register.WriteResult{}, fmt.Errorf("%w: %w", register.ErrOutcomeUnknown, err)
 	case err != nil:
 		return register.WriteResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
+	case result.IsCounterExhausted:
+		return register.WriteResult{}, fmt.Errorf("%w: the record's version counter is at its maximum", register.ErrUnavailable)
 	case result.NeedsPruning:
 		return c.pruneAndWrite(ctx, t, options)
 	}

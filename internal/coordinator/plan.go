@@ -90,7 +90,7 @@ func (p *planner) choosePlan(record wire.RecordID, thresholds quorum.Thresholds,
 	for _, member := range r.order[:thresholds.Exclusion] {
 		isBusy = isBusy && r.responsive.Contains(int(member))
 	}
-	plan := register.Plan{Order: r.order, AskCount: countMembersToAsk(thresholds, r.order, r.disconnected), ValueCount: thresholds.Vouch, ValueChoice: wire.ValueHighest}
+	plan := register.Plan{Order: r.order, AskCount: countMembersToAsk(thresholds, r.order, r.disconnected), ValueCount: thresholds.Vouch}
 	switch {
 	case isBusy && p.isContended(record):
 		plan.ValueCount = 1

@@ -105,7 +105,7 @@ func (s *Session) readMembers(clusterMap *cluster.Map, record wire.RecordID, cho
 
 // verifyStore checks that a server which has acknowledged version also reports it, and records lag if it does not.
 func (a *Agent) verifyStore(clusterMap *cluster.Map, server cluster.Server, record wire.RecordID, version wire.Version) error {
-	reply, err := a.call(server, &wire.Request{Kind: wire.KindRead, Map: clusterMap.ID(), Record: record})
+	reply, err := a.call(server, &wire.Request{Kind: wire.KindRead, Map: clusterMap.ID(), Record: record, Cursor: version})
 	if err != nil {
 		return fmt.Errorf("%w: %w", errTargetFailed, err)
 	}

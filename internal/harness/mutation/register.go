@@ -4,12 +4,12 @@ package mutation
 func init() {
 	addMutations([]Mutation{
 		{
-			Name: "commit-claims", File: "internal/protocol/register/candidate.go",
-			Old: "o.countClaims(c.version) >= o.group.Thresholds.Vouch", New: "o.countClaims(c.version) >= o.group.Thresholds.Vouch-1",
+			Name: "commit-claims", File: "internal/protocol/register/decision.go",
+			Old: "claimants.Len() >= e.thresholds.Vouch", New: "claimants.Len() >= e.thresholds.Vouch-1",
 		},
 		{
-			Name: "skip-ack-window-in-client", File: "internal/protocol/register/operation.go",
-			Old: "o.now-o.windowStart < quorum.AckWindow", New: "o.now-o.windowStart < 1000*quorum.AckWindow",
+			Name: "skip-ack-window-in-client", File: "internal/protocol/register/evidence.go",
+			Old: "< quorum.AckWindow", New: "< 1000*quorum.AckWindow",
 			Test: "TestAcknowledgementFromBeforeALostDiskDoesNotCompleteAWrite",
 		},
 		{
@@ -18,11 +18,11 @@ func init() {
 		},
 		{
 			Name: "incomplete-member-is-a-source", File: "internal/protocol/register/sources.go",
-			Old: ".state == wire.StateActive", New: ".state != wire.StateRecovering",
+			Old: "maxState = wire.StateActive", New: "maxState = wire.StateIncomplete",
 			Test: "TestSourceThatLosesItsDiskDuringACatchUpExcludesNothing",
 		},
 		{
-			Name: "incomplete-member-counts-toward-quorum", File: "internal/protocol/register/candidate.go",
+			Name: "incomplete-member-counts-toward-quorum", File: "internal/protocol/register/sources.go",
 			Old: "state != wire.StateIncomplete ||", New: "state <= wire.StateIncomplete ||",
 			Test: "TestNewMemberDoesNotCountBeforeTheOldGroupHasTheMap",
 		},

@@ -184,7 +184,7 @@ func (e *execution) finish(err error) {
 // drawPlan returns any plan that the register accepts, however unreasonable: a plan must never affect a result.
 func (s *simulation) drawPlan(e *execution) register.Plan {
 	thresholds := s.thresholds
-	plan := register.Plan{AskCount: thresholds.GroupSize, ValueCount: thresholds.Vouch, ValueChoice: wire.ValueHighest, AsksPendingValues: true, HedgeDelay: 100 * time.Millisecond}
+	plan := register.Plan{AskCount: thresholds.GroupSize, ValueCount: thresholds.Vouch, AsksPendingValues: true, HedgeDelay: 100 * time.Millisecond}
 	for member := range thresholds.GroupSize {
 		plan.Order = append(plan.Order, uint8(member))
 	}
@@ -194,7 +194,6 @@ func (s *simulation) drawPlan(e *execution) register.Plan {
 	plan.Order = drawSample(s.random, plan.Order, len(plan.Order))
 	plan.AskCount = drawElement(s.random, thresholds.Exclusion, thresholds.Exclusion+1, thresholds.WriteQuorum, thresholds.GroupSize)
 	plan.ValueCount = drawElement(s.random, 0, 1, thresholds.Vouch, thresholds.GroupSize)
-	plan.ValueChoice = drawElement(s.random, wire.ValueHighest, wire.ValueCommitted)
 	plan.AsksPendingValues = s.drawBool(0.5)
 	plan.Silent = quorum.Set(s.random.Uint64() & s.random.Uint64())
 	if e.kind != kindCatchUpRead || s.drawBool(0.5) {

@@ -15,27 +15,19 @@ func measureHeapBytes() int64 {
 	return int64(stats.HeapAlloc)
 }
 
-func TestReusedReadReleasesLongPendingLists(t *testing.T) {
-	forged := makeReport(1)
-	for index := range uint64(wire.MaxPendingCount) {
-		forged.Versions = append(forged.Versions, wire.Version{Counter: 2 + index})
-	}
-	read, initialBytes := newRead(), measureHeapBytes()
-	// One server has another member index in each group.
-	for liar := range 9 {
-		f := startFixture(t, read, 9, 9)
-		f.answer(wire.KindRead, forged, liar)
-		for offset := 1; offset <= 6; offset++ {
-			f.answer(wire.KindRead, attachValue(makeReport(1), 1), (liar+offset)%9)
+func TestFloodedPagesTakeBoundedMemory(t *testing.T) {
+	read := newRead()
+	f := startPagedGroup(t, read, 6000, 0, 1)
+	for !read.IsDone() {
+		f.answerRound()
+		pageCount := 0
+		for member := range read.reports {
+			pageCount = max(pageCount, len(read.reports[member].later))
 		}
-		f.checkRead(1, 1)
-		read.Reset(wire.RecordID{}, ReadOptions{})
+		if pageCount > maxPrefetchedPageCount || len(read.candidates) > 9*maxPrefetchedPageCount*wire.PageSize {
+			t.Fatalf("the read holds %d pages of one member and %d candidates", pageCount, len(read.candidates))
+		}
 	}
-	if retainedBytes := measureHeapBytes() - initialBytes; retainedBytes > 1<<20 {
-		t.Errorf("an idle read retains %d bytes, expected at most 1 MiB", retainedBytes)
-	}
-	runtime.KeepAlive(read)
-	runtime.KeepAlive(forged)
 }
 
 func TestStalledReadKeepsNoLargeValueThatItDidNotRequest(t *testing.T) {

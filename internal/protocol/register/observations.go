@@ -9,10 +9,11 @@ import (
 // Only Mismatched proves misbehavior; a correct member can be in any other set.
 type Observations struct {
 	Reported   quorum.Set // answered the Read
-	Mismatched quorum.Set // sent a value that does not hash to the digest of its version
+	Mismatched quorum.Set // sent a value that does not hash to the digest of its version, or is larger than requested
+	Late       quorum.Set // had a request outstanding when the hedge delay passed
 	Lagging    quorum.Set // reported only versions below the result
-	// Dissenting members did not help a one-round decision: their highest version was
-	// not the result, or they did not supply the value that they were asked for.
+	// Dissenting members did not help a one-round decision: they had not committed the result,
+	// had a pending version, or they did not supply the value that they were asked for.
 	Dissenting quorum.Set
 	// Unconfirmed members claimed a committed version above the result, with at most b such
 	// claims in all. The claim is false if a read that starts later returns a lower version.
@@ -23,24 +24,23 @@ type Observations struct {
 
 // Observations returns the observations of a read that IsDone.
 func (r *Read) Observations() Observations {
-	observations := Observations{Reported: r.reported, Mismatched: r.mismatched, Dissenting: r.mismatched | r.withheld}
-	unsettled := observations.Dissenting
+	observations := Observations{Reported: r.reported, Mismatched: r.mismatched, Dissenting: r.mismatched | r.omittedAnyValue, Late: r.late}
+	if len(r.result.Value) <= wire.MaxSmallValueBytes {
+		observations.Dissenting |= r.omittedSmallValue
+	}
 	for member := range r.reported.All {
-		if report := &r.reports[member]; len(report.pending) > 0 || report.committed != r.result.Version {
-			unsettled.Add(member)
-		}
-		highest := r.reports[member].getHighest()
-		if highest != r.result.Version {
+		first := &r.reports[member].first
+		if len(first.pending) > 0 || first.committed != r.result.Version {
 			observations.Dissenting.Add(member)
 		}
-		if highest.Less(r.result.Version) {
+		if first.getHighest().Less(r.result.Version) {
 			observations.Lagging.Add(member)
 		}
-		if claim := r.claims[member]; r.result.Version.Less(claim) && r.countClaims(claim) < r.group.Thresholds.Vouch {
+		if claim := r.claims[member]; r.result.Version.Less(claim) && r.findClaimants(claim).Len() < r.thresholds.Vouch {
 			observations.Unconfirmed.Add(member)
 		}
 	}
-	observations.IsContended = unsettled.Len() > r.group.Thresholds.Faults
+	observations.IsContended = observations.Dissenting.Len() > r.thresholds.Faults
 	return observations
 }
 

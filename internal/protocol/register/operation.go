@@ -14,41 +14,34 @@ const (
 	minRetryInterval = 50 * time.Millisecond
 	maxRetryInterval = time.Second
 	// inlineMemberCount is the group size up to which an operation's state is one allocation.
-	inlineMemberCount = 9
+	inlineMemberCount = 10
 )
 
 var errNoReply = errors.New("no reply")
 
 // sentRequest is what an operation remembers of one request.
 type sentRequest struct {
-	member     int
-	kind       wire.Kind
-	round      int
-	sentAt     time.Duration
-	isAnswered bool
-	value      valueRequest
+	member int
+	round  int
+	sentAt time.Duration
 	// target is the candidate that a Store, or the Fetch that confirms it, is about.
 	target *candidate
+	cursor *wire.Version // nil in a Read of the first page
+
+	kind                   wire.Kind
+	value                  valueRequest
+	isAnswered             bool
+	remainingFollowUpCount uint8
 }
-
-// valueRequest says whether a Read or Fetch asks for a value, and of what size.
-type valueRequest uint8
-
-const (
-	noValue      valueRequest = iota
-	pendingValue              // a small value, and only of a pending version
-	smallValue
-	anyValue
-)
 
 // operation is the part that Read and Write share: request tracking, retry timing,
 // and the evidence of who holds which version.
 type operation struct {
-	group   Group
-	record  wire.RecordID
-	catchUp *CatchUp
-	isDone  bool
-	now     time.Duration
+	evidence
+	group  Group
+	record wire.RecordID
+	isDone bool
+	now    time.Duration
 
 	// requests[i] has the tag firstTag+i, so the tags of an earlier epoch match nothing.
 	requests []sentRequest
@@ -63,12 +56,6 @@ type operation struct {
 	nextTick      time.Duration
 	retryInterval time.Duration
 	jitter        rand.PCG
-
-	candidates []*candidate   // ascending by version
-	spare      []*candidate   // zeroed, for reuse
-	claims     []wire.Version // by member: the highest committed version that it reported
-	// Only requests sent since windowStart show that a member holds a version now.
-	windowStart time.Duration
 
 	// The initial capacity of the lists above. With thousands of operations in flight, every reply
 	// finds its operation out of the cache, and each further memory page costs a TLB miss.
@@ -90,16 +77,15 @@ func (o *operation) reset(record wire.RecordID, catchUp *CatchUp) {
 	}
 	o.record, o.catchUp, o.isDone, o.round, o.request.Value = record, catchUp, false, 0, nil
 	o.lastErrors = o.lastErrors[:0]
-	o.releaseCandidates()
+	o.clear(0, quorum.Thresholds{})
 }
 
 func (o *operation) start(now time.Duration, group Group) {
-	o.group, o.now, o.windowStart = group, now, now
+	o.group, o.now = group, now
 	o.firstTag += uint32(len(o.requests))
 	o.requests = o.requests[:0]
-	o.releaseCandidates()
+	o.clear(now, group.Thresholds)
 	o.lastErrors = resizeAndClear(o.lastErrors, group.Thresholds.GroupSize)
-	o.claims = resizeAndClear(o.claims, group.Thresholds.GroupSize)
 	o.backingOff, o.isHedged = 0, false
 	o.nextTick = now + group.Plan.HedgeDelay
 	o.retryInterval = min(max(4*group.Plan.HedgeDelay, minRetryInterval), maxRetryInterval)
@@ -121,14 +107,19 @@ func (o *operation) IsHedged() bool { return o.isHedged }
 // NextTick returns the time at which to call Tick.
 func (o *operation) NextTick() time.Duration { return o.nextTick }
 
-// Failures returns the members whose last request failed or has no reply.
-func (o *operation) Failures() []Failure {
-	var waiting quorum.Set
+// findUnanswered returns the members that have a request outstanding.
+func (o *operation) findUnanswered() (members quorum.Set) {
 	for _, request := range o.requests {
 		if !request.isAnswered {
-			waiting.Add(request.member)
+			members.Add(request.member)
 		}
 	}
+	return members
+}
+
+// Failures returns the members whose last request failed or has no reply.
+func (o *operation) Failures() []Failure {
+	waiting := o.findUnanswered()
 	var failures []Failure
 	for member, err := range o.lastErrors {
 		if err == nil && waiting.Contains(member) {
@@ -147,17 +138,27 @@ func (o *operation) prepareRequest(kind wire.Kind) *wire.Request {
 	return &o.request
 }
 
-// send transmits the prepared request to member, and reports whether a reply can follow.
-func (o *operation) send(member int, value valueRequest, target *candidate) bool {
+// send transmits the prepared request to sent.member, and reports whether a reply can follow.
+func (o *operation) send(sent sentRequest) bool {
 	tag := o.firstTag + uint32(len(o.requests))
-	if err := o.group.Sender.Send(member, tag, &o.request); err != nil {
-		o.recordFailure(member, err)
+	if err := o.group.Sender.Send(sent.member, tag, &o.request); err != nil {
+		o.recordFailure(sent.member, err)
 		return false
 	}
-	o.requests = append(o.requests, sentRequest{
-		member: member, kind: o.request.Kind, round: o.round + 1, sentAt: o.now, value: value, target: target,
-	})
+	sent.kind, sent.round, sent.sentAt = o.request.Kind, o.round+1, o.now
+	if o.request.Window > 0 {
+		sent.remainingFollowUpCount = wire.MaxFollowUpCount
+	}
+	o.requests = append(o.requests, sent)
 	return true
+}
+
+// findRequest returns the request that has tag, or nil. The result is valid until the next send.
+func (o *operation) findRequest(tag uint32) *sentRequest {
+	if index := tag - o.firstTag; !o.isDone && index < uint32(len(o.requests)) {
+		return &o.requests[index]
+	}
+	return nil
 }
 
 func (o *operation) recordFailure(member int, err error) {
@@ -165,29 +166,27 @@ func (o *operation) recordFailure(member int, err error) {
 	o.backingOff.Add(member)
 }
 
-// acceptOutcome matches a reply, or else err, to its request. isMatched is false if there
+// acceptOutcome matches a reply, or else err, to its request. request is nil if there
 // is no such request outstanding; isUsable is false if the outcome carries no evidence.
-func (o *operation) acceptOutcome(now time.Duration, tag uint32, reply *wire.Reply, err error) (request sentRequest, isMatched, isUsable bool) {
-	index := tag - o.firstTag
-	if o.isDone || index >= uint32(len(o.requests)) || o.requests[index].isAnswered {
-		return sentRequest{}, false, false
+func (o *operation) acceptOutcome(now time.Duration, tag uint32, reply *wire.Reply, err error) (request *sentRequest, isUsable bool) {
+	if request = o.findRequest(tag); request == nil || request.isAnswered {
+		return nil, false
 	}
 	o.advanceClock(now)
-	o.requests[index].isAnswered = true
-	request = o.requests[index]
+	request.isAnswered = true
 	if request.target != nil {
-		request.target.outstanding.Remove(request.member)
+		request.target.requested.outstanding.Remove(request.member)
 	}
 	if err == nil {
 		err = o.checkReply(request, reply)
 	}
 	if err != nil {
 		o.recordFailure(request.member, err)
-		return request, true, false
+		return request, false
 	}
 	o.lastErrors[request.member] = nil
 	o.round = max(o.round, request.round)
-	return request, true, true
+	return request, true
 }
 
 // refusalError is the status with which a server refused a request.
@@ -195,10 +194,15 @@ type refusalError wire.Status
 
 func (e refusalError) Error() string { return wire.Status(e).String() }
 
-func (o *operation) checkReply(request sentRequest, reply *wire.Reply) error {
-	switch {
-	case reply.Kind != request.kind:
+func (o *operation) checkReply(request *sentRequest, reply *wire.Reply) error {
+	if reply.Kind != request.kind || (reply.Kind == wire.KindRead && !isValidPage(request, reply)) {
 		return wire.ErrMalformed
+	}
+	return o.checkStatus(reply)
+}
+
+func (o *operation) checkStatus(reply *wire.Reply) error {
+	switch {
 	case reply.Status != wire.StatusOK:
 		return refusalError(reply.Status)
 	case reply.State != wire.StateActive && o.catchUp == nil:
@@ -208,16 +212,9 @@ func (o *operation) checkReply(request sentRequest, reply *wire.Reply) error {
 	return nil
 }
 
-// advanceClock starts a new acknowledgement window when the current one has expired.
 func (o *operation) advanceClock(now time.Duration) {
 	o.now = max(o.now, now)
-	if o.now-o.windowStart < quorum.AckWindow {
-		return
-	}
-	o.windowStart = o.now
-	for _, c := range o.candidates {
-		c.recentHolders = 0
-	}
+	o.expireAcknowledgements(o.now)
 }
 
 // advanceTimer reports whether a tick is due, and whether it is a retry and not the hedge.

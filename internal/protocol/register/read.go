@@ -1,17 +1,12 @@
 package register
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
-
-// maxReusedPendingCount bounds each pending list that Reset keeps, because a Byzantine member chooses its length.
-const maxReusedPendingCount = 512
 
 // ReadOptions are the arguments of a Read. The zero value is a client's ordinary read.
 type ReadOptions struct {
@@ -34,36 +29,35 @@ type ReadResult struct {
 	Rounds  int
 }
 
-// Read is the state of one read. It returns a version that is
-//
-//   - vouched: b+1 members reported it, so a client wrote it;
-//   - fresh: x members exclude every higher version, so none was complete when the read began;
-//   - stable: no later read can return a lower version; and
-//   - verified: the value hashes to its digest.
+// Read is the state of one read. It passes replies to the evidence, asks decision.go for
+// a result, and otherwise requests the evidence that is missing.
 type Read struct {
 	operation
 	options ReadOptions
 	result  ReadResult
+	readProgress
 
-	reports        []report   // by member; valid for those in reported
-	reported       quorum.Set // members with a report
-	asked          quorum.Set // members with an outstanding or answered Read since the last retry
+	inlineReports [inlineMemberCount]report
+}
+
+// readProgress is the part of a Read that is zero at the start of each epoch.
+type readProgress struct {
+	startedAt time.Duration
+	// wakeAt is the time of a request that has been postponed, or 0.
+	wakeAt time.Duration
+
+	asked          quorum.Set // members with an outstanding or answered first page since the last retry
 	awaited        quorum.Set // members with an outstanding Read
 	valueProviders quorum.Set // asked members whose Read requested a value
-	sortBuffer     []wire.Version
+	isRetried      bool
+	hasFollowUp    bool
+	writeBack      *candidate
+	paging         pagingRound
+	largeValue     largeValueTransfer
+	refutation     refutation
 
-	isRetried  bool
-	refutation refutation
-	writeBack  *candidate
-	// anyValueDeadline is when the outstanding request for a value of any size is given up, or 0.
-	anyValueDeadline time.Duration
-	anyValueTimeout  time.Duration
-
-	mismatched quorum.Set // members that sent a value with the wrong digest
-	withheld   quorum.Set // members that omitted a value that they reported and were asked for
-
-	inlineReports    [inlineMemberCount]report
-	inlineSortBuffer [inlineMemberCount]wire.Version
+	// See Observations.
+	late, mismatched, omittedSmallValue, omittedAnyValue quorum.Set
 }
 
 // NewRead returns a read of record that is ready to Start.
@@ -77,14 +71,9 @@ func NewRead(record wire.RecordID, options ReadOptions) *Read {
 func (r *Read) Reset(record wire.RecordID, options ReadOptions) {
 	r.reset(record, options.CatchUp)
 	if r.reports == nil {
-		r.reports, r.sortBuffer = r.inlineReports[:0], r.inlineSortBuffer[:0]
+		r.reports = r.inlineReports[:0]
 	}
-	for member := range r.reported.All {
-		if cap(r.reports[member].pending) > maxReusedPendingCount {
-			r.reports[member].pending = nil
-		}
-	}
-	r.options, r.result, r.reported = options, ReadResult{}, 0
+	r.options, r.result = options, ReadResult{}
 }
 
 // Result returns the outcome once IsDone.
@@ -100,15 +89,17 @@ func (r *Read) Start(now time.Duration, group Group) {
 	}
 	r.start(now, group)
 	r.reports = slices.Grow(r.reports[:0], group.Thresholds.GroupSize)[:group.Thresholds.GroupSize]
-	r.reported, r.asked, r.awaited, r.valueProviders, r.mismatched, r.withheld = 0, 0, 0, 0, 0, 0
-	r.isRetried, r.refutation = false, refutation{}
-	r.writeBack, r.anyValueDeadline, r.anyValueTimeout = nil, 0, initialAnyValueTimeout
+	r.readProgress = readProgress{startedAt: now}
 	r.advance()
 }
 
 // HandleReply implements Operation.
 func (r *Read) HandleReply(now time.Duration, tag uint32, reply *wire.Reply) {
-	r.handleOutcome(now, tag, reply, nil)
+	if reply.Kind == wire.KindFollowUp {
+		r.handleFollowUp(now, tag, reply)
+	} else {
+		r.handleOutcome(now, tag, reply, nil)
+	}
 }
 
 // HandleFailure implements Operation.
@@ -116,139 +107,98 @@ func (r *Read) HandleFailure(now time.Duration, tag uint32, err error) {
 	r.handleOutcome(now, tag, nil, err)
 }
 
+// NextTick implements Operation.
+func (r *Read) NextTick() time.Duration {
+	if r.wakeAt != 0 {
+		return min(r.wakeAt, r.nextTick)
+	}
+	return r.nextTick
+}
+
 // Tick implements Operation.
 func (r *Read) Tick(now time.Duration) {
-	isDue, isRetry := r.advanceTimer(now)
-	if isRetry {
+	if r.isDone || now < r.NextTick() {
+		return
+	}
+	r.advanceClock(now)
+	switch isDue, isRetry := r.advanceTimer(now); {
+	case isRetry:
 		r.recordClaims()
 		r.prepareRetry()
+	case isDue:
+		r.late = r.findUnanswered()
 	}
-	if isDue {
-		r.advance()
-	}
+	r.advance()
 }
 
 func (r *Read) handleOutcome(now time.Duration, tag uint32, reply *wire.Reply, err error) {
-	request, isMatched, isUsable := r.acceptOutcome(now, tag, reply, err)
-	if !isMatched {
-		return
-	}
-	if request.value == anyValue {
-		r.anyValueDeadline = 0
-	}
-	if request.kind == wire.KindRead {
-		r.awaited.Remove(request.member)
-	}
+	request, isUsable := r.acceptOutcome(now, tag, reply, err)
 	switch {
-	case request.kind == wire.KindRead && isUsable:
-		r.addReport(request, reply)
-	case request.kind == wire.KindRead:
+	case request == nil:
+		return
+	case request.kind != wire.KindRead && isUsable:
+		r.handleHoldings(request, reply)
+	case request.kind != wire.KindRead:
+	case isUsable:
+		r.awaited.Remove(request.member)
+		r.addPage(request, reply)
+	default:
+		r.awaited.Remove(request.member)
 		r.asked.Remove(request.member)
 		r.valueProviders.Remove(request.member)
-	case isUsable:
-		r.addHoldings(request, reply)
 	}
-	if isUsable && request.value != noValue {
+	if request.value == anyValue {
+		r.largeValue.outstanding.Remove(request.member)
+	}
+	if isUsable {
 		r.addValue(request, reply)
 	}
 	r.advance()
 }
 
-func (r *Read) addReport(request sentRequest, reply *wire.Reply) {
-	report := &r.reports[request.member]
-	report.request, report.state, report.committed = request, reply.State, reply.Committed
-	report.pending = append(report.pending[:0], reply.Versions...)
-	r.reported.Add(request.member)
-	r.addClaim(request.member, reply.Committed)
-	for _, c := range r.candidates {
-		if report.lists(c.version) {
-			r.addVote(c, request, reply.State)
-		}
-	}
-}
-
-// trackVersion returns the candidate for version, with the votes of the reports so far.
-func (r *Read) trackVersion(version wire.Version) *candidate {
-	c, isNew := r.insertCandidate(version)
-	if isNew {
-		for member := range r.reported.All {
-			if report := &r.reports[member]; report.lists(version) {
-				r.addVote(c, report.request, report.state)
-			}
-		}
-	}
-	return c
-}
-
-func (r *Read) addValue(request sentRequest, reply *wire.Reply) {
-	if reply.ValueVersion.IsZero() {
-		if request.value == anyValue && request.kind == wire.KindRead && !reply.Committed.IsZero() {
-			r.withheld.Add(request.member)
-		}
+func (r *Read) handleFollowUp(now time.Duration, tag uint32, reply *wire.Reply) {
+	request := r.findRequest(tag)
+	if request == nil || request.remainingFollowUpCount == 0 || r.checkStatus(reply) != nil {
 		return
 	}
-	if request.value != anyValue && len(reply.Value) > wire.MaxSmallValueBytes {
-		return // only a Byzantine member sends it, and could send another in every retry
-	}
-	c := r.trackVersion(reply.ValueVersion)
-	switch {
-	case c.value != nil && bytes.Equal(c.value, reply.Value):
-	case sha256.Sum256(reply.Value) == c.version.Digest:
-		c.value = append([]byte{}, reply.Value...)
-	default:
-		r.mismatched.Add(request.member)
-	}
+	request.remainingFollowUpCount--
+	r.hasFollowUp = true
+	r.advanceClock(now)
+	r.addHoldings(request, reply)
+	r.advance()
 }
 
 func (r *Read) advance() {
-	bound, hasBound := r.markFreshCandidates()
-	isCollecting := r.options.Audit && !r.hasHeardEveryone()
-	for _, c := range r.candidates {
-		if !isCollecting && r.isReturnable(c) && r.isVerified(c) && r.isStable(c) {
-			r.result = ReadResult{Version: c.version, Value: c.value, Rounds: r.round}
-			r.isDone = true
-			r.sendCommit(c)
-			return
-		}
+	r.wakeAt = 0
+	if r.usesRecoveringSources() && !r.isHedged {
+		r.collectPages()
 	}
-	if hasBound && !isCollecting {
-		r.requestEvidence(bound)
-	} else {
+	r.updateBound()
+	if !r.hasBound || (r.options.Audit && !r.isCollectionFinished()) {
 		r.sendInitialReads()
+	} else if c := r.decide(r.options.IsRegular); c != nil {
+		r.finish(c)
+	} else {
+		r.requestEvidence()
 	}
 }
 
-func (r *Read) hasHeardEveryone() bool { return r.isHedged || (r.awaited == 0 && r.reported != 0) }
-
-func (r *Read) isReturnable(c *candidate) bool {
-	return c.isFresh && c.vouchers.Len() >= r.group.Thresholds.Vouch
+func (r *Read) finish(c *candidate) {
+	r.result, r.isDone = ReadResult{Version: c.version, Value: c.value, Rounds: r.round}, true
+	// A follow-up shows that writers are active. They will commit c or a higher version, and a Commit
+	// from each reader of a hot record would double its requests.
+	if !r.hasFollowUp || r.writeBack != nil {
+		r.sendCommit(c)
+	}
 }
 
-func (r *Read) isStable(c *candidate) bool { return r.options.IsRegular || r.operation.isStable(c) }
+// isCollectionFinished reports whether every member has answered or failed, or the hedge delay has passed.
+func (r *Read) isCollectionFinished() bool { return r.isHedged || (r.awaited == 0 && r.reported != 0) }
 
-func (r *Read) isVerified(c *candidate) bool { return c.value != nil || c.version.IsZero() }
-
-// markFreshCandidates tracks the fresh versions that are vouched or reported as committed.
-// bound is the lowest fresh version; hasBound is false until enough sources have reported.
-func (r *Read) markFreshCandidates() (bound wire.Version, hasBound bool) {
-	if bound, hasBound = r.findLowestFresh(); !hasBound {
-		return bound, false
+// isPostponed reports whether dueAt is in the future, and if so requests a Tick then.
+func (r *Read) isPostponed(dueAt time.Duration) bool {
+	if r.now < dueAt && (r.wakeAt == 0 || dueAt < r.wakeAt) {
+		r.wakeAt = dueAt
 	}
-	hasPending := false
-	for member := range r.reported.All {
-		report := &r.reports[member]
-		hasPending = hasPending || len(report.pending) > 0
-		if !report.committed.Less(bound) {
-			r.trackVersion(report.committed).isClaimed = true
-		}
-	}
-	if hasPending {
-		for version := r.findVouched(wire.MaxVersion); !version.IsZero() && !version.Less(bound); version = r.findVouched(version.GetPredecessor()) {
-			r.trackVersion(version)
-		}
-	}
-	for _, c := range r.candidates {
-		c.isFresh = c.isFresh || !c.version.Less(bound)
-	}
-	return bound, true
+	return r.now < dueAt
 }

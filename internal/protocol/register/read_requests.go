@@ -1,17 +1,11 @@
 package register
 
 import (
-	"time"
-
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // This file decides which requests a Read sends. It affects termination and cost, never the result.
-
-// initialAnyValueTimeout is how long one member may take to send a value of any size before a
-// second is asked. It covers 4 MiB at 100 Mbit/s, and doubles each time.
-const initialAnyValueTimeout = 500 * time.Millisecond
 
 // sendInitialReads asks the plan's members, replaces those that failed, and hedges.
 func (r *Read) sendInitialReads() {
@@ -20,11 +14,11 @@ func (r *Read) sendInitialReads() {
 		return
 	}
 	plan := r.group.Plan
-	r.sendReads(max(plan.AskCount, r.group.Thresholds.Exclusion), plan.ValueCount)
+	r.sendReads(max(plan.AskCount, r.thresholds.Exclusion), plan.ValueCount)
 }
 
 func (r *Read) askRemainingMembers() {
-	r.sendReads(r.group.Thresholds.GroupSize, max(r.group.Plan.ValueCount, r.group.Thresholds.Vouch))
+	r.sendReads(r.thresholds.GroupSize, max(r.group.Plan.ValueCount, r.thresholds.Vouch))
 }
 
 // sendReads sends Reads until askCount members are asked, valueCount of them for a value.
@@ -36,16 +30,11 @@ func (r *Read) sendReads(askCount, valueCount int) {
 		if r.asked.Contains(member) {
 			continue
 		}
-		r.prepareRequest(wire.KindRead)
-		value := noValue
-		switch isProvider := r.valueProviders.Len() < valueCount; {
-		case isProvider && len(r.requests) == 0:
-			value = anyValue
-		case isProvider:
-			value = smallValue
-		case r.group.Plan.AsksPendingValues:
-			value = pendingValue
+		request := r.prepareRequest(wire.KindRead)
+		if plan := &r.group.Plan; plan.Windows != nil && r.now == r.startedAt {
+			request.Window = plan.Windows[member]
 		}
+		value := r.chooseValueRequest(r.valueProviders.Len() < valueCount)
 		if !r.sendWithValue(member, value) {
 			continue
 		}
@@ -57,28 +46,8 @@ func (r *Read) sendReads(askCount, valueCount int) {
 	}
 }
 
-// sendWithValue sends the prepared Read or Fetch.
-func (r *Read) sendWithValue(member int, value valueRequest) bool {
-	r.request.SmallValueOnly = value == pendingValue || value == smallValue
-	switch value {
-	case noValue:
-		r.request.ValueChoice = wire.ValueNone
-	case pendingValue:
-		r.request.ValueChoice = wire.ValuePending
-	default:
-		r.request.ValueChoice = max(r.group.Plan.ValueChoice, wire.ValueHighest)
-	}
-	if !r.send(member, value, nil) {
-		return false
-	}
-	if value == anyValue {
-		r.anyValueDeadline = r.now + r.anyValueTimeout
-	}
-	return true
-}
-
-// requestEvidence asks for what the fresh candidates lack. bound is the lowest fresh version.
-func (r *Read) requestEvidence(bound wire.Version) {
+// requestEvidence asks for what the fresh candidates lack.
+func (r *Read) requestEvidence() {
 	if r.writeBack != nil {
 		r.stabilize(r.writeBack)
 		return
@@ -87,11 +56,11 @@ func (r *Read) requestEvidence(bound wire.Version) {
 	for _, c := range r.candidates {
 		switch {
 		case !r.isReturnable(c):
-		case r.isVerified(c):
+		case c.isVerified():
 			if verified == nil {
 				verified = c
 			}
-		case r.isStable(c) && !r.isHedged:
+		case (r.options.IsRegular || r.isStable(c)) && !r.isHedged:
 			r.fetchValue(c)
 			return
 		case unverified == nil || r.isRetried: // the vouchers of a lower one may no longer have its value
@@ -101,17 +70,17 @@ func (r *Read) requestEvidence(bound wire.Version) {
 
 	previouslyAsked := r.asked
 	if verified != nil || unverified != nil {
-		r.sendReads(r.group.Thresholds.GroupSize, 0)
+		r.sendReads(r.thresholds.GroupSize, 0)
 	} else {
 		r.askRemainingMembers()
 	}
 	// While Reads are outstanding, they may decide without another round. But when the
 	// remaining members are only now being asked, a Fetch in the same round adds no delay.
 	isNewRound := r.asked != previouslyAsked
-	hasQuorum := r.reported.Len() >= r.group.Thresholds.WriteQuorum || r.hasHeardEveryone()
+	hasQuorum := r.reported.Len() >= r.thresholds.WriteQuorum || r.isCollectionFinished()
 	switch {
 	case verified != nil:
-		if hasQuorum {
+		if hasQuorum && !r.isPostponed(r.startedAt+r.group.Plan.FollowUpDelay) {
 			r.writeBack = verified
 			r.stabilize(verified)
 		}
@@ -119,27 +88,21 @@ func (r *Read) requestEvidence(bound wire.Version) {
 		if hasQuorum || isNewRound {
 			r.fetchValue(r.chooseValueTarget(unverified))
 		}
-		if r.isRetried {
+		if r.isRetried { // the one correct voucher may have lost its disk
 			r.fetchVotes(nil)
+			r.requestPages()
 		}
-	case hasQuorum && (r.awaited&^r.group.Plan.Silent == 0 || r.isHedged):
+	case hasQuorum && (r.awaited&^r.group.Plan.Silent == 0 || r.isHedged || r.paging.hasStarted):
 		// Each further report lowers the bound to a more widely held version, so
 		// a Fetch before the last one would often need a second.
 		r.fetchVotes(nil)
+		r.requestPages()
 	case isNewRound:
-		r.fetchVotes(r.trackVersion(bound))
+		r.fetchVotes(r.getCandidate(r.bound))
 	}
 }
 
-// chooseValueTarget keeps to a candidate whose value is already requested, although late reports may make a lower one fresh.
-func (r *Read) chooseValueTarget(lowest *candidate) *candidate {
-	for _, c := range r.candidates {
-		if r.isReturnable(c) && c.smallValueAsked != 0 {
-			return c
-		}
-	}
-	return lowest
-}
+func (r *Read) isReturnable(c *candidate) bool { return r.isVouched(c) && r.isFresh(c) }
 
 // fetchVotes asks the group which of the fresh candidates that are not yet
 // fetched it holds. b+1 members are also asked for a small value of the lowest one that they hold.
@@ -148,9 +111,9 @@ func (r *Read) fetchVotes(guess *candidate) {
 	request := r.prepareRequest(wire.KindFetch)
 	var first *candidate
 	for _, c := range r.candidates {
-		isEligible := c == guess || (c.isFresh && c.isClaimed) || r.isReturnable(c)
-		if isEligible && !c.isFetched && !c.version.IsZero() && len(request.Versions) < wire.MaxFetchCount {
-			c.isFetched = true
+		isEligible := c == guess || (c.isClaimed && r.isFresh(c)) || r.isReturnable(c)
+		if isEligible && !c.requested.hasFetchedVotes && !c.version.IsZero() && len(request.Versions) < wire.MaxFetchCount {
+			c.requested.hasFetchedVotes = true
 			request.Versions = append(request.Versions, c.version)
 			if first == nil {
 				first = c
@@ -162,9 +125,9 @@ func (r *Read) fetchVotes(guess *candidate) {
 	}
 	var providers quorum.Set
 	if first.value == nil {
-		providers = r.selectMembers(first.vouchers, r.group.Thresholds.Vouch)
-		providers |= r.selectMembers(^providers, r.group.Thresholds.Vouch-providers.Len())
-		first.smallValueAsked |= providers & first.vouchers
+		providers = r.selectMembers(first.vouchers, r.thresholds.Vouch)
+		providers |= r.selectMembers(^providers, r.thresholds.Vouch-providers.Len())
+		first.requested.smallValue |= providers & first.vouchers
 	}
 	for member := range r.iterateReadyMembers {
 		value := noValue
@@ -172,34 +135,6 @@ func (r *Read) fetchVotes(guess *candidate) {
 			value = smallValue
 		}
 		r.sendWithValue(member, value)
-	}
-}
-
-// fetchValue asks one voucher of c for the value whatever its size, and up to b more for a small value.
-func (r *Read) fetchValue(c *candidate) {
-	request := r.prepareRequest(wire.KindFetch)
-	request.Versions = append(request.Versions, c.version)
-	if r.now >= r.anyValueDeadline {
-		for member := range r.selectMembers(c.vouchers&^c.anyValueAsked, 1).All {
-			if r.anyValueDeadline != 0 {
-				r.anyValueTimeout *= 2
-			}
-			c.anyValueAsked.Add(member)
-			c.smallValueAsked.Add(member)
-			r.sendWithValue(member, anyValue)
-		}
-	}
-	// The further replies also bring the committed claims that may make c stable.
-	providerCount := r.group.Thresholds.Vouch
-	if r.isStable(c) {
-		providerCount = max(r.group.Plan.ValueCount, 1)
-	}
-	if r.isHedged {
-		providerCount = r.group.Thresholds.GroupSize
-	}
-	for member := range r.selectMembers(c.vouchers&^c.smallValueAsked, providerCount-c.smallValueAsked.Len()).All {
-		c.smallValueAsked.Add(member)
-		r.sendWithValue(member, smallValue)
 	}
 }
 
@@ -216,11 +151,14 @@ func (r *Read) selectMembers(eligible quorum.Set, count int) (selected quorum.Se
 // prepareRetry lets every answered request be sent again. A restart or the end of the retention
 // period can remove the versions that the reports named, so a read may need newer reports.
 func (r *Read) prepareRetry() {
+	if r.paging.takeProgress(r.bound) {
+		return
+	}
 	r.asked, r.valueProviders, r.isRetried = r.awaited, 0, true
 	for _, c := range r.candidates {
-		c.isFetched, c.smallValueAsked = false, 0
-		if r.selectMembers(c.vouchers&^c.anyValueAsked, 1) == 0 {
-			c.anyValueAsked = 0
+		c.requested.hasFetchedVotes, c.requested.smallValue = false, 0
+		if r.selectMembers(c.vouchers&^c.requested.anyValue, 1) == 0 {
+			c.requested.anyValue = 0
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -89,14 +90,32 @@ func TestLargeValueIsRequestedFromOneMemberAtATime(t *testing.T) {
 	countRequests := func() int {
 		return len(slices.DeleteFunc(slices.Clone(f.unanswered), func(m message) bool { return m.ValueChoice == wire.ValueNone || m.SmallValueOnly }))
 	}
-	f.answer(wire.KindRead, makeReport(1), 1, 2, 3, 4, 5, 6, 7, 8)
-	for deadline := f.now + initialAnyValueTimeout; f.now < deadline; f.tick() {
+	report := makeReport(1)
+	report.ValueBytes = wire.MaxStoredBytes
+	f.answer(wire.KindRead, report, 1, 2, 3, 4, 5, 6, 7, 8)
+	for deadline := f.now + f.group.Plan.HedgeDelay + wire.MaxStoredBytes*transferTimePerByte; f.now < deadline; f.tick() {
 		if count := countRequests(); count != 1 {
 			t.Fatalf("%d requests for a value of any size are outstanding, expected 1", count)
 		}
 	}
 	if count := countRequests(); count != 2 {
 		t.Fatalf("after the timeout, %d requests for a value of any size are outstanding, expected 2", count)
+	}
+}
+
+func TestSilentProviderDelaysAValueOnlyInProportionToItsSize(t *testing.T) {
+	f := startFixture(t, newRead(), 5, 1)
+	startedAt, report, inflated := f.now, makeReport(1), makeReport(1)
+	report.ValueBytes, inflated.ValueBytes = 200<<10, wire.MaxStoredBytes
+	f.answer(wire.KindRead, inflated, 1)
+	f.answer(wire.KindRead, report, 2, 3, 4)
+	f.tick()
+	f.answer(wire.KindRead, report, 5)
+	for !slices.ContainsFunc(f.unanswered, func(m message) bool { return m.Kind == wire.KindFetch && !m.SmallValueOnly }) {
+		f.tick()
+	}
+	if delay := f.now - startedAt; delay > 20*time.Millisecond {
+		t.Errorf("a second member was asked after %v, expected at most 20ms", delay)
 	}
 }
 
@@ -141,51 +160,6 @@ func TestRefutedForgersDoNotLeaveRecordUndecided(t *testing.T) {
 		} else {
 			answer(makeReport(1, 2), 2)
 			f.checkRead(1, 2)
-		}
-	}
-}
-
-// isExcluded is the definition that findFreshnessBound must agree with.
-func isExcluded(reports []wire.Reply, version wire.Version, exclusionCount int) bool {
-	for _, report := range reports {
-		if report.Committed.Less(version) && !slices.Contains(report.Versions, version) {
-			exclusionCount--
-		}
-	}
-	return exclusionCount <= 0
-}
-
-func TestSearchesMatchTheirDefinitions(t *testing.T) {
-	random := rand.New(rand.NewPCG(2, 2))
-	const maxCounter = 8
-	for range 5000 {
-		read := newRead()
-		f := startFixture(t, read, 9, 0)
-		var reports []wire.Reply
-		voteCounts := map[wire.Version]int{}
-		for member := range 5 + random.IntN(5) {
-			report := makeReport(random.Uint64N(4))
-			voteCounts[report.Committed]++
-			for counter := report.Committed.Counter + 1; counter <= maxCounter; counter++ {
-				if random.IntN(3) == 0 {
-					report.Versions = append(report.Versions, makeVersion(counter))
-					voteCounts[makeVersion(counter)]++
-				}
-			}
-			reports = append(reports, report)
-			read.addReport(sentRequest{member: member}, &report)
-		}
-		var expectedBound, expectedVouched wire.Version
-		for _, version := range makeVersions(1, 2, 3, 4, 5, 6, 7, maxCounter) {
-			if !isExcluded(reports, version, f.group.Thresholds.Exclusion) {
-				expectedBound = version
-			}
-			if voteCounts[version] >= f.group.Thresholds.Vouch {
-				expectedVouched = version
-			}
-		}
-		if bound, _ := read.findLowestFresh(); bound != expectedBound || read.findVouched(wire.MaxVersion) != expectedVouched {
-			t.Fatalf("reports %v: bound %v and vouched %v, expected %v and %v", reports, bound, read.findVouched(wire.MaxVersion), expectedBound, expectedVouched)
 		}
 	}
 }

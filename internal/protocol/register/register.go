@@ -35,6 +35,7 @@ type Operation interface {
 	HandleFailure(now time.Duration, tag uint32, err error)
 	// Tick hedges or retries. It does nothing before NextTick.
 	Tick(now time.Duration)
+	// NextTick may change with every call of another method.
 	NextTick() time.Duration
 	IsDone() bool
 	IsHedged() bool
@@ -66,13 +67,16 @@ type Plan struct {
 	// AskCount members get the first Read or Query. The rest are asked when those
 	// replies do not decide, or after HedgeDelay.
 	AskCount int
-	// ValueCount of them are asked for the value that ValueChoice selects.
-	ValueCount  int
-	ValueChoice wire.ValueChoice
-	HedgeDelay  time.Duration
+	// ValueCount of them are asked for the value of their highest version.
+	ValueCount int
+	HedgeDelay time.Duration
 	// AsksPendingValues asks the other members for the value of their highest pending version, if
 	// they have one. The version that a contended read writes back is nearly always among those.
 	AsksPendingValues bool
+	// Windows, unless nil, holds the Window of each member's first Read. The last follow-ups
+	// are expected after FollowUpDelay, and the read sends no write-back before then.
+	Windows       []time.Duration
+	FollowUpDelay time.Duration
 	// Silent members are not expected to answer within HedgeDelay.
 	Silent quorum.Set
 }

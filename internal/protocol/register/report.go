@@ -1,97 +1,89 @@
 package register
 
 import (
-	"math"
 	"slices"
 
-	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// maxUnvouchedSteps bounds a search that Byzantine members alone could prolong with long lists.
-const maxUnvouchedSteps = 1024
+// page is one Read reply. All of it describes one instant on its member.
+type page struct {
+	request     sentRequest
+	state       wire.State
+	isTruncated bool
+	valueBytes  uint32
+	committed   wire.Version
+	pending     []wire.Version // ascending, above committed, and not above the request's cursor
+	// pending[:uncountedCount] are not yet counted as votes.
+	uncountedCount int
+}
 
-// report is one member's latest Read reply.
+// getHighest returns the highest version that the page names.
+func (p *page) getHighest() wire.Version {
+	if len(p.pending) == 0 {
+		return p.committed
+	}
+	return p.pending[len(p.pending)-1]
+}
+
+// report holds one member's pages.
 type report struct {
-	request   sentRequest
-	state     wire.State
-	committed wire.Version
-	pending   []wire.Version // ascending, above committed
+	first page   // the latest one without a cursor
+	later []page // those with a cursor, in order of arrival
 }
 
-func (r *report) lists(version wire.Version) bool {
-	return version == r.committed || (!version.IsZero() && r.findListed(version) == version)
-}
-
-func (r *report) getHighest() wire.Version {
-	if len(r.pending) == 0 {
-		return r.committed
+func (r *report) allPages(yield func(*page) bool) {
+	if !yield(&r.first) {
+		return
 	}
-	return r.pending[len(r.pending)-1]
-}
-
-// findListed returns the highest version at or below bound that the report lists, or the zero version.
-func (r *report) findListed(bound wire.Version) wire.Version {
-	if highest := r.getHighest(); !bound.Less(highest) {
-		return highest
-	}
-	index, isFound := slices.BinarySearchFunc(r.pending, bound, wire.Version.Compare)
-	switch {
-	case isFound:
-		return bound
-	case index > 0:
-		return r.pending[index-1]
-	case bound.Less(r.committed):
-		return wire.Version{}
-	}
-	return r.committed
-}
-
-// findUnexcluded returns the highest version at or below bound that the report does not exclude.
-// A report excludes the versions above committed that it does not list.
-func (r *report) findUnexcluded(bound wire.Version) wire.Version {
-	if bound.Less(r.committed) {
-		return bound
-	}
-	return r.findListed(bound)
-}
-
-// findHighestShared returns the highest version at or below bound for which find, applied to the
-// reports of at least matchCount members, returns that version itself. After maxSteps it returns
-// an upper bound on that version.
-//
-// Each step jumps to the matchCount-th highest of the members' own answers. With
-// matchCount above b, the steps therefore depend only on the lists of correct members.
-func (r *Read) findHighestShared(members quorum.Set, matchCount int, bound wire.Version, maxSteps int, find func(*report, wire.Version) wire.Version) wire.Version {
-	for range maxSteps {
-		r.sortBuffer = r.sortBuffer[:0]
-		for member := range members.All {
-			r.sortBuffer = append(r.sortBuffer, find(&r.reports[member], bound))
-		}
-		slices.SortFunc(r.sortBuffer, wire.Version.Compare)
-		bound = r.sortBuffer[len(r.sortBuffer)-matchCount]
-		if bound == r.sortBuffer[len(r.sortBuffer)-1] {
-			break // matchCount answers equal bound
+	for index := range r.later {
+		if !yield(&r.later[index]) {
+			return
 		}
 	}
-	return bound
 }
 
-// findFreshnessBound returns a version above which exclusionCount of sources exclude every
-// version, normally the lowest one. isFound is false if there are too few sources.
-func (r *Read) findFreshnessBound(sources quorum.Set, exclusionCount int) (bound wire.Version, isFound bool) {
-	objectorCount := sources.Len() - exclusionCount + 1
-	if objectorCount < 1 {
-		return wire.MaxVersion, false
+func (r *report) addPage(request *sentRequest, reply *wire.Reply) *page {
+	p := &r.first
+	if request.cursor != nil {
+		r.later = append(r.later, page{})
+		p = &r.later[len(r.later)-1]
 	}
-	maxSteps := math.MaxInt
-	if objectorCount <= r.group.Thresholds.Faults {
-		maxSteps = maxUnvouchedSteps
-	}
-	return r.findHighestShared(sources, objectorCount, wire.MaxVersion, maxSteps, (*report).findUnexcluded), true
+	p.request, p.state, p.isTruncated, p.committed = *request, reply.State, reply.IsTruncated, reply.Committed
+	p.valueBytes = reply.ValueBytes
+	p.pending, p.uncountedCount = append(p.pending[:0], reply.Versions...), len(reply.Versions)
+	return p
 }
 
-// findVouched returns the highest version at or below bound that b+1 reports list, or the zero version.
-func (r *Read) findVouched(bound wire.Version) wire.Version {
-	return r.findHighestShared(r.reported, r.group.Thresholds.Vouch, bound, math.MaxInt, (*report).findListed)
+// removePagesAbove removes the later pages that end above bound, and reports whether there were any.
+func (r *report) removePagesAbove(bound wire.Version) bool {
+	pageCount := len(r.later)
+	if pageCount > 0 {
+		r.later = slices.DeleteFunc(r.later, func(p page) bool { return p.isTruncated && bound.Less(p.pending[0]) })
+	}
+	return len(r.later) < pageCount
+}
+
+// findNextCursor returns the highest version at or below bound that no page covers, or the zero
+// version if there is none, and the number of pages that cover the versions in between.
+func (r *report) findNextCursor(bound wire.Version) (cursor wire.Version, pageCount int) {
+	cursor = bound
+	for p := range r.allPages {
+		if !p.covers(&cursor) {
+			continue
+		}
+		if pageCount++; !p.isTruncated {
+			return wire.Version{}, pageCount
+		}
+		cursor = p.pending[0].GetPredecessor()
+	}
+	return cursor, pageCount
+}
+
+// isValidPage checks what the decoder cannot, because it does not know the request.
+func isValidPage(request *sentRequest, reply *wire.Reply) bool {
+	if len(reply.Versions) == 0 {
+		return !reply.IsTruncated
+	}
+	return request.cursor == nil || !request.cursor.Less(reply.Versions[len(reply.Versions)-1])
 }

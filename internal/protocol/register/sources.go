@@ -28,45 +28,53 @@ type refutation struct {
 	refuted    quorum.Set
 }
 
-// findLowestFresh returns the lowest version that no completed write exceeds, if enough sources have reported.
-func (r *Read) findLowestFresh() (bound wire.Version, isFound bool) {
-	if r.catchUp == nil {
-		return r.findFreshnessBound(r.reported, r.group.Thresholds.Exclusion)
-	}
-	var active, complete quorum.Set
-	for member := range r.reported.All {
-		if r.reports[member].state == wire.StateActive {
-			active.Add(member)
-		}
-		if r.reports[member].state != wire.StateIncomplete {
-			complete.Add(member)
-		}
-	}
-	bound, isFound = r.findFreshnessBound(active, r.group.Thresholds.Exclusion)
-	if r.catchUp.RecoveringSources && r.hasHeardEveryone() {
-		if recoveringBound, isFound := r.findRecoveringBound(complete); isFound && !bound.Less(recoveringBound) {
-			return recoveringBound, true
-		}
-	}
-	return bound, isFound
+// countsTowardQuorum is false for an incomplete member outside its own catch-up: it may be
+// a new member whose acknowledgement clients of the previous epoch would not see.
+func (e *evidence) countsTowardQuorum(member int, state wire.State) bool {
+	return state != wire.StateIncomplete || member == e.catchUp.Target
 }
+
+// findSources returns the members whose first page has a state of at most maxState.
+func (e *evidence) findSources(maxState wire.State) (sources quorum.Set) {
+	for member := range e.reported.All {
+		if e.reports[member].first.state <= maxState {
+			sources.Add(member)
+		}
+	}
+	return sources
+}
+
+// updateBound lowers the bound as far as the sources allow.
+func (r *Read) updateBound() {
+	const maxState = wire.StateActive
+	if bound, isFound := r.findBound(exclusionRule{r.findSources(maxState), maxState, r.thresholds.Exclusion}); isFound {
+		r.lowerBound(bound)
+	}
+	if r.usesRecoveringSources() && r.isCollectionFinished() {
+		if bound, isFound := r.findRecoveringBound(); isFound {
+			r.lowerBound(bound)
+		}
+	}
+}
+
+func (r *Read) usesRecoveringSources() bool { return r.catchUp != nil && r.catchUp.RecoveringSources }
 
 // findRecoveringBound applies the rule of CatchUp.RecoveringSources.
 //
 // A member that is proven Byzantine counts as excluding every version, which it could have done
 // itself. Otherwise b members that forge a high version would exclude nothing, and a write that
 // a power loss left on b correct members would be neither vouched nor excluded.
-func (r *Read) findRecoveringBound(complete quorum.Set) (bound wire.Version, isFound bool) {
-	thresholds := r.group.Thresholds
-	exclusionCount := min(thresholds.Exclusion+1, thresholds.GroupSize)
+func (r *Read) findRecoveringBound() (bound wire.Version, isFound bool) {
+	complete := r.findSources(wire.StateRecovering)
+	exclusionCount := min(r.thresholds.Exclusion+1, r.thresholds.GroupSize)
 	refuted := r.findRefutedMembers(complete, exclusionCount)
-	if bound, isFound = r.findFreshnessBound(complete&^refuted, exclusionCount-refuted.Len()); !isFound {
-		return bound, false
+	bound, isFound = r.findBound(exclusionRule{complete &^ refuted, wire.StateRecovering, exclusionCount - refuted.Len()})
+	for _, c := range r.candidates {
+		if r.isVouched(c) && bound.Less(c.version) && !r.bound.Less(c.version) {
+			bound = c.version
+		}
 	}
-	if vouched := r.findVouched(wire.MaxVersion); bound.Less(vouched) {
-		return vouched, true
-	}
-	return bound, true
+	return bound, isFound
 }
 
 // recordClaims keeps the claims so far, which the reports of the next retry may refute.
@@ -82,7 +90,7 @@ func (r *Read) findRefutedMembers(sources quorum.Set, exclusionCount int) quorum
 	for member, claim := range r.refutation.claims {
 		refutationCount := 0
 		for source := range sources.All {
-			if report := &r.reports[source]; report.request.sentAt >= r.refutation.recordedAt && report.getHighest().Less(claim) {
+			if first := &r.reports[source].first; first.request.sentAt >= r.refutation.recordedAt && first.getHighest().Less(claim) {
 				refutationCount++
 			}
 		}
@@ -90,7 +98,7 @@ func (r *Read) findRefutedMembers(sources quorum.Set, exclusionCount int) quorum
 			r.refutation.refuted.Add(member)
 		}
 	}
-	if r.refutation.refuted.Len() > r.group.Thresholds.Faults {
+	if r.refutation.refuted.Len() > r.thresholds.Faults {
 		return 0 // the fault model does not hold, so the refutations prove nothing
 	}
 	return r.refutation.refuted

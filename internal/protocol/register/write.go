@@ -1,6 +1,7 @@
 package register
 
 import (
+	"math"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/quorum"
@@ -35,6 +36,8 @@ type WriteResult struct {
 	// NeedsPruning means that nothing was written because the record has too many pending
 	// versions. The caller completes a read, which commits one, and writes again with IsPruned.
 	NeedsPruning bool
+	// IsCounterExhausted means that nothing was written because no counter is above the record's.
+	IsCounterExhausted bool
 }
 
 // Write is the state of one write: it queries the counter, and then stores the value at a write quorum.
@@ -105,9 +108,9 @@ func (w *Write) Tick(now time.Duration) {
 }
 
 func (w *Write) handleOutcome(now time.Duration, tag uint32, reply *wire.Reply, err error) {
-	request, isMatched, isUsable := w.acceptOutcome(now, tag, reply, err)
+	request, isUsable := w.acceptOutcome(now, tag, reply, err)
 	switch {
-	case !isMatched:
+	case request == nil:
 		return
 	case request.kind == wire.KindQuery && isUsable:
 		w.answered.Add(request.member)
@@ -118,7 +121,7 @@ func (w *Write) handleOutcome(now time.Duration, tag uint32, reply *wire.Reply, 
 	case request.kind == wire.KindQuery:
 		w.queried.Remove(request.member)
 	case isUsable:
-		w.addHoldings(request, reply)
+		w.handleHoldings(request, reply)
 		if reply.Superseded || w.result.Version.Less(reply.Committed) {
 			w.superseded.Add(request.member)
 		}
@@ -131,7 +134,7 @@ func (w *Write) advance() {
 		return
 	}
 	if w.target == nil {
-		w.target, _ = w.insertCandidate(w.result.Version)
+		w.target = w.getCandidate(w.result.Version)
 		w.target.value = w.value
 	}
 	if !w.isStable(w.target) {
@@ -153,6 +156,9 @@ func (w *Write) selectVersion() bool {
 	switch {
 	case !isDetermined || !w.canReachWriteQuorum():
 		w.sendQueries()
+		return false
+	case counter == math.MaxUint64:
+		w.result.IsCounterExhausted, w.isDone = true, true
 		return false
 	case w.overloaded.Len() >= thresholds.Vouch && !w.options.IsPruned:
 		w.result.NeedsPruning, w.isDone = true, true
@@ -185,7 +191,7 @@ func (w *Write) sendQueries() {
 		if w.queried.Len() >= askCount {
 			return
 		}
-		if !w.queried.Contains(member) && w.send(member, noValue, nil) {
+		if !w.queried.Contains(member) && w.send(sentRequest{member: member}) {
 			w.queried.Add(member)
 		}
 	}

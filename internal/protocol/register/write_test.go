@@ -46,6 +46,17 @@ func TestWriteIgnoresInflatedCounters(t *testing.T) {
 	f.checkUnanswered(wire.KindStore, 0, 1, 2, 3, 4, 5, 6, 7, 8)
 }
 
+func TestWriteStoresNothingAtTheMaximumCounter(t *testing.T) {
+	write := newWrite(t, 1, WriteOptions{})
+	f := startFixture(t, write, 5, 0)
+	f.answer(wire.KindQuery, wire.Reply{Counter: math.MaxUint64}, 0, 1, 2, 3, 4)
+	f.checkDone(true)
+	f.checkUnanswered(wire.KindStore)
+	if !write.Result().IsCounterExhausted || write.MayTakeEffect() {
+		t.Errorf("result is %+v, expected IsCounterExhausted and no version", write.Result())
+	}
+}
+
 func TestWriteStoresNothingWhileQuorumIsUnreachable(t *testing.T) {
 	write := newWrite(t, 2, WriteOptions{})
 	f := startFixture(t, write, 9, 0, 6, 7, 8)

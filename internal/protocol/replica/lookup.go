@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -27,9 +28,13 @@ func (r *Replica) admitRequest(p *partition, role pki.Role, kind wire.Kind, mapI
 }
 
 // handleLookup executes a Query, Read or Fetch. It reads the value with no lock held.
-func (r *Replica) handleLookup(role pki.Role, request *wire.Request, s *scratch) wire.Status {
+func (r *Replica) handleLookup(now time.Duration, role pki.Role, request *wire.Request, responder Responder, s *scratch) wire.Status {
 	if len(request.Versions) > wire.MaxFetchCount && request.Kind == wire.KindFetch {
 		return wire.StatusInvalid
+	}
+	if request.Kind == wire.KindRead && request.Window > 0 {
+		// The subscription precedes the page, so that each version is in the page or in a follow-up.
+		r.subscriptions.add(now, role, request, responder)
 	}
 	p := r.getPartition(request.Record)
 	for {
@@ -56,8 +61,8 @@ func (r *Replica) handleLookup(role pki.Role, request *wire.Request, s *scratch)
 }
 
 func isValueRequested(request *wire.Request, selected heldVersion) bool {
-	isLarge := max(int(selected.location.ValueBytes), len(selected.value)) > wire.MaxSmallValueBytes
-	return request.ValueChoice != wire.ValueNone && !selected.version.IsZero() && (!isLarge || !request.SmallValueOnly)
+	valueBytes := max(int(selected.location.ValueBytes), len(selected.value))
+	return !selected.version.IsZero() && valueBytes <= request.GetValueLimit()
 }
 
 // lookUpVersions fills in reply, except for the value, and returns the version that request.ValueChoice selects.
@@ -78,13 +83,42 @@ func (r *Replica) lookUpVersions(p *partition, role pki.Role, request *wire.Requ
 	if request.Kind == wire.KindFetch {
 		return r.fetchVersions(p, request, committed, reply), status
 	}
-	reply.Versions = p.appendPendingVersions(reply.Versions, record)
-	if len(reply.Versions) > 0 && request.ValueChoice != wire.ValueCommitted {
-		selected.storedVersion, _ = p.getHighest(record)
-	} else if request.ValueChoice != wire.ValuePending {
+	highest := fillPage(reply, committed, p.pending[record], request.Cursor)
+	switch {
+	case request.ValueChoice == wire.ValueCommitted:
 		selected.storedVersion = committed
+	case request.ValueChoice == wire.ValueHighest || len(reply.Versions) > 0:
+		selected.storedVersion = highest
 	}
 	return selected, status
+}
+
+// fillPage lists the highest durable versions of pending that are at or below cursor. It
+// returns the highest of them, or committed if there is none.
+func fillPage(reply *wire.Reply, committed storedVersion, pending []pendingVersion, cursor wire.Version) (highest storedVersion) {
+	if !cursor.IsZero() {
+		end, isAtCursor := findPending(pending, cursor)
+		if isAtCursor {
+			end++
+		}
+		pending = pending[:end]
+	}
+	highest = committed
+	for index := len(pending) - 1; index >= 0 && !reply.IsTruncated; index-- {
+		switch {
+		case !pending[index].isDurable:
+		case len(reply.Versions) == wire.PageSize:
+			reply.IsTruncated = true
+		default:
+			if len(reply.Versions) == 0 {
+				highest = pending[index].storedVersion
+			}
+			reply.Versions = append(reply.Versions, pending[index].version)
+		}
+	}
+	slices.Reverse(reply.Versions)
+	reply.ValueBytes = highest.location.ValueBytes
+	return highest
 }
 
 // fetchVersions lists the held versions of request.Versions in reply, and returns the first.

@@ -60,7 +60,7 @@ func TestReadDoesNotAllocate(t *testing.T) {
 	f, w := startFixture(t, newOptions(t)), newWrite(0, 1)
 	f.storeAndCommit(w)
 	request, s := wire.Request{Kind: wire.KindRead, Map: f.Map().ID(), Record: w.record, ValueChoice: wire.ValueHighest}, new(scratch)
-	requireEqual(t, "allocations", testing.AllocsPerRun(100, func() { f.handleLookup(pki.RoleClient, &request, s) }), 0)
+	requireEqual(t, "allocations", testing.AllocsPerRun(100, func() { f.handleLookup(0, pki.RoleClient, &request, nil, s) }), 0)
 	requireEqual(t, "value", s.reply.Value, w.value)
 }
 
@@ -123,7 +123,7 @@ func TestValueChoices(t *testing.T) {
 		{wire.ValueNone, false, write{}},
 		{wire.ValueCommitted, true, small},
 		{wire.ValueHighest, false, large},
-		{wire.ValuePending, false, large},
+		{wire.ValuePending, false, write{}},
 		{wire.ValueHighest, true, write{}},
 	} {
 		reply := f.call(wire.Request{Kind: wire.KindRead, Record: small.record, ValueChoice: test.choice, SmallValueOnly: test.smallValueOnly})

@@ -25,8 +25,8 @@ import (
 // ErrClosed is the result of Err after Close.
 var ErrClosed = errors.New("replica is closed")
 
-// Responder receives the reply to a request: exactly one, or none for a Commit. Respond is
-// called from Handle, Sync, Maintain or Close, and must not retain reply or call the last three.
+// Responder receives the reply to a request: exactly one, or none for a Commit, and the follow-ups
+// to a Read. Respond is called from Handle, Sync, Maintain or Close, and must not retain reply or call the last three.
 type Responder interface{ Respond(reply *wire.Reply) }
 
 // Options configure a Replica. A zero limit or duration selects its default.
@@ -69,11 +69,12 @@ func (o *Options) applyDefaults() {
 
 // Replica is one server's state. Its methods are safe for concurrent use, also during and after Close.
 type Replica struct {
-	options    Options
-	log        *storage.Log
-	partitions []partition
-	retention  retention
-	failure    atomic.Pointer[error]
+	options       Options
+	log           *storage.Log
+	partitions    []partition
+	retention     retention
+	subscriptions subscriptions
+	failure       atomic.Pointer[error]
 
 	// controlMutex serializes changes to the fields below, to partition states and to the metadata.
 	controlMutex sync.Mutex
@@ -130,7 +131,7 @@ const statusDeferred wire.Status = 0xff
 func (r *Replica) executeRequest(now time.Duration, role pki.Role, request *wire.Request, responder Responder, s *scratch) wire.Status {
 	switch request.Kind {
 	case wire.KindQuery, wire.KindRead, wire.KindFetch:
-		return r.handleLookup(role, request, s)
+		return r.handleLookup(now, role, request, responder, s)
 	case wire.KindStore:
 		return r.handleStore(now, role, request, responder, &s.reply)
 	case wire.KindCommit:

@@ -142,6 +142,9 @@ func (r *Replica) Sync(now time.Duration) error {
 		}
 		r.unsyncedBytes.Add(-w.getCost())
 		r.sendReply(w.responder, reply, status)
+		if status == wire.StatusOK && !w.location.IsZero() {
+			r.sendFollowUps(now, w.record, w.version, s)
+		}
 	}
 	clear(waiters)
 	r.spareWaiters = waiters[:0]

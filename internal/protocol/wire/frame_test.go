@@ -17,7 +17,7 @@ var (
 		{Kind: KindQuery, ID: 1, Deadline: 2, QueueingDelay: 3 * time.Microsecond, Map: testMap, Record: RecordID{9}},
 		{Kind: KindStore, Version: low, Value: []byte("value")},
 		{Kind: KindCommit, Version: high},
-		{Kind: KindRead, ValueChoice: ValueCommitted, SmallValueOnly: true, Window: 7 * time.Millisecond},
+		{Kind: KindRead, ValueChoice: ValueCommitted, SmallValueOnly: true, Cursor: high, Window: MaxWindow},
 		{Kind: KindFetch, ValueChoice: ValueHighest, Versions: []Version{high, low}},
 		{Kind: KindStatus},
 		{Kind: KindExchange, Control: &ControlRequest{SignedMap: []byte("map"), SignedRevocations: []byte("list"), RevocationVersion: 2}},

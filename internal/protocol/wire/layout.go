@@ -33,6 +33,7 @@ func (c *codec) codeRequest(r *Request) {
 	case KindRead:
 		codeEnum(c, &r.ValueChoice, ValuePending)
 		c.codeBool(&r.SmallValueOnly)
+		c.codeVersion(&r.Cursor)
 		c.codeMicroseconds(&r.Window)
 	case KindFetch:
 		codeEnum(c, &r.ValueChoice, ValuePending)
@@ -77,16 +78,15 @@ func (c *codec) codeReply(r *Reply) {
 	case KindStore:
 		c.codeBool(&r.Superseded)
 	case KindRead:
-		c.codeVersion(&r.Committed)
-		c.codeAscendingVersions(&r.Versions, r.Committed, MaxPendingCount)
+		c.codePage(r)
 		c.codeValue(r)
+	case KindFollowUp:
+		c.codeVersion(&r.Committed)
+		c.codeAscendingVersions(&r.Versions, Version{}, 1)
 	case KindFetch:
 		c.codeVersion(&r.Committed)
 		c.codeAscendingVersions(&r.Versions, Version{}, MaxFetchCount)
 		c.codeValue(r)
-	case KindFollowUp:
-		c.codeVersion(&r.Committed)
-		c.codeAscendingVersions(&r.Versions, Version{}, MaxFollowUpCount)
 	case KindActivate:
 	case KindExchange, KindStatus, KindSummarize, KindList:
 		c.codeControlReply(r.Kind, getControl(c, &r.Control))
@@ -99,6 +99,15 @@ func (c *codec) rejectKind(kind Kind) {
 	if c.isDecoding {
 		c.fail("unexpected kind %v", kind)
 	}
+}
+
+func (c *codec) codePage(r *Reply) {
+	c.codeVersion(&r.Committed)
+	c.codeAscendingVersions(&r.Versions, r.Committed, PageSize)
+	if c.codeBool(&r.IsTruncated); c.isDecoding && r.IsTruncated && len(r.Versions) < PageSize {
+		c.fail("truncated page has %d versions, expected %d", len(r.Versions), PageSize)
+	}
+	c.codeUint32(&r.ValueBytes)
 }
 
 func (c *codec) codeValue(r *Reply) {

@@ -11,15 +11,18 @@ const Protocol = "maskstore/2"
 
 // Limits that both ends enforce.
 const (
-	MaxKeyBytes        = 512
-	MaxValueBytes      = 4 << 20              // a caller's value
-	MaxStoredBytes     = MaxValueBytes + 8192 // a value in its envelope, with a conditional write's list of winners
-	MaxSmallValueBytes = 32 << 10             // stored bytes; see Request.SmallValueOnly
-	MaxPendingCount    = 1 << 16              // per record; a server refuses a Store beyond it
-	MaxFetchCount      = 64                   // versions in one Fetch
-	MaxFollowUpCount   = 8                    // follow-ups to one Read
-	MaxListEntryCount  = 4096                 // entries in one List reply
-	MaxFrameBytes      = 8 << 20              // fits MaxStoredBytes and MaxPendingCount versions
+	MaxKeyBytes          = 512
+	MaxValueBytes        = 4 << 20               // a caller's value
+	MaxStoredBytes       = MaxValueBytes + 8192  // a value in its envelope, with a conditional write's list of winners
+	MaxSmallValueBytes   = 32 << 10              // stored bytes; see Request.SmallValueOnly
+	MaxPendingValueBytes = 32 << 10              // stored bytes; see ValuePending
+	MaxPendingCount      = 1 << 16               // per record; a server refuses a Store beyond it
+	PageSize             = 12                    // pending versions in one Read reply
+	MaxFetchCount        = PageSize              // versions in one Fetch
+	MaxFollowUpCount     = 8                     // follow-ups to one Read
+	MaxWindow            = 50 * time.Millisecond // a server shortens a longer Request.Window
+	MaxListEntryCount    = 4096                  // entries in one List reply
+	MaxFrameBytes        = 8 << 20               // fits MaxStoredBytes and MaxPendingCount versions
 )
 
 // Kind is the type of a request and of its reply.
@@ -85,9 +88,9 @@ type ValueChoice uint8
 // In a Fetch, any choice but ValueNone selects the first of Request.Versions that the server holds.
 const (
 	ValueNone      ValueChoice = iota
-	ValueHighest               // the highest pending version, or else the committed one
+	ValueHighest               // the highest version of the page, or else the committed one
 	ValueCommitted             // the committed version
-	ValuePending               // the highest pending version, or else none
+	ValuePending               // the highest version of the page, if it has at most MaxPendingValueBytes
 )
 
 // Request is any request. Each field's comment names the kinds that use it.
@@ -109,10 +112,25 @@ type Request struct {
 	// SmallValueOnly, in a Read or Fetch, omits a value above MaxSmallValueBytes.
 	// A client sets it on the redundant value requests that mask a faulty server.
 	SmallValueOnly bool
+	// Cursor, unless zero, makes a Read list only the pending versions at or below it.
+	Cursor Version
 	// Window, in a Read, is the time for which the server sends follow-ups. Its resolution is a microsecond.
 	Window time.Duration
 
 	Control *ControlRequest // Exchange, Summarize, List, Activate
+}
+
+// GetValueLimit returns the most stored bytes that the reply to a Read or Fetch may carry, or -1 for no value.
+func (r *Request) GetValueLimit() int {
+	switch {
+	case r.ValueChoice == ValueNone:
+		return -1
+	case r.ValueChoice == ValuePending:
+		return MaxPendingValueBytes
+	case r.SmallValueOnly:
+		return MaxSmallValueBytes
+	}
+	return MaxStoredBytes
 }
 
 // ControlRequest holds the arguments of the requests outside the record path.
@@ -141,8 +159,12 @@ type Reply struct {
 	PendingCount uint32 // Query
 	Superseded   bool   // Store: the server holds a higher version
 
-	Committed Version   // Read, Fetch, FollowUp
-	Versions  []Version // strictly ascending. Read: the pending versions, all above Committed. Fetch, FollowUp: those held.
+	Committed Version // Read, Fetch, FollowUp
+	// Versions ascend strictly. Read: the PageSize highest pending versions at or below the cursor, all
+	// above Committed. Fetch: the requested versions that the server holds. FollowUp: the new version.
+	Versions    []Version
+	IsTruncated bool   // Read: there are pending versions below Versions
+	ValueBytes  uint32 // Read: the size of the value that ValueHighest selects, whether or not it is sent
 	// ValueVersion is the version of Value, or the zero Version if the reply has no value.
 	ValueVersion Version
 	Value        []byte

@@ -1,0 +1,183 @@
+package register
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// maxReusedCandidateCount bounds the candidates that an idle operation keeps for reuse.
+const maxReusedCandidateCount = 32
+
+// evidence is what the members of one group have told one operation in one epoch. It is the only
+// input of decision.go.
+type evidence struct {
+	thresholds quorum.Thresholds
+	catchUp    *CatchUp
+
+	candidates []*candidate   // ascending by version
+	spare      []*candidate   // zeroed, for reuse
+	claims     []wire.Version // by member: the highest committed version that it reported
+	// Only requests sent since ackWindowStart show that a member holds a version now.
+	ackWindowStart time.Duration
+
+	// The remaining fields are unused in a write.
+	reports  []report   // by member; valid for those in reported
+	reported quorum.Set // members with a first page
+	// No version above bound was complete when the read began. It only falls.
+	bound    wire.Version
+	hasBound bool // enough sources have reported
+}
+
+// candidate is the evidence about one version.
+type candidate struct {
+	version wire.Version
+	value   []byte // hashes to version.Digest, or is nil
+
+	vouchers      quorum.Set // members that reported the version
+	holders       quorum.Set // the vouchers that count toward a write quorum
+	recentHolders quorum.Set // the holders confirmed within the acknowledgement window
+	isClaimed     bool       // some page has it as committed
+
+	requested candidateRequests
+}
+
+// clear discards all evidence, and keeps the buffers.
+func (e *evidence) clear(now time.Duration, thresholds quorum.Thresholds) {
+	e.thresholds, e.ackWindowStart = thresholds, now
+	e.claims = resizeAndClear(e.claims, thresholds.GroupSize)
+	e.bound, e.hasBound = wire.MaxVersion, false
+	for member := range e.reported.All {
+		e.reports[member].later = nil
+	}
+	e.reported = 0
+	for _, c := range e.candidates {
+		e.releaseCandidate(c)
+	}
+	clear(e.candidates)
+	e.candidates = e.candidates[:0]
+}
+
+func (e *evidence) releaseCandidate(c *candidate) {
+	if *c = (candidate{}); len(e.spare) < maxReusedCandidateCount {
+		e.spare = append(e.spare, c)
+	}
+}
+
+func (e *evidence) searchCandidates(version wire.Version) (index int, isFound bool) {
+	return slices.BinarySearchFunc(e.candidates, &version, func(c *candidate, version *wire.Version) int {
+		return c.version.Compare(*version)
+	})
+}
+
+// getCandidate returns the candidate for version, which it may have to add.
+func (e *evidence) getCandidate(version wire.Version) (c *candidate) {
+	index, isFound := e.searchCandidates(version)
+	if isFound {
+		return e.candidates[index]
+	}
+	if last := len(e.spare) - 1; last >= 0 {
+		c, e.spare = e.spare[last], e.spare[:last]
+	} else {
+		c = new(candidate)
+	}
+	c.version = version
+	e.candidates = slices.Insert(e.candidates, index, c)
+	return c
+}
+
+// addVote records that the member to which request went holds c in the given state.
+func (e *evidence) addVote(c *candidate, request *sentRequest, state wire.State) {
+	c.vouchers.Add(request.member)
+	if !e.countsTowardQuorum(request.member, state) {
+		return
+	}
+	c.holders.Add(request.member)
+	if request.sentAt >= e.ackWindowStart {
+		c.recentHolders.Add(request.member)
+	}
+}
+
+func (e *evidence) addClaim(member int, committed wire.Version) {
+	if e.claims[member].Less(committed) {
+		e.claims[member] = committed
+	}
+}
+
+// addHoldings records the reply to a Fetch, or a follow-up. Neither excludes any version.
+func (e *evidence) addHoldings(request *sentRequest, reply *wire.Reply) {
+	e.addClaim(request.member, reply.Committed)
+	for _, version := range reply.Versions {
+		if index, isFound := e.searchCandidates(version); isFound {
+			e.addVote(e.candidates[index], request, reply.State)
+		} else if reply.Kind == wire.KindFollowUp {
+			e.addVote(e.getCandidate(version), request, reply.State)
+		}
+	}
+}
+
+// addPage records the reply to a Read.
+func (e *evidence) addPage(request *sentRequest, reply *wire.Reply) {
+	p := e.reports[request.member].addPage(request, reply)
+	e.reported.Add(request.member)
+	e.addClaim(request.member, p.committed)
+	c := e.getCandidate(p.committed)
+	c.isClaimed = true
+	e.addVote(c, request, p.state)
+	if e.catchUp != nil {
+		e.countVotes(p, wire.Version{}) // findRecoveringBound needs them before the bound falls
+	}
+}
+
+// countVotes adds the votes of p for the versions at or above lowest. Lower versions are not fresh,
+// and in a burst of writes most never become so.
+func (e *evidence) countVotes(p *page, lowest wire.Version) {
+	for ; p.uncountedCount > 0 && !p.pending[p.uncountedCount-1].Less(lowest); p.uncountedCount-- {
+		e.addVote(e.getCandidate(p.pending[p.uncountedCount-1]), &p.request, p.state)
+	}
+}
+
+// lowerBound records that no version above bound was complete when the read began.
+func (e *evidence) lowerBound(bound wire.Version) {
+	if e.bound.Less(bound) {
+		panic(fmt.Sprintf("register: the bound rose from %v to %v", e.bound, bound))
+	}
+	e.bound, e.hasBound = bound, true
+	hasPassedPage := false
+	for member := range e.reported.All {
+		report := &e.reports[member]
+		for p := range report.allPages {
+			e.countVotes(p, bound)
+		}
+		hasPassedPage = report.removePagesAbove(bound) || hasPassedPage
+	}
+	if hasPassedPage {
+		e.removeExcludedCandidates()
+	}
+}
+
+// removeExcludedCandidates bounds the memory of a read that pages through thousands of partial
+// writes. The termination argument needs only the bound and the committed versions.
+func (e *evidence) removeExcludedCandidates() {
+	e.candidates = slices.DeleteFunc(e.candidates, func(c *candidate) bool {
+		isExcluded := !e.isVouched(c) && !c.isClaimed && e.bound.Less(c.version)
+		if isExcluded {
+			e.releaseCandidate(c)
+		}
+		return isExcluded
+	})
+}
+
+// expireAcknowledgements starts a new acknowledgement window if the current one has ended.
+func (e *evidence) expireAcknowledgements(now time.Duration) {
+	if now-e.ackWindowStart < quorum.AckWindow {
+		return
+	}
+	e.ackWindowStart = now
+	for _, c := range e.candidates {
+		c.recentHolders = 0
+	}
+}

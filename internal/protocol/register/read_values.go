@@ -1,0 +1,156 @@
+package register
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file decides from whom a Read requests values, and verifies them. Several members are asked
+// for a small value at once, which masks faulty ones. A large value is requested from one at a time.
+
+const (
+	// transferTimePerByte is the speed, 100 Mbit/s, that is expected of the first member asked for a large value.
+	transferTimePerByte = 80 * time.Nanosecond
+	minTransferTime     = wire.MaxSmallValueBytes * transferTimePerByte
+	maxTimeoutDoublings = 16
+)
+
+// valueRequest says whether a Read or Fetch asks for a value, and of what size.
+type valueRequest uint8
+
+const (
+	noValue      valueRequest = iota
+	pendingValue              // see wire.ValuePending
+	smallValue
+	anyValue
+)
+
+var maxValueBytes = [...]int{pendingValue: wire.MaxPendingValueBytes, smallValue: wire.MaxSmallValueBytes, anyValue: wire.MaxStoredBytes}
+
+// largeValueTransfer is the latest request for a value of any size.
+type largeValueTransfer struct {
+	outstanding  quorum.Set // its member, until it has answered
+	sentAt       time.Duration
+	timeoutCount int
+}
+
+// chooseValueRequest returns what the next Read of a first page asks for.
+func (r *Read) chooseValueRequest(isProvider bool) valueRequest {
+	switch plan := &r.group.Plan; {
+	case isProvider && len(r.requests) == 0 && (plan.ValueCount == 1 || r.options.Audit):
+		// A plan with several providers trusts none of them to send megabytes that no other member has vouched for.
+		return anyValue
+	case isProvider:
+		return smallValue
+	case plan.AsksPendingValues && !r.isRetried:
+		return pendingValue
+	}
+	return noValue
+}
+
+// sendWithValue sends the prepared Read or Fetch.
+func (r *Read) sendWithValue(member int, value valueRequest) bool {
+	r.request.SmallValueOnly = value == smallValue
+	switch value {
+	case noValue:
+		r.request.ValueChoice = wire.ValueNone
+	case pendingValue:
+		r.request.ValueChoice = wire.ValuePending
+	default:
+		r.request.ValueChoice = wire.ValueHighest
+	}
+	if !r.send(sentRequest{member: member, value: value}) {
+		return false
+	}
+	if value == anyValue {
+		r.largeValue.outstanding, r.largeValue.sentAt = 1<<member, r.now
+	}
+	return true
+}
+
+// chooseValueTarget keeps to a candidate whose value is already requested, although late reports may make a lower one fresh.
+func (r *Read) chooseValueTarget(lowest *candidate) *candidate {
+	for _, c := range r.candidates {
+		if c.requested.smallValue != 0 && r.isReturnable(c) {
+			return c
+		}
+	}
+	return lowest
+}
+
+// fetchValue asks one voucher of c for the value whatever its size, and further ones for a small value.
+func (r *Read) fetchValue(c *candidate) {
+	request := r.prepareRequest(wire.KindFetch)
+	request.Versions = append(request.Versions, c.version)
+	isTransferring := r.largeValue.outstanding != 0
+	if !isTransferring || !r.isPostponed(r.largeValue.sentAt+r.getTransferTimeout()) {
+		for member := range r.selectMembers(c.vouchers&^c.requested.anyValue, 1).All {
+			if isTransferring {
+				r.largeValue.timeoutCount++
+			}
+			c.requested.anyValue.Add(member)
+			c.requested.smallValue.Add(member)
+			r.sendWithValue(member, anyValue)
+		}
+	}
+	// The further replies also bring the committed claims that may make c stable.
+	providerCount := r.thresholds.Vouch
+	switch {
+	case r.isRetried:
+		providerCount = r.thresholds.GroupSize
+	case !r.isHedged && r.isStable(c):
+		providerCount = max(r.group.Plan.ValueCount, 1)
+	}
+	for member := range r.selectMembers(c.vouchers&^c.requested.smallValue, providerCount-c.requested.smallValue.Len()).All {
+		c.requested.smallValue.Add(member)
+		r.sendWithValue(member, smallValue)
+	}
+}
+
+// getTransferTimeout returns how long one member may take to send a value before another is asked.
+// It uses the (b+1)th highest of the sizes that the members stated, which Byzantine ones cannot inflate.
+func (r *Read) getTransferTimeout() time.Duration {
+	sizes := make([]uint32, 0, inlineMemberCount)
+	for member := range r.reported.All {
+		sizes = append(sizes, r.reports[member].first.valueBytes)
+	}
+	slices.Sort(sizes)
+	transferTime := time.Duration(sizes[max(len(sizes)-r.thresholds.Vouch, 0)]) * transferTimePerByte
+	return (r.group.Plan.HedgeDelay + max(transferTime, minTransferTime)) << min(r.largeValue.timeoutCount, maxTimeoutDoublings)
+}
+
+// addValue keeps the value in reply if it hashes to the digest of its version.
+func (r *Read) addValue(request *sentRequest, reply *wire.Reply) {
+	switch {
+	case len(reply.Value) > max(maxValueBytes[request.value], wire.MaxPendingValueBytes):
+		r.mismatched.Add(request.member)
+	case request.value == noValue:
+	case reply.ValueVersion.IsZero():
+		r.recordOmission(request, reply)
+	default:
+		c := r.getCandidate(reply.ValueVersion)
+		if c.value != nil && bytes.Equal(c.value, reply.Value) {
+			return
+		}
+		if sha256.Sum256(reply.Value) == c.version.Digest {
+			c.value = append([]byte{}, reply.Value...)
+		} else {
+			r.mismatched.Add(request.member)
+		}
+	}
+}
+
+func (r *Read) recordOmission(request *sentRequest, reply *wire.Reply) {
+	switch {
+	case request.kind != wire.KindRead || reply.Committed.IsZero():
+	case request.value == anyValue:
+		r.omittedAnyValue.Add(request.member)
+	case request.value == smallValue:
+		r.omittedSmallValue.Add(request.member)
+	}
+}

@@ -1,0 +1,68 @@
+package register
+
+import (
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// candidateRequests records the requests that were made about one version. It is not evidence.
+type candidateRequests struct {
+	outstanding     quorum.Set // members with an unanswered Store or confirming Fetch
+	smallValue      quorum.Set // members asked for the value since the last retry
+	anyValue        quorum.Set // members asked for the value whatever its size
+	hasFetchedVotes bool       // named in a Fetch to the group since the last retry
+}
+
+// handleHoldings records the usable reply to a Store or Fetch.
+func (o *operation) handleHoldings(request *sentRequest, reply *wire.Reply) {
+	if request.target != nil {
+		request.target.holders.Remove(request.member)
+		if !o.countsTowardQuorum(request.member, reply.State) {
+			o.recordFailure(request.member, refusalError(wire.StatusRecovering))
+		}
+	}
+	if request.kind == wire.KindStore {
+		o.addVote(request.target, request, reply.State)
+	} else {
+		o.addHoldings(request, reply)
+	}
+}
+
+// stabilize stores c on the members that lack it. Once a write quorum holds it, but some
+// acknowledgements have expired, it renews them with a Fetch: resending a large value over a
+// slow link would outlast the acknowledgement window again.
+func (o *operation) stabilize(c *candidate) {
+	needsRenewal := c.holders.Len() >= o.thresholds.WriteQuorum
+	for member := range o.iterateReadyMembers {
+		switch {
+		case c.requested.outstanding.Contains(member) || c.recentHolders.Contains(member):
+			continue
+		case !c.holders.Contains(member):
+			request := o.prepareRequest(wire.KindStore)
+			request.Version, request.Value = c.version, c.value
+		case needsRenewal:
+			request := o.prepareRequest(wire.KindFetch)
+			request.Versions = append(request.Versions, c.version)
+		default:
+			continue
+		}
+		if o.send(sentRequest{member: member, target: c}) {
+			c.requested.outstanding.Add(member)
+		}
+	}
+}
+
+// sendCommit sends Commit only if a write quorum holds c itself, and only
+// to members that may hold c and have not committed it.
+func (o *operation) sendCommit(c *candidate) {
+	if c.recentHolders.Len() < o.thresholds.WriteQuorum {
+		return
+	}
+	o.prepareRequest(wire.KindCommit).Version = c.version
+	for member := range (c.vouchers | c.requested.outstanding).All {
+		if o.claims[member].Less(c.version) {
+			// A lost Commit only leaves the version pending until a read or anti-entropy commits it.
+			_ = o.group.Sender.Send(member, 0, &o.request)
+		}
+	}
+}
