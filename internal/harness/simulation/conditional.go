@@ -72,7 +72,7 @@ func (c *conditionalCall) run() {
 			return nil, conditional.ErrConflict
 		}
 		value := s.createValue(r, c.valueBytes)
-		entry.version, entry.floor = successor, current.Version
+		entry.version = successor
 		entry.version.Digest = sha256.Sum256(value)
 		return value, nil
 	})

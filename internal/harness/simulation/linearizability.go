@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,8 +20,8 @@ type access struct {
 	kind operationKind // kindRead, kindWrite or kindConditionalWrite
 	// version is the one returned or written. It is zero for a conditional write that had no effect.
 	version wire.Version
-	// expected is a conditional write's condition, and floor the version that it found to meet it.
-	expected, floor wire.Version
+	// expected is a conditional write's condition.
+	expected wire.Version
 	// startedAt and endedAt count the history's events. endedAt is 0 until the call has a result.
 	startedAt, endedAt int64
 }
@@ -86,10 +87,16 @@ func (r *record) applyAccess(current wire.Version, a *access) (isLegal bool, nex
 	case a.version.IsZero():
 		return !isExpected, current
 	}
-	// An import that release 0.1.0 abandoned may become visible during the call, which then replaces it too.
-	// docs/conditional-writes.md explains why.
-	isAbandonedImport := current.Counter == 0 && a.floor.Less(current)
-	return isExpected || isAbandonedImport, a.version
+	return isExpected || r.isConcurrentImport(current, a), a.version
+}
+
+// isConcurrentImport reports whether current is an import that release 0.1.0 abandoned, and that
+// became visible only during the conditional write a. Absence and all such imports share one slot,
+// so a replaces it too.
+func (r *record) isConcurrentImport(current wire.Version, a *access) bool {
+	return current.Counter == 0 && a.expected.Less(current) && !slices.ContainsFunc(r.history, func(read *access) bool {
+		return read.version == current && read.endedAt < a.startedAt
+	})
 }
 
 // listOperations returns the calls that have a result, and the writes without one whose value was read.

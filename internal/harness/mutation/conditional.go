@@ -1,0 +1,87 @@
+package mutation
+
+// These mutations break the rules of a conditional write.
+func init() {
+	const (
+		proposal  = "internal/protocol/conditional/proposal.go"
+		registers = "internal/protocol/conditional/registers.go"
+	)
+	addMutations([]Mutation{
+		{
+			Name: "conflict-after-accept", File: proposal,
+			Old: "current.Version != p.base && !p.hasProposed", New: "current.Version != p.base",
+			Test: "TestProposerLearnsThatAnotherCompletedItsValue",
+		},
+		{
+			Name: "conflict-on-closed-slot", File: proposal,
+			Old: "return outcomeOpen, errWinnerUnknown", New: "return outcomeLost, nil",
+			Test: "TestReplacedEvidenceGivesAnUnknownOutcome",
+		},
+		{
+			Name: "undecided-winner", File: "internal/protocol/conditional/accepted.go",
+			Old: " || distance == 0 && getBallot(a.version) != markerBallot", New: "",
+			Test: "TestUndecidedValueIsNoWinner",
+		},
+		{
+			Name: "ignore-higher-slot", File: proposal,
+			Old: "return p.slot.Less(slot)", New: "return false",
+			Test: "TestSlowProposerCannotDecideASlotAgain",
+		},
+		{
+			Name: "ignore-marker", File: proposal,
+			Old: "result.Version.IsZero()", New: "result.Version.IsZero() || getBallot(result.Version) == markerBallot",
+			Test: "TestSlowProposerCannotDecideASlotAgain",
+		},
+		{
+			// A loser reads the record again before it reports a conflict, so this flaw makes it loop.
+			Name: "loser-skips-store", File: proposal,
+			Old: "successor = newWrite(p.slot, value.stored)", New: "return outcomeLost, nil",
+			Test: "TestLoserCompletesTheDecidedValue", BreaksProgress: true,
+		},
+		{
+			Name: "early-marker", File: proposal,
+			Old:  "if _, err := p.env.Write(p.record,",
+			New:  "p.env.StartWrite(p.acceptedRegister.getID(p.record), marker)\nif _, err := p.env.Write(p.record,",
+			Test: "TestLoserCompletesTheDecidedValue", BreaksProgress: true,
+		},
+		{
+			Name: "equal-ballots", File: proposal,
+			Old: "startedAt, p.env.Random())", New: "startedAt, 0)",
+			Test: "TestProposersWithEqualClocksHaveDistinctBallots",
+		},
+		{
+			Name: "no-adoption", File: proposal,
+			Old: "if getSlot(accepted.version) != p.slot {", New: "{",
+			Test: "TestLoserCompletesTheDecidedValue",
+		},
+		{
+			Name: "no-confirmation", File: proposal,
+			Old: "p.isPreemptedBy(promised.Version)", New: "promised.Version.IsZero()",
+			Test: "TestSlowProposerCannotDecideASlotAgain",
+		},
+		{
+			Name: "partial-accept-is-no-proposal", File: proposal,
+			Old: "!errors.Is(err, register.ErrUnavailable)", New: "errors.Is(err, nil)",
+		},
+		{
+			Name: "no-origin", File: registers,
+			Old: "Origin: version.GetOrigin()", New: "Origin: 1<<64 - 1",
+			Test: "TestNoBlindWriteFallsBetweenAVersionAndItsSuccessor",
+		},
+		{
+			Name: "next-counter", File: registers,
+			Old: "Counter: version.Counter,", New: "Counter: version.Counter + 1,",
+			Test: "TestNoBlindWriteFallsBetweenAVersionAndItsSuccessor",
+		},
+		{
+			Name: "no-record-read", File: "internal/protocol/conditional/conditional.go",
+			Old: "isSameChain(expected, current) && expected.Sequence == current.Sequence", New: "true",
+			Test: "TestCompletedWriteFailsTheCondition",
+		},
+		{
+			Name: "slot-per-import", File: registers,
+			Old: "if version.Counter == 0 {", New: "if version.IsZero() {",
+			Test: "TestAbsenceAndImportsShareOneSlot",
+		},
+	})
+}

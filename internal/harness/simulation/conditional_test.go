@@ -1,0 +1,244 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// proposer is a conditional write that a script advances from step to step.
+type proposer struct {
+	*conditionalCall
+	script    *script
+	pauseStep step
+	isPaused  bool
+	resumed   repair.Signal
+}
+
+// newConditionalScript has two liars that support the most outdated correct server.
+func newConditionalScript(t *testing.T) *script {
+	s := newScript(t)
+	s.startLying(imitateOldest, imitateOldest)
+	return s
+}
+
+// newProposer returns a PutIf by a new client, paused before its first step. All proposers have
+// the same clock, so of two promises in one round the earlier has the higher ballot.
+func (s *script) newProposer(expected wire.Version) *proposer {
+	client := s.addClient()
+	client.clockOffset = time.Hour
+	p := &proposer{conditionalCall: client.newConditionalCall(s.record, &expected), script: s, resumed: client.NewSignal()}
+	p.beforeStep = func(next step, _ *execution) {
+		if next == p.pauseStep {
+			p.isPaused = true
+			p.resumed.Wait(repair.NoDeadline)
+		}
+	}
+	p.start(0)
+	return p.runUntilStep(stepReadRecord)
+}
+
+func (p *proposer) resume(pauseStep step) {
+	if p.pauseStep = pauseStep; p.isPaused {
+		p.isPaused = false
+		p.resumed.Notify()
+	}
+}
+
+// runUntilStep pauses the call when it is about to begin next.
+func (p *proposer) runUntilStep(next step) *proposer {
+	p.script.t.Helper()
+	p.resume(next)
+	p.script.waitUntil(p.host.name+" is about to "+string(next), func() bool { return p.isPaused })
+	return p
+}
+
+func (p *proposer) requireResult(expected error) wire.Version {
+	p.script.t.Helper()
+	p.resume("")
+	p.script.waitUntil(p.host.name+" finishes", func() bool { return p.progress.isDone })
+	p.script.require(errors.Is(p.progress.err, expected), "%s returned %v, expected %v", p.host.name, p.progress.err, expected)
+	return p.progress.version
+}
+
+// extendChain completes count conditional writes.
+func (s *script) extendChain(count int) {
+	s.t.Helper()
+	for range count {
+		s.newProposer(s.record.floor).requireResult(nil)
+	}
+}
+
+// reusePair completes blind writes until a new chain uses the current chain's auxiliary registers.
+func (s *script) reusePair() {
+	for range 4 {
+		s.write()
+	}
+}
+
+func (s *script) writeTombstone() wire.Version {
+	s.record.deleteRate = 1
+	defer func() { s.record.deleteRate = 0 }()
+	return s.write()
+}
+
+// prepareWrites returns count concurrent blind writes in ascending order. Counter 0 makes them imports.
+func (s *script) prepareWrites(counter uint64, count int) (writes []register.WriteOptions) {
+	for range count {
+		version, value := s.createVersion(s.record, counter, 0)
+		writes = append(writes, register.WriteOptions{Version: version, Value: value})
+	}
+	slices.SortFunc(writes, func(a, b register.WriteOptions) int { return a.Version.Compare(b.Version) })
+	return writes
+}
+
+func (s *script) storeVersion(r *record, options register.WriteOptions) wire.Version {
+	s.addGivenVersion(r, options)
+	return s.waitForResult(s.addClient().newStore(r, options).start(0))
+}
+
+func TestProposerLearnsThatAnotherCompletedItsValue(t *testing.T) {
+	for name, writeMore := range map[string]func(*script){
+		"no later write":               func(*script) {},
+		"one later conditional write":  func(s *script) { s.extendChain(1) },
+		"254 later conditional writes": func(s *script) { s.extendChain(254) },
+		"a blind write":                func(s *script) { s.write(); s.extendChain(1) },
+		// The condition holds again, and the value must not be applied twice.
+		"a blind delete": func(s *script) { s.writeTombstone() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newConditionalScript(t)
+			s.writeTombstone()
+			first := s.newProposer(wire.Version{}).runUntilStep(stepReadPromise)
+			s.newProposer(wire.Version{}).requireResult(conditional.ErrConflict)
+			completed := s.record.floor
+			writeMore(s)
+			latest := s.record.floor
+			version := first.requireResult(nil)
+			s.require(version == completed, "the first proposer returned %v, expected %v", version, completed)
+			s.requireRead(latest)
+		})
+	}
+}
+
+func TestReplacedEvidenceGivesAnUnknownOutcome(t *testing.T) {
+	for name, writeMore := range map[string]func(*script){
+		"another chain on the pair":    func(s *script) { s.reusePair(); s.extendChain(1) },
+		"255 later conditional writes": func(s *script) { s.extendChain(255) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newConditionalScript(t)
+			base := s.write()
+			first := s.newProposer(base).runUntilStep(stepReadPromise)
+			s.newProposer(base).requireResult(conditional.ErrConflict)
+			writeMore(s)
+			first.requireResult(register.ErrOutcomeUnknown)
+		})
+	}
+}
+
+func TestUndecidedValueIsNoWinner(t *testing.T) {
+	s := newConditionalScript(t)
+	base := s.write()
+	first, second := s.newProposer(base).runUntilStep(stepAccept), s.newProposer(base).runUntilStep(stepAccept)
+	s.reusePair()
+	s.newProposer(s.record.floor).runUntilStep(stepAccept)
+	first.requireResult(register.ErrOutcomeUnknown)
+	second.requireResult(register.ErrOutcomeUnknown)
+}
+
+func TestSlowProposerCannotDecideASlotAgain(t *testing.T) {
+	for _, pauseStep := range []step{stepPromise, stepReadAccepted, stepAccept} {
+		for _, writeCount := range []int{1, 2} { // the slot's own marker, or a later slot, replaces the decided value
+			s := newConditionalScript(t)
+			slow := s.newProposer(s.write())
+			slow.host.clockOffset /= 2 // Its first ballot is the highest of the round.
+			slow.runUntilStep(pauseStep)
+			s.extendChain(writeCount)
+			slow.requireResult(conditional.ErrConflict)
+		}
+	}
+}
+
+func TestLoserCompletesTheDecidedValue(t *testing.T) {
+	s := newConditionalScript(t)
+	base := s.write()
+	winner := s.newProposer(base).runUntilStep(stepPublish)
+	s.runFor(time.Second)
+	s.newProposer(base).requireResult(conditional.ErrConflict)
+	visible := s.waitForResult(s.startRead(s.addClient()))
+	version := winner.requireResult(nil)
+	s.require(visible == version, "a read after the conflict returned %v, expected the winner's %v", visible, version)
+}
+
+func TestProposersWithEqualClocksHaveDistinctBallots(t *testing.T) {
+	s := newConditionalScript(t)
+	s.hasFrozenWallClock = true
+	base := s.write()
+	first, second := s.newProposer(base).runUntilStep(stepAccept), s.newProposer(base).runUntilStep(stepAccept)
+	version := second.requireResult(nil)
+	first.requireResult(conditional.ErrConflict)
+	s.requireRead(version)
+}
+
+func TestNoBlindWriteFallsBetweenAVersionAndItsSuccessor(t *testing.T) {
+	s := newConditionalScript(t)
+	s.hasFrozenWallClock = true // The two blind writes differ only in their digests.
+	blind := s.prepareWrites(1, 2)
+	p := s.newProposer(s.storeVersion(s.record, blind[0])).runUntilStep(stepPromise)
+	s.requireRead(s.storeVersion(s.record, blind[1]))
+	p.requireResult(nil)
+	s.requireRead(blind[1].Version)
+}
+
+func TestCompletedWriteFailsTheCondition(t *testing.T) {
+	s := newConditionalScript(t)
+	outdated, current := s.write(), s.writeToExactQuorum()
+	s.newProposer(outdated).requireResult(conditional.ErrConflict)
+	s.newProposer(wire.Version{}).requireResult(conditional.ErrConflict)
+	s.newProposer(current).requireResult(nil)
+	s.newProposer(current).requireResult(conditional.ErrConflict)
+}
+
+func TestZeroExpectedOutlastsACompetingDelete(t *testing.T) {
+	s := newConditionalScript(t)
+	creator := s.newProposer(wire.Version{}).runUntilStep(stepAccept)
+	s.record.deleteRate = 1
+	s.newProposer(wire.Version{}).requireResult(nil)
+	s.record.deleteRate = 0
+	s.requireRead(creator.requireResult(nil))
+}
+
+func TestAbsenceAndImportsShareOneSlot(t *testing.T) {
+	s := newConditionalScript(t)
+	imports := s.prepareWrites(0, 1)
+	creator := s.newProposer(wire.Version{}).runUntilStep(stepPromise)
+	edit := s.newProposer(s.storeVersion(s.record, imports[0])).requireResult(nil)
+	creator.requireResult(conditional.ErrConflict)
+	s.requireRead(edit)
+}
+
+func TestPendingImportDoesNotReplaceAnEdit(t *testing.T) {
+	s := newConditionalScript(t)
+	imports := s.prepareWrites(0, 2)
+	edit := s.newProposer(s.storeVersion(s.record, imports[0])).requireResult(nil)
+	s.storeVersion(s.record, imports[1])
+	s.requireRead(edit)
+}
+
+func TestFenceClosesEarlierSlotsAndNoLaterOne(t *testing.T) {
+	s := newConditionalScript(t)
+	paused := s.newProposer(s.write()).runUntilStep(stepAccept)
+	s.reusePair()
+	for _, id := range conditional.ListRelatedIDs(s.record.id) {
+		s.storeVersion(s.record.getRegister(id), conditional.NewFence(s.record.id, id, s.record.floor.Counter))
+	}
+	paused.requireResult(register.ErrOutcomeUnknown)
+	s.extendChain(2)
+}

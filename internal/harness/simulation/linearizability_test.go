@@ -1,0 +1,52 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/anishathalye/porcupine"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+func TestCheckHistoryDecidesKnownHistories(t *testing.T) {
+	var none wire.Version
+	imported, first, second, tombstone := wire.Version{UnixNano: 1}, wire.Version{Counter: 1}, wire.Version{Counter: 2}, wire.Version{Counter: 3}
+	edit, otherEdit := wire.Version{Counter: 1, Sequence: 1}, wire.Version{Counter: 1, Sequence: 1, Digest: [32]byte{1}}
+	writes := []write{{imported, nil}, {first, nil}, {second, nil}, {tombstone, tombstonePrefix}, {edit, nil}, {otherEdit, nil}}
+
+	newGet := func(version wire.Version, startedAt int64) *access {
+		return &access{kind: kindRead, version: version, startedAt: startedAt, endedAt: startedAt + 1}
+	}
+	newPut := func(version wire.Version, startedAt int64) *access {
+		return &access{kind: kindWrite, version: version, startedAt: startedAt, endedAt: startedAt + 1}
+	}
+	newPutIf := func(expected, version wire.Version, startedAt, endedAt int64) *access {
+		return &access{kind: kindConditionalWrite, expected: expected, version: version, startedAt: startedAt, endedAt: endedAt}
+	}
+	put := newPut(first, 1)
+	for name, test := range map[string]struct {
+		history  []*access
+		expected porcupine.CheckResult
+	}{
+		"one winner":                       {[]*access{put, newPutIf(first, edit, 10, 20), newPutIf(first, none, 10, 20), newGet(edit, 30)}, porcupine.Ok},
+		"unknown outcome, applied late":    {[]*access{put, newPutIf(first, edit, 10, 0), newGet(first, 20), newGet(edit, 30)}, porcupine.Ok},
+		"unknown outcome, never applied":   {[]*access{put, newPutIf(first, edit, 10, 0), newPutIf(first, otherEdit, 20, 30)}, porcupine.Ok},
+		"zero expected on a tombstone":     {[]*access{newPut(tombstone, 1), newPutIf(none, edit, 10, 20)}, porcupine.Ok},
+		"import appears during the call":   {[]*access{newPutIf(none, edit, 10, 30), newGet(imported, 20), newGet(edit, 40)}, porcupine.Ok},
+		"import was there before the call": {[]*access{newGet(imported, 1), newPutIf(none, edit, 10, 30)}, porcupine.Illegal},
+		"two winners":                      {[]*access{put, newPutIf(first, edit, 10, 20), newPutIf(first, otherEdit, 10, 20)}, porcupine.Illegal},
+		"conflict with an effect":          {[]*access{put, newPutIf(first, none, 10, 20), newGet(edit, 15)}, porcupine.Illegal},
+		"conflict without a cause":         {[]*access{put, newPutIf(first, none, 10, 20), newPut(second, 30)}, porcupine.Illegal},
+		"conflict on a tombstone":          {[]*access{newPut(tombstone, 1), newPutIf(none, none, 10, 20)}, porcupine.Illegal},
+		"success with no effect":           {[]*access{put, newPutIf(first, edit, 10, 20), newGet(first, 30)}, porcupine.Illegal},
+		"success on a changed record":      {[]*access{put, newPutIf(first, edit, 10, 30), newPut(second, 15), newGet(edit, 40)}, porcupine.Illegal},
+		"zero expected on a value":         {[]*access{put, newPutIf(none, edit, 10, 20)}, porcupine.Illegal},
+		"applied twice":                    {[]*access{newPutIf(none, edit, 10, 0), newGet(edit, 20), newPut(tombstone, 30), newGet(edit, 40)}, porcupine.Illegal},
+		"stale read":                       {[]*access{put, newPut(second, 10), newGet(first, 20)}, porcupine.Illegal},
+	} {
+		r := &record{writes: writes, history: test.history, historyClock: 100}
+		if actual := r.checkHistory(); actual != test.expected {
+			t.Errorf("%s: result is %s, expected %s", name, actual, test.expected)
+		}
+	}
+}
