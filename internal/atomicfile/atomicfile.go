@@ -9,6 +9,16 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
+	"time"
+)
+
+const (
+	inUseTimeout       = 2 * time.Second
+	inUseRetryInterval = 10 * time.Millisecond
+
+	windowsAccessDenied     = syscall.Errno(5)
+	windowsSharingViolation = syscall.Errno(32)
 )
 
 // Create writes and syncs a new file, and fails with fs.ErrExist if path exists.
@@ -41,12 +51,27 @@ func WriteStream(path string, mode fs.FileMode, writeContent func(io.Writer) err
 	}
 	defer os.Remove(file.Name())
 	if err = errors.Join(writeContent(file), file.Chmod(mode), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
+		err = retryWhileInUse(func() error { return os.Rename(file.Name(), path) }, isInUseError)
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return SyncDirectory(filepath.Dir(path))
+}
+
+// isInUseError reports whether Windows may have refused a rename because either file is open,
+// for example in another client that shares the state directory, or in a virus scanner.
+func isInUseError(err error) bool {
+	return runtime.GOOS == "windows" && (errors.Is(err, windowsAccessDenied) || errors.Is(err, windowsSharingViolation))
+}
+
+// retryWhileInUse repeats operation while isInUse accepts its error, for at most inUseTimeout.
+func retryWhileInUse(operation func() error, isInUse func(error) bool) error {
+	for deadline := time.Now().Add(inUseTimeout); ; time.Sleep(inUseRetryInterval) {
+		if err := operation(); !isInUse(err) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 // SyncDirectory makes the directory's entries durable. Windows has no such operation.
