@@ -57,8 +57,8 @@ func (e *LiveEnvironment) RunTask(task func()) {
 	task()
 }
 
-// Now implements Environment.
-func (e *LiveEnvironment) Now() time.Duration { return clock.Now() }
+// Now implements Environment. It ignores the wall clock, whose steps must not shorten catchUpDelay.
+func (e *LiveEnvironment) Now() time.Duration { return clock.GetUptime() }
 
 // Random implements Environment.
 func (e *LiveEnvironment) Random() uint64 { return rand.Uint64() }
