@@ -1,4 +1,4 @@
-// Package monitor serves a daemon's metrics, health checks and profiles over HTTP.
+// Package monitor serves a daemon's metrics, health checks and profiles over HTTP, and queues its log.
 package monitor
 
 import (
@@ -20,6 +20,7 @@ import (
 
 const (
 	readHeaderTimeout     = 10 * time.Second
+	writeTimeout          = time.Minute // frees the slot of a scraper that has stopped reading
 	idleTimeout           = 2 * time.Minute
 	maxConcurrentScrapers = 8
 )
@@ -56,7 +57,7 @@ func Serve(ctx context.Context, address string, registry *prometheus.Registry, i
 	if err != nil {
 		return fmt.Errorf("monitor_listen: %w", err)
 	}
-	server := &http.Server{Handler: NewHandler(registry, isReady), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout}
+	server := &http.Server{Handler: NewHandler(registry, isReady), ReadHeaderTimeout: readHeaderTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout}
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
