@@ -1,4 +1,4 @@
-"""Writes, reads and deletes an allergy list through the gateway.
+"""Edits, reads and deletes an allergy list through the gateway.
 
 Usage: python3 records.py GATEWAY_URL TOKEN_FILE
 """
@@ -7,14 +7,24 @@ from __future__ import annotations
 
 import base64
 import json
+import random
 import sys
+import time
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.error import HTTPError
 from urllib.parse import quote
 from urllib.request import ProxyHandler, Request, build_opener
 
 TIMEOUT_SECONDS: float = 15.0  # longer than the gateway's own timeout
+MAX_ATTEMPT_COUNT: int = 20
+BACKOFF_STEP_SECONDS: float = 0.05
+
+
+class Response(NamedTuple):
+    body: bytes
+    etag: str
 
 
 class GatewayError(Exception):
@@ -33,9 +43,9 @@ class Gateway:
         self._token = token
         self._opener = build_opener(ProxyHandler({}))  # patient data must not pass through a proxy
 
-    def get_record(self, key: str) -> bytes | None:
+    def get_record(self, key: str) -> Response | None:
         try:
-            return self._send_request("GET", format_record_path(key))
+            return self._send_request("GET", format_record_path(key), {})
         except GatewayError as error:
             if error.code == "not_found":
                 return None
@@ -43,23 +53,31 @@ class Gateway:
 
     def get_records(self, keys: list[str]) -> dict[str, bytes | None]:
         body = json.dumps({"keys": keys}).encode()
-        response = self._send_request("POST", "/v1/batch-read", body, "application/json")
-        return {result["key"]: decode_batch_result(result) for result in json.loads(response)["records"]}
+        response = self._send_request("POST", "/v1/batch-read", {"Content-Type": "application/json"}, body)
+        return {result["key"]: decode_batch_result(result) for result in json.loads(response.body)["records"]}
 
-    def put_record(self, key: str, value: bytes) -> None:
-        self._send_request("PUT", format_record_path(key), value)
+    def update_record(self, key: str, change: Callable[[bytes | None], bytes]) -> None:
+        """Stores change(current value). If another writer intervenes, calls change again with the newer value."""
+        for attempt in range(MAX_ATTEMPT_COUNT):
+            time.sleep(random.uniform(0, attempt * BACKOFF_STEP_SECONDS))
+            current = self.get_record(key)
+            headers = {"If-Match": current.etag} if current else {"If-None-Match": "*"}
+            headers["Content-Type"] = "application/octet-stream"
+            try:
+                self._send_request("PUT", format_record_path(key), headers, change(current.body if current else None))
+                return
+            except GatewayError as error:
+                if error.code != "precondition_failed" or attempt == MAX_ATTEMPT_COUNT - 1:
+                    raise
 
-    def delete_record(self, key: str) -> None:
-        self._send_request("DELETE", format_record_path(key))
+    def delete_record(self, key: str, expected_etag: str) -> None:
+        self._send_request("DELETE", format_record_path(key), {"If-Match": expected_etag})
 
-    def _send_request(
-        self, method: str, path: str, body: bytes | None = None, content_type: str = "application/octet-stream"
-    ) -> bytes:
-        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": content_type}
-        request = Request(self._url + path, body, headers, method=method)
+    def _send_request(self, method: str, path: str, headers: dict[str, str], body: bytes | None = None) -> Response:
+        request = Request(self._url + path, body, {"Authorization": f"Bearer {self._token}", **headers}, method=method)
         try:
             with self._opener.open(request, timeout=TIMEOUT_SECONDS) as response:
-                return bytes(response.read())
+                return Response(response.read(), response.headers.get("ETag", ""))
         except HTTPError as error:
             if error.headers.get_content_type() == "application/problem+json":
                 raise GatewayError(json.load(error)) from None
@@ -83,10 +101,12 @@ def main() -> None:
         sys.exit(__doc__)
     gateway = Gateway(sys.argv[1], Path(sys.argv[2]).read_text().strip())
     key = "Patient/1042/AllergyIntolerance"
-    gateway.put_record(key, json.dumps({"allergies": ["penicillin"]}).encode())
-    print(gateway.get_record(key))
+    gateway.update_record(key, lambda allergies: (allergies or b"") + b"penicillin\n")
+    gateway.update_record(key, lambda allergies: (allergies or b"") + b"latex\n")
     print(gateway.get_records([key, "Patient/1042/MedicationRequest"]))
-    gateway.delete_record(key)
+    if record := gateway.get_record(key):
+        print(record.body.decode(), end="")
+        gateway.delete_record(key, record.etag)
     print("after delete:", gateway.get_record(key))
 
 

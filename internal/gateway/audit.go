@@ -2,106 +2,171 @@ package gateway
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/clock"
 )
 
-const auditFormatVersion = 1
+const (
+	auditFormatVersion = 1
+	auditSyncInterval  = time.Second
+	runIDLength        = 12
+	// maxAppendAttemptCount keeps a file system that cannot confirm an entry from filling with its copies.
+	maxAppendAttemptCount = 8
+
+	// A rotation that copies and truncates the file drops what was appended between the two steps.
+	// So the entries of the last replayPeriod, up to maxReplayCount, are appended again after a truncation.
+	replayPeriod   = 30 * time.Second
+	maxReplayCount = 1 << 16
+
+	// creationTimeout is how long a rotation that has renamed the file may take to create the next one.
+	// If the gateway were first, logrotate would report an error and move the new file out of the rotation.
+	creationTimeout       = 50 * time.Millisecond
+	creationRetryInterval = time.Millisecond
+)
 
 // auditEntry is one line of the audit log, in JSON.
 type auditEntry struct {
-	Format    int       `json:"format"`
-	Time      time.Time `json:"time"`
-	Client    string    `json:"client"`
-	Address   string    `json:"address"`
-	Operation string    `json:"operation"`
-	Record    string    `json:"record"` // the record ID, never the key
-	Version   string    `json:"version,omitempty"`
-	Outcome   string    `json:"outcome"`
+	Format        int       `json:"format"`
+	ID            string    `json:"id"` // identifies the copies of an entry that was appended again
+	Time          time.Time `json:"time"`
+	Client        string    `json:"client"`
+	Address       string    `json:"address"`
+	Operation     string    `json:"operation"`
+	IsConditional bool      `json:"conditional,omitempty"`
+	Record        string    `json:"record"` // the record ID, never the key
+	Version       string    `json:"version,omitempty"`
+	Outcome       string    `json:"outcome"`
 }
 
 func (e auditEntry) withResult(version maskstore.Version, failure *problem) auditEntry {
 	e.Outcome = getOutcome(failure)
-	if failure == nil {
+	if !version.IsZero() {
 		e.Version = version.String()
 	}
 	return e
 }
 
-// auditLog appends entries to a file. An entry is with the operating system when append
-// returns, and on disk after the next maintain.
+type recentLine struct {
+	text      []byte
+	writtenAt time.Time
+}
+
+// auditLog appends entries to whichever file is at a path. An entry is in that file when
+// append returns, and on disk after the next maintain.
 type auditLog struct {
 	path       string
+	runID      string
 	logger     *slog.Logger
+	entryCount atomic.Uint64
 	errorCount atomic.Uint64
 
-	mutex      sync.Mutex
-	file       *os.File // replaced only by maintain
-	isTorn     bool     // the last append wrote part of a line
-	isDirty    bool     // an append followed the last fsync
-	writeError error    // of the last append
-	syncError  error    // of the last maintain; appends fail while it is set
+	mutex       sync.Mutex
+	file        *auditFile
+	recentLines []recentLine
+	replayCount int   // the number of final recentLines that a truncation may have dropped
+	isDirty     bool  // a write followed the last fsync
+	writeError  error // of the last append
+	syncError   error // of the last maintain; appends fail while it is set
 }
 
 func openAuditLog(path string, logger *slog.Logger) (*auditLog, error) {
-	file, err := openForAppend(path)
+	file, err := openAuditFile(path, os.O_CREATE)
 	if err != nil {
 		return nil, fmt.Errorf("audit_log_file: %w", err)
 	}
-	return &auditLog{path: path, logger: logger, file: file, isTorn: endsWithPartialLine(path)}, nil
-}
-
-// endsWithPartialLine reports whether a power loss or a full disk cut off the file's last entry.
-func endsWithPartialLine(path string) bool {
-	info, err := os.Stat(path)
-	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
-		return false
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	var last [1]byte
-	_, err = file.ReadAt(last[:], info.Size()-1)
-	return err == nil && last[0] != '\n'
-}
-
-func openForAppend(path string) (*os.File, error) {
-	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	return &auditLog{path: path, runID: rand.Text()[:runIDLength], logger: logger, file: file}, nil
 }
 
 func (a *auditLog) append(entry auditEntry) error {
-	entry.Format, entry.Time = auditFormatVersion, time.Now().UTC()
-	line, err := json.Marshal(entry)
+	now := time.Now()
+	entry.Format, entry.Time = auditFormatVersion, now.UTC()
+	entry.ID = a.runID + "-" + strconv.FormatUint(a.entryCount.Add(1), 10)
+	text, err := json.Marshal(entry)
 	if err != nil {
 		return err
 	}
-	line = append(line, '\n')
-
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.syncError != nil {
 		return a.syncError
 	}
-	if a.isTorn {
-		line = append([]byte{'\n'}, line...)
-	}
-	byteCount, err := a.file.Write(line)
-	if byteCount > 0 {
-		a.isTorn, a.isDirty = line[byteCount-1] != '\n', true
-	}
+	err = a.appendLocked(recentLine{append(text, '\n'), now})
 	a.recordResult(&a.writeError, err)
 	return err
 }
+
+// appendLocked checks the path after the write too, because a rotation may have compressed and removed the file just before it.
+func (a *auditLog) appendLocked(line recentLine) error {
+	for range maxAppendAttemptCount {
+		if err := a.followRotation(); err != nil {
+			return err
+		}
+		a.isDirty = true
+		if err := a.file.writeLine(line.text); err != nil {
+			return err
+		}
+		if a.file.isAt(a.path) && !a.file.isTruncated() {
+			a.recentLines = append(a.recentLines, line)
+			a.pruneRecentLines(line.writtenAt)
+			return nil
+		}
+	}
+	return fmt.Errorf("%s lacks an entry that was appended %d times", a.path, maxAppendAttemptCount)
+}
+
+func (a *auditLog) pruneRecentLines(now time.Time) {
+	for len(a.recentLines) > a.replayCount && (len(a.recentLines) > maxReplayCount || now.Sub(a.recentLines[0].writtenAt) > replayPeriod) {
+		a.recentLines[0], a.recentLines = recentLine{}, a.recentLines[1:]
+	}
+}
+
+// followRotation reopens a path that names another file or none, and makes up for a truncation. The caller holds a.mutex.
+func (a *auditLog) followRotation() error {
+	if a.file.isTruncated() {
+		a.file.forgetTruncation()
+		a.replayCount = len(a.recentLines)
+	}
+	if !a.file.isAt(a.path) {
+		next, err := a.openNextFile()
+		if err != nil {
+			return err
+		}
+		previous := a.file
+		a.file = next
+		if err := previous.close(); err != nil {
+			return err
+		}
+	}
+	for ; a.replayCount > 0; a.replayCount-- {
+		a.isDirty = true
+		if err := a.file.writeLine(a.recentLines[len(a.recentLines)-a.replayCount].text); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *auditLog) openNextFile() (*auditFile, error) {
+	for deadline := time.Now().Add(creationTimeout); !a.isFailing() && time.Now().Before(deadline); time.Sleep(creationRetryInterval) {
+		if file, err := openAuditFile(a.path, 0); err == nil {
+			return file, nil
+		}
+	}
+	return openAuditFile(a.path, os.O_CREATE)
+}
+
+func (a *auditLog) isFailing() bool { return a.writeError != nil || a.syncError != nil }
 
 // recordResult stores err in *field, and logs only the first of consecutive failures. The caller holds a.mutex.
 func (a *auditLog) recordResult(field *error, err error) {
@@ -115,65 +180,36 @@ func (a *auditLog) recordResult(field *error, err error) {
 }
 
 func (a *auditLog) maintainPeriodically(ctx context.Context) {
-	for ticks := time.Tick(auditSyncInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-			a.maintain()
-		}
+	for clock.Sleep(ctx, auditSyncInterval) {
+		a.maintain()
 	}
 }
 
-// maintain syncs the file, and reopens the path if log rotation has renamed or removed it.
-// One goroutine calls it.
+// maintain follows a rotation that no append has noticed, and syncs the file. One goroutine calls it.
 func (a *auditLog) maintain() {
 	a.mutex.Lock()
-	file, needsSync := a.file, a.isDirty || a.syncError != nil
-	replacement, err := a.openIfRotated()
-	if replacement != nil {
-		a.file, a.isTorn, a.writeError = replacement, false, nil
-		defer file.Close()
-	}
-	a.isDirty = false
-	a.mutex.Unlock()
-
-	if needsSync {
-		err = errors.Join(err, syncRegularFile(file))
-	}
-	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	err := a.followRotation()
+	a.pruneRecentLines(time.Now())
+	if file := a.file; a.isDirty || a.syncError != nil {
+		a.isDirty = false
+		a.mutex.Unlock()
+		// followRotation syncs a file before it closes it.
+		if syncError := file.sync(); !errors.Is(syncError, os.ErrClosed) {
+			err = errors.Join(err, syncError)
+		}
+		a.mutex.Lock()
+	}
 	a.recordResult(&a.syncError, err)
 }
 
-// openIfRotated returns nil if the path still names the open file.
-func (a *auditLog) openIfRotated() (*os.File, error) {
-	openInfo, err := a.file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	if pathInfo, err := os.Stat(a.path); err == nil && os.SameFile(openInfo, pathInfo) {
-		return nil, nil
-	}
-	return openForAppend(a.path)
-}
-
-// syncRegularFile does nothing for a pipe or a terminal, where fsync is an error.
-func syncRegularFile(file *os.File) error {
-	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() {
-		return err
-	}
-	return file.Sync()
-}
-
-// checkHealth returns an error if the last append or the last fsync failed. After a failed
-// append it retries with an entry of its own, because a gateway that is not ready may get no requests.
+// checkHealth returns an error unless the last append and the last fsync succeeded. Otherwise it first
+// tries an entry of its own, because a gateway that is not ready may get no requests.
 func (a *auditLog) checkHealth() error {
 	a.mutex.Lock()
-	isFailing := a.writeError != nil || a.syncError != nil
+	isFailing := a.isFailing()
 	a.mutex.Unlock()
-	if !isFailing {
+	if !isFailing && a.entryCount.Load() > 0 {
 		return nil
 	}
 	if err := a.append(auditEntry{Operation: "resume", Outcome: outcomeOK}); err != nil {
@@ -182,4 +218,10 @@ func (a *auditLog) checkHealth() error {
 	return nil
 }
 
-func (a *auditLog) close() error { return errors.Join(syncRegularFile(a.file), a.file.Close()) }
+func (a *auditLog) close() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	err := a.followRotation()
+	a.syncError = os.ErrClosed
+	return errors.Join(err, a.file.close())
+}

@@ -34,10 +34,10 @@ func readAuditLog(t *testing.T, path string) []string {
 func (f *fixture) breakAuditLog() (restore func()) {
 	readOnly, err := os.Open(f.file.AuditLogFile)
 	requireNoError(f.t, err)
-	writable := f.handler.auditLog.file
-	f.handler.auditLog.file = readOnly
+	writable := f.handler.auditLog.file.file
+	f.handler.auditLog.file.file = readOnly
 	return func() {
-		f.handler.auditLog.file = writable
+		f.handler.auditLog.file.file = writable
 		requireNoError(f.t, readOnly.Close())
 	}
 }
@@ -70,8 +70,8 @@ func TestNothingIsDisclosedOrWrittenWithoutAnAuditEntry(t *testing.T) {
 	f.putRecord("key", "value")
 	restore := f.breakAuditLog()
 	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodDelete} {
-		requireProblem(t, f.send(method, recordsPrefix+"key", nil), 503, "audit_log_unavailable")
-		requireProblem(t, f.send(method, recordsPrefix+"absent", nil), 503, "audit_log_unavailable")
+		requireProblem(t, f.send(method, recordsPrefix+"key", strings.NewReader("new")), 503, "audit_log_unavailable")
+		requireProblem(t, f.send(method, recordsPrefix+"absent", strings.NewReader("new")), 503, "audit_log_unavailable")
 	}
 	if result := f.readBatch([]string{"key"})[0]; result.Code != "audit_log_unavailable" || result.Value != nil {
 		t.Errorf("the batch result is %+v, expected a refusal", result)
@@ -95,18 +95,6 @@ func TestCompletedWriteIsAcknowledgedIfOnlyItsOutcomeEntryFails(t *testing.T) {
 	f.putRecord("key", "value")
 	if entries := readAuditLog(t, f.file.AuditLogFile); len(entries) != 1 || !strings.HasSuffix(entries[0], ",started") {
 		t.Errorf("the audit log is %q, expected only the started entry", entries)
-	}
-}
-
-func TestAuditLogFollowsRotation(t *testing.T) {
-	f := newFixture(t)
-	rotatedPath := f.file.AuditLogFile + ".1"
-	requireNoError(t, os.Rename(f.file.AuditLogFile, rotatedPath))
-	f.putRecord("before", "")
-	f.handler.auditLog.maintain()
-	f.send(http.MethodGet, recordsPrefix+"after", nil)
-	if rotated, current := readAuditLog(t, rotatedPath), readAuditLog(t, f.file.AuditLogFile); len(rotated) != 2 || len(current) != 1 {
-		t.Errorf("the rotated file has %q and the new one %q, expected 2 entries and 1", rotated, current)
 	}
 }
 

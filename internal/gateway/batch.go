@@ -1,75 +1,164 @@
 package gateway
 
 import (
+	"bufio"
 	"bytes"
-	"context"
+	"cmp"
+	"encoding/base64"
 	"encoding/json"
-	"io"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 	"unicode/utf8"
+
+	"pickett.example/maskstore"
 )
 
 const (
 	maxBatchKeyCount  = 1000
 	maxBatchBodyBytes = 4 << 20 // fits maxBatchKeyCount keys in which every byte is a \u escape
 	batchWindow       = 32      // reads of one batch that are in flight or not yet sent to the caller
+
+	// batchBufferBytes is the size of a batch's output buffer.
+	batchBufferBytes = 32 << 10
+	// batchOverheadBytes is the most memory that a batch needs beside its keys and its large values.
+	batchOverheadBytes = batchWindow*maxSmallBytes + batchBufferBytes
 )
 
 // batchResult is the result for one key. It has either Value, Version and Writer, or Code and Detail.
 type batchResult struct {
 	Key     string `json:"key"`
 	Status  int    `json:"status"`
-	Value   []byte `json:"value,omitzero"` // non-nil for an empty value
 	Version string `json:"version,omitempty"`
 	Writer  string `json:"writer,omitempty"`
 	Code    string `json:"code,omitempty"`
 	Detail  string `json:"detail,omitempty"`
+	Value   []byte `json:"value,omitzero"`
+}
+
+// batch is the state of one batch read.
+type batch struct {
+	handler  *handler
+	call     *call
+	deadline time.Time
+	// failure, once set, is the result of the keys whose reads have not started.
+	failure atomic.Pointer[problem]
+}
+
+// batchRead is the read of one key.
+type batchRead struct {
+	memory   *reservation
+	reserved chan struct{} // closed once neither this read nor an earlier one will wait for memory
+	result   chan batchResult
 }
 
 // serveBatchRead streams the results in the order of the keys, so that it holds at most batchWindow values.
-func (h *handler) serveBatchRead(c call) *problem {
-	if refusal := h.admit(c, batchWindow); refusal != nil {
-		return refusal
-	}
-	defer h.operations.Release(batchWindow)
-	keys, refusal := parseBatchRequest(c)
+func (h *handler) serveBatchRead(c *call) *problem {
+	memory := h.batchBudget.newReservation(c)
+	defer memory.release()
+	keys, refusal := readBatchKeys(c, memory)
 	if refusal != nil {
 		return refusal
 	}
-	ctx, cancel := context.WithTimeout(c.request.Context(), h.timeout)
-	defer cancel()
-
+	b := &batch{handler: h, call: c, deadline: time.Now().Add(h.timeout)}
 	// The loop below waits on one more read than the channel holds.
-	window := make(chan chan batchResult, batchWindow-1)
-	go func() {
-		defer close(window)
-		for _, key := range keys {
-			result := make(chan batchResult, 1)
-			window <- result
-			go func() { result <- h.readBatchKey(ctx, c, key) }()
-		}
-	}()
+	window := make(chan batchRead, batchWindow-1)
+	go b.startReads(keys, window)
 
 	c.response.Header().Set("Content-Type", "application/json")
-	encoder := json.NewEncoder(c.response)
-	prefix := `{"records":[`
-	for result := range window {
-		_, _ = io.WriteString(c.response, prefix)
-		if encoder.Encode(<-result) != nil {
-			cancel() // the caller has disconnected
+	output, prefix := bufio.NewWriterSize(c, batchBufferBytes), `{"records":[`
+	for read := range window {
+		_, _ = output.WriteString(prefix)
+		if writeBatchResult(output, <-read.result) != nil {
+			b.failure.Store(problemRequestTimeout.withDetail("the caller has disconnected"))
 		}
+		read.memory.release()
 		prefix = ","
 	}
-	_, _ = io.WriteString(c.response, "]}\n")
+	_, _ = output.WriteString("]}\n")
+	_ = output.Flush()
 	return nil
 }
 
-func parseBatchRequest(c call) ([]string, *problem) {
-	body, err := readBody(c, maxBatchBodyBytes)
-	if err != nil {
-		return nil, problemInvalidRequest.withDetail("read the body, of at most %d bytes: %v", maxBatchBodyBytes, err)
+func (b *batch) startReads(keys []string, window chan<- batchRead) {
+	defer close(window)
+	earlierReserved := make(chan struct{})
+	close(earlierReserved)
+	for _, key := range keys {
+		read := batchRead{b.handler.valueBudget.newReservation(b.call), make(chan struct{}), make(chan batchResult, 1)}
+		window <- read
+		go b.readKey(key, read, earlierReserved)
+		earlierReserved = read.reserved
 	}
+}
+
+// readKey reserves memory only after the earlier keys have. Otherwise later results, which
+// cannot be sent yet, could hold all the memory that an earlier one waits for.
+func (b *batch) readKey(key string, read batchRead, earlierReserved <-chan struct{}) {
+	markReserved := sync.OnceFunc(func() { <-earlierReserved; close(read.reserved) })
+	defer markReserved()
+	var record maskstore.Record
+	failure := b.failure.Load()
+	if failure == nil {
+		record, failure = b.handler.readRecord(b.call, key, func() *problem {
+			defer markReserved()
+			<-earlierReserved
+			if failure := b.failure.Load(); failure != nil {
+				return failure
+			}
+			return cmp.Or(read.memory.acquire(maskstore.MaxValueBytes), b.failure.Load())
+		})
+	}
+	read.memory.shrink(len(record.Value))
+	if failure == nil {
+		read.result <- batchResult{Key: key, Status: http.StatusOK, Value: record.Value, Version: record.Version.String(), Writer: record.Writer}
+		return
+	}
+	// A batch of large values may outlast the timeout, but an outage must not cost one timeout for each window.
+	if failure.Status == http.StatusServiceUnavailable && !time.Now().Before(b.deadline) {
+		b.failure.Store(failure)
+	}
+	read.result <- batchResult{Key: key, Status: failure.Status, Code: failure.Code, Detail: failure.Detail}
+}
+
+// writeBatchResult encodes the value separately, because encoding/json would buffer all of it.
+// A bufio.Writer keeps its first error, so the last write reports any.
+func writeBatchResult(output *bufio.Writer, result batchResult) error {
+	value := result.Value
+	result.Value = nil
+	object, err := json.Marshal(result)
+	if err != nil {
+		return err
+	}
+	_, _ = output.Write(bytes.TrimSuffix(object, []byte("}")))
+	if result.Status == http.StatusOK {
+		_, _ = output.WriteString(`,"value":"`)
+		encoder := base64.NewEncoder(base64.StdEncoding, output)
+		_, _ = encoder.Write(value)
+		_ = encoder.Close()
+		_ = output.WriteByte('"')
+	}
+	_, err = output.WriteString("}\n")
+	return err
+}
+
+// readBatchKeys reads the request, and fills memory with what its keys and their small results need.
+func readBatchKeys(c *call, memory *reservation) ([]string, *problem) {
+	reserve := func(bodyBytes int) *problem { return memory.acquire(bodyBytes + batchOverheadBytes) }
+	body, refusal := c.readBody(maxBatchBodyBytes, problemInvalidRequest, reserve)
+	if refusal == nil && len(body) <= maxSmallBytes {
+		refusal = reserve(len(body))
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	memory.shrink(len(body) + batchOverheadBytes)
+	return parseBatchKeys(body)
+}
+
+func parseBatchKeys(body []byte) ([]string, *problem) {
 	var request struct {
 		Keys []string `json:"keys"`
 	}
@@ -86,15 +175,4 @@ func parseBatchRequest(c call) ([]string, *problem) {
 		}
 	}
 	return request.Keys, nil
-}
-
-func (h *handler) readBatchKey(ctx context.Context, c call, key string) batchResult {
-	record, failure := h.readRecord(ctx, c, key)
-	if failure != nil {
-		return batchResult{Key: key, Status: failure.Status, Code: failure.Code, Detail: failure.Detail}
-	}
-	if record.Value == nil {
-		record.Value = []byte{}
-	}
-	return batchResult{Key: key, Status: http.StatusOK, Value: record.Value, Version: record.Version.String(), Writer: record.Writer}
 }

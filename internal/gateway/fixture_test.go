@@ -53,24 +53,37 @@ func (s *memoryStore) Get(ctx context.Context, key string) (maskstore.Record, er
 }
 
 func (s *memoryStore) Put(ctx context.Context, key string, value []byte) (maskstore.Version, error) {
-	if err := s.begin(ctx, key); err != nil {
+	return s.applyWrite(ctx, write{operationPut, key, value}, nil)
+}
+
+func (s *memoryStore) Delete(ctx context.Context, key string) (maskstore.Version, error) {
+	return s.applyWrite(ctx, write{operationDelete, key, nil}, nil)
+}
+
+func (s *memoryStore) PutIf(ctx context.Context, key string, expected maskstore.Version, value []byte) (maskstore.Version, error) {
+	return s.applyWrite(ctx, write{operationPut, key, value}, &expected)
+}
+
+func (s *memoryStore) DeleteIf(ctx context.Context, key string, expected maskstore.Version) (maskstore.Version, error) {
+	return s.applyWrite(ctx, write{operationDelete, key, nil}, &expected)
+}
+
+func (s *memoryStore) applyWrite(ctx context.Context, w write, expected *maskstore.Version) (maskstore.Version, error) {
+	if err := s.begin(ctx, w.key); err != nil {
 		return maskstore.Version{}, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.counter++
-	s.records[key] = maskstore.Record{Value: value, Version: maskstore.Version{Counter: s.counter}, Writer: "gateway"}
-	return s.records[key].Version, nil
-}
-
-func (s *memoryStore) Delete(ctx context.Context, key string) (maskstore.Version, error) {
-	version, err := s.Put(ctx, key, nil)
-	if err == nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.records, key)
+	if expected != nil && *expected != s.records[w.key].Version {
+		return maskstore.Version{}, maskstore.ErrConflict
 	}
-	return version, err
+	s.counter++
+	version := maskstore.Version{Counter: s.counter}
+	s.records[w.key] = maskstore.Record{Value: w.value, Version: version, Writer: "gateway"}
+	if w.operation == operationDelete {
+		delete(s.records, w.key)
+	}
+	return version, nil
 }
 
 type fixture struct {
@@ -92,17 +105,30 @@ func newFixture(t *testing.T) *fixture {
 	requireNoError(t, os.WriteFile(f.file.TokenFile, []byte(testToken+" pharmacy\n"), 0o600))
 	f.handler, err = openHandler(f.file, Options{Logger: slog.New(slog.NewTextHandler(&f.log, nil)), Timeout: time.Minute}, f.store, f.registry)
 	requireNoError(t, err)
-	t.Cleanup(func() { _ = f.handler.auditLog.close() })
+	t.Cleanup(func() {
+		_ = f.handler.auditLog.close()
+		for _, budget := range []*memoryBudget{f.handler.batchBudget, f.handler.valueBudget, f.handler.writeBudget} {
+			if len(budget.heldBytes) > 0 || budget.waiters.Len() > 0 {
+				t.Errorf("a budget has %d holders and %d waiters after the last request", len(budget.heldBytes), budget.waiters.Len())
+			}
+		}
+	})
 	return f
 }
 
-// send serves one request with the valid token. headers are name-value pairs, which may replace it.
-func (f *fixture) send(method, target string, body io.Reader, headers ...string) *httptest.ResponseRecorder {
+// newRequest returns a request with the valid token. headers are name-value pairs, which may replace it.
+func newRequest(method, target string, body io.Reader, headers ...string) *http.Request {
 	request := httptest.NewRequest(method, target, body)
-	request.Header.Set("Authorization", "Bearer "+testToken)
 	for index := 0; index < len(headers); index += 2 {
-		request.Header.Set(headers[index], headers[index+1])
+		request.Header.Add(headers[index], headers[index+1])
 	}
+	request.Header.Add("Authorization", "Bearer "+testToken)
+	return request
+}
+
+// send serves the result of newRequest.
+func (f *fixture) send(method, target string, body io.Reader, headers ...string) *httptest.ResponseRecorder {
+	request := newRequest(method, target, body, headers...)
 	response := httptest.NewRecorder()
 	f.handler.ServeHTTP(response, request)
 	if cacheControl := response.Header().Get("Cache-Control"); cacheControl != "no-store" {
@@ -113,7 +139,7 @@ func (f *fixture) send(method, target string, body io.Reader, headers ...string)
 
 func (f *fixture) putRecord(encodedKey, value string) *httptest.ResponseRecorder {
 	f.t.Helper()
-	response := f.send(http.MethodPut, recordsPrefix+encodedKey, strings.NewReader(value))
+	response := f.send(http.MethodPut, recordsPrefix+encodedKey, strings.NewReader(value), allowEmptyHeader, "true")
 	if response.Code != http.StatusNoContent {
 		f.t.Fatalf("PUT %s: status %d, expected 204: %s", encodedKey, response.Code, response.Body)
 	}

@@ -24,7 +24,7 @@ const (
 	batchReadPath = "/v1/batch-read"
 	openAPIPath   = "/v1/openapi.yaml"
 
-	// maxConcurrentOperations also bounds memory: an operation holds one value.
+	// maxConcurrentOperations bounds the calls of the client. None of them waits for an HTTP caller.
 	maxConcurrentOperations = 512
 	admissionTimeout        = time.Second
 )
@@ -37,6 +37,8 @@ type recordStore interface {
 	Get(ctx context.Context, key string) (maskstore.Record, error)
 	Put(ctx context.Context, key string, value []byte) (maskstore.Version, error)
 	Delete(ctx context.Context, key string) (maskstore.Version, error)
+	PutIf(ctx context.Context, key string, expected maskstore.Version, value []byte) (maskstore.Version, error)
+	DeleteIf(ctx context.Context, key string, expected maskstore.Version) (maskstore.Version, error)
 }
 
 // handler routes requests itself, because http.ServeMux redirects paths
@@ -48,15 +50,10 @@ type handler struct {
 	auditLog    *auditLog
 	metrics     *metrics
 	logger      *slog.Logger
-	timeout     time.Duration       // for one request's operations on the cluster
+	timeout     time.Duration       // for one operation on the cluster
 	operations  *semaphore.Weighted // of maxConcurrentOperations
-}
 
-// call is an authenticated request.
-type call struct {
-	response http.ResponseWriter
-	request  *http.Request
-	client   string // the name of the caller's token
+	batchBudget, valueBudget, writeBudget *memoryBudget
 }
 
 func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -79,7 +76,7 @@ func (h *handler) route(response http.ResponseWriter, request *http.Request) *pr
 	if request.URL.RawQuery != "" || request.URL.ForceQuery {
 		return problemInvalidRequest.withDetail("the URL has a query string; write a question mark in a key as %%3F")
 	}
-	c := call{response, request, client}
+	c := &call{response: response, request: request, client: client, isBlockingOthers: h.isBlockedBy}
 	path := request.URL.Path // percent-decoded exactly once
 	if key, ok := strings.CutPrefix(path, recordsPrefix); ok {
 		return h.routeRecord(c, key)
@@ -89,19 +86,19 @@ func (h *handler) route(response http.ResponseWriter, request *http.Request) *pr
 		return h.serveBatchRead(c)
 	case path == batchReadPath:
 		return refuseMethod(c, "POST")
-	case path == openAPIPath && request.Method == http.MethodGet:
+	case path == openAPIPath && (request.Method == http.MethodGet || request.Method == http.MethodHead):
 		response.Header().Set("Content-Type", "application/yaml")
 		_, _ = response.Write(openAPIDocument)
 		return nil
 	case path == openAPIPath:
-		return refuseMethod(c, "GET")
+		return refuseMethod(c, "GET, HEAD")
 	}
 	// Not 404: callers take that status to mean that the record does not exist.
 	return problemUnknownRoute.withDetail("expected the path %s{key}, %s or %s", recordsPrefix, batchReadPath, openAPIPath)
 }
 
-func (h *handler) routeRecord(c call, key string) *problem {
-	var serve func(call, string) *problem
+func (h *handler) routeRecord(c *call, key string) *problem {
+	var serve func(*call, string) *problem
 	switch c.request.Method {
 	case http.MethodGet, http.MethodHead:
 		serve = h.serveGet
@@ -112,27 +109,22 @@ func (h *handler) routeRecord(c call, key string) *problem {
 	default:
 		return refuseMethod(c, "GET, HEAD, PUT, DELETE")
 	}
-	if refusal := h.admit(c, 1); refusal != nil {
+	refusal := convertError(maskstore.ValidateKey(key))
+	if refusal != nil {
 		return refusal
 	}
-	defer h.operations.Release(1)
+	if c.conditions, refusal = parseConditions(c.request); refusal != nil {
+		return refusal
+	}
 	return serve(c, key)
 }
 
-func refuseMethod(c call, allowedMethods string) *problem {
+func refuseMethod(c *call, allowedMethods string) *problem {
 	c.response.Header().Set("Allow", allowedMethods)
 	return problemMethodNotAllowed.withDetail("the method is %s, expected one of: %s", c.request.Method, allowedMethods)
 }
 
-// admit acquires operationCount units of h.operations, which the caller releases.
-func (h *handler) admit(c call, operationCount int64) *problem {
-	if h.operations.TryAcquire(operationCount) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(c.request.Context(), admissionTimeout)
-	defer cancel()
-	if h.operations.Acquire(ctx, operationCount) != nil {
-		return problemOverloaded.withDetail("the limit of %d concurrent operations was reached for %v", maxConcurrentOperations, admissionTimeout)
-	}
-	return nil
+// isBlockedBy reports whether another caller waits for memory that c holds during a transfer.
+func (h *handler) isBlockedBy(c *call) bool {
+	return h.valueBudget.isBlockedBy(c) || h.batchBudget.isBlockedBy(c)
 }

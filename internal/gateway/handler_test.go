@@ -47,11 +47,14 @@ func TestRefusedRequestsWriteNothing(t *testing.T) {
 		{"empty token", "PUT", path, nil, []string{"Authorization", "Bearer "}, 401, "unauthorized"},
 		{"token prefix", "PUT", path, nil, []string{"Authorization", "Bearer " + testToken[:16]}, 401, "unauthorized"},
 		{"other scheme", "PUT", path, nil, []string{"Authorization", "Basic " + testToken}, 401, "unauthorized"},
-		{"If-Match", "PUT", path, nil, []string{"If-Match", `"1"`}, 501, "conditional_write_unsupported"},
-		{"If-None-Match", "PUT", path, nil, []string{"If-None-Match", "*"}, 501, "conditional_write_unsupported"},
-		{"conditional delete", "DELETE", path, nil, []string{"If-Match", ""}, 501, "conditional_write_unsupported"},
+		{"If-Unmodified-Since", "DELETE", path, nil, []string{"If-Unmodified-Since", "Fri, 01 Jan 2027 00:00:00 GMT"}, 501, "conditional_write_unsupported"},
+		{"no body", "PUT", path, nil, nil, 400, "empty_value"},
+		{"empty chunked body", "PUT", path, io.MultiReader(), []string{allowEmptyHeader, "false"}, 400, "empty_value"},
+		{"truncated large body", "PUT", path, io.MultiReader(bytes.NewReader(oversized[:1<<20]), iotest.ErrReader(io.ErrUnexpectedEOF)), nil, 400, "invalid_request"},
+		{"second encoding", "PUT", path, nil, []string{"Content-Encoding", "identity", "Content-Encoding", "gzip"}, 415, "unsupported_encoding"},
+		{"compressed batch", "POST", batchReadPath, nil, []string{"Content-Encoding", "identity, br"}, 415, "unsupported_encoding"},
 		{"partial body", "PUT", path, nil, []string{"Content-Range", "bytes 0-1/9"}, 400, "invalid_request"},
-		{"compressed body", "PUT", path, nil, []string{"Content-Encoding", "gzip"}, 400, "invalid_request"},
+		{"compressed body", "PUT", path, nil, []string{"Content-Encoding", "gzip"}, 415, "unsupported_encoding"},
 		{"truncated body", "PUT", path, iotest.ErrReader(io.ErrUnexpectedEOF), nil, 400, "invalid_request"},
 		{"oversized body", "PUT", path, bytes.NewReader(oversized), nil, 413, "value_too_large"},
 		{"oversized chunked body", "PUT", path, io.MultiReader(bytes.NewReader(oversized)), nil, 413, "value_too_large"},
@@ -88,7 +91,7 @@ func TestClientErrorsKeepTheirMeaning(t *testing.T) {
 		f := newFixture(t)
 		f.store.intercept = func(_ context.Context, key string) error { return fmt.Errorf("%s: %w", key, test.err) }
 		for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodDelete} {
-			requireProblem(t, f.send(method, recordsPrefix+"Patient/1042", nil), test.expectedStatus, test.expectedCode)
+			requireProblem(t, f.send(method, recordsPrefix+"Patient/1042", strings.NewReader("new")), test.expectedStatus, test.expectedCode)
 		}
 		families, err := f.registry.Gather()
 		requireNoError(t, err)

@@ -3,9 +3,9 @@ info:
   title: maskstore gateway
   version: "1"
   description: |
-    Linearizable reads and writes of single records. Concurrent writes to one key are
-    last-writer-wins. Status 404 always means that the servers' vote found no record;
-    an outage or a wrong path never produces it.
+    Linearizable reads and writes of single records. To edit a record, read it and send its ETag
+    in If-Match; a write without a condition replaces whatever the record holds. Status 404 always
+    means that the servers' vote found no record; an outage or a wrong path never produces it.
 servers:
   - url: http://127.0.0.1:7480
 security:
@@ -19,6 +19,14 @@ paths:
         description: 1 to 512 bytes of UTF-8, percent-encoded. It is decoded once and never normalized.
         schema: {type: string, minLength: 1, maxLength: 512}
         example: Patient/1042/AllergyIntolerance
+      - name: If-Match
+        in: header
+        description: Proceed only if the record exists and has one of these ETags, or any for *. See RFC 9110.
+        schema: {type: string, minLength: 1}
+      - name: If-None-Match
+        in: header
+        description: Proceed only if the record has none of these ETags, or is absent for *. See RFC 9110.
+        schema: {type: string, minLength: 1}
     get:
       operationId: getRecord
       summary: Read a record
@@ -33,12 +41,29 @@ paths:
           content:
             application/octet-stream:
               schema: {type: string, format: binary}
+        "304": {$ref: "#/components/responses/NotModified"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Problem"}
+    head:
+      operationId: getRecordVersion
+      summary: Read a record's version
+      responses:
+        "200":
+          description: The record exists.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+        default:
+          description: The status that GET would have, without a body.
     put:
       operationId: putRecord
       summary: Write a record
+      parameters:
+        - name: Maskstore-Allow-Empty
+          in: header
+          description: Must be true if the body is empty.
+          schema: {type: boolean, default: false}
       requestBody:
         description: The value, 0 to 4 MiB. Its content type is not stored.
         content:
@@ -46,7 +71,7 @@ paths:
             schema: {type: string, format: binary, maxLength: 4194304}
       responses:
         "204": {$ref: "#/components/responses/Written"}
-        "501": {$ref: "#/components/responses/ConditionalWrite"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Problem"}
@@ -55,7 +80,7 @@ paths:
       summary: Delete a record, whether or not it exists
       responses:
         "204": {$ref: "#/components/responses/Written"}
-        "501": {$ref: "#/components/responses/ConditionalWrite"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Problem"}
@@ -118,8 +143,12 @@ components:
       content: &problem
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
-    ConditionalWrite:
-      description: The request has If-Match, If-None-Match or If-Unmodified-Since. Nothing was written.
+    NotModified:
+      description: The record matches If-None-Match.
+      headers:
+        ETag: {$ref: "#/components/headers/ETag"}
+    PreconditionFailed:
+      description: A condition is false. A write had no effect, and never will.
       content: *problem
     Unavailable:
       description: No decision. A write had no effect. It is safe to retry.
@@ -136,11 +165,15 @@ components:
       enum:
         - invalid_request
         - invalid_key
+        - empty_value
         - unknown_route
         - unauthorized
         - not_found
         - method_not_allowed
+        - request_timeout
+        - precondition_failed
         - value_too_large
+        - unsupported_encoding
         - internal_error
         - conditional_write_unsupported
         - unavailable

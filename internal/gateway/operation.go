@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"pickett.example/maskstore"
@@ -12,16 +13,70 @@ const (
 	operationGet    = "get"
 	operationPut    = "put"
 	operationDelete = "delete"
+	// conditionalSuffix separates conditional writes in the metrics, because they take several times as long.
+	conditionalSuffix = "_if"
 
 	outcomeOK      = "ok"
 	outcomeStarted = "started"
 )
 
-// readRecord reads one record. It discloses nothing, not even absence, unless the audit entry was written.
-func (h *handler) readRecord(ctx context.Context, c call, key string) (maskstore.Record, *problem) {
-	startedAt := time.Now()
+var errLargeValue = errors.New("the value needs a reservation")
+
+// getFunc is recordStore.Get, or a variant that may return errLargeValue.
+type getFunc func(ctx context.Context, key string) (maskstore.Record, error)
+
+// runOperation calls operation, which reads records with get. The size of a value is unknown until it is
+// read, so unless reserve is nil, get refuses a large one. The operation then runs again after reserve.
+func (h *handler) runOperation(reserve func() *problem, operation func(ctx context.Context, get getFunc) error) *problem {
+	if reserve != nil {
+		err := h.runAttempt(func(ctx context.Context) error { return operation(ctx, h.getSmallRecord) })
+		if !errors.Is(err, errLargeValue) {
+			return convertError(err)
+		}
+		if refusal := reserve(); refusal != nil {
+			return refusal
+		}
+	}
+	return convertError(h.runAttempt(func(ctx context.Context) error { return operation(ctx, h.store.Get) }))
+}
+
+func (h *handler) getSmallRecord(ctx context.Context, key string) (maskstore.Record, error) {
 	record, err := h.store.Get(ctx, key)
-	failure := convertError(err)
+	if len(record.Value) > maxSmallBytes {
+		return maskstore.Record{}, errLargeValue
+	}
+	return record, err
+}
+
+// runAttempt calls attempt as one of maxConcurrentOperations. It does not use the request's context,
+// which also ends when a caller closes only its sending half and still awaits the response.
+func (h *handler) runAttempt(attempt func(context.Context) error) error {
+	if !h.operations.TryAcquire(1) {
+		ctx, cancel := context.WithTimeout(context.Background(), admissionTimeout)
+		defer cancel()
+		if h.operations.Acquire(ctx, 1) != nil {
+			return problemOverloaded.withDetail("the limit of %d concurrent operations was reached for %v", maxConcurrentOperations, admissionTimeout)
+		}
+	}
+	defer h.operations.Release(1)
+	ctx, cancel := context.WithTimeout(context.Background(), h.timeout)
+	defer cancel()
+	return attempt(ctx)
+}
+
+// readRecord reads one record, and evaluates the call's conditions on it. It discloses nothing,
+// not even absence, unless the audit entry was written. runOperation describes reserve.
+func (h *handler) readRecord(c *call, key string, reserve func() *problem) (record maskstore.Record, failure *problem) {
+	startedAt := time.Now()
+	failure = h.runOperation(reserve, func(ctx context.Context, get getFunc) (err error) {
+		record, err = get(ctx, key)
+		return err
+	})
+	if failure == nil { // A 404 takes precedence over conditions; see RFC 9110, section 13.2.1.
+		if failure = c.conditions.evaluate(record.Version, problemNotModified); failure != nil {
+			record.Value = nil
+		}
+	}
 	entry := h.newAuditEntry(c, operationGet, key)
 	if h.auditLog.append(entry.withResult(record.Version, failure)) != nil {
 		record, failure = maskstore.Record{}, newAuditProblem()
@@ -30,30 +85,14 @@ func (h *handler) readRecord(ctx context.Context, c call, key string) (maskstore
 	return record, failure
 }
 
-// writeRecord calls write only after an audit entry has recorded the attempt.
-func (h *handler) writeRecord(ctx context.Context, c call, operation, key string, write func(context.Context) (maskstore.Version, error)) (maskstore.Version, *problem) {
-	startedAt := time.Now()
-	entry := h.newAuditEntry(c, operation, key)
-	if h.auditLog.append(entry) != nil {
-		failure := newAuditProblem()
-		h.observeOperation(entry, startedAt, failure)
-		return maskstore.Version{}, failure
-	}
-	version, err := write(ctx)
-	failure := convertError(err)
-	// The write cannot be undone, so the caller gets its true result even if this entry is lost.
-	_ = h.auditLog.append(entry.withResult(version, failure))
-	h.observeOperation(entry, startedAt, failure)
-	return version, failure
-}
-
-func (h *handler) newAuditEntry(c call, operation, key string) auditEntry {
+func (h *handler) newAuditEntry(c *call, operation, key string) auditEntry {
 	return auditEntry{
-		Client:    c.client,
-		Address:   c.request.RemoteAddr,
-		Operation: operation,
-		Record:    h.getRecordID(key).String(),
-		Outcome:   outcomeStarted,
+		Client:        c.client,
+		Address:       c.request.RemoteAddr,
+		Operation:     operation,
+		IsConditional: !c.conditions.isEmpty(),
+		Record:        h.getRecordID(key).String(),
+		Outcome:       outcomeStarted,
 	}
 }
 
@@ -62,8 +101,16 @@ func newAuditProblem() *problem {
 }
 
 func (h *handler) observeOperation(entry auditEntry, startedAt time.Time, failure *problem) {
-	h.metrics.operations.WithLabelValues(entry.Operation, getOutcome(failure)).Inc()
-	h.metrics.durations.WithLabelValues(entry.Operation).Observe(time.Since(startedAt).Seconds())
+	if getOutcome(failure) == problemOverloaded.Code {
+		h.metrics.refusals.WithLabelValues(failure.Code).Inc()
+		return
+	}
+	operation := entry.Operation
+	if entry.IsConditional && operation != operationGet {
+		operation += conditionalSuffix
+	}
+	h.metrics.operations.WithLabelValues(operation, getOutcome(failure)).Inc()
+	h.metrics.durations.WithLabelValues(operation).Observe(time.Since(startedAt).Seconds())
 	if failure != nil && failure.Code == problemInternal.Code {
 		// The error's text goes only to the caller, because it may contain the key.
 		h.logger.Error("operation failed with an internal error", "operation", entry.Operation, "record", entry.Record)

@@ -18,19 +18,24 @@ type problem struct {
 }
 
 var (
-	problemInvalidRequest   = newProblem(http.StatusBadRequest, "invalid_request")
-	problemInvalidKey       = newProblem(http.StatusBadRequest, "invalid_key")
-	problemUnknownRoute     = newProblem(http.StatusBadRequest, "unknown_route")
-	problemUnauthorized     = newProblem(http.StatusUnauthorized, "unauthorized")
-	problemNotFound         = newProblem(http.StatusNotFound, "not_found")
-	problemMethodNotAllowed = newProblem(http.StatusMethodNotAllowed, "method_not_allowed")
-	problemValueTooLarge    = newProblem(http.StatusRequestEntityTooLarge, "value_too_large")
-	problemInternal         = newProblem(http.StatusInternalServerError, "internal_error")
-	problemConditionalWrite = newProblem(http.StatusNotImplemented, "conditional_write_unsupported")
-	problemUnavailable      = newProblem(http.StatusServiceUnavailable, "unavailable")
-	problemOverloaded       = newProblem(http.StatusServiceUnavailable, "overloaded")
-	problemAuditUnavailable = newProblem(http.StatusServiceUnavailable, "audit_log_unavailable")
-	problemOutcomeUnknown   = newProblem(http.StatusGatewayTimeout, "outcome_unknown")
+	problemNotModified          = newProblem(http.StatusNotModified, "not_modified") // sent without a body
+	problemInvalidRequest       = newProblem(http.StatusBadRequest, "invalid_request")
+	problemInvalidKey           = newProblem(http.StatusBadRequest, "invalid_key")
+	problemEmptyValue           = newProblem(http.StatusBadRequest, "empty_value")
+	problemUnknownRoute         = newProblem(http.StatusBadRequest, "unknown_route")
+	problemUnauthorized         = newProblem(http.StatusUnauthorized, "unauthorized")
+	problemNotFound             = newProblem(http.StatusNotFound, "not_found")
+	problemMethodNotAllowed     = newProblem(http.StatusMethodNotAllowed, "method_not_allowed")
+	problemRequestTimeout       = newProblem(http.StatusRequestTimeout, "request_timeout")
+	problemPreconditionFailed   = newProblem(http.StatusPreconditionFailed, "precondition_failed")
+	problemValueTooLarge        = newProblem(http.StatusRequestEntityTooLarge, "value_too_large")
+	problemUnsupportedEncoding  = newProblem(http.StatusUnsupportedMediaType, "unsupported_encoding")
+	problemInternal             = newProblem(http.StatusInternalServerError, "internal_error")
+	problemUnsupportedCondition = newProblem(http.StatusNotImplemented, "conditional_write_unsupported")
+	problemUnavailable          = newProblem(http.StatusServiceUnavailable, "unavailable")
+	problemOverloaded           = newProblem(http.StatusServiceUnavailable, "overloaded")
+	problemAuditUnavailable     = newProblem(http.StatusServiceUnavailable, "audit_log_unavailable")
+	problemOutcomeUnknown       = newProblem(http.StatusGatewayTimeout, "outcome_unknown")
 )
 
 func newProblem(status int, code string) problem {
@@ -42,8 +47,13 @@ func (p problem) withDetail(format string, arguments ...any) *problem {
 	return &p
 }
 
+func (p *problem) Error() string { return p.Detail }
+
 // convertError returns the problem for an error of the client, or nil for nil.
 func convertError(err error) *problem {
+	if failure, isProblem := errors.AsType[*problem](err); isProblem {
+		return failure
+	}
 	kind := problemInternal
 	switch {
 	case err == nil:

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,16 +22,18 @@ import (
 
 const (
 	readHeaderTimeout = 10 * time.Second
-	bodyTimeout       = time.Minute // for each of the request's and the response's body
+	requestTimeout    = 5 * time.Minute // for both bodies, the waits for memory and the operations together
 	idleTimeout       = 2 * time.Minute
 	maxHeaderBytes    = 32 << 10
-	auditSyncInterval = time.Second
+
+	healthCheckInterval = 250 * time.Millisecond
+	healthCheckTimeout  = 2 * time.Second
 )
 
 // Options are the arguments of Run.
 type Options struct {
 	Logger  *slog.Logger
-	Timeout time.Duration // for one request's operations on the cluster
+	Timeout time.Duration // for one operation on the cluster
 }
 
 // Run serves the HTTP API until ctx ends, and then finishes the requests in progress.
@@ -56,15 +59,36 @@ func Run(ctx context.Context, file config.Gateway, options Options) (err error) 
 	}
 	options.Logger.Info("gateway is listening", "address", listener.Addr(), "tls", certificate != nil)
 
+	checkCluster := limitCheckRate(client.CheckHealth)
+	checkReadiness := func() error { return errors.Join(h.auditLog.checkHealth(), checkCluster()) }
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return serveHTTP(ctx, listener, h) })
-	group.Go(func() error { return monitor.Serve(ctx, file.MonitorListen, registry, h.auditLog.checkHealth) })
+	group.Go(func() error { return monitor.Serve(ctx, file.MonitorListen, registry, checkReadiness) })
 	group.Go(func() error { h.auditLog.maintainPeriodically(ctx); return nil })
 	group.Go(func() error { reload.Poll(ctx, options.Logger, "token file", h.tokens.reload); return nil })
 	if certificate != nil {
 		group.Go(func() error { reload.Poll(ctx, options.Logger, "HTTPS certificate", certificate.reload); return nil })
 	}
 	return group.Wait()
+}
+
+// limitCheckRate returns a function that reuses check's result for healthCheckInterval,
+// because the monitoring listener has no authentication and each check loads the servers.
+func limitCheckRate(check func(context.Context) error) func() error {
+	var mutex sync.Mutex
+	var checkedAt time.Time
+	var err error
+	return func() error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Since(checkedAt) >= healthCheckInterval {
+			ctx, cancel := context.WithTimeout(context.Background(), healthCheckTimeout)
+			defer cancel()
+			err = check(ctx)
+			checkedAt = time.Now()
+		}
+		return err
+	}
 }
 
 // openHandler reads the token file and opens the audit log, which the caller closes.
@@ -90,6 +114,9 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 		logger:      options.Logger,
 		timeout:     options.Timeout,
 		operations:  semaphore.NewWeighted(maxConcurrentOperations),
+		batchBudget: newMemoryBudget(batchBudgetBytes),
+		valueBudget: newMemoryBudget(valueBudgetBytes),
+		writeBudget: newMemoryBudget(writeBudgetBytes),
 	}, nil
 }
 
@@ -97,12 +124,12 @@ func serveHTTP(ctx context.Context, listener net.Listener, h *handler) error {
 	server := &http.Server{
 		Handler:           h,
 		ReadHeaderTimeout: readHeaderTimeout,
-		// ReadTimeout covers the operation too, because its expiry cancels the request's context.
-		ReadTimeout:    bodyTimeout + h.timeout,
-		WriteTimeout:   2*bodyTimeout + h.timeout,
-		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog:       slog.NewLogLogger(h.logger.Handler(), slog.LevelWarn),
+		ReadTimeout:       requestTimeout,
+		WriteTimeout:      requestTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ConnState:         newConnectionLimit(maxConnectionCount).recordState,
+		ErrorLog:          slog.NewLogLogger(h.logger.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
 	served := make(chan error, 1)

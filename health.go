@@ -1,0 +1,83 @@
+package maskstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// healthSampleCount is the number of evenly spaced partitions that CheckHealth tries.
+const healthSampleCount = 15
+
+// CheckHealth returns nil if the client's certificate is valid, and a write quorum serves the client in
+// most of a sample of partitions. It changes no record, and suits a readiness probe. A few unavailable
+// partitions do not fail it, because they would take every client out of service at once.
+func (c *Client) CheckHealth(ctx context.Context) error {
+	if expiry := c.credentials.Identity().NotAfter; time.Now().After(expiry) {
+		return fmt.Errorf("%w: the client's certificate expired at %s", ErrUnavailable, expiry.Format(time.RFC3339))
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for {
+		clusterMap := c.coordinator.Map()
+		failures := runChecks(healthSampleCount, healthSampleCount/2+1, func(index int) error {
+			return c.checkPartition(ctx, clusterMap, uint32(index*clusterMap.PartitionCount/healthSampleCount))
+		})
+		if failures == nil {
+			return nil
+		}
+		if c.coordinator.Map() == clusterMap {
+			return fmt.Errorf("%w: most sampled partitions have no write quorum, such as %w", ErrUnavailable, failures[0])
+		}
+	}
+}
+
+func (c *Client) checkPartition(ctx context.Context, clusterMap *cluster.Map, partition uint32) error {
+	group := clusterMap.GetGroup(partition)
+	failures := runChecks(len(group), clusterMap.Thresholds().WriteQuorum, func(member int) error {
+		server := clusterMap.Servers[group[member]]
+		query := &wire.Request{Kind: wire.KindQuery, Map: clusterMap.ID(), Record: clusterMap.GetFirstRecordID(partition)}
+		if err := c.checkServer(ctx, server, query); err != nil {
+			return fmt.Errorf("%s: %w", server.ID, err)
+		}
+		return nil
+	})
+	if failures != nil {
+		return fmt.Errorf("partition %d: %w", partition, errors.Join(failures...))
+	}
+	return nil
+}
+
+func (c *Client) checkServer(ctx context.Context, server cluster.Server, query *wire.Request) error {
+	reply, err := c.coordinator.Call(ctx, server, query)
+	if err == nil && reply.Status == wire.StatusWrongMap {
+		if _, err = c.coordinator.Exchange(ctx, server); err == nil {
+			reply, err = c.coordinator.Call(ctx, server, query)
+		}
+	}
+	if err == nil && reply.Status != wire.StatusOK {
+		return fmt.Errorf("refused: %v", reply.Status)
+	}
+	return err
+}
+
+// runChecks runs checkCount checks concurrently. It returns nil as soon as
+// requiredCount have passed, or the failures as soon as they make that impossible.
+func runChecks(checkCount, requiredCount int, check func(index int) error) (failures []error) {
+	results := make(chan error, checkCount)
+	for index := range checkCount {
+		go func() { results <- check(index) }()
+	}
+	for passedCount := 0; passedCount < requiredCount; {
+		if err := <-results; err == nil {
+			passedCount++
+		} else if failures = append(failures, err); len(failures) > checkCount-requiredCount {
+			return failures
+		}
+	}
+	return nil
+}

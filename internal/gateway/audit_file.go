@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"pickett.example/maskstore/internal/atomicfile"
+)
+
+const (
+	// pipeTimeout is how long a full pipe may delay an entry. After that, each attempt has pipeRetryTimeout.
+	pipeTimeout      = time.Second
+	pipeRetryTimeout = time.Millisecond
+)
+
+// auditFile is one open file of the audit log. Other processes may append to it, truncate it,
+// rename it and remove it. It may also be a pipe or a terminal. Only sync is safe for concurrent use.
+type auditFile struct {
+	file *os.File
+	info fs.FileInfo
+
+	hasFailed bool   // the last write failed
+	lastLine  []byte // the last line that this process wrote to a regular file
+	endOffset int64  // of lastLine
+}
+
+func openAuditFile(path string, creationFlag int) (*auditFile, error) {
+	flags := os.O_RDWR
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		flags = os.O_WRONLY | syscall.O_NONBLOCK // A pipe without a reader must fail.
+	}
+	file, err := os.OpenFile(path, flags|os.O_APPEND|creationFlag, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil && info.Mode().IsRegular() {
+		err = syncFileName(path)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &auditFile{file: file, info: info}, nil
+}
+
+// syncFileName keeps a power loss from removing a new file together with its synced entries.
+func syncFileName(path string) error {
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(filepath.Dir(target))
+}
+
+// writeLine appends line. If that completed a partial line, which a power loss
+// or a full disk left in this process or another, it appends line again.
+func (f *auditFile) writeLine(line []byte) error {
+	if !f.info.Mode().IsRegular() {
+		return f.writeToStream(line)
+	}
+	for {
+		if _, err := f.file.Write(line); err != nil {
+			return err
+		}
+		endOffset, err := f.file.Seek(0, io.SeekCurrent)
+		if err != nil {
+			return err
+		}
+		startOffset := endOffset - int64(len(line))
+		isContiguous := startOffset == f.endOffset
+		if !isContiguous && f.isTruncated() {
+			return nil // lastLine stays, so that isTruncated tells the caller too.
+		}
+		f.lastLine, f.endOffset = line, endOffset
+		if isContiguous || f.hasTextBefore(startOffset, []byte("\n")) {
+			return nil
+		}
+	}
+}
+
+func (f *auditFile) writeToStream(line []byte) error {
+	timeout := pipeTimeout
+	if f.hasFailed {
+		timeout = pipeRetryTimeout
+	}
+	_ = f.file.SetWriteDeadline(time.Now().Add(timeout)) // Not every device supports deadlines.
+	_, err := f.file.Write(line)
+	f.hasFailed = err != nil
+	return err
+}
+
+func (f *auditFile) hasTextBefore(endOffset int64, expected []byte) bool {
+	actual := make([]byte, len(expected))
+	_, err := f.file.ReadAt(actual, endOffset-int64(len(expected)))
+	return err == nil && bytes.Equal(actual, expected)
+}
+
+// isTruncated compares content, because another process may have restored the file's size.
+func (f *auditFile) isTruncated() bool { return !f.hasTextBefore(f.endOffset, f.lastLine) }
+
+// forgetTruncation makes isTruncated false.
+func (f *auditFile) forgetTruncation() { f.lastLine, f.endOffset = nil, 0 }
+
+func (f *auditFile) isAt(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && os.SameFile(f.info, info)
+}
+
+// sync does nothing for a pipe or a terminal, where fsync is an error.
+func (f *auditFile) sync() error {
+	if !f.info.Mode().IsRegular() {
+		return nil
+	}
+	return f.file.Sync()
+}
+
+func (f *auditFile) close() error { return errors.Join(f.sync(), f.file.Close()) }

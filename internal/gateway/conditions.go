@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+
+	"pickett.example/maskstore"
+)
+
+const (
+	anyEntityTag = "*"
+	weakPrefix   = "W/"
+	// entityTagSyntax is that of RFC 9110, section 8.8.3. A tag may contain commas.
+	entityTagSyntax = `(?:W/)?"[^\x00-\x20"\x7f]*"`
+)
+
+var (
+	entityTagPattern     = regexp.MustCompile(entityTagSyntax + `|\*`)
+	entityTagListPattern = regexp.MustCompile(`^(?:\*|[ \t,]*(?:` + entityTagSyntax + `[ \t]*(?:,[ \t,]*|$))+)$`)
+)
+
+// conditions holds the entity tags of a request's preconditions, with their quotes. A list is nil if its header is absent.
+type conditions struct{ ifMatch, ifNoneMatch []string }
+
+func parseConditions(request *http.Request) (parsed conditions, refusal *problem) {
+	if parsed.ifMatch, refusal = parseEntityTags(request.Header, "If-Match"); refusal != nil {
+		return conditions{}, refusal
+	}
+	if parsed.ifNoneMatch, refusal = parseEntityTags(request.Header, "If-None-Match"); refusal != nil {
+		return conditions{}, refusal
+	}
+	// RFC 9110 would ignore this header, and so write blindly for a caller that relies on it.
+	isWrite := request.Method == http.MethodPut || request.Method == http.MethodDelete
+	if isWrite && parsed.ifMatch == nil && request.Header["If-Unmodified-Since"] != nil {
+		return conditions{}, problemUnsupportedCondition.withDetail("If-Unmodified-Since is not supported, because a record has no modification date; use If-Match")
+	}
+	return parsed, nil
+}
+
+// parseEntityTags also refuses an empty list, which is what a caller with an unset variable sends.
+func parseEntityTags(header http.Header, name string) ([]string, *problem) {
+	if header[name] == nil {
+		return nil, nil
+	}
+	list := strings.Join(header[name], ",")
+	if !entityTagListPattern.MatchString(list) {
+		return nil, problemInvalidRequest.withDetail("%s is %q, expected * or a list of ETags with their double quotes", name, list)
+	}
+	return entityTagPattern.FindAllString(list, -1), nil
+}
+
+func (c conditions) isEmpty() bool { return c.ifMatch == nil && c.ifNoneMatch == nil }
+
+// satisfiesIfMatch uses the strong comparison. current is zero if the record is absent or deleted.
+func (c conditions) satisfiesIfMatch(current maskstore.Version) bool {
+	return c.ifMatch == nil || !current.IsZero() && (c.ifMatch[0] == anyEntityTag || slices.Contains(c.ifMatch, formatETag(current)))
+}
+
+// satisfiesIfNoneMatch uses the weak comparison.
+func (c conditions) satisfiesIfNoneMatch(current maskstore.Version) bool {
+	return current.IsZero() || !slices.ContainsFunc(c.ifNoneMatch, func(tag string) bool {
+		return tag == anyEntityTag || strings.TrimPrefix(tag, weakPrefix) == formatETag(current)
+	})
+}
+
+// evaluate applies RFC 9110, section 13.2.2. noneMatchFailure is the method's result for a false If-None-Match.
+func (c conditions) evaluate(current maskstore.Version, noneMatchFailure problem) *problem {
+	switch {
+	case !c.satisfiesIfMatch(current):
+		return problemPreconditionFailed.withDetail("the record is absent, or its ETag is not in If-Match")
+	case !c.satisfiesIfNoneMatch(current):
+		return noneMatchFailure.withDetail("the record matches If-None-Match")
+	}
+	return nil
+}
+
+func formatETag(version maskstore.Version) string { return `"` + version.String() + `"` }

@@ -1,0 +1,147 @@
+package gateway
+
+import (
+	"container/list"
+	"sync"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// A request acquires the budgets in the order below. It waits for a budget of which it
+// holds a part only if that part is released regardless, so waits form no cycle.
+const (
+	batchBudgetBytes = 48 << 20  // the keys and small results of batches
+	valueBudgetBytes = 96 << 20  // large values, from or for callers
+	writeBudgetBytes = 160 << 20 // the client's copies of the large values that it is writing
+
+	// maxSmallBytes is the size up to which a value needs no reservation, and so never waits for one.
+	// maxConnectionCount and maxConcurrentOperations bound the number of such values.
+	maxSmallBytes = wire.MaxSmallValueBytes
+
+	// HeapLimitBytes is the memory limit for the Go runtime. It leaves room for connections beside
+	// the budgets, and keeps garbage from doubling the total.
+	HeapLimitBytes = 400 << 20
+
+	maxQueueTime = 2 * time.Minute
+	// maxQueueTimeAfterEOF applies once a caller has closed its connection, or only its sending half.
+	maxQueueTimeAfterEOF = 10 * time.Second
+)
+
+// memoryBudget is a semaphore of bytes that knows which callers hold them, so that it can tell who blocks its queue.
+type memoryBudget struct {
+	mutex     sync.Mutex
+	freeBytes int
+	heldBytes map[*call]int
+	waiters   list.List // of *waiter, the oldest first
+}
+
+type waiter struct {
+	reservation *reservation
+	byteCount   int
+	granted     chan struct{}
+}
+
+// reservation is the part of a budget that holds one value. One goroutine uses it at a time.
+type reservation struct {
+	budget    *memoryBudget
+	call      *call
+	byteCount int
+}
+
+func newMemoryBudget(byteCount int) *memoryBudget {
+	return &memoryBudget{freeBytes: byteCount, heldBytes: map[*call]int{}}
+}
+
+// newReservation returns an empty reservation.
+func (b *memoryBudget) newReservation(c *call) *reservation { return &reservation{budget: b, call: c} }
+
+// isBlockedBy reports whether another caller waits while c holds memory.
+func (b *memoryBudget) isBlockedBy(c *call) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for element := b.waiters.Front(); element != nil; element = element.Next() {
+		if element.Value.(*waiter).reservation.call != c {
+			return b.heldBytes[c] > 0
+		}
+	}
+	return false
+}
+
+// tryAcquire fills an empty reservation if that needs no wait.
+func (r *reservation) tryAcquire(byteCount int) bool {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	isFree := r.budget.waiters.Len() == 0 && byteCount <= r.budget.freeBytes
+	if isFree {
+		r.resizeLocked(byteCount)
+	}
+	return isFree
+}
+
+// acquire fills an empty reservation, after the earlier waiters.
+func (r *reservation) acquire(byteCount int) *problem {
+	b, w := r.budget, &waiter{r, byteCount, make(chan struct{})}
+	b.mutex.Lock()
+	element := b.waiters.PushBack(w)
+	b.grantLocked(b.waiters.Front)
+	b.mutex.Unlock()
+
+	select {
+	case <-w.granted:
+	case <-time.After(maxQueueTime):
+	case <-r.call.request.Context().Done():
+		select {
+		case <-w.granted:
+		case <-time.After(maxQueueTimeAfterEOF):
+		}
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if r.byteCount == byteCount {
+		return nil
+	}
+	b.waiters.Remove(element)
+	b.grantLocked(b.waiters.Front)
+	return problemOverloaded.withDetail("timed out waiting for %d bytes of the gateway's memory", byteCount)
+}
+
+// shrink returns all but maxBytes to the budget.
+func (r *reservation) shrink(maxBytes int) {
+	if r.byteCount <= maxBytes {
+		return
+	}
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	r.resizeLocked(maxBytes)
+	if r.call.isStalled.Load() {
+		// The oldest waiters arrived with this caller and may well stall too. Behind
+		// hundreds of them, a new caller would wait for one stallTimeout after another.
+		b.grantLocked(b.waiters.Back)
+	}
+	b.grantLocked(b.waiters.Front)
+}
+
+func (r *reservation) release() { r.shrink(0) }
+
+func (r *reservation) resizeLocked(byteCount int) {
+	b, addedBytes := r.budget, byteCount-r.byteCount
+	r.byteCount, b.freeBytes = byteCount, b.freeBytes-addedBytes
+	if b.heldBytes[r.call] += addedBytes; b.heldBytes[r.call] == 0 {
+		delete(b.heldBytes, r.call)
+	}
+}
+
+// grantLocked serves the waiters that getNext returns, until one does not fit.
+func (b *memoryBudget) grantLocked(getNext func() *list.Element) {
+	for element := getNext(); element != nil; element = getNext() {
+		w := element.Value.(*waiter)
+		if w.byteCount > b.freeBytes {
+			return
+		}
+		b.waiters.Remove(element)
+		w.reservation.resizeLocked(w.byteCount)
+		close(w.granted)
+	}
+}

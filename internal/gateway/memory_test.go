@@ -1,0 +1,211 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pickett.example/maskstore"
+)
+
+var largeValue = strings.Repeat("x", maskstore.MaxValueBytes)
+
+// pipeListener accepts unbuffered connections in memory, on which a synctest clock can advance.
+type pipeListener struct {
+	net.Listener
+	t           *testing.T
+	connections chan net.Conn
+}
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	if connection, isOpen := <-l.connections; isOpen {
+		return connection, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l *pipeListener) Close() error { close(l.connections); return nil }
+
+// startServer serves listener until the test ends.
+func (f *fixture) startServer(listener net.Listener) {
+	served := make(chan error)
+	go func() { served <- serveHTTP(f.t.Context(), listener, f.handler) }()
+	f.t.Cleanup(func() { requireNoError(f.t, <-served) })
+}
+
+// startPipeServer returns a gateway with the records "small" and "large".
+func startPipeServer(t *testing.T) *pipeListener {
+	f, listener := newFixture(t), &pipeListener{t: t, connections: make(chan net.Conn)}
+	f.putRecord("small", largeValue[:maxSmallBytes/2])
+	f.putRecord("large", largeValue)
+	f.startServer(listener)
+	return listener
+}
+
+// openConnection sends text in the background.
+func (l *pipeListener) openConnection(text string) net.Conn {
+	caller, server := net.Pipe()
+	l.t.Cleanup(func() { caller.Close() })
+	l.connections <- server
+	go func() { _, _ = io.WriteString(caller, text) }()
+	return caller
+}
+
+func formatRequest(method, path string, contentLength int, body string) string {
+	return fmt.Sprintf("%s %s HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", method, path, testToken, contentLength, body)
+}
+
+func formatBatchRequest(key string, keyCount int) string {
+	body := `{"keys":["` + strings.Join(slices.Repeat([]string{key}, keyCount), `","`) + `"]}`
+	return formatRequest(http.MethodPost, batchReadPath, len(body), body)
+}
+
+func requireResponse(t *testing.T, connection io.Reader, expectedStatus int) {
+	t.Helper()
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	requireNoError(t, err)
+	if hasProblem := strings.Contains(string(body), `"code"`); response.StatusCode != expectedStatus || hasProblem != (expectedStatus >= 400) {
+		t.Fatalf("status %d with the body %.200q, expected %d", response.StatusCode, body, expectedStatus)
+	}
+}
+
+func TestStalledCallersDoNotBlockOthers(t *testing.T) {
+	const largePath = recordsPrefix + "large"
+	for _, test := range []struct {
+		name, request string
+		callerCount   int
+		maxLargeDelay time.Duration
+	}{
+		{"headers", "GET / HTTP/1.1\r\n", maxConnectionCount + 10, 0},
+		{"start of an upload", formatRequest("PUT", largePath, len(largeValue), "x"), 600, 0},
+		{"middle of an upload", formatRequest("PUT", largePath, len(largeValue), largeValue[:2*maxSmallBytes]), 600, stallTimeout},
+		{"download", formatRequest("GET", largePath, 0, ""), 600, stallTimeout},
+		{"body of a GET", formatRequest("GET", largePath, 10, ""), 600, stallTimeout},
+		{"16 batches of small values", formatBatchRequest("small", 1000), 16, 0},
+		{"100 batches of small values", formatBatchRequest("small", 1000), 100, stallTimeout},
+		{"batches of large values", formatBatchRequest("large", 1000), 16, stallTimeout},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				listener := startPipeServer(t)
+				for range test.callerCount {
+					listener.openConnection(test.request)
+				}
+				requireService := func(request string, expectedStatus int, maxDelay time.Duration) {
+					t.Helper()
+					synctest.Wait()
+					startedAt := time.Now()
+					requireResponse(t, listener.openConnection(request), expectedStatus)
+					if delay := time.Since(startedAt); delay > maxDelay {
+						t.Errorf("%.24q waited for %v, expected at most %v", request, delay, maxDelay)
+					}
+				}
+				requireService(formatRequest("GET", recordsPrefix+"small", 0, ""), 200, 0)
+				requireService(formatRequest("PUT", recordsPrefix+"other", 1, "x"), 204, 0)
+				requireService(formatBatchRequest("large", 1), 200, test.maxLargeDelay)
+				requireService(formatRequest("GET", largePath, 0, ""), 200, test.maxLargeDelay)
+				requireService(formatRequest("PUT", largePath, len(largeValue), largeValue), 204, test.maxLargeDelay)
+			})
+		})
+	}
+}
+
+func TestSlowCallerThatBlocksNobodyIsServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := startPipeServer(t).openConnection(formatRequest("PUT", recordsPrefix+"key", len(largeValue), largeValue[1:]))
+		time.Sleep(requestTimeout / 2)
+		_, err := io.WriteString(connection, "x")
+		requireNoError(t, err)
+		requireResponse(t, connection, http.StatusNoContent)
+	})
+}
+
+func TestOldestConnectionMakesRoom(t *testing.T) {
+	limit := newConnectionLimit(2)
+	active, _ := net.Pipe()
+	stalled, stalledCaller := net.Pipe()
+	newest, _ := net.Pipe()
+	limit.recordState(active, http.StateNew)
+	limit.recordState(stalled, http.StateNew)
+	limit.recordState(active, http.StateActive)
+	limit.recordState(newest, http.StateNew)
+	_ = stalledCaller.SetReadDeadline(time.Now().Add(time.Minute)) // fails if the pipe is closed already
+	_, err := io.ReadAll(stalledCaller)
+	requireNoError(t, err)
+}
+
+func TestLargeRequestsQueueAndSucceed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.putRecord("read", largeValue[:2*maxSmallBytes])
+		var writingCount atomic.Int64
+		f.store.intercept = func(_ context.Context, key string) error {
+			if key == "written" {
+				defer writingCount.Add(-1)
+				if count := writingCount.Add(1); count*writeCopyCount*maskstore.MaxValueBytes > writeBudgetBytes {
+					t.Errorf("%d large writes are in progress, which exceeds writeBudgetBytes", count)
+				}
+			}
+			time.Sleep(time.Second / 4)
+			return nil
+		}
+		var sending sync.WaitGroup
+		for range 64 {
+			sending.Go(func() { f.putRecord("written", largeValue) })
+			sending.Go(func() {
+				for _, result := range f.readBatch(slices.Repeat([]string{"read"}, batchWindow+1)) {
+					if len(result.Value) != 2*maxSmallBytes {
+						t.Errorf("a batch result has status %d and %d bytes", result.Status, len(result.Value))
+					}
+				}
+			})
+		}
+		sending.Wait()
+	})
+}
+
+func TestHalfClosedConnectionIsAnswered(t *testing.T) {
+	f := newFixture(t)
+	f.store.intercept = func(ctx context.Context, _ string) error {
+		time.Sleep(20 * time.Millisecond) // for net/http to notice the end of the input
+		return ctx.Err()
+	}
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	requireNoError(t, err)
+	f.startServer(listener)
+	for _, test := range []struct {
+		request        string
+		expectedStatus int
+	}{
+		{formatRequest("PUT", recordsPrefix+"key", 5, "value"), 204},
+		{formatRequest("PUT", recordsPrefix+"key", 5, "cut"), 400},
+		{formatRequest("PUT", recordsPrefix+"key", len(largeValue), largeValue[1:]), 400},
+		{formatRequest("GET", recordsPrefix+"key", 0, ""), 200},
+		{formatBatchRequest("key", 2), 200},
+		{formatRequest("HEAD", openAPIPath, 0, ""), 200},
+	} {
+		connection, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+		requireNoError(t, err)
+		_, err = io.WriteString(connection, test.request)
+		requireNoError(t, err)
+		requireNoError(t, connection.CloseWrite())
+		requireResponse(t, connection, test.expectedStatus)
+		requireNoError(t, connection.Close())
+	}
+	if value := f.send(http.MethodGet, recordsPrefix+"key", nil).Body.String(); value != "value" {
+		t.Errorf("after truncated bodies the value is %.20q, expected it unchanged", value)
+	}
+}

@@ -1,0 +1,137 @@
+//go:build unix
+
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// rotations rotate the file at path as log tools do, and return what they archive. They call betweenSteps in the middle.
+var rotations = map[string]func(path string, betweenSteps func()) ([]byte, error){
+	"rename, compress and remove": func(path string, betweenSteps func()) ([]byte, error) {
+		renameError := os.Rename(path, path+".1")
+		archive, err := os.ReadFile(path + ".1")
+		betweenSteps()
+		return archive, errors.Join(renameError, err, os.Remove(path+".1"))
+	},
+	"copy and truncate": func(path string, betweenSteps func()) ([]byte, error) {
+		archive, err := os.ReadFile(path)
+		betweenSteps()
+		return archive, errors.Join(err, os.Truncate(path, 0))
+	},
+}
+
+func openTestLog(t *testing.T, path string) *auditLog {
+	log, err := openAuditLog(path, slog.New(slog.DiscardHandler))
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = log.close() })
+	return log
+}
+
+// requireEveryEntry requires each entry of logs, which share a path, on a line of its own in archives or in the current file.
+func requireEveryEntry(t *testing.T, archives string, logs ...*auditLog) {
+	t.Helper()
+	current, err := os.ReadFile(logs[0].path)
+	requireNoError(t, err)
+	isPresent := map[string]bool{}
+	for line := range strings.Lines(archives + "\n" + string(current)) {
+		var entry auditEntry
+		if json.Unmarshal([]byte(line), &entry) == nil { // A copy may end within a line.
+			isPresent[entry.ID] = true
+		}
+	}
+	for _, log := range logs {
+		for index := range log.entryCount.Load() {
+			if id := fmt.Sprint(log.runID, "-", index+1); !isPresent[id] {
+				t.Fatalf("entry %s of %d is lost", id, log.entryCount.Load())
+			}
+		}
+	}
+}
+
+func TestRotationUnderTwoWritersLosesNoEntry(t *testing.T) {
+	for name, rotate := range rotations {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "audit.log")
+			logs := []*auditLog{openTestLog(t, path), openTestLog(t, path)}
+			var isFinished atomic.Bool
+			var writers errgroup.Group
+			for _, log := range logs {
+				writers.Go(func() (err error) {
+					for err == nil && !isFinished.Load() && log.entryCount.Load() < 5000 {
+						err = log.append(auditEntry{})
+					}
+					return err
+				})
+			}
+			appendEntry := func() { requireNoError(t, logs[0].append(auditEntry{})) }
+			var archives []string
+			for range 20 {
+				appendEntry()
+				archive, err := rotate(path, appendEntry)
+				requireNoError(t, err)
+				archives = append(archives, string(archive))
+			}
+			isFinished.Store(true)
+			requireNoError(t, errors.Join(writers.Wait(), logs[0].close(), logs[1].close()))
+			requireEveryEntry(t, strings.Join(archives, "\n"), logs...)
+		})
+	}
+}
+
+func TestIdleLogNoticesATruncationAfterTheFileHasRegrown(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.log")
+	idle, busy := openTestLog(t, path), openTestLog(t, path)
+	requireNoError(t, errors.Join(idle.append(auditEntry{}), os.Truncate(path, 0), busy.append(auditEntry{}), busy.append(auditEntry{})))
+	idle.maintain()
+	requireEveryEntry(t, "", idle, busy)
+}
+
+func TestLogFailsWhileItsDirectoryIsMissing(t *testing.T) {
+	directory := t.TempDir()
+	log := openTestLog(t, filepath.Join(directory, "audit.log"))
+	requireNoError(t, errors.Join(log.checkHealth(), os.RemoveAll(directory)))
+	log.maintain()
+	if log.checkHealth() == nil || log.append(auditEntry{}) == nil {
+		t.Error("the log is healthy or accepts an entry without a directory")
+	}
+	requireNoError(t, os.Mkdir(directory, 0o700))
+	log.maintain()
+	requireNoError(t, errors.Join(log.checkHealth(), log.append(auditEntry{})))
+}
+
+func TestFullPipeRefusesEntriesUntilItIsRead(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.pipe")
+	requireNoError(t, syscall.Mkfifo(path, 0o600))
+	reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	requireNoError(t, err)
+	log := openTestLog(t, path)
+	for err == nil {
+		err = log.append(auditEntry{})
+	}
+	if !errors.Is(err, os.ErrDeadlineExceeded) || log.checkHealth() == nil {
+		t.Fatalf("append to a full pipe returns %v, expected a timeout and a failed health check", err)
+	}
+	_, err = io.CopyN(io.Discard, reader, 8192)
+	requireNoError(t, err)
+	for log.checkHealth() != nil { // On a busy machine, pipeRetryTimeout can expire before the write.
+		time.Sleep(pipeRetryTimeout)
+	}
+	requireNoError(t, reader.Close())
+	if err := log.append(auditEntry{}); !errors.Is(err, syscall.EPIPE) {
+		t.Errorf("append to a closed pipe returns %v, expected EPIPE", err)
+	}
+}

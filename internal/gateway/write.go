@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"pickett.example/maskstore"
+)
+
+// writeCopyCount is how often the client may hold a value that it writes to a group of
+// the default size: once encrypted, and once in the queue of each member.
+const writeCopyCount = 11
+
+// write is a PUT or a DELETE.
+type write struct {
+	operation, key string
+	value          []byte
+}
+
+// writeRecord executes w only after an audit entry has recorded the attempt.
+func (h *handler) writeRecord(c *call, w write) (maskstore.Version, *problem) {
+	startedAt := time.Now()
+	entry := h.newAuditEntry(c, w.operation, w.key)
+	if h.auditLog.append(entry) != nil {
+		failure := newAuditProblem()
+		h.observeOperation(entry, startedAt, failure)
+		return maskstore.Version{}, failure
+	}
+	version, failure := h.executeWrite(c, w)
+	// The write cannot be undone, so the caller gets its true result even if this entry is lost.
+	_ = h.auditLog.append(entry.withResult(version, failure))
+	h.observeOperation(entry, startedAt, failure)
+	return version, failure
+}
+
+func (h *handler) executeWrite(c *call, w write) (version maskstore.Version, failure *problem) {
+	memory, byteCount := h.writeBudget.newReservation(c), writeCopyCount*len(w.value)
+	defer memory.release()
+	if !c.conditions.isEmpty() {
+		byteCount += maskstore.MaxValueBytes // for the current value
+	}
+	reserve := func() *problem { return memory.acquire(byteCount) }
+	if len(w.value) > maxSmallBytes {
+		if refusal := reserve(); refusal != nil {
+			return version, refusal
+		}
+		reserve = nil
+	}
+	failure = h.runOperation(reserve, func(ctx context.Context, get getFunc) (err error) {
+		switch {
+		case !c.conditions.isEmpty():
+			version, err = h.writeConditionally(ctx, get, c.conditions, w)
+		case w.operation == operationDelete:
+			version, err = h.store.Delete(ctx, w.key)
+		default:
+			version, err = h.store.Put(ctx, w.key, w.value)
+		}
+		return err
+	})
+	return version, failure
+}
+
+// writeConditionally replaces exactly the version that satisfied the conditions. After a
+// conflict it evaluates them again, because * or a list may hold for the next version too.
+func (h *handler) writeConditionally(ctx context.Context, get getFunc, required conditions, w write) (version maskstore.Version, err error) {
+	for {
+		current, err := get(ctx, w.key)
+		if err != nil && !errors.Is(err, maskstore.ErrNotFound) {
+			return maskstore.Version{}, err
+		}
+		if failure := required.evaluate(current.Version, problemPreconditionFailed); failure != nil {
+			return maskstore.Version{}, failure
+		}
+		if w.operation == operationDelete {
+			version, err = h.store.DeleteIf(ctx, w.key, current.Version)
+		} else {
+			version, err = h.store.PutIf(ctx, w.key, current.Version, w.value)
+		}
+		if !errors.Is(err, maskstore.ErrConflict) {
+			return version, err
+		}
+	}
+}
