@@ -11,10 +11,11 @@ import (
 
 const (
 	exitFailure        = 1
-	exitUsage          = 2 // also an invalid key or an oversized value
+	exitUsage          = 2 // also an invalid key or an empty or oversized value
 	exitNotFound       = 3
 	exitUnavailable    = 4
 	exitOutcomeUnknown = 5
+	exitConflict       = 6
 )
 
 // runError marks an error that a command's RunE returned. Every other error comes from
@@ -63,6 +64,8 @@ func getExitCode(err error) int {
 		return exitOutcomeUnknown
 	case errors.Is(err, maskstore.ErrUnavailable):
 		return exitUnavailable
+	case errors.Is(err, maskstore.ErrConflict):
+		return exitConflict
 	case errors.Is(err, maskstore.ErrNotFound):
 		return exitNotFound
 	}

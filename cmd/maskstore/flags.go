@@ -1,11 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"log/slog"
 	"os"
 	"time"
 
@@ -25,7 +23,10 @@ func addConfigFlag(command *cobra.Command, fileName string) {
 
 // getConfigPath returns the value of --config, or else of MASKSTORE_CONFIG.
 func getConfigPath(command *cobra.Command) (string, error) {
-	path := cmp.Or(command.Flag("config").Value.String(), os.Getenv(configVariable))
+	path := os.Getenv(configVariable)
+	if flag := command.Flag("config"); flag.Changed {
+		path = flag.Value.String() // An empty one must not select the environment's cluster.
+	}
 	if path == "" {
 		return "", newUsageError("no configuration file: pass --config FILE or set %s", configVariable)
 	}
@@ -89,9 +90,4 @@ func printReport(command *cobra.Command, report any, printText func() error) err
 	encoder.SetIndent("", "  ")
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(report)
-}
-
-// newLogger returns a daemon's diagnostic logger, which writes to standard error.
-func newLogger(command *cobra.Command) *slog.Logger {
-	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 }

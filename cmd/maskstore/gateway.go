@@ -1,6 +1,9 @@
 package main
 
 import (
+	"os"
+	"runtime/debug"
+
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/config"
@@ -19,7 +22,10 @@ so run it on the workstation or application host, never on a storage server.`,
 			if err != nil {
 				return err
 			}
-			return gateway.Run(command.Context(), file, gateway.Options{Logger: newLogger(command), Timeout: getTimeout(command)})
+			if os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(gateway.HeapLimitBytes)
+			}
+			return gateway.Run(command.Context(), file, gateway.Options{Logger: isolateDaemon(command), Timeout: getTimeout(command)})
 		},
 	}
 	addConfigFlag(command, "gateway.toml")

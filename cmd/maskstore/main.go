@@ -3,7 +3,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -13,19 +12,22 @@ import (
 	"pickett.example/maskstore/internal/buildinfo"
 )
 
-func main() {
+func main() { os.Exit(runRootCommand()) }
+
+// runRootCommand returns the exit code.
+func runRootCommand() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	command, err := newRootCommand().ExecuteContextC(ctx)
+	defer flushDaemonLog(command)
 	if err == nil {
-		return
+		return 0
 	}
-	exitCode := getExitCode(err)
-	fmt.Fprintf(os.Stderr, "%s: %v\n", command.CommandPath(), err)
+	command.PrintErrf("%s: %v\n", command.CommandPath(), err)
 	if isUsageError(err) {
-		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		command.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
 	}
-	os.Exit(exitCode)
+	return getExitCode(err)
 }
 
 func newRootCommand() *cobra.Command {

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -19,36 +21,55 @@ const recordCommandMemoryBytes = 256 << 20
 const exitCodeHelp = `
 
 Exit codes: 0 success, 2 invalid key, value or command line, 3 not found,
-4 unavailable (a write had no effect), 5 the write may take effect, 1 any other error.`
+4 unavailable (a write had no effect), 5 the write may take effect,
+6 the condition is false (the write had no effect), 1 any other error.`
+
+const editExample = `  maskstore get --version-file version Patient/1042/note > note &&
+    echo latex >> note &&
+    maskstore put --if-version "$(cat version)" Patient/1042/note note`
 
 func newGetCommand() *cobra.Command {
-	return configureRecordCommand(&cobra.Command{
-		Use:     "get KEY",
-		Short:   "Write a record's value to standard output",
-		Long:    "Write a record's value to standard output, byte for byte, with no newline added." + exitCodeHelp,
-		Example: "  maskstore get Patient/1042/AllergyIntolerance > allergies.json",
-		Args:    requireKey(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			var record maskstore.Record
-			err := runWithClient(command, func(ctx context.Context, client *maskstore.Client) (err error) {
-				record, err = client.Get(ctx, arguments[0])
-				return err
-			})
-			if err == nil {
-				_, err = command.OutOrStdout().Write(record.Value)
-			}
-			return err
-		},
+	command := configureRecordCommand(&cobra.Command{
+		Use:               "get KEY",
+		Short:             "Write a record's value to standard output",
+		Long:              "Write a record's value to standard output, byte for byte, with no newline added." + exitCodeHelp,
+		Example:           "  maskstore get Patient/1042/AllergyIntolerance > allergies.json\n" + editExample,
+		Args:              requireKey(1),
+		RunE:              func(command *cobra.Command, arguments []string) error { return runGet(command, arguments[0]) },
 		ValidArgsFunction: cobra.NoFileCompletions,
 	})
+	command.Flags().String("version-file", "", "write the record's version to `FILE`, for --if-version")
+	return command
+}
+
+// runGet leaves the version file empty unless the whole result was delivered. An earlier
+// version in it could let a script replace the record with an edit of a missing value.
+func runGet(command *cobra.Command, key string) error {
+	var record maskstore.Record
+	if err := writeVersionFile(command, ""); err != nil {
+		return err
+	}
+	err := runWithClient(command, func(ctx context.Context, client *maskstore.Client) (err error) {
+		record, err = client.Get(ctx, key)
+		return err
+	})
+	if err == nil {
+		_, err = command.OutOrStdout().Write(record.Value)
+	}
+	if err != nil && !errors.Is(err, maskstore.ErrNotFound) {
+		return err
+	}
+	return cmp.Or(writeVersionFile(command, record.Version.String()+"\n"), err)
 }
 
 func newPutCommand() *cobra.Command {
-	return configureRecordCommand(&cobra.Command{
+	var condition conditionFlags
+	var isEmptyAllowed bool
+	command := configureRecordCommand(&cobra.Command{
 		Use:     "put KEY [FILE]",
 		Short:   "Store a file or standard input as a record's value",
-		Long:    "Store FILE as the record's value, byte for byte. Without FILE, or if it is -, read standard input.\nA value has at most 4 MiB." + exitCodeHelp,
-		Example: "  maskstore put Patient/1042/AllergyIntolerance allergies.json\n  printf penicillin | maskstore put Patient/1042/note",
+		Long:    "Store FILE as the record's value, byte for byte. Without FILE, or if it is -, read standard input.\nA value has at most 4 MiB. Without a condition, put replaces whatever the record holds." + exitCodeHelp,
+		Example: "  maskstore put --if-absent Patient/1042/AllergyIntolerance allergies.json\n" + editExample,
 		Args:    requireKey(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if _, err := getConfigPath(command); err != nil {
@@ -58,28 +79,47 @@ func newPutCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return runWithClient(command, func(ctx context.Context, client *maskstore.Client) error {
-				_, err := client.Put(ctx, arguments[0], value)
+			// A failed command in a pipeline also produces empty input.
+			if len(value) == 0 && !isEmptyAllowed {
+				return newUsageError("the input is empty; to store an empty value, pass --allow-empty")
+			}
+			return runWithClient(command, func(ctx context.Context, client *maskstore.Client) (err error) {
+				if condition.isConditional() {
+					_, err = client.PutIf(ctx, arguments[0], condition.expected, value)
+				} else {
+					_, err = client.Put(ctx, arguments[0], value)
+				}
 				return err
 			})
 		},
 	})
+	condition.addVersionFlag(command)
+	condition.addAbsenceFlag(command)
+	command.Flags().BoolVar(&isEmptyAllowed, "allow-empty", false, "store the value even if it is empty")
+	return command
 }
 
 func newDeleteCommand() *cobra.Command {
-	return configureRecordCommand(&cobra.Command{
+	var condition conditionFlags
+	command := configureRecordCommand(&cobra.Command{
 		Use:   "delete KEY",
 		Short: "Delete a record",
-		Long:  "Delete a record. It is not an error if the record does not exist." + exitCodeHelp,
+		Long:  "Delete a record. Without --if-version, it is not an error if the record does not exist." + exitCodeHelp,
 		Args:  requireKey(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return runWithClient(command, func(ctx context.Context, client *maskstore.Client) error {
-				_, err := client.Delete(ctx, arguments[0])
+			return runWithClient(command, func(ctx context.Context, client *maskstore.Client) (err error) {
+				if condition.isConditional() {
+					_, err = client.DeleteIf(ctx, arguments[0], condition.expected)
+				} else {
+					_, err = client.Delete(ctx, arguments[0])
+				}
 				return err
 			})
 		},
 		ValidArgsFunction: cobra.NoFileCompletions,
 	})
+	condition.addVersionFlag(command)
+	return command
 }
 
 // configureRecordCommand adds the flags of a command that handles one record and exits. Collecting

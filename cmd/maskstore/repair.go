@@ -22,7 +22,7 @@ never on a storage server. They keep no data and need no coordination.`,
 			if err != nil {
 				return err
 			}
-			return daemon.Run(command.Context(), configuration, newLogger(command))
+			return daemon.Run(command.Context(), configuration, isolateDaemon(command))
 		},
 	}
 	addConfigFlag(command, "repair.toml")

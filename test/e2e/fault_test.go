@@ -63,10 +63,11 @@ func TestOutageIsNeverNotFound(t *testing.T) {
 	}
 	requireNoError(t, cluster.Gateway.Stop())
 	requireNoError(t, cluster.Gateway.StartCommand(clustertest.BuildBinary(t, "maskstore"), "gateway", "--config", cluster.Gateway.ConfigPath, "--timeout", "1s"))
-	requireNoError(t, cluster.Gateway.WaitUntilReady(t.Context()))
+	requireSubstrings(t, waitUntilMonitorStatus(t, cluster.Gateway, "/readyz", http.StatusServiceUnavailable), "no write quorum")
 	requireSubstrings(t, requireGatewayStatus(t, cluster, http.StatusServiceUnavailable, http.MethodGet, "absent", ""), killedIDs...)
 
 	requireNoError(t, cluster.Start(t.Context()))
+	requireNoError(t, cluster.Gateway.WaitUntilReady(t.Context()))
 	cli.requireValue("key", "value")
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -96,18 +97,44 @@ func (c commandLine) readReport(expectedCode int, arguments ...string) (parsed r
 }
 
 func streamRequest(ctx context.Context, method, url, token string, body io.Reader, output io.Writer) (status int, err error) {
+	status, _, err = streamRequestWithHeader(ctx, method, url, http.Header{"Authorization": {"Bearer " + token}}, body, output)
+	return status, err
+}
+
+func streamRequestWithHeader(ctx context.Context, method, url string, header http.Header, body io.Reader, output io.Writer) (status int, eTag string, err error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {
-		return 0, err
+		return 0, "", err
 	}
-	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header = header
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return 0, err
+		return 0, "", err
 	}
 	defer response.Body.Close()
 	_, err = io.Copy(output, response.Body)
-	return response.StatusCode, err
+	return response.StatusCode, response.Header.Get("ETag"), err
+}
+
+// gatewayResponse has status 0 and the error's text as its body if the request failed.
+type gatewayResponse struct {
+	status     int
+	eTag, body string
+}
+
+// callGateway sends a request for one record. headers are name-value pairs.
+func callGateway(t *testing.T, cluster *devcluster.Cluster, method, encodedKey, body string, headers ...string) gatewayResponse {
+	token, tokenError := cluster.ReadGatewayToken()
+	header := http.Header{"Authorization": {"Bearer " + token}}
+	for index := 0; index < len(headers); index += 2 {
+		header.Add(headers[index], headers[index+1])
+	}
+	var output strings.Builder
+	status, eTag, err := streamRequestWithHeader(t.Context(), method, cluster.GatewayURL()+"/v1/records/"+encodedKey, header, strings.NewReader(body), &output)
+	if err = errors.Join(tokenError, err); err != nil {
+		return gatewayResponse{body: err.Error()}
+	}
+	return gatewayResponse{status, eTag, output.String()}
 }
 
 func sendRequest(t *testing.T, method, url, token, body string) (status int, responseBody string) {
@@ -118,15 +145,13 @@ func sendRequest(t *testing.T, method, url, token, body string) (status int, res
 	return status, output.String()
 }
 
-func requireGatewayStatus(t *testing.T, cluster *devcluster.Cluster, expectedStatus int, method, encodedKey, body string) string {
+func requireGatewayStatus(t *testing.T, cluster *devcluster.Cluster, expectedStatus int, method, encodedKey, body string, headers ...string) string {
 	t.Helper()
-	token, err := cluster.ReadGatewayToken()
-	requireNoError(t, err)
-	status, responseBody := sendRequest(t, method, cluster.GatewayURL()+"/v1/records/"+encodedKey, token, body)
-	if status != expectedStatus {
-		t.Fatalf("%s %s: status %d, expected %d: %.500s", method, encodedKey, status, expectedStatus, responseBody)
+	response := callGateway(t, cluster, method, encodedKey, body, headers...)
+	if response.status != expectedStatus {
+		t.Fatalf("%s %s: status %d, expected %d: %.500s", method, encodedKey, response.status, expectedStatus, response.body)
 	}
-	return responseBody
+	return response.body
 }
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
@@ -138,7 +163,19 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 	}
 }
 
-func requireSubstrings(t *testing.T, text string, expectedSubstrings ...string) {
+// waitUntilMonitorStatus polls one of process's health checks, and returns the body of the expected response.
+func waitUntilMonitorStatus(t *testing.T, process *devcluster.Process, path string, expectedStatus int) string {
+	t.Helper()
+	var body strings.Builder
+	waitUntil(t, fmt.Sprintf("%s of %s responds %d", path, process.ID, expectedStatus), func() bool {
+		body.Reset()
+		status, _ := streamRequest(t.Context(), http.MethodGet, "http://"+process.MonitorAddress+path, "", nil, &body)
+		return status == expectedStatus
+	})
+	return body.String()
+}
+
+func requireSubstrings(t testing.TB, text string, expectedSubstrings ...string) {
 	t.Helper()
 	for _, expected := range expectedSubstrings {
 		if !strings.Contains(text, expected) {

@@ -27,6 +27,9 @@ func TestHealthyCluster(t *testing.T) {
 		{"values are byte-exact", checkValues},
 		{"keys are the same over HTTP", checkKeys},
 		{"delete", checkDelete},
+		{"missing input is not an empty value", checkEmptyValues},
+		{"conditional commands", checkConditionalCommands},
+		{"concurrent edits keep every allergy", checkConcurrentEdits},
 		{"status and inspect", checkReports},
 		{"a wrong secret is an error", checkWrongSecrets},
 		{"examples", checkExamples},
@@ -40,7 +43,7 @@ func TestHealthyCluster(t *testing.T) {
 func checkValues(t *testing.T, cli commandLine, cluster *devcluster.Cluster) {
 	largest := make([]byte, maskstore.MaxValueBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(largest)
-	for _, value := range []string{"", "no newline", "\xef\xbb\xbfline\r\n\n\x00\x1a\xff", string(largest)} {
+	for _, value := range []string{"no newline", "\xef\xbb\xbfline\r\n\n\x00\x1a\xff", string(largest)} {
 		cli.putValue("value", value)
 		cli.requireValue("value", value)
 		requireGatewayStatus(t, cluster, http.StatusNoContent, http.MethodPut, "copy", requireGatewayStatus(t, cluster, http.StatusOK, http.MethodGet, "value", ""))

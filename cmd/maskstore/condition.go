@@ -1,0 +1,57 @@
+package main
+
+import (
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"pickett.example/maskstore"
+)
+
+// conditionFlags holds --if-version and --if-absent. It is also the flag value of the former.
+type conditionFlags struct {
+	expected         maskstore.Version // zero means absent or deleted
+	hasVersion       bool
+	isAbsentExpected bool
+}
+
+func (f *conditionFlags) Type() string { return "version" }
+
+func (f *conditionFlags) String() string {
+	if !f.hasVersion {
+		return ""
+	}
+	return f.expected.String()
+}
+
+// Set also accepts an ETag, and the line ending of a version file.
+func (f *conditionFlags) Set(text string) (err error) {
+	f.hasVersion = true
+	f.expected, err = maskstore.ParseVersion(strings.Trim(strings.TrimSpace(text), `"`))
+	return err
+}
+
+func (f *conditionFlags) isConditional() bool { return f.hasVersion || f.isAbsentExpected }
+
+func (f *conditionFlags) addVersionFlag(command *cobra.Command) {
+	command.Flags().Var(f, "if-version", "write only if the record has `VERSION`, from get --version-file")
+}
+
+// addAbsenceFlag must follow addVersionFlag.
+func (f *conditionFlags) addAbsenceFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&f.isAbsentExpected, "if-absent", false, "write only if the record is absent or deleted")
+	command.MarkFlagsMutuallyExclusive("if-version", "if-absent")
+}
+
+// writeVersionFile does nothing without --version-file. It writes in place, so that the file may be /dev/stderr.
+func writeVersionFile(command *cobra.Command, content string) error {
+	flag := command.Flag("version-file")
+	if !flag.Changed {
+		return nil
+	}
+	if flag.Value.String() == "" {
+		return newUsageError("--version-file is empty, expected a path")
+	}
+	return os.WriteFile(flag.Value.String(), []byte(content), 0o666)
+}
