@@ -32,6 +32,9 @@ type Format struct {
 type Table struct {
 	Header []string
 	Reader *csv.Reader
+
+	text       string
+	titleCount int // lines above the header
 }
 
 // Open reads up to the header, which is the first line that names the required columns,
@@ -49,7 +52,11 @@ func Open(input io.Reader, format Format) (*Table, error) {
 	for line := range strings.Lines(text) {
 		if separator, ok := findHeaderSeparator(line, format.RequiredColumns); ok {
 			// Blank lines in place of the title keep the reader's line numbers.
-			return readHeader(newReader(strings.Repeat("\n", lineCount)+text[offset:], separator), format)
+			table, err := readHeader(newReader(strings.Repeat("\n", lineCount)+text[offset:], separator), format)
+			if err == nil {
+				table.text, table.titleCount = text, lineCount
+			}
+			return table, err
 		}
 		lineCount, offset = lineCount+1, offset+len(line)
 	}
@@ -117,6 +124,18 @@ func (t *Table) ReadRow() (row []string, line int, err error) {
 		return nil, 0, fmt.Errorf("line %d: row has %d fields, expected %d; quote a field that contains the separator", line, len(row), len(t.Header))
 	}
 	return row, line, nil
+}
+
+// IgnoredRows iterates over the line numbers and fields of the lines above the header and of the comment lines.
+func (t *Table) IgnoredRows(yield func(line int, row []string) bool) {
+	for index, text := range strings.Split(t.text, "\n") {
+		if index >= t.titleCount && !strings.HasPrefix(text, string(t.Reader.Comment)) {
+			continue
+		}
+		if row, err := newReader(text, t.Reader.Comma).Read(); err == nil && !yield(index+1, row) {
+			return
+		}
+	}
 }
 
 // GetField returns the field of row in column with its whitespace collapsed, or "" if there is none.

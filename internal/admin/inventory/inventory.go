@@ -61,7 +61,8 @@ func Load(path string) ([]Entry, error) {
 }
 
 // Parse reads an inventory. Its header is the first line that names the columns id, site and
-// address, and determines the separator. Lines above the header and blank rows are ignored.
+// address, and determines the separator. Blank rows are ignored, and so are
+// comments and lines above the header unless they describe a server.
 func Parse(input io.Reader) ([]Entry, error) {
 	table, err := csvtable.Open(input, tableFormat)
 	if err != nil {
@@ -69,6 +70,13 @@ func Parse(input io.Reader) ([]Entry, error) {
 	}
 	if !strings.HasPrefix(table.Header[0], "#") { // Otherwise the first column numbers the rows.
 		table.Reader.Comment = '#'
+	}
+	// Ignoring a server would remove it from the cluster. A '#' before an ID or an address is unambiguous, since it makes them invalid.
+	for line, row := range table.IgnoredRows {
+		if entry, err := parseRow(table, row); err == nil {
+			return nil, fmt.Errorf("line %d describes server %q, but starts with '#' or is above the header; "+
+				"delete the line, or put it below the header with its first field in double quotes", line, entry.ID)
+		}
 	}
 	var entries []Entry
 	lineByID := map[string]int{}

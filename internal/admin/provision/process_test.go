@@ -55,6 +55,26 @@ func (c liveCluster) getPath(name string) string { return filepath.Join(c.workin
 // runCommand runs maskstore with admin.toml, and returns its standard output.
 func (c liveCluster) runCommand(expectedExitCode int, arguments ...string) []byte {
 	c.Helper()
+	output, _ := c.captureCommand(expectedExitCode, arguments)
+	return output
+}
+
+// runFailingCommand is like runCommand, but returns the standard error.
+func (c liveCluster) runFailingCommand(expectedExitCode int, arguments ...string) []byte {
+	c.Helper()
+	_, standardError := c.captureCommand(expectedExitCode, arguments)
+	return standardError
+}
+
+func (c liveCluster) addValueKey() (id string) {
+	c.Helper()
+	var added struct{ ID string }
+	c.check(json.Unmarshal(c.runCommand(0, "key", "add", "--json"), &added))
+	return added.ID
+}
+
+func (c liveCluster) captureCommand(expectedExitCode int, arguments []string) (output, errorOutput []byte) {
+	c.Helper()
 	var standardError bytes.Buffer
 	command := exec.Command(clustertest.BuildBinary(c, "maskstore"), arguments...)
 	command.Dir, command.Env, command.Stderr = c.workingDirectory, append(os.Environ(), "MASKSTORE_CONFIG="+c.AdminConfigPath()), &standardError
@@ -62,7 +82,7 @@ func (c liveCluster) runCommand(expectedExitCode int, arguments ...string) []byt
 	if command.ProcessState.ExitCode() != expectedExitCode {
 		c.Fatalf("%v returned %v, expected exit code %d\n%s%s", arguments, err, expectedExitCode, output, &standardError)
 	}
-	return output
+	return output, standardError.Bytes()
 }
 
 func (c liveCluster) copyFile(source, destination string) {
@@ -325,25 +345,27 @@ func TestServerCertificateCannotWrite(t *testing.T) {
 func TestValueKeyRotatesUnderLoad(t *testing.T) {
 	c := startCluster(t)
 	writer, reader := c.openClient(c.createWorkstation("writer")), c.openClient(c.createWorkstation("reader"))
-	outdated := c.openClient(c.createWorkstation("outdated"))
+	outdated, oneShotConfigPath := c.openClient(c.createWorkstation("outdated")), c.createWorkstation("one-shot")
 	defer c.runTraffic(writer, reader)()
 	_, err := writer.Put(t.Context(), "old", []byte("old"))
 	c.check(err)
 	secretsPath := filepath.Join(c.Directory, "secrets.toml")
 
-	var added struct{ ID string }
-	c.check(json.Unmarshal(c.runCommand(0, "key", "add", "--json"), &added))
+	keyID := c.addValueKey()
 	c.copyFile(secretsPath, c.getPath("writer/secrets.toml"))
 	c.copyFile(secretsPath, c.getPath("reader/secrets.toml"))
-	c.runCommand(0, "key", "activate", added.ID)
-	c.copyFile(secretsPath, c.getPath("writer/secrets.toml"))
+	c.runCommand(0, "key", "activate", keyID)
 
-	c.waitUntil("the writer used the new key", func() bool {
-		_, err := writer.Put(t.Context(), "new", []byte("new"))
-		c.check(err)
-		_, err = outdated.Get(t.Context(), "new")
-		return errors.Is(err, maskstore.ErrUndecryptable) && strings.Contains(err.Error(), added.ID)
-	})
+	_, err = writer.Put(t.Context(), "new", []byte("new"))
+	c.check(err)
+	if _, err := outdated.Put(t.Context(), "old", []byte("leaked")); !errors.Is(err, envelope.ErrUnknownKey) {
+		t.Errorf("Put without the active key returned %v, expected a refusal", err)
+	}
+	c.expectText(c.runFailingCommand(exitUnavailable, "delete", "old", "--config", oneShotConfigPath), keyID)
+	c.expectText(c.runFailingCommand(1, "key", "list", "--config", oneShotConfigPath), keyID)
+	if _, err := outdated.Get(t.Context(), "new"); !errors.Is(err, maskstore.ErrUndecryptable) || !strings.Contains(err.Error(), keyID) {
+		t.Errorf("Get without the active key returned %v, expected an error that names key %s", err, keyID)
+	}
 	c.copyFile(secretsPath, c.getPath("outdated/secrets.toml"))
 	for _, client := range []*maskstore.Client{writer, reader, outdated} {
 		for _, key := range []string{"old", "new"} {

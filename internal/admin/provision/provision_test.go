@@ -135,6 +135,8 @@ func TestInvalidSpecWritesNothing(t *testing.T) {
 		"site count is 6, expected at least 9": func(s *Spec) { s.Faults = 2 },
 		"a server has the same ID":             func(s *Spec) { s.Servers[0].ID = "Admin" },
 		"has the same address":                 func(s *Spec) { s.RepairAgents[0].Address = s.Servers[0].Address },
+		"can stall permanently":                func(s *Spec) { s.GroupSize = 5 },
+		`"agent" has no site`:                  func(s *Spec) { s.RepairAgents[0].Address = "agent.example:7490" },
 		`id is "../agent"`:                     func(s *Spec) { s.RepairAgents[0].ID = "../agent" },
 		`monitor_listen is "9100"`:             func(s *Spec) { s.Servers[0].MonitorListen = "9100" },
 	} {

@@ -1,0 +1,180 @@
+package provision_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/coordinator"
+	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const exitUnavailable = 4
+
+// openCluster creates a cluster that is neither started nor activated.
+func openCluster(t *testing.T) liveCluster {
+	t.Parallel()
+	return liveCluster{t, clustertest.Open(t, devcluster.Options{Faults: new(1), PartitionCount: 16}), t.TempDir()}
+}
+
+func (c liveCluster) startProcesses(processes ...*devcluster.Process) {
+	c.Helper()
+	ctx, cancel := context.WithTimeout(c.Context(), clustertest.StartTimeout)
+	defer cancel()
+	for _, process := range processes {
+		c.check(errors.Join(process.Start(), process.WaitUntilLive(ctx)))
+	}
+}
+
+func (c liveCluster) killProcesses(processes ...*devcluster.Process) {
+	c.Helper()
+	for _, process := range processes {
+		c.check(process.Kill())
+	}
+}
+
+// copyDirectory copies over the files that destination already has.
+func (c liveCluster) copyDirectory(source, destination string) {
+	c.Helper()
+	if output, err := exec.Command("cp", "-R", source+"/.", destination).CombinedOutput(); err != nil {
+		c.Fatalf("cp returned %v: %s", err, output)
+	}
+}
+
+func (c liveCluster) putRecord(key string, flags ...string) {
+	c.Helper()
+	c.check(os.WriteFile(c.getPath("value"), []byte("value of "+key), 0o600))
+	c.runCommand(0, append([]string{"put", key, "value", "--timeout", waitTimeout.String()}, flags...)...)
+}
+
+func (c liveCluster) expectRecord(key string, flags ...string) {
+	c.Helper()
+	if value := c.runCommand(0, append([]string{"get", key, "--timeout", waitTimeout.String()}, flags...)...); string(value) != "value of "+key {
+		c.Errorf("value of %q is %q", key, value)
+	}
+}
+
+func (c liveCluster) expectText(output []byte, expected string) {
+	c.Helper()
+	if !bytes.Contains(output, []byte(expected)) {
+		c.Errorf("output is %q, expected it to contain %q", output, expected)
+	}
+}
+
+// callServer sends one request with the administrator's certificate, and leaves the state directory alone.
+func (c liveCluster) callServer(index int, request wire.Request, expected wire.Status) *wire.Reply {
+	c.Helper()
+	admin, err := config.LoadClient(c.AdminConfigPath())
+	c.check(err)
+	admin.StateDirectory = ""
+	credentials, store, err := admin.Open()
+	c.check(err)
+	client, err := coordinator.Open(c.Context(), coordinator.Options{Credentials: credentials, Store: store})
+	c.check(err)
+	defer client.Close()
+	reply, err := client.Call(c.Context(), c.Map().Servers[index], &request)
+	c.check(err)
+	if reply.Status != expected {
+		c.Fatalf("%v has status %q, expected %q", request.Kind, reply.Status, expected)
+	}
+	return reply
+}
+
+func TestCopyingTheBundlesAgainLosesNoRecord(t *testing.T) {
+	c := openCluster(t)
+	c.copyDirectory(c.Directory, c.getPath("initial"))
+	c.startProcesses(c.ListProcesses()...)
+	c.runCommand(0, "cluster", "activate")
+	c.putRecord("key")
+
+	c.killProcesses(c.ListProcesses()...)
+	c.copyDirectory(c.getPath("initial"), c.Directory)
+	c.startProcesses(c.ListProcesses()...)
+	c.expectText(c.runCommand(0, "cluster", "activate"), "activated before")
+	c.expectRecord("key")
+}
+
+func TestInterruptedActivationResumes(t *testing.T) {
+	c := openCluster(t)
+	c.startProcesses(slices.Concat(c.Servers[1:], c.RepairAgents)...)
+	c.expectText(c.runFailingCommand(exitUnavailable, "cluster", "activate", "--timeout", "1s"), c.Servers[0].ID+": ")
+	c.startProcesses(c.Servers[0])
+
+	t.Log("a run that stops before it signs epoch 1 leaves servers that accept no record")
+	for index, server := range c.Servers {
+		bootID := c.callServer(index, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.BootID
+		control := &wire.ControlRequest{BootID: bootID, Partitions: c.Map().GetPartitionsOf(server.ID)}
+		c.callServer(index, wire.Request{Kind: wire.KindActivate, Map: c.Map().ID(), Control: control}, wire.StatusOK)
+		c.callServer(index, wire.Request{Kind: wire.KindRead, Map: c.Map().ID()}, wire.StatusRecovering)
+		value := []byte("value")
+		c.callServer(index, wire.Request{Kind: wire.KindStore, Map: c.Map().ID(), Version: wire.Version{Counter: 1, Digest: sha256.Sum256(value)}, Value: value}, wire.StatusRecovering)
+	}
+	c.check(os.WriteFile(c.getPath("inventory.csv"), c.runCommand(0, "cluster", "inventory"), 0o600))
+	c.expectText(c.runFailingCommand(1, "cluster", "apply", "--inventory", "inventory.csv"), "cluster activate")
+	c.expectText(c.runFailingCommand(1, "status"), "cluster activate")
+
+	c.killProcesses(c.Servers[:4]...)
+	for _, server := range c.Servers[:3] {
+		c.check(os.RemoveAll(server.DataDirectory))
+	}
+	c.startProcesses(c.Servers[:4]...)
+	c.runCommand(0, "cluster", "activate")
+	c.runCommand(0, "status")
+	c.putRecord("key")
+	c.expectRecord("key")
+}
+
+// In each case a single host still shows that the cluster has held data. All others are as init created them,
+// which is also what a Byzantine server would pretend.
+func TestClusterThatHeldDataIsNeverActivatedEmpty(t *testing.T) {
+	for _, test := range []struct {
+		name, keptDirectory string
+		isKeptServerDown    bool
+	}{
+		{"administrator", "admin", false},
+		{"repair agent", "repair", false},
+		{"server", "servers/s1", false},
+		{"server that is down", "servers/s1", true},
+		{"client", "client", false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := openCluster(t)
+			c.copyDirectory(c.Directory, c.getPath("initial"))
+			c.startProcesses(c.ListProcesses()...)
+			c.runCommand(0, "cluster", "activate")
+			c.putRecord("key")
+			c.expectRecord("key", "--config", c.getPath("initial/client.toml"))
+			c.killProcesses(c.ListProcesses()...)
+
+			if test.keptDirectory != "client" {
+				c.check(os.RemoveAll(c.getPath("initial/client/state")))
+			}
+			c.copyDirectory(filepath.Join(c.Directory, test.keptDirectory), c.getPath("initial/"+test.keptDirectory))
+			c.check(errors.Join(os.RemoveAll(c.Directory), os.Rename(c.getPath("initial"), c.Directory)))
+			c.startProcesses(slices.Concat(c.Servers[1:], c.RepairAgents)...)
+			if !test.isKeptServerDown {
+				c.startProcesses(c.Servers[0])
+			}
+			if test.keptDirectory == "client" { // The command cannot ask clients, so the client itself refuses.
+				c.runCommand(0, "cluster", "activate")
+				c.runCommand(0, "key", "activate", c.addValueKey())
+				c.expectText(c.runFailingCommand(1, "get", "key", "--config", c.ClientConfigPath()), "activated twice")
+				c.check(os.WriteFile(filepath.Join(c.Directory, "cluster.map"), c.Map().Signed(), 0o600)) // as on another machine
+			} else {
+				c.runCommand(exitUnavailable, "cluster", "activate", "--timeout", "2s")
+				c.expectText(c.runCommand(1, "status"), fmt.Sprintf("%d of them incomplete", c.Map().PartitionCount))
+			}
+			c.runCommand(exitUnavailable, "get", "key", "--timeout", "2s", "--config", c.ClientConfigPath())
+		})
+	}
+}
