@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,13 +40,14 @@ type Recording struct {
 
 // Generator applies a Plan. Call Preload, Run, ReadBack and GetRecording in that order.
 type Generator struct {
-	plan     *Plan
-	shard    Shard
-	clients  []Client
-	runID    uint64
-	sequence atomic.Uint64 // of the latest value
-	start    time.Time
-	started  chan struct{} // closed once start is set
+	plan        *Plan
+	shard       Shard
+	clients     []Client
+	runID       uint64
+	sequence    atomic.Uint64 // of the latest value
+	start       time.Time
+	started     chan struct{} // closed once start is set
+	dispatchers []*dispatcher
 
 	mutex     sync.Mutex // guards recording
 	recording Recording
@@ -70,7 +70,7 @@ func NewGenerator(plan *Plan, shard Shard, clients []Client) *Generator {
 // It measures this process and those of listProcesses, which may be nil.
 func (g *Generator) Run(ctx context.Context, start time.Time, listProcesses usage.ListProcesses) {
 	if g.plan.GCPercent > 0 {
-		defer debug.SetGCPercent(debug.SetGCPercent(g.plan.GCPercent))
+		defer tuneCollector(ctx, g.plan.GCPercent)()
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.plan.ProcessorCount)) // 0 changes nothing
 	g.start = start
@@ -80,6 +80,10 @@ func (g *Generator) Run(ctx context.Context, start time.Time, listProcesses usag
 		g.newStream(index).startWorkers(ctx, &workers)
 	}
 	measured := usage.Measure(ctx, start.Add(g.plan.Warmup.Duration), start.Add(g.plan.GetEnd()), listProcesses)
+	workers.Wait()
+	for _, d := range g.dispatchers {
+		workers.Go(d.finishRecording)
+	}
 	workers.Wait()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -53,6 +53,8 @@ type Plan struct {
 	GCPercent          int        `toml:"gc_percent"`
 	ProcessorCount     int        `toml:"processors"`
 	Workloads          []Workload `toml:"workloads"`
+
+	peakRate float64 // set by deriveRates
 }
 
 // Workload is one stream of operations.
@@ -61,7 +63,9 @@ type Workload struct {
 	ClientCount     int      `toml:"clients"`
 	SharesClients   bool     `toml:"share_clients"`
 	Outstanding     int      `toml:"outstanding"`
-	Rate            float64  `toml:"rate"` // operations per second; 0 selects a closed loop
+	Rate            float64  `toml:"rate"`          // operations per second; 0 selects a closed loop
+	PeakMultiple    float64  `toml:"peak_multiple"` // if set, Generator.Preload replaces Rate
+	QueuesArrivals  bool     `toml:"queue"`
 	ReadWeight      float64  `toml:"reads"`
 	WriteWeight     float64  `toml:"writes"`
 	KeyCount        int      `toml:"keys"`
@@ -111,7 +115,7 @@ func (w *Workload) normalize(keyCount int) error {
 	if w.ReadWeight == 0 && w.WriteWeight == 0 {
 		w.ReadWeight, w.WriteWeight = 10, 1
 	}
-	if w.Rate > 0 {
+	if w.Rate > 0 || w.PeakMultiple > 0 {
 		w.Outstanding = cmp.Or(w.Outstanding, max(32_768, w.ClientCount))
 	}
 	w.Outstanding = cmp.Or(w.Outstanding, w.ClientCount)
@@ -119,6 +123,7 @@ func (w *Workload) normalize(keyCount int) error {
 		CheckRange("clients", w.ClientCount, 1, 1<<20),
 		CheckRange("outstanding", w.Outstanding, w.ClientCount, 1<<20),
 		CheckRange("rate", w.Rate, 0, 1e8),
+		CheckRange("peak_multiple", w.PeakMultiple, 0, 100),
 		CheckRange("reads", w.ReadWeight, 0, 1e9),
 		CheckRange("writes", w.WriteWeight, 0, 1e9),
 		CheckRange("keys", w.KeyCount, 1, keyCount),

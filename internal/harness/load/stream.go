@@ -7,14 +7,11 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/harness/history"
-	"pickett.example/maskstore/internal/harness/timer"
 )
 
 const (
-	maxDispatcherRate   = 50_000                 // arrivals per second that one goroutine dispatches
-	minDispatchInterval = 50 * time.Microsecond  // bounds a dispatcher's wake-ups; the delay counts as latency
-	failureBackoff      = 10 * time.Millisecond  // keeps a closed loop from spinning on immediate errors
-	maxIdleSleep        = 200 * time.Millisecond // bounds how late an idle closed loop notices cancellation
+	failureBackoff = 10 * time.Millisecond  // keeps a closed loop from spinning on immediate errors
+	maxIdleSleep   = 200 * time.Millisecond // bounds how late an idle closed loop notices cancellation
 )
 
 // stream is one shard's part of a workload.
@@ -46,13 +43,7 @@ func (s *stream) startWorkers(ctx context.Context, workers *sync.WaitGroup) {
 		}
 		return
 	}
-	rate := s.workload.Rate * share
-	dispatcherCount := min(int(math.Ceil(rate/maxDispatcherRate)), outstanding)
-	for index := range dispatcherCount {
-		workers.Go(func() {
-			s.runOpenLoop(ctx, s.newStreamWorker(ctx, index), rate/float64(dispatcherCount), outstanding/dispatcherCount, workers)
-		})
-	}
+	s.startDispatchers(ctx, s.workload.Rate*share, outstanding, workers)
 }
 
 func (s *stream) newStreamWorker(ctx context.Context, index int) *worker {
@@ -68,7 +59,11 @@ func (s *stream) drawOperation(w *worker, client int, scheduled time.Duration) h
 }
 
 func (s *stream) execute(w *worker, operation *history.Operation) {
-	w.execute(s.clients[int(operation.Client)/s.shard.Count], operation)
+	w.execute(s.getClient(operation), operation)
+}
+
+func (s *stream) getClient(operation *history.Operation) Client {
+	return s.clients[int(operation.Client)/s.shard.Count]
 }
 
 // runClosedLoop starts each operation when the previous one ends.
@@ -91,46 +86,4 @@ func (s *stream) runClosedLoop(w *worker, client int) {
 			earliest = now + failureBackoff
 		}
 	}
-}
-
-// runOpenLoop dispatches Poisson arrivals, whatever the store's speed. An arrival that
-// finds maxOutstanding operations in progress is recorded as dropped.
-func (s *stream) runOpenLoop(ctx context.Context, dispatcher *worker, rate float64, maxOutstanding int, workers *sync.WaitGroup) {
-	defer dispatcher.close()
-	arrivals := make(chan history.Operation)
-	defer close(arrivals)
-	var scheduled time.Duration
-	for workerCount := 0; ; {
-		scheduled += time.Duration(min(dispatcher.random.ExpFloat64()/rate*float64(time.Second), float64(s.plan.GetEnd())))
-		if scheduled = s.workload.getNextActiveTime(scheduled); scheduled >= s.plan.GetEnd() || dispatcher.parent.Err() != nil {
-			return
-		}
-		if now := time.Since(s.start); scheduled > now {
-			if timer.SleepUntil(dispatcher.parent, s.start.Add(max(scheduled, now+minDispatchInterval))) != nil {
-				return
-			}
-		}
-		operation := s.drawOperation(dispatcher, s.clientIndexes[dispatcher.random.IntN(len(s.clientIndexes))], scheduled)
-		select {
-		case arrivals <- operation:
-		default:
-			if workerCount < maxOutstanding {
-				workerCount++
-				s.startArrivalWorker(ctx, operation, arrivals, workers)
-			} else {
-				operation.Call, operation.Return, operation.Outcome = scheduled, scheduled, history.Dropped
-				dispatcher.operations.Append(operation)
-			}
-		}
-	}
-}
-
-func (s *stream) startArrivalWorker(ctx context.Context, operation history.Operation, arrivals <-chan history.Operation, workers *sync.WaitGroup) {
-	w := s.newWorker(ctx, uint64(operation.Scheduled))
-	workers.Go(func() {
-		defer w.close()
-		for isOpen := true; isOpen; operation, isOpen = <-arrivals {
-			s.execute(w, &operation)
-		}
-	})
 }

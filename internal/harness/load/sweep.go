@@ -18,8 +18,11 @@ const (
 	sweepRetryDelay   = 200 * time.Millisecond
 )
 
-// Preload writes the shard's keys if the plan says so.
+// Preload measures the peak if a workload's rate depends on it, and writes the shard's keys if the plan says so.
 func (g *Generator) Preload(ctx context.Context) error {
+	if err := g.deriveRates(ctx); err != nil {
+		return err
+	}
 	if g.plan.Preload != PreloadWrite {
 		return nil
 	}

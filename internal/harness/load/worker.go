@@ -74,8 +74,21 @@ func (w *worker) getContext(now time.Duration) context.Context {
 	return w.ctx
 }
 
+// setDeadline replaces the plan's timeout for the following operations.
+func (w *worker) setDeadline(deadline time.Time) {
+	w.cancel()
+	w.ctx, w.cancel = context.WithDeadline(w.parent, deadline)
+	w.refreshAt = math.MaxInt64
+}
+
 // execute runs operation on client, fills in its result and records it.
 func (w *worker) execute(client Client, operation *history.Operation) {
+	w.callStore(client, operation)
+	w.operations.Append(*operation)
+}
+
+// callStore is execute without the recording.
+func (w *worker) callStore(client Client, operation *history.Operation) {
 	g := w.generator
 	var (
 		value []byte
@@ -95,7 +108,6 @@ func (w *worker) execute(client Client, operation *history.Operation) {
 	operation.Return = time.Since(g.start)
 	operation.Rounds, operation.WaitedForHandshake = uint8(min(trace.Rounds, math.MaxUint8)), trace.WaitedForHandshake
 	operation.Outcome = g.classifyResult(operation, value, err)
-	w.operations.Append(*operation)
 }
 
 // classifyResult returns the outcome of operation, and sets the Value of a read.
