@@ -34,11 +34,15 @@ func newRunCommand() *cobra.Command {
 	})
 	flags.bindDaemonDirectory(command)
 	output.bindReport(command)
-	command.Flags().StringVar(&flags.options.Directory, "dir", "", "keep the cluster and its logs in `DIRECTORY` (default: a temporary one)")
-	command.Flags().StringVar(&flags.options.BinaryPath, "binary", "", "the maskstore executable `FILE` (default: beside this one)")
+	flags.bindLocalCluster(command)
 	command.Flags().StringVar(&flags.options.ProfileDirectory, "cpu-profile", "", "write CPU profiles of the load, one server and one agent to `DIRECTORY`")
 	command.MarkFlagsMutuallyExclusive("config", "dir")
 	return command
+}
+
+func (f *scenarioFlags) bindLocalCluster(command *cobra.Command) {
+	command.Flags().StringVar(&f.options.Directory, "dir", "", "keep the cluster and its logs in `DIRECTORY` (default: a temporary one)")
+	command.Flags().StringVar(&f.options.BinaryPath, "binary", "", "the maskstore executable `FILE` (default: beside this one)")
 }
 
 func findBinaries(options *runner.Options) (err error) {

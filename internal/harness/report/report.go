@@ -41,13 +41,14 @@ type Input struct {
 // Report summarizes one run. Except for Check, Series, Outage and TotalFailureCount, it covers
 // the operations that arrived in the measured window.
 type Report struct {
-	FormatVersion       int     `json:"format_version"`
-	Name                string  `json:"name"`
-	WarmupSeconds       float64 `json:"warmup_seconds"`
-	Seconds             float64 `json:"seconds"`
-	ClientCount         int     `json:"client_count"`
-	OperationsPerSecond float64 `json:"operations_per_second"` // successful ones that ended in the window
-	WritesPerSecond     float64 `json:"writes_per_second"`
+	FormatVersion           int     `json:"format_version"`
+	Name                    string  `json:"name"`
+	WarmupSeconds           float64 `json:"warmup_seconds"`
+	Seconds                 float64 `json:"seconds"`
+	ClientCount             int     `json:"client_count"`
+	OperationsPerSecond     float64 `json:"operations_per_second"` // successful ones that ended in the window
+	WritesPerSecond         float64 `json:"writes_per_second"`
+	PeakOperationsPerSecond float64 `json:"peak_operations_per_second,omitempty"` // measured before the run
 
 	Overall      Subset      `json:"overall"`
 	Subsets      []Subset    `json:"subsets"` // hot and other records, groups with a faulty member, each workload
@@ -71,14 +72,16 @@ type Report struct {
 
 	Notes    []string `json:"notes,omitempty"`    // further observations, printed as they are
 	Problems []string `json:"problems,omitempty"` // why the run failed; empty if it passed
+
+	workloadCount int
 }
 
 // Build checks the history and computes the report.
 func Build(ctx context.Context, input Input) *Report {
 	plan := input.Plan
 	report := &Report{
-		FormatVersion: FormatVersion, Name: input.Name, ClientCount: plan.CountClients(),
-		WarmupSeconds: plan.Warmup.Seconds(), Seconds: plan.Duration.Seconds(),
+		FormatVersion: FormatVersion, Name: input.Name, ClientCount: plan.CountClients(), workloadCount: len(plan.Workloads),
+		WarmupSeconds: plan.Warmup.Seconds(), Seconds: plan.Duration.Seconds(), PeakOperationsPerSecond: plan.GetPeakRate(),
 		Usage: usage.Merge(input.Recording.Usage), ErrorSamples: input.Recording.ErrorSamples,
 	}
 	ctx, cancel := context.WithTimeout(ctx, CheckTimeout)

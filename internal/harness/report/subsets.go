@@ -91,6 +91,14 @@ func listFilters(input *Input) []filter {
 	return filters
 }
 
+// listWorkloads returns the subset of each workload. listFilters puts them last.
+func (r *Report) listWorkloads() []Subset {
+	if r.workloadCount <= 1 {
+		return []Subset{r.Overall}
+	}
+	return r.Subsets[len(r.Subsets)-r.workloadCount:]
+}
+
 func findHotKeys(operations history.History) []uint32 {
 	counts := operations.CountOperationsByKey()
 	var hotKeys []uint32

@@ -106,6 +106,9 @@ func (r *Report) writeRecoveryTable(text *strings.Builder) {
 
 func (r *Report) writeCounts(text *strings.Builder) {
 	fmt.Fprintf(text, "throughput: %.0f operations/s, of which %.0f writes/s\n", r.OperationsPerSecond, r.WritesPerSecond)
+	if peak := r.PeakOperationsPerSecond; peak > 0 {
+		fmt.Fprintf(text, "share of the peak that succeeds: %.1f%% of %.0f operations/s\n", 100*r.OperationsPerSecond/peak, peak)
+	}
 	if r.ReadRounds.Max > 0 {
 		fmt.Fprintf(text, "rounds per read: mean %.3f, p99 %d, max %d; reads by rounds from 1: %v\n", r.ReadRounds.Mean, r.ReadRounds.P99, r.ReadRounds.Max, r.ReadRounds.Counts[1:])
 	}

@@ -113,14 +113,18 @@ func (c *localCluster) start(ctx context.Context, e *experiment, harnessPath str
 			return nil, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, fault.RecoveryTimeout)
-	defer cancel()
-	if err := c.WaitUntilActive(ctx, c.Servers...); err != nil {
+	if err := c.waitUntilAllActive(ctx); err != nil {
 		return nil, err
 	}
 	e.clusterMap = c.Map() // The activation of a new cluster has signed another epoch, with the same servers.
 	_, err := e.store.InstallMap(e.clusterMap.Signed())
 	return processes, err
+}
+
+func (c *localCluster) waitUntilAllActive(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, fault.RecoveryTimeout)
+	defer cancel()
+	return c.WaitUntilActive(ctx, c.Servers...)
 }
 
 func (e *experiment) mayLie(server int) bool {

@@ -41,25 +41,34 @@ type target struct {
 }
 
 // Run runs a scenario in this process. A run that completes but does not pass has Problems in its report.
-func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.Report, err error) {
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (r *report.Report, err error) {
 	if options.ClientConfigPath != "" {
 		return runOnJoinedCluster(ctx, s, options)
 	}
+	err = useLocalCluster(ctx, s, options, func(e *experiment, cluster target) (err error) {
+		r, err = e.runAndReport(ctx, cluster, options.ProfileDirectory)
+		return err
+	})
+	return r, err
+}
+
+// useLocalCluster starts the scenario's cluster, calls use once it is active, and stops it.
+func useLocalCluster(ctx context.Context, s *scenario.Scenario, options Options, use func(*experiment, target) error) (err error) {
 	local, err := createLocalCluster(s.Cluster, options)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, local.close()) }()
 	e, err := newExperiment(s, local.ClientConfigPath(), options.Logger)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	e.logger.Info("starting the cluster", "servers", len(local.Servers))
 	processes, err := local.start(ctx, e, options.HarnessPath)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return e.runAndReport(ctx, target{processes: processes, listProcesses: local.listProcesses, local: local}, options.ProfileDirectory)
+	return use(e, target{processes: processes, listProcesses: local.listProcesses, local: local})
 }
 
 func runOnJoinedCluster(ctx context.Context, s *scenario.Scenario, options Options) (*report.Report, error) {
