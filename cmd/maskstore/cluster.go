@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -224,6 +225,9 @@ func (a *administration) applyChange(getTarget func() []cluster.Server) error {
 	printer := membership.ProgressPrinter{Output: a.command.ErrOrStderr()}
 	err = membership.Apply(a, membership.Options{Target: target, SigningKey: authority.Key(), ReportProgress: printer.Print, SendMapToAgents: a.sendMapToAgents})
 	printer.Close()
+	if errors.Is(err, membership.ErrFaultyMembers) {
+		return err
+	}
 	if err != nil {
 		return fmt.Errorf("stopped in epoch %d; run the command again to resume: %w", a.Store().Map().Epoch, err)
 	}

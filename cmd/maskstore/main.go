@@ -69,6 +69,7 @@ func newRootCommand() *cobra.Command {
 		newClusterCommand(),
 
 		newSettleCommand(),
+		newRecoverCommand(),
 	})
 	addCommandGroup(root, "Bulk data", []*cobra.Command{
 		newImportCommand(),

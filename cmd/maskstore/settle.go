@@ -7,26 +7,35 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 func newSettleCommand() *cobra.Command {
-	return addAdministration(&cobra.Command{
+	var choice recovery.Choice
+	var showValues bool
+	command := addAdministration(&cobra.Command{
 		Use:   "settle RECORD_ID...",
-		Short: "Decide records that catch-up left undecided",
+		Short: "Show the candidates for an undecided record, and store your choice",
 		Long: `Decide records that catch-up left undecided. "maskstore status" lists their IDs.
 
-A record is undecided when a crashed writer left a version on a few servers while others
-are silent or have lost their data. The repair agents cannot tell that version from a forgery,
-because they hold no secret. This command decrypts it and, if a client wrote it, completes the write.
-A record that is not undecided keeps its value.`,
-		Example: "  maskstore settle --config admin.toml 6f1c0d5e8a7b49c2b3d4e5f60718293a",
-		Args:    cobra.MinimumNArgs(1),
-	}, runSettle)
+A record is undecided when a few servers hold a version that may be an acknowledged write or a
+forgery. Without --choose or --delete, this command shows the candidates with their writers and
+holders, and exits with 1. With one of them, it stores your choice as a new write.
+A record that a vote can decide needs no choice, and keeps its value.`,
+		Example: `  maskstore settle --config admin.toml 6f1c0d5e8a7b49c2b3d4e5f60718293a --values
+  maskstore settle --config admin.toml 6f1c0d5e8a7b49c2b3d4e5f60718293a --choose 0b7e3f4c9d2a41c8a5e6f70819203b4c`,
+		Args: cobra.MinimumNArgs(1),
+	}, func(a *administration, arguments []string) error { return runSettle(a, arguments, choice, showValues) })
+	command.Flags().StringSliceVar(&choice.CandidateIDs, "choose", nil, "store the value of this `CANDIDATE`; repeat it for several records")
+	command.Flags().BoolVar(&choice.IsDeletion, "delete", false, "reject every candidate, so that the record reads as not found")
+	command.Flags().BoolVar(&showValues, "values", false, "also show the decrypted values")
+	command.MarkFlagsMutuallyExclusive("choose", "delete")
+	addJSONFlag(command)
+	return command
 }
 
-func runSettle(a *administration, arguments []string) error {
+func runSettle(a *administration, arguments []string, choice recovery.Choice, showValues bool) error {
 	records := make([]wire.RecordID, len(arguments))
 	for index, argument := range arguments {
 		decoded, err := hex.DecodeString(argument)
@@ -39,20 +48,19 @@ func runSettle(a *administration, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	var failures []error
-	for _, record := range records {
-		isAuthentic := func(version wire.Version, stored []byte) bool {
-			_, err := keyring.Open(record, version, stored)
-			return err == nil
-		}
-		switch version, err := repair.Settle(a, record, isAuthentic); {
-		case err != nil:
-			failures = append(failures, err)
-		case version.IsZero():
-			fmt.Fprintf(a.command.OutOrStdout(), "%s does not exist\n", record)
-		default:
-			fmt.Fprintf(a.command.OutOrStdout(), "%s has version %s\n", record, version)
+	choice.Writer = a.Credentials.Identity().ID
+	settlements, err := recovery.Settle(a, keyring, records, choice)
+	if !showValues {
+		for _, settlement := range settlements {
+			settlement.RemoveValues()
 		}
 	}
-	return errors.Join(failures...)
+	return errors.Join(err, printReport(a.command, settlements, func() error {
+		for _, settlement := range settlements {
+			if _, err := fmt.Fprintln(a.command.OutOrStdout(), settlement); err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
 }

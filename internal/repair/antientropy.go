@@ -10,8 +10,6 @@ import (
 const (
 	// antiEntropyRate bounds the partitions listed plus the records copied, per second and agent.
 	antiEntropyRate = 1000
-	// sweepBatchSize is the number of partitions that one summarize call of a sweep covers.
-	sweepBatchSize = 4096
 	// maxRepairScanCount bounds the concurrent scans for one active server.
 	maxRepairScanCount = 8
 	// maxIdleScanCount consecutive scans without a missed record end a repair: the server's summaries are wrong.
@@ -32,21 +30,14 @@ func (a *Agent) runAntiEntropy() {
 func (a *Agent) sweepPartitions(clusterMap *cluster.Map) {
 	differing := make([][]uint32, len(clusterMap.Servers)) // partitions, by server
 	var populated []uint32
-	for first := 0; first < clusterMap.PartitionCount && a.env.Err() == nil; first += sweepBatchSize {
-		partitions := make([]uint32, min(sweepBatchSize, clusterMap.PartitionCount-first))
-		for index := range partitions {
-			partitions[index] = uint32(first + index)
+	for partition, row := range a.summarizeAll(clusterMap) {
+		for member, server := range clusterMap.GetGroup(partition) {
+			if row.isOutvoted(member, clusterMap.Thresholds()) {
+				differing[server] = append(differing[server], partition)
+			}
 		}
-		for index, row := range a.summarize(clusterMap, partitions) {
-			partition := partitions[index]
-			for member, server := range clusterMap.GetGroup(partition) {
-				if row.isOutvoted(member, clusterMap.Thresholds()) {
-					differing[server] = append(differing[server], partition)
-				}
-			}
-			if row.countPopulated() > clusterMap.Faults {
-				populated = append(populated, partition)
-			}
+		if row.countPopulated() > clusterMap.Faults {
+			populated = append(populated, partition)
 		}
 	}
 	for index, server := range clusterMap.Servers {

@@ -58,6 +58,34 @@ func (c *catchUp) run() {
 	}
 }
 
+// CatchUpServers makes one attempt at an agent's catch-up of each of servers. It returns those that
+// were not held back by their groups: if one of these stays inactive, the fault is its own.
+func CatchUpServers(env Environment, servers []cluster.Server) (supplied []cluster.Server) {
+	agent := NewAgent(env, Options{})
+	_ = runEach(newSemaphore(env, len(servers)), servers, func(server cluster.Server) error { // It fails only when env stops.
+		err := agent.catchUpOnce(server)
+		if !errors.Is(err, errUnfenced) && !errors.Is(err, errTooFewSources) && !errors.Is(err, errUndecided) {
+			supplied = append(supplied, server)
+		}
+		return nil
+	})
+	Sleep(env, callTimeout) // for the activations that the passes have queued
+	return supplied
+}
+
+func (a *Agent) catchUpOnce(server cluster.Server) error {
+	status, err := a.pollServer(server)
+	if err != nil {
+		return err
+	}
+	c := &catchUp{agent: a, clusterMap: a.env.Store().Map(), target: server, bootID: status.Control.BootID}
+	if len(a.FencePreviousEpoch(c.clusterMap, GetJoinedPartitions(c.clusterMap, server.ID))) > 0 {
+		return errUnfenced
+	}
+	Sleep(a.env, catchUpDelay)
+	return c.runPass(maxDecisionDoublingCount)
+}
+
 // copyDuringWait copies what the target missed while it was down, until the wait ends.
 // That proves nothing, but leaves the first pass only the writes of the wait itself.
 func (c *catchUp) copyDuringWait() {

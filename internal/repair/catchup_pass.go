@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (
 	// decisionTimeout is the first pass's readTimeout. It doubles with each pass, for the sake of large values.
-	decisionTimeout = 1500 * time.Millisecond
+	decisionTimeout          = 1500 * time.Millisecond
+	maxDecisionDoublingCount = 4
 	// activationInterval is the least time between two Activate requests, each of which may cost an fsync.
 	activationInterval = 50 * time.Millisecond
 	// maxUndecidedCount bounds the undecided records of a partition. With more, its sources have failed.
@@ -39,7 +39,7 @@ type catchUpPass struct {
 func newCatchUpPass(catchUp *catchUp, attempt int) *catchUpPass {
 	return &catchUpPass{
 		copier: catchUp.agent.newCopier(catchUp.clusterMap, catchUp.target), catchUp: catchUp,
-		readTimeout: min(decisionTimeout<<min(attempt, 4), valueTimeout),
+		readTimeout: min(decisionTimeout<<min(attempt, maxDecisionDoublingCount), valueTimeout),
 	}
 }
 
@@ -58,7 +58,7 @@ func (p *catchUpPass) compareSummaries(partition uint32, row summaryRow, isFallb
 		rule = fallbackRule
 	}
 	switch {
-	case own.State == wire.StateActive && own.UndecidedCount == 0:
+	case isFullyActive(own):
 	case own.State != wire.StateActive && rule.isEnough(equal):
 		p.queueActivation(partition)
 	case own.State != wire.StateActive && fallbackRule.isEnough(equal):
@@ -133,6 +133,7 @@ func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, activation *wire
 		switch {
 		case errors.Is(err, errUndecided) && len(activation.Undecided) < maxUndecidedCount:
 			activation.Undecided = append(activation.Undecided, found.record)
+			p.recordFailure(fmt.Errorf("record %s: %w", found.record, err))
 			return nil
 		case err == nil && page.targetState == wire.StateActive:
 			activation.Decided = append(activation.Decided, found.record)
@@ -144,12 +145,14 @@ func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, activation *wire
 // catchUpRecord runs an ordinary read, with all four conditions, and stores its result on the target.
 func (p *catchUpPass) catchUpRecord(scan *scan, page *comparison, found difference) error {
 	triesActiveSources := page.activeSourceCount >= scan.rule.Exclusion && !p.needsRecoveringSources
+	rule := newCatchUpRule(p.clusterMap, scan.partition, scan.target)
 	if triesActiveSources {
-		if result, err := p.readRecord(found.record, register.CatchUp{Target: scan.target}, activeSourceTimeout); err == nil {
+		if result, err := p.readRecord(found.record, rule, activeSourceTimeout); err == nil {
 			return p.storeResult(found.record, result)
 		}
 	}
-	result, err := p.readRecord(found.record, register.CatchUp{Target: scan.target, RecoveringSources: true}, p.readTimeout)
+	rule.RecoveringSources = true
+	result, err := p.readRecord(found.record, rule, p.readTimeout)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUndecided, err)
 	}

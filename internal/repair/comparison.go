@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -39,25 +40,33 @@ func compareListings(listings []*wire.Reply, target int, rule sourceRule) *compa
 	if page == nil {
 		return nil
 	}
-	if target != noTarget {
+	if target != noMember {
 		page.targetState = listings[target].State
 		if end := getListingEnd(listings[target]); end.Compare(page.end) <= 0 {
 			page.end, page.isFull = end, true
 		}
 	}
-	remaining := make([][]wire.ListEntry, len(listings))
-	for index, listing := range listings {
-		if listing != nil {
-			remaining[index] = listing.Control.Entries
-		}
-	}
-	entries := make([]*wire.ListEntry, len(listings))
-	for {
-		record, ok := popLowestRecord(remaining, entries)
-		if !ok || record.Compare(page.end) > 0 {
-			return page
-		}
+	for record, entries := range iterateRecords(listings, page.end) {
 		page.compareRecord(record, listings, entries, target, rule)
+	}
+	return page
+}
+
+// iterateRecords iterates, in ascending order, over the records up to end that any of listings has.
+// With each it yields every listing's entry or nil, in a slice that it reuses.
+func iterateRecords(listings []*wire.Reply, end wire.RecordID) iter.Seq2[wire.RecordID, []*wire.ListEntry] {
+	return func(yield func(wire.RecordID, []*wire.ListEntry) bool) {
+		remaining, entries := make([][]wire.ListEntry, len(listings)), make([]*wire.ListEntry, len(listings))
+		for index, listing := range listings {
+			if listing != nil {
+				remaining[index] = listing.Control.Entries
+			}
+		}
+		for {
+			if record, ok := popLowestRecord(remaining, entries); !ok || record.Compare(end) > 0 || !yield(record, entries) {
+				return
+			}
+		}
 	}
 }
 
@@ -81,7 +90,7 @@ func findCommonRange(sources []*wire.Reply, rule sourceRule) *comparison {
 	}
 	addCandidate(activeEnds, rule.Exclusion)
 	if rule.allowsRecovering {
-		addCandidate(mixedEnds, rule.getMixedSourceCount())
+		addCandidate(mixedEnds, rule.GetRecoveryExclusion())
 	}
 	if len(candidates) == 0 {
 		return nil
@@ -117,7 +126,7 @@ func popLowestRecord(remaining [][]wire.ListEntry, entries []*wire.ListEntry) (r
 
 func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply, entries []*wire.ListEntry, target int, rule sourceRule) {
 	targetEntry := &wire.ListEntry{}
-	if target != noTarget && entries[target] != nil {
+	if target != noMember && entries[target] != nil {
 		targetEntry = entries[target]
 	}
 	var sources tally

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"time"
@@ -10,7 +12,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// Limits for all the copiers of a Session together.
+// Limits that the targets of a Session share. See newCopier.
 const (
 	maxScanCount  = 512
 	maxCopyCount  = 256
@@ -29,26 +31,49 @@ type copier struct {
 	spreadsPartialWrites bool
 }
 
-// newCopier returns a copier that holds a share of the Session's limits until close.
-func (s *Session) newCopier(clusterMap *cluster.Map, target cluster.Server) *copier {
-	s.copierCount++
-	getScanLimit := func() int { return maxScanCount / max(1, s.copierCount) }
-	getCopyLimit := func() int { return min(maxCopyCount, maxValueBytes/max(1, s.peakValueBytes)) / max(1, s.copierCount) }
-	return &copier{
-		Session: s, clusterMap: clusterMap, target: target,
-		scanSlots: &semaphore{env: s.env, getLimit: getScanLimit},
-		copySlots: &semaphore{env: s.env, getLimit: getCopyLimit},
+// valueBudget estimates how many values fit in maxValueBytes. It assumes the largest size until it has seen smaller values.
+type valueBudget struct {
+	peakBytes int // a decaying maximum, or 0 before the first sample
+}
+
+func (b *valueBudget) getPeakBytes() int { return cmp.Or(b.peakBytes, wire.MaxStoredBytes) }
+
+func (b *valueBudget) addSample(value []byte) {
+	if peakBytes := b.getPeakBytes(); len(value) > 0 {
+		b.peakBytes = max(len(value), peakBytes-peakBytes/32)
 	}
 }
 
-func (c *copier) close() { c.copierCount-- }
+func (b *valueBudget) getCopyLimit() int { return min(maxCopyCount, maxValueBytes/b.getPeakBytes()) }
+
+// newCopier returns a copier that holds a share of the Session's limits until close.
+//
+// Byzantine servers can pose as targets, and choose which values they seem to lack. So the
+// shares are computed as if b of the targets did not exist, and each target has its own size estimate.
+func (s *Session) newCopier(clusterMap *cluster.Map, target cluster.Server) *copier {
+	peer := s.getPeer(target.ID)
+	if peer.copierCount++; peer.copierCount == 1 {
+		s.targetCount++
+	}
+	getShare := func(limit int) int { return limit / max(1, s.targetCount-clusterMap.Faults) / max(1, peer.copierCount) }
+	return &copier{
+		Session: s, clusterMap: clusterMap, target: target,
+		scanSlots: &semaphore{env: s.env, getLimit: func() int { return getShare(maxScanCount) }},
+		copySlots: &semaphore{env: s.env, getLimit: func() int { return getShare(peer.values.getCopyLimit()) }},
+	}
+}
+
+func (c *copier) close() {
+	peer := c.getPeer(c.target.ID)
+	if peer.copierCount--; peer.copierCount == 0 {
+		c.targetCount--
+	}
+}
 
 // readRecord runs a register read under the copier's map.
 func (c *copier) readRecord(record wire.RecordID, catchUp register.CatchUp, timeout time.Duration) (register.ReadResult, error) {
 	result, err := c.env.Read(record, register.ReadOptions{CatchUp: &catchUp, Map: c.clusterMap.ID()}, timeout)
-	if len(result.Value) > 0 {
-		c.peakValueBytes = max(len(result.Value), c.peakValueBytes-c.peakValueBytes/32)
-	}
+	c.getPeer(c.target.ID).values.addSample(result.Value)
 	return result, err
 }
 
@@ -60,8 +85,12 @@ func (c *copier) storeResult(record wire.RecordID, result register.ReadResult) e
 	if err := c.storeVersion(record, result.Version, result.Value); err != nil {
 		return err
 	}
-	c.env.Send(c.target, &wire.Request{Kind: wire.KindCommit, Map: c.clusterMap.ID(), Record: record, Version: result.Version}, callTimeout, nil)
+	c.sendCommit(c.clusterMap, c.target, record, result.Version)
 	return nil
+}
+
+func (s *Session) sendCommit(clusterMap *cluster.Map, server cluster.Server, record wire.RecordID, version wire.Version) {
+	s.env.Send(server, &wire.Request{Kind: wire.KindCommit, Map: clusterMap.ID(), Record: record, Version: version}, callTimeout, nil)
 }
 
 // storeVouchedVersions stores the vouched versions above floor on the target. They stay
@@ -71,7 +100,7 @@ func (c *copier) storeVouchedVersions(found difference, floor wire.Version) erro
 		if !floor.Less(version) {
 			continue
 		}
-		value, ok := c.fetchValue(c.clusterMap, found.record, version)
+		value, ok := c.fetchValue(c.clusterMap, getMembers(c.clusterMap, c.clusterMap.GetPartition(found.record)), found.record, version)
 		if !ok {
 			return errUndecided
 		}
@@ -94,11 +123,11 @@ func newStoreRequest(clusterMap *cluster.Map, record wire.RecordID, version wire
 	return &wire.Request{Kind: wire.KindStore, Map: clusterMap.ID(), Record: record, Version: version, Value: value}
 }
 
-// fetchValue returns bytes that hash to the digest of version, from the first member that supplies them.
-func (s *Session) fetchValue(clusterMap *cluster.Map, record wire.RecordID, version wire.Version) (value []byte, ok bool) {
+// fetchValue returns bytes that hash to the digest of version, from the first of servers that supplies them.
+func (s *Session) fetchValue(clusterMap *cluster.Map, servers []cluster.Server, record wire.RecordID, version wire.Version) (value []byte, ok bool) {
 	fanOut{
 		session: s,
-		servers: getMembers(clusterMap, clusterMap.GetPartition(record)),
+		servers: servers,
 		getRequest: func(int) *wire.Request {
 			return &wire.Request{Kind: wire.KindFetch, Map: clusterMap.ID(), Record: record, Versions: []wire.Version{version}, ValueChoice: wire.ValueHighest}
 		},
@@ -112,9 +141,14 @@ func (s *Session) fetchValue(clusterMap *cluster.Map, record wire.RecordID, vers
 	return value, ok
 }
 
+// hasValidValue reports whether reply has a value that hashes to the digest of its version.
+func hasValidValue(reply *wire.Reply) bool {
+	return !reply.ValueVersion.IsZero() && sha256.Sum256(reply.Value) == reply.ValueVersion.Digest
+}
+
 // copyMissedRecords copies the records of partition that more than b sources have and the target lacks.
-// It proves nothing about the target, and so needs no wait. Each copy first waits for pace, and then calls
-// afterCopy, whose error ends the partition.
+// It never activates the target, so it need not wait for catchUpDelay. Each copy first waits for pace,
+// and then calls afterCopy, whose error ends the partition.
 func (c *copier) copyMissedRecords(partition uint32, pace *pacer, afterCopy func(wire.RecordID, wire.Version) error) error {
 	scan := c.newScan(c.clusterMap, partition, &c.target)
 	for scan.awaitsAll = c.spreadsPartialWrites; !scan.isFinished; {
@@ -146,7 +180,7 @@ func (c *copier) copyMissedRecords(partition uint32, pace *pacer, afterCopy func
 // copyRecord reads record from active sources and stores the result on the target. Unlike a
 // client's read, a catch-up read always commits its result on the members that hold it.
 func (c *copier) copyRecord(record wire.RecordID) (wire.Version, error) {
-	result, err := c.readRecord(record, register.CatchUp{Target: noTarget}, valueTimeout)
+	result, err := c.readRecord(record, newCatchUpRule(c.clusterMap, c.clusterMap.GetPartition(record), noMember), valueTimeout)
 	if err != nil {
 		return wire.Version{}, err
 	}
@@ -162,7 +196,7 @@ type Join struct {
 // CopyAhead copies records to the servers that join groups in the epoch after clusterMap's, which shortens their
 // catch-up. It calls reportPartition after each partition. What fails to copy is left to the catch-up.
 func (s *Session) CopyAhead(clusterMap *cluster.Map, joins []Join, reportPartition func()) {
-	slots := &semaphore{env: s.env, getLimit: func() int { return maxScanCount }}
+	slots := newSemaphore(s.env, maxScanCount)
 	_ = runEach(slots, joins, func(join Join) error {
 		copier := s.newCopier(clusterMap, join.Server)
 		defer copier.close()

@@ -31,7 +31,7 @@ func (a *Agent) sampleServers(clusterMap *cluster.Map, populated []uint32) {
 	for len(populated) > 0 && len(partitions) < min(minSampleCount, clusterMap.PartitionCount) {
 		partitions = append(partitions, populated[a.env.Random()%uint64(len(populated))])
 	}
-	slots := &semaphore{env: a.env, getLimit: func() int { return maxConcurrentSampleCount }}
+	slots := newSemaphore(a.env, maxConcurrentSampleCount)
 	_ = runEach(slots, partitions, func(partition uint32) error { // It fails only when the agent stops.
 		if record, ok := a.chooseRecord(clusterMap, partition); ok {
 			a.sampleRecord(clusterMap, record)

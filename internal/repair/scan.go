@@ -21,7 +21,7 @@ const (
 	largePageVersionCount = 4096
 	maxLargePageCount     = 2
 
-	noTarget = -1
+	noMember = -1
 )
 
 var (
@@ -37,7 +37,7 @@ type scan struct {
 	pageSize   int
 	rule       sourceRule
 	servers    []cluster.Server // the group, followed by the target if it is not a member
-	target     int              // an index into servers, or noTarget to compare with an empty partition
+	target     int              // an index into servers, or noMember to compare with an empty partition
 	// awaitsAll also waits for the listings that only show incomplete writes.
 	awaitsAll bool
 
@@ -48,7 +48,7 @@ type scan struct {
 
 func (s *Session) newScan(clusterMap *cluster.Map, partition uint32, target *cluster.Server) *scan {
 	scan := &scan{
-		session: s, clusterMap: clusterMap, partition: partition, pageSize: s.pageSize, target: noTarget,
+		session: s, clusterMap: clusterMap, partition: partition, pageSize: s.pageSize, target: noMember,
 		rule: sourceRule{Thresholds: clusterMap.Thresholds()}, servers: getMembers(clusterMap, partition),
 		cursor: clusterMap.GetFirstRecordID(partition),
 	}
@@ -64,7 +64,7 @@ func (s *Session) newScan(clusterMap *cluster.Map, partition uint32, target *clu
 // readPage compares the next range of records and advances the cursor past it.
 func (s *scan) readPage() (*comparison, error) {
 	listings := s.collectListings()
-	if s.target != noTarget && listings[s.target] == nil {
+	if s.target != noMember && listings[s.target] == nil {
 		return nil, fmt.Errorf("list partition %d on server %s: %w", s.partition, s.servers[s.target].ID, errTargetFailed)
 	}
 	page := compareListings(listings, s.target, s.rule)
@@ -83,27 +83,24 @@ func (s *scan) readPage() (*comparison, error) {
 
 // collectListings returns one page from each server, or nil where none arrived in time.
 func (s *scan) collectListings() []*wire.Reply {
-	listings := make([]*wire.Reply, len(s.servers))
+	listings, request := make([]*wire.Reply, len(s.servers)), newListRequest(s.clusterMap, s.partition, s.cursor, s.pageSize)
 	var largePagePeers []*peer
 	hasTargetFailed, gracePeriod := false, listGracePeriod
 	if s.rule.allowsRecovering {
 		gracePeriod = activeSourceTimeout
 	}
 	compare := func(rule sourceRule) *comparison {
-		if s.target != noTarget && listings[s.target] == nil {
+		if s.target != noMember && listings[s.target] == nil {
 			return nil
 		}
 		return compareListings(listings, s.target, rule)
 	}
 	fanOut{
-		session: s.session,
-		servers: s.servers,
-		getRequest: func(int) *wire.Request {
-			control := &wire.ControlRequest{Partitions: []uint32{s.partition}, Limit: uint32(s.pageSize)}
-			return &wire.Request{Kind: wire.KindList, Map: s.clusterMap.ID(), Record: s.cursor, Control: control}
-		},
+		session:    s.session,
+		servers:    s.servers,
+		getRequest: func(int) *wire.Request { return new(*request) },
 		handleReply: func(index int, reply *wire.Reply) {
-			isValid := reply != nil && s.isValidPage(reply.Control)
+			isValid := reply != nil && isValidPage(s.clusterMap, request, reply.Control)
 			if isValid && countPendingVersions(reply.Control.Entries) > largePageVersionCount {
 				peer := s.session.getPeer(s.servers[index].ID)
 				if isValid = peer.largePageCount < maxLargePageCount; isValid {
@@ -134,13 +131,19 @@ func (s *scan) collectListings() []*wire.Reply {
 	return listings
 }
 
-func (s *scan) isValidPage(page *wire.ControlReply) bool {
+func newListRequest(clusterMap *cluster.Map, partition uint32, cursor wire.RecordID, limit int) *wire.Request {
+	control := &wire.ControlRequest{Partitions: []uint32{partition}, Limit: uint32(limit)}
+	return &wire.Request{Kind: wire.KindList, Map: clusterMap.ID(), Record: cursor, Control: control}
+}
+
+// isValidPage reports whether page stays within what the List request asked for.
+func isValidPage(clusterMap *cluster.Map, request *wire.Request, page *wire.ControlReply) bool {
 	if len(page.Entries) == 0 {
 		return !page.More
 	}
 	first, last := page.Entries[0].Record, page.Entries[len(page.Entries)-1].Record
-	return len(page.Entries) <= s.pageSize && first.Compare(s.cursor) >= 0 &&
-		s.clusterMap.GetPartition(first) == s.partition && s.clusterMap.GetPartition(last) == s.partition
+	return len(page.Entries) <= int(request.Control.Limit) && first.Compare(request.Record) >= 0 &&
+		clusterMap.GetPartition(last) == request.Control.Partitions[0]
 }
 
 func countPendingVersions(entries []wire.ListEntry) (count int) {

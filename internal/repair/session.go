@@ -29,25 +29,24 @@ type Session struct {
 	pageSize int
 	peers    map[string]*peer // by server ID; never iterated
 
-	// The copy limits are divided evenly among copierCount targets, so that a
-	// Byzantine target cannot take the capacity of the others.
-	copierCount    int
-	peakValueBytes int // a decaying maximum of the values read
-
+	targetCount       int // peers that have a copier
 	copiedRecordCount uint64
 }
 
 // NewSession returns a Session over env.
 func NewSession(env Environment) *Session {
-	return &Session{env: env, pageSize: defaultPageSize, peers: map[string]*peer{}, peakValueBytes: wire.MaxStoredBytes}
+	return &Session{env: env, pageSize: defaultPageSize, peers: map[string]*peer{}}
 }
 
-// peer is what a Session knows about one server's responsiveness.
+// peer is what a Session knows about one server.
 type peer struct {
 	outstandingCount int
 	isWaiting        bool // a request was sent after the last reply
 	waitingSince     time.Duration
 	largePageCount   int // List replies above largePageVersionCount that scans retain
+
+	copierCount int // copiers that have the server as their target
+	values      valueBudget
 }
 
 func (p *peer) isSilent(now time.Duration) bool {

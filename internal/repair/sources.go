@@ -3,7 +3,9 @@ package repair
 import (
 	"slices"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -35,12 +37,27 @@ type sourceRule struct {
 }
 
 func (r sourceRule) isEnough(t tally) bool {
-	return t.activeCount >= r.Exclusion ||
-		r.allowsRecovering && t.activeCount+t.recoveringCount >= r.getMixedSourceCount() && t.differingCount <= r.Faults
+	if !r.allowsRecovering || t.differingCount > r.Faults {
+		t.recoveringCount = 0
+	}
+	return r.HasEnoughSources(t.activeCount, t.recoveringCount)
 }
 
-// getMixedSourceCount returns x+1, except for a group of one, which has only itself to ask.
-func (r sourceRule) getMixedSourceCount() int { return min(r.Exclusion+1, r.GroupSize) }
+// newCatchUpRule returns the rule for a read of partition on behalf of the member target, which may be noMember.
+func newCatchUpRule(clusterMap *cluster.Map, partition uint32, target int) register.CatchUp {
+	counted := ^quorum.Set(0)
+	// A new member's own catch-up has fenced the previous epoch. No other has.
+	if joining := findJoiningMember(clusterMap, partition); joining != noMember && joining != target {
+		counted.Remove(joining)
+	}
+	return register.CatchUp{CountedIfIncomplete: counted}
+}
+
+// findJoiningMember returns the member of partition that its previous group lacks, or noMember.
+func findJoiningMember(clusterMap *cluster.Map, partition uint32) int {
+	joiningIDs, _ := clusterMap.GetChange(partition)
+	return slices.IndexFunc(clusterMap.GetGroup(partition), func(server uint16) bool { return slices.Contains(joiningIDs, clusterMap.Servers[server].ID) })
+}
 
 // covers reports whether target holds, or has committed past, every version in source.
 // A completed write that source took part in is then safe on target.

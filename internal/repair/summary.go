@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -9,8 +10,12 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// summaryBatchDelay is how long a summary round stays open for other targets to join it.
-const summaryBatchDelay = 50 * time.Millisecond
+const (
+	// summaryBatchDelay is how long a summary round stays open for other targets to join it.
+	summaryBatchDelay = 50 * time.Millisecond
+	// summaryBatchSize is the number of partitions that summarizeAll requests at once.
+	summaryBatchSize = 4096
+)
 
 // summaryRow holds one partition's summary from each member, or nil where a member did not reply.
 type summaryRow []*wire.Summary
@@ -48,7 +53,7 @@ func (s *Session) summarize(clusterMap *cluster.Map, partitions []uint32) []summ
 			}
 			for index, cell := range cellsByServer[server] {
 				rows[cell.row][cell.member] = &reply.Control.Summaries[index]
-				if replyCounts[cell.row]++; replyCounts[cell.row] == rule.getMixedSourceCount() {
+				if replyCounts[cell.row]++; replyCounts[cell.row] == rule.GetRecoveryExclusion() {
 					shortRowCount--
 				}
 			}
@@ -57,6 +62,27 @@ func (s *Session) summarize(clusterMap *cluster.Map, partitions []uint32) []summ
 		gracePeriod:  silenceTimeout,
 	}.run()
 	return rows
+}
+
+// summarizeAll iterates over the rows of all partitions, which it requests in batches.
+func (s *Session) summarizeAll(clusterMap *cluster.Map) iter.Seq2[uint32, summaryRow] {
+	return func(yield func(uint32, summaryRow) bool) {
+		for first := 0; first < clusterMap.PartitionCount && s.env.Err() == nil; first += summaryBatchSize {
+			partitions := make([]uint32, min(summaryBatchSize, clusterMap.PartitionCount-first))
+			for index := range partitions {
+				partitions[index] = uint32(first + index)
+			}
+			for index, row := range s.summarize(clusterMap, partitions) {
+				if !yield(partitions[index], row) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func isFullyActive(summary *wire.Summary) bool {
+	return summary.State == wire.StateActive && summary.UndecidedCount == 0
 }
 
 func newSummarizeRequest(clusterMap *cluster.Map, partitions []uint32) *wire.Request {
@@ -74,7 +100,7 @@ func (s *Session) findInactivePartitions(clusterMap *cluster.Map, server cluster
 
 func selectInactivePartitions(partitions []uint32, reply *wire.Reply) (inactive []uint32) {
 	for index, summary := range reply.Control.Summaries {
-		if summary.State != wire.StateActive || summary.UndecidedCount > 0 {
+		if !isFullyActive(&summary) {
 			inactive = append(inactive, partitions[index])
 		}
 	}

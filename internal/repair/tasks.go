@@ -40,6 +40,10 @@ type semaphore struct {
 	waiters   []Signal
 }
 
+func newSemaphore(env Environment, limit int) *semaphore {
+	return &semaphore{env: env, getLimit: func() int { return limit }}
+}
+
 func (s *semaphore) acquire() {
 	if len(s.waiters) == 0 && s.hasCapacity() {
 		s.heldCount++

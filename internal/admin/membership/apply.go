@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -18,6 +19,9 @@ const (
 	// contactTimeout is how long the servers that a step cannot begin without may stay unreachable.
 	contactTimeout = 15 * time.Second
 )
+
+// ErrNoAnswer means that a server which the target adds or moves did not answer, so that step has not begun.
+var ErrNoAnswer = errors.New("no answer")
 
 // Phase names the part of an epoch that is in progress.
 type Phase string
@@ -57,6 +61,7 @@ type change struct {
 	session *repair.Session
 	// current is the map on which this change builds. A map with other servers in the store is a conflict.
 	current *cluster.Map
+	faulty  []cluster.Server // members that failed to catch up
 }
 
 func newChange(env repair.Environment, options Options) *change {
@@ -100,7 +105,7 @@ func Apply(env repair.Environment, options Options) error {
 			return err
 		}
 		if draft == nil {
-			return c.publishClosingEpoch()
+			return cmp.Or(c.publishClosingEpoch(), c.getFaultyMembersError())
 		}
 		if err := c.startStep(draft); err != nil {
 			return err
@@ -123,34 +128,13 @@ func (c *change) startStep(draft *cluster.Map) error {
 			c.ReportProgress(progress)
 		})
 	}
-	if err := c.retryContact(func() error { return errors.Join(c.checkConflict(), c.checkSourceCount(draft)) }); err != nil {
+	if err := c.waitForSources(draft); err != nil {
 		return err
 	}
 	return c.publish(draft.Servers, draft.PreviousServers)
 }
 
-// checkSourceCount returns an error if a group that draft changes has too many incomplete members. Its new member
-// starts incomplete too, and should b others fall silent, fewer than x sources would remain to activate any of them.
-func (c *change) checkSourceCount(draft *cluster.Map) error {
-	spareCount, partitions := countSpareSources(c.current.Thresholds()), listPartitions(findJoins(draft))
-	// A new member that finishStep did not wait for counts until it reports that it has every record.
-	unfinished := c.session.FindUnfinishedJoins(c.current, findJoins(c.current))
-	for index, incomplete := range c.session.FindIncompleteMembers(c.current, partitions) {
-		for _, join := range unfinished {
-			if _, isUnfinished := slices.BinarySearch(join.Partitions, partitions[index]); isUnfinished && !slices.Contains(incomplete, join.Server) {
-				incomplete = append(incomplete, join.Server)
-			}
-		}
-		_, leaving := draft.GetChange(partitions[index])
-		incomplete = slices.DeleteFunc(incomplete, func(server cluster.Server) bool { return slices.Contains(leaving, server.ID) })
-		if len(incomplete) > spareCount {
-			return fmt.Errorf("partition %d cannot change a member until these servers have caught up: %s", partitions[index], FormatServers(incomplete))
-		}
-	}
-	return nil
-}
-
-// finishStep returns once the current epoch's new members are active, and no group can answer under an older map.
+// finishStep returns once the current epoch's new members are active or faulty, and no group can answer under an older map.
 //
 // It does not wait for a new member that the target drops again, so a dead one cannot block the change for good.
 // Once the previous epoch is fenced, such a member is no worse than one with a wiped disk, and it leaves next.
@@ -166,13 +150,7 @@ func (c *change) finishStep() error {
 	}
 	targetByID := indexByID(c.Target)
 	joins = slices.DeleteFunc(joins, func(join repair.Join) bool { return targetByID[join.Server.ID].ID == "" })
-	return c.pollPhase(PhaseCatchUp, countPartitions(joins), func() (remainingCount int, waitingFor []string) {
-		joins = c.session.FindUnfinishedJoins(c.current, joins)
-		for _, join := range joins {
-			waitingFor = append(waitingFor, join.Server.ID)
-		}
-		return countPartitions(joins), waitingFor
-	})
+	return c.waitForNewMembers(joins)
 }
 
 // pollPhase calls poll until it reports no remaining partition.
@@ -292,7 +270,7 @@ func (c *change) contactServers(servers []cluster.Server, requirement string) er
 			}
 		}
 		if len(unreachable) > 0 {
-			return fmt.Errorf("%s: no answer from %s", requirement, FormatServers(unreachable))
+			return fmt.Errorf("%s: %w from %s", requirement, ErrNoAnswer, FormatServers(unreachable))
 		}
 		return nil
 	})

@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/repair"
 )
 
@@ -68,14 +67,9 @@ func MakePlan(store *cluster.Store, target []cluster.Server) (Plan, error) {
 			step.MovedReplicaCount += len(join.Partitions)
 			step.ReceiverCount++
 		}
-		plan.LacksSpareSource = countSpareSources(current.Thresholds()) < 1
+		plan.LacksSpareSource = countSpareSources(current.Thresholds()) < 0
 		plan.Steps, current = append(plan.Steps, step), next
 	}
-}
-
-// countSpareSources returns how many sources beyond x a group has while one member joins and b others are silent.
-func countSpareSources(thresholds quorum.Thresholds) int {
-	return thresholds.GroupSize - 1 - thresholds.Faults - thresholds.Exclusion
 }
 
 func validateTarget(current *cluster.Map, target []cluster.Server) error {

@@ -10,12 +10,12 @@ func init() {
 		},
 		{
 			Name: "catch-up-active-sources", File: "internal/repair/sources.go",
-			Old: "t.activeCount >= r.Exclusion ", New: "t.activeCount >= r.Exclusion-1 ",
+			Old: "HasEnoughSources(t.activeCount, t.recoveringCount)", New: "HasEnoughSources(t.activeCount+1, t.recoveringCount-1)",
 			Test: "TestRestoredServerIsNotTheFifthSourceOfAWipedOne",
 		},
 		{
 			Name: "catch-up-recovering-sources", File: "internal/repair/sources.go",
-			Old: "r.Exclusion+1", New: "r.Exclusion",
+			Old: "return r.HasEnoughSources(t.activeCount, t.recoveringCount)", New: "return r.HasEnoughSources(t.activeCount+t.recoveringCount, 0)",
 			Test: "TestRestoredServerIsNotItsOwnFifthSource",
 		},
 		{

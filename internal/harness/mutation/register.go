@@ -14,7 +14,7 @@ func init() {
 		},
 		{
 			Name: "catch-up-read-recovering-sources", File: "internal/protocol/register/sources.go",
-			Old: "thresholds.Exclusion+1", New: "thresholds.Exclusion",
+			Old: "thresholds.GetRecoveryExclusion()", New: "thresholds.Exclusion",
 		},
 		{
 			Name: "incomplete-member-is-a-source", File: "internal/protocol/register/sources.go",

@@ -186,7 +186,7 @@ func (a *adversary) imitateListing(c *call, selected strategy) *wire.Reply {
 func (a *adversary) drawWrite(r *record) write {
 	switch choice := a.random.IntN(10); {
 	case choice == 0:
-		return forgeWrite(r.id, drawElement(a.random, r.floor.Counter, r.floor.Counter+1, math.MaxUint64-1, math.MaxUint64), nil)
+		return forgeWrite(r.id, drawElement(a.random, r.floor.Counter, r.floor.Counter+1, r.floor.Counter+1<<32, math.MaxUint64-1, math.MaxUint64), nil)
 	case choice == 1 || len(r.writes) == 0:
 		return write{}
 	case choice == 2:

@@ -28,6 +28,11 @@ type record struct {
 	deleteRate  float64   // the share of new values that are tombstones
 	valueCount  uint32
 
+	// Past the fault model, survivors maps each write that no correct server holds any more to the version that
+	// remains. hasLostWrite is set if that happened to the record or to one of its auxiliary registers.
+	survivors    map[wire.Version]wire.Version
+	hasLostWrite bool
+
 	history      []*access
 	historyClock int64
 	sealedAt     map[wire.Version]int64 // the historyClock at which a blind write got its version
@@ -65,7 +70,7 @@ func (r *record) getRegister(id wire.RecordID) *record {
 
 // listRegisters returns the records, each followed by its auxiliary registers.
 func (s *simulation) listRegisters() (registers []*record) {
-	for _, r := range s.records {
+	for _, r := range slices.Concat(s.records, s.inventedRecords) {
 		registers = append(append(registers, r), r.auxiliaries...)
 	}
 	return registers
@@ -120,11 +125,15 @@ func (s *simulation) createVersion(r *record, counter uint64, valueBytes int) (w
 	if counter > 1 && !slices.ContainsFunc(r.writes, func(w write) bool { return w.version.Counter >= counter-1 }) {
 		s.reportViolation(ViolationInflatedCounter, "write %d of %v has counter %d", len(r.writes)+1, r, counter)
 	}
+	r.addBlindWrite(version, value)
+	return version, value
+}
+
+func (r *record) addBlindWrite(version wire.Version, value []byte) {
 	if r.sealedAt == nil {
 		r.sealedAt = map[wire.Version]int64{}
 	}
 	r.writes, r.sealedAt[version] = append(r.writes, write{version, value}), r.historyClock
-	return version, value
 }
 
 // addGivenVersion records the write of a conditional write's step. Several clients may write one successor.
@@ -133,7 +142,7 @@ func (s *simulation) addGivenVersion(r *record, options register.WriteOptions) {
 		return
 	}
 	for _, w := range r.writes {
-		if w.version.Digest = options.Version.Digest; w.version == options.Version && !conditional.IsAuxiliary(w.version) && !s.checksOnlyResults {
+		if w.version.Digest = options.Version.Digest; w.version == options.Version && !conditional.IsAuxiliary(w.version) && !s.checksOnlyResults && !r.hasLostWrite {
 			s.reportViolation(ViolationTwoWinners, "two values of %v are written as %v", r, options.Version)
 		}
 	}
@@ -148,6 +157,7 @@ func (s *simulation) checkOutcome(e *execution) {
 		s.tracef("%s abandons its %s of %v: %v", e.host.name, e.kind, r, e.err)
 		return
 	}
+	e.lowerBound = r.getSurvivor(e.lowerBound)
 	switch operation := e.operation.(type) {
 	case *register.Read:
 		e.version = operation.Result().Version

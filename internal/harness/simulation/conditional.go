@@ -89,7 +89,7 @@ func (c *conditionalCall) run() {
 		r.endAccess(entry, wire.Version{})
 	case errors.Is(err, register.ErrUnavailable):
 		entry.version = wire.Version{}
-		if !isInterruption(err) {
+		if !isInterruption(err) && !r.hasLostWrite {
 			s.reportViolation(ViolationFailure, "a conditional write of %v by %s failed: %v", r, c.host.name, err)
 		}
 	case !isInterruption(err):

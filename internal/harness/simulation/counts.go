@@ -25,17 +25,19 @@ const (
 	CountAgentCrashes = "faults: agent and administrator crashes"
 	CountLinkFaults   = "faults: partitions and held messages"
 
-	CountActivations = "repair: Activate requests"
-	CountUndecided   = "repair: undecided records"
-	CountSettled     = "repair: records that needed settle"
-	CountSuspects    = "repair: liars named"
-	CountEpochs      = "repair: new epochs"
+	CountActivations   = "repair: Activate requests"
+	CountUndecided     = "repair: undecided records"
+	CountSettled       = "repair: choices stored by settle"
+	CountFences        = "repair: auxiliary registers closed by settle"
+	CountRecoveries    = "repair: recoveries past the fault model"
+	CountLostWrites    = "repair: writes that no correct server still held"
+	CountSuspects      = "repair: liars named"
+	CountFaultyMembers = "repair: changes that went on without a member"
+	CountEpochs        = "repair: new epochs"
 
-	CountConditionalSeeds  = "seeds: with conditional writes"
-	CountLiveWithQuorum    = "seeds: progress checked with q servers"
-	CountLiveWithAll       = "seeds: progress checked with all servers"
-	CountTooManyIncomplete = "seeds: a membership change left too many incomplete members"
-	CountSafetyOnly        = "seeds: too many lost disks to require progress"
+	CountConditionalSeeds = "seeds: with conditional writes"
+	CountLiveWithQuorum   = "seeds: progress checked with q servers"
+	CountLiveWithAll      = "seeds: progress checked with all servers"
 )
 
 // Add adds other to c.

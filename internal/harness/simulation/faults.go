@@ -20,6 +20,7 @@ var timedFaults = []timedFault{
 	{0.4, (*run).hideHolders},
 	{0.2, (*run).pauseHost},
 	{0.15, (*run).crashAgent},
+	{0.15, (*run).runNeedlessCommand},
 	{0.3, func(r *run) { r.crashServer(r.drawServer()) }},
 	{0.2, (*run).crashAllServers},
 	{0.25, func(r *run) { r.wipeDisk(r.drawServer()) }},

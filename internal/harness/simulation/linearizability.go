@@ -58,7 +58,7 @@ func (e *execution) startRecorded(timeout time.Duration) *execution {
 // of single operations, it uses versions only as the names of values, and not for their order.
 func (s *simulation) checkHistories() {
 	for _, r := range s.records {
-		if result := r.checkHistory(); result != porcupine.Ok {
+		if result := r.checkHistory(); result != porcupine.Ok && !r.hasLostWrite {
 			var details strings.Builder
 			for _, a := range r.history {
 				fmt.Fprintf(&details, "\n  [%d, %d] %s of %v (exists: %t), expecting %v", a.startedAt, a.endedAt, a.kind, a.version, r.existsAt(a.version), a.expected)

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,8 +15,8 @@ import (
 const (
 	// progressTimeout is the simulated time within which a stage of the recovery must finish.
 	progressTimeout = 60 * time.Second
-	// settleDelay is how long the agents get before the administrator settles the undecided records.
-	settleDelay = 20 * time.Second
+	// interventionDelay is how long the agents get before each of the administrator's commands.
+	interventionDelay = 20 * time.Second
 )
 
 // checkLiveness ends the faults in stages, and requires progress in each.
@@ -30,11 +29,7 @@ func (r *run) checkLiveness() {
 	for _, h := range r.hosts {
 		h.pausedUntil = min(h.pausedUntil, r.now+r.drawUniformDuration(time.Second))
 	}
-	if r.lostDisks.Len() > r.thresholds.GroupSize-r.thresholds.WriteQuorum {
-		r.counts[CountSafetyOnly]++
-		r.restoreQuorum()
-		r.runFor(6 * time.Second)
-	} else if isComplete := r.checkQuorumProgress(); !isComplete || r.change != nil || r.drawBool(0.1) {
+	if isComplete := r.checkQuorumProgress(); !isComplete || r.change != nil || r.countSpareSources(0) < 0 || r.drawBool(0.1) {
 		r.checkFullProgress()
 	}
 	for _, agent := range r.agents {
@@ -44,15 +39,15 @@ func (r *run) checkLiveness() {
 }
 
 // restoreQuorum starts all servers, but cuts off as many correct ones as leaves q in every
-// group. The liars go on lying. It returns the correct servers that remain.
-func (r *run) restoreQuorum() serverSet {
+// group. The liars go on lying. It returns the correct servers that remain, and the silent ones.
+func (r *run) restoreQuorum() (restored, silent serverSet) {
 	for _, server := range r.selectServers(func(*server) bool { return true }) {
 		server.disk.SetFault(nil)
 		server.start()
 	}
 	correct := r.selectServers(func(s *server) bool { return !s.isByzantine })
 	byzantineCount := len(r.selectServers(func(s *server) bool { return s.isByzantine }))
-	silent := getServerSet(drawSample(r.random, correct, r.thresholds.GroupSize-r.thresholds.WriteQuorum-byzantineCount)...)
+	silent = getServerSet(drawSample(r.random, correct, r.thresholds.GroupSize-r.thresholds.WriteQuorum-byzantineCount)...)
 	r.addRule(drawElement(r.random, dropMessage, refuseMessage), func(m message) bool { return silent.Contains(m.server.index) })
 	r.tracef("the fault phase ends; servers %b stay silent", silent)
 
@@ -63,7 +58,7 @@ func (r *run) restoreQuorum() serverSet {
 		}
 	}
 	r.startProbes()
-	return getServerSet(correct...) &^ silent
+	return getServerSet(correct...) &^ silent, silent
 }
 
 // startProbes reads and then writes every record, from a client that has the first map.
@@ -76,78 +71,100 @@ func (r *run) startProbes() {
 	}
 }
 
-// checkQuorumProgress requires that q correct servers become active, and finish every operation whose record is not
-// undecided. It reports whether all operations finished. Lost disks among those q may leave too few sources for that.
+// countSpareSources returns how many members beyond x+1 are certainly correct, reachable and complete, given the
+// faults that the run has injected. Below b a record may need settle. Below 0 the run is past the fault model.
+func (r *run) countSpareSources(silent serverSet) int {
+	faulty, joiningCount := silent|r.lostDisks|getServerSet(r.selectServers(func(s *server) bool { return s.isByzantine })...), 0
+	if r.change != nil {
+		// An old disk may be from before its server joined the group.
+		faulty, joiningCount = faulty|r.oldDisks, 1+r.redirectedChangeCount
+	}
+	return r.thresholds.GroupSize - faulty.Len() - joiningCount - r.thresholds.GetRecoveryExclusion()
+}
+
+// checkQuorumProgress requires that q correct servers become active and finish every operation, and reports
+// whether they did. It ends early only if lost disks and silent servers together are past the fault model.
 func (r *run) checkQuorumProgress() (isComplete bool) {
-	restored, hasSources := r.restoreQuorum(), true
-	isDone := r.runUntil(progressTimeout, func() bool {
-		if hasSources = r.hasEnoughSources(restored); !hasSources {
-			return true
-		}
-		return r.areActive(restored) && !slices.ContainsFunc(r.operations, func(e *execution) bool {
-			return !e.isDone && !r.isUndecidable(e.record, restored)
-		})
+	restored, silent := r.restoreQuorum()
+	needsSilentServers := func() bool { return r.countSpareSources(silent) < 0 && !r.hasEnoughSources(restored) }
+	isDone := r.runWithAdministrator(progressTimeout, func() *command { return r.settleRecords(restored, silent) }, func() bool {
+		return needsSilentServers() || r.areActive(restored) && r.areOperationsDone()
 	})
 	if !isDone {
 		r.reportNoProgress(fmt.Sprintf("with the correct servers %b", restored))
-	} else if hasSources {
+	} else if isComplete = !needsSilentServers(); isComplete {
 		r.counts[CountLiveWithQuorum]++
 	}
-	return r.areOperationsDone()
+	return isComplete
 }
 
-// checkFullProgress lets every server answer truthfully. Everything must then finish. Only
-// after a disk or a member was lost may a record need the administrator's settle command.
+// checkFullProgress lets the silent servers return, while the liars go on lying. Everything must then finish.
 func (r *run) checkFullProgress() {
 	r.tracef("all servers return")
 	r.removeAllRules()
+	if r.change != nil {
+		if r.thresholds.CanStall() {
+			r.stopLying() // At these sizes a change refuses to go on without a member.
+		}
+		r.change = r.startChange(r.change.target)
+	}
+	truthful := getServerSet(r.selectServers(func(s *server) bool { return !s.isLying })...)
+	intervene := func() *command {
+		if r.countSpareSources(0) < 0 && !r.hasEnoughSources(truthful) {
+			r.counts[CountRecoveries]++
+			return r.startRecover(repair.RecoverOptions{PageSize: r.agentOptions.PageSize})
+		}
+		return r.settleRecords(truthful, 0)
+	}
+	if r.runWithAdministrator(2*progressTimeout, intervene, func() bool {
+		return r.areOperationsDone() && r.areAllServersActive() && (r.change == nil || r.change.isDone)
+	}) {
+		r.counts[CountLiveWithAll]++
+	} else {
+		r.reportNoProgress("with all servers")
+	}
+}
+
+func (r *run) stopLying() {
 	for _, server := range r.selectServers(func(s *server) bool { return s.isLying }) {
 		server.isLying = false
 		server.crash(false)
 		server.start()
 	}
-	maySettle := r.lostDisks != 0 || r.change != nil
-	if r.change != nil {
-		r.change = r.startChange(r.change.target)
-	}
-	isDone := func() bool {
-		return r.areOperationsDone() && r.areAllServersActive() && (r.change == nil || r.change.isDone)
-	}
-	for deadline := r.now + 2*progressTimeout; !r.runUntil(settleDelay, isDone); {
-		isLate := r.now >= deadline
-		if r.violation == nil && r.change != nil && r.isStallExcused(isLate) {
-			r.counts[CountTooManyIncomplete]++
-			return
-		}
-		if isLate || r.violation != nil {
-			r.reportNoProgress("with all servers")
-			return
-		}
-		if maySettle {
-			r.settleRecords()
-		}
-	}
-	r.counts[CountLiveWithAll]++
 }
 
-func (r *run) settleRecords() {
-	for _, record := range r.listRegisters() {
-		if len(r.selectServers(func(s *server) bool { return s.isUndecided(record) })) > 0 {
-			r.counts[CountSettled]++
-			r.startSettle(record)
+// runWithAdministrator reports whether isDone became true within timeout. After each interventionDelay it calls
+// intervene, which may start a command. The timeout does not count the time that up to three commands take,
+// and applies to each epoch of a membership change by itself.
+func (r *run) runWithAdministrator(timeout time.Duration, intervene func() *command, isDone func() bool) bool {
+	const maxCommandCount = 3
+	epoch, commandCount := r.adminStore.Map().Epoch, 0
+	for deadline := r.now + timeout; !r.runUntil(interventionDelay, isDone); {
+		if latest := r.adminStore.Map().Epoch; latest != epoch {
+			epoch, deadline = latest, r.now+timeout
+		}
+		if r.now >= deadline || r.violation != nil {
+			return false
+		}
+		if c, startedAt := intervene(), r.now; c != nil {
+			if !r.runUntil(2*progressTimeout, func() bool { return c.isDone }) {
+				return false
+			}
+			if commandCount++; commandCount <= maxCommandCount {
+				deadline += r.now - startedAt
+			}
 		}
 	}
+	return true
 }
 
-func (s *simulation) startSettle(r *record) {
-	admin := s.addHost(pki.RoleAdmin, s.adminStore.CloneInMemory())
-	admin.Go(func() {
-		version, err := repair.Settle(admin, r.id, func(version wire.Version, value []byte) bool {
-			written, isWritten := r.findValue(version)
-			return isWritten && bytes.Equal(written, value)
-		})
-		s.tracef("%s settles %v at %v: %v", admin.name, r, version, err)
-	})
+// settleRecords settles the records on which one of servers abstains, if the run's faults can explain that.
+func (r *run) settleRecords(servers, silent serverSet) *command {
+	ids := slices.DeleteFunc(r.listUndecidedIDs(servers), func(id wire.RecordID) bool { return !r.hasPartialState(r.getRecord(id), servers) })
+	if len(ids) == 0 || r.countSpareSources(silent) >= r.thresholds.Faults {
+		return nil
+	}
+	return r.startSettle(r.drawCandidate, ids...)
 }
 
 func (s *server) isUndecided(r *record) bool {
@@ -155,17 +172,15 @@ func (s *server) isUndecided(r *record) bool {
 	return isMember && state.state != wire.StateActive && s.getPartitionState(s.sim.initialMap.GetPartition(r.id)) == wire.StateActive
 }
 
-// isUndecidable reports whether one of servers abstains on the record and has a reason to:
-// one of them has a version that is not committed, or has lost the record.
-func (s *simulation) isUndecidable(r *record, servers serverSet) bool {
-	hasAbstainer, hasReason := false, false
+// hasPartialState reports whether one of servers has a version of the record that is not committed, or has lost the record.
+func (s *simulation) hasPartialState(r *record, servers serverSet) bool {
 	for index := range servers.All {
-		if state, isMember := s.servers[index].readState(r.id, pki.RoleRepair); isMember {
-			hasAbstainer = hasAbstainer || s.servers[index].isUndecided(r)
-			hasReason = hasReason || len(state.pending) > 0 || state.state == wire.StateIncomplete || state.excludes(r.stable)
+		state, isMember := s.servers[index].readState(r.id, pki.RoleRepair)
+		if isMember && (len(state.pending) > 0 || state.state == wire.StateIncomplete || state.excludes(r.stable)) {
+			return true
 		}
 	}
-	return hasAbstainer && hasReason
+	return false
 }
 
 // countStates returns, by wire.State, the members of partition among servers. One that lacks the latest map is not counted.
@@ -194,54 +209,15 @@ func (s *simulation) hasEnoughSources(servers serverSet) bool {
 	return true
 }
 
-// isStallExcused reports whether a membership change lacks the sources to finish. A record that only a liar has
-// listed excuses nothing else: the agents get their whole timeout, and every operation must have finished.
-func (r *run) isStallExcused(isLate bool) bool {
-	if isLate {
-		return r.areOperationsDone() && r.hasLostTooMuchData(r.listUndecidedIDs())
-	}
-	return r.hasLostTooMuchData(r.listWorkloadIDs())
-}
-
-// listWorkloadIDs returns the IDs of the clients' records, and one ID in each partition.
-func (s *simulation) listWorkloadIDs() (ids []wire.RecordID) {
-	for partition := range uint32(s.initialMap.PartitionCount) {
-		ids = append(ids, s.initialMap.GetFirstRecordID(partition))
-	}
-	for _, r := range s.listRegisters() {
-		ids = append(ids, r.id)
-	}
-	return ids
-}
-
 // listUndecidedIDs includes the records that only a liar has listed.
-func (s *simulation) listUndecidedIDs() (ids []wire.RecordID) {
-	for _, server := range s.selectServers((*server).isRunning) {
-		ids = append(ids, server.replica.Status().Undecided...)
+func (s *simulation) listUndecidedIDs(servers serverSet) (ids []wire.RecordID) {
+	for index := range servers.All {
+		if server := s.servers[index]; server.isRunning() {
+			ids = append(ids, server.replica.Status().Undecided...)
+		}
 	}
-	return ids
-}
-
-// listIncompleteMembers returns, for each of ids, the members of its group that lack the record.
-func (s *simulation) listIncompleteMembers(ids []wire.RecordID) (lists [][]*server) {
-	for _, id := range ids {
-		lists = append(lists, slices.DeleteFunc(s.getMembers(s.adminStore.Map(), id), func(member *server) bool {
-			state, _ := member.readState(id, pki.RoleRepair)
-			return state.state != wire.StateIncomplete
-		}))
-	}
-	return lists
-}
-
-// hasLostTooMuchData reports whether one of ids has too few complete members for a catch-up, which needs x+1 sources
-// and, with its target, a write quorum. Within the limit on lost disks only a membership change gets there, because
-// its new member is incomplete too. That is excused only if a disk was lost or restored, or a former liar kept no data.
-func (r *run) hasLostTooMuchData(ids []wire.RecordID) bool {
-	t := r.thresholds
-	return slices.ContainsFunc(r.listIncompleteMembers(ids), func(incomplete []*server) bool {
-		return t.GroupSize-len(incomplete) < max(t.Exclusion+1, t.WriteQuorum-1) &&
-			(r.lostDisks|r.oldDisks != 0 || slices.ContainsFunc(incomplete, func(member *server) bool { return member.isByzantine }))
-	})
+	slices.SortFunc(ids, wire.RecordID.Compare)
+	return slices.Compact(ids)
 }
 
 func (s *simulation) areActive(servers serverSet) bool {

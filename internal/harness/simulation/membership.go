@@ -33,12 +33,24 @@ func (s *simulation) startChange(target []cluster.Server) *membershipChange {
 		err := register.ErrUnavailable
 		for errors.Is(err, register.ErrUnavailable) && change.host.err == nil {
 			err = membership.Apply(change.host, membership.Options{Target: target, SigningKey: signingKey})
+			if errors.Is(err, membership.ErrNoAnswer) && slices.ContainsFunc(target, s.isLyingOutsider) {
+				target = s.adminStore.Map().Servers // A server that refuses the map cannot be added.
+			}
+		}
+		if errors.Is(err, membership.ErrFaultyMembers) {
+			s.counts[CountFaultyMembers]++
+			err = nil
 		}
 		if change.isDone = err == nil; err != nil && change.host.err == nil {
 			s.reportViolation(ViolationFailure, "the membership change failed: %v", err)
 		}
 	})
 	return change
+}
+
+func (s *simulation) isLyingOutsider(server cluster.Server) bool {
+	_, isInMap := s.adminStore.Map().FindServer(server.ID)
+	return !isInMap && s.serversByID[server.ID].isLying
 }
 
 // scheduleMembershipChanges starts up to three changes, at any times or a catch-up apart.
@@ -63,7 +75,9 @@ func (r *run) changeMembership() {
 	if r.change != nil && !r.change.isDone {
 		r.counts[CountAgentCrashes]++
 		r.change.host.stop()
-		target = drawElement(r.random, target, r.change.target)
+		if target = drawElement(r.random, target, r.change.target); !slices.Equal(target, r.change.target) {
+			r.redirectedChangeCount++
+		}
 	}
 	for _, server := range r.selectServers((*server).isRunning) {
 		server.takeSnapshot()

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -29,8 +30,12 @@ func TestAbandonedNewMemberIsNotJoinedByASecond(t *testing.T) {
 	s.interruptLink(refuseMessage, link{to: []*server{abandoned}})
 	second := s.startChange(describe(0, 1, 4, 6, 2))
 	s.requireNever("two members of the group lack its data", func() bool {
-		ids := append(s.listWorkloadIDs(), s.listUndecidedIDs()...)
-		return slices.ContainsFunc(s.listIncompleteMembers(ids), func(incomplete []*server) bool { return len(incomplete) > 1 })
+		return slices.ContainsFunc(s.records, func(r *record) bool {
+			return len(slices.DeleteFunc(s.getMembers(s.adminStore.Map(), r.id), func(member *server) bool {
+				state, _ := member.readState(r.id, pki.RoleRepair)
+				return state.state != wire.StateIncomplete
+			})) > 1
+		})
 	})
 	s.removeAllRules()
 	s.require(s.runUntil(3*observationTime, func() bool { return second.isDone }), "the change did not finish")

@@ -128,7 +128,7 @@ func TestNewMemberDoesNotCountBeforeTheOldGroupHasTheMap(t *testing.T) {
 
 	// Four holders, the liars and the new member would be a write quorum of the new group.
 	antiEntropyRead := s.startRead(agent)
-	otherTargetRead := agent.newRead(s.record, register.ReadOptions{CatchUp: &register.CatchUp{Target: -1}}).start(0)
+	otherTargetRead := agent.newRead(s.record, register.ReadOptions{CatchUp: &register.CatchUp{}}).start(0)
 	s.requireNever("the new member counted", func() bool {
 		return antiEntropyRead.hasSucceeded() || otherTargetRead.hasSucceeded() || s.isServing(s.joining)()
 	})
@@ -184,7 +184,7 @@ func TestConfirmationOfANewMapExpires(t *testing.T) {
 func TestUndecidedRecordDoesNotBlockItsPartition(t *testing.T) {
 	resolutions := map[string]func(*script){
 		"the silent servers return": (*script).removeAllRules,
-		"settle":                    func(s *script) { s.startSettle(s.record) },
+		"settle":                    func(s *script) { s.startSettle(s.drawCandidate, s.record.id) },
 	}
 	for name, resolve := range resolutions {
 		t.Run(name, func(t *testing.T) {
@@ -216,7 +216,7 @@ func TestUndecidedRecordDoesNotBlockItsPartition(t *testing.T) {
 func TestLostDisksLeaveARecordUndecidedUntilItIsSettled(t *testing.T) {
 	s := newScript(t)
 	s.write()
-	partial := s.writePartially(s.holders[:2]...)
+	s.writePartially(s.holders[:2]...)
 	for _, wiped := range s.holders[2:4] {
 		diskLosses["empty"](wiped)
 	}
@@ -224,9 +224,9 @@ func TestLostDisksLeaveARecordUndecidedUntilItIsSettled(t *testing.T) {
 	s.startDefaultAgent()
 	s.waitUntil("the record is undecided", func() bool { return s.lagging[0].isUndecided(s.record) })
 	s.requireNever("the agent decides the record", func() bool { return !s.lagging[0].isUndecided(s.record) })
-	s.startSettle(s.record)
-	s.waitUntil("every server answers for the record", s.isServing(slices.Concat(s.lagging, s.holders, s.liars)...))
-	s.requireRead(partial)
+	s.startSettle(s.drawCandidate, s.record.id)
+	s.waitUntil("every server answers for the record", s.areAllServersActive)
+	s.requireRead(s.record.writes[2].version)
 }
 
 func TestActivateIsIgnoredAfterCorruptionIsFound(t *testing.T) {

@@ -121,6 +121,9 @@ func (s *server) handleError(err error) {
 func (s *server) takeSnapshot() { s.snapshots = append(s.snapshots, s.disk.Clone()) }
 
 func (s *server) handleCall(c *call) {
+	if c.request.Kind == wire.KindStore {
+		s.sim.checkStore(c)
+	}
 	switch {
 	case !s.isRunning():
 		if s.sim.drawBool(0.8) {

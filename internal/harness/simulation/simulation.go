@@ -94,7 +94,9 @@ type simulation struct {
 	agents      []*host
 	adminStore  *cluster.Store // has the latest map
 	records     []*record
-	adversary   adversary
+	// inventedRecords were named only by liars, until the administrator settled them.
+	inventedRecords []*record
+	adversary       adversary
 
 	rules []*linkRule
 	// interceptMessage sees each message before the rules do.

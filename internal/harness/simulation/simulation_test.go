@@ -26,7 +26,7 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	for _, name := range []string{
 		CountReads, CountWrites, CountImports, CountAbandoned, CountCrashes, CountPowerLosses, CountWipes, CountRollbacks,
 		CountCorruptions, CountDiskErrors, CountPauses, CountAgentCrashes, CountLinkFaults, CountActivations, CountUndecided,
-		CountSuspects, CountEpochs, CountLiveWithQuorum, CountLiveWithAll, CountConditionalWrites, CountConflicts,
+		CountSuspects, CountEpochs, CountLiveWithQuorum, CountLiveWithAll, CountSettled, CountRecoveries, CountConditionalWrites, CountConflicts,
 	} {
 		if summary.Counts[name] == 0 {
 			t.Errorf("no seed reached %q", name)

@@ -32,6 +32,8 @@ type run struct {
 	maxLostDiskCount int
 
 	change *membershipChange // nil if the run has none
+	// redirectedChangeCount changes got another target while unfinished, and so may have left a new member incomplete.
+	redirectedChangeCount int
 }
 
 func (s *simulation) drawRun() *run {
@@ -60,7 +62,7 @@ func (s *simulation) drawRun() *run {
 
 func (s *simulation) drawTopology() topology {
 	t := topology{faults: drawElement(s.random, 1, 1, 1, 1, 2, 2, 2, 3), partitionCount: drawElement(s.random, 1, 1, 2)}
-	t.groupSize = 4*t.faults + 1 + drawElement(s.random, 0, 0, 0, 0, 1, 2)
+	t.groupSize = 4*t.faults + 1 + drawElement(s.random, 0, 0, 0, 1, 1, 2)
 	t.serverCount = t.groupSize + drawElement(s.random, 0, 0, 0, 1)
 	return t
 }

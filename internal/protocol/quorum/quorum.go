@@ -47,6 +47,12 @@ func NewThresholds(faults, groupSize int) (Thresholds, error) {
 // x+1, because one of those may run on an old disk. A group of one has only itself to ask.
 func (t Thresholds) GetRecoveryExclusion() int { return min(t.Exclusion+1, t.GroupSize) }
 
+// HasEnoughSources reports whether that many active and recovering members include a correct,
+// up-to-date member of every write quorum. An incomplete member is never a source.
+func (t Thresholds) HasEnoughSources(activeCount, recoveringCount int) bool {
+	return activeCount >= t.Exclusion || activeCount+recoveringCount >= t.GetRecoveryExclusion()
+}
+
 // CanStall reports whether a group of this size can stay out of service for good within the fault model.
 // After n-q members have lost their data and another has joined, q-1 remain, and a restart needs x+1 of them.
 // A group with Faults = 0 promises no progress after a loss.

@@ -36,7 +36,7 @@ func (c *candidate) isVerified() bool { return c.value != nil || c.version.IsZer
 // acknowledge a write-back of c without storing it.
 func (e *evidence) isStable(c *candidate) bool {
 	claimants := e.findClaimants(c.version)
-	return c.version.IsZero() || claimants.Len() >= e.thresholds.Vouch || (c.recentHolders|claimants).Len() >= e.thresholds.WriteQuorum
+	return c.version.IsZero() || claimants.Len() >= e.thresholds.Vouch || e.isWriteQuorum(c, c.recentHolders|claimants)
 }
 
 // findClaimants returns the members that reported a committed version at or above version.

@@ -40,7 +40,9 @@ type candidate struct {
 	vouchers      quorum.Set // members that reported the version
 	holders       quorum.Set // the vouchers that count toward a write quorum
 	recentHolders quorum.Set // the holders confirmed within the acknowledgement window
-	isClaimed     bool       // some page has it as committed
+	// These recentHolders were not active.
+	recoveringHolders, incompleteHolders quorum.Set
+	isClaimed                            bool // some page has it as committed
 
 	requested candidateRequests
 }
@@ -98,6 +100,12 @@ func (e *evidence) addVote(c *candidate, request *sentRequest, state wire.State)
 	c.holders.Add(request.member)
 	if request.sentAt >= e.ackWindowStart {
 		c.recentHolders.Add(request.member)
+		switch state {
+		case wire.StateRecovering:
+			c.recoveringHolders.Add(request.member)
+		case wire.StateIncomplete:
+			c.incompleteHolders.Add(request.member)
+		}
 	}
 }
 
@@ -178,6 +186,6 @@ func (e *evidence) expireAcknowledgements(now time.Duration) {
 	}
 	e.ackWindowStart = now
 	for _, c := range e.candidates {
-		c.recentHolders = 0
+		c.recentHolders, c.recoveringHolders, c.incompleteHolders = 0, 0, 0
 	}
 }

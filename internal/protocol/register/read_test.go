@@ -130,7 +130,7 @@ func TestOrdinaryReadIgnoresRecoveringMembers(t *testing.T) {
 }
 
 func TestRecoveringSourcesNeverExcludeVouchedVersion(t *testing.T) {
-	f := startFixture(t, NewRead(wire.RecordID{}, ReadOptions{CatchUp: &CatchUp{Target: 0, RecoveringSources: true}}), 9, 9)
+	f := startFixture(t, NewRead(wire.RecordID{}, ReadOptions{CatchUp: &CatchUp{CountedIfIncomplete: 1 << 0, RecoveringSources: true}}), 9, 9)
 	old, current := attachValue(makeReport(1), 1), attachValue(makeReport(2), 2)
 	old.State, current.State = wire.StateRecovering, wire.StateRecovering
 	f.answer(wire.KindRead, old, 0, 1, 2, 3, 4, 5)
@@ -141,7 +141,7 @@ func TestRecoveringSourcesNeverExcludeVouchedVersion(t *testing.T) {
 
 func TestRefutedForgersDoNotLeaveRecordUndecided(t *testing.T) {
 	for _, isClaimTrue := range []bool{false, true} {
-		f := startFixture(t, NewRead(wire.RecordID{}, ReadOptions{CatchUp: &CatchUp{Target: 8, RecoveringSources: true}}), 9, 9)
+		f := startFixture(t, NewRead(wire.RecordID{}, ReadOptions{CatchUp: &CatchUp{CountedIfIncomplete: 1 << 8, RecoveringSources: true}}), 9, 9)
 		answer := func(report wire.Reply, members ...int) {
 			report.State = wire.StateRecovering
 			f.answer(wire.KindRead, report, members...)

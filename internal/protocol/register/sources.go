@@ -13,8 +13,9 @@ import (
 // CatchUp says which members count in a repair agent's read.
 // Active and recovering members count toward a write quorum.
 type CatchUp struct {
-	// Target is the member being caught up, or -1. It counts toward a write quorum even if incomplete.
-	Target int
+	// CountedIfIncomplete are the members that count toward a write quorum even without their data. It never has a
+	// new member before the previous epoch is fenced, because clients of that epoch would not see its acknowledgement.
+	CountedIfIncomplete quorum.Set
 	// RecoveringSources also lets x+1 members that are not incomplete exclude a version,
 	// unless it is vouched. That masks one old disk on top of b Byzantine members. The rule
 	// applies once every member has answered or the plan's HedgeDelay has passed.
@@ -28,10 +29,21 @@ type refutation struct {
 	refuted    quorum.Set
 }
 
-// countsTowardQuorum is false for an incomplete member outside its own catch-up: it may be
-// a new member whose acknowledgement clients of the previous epoch would not see.
 func (e *evidence) countsTowardQuorum(member int, state wire.State) bool {
-	return state != wire.StateIncomplete || member == e.catchUp.Target
+	return state != wire.StateIncomplete || e.catchUp.CountedIfIncomplete.Contains(member)
+}
+
+// isWriteQuorum reports whether holders of c are a write quorum of an epoch that has not ended.
+//
+// Complete members show that by their number. But a member that lost its disk may also have lost a newer
+// map. So a quorum that needs such members must include enough sources, which a fenced epoch no longer has.
+func (e *evidence) isWriteQuorum(c *candidate, holders quorum.Set) bool {
+	complete := holders &^ c.incompleteHolders
+	if complete.Len() >= e.thresholds.WriteQuorum {
+		return true
+	}
+	hasSources := e.thresholds.HasEnoughSources((complete &^ c.recoveringHolders).Len(), (complete & c.recoveringHolders).Len())
+	return hasSources && holders.Len() >= e.thresholds.WriteQuorum
 }
 
 // findSources returns the members whose first page has a state of at most maxState.
@@ -66,7 +78,7 @@ func (r *Read) usesRecoveringSources() bool { return r.catchUp != nil && r.catch
 // a power loss left on b correct members would be neither vouched nor excluded.
 func (r *Read) findRecoveringBound() (bound wire.Version, isFound bool) {
 	complete := r.findSources(wire.StateRecovering)
-	exclusionCount := min(r.thresholds.Exclusion+1, r.thresholds.GroupSize)
+	exclusionCount := r.thresholds.GetRecoveryExclusion()
 	refuted := r.findRefutedMembers(complete, exclusionCount)
 	bound, isFound = r.findBound(exclusionRule{complete &^ refuted, wire.StateRecovering, exclusionCount - refuted.Len()})
 	for _, c := range r.candidates {

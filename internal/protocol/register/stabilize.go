@@ -55,7 +55,7 @@ func (o *operation) stabilize(c *candidate) {
 // sendCommit sends Commit only if a write quorum holds c itself, and only
 // to members that may hold c and have not committed it.
 func (o *operation) sendCommit(c *candidate) {
-	if c.recentHolders.Len() < o.thresholds.WriteQuorum {
+	if !o.isWriteQuorum(c, c.recentHolders) {
 		return
 	}
 	o.prepareRequest(wire.KindCommit).Version = c.version

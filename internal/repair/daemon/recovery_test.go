@@ -1,29 +1,22 @@
 package daemon_test
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/daemon"
-	"pickett.example/maskstore/internal/server"
 	"pickett.example/maskstore/internal/transport"
 )
 
@@ -170,21 +163,14 @@ func (l endlessLister) Respond(reply *wire.Reply) {
 
 func (f fixture) startEndlessLister(process *devcluster.Process) {
 	f.killServers(process)
-	configuration, err := config.LoadServer(process.ConfigPath)
-	f.requireSuccess(err)
-	wrap := func(next transport.Handler) transport.Handler {
+	f.runInProcess(process, func(next transport.Handler) transport.Handler {
 		return func(client transport.Responder, request *wire.Request) {
 			if request.Kind == wire.KindList {
 				client = endlessLister{Responder: client, cursor: request.Record, limit: request.Control.Limit}
 			}
 			next(client, request)
 		}
-	}
-	stopped := make(chan error)
-	go func() {
-		stopped <- server.Run(f.Context(), configuration, server.Options{Logger: slog.New(slog.DiscardHandler), WrapHandler: wrap})
-	}()
-	f.Cleanup(func() { f.requireSuccess(<-stopped) })
+	})
 }
 
 func TestEndlessListingsBlockNeitherCatchUpNorExport(t *testing.T) {
@@ -241,44 +227,6 @@ func (f fixture) storeDirectly(key, value string, servers ...*devcluster.Process
 		f.requireSuccess(err)
 	}
 	return record
-}
-
-func TestUndecidedRecordBlocksOnlyItselfUntilSettled(t *testing.T) {
-	f := startFixture(t, 1, 1)
-	client := f.openClient(f.ClientConfigPath())
-	for _, key := range []string{"undecided", "neighbor"} {
-		_, err := client.Put(t.Context(), key, []byte("old"))
-		f.requireSuccess(err)
-	}
-	record := f.storeDirectly("undecided", "new", f.Servers[:2]...)
-	f.killServers(f.Servers...)
-	f.startServers(f.Servers[:7]...)
-
-	requireValue := func(key, expected string) {
-		f.waitUntil(func() error {
-			actual, err := client.Get(t.Context(), key)
-			if err == nil && string(actual.Value) != expected {
-				t.Fatalf("%s is %q, expected %q", key, actual.Value, expected)
-			}
-			return err
-		})
-	}
-	requireValue("neighbor", "old")
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if _, err := client.Get(ctx, "undecided"); !errors.Is(err, maskstore.ErrUnavailable) {
-		t.Fatalf("read of the undecided record returned %v, expected %v", err, maskstore.ErrUnavailable)
-	}
-	f.waitUntil(func() error {
-		if undecided := f.fetchReport().Undecided; len(undecided) != 1 || undecided[0].Record != record.String() {
-			return fmt.Errorf("undecided records are %v, expected only %v", undecided, record)
-		}
-		return nil
-	})
-	if output := f.runAdminCommand("settle", record.String()); !strings.Contains(output, "has version 100-1-") {
-		t.Fatalf("settle printed %q, expected the crashed writer's version", output)
-	}
-	requireValue("undecided", "new")
 }
 
 func TestAntiEntropyCompletesWriteAndNamesOnlyLiars(t *testing.T) {

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"pickett.example/maskstore/internal/admin/recovery"
+	"pickett.example/maskstore/internal/repair"
+)
+
+func newRecoverCommand() *cobra.Command {
+	var options repair.RecoverOptions
+	var isJSON bool
+	command := addAdministration(&cobra.Command{
+		Use:   "recover",
+		Short: "Recover partitions from the surviving copies, after too many disks were lost",
+		Long: `Put partitions back in service that have too few intact servers for a catch-up.
+
+Each record gets the highest version that b+1 servers hold, so lying servers cannot introduce a
+value. If a server has a higher version than that, the record stays undecided for "maskstore settle".
+An acknowledged write is lost only if no correct server that takes part still holds it.
+
+The command prints each record that may be stale or is undecided. Keep that list: afterwards the
+cluster cannot tell these records from others. Run it with --dry-run first.`,
+		Example: "  maskstore recover --config admin.toml --dry-run",
+		Args:    cobra.NoArgs,
+	}, func(a *administration, _ []string) error { return runRecover(a, options, isJSON) })
+	flags := command.Flags()
+	flags.BoolVar(&options.IsDryRun, "dry-run", false, "list the records, and change none")
+	flags.StringSliceVar(&options.IgnoredIDs, "ignore", nil, "give up the copies on this dead or lying `SERVER`; empty its data directory before it returns")
+	flags.BoolVar(&options.AllowsMissingRecords, "allow-missing-records", false, "also recover partitions that at most b servers still have")
+	flags.BoolVar(&isJSON, "json", false, "print one JSON object for each record, and a last one with the totals")
+	return command
+}
+
+func runRecover(a *administration, options repair.RecoverOptions, isJSON bool) error {
+	keyring, err := a.configuration.LoadKeyring(a.Store().Map())
+	if err != nil {
+		return err
+	}
+	printLine := func(report any, text string) (err error) {
+		if isJSON {
+			return json.NewEncoder(a.command.OutOrStdout()).Encode(report)
+		}
+		_, err = fmt.Fprintln(a.command.OutOrStdout(), text)
+		return err
+	}
+	options.ReportRecord = func(found repair.RecoveredRecord) error {
+		record := recovery.DescribeRecord(keyring, found)
+		return printLine(record, record.String())
+	}
+	summary, err := repair.Recover(a, options)
+	if err == nil || summary.RecoveredPartitionCount+summary.FailedPartitionCount > 0 {
+		err = errors.Join(err, printLine(summary, recovery.FormatSummary(summary, options.IsDryRun)))
+	}
+	switch {
+	case errors.Is(err, repair.ErrTooFewSurvivors):
+		return fmt.Errorf("%w\nrestore a backup into a new cluster, or pass --allow-missing-records: the lost records then read as not found", err)
+	case len(summary.FailedIDs) > 0:
+		return fmt.Errorf("%w\nstart or repair these servers, or give up their copies with --ignore: %v", err, summary.FailedIDs)
+	}
+	return err
+}

@@ -1,0 +1,115 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// This file has the waits for members to catch up. Only a member itself says whether it has caught up, so a
+// Byzantine one could prolong them for ever. After a timeout, the change therefore runs the member's catch-up
+// itself. If the group supplies the data and the member stays inactive, it is one of the group's b faults.
+
+// stallTimeout is how long new members may go without finishing a partition.
+const stallTimeout = 30 * time.Second
+
+// ErrFaultyMembers means that a change is complete, but went on without members that failed to catch up.
+var ErrFaultyMembers = errors.New("the change is complete, but these servers failed to catch up, so repair or replace them")
+
+var errTooManyIncomplete = errors.New("these servers have not caught up")
+
+// countSpareSources returns how many members beyond the x+1 that a restart needs remain while one joins and b others fail.
+func countSpareSources(thresholds quorum.Thresholds) int {
+	return thresholds.GroupSize - 1 - thresholds.Faults - (thresholds.Exclusion + 1)
+}
+
+// waitForNewMembers returns once the server of each of joins has caught up or is known to be faulty.
+func (c *change) waitForNewMembers(joins []repair.Join) error {
+	stallsAt := c.env.Now() + stallTimeout
+	return c.pollPhase(PhaseCatchUp, countPartitions(joins), func() (remainingCount int, waitingFor []string) {
+		var supplied []cluster.Server
+		previousCount, isStalled := countPartitions(joins), c.env.Now() >= stallsAt
+		if isStalled {
+			supplied = repair.CatchUpServers(c.env, listJoiningServers(joins))
+		}
+		if joins = c.session.FindUnfinishedJoins(c.current, joins); isStalled || countPartitions(joins) < previousCount {
+			stallsAt = c.env.Now() + stallTimeout
+		}
+		c.addFaultyMembers(supplied, listJoiningServers(joins))
+		joins = slices.DeleteFunc(joins, func(join repair.Join) bool { return slices.Contains(c.faulty, join.Server) })
+		for _, join := range joins {
+			waitingFor = append(waitingFor, join.Server.ID)
+		}
+		return countPartitions(joins), waitingFor
+	})
+}
+
+func listJoiningServers(joins []repair.Join) (servers []cluster.Server) {
+	for _, join := range joins {
+		servers = append(servers, join.Server)
+	}
+	return servers
+}
+
+// addFaultyMembers records the servers that are still inactive after their groups have supplied their data.
+func (c *change) addFaultyMembers(supplied, inactive []cluster.Server) {
+	for _, server := range subtractServers(supplied, c.faulty) {
+		if slices.Contains(inactive, server) {
+			c.faulty = append(c.faulty, server)
+		}
+	}
+}
+
+func (c *change) getFaultyMembersError() error {
+	if remaining := subtractServers(c.faulty, subtractServers(c.faulty, c.Target)); len(remaining) > 0 {
+		return fmt.Errorf("%w: %s", ErrFaultyMembers, FormatServers(remaining))
+	}
+	return nil
+}
+
+// waitForSources returns once every group that draft changes can afford a new member, which starts incomplete.
+func (c *change) waitForSources(draft *cluster.Map) error {
+	var blocking []cluster.Server
+	checkSources := func() error {
+		if err := c.checkConflict(); err != nil {
+			return err
+		}
+		if blocking = c.findBlockingMembers(draft); len(blocking) > 0 {
+			return fmt.Errorf("a group cannot change a member while %w: %s", errTooManyIncomplete, FormatServers(blocking))
+		}
+		return nil
+	}
+	// A group of a size that can stall has no room for a new member beside a faulty one.
+	if err := c.retryContact(checkSources); !errors.Is(err, errTooManyIncomplete) || c.current.Thresholds().CanStall() {
+		return err
+	}
+	supplied := repair.CatchUpServers(c.env, blocking)
+	c.addFaultyMembers(supplied, c.findBlockingMembers(draft))
+	return c.retryContact(checkSources)
+}
+
+// findBlockingMembers returns the incomplete members of the groups that draft changes and that have too many of them.
+func (c *change) findBlockingMembers(draft *cluster.Map) (blocking []cluster.Server) {
+	spareCount, partitions := max(0, countSpareSources(c.current.Thresholds())), listPartitions(findJoins(draft))
+	// A new member that finishStep did not wait for counts until it reports that it has every record.
+	unfinished := c.session.FindUnfinishedJoins(c.current, findJoins(c.current))
+	for index, incomplete := range c.session.FindIncompleteMembers(c.current, partitions) {
+		for _, join := range unfinished {
+			if _, isUnfinished := slices.BinarySearch(join.Partitions, partitions[index]); isUnfinished && !slices.Contains(incomplete, join.Server) {
+				incomplete = append(incomplete, join.Server)
+			}
+		}
+		_, leaving := draft.GetChange(partitions[index])
+		incomplete = slices.DeleteFunc(incomplete, func(server cluster.Server) bool { return slices.Contains(leaving, server.ID) })
+		// spareCount already allows for b faulty members.
+		if len(subtractServers(incomplete, c.faulty)) > spareCount || len(incomplete) > spareCount+c.current.Faults {
+			blocking = append(blocking, subtractServers(incomplete, blocking)...)
+		}
+	}
+	return blocking
+}

@@ -1,0 +1,25 @@
+package recovery
+
+import (
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// Record is a repair.RecoveredRecord with its key, and without its value.
+type Record struct {
+	RecordID    string         `json:"record_id"`
+	Key         string         `json:"key,omitempty"` // empty if no version that b+1 servers hold reveals it
+	Verdict     repair.Verdict `json:"verdict"`
+	Version     string         `json:"version,omitempty"`
+	HolderIDs   []string       `json:"holders,omitempty"`
+	DisputerIDs []string       `json:"higher_version_on,omitempty"`
+}
+
+// DescribeRecord decrypts the key of found.
+func DescribeRecord(keyring *envelope.Keyring, found repair.RecoveredRecord) Record {
+	plaintext, _ := openValue(keyring, found.Record, found.Version, found.Value) // The ID alone then names the record.
+	return Record{
+		RecordID: found.Record.String(), Key: plaintext.Key, Verdict: found.Verdict,
+		Version: formatVersion(found.Version), HolderIDs: found.HolderIDs, DisputerIDs: found.DisputerIDs,
+	}
+}

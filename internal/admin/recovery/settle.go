@@ -1,0 +1,158 @@
+// Package recovery is the administrator's side of repair.Settle and repair.Recover: it decrypts what
+// they find, presents it, and encrypts the administrator's choice. Package repair never sees a secret.
+package recovery
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// candidateIDBytes of a value's digest identify a candidate. The text of a version cannot,
+// because a forger can give another value the same text.
+const candidateIDBytes = 16
+
+var errNoChoice = errors.New("run the command again with --choose CANDIDATE or --delete")
+
+// Choice is what the administrator wants stored. The zero Choice only shows the candidates.
+type Choice struct {
+	CandidateIDs []string // at most one for each record
+	IsDeletion   bool
+	Writer       string // the administrator's ID
+}
+
+// Settlement is the outcome for one record.
+type Settlement struct {
+	RecordID string `json:"record_id"`
+	Key      string `json:"key,omitempty"` // empty if no candidate reveals it
+	// IsDecided means that the record is in service. Version is then empty if it does not exist.
+	IsDecided bool   `json:"decided"`
+	Version   string `json:"version,omitempty"`
+	// IsValueKnown has the meaning that it has in repair.Dispute.
+	IsValueKnown bool        `json:"value_known,omitempty"`
+	Candidates   []Candidate `json:"candidates,omitempty"`
+	SilentIDs    []string    `json:"silent_servers,omitempty"`
+}
+
+// Candidate is a decrypted repair.Candidate. Its writer and time are claims unless IsVouched.
+type Candidate struct {
+	ID           string   `json:"id"`
+	Version      string   `json:"version"`
+	IsVouched    bool     `json:"vouched"`
+	HolderIDs    []string `json:"holders"`
+	CommitterIDs []string `json:"committed_on"`
+	// Problem says why the candidate cannot be chosen.
+	Problem    string `json:"problem,omitempty"`
+	Writer     string `json:"writer,omitempty"`
+	IsDeleted  bool   `json:"deleted,omitempty"`
+	ValueBytes int    `json:"value_bytes"`
+	Value      []byte `json:"value,omitempty"`
+
+	plaintext envelope.Plaintext
+}
+
+// Settle runs repair.Settle. It returns the outcome of every record that it could examine, even with an error.
+func Settle(env repair.Environment, keyring *envelope.Keyring, ids []wire.RecordID, choice Choice) ([]*Settlement, error) {
+	settlements := []*Settlement{}
+	byRecord := map[wire.RecordID]*Settlement{}
+	getSettlement := func(record wire.RecordID) *Settlement {
+		if byRecord[record] == nil {
+			byRecord[record] = &Settlement{RecordID: record.String()}
+			settlements = append(settlements, byRecord[record])
+		}
+		return byRecord[record]
+	}
+	err := repair.Settle(env, ids, repair.SettleOptions{
+		GetWallTime: time.Now,
+		Choose: func(dispute repair.Dispute, version wire.Version) ([]byte, error) {
+			settlement := getSettlement(dispute.Record)
+			settlement.setDispute(keyring, dispute)
+			plaintext, err := settlement.applyChoice(choice)
+			if err != nil {
+				return nil, err
+			}
+			_, stored, err := keyring.SealVersion(env.Store().Map().ValueKeyID, dispute.Record, version, plaintext)
+			return stored, err
+		},
+		ReportVersion: func(record wire.RecordID, version wire.Version) {
+			settlement := getSettlement(record)
+			settlement.IsDecided, settlement.Version = true, formatVersion(version)
+		},
+	})
+	slices.SortFunc(settlements, func(a, b *Settlement) int { return cmp.Compare(a.RecordID, b.RecordID) })
+	return settlements, err
+}
+
+func formatVersion(version wire.Version) string {
+	if version.IsZero() {
+		return ""
+	}
+	return version.String()
+}
+
+func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute repair.Dispute) {
+	s.IsValueKnown, s.SilentIDs, s.Candidates = dispute.IsValueKnown, dispute.SilentIDs, nil
+	for _, found := range dispute.Candidates {
+		candidate := Candidate{
+			ID: hex.EncodeToString(found.Version.Digest[:candidateIDBytes]), Version: found.Version.String(),
+			IsVouched: found.IsVouched, HolderIDs: found.HolderIDs, CommitterIDs: found.CommitterIDs,
+		}
+		if plaintext, err := openValue(keyring, dispute.Record, found.Version, found.Value); err != nil {
+			candidate.Problem = err.Error()
+		} else {
+			s.Key, candidate.plaintext = cmp.Or(s.Key, plaintext.Key), plaintext
+			candidate.Writer, candidate.IsDeleted = plaintext.Writer, plaintext.Deleted
+			candidate.Value, candidate.ValueBytes = plaintext.Value, len(plaintext.Value)
+		}
+		s.Candidates = append(s.Candidates, candidate)
+	}
+}
+
+// openValue decrypts stored, and verifies that the key inside it belongs to record.
+func openValue(keyring *envelope.Keyring, record wire.RecordID, version wire.Version, stored []byte) (envelope.Plaintext, error) {
+	if conditional.IsAuxiliary(version) {
+		return envelope.Plaintext{}, fmt.Errorf("state of a conditional write to record %s", conditional.GetRecordID(record, version))
+	}
+	if stored == nil {
+		return envelope.Plaintext{}, errors.New("no holder supplied the value")
+	}
+	plaintext, err := keyring.Open(record, version, stored)
+	if isKeylessTombstone := plaintext.Deleted && plaintext.Key == ""; err == nil && !isKeylessTombstone && keyring.GetRecordID(plaintext.Key) != record {
+		return envelope.Plaintext{}, errors.New("the value names another record's key")
+	}
+	return plaintext, err
+}
+
+func (s *Settlement) applyChoice(choice Choice) (envelope.Plaintext, error) {
+	chosen := slices.DeleteFunc(slices.Clone(s.Candidates), func(c Candidate) bool {
+		return c.Problem != "" || !slices.Contains(choice.CandidateIDs, c.ID)
+	})
+	switch {
+	case choice.IsDeletion && s.IsValueKnown && len(s.Candidates) > 0:
+		return envelope.Plaintext{}, fmt.Errorf("its value is not in doubt, so --delete does not apply: pass --choose %s", s.Candidates[0].ID)
+	case choice.IsDeletion:
+		return envelope.Plaintext{Key: s.Key, Writer: choice.Writer, Deleted: true}, nil
+	case len(choice.CandidateIDs) == 0:
+		return envelope.Plaintext{}, errNoChoice
+	case len(chosen) != 1:
+		return envelope.Plaintext{}, fmt.Errorf("--choose names %d of its valid candidates, expected 1", len(chosen))
+	}
+	plaintext := chosen[0].plaintext
+	plaintext.Writer = choice.Writer
+	return plaintext, nil
+}
+
+// RemoveValues deletes the decrypted values.
+func (s *Settlement) RemoveValues() {
+	for index := range s.Candidates {
+		s.Candidates[index].Value = nil
+	}
+}

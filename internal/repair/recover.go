@@ -1,0 +1,166 @@
+package repair
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// recoveryBatchSize partitions are recovered concurrently and share one Activate for each server,
+// which costs an fsync. Their undecided records fit in one frame.
+const recoveryBatchSize = 64
+
+// ErrTooFewSurvivors means that at most b members claim to have a partition's data. They may all be
+// Byzantine, so a record that none of them lists may well have existed.
+var ErrTooFewSurvivors = errors.New("too few members still have their data")
+
+// Verdict says what the surviving copies show about the highest version of a record that b+1 servers hold.
+type Verdict string
+
+// The verdicts.
+const (
+	VerdictCurrent    Verdict = "current"      // enough sources exclude every higher version
+	VerdictMayBeStale Verdict = "may be stale" // no server has a higher version, but too few have kept their data to prove it
+	VerdictUndecided  Verdict = "undecided"    // a higher version may have been acknowledged, so the record is left for Settle
+)
+
+// RecoverOptions are the arguments of Recover.
+type RecoverOptions struct {
+	IsDryRun bool
+	// IgnoredIDs are servers whose copies the administrator gives up. Every other server of a group must answer.
+	IgnoredIDs []string
+	// AllowsMissingRecords recovers the partitions that would otherwise fail with ErrTooFewSurvivors.
+	AllowsMissingRecords bool
+	// ReportRecord receives each record that is not proven current. Its error fails the record's
+	// partition, so that no record that may be stale enters service unreported.
+	ReportRecord func(RecoveredRecord) error
+	// PageSize is the number of records in one List reply. Zero selects the default.
+	PageSize int
+}
+
+// RecoveredRecord is a record that may be stale or is undecided.
+type RecoveredRecord struct {
+	Record  wire.RecordID
+	Verdict Verdict
+	Version wire.Version // the highest that b+1 servers hold, or zero
+	Value   []byte       // its stored bytes, if any server supplied them
+	// HolderIDs have that version, and DisputerIDs a higher one.
+	HolderIDs, DisputerIDs []string
+}
+
+// RecoverySummary counts what Recover did or, in a dry run, would do.
+type RecoverySummary struct {
+	RecoveredPartitionCount int `json:"recovered_partitions"`
+	// UnprovenPartitionCount of them have too few sources, so they may also lack records that no survivor has.
+	UnprovenPartitionCount int `json:"unproven_partitions"`
+	FailedPartitionCount   int `json:"failed_partitions"`
+
+	CurrentCount    int `json:"current_records"`
+	MayBeStaleCount int `json:"may_be_stale_records"`
+	UndecidedCount  int `json:"undecided_records"`
+
+	// FailedIDs are the servers that did not answer or refused a request.
+	FailedIDs []string `json:"failed_servers"`
+}
+
+// recovery is one call of Recover.
+type recovery struct {
+	*survey
+	options     RecoverOptions
+	summary     RecoverySummary
+	values      valueBudget
+	copySlots   *semaphore
+	activations []*wire.ControlRequest // of the current batch, by index into the map's servers
+	err         error                  // of the first partition that failed
+}
+
+// Recover activates every partition and record that is out of service on some member, even if too few
+// sources remain for a catch-up. It can be repeated after a failure.
+//
+// It stores only versions that b+1 servers hold, so b Byzantine servers cannot introduce a value. It leaves a record
+// undecided if any server lists a higher version that the sources do not exclude. So it loses an acknowledged
+// write only if no correct server that takes part holds it.
+func Recover(env Environment, options RecoverOptions) (RecoverySummary, error) {
+	r := &recovery{survey: startSurvey(env, options.IgnoredIDs), options: options, summary: RecoverySummary{FailedIDs: []string{}}}
+	r.pageSize = cmp.Or(options.PageSize, defaultPageSize)
+	r.copySlots = &semaphore{env: env, getLimit: r.values.getCopyLimit}
+	for _, id := range options.IgnoredIDs {
+		if _, isKnown := findServer(r.clusterMap, id); !isKnown {
+			return r.summary, fmt.Errorf("ignored server %q is not in the cluster map", id)
+		}
+	}
+	partitions := r.findAffectedPartitions()
+	if len(partitions) > 0 && !options.IsDryRun {
+		r.waitForEarlierWrites(partitions)
+	}
+	for batch := range slices.Chunk(partitions, recoveryBatchSize) {
+		r.recoverBatch(batch)
+	}
+	if r.err != nil {
+		r.err = fmt.Errorf("%d of %d partitions cannot be recovered: %w", r.summary.FailedPartitionCount, len(partitions), r.err)
+	} else if len(r.summary.FailedIDs) > 0 {
+		r.err = fmt.Errorf("these servers failed and were not activated: %s", strings.Join(r.summary.FailedIDs, ", "))
+	}
+	return r.summary, cmp.Or(env.Err(), r.err)
+}
+
+// findAffectedPartitions returns those that a member reports as not fully active, or that no write quorum reports at all.
+func (r *recovery) findAffectedPartitions() (affected []uint32) {
+	for partition, row := range r.summarizeAll(r.clusterMap) {
+		activeCount, isAffected := 0, false
+		for member, server := range getMembers(r.clusterMap, partition) {
+			switch {
+			case row[member] == nil || slices.Contains(r.options.IgnoredIDs, server.ID):
+			case isFullyActive(row[member]):
+				activeCount++
+			default:
+				isAffected = true
+			}
+		}
+		if isAffected || activeCount < r.clusterMap.Thresholds().WriteQuorum {
+			affected = append(affected, partition)
+		}
+	}
+	return affected
+}
+
+func (r *recovery) recoverBatch(partitions []uint32) {
+	r.activations = make([]*wire.ControlRequest, len(r.clusterMap.Servers))
+	_ = runEach(newSemaphore(r.env, recoveryBatchSize), partitions, func(partition uint32) error { // It fails only when env stops.
+		if err := r.recoverPartition(partition); err != nil {
+			r.summary.FailedPartitionCount++
+			r.err = cmp.Or(r.err, fmt.Errorf("partition %d: %w", partition, err))
+		}
+		return nil
+	})
+	if !r.options.IsDryRun && r.env.Err() == nil {
+		r.addFailedServers(r.activate(r.clusterMap.Servers, func(index int) *wire.ControlRequest { return r.activations[index] }))
+	}
+}
+
+func (r *recovery) addFailedServers(ids []string) {
+	r.summary.FailedIDs = append(r.summary.FailedIDs, ids...)
+	slices.Sort(r.summary.FailedIDs)
+	r.summary.FailedIDs = slices.Compact(r.summary.FailedIDs)
+}
+
+func (r *recovery) recoverPartition(partition uint32) error {
+	group, err := r.getGroup(partition)
+	if err != nil {
+		return err
+	}
+	p := &partitionRecovery{groupSurvey: group, recovery: r}
+	for cursor, end := r.clusterMap.GetFirstRecordID(partition), (wire.RecordID{}); end != lastRecordID; cursor = getNextRecordID(end) {
+		if end, err = p.recoverPage(cursor); err != nil {
+			return err
+		}
+	}
+	if err := p.markLostConditionalWrites(); err != nil {
+		return err
+	}
+	return p.addActivations()
+}

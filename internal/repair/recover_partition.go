@@ -1,0 +1,207 @@
+package repair
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// partitionRecovery is the recovery of one partition.
+type partitionRecovery struct {
+	*groupSurvey
+	recovery *recovery
+	outcomes []*recordOutcome // ascending by record
+
+	inactive           quorum.Set // members on which the partition is not active
+	failed             quorum.Set // members that did not store a record
+	isUnproven         bool
+	unvouchedPageCount int
+}
+
+type recordOutcome struct {
+	record   wire.RecordID
+	version  wire.Version
+	verdict  Verdict
+	inactive quorum.Set // members on which the record is not active
+}
+
+// recoverPage recovers the records from cursor to end, which is as far as every server's page reaches.
+func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID, err error) {
+	pages := p.listPages(cursor, p.pageSize, nil)
+	if err := p.checkPages(pages); err != nil {
+		return end, err
+	}
+	end = lastRecordID
+	for _, page := range pages {
+		if page != nil && getListingEnd(page).Compare(end) < 0 {
+			end = getListingEnd(page)
+		}
+	}
+	var outcomes []*recordOutcome
+	makesProgress := end == lastRecordID
+	for record := range iterateRecords(pages, end) {
+		outcome := p.judgeRecord(record, getCopies(pages, record))
+		outcomes, makesProgress = append(outcomes, outcome), makesProgress || !outcome.version.IsZero()
+	}
+	if !makesProgress {
+		if p.unvouchedPageCount++; p.unvouchedPageCount > maxUnvouchedPageCount {
+			ids := p.selectIDs(func(index int) bool { return pages[index] != nil && getListingEnd(pages[index]) == end })
+			p.recovery.addFailedServers(ids)
+			return end, fmt.Errorf("%d pages from %s had no record that %d servers hold", p.unvouchedPageCount, strings.Join(ids, ", "), p.Vouch)
+		}
+	}
+	p.outcomes = append(p.outcomes, outcomes...)
+	return end, runEach(p.recovery.copySlots, outcomes, func(outcome *recordOutcome) error {
+		if outcome.inactive == 0 {
+			return nil
+		}
+		return p.recoverRecord(outcome, getCopies(pages, outcome.record))
+	})
+}
+
+// checkPages returns an error unless the servers that answered allow a recovery.
+func (p *partitionRecovery) checkPages(pages []*wire.Reply) error {
+	options := p.recovery.options
+	silentIDs := p.selectIDs(func(index int) bool {
+		return pages[index] == nil && !slices.Contains(options.IgnoredIDs, p.servers[index].ID)
+	})
+	if len(silentIDs) > 0 {
+		p.recovery.addFailedServers(silentIDs)
+		return fmt.Errorf("no answer from %s, whose copies may be the newest", strings.Join(silentIDs, ", "))
+	}
+	var survivors tally
+	memberCount := 0
+	for member, page := range pages[:p.GroupSize] {
+		if page == nil {
+			continue
+		}
+		memberCount++
+		if survivors.add(page.State, true); page.State != wire.StateActive {
+			p.inactive.Add(member)
+		}
+	}
+	if memberCount < p.WriteQuorum {
+		return fmt.Errorf("%w: %d members are not ignored, expected at least %d", errNoWriteQuorum, memberCount, p.WriteQuorum)
+	}
+	if survivorCount := survivors.activeCount + survivors.recoveringCount; survivorCount < p.Vouch && !options.AllowsMissingRecords {
+		return fmt.Errorf("%w: %d, expected at least %d", ErrTooFewSurvivors, survivorCount, p.Vouch)
+	}
+	p.isUnproven = p.isUnproven || !(sourceRule{Thresholds: p.Thresholds, allowsRecovering: true}).isEnough(survivors)
+	return nil
+}
+
+func (p *partitionRecovery) judgeRecord(record wire.RecordID, c copies) *recordOutcome {
+	outcome := &recordOutcome{record: record, version: p.findHighestVouched(c)}
+	outcome.verdict = p.judgeVersion(c, outcome.version)
+	for member, entry := range c[:p.GroupSize] {
+		if entry != nil && entry.State != wire.StateActive {
+			outcome.inactive.Add(member)
+		}
+	}
+	return outcome
+}
+
+// recoverRecord copies the record to the members that lack it, or leaves it undecided if that fails.
+func (p *partitionRecovery) recoverRecord(outcome *recordOutcome, c copies) error {
+	record, version := outcome.record, outcome.version
+	var value []byte
+	if !version.IsZero() {
+		var hasValue bool
+		if value, hasValue = p.fetchCopy(c, record, version); !hasValue {
+			outcome.verdict = VerdictUndecided
+		}
+		p.recovery.values.addSample(value)
+	}
+	if outcome.verdict != VerdictUndecided && !p.recovery.options.IsDryRun {
+		if holders, err := p.storeOnGroup(c, record, version, value); err != nil {
+			outcome.verdict = VerdictUndecided
+		} else {
+			p.failed |= outcome.inactive &^ holders
+		}
+	}
+	if outcome.verdict == VerdictUndecided || outcome.verdict == VerdictMayBeStale && !conditional.IsAuxiliary(version) {
+		return p.recovery.options.ReportRecord(RecoveredRecord{
+			Record: record, Verdict: outcome.verdict, Version: version, Value: value,
+			HolderIDs:   p.selectIDs(func(index int) bool { return !version.IsZero() && c.lists(index, version) }),
+			DisputerIDs: p.selectIDs(func(index int) bool { return c[index] != nil && !covers(&wire.ListEntry{Committed: version}, c[index]) }),
+		})
+	}
+	return nil
+}
+
+// markLostConditionalWrites leaves each record undecided whose auxiliary registers prove that it had a higher
+// version. It is certainly stale, and its next conditional write would meet a slot that is already closed.
+func (p *partitionRecovery) markLostConditionalWrites() error {
+	for _, auxiliary := range slices.Clone(p.outcomes) {
+		if !conditional.IsAuxiliary(auxiliary.version) {
+			continue
+		}
+		record := conditional.GetRecordID(auxiliary.record, auxiliary.version)
+		index, isListed := slices.BinarySearchFunc(p.outcomes, record, func(o *recordOutcome, id wire.RecordID) int { return o.record.Compare(id) })
+		owner := &recordOutcome{record: record, inactive: p.inactive}
+		if isListed {
+			owner = p.outcomes[index]
+		}
+		if owner.verdict == VerdictUndecided || owner.verdict == VerdictCurrent || !conditional.IsAheadOf(auxiliary.version, owner.version) {
+			continue
+		}
+		if owner.verdict = VerdictUndecided; !isListed {
+			p.outcomes = slices.Insert(p.outcomes, index, owner)
+		}
+		if err := p.recovery.options.ReportRecord(RecoveredRecord{Record: record, Verdict: VerdictUndecided, Version: owner.version}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addActivations counts the outcomes, and adds the partition to the activations of the members that have every record.
+func (p *partitionRecovery) addActivations() error {
+	counts, summary := map[Verdict]int{}, &p.recovery.summary
+	for _, outcome := range p.outcomes {
+		if outcome.inactive != 0 && (outcome.verdict == VerdictUndecided || !conditional.IsAuxiliary(outcome.version)) {
+			counts[outcome.verdict]++
+		}
+	}
+	if counts[VerdictUndecided] > maxUndecidedCount {
+		return fmt.Errorf("%d records are undecided, expected at most %d", counts[VerdictUndecided], maxUndecidedCount)
+	}
+	summary.CurrentCount += counts[VerdictCurrent]
+	summary.MayBeStaleCount += counts[VerdictMayBeStale]
+	summary.UndecidedCount += counts[VerdictUndecided]
+	if summary.RecoveredPartitionCount++; p.isUnproven {
+		summary.UnprovenPartitionCount++
+	}
+	p.recovery.addFailedServers(p.selectIDs(p.failed.Contains))
+	for member, server := range p.clusterMap.GetGroup(p.partition) {
+		if p.failed.Contains(member) {
+			continue
+		}
+		activation := cmp.Or(p.recovery.activations[server], &wire.ControlRequest{})
+		p.extendActivation(activation, member)
+		if len(activation.Partitions)+len(activation.Decided) > 0 {
+			p.recovery.activations[server] = activation
+		}
+	}
+	return nil
+}
+
+func (p *partitionRecovery) extendActivation(activation *wire.ControlRequest, member int) {
+	isPartitionInactive := p.inactive.Contains(member)
+	if isPartitionInactive {
+		activation.Partitions = append(activation.Partitions, p.partition)
+	}
+	for _, outcome := range p.outcomes {
+		switch isUndecided := outcome.verdict == VerdictUndecided; {
+		case isPartitionInactive && isUndecided:
+			activation.Undecided = append(activation.Undecided, outcome.record)
+		case !isPartitionInactive && !isUndecided && outcome.inactive.Contains(member):
+			activation.Decided = append(activation.Decided, outcome.record)
+		}
+	}
+}

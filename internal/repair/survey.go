@@ -1,0 +1,274 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file has what Settle and Recover share. Both work where too few sources remain for a
+// register read, so they compare the listings of all servers that may have a copy.
+
+var (
+	errNoWriteQuorum = errors.New("no write quorum")
+	errUnfenced      = errors.New("a write quorum of the previous group has not confirmed the cluster map")
+)
+
+// survey is one run of Settle or Recover, under one map and one boot ID of each server.
+type survey struct {
+	*Session
+	clusterMap *cluster.Map
+	bootIDs    map[string]uint64 // of the servers that take part; never iterated
+	unfenced   []uint32
+}
+
+// startSurvey installs the latest map. The servers that answer take part, except those in ignoredIDs.
+func startSurvey(env Environment, ignoredIDs []string) *survey {
+	s := &survey{Session: NewSession(env)}
+	for s.clusterMap != env.Store().Map() {
+		s.clusterMap, s.bootIDs = env.Store().Map(), map[string]uint64{}
+		servers := GetServers(s.clusterMap)
+		for index, reply := range s.ExchangeMaps(servers) {
+			if id := servers[index].ID; reply != nil && reply.Map == s.clusterMap.ID() && !slices.Contains(ignoredIDs, id) {
+				s.bootIDs[id] = reply.Control.BootID
+			}
+		}
+	}
+	return s
+}
+
+// waitForEarlierWrites makes the same wait as a catch-up. Afterwards no write to partitions can
+// complete with an acknowledgement from an earlier boot ID or epoch, unless the partition is in unfenced.
+func (s *survey) waitForEarlierWrites(partitions []uint32) {
+	s.unfenced = s.FencePreviousEpoch(s.clusterMap, slices.DeleteFunc(slices.Clone(partitions), func(partition uint32) bool {
+		return findJoiningMember(s.clusterMap, partition) == noMember
+	}))
+	Sleep(s.env, catchUpDelay)
+}
+
+// activate sends each server its Activate, if getActivation returns one, and returns the IDs of those that did not confirm it.
+func (s *survey) activate(servers []cluster.Server, getActivation func(index int) *wire.ControlRequest) (failedIDs []string) {
+	fanOut{
+		session: s.Session,
+		servers: servers,
+		getRequest: func(index int) *wire.Request {
+			activation := getActivation(index)
+			if activation == nil {
+				return nil
+			}
+			activation.BootID = s.bootIDs[servers[index].ID]
+			return &wire.Request{Kind: wire.KindActivate, Map: s.clusterMap.ID(), Control: activation}
+		},
+		handleReply: func(index int, reply *wire.Reply) {
+			if reply == nil {
+				failedIDs = append(failedIDs, servers[index].ID)
+			}
+		},
+	}.run()
+	return failedIDs
+}
+
+// groupSurvey is the part of a survey that concerns one partition.
+type groupSurvey struct {
+	*survey
+	quorum.Thresholds
+	partition uint32
+	servers   []cluster.Server // the members, followed by the departing member if there is one
+	joining   int              // the member that replaces it, or noMember
+}
+
+func (s *survey) getGroup(partition uint32) (*groupSurvey, error) {
+	if slices.Contains(s.unfenced, partition) {
+		return nil, errUnfenced
+	}
+	g := &groupSurvey{
+		survey: s, Thresholds: s.clusterMap.Thresholds(), partition: partition,
+		servers: getMembers(s.clusterMap, partition), joining: findJoiningMember(s.clusterMap, partition),
+	}
+	if g.joining != noMember {
+		_, leavingIDs := s.clusterMap.GetChange(partition)
+		departing, _ := findServer(s.clusterMap, leavingIDs[0])
+		g.servers = append(g.servers, departing)
+	}
+	return g, nil
+}
+
+// listPages returns each server's page of at most limit records from cursor, or nil. A server that has restarted
+// during the survey counts as silent, because it may have returned to an older map. isComplete may end the wait.
+func (g *groupSurvey) listPages(cursor wire.RecordID, limit int, isComplete func(pages []*wire.Reply) bool) []*wire.Reply {
+	pages, request := make([]*wire.Reply, len(g.servers)), newListRequest(g.clusterMap, g.partition, cursor, limit)
+	fanOut{
+		session: g.Session,
+		servers: g.servers,
+		getRequest: func(index int) *wire.Request {
+			if _, takesPart := g.bootIDs[g.servers[index].ID]; !takesPart {
+				return nil
+			}
+			return new(*request)
+		},
+		handleReply: func(index int, reply *wire.Reply) {
+			if reply != nil && isValidPage(g.clusterMap, request, reply.Control) && reply.Control.BootID == g.bootIDs[g.servers[index].ID] {
+				pages[index] = reply
+			}
+		},
+		isComplete: func() bool { return isComplete != nil && isComplete(pages) },
+	}.run()
+	return pages
+}
+
+// selectIDs returns the IDs of the servers whose index isSelected accepts.
+func (g *groupSurvey) selectIDs(isSelected func(index int) bool) []string {
+	ids := []string{}
+	for index, server := range g.servers {
+		if isSelected(index) {
+			ids = append(ids, server.ID)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// copies has each server's entry for one record, or nil for a server that did not answer.
+// The entry of a server that lacks the record has only a state.
+type copies []*wire.ListEntry
+
+func getCopies(pages []*wire.Reply, record wire.RecordID) copies {
+	entries := make(copies, len(pages))
+	for index, page := range pages {
+		if page == nil || getListingEnd(page).Compare(record) < 0 {
+			continue
+		}
+		entry := wire.ListEntry{Record: record}
+		if position, isListed := slices.BinarySearchFunc(page.Control.Entries, record, compareEntry); isListed {
+			entry = page.Control.Entries[position]
+		}
+		entry.State = max(entry.State, page.State)
+		entries[index] = &entry
+	}
+	return entries
+}
+
+func compareEntry(entry wire.ListEntry, record wire.RecordID) int {
+	return entry.Record.Compare(record)
+}
+
+func (c copies) lists(index int, version wire.Version) bool {
+	return c[index] != nil && !version.Less(c[index].Committed) && c.holds(index, version)
+}
+
+func (c copies) holds(index int, version wire.Version) bool {
+	return c[index] != nil && holdsVersion(c[index].Committed, c[index].Pending, version)
+}
+
+func (c copies) hasCommitted(index int, version wire.Version) bool {
+	return c[index] != nil && c[index].Committed == version
+}
+
+// hasCorrectVoter reports whether hasVoted holds for b+1 members of the current group or of the previous one.
+// Each group may have b Byzantine members, so the joining and the departing member count as one voter.
+func (g *groupSurvey) hasCorrectVoter(hasVoted func(index int) bool) bool {
+	var voters quorum.Set
+	for index := range g.servers {
+		switch {
+		case !hasVoted(index):
+		case index == g.GroupSize:
+			voters.Add(g.joining)
+		default:
+			voters.Add(index)
+		}
+	}
+	return voters.Len() >= g.Vouch
+}
+
+// findHighestVouched returns the highest version that a correct server is known to list, or the zero version.
+func (g *groupSurvey) findHighestVouched(c copies) wire.Version {
+	for _, version := range slices.Backward(findVouchedVersions(c, g.Vouch)) {
+		if g.hasCorrectVoter(func(index int) bool { return c.lists(index, version) }) {
+			return version
+		}
+	}
+	return wire.Version{}
+}
+
+// judgeVersion says whether a completed write may be above version. The departing member can show a higher
+// version but never exclude one, because it has missed the writes of the current epoch.
+func (g *groupSurvey) judgeVersion(c copies, version wire.Version) Verdict {
+	var sources tally
+	verdict := VerdictMayBeStale
+	for index, entry := range c {
+		if entry == nil {
+			continue
+		}
+		agrees := covers(&wire.ListEntry{Committed: version}, entry)
+		if index < g.GroupSize {
+			sources.add(entry.State, agrees)
+		}
+		if !agrees {
+			verdict = VerdictUndecided
+		}
+	}
+	if (sourceRule{Thresholds: g.Thresholds, allowsRecovering: true}).isEnough(sources) {
+		return VerdictCurrent
+	}
+	return verdict
+}
+
+// fetchCopy returns the value of version from one of the servers that list it.
+func (g *groupSurvey) fetchCopy(c copies, record wire.RecordID, version wire.Version) (value []byte, ok bool) {
+	var holders []cluster.Server
+	for index, server := range g.servers {
+		if c.lists(index, version) {
+			holders = append(holders, server)
+		}
+	}
+	return g.fetchValue(g.clusterMap, holders, record, version)
+}
+
+// storeOnGroup stores a version on the members whose copies lack it, and commits it once it is stable.
+// It returns the members that hold it. None may be activated after an error: it would exclude the lower
+// versions that it has lost, while a read could still exclude this one.
+func (g *groupSurvey) storeOnGroup(c copies, record wire.RecordID, version wire.Version, value []byte) (holders quorum.Set, err error) {
+	members := g.servers[:g.GroupSize]
+	fanOut{
+		session: g.Session,
+		servers: members,
+		getRequest: func(member int) *wire.Request {
+			if c.holds(member, version) {
+				holders.Add(member)
+			} else if c[member] != nil {
+				return newStoreRequest(g.clusterMap, record, version, value)
+			}
+			return nil
+		},
+		handleReply: func(member int, reply *wire.Reply) {
+			if reply != nil {
+				holders.Add(member)
+			}
+		},
+	}.run()
+	isKnownStable := version.IsZero() || g.hasCorrectVoter(func(index int) bool { return c.hasCommitted(index, version) })
+	if !isKnownStable && !g.confirmWriteQuorum(record, version) {
+		return 0, fmt.Errorf("%w: fewer than %d members confirmed version %s", errNoWriteQuorum, g.WriteQuorum, version)
+	}
+	for member := range holders.All {
+		if c[member].Committed.Less(version) {
+			g.sendCommit(g.clusterMap, members[member], record, version)
+		}
+	}
+	return holders, nil
+}
+
+// confirmWriteQuorum reports whether a write quorum lists version within one acknowledgement window.
+// The acknowledgements themselves do not show that, because sending a large value can outlast the window.
+func (g *groupSurvey) confirmWriteQuorum(record wire.RecordID, version wire.Version) bool {
+	isAtQuorum := func(pages []*wire.Reply) bool {
+		c := getCopies(pages, record)
+		return len(g.selectIDs(func(index int) bool { return index < g.GroupSize && c.holds(index, version) })) >= g.WriteQuorum
+	}
+	expiresAt := g.env.Now() + quorum.AckWindow
+	return isAtQuorum(g.listPages(record, 1, isAtQuorum)) && g.env.Now() < expiresAt
+}
