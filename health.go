@@ -13,9 +13,9 @@ import (
 // healthSampleCount is the number of evenly spaced partitions that CheckHealth tries.
 const healthSampleCount = 15
 
-// CheckHealth returns nil if the client's certificate is valid, and a write quorum serves the client in
-// most of a sample of partitions. It changes no record, and suits a readiness probe. A few unavailable
-// partitions do not fail it, because they would take every client out of service at once.
+// CheckHealth returns nil if the client has a valid certificate and the active value key, and a write quorum
+// serves it in most of a sample of partitions. It changes no record, and suits a readiness probe. A few
+// unavailable partitions do not fail it, because they would take every client out of service at once.
 func (c *Client) CheckHealth(ctx context.Context) error {
 	if expiry := c.credentials.Identity().NotAfter; time.Now().After(expiry) {
 		return fmt.Errorf("%w: the client's certificate expired at %s", ErrUnavailable, expiry.Format(time.RFC3339))
@@ -28,7 +28,7 @@ func (c *Client) CheckHealth(ctx context.Context) error {
 			return c.checkPartition(ctx, clusterMap, uint32(index*clusterMap.PartitionCount/healthSampleCount))
 		})
 		if failures == nil {
-			return nil
+			return c.records.CheckValueKey()
 		}
 		if c.coordinator.Map() == clusterMap {
 			return fmt.Errorf("%w: most sampled partitions have no write quorum, such as %w", ErrUnavailable, failures[0])

@@ -1,0 +1,51 @@
+package maskstore_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/pki"
+)
+
+func TestCheckHealth(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Options{})
+	original := must(maskstore.LoadConfig(cluster.ClientConfigPath()))
+	requireFailure := func(client *maskstore.Client, expectedText string) {
+		t.Helper()
+		err := client.CheckHealth(t.Context())
+		if checkError(t, err, maskstore.ErrUnavailable); !strings.Contains(fmt.Sprint(err), expectedText) {
+			t.Errorf("error is %v, expected one with %q", err, expectedText)
+		}
+	}
+
+	limited, writeQuorum := original, cluster.Map().Thresholds().WriteQuorum
+	limited.Dialer = limitDialer(writeQuorum)
+	checkError(t, openClient(t, limited).CheckHealth(t.Context()), nil)
+	limited.Dialer = limitDialer(writeQuorum - 1)
+	requireFailure(openClient(t, limited), "link is down")
+
+	outdated, secrets := original, envelope.GenerateSecrets()
+	secrets.RecordIDSecret = must(envelope.LoadSecrets(original.SecretsFile)).RecordIDSecret
+	outdated.SecretsFile = filepath.Join(t.TempDir(), "secrets.toml")
+	must(0, os.WriteFile(outdated.SecretsFile, must(secrets.Encode()), 0o600))
+	requireFailure(openClient(t, outdated), "active key")
+
+	const validity = 3 * time.Second
+	expiring, authority := original, must(must(config.LoadClient(cluster.AdminConfigPath())).LoadAuthority())
+	identity, publicKey, err := pki.ParseCertificate(must(os.ReadFile(original.CertificateFile)))
+	must(0, err)
+	expiring.CertificateFile = filepath.Join(t.TempDir(), "client.crt")
+	must(0, os.WriteFile(expiring.CertificateFile, must(authority.Issue(identity, publicKey, time.Now(), validity)), 0o600))
+	client := openClient(t, expiring)
+	time.Sleep(validity)
+	requireFailure(client, "certificate expired")
+}
