@@ -29,7 +29,8 @@ func TestPartRoundTripAndRejection(t *testing.T) {
 			Scheduled: time.Duration(random.Int64N(1e12) - 1e6), Call: time.Duration(random.Int64N(1e12)), Return: time.Duration(random.Int64N(1e12)),
 			Value: history.ValueID(random.Uint64()), Key: random.Uint32N(1000), Client: random.Uint32(), ClockErrorMicroseconds: random.Uint32(),
 			Kind: history.Kind(random.IntN(2)), Outcome: history.Outcome(random.IntN(5)), Workload: uint8(random.Uint32()),
-			Rounds: uint8(random.Uint32()), WaitedForHandshake: random.IntN(2) == 0,
+			Rounds: uint8(random.Uint32()), WaitedForHandshake: random.IntN(2) == 0, IsTombstone: random.IntN(2) == 0,
+			IsConditional: random.IntN(2) == 0, IsConflict: random.IntN(2) == 0, Expected: history.ValueID(random.Uint64()), Found: history.ValueID(random.Uint64()),
 		})
 	}
 	encoded := encodePart(t, part)
@@ -40,7 +41,7 @@ func TestPartRoundTripAndRejection(t *testing.T) {
 	for expected, input := range map[string][]byte{
 		"operation 299 of 300": encoded[:len(encoded)-1],
 		"recording header":     []byte("not a recording\n"),
-		"format version is 2":  bytes.Replace(encoded, []byte(`"FormatVersion":1`), []byte(`"FormatVersion":2`), 1),
+		"format version is 1":  bytes.Replace(encoded, []byte(`"FormatVersion":2`), []byte(`"FormatVersion":1`), 1),
 	} {
 		if _, err := DecodePart(bytes.NewReader(input), 1000); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)

@@ -14,16 +14,16 @@ import (
 )
 
 const (
-	partFormatVersion = 1
+	partFormatVersion = 2
 	maxHeaderBytes    = 1 << 16
 )
 
 // Part is what one process of a run measured.
 //
-// Its encoding is one line of JSON, followed by OperationCount operations of about 27 bytes:
+// Its encoding is one line of JSON, followed by OperationCount operations of about 29 bytes:
 //
-//	varints: scheduled - previous scheduled, call - scheduled, return - call, key, client, clock error
-//	value (8) | workload (1) | rounds (1) | outcome << 2 | waited for handshake << 1 | kind (1)
+//	varints: scheduled - previous scheduled, call - scheduled, return - call, key, client, clock error, expected, found
+//	value (8) | workload (1) | rounds (1) | outcome << 5 | flags << 1 | kind (1)
 type Part struct {
 	FormatVersion int
 	// Shard identifies a load process. An injector has Count 0, a random Index and no operations.
@@ -56,16 +56,22 @@ func (p *Part) Encode(output io.Writer) error {
 	return writer.Flush()
 }
 
+func listFlags(o *history.Operation) [4]*bool {
+	return [...]*bool{&o.WaitedForHandshake, &o.IsTombstone, &o.IsConditional, &o.IsConflict}
+}
+
 func appendOperation(buffer []byte, o *history.Operation, previous time.Duration) []byte {
 	for _, number := range [...]int64{
 		int64(o.Scheduled - previous), int64(o.Call - o.Scheduled), int64(o.Return - o.Call),
-		int64(o.Key), int64(o.Client), int64(o.ClockErrorMicroseconds),
+		int64(o.Key), int64(o.Client), int64(o.ClockErrorMicroseconds), int64(o.Expected), int64(o.Found),
 	} {
 		buffer = binary.AppendVarint(buffer, number)
 	}
-	flags := byte(o.Outcome)<<2 | byte(o.Kind)
-	if o.WaitedForHandshake {
-		flags |= 2
+	flags := byte(o.Outcome)<<5 | byte(o.Kind)
+	for index, isSet := range listFlags(o) {
+		if *isSet {
+			flags |= 2 << index
+		}
 	}
 	return append(binary.BigEndian.AppendUint64(buffer, uint64(o.Value)), o.Workload, o.Rounds, flags)
 }
@@ -92,7 +98,7 @@ func DecodePart(input io.Reader, keyCount int) (*Part, error) {
 }
 
 func readOperation(reader *bufio.Reader, previous time.Duration, keyCount int) (o history.Operation, err error) {
-	var numbers [6]int64
+	var numbers [8]int64
 	for index := range numbers {
 		if numbers[index], err = binary.ReadVarint(reader); err != nil {
 			return o, err
@@ -107,7 +113,11 @@ func readOperation(reader *bufio.Reader, previous time.Duration, keyCount int) (
 	o.Return = o.Call + time.Duration(numbers[2])
 	o.Key, o.Client, o.ClockErrorMicroseconds = uint32(numbers[3]), uint32(numbers[4]), uint32(numbers[5])
 	o.Value, o.Workload, o.Rounds = history.ValueID(binary.BigEndian.Uint64(fixed)), fixed[8], fixed[9]
-	o.Outcome, o.WaitedForHandshake, o.Kind = history.Outcome(fixed[10]>>2), fixed[10]&2 != 0, history.Kind(fixed[10]&1)
+	o.Expected, o.Found = history.ValueID(numbers[6]), history.ValueID(numbers[7])
+	o.Outcome, o.Kind = history.Outcome(fixed[10]>>5), history.Kind(fixed[10]&1)
+	for index, isSet := range listFlags(&o) {
+		*isSet = fixed[10]&(2<<index) != 0
+	}
 	_, err = reader.Discard(len(fixed))
 	return o, errors.Join(err, load.CheckRange("key", int(o.Key), 0, keyCount-1), load.CheckRange("outcome", o.Outcome, history.Succeeded, history.Corrupt))
 }

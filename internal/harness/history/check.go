@@ -31,10 +31,14 @@ func (r CheckResult) IsLinearizable() bool { return r.ViolationCount == 0 && !r.
 
 // access is an operation as the checker sees it: a closed interval that includes the clock error.
 type access struct {
-	start, end time.Duration
-	value      ValueID
-	kind       Kind
-	isCorrupt  bool
+	start, end  time.Duration
+	value       ValueID
+	kind        Kind
+	isCorrupt   bool
+	isTombstone bool
+	// A conditional write has expected and found. A conflict is a read whose value must not match expected.
+	isConditional, isConflict bool
+	expected, found           ValueID
 }
 
 func (a access) String() string {
@@ -45,7 +49,7 @@ func (a access) String() string {
 	return fmt.Sprintf("%s of %016x in [%v, %s]", a.kind, a.value, a.start, end)
 }
 
-// Check decides for each key whether its operations are linearizable as a register.
+// Check decides for each key whether its operations are linearizable as a register with compare-and-swap.
 //
 // mayBeInitial reports whether a key may have held a value before the run. All reads must
 // agree on one initial value per key. If ctx ends first, the result has TimedOut set.
@@ -59,7 +63,11 @@ func Check(ctx context.Context, operations History, mayBeInitial func(key uint32
 		workers sync.WaitGroup
 	)
 	for _, accesses := range accessesByKey {
-		result.OperationCount += len(accesses)
+		for _, next := range accesses {
+			if !next.isConditional { // its read stands for the call
+				result.OperationCount++
+			}
+		}
 		result.KeyCount += min(len(accesses), 1)
 	}
 	for range runtime.GOMAXPROCS(0) {
@@ -95,11 +103,11 @@ func checkKey(ctx context.Context, accesses []access, mayBeInitial func(ValueID)
 	if len(accesses) == 0 {
 		return nil
 	}
-	initial, err := sortIntoLinearization(accesses, mayBeInitial)
+	ordered, initial, err := sortIntoLinearization(accesses, mayBeInitial)
 	if err != nil {
 		return err
 	}
-	return verifyLinearization(ctx, accesses, initial)
+	return verifyLinearization(ctx, ordered, initial)
 }
 
 // groupByKey omits the operations that had no effect and returned no value.
@@ -113,14 +121,23 @@ func groupByKey(operations History) [][]access {
 		clockError := time.Duration(operation.ClockErrorMicroseconds) * time.Microsecond
 		next := access{
 			start: operation.Call - clockError, end: operation.Return + clockError,
-			value: operation.Value, kind: operation.Kind, isCorrupt: operation.Outcome == Corrupt,
+			value: operation.Value, kind: operation.Kind, isCorrupt: operation.Outcome == Corrupt, isTombstone: operation.IsTombstone,
 		}
 		if operation.Kind == Write && operation.Outcome == Unknown {
 			next.end = unbounded
 		} else if operation.Outcome != Succeeded && !next.isCorrupt {
 			continue
 		}
-		accessesByKey[operation.Key] = append(accessesByKey[operation.Key], next)
+		if operation.IsConditional {
+			// Whatever its outcome, the call has read the record.
+			accessesByKey[operation.Key] = append(accessesByKey[operation.Key], access{
+				start: next.start, end: operation.Return + clockError, value: operation.Found, isConflict: operation.IsConflict, expected: operation.Expected,
+			})
+			next.isConditional, next.expected, next.found = true, operation.Expected, operation.Found
+		}
+		if !operation.IsConflict || next.isCorrupt {
+			accessesByKey[operation.Key] = append(accessesByKey[operation.Key], next)
+		}
 	}
 	return accessesByKey
 }

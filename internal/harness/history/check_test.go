@@ -89,7 +89,7 @@ func generateHistory(random *rand.Rand, length, concurrency int) []Operation {
 	return operations
 }
 
-// searchLinearization is Porcupine's unconstrained search with a plain register.
+// searchLinearization is Porcupine's unconstrained search with a compare-and-swap register.
 func searchLinearization(accesses []access) bool {
 	var operations []porcupine.Operation
 	for _, next := range accesses {
@@ -99,6 +99,9 @@ func searchLinearization(accesses []access) bool {
 		Init: func() any { return Absent },
 		Step: func(state, input, _ any) (bool, any) {
 			next := input.(access)
+			if next.isConditional && next.found != state {
+				return next.end == unbounded, state
+			}
 			return next.kind == Write || next.value == state, next.value
 		},
 	}, operations)
@@ -118,7 +121,7 @@ func TestCheckAgreesWithUnconstrainedPorcupine(t *testing.T) {
 		if !expected && verifyLinearization(t.Context(), accesses, Absent) == nil {
 			t.Fatalf("verifyLinearization accepts %v, which is not linearizable", accesses)
 		}
-		_, zoneErr := sortIntoLinearization(slices.Clone(accesses), func(value ValueID) bool { return value == Absent })
+		_, _, zoneErr := sortIntoLinearization(slices.Clone(accesses), func(value ValueID) bool { return value == Absent })
 		if (zoneErr == nil) != expected || Check(t.Context(), History{operations}, isAbsent).IsLinearizable() != expected {
 			t.Fatalf("zone error is %v for %v, expected linearizable=%t from both checks", zoneErr, accesses, expected)
 		}

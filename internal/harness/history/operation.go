@@ -3,10 +3,10 @@ package history
 
 import "time"
 
-// ValueID identifies a value. No two writes to a key share a ValueID.
+// ValueID identifies a value or a tombstone. No two writes to a key share a ValueID.
 type ValueID uint64
 
-// Absent is the ValueID of a read that found no record.
+// Absent is the ValueID of a record that was never written.
 const Absent ValueID = 0
 
 // Kind is the type of an operation.
@@ -49,8 +49,11 @@ type Operation struct {
 	Call      time.Duration
 	Return    time.Duration
 	Value     ValueID // written or returned
-	Key       uint32
-	Client    uint32
+	// Expected is the condition of a conditional write, in which Absent also matches a tombstone.
+	// Found is the value that met it, or that caused the conflict.
+	Expected, Found ValueID
+	Key             uint32
+	Client          uint32
 	// ClockErrorMicroseconds bounds the error of Call and Return against the reference clock.
 	ClockErrorMicroseconds uint32
 	Kind                   Kind
@@ -58,6 +61,9 @@ type Operation struct {
 	Workload               uint8
 	Rounds                 uint8
 	WaitedForHandshake     bool
+	IsTombstone            bool // the write is a delete, or the read found one
+	IsConditional          bool
+	IsConflict             bool // the conditional write succeeded in finding that it must have no effect
 }
 
 // History is a set of operations, in chunks of any size and in any order.

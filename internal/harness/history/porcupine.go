@@ -17,8 +17,20 @@ type orderedAccess struct {
 }
 
 type orderedState struct {
-	nextIndex int
-	value     ValueID
+	nextIndex   int
+	value       ValueID
+	isTombstone bool
+}
+
+// applyAccess is the sequential specification of a record.
+func (s orderedState) applyAccess(a *access) (isLegal bool, next orderedState) {
+	isAbsent := s.isTombstone || s.value == Absent
+	isExpected := a.expected == s.value || a.expected == Absent && isAbsent
+	s.nextIndex++
+	if a.kind == Write {
+		return isExpected || !a.isConditional, orderedState{s.nextIndex, a.value, a.isTombstone}
+	}
+	return a.value == s.value && (isAbsent || !a.isTombstone) && (!isExpected || !a.isConflict), s
 }
 
 // orderedRegister is a register that accepts its accesses only in index order. Any
@@ -27,10 +39,10 @@ var orderedRegister = porcupine.Model{
 	Init: func() any { return orderedState{} },
 	Step: func(state, input, _ any) (bool, any) {
 		current, next := state.(orderedState), input.(*orderedAccess)
-		if next.index != current.nextIndex || (next.kind == Read && next.value != current.value) {
+		if next.index != current.nextIndex {
 			return false, state
 		}
-		return true, orderedState{nextIndex: next.index + 1, value: next.value}
+		return current.applyAccess(&next.access)
 	},
 }
 
@@ -48,7 +60,9 @@ func verifyLinearization(ctx context.Context, accesses []access, initial ValueID
 		inputs := append(make([]orderedAccess, 0, len(window)+1), orderedAccess{access: prefix})
 		for index, next := range window {
 			inputs = append(inputs, orderedAccess{access: next, index: index + 1})
-			prefix.start, prefix.value = max(prefix.start, next.start), next.value
+			if prefix.start = max(prefix.start, next.start); next.kind == Write {
+				prefix.value, prefix.isTombstone = next.value, next.isTombstone
+			}
 		}
 		operations := make([]porcupine.Operation, len(inputs))
 		for index := range inputs {

@@ -27,33 +27,36 @@ func newZone(accesses []access) zone {
 	}
 }
 
-// sortIntoLinearization sorts one key's accesses into a linearization in O(n log n) and
-// returns the key's initial value, or describes why no linearization exists.
-func sortIntoLinearization(accesses []access, mayBeInitial func(ValueID) bool) (ValueID, error) {
+// sortIntoLinearization sorts one key's accesses into a linearization in O(n log n), and returns that
+// and the key's initial value, or describes why no linearization exists.
+func sortIntoLinearization(accesses []access, mayBeInitial func(ValueID) bool) ([]access, ValueID, error) {
 	initialZones, zones, err := splitIntoZones(slices.Clone(accesses), mayBeInitial)
+	if err == nil {
+		zones, err = joinChains(initialZones, zones)
+	}
 	if err != nil {
-		return 0, err
+		return nil, 0, err
 	}
 	initial := Absent
 	if len(initialZones) > 1 {
-		return 0, fmt.Errorf("%v and %v return different initial values", initialZones[0].accesses[0], initialZones[1].accesses[0])
+		return nil, 0, fmt.Errorf("%v and %v return different initial values", initialZones[0].accesses[0], initialZones[1].accesses[0])
 	} else if len(initialZones) == 1 {
 		initial = initialZones[0].accesses[0].value
 	}
 	slices.SortFunc(zones, func(a, b zone) int {
 		return cmp.Or(cmp.Compare(a.getLowerBound(), b.getLowerBound()), cmp.Compare(a.lastToStart.start, b.lastToStart.start))
 	})
-	latest := access{start: -unbounded}
+	ordered, latest := accesses[:0], access{start: -unbounded}
 	for _, current := range append(initialZones, zones...) {
 		if current.firstToEnd.end < latest.start {
-			return 0, fmt.Errorf("%v is stale: it started after the %v, which follows its value", latest, current.firstToEnd)
+			return nil, 0, fmt.Errorf("%v is stale: it started after the %v, which follows its value", latest, current.firstToEnd)
 		}
 		if current.lastToStart.start > latest.start {
 			latest = current.lastToStart
 		}
-		accesses = accesses[copy(accesses, current.accesses):]
+		ordered = append(ordered, current.accesses...)
 	}
-	return initial, nil
+	return ordered, initial, nil
 }
 
 // splitIntoZones returns the zones without a write and those with one. It reorders accesses.

@@ -59,19 +59,21 @@ type Plan struct {
 
 // Workload is one stream of operations.
 type Workload struct {
-	Name            string   `toml:"name"`
-	ClientCount     int      `toml:"clients"`
-	SharesClients   bool     `toml:"share_clients"`
-	Outstanding     int      `toml:"outstanding"`
-	Rate            float64  `toml:"rate"`          // operations per second; 0 selects a closed loop
-	PeakMultiple    float64  `toml:"peak_multiple"` // if set, Generator.Preload replaces Rate
-	QueuesArrivals  bool     `toml:"queue"`
-	ReadWeight      float64  `toml:"reads"`
-	WriteWeight     float64  `toml:"writes"`
-	KeyCount        int      `toml:"keys"`
-	KeyDistribution string   `toml:"key_distribution"`
-	BurstInterval   Duration `toml:"burst_interval"`
-	BurstDuration   Duration `toml:"burst_duration"`
+	Name             string   `toml:"name"`
+	ClientCount      int      `toml:"clients"`
+	SharesClients    bool     `toml:"share_clients"`
+	Outstanding      int      `toml:"outstanding"`
+	Rate             float64  `toml:"rate"`          // operations per second; 0 selects a closed loop
+	PeakMultiple     float64  `toml:"peak_multiple"` // if set, Generator.Preload replaces Rate
+	QueuesArrivals   bool     `toml:"queue"`
+	ReadWeight       float64  `toml:"reads"`
+	WriteWeight      float64  `toml:"writes"`
+	ConditionalShare float64  `toml:"conditional"` // of the writes
+	DeleteShare      float64  `toml:"deletes"`     // of the writes
+	KeyCount         int      `toml:"keys"`
+	KeyDistribution  string   `toml:"key_distribution"`
+	BurstInterval    Duration `toml:"burst_interval"`
+	BurstDuration    Duration `toml:"burst_duration"`
 
 	firstClient int
 }
@@ -126,6 +128,8 @@ func (w *Workload) normalize(keyCount int) error {
 		CheckRange("peak_multiple", w.PeakMultiple, 0, 100),
 		CheckRange("reads", w.ReadWeight, 0, 1e9),
 		CheckRange("writes", w.WriteWeight, 0, 1e9),
+		CheckRange("conditional", w.ConditionalShare, 0, 1),
+		CheckRange("deletes", w.DeleteShare, 0, 1),
 		CheckRange("keys", w.KeyCount, 1, keyCount),
 		CheckChoice("key_distribution", w.KeyDistribution, zipfKeys, uniformKeys, burstKeys),
 	}
@@ -156,6 +160,11 @@ func (p *Plan) CountClients() int {
 		count = max(count, workload.firstClient+workload.ClientCount)
 	}
 	return count
+}
+
+// NeedsVersions reports whether the plan's clients must implement VersionedClient.
+func (p *Plan) NeedsVersions() bool {
+	return slices.ContainsFunc(p.Workloads, func(w Workload) bool { return w.ConditionalShare > 0 || w.DeleteShare > 0 })
 }
 
 // GetEnd returns the time of the last arrival, relative to the start of the run.

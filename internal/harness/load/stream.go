@@ -54,6 +54,9 @@ func (s *stream) drawOperation(w *worker, client int, scheduled time.Duration) h
 	operation := history.Operation{Scheduled: scheduled, Key: s.drawKey(w.random, scheduled), Client: uint32(client), Workload: s.index}
 	if w.random.Float64()*(s.workload.ReadWeight+s.workload.WriteWeight) >= s.workload.ReadWeight {
 		operation.Kind = history.Write
+		if s.plan.NeedsVersions() {
+			operation.IsConditional, operation.IsTombstone = w.random.Float64() < s.workload.ConditionalShare, w.random.Float64() < s.workload.DeleteShare
+		}
 	}
 	return operation
 }

@@ -89,6 +89,17 @@ func (w *worker) execute(client Client, operation *history.Operation) {
 
 // callStore is execute without the recording.
 func (w *worker) callStore(client Client, operation *history.Operation) {
+	switch {
+	case operation.IsConditional || operation.IsTombstone:
+		w.callVersionedWrite(client.(VersionedClient), operation)
+	case operation.Kind == history.Read && w.generator.plan.NeedsVersions():
+		w.callVersionedRead(client.(VersionedClient), operation)
+	default:
+		w.callPlain(client, operation)
+	}
+}
+
+func (w *worker) callPlain(client Client, operation *history.Operation) {
 	g := w.generator
 	var (
 		value []byte
@@ -97,35 +108,43 @@ func (w *worker) callStore(client Client, operation *history.Operation) {
 	)
 	key := g.plan.GetKeyName(operation.Key)
 	if operation.Kind == history.Write {
-		w.buffer, operation.Value = encodeValue(w.buffer, g.runID, g.sequence.Add(1), operation.Key, g.plan.Values.drawSize(w.random))
+		value = w.createValue(operation)
 	}
 	operation.Call = time.Since(g.start)
 	if operation.Kind == history.Write {
-		trace, err = client.Put(w.getContext(operation.Call), key, w.buffer)
+		trace, err = client.Put(w.getContext(operation.Call), key, value)
 	} else {
 		value, trace, err = client.Get(w.getContext(operation.Call), key)
 	}
 	operation.Return = time.Since(g.start)
-	operation.Rounds, operation.WaitedForHandshake = uint8(min(trace.Rounds, math.MaxUint8)), trace.WaitedForHandshake
-	operation.Outcome = g.classifyResult(operation, value, err)
+	isIntact := true
+	if operation.Kind == history.Read && err == nil {
+		operation.Value, isIntact = decodeValue(value, g.runID, operation.Key)
+	} else if operation.Kind == history.Read && errors.Is(err, ErrNotFound) {
+		err = nil
+	}
+	w.setResult(operation, trace, isIntact, err)
 }
 
-// classifyResult returns the outcome of operation, and sets the Value of a read.
-func (g *Generator) classifyResult(operation *history.Operation, value []byte, err error) history.Outcome {
-	isIntact := true
+// createValue returns a new value, which is valid until the next call, and sets the Value of operation.
+func (w *worker) createValue(operation *history.Operation) []byte {
+	g := w.generator
+	w.buffer, operation.Value = encodeValue(w.buffer, g.runID, g.sequence.Add(1), operation.Key, g.plan.Values.drawSize(w.random))
+	return w.buffer
+}
+
+// setResult completes operation. isIntact is false if it returned bytes that no client wrote.
+func (w *worker) setResult(operation *history.Operation, trace Trace, isIntact bool, err error) {
+	operation.Rounds, operation.WaitedForHandshake = uint8(min(trace.Rounds, math.MaxUint8)), trace.WaitedForHandshake
 	switch {
-	case err == nil && operation.Kind == history.Read:
-		operation.Value, isIntact = decodeValue(value, g.runID, operation.Key)
-	case err == nil, operation.Kind == history.Read && errors.Is(err, ErrNotFound):
-	default:
-		g.sampleError(operation, err)
-		if errors.Is(err, ErrUnavailable) {
-			return history.Unavailable
-		}
-		return history.Unknown
+	case errors.Is(err, ErrUnavailable):
+		operation.Outcome = history.Unavailable
+	case err != nil:
+		operation.Outcome = history.Unknown
+	case !isIntact:
+		operation.Outcome = history.Corrupt
 	}
-	if !isIntact {
-		return history.Corrupt
+	if err != nil {
+		w.generator.sampleError(operation, err)
 	}
-	return history.Succeeded
 }

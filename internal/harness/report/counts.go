@@ -58,6 +58,9 @@ func (r *Report) addCounts(input *Input) {
 	arrivalCount, handshakeCount := 0, 0
 	for operation := range input.measuredOperations {
 		arrivalCount++
+		if operation.IsConditional && operation.Outcome == history.Succeeded {
+			r.ConditionalCount++
+		}
 		if operation.WaitedForHandshake {
 			handshakeCount++
 		}
@@ -69,6 +72,9 @@ func (r *Report) addCounts(input *Input) {
 			}
 		case operation.Kind == history.Read:
 			roundCounts[operation.Rounds]++
+		case operation.IsConflict:
+			r.ConflictCount++
+			writesByClient[operation.Client] += 0
 		default:
 			writesByClient[operation.Client]++
 		}

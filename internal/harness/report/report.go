@@ -58,6 +58,8 @@ type Report struct {
 	ReadRounds        Rounds         `json:"read_rounds"`
 	HandshakeShare    float64        `json:"handshake_share"`
 	Writers           Fairness       `json:"writers"`
+	ConditionalCount  int            `json:"conditional_count"` // conditional writes that got an answer
+	ConflictCount     int            `json:"conflict_count"`
 	Failures          map[string]int `json:"failures"`
 	TotalFailureCount int            `json:"total_failure_count"` // warm-up included
 	Outage            Outage         `json:"outage,omitzero"`

@@ -113,6 +113,9 @@ func (r *Report) writeCounts(text *strings.Builder) {
 		fmt.Fprintf(text, "rounds per read: mean %.3f, p99 %d, max %d; reads by rounds from 1: %v\n", r.ReadRounds.Mean, r.ReadRounds.P99, r.ReadRounds.Max, r.ReadRounds.Counts[1:])
 	}
 	fmt.Fprintf(text, "writes per writer (%d writers): min %d, median %d, max %d\n", r.Writers.ClientCount, r.Writers.Min, r.Writers.Median, r.Writers.Max)
+	if r.ConditionalCount > 0 {
+		fmt.Fprintf(text, "conditional writes: %d, of which %d conflicts\n", r.ConditionalCount, r.ConflictCount)
+	}
 	fmt.Fprintf(text, "waited for a handshake: %.3f%% of operations\n", 100*r.HandshakeShare)
 	for _, group := range r.Usage {
 		fmt.Fprintf(text, "%s: %.2f cores, %.1f µs CPU per operation, largest process %d MiB at peak\n", group.Name,

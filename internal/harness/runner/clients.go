@@ -48,6 +48,8 @@ func convertError(err error) error {
 	switch {
 	case errors.Is(err, maskstore.ErrNotFound):
 		return load.ErrNotFound
+	case errors.Is(err, maskstore.ErrConflict):
+		return load.ErrConflict
 	case errors.Is(err, maskstore.ErrUndecryptable):
 		return nil // the vote chose bytes that no client wrote; the empty value is recorded as corrupt
 	case errors.Is(err, maskstore.ErrUnavailable):

@@ -87,6 +87,15 @@ func TestHotRecordWithLiars(t *testing.T) {
 	}
 }
 
+func TestConditionalWritesAndDeletesWithLiars(t *testing.T) {
+	t.Parallel()
+	r := runScenario(t, "two-lying", "keys=5", "duration=2s", "timeout=1m", "faults.0.at=0s",
+		`workloads.0={clients=8, reads=1, writes=1, conditional=1.0, deletes=0.3}`)
+	if requirePass(t, r); r.ConflictCount == 0 || r.ConflictCount == r.ConditionalCount {
+		t.Fatalf("%d of %d conditional writes had a conflict, expected some but not all", r.ConflictCount, r.ConditionalCount)
+	}
+}
+
 func TestKillOfAllServersLosesNoWrite(t *testing.T) {
 	t.Parallel()
 	for name, faultIndex := range map[string]int{"kill-all": 0, "kill-all-lying": 1} {

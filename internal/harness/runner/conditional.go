@@ -1,0 +1,66 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/harness/load"
+	"pickett.example/maskstore/internal/records"
+)
+
+// GetState implements load.VersionedClient.
+func (c client) GetState(ctx context.Context, key string) (load.State, load.Trace, error) {
+	var (
+		trace   maskstore.Trace
+		witness records.Witness
+	)
+	record, err := c.store.Get(records.WithWitness(maskstore.WithTrace(ctx, &trace), &witness), key)
+	state := load.State{Value: record.Value, Exists: !errors.Is(err, maskstore.ErrNotFound), Version: formatVersion(witness.Read.Version)}
+	if !state.Exists {
+		err = nil
+	}
+	return state, convertTrace(trace), convertError(err)
+}
+
+// Write implements load.VersionedClient.
+func (c client) Write(ctx context.Context, key string, expected *load.State, value []byte) (load.WriteReport, error) {
+	var (
+		trace   maskstore.Trace
+		witness records.Witness
+	)
+	_, err := c.callWrite(records.WithWitness(maskstore.WithTrace(ctx, &trace), &witness), key, expected, value)
+	found := load.State{Value: witness.Read.Value, Exists: witness.Read.Exists(), Version: formatVersion(witness.Read.Version)}
+	if errors.Is(err, maskstore.ErrUndecryptable) {
+		found = load.State{Exists: true} // recorded as corrupt
+	}
+	return load.WriteReport{Trace: convertTrace(trace), Found: found, Version: formatVersion(witness.Sealed)}, convertError(err)
+}
+
+func (c client) callWrite(ctx context.Context, key string, expected *load.State, value []byte) (version maskstore.Version, err error) {
+	switch {
+	case expected == nil && value == nil:
+		return c.store.Delete(ctx, key)
+	case expected == nil:
+		return c.store.Put(ctx, key, value)
+	case expected.Exists:
+		text, _, _ := strings.Cut(expected.Version, " ")
+		if version, err = maskstore.ParseVersion(text); err != nil {
+			return version, err
+		}
+	}
+	if value == nil {
+		return c.store.DeleteIf(ctx, key, version)
+	}
+	return c.store.PutIf(ctx, key, version, value)
+}
+
+// formatVersion includes the digest, which alone tells competing conditional writes apart.
+func formatVersion(version maskstore.Version) string {
+	if version.IsZero() {
+		return ""
+	}
+	return fmt.Sprintf("%v %x", version, version.Digest)
+}
