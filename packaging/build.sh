@@ -17,8 +17,7 @@ fi
 get_version() {
 	local description
 	if description=$(git describe --tags --match 'v[0-9]*' 2>/dev/null); then
-		description=${description#v}
-		echo "${description//-/+}"
+		packaging/version.sh "$description"
 	else
 		echo "0.0.0+$(git rev-list --count HEAD).g$(git rev-parse --short HEAD)"
 	fi
@@ -36,18 +35,38 @@ print_licenses() {
 	done
 }
 
+# Debian policy requires a reference to the system's copy of the Apache license in place of its text.
+print_debian_copyright() {
+	printf 'maskstore: Copyright Pickett Regional Health Exchange.\nThe binary includes the following software.\n'
+	awk '/^ *Apache License *$/ { print "See /usr/share/common-licenses/Apache-2.0."; is_skipped = 1 }
+		/^==== / { is_skipped = 0 }
+		!is_skipped { print }
+		/limitations under the License/ { is_skipped = 0 }' "$output_directory/THIRD_PARTY_LICENSES.txt"
+}
+
+print_debian_changelog() {
+	printf 'maskstore (%s) stable; urgency=medium\n\n  * CHANGELOG.md lists the changes.\n\n -- %s  %s\n' \
+		"$version" "$(sed -n 's/^Maintainer: //p' packaging/deb/control)" "$(date -u -R -d "@$SOURCE_DATE_EPOCH")"
+}
+
 build_deb() {
 	local binary=$1 architecture=$2 root=$staging_directory/$2
 	local share=$root/usr/share
 	install -D -m 755 "$binary" "$root/usr/bin/maskstore"
 	install -D -m 644 -t "$root/lib/systemd/system" packaging/systemd/*
 	install -D -m 644 -t "$share/maskstore" packaging/prometheus/alerts.yml internal/gateway/openapi.yaml
-	install -D -m 644 "$output_directory/THIRD_PARTY_LICENSES.txt" "$share/doc/maskstore/copyright"
+	print_debian_copyright | install -D -m 644 /dev/stdin "$share/doc/maskstore/copyright"
+	print_debian_changelog | gzip -9n >"$share/doc/maskstore/changelog.gz"
+	install -D -m 644 packaging/deb/lintian-overrides "$share/lintian/overrides/maskstore"
+	install -d "$share/man/man1"
+	go run -tags manual ./cmd/maskstore "$share/man/man1"
+	gzip -9n "$share"/man/man1/*
 	git ls-files -z README.md CHANGELOG.md docs examples | xargs -0 cp --parents --no-preserve=mode -t "$share/doc/maskstore"
 	go run ./cmd/maskstore completion bash | install -D -m 644 /dev/stdin "$share/bash-completion/completions/maskstore"
 	go run ./cmd/maskstore completion zsh | install -D -m 644 /dev/stdin "$share/zsh/vendor-completions/_maskstore"
 	go run ./cmd/maskstore completion fish | install -D -m 644 /dev/stdin "$share/fish/vendor_completions.d/maskstore.fish"
 	install -d "$root/var/lib/maskstore"
+	(cd "$root" && find lib usr -type f -print0 | sort -z | xargs -0 md5sum) | install -D -m 644 /dev/stdin "$root/DEBIAN/md5sums"
 	install -D -m 755 -t "$root/DEBIAN" packaging/deb/{postinst,prerm,postrm}
 	sed -e "s/@VERSION@/$version/" -e "s/@ARCHITECTURE@/$architecture/" -e "s/@INSTALLED_SIZE@/$(du -sk "$root" | cut -f 1)/" \
 		packaging/deb/control >"$root/DEBIAN/control"

@@ -1,11 +1,9 @@
 #!/usr/bin/env bash
 # Checks that maskstore works outside the checkout: from the .deb, from a clone of HEAD,
 # and as a library of a separate Go module. It installs nothing on the machine.
-#
-# Usage: packaging/verify.sh [BASE_PORT]
+# If lintian and promtool are installed, it also checks the package and the alert rules with them.
 set -euo pipefail
 repository=$(realpath "$(dirname "$0")/..")
-base_port=${1:-19480}
 work_directory=$(mktemp -d)
 dev_pid=
 
@@ -23,7 +21,7 @@ check_binary() {
 	stop_cluster
 	rm -rf cluster
 	"$binary" --version
-	exec {dev_output}< <(exec "$binary" dev --dir cluster --base-port "$base_port" --timeout 2m)
+	exec {dev_output}< <(exec "$binary" dev --dir cluster --base-port 0 --timeout 2m)
 	dev_pid=$!
 	read -r -u "$dev_output" ready_line
 	echo "$ready_line"
@@ -34,11 +32,26 @@ check_binary() {
 }
 
 cd "$work_directory"
-git clone --quiet "file://$repository" clone
+git -c advice.detachedHead=false clone --quiet "file://$repository" clone
+
+echo "== order of versions"
+previous_version=0.0.0+1.gabcdef0
+for description in v0.9.0 v0.9.0-9-gfffffff v0.9.0-10-g0000000 v1.0.0-rc1 v1.0.0-rc1-2-gabcdef0 v1.0.0-rc2 v1.0.0 v1.0.0-1-gabcdef0 v1.0.1; do
+	version=$(clone/packaging/version.sh "$description")
+	dpkg --compare-versions "$previous_version" lt "$version" || { echo "version $version is not above $previous_version" >&2 && exit 1; }
+	previous_version=$version
+done
 
 echo "== .deb"
 OUTPUT_DIRECTORY=dist clone/packaging/build.sh "linux/$(go env GOARCH)"
 dpkg-deb --extract dist/*.deb root
+test -s root/usr/share/man/man1/maskstore-cluster-apply.1.gz
+if command -v lintian >/dev/null; then
+	lintian --fail-on error dist/*.deb
+fi
+if command -v promtool >/dev/null; then
+	promtool test rules clone/packaging/prometheus/alerts_test.yml
+fi
 check_binary root/usr/bin/maskstore
 
 echo "== go install in a clone"

@@ -33,10 +33,13 @@ server that exits. SIGINT or SIGTERM stops the cluster. A reopened cluster keeps
 			if command.Flags().Changed("faults") {
 				options.Faults = &faults
 			}
-			for _, name := range []string{"servers", "sites", "group-size", "base-port"} {
+			for _, name := range []string{"servers", "sites", "group-size"} {
 				if value, _ := command.Flags().GetInt(name); value < 1 && command.Flags().Changed(name) {
 					return newUsageError("--%s is %d, expected at least 1", name, value)
 				}
+			}
+			if command.Flags().Changed("base-port") {
+				options.DefaultBasePort = 0 // An explicit 0 selects free ports.
 			}
 			return runDev(command, options)
 		},
@@ -47,7 +50,7 @@ server that exits. SIGINT or SIGTERM stops the cluster. A reopened cluster keeps
 	flags.IntVar(&options.SiteCount, "sites", 0, "number of sites (default: one for each server)")
 	flags.IntVar(&faults, "faults", 2, "Byzantine servers that each group masks")
 	flags.IntVar(&options.GroupSize, "group-size", 0, "servers that store each record (default: 4*faults+2 if there are that many sites)")
-	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("the gateway's port; the other ports follow it (default %d)", defaultBasePort))
+	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("the gateway's port; the other ports follow it, and 0 selects a free range (default %d)", defaultBasePort))
 	addTimeoutFlag(command, 10*time.Minute)
 	requireFlags(command, "dir")
 	cobra.CheckErr(command.MarkFlagDirname("dir"))

@@ -18,13 +18,19 @@ groups:
           summary: "{{ $value }} servers stay behind although they are being repaired."
       - alert: MaskstoreUndecidedRecords
         expr: max(maskstore_repair_undecided_records) > 0
-        for: 15m
-        labels: {severity: warning}
+        for: 5m
+        labels: {severity: critical}
         annotations:
-          summary: "Some servers abstain on {{ $value }} records."
+          summary: "Some servers abstain on {{ $value }} records, which may be unreadable."
 
   - name: maskstore-availability
     rules:
+      - alert: MaskstoreNoWriteQuorum
+        expr: min(maskstore_repair_partitions_below_quorum) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions lack a write quorum, so their records cannot be written."
       - alert: MaskstoreDaemonDown
         expr: up{job="maskstore"} == 0
         for: 2m

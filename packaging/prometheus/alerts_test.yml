@@ -1,0 +1,17 @@
+# Run with: promtool test rules packaging/prometheus/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: partitions without a write quorum are critical once every agent reports them
+    interval: 1m
+    input_series:
+      - series: maskstore_repair_partitions_below_quorum{instance="repair-1"}
+        values: 8192x10
+      - series: maskstore_repair_partitions_below_quorum{instance="repair-2"}
+        values: 0x4 8192x5
+    alert_rule_test:
+      - {alertname: MaskstoreNoWriteQuorum, eval_time: 4m}
+      - alertname: MaskstoreNoWriteQuorum
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "8192 partitions lack a write quorum, so their records cannot be written."}
