@@ -55,7 +55,7 @@ func newClusterReconcileCommand() *cobra.Command {
 		Short: "Replace two maps of one epoch with a single map",
 		Long: `Replace two maps of one epoch, which two copies of the administrator's directory have signed.
 
-First stop every command in the other copy, and delete that copy. The new map has the servers from
+First stop every command in the other copy, and do not use it again. The new map has the servers from
 before that epoch, so apply the intended inventory again afterwards. Every server catches up, and
 the cluster answers nothing for a few seconds. If all servers have one map, nothing changes.`,
 		Args: cobra.NoArgs,
