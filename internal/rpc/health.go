@@ -18,6 +18,11 @@ const (
 	// that span restartTime. Otherwise one pause would distort them for the next 40 replies.
 	restartSampleCount = 3
 	restartTime        = 500 * time.Millisecond
+
+	// MaxReportAge is how long after a round trip further requests report its queueing delay to the server.
+	MaxReportAge = 100 * time.Millisecond
+	// baseRoundTripRiseTime is the time in which the shortest round trip follows a change to a longer route.
+	baseRoundTripRiseTime = 2 * time.Minute
 )
 
 // Health is a snapshot of a Peer. Its times are values of the Peer's clock.
@@ -47,9 +52,11 @@ type healthEstimator struct {
 
 	hasCountedSilence bool // a timeout has been counted since the last reply
 	lastOutcomeAt     time.Duration
+	// baseRoundTrip is the round trip without queueing, and queueingDelay the excess of the sample at sampledAt.
+	baseRoundTrip, queueingDelay, sampledAt time.Duration
 	// These describe the current run of samples far below the averages.
-	lowSampleCount         int
-	lowSince, maxLowSample time.Duration
+	lowSampleCount int
+	lowSince       time.Duration
 }
 
 func (h *healthEstimator) getHealth(state LinkState) Health {
@@ -87,6 +94,7 @@ func (h *healthEstimator) recordReply(now time.Duration) {
 // recordRoundTrip updates the averages with the gains of RFC 6298.
 func (h *healthEstimator) recordRoundTrip(now, sample time.Duration, hasTimedOut bool) {
 	h.seedRoundTrip(sample)
+	h.recordQueueingDelay(now, sample)
 	mean, deviation := time.Duration(h.roundTrip.Load()), time.Duration(h.roundTripDeviation.Load())
 	if !hasTimedOut {
 		h.recordOutcome(now, sample > 2*mean+lateMargin)
@@ -95,16 +103,34 @@ func (h *healthEstimator) recordRoundTrip(now, sample time.Duration, hasTimedOut
 	case 2*sample >= mean+deviation:
 		h.lowSampleCount = 0
 	case h.lowSampleCount == 0:
-		h.lowSampleCount, h.lowSince, h.maxLowSample = 1, now, sample
+		h.lowSampleCount, h.lowSince = 1, now
 	default:
-		h.lowSampleCount, h.maxLowSample = h.lowSampleCount+1, max(h.maxLowSample, sample)
+		h.lowSampleCount++
 	}
 	if h.lowSampleCount >= restartSampleCount && now-h.lowSince >= restartTime {
 		h.lowSampleCount = 0
-		h.setRoundTrip(h.maxLowSample, h.maxLowSample/4)
+		h.setRoundTrip(sample, sample/4)
 		return
 	}
 	h.setRoundTrip(mean+(sample-mean)/8, deviation+((sample-mean).Abs()-deviation)/4)
+}
+
+func (h *healthEstimator) recordQueueingDelay(now, sample time.Duration) {
+	if h.baseRoundTrip == 0 {
+		h.baseRoundTrip = sample // One sample says nothing about queueing.
+	} else {
+		h.queueingDelay = max(sample-h.baseRoundTrip, time.Microsecond)
+		gain := min(float64(now-h.sampledAt)/float64(baseRoundTripRiseTime), 0.25)
+		h.baseRoundTrip = min(sample, h.baseRoundTrip+time.Duration(gain*float64(h.queueingDelay)))
+	}
+	h.sampledAt = now
+}
+
+func (h *healthEstimator) getQueueingDelay(now time.Duration) time.Duration {
+	if now-h.sampledAt > MaxReportAge {
+		return 0
+	}
+	return h.queueingDelay
 }
 
 func (h *healthEstimator) recordTimeout(now, queuedAt time.Duration) {

@@ -45,8 +45,10 @@ type Attempt struct {
 	ID       uint64
 	QueuedAt time.Duration
 	// Deadline is the time after which the Link and the server should drop the request.
-	// A Link that has to connect first adds the time for which the request waited for that.
+	// It does not apply to a request that has to wait for the Link to connect.
 	Deadline time.Duration
+	// QueueingDelay replaces Request.QueueingDelay.
+	QueueingDelay time.Duration
 }
 
 // Link carries requests to one server, and that server's authenticated replies to a Receiver.

@@ -89,8 +89,8 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 	now := p.clock.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	timeout += getTransferTime(p.largeBytes + largeBytes)
-	attempt := Attempt{QueuedAt: now, Deadline: now + timeout}
+	timeout += GetTransferTime(p.largeBytes + largeBytes)
+	attempt := Attempt{QueuedAt: now, Deadline: now + timeout, QueueingDelay: p.health.getQueueingDelay(now)}
 	if request.Kind == wire.KindStore || request.Kind == wire.KindCommit {
 		attempt.Deadline += writeGracePeriod
 	}
@@ -112,6 +112,7 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 	}
 	c.handler, c.tag, c.kind, c.state = handler, tag, request.Kind, callWaiting
 	c.queuedAt, c.expiresAt, c.largeBytes = now, p.timeouts.getTime(now)+timeout, int32(largeBytes)
+	c.awaitsConnection = p.link.State() == LinkConnecting
 	if request.Kind == wire.KindRead {
 		c.window = request.Window
 	}

@@ -19,8 +19,8 @@ func (r receiver) HandleConnect(now, roundTrip time.Duration) {
 	defer r.mutex.Unlock()
 	r.health.seedRoundTrip(roundTrip)
 	for index := range r.calls.slots {
-		if c := &r.calls.slots[index]; c.state == callWaiting && c.queuedAt < now {
-			c.queuedAt, c.expiresAt = now, c.expiresAt+now-c.queuedAt
+		if c := &r.calls.slots[index]; c.state == callWaiting && c.awaitsConnection {
+			c.queuedAt, c.expiresAt, c.awaitsConnection = now, c.expiresAt+now-c.queuedAt, false
 			r.scheduleCheckLocked(now, c.expiresAt-r.timeouts.getTime(now))
 		}
 	}

@@ -29,7 +29,8 @@ var (
 	errSilentConnection  = fmt.Errorf("%w: no reply for %v", ErrTimeout, silenceTimeout)
 )
 
-func getTransferTime(byteCount int) time.Duration {
+// GetTransferTime returns the time that byteCount bytes may take on the slowest supported link.
+func GetTransferTime(byteCount int) time.Duration {
 	return time.Duration(byteCount) * (time.Second / minBytesPerSecond)
 }
 
@@ -48,7 +49,7 @@ func (t *timeoutClock) continueTransfer(now time.Duration, partialBytes int) {
 	if t.stoppedAt == 0 {
 		t.stoppedAt = now
 	}
-	t.stoppedUntil = min(t.stoppedAt+getTransferTime(partialBytes), now+maxTransferGap)
+	t.stoppedUntil = min(t.stoppedAt+GetTransferTime(partialBytes), now+maxTransferGap)
 }
 
 func (t *timeoutClock) endTransfer(now time.Duration) {
@@ -83,7 +84,7 @@ func (p *Peer) checkTimeouts() {
 	defer p.timerCallbacks.Done()
 	failed, delay, largestBytes := p.expireCallsLocked(now)
 	if p.silentSince != 0 {
-		silenceEnd := max(p.silentSince, p.timeouts.stoppedUntil) + silenceTimeout + getTransferTime(largestBytes)
+		silenceEnd := max(p.silentSince, p.timeouts.stoppedUntil) + silenceTimeout + GetTransferTime(largestBytes)
 		if now < silenceEnd {
 			delay = min(delay, silenceEnd-now)
 		} else {

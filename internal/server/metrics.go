@@ -71,7 +71,13 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	}
 	send(counter, "evicted_connections_total", "Idle connections closed near the file descriptor limit.", stats.EvictedCount, nil)
 	send(counter, "malformed_requests_total", "Connections closed because of a malformed frame.", stats.MalformedCount, nil)
-	send(counter, "overloaded_requests_total", "Requests refused because a queue was full.", stats.OverloadedCount, nil)
+	send(counter, "overloaded_requests_total", "Requests refused because of congestion or a full queue.", stats.OverloadedCount, nil)
+	for stage, count := range map[string]uint64{"request": stats.ExpiredRequestCount, "reply": stats.ExpiredReplyCount} {
+		send(counter, "expired_messages_total", "Requests not executed and replies not sent because their deadline had passed.", count, prometheus.Labels{"message": stage})
+	}
+	for action, count := range map[string]uint64{"shed": stats.Admission.ShedCount, "delayed": stats.Admission.DelayedCount, "refused": stats.Admission.RefusedCount} {
+		send(counter, "throttled_requests_total", "Requests restricted because of congestion, by action.", count, prometheus.Labels{"action": action})
+	}
 	send(counter, "requests_total", "Requests received.", stats.RequestCount, nil)
 	send(counter, "read_batches_total", "Reads from a connection that held at least one request.", stats.BatchCount, nil)
 }

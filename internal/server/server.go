@@ -89,11 +89,12 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 		handler = s.options.WrapHandler(handler)
 	}
 	s.listener = transport.NewListener(netListener, transport.ListenerOptions{
-		TLSConfig:  credentials.NewServerTLSConfig(s.isRevoked),
-		Handler:    handler,
-		OnBatchEnd: s.requestSync,
-		IsRejected: func(client pki.Identity) bool { return s.isRevoked(client) || client.CheckValidity(time.Now()) != nil },
-		Logger:     s.logger,
+		TLSConfig:        credentials.NewServerTLSConfig(s.isRevoked),
+		Handler:          handler,
+		OnBatchEnd:       s.requestSync,
+		IsRejected:       func(client pki.Identity) bool { return s.isRevoked(client) || client.CheckValidity(time.Now()) != nil },
+		Logger:           s.logger,
+		IsStoreBudgetLow: func() bool { return s.replica.Load().IsStoreBudgetLow() },
 	})
 	s.logger.Info("listening", "address", netListener.Addr(), "epoch", s.replica.Load().Map().Epoch)
 	if s.options.OnListen != nil {

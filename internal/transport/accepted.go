@@ -27,13 +27,14 @@ type Responder interface {
 	IsClosed() bool
 }
 
-// Handler handles a request on its connection's reading goroutine. It must not retain request.
+// Handler handles a request on its connection's reading goroutine, or a delayed Query on a timer's. It must not retain request.
 type Handler func(client Responder, request *wire.Request)
 
 // acceptedConnection implements Responder.
 type acceptedConnection struct {
 	connection
 	listener  *Listener
+	number    uint32        // identifies the client for admission; workstations may share a certificate
 	roundTrip time.Duration // 0 if unknown
 
 	token token // set by detach, under mutex
@@ -42,32 +43,45 @@ type acceptedConnection struct {
 	isInBatch    atomic.Bool // the reader will flush
 	isUnflushed  atomic.Bool // listed in listener.unflushed
 	hasLongQueue atomic.Bool // more than maxUnsentReplyBytes were unsent at some time since the last wait
-	requestCount uint64      // in the current batch
+
+	// Owned by the reading goroutine.
+	batchTime           time.Duration // when the current read returned
+	requestCount        uint64        // in the current batch
+	nextClockAt         time.Duration
+	reportsIgnoredUntil time.Duration
+	deadlineExtension   time.Duration // is added to the deadline of a request that is read before extendedUntil
+	extendedUntil       time.Duration
 }
 
 func (a *acceptedConnection) Respond(reply *wire.Reply) {
 	if reply.Status == wire.StatusOverloaded {
 		a.listener.counters.overloadedCount.Add(1)
 	}
-	a.enqueue(func(queue []byte) []byte { return wire.AppendReply(queue, reply) })
+	a.enqueue(reply.ID, func(queue []byte) []byte {
+		if extended := wire.AppendReply(queue, reply); len(extended)-len(queue) <= wire.MaxFrameBytes {
+			return extended
+		}
+		// The client would count an oversized frame as evidence against this server.
+		return wire.AppendReply(queue, &wire.Reply{Kind: reply.Kind, ID: reply.ID, Status: wire.StatusOverloaded})
+	})
 }
 
 func (a *acceptedConnection) WriteRaw(data []byte) {
-	a.enqueue(func(queue []byte) []byte { return append(queue, data...) })
+	a.enqueue(0, func(queue []byte) []byte { return append(queue, data...) })
 }
 
 func (a *acceptedConnection) Flush() { a.flush() }
 
-func (a *acceptedConnection) Identity() pki.Identity { return a.socket.identity }
+func (a *acceptedConnection) Identity() pki.Identity { return a.session.identity }
 
 func (a *acceptedConnection) Close() { _ = a.fail(rpc.ErrClosed) }
 
 func (a *acceptedConnection) IsClosed() bool { return a.hasFailed.Load() }
 
-func (a *acceptedConnection) enqueue(appendFrames func([]byte) []byte) {
+func (a *acceptedConnection) enqueue(id uint64, appendFrame func([]byte) []byte) {
 	a.mutex.Lock()
-	if a.err == nil {
-		a.enqueueLocked(appendFrames)
+	if a.err == nil && a.closeWhenDrained == nil { // Nothing may follow a token frame.
+		a.enqueueLocked(id, 0, appendFrame)
 		if a.getUnsentBytesLocked() > maxUnsentReplyBytes {
 			a.hasLongQueue.Store(true)
 		}
@@ -80,7 +94,8 @@ func (a *acceptedConnection) enqueue(appendFrames func([]byte) []byte) {
 
 func (a *acceptedConnection) beginBatch() {
 	a.isInBatch.Store(true)
-	a.lastReadAt.Store(int64(clock.Now()))
+	a.batchTime = clock.Now()
+	a.lastReadAt.Store(int64(a.batchTime))
 }
 
 func (a *acceptedConnection) handleFrame(body []byte, buffers *readBuffers) error {
@@ -88,16 +103,20 @@ func (a *acceptedConnection) handleFrame(body []byte, buffers *readBuffers) erro
 		a.hasLongQueue.Store(false)
 		a.finishRequests()
 		a.waitForQueue(maxUnsentReplyBytes)
+		a.batchTime = clock.Now()
 	}
 	if err := wire.DecodeRequest(body, &buffers.request); err != nil {
 		return err
 	}
 	a.requestCount++
-	a.listener.options.Handler(a, &buffers.request)
+	a.admitRequest(&buffers.request, len(body))
 	return nil
 }
 
-func (a *acceptedConnection) endBatch() {
+func (a *acceptedConnection) endBatch(_, _ int) {
+	if a.requestCount > 0 {
+		a.enqueueClockIfDue()
+	}
 	a.isInBatch.Store(false)
 	a.finishRequests()
 	a.flush()

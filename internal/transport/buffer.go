@@ -13,7 +13,10 @@ const (
 )
 
 // writeBuffer holds outgoing plaintext or ciphertext.
-type writeBuffer struct{ bytes []byte }
+type writeBuffer struct {
+	bytes  []byte
+	frames []queuedFrame // only for plaintext
+}
 
 var writeBufferPool = sync.Pool{New: func() any { return new(writeBuffer) }}
 
@@ -21,7 +24,7 @@ func getWriteBuffer() *writeBuffer { return writeBufferPool.Get().(*writeBuffer)
 
 func putWriteBuffer(buffer *writeBuffer) {
 	if cap(buffer.bytes) <= maxPooledBytes {
-		buffer.bytes = buffer.bytes[:0]
+		buffer.bytes, buffer.frames = buffer.bytes[:0], buffer.frames[:0]
 		writeBufferPool.Put(buffer)
 	}
 }
@@ -30,7 +33,6 @@ func putWriteBuffer(buffer *writeBuffer) {
 type readBuffers struct {
 	request    wire.Request
 	reply      wire.Reply
-	header     messageHeader
 	ciphertext [readBufferBytes]byte
 	plaintext  [readBufferBytes]byte
 }

@@ -1,14 +1,12 @@
 package transport
 
 import (
-	"crypto/tls"
 	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 )
 
@@ -18,13 +16,19 @@ const (
 	// maxIdleTime replaces keepalive probes. After it, a firewall may have dropped the connection
 	// or the client may be gone, so a Link does not reuse it and a Listener closes it.
 	maxIdleTime = 5 * time.Minute
+
+	// crypto/tls never updates a session's keys, so a Link starts a new session after a random time from half
+	// of maxSessionAge to all of it, or after maxSessionRecordCount records. RFC 8446, section 5.5, allows
+	// 2^24.5 records of 16 KiB. Ours are under a sixth of that, so twice this count is still within the limit.
+	maxSessionAge         = 24 * time.Hour
+	maxSessionRecordCount = 1 << 25
 )
 
 // endpoint is the client or server logic above a connection. The reading goroutine calls it.
 type endpoint interface {
 	// beginBatch and endBatch enclose the frames of one read system call.
 	beginBatch()
-	endBatch()
+	endBatch(ciphertextBytes, recordCount int)
 	// handleFrame must not retain body. An error closes the connection.
 	handleFrame(body []byte, buffers *readBuffers) error
 }
@@ -34,15 +38,14 @@ type connection struct {
 	endpoint endpoint
 	conn     net.Conn
 	raw      *rawSocket // nil if conn supports only blocking calls
-	socket   *socket
+	session  *tlsSession
 
 	partialFrame []byte       // owned by the reading goroutine
 	partialBytes atomic.Int32 // len(partialFrame), for timeouts
 	hasFailed    atomic.Bool
 
-	// Owned by the goroutine that set isWriting.
-	writing       *writeBuffer
-	writingOffset int
+	writing      frameCursor    // owned by the goroutine that set isWriting
+	expiredCount *atomic.Uint64 // counts the frames that expired in the queue; may be nil
 
 	mutex            sync.Mutex
 	queueShrank      sync.Cond
@@ -50,8 +53,8 @@ type connection struct {
 	closeWhenDrained error        // if not nil, the reason to close once nothing is queued
 	queued           *writeBuffer // frames not yet moved to writing
 	enqueuedBytes    int64        // plaintext since the connection was created
-	encryptedBytes   int64        // the prefix of enqueuedBytes that may have been sent
-	hasRecords       bool         // socket holds TLS records that carry no frame
+	encryptedBytes   int64        // the prefix of enqueuedBytes that has been dropped or may have been sent
+	hasRecords       bool         // session holds TLS records that carry no frame
 	isWriting        bool         // one goroutine is writing; also set until the handshake ends
 }
 
@@ -95,11 +98,4 @@ func (c *connection) failLocked(err error) error {
 		go c.conn.Close()
 	}
 	return err
-}
-
-// configureTLS makes config negotiate the wire format and not split records further, and returns it.
-func configureTLS(config *tls.Config) *tls.Config {
-	config.NextProtos = []string{wire.Protocol}
-	config.DynamicRecordSizingDisabled = true
-	return config
 }

@@ -44,14 +44,14 @@ func (t token) appendFrame(queue []byte) []byte {
 
 // detachedSession is a TLS session that no goroutine uses.
 type detachedSession struct {
-	socket     *socket
+	session    *tlsSession
 	lastUsedAt time.Duration
 	token      token         // in a Link
 	roundTrip  time.Duration // in a Listener
 }
 
 // readFrame blocks until it has read the expected frame or another one.
-func (s *socket) readFrame(expected []byte) error {
+func (s *tlsSession) readFrame(expected []byte) error {
 	received := make([]byte, len(expected))
 	if _, err := io.ReadFull(s.tlsConn, received); err != nil {
 		return err
@@ -67,7 +67,7 @@ func (a *acceptedConnection) detach() {
 	a.mutex.Lock()
 	if a.closeWhenDrained == nil && a.err == nil {
 		rand.Read(a.token[:])
-		a.enqueueLocked(a.token.appendFrame)
+		a.enqueueLocked(0, 0, a.token.appendFrame)
 		a.closeWhenDrained = errDetached
 	}
 	a.mutex.Unlock()
@@ -84,17 +84,17 @@ func (l *Listener) reattach(a *acceptedConnection, conn io.ReadWriter, input []b
 	detached := l.detached[t]
 	delete(l.detached, t)
 	l.mutex.Unlock()
-	if detached == nil || l.options.IsRejected(detached.socket.identity) {
+	if detached == nil || l.options.IsRejected(detached.session.identity) {
 		return errUnknownToken
 	}
-	a.socket, a.roundTrip = detached.socket, detached.roundTrip
-	a.socket.input = input[tokenBodyBytes:]
+	a.session, a.roundTrip = detached.session, detached.roundTrip
+	a.session.input = input[tokenBodyBytes:]
 	// The confirmation is sent only once a record from the client has been authenticated.
 	frame := t.appendFrame(nil)
-	if err := a.socket.negotiate(conn, func() error { return a.socket.readFrame(frame) }); err != nil {
+	if err := a.session.negotiate(conn, func() error { return a.session.readFrame(frame) }); err != nil {
 		return err
 	}
-	return a.socket.encrypt(frame)
+	return a.session.encrypt(frame)
 }
 
 // getDetachedSessionLocked returns the TLS session of a connection that failed with err, or nil if it cannot continue.
@@ -104,13 +104,13 @@ func (d *dialedConnection) getDetachedSessionLocked(err error) *detachedSession 
 	if d.isWriting || !errors.Is(err, errDetached) {
 		return nil
 	}
-	return &detachedSession{socket: d.socket, lastUsedAt: d.lastSendAt, token: d.token}
+	return &detachedSession{session: d.session, lastUsedAt: d.lastSendAt, token: d.token}
 }
 
 // reattach dials and continues detached. After an error, the queue is unchanged and d may dial again.
 func (d *dialedConnection) reattach(ctx context.Context, detached *detachedSession) error {
 	// The server's certificate may have been revoked or have expired. Its chain is already verified.
-	state := detached.socket.tlsConn.ConnectionState()
+	state := detached.session.tlsConn.ConnectionState()
 	state.DidResume = true
 	if verify := d.link.options.TLSConfig.VerifyConnection; verify != nil {
 		if err := verify(state); err != nil {
@@ -121,14 +121,14 @@ func (d *dialedConnection) reattach(ctx context.Context, detached *detachedSessi
 		return err
 	}
 	defer d.startHandshakeTimer().Stop()
-	d.socket = detached.socket
+	d.session = detached.session
 	frame := detached.token.appendFrame(nil)
-	_, _ = d.socket.Write(frame[wire.HeaderBytes:]) // the output is empty
-	err := d.socket.negotiate(d.conn, func() error {
-		if err := d.socket.encrypt(d.appendEarlyBytes(frame)); err != nil {
+	_, _ = d.session.Write(frame[wire.HeaderBytes:]) // the output is empty
+	err := d.session.negotiate(d.conn, func() error {
+		if err := d.session.encrypt(d.appendEarlyBytes(frame)); err != nil {
 			return err
 		}
-		return d.socket.readFrame(frame)
+		return d.session.readFrame(frame)
 	})
 	if err != nil {
 		_ = d.conn.Close()
@@ -136,8 +136,8 @@ func (d *dialedConnection) reattach(ctx context.Context, detached *detachedSessi
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.writing, d.queued = d.queued, nil
-	d.writingOffset, d.encryptedBytes = int(d.earlyBytes), d.earlyBytes
+	d.writing = frameCursor{buffer: d.queued, offset: int(d.earlyBytes)}
+	d.queued, d.encryptedBytes = nil, d.earlyBytes
 	return nil
 }
 

@@ -63,15 +63,15 @@ func TestSessionContinuesAcrossConnections(t *testing.T) {
 
 func TestFailedReattachFallsBackToHandshake(t *testing.T) {
 	t.Parallel()
-	loseRecord := func(s *socket) {
+	loseRecord := func(s *tlsSession) {
 		_ = s.encrypt([]byte("lost"))
 		s.takeOutput()
 	}
 	for name, damage := range map[string]func(client *detachedSession, server map[token]*detachedSession){
 		"server forgot the session": func(_ *detachedSession, server map[token]*detachedSession) { clear(server) },
-		"client record lost":        func(client *detachedSession, _ map[token]*detachedSession) { loseRecord(client.socket) },
+		"client record lost":        func(client *detachedSession, _ map[token]*detachedSession) { loseRecord(client.session) },
 		"server record lost": func(client *detachedSession, server map[token]*detachedSession) {
-			loseRecord(server[client.token].socket)
+			loseRecord(server[client.token].session)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

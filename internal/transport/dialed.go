@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -37,6 +39,10 @@ type dialedConnection struct {
 	token       token         // from the server's token frame
 	batchTime   time.Duration // when the current read returned
 	hasReplies  bool          // in the current batch
+	input       inputBudget
+
+	requestCount atomic.Uint64
+	serverClock  rpc.ServerClock // guarded by mutex
 
 	// Guarded by link.mutex.
 	lastSendAt      time.Duration
@@ -102,8 +108,8 @@ func (d *dialedConnection) handshake(ctx context.Context) (dialDuration time.Dur
 	}
 	dialDuration = clock.Now() - dialedAt
 	defer d.startHandshakeTimer().Stop()
-	d.socket = &socket{Conn: d.conn}
-	if err := d.socket.handshake(d.conn, tls.Client, l.options.TLSConfig); err != nil {
+	d.session = &tlsSession{Conn: d.conn}
+	if err := d.session.handshake(d.conn, tls.Client, l.options.TLSConfig); err != nil {
 		return 0, fmt.Errorf("TLS handshake: %w", d.fail(err))
 	}
 	return dialDuration, nil
@@ -123,14 +129,22 @@ func (d *dialedConnection) sendLocked(request *wire.Request, attempt rpc.Attempt
 	}
 	d.lastSendAt, d.firstID, d.lastID = attempt.QueuedAt, cmp.Or(d.firstID, attempt.ID), attempt.ID
 	numbered := *request
-	numbered.ID = attempt.ID
-	d.enqueueLocked(func(queue []byte) []byte { return wire.AppendRequest(queue, &numbered) })
+	numbered.ID, numbered.QueueingDelay = attempt.ID, attempt.QueueingDelay
+	numbered.Deadline = d.serverClock.ConvertDeadline(attempt.Deadline)
+	if d.link.State() != rpc.LinkConnected {
+		attempt.Deadline = 0
+	}
+	d.requestCount.Add(1)
+	d.enqueueLocked(attempt.ID, attempt.Deadline, func(queue []byte) []byte { return wire.AppendRequest(queue, &numbered) })
 	return nil
 }
 
 func (d *dialedConnection) beginBatch() { d.batchTime, d.hasReplies = clock.Now(), false }
 
-func (d *dialedConnection) endBatch() {
+func (d *dialedConnection) endBatch(ciphertextBytes, recordCount int) {
+	if d.input.addInput(ciphertextBytes, recordCount); d.input.settleBatch(len(d.partialFrame)) {
+		d.abort(errFlooded)
+	}
 	if d.hasReplies {
 		d.link.receiver.HandleBatchEnd()
 	}
@@ -144,12 +158,26 @@ func (d *dialedConnection) handleFrame(body []byte, buffers *readBuffers) error 
 		d.token = token(body[1:])
 		return errDetached
 	}
+	if len(body) == clockBodyBytes && body[0] == clockKind {
+		d.handleClockFrame(body)
+		return nil
+	}
 	if err := wire.DecodeReply(body, &buffers.reply); err != nil {
 		return err
 	}
 	d.hasReplies = true
-	d.link.receiver.HandleReply(d.batchTime, &buffers.reply)
+	isFollowUp := buffers.reply.Kind == wire.KindFollowUp
+	isExpected := d.link.receiver.HandleReply(d.batchTime, &buffers.reply)
+	d.input.addFrame(len(body), isExpected, isFollowUp, d.requestCount.Load())
 	return nil
+}
+
+func (d *dialedConnection) handleClockFrame(body []byte) {
+	d.mutex.Lock()
+	d.serverClock.AddTimestamp(d.batchTime, time.Duration(binary.BigEndian.Uint64(body[1:])))
+	d.mutex.Unlock()
+	d.input.addFrame(len(body), false, false, d.requestCount.Load())
+	d.link.receiver.HandleProgress(d.batchTime, 0)
 }
 
 // waitUntilDrained closes the connection once its queue is written, and waits for that or for ctx.

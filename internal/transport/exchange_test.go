@@ -56,17 +56,22 @@ func TestConcurrentSendersGetTheirOwnReplies(t *testing.T) {
 	})
 }
 
-func TestDeferredRepliesArriveOutOfOrder(t *testing.T) {
-	t.Parallel()
-	deferred := make(chan func(), 1)
-	server := startServer(t, ListenerOptions{Handler: func(client Responder, request *wire.Request) {
+// newStoreDeferrer returns a correct Handler that leaves the replies to Stores to the receiver of deferred.
+func newStoreDeferrer(deferred chan<- func()) Handler {
+	return func(client Responder, request *wire.Request) {
 		if request.Kind == wire.KindStore {
 			request = request.Clone()
 			deferred <- func() { respond(client, request) }
 			return
 		}
 		respond(client, request)
-	}})
+	}
+}
+
+func TestDeferredRepliesArriveOutOfOrder(t *testing.T) {
+	t.Parallel()
+	deferred := make(chan func(), 1)
+	server := startServer(t, ListenerOptions{Handler: newStoreDeferrer(deferred)})
 	peer, results := newTestPeer(t, server.address, nil), make(resultQueue, 2)
 	mustSend(t, peer, newStore(10), results, 1)
 	mustSend(t, peer, newRead(10), results, 2)
@@ -136,7 +141,7 @@ func TestSocketReturnsOneRecordAtATime(t *testing.T) {
 		recordEnds = append(recordEnds, len(stream))
 	}
 	for pieceBytes := 1; pieceBytes <= len(stream); pieceBytes++ {
-		var s socket
+		var s tlsSession
 		var received []byte
 		var readEnds []int
 		destination := make([]byte, 100)

@@ -21,6 +21,10 @@ const (
 	// After a failure, requests are refused for a jittered time that doubles from minBackoff to maxBackoff.
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 500 * time.Millisecond
+	// misbehaviorBackoff follows a flood or a malformed frame, so that a liar cannot keep a client computing handshakes.
+	misbehaviorBackoff = 2 * time.Second
+	// retirementTime is how long a connection whose TLS session has been replaced may still deliver replies.
+	retirementTime = 2 * time.Minute
 	// stableLifetime is the age at which a connection resets the backoff.
 	stableLifetime = time.Second
 	// minRedialInterval bounds the dials that a server can cause by closing connections as idle.
@@ -57,16 +61,18 @@ type Link struct {
 	current atomic.Pointer[dialedConnection] // connecting or connected
 	state   atomic.Uint32                    // an rpc.LinkState
 
-	mutex          sync.Mutex       // acquired before a connection's mutex
-	detached       *detachedSession // only while current is nil
-	hasTimedOut    bool             // the last connection ended with a timeout
-	isClosed       bool
-	failureCount   int
-	backoffErr     error // returned by Send until retryAt; nil if Send may queue until then
-	retryAt        time.Duration
-	reconnectUntil time.Duration
-	reconnectTimer *time.Timer // nil unless a dial is scheduled
-	hasDemand      bool        // reconnectTimer fires at retryAt, without further jitter
+	mutex           sync.Mutex        // acquired before a connection's mutex
+	detached        *detachedSession  // only while current is nil
+	retired         *dialedConnection // takes no new requests; may be nil
+	retirementTimer *time.Timer       // closes retired
+	hasTimedOut     bool              // the last connection ended with a timeout
+	isClosed        bool
+	failureCount    int
+	backoffErr      error // returned by Send until retryAt; nil if Send may queue until then
+	retryAt         time.Duration
+	reconnectUntil  time.Duration
+	reconnectTimer  *time.Timer // nil unless a dial is scheduled
+	hasDemand       bool        // reconnectTimer fires at retryAt, without further jitter
 }
 
 // NewLink returns an unconnected Link.
@@ -121,7 +127,7 @@ func (l *Link) Identity() (pki.Identity, bool) {
 	if l.State() != rpc.LinkConnected {
 		return pki.Identity{}, false
 	}
-	return l.current.Load().socket.identity, true
+	return l.current.Load().session.identity, true
 }
 
 // Disconnect closes the connection and fails its outstanding requests. The next Send or Connect opens a new one.
@@ -130,6 +136,7 @@ func (l *Link) Disconnect() {
 	defer l.mutex.Unlock()
 	l.stopReconnectLocked()
 	l.backoffErr, l.retryAt = nil, 0
+	l.closeRetiredLocked()
 	l.Abort(rpc.ErrClosed)
 	l.setStateLocked(rpc.LinkDisconnected, nil, nil)
 }
@@ -152,11 +159,15 @@ func (l *Link) getConnectionLocked(now time.Duration) (*dialedConnection, error)
 		return nil, errLinkClosed
 	}
 	if d := l.current.Load(); d != nil {
-		if now-d.lastSendAt < maxIdleTime {
+		switch {
+		case now-d.lastSendAt >= maxIdleTime:
+			d.abort(rpc.ErrClosed)
+		case l.State() == rpc.LinkConnected && d.session.needsRenewal(now):
+			l.retireLocked(d)
+		default:
 			return d, nil
 		}
 		l.setStateLocked(rpc.LinkDisconnected, nil, nil)
-		d.abort(rpc.ErrClosed)
 	}
 	l.reconnectUntil = now + reconnectPeriod
 	if now < l.retryAt && l.backoffErr != nil {
@@ -167,6 +178,27 @@ func (l *Link) getConnectionLocked(now time.Duration) (*dialedConnection, error)
 		return nil, l.backoffErr
 	}
 	return l.startConnectionLocked(now, l.retryAt-now), nil
+}
+
+func (l *Link) closeRetiredLocked() {
+	if l.retired != nil {
+		l.retirementTimer.Stop()
+		l.retired.abort(rpc.ErrClosed)
+		l.retired, l.retirementTimer = nil, nil
+	}
+}
+
+// retireLocked keeps d open for its outstanding requests, so that renewing a TLS session fails none of them.
+func (l *Link) retireLocked(d *dialedConnection) {
+	l.closeRetiredLocked()
+	d.flush()
+	l.retired, l.retirementTimer = d, time.AfterFunc(retirementTime, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if l.retired == d {
+			l.closeRetiredLocked()
+		}
+	})
 }
 
 func (l *Link) startConnectionLocked(now, dialDelay time.Duration) *dialedConnection {
@@ -184,9 +216,9 @@ func (l *Link) startConnectionLocked(now, dialDelay time.Duration) *dialedConnec
 }
 
 func (l *Link) setStateLocked(state rpc.LinkState, current *dialedConnection, detached *detachedSession) {
-	l.state.Store(uint32(state))
-	l.current.Store(current)
 	l.detached = detached
+	l.current.Store(current)
+	l.state.Store(uint32(state))
 }
 
 // planReconnectLocked decides when to dial again after the current connection, connected at connectedAt or never, ended with err.
@@ -203,6 +235,9 @@ func (l *Link) planReconnectLocked(connectedAt time.Duration, err error) {
 		l.failureCount, l.reconnectUntil = 0, now+reconnectPeriod
 	}
 	backoff := min(minBackoff<<min(l.failureCount, 10), maxBackoff)
+	if errors.Is(err, errFlooded) || errors.Is(err, rpc.ErrMalformedReply) {
+		backoff = misbehaviorBackoff
+	}
 	backoff -= rand.N(backoff / 2)
 	l.failureCount++
 	l.backoffErr, l.retryAt = fmt.Errorf("%w: %w", rpc.ErrNotSent, err), now+backoff

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"pickett.example/maskstore/internal/admission"
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -43,7 +44,9 @@ type ListenerOptions struct {
 	// MaxConnectionCount is the number of established connections above which idle ones
 	// are closed. If it is 0, it is derived from the process's file descriptor limit.
 	MaxConnectionCount int
-	Logger             *slog.Logger
+	// IsStoreBudgetLow, if set, reports whether Stores that await fsync fill most of their budget.
+	IsStoreBudgetLow func() bool
+	Logger           *slog.Logger
 }
 
 // ListenerStats holds a Listener's current connection and session counts, and its totals.
@@ -60,23 +63,30 @@ type ListenerStats struct {
 	OverloadedCount       uint64 // replies with wire.StatusOverloaded
 	RequestCount          uint64
 	BatchCount            uint64
+	ExpiredRequestCount   uint64 // not executed
+	ExpiredReplyCount     uint64 // not sent
+	Admission             admission.Stats
 }
 
 type listenerCounters struct {
 	fullHandshakeCount, resumedHandshakeCount, failedHandshakeCount atomic.Uint64
 	evictedCount, malformedCount, overloadedCount                   atomic.Uint64
 	reattachCount, failedReattachCount                              atomic.Uint64
+	expiredRequestCount, expiredReplyCount                          atomic.Uint64
 	requestCount, batchCount                                        atomic.Uint64
 }
 
 // Listener is the server end of the transport.
 type Listener struct {
-	netListener net.Listener
-	options     ListenerOptions
-	handshakes  *handshakeLimiter
-	goroutines  sync.WaitGroup
-	counters    listenerCounters
-	warnings    rate.Sometimes // remote hosts must not be able to fill the log
+	netListener   net.Listener
+	options       ListenerOptions
+	handshakes    *handshakeLimiter
+	admission     *admission.Controller
+	delayedCount  atomic.Int32 // requests that wait for their timers
+	acceptedCount uint32       // owned by Serve
+	goroutines    sync.WaitGroup
+	counters      listenerCounters
+	warnings      rate.Sometimes // remote hosts must not be able to fill the log
 
 	mutex       sync.Mutex
 	connections map[*acceptedConnection]struct{} // established ones
@@ -114,6 +124,7 @@ func NewListener(netListener net.Listener, options ListenerOptions) *Listener {
 		netListener: netListener,
 		options:     options,
 		handshakes:  newHandshakeLimiter(),
+		admission:   admission.NewController(options.IsStoreBudgetLow),
 		warnings:    rate.Sometimes{First: 10, Interval: 10 * time.Second},
 		detached:    make(map[token]*detachedSession),
 		connections: make(map[*acceptedConnection]struct{}),
@@ -144,8 +155,10 @@ func (l *Listener) Serve(ctx context.Context) error {
 }
 
 func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
-	a := &acceptedConnection{listener: l}
+	l.acceptedCount++
+	a := &acceptedConnection{listener: l, number: l.acceptedCount}
 	a.initialize(a)
+	a.expiredCount = &l.counters.expiredReplyCount
 	a.setConn(conn)
 	if a.raw != nil && a.raw.getInputAge() > maxBacklogTime {
 		l.counters.failedHandshakeCount.Add(1)
@@ -185,15 +198,15 @@ func (l *Listener) establishSession(a *acceptedConnection, slot *handshake) erro
 	}
 	if err == nil {
 		slot.startComputing()
-		a.socket = &socket{Conn: a.conn, input: input[:byteCount]}
-		err = a.socket.handshake(slot, tls.Server, l.options.TLSConfig)
+		a.session = &tlsSession{Conn: a.conn, input: input[:byteCount]}
+		err = a.session.handshake(slot, tls.Server, l.options.TLSConfig)
 	}
 	switch {
 	case err != nil:
 		err = a.fail(err)
 		l.counters.failedHandshakeCount.Add(1)
 		l.warn("TLS handshake failed", "address", a.conn.RemoteAddr(), "error", err)
-	case a.socket.tlsConn.ConnectionState().DidResume:
+	case a.session.tlsConn.ConnectionState().DidResume:
 		l.counters.resumedHandshakeCount.Add(1)
 	default:
 		l.counters.fullHandshakeCount.Add(1)
@@ -209,7 +222,7 @@ func (l *Listener) addConnection(a *acceptedConnection) {
 	l.evictAbove(l.options.MaxConnectionCount - 1)
 	l.mutex.Lock()
 	l.connections[a] = struct{}{}
-	if l.isClosed || l.options.IsRejected(a.socket.identity) {
+	if l.isClosed || l.options.IsRejected(a.session.identity) {
 		a.Close()
 	}
 	l.mutex.Unlock()
@@ -218,27 +231,28 @@ func (l *Listener) addConnection(a *acceptedConnection) {
 func (l *Listener) removeConnection(a *acceptedConnection, err error) {
 	if errors.Is(err, wire.ErrMalformed) {
 		l.counters.malformedCount.Add(1)
-		l.warn("closed a connection that sent a malformed frame", "client", a.socket.identity.ID, "error", err)
+		l.warn("closed a connection that sent a malformed frame", "client", a.session.identity.ID, "error", err)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	delete(l.connections, a)
 	if errors.Is(err, errDetached) && len(l.detached) < maxDetachedCount {
-		l.detached[a.token] = &detachedSession{socket: a.socket, lastUsedAt: time.Duration(a.lastReadAt.Load()), roundTrip: a.roundTrip}
+		l.detached[a.token] = &detachedSession{session: a.session, lastUsedAt: time.Duration(a.lastReadAt.Load()), roundTrip: a.roundTrip}
 	}
 }
 
 // CheckConnections closes the connections whose identity IsRejected, those that stopped in the middle
-// of a frame, and those idle beyond maxIdleTime. It returns the number rejected. Call it every few seconds.
+// of a frame, those whose TLS session is overdue, and those idle beyond maxIdleTime.
+// It returns the number rejected. Call it every few seconds.
 func (l *Listener) CheckConnections() (rejectedCount int) {
 	now := clock.Now()
 	for _, a := range l.listConnections() {
 		switch {
 		case a.hasFailed.Load():
-		case l.options.IsRejected(a.socket.identity):
+		case l.options.IsRejected(a.session.identity):
 			a.Close()
 			rejectedCount++
-		case a.partialBytes.Load() > 0 && a.getIdleTime(now) > partialFrameTimeout:
+		case a.partialBytes.Load() > 0 && a.getIdleTime(now) > partialFrameTimeout, a.session.isOverdue(now):
 			a.Close()
 		case a.getIdleTime(now) > maxIdleTime+idleTimeMargin:
 			a.detach()
@@ -298,6 +312,9 @@ func (l *Listener) Stats() ListenerStats {
 		OverloadedCount:       l.counters.overloadedCount.Load(),
 		RequestCount:          l.counters.requestCount.Load(),
 		BatchCount:            l.counters.batchCount.Load(),
+		ExpiredRequestCount:   l.counters.expiredRequestCount.Load(),
+		ExpiredReplyCount:     l.counters.expiredReplyCount.Load(),
+		Admission:             l.admission.Stats(),
 	}
 }
 

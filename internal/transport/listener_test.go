@@ -86,7 +86,7 @@ func TestCheckConnectionsClosesAbandonedConnections(t *testing.T) {
 }
 
 func TestSocketOutputIsBounded(t *testing.T) {
-	var s socket
+	var s tlsSession
 	record := make([]byte, 27)
 	for writtenBytes := 0; writtenBytes <= 2*maxOutputBytes; writtenBytes += len(record) {
 		if _, err := s.Write(record); err != nil {
@@ -210,6 +210,10 @@ func TestRejectedIdentityLosesOpenAndResumedConnections(t *testing.T) {
 // A client that exits sends its last frame and its FIN together, which the poller reports as one event.
 func TestEndOfStreamBehindDataIsNoticed(t *testing.T) {
 	t.Parallel()
+	testEndBehindData(t, (*net.TCPConn).CloseWrite)
+}
+
+func testEndBehindData(t *testing.T, endStream func(*net.TCPConn) error) {
 	entered, resume := make(chan struct{}, 2), make(chan struct{})
 	server := startServer(t, ListenerOptions{Handler: func(Responder, *wire.Request) {
 		entered <- struct{}{}
@@ -219,7 +223,7 @@ func TestEndOfStreamBehindDataIsNoticed(t *testing.T) {
 	must(conn.Write(frame))
 	<-entered
 	must(conn.Write(frame))
-	if err := conn.NetConn().(*net.TCPConn).CloseWrite(); err != nil {
+	if err := endStream(conn.NetConn().(*net.TCPConn)); err != nil {
 		t.Fatal(err)
 	}
 	time.Sleep(50 * time.Millisecond)

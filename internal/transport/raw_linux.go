@@ -39,8 +39,8 @@ func newRawSocket(conn net.Conn) *rawSocket {
 		r.sentBytes, _, r.errno = unix.RawSyscall6(unix.SYS_SENDTO, descriptor,
 			uintptr(unsafe.Pointer(unsafe.SliceData(r.unsent))), uintptr(len(r.unsent)), unix.MSG_NOSIGNAL, 0, 0)
 	}
-	// Without TCP_INQ, receive reports that input may remain, which costs one more system call.
-	_ = requestTCPOption(rawConn, unix.TCP_INQ, 1)
+	// A frame can expire in this process's queue, but not in the kernel's.
+	_ = requestTCPOption(rawConn, unix.TCP_NOTSENT_LOWAT, writeChunkBytes)
 	return r
 }
 
@@ -98,7 +98,7 @@ func (r *rawSocket) tryWrite(data []byte) (int, error) {
 }
 
 // read passes input to c until an error occurs. It stays inside one RawConn.Read call, because
-// each call resets the poller's readiness flag and would need a system call that fails with EAGAIN.
+// each call resets the poller's readiness flag and would need another system call that fails with EAGAIN.
 func (r *rawSocket) read(c *connection) error {
 	workers.addConnections(1)
 	defer workers.addConnections(-1)
@@ -113,45 +113,25 @@ func (r *rawSocket) read(c *connection) error {
 	return waitErr
 }
 
-// readAvailable passes input to c until the receive buffer is empty.
+// readAvailable passes input to c until the kernel reports EAGAIN. Stopping after a short read would
+// miss a FIN or a reset that arrived with the data, because the poller is edge-triggered.
 func readAvailable(descriptor uintptr, c *connection) error {
 	buffers := getReadBuffers()
 	defer putReadBuffers(buffers)
 	for {
-		byteCount, hasMore, errno := buffers.header.receive(descriptor, buffers.ciphertext[:])
+		byteCount, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&buffers.ciphertext)), readBufferBytes, 0, 0, 0)
 		switch {
 		case errno == unix.EINTR:
 			continue
 		case errno == unix.EAGAIN:
 			return nil
 		case errno != 0:
-			return os.NewSyscallError("recvmsg", errno)
+			return os.NewSyscallError("recvfrom", errno)
 		case byteCount == 0:
 			return io.ErrUnexpectedEOF
 		}
-		if err := c.processInput(buffers.ciphertext[:byteCount], buffers); err != nil || !hasMore {
+		if err := c.processInput(buffers.ciphertext[:byteCount], buffers); err != nil {
 			return err
 		}
 	}
-}
-
-// messageHeader holds the arguments of recvmsg.
-type messageHeader struct {
-	message unix.Msghdr
-	vector  unix.Iovec
-	control struct {
-		header      unix.Cmsghdr
-		queuedBytes int32 // TCP_INQ; at least 1 if a FIN is pending
-	}
-}
-
-// receive reads into destination. hasMore is false only if the kernel reports that neither data nor a FIN is pending.
-func (h *messageHeader) receive(descriptor uintptr, destination []byte) (byteCount int, hasMore bool, errno syscall.Errno) {
-	h.vector.Base = &destination[0]
-	h.vector.SetLen(len(destination))
-	h.control.queuedBytes = 1
-	h.message = unix.Msghdr{Iov: &h.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&h.control))}
-	h.message.SetControllen(int(unsafe.Sizeof(h.control)))
-	result, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, descriptor, uintptr(unsafe.Pointer(&h.message)), 0)
-	return int(result), h.control.queuedBytes != 0, errno
 }

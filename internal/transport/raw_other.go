@@ -12,8 +12,6 @@ import (
 // rawSocket exists only on Linux. Elsewhere, connections use net.Conn's blocking calls.
 type rawSocket struct{}
 
-type messageHeader struct{}
-
 func enableFastOpenListen(_, _ string, _ syscall.RawConn) error { return nil }
 
 func enableFastOpenConnect(_, _ string, _ syscall.RawConn) error { return nil }

@@ -17,7 +17,7 @@ func (c *connection) start() {
 	buffers := getReadBuffers()
 	defer putReadBuffers(buffers)
 	c.startWriting()
-	if err := c.processInput(c.socket.input, buffers); err != nil {
+	if err := c.processInput(c.session.input, buffers); err != nil {
 		_ = c.fail(err)
 	}
 	c.flush()
@@ -70,7 +70,7 @@ func (c *connection) readBlocking() error {
 
 // processInput decrypts ciphertext and dispatches every frame that it completes.
 func (c *connection) processInput(ciphertext []byte, buffers *readBuffers) error {
-	c.socket.input = ciphertext
+	c.session.input = ciphertext
 	c.endpoint.beginBatch()
 	var decryptErr, err error
 	for decryptErr == nil && err == nil {
@@ -78,8 +78,8 @@ func (c *connection) processInput(ciphertext []byte, buffers *readBuffers) error
 		byteCount, decryptErr = c.decrypt(buffers.plaintext[:])
 		err = c.dispatchFrames(buffers.plaintext[:byteCount], buffers)
 	}
-	c.socket.input = nil
-	c.endpoint.endBatch()
+	c.session.input = nil
+	c.endpoint.endBatch(len(ciphertext), c.session.takeReceivedRecordCount())
 	switch {
 	case err != nil:
 		return err
@@ -93,9 +93,9 @@ func (c *connection) processInput(ciphertext []byte, buffers *readBuffers) error
 func (c *connection) decrypt(destination []byte) (totalBytes int, err error) {
 	for totalBytes < len(destination) && err == nil {
 		var byteCount int
-		byteCount, err = c.socket.tlsConn.Read(destination[totalBytes:])
+		byteCount, err = c.session.tlsConn.Read(destination[totalBytes:])
 		totalBytes += byteCount
-		if err == nil && totalBytes < len(destination) && len(c.socket.input) == 0 {
+		if err == nil && totalBytes < len(destination) && len(c.session.input) == 0 {
 			// tlsConn holds no further record, and asking it for one would allocate.
 			err = errWouldBlock
 		}

@@ -22,14 +22,16 @@ const (
 	writeTimeout = 30 * time.Second
 )
 
-// enqueueLocked queues the frames that appendFrames appends.
-func (c *connection) enqueueLocked(appendFrames func([]byte) []byte) {
+// enqueueLocked queues the frame that appendFrame appends. id and deadline are those of a queuedFrame.
+func (c *connection) enqueueLocked(id uint64, deadline time.Duration, appendFrame func([]byte) []byte) {
 	if c.queued == nil {
 		c.queued = getWriteBuffer()
 	}
 	previousBytes := len(c.queued.bytes)
-	c.queued.bytes = appendFrames(c.queued.bytes)
-	c.enqueuedBytes += int64(len(c.queued.bytes) - previousBytes)
+	c.queued.bytes = appendFrame(c.queued.bytes)
+	frameBytes := len(c.queued.bytes) - previousBytes
+	c.queued.frames = append(c.queued.frames, queuedFrame{frameBytes, id, deadline})
+	c.enqueuedBytes += int64(frameBytes)
 }
 
 func (c *connection) getUnsentBytesLocked() int64 { return c.enqueuedBytes - c.encryptedBytes }
@@ -96,11 +98,11 @@ func (c *connection) encryptChunk() *writeBuffer {
 		if !hasOutput {
 			return nil
 		}
-		if err := c.socket.encrypt(plaintext); err != nil {
+		if err := c.session.encrypt(plaintext); err != nil {
 			_ = c.fail(err)
 			return nil
 		}
-		if chunk := c.socket.takeOutput(); chunk != nil {
+		if chunk := c.session.takeOutput(); chunk != nil {
 			return chunk
 		}
 	}
@@ -108,25 +110,25 @@ func (c *connection) encryptChunk() *writeBuffer {
 
 // takePlaintext returns the next chunk of the queue. If there is no output, it clears isWriting.
 func (c *connection) takePlaintext() (plaintext []byte, hasOutput bool) {
-	if c.writing != nil && c.writingOffset == len(c.writing.bytes) {
-		putWriteBuffer(c.writing)
-		c.writing = nil
-	}
+	c.writing.releaseIfFinished()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err != nil {
 		return nil, false
 	}
-	if c.writing == nil {
-		c.writing, c.writingOffset, c.queued = c.queued, 0, nil
+	if c.writing.buffer == nil {
+		c.writing.buffer, c.queued = c.queued, nil
 	}
-	if c.writing != nil {
-		plaintext = c.writing.bytes[c.writingOffset:min(len(c.writing.bytes), c.writingOffset+writeChunkBytes)]
-		c.writingOffset += len(plaintext)
-		c.encryptedBytes += int64(len(plaintext))
+	if c.writing.buffer != nil {
+		previousOffset := c.writing.offset
+		var droppedCount uint64
+		if plaintext, droppedCount = c.writing.takeBytes(writeChunkBytes); droppedCount > 0 && c.expiredCount != nil {
+			c.expiredCount.Add(droppedCount)
+		}
+		c.encryptedBytes += int64(c.writing.offset - previousOffset)
 		c.queueShrank.Broadcast()
 	}
-	hasOutput, c.hasRecords = c.writing != nil || c.hasRecords, false
+	hasOutput, c.hasRecords = c.writing.buffer != nil || c.hasRecords, false
 	if !hasOutput {
 		c.isWriting = false
 		if c.closeWhenDrained != nil {

@@ -4,10 +4,14 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -29,18 +33,21 @@ func (wouldBlockError) Temporary() bool { return true }
 
 var errWouldBlock error = wouldBlockError{}
 
-// socket is a TLS session and the net.Conn under it. Outside negotiate it performs no I/O: Read
+// tlsSession is a TLS session and the net.Conn under it. Outside negotiate it performs no I/O: Read
 // returns the ciphertext in input, and Write collects ciphertext for takeOutput.
-type socket struct {
-	net.Conn // the session's first connection; crypto/tls asks only for its address
-	tlsConn  *tls.Conn
-	identity pki.Identity // of the other end; set by the handshake
+type tlsSession struct {
+	net.Conn    // the session's first connection; crypto/tls asks only for its address
+	tlsConn     *tls.Conn
+	identity    pki.Identity  // of the other end; set by the handshake
+	renewAt     time.Duration // see maxSessionAge
+	recordCount atomic.Int64  // in both directions
 
 	// Owned by the reading goroutine.
-	blockingConn   io.ReadWriter // nil outside negotiate
-	input          []byte
-	headerBytes    int    // of the current record, already returned by Read
-	remainingBytes uint16 // of the current record's body, once its header is complete
+	blockingConn        io.ReadWriter // nil outside negotiate
+	input               []byte
+	receivedRecordCount int    // since the last takeReceivedRecordCount
+	headerBytes         int    // of the current record, already returned by Read
+	remainingBytes      uint16 // of the current record's body, once its header is complete
 
 	// The reading goroutine also writes, for alerts and KeyUpdate responses.
 	outputMutex sync.Mutex
@@ -48,7 +55,7 @@ type socket struct {
 }
 
 // negotiate runs step, during which the TLS connection reads from and writes to conn with blocking calls.
-func (s *socket) negotiate(conn io.ReadWriter, step func() error) error {
+func (s *tlsSession) negotiate(conn io.ReadWriter, step func() error) error {
 	s.blockingConn = conn
 	defer func() { s.blockingConn = nil }()
 	err := step()
@@ -59,14 +66,15 @@ func (s *socket) negotiate(conn io.ReadWriter, step func() error) error {
 }
 
 // handshake starts a session over conn. newTLSConn is tls.Client or tls.Server.
-func (s *socket) handshake(conn io.ReadWriter, newTLSConn func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (err error) {
+func (s *tlsSession) handshake(conn io.ReadWriter, newTLSConn func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (err error) {
 	s.tlsConn = newTLSConn(s, config)
 	if err := s.negotiate(conn, s.tlsConn.Handshake); err != nil {
-		return err
+		return explainHandshakeError(err)
 	}
+	s.renewAt = clock.Now() + maxSessionAge - rand.N(maxSessionAge/2)
 	state := s.tlsConn.ConnectionState()
 	if state.NegotiatedProtocol != wire.Protocol {
-		return fmt.Errorf("ALPN protocol is %q, expected %q", state.NegotiatedProtocol, wire.Protocol)
+		return errProtocolMismatch
 	}
 	s.identity, err = pki.GetPeerIdentity(state)
 	return err
@@ -74,7 +82,7 @@ func (s *socket) handshake(conn io.ReadWriter, newTLSConn func(net.Conn, *tls.Co
 
 // Read returns at most the rest of one TLS record. tls.Conn doubles its input buffer, and never
 // shrinks it, if it holds the start of a further record.
-func (s *socket) Read(destination []byte) (byteCount int, err error) {
+func (s *tlsSession) Read(destination []byte) (byteCount int, err error) {
 	if len(s.input) == 0 {
 		if err := s.readBlocking(); err != nil {
 			return 0, err
@@ -90,14 +98,32 @@ func (s *socket) Read(destination []byte) (byteCount int, err error) {
 		byteCount += bodyBytes
 		if s.remainingBytes -= uint16(bodyBytes); s.remainingBytes == 0 {
 			s.headerBytes = 0
+			s.receivedRecordCount++
 		}
 	}
 	s.input = s.input[copy(destination, input[:byteCount]):]
 	return byteCount, nil
 }
 
+func (s *tlsSession) takeReceivedRecordCount() int {
+	count := s.receivedRecordCount
+	s.receivedRecordCount = 0
+	s.recordCount.Add(int64(count))
+	return count
+}
+
+// needsRenewal reports whether the client should replace the session.
+func (s *tlsSession) needsRenewal(now time.Duration) bool {
+	return now >= s.renewAt || s.recordCount.Load() >= maxSessionRecordCount
+}
+
+// isOverdue reports whether the client has failed to do so, and the server has to end the session.
+func (s *tlsSession) isOverdue(now time.Duration) bool {
+	return now >= s.renewAt+maxSessionAge || s.recordCount.Load() >= 2*maxSessionRecordCount
+}
+
 // readBlocking blocks until it has refilled input. Outside negotiate it returns errWouldBlock.
-func (s *socket) readBlocking() error {
+func (s *tlsSession) readBlocking() error {
 	if s.blockingConn == nil {
 		return errWouldBlock
 	}
@@ -111,7 +137,7 @@ func (s *socket) readBlocking() error {
 	return err
 }
 
-func (s *socket) Write(records []byte) (int, error) {
+func (s *tlsSession) Write(records []byte) (int, error) {
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
 	if s.output == nil {
@@ -125,7 +151,7 @@ func (s *socket) Write(records []byte) (int, error) {
 }
 
 // takeOutput passes ownership of the collected ciphertext to the caller. It returns nil if there is none.
-func (s *socket) takeOutput() *writeBuffer {
+func (s *tlsSession) takeOutput() *writeBuffer {
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
 	output := s.output
@@ -134,7 +160,8 @@ func (s *socket) takeOutput() *writeBuffer {
 }
 
 // encrypt adds plaintext to the output.
-func (s *socket) encrypt(plaintext []byte) error {
+func (s *tlsSession) encrypt(plaintext []byte) error {
+	s.recordCount.Add(int64((len(plaintext) + maxRecordBytes - 1) / maxRecordBytes))
 	for record := range slices.Chunk(plaintext, maxRecordBytes) {
 		if _, err := s.tlsConn.Write(record); err != nil {
 			return err
@@ -144,7 +171,7 @@ func (s *socket) encrypt(plaintext []byte) error {
 }
 
 // writeOutput writes the collected ciphertext and may block.
-func (s *socket) writeOutput() error {
+func (s *tlsSession) writeOutput() error {
 	output := s.takeOutput()
 	if output == nil {
 		return nil
