@@ -61,6 +61,14 @@ const (
 	DropValues Behavior = "drop-values"
 	// LargeValues adds an invented pending version, with a value of the largest size, to every Read.
 	LargeValues Behavior = "large-values"
+	// InflateSize announces a value of the largest size, for which a caller would wait longer, and sends none.
+	InflateSize Behavior = "inflate-size"
+	// FloodPages fills every page with invented versions directly below the cursor, and always claims to have more.
+	FloodPages Behavior = "flood-pages"
+	// FalseFollowUps follows a Read with as many follow-ups as it may have, which report invented versions as committed.
+	FalseFollowUps Behavior = "false-follow-ups"
+	// FloodFollowUps sends more follow-ups than a Read may have, even if it asked for none.
+	FloodFollowUps Behavior = "flood-follow-ups"
 	// FloodDuplicates sends every reply many times.
 	FloodDuplicates Behavior = "flood-duplicates"
 	// FloodUnsolicited follows every reply with many that answer no request.
@@ -76,7 +84,8 @@ var Behaviors = []Behavior{
 	Honest, Forge, Stale, Inflate, Equivocate, FalseCommit, WrongRecord,
 	NotFound, WithholdValue, CorruptValue, Silent, Slow, Garbage, ForgeToClients,
 	DropReads, DelayBelowHedge, DelayGradually, DelayBelowTimeout, DelayValues, DropValues,
-	LargeValues, FloodDuplicates, FloodUnsolicited, FloodMaps, FloodKeyUpdates,
+	LargeValues, InflateSize, FloodPages, FalseFollowUps, FloodFollowUps,
+	FloodDuplicates, FloodUnsolicited, FloodMaps, FloodKeyUpdates,
 }
 
 // ParseBehavior returns the behavior with the given name.

@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -20,6 +21,43 @@ func (e *exchange) floodReplies(reply *wire.Reply) {
 		e.call.Connection.Respond(reply)
 		if e.behavior == FloodUnsolicited {
 			reply.ID = e.request.ID ^ unusedIDBit
+		}
+	}
+}
+
+// floodPage replaces the reply to a Read. It confirms every version that a Fetch names.
+func (e *exchange) floodPage(reply *wire.Reply) {
+	switch e.request.Kind {
+	case wire.KindRead:
+		highest := cmp.Or(e.request.Cursor, inventVersion(e.salt, e.request.Record, forgedCounter))
+		reply = &wire.Reply{ValueBytes: reply.ValueBytes}
+		for version := highest; len(reply.Versions) < wire.PageSize && !version.IsZero(); version = version.GetPredecessor() {
+			reply.Versions = append(reply.Versions, version)
+		}
+		slices.Reverse(reply.Versions)
+		reply.IsTruncated = len(reply.Versions) == wire.PageSize
+	case wire.KindFetch:
+		reply.Versions = slices.Compact(slices.SortedFunc(slices.Values(e.request.Versions), wire.Version.Compare))
+	}
+	e.send(reply)
+}
+
+// addFollowUps sends the correct reply and, after that to a Read, follow-ups with invented versions.
+func (e *exchange) addFollowUps(reply *wire.Reply) {
+	e.send(reply)
+	count := floodCount
+	switch {
+	case e.request.Kind != wire.KindRead, e.behavior == FalseFollowUps && e.request.Window == 0:
+		return
+	case e.behavior == FalseFollowUps:
+		count = wire.MaxFollowUpCount
+	}
+	followUp := wire.Reply{Kind: wire.KindFollowUp, ID: e.request.ID, Committed: reply.Committed}
+	for index := range uint64(count) {
+		followUp.Versions = []wire.Version{inventVersion(e.salt, e.request.Record, reply.Committed.Counter+1+index)}
+		e.call.Connection.Respond(&followUp)
+		if e.behavior == FalseFollowUps {
+			followUp.Committed = followUp.Versions[0]
 		}
 	}
 }

@@ -146,6 +146,10 @@ func (e *exchange) execute(request *wire.Request, alter func(*wire.Reply)) {
 		role = pki.RoleRepair
 	}
 	e.call.Replica(role, request, func(reply *wire.Reply) {
+		if reply.Kind == wire.KindFollowUp {
+			e.forwardFollowUp(reply)
+			return
+		}
 		if reply.Status != wire.StatusOK {
 			e.send(&wire.Reply{Status: reply.Status, Map: reply.Map})
 			return
@@ -153,6 +157,15 @@ func (e *exchange) execute(request *wire.Request, alter func(*wire.Reply)) {
 		altered := *reply
 		alter(&altered)
 	})
+}
+
+// forwardFollowUp passes on a genuine follow-up, if the behavior sends well-formed replies at all.
+func (e *exchange) forwardFollowUp(followUp *wire.Reply) {
+	switch e.behavior {
+	case Silent, FloodKeyUpdates, Slow, Garbage:
+	default:
+		e.respondAfter(e.selectDelay(followUp), followUp)
+	}
 }
 
 // send transmits reply as the answer to the request, from an active server.

@@ -32,6 +32,10 @@ func (e *exchange) answerRecordRequest() {
 			return
 		}
 		e.sendForgery(math.MaxUint64)
+	case FloodPages:
+		e.execute(&e.request, e.floodPage)
+	case FalseFollowUps, FloodFollowUps:
+		e.execute(&e.request, e.addFollowUps)
 	case FloodMaps:
 		e.send(&wire.Reply{Status: wire.StatusWrongMap, Map: e.inventMapID()})
 	case NotFound:
@@ -73,7 +77,7 @@ func (e *exchange) sendFalseCommit(highest view, isPending bool) {
 }
 
 func (e *exchange) sendView(claimed view) {
-	reply := wire.Reply{Counter: claimed.version.Counter, Committed: claimed.version}
+	reply := wire.Reply{Counter: claimed.version.Counter, Committed: claimed.version, ValueBytes: uint32(len(claimed.value))}
 	if e.behavior == Inflate {
 		reply.PendingCount = math.MaxUint32
 	}
@@ -97,6 +101,9 @@ func (e *exchange) alterValue(reply *wire.Reply) {
 	case e.behavior == LargeValues && e.request.Kind == wire.KindRead:
 		large := e.liar.getLargeValue()
 		reply = &wire.Reply{Committed: reply.Committed, Versions: []wire.Version{large.version}, ValueVersion: large.version, Value: large.value}
+		reply.ValueBytes = uint32(len(large.value))
+	case e.behavior == InflateSize:
+		reply.ValueVersion, reply.Value, reply.ValueBytes = wire.Version{}, nil, wire.MaxStoredBytes
 	case e.behavior == WithholdValue, e.behavior == DropValues && e.isSelected():
 		reply.ValueVersion, reply.Value = wire.Version{}, nil
 	case e.behavior == CorruptValue && len(reply.Value) > 0:

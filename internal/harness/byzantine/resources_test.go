@@ -59,6 +59,36 @@ func TestFloodsBeginWithTheCorrectReply(t *testing.T) {
 	}
 }
 
+func TestFloodedPagesNeverEnd(t *testing.T) {
+	f := newFixture(t, FloodPages, newKeyring(), 0)
+	cursor := f.read(pki.RoleClient).Versions[0].GetPredecessor()
+	for range 100 {
+		reply := f.call(pki.RoleClient, wire.Request{Kind: wire.KindRead, Cursor: cursor})
+		if !reply.IsTruncated || reply.Versions[wire.PageSize-1] != cursor || reply.Versions[0].Counter != forgedCounter {
+			t.Fatalf("reply is %+v, expected a truncated page directly below %v", reply, cursor)
+		}
+		cursor = reply.Versions[0].GetPredecessor()
+	}
+}
+
+func TestFollowUpsNameInventedVersions(t *testing.T) {
+	for behavior, expectedCount := range map[Behavior]int{FalseFollowUps: wire.MaxFollowUpCount, FloodFollowUps: floodCount} {
+		f := newFixture(t, behavior, newKeyring(), 0)
+		last := f.call(pki.RoleClient, wire.Request{Kind: wire.KindRead, ID: 7, Window: time.Millisecond})
+		if len(f.replies) != 1+expectedCount || last.Kind != wire.KindFollowUp || last.ID != 7 || len(last.Versions) != 1 || last.Committed.IsZero() == (behavior == FalseFollowUps) {
+			t.Errorf("%s sent %d replies, ending with %+v; expected %d follow-ups", behavior, len(f.replies), last, expectedCount)
+		}
+	}
+}
+
+func TestInflatedSizeComesWithoutTheValue(t *testing.T) {
+	f := newFixture(t, InflateSize, newKeyring(), 0)
+	f.store(testKey, 1)
+	if reply := f.read(pki.RoleClient); reply.ValueBytes != wire.MaxStoredBytes || !reply.ValueVersion.IsZero() {
+		t.Errorf("reply is %+v, expected the largest size and no value", reply)
+	}
+}
+
 func TestLargeValueMatchesItsDigest(t *testing.T) {
 	reply := newFixture(t, LargeValues, newKeyring(), 0).read(pki.RoleClient)
 	if len(reply.Value) != wire.MaxValueBytes || sha256.Sum256(reply.Value) != reply.Versions[0].Digest {

@@ -66,8 +66,9 @@ func runUntilRestart(ctx context.Context, options ServerOptions) (isRestart bool
 			return
 		}
 		stopped <- server.Run(serverContext, options.Config, server.Options{
-			Logger:      options.Logger,
-			WrapHandler: func(next transport.Handler) transport.Handler { return wrapHandler(options.Liar, slow, next) },
+			Logger:        options.Logger,
+			TuneCollector: true,
+			WrapHandler:   func(next transport.Handler) transport.Handler { return wrapHandler(options.Liar, slow, next) },
 		})
 	}()
 

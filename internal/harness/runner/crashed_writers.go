@@ -18,6 +18,7 @@ import (
 	"pickett.example/maskstore/internal/harness/load"
 	"pickett.example/maskstore/internal/harness/report"
 	"pickett.example/maskstore/internal/harness/timer"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -34,6 +35,10 @@ func (e *experiment) crashWriters(ctx context.Context, generator *load.Generator
 		return err
 	}
 	defer connections.Close()
+	// The map file of a joined cluster may be out of date. A read updates it, and opens the connections.
+	readContext, cancel := context.WithTimeout(ctx, fault.WriterCrashDelay)
+	defer cancel()
+	_, _ = connections.Read(readContext, wire.RecordID{}, register.ReadOptions{}) // Other faults may make it fail.
 	var (
 		writers     errgroup.Group
 		storedCount atomic.Int64

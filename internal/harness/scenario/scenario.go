@@ -26,7 +26,7 @@ type Scenario struct {
 	Expect       Expectations     `toml:"expect"`
 }
 
-// Cluster describes the cluster to start. Zero values select the defaults of `maskstore dev`.
+// Cluster describes the cluster to start. Zero values select the defaults of devcluster.Options.
 type Cluster struct {
 	ServerCount    int  `toml:"servers"`
 	SiteCount      int  `toml:"sites"`
