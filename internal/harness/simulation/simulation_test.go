@@ -60,8 +60,8 @@ func TestEveryMutationIsCaught(t *testing.T) {
 				Options: Options{Mutation: mutation}, SeedCount: mutationSeedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxViolationCount: 1,
 			}
 			summary := campaign.Run(t.Context())
-			// Some flaws also cause outages. Those do not count as catching them.
-			for len(summary.Violations) > 0 && summary.Violations[0].Kind == ViolationNoProgress {
+			// Some flaws also cause outages or storage errors. Those do not count as catching them.
+			for len(summary.Violations) > 0 && !summary.Violations[0].Kind.IsWrongAnswer() {
 				campaign.FirstSeed = summary.Violations[0].Seed + 1
 				campaign.SeedCount = mutationSeedCount - campaign.FirstSeed
 				summary = campaign.Run(t.Context())
