@@ -6,14 +6,6 @@ import (
 )
 
 const (
-	// A reply is late if it takes more than twice the mean round trip, plus lateMargin.
-	lateMargin    = 5 * time.Millisecond
-	lateRateScale = 1 << 20
-	// The late rate averages over about lateRateSampleCount lookups. Where those take longer than
-	// lateRateDecayTime, it falls faster, so that a client with few requests does not keep an old verdict.
-	lateRateSampleCount = 32
-	lateRateDecayTime   = 2 * time.Second
-
 	// The round-trip averages restart after restartSampleCount consecutive samples far below them
 	// that span restartTime. Otherwise one pause would distort them for the next 40 replies.
 	restartSampleCount = 3
@@ -35,10 +27,7 @@ type Health struct {
 	// including those answered after their timeout. The first connection seeds them.
 	RoundTrip          time.Duration
 	RoundTripDeviation time.Duration
-	// LateRate is the moving share, from 0 to 1, of the lookups that timed out or took far longer
-	// than RoundTrip. The timeouts of one silence count once, because WaitingSince shows that.
-	LateRate    float64
-	LastReplyAt time.Duration
+	LastReplyAt        time.Duration
 	// WaitingSince is when the current silence began, or 0 if no request is unanswered.
 	// A request still counts as unanswered for some seconds after its timeout.
 	WaitingSince time.Duration
@@ -48,10 +37,7 @@ type Health struct {
 type healthEstimator struct {
 	roundTrip, roundTripDeviation atomic.Int64
 	lastReplyAt, waitingSince     atomic.Int64
-	lateRate                      atomic.Int32 // out of lateRateScale
 
-	hasCountedSilence bool // a timeout has been counted since the last reply
-	lastOutcomeAt     time.Duration
 	// baseRoundTrip is the round trip without queueing, and queueingDelay the excess of the sample at sampledAt.
 	baseRoundTrip, queueingDelay, sampledAt time.Duration
 	// These describe the current run of samples far below the averages.
@@ -65,7 +51,6 @@ func (h *healthEstimator) getHealth(state LinkState) Health {
 		Detached:           state == LinkDetached,
 		RoundTrip:          time.Duration(h.roundTrip.Load()),
 		RoundTripDeviation: time.Duration(h.roundTripDeviation.Load()),
-		LateRate:           float64(h.lateRate.Load()) / lateRateScale,
 		LastReplyAt:        time.Duration(h.lastReplyAt.Load()),
 		WaitingSince:       time.Duration(h.waitingSince.Load()),
 	}
@@ -85,20 +70,17 @@ func (h *healthEstimator) seedRoundTrip(sample time.Duration) {
 
 func (h *healthEstimator) recordReply(now time.Duration) {
 	// The replies of one batch have the same time, and an atomic store costs more than a load.
-	if h.hasCountedSilence = false; h.lastReplyAt.Load() != int64(now) {
+	if h.lastReplyAt.Load() != int64(now) {
 		h.lastReplyAt.Store(int64(now))
 		h.waitingSince.Store(int64(now))
 	}
 }
 
 // recordRoundTrip updates the averages with the gains of RFC 6298.
-func (h *healthEstimator) recordRoundTrip(now, sample time.Duration, hasTimedOut bool) {
+func (h *healthEstimator) recordRoundTrip(now, sample time.Duration) {
 	h.seedRoundTrip(sample)
 	h.recordQueueingDelay(now, sample)
 	mean, deviation := time.Duration(h.roundTrip.Load()), time.Duration(h.roundTripDeviation.Load())
-	if !hasTimedOut {
-		h.recordOutcome(now, sample > 2*mean+lateMargin)
-	}
 	switch {
 	case 2*sample >= mean+deviation:
 		h.lowSampleCount = 0
@@ -131,24 +113,4 @@ func (h *healthEstimator) getQueueingDelay(now time.Duration) time.Duration {
 		return 0
 	}
 	return h.queueingDelay
-}
-
-func (h *healthEstimator) recordTimeout(now, queuedAt time.Duration) {
-	isSilent := time.Duration(h.lastReplyAt.Load()) <= queuedAt
-	if !isSilent || !h.hasCountedSilence {
-		h.recordOutcome(now, true)
-	}
-	h.hasCountedSilence = h.hasCountedSilence || isSilent
-}
-
-func (h *healthEstimator) recordOutcome(now time.Duration, isLate bool) {
-	elapsed := now - h.lastOutcomeAt
-	h.lastOutcomeAt = now
-	switch rate := h.lateRate.Load(); {
-	case isLate:
-		h.lateRate.Store(rate + (lateRateScale-rate)/lateRateSampleCount)
-	case rate > 0:
-		elapsed = min(max(elapsed, lateRateDecayTime/lateRateSampleCount), lateRateDecayTime/2)
-		h.lateRate.Store(int32(int64(rate) * int64(lateRateDecayTime-elapsed) / int64(lateRateDecayTime)))
-	}
 }

@@ -9,25 +9,6 @@ import (
 
 const normalRoundTrip = 10 * time.Millisecond
 
-func TestLateRateShowsAShareOfDroppedOrDelayedLookups(t *testing.T) {
-	for name, misbehave := range map[string]func(*fixture){
-		"dropped": func(f *fixture) { f.sendRead(time.Second) },
-		"delayed": func(f *fixture) { f.completeRead(900 * time.Millisecond) },
-	} {
-		f := newFixture(t)
-		for index := range 500 {
-			if index%10 == 5 {
-				misbehave(f)
-			} else {
-				f.completeRead(normalRoundTrip)
-			}
-		}
-		if rate := f.peer.Health().LateRate; rate < 0.07 || rate > 0.13 {
-			t.Errorf("%s: LateRate is %v, expected about 0.1", name, rate)
-		}
-	}
-}
-
 func TestIdleClientForgetsAPauseWithinFourReplies(t *testing.T) {
 	for _, timeout := range []time.Duration{time.Second, 10 * time.Second} {
 		f := newFixture(t)
@@ -50,7 +31,7 @@ func TestIdleClientForgetsAPauseWithinFourReplies(t *testing.T) {
 			f.deliverReply(reply)
 		}
 		completeReads(4)
-		if health := f.peer.Health(); health.RoundTrip != normalRoundTrip || health.RoundTripDeviation > normalRoundTrip/4 || health.LateRate > 0.01 || health.WaitingSince != 0 {
+		if health := f.peer.Health(); health.RoundTrip != normalRoundTrip || health.RoundTripDeviation > normalRoundTrip/4 || health.WaitingSince != 0 {
 			t.Errorf("timeout %v: health is %+v", timeout, health)
 		}
 	}

@@ -83,7 +83,7 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 		return errExpiredBeforeSend
 	}
 	largeBytes := 0
-	if len(request.Value) > wire.MaxSmallValueBytes {
+	if len(request.Value) > MaxSmallBytes {
 		largeBytes = len(request.Value)
 	}
 	now := p.clock.Now()

@@ -60,7 +60,7 @@ func (r receiver) acceptReplyLocked(now time.Duration, c *call) {
 	r.health.recordReply(now)
 	// A call that was queued after its reply arrived can match only if the server guessed its ID.
 	if c.isLookup() && c.queuedAt < now {
-		r.health.recordRoundTrip(now, now-c.queuedAt, c.state == callTimedOut)
+		r.health.recordRoundTrip(now, now-c.queuedAt)
 	}
 	if c.window <= 0 {
 		r.setStateLocked(c, callFree)

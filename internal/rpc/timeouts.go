@@ -6,6 +6,8 @@ import (
 )
 
 const (
+	// MaxSmallBytes is the size above which a value or reply is large, and its transfer time extends timeouts.
+	MaxSmallBytes = 32 << 10
 	// silenceTimeout is how long a connection may deliver nothing after a request before it is replaced.
 	silenceTimeout = 5 * time.Second
 	// minBytesPerSecond is the slowest link on which large values do not time out.
@@ -114,9 +116,6 @@ func (p *Peer) expireCallsLocked(now time.Duration) (failed []call, delay time.D
 			delay, largestBytes = min(delay, remaining), max(largestBytes, int(c.largeBytes))
 		case c.state == callWaiting:
 			failed = append(failed, *c)
-			if c.isLookup() {
-				p.health.recordTimeout(now, c.queuedAt)
-			}
 			p.setStateLocked(c, callTimedOut)
 			c.expiresAt = timeoutTime + silenceTimeout
 		case remaining > 0:

@@ -167,7 +167,7 @@ func TestListenerDelaysTheQueriesOfADominantRecord(t *testing.T) {
 	report := wire.AppendRequest(nil, &wire.Request{Kind: wire.KindCommit, Record: wire.RecordID{7: 1}, QueueingDelay: 15 * time.Millisecond})
 	waitUntil(t, "a Query is delayed and then answered", func() bool {
 		must(other.Write(report))
-		mustExchange(t, peer, newRead(wire.MaxSmallValueBytes))
+		mustExchange(t, peer, newRead(rpc.MaxSmallBytes))
 		mustExchange(t, peer, &wire.Request{Kind: wire.KindQuery})
 		return server.Stats().Admission.DelayedCount > 0
 	})

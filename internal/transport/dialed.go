@@ -148,7 +148,7 @@ func (d *dialedConnection) endBatch(ciphertextBytes, recordCount int) {
 	if d.hasReplies {
 		d.link.receiver.HandleBatchEnd()
 	}
-	if _, frameBytes, _ := wire.SplitFrame(d.partialFrame); frameBytes > wire.MaxSmallValueBytes {
+	if _, frameBytes, _ := wire.SplitFrame(d.partialFrame); frameBytes > rpc.MaxSmallBytes {
 		d.link.receiver.HandleProgress(d.batchTime, len(d.partialFrame))
 	}
 }

@@ -81,7 +81,7 @@ func (a *acceptedConnection) setReplyDeadline(request *wire.Request) (replyBytes
 		return 0
 	}
 	frame.deadline = request.Deadline
-	if frame.byteCount > wire.MaxSmallValueBytes {
+	if frame.byteCount > rpc.MaxSmallBytes {
 		// The client's timeouts stand still while a large reply arrives, but the deadlines that it has sent do not.
 		extension := rpc.GetTransferTime(int(a.getUnsentBytesLocked()))
 		if until := a.batchTime + extension; until > a.extendedUntil {
