@@ -23,7 +23,7 @@ const (
 
 // bulkFlags are the flags that import, export and restore share.
 type bulkFlags struct {
-	options       bulk.WriteOptions
+	options       bulk.Options
 	conflictsPath string
 }
 
@@ -50,27 +50,20 @@ func (f *bulkFlags) addCommonFlags(command *cobra.Command, configName string) {
 	}
 }
 
-func (f *bulkFlags) addWriteFlags(command *cobra.Command) {
-	f.addCommonFlags(command, "client.toml")
-	command.Flags().BoolVar(&f.options.Overwrite, "overwrite", false, "use ordinary writes, which also replace edited records")
-	command.Flags().StringVar(&f.conflictsPath, "conflicts", "", "list the records that kept a different value in the new `FILE`, as JSON lines")
-}
-
-// runWrites calls write with the options from the flags.
-func (f *bulkFlags) runWrites(write func(bulk.WriteOptions) (bulk.Counts, error)) (bulk.Counts, error) {
+// runWithConflictsFile calls run with a function that adds a line to the file of --conflicts, if there is one.
+func (f *bulkFlags) runWithConflictsFile(run func(addLine func(any) error) error) error {
 	if f.conflictsPath == "" {
-		return write(f.options)
+		return run(func(any) error { return nil })
 	}
 	file, err := os.OpenFile(f.conflictsPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
-		return bulk.Counts{}, fmt.Errorf("--conflicts: %w", err)
+		return fmt.Errorf("--conflicts: %w", err)
 	}
-	options, encoder := f.options, json.NewEncoder(file)
-	options.OnConflict = func(key string, outcome bulk.Outcome) error {
-		return encoder.Encode(map[string]any{"key": key, "reason": outcome})
+	if err = errors.Join(run(json.NewEncoder(file).Encode), file.Close()); err != nil {
+		// The list is incomplete, and would keep the same command from running again.
+		return errors.Join(err, os.Remove(f.conflictsPath))
 	}
-	counts, err := write(options)
-	return counts, errors.Join(err, file.Close())
+	return nil
 }
 
 func connectBulkCluster(command *cobra.Command) (*bulk.Cluster, error) {
@@ -87,17 +80,14 @@ func connectBulkCluster(command *cobra.Command) (*bulk.Cluster, error) {
 
 func printCounts(output io.Writer, counts bulk.Counts) {
 	fmt.Fprintf(output, "stored %d, skipped %d\n", counts.Stored, counts.Skipped)
-	for _, reason := range []struct {
-		count int64
-		text  string
-	}{
-		{counts.SkippedIdentical, "already have this value"},
-		{counts.SkippedEdited, "keep an edit (--overwrite would replace it)"},
-		{counts.SkippedImported, "keep a different value from another import"},
-	} {
-		if reason.count > 0 {
-			fmt.Fprintf(output, "  %d %s\n", reason.count, reason.text)
-		}
+	printNonzeroCount(output, "  %d need no change\n", counts.SkippedIdentical)
+	printNonzeroCount(output, "  %d keep an edit\n", counts.SkippedEdited)
+	printNonzeroCount(output, "  %d keep an imported value\n", counts.SkippedImported)
+}
+
+func printNonzeroCount(output io.Writer, format string, count int64) {
+	if count > 0 {
+		fmt.Fprintf(output, format, count)
 	}
 }
 
@@ -105,4 +95,7 @@ func printBackupSummary(output io.Writer, action string, summary bulk.BackupSumm
 	fmt.Fprintf(output, "%s %d records (%d tombstones, %d value bytes) of cluster %s as of %s\nchecksum %s\n",
 		action, summary.RecordCount, summary.TombstoneCount, summary.ValueBytes,
 		summary.ClusterID, summary.StartedAt.Format(time.RFC3339), summary.Checksum)
+	for _, id := range summary.OmittedRecordIDs {
+		fmt.Fprintf(output, "omitted unreadable record %s\n", id)
+	}
 }

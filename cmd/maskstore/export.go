@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +20,9 @@ func newExportCommand() *cobra.Command {
 		Use:   "export FILE",
 		Short: "Write an encrypted backup of every record",
 		Long: `Export reads every value and tombstone by vote, while the cluster serves clients. FILE appears
-only once it is complete. It is encrypted with the cluster's secrets, and unreadable without them.`,
+only once it is complete. It is encrypted with the cluster's secrets, and unreadable without them.
+
+If some records cannot be read, export saves the others as FILE.incomplete and exits with an error.`,
 		Example: "  maskstore export --config admin.toml records.backup",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -28,37 +31,42 @@ only once it is complete. It is encrypted with the cluster's secrets, and unread
 			} else if err == nil && !replaceFile {
 				return newUsageError("%s exists; choose another name or add --force", arguments[0])
 			}
-			return runExport(command, arguments[0], bulk.ExportOptions{Options: flags.options.Options, OmitUndecryptable: omitUndecryptable})
+			return runExport(command, arguments[0], flags.options, omitUndecryptable)
 		},
 	}
 	flags.addCommonFlags(command, "admin.toml")
 	command.Flags().BoolVar(&replaceFile, "force", false, "replace FILE if it exists")
-	command.Flags().BoolVar(&omitUndecryptable, "omit-undecryptable", false, "leave out and list the records that do not decrypt, instead of failing")
+	command.Flags().BoolVar(&omitUndecryptable, "omit-undecryptable", false, "accept a backup that lacks only the records that do not decrypt")
 	return command
 }
 
-func runExport(command *cobra.Command, path string, options bulk.ExportOptions) error {
+func runExport(command *cobra.Command, path string, options bulk.Options, omitUndecryptable bool) error {
 	cluster, err := connectBulkCluster(command)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	var summary bulk.BackupSummary
-	err = atomicfile.WriteStream(path, 0o600, func(output io.Writer) (err error) {
-		summary, err = cluster.Export(command.Context(), output, options)
+	// An incomplete backup must not replace a complete one, or be mistaken for one.
+	incompletePath := path + ".incomplete"
+	var result bulk.ExportResult
+	err = atomicfile.WriteStream(incompletePath, 0o600, func(output io.Writer) (err error) {
+		result, err = cluster.Export(command.Context(), output, options)
 		return err
 	})
-	if _, isUndecryptable := errors.AsType[bulk.UndecryptableError](err); isUndecryptable {
-		return fmt.Errorf("%w\nIf the secrets file is current, --omit-undecryptable exports the other records", err)
-	}
 	if err != nil {
 		return err
 	}
-	return printReport(command, summary, func() error {
-		printBackupSummary(command.OutOrStdout(), "exported", summary)
-		for _, id := range summary.OmittedRecordIDs {
-			fmt.Fprintf(command.OutOrStdout(), "omitted undecryptable record %s\n", id)
-		}
+	cause := result.UnavailableErr
+	if cause == nil && result.UndecryptableErr != nil && !omitUndecryptable {
+		cause = fmt.Errorf("%w\nIf the secrets file is current, --omit-undecryptable accepts this", result.UndecryptableErr)
+	}
+	if cause != nil {
+		cause = fmt.Errorf("%d records could not be read, so the others were saved as %s: %w", len(result.OmittedRecordIDs), incompletePath, cause)
+	} else if err := errors.Join(os.Rename(incompletePath, path), atomicfile.SyncDirectory(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return errors.Join(cause, printReport(command, result, func() error {
+		printBackupSummary(command.OutOrStdout(), "exported", result.BackupSummary)
 		return nil
-	})
+	}))
 }

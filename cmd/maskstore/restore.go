@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -15,35 +17,55 @@ import (
 func newRestoreCommand() *cobra.Command {
 	var flags bulkFlags
 	var secretsPath string
-	var isVerifyOnly bool
+	var isVerifyOnly, allowsIncomplete bool
+	var options bulk.RestoreOptions
 	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Verify a backup and write its records to a cluster",
-		Long: `Restore verifies the whole backup, and then writes its values and tombstones. It replaces no
-record that was edited in the target cluster. After an interruption, run it again.
+		Long: `Restore verifies the whole backup, and then writes its values and tombstones. It leaves
+identical records alone, and without --overwrite it replaces no record that was edited in the
+target cluster. After an interruption, run it again.
 
 The target may have other servers, faults and secrets than the cluster that was exported.`,
 		Example: "  maskstore restore --verify --secrets old/secrets.toml records.backup\n" +
-			"  maskstore restore --config new/admin.toml --secrets old/secrets.toml records.backup",
+			"  maskstore restore --config new/admin.toml --secrets old/secrets.toml records.backup\n" +
+			"  maskstore restore --overwrite --prefix Patient/7/ --dry-run records.backup",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if slices.Contains(options.Prefixes, "") {
+				return newUsageError("--prefix is empty, which would select every record")
+			}
 			source, err := openBackup(command, arguments[0], secretsPath)
 			if err != nil {
 				return err
 			}
 			defer source.Close()
-			if !isVerifyOnly {
-				return runRestore(command, source, flags)
+			var refusal error
+			if count := len(source.Summary.OmittedRecordIDs); count > 0 && !allowsIncomplete {
+				refusal = fmt.Errorf("the backup lacks %d records that its export could not read; --allow-incomplete accepts it", count)
 			}
-			return printReport(command, source.Summary, func() error {
+			if refusal == nil && !isVerifyOnly {
+				options.Options = flags.options
+				return runRestore(command, source, flags, options)
+			}
+			return errors.Join(refusal, printReport(command, source.Summary, func() error {
 				printBackupSummary(command.OutOrStdout(), "verified", source.Summary)
 				return nil
-			})
+			}))
 		},
 	}
-	flags.addWriteFlags(command)
+	flags.addCommonFlags(command, "client.toml")
+	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "also replace edited and deleted records")
+	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "list the records that differ from the backup, and write nothing")
+	command.Flags().StringArrayVar(&options.Keys, "key", nil, "restore only the record with this `KEY`; repeatable")
+	command.Flags().StringArrayVar(&options.Prefixes, "prefix", nil, "restore only the records whose keys begin with `PREFIX`; repeatable")
+	command.Flags().StringVar(&flags.conflictsPath, "conflicts", "", "list the records that keep a different value in the new `FILE`, as JSON lines")
+	command.Flags().BoolVar(&allowsIncomplete, "allow-incomplete", false, "accept a backup whose export omitted records")
 	command.Flags().StringVar(&secretsPath, "secrets", "", "secrets `FILE` of the exported cluster (default that of --config)")
 	command.Flags().BoolVar(&isVerifyOnly, "verify", false, "only verify the backup, without a cluster")
+	for _, name := range []string{"overwrite", "dry-run", "key", "prefix", "conflicts"} {
+		command.MarkFlagsMutuallyExclusive("verify", name)
+	}
 	return command
 }
 
@@ -66,25 +88,53 @@ func openBackup(command *cobra.Command, path, secretsPath string) (*bulk.Backup,
 	return source, err
 }
 
-func runRestore(command *cobra.Command, source *bulk.Backup, flags bulkFlags) error {
+func runRestore(command *cobra.Command, source *bulk.Backup, flags bulkFlags, options bulk.RestoreOptions) error {
 	cluster, err := connectBulkCluster(command)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	counts, err := flags.runWrites(func(options bulk.WriteOptions) (bulk.Counts, error) {
-		return cluster.Restore(command.Context(), source, options)
+	report := struct {
+		bulk.BackupSummary
+		bulk.Counts
+		IsDryRun    bool              `json:"dryRun"`
+		Differences []bulk.Difference `json:"differences,omitempty"`
+	}{BackupSummary: source.Summary, IsDryRun: options.IsDryRun}
+	err = flags.runWithConflictsFile(func(addLine func(any) error) (err error) {
+		options.OnDifference = func(difference bulk.Difference) error {
+			// Absent records are only counted: in a new cluster that is all of them.
+			if options.IsDryRun && difference.Reason != bulk.ReasonAbsent {
+				report.Differences = append(report.Differences, difference)
+			}
+			if difference.IsReplaced {
+				return nil
+			}
+			return addLine(difference)
+		}
+		report.Counts, err = cluster.Restore(command.Context(), source, options)
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	report := struct {
-		bulk.BackupSummary
-		bulk.Counts
-	}{source.Summary, counts}
+	slices.SortFunc(report.Differences, func(a, b bulk.Difference) int { return cmp.Compare(a.Key, b.Key) })
 	return printReport(command, report, func() error {
-		printBackupSummary(command.OutOrStdout(), "verified", source.Summary)
-		printCounts(command.OutOrStdout(), counts)
+		output := command.OutOrStdout()
+		printBackupSummary(output, "verified", source.Summary)
+		for _, difference := range report.Differences {
+			action, reason := "keep", difference.Reason
+			if difference.IsReplaced {
+				action = "replace"
+			}
+			if difference.IsDeleted {
+				reason = "deleted"
+			}
+			fmt.Fprintf(output, "would %s %q: %s, writer %q\n", action, difference.Key, reason, difference.Writer)
+		}
+		printCounts(output, report.Counts)
+		if options.IsDryRun {
+			fmt.Fprintln(output, "dry run: nothing was written")
+		}
 		return nil
 	})
 }

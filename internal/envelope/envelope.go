@@ -33,6 +33,9 @@ import (
 // MaxProvenanceBytes limits Plaintext.Provenance.
 const MaxProvenanceBytes = 2048
 
+// FirstFormatProvenance is the provenance that conditional writes inherit from a value of release 0.1.0.
+const FirstFormatProvenance = "\x00"
+
 const (
 	firstFormat   = 1
 	currentFormat = 2

@@ -169,6 +169,9 @@ func (s *Store) openRecord(ctx context.Context, id wire.RecordID, key string, re
 			return Record{Version: result.Version}, fmt.Errorf("%w: %w", ErrUndecryptable, err)
 		}
 	}
+	if record.IsFirstFormat {
+		record.Provenance = []byte(envelope.FirstFormatProvenance)
+	}
 	// An administrator who settles a record as absent knows only its ID, so that tombstone has no key.
 	if key != "" && record.Key != key && (record.Exists() || record.Key != "") {
 		return Record{Version: result.Version}, fmt.Errorf("%w: record %v was written under another key", ErrUndecryptable, id)

@@ -5,39 +5,33 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/admin/bulk/backup"
-	"pickett.example/maskstore/internal/admin/bulk/fhir"
+	"pickett.example/maskstore/internal/admin/bulk/plan"
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/devcluster"
-	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/register"
-	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const patientCount = 200
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-// testCluster is a cluster of real processes, with a bulk connection and a clinician's client.
+// testCluster is a bulk connection to real processes with a clinician's client, or to a memoryStore.
 type testCluster struct {
 	*Cluster
 	t         *testing.T
 	processes *devcluster.Cluster
 	client    *maskstore.Client
+	memory    *memoryStore
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -69,19 +63,12 @@ func startCluster(t *testing.T, faults int) *testCluster {
 
 func formatKey(patient int) string { return fmt.Sprintf("Patient/%d/AllergyIntolerance", patient) }
 
-// loadAllergies returns a dataset in which every patient has the one allergy.
-func loadAllergies(t *testing.T, allergy string) *fhir.Dataset {
-	t.Helper()
-	var lines []byte
+// formatAllergies returns an export in which every patient has the one allergy.
+func formatAllergies(allergy string) (lines []string) {
 	for patient := range patientCount {
-		lines = fmt.Appendf(lines, `{"resourceType":"AllergyIntolerance","patient":{"reference":"Patient/%d"},"code":{"text":%q}}`+"\n", patient, allergy)
+		lines = append(lines, formatAllergy(fmt.Sprint(patient), patient, allergy))
 	}
-	path := filepath.Join(t.TempDir(), "allergies.ndjson")
-	requireNoError(t, os.WriteFile(path, lines, 0o600))
-	dataset, err := fhir.Load(t.Context(), []string{path}, fhir.Options{})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, dataset.Close()) })
-	return dataset
+	return lines
 }
 
 func (c *testCluster) checkCounts(counts Counts, err error, expected Counts) {
@@ -92,13 +79,13 @@ func (c *testCluster) checkCounts(counts Counts, err error, expected Counts) {
 	}
 }
 
-func (c *testCluster) checkImport(allergy string, options ImportOptions, expected Counts) {
+func (c *testCluster) checkImport(allergy string, expected Counts) {
 	c.t.Helper()
-	counts, err := c.Import(c.t.Context(), loadAllergies(c.t, allergy), options)
-	c.checkCounts(counts, err, expected)
+	result, _, err := c.runImport(c.t.Context(), c.newImport("north", formatAllergies(allergy)...))
+	c.checkCounts(result.Counts, err, expected)
 }
 
-func (c *testCluster) checkRestore(source *Backup, options WriteOptions, expected Counts) {
+func (c *testCluster) checkRestore(source *Backup, options RestoreOptions, expected Counts) {
 	c.t.Helper()
 	counts, err := c.Restore(c.t.Context(), source, options)
 	c.checkCounts(counts, err, expected)
@@ -129,7 +116,7 @@ func (c *testCluster) editValue(patient int, text string) {
 func (c *testCluster) exportBackup() *Backup {
 	c.t.Helper()
 	var content bytes.Buffer
-	summary, err := c.Export(c.t.Context(), &content, ExportOptions{})
+	summary, err := c.Export(c.t.Context(), &content, Options{})
 	requireNoError(c.t, err)
 	path := filepath.Join(c.t.TempDir(), "backup")
 	requireNoError(c.t, os.WriteFile(path, content.Bytes(), 0o600))
@@ -142,80 +129,17 @@ func (c *testCluster) exportBackup() *Backup {
 	return source
 }
 
-func TestImportPrecedence(t *testing.T) {
+func TestImportKeepsBlindWrites(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.editValue(0, "edit before")
-	c.checkImport("peanut", ImportOptions{}, Counts{Stored: patientCount - 1, SkippedEdited: 1})
+	c.checkImport("peanut", Counts{Stored: patientCount - 1, SkippedEdited: 1})
 	c.editValue(1, "edit after")
 	c.editValue(2, "")
-	const uneditedCount = patientCount - 3
-	c.checkImport("peanut", ImportOptions{}, Counts{SkippedIdentical: uneditedCount, SkippedEdited: 3})
-	c.checkImport("latex", ImportOptions{}, Counts{SkippedImported: uneditedCount, SkippedEdited: 3})
-	c.checkValue(3, "peanut")
-
-	conflicts := map[string]Outcome{}
-	options := ImportOptions{ReplaceImported: true}
-	options.OnConflict = func(key string, outcome Outcome) error {
-		conflicts[key] = outcome
-		return nil
-	}
-	c.checkImport("latex", options, Counts{Stored: uneditedCount, SkippedEdited: 3})
-	c.checkImport("latex", options, Counts{SkippedIdentical: uneditedCount, SkippedEdited: 3})
-	if expected := map[string]Outcome{formatKey(0): OutcomeEdited, formatKey(1): OutcomeEdited, formatKey(2): OutcomeEdited}; !maps.Equal(conflicts, expected) {
-		t.Errorf("conflicts = %v, expected %v", conflicts, expected)
-	}
+	c.checkImport("peanut", Counts{SkippedIdentical: patientCount - 3, SkippedEdited: 3})
+	c.checkImport("latex", Counts{Stored: patientCount - 3, SkippedEdited: 3})
 	for patient, text := range []string{"edit before", "edit after", "", "latex"} {
 		c.checkValue(patient, text)
-	}
-
-	c.checkImport("pollen", ImportOptions{WriteOptions: WriteOptions{Overwrite: true}}, Counts{Stored: patientCount})
-	for patient := range 4 {
-		c.checkValue(patient, "pollen")
-	}
-}
-
-func TestConcurrentEditsSurviveImports(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	var importers sync.WaitGroup
-	for _, dataset := range []*fhir.Dataset{loadAllergies(t, "peanut"), loadAllergies(t, "latex")} {
-		importers.Go(func() {
-			options := ImportOptions{ReplaceImported: true, WriteOptions: WriteOptions{Options: Options{Concurrency: 1}}}
-			if _, err := c.Import(t.Context(), dataset, options); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	err := loadAllergies(t, "").VisitRecords(t.Context(), func(key string, _ []byte) error {
-		_, err := c.client.Put(t.Context(), key, []byte("edit"))
-		return err
-	})
-	importers.Wait()
-	requireNoError(t, err)
-	for patient := range patientCount {
-		c.checkValue(patient, "edit")
-	}
-}
-
-func TestInterruptedImportResumes(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	dataset := loadAllergies(t, "peanut")
-	c.editValue(150, "edit")
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	options := ImportOptions{WriteOptions: WriteOptions{Options: Options{Concurrency: 1}, OnConflict: func(string, Outcome) error {
-		cancel()
-		return nil
-	}}}
-	first, err := c.Import(ctx, dataset, options)
-	if !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), fmt.Sprint(first.Stored, " stored")) {
-		t.Fatalf("error = %v, expected a cancellation with the stored count %d", err, first.Stored)
-	}
-	second, err := c.Import(t.Context(), dataset, ImportOptions{})
-	if err != nil || second.SkippedIdentical < first.Stored || second.Stored == 0 || second.Stored+second.SkippedIdentical != patientCount-1 {
-		t.Fatalf("counts = %+v after %+v, error %v; expected the remaining records to be stored", second, first, err)
 	}
 }
 
@@ -235,7 +159,7 @@ func TestRateIsLimited(t *testing.T) {
 func TestRestoreIntoAnotherCluster(t *testing.T) {
 	t.Parallel()
 	source, target := startCluster(t, 1), startCluster(t, 2)
-	source.checkImport("peanut", ImportOptions{}, Counts{Stored: patientCount})
+	source.checkImport("peanut", Counts{Stored: patientCount})
 	for range 5 {
 		source.editValue(0, "old edit with a high counter")
 	}
@@ -254,24 +178,24 @@ func TestRestoreIntoAnotherCluster(t *testing.T) {
 	}
 
 	target.editValue(0, "live edit")
-	target.checkRestore(older, WriteOptions{}, Counts{Stored: recordCount - 1, SkippedEdited: 1})
-	target.checkRestore(older, WriteOptions{}, Counts{SkippedIdentical: recordCount - 1, SkippedEdited: 1})
+	target.checkRestore(older, RestoreOptions{}, Counts{Stored: recordCount - 1, SkippedEdited: 1})
+	target.checkRestore(older, RestoreOptions{}, Counts{SkippedIdentical: recordCount - 1, SkippedEdited: 1})
 	target.checkValue(1, "first edit")
-	target.checkRestore(newer, WriteOptions{}, Counts{Stored: 3, SkippedIdentical: recordCount - 4, SkippedEdited: 1})
-	target.checkRestore(older, WriteOptions{}, Counts{SkippedIdentical: recordCount - 2, SkippedEdited: 2})
+	target.checkRestore(newer, RestoreOptions{}, Counts{Stored: 1, SkippedIdentical: recordCount - 2, SkippedEdited: 1})
+	target.checkRestore(older, RestoreOptions{}, Counts{SkippedIdentical: recordCount - 2, SkippedEdited: 2})
 	// Restored edits and tombstones are still edits, and restored imports are still imports.
-	target.checkImport("latex", ImportOptions{ReplaceImported: true}, Counts{Stored: patientCount - 3, SkippedEdited: 3})
+	target.checkImport("latex", Counts{Stored: patientCount - 3, SkippedEdited: 3})
 	for patient, text := range []string{"live edit", "second edit", "", "latex"} {
 		target.checkValue(patient, text)
 	}
 
-	target.checkRestore(newer, WriteOptions{Overwrite: true}, Counts{Stored: recordCount})
+	target.checkRestore(newer, RestoreOptions{Overwrite: true}, Counts{Stored: recordCount - 3, SkippedIdentical: 3})
 	if restored := target.exportBackup().Summary; restored.Checksum != newer.Summary.Checksum {
 		t.Errorf("the restored cluster's summary is %+v, expected the checksum of %+v", restored, newer.Summary)
 	}
 	record, err := target.client.Get(t.Context(), formatKey(3))
-	if err != nil || record.Writer != source.identity.ID {
-		t.Errorf("writer = %q, error %v; expected %q", record.Writer, err, source.identity.ID)
+	if err != nil || record.Writer != source.identity.ID || record.Version.Sequence == 0 {
+		t.Errorf("writer = %q, version %v, error %v; expected a conditional write by %q", record.Writer, record.Version, err, source.identity.ID)
 	}
 }
 
@@ -285,35 +209,18 @@ func TestByzantineServersChangeNoCountOrBackup(t *testing.T) {
 				requireNoError(t, server.StartCommand(clustertest.BuildBinary(t, "maskstore-harness"),
 					"server", "--config", server.ConfigPath, "--secrets", c.processes.ClientConfigPath(), "--behavior", behavior))
 			}
-			c.checkImport("peanut", ImportOptions{}, Counts{Stored: patientCount})
-			c.checkImport("latex", ImportOptions{}, Counts{SkippedImported: patientCount})
-			expected, err := ComputeChecksum(t.Context(), loadAllergies(t, "peanut"))
+			c.checkImport("peanut", Counts{Stored: patientCount})
+			c.checkImport("latex", Counts{Stored: patientCount})
+			c.checkImport("latex", Counts{SkippedIdentical: patientCount})
+			source, err := plan.Load(t.Context(), c.newImport("north", formatAllergies("latex")...).input)
 			requireNoError(t, err)
-			if summary := c.exportBackup().Summary; summary.Checksum != expected || summary.RecordCount != patientCount {
+			defer source.Close()
+			expected, err := ComputeChecksum(t.Context(), source)
+			requireNoError(t, err)
+			if summary := c.exportBackup().Summary; summary.Checksum != *expected || summary.RecordCount != patientCount || summary.ValueBytes != source.Summary.ValueBytes {
 				t.Errorf("summary = %+v, expected %d records with checksum %s", summary, patientCount, expected)
 			}
 		})
-	}
-}
-
-func TestExportOmitsUndecryptableRecordsOnlyOnRequest(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	c.editValue(0, "peanut")
-	expected := c.exportBackup().Summary
-	id := c.keyring.GetRecordID("unknown key")
-	_, err := c.coordinator.Write(t.Context(), id, register.WriteOptions{Seal: func(counter uint64) (wire.Version, []byte) {
-		// An envelope of another record does not decrypt under id.
-		return c.keyring.Seal(wire.RecordID{}, counter, 1, envelope.Plaintext{Key: "another key"})
-	}})
-	requireNoError(t, err)
-
-	if _, err := c.Export(t.Context(), io.Discard, ExportOptions{}); !errors.Is(err, envelope.ErrInvalid) {
-		t.Errorf("the default export returned %v, expected %v", err, envelope.ErrInvalid)
-	}
-	summary, err := c.Export(t.Context(), io.Discard, ExportOptions{OmitUndecryptable: true})
-	if err != nil || summary.Checksum != expected.Checksum || !slices.Equal(summary.OmittedRecordIDs, []string{id.String()}) {
-		t.Errorf("the export returned %+v and %v, expected checksum %s and the omitted record %s", summary, err, expected.Checksum, id)
 	}
 }
 
@@ -324,11 +231,13 @@ func TestOutageFailsImportAndExport(t *testing.T) {
 		requireNoError(t, server.Kill())
 	}
 	options := Options{Timeout: 300 * time.Millisecond}
-	counts, err := c.Import(t.Context(), loadAllergies(t, "peanut"), ImportOptions{WriteOptions: WriteOptions{Options: options}})
-	if err == nil || counts != (Counts{}) {
-		t.Errorf("counts = %+v, error %v; expected an error and no record", counts, err)
+	next := c.newImport("north", formatAllergies("peanut")...)
+	next.Options = options
+	result, _, err := c.runImport(t.Context(), next)
+	if err == nil || result.Counts != (Counts{}) {
+		t.Errorf("counts = %+v, error %v; expected an error and no record", result.Counts, err)
 	}
-	if summary, err := c.Export(t.Context(), &bytes.Buffer{}, ExportOptions{Options: options}); !errors.Is(err, maskstore.ErrUnavailable) {
+	if summary, err := c.Export(t.Context(), &bytes.Buffer{}, options); !errors.Is(errors.Join(err, summary.UnavailableErr), maskstore.ErrUnavailable) {
 		t.Errorf("summary = %+v, error %v; expected ErrUnavailable", summary, err)
 	}
 }

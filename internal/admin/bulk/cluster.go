@@ -1,15 +1,30 @@
-// Package bulk imports FHIR exports, and exports and restores backups.
+// Package bulk imports FHIR exports, and exports and restores backups. All its writes are conditional.
 package bulk
 
 import (
+	"context"
+
+	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
 )
+
+// recordStore is a *records.Store, except in the tests that interrupt an import at every step.
+type recordStore interface {
+	Read(ctx context.Context, key string) (records.Record, error)
+	ReadByID(ctx context.Context, id wire.RecordID) (records.Record, error)
+	Replace(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error)
+	Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error)
+	Close() error
+}
 
 // Cluster is a connection to a cluster, with its secrets.
 type Cluster struct {
+	records     recordStore
 	coordinator *coordinator.Coordinator
 	store       *cluster.Store
 	keyring     *envelope.Keyring
@@ -18,8 +33,16 @@ type Cluster struct {
 
 // NewCluster takes ownership of c, which was opened with store and the certificate of identity.
 func NewCluster(c *coordinator.Coordinator, store *cluster.Store, keyring *envelope.Keyring, identity pki.Identity) *Cluster {
-	return &Cluster{coordinator: c, store: store, keyring: keyring, identity: identity}
+	return &Cluster{records: records.NewStore(c, keyring), coordinator: c, store: store, keyring: keyring, identity: identity}
 }
 
 // Close sends the remaining background requests and closes the connections.
-func (c *Cluster) Close() error { return c.coordinator.Close() }
+func (c *Cluster) Close() error { return c.records.Close() }
+
+// getPlaintext gives a value of release 0.1.0 the provenance that its version implies.
+func getPlaintext(record records.Record) envelope.Plaintext {
+	if !record.IsFirstFormat {
+		return record.Plaintext
+	}
+	return merge.GetLegacyProvenance(record.Version.Counter, record.Version.UnixNano).AttachTo(record.Plaintext)
+}

@@ -1,11 +1,14 @@
 package bulk
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,73 +18,121 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/progress"
+	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/repair"
 )
 
-// listConcurrency is the number of partitions that are listed at a time.
-const listConcurrency = 32
+const (
+	// listConcurrency is the number of partitions that are listed at a time.
+	listConcurrency = 32
+	// maxUnavailableCount is the number of unavailable records above which an export assumes an outage, and fails.
+	maxUnavailableCount = 1000
+)
 
-// ExportOptions configures Export.
-type ExportOptions struct {
-	Options
-	// OmitUndecryptable leaves out and reports the records that do not decrypt, instead of failing.
-	// A breached client can write them under keys that nobody else knows, and so nobody can delete.
-	// It is off by default, because an omitted record reads as absent in a restored cluster.
-	OmitUndecryptable bool
+// ExportResult describes a finished export.
+type ExportResult struct {
+	BackupSummary
+	// Each is the first error of its kind among the omitted records, or nil.
+	UnavailableErr, UndecryptableErr error `json:"-"`
 }
 
 // Export writes a backup to output while the cluster serves clients. Both the list of
 // records and each value come from a vote. The backup is no snapshot of one instant: each
 // record has a value that was current at some time during the call.
-func (c *Cluster) Export(ctx context.Context, output io.Writer, options ExportOptions) (BackupSummary, error) {
-	summary := BackupSummary{Header: backup.Header{ClusterID: c.coordinator.Map().ClusterID, StartedAt: time.Now().UTC()}}
+// A record that cannot be read is omitted, and both the result and the backup list it.
+func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options) (ExportResult, error) {
+	var result ExportResult
+	result.Header = backup.Header{ClusterID: c.coordinator.Map().ClusterID, StartedAt: time.Now().UTC()}
 	if c.identity.Role != pki.RoleAdmin {
-		return summary, fmt.Errorf("the certificate's role is %s, and only %s may list records; use admin.toml", c.identity.Role, pki.RoleAdmin)
+		return result, fmt.Errorf("the certificate's role is %s, and only %s may list records; use admin.toml", c.identity.Role, pki.RoleAdmin)
 	}
-	writer, err := backup.NewWriter(output, c.keyring, summary.Header)
+	writer, err := backup.NewWriter(output, c.keyring, result.Header)
 	if err != nil {
-		return summary, err
+		return result, err
 	}
-	var mutex sync.Mutex // guards writer and summary
+	var mutex sync.Mutex // guards writer, result and unavailableCount
+	unavailableCount := 0
 	// A value's size is unknown until it is read, so a moving average limits the bytes in flight.
 	var estimatedBytes atomic.Int64
 	estimatedBytes.Store(wire.MaxValueBytes)
-	exportRecord := func(ctx context.Context, id wire.RecordID) error {
-		current, err := c.readRecord(ctx, id)
-		if _, isUndecryptable := errors.AsType[UndecryptableError](err); isUndecryptable && options.OmitUndecryptable {
-			mutex.Lock()
-			defer mutex.Unlock()
-			summary.OmittedRecordIDs = append(summary.OmittedRecordIDs, id.String())
-			return nil
-		}
-		if err != nil {
-			return fmt.Errorf("record %s: %w", id, err)
-		}
-		estimatedBytes.Store((7*estimatedBytes.Load() + int64(len(current.Value))) / 8)
-		if current.version.IsZero() {
-			return nil // a faulty server listed it, or its only write did not complete
-		}
-		record := backup.Record{Plaintext: current.Plaintext, Counter: current.version.Counter, UnixNano: current.version.UnixNano}
+	exportRecord := func(ctx context.Context, ids []wire.RecordID) error {
+		record, err := c.readRegisters(ctx, ids, options.getTimeout())
+		estimatedBytes.Store((7*estimatedBytes.Load() + int64(len(record.Value))) / 8)
 		mutex.Lock()
 		defer mutex.Unlock()
-		summary.addRecord(record)
+		switch {
+		case errors.Is(err, records.ErrUndecryptable):
+			result.UndecryptableErr = cmp.Or(result.UndecryptableErr, err)
+		case err != nil:
+			if unavailableCount++; unavailableCount > maxUnavailableCount || ctx.Err() != nil {
+				return err
+			}
+			result.UnavailableErr = cmp.Or(result.UnavailableErr, err)
+		case record.Key == "":
+			return nil // a faulty server listed it, its only write did not complete, or it was settled as absent
+		}
+		result.addRecord(record)
 		return writer.WriteRecord(record)
 	}
-	err = runTasks(ctx, options.Options, func(ctx context.Context, submit submitFunc) error {
-		return c.visitRecordIDs(ctx, options.Options, func(id wire.RecordID) error {
-			return submit(task{int(estimatedBytes.Load()), func(ctx context.Context) error { return exportRecord(ctx, id) }})
+	err = runTasks(ctx, options, func(ctx context.Context, submit submitFunc) error {
+		return c.visitRecordIDs(ctx, options, func(ids []wire.RecordID) error {
+			return submit(task{int(estimatedBytes.Load()), func(context.Context) error { return exportRecord(ctx, ids) }})
 		})
 	})
 	if err != nil {
-		return summary, err
+		return result, err
 	}
-	slices.Sort(summary.OmittedRecordIDs)
-	return summary, writer.Finish()
+	slices.Sort(result.OmittedRecordIDs)
+	return result, writer.Finish()
 }
 
-// visitRecordIDs calls visit, concurrently, once for every record that may have a completed write.
-func (c *Cluster) visitRecordIDs(ctx context.Context, options Options, visit func(wire.RecordID) error) error {
+// readRegisters returns the record among ids, of which the others are its auxiliary registers. Each
+// read has its own timeout. The result is zero if there is no record, and beside an error it is an omission.
+func (c *Cluster) readRegisters(ctx context.Context, ids []wire.RecordID, timeout time.Duration) (omission backup.Record, firstErr error) {
+	// Only a vote shows what a register is, but this order usually avoids the reads of auxiliary ones.
+	if index := slices.IndexFunc(ids, func(id wire.RecordID) bool { return hasAuxiliaryPair(id, ids) }); index > 0 {
+		ids[0], ids[index] = ids[index], ids[0]
+	}
+	for _, id := range ids {
+		readCtx, cancel := context.WithTimeout(ctx, timeout)
+		record, err := c.records.ReadByID(readCtx, id)
+		cancel()
+		if err == nil && (record.Exists() || record.Key != "") {
+			if c.keyring.GetRecordID(record.Key) == id {
+				return backup.Record{Plaintext: getPlaintext(record), Counter: record.Version.Counter, UnixNano: record.Version.UnixNano}, nil
+			}
+			err = fmt.Errorf("%w: it was written under another key", records.ErrUndecryptable)
+		}
+		if err != nil && firstErr == nil {
+			omission.Key, omission.IsOmitted, firstErr = id.String(), true, fmt.Errorf("record %s: %w", id, err)
+		}
+	}
+	return omission, firstErr
+}
+
+// hasAuxiliaryPair reports whether ids include a pair of auxiliary registers of record.
+func hasAuxiliaryPair(record wire.RecordID, ids []wire.RecordID) bool {
+	related := conditional.ListRelatedIDs(record)
+	for pair := range slices.Chunk(related[:], 2) {
+		if slices.Contains(ids, pair[0]) && slices.Contains(ids, pair[1]) {
+			return true
+		}
+	}
+	return false
+}
+
+// countRelatedIDs returns how many of the sorted ids, from the start, belong to one record. Such IDs differ only in their last four bits.
+func countRelatedIDs(ids []wire.RecordID) int {
+	highest := ids[0]
+	highest[len(highest)-1] |= 0xf
+	return sort.Search(len(ids), func(index int) bool { return bytes.Compare(ids[index][:], highest[:]) > 0 })
+}
+
+// visitRecordIDs calls visit, concurrently, once for every record that may have a completed write,
+// with its ID and those of its auxiliary registers.
+func (c *Cluster) visitRecordIDs(ctx context.Context, options Options, visit func([]wire.RecordID) error) error {
 	partitionCount := c.coordinator.Map().PartitionCount
 	bar := progress.NewBar(options.Progress, "exporting", int64(partitionCount), "partitions")
 	defer bar.Exit() //nolint:errcheck // a progress bar's output is optional
@@ -98,10 +149,12 @@ func (c *Cluster) visitRecordIDs(ctx context.Context, options Options, visit fun
 			if err != nil {
 				return fmt.Errorf("list partition %d: %w", partition, err)
 			}
-			for _, id := range ids {
-				if err := visit(id); err != nil {
+			for len(ids) > 0 {
+				count := countRelatedIDs(ids)
+				if err := visit(ids[:count]); err != nil {
 					return err
 				}
+				ids = ids[count:]
 			}
 			_ = bar.Add(1)
 			return nil

@@ -30,6 +30,8 @@ type Options struct {
 
 func (o Options) getTimeout() time.Duration { return cmp.Or(o.Timeout, DefaultTimeout) }
 
+func (o Options) getConcurrency() int { return cmp.Or(o.Concurrency, DefaultConcurrency) }
+
 // task is the operation on one record.
 type task struct {
 	valueBytes int
@@ -44,7 +46,7 @@ func runTasks(parent context.Context, options Options, produce func(context.Cont
 	group, ctx := errgroup.WithContext(parent)
 	tasks := make(chan task)
 	inFlightBytes := semaphore.NewWeighted(maxInFlightBytes)
-	for range cmp.Or(options.Concurrency, DefaultConcurrency) {
+	for range options.getConcurrency() {
 		group.Go(func() error {
 			for next := range tasks {
 				taskCtx, cancel := context.WithTimeout(ctx, options.getTimeout())

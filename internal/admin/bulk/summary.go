@@ -8,6 +8,8 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/admin/bulk/plan"
 	"pickett.example/maskstore/internal/envelope"
 )
 
@@ -38,32 +40,53 @@ func (c Checksum) String() string { return hex.EncodeToString(c[:]) }
 // MarshalText makes a Checksum a hexadecimal string in JSON.
 func (c Checksum) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
 
-// ComputeChecksum returns the Checksum of a cluster that holds only dataset.
-func ComputeChecksum(ctx context.Context, dataset *fhir.Dataset) (Checksum, error) {
+// ComputeChecksum returns the Checksum of a cluster into which only source was imported. It uses up source.
+// It returns nil if the lists include Medications, which an import looks up in the cluster.
+func ComputeChecksum(ctx context.Context, source *plan.Plan) (*Checksum, error) {
+	if _, err := source.DecideChanges(ctx, merge.Export{Time: 1, MinTime: 1}, nil); err != nil {
+		return nil, err
+	}
 	var checksum Checksum
-	err := dataset.VisitRecords(ctx, func(key string, value []byte) error {
-		checksum.addRecord(envelope.Plaintext{Key: key, Value: value})
+	result := &checksum
+	err := source.VisitLists(ctx, func(list plan.List) error {
+		merged := merge.ApplyChanges(merge.Input{
+			Source: merge.Source{Name: source.Options.Source}, Key: list.Key, Changes: list.Changes,
+			FindMedication: func(fhir.Name) *fhir.Entry {
+				result = nil
+				return nil
+			},
+		})
+		if merged.Record != nil && !plan.IsStateKey(list.Key) {
+			checksum.addRecord(envelope.Plaintext{Key: list.Key, Value: merged.Record.Value})
+		}
 		return nil
 	})
-	return checksum, err
+	return result, err
 }
 
-// BackupSummary describes the content of a backup.
+// BackupSummary describes the content of a backup. The records of import's own state count only in StateRecordCount.
 type BackupSummary struct {
 	backup.Header
-	RecordCount    int64    `json:"records"` // includes the tombstones
-	TombstoneCount int64    `json:"tombstones"`
-	ValueBytes     int64    `json:"valueBytes"`
-	Checksum       Checksum `json:"checksum"`
-	// OmittedRecordIDs is set only by an export with OmitUndecryptable. The backup does not store it.
-	OmittedRecordIDs []string `json:"omittedRecordIds,omitempty"`
+	RecordCount      int64    `json:"records"` // includes the tombstones
+	TombstoneCount   int64    `json:"tombstones"`
+	ValueBytes       int64    `json:"valueBytes"`
+	Checksum         Checksum `json:"checksum"`
+	StateRecordCount int64    `json:"importStateRecords"`
+	OmittedRecordIDs []string `json:"omittedRecordIds,omitempty"` // of the records that the export could not read
 }
 
 func (s *BackupSummary) addRecord(record backup.Record) {
-	s.RecordCount++
-	if record.Deleted {
-		s.TombstoneCount++
+	switch {
+	case record.IsOmitted:
+		s.OmittedRecordIDs = append(s.OmittedRecordIDs, record.Key)
+	case plan.IsStateKey(record.Key):
+		s.StateRecordCount++
+	default:
+		s.RecordCount++
+		if record.Deleted {
+			s.TombstoneCount++
+		}
+		s.ValueBytes += int64(len(record.Value))
+		s.Checksum.addRecord(record.Plaintext)
 	}
-	s.ValueBytes += int64(len(record.Value))
-	s.Checksum.addRecord(record.Plaintext)
 }

@@ -26,14 +26,15 @@ func newKeyring(t *testing.T) *envelope.Keyring {
 	return keyring
 }
 
-// generateRecords returns a value of valueBytes that does not compress, an empty value and a tombstone.
+// generateRecords returns a value of valueBytes that does not compress, an empty value, a tombstone and an omission.
 func generateRecords(valueBytes int) []Record {
 	value := make([]byte, valueBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	return []Record{
-		{envelope.Plaintext{Key: "Patient/1/AllergyIntolerance", Writer: "clinic", Value: value}, 7, 11},
-		{envelope.Plaintext{Key: strings.Repeat("é", wire.MaxKeyBytes/2), Value: []byte{}}, 0, 1 << 62},
-		{envelope.Plaintext{Key: "deleted\n", Writer: "ward", Deleted: true, Value: []byte{}}, 2, 13},
+		{envelope.Plaintext{Key: "Patient/1/AllergyIntolerance", Writer: "clinic", Value: value, Provenance: []byte("marks")}, 7, 11, false},
+		{envelope.Plaintext{Key: strings.Repeat("é", wire.MaxKeyBytes/2), Value: []byte{}, Provenance: []byte{}}, 0, 1 << 62, false},
+		{envelope.Plaintext{Key: "deleted\n", Writer: "ward", Deleted: true, Value: []byte{}, Provenance: []byte{1}}, 2, 13, false},
+		{envelope.Plaintext{Key: "0a1b", Value: []byte{}, Provenance: []byte{}}, 0, 0, true},
 	}
 }
 
@@ -124,8 +125,8 @@ func TestUnreadableHeaderNamesTheCause(t *testing.T) {
 	if _, _, err := decodeBackup(content, newKeyring(t)); !errors.Is(err, ErrWrongSecrets) {
 		t.Errorf("with other secrets, error = %v, expected ErrWrongSecrets", err)
 	}
-	laterFormat := bytes.Replace(content, []byte(stanzaType+" 1"), []byte(stanzaType+" 2"), 1)
+	laterFormat := bytes.Replace(content, []byte(stanzaType+" 2"), []byte(stanzaType+" 3"), 1)
 	if _, _, err := decodeBackup(laterFormat, keyring); err == nil || !strings.Contains(err.Error(), "format version") {
-		t.Errorf("with format version 2, error = %v, expected it to name the format version", err)
+		t.Errorf("with format version 3, error = %v, expected it to name the format version", err)
 	}
 }

@@ -20,7 +20,8 @@ var ErrDamaged = errors.New("the backup is truncated or damaged")
 // Reader reads a backup. Every record that it returns is authentic, but only
 // io.EOF from ReadRecord shows that the backup is complete.
 type Reader struct {
-	Header Header
+	Header        Header
+	IsFirstFormat bool // release 0.1.0 wrote the backup, so no record has a provenance
 
 	plaintext   io.Reader
 	recordCount uint64
@@ -28,7 +29,8 @@ type Reader struct {
 
 // NewReader reads the header of the backup in input.
 func NewReader(input io.Reader, keyring *envelope.Keyring) (*Reader, error) {
-	compressed, err := age.Decrypt(input, keyringRecipient{keyring})
+	recipient := &keyringRecipient{keyring: keyring}
+	compressed, err := age.Decrypt(input, recipient)
 	if errors.Is(err, ErrWrongSecrets) {
 		return nil, err
 	} else if err != nil {
@@ -39,7 +41,7 @@ func NewReader(input io.Reader, keyring *envelope.Keyring) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{plaintext: plaintext}
+	r := &Reader{IsFirstFormat: recipient.isFirstFormat, plaintext: plaintext}
 	var header fileHeader
 	if err := binary.Read(plaintext, binary.BigEndian, &header); err != nil {
 		return nil, r.newDamageError(err)
@@ -61,25 +63,34 @@ func (r *Reader) ReadRecord() (Record, error) {
 	if header.Kind == kindEnd {
 		return Record{}, r.checkEnd(header.Counter)
 	}
-	if header.Kind > kindTombstone || header.KeyBytes > wire.MaxKeyBytes || header.ValueBytes > wire.MaxValueBytes {
+	var provenanceBytes uint16
+	if !r.IsFirstFormat {
+		if err := binary.Read(r.plaintext, binary.BigEndian, &provenanceBytes); err != nil {
+			return Record{}, r.newDamageError(err)
+		}
+	}
+	if header.Kind > kindOmitted || provenanceBytes > envelope.MaxProvenanceBytes || header.KeyBytes > wire.MaxKeyBytes || header.ValueBytes > wire.MaxValueBytes {
 		return Record{}, r.newDamageError(fmt.Errorf("invalid entry header %+v", header))
 	}
 	keyEnd := int(header.KeyBytes)
 	writerEnd := keyEnd + int(header.WriterBytes)
-	fields := make([]byte, writerEnd+int(header.ValueBytes))
+	provenanceEnd := writerEnd + int(provenanceBytes)
+	fields := make([]byte, provenanceEnd+int(header.ValueBytes))
 	if _, err := io.ReadFull(r.plaintext, fields); err != nil {
 		return Record{}, r.newDamageError(err)
 	}
 	r.recordCount++
 	return Record{
 		Plaintext: envelope.Plaintext{
-			Key:     string(fields[:keyEnd]),
-			Writer:  string(fields[keyEnd:writerEnd]),
-			Deleted: header.Kind == kindTombstone,
-			Value:   fields[writerEnd:],
+			Key:        string(fields[:keyEnd]),
+			Writer:     string(fields[keyEnd:writerEnd]),
+			Deleted:    header.Kind == kindTombstone,
+			Value:      fields[provenanceEnd:],
+			Provenance: fields[writerEnd:provenanceEnd],
 		},
-		Counter:  header.Counter,
-		UnixNano: header.UnixNano,
+		Counter:   header.Counter,
+		UnixNano:  header.UnixNano,
+		IsOmitted: header.Kind == kindOmitted,
 	}, nil
 }
 

@@ -19,7 +19,7 @@ type Writer struct {
 
 // NewWriter starts a backup on output that keyring's secrets can read.
 func NewWriter(output io.Writer, keyring *envelope.Keyring, header Header) (*Writer, error) {
-	encrypter, err := age.Encrypt(output, keyringRecipient{keyring})
+	encrypter, err := age.Encrypt(output, &keyringRecipient{keyring: keyring})
 	if err != nil {
 		return nil, err
 	}
@@ -36,10 +36,13 @@ func (w *Writer) WriteRecord(record Record) error {
 	kind := kindValue
 	if record.Deleted {
 		kind = kindTombstone
+	} else if record.IsOmitted {
+		kind = kindOmitted
 	}
 	w.recordCount++
 	header := entryHeader{kind, record.Counter, record.UnixNano, uint16(len(record.Key)), uint16(len(record.Writer)), uint32(len(record.Value))}
-	return w.writeFields(header, []byte(record.Key), []byte(record.Writer), record.Value)
+	provenanceLength := binary.BigEndian.AppendUint16(nil, uint16(len(record.Provenance)))
+	return w.writeFields(header, provenanceLength, []byte(record.Key), []byte(record.Writer), record.Provenance, record.Value)
 }
 
 // Finish ends the backup. Without it, readers reject the output as truncated.

@@ -1,125 +1,115 @@
 package fhir
 
 import (
-	"bytes"
-	"context"
-	"fmt"
+	"slices"
 	"strings"
 
-	"pickett.example/maskstore/internal/admin/bulk/spill"
-	"pickett.example/maskstore/internal/progress"
-	"pickett.example/maskstore/internal/protocol/wire"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
-const (
-	bundlePrefix   = `{"resourceType":"Bundle","type":"collection","entry":[{"resource":`
-	entrySeparator = `},{"resource":`
-	bundleSuffix   = `}]}`
-	// sortKeySeparator is below every character of a record key, so sort keys are in record key order.
-	sortKeySeparator = "\x00"
-)
+// sourceURLPrefix begins the fullUrl of every imported entry. FHIR resolves a relative reference
+// against the base of its entry's fullUrl, so each source's Medication/1 is a different resource.
+// RFC 6761 reserves the domain, so it never resolves.
+const sourceURLPrefix = "https://maskstore.invalid/"
 
-func formatSortKey(r resource) string {
-	return patientType + "/" + r.patientID + "/" + r.resourceType + sortKeySeparator + r.id
+// FormatFullURL returns the fullUrl of the resource that source calls name.
+func FormatFullURL(source string, name Name) string {
+	return sourceURLPrefix + source + "/" + string(name)
 }
 
-// bundle collects the resources of one record key, in the order of their ids.
-type bundle struct {
-	key            string
-	position       position // of the first resource
-	resources      [][]byte // incomplete if isOversized
-	resourceCount  int64
-	duplicateCount int64
-	valueBytes     int
+// Bundle is a list. It preserves the members and entries that it does not interpret.
+type Bundle struct {
+	Entries []*Entry
+	members object // without entry
 }
 
-func (b *bundle) addResource(text []byte) {
-	if b.resourceCount == 0 {
-		b.valueBytes = len(bundlePrefix) + len(bundleSuffix) - len(entrySeparator)
+// NewBundle returns an empty collection.
+func NewBundle() *Bundle {
+	return &Bundle{members: object{{"resourceType", quoteString("Bundle")}, {"type", quoteString("collection")}}}
+}
+
+// ParseBundle returns nil unless value is a FHIR Bundle in JSON.
+func ParseBundle(value jsontext.Value) *Bundle {
+	if !value.IsValid() {
+		return nil
 	}
-	b.resourceCount++
-	b.valueBytes += len(entrySeparator) + len(text)
-	if !b.isOversized() {
-		b.resources = append(b.resources, text)
+	members := splitObject(value)
+	entries := members.getValue("entry")
+	if members.getString("resourceType") != "Bundle" || entries.Kind() == '{' {
+		return nil
 	}
-}
-
-func (b *bundle) isOversized() bool { return b.valueBytes > wire.MaxValueBytes }
-
-func (b *bundle) encode() []byte {
-	value := append(make([]byte, 0, b.valueBytes), bundlePrefix...)
-	for index, text := range b.resources {
-		if index > 0 {
-			value = append(value, entrySeparator...)
-		}
-		value = append(value, text...)
-	}
-	return append(value, bundleSuffix...)
-}
-
-// VisitRecords calls visit with each key and its Bundle, in key order, until visit fails.
-// The Bundles do not depend on the order of the files or of their lines.
-func (d *Dataset) VisitRecords(ctx context.Context, visit func(key string, value []byte) error) error {
-	return d.visitBundles(ctx, func(b *bundle) error {
-		if b.isOversized() {
+	bundle := &Bundle{members: slices.DeleteFunc(members, func(m member) bool { return m.name == "entry" })}
+	for _, entry := range splitArray(entries) {
+		if entry.Kind() != '{' {
 			return nil
 		}
-		return visit(b.key, b.encode())
-	})
+		bundle.Entries = append(bundle.Entries, &Entry{members: splitObject(entry)})
+	}
+	return bundle
 }
 
-// checkBundles finds the problems that appear only after grouping, and completes d.Summary.
-func (d *Dataset) checkBundles(ctx context.Context) error {
-	bar := progress.NewBar(d.options.Progress, "checking", d.Summary.ResourceCount, "resources")
-	defer bar.Exit() //nolint:errcheck // a progress bar's output is optional
-	d.Summary.ResourceCount = 0
-	return d.visitBundles(ctx, func(b *bundle) error {
-		_ = bar.Add64(b.resourceCount + b.duplicateCount)
-		switch {
-		case !b.isOversized():
-			d.Summary.RecordCount++
-			d.Summary.ResourceCount += b.resourceCount
-			d.Summary.DuplicateCount += b.duplicateCount
-			d.Summary.ValueBytes += int64(b.valueBytes)
-		case d.options.OmitOversized:
-			d.Summary.OversizedKeys = append(d.Summary.OversizedKeys, b.key)
-		default:
-			d.problems.add(b.position, fmt.Errorf("the Bundle %s has %d bytes in %d resources, and the limit is %d bytes; --omit-oversized imports the other records",
-				b.key, b.valueBytes, b.resourceCount, wire.MaxValueBytes))
-		}
-		return nil
-	})
+// Encode returns the Bundle as JSON. FHIR has no empty arrays, so an empty list has no member entry.
+func (b *Bundle) Encode() []byte {
+	capacity := bundleOverheadBytes
+	for _, entry := range b.Entries {
+		capacity += entryOverheadBytes + len(entry.members.getValue("fullUrl")) + len(entry.GetResource())
+	}
+	text := b.members.appendMembers(append(make([]byte, 0, capacity), '{'))
+	separator := `,"entry":[{`
+	for _, entry := range b.Entries {
+		text, separator = entry.members.appendMembers(append(text, separator...)), "},{"
+	}
+	if len(b.Entries) > 0 {
+		text = append(text, "}]"...)
+	}
+	return append(text, '}')
 }
 
-func (d *Dataset) visitBundles(ctx context.Context, visit func(*bundle) error) error {
-	current := &bundle{}
-	var previous spill.Entry
-	for entry, err := range d.sorter.All(ctx) {
-		if err != nil {
-			return err
-		}
-		key, id, _ := strings.Cut(entry.Key, sortKeySeparator)
-		if key != current.key {
-			if current.resourceCount > 0 {
-				if err := visit(current); err != nil {
-					return err
-				}
-			}
-			current = &bundle{key: key, position: position(entry.Origin)}
-		}
-		switch {
-		case entry.Key == previous.Key && bytes.Equal(entry.Value, previous.Value):
-			current.duplicateCount++
-		case entry.Key == previous.Key && id != "":
-			first, second := position(min(entry.Origin, previous.Origin)), position(max(entry.Origin, previous.Origin))
-			d.problems.add(second, fmt.Errorf("id %q also appears at %s, with different content", id, first.format(d.paths)))
-		default:
-			current.addResource(entry.Value)
-		}
-		previous = entry
+const (
+	bundleOverheadBytes = len(`{"resourceType":"Bundle","type":"collection","entry":[]}`) - len(",")
+	entryOverheadBytes  = len(`{"fullUrl":"","resource":},`)
+)
+
+// AddEntryBytes returns the size of a new Bundle after one more entry. bundleBytes is 0 before the first.
+func AddEntryBytes(bundleBytes int, fullURL string, resource []byte) int {
+	return max(bundleBytes, bundleOverheadBytes) + entryOverheadBytes + len(fullURL) + len(resource)
+}
+
+// Entry is one entry of a Bundle. The zero Entry is empty.
+type Entry struct {
+	members     object
+	description *Description // computed on first use
+}
+
+// GetFullURL returns "" if the entry has no fullUrl.
+func (e *Entry) GetFullURL() string { return e.members.getString("fullUrl") }
+
+// HasSource reports whether the entry's fullUrl comes from FormatFullURL.
+func (e *Entry) HasSource() bool { return strings.HasPrefix(e.GetFullURL(), sourceURLPrefix) }
+
+// AddFullURL sets the fullUrl unless the entry has one, which other entries may reference.
+func (e *Entry) AddFullURL(fullURL string) {
+	if e.members.findMember("fullUrl") < 0 {
+		e.members = slices.Insert(e.members, 0, member{"fullUrl", quoteString(fullURL)})
 	}
-	if current.resourceCount == 0 {
-		return nil
+}
+
+// GetResource returns the resource's JSON, or nil.
+func (e *Entry) GetResource() []byte { return e.members.getValue("resource") }
+
+// SetResource replaces the resource with text, which description describes.
+func (e *Entry) SetResource(text []byte, description Description) {
+	e.members.setValue("resource", text)
+	e.description = &description
+}
+
+// GetDescription returns the zero Description if the entry has no resource.
+func (e *Entry) GetDescription() Description {
+	if e.description == nil {
+		e.description = new(Description)
+		if members, digest, err := canonicalizeResource(e.GetResource()); err == nil {
+			*e.description = describeResource(members, digest)
+		}
 	}
-	return visit(current)
+	return *e.description
 }

@@ -15,17 +15,20 @@ import (
 )
 
 const (
-	readBufferBytes = 256 << 10
+	readBufferBytes = 64 << 10
 	maxLineBytes    = wire.MaxValueBytes
 	// Concatenating files leaves a byte order mark at the start of a later line.
 	linePadding = " \t\r\n\ufeff"
 )
 
-var gzipMagic = []byte{0x1f, 0x8b}
+var (
+	gzipMagic    = []byte{0x1f, 0x8b}
+	errEmptyFile = errors.New("the file is empty, as after a failed download; omit it if that is intended")
+)
 
 // lineReader returns the lines of a plain or gzip stream, without padding or blank lines.
 type lineReader struct {
-	text       *bufio.Reader
+	text       *bufio.Scanner
 	lineNumber int // of the last line or error that readLine returned
 	hasLine    bool
 }
@@ -42,33 +45,34 @@ func newLineReader(input io.Reader) (*lineReader, error) {
 			return nil, describeReadError(err)
 		}
 	}
-	text := transform.NewReader(input, unicode.BOMOverride(transform.Nop))
-	return &lineReader{text: bufio.NewReaderSize(text, maxLineBytes)}, nil
+	text := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	text.Buffer(make([]byte, readBufferBytes), maxLineBytes)
+	return &lineReader{text: text}, nil
 }
 
 // readLine returns a newly allocated line, or io.EOF at the end of the input.
 func (r *lineReader) readLine() ([]byte, error) {
 	for {
 		r.lineNumber++
-		line, err := r.text.ReadSlice('\n')
-		if err != nil && !errors.Is(err, io.EOF) {
+		hasText := r.text.Scan()
+		if err := r.text.Err(); err != nil {
 			return nil, describeReadError(err)
 		}
-		if line = bytes.Trim(line, linePadding); len(line) > 0 {
+		if !hasText && !r.hasLine {
+			return nil, errEmptyFile
+		} else if !hasText {
+			return nil, io.EOF
+		}
+		if line := bytes.Trim(r.text.Bytes(), linePadding); len(line) > 0 {
 			r.hasLine = true
 			return bytes.Clone(line), nil
-		}
-		if err != nil && !r.hasLine {
-			return nil, errors.New("the file is empty, as after a failed download; omit it if that is intended")
-		} else if err != nil {
-			return nil, io.EOF
 		}
 	}
 }
 
 func describeReadError(err error) error {
 	switch {
-	case errors.Is(err, bufio.ErrBufferFull):
+	case errors.Is(err, bufio.ErrTooLong):
 		return fmt.Errorf("the line exceeds the record limit of %d bytes", maxLineBytes)
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		return errors.New("the gzip stream is truncated")

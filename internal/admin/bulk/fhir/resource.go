@@ -1,14 +1,12 @@
 package fhir
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
+	"time"
 )
 
 const patientType = "Patient"
@@ -25,110 +23,163 @@ var (
 	idPattern   = regexp.MustCompile(`^[A-Za-z0-9._-]+$`)
 )
 
-// sharedTypes are the resource types of a bulk export that need not belong to a patient.
-// Any other type without a patient reference is an error: it may be missing from a list.
-var sharedTypes = []string{
-	"Binary", "CodeSystem", "Device", "Endpoint", "Group", "HealthcareService", "InsurancePlan",
-	"Location", "Medication", "Organization", "OrganizationAffiliation", "Practitioner",
-	"PractitionerRole", "Provenance", "Questionnaire", "Substance", "ValueSet",
+// IsValidType reports whether resourceType has the form of a FHIR type.
+func IsValidType(resourceType string) bool {
+	return len(resourceType) <= maxTypeBytes && typePattern.MatchString(resourceType)
 }
 
-// otherSubjectTypes are the types that a subject may name instead of a patient.
-var otherSubjectTypes = []string{"Device", "Group", "Location", "Medication", "Organization", "Practitioner", "Substance"}
-
-// resource is what the importer needs to know about one line.
-type resource struct {
-	resourceType string
-	id           string // may be empty
-	patientID    string // empty if the resource belongs to no patient
-	baseURL      string // of an absolute patient reference
+func validateID(name, id string) error {
+	if len(id) > maxIDBytes || !idPattern.MatchString(id) {
+		return fmt.Errorf("%s is %.64q, expected 1 to %d letters, digits, '-', '.' or '_'", name, id, maxIDBytes)
+	}
+	return nil
 }
 
-// parseResource validates line as JSON, including UTF-8 and unique member names, and finds its patient.
-func parseResource(line []byte) (resource, error) {
+// Name is Type/id, which identifies a resource within its source. A resource that has no id is named by its content.
+type Name string
+
+// GetType returns the resource type.
+func (n Name) GetType() string {
+	resourceType, _, _ := strings.Cut(string(n), "/")
+	return resourceType
+}
+
+// IsMedication reports whether n is a Medication, which belongs to the lists that reference it.
+func (n Name) IsMedication() bool { return n.GetType() == "Medication" }
+
+// Description is what a merge needs to know about a resource.
+type Description struct {
+	Name       Name
+	Digest     Digest
+	Medication Name // the target of medicationReference, or empty
+	// HasDrugName means that medicationReference has a display text, and so is usable without its target.
+	HasDrugName bool
+}
+
+func describeResource(members object, digest Digest) Description {
+	id := members.getString("id")
+	if id == "" {
+		id = hex.EncodeToString(digest.Content[:])
+	}
+	description := Description{Name: Name(members.getString("resourceType") + "/" + id), Digest: digest}
+	if target, display := findMedication(members); target.name.IsMedication() {
+		description.Medication, description.HasDrugName = target.name, display != ""
+	}
+	return description
+}
+
+func findMedication(members object) (target reference, display string) {
+	medication := splitObject(members.getValue("medicationReference"))
+	return parseReference(medication.getString("reference")), medication.getString("display")
+}
+
+// Resource is one resource of an export, or the deletion of one.
+type Resource struct {
+	Description          // of a deletion, only the Name
+	Text        []byte   // nil for a deletion
+	Keys        []string // of the lists that the resource belongs to
+	UpdatedAt   int64    // meta.lastUpdated in Unix microseconds, or 0
+	Position    Position
+
+	baseURLs []string // of the absolute references that import follows
+}
+
+// parseObject validates one line of a file.
+func parseObject(line []byte) (object, Digest, error) {
 	if line[0] != '{' {
-		return resource{}, errors.New("the line is not a JSON object; expected NDJSON with one resource per line")
+		return nil, Digest{}, errors.New("the line is not a JSON object; expected NDJSON with one resource per line")
 	}
-	var members struct {
-		ResourceType string         `json:"resourceType"`
-		ID           string         `json:"id"`
-		Patient      jsontext.Value `json:"patient"`
-		Beneficiary  jsontext.Value `json:"beneficiary"`
-		Subject      jsontext.Value `json:"subject"`
-		For          jsontext.Value `json:"for"`
+	members, digest, err := canonicalizeResource(line)
+	if err != nil {
+		err = fmt.Errorf("invalid JSON: %s; expected one resource per line, ended by LF or CRLF", strings.TrimPrefix(err.Error(), "jsontext: "))
 	}
-	if err := json.Unmarshal(line, &members); err != nil {
-		return resource{}, describeJSONError(err)
-	}
-	parsed := resource{resourceType: members.ResourceType, id: members.ID}
-	switch {
-	case len(parsed.resourceType) > maxTypeBytes || !typePattern.MatchString(parsed.resourceType):
-		return parsed, fmt.Errorf("resourceType is %.64q, expected a FHIR type such as AllergyIntolerance", parsed.resourceType)
-	case !isValidID(parsed.id) && (parsed.id != "" || parsed.resourceType == patientType):
-		return parsed, fmt.Errorf("id is %.64q, expected 1 to %d letters, digits, '-', '.' or '_'", parsed.id, maxIDBytes)
-	case parsed.resourceType == patientType:
-		parsed.patientID = parsed.id
-		return parsed, nil
-	case members.Patient != nil:
-		return resolvePatient(parsed, "patient", members.Patient, nil)
-	case members.Beneficiary != nil:
-		return resolvePatient(parsed, "beneficiary", members.Beneficiary, nil)
-	case members.Subject != nil:
-		return resolvePatient(parsed, "subject", members.Subject, otherSubjectTypes)
-	case members.For != nil:
-		return resolvePatient(parsed, "for", members.For, otherSubjectTypes)
-	case slices.Contains(sharedTypes, parsed.resourceType):
-		return parsed, nil
-	}
-	return parsed, fmt.Errorf("%s has no patient, beneficiary, subject or for reference", parsed.resourceType)
+	return members, digest, err
 }
 
-func describeJSONError(err error) error {
-	if semantic, ok := errors.AsType[*json.SemanticError](err); ok {
-		return fmt.Errorf("%s is not a JSON string", semantic.JSONPointer.LastToken())
+// parseResource finds the lists of line, which has the given members and digest.
+func parseResource(line []byte, members object, digest Digest, options Options) (Resource, error) {
+	resourceType, id := members.getString("resourceType"), members.getString("id")
+	if !IsValidType(resourceType) {
+		return Resource{}, fmt.Errorf("resourceType is %.64q, expected a FHIR type such as AllergyIntolerance", resourceType)
 	}
-	return fmt.Errorf("invalid JSON: %s; expected one resource per line, ended by LF or CRLF", strings.TrimPrefix(err.Error(), "jsontext: "))
-}
-
-func isValidID(id string) bool { return len(id) <= maxIDBytes && idPattern.MatchString(id) }
-
-// resolvePatient sets the patient of parsed from its member called name, which holds
-// the reference [base URL/]Type/id[/_history/version]. A Type in otherTypes sets none.
-func resolvePatient(parsed resource, name string, member jsontext.Value, otherTypes []string) (resource, error) {
-	reference, ok := getReference(member)
-	if !ok {
-		return parsed, fmt.Errorf("%s is not one Reference with a reference string", name)
+	if kind := members.getValue("id").Kind(); kind != 0 && kind != '"' && kind != 'n' {
+		return Resource{}, errors.New("id is not a JSON string")
 	}
-	path, _, _ := strings.Cut(reference, "/_history/")
-	path, id := cutLastSegment(path)
-	baseURL, targetType := cutLastSegment(path)
-	isBaseValid := baseURL == "" || strings.HasPrefix(baseURL, "https://") || strings.HasPrefix(baseURL, "http://")
-	if isBaseValid && isValidID(id) && !strings.ContainsAny(reference, "?#") {
-		if targetType == patientType {
-			parsed.patientID, parsed.baseURL = id, baseURL
-			return parsed, nil
-		}
-		if slices.Contains(otherTypes, targetType) {
-			return parsed, nil
+	if id != "" || resourceType == patientType {
+		if err := validateID("id", id); err != nil {
+			return Resource{}, err
 		}
 	}
-	return parsed, fmt.Errorf("%s.reference is %.128q, expected Patient/<id>", name, reference)
+	if resourceType == "Bundle" && members.getString("type") != "document" && members.getString("type") != "message" {
+		return Resource{}, errors.New("the line is a Bundle, expected one resource per line; pass a file of deletions with --deleted")
+	}
+	patients, err := findPatients(resourceType, members)
+	if err != nil {
+		return Resource{}, err
+	}
+	resource := Resource{Description: describeResource(members, digest), Text: line}
+	if resource.UpdatedAt, err = parseLastUpdated(members); err != nil {
+		return Resource{}, err
+	}
+	medication, _ := findMedication(members)
+	for _, target := range append(patients, medication) {
+		if target.baseURL != "" {
+			resource.baseURLs = append(resource.baseURLs, target.baseURL)
+		}
+	}
+	if resource.Keys, err = options.PatientMap.formatKeys(patients, resourceType); err != nil {
+		return Resource{}, err
+	}
+	if options.PatientMap != nil && len(patients) > 0 {
+		resource.Text = options.PatientMap.rewriteIDs(line, options.Source, patients[0].baseURL, resourceType == patientType)
+		_, resource.Digest, err = canonicalizeResource(resource.Text)
+	}
+	return resource, err
 }
 
-// getReference also accepts an array of one Reference, which is the form of Account.subject.
-func getReference(member jsontext.Value) (string, bool) {
-	var references [1]struct {
-		Reference string `json:"reference"`
-	}
-	var target any = &references[0]
-	if member.Kind() == '[' {
-		target = &references
-	}
-	err := json.Unmarshal(member, target)
-	return references[0].Reference, err == nil && references[0].Reference != ""
+func parseLastUpdated(members object) (int64, error) {
+	return parseInstant("meta.lastUpdated", splitObject(members.getValue("meta")).getString("lastUpdated"))
 }
 
-func cutLastSegment(path string) (prefix, segment string) {
-	index := strings.LastIndexByte(path, '/')
-	return path[:max(index, 0)], path[index+1:]
+// parseInstant returns Unix microseconds, or 0 if text is empty or is a placeholder from before 1970.
+func parseInstant(name, text string) (int64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	instant, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return 0, fmt.Errorf("%s is %.64q, expected a time with a zone, such as 2027-01-31T08:00:00Z", name, text)
+	}
+	return max(instant.UnixMicro(), 0), nil
+}
+
+// parseDeletions reads one line of a bulk export's file of deletions: a Bundle of DELETE requests.
+func parseDeletions(members object) ([]Resource, error) {
+	if resourceType := members.getString("resourceType"); resourceType != "Bundle" {
+		return nil, fmt.Errorf("resourceType is %.64q, expected a Bundle of DELETE requests in a file of deletions", resourceType)
+	}
+	deletedAt, err := parseLastUpdated(members)
+	if err != nil {
+		return nil, err
+	}
+	var deletions []Resource
+	for index, entry := range splitArray(members.getValue("entry")) {
+		request := splitObject(splitObject(entry).getValue("request"))
+		method, url := request.getString("method"), request.getString("url")
+		target := parseReference(url)
+		if method != "DELETE" || target.name == "" {
+			return nil, fmt.Errorf("entry[%d].request has the method %.16q and the url %.128q, expected DELETE and <type>/<id>", index, method, url)
+		}
+		deletion := Resource{Description: Description{Name: target.name}, UpdatedAt: deletedAt}
+		if target.baseURL != "" {
+			deletion.baseURLs = []string{target.baseURL}
+		}
+		deletions = append(deletions, deletion)
+	}
+	return deletions, nil
+}
+
+// isLogEvent recognizes a line of the log.ndjson that bulk data clients write beside an export.
+func isLogEvent(members object) bool {
+	return members.findMember("resourceType") < 0 && members.findMember("eventId") >= 0
 }

@@ -1,0 +1,201 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"reflect"
+	"sync"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/admin/bulk/plan"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+const (
+	// maxRetainedBytes is how much larger than its changes a merged value may be while it waits for
+	// its ledger. A larger one is merged again, because the batch's memory estimate does not cover it.
+	maxRetainedBytes = 32 << 10
+	// typicalResourceBytes estimates the size of a list from its ledger, before the list is read.
+	typicalResourceBytes = 1 << 10
+)
+
+// batch imports lists of one shard, with one write of each changed list and two writes of the shard.
+type batch struct {
+	*importRun
+	submit submitFunc
+	shard  int
+	lists  []*listUpdate
+}
+
+// listUpdate is the progress of one list of a batch.
+type listUpdate struct {
+	plan.List
+	changeBytes int
+	startedAt   int64
+	ledger      merge.Ledger // before this import
+	version     wire.Version // of the record that result was merged into
+	result      merge.Result // its Record is nil also if it was too large to retain
+	needsWrite  bool
+}
+
+func newListUpdate(list plan.List) *listUpdate {
+	update := &listUpdate{List: list}
+	for _, change := range list.Changes {
+		update.changeBytes += len(change.Text)
+	}
+	return update
+}
+
+func (b *batch) run(ctx context.Context) error {
+	shard, _, err := readState[ledgerShard](ctx, b.importRun, formatShardKey(b.source.Name, b.shard))
+	if err != nil {
+		return err
+	}
+	for _, list := range b.lists {
+		list.ledger, list.startedAt = shard.Ledgers[list.Key], time.Now().UnixMicro()
+	}
+	if err := b.runForEach(ctx, b.lists, b.prepareList); err != nil {
+		return err
+	}
+	var writes []*listUpdate
+	ledgers := map[string]merge.Ledger{}
+	for _, list := range b.lists {
+		if list.needsWrite {
+			writes = append(writes, list)
+		}
+		if ledger := list.result.Ledger; list.needsWrite || len(ledger.Rows) > 0 && !reflect.DeepEqual(ledger, list.ledger) {
+			ledgers[list.Key] = ledger
+		}
+	}
+	if err := b.storeLedgers(ctx, b.shard, ledgers); err != nil {
+		return err
+	}
+	if err := b.writeLists(ctx, writes); err != nil {
+		return err
+	}
+	for _, list := range b.lists {
+		if err := b.reportResult(list.Key, list.result); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeLists requires that the lists' intents are stored.
+func (b *batch) writeLists(ctx context.Context, lists []*listUpdate) error {
+	if len(lists) == 0 {
+		return nil
+	}
+	if err := b.checkRun(ctx); err != nil {
+		return err
+	}
+	if err := b.runForEach(ctx, lists, b.writeList); err != nil {
+		return err
+	}
+	ledgers := map[string]merge.Ledger{}
+	for _, list := range lists {
+		if list.needsWrite {
+			ledgers[list.Key] = list.result.Ledger.CommitIntent()
+		}
+	}
+	return b.storeLedgers(ctx, b.shard, ledgers)
+}
+
+// runForEach runs step for each list on the workers, and waits. An error of step cancels ctx.
+func (b *batch) runForEach(ctx context.Context, lists []*listUpdate, step func(context.Context, *listUpdate) error) error {
+	succeeded := make(chan struct{}, len(lists))
+	for _, list := range lists {
+		valueBytes := min(wire.MaxValueBytes, max(list.changeBytes, typicalResourceBytes*len(list.ledger.Rows)))
+		err := b.submit(task{valueBytes, func(ctx context.Context) error {
+			err := describeRecordError(list.Key, step(ctx, list))
+			if err == nil {
+				succeeded <- struct{}{}
+			}
+			return err
+		}})
+		if err != nil {
+			return err
+		}
+	}
+	for range lists {
+		select {
+		case <-succeeded:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (b *batch) prepareList(ctx context.Context, list *listUpdate) error {
+	current, err := b.records.Read(ctx, list.Key)
+	if errors.Is(err, records.ErrUndecryptable) {
+		list.result = merge.Result{Conflicts: []merge.Conflict{{Key: list.Key, Reason: merge.ReasonUndecryptable}}}
+		return nil
+	}
+	if err == nil {
+		err = b.mergeList(ctx, list, current)
+	}
+	if list.needsWrite && len(list.result.Record.Value) > list.changeBytes+maxRetainedBytes {
+		list.result.Record = nil
+	}
+	return err
+}
+
+func (b *batch) writeList(ctx context.Context, list *listUpdate) error {
+	if list.result.Record != nil {
+		if _, err := b.records.Replace(ctx, list.version, *list.result.Record); !errors.Is(err, conditional.ErrConflict) {
+			return err
+		}
+	}
+	_, err := b.records.Update(ctx, list.Key, func(current records.Record) (envelope.Plaintext, error) {
+		storedLedger := list.result.Ledger
+		err := b.mergeList(ctx, list, current)
+		// The earlier attempts never take effect, so the new intent replaces theirs.
+		if err == nil && !reflect.DeepEqual(list.result.Ledger, storedLedger) {
+			err = b.storeLedgers(ctx, b.shard, map[string]merge.Ledger{list.Key: list.result.Ledger})
+		}
+		if err != nil || !list.needsWrite {
+			return envelope.Plaintext{}, cmp.Or(err, errUnchanged)
+		}
+		return *list.result.Record, b.checkRun(ctx)
+	})
+	return err
+}
+
+// mergeList sets the list's result for the record's current version.
+func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records.Record) (lookupErr error) {
+	result := merge.ApplyChanges(merge.Input{
+		Source: b.source, Key: list.Key, Version: current.Version, Record: getPlaintext(current),
+		Ledger: list.ledger, Changes: list.Changes, CompleteAt: list.CompleteAt, Now: list.startedAt,
+		FindMedication: func(name fhir.Name) *fhir.Entry {
+			record, err := b.records.Read(ctx, plan.FormatUnlistedKey(b.source.Name, name))
+			lookupErr = cmp.Or(lookupErr, err)
+			if bundle := fhir.ParseBundle(record.Value); bundle != nil && len(bundle.Entries) > 0 {
+				return bundle.Entries[0]
+			}
+			return nil
+		},
+		GetOtherLedgers: sync.OnceValue(func() map[string]merge.Ledger {
+			ledgers, err := b.readOtherLedgers(ctx, list.Key)
+			lookupErr = cmp.Or(lookupErr, err)
+			return ledgers
+		}),
+	})
+	if lookupErr != nil {
+		return lookupErr
+	}
+	if record := result.Record; record != nil {
+		if record.Key, record.Writer = list.Key, current.Writer; result.IsChanged || record.Writer == "" {
+			record.Writer = b.identity.ID
+		}
+	}
+	list.version, list.result, list.needsWrite = current.Version, result, result.Record != nil
+	return nil
+}

@@ -1,0 +1,125 @@
+package fhir
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// subjectMembers name the patient that a resource is about. The first that a resource has counts.
+//
+// R4's patient compartment also includes a resource that a patient asserted, recorded, performed
+// or pays for. Those roles do not count here: they would put a child's allergy on the list of the
+// parent who reported it.
+var subjectMembers = []string{"patient", "beneficiary", "subject", "for"}
+
+// participantPaths are the paths of R4's patient compartment for a resource that has none of the
+// subjectMembers. Group is omitted, because each member's list would name all other members.
+var participantPaths = map[string][]string{
+	"Appointment":          {"participant.actor"},
+	"AppointmentResponse":  {"actor"},
+	"AuditEvent":           {"agent.who", "entity.what"},
+	"Communication":        {"sender", "recipient"},
+	"CommunicationRequest": {"sender", "recipient", "requester"},
+	"EnrollmentRequest":    {"candidate"},
+	"Invoice":              {"recipient"},
+	"Person":               {"link.target"},
+	"Provenance":           {"target"},
+	"ResearchSubject":      {"individual"},
+	"Schedule":             {"actor"},
+	"SupplyRequest":        {"deliverTo"},
+}
+
+// typesWithRequiredSubject are the types of the compartment whose subject R4 requires.
+// One whose patient cannot be found is an error, because it would be missing from a list.
+var typesWithRequiredSubject = []string{
+	"AdverseEvent", "AllergyIntolerance", "BodyStructure", "CarePlan", "ChargeItem", "Claim", "ClaimResponse",
+	"ClinicalImpression", "Condition", "Coverage", "CoverageEligibilityRequest", "CoverageEligibilityResponse",
+	"DeviceRequest", "DeviceUseStatement", "EpisodeOfCare", "ExplanationOfBenefit", "FamilyMemberHistory", "Flag",
+	"Goal", "ImagingStudy", "Immunization", "ImmunizationEvaluation", "ImmunizationRecommendation",
+	"MedicationAdministration", "MedicationRequest", "MedicationStatement", "NutritionOrder", "Procedure",
+	"RelatedPerson", "RiskAssessment", "ServiceRequest", "VisionPrescription",
+}
+
+// reference is a literal reference. The zero reference means that a text is not one.
+type reference struct {
+	baseURL string // empty if the reference is relative
+	name    Name
+}
+
+func (r reference) isPatient() bool { return r.name.GetType() == patientType }
+
+func (r reference) getID() string {
+	_, id := cutLastSegment(string(r.name))
+	return id
+}
+
+// parseReference parses [base URL/]Type/id[/_history/version].
+func parseReference(text string) reference {
+	path, _, _ := strings.Cut(text, "/_history/")
+	path, id := cutLastSegment(path)
+	baseURL, targetType := cutLastSegment(path)
+	isBaseValid := baseURL == "" || strings.HasPrefix(baseURL, "https://") || strings.HasPrefix(baseURL, "http://")
+	if !isBaseValid || !IsValidType(targetType) || strings.ContainsAny(text, "?#") || validateID("id", id) != nil {
+		return reference{}
+	}
+	return reference{baseURL, Name(targetType + "/" + id)}
+}
+
+func cutLastSegment(path string) (prefix, segment string) {
+	index := strings.LastIndexByte(path, '/')
+	return path[:max(index, 0)], path[index+1:]
+}
+
+// findPatients returns the patients whose lists include the resource. One may appear twice.
+func findPatients(resourceType string, members object) ([]reference, error) {
+	if resourceType == patientType {
+		return []reference{{name: Name(patientType + "/" + members.getString("id"))}}, nil
+	}
+	isRequired := slices.Contains(typesWithRequiredSubject, resourceType)
+	for _, name := range subjectMembers {
+		if texts := collectReferences(members, name); len(texts) > 0 {
+			return parseSubjects(name, texts, isRequired)
+		}
+	}
+	if isRequired {
+		return nil, fmt.Errorf("%s has no patient, beneficiary, subject or for reference", resourceType)
+	}
+	var patients []reference
+	for _, path := range participantPaths[resourceType] {
+		for _, text := range collectReferences(members, path) {
+			if target := parseReference(text); target.isPatient() {
+				patients = append(patients, target)
+			}
+		}
+	}
+	return patients, nil
+}
+
+// parseSubjects returns the patients among texts, the references in the member called name.
+func parseSubjects(name string, texts []string, isRequired bool) (patients []reference, err error) {
+	allowsOtherTypes := name == "subject" || name == "for"
+	for _, text := range texts {
+		switch target := parseReference(text); {
+		case target.isPatient():
+			patients = append(patients, target)
+		case target.name != "" && allowsOtherTypes, text == "" && !isRequired:
+		default:
+			return nil, fmt.Errorf("%s.reference is %.128q, expected Patient/<id>", name, text)
+		}
+	}
+	return patients, nil
+}
+
+// collectReferences returns the member reference, or "", of each element at path.
+func collectReferences(members object, path string) (texts []string) {
+	name, remainingPath, isNested := strings.Cut(path, ".")
+	for _, element := range splitArray(members.getValue(name)) {
+		if isNested {
+			texts = append(texts, collectReferences(splitObject(element), remainingPath)...)
+		} else {
+			texts = append(texts, splitObject(element).getString("reference"))
+		}
+	}
+	return texts
+}

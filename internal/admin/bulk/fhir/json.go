@@ -1,0 +1,139 @@
+package fhir
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"sync"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// member is one member of a JSON object. Its value has the original bytes.
+type member struct {
+	name  string
+	value jsontext.Value
+}
+
+// object is a JSON object whose members keep their order and their bytes.
+type object []member
+
+var decoderPool = sync.Pool{New: func() any { return new(jsontext.Decoder) }}
+
+// splitObject returns the members of value, which is valid JSON and which they alias.
+// It returns nil if value is not an object.
+func splitObject(value jsontext.Value) object {
+	if value.Kind() != '{' {
+		return nil
+	}
+	decoder := decoderPool.Get().(*jsontext.Decoder)
+	defer decoderPool.Put(decoder)
+	decoder.Reset(bytes.NewBuffer(value), jsontext.AllowDuplicateNames(true))
+	members := make(object, 0, 16)
+	for _, _ = decoder.ReadToken(); decoder.PeekKind() == '"'; {
+		token, _ := decoder.ReadToken()
+		name := token.String()
+		text, _ := decoder.ReadValue()
+		end := int(decoder.InputOffset())
+		members = append(members, member{name, value[end-len(text) : end]})
+	}
+	return members
+}
+
+// splitArray returns the elements of value, which is valid JSON or empty. A value that is not
+// an array counts as one element, and null as none.
+func splitArray(value jsontext.Value) (elements []jsontext.Value) {
+	switch value.Kind() {
+	case 0, 'n':
+		return nil
+	case '[':
+		_ = json.Unmarshal(value, &elements) // value is valid
+		return elements
+	}
+	return []jsontext.Value{value}
+}
+
+func (o object) findMember(name string) int {
+	return slices.IndexFunc(o, func(m member) bool { return m.name == name })
+}
+
+// getValue returns nil if the member is absent.
+func (o object) getValue(name string) jsontext.Value {
+	if index := o.findMember(name); index >= 0 {
+		return o[index].value
+	}
+	return nil
+}
+
+// getString returns "" if the member is absent or is not a string.
+func (o object) getString(name string) string {
+	value := o.getValue(name)
+	if value.Kind() != '"' {
+		return ""
+	}
+	text, _ := jsontext.AppendUnquote(nil, value)
+	return string(text)
+}
+
+// setValue replaces a member, or appends it.
+func (o *object) setValue(name string, value jsontext.Value) {
+	if index := o.findMember(name); index >= 0 {
+		(*o)[index].value = value
+	} else {
+		*o = append(*o, member{name, value})
+	}
+}
+
+// appendMembers appends the members without the enclosing braces.
+func (o object) appendMembers(text []byte) []byte {
+	for index, m := range o {
+		if index > 0 {
+			text = append(text, ',')
+		}
+		text, _ = jsontext.AppendQuote(text, m.name)
+		text = append(append(text, ':'), m.value...)
+	}
+	return text
+}
+
+func quoteString(text string) jsontext.Value {
+	quoted, _ := jsontext.AppendQuote(nil, text) // text comes from valid JSON, and so is UTF-8
+	return quoted
+}
+
+// Digest identifies a resource's JSON value in the canonical form of RFC 8785, so that
+// whitespace, member order, escapes and the notation of numbers do not affect it.
+// The zero Digest means that there is no resource.
+type Digest struct {
+	Content [12]byte // of everything but the member meta
+	Meta    [4]byte  // zero if the resource has no meta
+}
+
+// IsZero reports whether d means that there is no resource.
+func (d Digest) IsZero() bool { return d == Digest{} }
+
+func (d Digest) String() string { return hex.EncodeToString(append(d.Content[:], d.Meta[:]...)) }
+
+// canonicalizeResource validates text as JSON, including UTF-8 and unique member names.
+// It returns the members in canonical form.
+func canonicalizeResource(text []byte) (object, Digest, error) {
+	canonical := jsontext.Value(bytes.Clone(text))
+	if err := canonical.Canonicalize(); err != nil {
+		return nil, Digest{}, err
+	}
+	var digest Digest
+	members, hash := splitObject(canonical), sha256.New()
+	for _, m := range members {
+		if m.name == "meta" {
+			sum := sha256.Sum256(m.value)
+			copy(digest.Meta[:], sum[:])
+		} else {
+			hash.Write(quoteString(m.name))
+			hash.Write(m.value)
+		}
+	}
+	copy(digest.Content[:], hash.Sum(nil))
+	return members, digest, nil
+}

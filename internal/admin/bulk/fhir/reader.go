@@ -1,0 +1,222 @@
+// Package fhir reads the files of a FHIR bulk export, and edits the Bundles that hold its resources.
+package fhir
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore/internal/progress"
+)
+
+const (
+	batchBytes     = 256 << 10 // of lines that one goroutine parses at a time
+	maxParserCount = 16
+)
+
+// Options name the files of an export, and say how to read them.
+type Options struct {
+	Source       string
+	Paths        []string   // files of resources
+	DeletedPaths []string   // files of deletions
+	PatientMap   PatientMap // may be nil
+	Progress     io.Writer  // receives a progress bar; may be nil
+}
+
+// Export describes the files as a whole.
+type Export struct {
+	BaseURL       string // of the absolute references; may be empty
+	LastUpdatedAt int64  // the highest Resource.UpdatedAt
+	ModifiedAt    int64  // the files' last modification time in Unix microseconds; 0 for pipes
+	LogEventCount int64  // lines of a bulk data client's log, which are skipped
+	// Fingerprint covers the resources and the files' modification times. So it tells a second
+	// import of the same files from a new export that has the same content.
+	Fingerprint uint64
+}
+
+type reader struct {
+	options Options
+	visit   func(Resource) error
+
+	mutex    sync.Mutex // guards the following, and the calls of visit
+	export   Export
+	problems *InputError
+	baseURLs map[string]Position // the first use of each
+}
+
+// ReadExport validates every line, and calls visit for each resource and deletion, one call at a
+// time and in any order. A bad line may belong to any patient's list, so one is enough for an *InputError.
+func ReadExport(ctx context.Context, options Options, visit func(Resource) error) (Export, error) {
+	r := &reader{options: options, visit: visit, problems: NewInputError(options), baseURLs: map[string]Position{}}
+	totalBytes, err := r.inspectFiles()
+	if err != nil {
+		return Export{}, err
+	}
+	bar := progress.NewBar(options.Progress, "reading", totalBytes, progress.UnitBytes)
+	defer bar.Exit() //nolint:errcheck // a progress bar's output is optional
+
+	parsers, ctx := errgroup.WithContext(ctx)
+	parsers.SetLimit(min(maxParserCount, runtime.GOMAXPROCS(0)))
+	submitBatch := func(batch []line) error {
+		parsers.Go(func() error { return r.parseBatch(batch) })
+		return ctx.Err()
+	}
+	for fileIndex := 0; fileIndex < len(r.problems.paths) && err == nil; fileIndex++ {
+		err = r.readFile(fileIndex, bar, submitBatch)
+	}
+	if err := cmp.Or(parsers.Wait(), err); err != nil {
+		return Export{}, err
+	}
+	r.checkBaseURLs()
+	return r.export, r.problems.GetError()
+}
+
+func (r *reader) inspectFiles() (totalBytes int64, err error) {
+	for _, path := range r.problems.paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			return 0, err
+		}
+		if info.IsDir() {
+			return 0, fmt.Errorf("%s is a directory, expected an NDJSON file", path)
+		}
+		totalBytes += info.Size()
+		if info.Mode().IsRegular() {
+			r.export.Fingerprint += uint64(info.ModTime().UnixNano())
+			r.export.ModifiedAt = max(r.export.ModifiedAt, info.ModTime().UnixMicro())
+		}
+	}
+	return totalBytes, nil
+}
+
+type line struct {
+	position Position
+	text     []byte
+}
+
+// readFile passes the file's lines to submitBatch, and a copy of its raw bytes to byteCounter.
+func (r *reader) readFile(fileIndex int, byteCounter io.Writer, submitBatch func([]line) error) error {
+	file, err := os.Open(r.problems.paths[fileIndex])
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	lines, err := newLineReader(io.TeeReader(file, optionalWriter{byteCounter}))
+	if err != nil {
+		r.addProblem(newPosition(fileIndex, 1), err)
+		return nil
+	}
+	var batch []line
+	for size := 0; ; {
+		text, err := lines.readLine()
+		at := newPosition(fileIndex, lines.lineNumber)
+		if err != nil {
+			if !errors.Is(err, io.EOF) {
+				r.addProblem(at, err)
+			}
+			return submitBatch(batch)
+		}
+		batch = append(batch, line{at, text})
+		if size += len(text); size >= batchBytes {
+			if err := submitBatch(batch); err != nil {
+				return err
+			}
+			batch, size = nil, 0
+		}
+	}
+}
+
+// optionalWriter ignores write errors. A progress bar fails once it passes its total,
+// which happens when the input includes a pipe.
+type optionalWriter struct{ io.Writer }
+
+func (w optionalWriter) Write(data []byte) (int, error) {
+	_, _ = w.Writer.Write(data)
+	return len(data), nil
+}
+
+func (r *reader) addProblem(at Position, cause error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.problems.AddProblem(at, cause)
+}
+
+func (r *reader) parseBatch(batch []line) error {
+	resources := make([]Resource, 0, len(batch))
+	for _, input := range batch {
+		parsed, err := r.parseLine(input)
+		if err != nil {
+			r.addProblem(input.position, err)
+			continue
+		}
+		for _, resource := range parsed {
+			resource.Position = input.position
+			resources = append(resources, resource)
+		}
+	}
+	return r.addResources(resources)
+}
+
+func (r *reader) parseLine(input line) ([]Resource, error) {
+	members, digest, err := parseObject(input.text)
+	switch {
+	case err != nil:
+		return nil, err
+	case input.position.getFileIndex() >= len(r.options.Paths):
+		return parseDeletions(members)
+	case isLogEvent(members):
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.export.LogEventCount++
+		return nil, nil
+	}
+	resource, err := parseResource(input.text, members, digest, r.options)
+	return []Resource{resource}, err
+}
+
+func (r *reader) addResources(resources []Resource) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, resource := range resources {
+		for _, baseURL := range resource.baseURLs {
+			if first, ok := r.baseURLs[baseURL]; resource.Position < first || !ok && len(r.baseURLs) <= maxListedProblemCount {
+				r.baseURLs[baseURL] = resource.Position
+			}
+		}
+		if r.problems.problemCount > 0 {
+			continue // the input is refused, and is read on only to list its other problems
+		}
+		r.export.LastUpdatedAt = max(r.export.LastUpdatedAt, resource.UpdatedAt)
+		r.export.Fingerprint += xxh3.HashStringSeed(string(resource.Name), binary.BigEndian.Uint64(resource.Digest.Content[:])+uint64(resource.UpdatedAt))
+		if err := r.visit(resource); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkBaseURLs refuses references to two servers, whose Patient/1 are different people.
+func (r *reader) checkBaseURLs() {
+	var firstURL string
+	for baseURL, at := range r.baseURLs {
+		if firstURL == "" || at < r.baseURLs[firstURL] {
+			firstURL = baseURL
+		}
+	}
+	for baseURL, at := range r.baseURLs {
+		if baseURL != firstURL {
+			r.problems.AddProblem(at, fmt.Errorf("a reference's base URL is %.128q, but %.128q at %s; ids from two servers may collide",
+				baseURL, firstURL, r.problems.FormatPosition(r.baseURLs[firstURL])))
+		}
+	}
+	r.export.BaseURL = firstURL
+}

@@ -1,0 +1,276 @@
+package bulk
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+// runBeforeWrite calls step once, just before the next conditional write of key. An error of step prevents the write.
+func (c *testCluster) runBeforeWrite(key string, step func(write func() error) error) {
+	c.memory.interceptWrite = func(writtenKey string, write func() error) error {
+		if writtenKey == key {
+			c.memory.interceptWrite = nil
+			if err := step(write); err != nil {
+				return err
+			}
+		}
+		return write()
+	}
+}
+
+func (c *testCluster) checkError(next testImport, expected error) {
+	c.t.Helper()
+	if _, _, err := c.runImport(c.t.Context(), next); !errors.Is(err, expected) {
+		c.t.Fatalf("error = %v, expected %v", err, expected)
+	}
+}
+
+func TestPatientIDsOfTwoSourcesAreNotEquated(t *testing.T) {
+	c := newMemoryCluster(t)
+	formatAbsolute := func(host, code string) string {
+		return strings.Replace(formatAllergy("a", 0, code), "Patient/", "https://"+host+"/Patient/", 1)
+	}
+	c.runBeforeWrite(registryKey, func(func() error) error {
+		c.checkConflicts(c.newImport("north", formatAbsolute("north.example", "latex")))
+		return nil
+	})
+	south := c.newImport("south", formatAllergy("a", 0, "penicillin"))
+	c.checkError(south, ErrPatientIDs) // it loses the race to be the first source
+	c.checkError(c.newImport("north", formatAbsolute("south.example", "penicillin")), ErrPatientIDs)
+	c.checkLists("latex")
+	c.checkConflicts(south.sharePatientIDs())
+	c.checkLists("latex penicillin")
+	c.checkError(south, ErrPatientIDs)
+
+	c = newMemoryCluster(t)
+	mapped := south
+	mapped.HasPatientMap, mapped.input.PatientMap = true, map[string]string{"0": "1"}
+	c.checkConflicts(mapped)
+	c.checkError(south, ErrPatientIDs)
+	mapped.input.PatientMap["0"] = "2"
+	c.checkConflicts(mapped)
+	c.checkLists("", "", "penicillin")
+}
+
+func TestLaterImportOfASourceSupersedesARunningOne(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "active")))
+	c.runBeforeWrite(formatKey(0), func(func() error) error {
+		_, _, err := c.runImport(t.Context(), c.newImport("north", formatAllergy("a", 0, "active")))
+		return err
+	})
+	c.checkError(c.newImport("north", formatAllergy("a", 0, "refuted")), ErrSuperseded)
+	c.checkLists("active")
+}
+
+func TestConflictStaysUntilItIsResolved(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "a1"), formatAllergy("b", 0, "b1"), formatAllergy("c", 0, "c1"), formatAllergy("d", 0, "d1")))
+	c.replaceCode("a1", "a-edit")
+	c.replaceCode("b1", "")
+	c.replaceCode("c1", "c-edit")
+	next := c.newImport("north", formatAllergy("a", 0, "a2"), formatAllergy("b", 0, "b2"), formatAllergy("d", 0, "d2")).markComplete()
+	const changed = merge.ReasonBothChanged
+	c.checkConflicts(next, changed, changed, changed)
+	conflicts := c.checkConflicts(next, changed, changed, changed)
+	c.checkLists("a-edit c-edit d2")
+
+	c.checkConflicts(next.resolveConflicts(merge.KeepStored, conflicts[1]), changed, changed)
+	c.replaceCode("a-edit", "a-unreviewed")
+	c.checkConflicts(next.resolveConflicts(merge.TakeSource, conflicts...), changed)
+	c.checkLists("a-unreviewed d2")
+}
+
+func TestNewMetaAloneIsNoConflict(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", addLastUpdated(formatAllergy("a", 0, "latex"), 1)))
+	c.replaceCode("latex", "edit")
+	c.checkConflicts(c.newImport("north", addLastUpdated(formatAllergy("a", 0, "latex"), 2)))
+	c.checkLists("edit")
+}
+
+func TestUnmergeableRecordIsAConflict(t *testing.T) {
+	c := newMemoryCluster(t)
+	fullList := encodeEntries([]clientEntry{newClientEntry("x", strings.Repeat("x", wire.MaxValueBytes-200))}, false)
+	c.memory.editValue(formatKey(0), true, func([]byte) []byte { return []byte(`{"allergies":[]}`) })
+	c.memory.editValue(formatKey(1), true, func([]byte) []byte { return fullList })
+	next := c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 1, "soy"))
+	conflicts := c.checkConflicts(next, merge.ReasonNotBundle, merge.ReasonTooLarge)
+	c.checkConflicts(next.resolveConflicts(merge.TakeSource, conflicts...), merge.ReasonTooLarge)
+	c.checkLists("latex")
+}
+
+func TestExportOfUnknownOrderChangesNothing(t *testing.T) {
+	c := newMemoryCluster(t)
+	const unordered = merge.ReasonUnknownOrder
+	first := c.newImport("north", formatAllergy("a", 0, "active"), formatAllergy("b", 1, "latex"))
+	c.checkConflicts(first)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "stopped")).markComplete())
+	conflicts := c.checkConflicts(first, unordered, unordered)
+	oldFile := c.newImport("north", formatAllergy("a", 0, "draft"))
+	requireNoError(t, os.Chtimes(oldFile.input.Paths[0], getDay(-9999), getDay(-9999)))
+	c.checkConflicts(oldFile, unordered)
+	c.checkLists("stopped", "")
+	c.checkConflicts(first.resolveConflicts(merge.TakeSource, conflicts[1]), unordered)
+	c.checkLists("stopped", "latex")
+	first.ExportedAt = getDay(1)
+	c.checkConflicts(first)
+	c.checkLists("active", "latex")
+}
+
+func TestMistypedYearDoesNotSilentlyFreezeAResource(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", addLastUpdated(formatAllergy("a", 0, "active"), 365_000)))
+	next := c.newImport("north", addLastUpdated(formatAllergy("a", 0, "stopped"), 1))
+	c.checkConflicts(next.resolveConflicts(merge.TakeSource, c.checkConflicts(next, merge.ReasonUnknownOrder)...))
+	c.checkConflicts(c.newImport("north", addLastUpdated(formatAllergy("a", 0, "resumed"), 2)))
+	c.checkLists("resumed")
+}
+
+func formatRequest(id string, patient int, medicationID string) string {
+	return fmt.Sprintf(`{"resourceType":"MedicationRequest","id":%q,"code":%[1]q,"subject":{"reference":"Patient/%d"},"medicationReference":{"reference":"Medication/%s"}}`,
+		id, patient, medicationID)
+}
+
+func formatMedication(id, code string) string {
+	return fmt.Sprintf(`{"resourceType":"Medication","id":%q,"code":%q}`, id, code)
+}
+
+func (c *testCluster) checkRequests(patient int, expected string) {
+	c.t.Helper()
+	if actual := strings.Join(c.listCodes(fmt.Sprintf("Patient/%d/MedicationRequest", patient)), " "); actual != expected {
+		c.t.Fatalf("patient %d has %q, expected %q", patient, actual, expected)
+	}
+}
+
+func TestCompleteExportAffectsOnlyItsTypes(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+	next := c.newImport("north", formatRequest("r", 0, "m"), formatMedication("m", "warfarin")).markComplete()
+	c.checkConflicts(next)
+	c.checkLists("latex")
+	next.input.EmptyTypes = []string{"AllergyIntolerance"}
+	c.checkConflicts(next)
+	c.checkLists("")
+}
+
+func TestListIncludesItsMedications(t *testing.T) {
+	c := newMemoryCluster(t)
+	first := c.newImport("north", formatRequest("r1", 0, "1"), formatMedication("1", "warfarin"), formatMedication("2", "insulin"))
+	c.checkConflicts(first)
+	c.checkConflicts(c.newImport("south", formatRequest("r1", 0, "1"), formatMedication("1", "aspirin")).sharePatientIDs())
+	c.checkRequests(0, "aspirin r1 r1 warfarin")
+
+	c.checkConflicts(c.newImport("north", formatRequest("r2", 1, "2"), formatRequest("r3", 1, "3")), merge.ReasonMissingMedication)
+	c.checkRequests(1, "insulin r2 r3")
+	c.checkConflicts(c.newImport("north", formatMedication("1", "warfarin-5mg"), formatMedication("3", "heparin")))
+	c.checkRequests(0, "aspirin r1 r1 warfarin-5mg")
+	c.checkRequests(1, "heparin insulin r2 r3")
+
+	c.memory.editValue("Patient/1/MedicationRequest", true, func([]byte) []byte { return nil })
+	c.checkConflicts(c.newImport("north", formatRequest("r2", 1, "2"), formatMedication("2", "insulin-pen")).markComplete())
+	c.checkRequests(0, "aspirin r1")
+	c.checkRequests(1, "")
+	c.checkConflicts(c.newImport("north", formatRequest("r4", 1, "2")))
+	c.checkRequests(1, "insulin-pen r4")
+}
+
+// storeLegacyList stores a list as release 0.1.0 imported it.
+func (c *testCluster) storeLegacyList(patient int, resources ...string) {
+	value := `{"resourceType":"Bundle","type":"collection","entry":[{"resource":` + strings.Join(resources, `},{"resource":`) + `}]}`
+	c.memory.records[formatKey(patient)] = records.Record{
+		Version: wire.Version{UnixNano: 1 << 61}, IsFirstFormat: true,
+		Plaintext: envelope.Plaintext{Value: []byte(value), Provenance: []byte(envelope.FirstFormatProvenance)},
+	}
+}
+
+func TestLegacyListsAreAdopted(t *testing.T) {
+	c := newMemoryCluster(t)
+	withoutID := strings.Replace(formatAllergy("", 0, "egg"), `"id":"",`, "", 1)
+	c.storeLegacyList(0, formatAllergy("a", 0, "active"), formatAllergy("b", 0, "latex"), withoutID)
+	c.storeLegacyList(1, formatAllergy("c", 1, "soy"), formatAllergy("d", 1, "milk"))
+	c.storeLegacyList(2, formatAllergy("e", 2, "fish"))
+	c.storeLegacyList(3, formatAllergy("f", 3, "wheat"))
+	c.memory.editValue(formatKey(2), false, func([]byte) []byte { return encodeEntries([]clientEntry{newClientEntry("x", "edit")}, false) })
+	c.checkConflicts(c.newImport("north", formatAllergy("n", 0, "new")))
+	c.checkLists("active egg latex new")
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "stopped"), withoutID, formatAllergy("e", 2, "fish")).markComplete(), merge.ReasonUnknownHistory)
+	c.checkLists("egg stopped", "milk soy", "edit")
+	// Another source needs an identical resource to show that a list is its own.
+	south := c.newImport("south", formatAllergy("c", 1, "soy"), formatAllergy("d", 1, "lactose"), formatAllergy("f", 3, "penicillin")).sharePatientIDs()
+	c.checkConflicts(south.resolveConflicts(merge.TakeSource, c.checkConflicts(south, merge.ReasonUnknownHistory)...))
+	c.checkLists("egg stopped", "lactose soy", "edit", "penicillin wheat")
+}
+
+// Release 0.1.0 imported five allergies, removed soy, deleted patient 2's list and wrote the backup.
+func TestFirstBackupFormatRestoresAndIsAdopted(t *testing.T) {
+	c := newMemoryCluster(t)
+	keyring, err := envelope.LoadKeyring("testdata/version-1-secrets.toml")
+	requireNoError(t, err)
+	source, err := OpenBackup(t.Context(), "testdata/version-1.backup", keyring, nil)
+	requireNoError(t, err)
+	defer source.Close()
+	c.checkRestore(source, RestoreOptions{}, Counts{Stored: 3})
+	c.checkLists("latex peanut", "egg", "")
+	next := c.newImport("north", formatAllergy("a", 0, "nuts"), formatAllergy("b", 0, "latex"),
+		formatAllergy("c", 1, "egg"), formatAllergy("d", 1, "soy"), formatAllergy("e", 2, "milk"))
+	c.checkConflicts(next, merge.ReasonUnknownHistory, merge.ReasonUnknownHistory)
+	c.checkConflicts(next.resolveConflicts(merge.KeepStored, c.checkConflicts(next, merge.ReasonUnknownHistory, merge.ReasonUnknownHistory)...))
+	c.checkConflicts(next)
+	c.checkLists("latex nuts", "egg", "")
+}
+
+func TestRestoredListTakesLaterImportsAgain(t *testing.T) {
+	for _, isBlind := range []bool{false, true} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "a1"), formatAllergy("b", 0, "b1")))
+		c.memory.editValue(formatKey(0), isBlind, func(value []byte) []byte { return encodeEntries(parseEntries(value)[:1], true) })
+		saved, backupTime := c.memory.records[formatKey(0)].Plaintext, time.Now().UnixMicro()
+		next := c.newImport("north", formatAllergy("a", 0, "a2"), formatAllergy("b", 0, "b1"), formatAllergy("c", 0, "c1"))
+		c.checkConflicts(next)
+		_, err := c.restoreRecord(t.Context(), saved, backupTime, true, false)
+		requireNoError(t, err)
+		c.checkLists("a1")
+		c.checkConflicts(next)
+		c.checkLists("a2 c1")
+	}
+}
+
+func TestBlindWriteAfterAKilledImport(t *testing.T) {
+	for _, test := range []struct {
+		isWritten, isDeleted bool
+		expectedCodes        string
+		expectedReasons      []merge.Reason
+	}{
+		{expectedCodes: "edit latex soy"},
+		{isWritten: true, expectedCodes: "edit soy"},
+		{isWritten: true, isDeleted: true, expectedReasons: []merge.Reason{merge.ReasonUnknownHistory, merge.ReasonUnknownHistory}},
+	} {
+		c := newMemoryCluster(t)
+		next := c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy"))
+		c.runBeforeWrite(formatKey(0), func(write func() error) error {
+			if test.isWritten {
+				return errors.Join(errKilled, write())
+			}
+			return errKilled
+		})
+		c.checkError(next, errKilled)
+		c.memory.editValue(formatKey(0), true, func(value []byte) []byte {
+			if entries := parseEntries(value); !test.isDeleted {
+				return encodeEntries(append(entries[min(1, len(entries)):], newClientEntry("x", "edit")), true)
+			}
+			return nil
+		})
+		c.checkConflicts(next, test.expectedReasons...)
+		c.checkLists(test.expectedCodes)
+	}
+}

@@ -1,0 +1,140 @@
+package merge
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
+)
+
+// selectBases returns the bases as of the write that provenance names. The record is ahead of
+// the Ledger's revisions after an interrupted import, and behind them after a restore.
+func selectBases(ledger Ledger, provenance Provenance, source string) map[fhir.Name]fhir.Digest {
+	writeID := provenance.getMark(source)
+	for _, intent := range ledger.Intents {
+		if intent.WriteID == writeID {
+			return ledger.getIntendedBases(intent)
+		}
+	}
+	return ledger.getBases(cmp.Or(writeID, provenance.DefaultWriteID, math.MaxInt64))
+}
+
+// recoverBases returns the bases that the record's value reflects.
+func (m *merger) recoverBases() map[fhir.Name]fhir.Digest {
+	writeID := m.provenance.getMark(m.Name)
+	if m.provenance.IsImported && (writeID != m.Ledger.LastWriteID || len(m.Ledger.Intents) > 0) {
+		return m.readBasesFromEntries()
+	}
+	bases := selectBases(m.Ledger, m.provenance, m.Name)
+	if writeID != 0 {
+		return bases
+	}
+	for index, intent := range m.Ledger.Intents {
+		// A blind write that follows a read of the intent's write has a higher counter, and erases its
+		// mark. A restore keeps the counter, but its value may come from such a blind write.
+		if m.provenance.DefaultWriteID == 0 && m.Version.Counter <= intent.Counter ||
+			m.provenance.DefaultWriteID != 0 && m.provenance.DefaultWriteID < intent.WriteID {
+			continue
+		}
+		intendedBases := m.Ledger.getIntendedBases(intent)
+		if m.showsWrite(intent, m.Ledger.Intents[:index]) {
+			bases = intendedBases
+		}
+		for name := range m.Ledger.Rows {
+			if bases[name] != intendedBases[name] {
+				bases[name] = unknownBase
+			}
+		}
+	}
+	return bases
+}
+
+// readBasesFromEntries requires a list that no client has edited, whose entries are therefore the bases.
+func (m *merger) readBasesFromEntries() map[fhir.Name]fhir.Digest {
+	bases := map[fhir.Name]fhir.Digest{}
+	for fullURL, entry := range m.entries.byFullURL {
+		if name, ok := strings.CutPrefix(fullURL, fhir.FormatFullURL(m.Name, "")); ok {
+			bases[fhir.Name(name)] = entry.GetDescription().Digest
+			m.addMissingRow(fhir.Name(name))
+		}
+	}
+	return bases
+}
+
+// addMissingRow adds a resource of the source that is in the list, but neither in the Ledger nor in the export.
+func (m *merger) addMissingRow(name fhir.Name) {
+	if _, ok := m.rows[name]; ok {
+		return
+	}
+	state := SourceState{Presence: Present}
+	if m.CompleteAt != 0 && !name.IsMedication() {
+		state = SourceState{Presence: Omitted, ExportedAt: m.CompleteAt}
+	}
+	m.setState(name, state)
+}
+
+// showsWrite reports whether the list has a version of a resource that intent was to write, and no earlier one.
+func (m *merger) showsWrite(intent Intent, earlierIntents []Intent) bool {
+	return slices.ContainsFunc(intent.Bases, func(base Base) bool {
+		if !base.IsWritten || slices.ContainsFunc(earlierIntents, func(other Intent) bool { return slices.Contains(other.Bases, base) }) {
+			return false
+		}
+		entry := m.findEntry(Change{Description: fhir.Description{Name: base.Name, Digest: base.Digest}})
+		return entry != nil && isVersion(entry.GetDescription().Digest, base.Digest)
+	})
+}
+
+// adoptLegacyEntries takes over a list that release 0.1.0 imported and no client has edited. Such a
+// list comes from one export, so one resource in common shows that all of it comes from this source.
+func (m *merger) adoptLegacyEntries() {
+	if !m.provenance.IsImported || !slices.ContainsFunc(m.entries.unmarked, func(entry *fhir.Entry) bool {
+		change, ok := m.changes[entry.GetDescription().Name]
+		return ok && (m.OwnsLegacyLists || change.Digest == entry.GetDescription().Digest)
+	}) {
+		return
+	}
+	entries := m.entries.unmarked
+	m.entries.unmarked = nil
+	for _, entry := range entries {
+		description := entry.GetDescription()
+		m.markEntry(entry, description.Name)
+		m.bases[description.Name] = description.Digest
+		m.addMissingRow(description.Name)
+	}
+}
+
+// hasUnrecordedImport reports whether a client has edited a list that may have held resources of
+// the source which the Ledger lacks. Release 0.1.0 kept no Ledger, and a backup may have read it before the record.
+func (m *merger) hasUnrecordedImport() bool {
+	if m.provenance.IsImported {
+		return false
+	}
+	writeID := m.provenance.getMark(m.Name)
+	if writeID > m.Ledger.LastWriteID && !slices.ContainsFunc(m.Ledger.Intents, func(intent Intent) bool { return intent.WriteID == writeID }) {
+		return true
+	}
+	for _, change := range m.Changes {
+		if m.bases[change.Name].IsZero() && !change.Digest.IsZero() && !m.isIncluded(change.Name) && m.findEntry(change) != nil {
+			return true
+		}
+	}
+	// A blind write leaves no trace of release 0.1.0, but it suggests a deletion if it leaves no entry.
+	hasOnlyConditionalWrites := m.Version.Counter == 1 && m.Version.Sequence > 0 && m.Version.UnixNano == 0 && m.provenance.DefaultWriteID == 0
+	mayBeLegacy := m.provenance.IsLegacyEdit || len(m.bundle.Entries) == 0 && !hasOnlyConditionalWrites
+	if !mayBeLegacy || m.reflectsImport(m.Name, m.Ledger) {
+		return false
+	}
+	for source, ledger := range m.GetOtherLedgers() {
+		if m.reflectsImport(source, ledger) {
+			return false
+		}
+	}
+	return true
+}
+
+// reflectsImport reports whether the record's value descends from a write that ledger has recorded.
+func (m *merger) reflectsImport(source string, ledger Ledger) bool {
+	return m.provenance.getMark(source) != 0 || len(selectBases(ledger, m.provenance, source)) > 0
+}

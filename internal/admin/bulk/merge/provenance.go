@@ -1,0 +1,111 @@
+package merge
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/envelope"
+)
+
+// Provenance is what import and restore keep in a record's envelope, where clients do not see it.
+// A client's conditional write preserves it, and a blind write erases it. Times are Unix microseconds.
+type Provenance struct {
+	Origin
+	// DefaultWriteID stands in for the mark of each source that has none, or is 0. Restore sets it
+	// to the backup's time: the value reflects no later import.
+	DefaultWriteID int64
+	marks          []mark // oldest first
+}
+
+// Origin describes one value. Any edit resets it to zero.
+type Origin struct {
+	IsImported   bool  // only imports have written the value
+	IsLegacyEdit bool  // a client wrote it, possibly over an import of release 0.1.0
+	BackupTime   int64 // of the backup that the value was restored from, or 0
+}
+
+// mark names a source's last write that the value reflects.
+type mark struct {
+	SourceHash uint64
+	WriteID    int64
+}
+
+// The encoding is a big-endian provenanceHeader, and then the marks.
+type provenanceHeader struct {
+	Format    uint8
+	ValueHash uint64 // of the value that Origin describes
+	Origin
+	DefaultWriteID int64
+}
+
+const (
+	provenanceFormat = 1
+	markBytes        = 16
+	maxMarkCount     = envelope.MaxProvenanceBytes/markBytes - 2 // the header is shorter than two marks
+)
+
+func hashValue(plaintext envelope.Plaintext) uint64 {
+	if plaintext.Deleted {
+		return 0
+	}
+	return xxh3.Hash(plaintext.Value)
+}
+
+// DecodeProvenance returns the zero Provenance, as after a blind write, unless plaintext has one of a known format.
+func DecodeProvenance(plaintext envelope.Plaintext) Provenance {
+	var header provenanceHeader
+	headerBytes, err := binary.Decode(plaintext.Provenance, binary.BigEndian, &header)
+	if err != nil || header.Format != provenanceFormat {
+		return Provenance{Origin: Origin{IsLegacyEdit: string(plaintext.Provenance) == envelope.FirstFormatProvenance}}
+	}
+	encodedMarks := plaintext.Provenance[headerBytes:]
+	p := Provenance{DefaultWriteID: header.DefaultWriteID, marks: make([]mark, len(encodedMarks)/markBytes)}
+	_, _ = binary.Decode(encodedMarks, binary.BigEndian, p.marks) // the length fits
+	if header.ValueHash == hashValue(plaintext) {
+		p.Origin = header.Origin
+	}
+	return p
+}
+
+// AttachTo returns plaintext with p as its provenance.
+func (p Provenance) AttachTo(plaintext envelope.Plaintext) envelope.Plaintext {
+	header := provenanceHeader{provenanceFormat, hashValue(plaintext), p.Origin, p.DefaultWriteID}
+	encoded, _ := binary.Append(nil, binary.BigEndian, header) // both types have a fixed size
+	plaintext.Provenance, _ = binary.Append(encoded, binary.BigEndian, p.marks)
+	return plaintext
+}
+
+// getMark returns 0 if source has no mark.
+func (p Provenance) getMark(source string) (writeID int64) {
+	for _, m := range p.marks {
+		if m.SourceHash == xxh3.HashString(source) {
+			return m.WriteID
+		}
+	}
+	return 0
+}
+
+func (p *Provenance) setMark(source string, writeID int64) {
+	hash := xxh3.HashString(source)
+	p.marks = append(slices.DeleteFunc(slices.Clone(p.marks), func(m mark) bool { return m.SourceHash == hash }), mark{hash, writeID})
+	if len(p.marks) > maxMarkCount {
+		p.marks, p.DefaultWriteID = p.marks[1:], 0 // the oldest source is left as after a blind write
+	}
+}
+
+// legacyRestoreBase divides the time field of release 0.1.0's versions with counter 0. An import's
+// is below it. That of a restored edit is legacyRestoreBase plus the backup's time in nanoseconds.
+const legacyRestoreBase int64 = 1 << 62
+
+// GetLegacyProvenance returns the provenance of a value that release 0.1.0 wrote with the given version.
+func GetLegacyProvenance(counter uint64, unixNano int64) Provenance {
+	switch {
+	case counter > 0:
+		return Provenance{Origin: Origin{IsLegacyEdit: true}}
+	case unixNano >= legacyRestoreBase:
+		return Provenance{Origin: Origin{IsLegacyEdit: true, BackupTime: (unixNano - legacyRestoreBase) / 1000}}
+	}
+	return Provenance{Origin: Origin{IsImported: true}}
+}
