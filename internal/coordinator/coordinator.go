@@ -1,40 +1,34 @@
-// Package coordinator runs register operations against a cluster. It owns the connections,
-// decides which servers to ask first, keeps the cluster map current, and collects evidence
-// against servers that misbehave. It handles only record IDs and encrypted values.
+// Package coordinator is a client of a real cluster. It gives an engine.Engine its clock, goroutines
+// and TLS connections, offers blocking calls, and confirms the cluster map. It handles only record
+// IDs and encrypted values.
 package coordinator
 
 import (
 	"context"
-	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport"
 )
 
 // DefaultTimeout applies to a call whose context has no deadline.
-const DefaultTimeout = 10 * time.Second
+const DefaultTimeout = engine.DefaultTimeout
 
 // maxRedialCount bounds a client's concurrent dials to servers that have timed out.
 const maxRedialCount = 16
 
 // closeTimeout bounds how long Close waits for queued requests to be written.
 const closeTimeout = time.Second
-
-var (
-	// ErrClosed means that Close was called.
-	ErrClosed = errors.New("client is closed")
-	// ErrMapChanged means that the cluster map is not the one that ReadOptions.Map names.
-	ErrMapChanged = errors.New("cluster map changed")
-)
 
 // Options are the arguments of Open.
 type Options struct {
@@ -48,28 +42,17 @@ type Options struct {
 
 // Coordinator is safe for concurrent use.
 type Coordinator struct {
+	*engine.Engine
 	options Options
-	view    atomic.Pointer[view]
 	// confirmedUntil is the clock.Now value at which the map's confirmation expires.
 	confirmedUntil atomic.Int64
 	redialSlots    chan struct{} // see transport.LinkOptions
 	confirmation   chan struct{} // semaphore: one confirmation runs at a time
-	slots          chan struct{} // semaphore; see slotCount
-	batcher        batcher
-	planner        planner
 
 	background     context.Context // ends at Close
 	stopBackground context.CancelFunc
 	tasks          sync.WaitGroup
-
-	mutex   sync.Mutex // guards the fields below, and starting a task
-	servers map[cluster.Server]*server
-}
-
-// view pairs a map with the connections to its servers.
-type view struct {
-	clusterMap *cluster.Map
-	servers    []atomic.Pointer[server] // parallel to clusterMap.Servers; filled on first use
+	mutex          sync.Mutex // orders the start of a task with Close
 }
 
 // Open returns a coordinator that connects in the background. It does not wait for any server.
@@ -80,12 +63,18 @@ func Open(ctx context.Context, options Options) (*Coordinator, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	c := &Coordinator{options: options, confirmation: make(chan struct{}, 1), servers: map[cluster.Server]*server{}}
+	c := &Coordinator{options: options, confirmation: make(chan struct{}, 1)}
 	if options.Credentials.Identity().Role == pki.RoleClient { // agents are few, and must see a server return at once
 		c.redialSlots = make(chan struct{}, maxRedialCount)
 	}
-	c.slots = make(chan struct{}, slotCount)
-	c.batcher.reads = map[wire.RecordID]*execution{}
+	c.Engine = engine.New(engine.Options{
+		Store: options.Store, Clock: clock.System{}, Random: rand.Uint64, NewLink: c.newLink, Logger: options.Logger,
+		Go: func(task func()) { c.StartTask(func(context.Context) { task() }) },
+		Yield: func(resume func()) {
+			runtime.Gosched()
+			resume()
+		},
+	})
 	c.background, c.stopBackground = context.WithCancel(context.Background())
 	c.setConfirmedAt(options.Store.ConfirmedAt())
 	c.StartTask(c.runMaintenance)
@@ -99,13 +88,14 @@ func (c *Coordinator) Close() error {
 	c.mutex.Lock()
 	c.stopBackground()
 	c.mutex.Unlock()
+	peers := c.Stop()
 	c.tasks.Wait()
 
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	var closing sync.WaitGroup
-	for _, s := range c.listServers() {
-		closing.Go(func() { s.peer.Close(ctx) })
+	for _, peer := range peers {
+		closing.Go(func() { peer.Close(ctx) })
 	}
 	closing.Wait()
 	return nil
@@ -123,58 +113,13 @@ func (c *Coordinator) StartTask(task func(ctx context.Context)) {
 	}
 }
 
-// getView follows the store, in which other components may install maps too.
-func (c *Coordinator) getView() *view {
-	current, clusterMap := c.view.Load(), c.Map()
-	if current == nil || current.clusterMap != clusterMap {
-		current = &view{clusterMap: clusterMap, servers: make([]atomic.Pointer[server], len(clusterMap.Servers))}
-		c.view.Store(current)
-	}
-	return current
-}
-
-func (c *Coordinator) getServerAt(v *view, index int) *server {
-	s := v.servers[index].Load()
-	if s == nil {
-		s = c.getServer(v.clusterMap.Servers[index])
-		v.servers[index].Store(s)
-	}
-	return s
-}
-
-func (c *Coordinator) getServer(description cluster.Server) *server {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	s := c.servers[description]
-	if s == nil {
-		s = &server{Server: description, peer: rpc.NewPeer(rpc.PeerOptions{
-			Clock:      clock.System{},
-			OnBatchEnd: c.batcher.requestFlush,
-			NewLink: func(receiver rpc.Receiver) rpc.Link {
-				return transport.NewLink(transport.LinkOptions{
-					Address:     description.Address,
-					TLSConfig:   c.options.Credentials.NewClientTLSConfig(description.ID, pki.RoleServer, c.options.Store.IsRevoked),
-					Dialer:      c.options.Dialer,
-					RedialSlots: c.redialSlots,
-				}, receiver)
-			},
-		})}
-		c.servers[description] = s
-		if c.background.Err() != nil {
-			s.peer.Close(c.background)
-		}
-	}
-	return s
-}
-
-func (c *Coordinator) listServers() []*server {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	servers := make([]*server, 0, len(c.servers))
-	for _, s := range c.servers {
-		servers = append(servers, s)
-	}
-	return servers
+func (c *Coordinator) newLink(description cluster.Server, receiver rpc.Receiver) rpc.Link {
+	return transport.NewLink(transport.LinkOptions{
+		Address:     description.Address,
+		TLSConfig:   c.options.Credentials.NewClientTLSConfig(description.ID, pki.RoleServer, c.options.Store.IsRevoked),
+		Dialer:      c.options.Dialer,
+		RedialSlots: c.redialSlots,
+	}, receiver)
 }
 
 // applyDefaultTimeout gives ctx a deadline if it has none.

@@ -11,6 +11,7 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 const (
@@ -38,39 +39,33 @@ func (c *Coordinator) runMaintenance(ctx context.Context) {
 // connectInBackground keeps one handshake in progress, so that it slows down when the servers do. At a fixed
 // rate, thousands of clients that start together make most handshakes time out; see journal/scale-bottlenecks.md.
 func (c *Coordinator) connectInBackground(ctx context.Context) {
-	initial := c.getView()
-	var connecting *server
+	servers := c.Map().Servers
+	var connecting *rpc.Peer
 	var waitUntil time.Duration
-	for pending := rand.Perm(len(initial.servers)); len(pending) > 0; {
-		if initial.servers[pending[0]].Load() != nil {
+	for pending := rand.Perm(len(servers)); len(pending) > 0; {
+		if c.HasPeer(servers[pending[0]]) {
 			pending = pending[1:]
 			continue
 		}
 		if !clock.Sleep(ctx, addJitter(connectInterval)) {
 			return
 		}
-		if now := clock.Now(); now >= waitUntil || connecting.peer.Health().Connected {
-			connecting, waitUntil = c.getServerAt(initial, pending[0]), now+maxConnectWait
-			connecting.peer.Connect()
+		if now := clock.Now(); now >= waitUntil || connecting.Health().Connected {
+			connecting, waitUntil = c.GetPeer(servers[pending[0]]), now+maxConnectWait
+			connecting.Connect()
 		}
 	}
 }
+
+// addJitter returns a random duration from half of interval to one and a half times it.
+func addJitter(interval time.Duration) time.Duration { return interval/2 + rand.N(interval) }
 
 func (c *Coordinator) poll(ctx context.Context) {
-	c.disconnectRevokedServers()
+	c.DisconnectRevokedServers()
 	servers := c.Map().Servers
-	c.requestExchange(c.getServer(servers[rand.N(len(servers))]))
+	c.RequestExchange(servers[rand.N(len(servers))])
 	if err := c.ensureMapConfirmed(ctx, renewalMargin); err != nil && ctx.Err() == nil {
 		c.options.Logger.Warn("cannot confirm the cluster map", "error", err)
-	}
-}
-
-// disconnectRevokedServers closes the connections to servers whose certificate is revoked.
-func (c *Coordinator) disconnectRevokedServers() {
-	for _, s := range c.listServers() {
-		if identity, isConnected := s.peer.Identity(); isConnected && c.options.Store.IsRevoked(identity) {
-			s.peer.Disconnect()
-		}
 	}
 }
 
@@ -78,15 +73,15 @@ func (c *Coordinator) disconnectRevokedServers() {
 func (c *Coordinator) WaitUntilConnected(ctx context.Context) error {
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	current := c.getView()
-	failures := make([]error, len(current.servers))
+	clusterMap := c.Map()
+	failures := make([]error, len(clusterMap.Servers))
 	var connecting errgroup.Group
 	connecting.SetLimit(connectConcurrency)
-	for _, index := range rand.Perm(len(current.servers)) {
+	for _, index := range rand.Perm(len(clusterMap.Servers)) {
 		connecting.Go(func() error {
-			s := c.getServerAt(current, index)
+			s := clusterMap.Servers[index]
 			// Any reply to a Query, a refusal too, gives the transport a round-trip time.
-			if _, err := c.Call(ctx, s.Server, &wire.Request{Kind: wire.KindQuery, Map: current.clusterMap.ID()}); err != nil {
+			if _, err := c.Call(ctx, s, &wire.Request{Kind: wire.KindQuery, Map: clusterMap.ID()}); err != nil {
 				failures[index] = fmt.Errorf("%s: %w", s.ID, err)
 			}
 			return nil

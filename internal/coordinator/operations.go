@@ -1,23 +1,26 @@
 package coordinator
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"sync"
+	"time"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/coordinator/engine"
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// Trace receives details of the operation whose context carries it.
-type Trace struct {
-	// Rounds is the longest chain of request-reply exchanges.
-	Rounds int
-	// WaitedForHandshake means that a reply which arrived before the result came from
-	// a server that was not connected when it was asked.
-	WaitedForHandshake bool
-}
+type (
+	// Trace receives details of the operation whose context carries it.
+	Trace = engine.Trace
+	// Evidence is what one client has observed of one server.
+	Evidence = engine.Evidence
+)
 
 type traceKey struct{}
 
@@ -32,105 +35,110 @@ func GetTrace(ctx context.Context) *Trace {
 	return trace
 }
 
-func fillTrace(ctx context.Context, value Trace) {
-	if trace := GetTrace(ctx); trace != nil {
-		*trace = value
-	}
+type smallValueKey struct{}
+
+// WithSmallValueOnly returns a context that sets ReadOptions.SmallValueOnly in its reads.
+func WithSmallValueOnly(ctx context.Context) context.Context {
+	return context.WithValue(ctx, smallValueKey{}, true)
 }
+
+// ErrLargeValue means that a read with SmallValueOnly must be repeated without it.
+var ErrLargeValue = fmt.Errorf("%w: the value may exceed %d bytes", register.ErrUnavailable, wire.MaxSmallValueBytes)
 
 // Read returns record's current version and stored bytes. Every error wraps register.ErrUnavailable.
 func (c *Coordinator) Read(ctx context.Context, record wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
-	t := task{
-		record: record, pinnedMap: options.Map,
-		isCollecting: options.Audit || options.CatchUp != nil, isShareable: options == register.ReadOptions{},
+	b := blockingPool.Get().(*blockingOperation)
+	defer b.release()
+	options.SmallValueOnly = options.SmallValueOnly || ctx.Value(smallValueKey{}) != nil
+	b.Record, b.Read = record, options
+	if c.run(ctx, b); b.ReadResult.NeedsLargeValue {
+		return register.ReadResult{}, ErrLargeValue
 	}
-	if err := c.admit(ctx, &t); err != nil {
-		return register.ReadResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
-	}
-	defer c.batcher.operationCount.Add(-1)
-	result, trace, err := c.runRead(ctx, t, options)
-	if err != nil {
-		return register.ReadResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
-	}
-	fillTrace(ctx, trace)
-	return result, nil
-}
-
-func (c *Coordinator) runRead(ctx context.Context, t task, options register.ReadOptions) (result register.ReadResult, trace Trace, err error) {
-	if err := c.acquireSlot(ctx); err != nil {
-		return result, trace, err
-	}
-	e := acquireExecution(t, func(e *execution) register.Operation {
-		e.read.Reset(t.record, options)
-		return &e.read
-	})
-	if shared, isJoined := c.batcher.submit(e); shared != nil {
-		e.release(true)
-		if shared.wait(ctx) && isJoined {
-			result = shared.result
-			result.Value = bytes.Clone(result.Value)
-			return result, shared.trace, nil
-		}
-		t.isShareable, t.mayWait = !isJoined, false
-		return c.runRead(ctx, t, options)
-	}
-	if err = e.wait(ctx); err == nil {
-		result = e.read.Result()
-		trace = Trace{Rounds: result.Rounds, WaitedForHandshake: e.waitedForHandshake}
-		c.recordObservations(t.record, &e.read, e.members)
-	}
-	if shared := c.batcher.withdraw(e); shared != nil {
-		shared.isSuccessful, shared.result, shared.trace = err == nil, result, trace
-		close(shared.done)
-		result.Value = bytes.Clone(result.Value)
-	}
-	e.release(err == nil)
-	return result, trace, err
+	return b.ReadResult, b.Err
 }
 
 // Write stores a new version of record at a write quorum. Every error wraps register.ErrOutcomeUnknown
 // if the write may take effect, and register.ErrUnavailable otherwise.
 func (c *Coordinator) Write(ctx context.Context, record wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
-	t := task{record: record}
-	if err := c.admit(ctx, &t); err != nil {
-		return register.WriteResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
-	}
-	defer c.batcher.operationCount.Add(-1)
-	if err := c.acquireSlot(ctx); err != nil {
-		return register.WriteResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
-	}
-	e := acquireExecution(t, func(e *execution) register.Operation {
-		e.write.Reset(record, options)
-		return &e.write
-	})
-	c.batcher.submit(e)
-	err := e.wait(ctx)
-	result, mayTakeEffect, waitedForHandshake := e.write.Result(), e.write.MayTakeEffect(), e.waitedForHandshake
-	e.release(err == nil)
-	switch {
-	case err != nil && mayTakeEffect:
-		return register.WriteResult{}, fmt.Errorf("%w: %w", register.ErrOutcomeUnknown, err)
-	case err != nil:
-		return register.WriteResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
-	case result.IsCounterExhausted:
-		return register.WriteResult{}, fmt.Errorf("%w: the record's version counter is at its maximum", register.ErrUnavailable)
-	case result.NeedsPruning:
-		return c.pruneAndWrite(ctx, t, options)
-	}
-	fillTrace(ctx, Trace{Rounds: result.Rounds, WaitedForHandshake: waitedForHandshake})
-	return result, nil
+	b := blockingPool.Get().(*blockingOperation)
+	defer b.release()
+	b.Record, b.Write = record, &options
+	c.run(ctx, b)
+	return b.WriteResult, b.Err
 }
 
-// pruneAndWrite completes a read, and repeats the write t within its original deadline.
-func (c *Coordinator) pruneAndWrite(ctx context.Context, t task, options register.WriteOptions) (register.WriteResult, error) {
-	if t.deadline != 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, t.deadline-clock.Now())
-		defer cancel()
+// blockingOperation is an operation for which a goroutine waits.
+type blockingOperation struct {
+	engine.Operation
+	done chan struct{} // receives one value from OnDone
+}
+
+var blockingPool = sync.Pool{New: func() any {
+	b := &blockingOperation{done: make(chan struct{}, 1)}
+	b.OnDone = func() { b.done <- struct{}{} }
+	return b
+}}
+
+func (b *blockingOperation) release() {
+	b.Operation = engine.Operation{OnDone: b.OnDone}
+	blockingPool.Put(b)
+}
+
+// run returns once b is done.
+func (c *Coordinator) run(ctx context.Context, b *blockingOperation) {
+	timeout := DefaultTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(time.Until(deadline), maxTimeout)
 	}
-	if _, err := c.Read(ctx, t.record, register.ReadOptions{}); err != nil {
-		return register.WriteResult{}, err
+	b.Deadline = clock.Now() + timeout
+	if err := cmp.Or(context.Cause(ctx), c.ensureMapConfirmed(ctx, 0)); err != nil {
+		b.Err = fmt.Errorf("%w: %w", register.ErrUnavailable, err)
+		return
 	}
-	options.IsPruned = true
-	return c.Write(ctx, t.record, options)
+	c.Start(&b.Operation)
+	select {
+	case <-b.done:
+	case <-ctx.Done():
+		c.Cancel(&b.Operation, context.Cause(ctx))
+		<-b.done
+	}
+	if trace := GetTrace(ctx); trace != nil && b.Err == nil {
+		*trace = b.Trace
+	}
+}
+
+// maxTimeout keeps a distant deadline from overflowing.
+const maxTimeout = 10 * 365 * 24 * time.Hour
+
+// Call sends one request to any server and returns its reply, or nil for a Commit.
+// It does not retry. The caller sets request.Map and checks the reply's status.
+func (c *Coordinator) Call(ctx context.Context, description cluster.Server, request *wire.Request) (*wire.Reply, error) {
+	return waitForReply(ctx, func(done func(*wire.Reply, error)) { c.Engine.Call(description, request, done) })
+}
+
+// Exchange is the blocking form of Engine.Exchange.
+func (c *Coordinator) Exchange(ctx context.Context, description cluster.Server) (*wire.Reply, error) {
+	return waitForReply(ctx, func(done func(*wire.Reply, error)) { c.Engine.Exchange(description, done) })
+}
+
+func waitForReply(ctx context.Context, start func(done func(*wire.Reply, error))) (*wire.Reply, error) {
+	type outcome struct {
+		reply *wire.Reply
+		err   error
+	}
+	outcomes := make(chan outcome, 1)
+	start(func(reply *wire.Reply, err error) { outcomes <- outcome{reply, err} })
+	ctx, cancel := applyDefaultTimeout(ctx)
+	defer cancel()
+	select {
+	case result := <-outcomes:
+		return result.reply, result.err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("no reply: %w", context.Cause(ctx))
+	}
+}
+
+// GetServerIdentity returns the identity in a server's certificate, if the server is connected.
+func (c *Coordinator) GetServerIdentity(description cluster.Server) (pki.Identity, bool) {
+	return c.GetPeer(description).Identity()
 }

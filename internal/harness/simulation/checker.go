@@ -158,13 +158,12 @@ func (s *simulation) checkOutcome(e *execution) {
 		return
 	}
 	e.lowerBound = r.getSurvivor(e.lowerBound)
-	switch operation := e.operation.(type) {
-	case *register.Read:
-		e.version = operation.Result().Version
-		s.checkRead(e, operation)
-	case *register.Write:
-		e.version = operation.Result().Version
-		s.checkWrite(e, operation.Result())
+	if e.Write == nil {
+		e.version = e.ReadResult.Version
+		s.checkRead(e)
+	} else {
+		e.version = e.WriteResult.Version
+		s.checkWrite(e, e.WriteResult)
 	}
 	s.tracef("%s completes its %s of %v with %v", e.host.name, e.kind, r, e.version)
 	if r.floor.Less(e.version) && e.kind != kindRegularRead {
@@ -173,17 +172,14 @@ func (s *simulation) checkOutcome(e *execution) {
 	}
 }
 
-func (s *simulation) checkRead(e *execution, read *register.Read) {
+func (s *simulation) checkRead(e *execution) {
 	s.counts[CountReads]++
 	value, isWritten := e.record.findValue(e.version)
 	switch {
-	case !e.version.IsZero() && (!isWritten || !bytes.Equal(value, read.Result().Value)):
+	case !e.version.IsZero() && (!isWritten || !bytes.Equal(value, e.ReadResult.Value)):
 		s.reportViolation(ViolationForgedRead, "a %s by %s returned %v of %v, which no client wrote", e.kind, e.host.name, e.version, e.record)
 	case e.version.Less(e.lowerBound):
 		s.reportViolation(ViolationStaleRead, "a %s by %s returned %v of %v, expected at least %v", e.kind, e.host.name, e.version, e.record, e.lowerBound)
-	}
-	for member := range read.Observations().Mismatched.All {
-		s.checkAccusation(e.host, e.members[member])
 	}
 }
 

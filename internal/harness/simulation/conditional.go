@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -106,13 +107,10 @@ func isInterruption(err error) bool { return errors.Is(err, errTimeout) || error
 // Read implements conditional.Environment.
 func (c *conditionalCall) Read(id wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
 	e := c.host.newRead(c.record.getRegister(id), options)
-	if options.IsRegular {
-		e.kind = kindRegularRead
-	}
 	if err := c.runStep(c.selectStep(id, stepReadRecord, stepReadPromise, stepReadAccepted), e, func() {}); err != nil {
 		return register.ReadResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
 	}
-	return e.operation.(*register.Read).Result(), nil
+	return e.ReadResult, nil
 }
 
 // Write implements conditional.Environment.
@@ -124,7 +122,7 @@ func (c *conditionalCall) Write(id wire.RecordID, options register.WriteOptions)
 	}); err != nil {
 		return register.WriteResult{}, fmt.Errorf("%w: %w", outcome, err)
 	}
-	return e.operation.(*register.Write).Result(), nil
+	return e.WriteResult, nil
 }
 
 // StartWrite implements conditional.Environment.
@@ -186,5 +184,5 @@ func (c *conditionalCall) runStep(name step, e *execution, onStart func()) error
 
 // newStore returns the write of a given version. The caller passes that to addGivenVersion when it starts the write.
 func (h *host) newStore(r *record, options register.WriteOptions) *execution {
-	return &execution{host: h, record: r, operation: register.NewWrite(r.id, options), kind: kindStore, crashAfter: -1}
+	return &execution{Operation: engine.Operation{Write: &options}, host: h, record: r, kind: kindStore, crashAfter: -1}
 }

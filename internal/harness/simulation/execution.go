@@ -4,39 +4,34 @@ import (
 	"errors"
 	"time"
 
-	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 )
 
-// requestTimeout is when the transport gives up on a silent server.
-const requestTimeout = 5 * time.Second
+// unlimitedTimeout outlasts every run.
+const unlimitedTimeout = 1000 * time.Hour
 
-var (
-	errMapChanged = errors.New("the cluster map changed")
-	errCrashed    = errors.New("the client crashed")
-)
+var errCrashed = errors.New("the client crashed")
 
-// execution drives one register operation, as the coordinator does over real connections.
+// execution is one call of a host's engine, and the checker's knowledge of it.
 type execution struct {
-	host      *host
-	record    *record
-	operation register.Operation
-	kind      operationKind
-	pinnedMap wire.MapID
+	engine.Operation
+	host   *host
+	record *record
+	kind   operationKind
 	// crashAfter is the number of requests after which the caller crashes, or negative.
 	crashAfter int
 	onDone     func()
 
 	lowerBound wire.Version // the record's floor at the start
-	clusterMap *cluster.Map
-	members    []*server
 
-	isDone  bool
-	err     error
-	version wire.Version
+	isStarted   bool
+	isUnlimited bool // the caller waits for a result, however long that takes
+	isDone      bool
+	err         error
+	version     wire.Version
 }
 
 // operationKind distinguishes the operations that are checked or mutated differently.
@@ -46,25 +41,27 @@ const (
 	kindRead        operationKind = "read"
 	kindCatchUpRead operationKind = "catch-up read"
 	kindWrite       operationKind = "write"
-	kindImport      operationKind = "import"
 )
 
-func (h *host) newRead(r *record, options register.ReadOptions) *execution {
-	e := &execution{host: h, record: r, operation: register.NewRead(r.id, options), kind: kindRead, pinnedMap: options.Map, crashAfter: -1}
-	if options.CatchUp != nil {
-		e.kind = kindCatchUpRead
+func getReadKind(options register.ReadOptions) operationKind {
+	switch {
+	case options.CatchUp != nil:
+		return kindCatchUpRead
+	case options.IsRegular:
+		return kindRegularRead
 	}
-	return e
+	return kindRead
 }
 
-func (h *host) newWrite(r *record, valueBytes int, isImport bool) *execution {
-	options := register.WriteOptions{Import: isImport, IsPruned: true, Seal: func(counter uint64) (wire.Version, []byte) {
+func (h *host) newRead(r *record, options register.ReadOptions) *execution {
+	return &execution{Operation: engine.Operation{Read: options}, host: h, record: r, kind: getReadKind(options), crashAfter: -1}
+}
+
+func (h *host) newWrite(r *record, valueBytes int) *execution {
+	e := h.newStore(r, register.WriteOptions{Seal: func(counter uint64) (wire.Version, []byte) {
 		return h.sim.createVersion(r, counter, valueBytes)
-	}}
-	e := &execution{host: h, record: r, operation: register.NewWrite(r.id, options), kind: kindWrite, crashAfter: -1}
-	if isImport {
-		e.kind = kindImport
-	}
+	}})
+	e.kind = kindWrite
 	return e
 }
 
@@ -77,7 +74,7 @@ func (h *host) Read(id wire.RecordID, options register.ReadOptions, timeout time
 	if err := errors.Join(h.err, e.err); err != nil {
 		return register.ReadResult{}, errors.Join(register.ErrUnavailable, err)
 	}
-	return e.operation.(*register.Read).Result(), nil
+	return e.ReadResult, nil
 }
 
 // start begins the operation. A timeout of 0 means none.
@@ -86,118 +83,59 @@ func (e *execution) start(timeout time.Duration) *execution {
 	if h.err != nil {
 		return e
 	}
-	e.lowerBound = e.record.floor
+	e.isStarted, e.lowerBound = true, e.record.floor
 	h.sim.tracef("%s starts a %s of %v", h.name, e.kind, e.record)
-	if timeout > 0 {
-		h.scheduleAt(h.Now()+timeout, func() { e.finish(errTimeout) })
+	if e.crashAfter >= 0 {
+		h.crashing = e
 	}
-	e.tick()
+	e.Record, e.Deadline, e.OnDone = e.record.id, h.Now()+unlimitedTimeout, e.finish
+	if timeout > 0 {
+		e.Deadline = h.Now() + timeout
+		h.scheduleAt(e.Deadline, func() { e.cancel(errTimeout) })
+	}
+	if e.isUnlimited = timeout == 0; h.isInCallback {
+		h.sim.scheduleOn(h, 0, e.callEngine)
+	} else {
+		e.callEngine()
+	}
 	return e
 }
 
-// tick starts the operation, restarts it under a new map, or lets it hedge or retry.
-func (e *execution) tick() {
-	h := e.host
-	switch clusterMap := h.store.Map(); {
-	case e.isDone:
-		return
-	case e.pinnedMap != wire.MapID{} && e.pinnedMap != clusterMap.ID():
-		e.finish(errMapChanged)
-		return
-	case clusterMap != e.clusterMap:
-		e.clusterMap, e.members = clusterMap, h.sim.getMembers(clusterMap, e.record.id)
-		e.operation.Start(h.Now(), register.Group{
-			Map: clusterMap.ID(), Thresholds: h.sim.mutation.alterThresholds(clusterMap.Thresholds(), e.kind),
-			Plan: h.sim.drawPlan(e), Sender: e, Seed: h.Random(),
-		})
-	default:
-		e.operation.Tick(h.Now())
-	}
-	if e.checkProgress(); !e.isDone {
-		h.scheduleAt(e.operation.NextTick(), e.tick)
+func (e *execution) callEngine() { e.host.getEngine().Start(&e.Operation) }
+
+func (e *execution) cancel(cause error) {
+	if e.isUnlimited = false; e.isStarted && !e.isDone {
+		e.host.getEngine().Cancel(&e.Operation, cause)
 	}
 }
 
-// Send implements register.Sender.
-func (e *execution) Send(member int, tag uint32, request *wire.Request) error {
-	if e.crashAfter == 0 {
-		return nil
-	}
-	e.crashAfter--
-	c := &call{server: e.members[member], request: request, acceptsDuplicates: true}
-	if !c.server.isRunning() && e.host.sim.drawBool(0.5) {
-		return errRefused
-	}
-	if request.Kind != wire.KindCommit {
-		c.done = func(reply *wire.Reply, err error) { e.handleOutcome(c.server, tag, reply, err) }
-	}
-	e.host.sendCall(c, requestTimeout+time.Duration(len(e.members))*e.host.sim.network.getTransferTime(request.Value))
-	return nil
-}
-
-func (e *execution) handleOutcome(from *server, tag uint32, reply *wire.Reply, err error) {
-	switch {
-	case e.isDone:
-		return
-	case err != nil:
-		e.operation.HandleFailure(e.host.Now(), tag, err)
-	default:
-		if reply.Status == wire.StatusWrongMap {
-			e.host.exchangeMaps(from)
-		}
-		e.operation.HandleReply(e.host.Now(), tag, reply)
-	}
-	e.checkProgress()
-}
-
-func (h *host) exchangeMaps(with *server) {
-	if h.exchanging.Contains(with.index) {
+func (e *execution) finish() {
+	if e.Err != nil && e.isUnlimited && !errors.Is(e.Err, engine.ErrMapChanged) {
+		// The client was overloaded. The caller repeats the call, so that a refusal does not pass for progress.
+		e.Err = nil
+		e.host.sim.scheduleOn(e.host, time.Millisecond, e.callEngine)
 		return
 	}
-	h.exchanging.Add(with.index)
-	h.Go(func() {
-		repair.NewSession(h).ExchangeMaps([]cluster.Server{with.Server})
-		h.exchanging.Remove(with.index)
-	})
-}
-
-// checkProgress treats a crash during the final Commits as one just after the result was returned.
-func (e *execution) checkProgress() {
-	if e.operation.IsDone() {
-		e.finish(nil)
-	} else if e.crashAfter == 0 {
-		e.finish(errCrashed)
+	if e.isDone, e.err = true, e.Err; e.host.crashing == e {
+		e.host.crashing = nil
 	}
-}
-
-func (e *execution) finish(err error) {
-	if e.isDone {
-		return
-	}
-	e.isDone, e.err = true, err
 	e.host.sim.checkOutcome(e)
 	if e.onDone != nil {
+		e.host.isInCallback = true
 		e.onDone()
+		e.host.isInCallback = false
 	}
 }
 
-// drawPlan returns any plan that the register accepts, however unreasonable: a plan must never affect a result.
-func (s *simulation) drawPlan(e *execution) register.Plan {
-	thresholds := s.thresholds
-	plan := register.Plan{AskCount: thresholds.GroupSize, ValueCount: thresholds.Vouch, AsksPendingValues: true, HedgeDelay: 100 * time.Millisecond}
-	for member := range thresholds.GroupSize {
-		plan.Order = append(plan.Order, uint8(member))
+// countRequest returns false if the request is lost because a caller has crashed. A crash
+// during the final Commits counts as one just after the result was returned.
+func (h *host) countRequest() (isSent bool) {
+	e := h.crashing
+	if e == nil || e.crashAfter == 0 {
+		return e == nil
 	}
-	if !s.hasRandomPlans {
-		return plan
+	if e.crashAfter--; e.crashAfter == 0 {
+		h.sim.scheduleOn(h, 0, func() { e.cancel(errCrashed) })
 	}
-	plan.Order = drawSample(s.random, plan.Order, len(plan.Order))
-	plan.AskCount = drawElement(s.random, thresholds.Exclusion, thresholds.Exclusion+1, thresholds.WriteQuorum, thresholds.GroupSize)
-	plan.ValueCount = drawElement(s.random, 0, 1, thresholds.Vouch, thresholds.GroupSize)
-	plan.AsksPendingValues = s.drawBool(0.5)
-	plan.Silent = quorum.Set(s.random.Uint64() & s.random.Uint64())
-	if e.kind != kindCatchUpRead || s.drawBool(0.5) {
-		plan.HedgeDelay = s.drawDuration(500*time.Microsecond, 500*time.Millisecond)
-	}
-	return plan
+	return true
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/repair"
 )
@@ -32,8 +33,10 @@ type host struct {
 	uplinkFreeAt time.Duration
 	err          error
 
-	agent      *repair.Agent
-	exchanging serverSet // servers with which a map exchange is in progress
+	agent        *repair.Agent
+	engine       *engine.Engine // see getEngine
+	isInCallback bool           // the engine is calling, and must not be called
+	crashing     *execution     // the operation whose crashAfter counts this host's requests
 }
 
 func (s *simulation) addHost(role pki.Role, store *cluster.Store) *host {
@@ -69,6 +72,7 @@ func (h *host) stop() {
 		return
 	}
 	h.err = errHostStopped
+	h.checkEvidence()
 	for _, c := range h.sim.coroutines {
 		if c.host == h {
 			c.resume()

@@ -65,7 +65,7 @@ func (r *run) restoreQuorum() (restored, silent serverSet) {
 func (r *run) startProbes() {
 	client := r.addClient()
 	for _, record := range r.records {
-		read, write := client.newRead(record, register.ReadOptions{}), client.newWrite(record, 0, false)
+		read, write := client.newRead(record, register.ReadOptions{}), client.newWrite(record, 0)
 		read.onDone = func() { write.startRecorded(0) }
 		r.operations = append(r.operations, read.startRecorded(0), write)
 	}
@@ -244,8 +244,9 @@ func (r *run) areOperationsDone() bool {
 func (r *run) reportNoProgress(stage string) {
 	var details strings.Builder
 	for _, e := range r.operations {
-		if !e.isDone && e.clusterMap != nil {
-			fmt.Fprintf(&details, "\n  the %s of %v by %s waits in epoch %d: %v", e.kind, e.record, e.host.name, e.clusterMap.Epoch, e.operation.Failures())
+		if !e.isDone && e.isStarted {
+			e.cancel(errTimeout)
+			fmt.Fprintf(&details, "\n  the %s of %v by %s waits in epoch %d: %v", e.kind, e.record, e.host.name, e.host.store.Map().Epoch, e.err)
 		}
 	}
 	for _, record := range r.listRegisters() {

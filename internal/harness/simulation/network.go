@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -10,7 +11,7 @@ import (
 )
 
 var (
-	errTimeout = errors.New("timeout")
+	errTimeout = context.DeadlineExceeded
 	errRefused = errors.New("connection refused")
 )
 
@@ -20,7 +21,7 @@ type call struct {
 	server  *server
 	request *wire.Request
 	done    func(*wire.Reply, error) // nil for a Commit
-	// acceptsDuplicates passes every copy of a reply to done, which the register must tolerate.
+	// acceptsDuplicates passes every copy of a reply to done, which the engine must tolerate.
 	acceptsDuplicates bool
 	isFinished        bool
 }
@@ -71,27 +72,33 @@ func (s *simulation) removeAllRules() {
 
 // Send implements repair.Environment.
 func (h *host) Send(to cluster.Server, request *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
-	h.sendCall(&call{server: h.sim.serversByID[to.ID], request: request, done: done}, timeout)
+	c := &call{server: h.sim.serversByID[to.ID], request: request, done: done}
+	if !h.encodeCall(c) {
+		return
+	}
+	if done != nil {
+		h.scheduleAt(h.Now()+timeout, func() { c.finish(nil, errTimeout) })
+	}
+	h.sim.transmit(message{call: c})
 }
 
-func (h *host) sendCall(c *call, timeout time.Duration) {
+// encodeCall replaces c.request with what the server would decode, and reports whether c may be transmitted.
+func (h *host) encodeCall(c *call) bool {
 	if h.err != nil {
-		return
+		return false
 	}
 	s := h.sim
 	s.frameBuffer = wire.AppendRequest(s.frameBuffer[:0], c.request)
 	c.host, c.request = h, new(wire.Request)
 	if err := decodeFrame(s.frameBuffer, c.request, wire.DecodeRequest); err != nil {
 		s.reportViolation(ViolationMalformed, "%s sent a malformed request: %v", h.name, err)
-		return
+		return false
 	}
 	c.request.Value = slices.Clone(c.request.Value)
 	if c.done == nil {
 		s.checkCommit(c)
-	} else {
-		h.scheduleAt(h.Now()+timeout, func() { c.finish(nil, errTimeout) })
 	}
-	s.transmit(message{call: c})
+	return true
 }
 
 func decodeFrame[T any](frame []byte, decoded *T, decode func([]byte, *T) error) error {
@@ -115,8 +122,9 @@ func (c *call) WriteRaw(frame []byte) {
 	_, _ = s.fingerprint.Write(frame)
 	err := decodeFrame(frame, reply, wire.DecodeReply)
 	switch {
-	case err == nil && reply.Kind == c.request.Kind && reply.ID == c.request.ID:
+	case err == nil && (reply.Kind == c.request.Kind || reply.Kind == wire.KindFollowUp) && reply.ID == c.request.ID:
 		reply.Value = slices.Clone(reply.Value)
+		s.countContendedReply(c.server, reply)
 		s.transmit(message{call: c, reply: reply})
 	case c.server.isByzantine:
 		c.fail(wire.ErrMalformed)

@@ -265,7 +265,7 @@ func TestLargeWriteThatOutlastsTheAckWindowIsNotResent(t *testing.T) {
 			storeCount++
 		}
 	}
-	version := s.waitForResult(s.addClient().newWrite(s.record, wire.MaxValueBytes, false).start(0))
+	version := s.waitForResult(s.addClient().newWrite(s.record, wire.MaxValueBytes).start(0))
 	s.require(s.now > quorum.AckWindow, "the write took only %v", s.now)
 	s.require(storeCount == s.thresholds.GroupSize, "the value was sent %d times, expected %d", storeCount, s.thresholds.GroupSize)
 	s.requireRead(version)

@@ -117,7 +117,7 @@ func (s *script) waitForResult(e *execution) wire.Version {
 }
 
 func (s *script) startWrite(client *host) *execution {
-	return client.newWrite(s.record, 0, false).start(0)
+	return client.newWrite(s.record, 0).start(0)
 }
 
 func (s *script) startRead(client *host) *execution {

@@ -1,4 +1,4 @@
-// Package simulation runs the production register, replica, storage engine, repair agent and
+// Package simulation runs the production client, replica, storage engine, repair agent and
 // membership change under simulated time, network and disks. A seed determines a run completely.
 //
 // A run has a fault phase, in which the seed selects a few kinds of fault and a workload, and a
@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -117,7 +118,8 @@ type settings struct {
 	network            networkProfile
 	clockDrift         time.Duration // relative to nominalClockRate
 	hasFrozenWallClock bool
-	hasRandomPlans     bool
+	planSource         planSource
+	engineLimits       engine.Limits
 	maxSyncDuration    time.Duration
 	segmentBytes       int
 	retention          time.Duration

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/repair"
 )
@@ -79,7 +80,8 @@ func (s *simulation) drawSettings() settings {
 		},
 		clockDrift:         drawElement[time.Duration](s.random, 0, 40),
 		hasFrozenWallClock: s.drawBool(0.3),
-		hasRandomPlans:     s.drawBool(0.8),
+		planSource:         drawElement(s.random, fixedPlans, productionPlans, productionPlans, productionPlans, randomPlans, randomPlans, randomPlans),
+		engineLimits:       drawElement(s.random, engine.DefaultLimits, engine.Limits{BatchingCount: 1, SaturationCount: 1 + s.random.IntN(3), SlotCount: 2, MaxCount: 1000}),
 		maxSyncDuration:    drawElement(s.random, time.Millisecond, time.Millisecond, 100*time.Millisecond, 3*time.Second),
 		segmentBytes:       drawElement(s.random, 256, 512, 2048),
 		retention:          drawElement(s.random, time.Millisecond, 0, 0),

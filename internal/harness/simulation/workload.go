@@ -43,9 +43,14 @@ func (r *run) startClients() {
 		}
 	}
 	for range clientCount {
-		client := r.addClient()
-		r.clients = append(r.clients, client)
-		r.scheduleOperation(client, w, operationCount)
+		// The callers of one host share batches and reads.
+		if len(r.clients) == 0 || r.drawBool(0.7) {
+			r.clients = append(r.clients, r.addClient())
+		}
+		r.scheduleOperation(r.clients[len(r.clients)-1], w, operationCount)
+	}
+	if r.drawBool(0.1) {
+		r.scheduleBurst()
 	}
 }
 
@@ -84,7 +89,7 @@ func (r *run) startOperation(client *host, w workload, onDone func()) {
 	case !r.drawBool(w.writeRate):
 		e = client.newRead(record, register.ReadOptions{Audit: r.drawBool(0.05)})
 	case !r.drawBool(w.conditionalRate):
-		e = client.newWrite(record, valueBytes, false)
+		e = client.newWrite(record, valueBytes)
 	default:
 		c := r.drawConditionalCall(client, record, w)
 		c.valueBytes, c.progress.onDone = valueBytes, onDone

@@ -11,6 +11,7 @@ type Observations struct {
 	Reported   quorum.Set // answered the Read
 	Mismatched quorum.Set // sent a value that does not hash to the digest of its version, or is larger than requested
 	Late       quorum.Set // had a request outstanding when the hedge delay passed
+	Refusing   quorum.Set // refused or failed the last request
 	Lagging    quorum.Set // reported only versions below the result
 	// Dissenting members did not help a one-round decision: they had not committed the result,
 	// had a pending version, or they did not supply the value that they were asked for.
@@ -27,6 +28,11 @@ func (r *Read) Observations() Observations {
 	observations := Observations{Reported: r.reported, Mismatched: r.mismatched, Dissenting: r.mismatched | r.omittedAnyValue, Late: r.late}
 	if len(r.result.Value) <= wire.MaxSmallValueBytes {
 		observations.Dissenting |= r.omittedSmallValue
+	}
+	for member, err := range r.lastErrors {
+		if err != nil {
+			observations.Refusing.Add(member)
+		}
 	}
 	for member := range r.reported.All {
 		first := &r.reports[member].first

@@ -104,6 +104,9 @@ func (o *operation) IsDone() bool { return o.isDone }
 // IsHedged reports whether the plan's HedgeDelay passed before the result.
 func (o *operation) IsHedged() bool { return o.isHedged }
 
+// IsRetryDue implements Operation.
+func (o *operation) IsRetryDue(now time.Duration) bool { return o.isHedged && now >= o.nextTick }
+
 // NextTick returns the time at which to call Tick.
 func (o *operation) NextTick() time.Duration { return o.nextTick }
 

@@ -18,6 +18,8 @@ type ReadOptions struct {
 	// IsRegular omits the stable condition, and so the write-back: the result is at least the last
 	// write that completed before the read, but a later read may return a lower version.
 	IsRegular bool
+	// SmallValueOnly requests no value above wire.MaxSmallValueBytes, so that the caller can bound its memory.
+	SmallValueOnly bool
 	// Map, unless zero, tells the driver to fail the read when the cluster map is another one.
 	Map wire.MapID
 }
@@ -27,6 +29,8 @@ type ReadResult struct {
 	Version wire.Version // zero if the record does not exist
 	Value   []byte       // the stored bytes; owned by the caller
 	Rounds  int
+	// NeedsLargeValue, after a read with SmallValueOnly, means that there is no result.
+	NeedsLargeValue bool
 }
 
 // Read is the state of one read. It passes replies to the evidence, asks decision.go for
@@ -89,7 +93,7 @@ func (r *Read) Start(now time.Duration, group Group) {
 	}
 	r.start(now, group)
 	r.reports = slices.Grow(r.reports[:0], group.Thresholds.GroupSize)[:group.Thresholds.GroupSize]
-	r.readProgress = readProgress{startedAt: now}
+	r.readProgress, r.backingOff = readProgress{startedAt: now}, group.Plan.Excluded
 	r.advance()
 }
 

@@ -16,7 +16,6 @@ import (
 const (
 	// transferTimePerByte is the speed, 100 Mbit/s, that is expected of the first member asked for a large value.
 	transferTimePerByte = 80 * time.Nanosecond
-	minTransferTime     = wire.MaxSmallValueBytes * transferTimePerByte
 	maxTimeoutDoublings = 16
 )
 
@@ -42,7 +41,7 @@ type largeValueTransfer struct {
 // chooseValueRequest returns what the next Read of a first page asks for.
 func (r *Read) chooseValueRequest(isProvider bool) valueRequest {
 	switch plan := &r.group.Plan; {
-	case isProvider && len(r.requests) == 0 && (plan.ValueCount == 1 || r.options.Audit):
+	case isProvider && len(r.requests) == 0 && !r.options.SmallValueOnly && (plan.ValueCount == 1 || r.options.Audit):
 		// A plan with several providers trusts none of them to send megabytes that no other member has vouched for.
 		return anyValue
 	case isProvider:
@@ -88,7 +87,13 @@ func (r *Read) fetchValue(c *candidate) {
 	request := r.prepareRequest(wire.KindFetch)
 	request.Versions = append(request.Versions, c.version)
 	isTransferring := r.largeValue.outstanding != 0
-	if !isTransferring || !r.isPostponed(r.largeValue.sentAt+r.getTransferTimeout()) {
+	if r.options.SmallValueOnly {
+		// The stated sizes are those of the highest versions, which c may not be among.
+		if r.getStatedValueBytes() > wire.MaxSmallValueBytes || r.isRetried {
+			r.result.NeedsLargeValue, r.isDone = true, true
+			return
+		}
+	} else if !isTransferring || !r.isPostponed(r.largeValue.sentAt+r.getTransferTimeout()) {
 		for member := range r.selectMembers(c.vouchers&^c.requested.anyValue, 1).All {
 			if isTransferring {
 				r.largeValue.timeoutCount++
@@ -113,15 +118,19 @@ func (r *Read) fetchValue(c *candidate) {
 }
 
 // getTransferTimeout returns how long one member may take to send a value before another is asked.
-// It uses the (b+1)th highest of the sizes that the members stated, which Byzantine ones cannot inflate.
 func (r *Read) getTransferTimeout() time.Duration {
+	transferTime := time.Duration(max(r.getStatedValueBytes(), wire.MaxSmallValueBytes)) * transferTimePerByte
+	return (r.group.Plan.HedgeDelay + transferTime) << min(r.largeValue.timeoutCount, maxTimeoutDoublings)
+}
+
+// getStatedValueBytes returns the (b+1)th highest of the sizes that the members stated, which Byzantine ones cannot inflate.
+func (r *Read) getStatedValueBytes() uint32 {
 	sizes := make([]uint32, 0, inlineMemberCount)
 	for member := range r.reported.All {
 		sizes = append(sizes, r.reports[member].first.valueBytes)
 	}
 	slices.Sort(sizes)
-	transferTime := time.Duration(sizes[max(len(sizes)-r.thresholds.Vouch, 0)]) * transferTimePerByte
-	return (r.group.Plan.HedgeDelay + max(transferTime, minTransferTime)) << min(r.largeValue.timeoutCount, maxTimeoutDoublings)
+	return sizes[max(len(sizes)-r.thresholds.Vouch, 0)]
 }
 
 // addValue keeps the value in reply if it hashes to the digest of its version.

@@ -38,7 +38,8 @@ type Operation interface {
 	// NextTick may change with every call of another method.
 	NextTick() time.Duration
 	IsDone() bool
-	IsHedged() bool
+	// IsRetryDue reports whether a Tick would retry, which follows the hedge.
+	IsRetryDue(now time.Duration) bool
 	// Failures explains why the operation is not done.
 	Failures() []Failure
 }
@@ -77,6 +78,8 @@ type Plan struct {
 	// are expected after FollowUpDelay, and the read sends no write-back before then.
 	Windows       []time.Duration
 	FollowUpDelay time.Duration
+	// Excluded members get no request of a read before the first retry.
+	Excluded quorum.Set
 	// Silent members are not expected to answer within HedgeDelay.
 	Silent quorum.Set
 }

@@ -14,7 +14,7 @@ const (
 	MaxKeyBytes          = 512
 	MaxValueBytes        = 4 << 20               // a caller's value
 	MaxStoredBytes       = MaxValueBytes + 8192  // a value in its envelope, with a conditional write's list of winners
-	MaxSmallValueBytes   = 32 << 10              // stored bytes; see Request.SmallValueOnly
+	MaxSmallValueBytes   = 128 << 10             // stored bytes; see Request.SmallValueOnly
 	MaxPendingValueBytes = 32 << 10              // stored bytes; see ValuePending
 	MaxPendingCount      = 1 << 16               // per record; a server refuses a Store beyond it
 	PageSize             = 12                    // pending versions in one Read reply

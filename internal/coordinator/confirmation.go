@@ -9,84 +9,17 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (
 	// confirmationLifetime is how long a client uses a map before it must hear from a majority of
 	// sites again. Servers that the administrator retired may have been breached since.
 	confirmationLifetime = 24 * time.Hour
-	// minExchangeInterval limits the exchanges that one server's refusals can cause.
-	minExchangeInterval = 100 * time.Millisecond
 	// confirmationRetryInterval separates attempts on a site whose servers all failed.
 	confirmationRetryInterval = 200 * time.Millisecond
 	// siteHedgeDelay is how long a site's server may be silent before the next one is asked.
 	siteHedgeDelay = time.Second
 )
-
-// Exchange brings whichever of this client and the server is behind up to the other's signed map and
-// revocation list. It returns the server's last reply, whose Map and RevocationVersion are durable there.
-func (c *Coordinator) Exchange(ctx context.Context, description cluster.Server) (*wire.Reply, error) {
-	reply, err := c.sendExchange(ctx, description, &wire.ControlRequest{})
-	if err != nil {
-		return nil, err
-	}
-	if err := c.install(reply.Control); err != nil {
-		return nil, err
-	}
-	var updates wire.ControlRequest
-	if clusterMap := c.Map(); reply.Map.Epoch < clusterMap.Epoch {
-		updates.SignedMap = clusterMap.Signed()
-	}
-	if reply.Control.RevocationVersion < c.options.Store.Revocations().GetVersion() {
-		updates.SignedRevocations = c.options.Store.Revocations().Signed()
-	}
-	if updates.SignedMap == nil && updates.SignedRevocations == nil {
-		return reply, nil
-	}
-	return c.sendExchange(ctx, description, &updates)
-}
-
-func (c *Coordinator) sendExchange(ctx context.Context, description cluster.Server, control *wire.ControlRequest) (*wire.Reply, error) {
-	control.RevocationVersion = c.options.Store.Revocations().GetVersion()
-	reply, err := c.Call(ctx, description, &wire.Request{Kind: wire.KindExchange, Map: c.Map().ID(), Control: control})
-	if err == nil && reply.Status != wire.StatusOK {
-		return nil, fmt.Errorf("map exchange refused: %v", reply.Status)
-	}
-	return reply, err
-}
-
-// install verifies and persists the signed documents in a reply.
-func (c *Coordinator) install(control *wire.ControlReply) error {
-	var err error
-	if len(control.SignedMap) > 0 {
-		var isNew bool
-		if isNew, err = c.options.Store.InstallMap(control.SignedMap); isNew {
-			c.options.Logger.Info("installed cluster map", "epoch", c.Map().Epoch)
-		}
-	}
-	if len(control.SignedRevocations) > 0 && (err == nil || errors.Is(err, cluster.ErrNotPersisted)) {
-		_, err = c.options.Store.InstallRevocations(control.SignedRevocations)
-		c.disconnectRevokedServers()
-	}
-	if errors.Is(err, cluster.ErrNotPersisted) {
-		c.options.Logger.Warn("cluster state is in effect but not on disk", "error", err)
-		return nil
-	}
-	return err
-}
-
-// requestExchange exchanges maps in the background with a server that refused this client's map.
-func (c *Coordinator) requestExchange(s *server) {
-	if !claimInterval(&s.nextExchangeAt, clock.Now(), minExchangeInterval) {
-		return
-	}
-	c.StartTask(func(ctx context.Context) {
-		if _, err := c.Exchange(ctx, s.Server); err != nil {
-			c.options.Logger.Debug("map exchange failed", "server", s.ID, "error", err)
-		}
-	})
-}
 
 func (c *Coordinator) setConfirmedAt(confirmedAt time.Time) {
 	// A time in the future means that the wall clock was wrong, so the age is unknown.

@@ -1,4 +1,4 @@
-package coordinator
+package engine
 
 import (
 	"slices"
@@ -7,7 +7,6 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
-	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 )
 
@@ -17,16 +16,14 @@ var thresholds = must(quorum.NewThresholds(2, 9))
 
 // planInput describes a busy client. Member 8 has a round trip of 10 ms, and each lower member 1 ms more.
 type planInput struct {
-	health       [9]rpc.Health
-	avoidedUntil [9]time.Duration
-	record       wire.RecordID
-	isProbe      bool
+	health [9]condition
+	planRequest
 }
 
 func newPlanInput() *planInput {
-	input := new(planInput)
+	input := &planInput{planRequest: planRequest{load: loadBusy}}
 	for member := range input.health {
-		input.health[member] = rpc.Health{
+		input.health[member].Health = rpc.Health{
 			Connected: true, LastReplyAt: planTime, RoundTrip: time.Duration(18-member) * time.Millisecond, RoundTripDeviation: time.Millisecond,
 		}
 	}
@@ -34,15 +31,18 @@ func newPlanInput() *planInput {
 }
 
 func (input *planInput) choosePlan(p *planner) register.Plan {
-	var r ranking
-	for member, health := range input.health {
-		r.addMember(planTime, health, input.avoidedUntil[member])
+	r := ranking{planBuffers: new(planBuffers), thresholds: thresholds}
+	for _, c := range input.health {
+		c.minRoundTrip = c.RoundTrip
+		r.addMember(planTime, c)
 	}
-	return p.choosePlan(input.record, thresholds, &r, input.isProbe)
+	plan, _ := p.choosePlan(&r, input.planRequest)
+	return plan
 }
 
 func TestPlanFollowsMemberHealth(t *testing.T) {
 	fastestFirst, fastestLast := []uint8{8, 7, 6, 5, 4, 3, 2, 1, 0}, []uint8{7, 6, 5, 4, 3, 2, 1, 0, 8}
+	fastestSixth := []uint8{7, 6, 5, 4, 3, 8, 2, 1, 0}
 	for _, test := range []struct {
 		name                 string
 		change               func(*planInput)
@@ -51,15 +51,19 @@ func TestPlanFollowsMemberHealth(t *testing.T) {
 		hedgeMilliseconds    int
 		silent               []int
 	}{
-		{"busy", func(*planInput) {}, fastestFirst, 5, 1, 16, []int{0, 1}},
-		{"probe", func(i *planInput) { i.isProbe = true }, fastestFirst, 9, 3, 18, nil},
-		{"no recent reply from the fifth member", func(i *planInput) { i.health[4].LastReplyAt -= responsiveAge }, fastestFirst, 9, 3, 18, nil},
-		{"no recent reply from the sixth member", func(i *planInput) { i.health[3].LastReplyAt -= responsiveAge }, fastestFirst, 5, 1, 16, []int{0, 1}},
-		{"avoided", func(i *planInput) { i.avoidedUntil[8] = planTime + 1 }, fastestLast, 5, 1, 17, []int{0}},
-		{"no longer avoided", func(i *planInput) { i.avoidedUntil[8] = planTime }, fastestFirst, 5, 1, 16, []int{0, 1}},
-		{"silent", func(i *planInput) { i.health[8].WaitingSince = planTime - time.Second }, fastestLast, 5, 1, 17, []int{0, 8}},
-		{"disconnected", func(i *planInput) { i.health[8].Connected, i.isProbe = false, true }, fastestLast, 8, 3, 19, []int{8}},
-		{"detached", func(i *planInput) { i.health[8].Connected, i.health[8].Detached = false, true }, fastestLast, 5, 1, 17, []int{0, 8}},
+		{"busy", func(*planInput) {}, fastestFirst, 5, 1, 16, []int{0, 1, 2, 3}},
+		{"idle", func(i *planInput) { i.load = loadIdle }, fastestFirst, 9, 3, 18, []int{0, 1}},
+		{"probe", func(i *planInput) { i.isProbe = true }, fastestFirst, 9, 3, 18, []int{0, 1}},
+		{"no recent reply from the fifth member", func(i *planInput) { i.health[4].LastReplyAt -= responsiveAge }, fastestFirst, 9, 3, 18, []int{0, 1}},
+		{"no recent reply from the sixth member", func(i *planInput) { i.health[3].LastReplyAt -= responsiveAge }, fastestFirst, 5, 1, 16, []int{0, 1, 2, 3}},
+		{"excluded", func(i *planInput) { i.health[8].excludedUntil = planTime + 1 }, fastestLast, 5, 1, 17, []int{0, 1, 2, 8}},
+		{"no longer excluded", func(i *planInput) { i.health[8].excludedUntil = planTime }, fastestFirst, 5, 1, 16, []int{0, 1, 2, 3}},
+		{"suspect", func(i *planInput) { i.health[8].missScore = 1 }, fastestSixth, 6, 1, 17, []int{0, 1, 2}},
+		{"suspect of a saturated client", func(i *planInput) { i.health[8].missScore, i.load = 1, loadSaturated }, fastestSixth, 5, 1, 17, []int{0, 1, 2}},
+		{"erratic", func(i *planInput) { i.health[8].RoundTripDeviation *= 10 }, fastestLast, 5, 1, 17, []int{0, 1, 2, 8}},
+		{"silent", func(i *planInput) { i.health[8].WaitingSince = planTime - time.Second }, fastestLast, 5, 1, 17, []int{0, 1, 2, 8}},
+		{"disconnected", func(i *planInput) { i.health[8].Connected, i.isProbe = false, true }, fastestLast, 8, 3, 19, []int{0, 8}},
+		{"detached", func(i *planInput) { i.health[8].Connected, i.health[8].Detached = false, true }, fastestLast, 5, 1, 17, []int{0, 1, 2, 8}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			input := newPlanInput()
@@ -77,14 +81,24 @@ func TestPlanFollowsMemberHealth(t *testing.T) {
 
 func TestContendedRecordIsReadFromEveryMember(t *testing.T) {
 	p, contended, other := new(planner), newPlanInput(), newPlanInput()
-	other.record[8] = 1 // the same slot, and another fingerprint
-	p.recordContention(contended.record, true)
-	p.recordContention(other.record, false)
+	other.record[9] = 1 // the same slot, and another fingerprint
+	p.recordContention(contended.record, true, loadSaturated)
+	p.recordContention(other.record, false, loadSaturated)
 	requireEqual(t, "AskCount of the contended record", contended.choosePlan(p).AskCount, 9)
 	requireEqual(t, "ValueCount of the contended record", contended.choosePlan(p).ValueCount, 1)
 	requireEqual(t, "AskCount of the other record", other.choosePlan(p).AskCount, 5)
-	p.recordContention(contended.record, false)
+	p.recordContention(contended.record, false, loadSaturated)
 	requireEqual(t, "AskCount after an uncontended read", contended.choosePlan(p).AskCount, 5)
+}
+
+func TestWindowsEndWhenTheWriteQuorumsLastReplyIsDue(t *testing.T) {
+	input := newPlanInput()
+	input.load = loadIdle
+	plan := input.choosePlan(new(planner))
+	requireEqual(t, "FollowUpDelay", plan.FollowUpDelay, 16*time.Millisecond+followUpMargin)
+	requireEqual(t, "window of the nearest member", plan.Windows[8], 6*time.Millisecond+followUpMargin)
+	input.load, input.isProbe = loadSaturated, true
+	requireEqual(t, "number of windows of a saturated client", len(input.choosePlan(new(planner)).Windows), 0)
 }
 
 func TestHedgeMarginFollowsTheShareOfHedgedReads(t *testing.T) {
@@ -120,7 +134,7 @@ func TestIdleClientReconnectsOnlyToTheMembersThatItNeeds(t *testing.T) {
 		for member := range disconnectedCount {
 			disconnected.Add(member)
 		}
-		if actual := countMembersToAsk(thresholds, order, disconnected); actual != expected {
+		if actual := (&ranking{planBuffers: &planBuffers{order: order}, thresholds: thresholds, disconnected: disconnected}).countMembersToAsk(); actual != expected {
 			t.Errorf("with %d disconnected members, %d are asked, expected %d", disconnectedCount, actual, expected)
 		}
 	}

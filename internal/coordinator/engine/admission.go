@@ -1,0 +1,177 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// Limits are the numbers of concurrent operations at which a client changes its behavior.
+type Limits struct {
+	// From BatchingCount, operations start in batches, and reads of one record in a batch share a job.
+	BatchingCount int
+	// From SaturationCount, the client trades latency for throughput. For example, a read
+	// then waits for the same record's read in flight, and shares the next one.
+	SaturationCount int
+	// SlotCount bounds the jobs that have requests in flight and have not needed a retry. Further
+	// ones wait in the client, at no cost to the servers, whose queues would otherwise grow until
+	// retries and expired acknowledgements multiply the load.
+	SlotCount int
+	// Above MaxCount, operations are refused, which bounds the client's memory.
+	MaxCount int
+}
+
+// DefaultLimits are those of a real client. See journal/client-batching.md.
+var DefaultLimits = Limits{BatchingCount: 4, SaturationCount: 32, SlotCount: 512, MaxCount: 1 << 14}
+
+// maxQueueTime bounds the wait for a slot, and so the time for which an overload outlasts its cause.
+const maxQueueTime = time.Second
+
+var (
+	errTooManyOperations = wrapUnavailable(errors.New("client is overloaded: too many operations are in progress"))
+	errNoSlot            = wrapUnavailable(fmt.Errorf("client is overloaded: earlier operations took over %v", maxQueueTime))
+	errTooLate           = wrapUnavailable(fmt.Errorf("%w: less time is left than recent operations needed", context.DeadlineExceeded))
+)
+
+// scheduler decides when each operation starts. A job passes through these states:
+//
+//	behind another read of its record (optional) -> queue -> batch -> started
+//
+// This file has the first two transitions, and batcher.go has the last.
+type scheduler struct {
+	engine          *Engine
+	limits          Limits
+	boundStartBatch func()       // allocated once
+	queueingDelay   atomic.Int64 // the latest plan's round-trip time above the lowest seen
+	hasLeader       atomic.Bool  // a call of startBatch is due; written under mutex
+
+	mutex          sync.Mutex // also guards the fields of each job that say so
+	operationCount int
+	freeSlotCount  int
+	reads          map[wire.RecordID]*job // each record's latest unfinished shareable read
+	queue          []*job                 // wait for a slot
+	batch, spare   []*job                 // have a slot
+	batchTimer     clock.Timer
+	unflushed      []*server
+	activity       activityMeter
+	deadlines      deadlineFilter
+	retries        retryBudget
+}
+
+func (s *scheduler) submit(o *Operation) {
+	s.mutex.Lock()
+	switch {
+	case s.operationCount >= s.limits.MaxCount:
+		s.mutex.Unlock()
+		o.fail(errTooManyOperations)
+	case !s.deadlines.isFeasible(o.calledAt, o.Deadline):
+		s.mutex.Unlock()
+		o.fail(errTooLate)
+	default:
+		s.operationCount++
+		s.assignJobLocked(o)
+		s.leadBatchAndUnlock(s.operationCount >= s.limits.BatchingCount)
+	}
+}
+
+// assignJobLocked lets a read share a job only if that has not started. Its requests are then
+// sent after the read was called, which linearizability requires.
+func (s *scheduler) assignJobLocked(o *Operation) {
+	isShareable := o.isShareable() && s.operationCount >= s.limits.BatchingCount
+	var latest *job
+	if isShareable {
+		latest = s.reads[o.Record]
+	}
+	if latest != nil && !latest.isStarted && latest.readOptions == o.Read {
+		o.job, latest.operations = latest, append(latest.operations, o)
+		return
+	}
+	j := newJob(s.engine, o)
+	j.load = s.getLoadLocked(o.calledAt)
+	s.retries.deposit(1)
+	if isShareable {
+		s.reads[o.Record] = j
+	}
+	if latest != nil && latest.hasSlot && j.load == loadSaturated {
+		latest.next = j
+	} else {
+		s.enqueueLocked(j)
+	}
+}
+
+func (s *scheduler) getLoadLocked(now time.Duration) load {
+	switch isBusy := s.activity.recordStart(now); {
+	case s.operationCount >= s.limits.SaturationCount:
+		return loadSaturated
+	case isBusy:
+		return loadBusy
+	}
+	return loadIdle
+}
+
+func (s *scheduler) enqueueLocked(j *job) {
+	if s.freeSlotCount == 0 {
+		s.queue = append(s.queue, j)
+		return
+	}
+	s.freeSlotCount--
+	j.hasSlot, s.batch = true, append(s.batch, j)
+}
+
+// releaseSlotLocked lets the jobs that wait for j proceed. The caller must see to a requestFlush.
+func (s *scheduler) releaseSlotLocked(now time.Duration, j *job) {
+	if !j.hasSlot {
+		return
+	}
+	j.hasSlot = false
+	for s.freeSlotCount++; s.freeSlotCount > 0 && len(s.queue) > 0; {
+		queued := s.queue[0]
+		s.queue[0], s.queue = nil, s.queue[1:]
+		s.failOperationsLocked(queued, func(o *Operation) error { return s.checkQueueTime(now, o) })
+		if len(queued.operations) > 0 {
+			s.enqueueLocked(queued)
+		}
+	}
+	if j.next != nil {
+		s.enqueueLocked(j.next)
+		j.next = nil
+	}
+}
+
+func (s *scheduler) checkQueueTime(now time.Duration, o *Operation) error {
+	switch queueTime := now - o.calledAt; {
+	case queueTime > maxQueueTime:
+		return errNoSlot
+	case queueTime > o.Deadline-now || !s.deadlines.isFeasible(now, o.Deadline):
+		return errTooLate
+	}
+	return nil
+}
+
+// failOperationsLocked fails and removes the operations of j for which getError returns an error.
+func (s *scheduler) failOperationsLocked(j *job, getError func(*Operation) error) {
+	j.operations = slices.DeleteFunc(j.operations, func(o *Operation) bool {
+		err := getError(o)
+		if err != nil {
+			s.operationCount--
+			o.fail(err)
+		}
+		return err != nil
+	})
+	if len(j.operations) == 0 {
+		s.endSharingLocked(j)
+	}
+}
+
+func (s *scheduler) endSharingLocked(j *job) {
+	if len(s.reads) > 0 && s.reads[j.record] == j {
+		delete(s.reads, j.record)
+	}
+}

@@ -1,0 +1,87 @@
+package engine
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+var (
+	alwaysBatching  = Limits{BatchingCount: 1, SaturationCount: 100, SlotCount: 100, MaxCount: 100}
+	alwaysSaturated = Limits{BatchingCount: 1, SlotCount: 100, MaxCount: 100}
+)
+
+func TestReadsOfOneBatchShareRequestsButNoBuffer(t *testing.T) {
+	f := newFixture(t, alwaysBatching)
+	first, second := f.startRead(time.Second), f.startRead(time.Second)
+	clear(f.requireValue(first, "old"))
+	f.requireValue(second, "old")
+	requireEqual(t, "number of Reads", f.requestCounts[wire.KindRead], len(f.links))
+	f.requireReleased()
+}
+
+func TestReadNeverSharesAnEarlierRequest(t *testing.T) {
+	for _, limits := range []Limits{alwaysBatching, alwaysSaturated} {
+		f := newFixture(t, limits)
+		first := f.startRead(time.Second)
+		f.runFor(time.Millisecond)
+		f.setValue([]byte("new"))
+		second := f.startRead(time.Second)
+		f.requireValue(first, "old")
+		f.requireValue(second, "new")
+		f.requireReleased()
+	}
+}
+
+func TestSharedReadOutlivesTheCallersThatGiveUp(t *testing.T) {
+	f := newFixture(t, alwaysBatching)
+	canceled, expiring, remaining := f.startRead(time.Second), f.startRead(5*time.Millisecond), f.startRead(time.Second)
+	f.runFor(time.Millisecond)
+	f.Cancel(&canceled.Operation, context.Canceled)
+	requireErrors(t, f.waitFor(canceled), register.ErrUnavailable, context.Canceled)
+	requireErrors(t, f.waitFor(expiring), register.ErrUnavailable, context.DeadlineExceeded)
+	f.requireValue(remaining, "old")
+	requireEqual(t, "number of Reads", f.requestCounts[wire.KindRead], len(f.links))
+	f.requireReleased()
+}
+
+func TestOperationCanceledInItsBatchSendsNothing(t *testing.T) {
+	f := newFixture(t, alwaysBatching)
+	f.Cancel(&f.startWrite(time.Second).Operation, context.Canceled)
+	f.requireReleased()
+	requireEqual(t, "number of kinds of request", len(f.requestCounts), 0)
+}
+
+func TestCommitIsFlushedWithoutALaterOperation(t *testing.T) {
+	for _, delay := range []time.Duration{0, maxBatchDelay} {
+		f := newFixture(t, alwaysSaturated)
+		write := f.startWrite(time.Second)
+		f.runFor(time.Millisecond)
+		f.scheduler.queueingDelay.Store(int64(delay))
+		requireEqual(t, "error", f.waitFor(write), nil)
+		f.runFor(delay)
+		requireEqual(t, "number of Commits", f.requestCounts[wire.KindCommit], len(f.links))
+	}
+}
+
+func TestOnlyASaturatedClientDelaysItsBatches(t *testing.T) {
+	saturationCount := DefaultLimits.SaturationCount
+	for _, test := range []struct {
+		operationCount          int
+		queueingDelay, expected time.Duration
+	}{
+		{saturationCount - 1, time.Second, 0},
+		{saturationCount, minBatchDelay - 1, 0},
+		{saturationCount, minBatchDelay, minBatchDelay},
+		{saturationCount, time.Second, maxBatchDelay},
+	} {
+		s := scheduler{limits: DefaultLimits, operationCount: test.operationCount}
+		s.queueingDelay.Store(int64(test.queueingDelay))
+		if actual := s.getBatchDelayLocked(); actual != test.expected {
+			t.Errorf("batch delay is %v for %+v", actual, test)
+		}
+	}
+}

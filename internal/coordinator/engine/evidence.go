@@ -1,0 +1,114 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	// Each read that a server delays adds missWeight to its score. The scores halve after
+	// decayReadCount reads and decayInterval, so one miss counts for at least 2,560 reads.
+	missWeight     = 16
+	decayReadCount = 512
+	decayInterval  = time.Second
+	// exclusionTime is how long a server that is proven to have lied is asked only in retries.
+	exclusionTime = time.Minute
+	// auditInterval limits the extra reads that test one server's claims.
+	auditInterval = 2 * time.Second
+)
+
+// Evidence is what one client has observed of one server. A correct server can lag,
+// but never causes a digest mismatch, a false commit or a malformed reply.
+type Evidence struct {
+	ID, Site string
+	// Replies counts Read replies that arrived before their read's result;
+	// LaggingReplies, those that had only versions below it.
+	Replies, LaggingReplies uint64
+	// DigestMismatches counts values that did not hash to the digest of their version.
+	DigestMismatches uint64
+	// FalseCommits counts versions that the server reported as committed although a read
+	// that started later returned a lower one. Claims are sampled.
+	FalseCommits uint64
+	// MalformedReplies counts connections that were closed because of an invalid or unsolicited frame.
+	MalformedReplies uint64
+}
+
+// Evidence returns the counts for every server that this engine has used, ordered by ID.
+func (e *Engine) Evidence() []Evidence {
+	var evidence []Evidence
+	for _, s := range e.listServers() {
+		evidence = append(evidence, Evidence{
+			ID: s.ID, Site: s.Site, Replies: s.replyCount.Load(), LaggingReplies: s.laggingCount.Load(),
+			DigestMismatches: s.digestMismatchCount.Load(), FalseCommits: s.falseCommitCount.Load(), MalformedReplies: s.peer.MalformedCount(),
+		})
+	}
+	slices.SortFunc(evidence, func(a, b Evidence) int { return cmp.Compare(a.ID, b.ID) })
+	return evidence
+}
+
+// recordObservations learns from the read that x has completed.
+func (e *Engine) recordObservations(now time.Duration, x *execution) {
+	j, observations := x.job.Load(), x.read.Observations()
+	e.planner.recordContention(j.record, observations.IsContended, j.load)
+	missed := observations.Mismatched
+	if !observations.IsContended {
+		missed |= observations.Dissenting | observations.Refusing
+	}
+	if x.isNarrow {
+		e.planner.recordHedge(x.read.IsHedged())
+		if observations.Late.Len() <= x.view.clusterMap.Faults { // otherwise the client or its link was slow
+			missed |= observations.Late
+		}
+	}
+	e.recordMisses(now, x.members, missed)
+	for member := range observations.Reported.All {
+		x.members[member].replyCount.Add(1)
+	}
+	for member := range observations.Lagging.All {
+		x.members[member].laggingCount.Add(1)
+	}
+	for member := range observations.Mismatched.All {
+		e.recordForgery(x.members[member], x.members[member].digestMismatchCount.Add(1), "value does not match its digest")
+	}
+	for member := range observations.Unconfirmed.All {
+		if s, claim := x.members[member], x.read.GetClaim(member); claimInterval(&s.nextAuditAt, now, auditInterval) {
+			e.options.Go(func() { e.auditClaim(s, j.record, claim) })
+		}
+	}
+}
+
+// recordMisses raises the scores of the members that would have cost a narrow read a second round.
+// A correct server gets misses too, so they affect only plans.
+func (e *Engine) recordMisses(now time.Duration, members []*server, missed quorum.Set) {
+	for member := range missed.All {
+		members[member].missScore.Add(missWeight)
+	}
+	if e.planner.readCount.Add(1)%decayReadCount == 0 && claimInterval(&e.planner.nextDecayAt, now, decayInterval) {
+		for _, s := range e.listServers() {
+			s.missScore.Store(s.missScore.Load() / 2)
+		}
+	}
+}
+
+// auditClaim tests a server's claim that a version was committed. A correct server learns that only
+// once the version is stable, so no read that starts after the claim returns a lower version.
+func (e *Engine) auditClaim(s *server, record wire.RecordID, claim wire.Version) {
+	audit := &Operation{Record: record, Deadline: e.options.Clock.Now() + DefaultTimeout}
+	audit.OnDone = func() {
+		if audit.Err == nil && audit.ReadResult.Version.Less(claim) {
+			e.recordForgery(s, s.falseCommitCount.Add(1), "reported version was never committed")
+		}
+	}
+	e.Start(audit)
+}
+
+// recordForgery logs the first of a server's forgeries of one kind, and excludes the server from plans.
+func (e *Engine) recordForgery(s *server, count uint64, reason string) {
+	if s.excludedUntil.Store(int64(e.options.Clock.Now() + exclusionTime)); count == 1 {
+		e.options.Logger.Warn("server sent a forged reply", "server", s.ID, "site", s.Site, "reason", reason)
+	}
+}

@@ -1,0 +1,112 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// measureP99 returns the simulated read latency of callers that each pause for interval between reads.
+func (f *fixture) measureP99(callerCount int, interval time.Duration) time.Duration {
+	var latencies []time.Duration
+	for caller := range callerCount {
+		var readOnce func()
+		readOnce = func() {
+			read := &testOperation{Operation: Operation{Record: wire.RecordID{byte(caller)}}}
+			read.next = func() {
+				requireEqual(f.t, "error", read.Err, nil)
+				latencies = append(latencies, read.latency)
+				f.AfterFunc(interval, readOnce)
+			}
+			f.startOperation(read, DefaultTimeout)
+		}
+		f.AfterFunc(time.Duration(caller)*time.Millisecond, readOnce)
+	}
+	for len(latencies) < 200*callerCount {
+		f.runFor(time.Second)
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)*99/100]
+}
+
+func TestLiarsDelayReadsNoMoreThanStoppedServers(t *testing.T) {
+	delayEveryTenth := func(delay time.Duration) func(*wire.Request, *wire.Reply) time.Duration {
+		replyCount := 0
+		return func(*wire.Request, *wire.Reply) time.Duration {
+			if replyCount++; replyCount%10 == 0 {
+				return delay
+			}
+			return 0
+		}
+	}
+	behaviors := map[string]func(*wire.Request, *wire.Reply) time.Duration{
+		"drops a tenth":  delayEveryTenth(dropReply),
+		"delays a tenth": delayEveryTenth(minRequestTimeout - 50*time.Millisecond),
+		"withholds values": func(_ *wire.Request, reply *wire.Reply) time.Duration {
+			reply.ValueVersion, reply.Value, reply.ValueBytes = wire.Version{}, nil, wire.MaxStoredBytes
+			return 0
+		},
+		"floods pages": func(request *wire.Request, reply *wire.Reply) time.Duration {
+			for version := request.Cursor; request.Kind == wire.KindRead && len(reply.Versions) < wire.PageSize; {
+				version = version.GetPredecessor()
+				reply.Versions, reply.IsTruncated = slices.Insert(reply.Versions, 0, version), true
+			}
+			return 0
+		},
+	}
+	stoppedLatency := roundTripsMilliseconds[6] * time.Millisecond
+	for name, alter := range behaviors {
+		for callerCount, interval := range map[int]time.Duration{1: time.Second, 16: time.Millisecond} {
+			f := newFixture(t, DefaultLimits)
+			f.setValue(make([]byte, 40<<10))
+			f.links[0].alter, f.links[1].alter = alter, alter
+			if actual := f.measureP99(callerCount, interval); actual > stoppedLatency {
+				t.Errorf("%s, %d callers: p99 is %v, expected at most %v", name, callerCount, actual, stoppedLatency)
+			}
+		}
+	}
+}
+
+func TestProvenLiarIsNoLongerAsked(t *testing.T) {
+	f, requestCount := newFixture(t, DefaultLimits), 0
+	f.links[0].alter = func(_ *wire.Request, reply *wire.Reply) time.Duration {
+		requestCount++
+		reply.Committed.Counter++
+		return 0
+	}
+	for range 10 {
+		f.requireValue(f.startRead(time.Second), "old")
+		f.runFor(time.Second)
+	}
+	requireEqual(t, "number of requests, which are one read and its audit,", requestCount, 2)
+	requireEqual(t, "FalseCommits", f.Evidence()[0].FalseCommits, 1)
+}
+
+func TestInvalidMapsAreFetchedRarely(t *testing.T) {
+	f := newFixture(t, DefaultLimits)
+	f.links[0].alter = func(request *wire.Request, reply *wire.Reply) time.Duration {
+		if reply.Control = (&wire.ControlReply{SignedMap: []byte("invalid")}); request.Kind != wire.KindExchange {
+			reply.Status = wire.StatusWrongMap
+		}
+		return 0
+	}
+	f.measureP99(1, time.Millisecond)
+	requireEqual(t, "number of Exchanges", f.requestCounts[wire.KindExchange], 1)
+}
+
+func TestSmallValueOnlyReadTransfersNoLargeValue(t *testing.T) {
+	f := newFixture(t, DefaultLimits)
+	f.alterAllLinks(func(_ *wire.Request, reply *wire.Reply) time.Duration {
+		requireEqual(t, "the reply has a large value", len(reply.Value) > wire.MaxSmallValueBytes, false)
+		return 0
+	})
+	for _, valueBytes := range []int{wire.MaxSmallValueBytes, wire.MaxSmallValueBytes + 1} {
+		f.setValue(make([]byte, valueBytes))
+		read := &testOperation{}
+		read.Read.SmallValueOnly = true
+		requireEqual(t, "error", f.waitFor(f.startOperation(read, time.Second)), nil)
+		requireEqual(t, "NeedsLargeValue", read.ReadResult.NeedsLargeValue, valueBytes > wire.MaxSmallValueBytes)
+	}
+}

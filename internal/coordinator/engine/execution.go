@@ -1,0 +1,220 @@
+package engine
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// minRequestTimeout is the timeout of an operation's first requests. A server drops a
+// request after its timeout, so this is also about how long a backlog takes to clear.
+const (
+	minRequestTimeout = time.Second
+	maxRequestTimeout = 5 * time.Second
+)
+
+// A request's tag holds, from the highest bits, the execution's phase, the member, and the register operation's own tag.
+const (
+	memberShift = 32
+	phaseShift  = memberShift + 8
+)
+
+// execution is the state of a running job: a register operation, its group and its timer.
+// It is large, so finished jobs pass it on. The job's mutex guards it.
+type execution struct {
+	job        atomic.Pointer[job] // the timer's callback reads it without a lock
+	timer      clock.Timer
+	timerClock clock.Clock
+	executionProgress
+
+	members []*server
+	buffers planBuffers
+	read    register.Read
+	write   register.Write
+}
+
+// executionProgress is the part of an execution that is zero at the start of each job.
+type executionProgress struct {
+	engine    *Engine
+	operation register.Operation // read or write
+	phase     uint64             // counts the register operations: a write may need a read first
+	view      *view              // nil until the operation starts
+	startedAt time.Duration
+	now       time.Duration
+	timerAt   time.Duration // 0 unless the timer is active
+	isNarrow  bool          // the plan relies on x members
+
+	postponedUntil    time.Duration // 0 unless the retry budget has refused a tick
+	requestCount      int
+	retryRequestCount int
+
+	connecting         quorum.Set // members that were asked while unconnected
+	waitedForHandshake bool
+}
+
+var executionPool = sync.Pool{New: func() any { return new(execution) }}
+
+func acquireExecution(j *job, now time.Duration) *execution {
+	e := executionPool.Get().(*execution)
+	e.job.Store(j)
+	e.engine, e.startedAt = j.engine, now
+	if j.writeOptions != nil {
+		e.prepareWrite(*j.writeOptions)
+	} else {
+		e.prepareRead(j.readOptions)
+	}
+	return e
+}
+
+func (e *execution) prepareRead(options register.ReadOptions) {
+	e.read.Reset(e.job.Load().record, options)
+	e.operation, e.view, e.phase = &e.read, nil, e.phase+1
+}
+
+func (e *execution) prepareWrite(options register.WriteOptions) {
+	e.write.Reset(e.job.Load().record, options)
+	e.operation, e.view, e.phase = &e.write, nil, e.phase+1
+}
+
+func (e *execution) release() {
+	if e.timerAt != 0 {
+		e.timer.Stop()
+	}
+	if e.operation == &e.read || e.phase > 1 {
+		e.read.Reset(wire.RecordID{}, register.ReadOptions{})
+	}
+	if e.operation == &e.write || e.phase > 1 {
+		e.write.Reset(wire.RecordID{}, register.WriteOptions{})
+	}
+	e.job.Store(nil)
+	e.executionProgress = executionProgress{}
+	executionPool.Put(e)
+}
+
+// setTimer sees to a call of the job's handleTimer no later than dueAt.
+func (e *execution) setTimer(now, dueAt time.Duration) {
+	if e.timerAt != 0 && e.timerAt <= dueAt {
+		return
+	}
+	if e.timerAt = dueAt; e.timerClock == e.engine.options.Clock {
+		e.timer.Reset(dueAt - now)
+		return
+	}
+	e.timerClock = e.engine.options.Clock
+	e.timer = e.timerClock.AfterFunc(dueAt-now, func() {
+		if j := e.job.Load(); j != nil {
+			j.handleTimer()
+		}
+	})
+}
+
+func (e *execution) startInEpoch(now time.Duration, v *view) {
+	j, options := e.job.Load(), &e.engine.options
+	e.now, e.view, e.connecting = now, v, 0
+	e.members = e.engine.appendMembers(e.members[:0], v, j.record)
+	group := register.Group{Map: v.clusterMap.ID(), Thresholds: v.clusterMap.Thresholds(), Sender: e, Seed: options.Random()}
+	r := ranking{planBuffers: &e.buffers, thresholds: group.Thresholds}
+	for _, s := range e.members {
+		r.addMember(now, s.getCondition())
+	}
+	group.Plan, e.isNarrow = e.engine.planner.choosePlan(&r, planRequest{
+		record: j.record, load: j.load, isProbe: group.Seed%probeInterval == 0,
+		isCollecting: j.readOptions.Audit || j.readOptions.CatchUp != nil, isRegular: j.readOptions.IsRegular,
+	})
+	if j.load == loadSaturated {
+		e.engine.scheduler.queueingDelay.Store(int64(r.getQueueingDelay()))
+	}
+	if options.AlterGroup != nil {
+		group = options.AlterGroup(group, e.operation, j.readOptions)
+	}
+	e.operation.Start(now, group)
+}
+
+// tick lets the operation hedge or retry, if the client's budget allows it.
+func (e *execution) tick(now time.Duration) {
+	if e.now = now; now < e.operation.NextTick() {
+		return
+	}
+	j, s := e.job.Load(), &e.engine.scheduler
+	s.mutex.Lock()
+	if e.operation.IsRetryDue(now) || e.postponedUntil != 0 {
+		s.releaseSlotLocked(now, j) // a group that is unavailable must not hold up the others
+	}
+	// A repair agent bounds its own load, and a refused retry would leave a record undecided.
+	isRefused := j.readOptions.CatchUp == nil && s.retries.isExhausted(now)
+	s.mutex.Unlock()
+	if isRefused {
+		e.postponedUntil = now + budgetPollInterval
+		return
+	}
+	previousCount := e.requestCount
+	e.operation.Tick(now)
+	if sentCount := e.requestCount - previousCount; sentCount > 0 && j.readOptions.CatchUp == nil {
+		e.retryRequestCount += sentCount
+		s.mutex.Lock()
+		s.retries.deposit(-sentCount)
+		s.mutex.Unlock()
+	}
+}
+
+// Send implements register.Sender. It only queues the request; the scheduler flushes it.
+func (e *execution) Send(member int, tag uint32, request *wire.Request) (err error) {
+	j, s := e.job.Load(), e.members[member]
+	if !s.peer.Health().Connected {
+		e.connecting.Add(member)
+	}
+	// Adding the operation's age doubles the timeout with each attempt that used all of it.
+	timeout := min(minRequestTimeout+e.now-e.startedAt, maxRequestTimeout, j.lastDeadline-e.now)
+	if request.Kind == wire.KindCommit {
+		err = s.peer.Send(request, nil, 0, timeout)
+	} else {
+		err = s.peer.Send(request, j, e.phase<<phaseShift|uint64(member)<<memberShift|uint64(tag), timeout)
+	}
+	if err == nil {
+		e.requestCount++
+		e.engine.scheduler.markUnflushed(s)
+	}
+	return err
+}
+
+// handleOutcome passes a reply, or else err, to the operation that sent the request.
+func (e *execution) handleOutcome(now time.Duration, tag uint64, reply *wire.Reply, err error) {
+	if e.now = now; tag>>phaseShift != e.phase {
+		return
+	}
+	if err != nil {
+		e.operation.HandleFailure(now, uint32(tag), err)
+		return
+	}
+	member := int(uint8(tag >> memberShift))
+	if reply.Status == wire.StatusWrongMap {
+		e.engine.RequestExchange(e.members[member].Server)
+	}
+	e.waitedForHandshake = e.waitedForHandshake || e.connecting.Contains(member)
+	e.operation.HandleReply(now, uint32(tag), reply)
+}
+
+// explain returns the error of an operation that ends with cause. e is nil if the job is not running.
+func (e *execution) explain(cause error) error {
+	if e == nil || e.view == nil {
+		return wrapUnavailable(cause)
+	}
+	var reasons []string
+	for _, failure := range e.operation.Failures() {
+		reasons = append(reasons, e.members[failure.Member].ID+": "+failure.Err.Error())
+	}
+	if len(reasons) > 0 {
+		cause = fmt.Errorf("%w; %d of %d servers failed: %s", cause, len(reasons), len(e.members), strings.Join(reasons, "; "))
+	}
+	if e.operation == &e.write && e.write.MayTakeEffect() {
+		return fmt.Errorf("%w: %w", register.ErrOutcomeUnknown, cause)
+	}
+	return wrapUnavailable(cause)
+}

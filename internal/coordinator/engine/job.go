@@ -1,0 +1,204 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+var errCounterExhausted = errors.New("the record's version counter is at its maximum")
+
+// job is the work for one write, or for the reads of one record that share their requests. It lasts
+// while any of its operations does. Replies advance it on the links' goroutines and ticks on a timer's,
+// so a caller's goroutine wakes only for the outcome.
+type job struct {
+	engine      *Engine
+	record      wire.RecordID
+	readOptions register.ReadOptions
+	load        load
+
+	// Guarded by the scheduler's mutex.
+	operations       []*Operation
+	inlineOperations [1]*Operation
+	next             *job // a read of the same record that waits for this one
+	hasSlot          bool
+	isStarted        bool
+
+	mutex                       sync.Mutex
+	writeOptions                *register.WriteOptions // nil for a read, and once the job has ended
+	firstDeadline, lastDeadline time.Duration          // of the operations
+	execution                   *execution             // nil unless the job is running
+	hasCancellation             bool                   // advance must check whether any operation remains
+}
+
+func newJob(e *Engine, o *Operation) *job {
+	j := &job{engine: e, record: o.Record, readOptions: o.Read, writeOptions: o.Write}
+	o.job, j.operations = j, append(j.inlineOperations[:0], o)
+	return j
+}
+
+// updateDeadlinesLocked requires the scheduler's mutex and, once the job is running, its own.
+func (j *job) updateDeadlinesLocked() {
+	j.firstDeadline, j.lastDeadline = math.MaxInt64, 0
+	for _, o := range j.operations {
+		j.firstDeadline, j.lastDeadline = min(j.firstDeadline, o.Deadline), max(j.lastDeadline, o.Deadline)
+	}
+}
+
+// start queues the first requests, unless the callers have given up.
+func (j *job) start(now time.Duration) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.execution = acquireExecution(j, now)
+	j.advance(now)
+}
+
+func (j *job) cancel(canceled *Operation, cause error) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.hasCancellation = true
+	j.failOperations(j.engine.options.Clock.Now(), cause, func(o *Operation) bool { return o == canceled })
+}
+
+// handleTimer may also run early or late.
+func (j *job) handleTimer() {
+	j.mutex.Lock()
+	if j.execution != nil {
+		j.execution.timerAt = 0
+		j.advance(j.engine.options.Clock.Now())
+	}
+	j.mutex.Unlock()
+	j.engine.scheduler.requestFlush()
+}
+
+// HandleReply implements rpc.ReplyHandler.
+func (j *job) HandleReply(tag uint64, reply *wire.Reply) { j.handleOutcome(tag, reply, nil) }
+
+// HandleFailure implements rpc.ReplyHandler.
+func (j *job) HandleFailure(tag uint64, err error) { j.handleOutcome(tag, nil, err) }
+
+func (j *job) handleOutcome(tag uint64, reply *wire.Reply, err error) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if j.execution != nil {
+		now := j.engine.options.Clock.Now()
+		j.execution.handleOutcome(now, tag, reply, err)
+		j.checkProgress(now)
+	}
+}
+
+// advance ends the operations that have expired. For the others, it starts the register
+// operation, restarts it under a new map, or lets it hedge or retry.
+func (j *job) advance(now time.Duration) {
+	if now >= j.firstDeadline || j.hasCancellation {
+		j.failOperations(now, context.DeadlineExceeded, func(o *Operation) bool { return now >= o.Deadline })
+	}
+	e, current := j.execution, j.engine.getView()
+	switch {
+	case e == nil:
+	case j.engine.isStopped.Load():
+		j.fail(now, ErrClosed)
+	case j.readOptions.Map != wire.MapID{} && j.readOptions.Map != current.clusterMap.ID():
+		j.fail(now, ErrMapChanged)
+	case e.view == nil || e.view.clusterMap.Epoch < current.clusterMap.Epoch:
+		e.startInEpoch(now, current)
+		j.checkProgress(now)
+	default:
+		e.tick(now)
+		j.checkProgress(now)
+	}
+}
+
+// checkProgress follows every call of the register operation.
+func (j *job) checkProgress(now time.Duration) {
+	switch e := j.execution; {
+	case !e.operation.IsDone():
+		e.setTimer(now, min(max(e.operation.NextTick(), e.postponedUntil), j.firstDeadline))
+	case j.writeOptions == nil && e.read.Result().NeedsLargeValue:
+		j.succeed(now)
+	case j.writeOptions == nil:
+		j.engine.recordObservations(now, e)
+		j.succeed(now)
+	case e.operation == &e.read:
+		options := *j.writeOptions
+		options.IsPruned = true
+		e.prepareWrite(options)
+		j.advance(now)
+	case e.write.Result().NeedsPruning:
+		e.prepareRead(register.ReadOptions{})
+		j.advance(now)
+	case e.write.Result().IsCounterExhausted:
+		j.fail(now, errCounterExhausted)
+	default:
+		j.succeed(now)
+	}
+}
+
+func (j *job) succeed(now time.Duration) {
+	e, s := j.execution, &j.engine.scheduler
+	s.mutex.Lock()
+	operations := j.operations
+	j.operations = nil
+	s.operationCount -= len(operations)
+	if j.hasSlot { // the duration of a job that needed a retry reflects a fault
+		s.deadlines.recordSuccess(now - e.startedAt)
+	}
+	if e.postponedUntil != 0 {
+		// Retries succeed again, as after an outage. Each success lets two more of the waiting jobs retry.
+		s.retries.deposit(2 * e.retryRequestCount)
+	}
+	s.endSharingLocked(j)
+	s.releaseSlotLocked(now, j)
+	s.mutex.Unlock()
+
+	for index, o := range operations {
+		if o.Write != nil {
+			o.WriteResult = e.write.Result()
+		} else if o.ReadResult = e.read.Result(); index < len(operations)-1 {
+			o.ReadResult.Value = bytes.Clone(o.ReadResult.Value)
+		}
+		o.Trace = Trace{Rounds: o.ReadResult.Rounds + o.WriteResult.Rounds, WaitedForHandshake: e.waitedForHandshake}
+		o.OnDone()
+	}
+	j.releaseExecution()
+}
+
+func (j *job) fail(now time.Duration, cause error) {
+	j.failOperations(now, cause, func(*Operation) bool { return true })
+}
+
+// failOperations fails the selected operations with cause, and ends a running job that has no other.
+func (j *job) failOperations(now time.Duration, cause error, isSelected func(*Operation) bool) {
+	s, err := &j.engine.scheduler, j.execution.explain(cause)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failOperationsLocked(j, func(o *Operation) error {
+		if !isSelected(o) {
+			return nil
+		}
+		if j.hasSlot && j.execution != nil && errors.Is(cause, context.DeadlineExceeded) {
+			s.deadlines.recordExpiry(now, now-j.execution.startedAt)
+		}
+		return err
+	})
+	if j.execution == nil {
+		return
+	}
+	j.hasCancellation = false
+	if j.updateDeadlinesLocked(); len(j.operations) == 0 {
+		s.releaseSlotLocked(now, j)
+		j.releaseExecution()
+	}
+}
+
+// releaseExecution drops the values, which a silent server's outstanding requests would otherwise keep alive.
+func (j *job) releaseExecution() {
+	j.execution.release()
+	j.execution, j.writeOptions, j.inlineOperations[0] = nil, nil, nil
+}

@@ -1,0 +1,65 @@
+package engine
+
+import (
+	"fmt"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// Trace describes how a successful operation ran.
+type Trace struct {
+	// Rounds is the longest chain of request-reply exchanges.
+	Rounds int
+	// WaitedForHandshake means that a reply which arrived before the result came from
+	// a server that was not connected when it was asked.
+	WaitedForHandshake bool
+}
+
+// Operation is one caller's read or write. It must not be copied, nor reused before OnDone and Cancel have returned.
+type Operation struct {
+	Record wire.RecordID
+	// Deadline is a value of the engine's clock. An operation that has not sent its first requests
+	// may outlast it, so a caller that needs to return on time also calls Cancel.
+	Deadline time.Duration
+	Read     register.ReadOptions
+	Write    *register.WriteOptions // nil for a read
+	// OnDone is called once, possibly from inside Start or Cancel. It must not block or call the engine.
+	OnDone func()
+
+	// Err wraps register.ErrOutcomeUnknown if a write may take effect, and otherwise register.ErrUnavailable.
+	Err         error
+	ReadResult  register.ReadResult
+	WriteResult register.WriteResult
+	Trace       Trace
+
+	job      *job
+	calledAt time.Duration
+}
+
+// Start begins o.
+func (e *Engine) Start(o *Operation) {
+	o.calledAt = e.options.Clock.Now()
+	e.scheduler.submit(o)
+}
+
+// Cancel fails o with cause, unless it is done. Afterwards a write sends no further request.
+func (e *Engine) Cancel(o *Operation, cause error) {
+	if o.job != nil {
+		o.job.cancel(o, cause)
+		e.scheduler.requestFlush()
+	}
+}
+
+func (o *Operation) fail(err error) {
+	o.Err = err
+	o.OnDone()
+}
+
+// isShareable reports whether o is a client's ordinary read, which may share its requests with others.
+func (o *Operation) isShareable() bool {
+	return o.Write == nil && o.Read == register.ReadOptions{SmallValueOnly: o.Read.SmallValueOnly}
+}
+
+func wrapUnavailable(cause error) error { return fmt.Errorf("%w: %w", register.ErrUnavailable, cause) }

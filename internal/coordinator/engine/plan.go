@@ -1,0 +1,192 @@
+package engine
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	// A client is busy once it has started busyJobCount jobs within responsiveAge.
+	busyJobCount = 16
+	// One operation in probeInterval asks every member, which refreshes the other members' round-trip times.
+	probeInterval = 128
+	minHedgeDelay = 2 * time.Millisecond
+	maxHedgeDelay = 500 * time.Millisecond
+	// A busy client aims to hedge one operation in hedgeInterval.
+	hedgeInterval    = 50
+	hedgeMarginScale = 1 << 10
+	maxHedgeMargin   = 3 * hedgeMarginScale
+	// collectionDelay is the least time for which an audit or catch-up read waits for every member.
+	collectionDelay = 100 * time.Millisecond
+
+	// followUpMargin extends each window by the time that a Store needs to become durable, and by jitter.
+	followUpMargin = 5 * time.Millisecond
+	// Below minFollowUpRoundTrip a second round costs less than the follow-ups that would save it.
+	minFollowUpRoundTrip = 2 * time.Millisecond
+	// contentionMemory is the number of uncontended reads after which a record no longer counts as contended.
+	contentionMemory = 8
+)
+
+// load classifies a client by its operations.
+type load uint8
+
+const (
+	loadIdle      load = iota // latency matters, and cost does not
+	loadBusy                  // see busyJobCount
+	loadSaturated             // see Limits.SaturationCount
+)
+
+// activityMeter counts the jobs of the current and the previous interval.
+type activityMeter struct {
+	intervalEndsAt time.Duration
+	count          int
+	wasBusy        bool
+}
+
+// recordStart counts one job, and reports whether the client is busy.
+func (m *activityMeter) recordStart(now time.Duration) bool {
+	if now >= m.intervalEndsAt {
+		m.wasBusy = m.count >= busyJobCount && now < m.intervalEndsAt+responsiveAge
+		m.intervalEndsAt, m.count = now+responsiveAge, 0
+	}
+	m.count++
+	return m.wasBusy || m.count >= busyJobCount
+}
+
+// planner holds what a client has learned from its earlier operations.
+type planner struct {
+	hedgeMargin atomic.Int32 // the share, out of hedgeMarginScale, that is added to the expected delay
+	// contended holds fingerprints of record IDs. The lowest byte counts the reads until one is forgotten.
+	contended   [256]atomic.Uint32
+	readCount   atomic.Uint32
+	nextDecayAt atomic.Int64
+}
+
+// planRequest describes the operation that needs a plan.
+type planRequest struct {
+	record       wire.RecordID
+	load         load
+	isProbe      bool
+	isCollecting bool // the read waits for every member until its hedge delay
+	isRegular    bool // the read needs no write quorum of holders
+}
+
+// choosePlan decides whom to ask, and when to hedge. See journal/request-plan.md.
+//
+// A busy client has just heard from the x fastest members. Its narrow plan relies on those, and asks
+// one of them for the value. An idle client cannot know who has failed since, and a second round would
+// double its latency, so it asks every member, b+1 of them for the value.
+func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Plan, isNarrow bool) {
+	thresholds, suspects := r.thresholds, r.findSuspects()
+	spareCount := r.demoteSuspects(suspects, thresholds.Exclusion)
+	isResponsive := !slices.ContainsFunc(r.order[:thresholds.Exclusion], func(member uint8) bool { return !r.responsive.Contains(int(member)) })
+	isBusy := request.load != loadIdle && isResponsive && !request.isProbe && !request.isCollecting
+	isNarrow = isBusy && !p.isContended(request.record)
+
+	plan = register.Plan{Order: r.order, AskCount: thresholds.Exclusion, ValueCount: 1, AsksPendingValues: request.load != loadSaturated}
+	switch {
+	case !isNarrow:
+		r.demoteSuspects(suspects, thresholds.WriteQuorum)
+		plan.AskCount = r.countMembersToAsk()
+	case request.load == loadBusy:
+		plan.AskCount += spareCount // most suspects are correct, and nearer than those that replace them
+	}
+	if !isBusy {
+		plan.ValueCount = thresholds.Vouch
+	}
+	reliedCount := thresholds.WriteQuorum
+	if isNarrow {
+		reliedCount = thresholds.Exclusion
+	}
+	plan.HedgeDelay = p.chooseHedgeDelay(r, reliedCount)
+	if request.isCollecting {
+		plan.HedgeDelay = max(plan.HedgeDelay, collectionDelay)
+	} else {
+		plan.Excluded = r.excluded
+	}
+	for member := range r.estimates {
+		if r.estimates[member].delay > plan.HedgeDelay {
+			plan.Silent.Add(member)
+		}
+	}
+	if !isNarrow && request.load != loadSaturated && !request.isCollecting && !request.isRegular {
+		r.addWindows(&plan)
+	}
+	return plan, isNarrow
+}
+
+// chooseHedgeDelay returns the time within which the first memberCount members should answer.
+func (p *planner) chooseHedgeDelay(r *ranking, memberCount int) (delay time.Duration) {
+	for _, member := range r.order[:memberCount] {
+		delay = max(delay, r.estimates[member].timeout)
+	}
+	delay += delay * time.Duration(p.hedgeMargin.Load()) / hedgeMarginScale
+	return min(max(delay, minHedgeDelay), maxHedgeDelay)
+}
+
+// countMembersToAsk returns the length of the prefix of the order that an idle client asks. It reconnects to a
+// member only while fewer than x+b are ahead of it, because those decide in one round whichever b are faulty.
+// On a server at its connection limit, each further connection would evict another client.
+func (r *ranking) countMembersToAsk() int {
+	count := r.thresholds.Exclusion + r.thresholds.Faults
+	for count < len(r.order) && !r.disconnected.Contains(int(r.order[count])) {
+		count++
+	}
+	return count
+}
+
+// addWindows asks each member for follow-ups until the reply of the farthest member of the nearest write quorum is due.
+func (r *ranking) addWindows(plan *register.Plan) {
+	var roundTrip, minRoundTrip time.Duration
+	for _, member := range r.order[:r.thresholds.WriteQuorum] {
+		roundTrip, minRoundTrip = max(roundTrip, r.estimates[member].roundTrip), max(minRoundTrip, r.estimates[member].minRoundTrip)
+	}
+	if minRoundTrip < minFollowUpRoundTrip {
+		return
+	}
+	plan.FollowUpDelay, r.windows = min(roundTrip+followUpMargin, minRoundTrip+wire.MaxWindow), r.windows[:0]
+	for member := range r.estimates {
+		r.windows = append(r.windows, min(max(plan.FollowUpDelay-r.estimates[member].roundTrip, 0), wire.MaxWindow))
+	}
+	plan.Windows = r.windows
+}
+
+// recordHedge moves the hedge delay toward the quantile at which one operation in hedgeInterval
+// is hedged. Round-trip estimates alone hedge far too often once replies arrive in batches.
+func (p *planner) recordHedge(isHedged bool) {
+	switch margin := p.hedgeMargin.Load(); {
+	case isHedged && margin < maxHedgeMargin:
+		p.hedgeMargin.Add(hedgeInterval)
+	case !isHedged && margin > 0:
+		p.hedgeMargin.CompareAndSwap(margin, margin-1)
+	}
+}
+
+func (p *planner) getContentionSlot(record wire.RecordID) (slot *atomic.Uint32, fingerprint uint32) {
+	return &p.contended[record[4]], binary.BigEndian.Uint32(record[8:]) << 8
+}
+
+// isContended reports whether one of this client's last reads of record met a write in flight.
+// x replies would then probably not decide the next one either.
+func (p *planner) isContended(record wire.RecordID) bool {
+	slot, fingerprint := p.getContentionSlot(record)
+	remainingCount := slot.Load() - fingerprint
+	return remainingCount > 0 && remainingCount <= contentionMemory
+}
+
+// recordContention may lose a concurrent update, which only changes a later plan.
+func (p *planner) recordContention(record wire.RecordID, isContended bool, clientLoad load) {
+	switch slot, fingerprint := p.getContentionSlot(record); {
+	case isContended && clientLoad == loadSaturated:
+		slot.Store(fingerprint + 1)
+	case isContended:
+		slot.Store(fingerprint + contentionMemory)
+	case p.isContended(record):
+		slot.Store(slot.Load() - 1)
+	}
+}

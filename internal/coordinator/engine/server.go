@@ -1,0 +1,50 @@
+package engine
+
+import (
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/rpc"
+)
+
+// server is the peer of one server and what this client has observed of it.
+// Times are values of the engine's clock.
+type server struct {
+	cluster.Server
+	peer *rpc.Peer
+
+	isUnflushed    atomic.Bool  // listed in scheduler.unflushed
+	missScore      atomic.Int32 // see recordMisses
+	minRoundTrip   atomic.Int64
+	excludedUntil  atomic.Int64 // set when the server is proven to have lied
+	nextExchangeAt atomic.Int64
+	nextAuditAt    atomic.Int64
+
+	replyCount, laggingCount              atomic.Uint64
+	digestMismatchCount, falseCommitCount atomic.Uint64
+}
+
+// condition is what the planner knows of one server.
+type condition struct {
+	rpc.Health
+	minRoundTrip  time.Duration // the lowest average so far
+	excludedUntil time.Duration
+	missScore     int32
+}
+
+func (s *server) getCondition() condition {
+	c := condition{s.peer.Health(), time.Duration(s.minRoundTrip.Load()), time.Duration(s.excludedUntil.Load()), s.missScore.Load()}
+	if c.minRoundTrip == 0 || c.RoundTrip < c.minRoundTrip {
+		c.minRoundTrip = c.RoundTrip
+		s.minRoundTrip.Store(int64(c.RoundTrip))
+	}
+	return c
+}
+
+// claimInterval reports whether the time in next has come, and if so moves it interval ahead.
+// Of concurrent callers, one succeeds.
+func claimInterval(next *atomic.Int64, now, interval time.Duration) bool {
+	due := next.Load()
+	return int64(now) >= due && next.CompareAndSwap(due, int64(now+interval))
+}

@@ -1,0 +1,67 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// The counts of the replies that only a contended record causes.
+const (
+	CountTruncatedPages = "truncated pages from correct servers"
+	CountFollowUps      = "follow-ups from correct servers"
+)
+
+func (s *simulation) countContendedReply(from *server, reply *wire.Reply) {
+	switch {
+	case from.isByzantine:
+	case reply.IsTruncated:
+		s.counts[CountTruncatedPages]++
+	case reply.Kind == wire.KindFollowUp:
+		s.counts[CountFollowUps]++
+	}
+}
+
+// scheduleBurst completes a write whose Commit is delayed, and then hides it, on some of
+// its holders, below more partial writes than fit in a page. Reads overlap and follow both.
+func (r *run) scheduleBurst() {
+	record, writer, reader := r.records[0], r.addClient(), r.addClient()
+	r.clients = append(r.clients, reader)
+	r.schedule(r.drawUniformDuration(r.duration), func() {
+		if !r.isFaulty {
+			return
+		}
+		commits := r.addRule(holdMessage, func(m message) bool {
+			return m.host == writer && (m.request.Kind == wire.KindCommit || m.request.Kind == wire.KindStore && r.lagging.Contains(m.server.index))
+		})
+		write := writer.newWrite(record, 0)
+		write.onDone = func() {
+			r.schedule(0, func() { r.startPartialWrites(record) })
+			spread := r.drawDuration(10*time.Millisecond, 300*time.Millisecond)
+			r.schedule(r.drawUniformDuration(2*spread), func() { r.removeRule(commits) })
+			for range 4 {
+				r.scheduleOn(reader, r.drawUniformDuration(spread), func() {
+					r.operations = append(r.operations, reader.newRead(record, register.ReadOptions{}).startRecorded(0))
+				})
+			}
+		}
+		write.startRecorded(time.Second)
+	})
+}
+
+// startPartialWrites starts writes that each reach one of a few members, and then crash.
+func (r *run) startPartialWrites(record *record) {
+	if !r.isFaulty {
+		return
+	}
+	crasher, holders := r.addClient(), drawSample(r.random, r.getMembers(r.initialMap, record.id), drawElement(r.random, 1, 1, 2, 3))
+	r.addRule(dropMessage, func(m message) bool {
+		holderIndex := int(m.request.Version.Digest[0]) % len(holders)
+		return m.host == crasher && m.request.Kind == wire.KindStore && slices.Index(holders, m.server) != holderIndex
+	})
+	for range len(holders) * (wire.PageSize + r.random.IntN(wire.PageSize)) {
+		crasher.newWrite(record, 0).startRecorded(20 * time.Millisecond)
+	}
+}
