@@ -17,9 +17,6 @@ const (
 	maxOpenCount = 32
 	// maxUnvouchedPageCount ends a scan whose cursor advances only through records that b+1 members do not list.
 	maxUnvouchedPageCount = 64
-	// Scans retain at most maxLargePageCount pages above largePageVersionCount versions from one server.
-	largePageVersionCount = 4096
-	maxLargePageCount     = 2
 
 	noMember = -1
 )
@@ -84,7 +81,6 @@ func (s *scan) readPage() (*comparison, error) {
 // collectListings returns one page from each server, or nil where none arrived in time.
 func (s *scan) collectListings() []*wire.Reply {
 	listings, request := make([]*wire.Reply, len(s.servers)), newListRequest(s.clusterMap, s.partition, s.cursor, s.pageSize)
-	var largePagePeers []*peer
 	hasTargetFailed, gracePeriod := false, listGracePeriod
 	if s.rule.allowsRecovering {
 		gracePeriod = activeSourceTimeout
@@ -100,15 +96,7 @@ func (s *scan) collectListings() []*wire.Reply {
 		servers:    s.servers,
 		getRequest: func(int) *wire.Request { return new(*request) },
 		handleReply: func(index int, reply *wire.Reply) {
-			isValid := reply != nil && isValidPage(s.clusterMap, request, reply.Control)
-			if isValid && countPendingVersions(reply.Control.Entries) > largePageVersionCount {
-				peer := s.session.getPeer(s.servers[index].ID)
-				if isValid = peer.largePageCount < maxLargePageCount; isValid {
-					peer.largePageCount++
-					largePagePeers = append(largePagePeers, peer)
-				}
-			}
-			if isValid {
+			if reply != nil && isValidPage(s.clusterMap, request, reply.Control) {
 				listings[index] = reply
 			} else if index == s.target {
 				hasTargetFailed = true
@@ -125,9 +113,6 @@ func (s *scan) collectListings() []*wire.Reply {
 		},
 		gracePeriod: gracePeriod,
 	}.run()
-	for _, peer := range largePagePeers {
-		peer.largePageCount--
-	}
 	return listings
 }
 
@@ -143,7 +128,7 @@ func isValidPage(clusterMap *cluster.Map, request *wire.Request, page *wire.Cont
 	}
 	first, last := page.Entries[0].Record, page.Entries[len(page.Entries)-1].Record
 	return len(page.Entries) <= int(request.Control.Limit) && first.Compare(request.Record) >= 0 &&
-		clusterMap.GetPartition(last) == request.Control.Partitions[0]
+		clusterMap.GetPartition(last) == request.Control.Partitions[0] && countPendingVersions(page.Entries) <= wire.MaxListPendingCount
 }
 
 func countPendingVersions(entries []wire.ListEntry) (count int) {

@@ -43,7 +43,6 @@ type peer struct {
 	outstandingCount int
 	isWaiting        bool // a request was sent after the last reply
 	waitingSince     time.Duration
-	largePageCount   int // List replies above largePageVersionCount that scans retain
 
 	copierCount int // copiers that have the server as their target
 	values      valueBudget

@@ -1,6 +1,6 @@
 package mutation
 
-// These mutations break the rules of catch-up, membership changes and recovery.
+// These mutations break the rules of catch-up and membership changes.
 func init() {
 	addMutations([]Mutation{
 		{
@@ -42,6 +42,51 @@ func init() {
 			Name: "store-is-acknowledged-under-a-new-map", File: "internal/protocol/replica/store.go",
 			Old: "wire.KindStore, w.mapID,", New: "wire.KindStore, r.Map().ID(),",
 			Test: "TestStoreAwaitingFsyncIsNotAcknowledgedUnderANewMap", IsBeyondSeeds: true,
+		},
+		{
+			Name: "wiped-member-never-counts", File: "internal/repair/sources.go",
+			Old: "counted := ^quorum.Set(0)", New: "counted := quorum.Set(1) << uint(target)",
+			Test: "TestWipedMembersFinishAWriteBack", IsBeyondSeeds: true,
+		},
+		{
+			Name: "wiped-members-count-without-sources", File: "internal/protocol/register/sources.go",
+			Old: "return hasSources && holders", New: "return (hasSources || true) && holders",
+			Test: "TestWipedMembersDoNotReviveAnOldEpoch", IsBeyondSeeds: true,
+		},
+		{
+			Name: "new-member-counts-in-any-catch-up", File: "internal/repair/sources.go",
+			Old: "counted.Remove(joining)", New: "counted.Add(joining)",
+			Test: "TestNewMemberDoesNotCountInAnotherServersCatchUp", IsBeyondSeeds: true,
+		},
+		{
+			Name: "full-list-refuses-write-backs", File: "internal/protocol/replica/store.go",
+			Old: "request.IsWriteBack || canRepair(role)", New: "canRepair(role)",
+			Test: "TestFullPendingListsBlockNoWrite", BreaksProgress: true,
+		},
+		{
+			Name: "full-list-refuses-agents", File: "internal/protocol/replica/store.go",
+			Old: "request.IsWriteBack || canRepair(role)", New: "request.IsWriteBack",
+			Test: "TestFullPendingListsBlockNoWrite", BreaksProgress: true,
+		},
+		{
+			Name: "truncated-listing-excludes", File: "internal/protocol/replica/recovery.go",
+			Old: "entry.Pending = wire.StateIncomplete,", New: "entry.Pending = entry.State,",
+			Test: "TestTruncatedListingExcludesNothing", IsBeyondSeeds: true,
+		},
+		{
+			Name: "lying-target-takes-a-share", File: "internal/repair/copier.go",
+			Old: "s.targetCount-clusterMap.Faults", New: "s.targetCount",
+			Test: "TestLyingTargetDelaysNoOtherCatchUp", IsBeyondSeeds: true,
+		},
+		{
+			Name: "change-waits-for-a-faulty-member", File: "internal/admin/membership/catchup.go",
+			Old: "if slices.Contains(inactive, server) {", New: "if false {",
+			Test: "TestLiarsDoNotBlockAMembershipChange", BreaksProgress: true,
+		},
+		{
+			Name: "change-blames-a-member-for-its-group", File: "internal/repair/catchup.go",
+			Old: " && !errors.Is(err, errTooFewSources)", New: "",
+			Test: "TestChangeKeepsTheDepartingCopyWhileItsGroupLacksSources", IsBeyondSeeds: true,
 		},
 	})
 }

@@ -45,15 +45,13 @@ func (s *simulation) drawCandidate(dispute repair.Dispute) []byte {
 
 // startSettle settles ids with the value that choose returns. The checker takes that as a new write.
 func (s *simulation) startSettle(choose func(repair.Dispute) []byte, ids ...wire.RecordID) *command {
-	// An administrator knows the keys, and so the IDs of the records behind auxiliary registers.
-	var owners []wire.RecordID
 	floors := map[wire.RecordID]wire.Version{}
 	for _, id := range ids {
 		owner := s.getOwner(id)
-		owners, floors[owner.id] = append(owners, owner.id), owner.floor
+		floors[owner.id] = owner.floor
 	}
 	return s.startCommand(func(admin *host) error {
-		return repair.Settle(admin, owners, repair.SettleOptions{
+		return repair.Settle(admin, ids, repair.SettleOptions{
 			GetWallTime: func() time.Time { return startOfRun.Add(s.now) },
 			Choose: func(dispute repair.Dispute, version wire.Version) ([]byte, error) {
 				r := s.getOwner(dispute.Record)
@@ -109,10 +107,14 @@ func (s *simulation) checkStore(c *call) {
 	s.reportViolation(ViolationForgedRead, "%s stored %v of %v, which no client wrote", c.host.name, version, s.getRecord(id))
 }
 
+func newRecoverOptions(pageSize int) repair.RecoverOptions {
+	return repair.RecoverOptions{PageSize: pageSize, ReportRecord: func(repair.RecoveredRecord) error { return nil }}
+}
+
 // startRecover repeats recover until it succeeds, and follows the advice in its errors: it gives
 // up a server that has failed twice, and accepts missing records.
-func (s *simulation) startRecover(options repair.RecoverOptions) *command {
-	options.ReportRecord = func(repair.RecoveredRecord) error { return nil }
+func (s *simulation) startRecover(pageSize int) *command {
+	options := newRecoverOptions(pageSize)
 	return s.startCommand(func(admin *host) (err error) {
 		var failedIDs []string
 		for range maxRecoveryAttemptCount {
@@ -198,7 +200,7 @@ func (r *run) runNeedlessCommand() {
 		c = r.startSettle(r.drawCandidate, drawElement(r.random, r.records...).id)
 	} else {
 		c = r.startCommand(func(admin *host) error {
-			_, err := repair.Recover(admin, repair.RecoverOptions{PageSize: r.agentOptions.PageSize, ReportRecord: func(repair.RecoveredRecord) error { return nil }})
+			_, err := repair.Recover(admin, newRecoverOptions(r.agentOptions.PageSize))
 			return err
 		})
 	}

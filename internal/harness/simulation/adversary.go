@@ -168,6 +168,7 @@ func (a *adversary) imitateSummary(c *call, selected strategy, partition uint32)
 
 func (a *adversary) imitateListing(c *call, selected strategy) *wire.Reply {
 	reply := a.imitate(selected, a.drawRecordOf(c.request.Control.Partitions[0]), *c.request)
+	reply.Control.BootID = 0 // as in the liar's other replies
 	entries := reply.Control.Entries
 	for index := range entries {
 		if entries[index].State = wire.StateActive; selected == inventState {

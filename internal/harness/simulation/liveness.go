@@ -9,7 +9,6 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 )
 
 const (
@@ -112,7 +111,7 @@ func (r *run) checkFullProgress() {
 	intervene := func() *command {
 		if r.countSpareSources(0) < 0 && !r.hasEnoughSources(truthful) {
 			r.counts[CountRecoveries]++
-			return r.startRecover(repair.RecoverOptions{PageSize: r.agentOptions.PageSize})
+			return r.startRecover(r.agentOptions.PageSize)
 		}
 		return r.settleRecords(truthful, 0)
 	}
@@ -163,6 +162,9 @@ func (r *run) settleRecords(servers, silent serverSet) *command {
 	ids := slices.DeleteFunc(r.listUndecidedIDs(servers), func(id wire.RecordID) bool { return !r.hasPartialState(r.getRecord(id), servers) })
 	if len(ids) == 0 || r.countSpareSources(silent) >= r.thresholds.Faults {
 		return nil
+	}
+	for index, id := range ids {
+		ids[index] = r.getOwner(id).id // An administrator knows the keys, and so the records' own IDs.
 	}
 	return r.startSettle(r.drawCandidate, ids...)
 }

@@ -47,7 +47,7 @@ func (s *server) getOptions() replica.Options {
 	return replica.Options{
 		ServerID: s.ID, FS: s.sim.mutation.alterDisk(s.disk),
 		BootstrapMap: s.bootstrapMap, PublicKey: signingKey.Public().(ed25519.PublicKey), Random: s.sim.random.Uint64,
-		SegmentBytes: s.sim.segmentBytes, Retention: s.sim.retention, ScrubInterval: 4 * time.Second,
+		SegmentBytes: s.sim.segmentBytes, Retention: s.sim.retention, MaxPendingCount: s.sim.maxPendingCount, ScrubInterval: 4 * time.Second,
 	}
 }
 

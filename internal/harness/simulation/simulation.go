@@ -123,6 +123,7 @@ type settings struct {
 	maxSyncDuration    time.Duration
 	segmentBytes       int
 	retention          time.Duration
+	maxPendingCount    int
 }
 
 // Run executes one seed.

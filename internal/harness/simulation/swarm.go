@@ -85,6 +85,7 @@ func (s *simulation) drawSettings() settings {
 		maxSyncDuration:    drawElement(s.random, time.Millisecond, time.Millisecond, 100*time.Millisecond, 3*time.Second),
 		segmentBytes:       drawElement(s.random, 256, 512, 2048),
 		retention:          drawElement(s.random, time.Millisecond, 0, 0),
+		maxPendingCount:    drawElement(s.random, 0, 0, 0, 1, 2),
 	}
 }
 

@@ -1,6 +1,8 @@
 package register
 
 import (
+	"errors"
+
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -39,7 +41,7 @@ func (o *operation) stabilize(c *candidate) {
 			continue
 		case !c.holders.Contains(member):
 			request := o.prepareRequest(wire.KindStore)
-			request.Version, request.Value = c.version, c.value
+			request.Version, request.Value, request.IsWriteBack = c.version, c.value, o.isWriteBack(c)
 		case needsRenewal:
 			request := o.prepareRequest(wire.KindFetch)
 			request.Versions = append(request.Versions, c.version)
@@ -50,6 +52,18 @@ func (o *operation) stabilize(c *candidate) {
 			c.requested.outstanding.Add(member)
 		}
 	}
+}
+
+// isWriteBack reports whether c may exceed the limit on pending lists, which keeps abandoned writes from
+// accumulating. That holds once any reader would complete c, or only full members keep it from a write quorum.
+func (o *operation) isWriteBack(c *candidate) bool {
+	reachable := c.vouchers
+	for member, err := range o.lastErrors {
+		if errors.Is(err, refusalError(wire.StatusOverloaded)) {
+			reachable.Add(member)
+		}
+	}
+	return o.isVouched(c) || reachable.Len() >= o.thresholds.WriteQuorum
 }
 
 // sendCommit sends Commit only if a write quorum holds c itself, and only

@@ -14,8 +14,8 @@ func (r *Replica) admitRequest(p *partition, role pki.Role, kind wire.Kind, mapI
 	if status := r.checkMap(mapID); status != wire.StatusOK {
 		return status, state
 	}
-	// A repair agent copies data to a server before a map makes it a member.
-	isCopy := canRepair(role) && (kind == wire.KindStore || kind == wire.KindCommit)
+	// A repair agent copies data to a server before a map makes it a member, and a recovery copies from a departing one.
+	isCopy := canRepair(role) && (kind == wire.KindStore || kind == wire.KindCommit || kind == wire.KindFetch)
 	switch {
 	case mapID.Epoch == 0: // No record may exist before the cluster's activation, which declares empty servers complete.
 		return wire.StatusRecovering, state

@@ -7,9 +7,6 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// maxListVersionCount ends a List reply early, so that it fits in a frame even if its last entry has MaxPendingCount versions.
-const maxListVersionCount = 1 << 15
-
 // handleRepairRequest executes a Summarize, List or Activate. It holds
 // controlMutex, so the states in the reply belong to the reply's boot ID.
 func (r *Replica) handleRepairRequest(request *wire.Request, reply *wire.Reply) wire.Status {
@@ -33,7 +30,8 @@ func (r *Replica) handleRepairRequest(request *wire.Request, reply *wire.Reply) 
 	case request.Kind == wire.KindList && len(control.Partitions) == 1 && control.Limit > 0:
 		p := &r.partitions[control.Partitions[0]]
 		reply.State, reply.Control = p.state, &wire.ControlReply{BootID: r.bootID.Load()}
-		reply.Control.Entries, reply.Control.More = p.listRecords(request.Record, int(min(control.Limit, wire.MaxListEntryCount)))
+		reply.Control.Entries, reply.Control.More = p.listRecords(
+			request.Record, int(min(control.Limit, wire.MaxListEntryCount)), min(r.options.MaxPendingCount, wire.MaxListPendingCount))
 	default:
 		return wire.StatusInvalid
 	}
@@ -46,8 +44,9 @@ func (p *partition) getSummary() wire.Summary {
 	return wire.Summary{State: p.state, Hash: p.hash.Bytes(), RecordCount: uint32(p.committed.count), UndecidedCount: uint32(len(p.undecided))}
 }
 
-// listRecords returns up to limit records, starting at first. The caller holds controlMutex.
-func (p *partition) listRecords(first wire.RecordID, limit int) (entries []wire.ListEntry, more bool) {
+// listRecords returns up to limit records with up to pendingLimit pending versions each, starting at first.
+// The caller holds controlMutex.
+func (p *partition) listRecords(first wire.RecordID, limit, pendingLimit int) (entries []wire.ListEntry, more bool) {
 	p.mutex.Lock()
 	records := p.committed.listRecords()
 	p.mutex.Unlock()
@@ -61,12 +60,14 @@ func (p *partition) listRecords(first wire.RecordID, limit int) (entries []wire.
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, record := range records {
-		if len(entries) == limit || versionCount >= maxListVersionCount {
+		entry := wire.ListEntry{Record: record, State: p.getRecordState(record), Committed: p.committed.getVersion(record).version}
+		if entry.Pending = p.appendPendingVersions(nil, record); len(entry.Pending) > pendingLimit {
+			entry.State, entry.Pending = wire.StateIncomplete, entry.Pending[len(entry.Pending)-pendingLimit:]
+		}
+		if versionCount += len(entry.Pending); len(entries) == limit || versionCount > wire.MaxListPendingCount {
 			return entries, true
 		}
-		pending := p.appendPendingVersions(nil, record)
-		versionCount += len(pending)
-		entries = append(entries, wire.ListEntry{Record: record, State: p.getRecordState(record), Committed: p.committed.getVersion(record).version, Pending: pending})
+		entries = append(entries, entry)
 	}
 	return entries, false
 }

@@ -48,6 +48,7 @@ type Options struct {
 	Retention        time.Duration // how long Fetch finds a superseded version; default 5 s
 	MaxRetainedBytes int           // memory for superseded versions; default 32 MiB
 	MaxUnsyncedBytes int           // Stores that await fsync; default 32 MiB
+	MaxPendingCount  int           // versions of one record beyond which only write-backs are admitted; default 65,536
 	ScrubInterval    time.Duration // time to verify every value once; default 1 hour
 }
 
@@ -55,6 +56,7 @@ func (o *Options) applyDefaults() {
 	o.Retention = cmp.Or(o.Retention, 5*time.Second)
 	o.MaxRetainedBytes = cmp.Or(o.MaxRetainedBytes, 32<<20)
 	o.MaxUnsyncedBytes = cmp.Or(o.MaxUnsyncedBytes, 32<<20)
+	o.MaxPendingCount = cmp.Or(o.MaxPendingCount, 1<<16)
 	o.ScrubInterval = cmp.Or(o.ScrubInterval, time.Hour)
 	if o.FS == nil {
 		o.FS = storage.DirectoryFS(o.Directory)

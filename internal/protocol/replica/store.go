@@ -45,7 +45,9 @@ func (r *Replica) handleStore(now time.Duration, role pki.Role, request *wire.Re
 		reply.Superseded = p.holdsHigher(record, version)
 		return wire.StatusOK
 	}
-	if r.unsyncedBytes.Load() >= int64(r.options.MaxUnsyncedBytes) || !isPending && len(pending) >= wire.MaxPendingCount {
+	// No pending version is ever evicted, because it may be acknowledged. Only a Commit shortens the list, and that needs a write-back.
+	isListFull := !isPending && len(pending) >= r.options.MaxPendingCount && !isWriteBack(role, request)
+	if isListFull || r.unsyncedBytes.Load() >= int64(r.options.MaxUnsyncedBytes) {
 		return wire.StatusOverloaded
 	}
 	stored := storedVersion{version: version}
@@ -56,6 +58,11 @@ func (r *Replica) handleStore(now time.Duration, role pki.Role, request *wire.Re
 	// The waiter follows the append, so a Sync that finds the waiter also covers the entry.
 	r.addWaiter(waiter{recordVersion{record, stored}, responder, request.Map, request.ID, role})
 	return statusDeferred
+}
+
+// isWriteBack includes every Store of a repair agent or an administrator's command.
+func isWriteBack(role pki.Role, request *wire.Request) bool {
+	return request.IsWriteBack || canRepair(role)
 }
 
 func (p *partition) holdsHigher(record wire.RecordID, version wire.Version) bool {

@@ -26,6 +26,7 @@ func (c *codec) codeRequest(r *Request) {
 	switch r.Kind {
 	case KindQuery, KindStatus:
 	case KindStore:
+		c.codeBool(&r.IsWriteBack)
 		c.codeVersion(&r.Version)
 		c.codeBytes(&r.Value, MaxStoredBytes)
 	case KindCommit:
@@ -167,7 +168,7 @@ func (c *codec) codeEntries(entries *[]ListEntry) {
 		c.codeArray(entry.Record[:])
 		codeEnum(c, &entry.State, StateIncomplete)
 		c.codeVersion(&entry.Committed)
-		c.codeAscendingVersions(&entry.Pending, entry.Committed, MaxPendingCount)
+		c.codeAscendingVersions(&entry.Pending, entry.Committed, MaxListPendingCount)
 		if c.isDecoding && index > 0 && entry.Record.Compare((*entries)[index-1].Record) <= 0 {
 			c.fail("record at index %d is not above its predecessor", index)
 			return

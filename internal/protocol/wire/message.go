@@ -16,13 +16,13 @@ const (
 	MaxStoredBytes       = MaxValueBytes + 8192  // a value in its envelope, with a conditional write's list of winners
 	MaxSmallValueBytes   = 128 << 10             // stored bytes; see Request.SmallValueOnly
 	MaxPendingValueBytes = 32 << 10              // stored bytes; see ValuePending
-	MaxPendingCount      = 1 << 16               // per record; a server refuses a Store beyond it
 	PageSize             = 12                    // pending versions in one Read reply
 	MaxFetchCount        = PageSize              // versions in one Fetch
 	MaxFollowUpCount     = 8                     // follow-ups to one Read
 	MaxWindow            = 50 * time.Millisecond // a server shortens a longer Request.Window
 	MaxListEntryCount    = 4096                  // entries in one List reply
-	MaxFrameBytes        = 8 << 20               // fits MaxStoredBytes and MaxPendingCount versions
+	MaxListPendingCount  = 4096                  // pending versions in one List reply
+	MaxFrameBytes        = 8 << 20               // fits MaxStoredBytes, or the summaries of all partitions
 )
 
 // Kind is the type of a request and of its reply.
@@ -107,6 +107,7 @@ type Request struct {
 	Record      RecordID    // the record requests; List: the first record ID to return
 	Version     Version     // Store, Commit
 	Value       []byte      // Store
+	IsWriteBack bool        // Store: it completes a write that has begun, so a full pending list admits it
 	ValueChoice ValueChoice // Read, Fetch
 	Versions    []Version   // Fetch, in any order
 	// SmallValueOnly, in a Read or Fetch, omits a value above MaxSmallValueBytes.
@@ -209,6 +210,7 @@ type Summary struct {
 }
 
 // ListEntry is one record's state on one server. Undecided records are listed even if they have no version.
+// Of a very long pending list it has only the highest versions, and then StateIncomplete, so that it excludes none.
 type ListEntry struct {
 	Record    RecordID
 	State     State

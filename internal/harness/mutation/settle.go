@@ -1,0 +1,92 @@
+package mutation
+
+// These mutations break the rules of the settle and recover commands.
+func init() {
+	addMutations([]Mutation{
+		{
+			Name: "settle-ignores-reported-counters", File: "internal/repair/settle.go",
+			Old: "if counter <= limit {", New: "if false {",
+			Test: "TestRejectedVersionNeverReplacesTheChoice", IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-exceeds-every-counter", File: "internal/repair/settle.go",
+			Old: "if counter <= limit {", New: "if true {",
+			Test: "TestSettleIgnoresAnExhaustedCounter", BreaksProgress: true,
+		},
+		{
+			Name: "settle-has-no-margin", File: "internal/repair/settle.go",
+			Old: "counterMargin = 1 << 20", New: "counterMargin = 1",
+			Test: "TestRejectedVersionNeverReplacesTheChoice", IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-limit-ignores-the-clock", File: "internal/repair/settle.go",
+			Old: "uint64(unixNano))", New: "0)",
+			Test: "TestRejectedVersionNeverReplacesTheChoice", IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-trusts-too-few-sources", File: "internal/repair/settle.go",
+			Old: "highest = limit //", New: "//",
+			Test: "TestRejectedVersionNeverReplacesTheChoice", IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-fences-one-register", File: "internal/repair/settle.go",
+			Old: "slices.Chunk(related[:], 2)", New: "slices.Chunk(related[:], 1)",
+			Test: "TestSettleFencesUndecidedAuxiliaryRegisters", BreaksProgress: true,
+		},
+		{
+			Name: "settle-fences-the-current-chain", File: "internal/repair/settle.go",
+			Old: "!conditional.CanFence(s.record, id, version.Counter)", New: "version.Counter < 2",
+			Test: "TestSettleFencesUndecidedAuxiliaryRegisters", IsBeyondSeeds: true,
+		},
+		{
+			Name: "activation-without-a-write-quorum", File: "internal/repair/survey.go",
+			Old: "!isKnownStable && !g.confirm", New: "false && !isKnownStable && !g.confirm",
+			Test: "TestSettleActivatesNoServerWithoutAWriteQuorum", IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-confirmation-never-expires", File: "internal/repair/survey.go",
+			Old: "g.env.Now() + quorum.AckWindow", New: "g.env.Now() + 1000*quorum.AckWindow",
+			Test: "TestSettleCountsNoConfirmationFromBeforeALostDisk", IsBeyondSeeds: true,
+		},
+		{
+			Name: "restarted-server-takes-part", File: "internal/repair/survey.go",
+			Old: " && reply.Control.BootID == g.bootIDs[g.servers[index].ID]", New: "",
+			Test: "TestSettleCountsNoServerThatRestartedMeanwhile", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recover-trusts-b-servers", File: "internal/repair/survey.go",
+			Old: "Thresholds: s.clusterMap.Thresholds(),", New: "Thresholds: func() quorum.Thresholds { t := s.clusterMap.Thresholds(); t.Vouch--; return t }(),",
+			Test: "TestRecoverStoresNoForgery",
+		},
+		{
+			Name: "recover-drops-an-unvouched-version", File: "internal/repair/survey.go",
+			Old: "verdict = VerdictUndecided", New: "verdict = VerdictMayBeStale",
+			Test: "TestRecoverKeepsAWriteThatOneSurvivorHolds",
+		},
+		{
+			Name: "recover-skips-silent-servers", File: "internal/repair/recover_partition.go",
+			Old: "len(silentIDs) > 0", New: "false",
+			Test: "TestRecoverKeepsAWriteThatOneSurvivorHolds", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recover-needs-no-survivor", File: "internal/repair/recover_partition.go",
+			Old: "survivorCount < p.Vouch &&", New: "survivorCount < p.Faults &&",
+			Test: "TestRecoverDoesNotTakeTheLiarsWordThatARecordIsAbsent", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recover-ignores-auxiliary-registers", File: "internal/repair/recover_partition.go",
+			Old: "if !conditional.IsAuxiliary(auxiliary.version) {", New: "if true {",
+			Test: "TestRecoverLeavesARecordUndecidedThatLostAConditionalWrite", IsBeyondSeeds: true,
+		},
+		{
+			Name: "departing-member-has-its-own-vote", File: "internal/repair/survey.go",
+			Old: "voters.Add(g.joining)", New: "voters.Add(index)",
+			Test: "TestDepartingAndJoiningMemberAreOneVoter", IsBeyondSeeds: true,
+		},
+		{
+			Name: "departing-member-excludes", File: "internal/repair/survey.go",
+			Old: "if index < g.GroupSize {", New: "if index <= g.GroupSize {",
+			Test: "TestDepartingMemberExcludesNothing", IsBeyondSeeds: true,
+		},
+	})
+}

@@ -1,0 +1,176 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// runRecover runs recover once, and returns what it reported of s.record.
+func (s *script) runRecover(options repair.RecoverOptions) (reported repair.RecoveredRecord, err error) {
+	s.t.Helper()
+	options.ReportRecord = func(found repair.RecoveredRecord) error {
+		if found.Record == s.record.id {
+			reported = found
+		}
+		return nil
+	}
+	err = s.waitForCommand(s.startCommand(func(admin *host) error {
+		_, err := repair.Recover(admin, options)
+		return err
+	}))
+	return reported, err
+}
+
+func (s *script) requireVerdict(options repair.RecoverOptions, verdict repair.Verdict, version wire.Version) {
+	s.t.Helper()
+	reported, err := s.runRecover(options)
+	s.require(err == nil && reported.Verdict == verdict && reported.Version == version, "recover reported %+v, %v; expected %v as %s", reported, err, version, verdict)
+}
+
+func TestRecoverFreesAGroupWithTooFewSources(t *testing.T) {
+	s := newScript(t)
+	v1 := s.writeToAll()
+	s.startDefaultAgent()
+	wipeDisks(s.holders...)
+	s.requireVerdict(repair.RecoverOptions{IsDryRun: true}, repair.VerdictMayBeStale, v1)
+	s.requireNever("a wiped server became active without recover", s.isServing(s.holders...))
+	s.require(s.holders[0].replica.Status().RecordCount == 0, "the dry run stored a record")
+	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictMayBeStale, v1)
+	s.requireRecovery(v1)
+}
+
+func TestRecoverFreesTheSizesThatCanStall(t *testing.T) {
+	for _, groupSize := range []int{5, 7} {
+		s := newScriptWithTopology(t, topology{faults: 1, groupSize: groupSize, serverCount: groupSize, partitionCount: 1})
+		s.departing, s.joining = s.servers[groupSize-1], s.servers[groupSize]
+		v1 := s.writeToAll()
+		wipeDisks(s.servers[:groupSize-s.thresholds.WriteQuorum]...)
+		s.publishMap(s.getReplacedMembership(), s.startDefaultAgent())
+		s.restartAllServers()
+		s.requireNever("a server became active with x sources", s.isServing(s.servers[:groupSize+1]...))
+		s.requireVerdict(repair.RecoverOptions{}, repair.VerdictMayBeStale, v1)
+		s.requireRecovery(v1)
+	}
+}
+
+func TestRecoverKeepsAWriteThatOneSurvivorHolds(t *testing.T) {
+	s := newScript(t)
+	v1 := s.writeToAll()
+	s.startLying(imitateOldest, imitateOldest)
+	v2 := s.writeToExactQuorum()
+	s.removeAllRules()
+	wipeDisks(s.holders[1:]...)
+
+	silence := s.interruptLink(refuseMessage, link{to: s.holders[:1]})
+	_, err := s.runRecover(repair.RecoverOptions{})
+	s.require(err != nil && !s.isServing(s.holders[1:]...)(), "recover went on without a server that was not ignored")
+	s.removeRule(silence)
+
+	reported, err := s.runRecover(repair.RecoverOptions{})
+	s.require(err == nil && reported.Verdict == repair.VerdictUndecided, "recover reported %+v, %v; expected %v to dispute %v", reported, err, v2, v1)
+	s.require(s.holders[1].isUndecided(s.record), "a wiped server does not abstain on the disputed record")
+	s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
+		if highest := dispute.Candidates[0]; highest.Version != v2 || highest.Value == nil {
+			t.Errorf("the highest candidate is %+v, expected %v with its value", highest, v2)
+		}
+		return dispute.Candidates[0].Value
+	}, s.record.id))
+	s.requireRead(s.getLastWrite())
+}
+
+func TestRecoverStoresNoForgery(t *testing.T) {
+	s := newScript(t)
+	v1 := s.writeToAll()
+	s.adversary.behaviors = []byzantine.Behavior{byzantine.Forge}
+	s.startLying(useBehavior, useBehavior)
+	wipeDisks(s.holders[1:]...)
+	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, v1)
+	s.requireVerdict(repair.RecoverOptions{IgnoredIDs: []string{s.liars[0].ID, s.liars[1].ID}}, repair.VerdictMayBeStale, v1)
+	s.requireRecovery(v1)
+}
+
+func TestRecoverDoesNotTakeTheLiarsWordThatARecordIsAbsent(t *testing.T) {
+	s := newScript(t)
+	s.writeToAll()
+	s.startLying(imitateOldest, imitateOldest)
+	wipeDisks(slices.Concat(s.lagging, s.holders)...)
+	_, err := s.runRecover(repair.RecoverOptions{})
+	s.require(errors.Is(err, repair.ErrTooFewSurvivors), "recover returned %v, expected %v", err, repair.ErrTooFewSurvivors)
+}
+
+func TestRecoverUsesTheDepartingMembersCopy(t *testing.T) {
+	s := newScript(t)
+	v1 := s.writeToAll()
+	s.publishMap(s.getReplacedMembership())
+	wipeDisks(slices.Concat(s.liars, s.holders[:4])...)
+	s.interruptLink(refuseMessage, link{to: s.lagging, kinds: []wire.Kind{wire.KindFetch}})
+	s.requireVerdict(repair.RecoverOptions{AllowsMissingRecords: true}, repair.VerdictMayBeStale, v1)
+	s.requireRecovery(v1)
+}
+
+// replaceOneLiarByAnother returns a script in which each of the two groups has two liars, and five correct servers hold a write.
+func replaceOneLiarByAnother(t *testing.T, toAgents strategy) (s *script, holders []*server) {
+	s = newScript(t)
+	s.writeToAll()
+	holders = slices.Concat(s.liars[1:], s.holders[:4])
+	agent := s.startDefaultAgent()
+	s.publishMap(s.getReplacedMembership(), agent)
+	s.waitUntil("the new member is active", s.isServing(s.joining))
+	agent.stop()
+	s.liars = []*server{s.liars[0], s.departing, s.joining}
+	s.startLying(imitateOldest, toAgents)
+	return s, holders
+}
+
+func TestDepartingAndJoiningMemberAreOneVoter(t *testing.T) {
+	s, holders := replaceOneLiarByAnother(t, useBehavior)
+	s.adversary.behaviors = []byzantine.Behavior{byzantine.Forge}
+	wipeDisks(holders[:4]...)
+	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, s.record.floor)
+}
+
+func TestDepartingMemberExcludesNothing(t *testing.T) {
+	t.Run("correct", func(t *testing.T) {
+		s := newScript(t)
+		s.writeToAll()
+		s.startLying(imitateOldest, imitateOldest)
+		s.publishMap(s.getReplacedMembership(), s.startDefaultAgent())
+		s.waitUntil("the new member is active", s.isServing(s.joining))
+		v2 := s.writeToExactQuorum()
+		s.interruptLink(refuseMessage, link{to: s.holders[:4]})
+		wipeDisks(s.joining)
+		_, err := s.runRecover(repair.RecoverOptions{})
+		s.require(err != nil, "recover succeeded without any holder of %v", v2)
+		s.requireNever("the new member became active", s.isServing(s.joining))
+		s.requireRecovery(v2)
+	})
+	t.Run("claiming to be active", func(t *testing.T) {
+		s, holders := replaceOneLiarByAnother(t, imitateOldest)
+		s.record = s.records[1]
+		s.writeToExactQuorum()
+		wipeDisks(holders[:3]...)
+		s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, wire.Version{})
+	})
+}
+
+func TestRecoverLeavesARecordUndecidedThatLostAConditionalWrite(t *testing.T) {
+	s := newScript(t)
+	v1 := s.writeToAll()
+	s.startLying(imitateNewest, imitateNewest)
+	s.addRule(dropMessage, func(m message) bool {
+		return m.request.Kind == wire.KindStore && m.request.Record == s.record.id && slices.Contains(s.lagging, m.server)
+	})
+	s.extendChain(1)
+	s.runFor(time.Second)
+	s.removeAllRules()
+	wipeDisks(s.holders...)
+	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, v1)
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+	s.extendChain(1)
+}

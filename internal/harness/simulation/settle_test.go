@@ -1,0 +1,205 @@
+package simulation
+
+import (
+	"crypto/sha256"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// storeDirectly leaves a write of r with counter pending on exactly the given servers.
+func (s *script) storeDirectly(r *record, counter uint64, valueBytes int, to ...*server) wire.Version {
+	value := s.createValue(r, valueBytes)
+	version := wire.Version{Counter: counter, UnixNano: 1, Digest: sha256.Sum256(value)}
+	r.addBlindWrite(version, value)
+	for _, server := range to {
+		server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: r.id, Version: version, Value: value})
+		s.require(server.replica.Sync(s.now) == nil, "%s cannot store %v", server.ID, version)
+	}
+	return version
+}
+
+func wipeDisks(servers ...*server) {
+	for _, server := range servers {
+		diskLosses["empty"](server)
+	}
+}
+
+// restartWithoutTwoServers restarts the cluster while the servers in s.liars stay silent, and waits until r is undecided.
+func (s *script) restartWithoutTwoServers(r *record) {
+	s.t.Helper()
+	s.interruptLink(refuseMessage, link{to: s.liars})
+	s.restartAllServers()
+	s.startDefaultAgent()
+	s.waitUntil("the record is undecided", func() bool { return s.lagging[0].isUndecided(r) })
+}
+
+// newUndecidedScript leaves an interrupted write on two of the seven servers that answer.
+func newUndecidedScript(t *testing.T) *script {
+	s := newScript(t)
+	s.writeToAll()
+	s.writePartially(s.holders[:2]...)
+	s.restartWithoutTwoServers(s.record)
+	return s
+}
+
+func (s *script) waitForCommand(c *command) error {
+	s.t.Helper()
+	s.require(s.runUntil(3*observationTime, func() bool { return c.isDone }), "timeout until the command ends")
+	return c.err
+}
+
+func (s *script) requireSuccess(c *command) {
+	s.t.Helper()
+	err := s.waitForCommand(c)
+	s.require(err == nil, "the command failed: %v", err)
+}
+
+func chooseLowest(dispute repair.Dispute) []byte {
+	return dispute.Candidates[len(dispute.Candidates)-1].Value
+}
+
+func (s *script) getLastWrite() wire.Version { return s.record.writes[len(s.record.writes)-1].version }
+
+func TestRejectedVersionNeverReplacesTheChoice(t *testing.T) {
+	for name, c := range map[string]struct {
+		reportedCounter, unreportedCounter uint64
+		wipedCount                         int
+	}{
+		"reported":                          {reportedCounter: 1 << 30, unreportedCounter: 2},
+		"only on silent servers":            {reportedCounter: 2, unreportedCounter: 1000},
+		"raised by a liar in an old settle": {reportedCounter: 1 << 33, unreportedCounter: 2},
+		"hidden by lost disks":              {reportedCounter: 2, unreportedCounter: 1 << 40, wipedCount: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.writeToAll()
+			reported := s.storeDirectly(s.record, c.reportedCounter, 0, slices.Concat(s.holders[:2], s.liars)...)
+			unreported := s.storeDirectly(s.record, c.unreportedCounter, 0, s.liars...)
+			s.restartWithoutTwoServers(s.record)
+			wipeDisks(s.holders[2:][:c.wipedCount]...)
+			s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+			choice := s.getLastWrite()
+			s.require(reported.Less(choice) && unreported.Less(choice), "the choice has version %v, expected more than %v and %v", choice, reported, unreported)
+			s.requireRecovery(choice)
+			s.requireRead(s.write())
+		})
+	}
+}
+
+func TestSettleActivatesNoServerWithoutAWriteQuorum(t *testing.T) {
+	s := newUndecidedScript(t)
+	settle := s.startSettle(chooseLowest, s.record.id)
+	s.interruptLink(refuseMessage, link{from: settle.host, to: s.holders, kinds: []wire.Kind{wire.KindStore}})
+	s.require(s.waitForCommand(settle) != nil, "settle succeeded with two acknowledgements")
+	s.require(!s.isServing(s.lagging...)(), "a server that holds only the unstable choice answers clients")
+}
+
+func TestSettleCountsNoConfirmationFromBeforeALostDisk(t *testing.T) {
+	s := newUndecidedScript(t)
+	settle := s.startSettle(chooseLowest, s.record.id)
+	delay := s.addRule(holdMessage, func(m message) bool {
+		return m.host == settle.host && m.server == s.holders[0] && m.request.Kind == wire.KindList && m.request.Control.Limit == 1
+	})
+	s.waitUntil("settle confirms its write", func() bool { return len(delay.held) > 0 })
+	s.runFor(quorum.AckWindow / 10)
+	wipeDisks(s.holders[1])
+	s.runFor(quorum.AckWindow)
+	s.removeRule(delay)
+	s.require(s.waitForCommand(settle) != nil, "settle succeeded with an expired confirmation")
+}
+
+func TestSettleCountsNoServerThatRestartedMeanwhile(t *testing.T) {
+	s := newUndecidedScript(t)
+	err := s.waitForCommand(s.startSettle(func(dispute repair.Dispute) []byte {
+		wipeDisks(s.holders[2]) // It may now have an older map than the rest of the cluster.
+		return chooseLowest(dispute)
+	}, s.record.id))
+	s.require(err != nil, "settle succeeded with the acknowledgement of a server that had restarted")
+}
+
+func TestSettleIgnoresAnExhaustedCounter(t *testing.T) {
+	s := newUndecidedScript(t)
+	s.interceptMessage = func(m message) {
+		if m.host.role == pki.RoleAdmin && m.server == s.holders[0] && m.reply != nil && m.reply.Kind == wire.KindList {
+			entry := &m.reply.Control.Entries[0]
+			entry.Pending = append(entry.Pending, forgeWrite(s.record.id, math.MaxUint64-1, nil).version)
+		}
+	}
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+	s.requireRead(s.write())
+}
+
+func TestSettleShowsAForgeryAndStoresOnlyTheChoice(t *testing.T) {
+	s := newScript(t)
+	v1 := s.writeToAll()
+	s.writePartially(s.holders[:2]...)
+	s.adversary.behaviors, s.liars = []byzantine.Behavior{byzantine.Forge}, s.liars[:1]
+	s.startLying(useBehavior, useBehavior)
+	wipeDisks(s.holders[2:4]...)
+	s.restartAllServers()
+	s.startDefaultAgent()
+	s.waitUntil("the record is undecided", func() bool { return s.lagging[0].isUndecided(s.record) })
+	var candidates []repair.Candidate
+	s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
+		candidates = dispute.Candidates
+		return chooseLowest(dispute)
+	}, s.record.id))
+	s.require(len(candidates) == 3 && slices.Equal(candidates[0].HolderIDs, []string{s.liars[0].ID}), "candidates are %+v, expected the forgery and two writes", candidates)
+	for _, candidate := range candidates {
+		s.require(candidate.IsVouched == (candidate.Version == v1), "candidate is %+v, expected only %v to be vouched", candidate, v1)
+	}
+	s.requireRecovery(s.record.writes[2].version)
+}
+
+func TestSettleLeavesADecidedRecordAlone(t *testing.T) {
+	s := newScript(t)
+	v1 := s.writeToAll()
+	s.writePartially(s.holders[0])
+	s.adversary.feignsRecovery = true
+	s.startLying(inventState, inventState)
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+	s.require(s.counts[CountSettled] == 0, "settle replaced %v, which a vote decides", v1)
+}
+
+func TestSettleFencesUndecidedAuxiliaryRegisters(t *testing.T) {
+	for name, laterWriteCount := range map[string]int{"of the current chain": 0, "of an earlier chain": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.writeToAll()
+			proposer := s.newProposer(s.writeToAll()).runUntilStep(stepAccept)
+			s.interruptLink(dropMessage, link{from: proposer.host, to: slices.Concat(s.lagging, s.liars, s.holders[2:])})
+			proposer.resume("")
+			s.runFor(time.Second)
+			proposer.host.stop()
+			for range laterWriteCount {
+				s.writeToAll()
+			}
+			accepted := s.record.getRegister(conditional.ListRelatedIDs(s.record.id)[5]) // the accepted register for counter 2
+			s.restartWithoutTwoServers(accepted)
+
+			// The production code has to find the record from the ID that status shows.
+			s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
+				if dispute.Record != s.record.id || !dispute.IsValueKnown || len(dispute.Candidates) != 1 {
+					t.Errorf("dispute is %+v, expected only the record's current value", dispute)
+				}
+				return chooseLowest(dispute)
+			}, accepted.id))
+			s.require(s.counts[CountSettled] == 1-laterWriteCount, "settle wrote the record %d times, expected %d", s.counts[CountSettled], 1-laterWriteCount)
+			s.require(s.counts[CountFences] == 2, "settle fenced %d registers, expected both of the pair", s.counts[CountFences])
+			s.requireRecovery(s.record.floor)
+			for range 4 {
+				s.extendChain(1)
+				s.write()
+			}
+		})
+	}
+}
