@@ -29,9 +29,14 @@ func (m *Map) NewSuccessor(servers, previousServers []Server) Map {
 		}
 	}
 	next := *m
-	next.Epoch, next.Servers, next.PreviousServers = change.Epoch, servers, previousServers
+	next.Epoch, next.ParentHash, next.Servers, next.PreviousServers = change.Epoch, m.id.Hash, servers, previousServers
 	next.History = append(slices.Clone(m.History[max(0, len(m.History)-maxHistoryLength+1):]), change)
 	return next
+}
+
+// IsDerivedFrom reports whether m directly follows parent, and not another map of parent's epoch.
+func (m *Map) IsDerivedFrom(parent *Map) bool {
+	return m.Epoch == parent.Epoch+1 && (m.ParentHash == 0 || m.ParentHash == parent.id.Hash)
 }
 
 // HasChangedServersSince reports whether History shows that an epoch above sinceEpoch added or removed a server.

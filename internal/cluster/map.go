@@ -57,6 +57,8 @@ type Map struct {
 	Servers   []Server  `json:"servers"`
 	// PreviousServers is, during a change, the last membership whose groups were all active.
 	PreviousServers []Server `json:"previous_servers,omitempty"`
+	// ParentHash is the hash in the ID of the map from which this one was derived. Format 1 has none.
+	ParentHash uint64 `json:"parent_hash,omitempty,string"`
 	// History holds the changes of the latest epochs, the oldest first.
 	History []Change `json:"history,omitempty"`
 

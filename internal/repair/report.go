@@ -19,7 +19,7 @@ type Report struct {
 	Suspects  []Suspect         `json:"suspects"`
 	Lagging   []LaggingServer   `json:"lagging"`
 	Undecided []UndecidedRecord `json:"undecided"`
-	// Unreachable holds the IDs of the servers whose last poll failed. The agent cannot activate them.
+	// Unreachable holds the IDs of the servers whose last poll failed or showed another map. The agent cannot activate them.
 	Unreachable []string `json:"unreachable,omitempty"`
 }
 
@@ -93,8 +93,10 @@ func (a *Agent) GetReport() Report {
 		if lagCount := watch.evidence.getLagCount(a.env.Now()); lagCount >= minLagCount {
 			report.Lagging = append(report.Lagging, LaggingServer{ID: server.ID, Site: server.Site, LagCount: lagCount})
 		}
-		if watch.status == nil {
+		if watch.status == nil || watch.mapID != a.env.Store().Map().ID() {
 			report.Unreachable = append(report.Unreachable, server.ID)
+		}
+		if watch.status == nil {
 			continue
 		}
 		for _, record := range watch.status.Undecided {

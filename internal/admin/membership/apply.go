@@ -94,6 +94,9 @@ func Apply(env repair.Environment, options Options) error {
 		}
 	}
 	if c.SendMapToAgents != nil {
+		if err := c.confirmCurrentMap(); err != nil { // An agent must not get the losing map of a fork.
+			return err
+		}
 		c.SendMapToAgents()
 	}
 	for {

@@ -139,13 +139,14 @@ func TestInterruptedActivationResumes(t *testing.T) {
 func TestClusterThatHeldDataIsNeverActivatedEmpty(t *testing.T) {
 	for _, test := range []struct {
 		name, keptDirectory string
-		isKeptServerDown    bool
+		stoppedID           string
 	}{
-		{"administrator", "admin", false},
-		{"repair agent", "repair", false},
-		{"server", "servers/s1", false},
-		{"server that is down", "servers/s1", true},
-		{"client", "client", false},
+		{"administrator", "admin", ""},
+		{"repair agent", "repair", ""},
+		{"repair agent that is down", "repair", "repair-1"},
+		{"server", "servers/s1", ""},
+		{"server that is down", "servers/s1", "s1"},
+		{"client", "client", ""},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := openCluster(t)
@@ -161,10 +162,7 @@ func TestClusterThatHeldDataIsNeverActivatedEmpty(t *testing.T) {
 			}
 			c.copyDirectory(filepath.Join(c.Directory, test.keptDirectory), c.getPath("initial/"+test.keptDirectory))
 			c.check(errors.Join(os.RemoveAll(c.Directory), os.Rename(c.getPath("initial"), c.Directory)))
-			c.startProcesses(slices.Concat(c.Servers[1:], c.RepairAgents)...)
-			if !test.isKeptServerDown {
-				c.startProcesses(c.Servers[0])
-			}
+			c.startProcesses(slices.DeleteFunc(slices.Concat(c.Servers, c.RepairAgents), func(p *devcluster.Process) bool { return p.ID == test.stoppedID })...)
 			if test.keptDirectory == "client" { // The command cannot ask clients, so the client itself refuses.
 				c.runCommand(0, "cluster", "activate")
 				c.runCommand(0, "key", "activate", c.addValueKey())

@@ -59,13 +59,13 @@ func (i *Issuer) checkIdentity(identity pki.Identity, isNewHost bool) error {
 // CheckInventory returns an error if a server that is not in the map yet has a certificate for
 // another site, which a quarantine of its real site would not revoke.
 func (i *Issuer) CheckInventory(servers []cluster.Server) error {
-	issued, err := i.ListCertificates()
-	if err != nil {
-		return err
-	}
 	for _, server := range servers {
 		if _, isMember := i.store.Map().FindServer(server.ID); isMember {
 			continue
+		}
+		issued, err := i.listByPrefix(server.ID)
+		if err != nil {
+			return err
 		}
 		for _, certificate := range issued {
 			if certificate.ID == server.ID && certificate.isUsable(time.Now()) && !containsSite([]string{server.Site}, certificate.Site) {

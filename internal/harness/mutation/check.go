@@ -39,7 +39,7 @@ func (m Mutation) Check(ctx context.Context, options Options) (*simulation.Viola
 		return nil, err
 	}
 	if m.Test != "" {
-		output, err := runGo(ctx, options.ModuleDirectory, "test", overlayFlag, "-run", "^"+m.Test+"$", cmp.Or(m.TestPackage, "./internal/harness/simulation"))
+		output, err := runGo(ctx, options.ModuleDirectory, overlayFlag, "test", "-count=1", "-run", "^"+m.Test+"$", cmp.Or(m.TestPackage, "./internal/harness/simulation"))
 		if !bytes.Contains(output, []byte("--- FAIL: "+m.Test)) {
 			return nil, errors.Join(fmt.Errorf("%s did not fail:\n%s", m.Test, output), err)
 		}
@@ -52,13 +52,13 @@ func (m Mutation) Check(ctx context.Context, options Options) (*simulation.Viola
 
 func (m Mutation) runSeeds(ctx context.Context, options Options, overlayFlag string) (*simulation.Violation, error) {
 	arguments := []string{
-		"run", overlayFlag, "./cmd/maskstore-harness", "simulate", "--json", "--max-violations=1",
+		"run", "./cmd/maskstore-harness", "simulate", "--json", "--max-violations=1",
 		fmt.Sprint("--seeds=", options.SeedCount), fmt.Sprint("--workers=", options.WorkerCount), fmt.Sprint("--results-only=", options.ChecksOnlyResults),
 	}
 	if m.File == "" {
 		arguments = append(arguments, "--mutation="+m.Name)
 	}
-	output, runErr := runGo(ctx, options.ModuleDirectory, arguments...)
+	output, runErr := runGo(ctx, options.ModuleDirectory, overlayFlag, arguments...)
 	var summary simulation.Summary
 	if err := json.Unmarshal(output, &summary); err != nil {
 		return nil, errors.Join(runErr, err)
@@ -76,10 +76,12 @@ func (m Mutation) runSeeds(ctx context.Context, options Options, overlayFlag str
 	return first, nil
 }
 
-func runGo(ctx context.Context, directory string, arguments ...string) ([]byte, error) {
+// runGo passes overlayFlag in the environment, so that it also applies to the binaries that a test builds.
+func runGo(ctx context.Context, directory, overlayFlag string, arguments ...string) ([]byte, error) {
 	var diagnostics strings.Builder
 	command := exec.CommandContext(ctx, "go", arguments...)
 	command.Dir, command.Stderr = directory, &diagnostics
+	command.Env = append(command.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" '"+overlayFlag+"'")
 	output, err := command.Output()
 	if err != nil {
 		err = fmt.Errorf("go %s: %w: %s", arguments[0], err, diagnostics.String())

@@ -85,7 +85,7 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	members := next.GetPartitionsOf(r.options.ServerID)
 	// In an epoch that it never saw, the server may have been outside one of its groups.
 	uninterrupted := next.GetUninterruptedPartitions(r.options.ServerID, current.Epoch)
-	skipsEpoch := next.Epoch > current.Epoch+1
+	skipsEpoch := !next.IsDerivedFrom(current)
 	entersRecovery := false
 	var deleted []*partition
 	r.lockPartitions()
