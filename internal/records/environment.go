@@ -11,6 +11,10 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
+// backgroundInterval separates the instants at which background writes start. One that started at
+// once would occupy the servers' disks just when the caller's next write arrives.
+const backgroundInterval = 50 * time.Millisecond
+
 // environment is the conditional.Environment of one call on a real cluster.
 type environment struct {
 	store *Store
@@ -53,13 +57,14 @@ func (e *environment) addStepTrace() {
 }
 
 func (e *environment) StartWrite(id wire.RecordID, options register.WriteOptions) {
-	if store := e.store; store.backgroundWrites.Acquire(context.Background(), 1) == nil {
-		go func() {
-			defer store.backgroundWrites.Release(1)
-			// A failure costs only disk space, until the record's next conditional write.
-			_, _ = store.coordinator.Write(context.Background(), id, options)
-		}()
-	}
+	store := e.store
+	_ = store.backgroundWrites.Acquire(context.Background(), 1) // It fails only when its context ends.
+	go func() {
+		defer store.backgroundWrites.Release(1)
+		clock.Sleep(store.untilClose, backgroundInterval-clock.Now()%backgroundInterval)
+		// A failure costs only disk space, until the record's next conditional write.
+		_, _ = store.coordinator.Write(context.Background(), id, options)
+	}()
 }
 
 func (e *environment) Sleep(duration time.Duration) error {

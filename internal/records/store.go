@@ -22,7 +22,7 @@ const (
 	// closeTimeout bounds how long Close waits for background writes.
 	closeTimeout = time.Second
 	// maxBackgroundWriteCount bounds the memory of background writes. Further updates wait for them.
-	maxBackgroundWriteCount = 1024
+	maxBackgroundWriteCount = 2048
 )
 
 var (
@@ -47,15 +47,20 @@ type Store struct {
 	coordinator      *coordinator.Coordinator
 	keyring          *envelope.Keyring
 	backgroundWrites *semaphore.Weighted
+	untilClose       context.Context // ends when Close begins
+	beginClose       context.CancelFunc
 }
 
 // NewStore takes ownership of c.
 func NewStore(c *coordinator.Coordinator, keyring *envelope.Keyring) *Store {
-	return &Store{coordinator: c, keyring: keyring, backgroundWrites: semaphore.NewWeighted(maxBackgroundWriteCount)}
+	s := &Store{coordinator: c, keyring: keyring, backgroundWrites: semaphore.NewWeighted(maxBackgroundWriteCount)}
+	s.untilClose, s.beginClose = context.WithCancel(context.Background())
+	return s
 }
 
 // Close lets the background writes of completed updates finish, and closes the coordinator.
 func (s *Store) Close() error {
+	s.beginClose()
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	if s.backgroundWrites.Acquire(ctx, maxBackgroundWriteCount) == nil {

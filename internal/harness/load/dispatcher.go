@@ -124,6 +124,10 @@ func (d *dispatcher) runCaller(arrivals caller, seed uint64) {
 		}
 		w.callStore(d.getClient(&operation), &operation)
 		d.mutex.Lock()
+		for read := range w.operations.All { // the one that precedes a conditional write
+			d.source.operations.Append(*read)
+		}
+		w.operations = nil
 		d.source.operations.Append(operation)
 		d.idleCallers = append(d.idleCallers, arrivals)
 		d.mutex.Unlock()
