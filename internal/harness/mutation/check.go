@@ -100,8 +100,12 @@ func (m Mutation) writeOverlay(moduleDirectory, outputDirectory string) (flag st
 		if count := bytes.Count(source, []byte(m.Old)); count != 1 {
 			return "", fmt.Errorf("%s contains %q %d times, expected once: update the mutation %s", m.File, m.Old, count, m.Name)
 		}
-		replacements[m.File] = filepath.Join(outputDirectory, "mutated.go")
-		if err := os.WriteFile(replacements[m.File], bytes.Replace(source, []byte(m.Old), []byte(m.New), 1), 0o600); err != nil {
+		sourcePath, err := filepath.Abs(filepath.Join(moduleDirectory, m.File)) // A test builds from its own directory.
+		if err != nil {
+			return "", err
+		}
+		replacements[sourcePath] = filepath.Join(outputDirectory, "mutated.go")
+		if err := os.WriteFile(replacements[sourcePath], bytes.Replace(source, []byte(m.Old), []byte(m.New), 1), 0o600); err != nil {
 			return "", err
 		}
 	}

@@ -51,7 +51,7 @@ func TestWipedMembersDoNotReviveAnOldEpoch(t *testing.T) {
 	s.removeRule(delay)
 	s.requireNever("the write-back completed in the old epoch", read.hasSucceeded)
 	state, _ := wiped[0].readState(s.record.id, pki.RoleRepair)
-	s.require(state.epoch == 1 && v1.Less(state.getHighest()), "the wiped server is %v, expected it to hold the write-back in epoch 1", state)
+	s.require(state.mapID.Epoch == 1 && v1.Less(state.getHighest()), "the wiped server is %v, expected it to hold the write-back in epoch 1", state)
 }
 
 func TestNewMemberDoesNotCountInAnotherServersCatchUp(t *testing.T) {

@@ -249,14 +249,14 @@ func (s *simulation) checkExclusions(r *record) {
 	}
 	for _, state := range states {
 		maxExcluderCount := s.getMaxExcluderCount(state.server.replica.Map(), r)
-		excluders := slices.DeleteFunc(slices.Clone(states), func(other recordState) bool { return other.epoch != state.epoch })
+		excluders := slices.DeleteFunc(slices.Clone(states), func(other recordState) bool { return other.mapID != state.mapID })
 		if len(excluders) <= maxExcluderCount || slices.ContainsFunc(r.writes, func(w write) bool {
-			return r.stable.Less(w.version) && s.countExcluders(r, w.version, state.epoch) <= maxExcluderCount
+			return r.stable.Less(w.version) && s.countExcluders(r, w.version, state.mapID) <= maxExcluderCount
 		}) {
 			continue
 		}
 		s.reportViolation(ViolationExcluded, "in epoch %d, %d correct active servers exclude the stable version %v of %v, expected at most %d: %v",
-			state.epoch, len(excluders), r.stable, r, maxExcluderCount, excluders)
+			state.mapID.Epoch, len(excluders), r.stable, r, maxExcluderCount, excluders)
 		return
 	}
 }
@@ -268,10 +268,10 @@ func (s *simulation) getMaxExcluderCount(clusterMap *cluster.Map, r *record) int
 	return s.thresholds.GroupSize - s.thresholds.WriteQuorum + (liars &^ getServerSet(s.getMembers(clusterMap, r.id)...)).Len()
 }
 
-func (s *simulation) countExcluders(r *record, version wire.Version, epoch uint64) (count int) {
+func (s *simulation) countExcluders(r *record, version wire.Version, mapID wire.MapID) (count int) {
 	for _, server := range s.servers {
 		state, isServing := server.readState(r.id, pki.RoleClient)
-		if isServing && !server.isByzantine && state.epoch == epoch && state.excludes(version) {
+		if isServing && !server.isByzantine && state.mapID == mapID && state.excludes(version) {
 			count++
 		}
 	}
@@ -281,7 +281,7 @@ func (s *simulation) countExcluders(r *record, version wire.Version, epoch uint6
 // recordState is what one server's replica holds of one record.
 type recordState struct {
 	server    *server
-	epoch     uint64
+	mapID     wire.MapID
 	state     wire.State
 	committed wire.Version
 	pending   []wire.Version
@@ -299,5 +299,5 @@ func (r recordState) getHighest() wire.Version {
 }
 
 func (r recordState) String() string {
-	return fmt.Sprintf("%s(%v in epoch %d, committed %v, pending %v)", r.server.ID, r.state, r.epoch, r.committed, r.pending)
+	return fmt.Sprintf("%s(%v in epoch %d, committed %v, pending %v)", r.server.ID, r.state, r.mapID.Epoch, r.committed, r.pending)
 }

@@ -209,7 +209,7 @@ func (s *server) readState(id wire.RecordID, role pki.Role) (recordState, bool) 
 		return recordState{}, false
 	}
 	reply := s.callDirectly(role, wire.Request{Kind: wire.KindRead, Record: id})
-	state := recordState{server: s, epoch: s.replica.Map().Epoch, state: reply.State, committed: reply.Committed, pending: reply.Versions}
+	state := recordState{server: s, mapID: s.replica.Map().ID(), state: reply.State, committed: reply.Committed, pending: reply.Versions}
 	for reply.IsTruncated {
 		reply = s.callDirectly(role, wire.Request{Kind: wire.KindRead, Record: id, Cursor: reply.Versions[0].GetPredecessor()})
 		state.pending = append(reply.Versions[:len(reply.Versions):len(reply.Versions)], state.pending...)
