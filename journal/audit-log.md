@@ -40,3 +40,30 @@ Appending 220 bytes, three rounds of 500, on a busy 32-core AMD EPYC virtual mac
 
 A read through the gateway takes about 1 ms there, so an fsync for each entry would put the workstation's disk into the read p99, and a desktop disk is slower than this one.
 The gateway writes each entry before it responds and syncs once a second. A crash of the process loses nothing; a power loss can lose a second of entries.
+
+## Rotation
+
+The first version looked for a rotation once a second. logrotate compresses and removes a renamed file within milliseconds, so the rest of that second went to a deleted file.
+The manual forbade `copytruncate`, which many sites use by default. Entries found after 32,000 reads by eight callers, with the real logrotate and `compress` about every 0.7 s:
+
+| logrotate mode | 0.1.0 | Now |
+|---|---|---|
+| `create` | 12,354 | 32,000 |
+| `nocreate` | 13,044 | 32,000 |
+| `copytruncate` | 31,891 | 32,000 |
+
+| Option | Result |
+|---|---|
+| Reopen on SIGHUP | Correct only if every site configures it. Not built. |
+| Check the path before each write | A process that is paused between the check and the write still loses the entry. |
+| **Check before and after each write** | The second check proves that the entry was in the file before the rename. The first one only avoids duplicates. |
+| Detect a truncation by the file's size | A second gateway can regrow the file before the first one looks. |
+| **Detect it by rereading the last own line** | The gateway cannot know where the copy ended, so it appends its last 30 s again. Each entry therefore has an `id`. |
+
+An entry now costs six system calls, not one. `copytruncate` can still lose entries if the two steps are over 30 s or 65,536 entries apart, or if the gateway stops between them.
+
+Further cases:
+- From logrotate's behavior as I know it, not reproduced: it creates the next file exclusively, and renames one that is in its way. So the gateway waits 50 ms before it creates the file itself.
+- Another process can leave a partial line. An entry that lands behind one is written again, which also replaces the check at start-up.
+- A pipe as the audit log blocked every request for good once it was full. It now has a write deadline, and counts as unwritable.
+- The directory is synced after each open. A removed directory is not recreated, because it may be a mount point.

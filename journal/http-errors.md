@@ -22,3 +22,28 @@ Another server at a wrong URL can still send 404, so the Python and Java example
 
 Building the whole response first would hold up to 1,000 values of 4 MiB. The handler streams the results in order through a window of 32 reads, which bounds a batch at 32 values.
 The status line is therefore sent before the reads finish and is always 200. A connection that breaks leaves invalid JSON, never a shorter valid list.
+
+## Empty values
+
+`maskstore get absent | maskstore put KEY` erased KEY. Two curl commands in a pipeline do the same, with a valid `Content-Length: 0`.
+
+| Option | Result |
+|---|---|
+| Refuse only in the command line | Compatible, but the same loss stays one interface away. |
+| Refuse only if the record is not empty now | Needs a conditional write, and an absent list would still become an empty one. |
+| **Refuse without `--allow-empty` or `Maskstore-Allow-Empty: true`** | A program that stores empty values gets an error that names the header. |
+
+Further cases of missing input: `--if-version ""`, an empty `If-None-Match` (valid in RFC 9110, and always true), `--config ""` (which selected the environment's cluster),
+and a version file left over from before a failed `get`. All are refused or emptied. A truncated HTTP body was already refused.
+Two cannot be seen: a pipe whose writer fails halfway, and curl's omission of a header whose value is empty. The curl example checks its ETag for that reason.
+
+## Conditions
+
+The gateway reads the record, evaluates the headers, and writes on condition that this version is still current; after a conflict it starts again.
+Parsing a single ETag would save one read, but would be a second path beside lists, `*` and weak tags, would accept a deleted record's version, which RFC 9110 does not,
+and would read the current value outside the [memory budget](gateway-limits.md). RFC 9110 has a server ignore `If-Unmodified-Since` if it keeps no dates. That would be a blind write, so it still gets 501.
+
+## Half-closed connections
+
+net/http cancels a request's context at the end of its input, so a caller that shut down its sending half got 503 or 504, and a disconnect fed a critical alert.
+Operations no longer use that context. A batch whose caller has gone starts no further read, and cancels none.

@@ -55,7 +55,11 @@ func syncFileName(path string) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.SyncDirectory(filepath.Dir(target))
+	err = atomicfile.SyncDirectory(filepath.Dir(target))
+	if errors.Is(err, fs.ErrPermission) {
+		return nil // The administrator has created the file in a directory that the gateway may not list.
+	}
+	return err
 }
 
 // writeLine appends line. If that completed a partial line, which a power loss

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -75,6 +76,20 @@ func TestBatchKeepsOrderAndBoundsConcurrency(t *testing.T) {
 			if result.Key != keys[index] {
 				t.Fatalf("result %d is for key %q", index, result.Key)
 			}
+		}
+	})
+}
+
+func TestBatchDuringAnOutageTakesOneTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, startedAt := newFixture(t), time.Now()
+		f.store.intercept = func(ctx context.Context, _ string) error {
+			<-ctx.Done()
+			return maskstore.ErrUnavailable
+		}
+		results := f.readBatch(slices.Repeat([]string{"key"}, maxBatchKeyCount))
+		if last, elapsed := results[maxBatchKeyCount-1], time.Since(startedAt); last.Code != "unavailable" || elapsed != f.handler.timeout {
+			t.Errorf("the last result is %+v after %v, expected unavailable after %v", last, elapsed, f.handler.timeout)
 		}
 	})
 }

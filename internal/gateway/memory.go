@@ -21,7 +21,7 @@ const (
 
 	// HeapLimitBytes is the memory limit for the Go runtime. It leaves room for connections beside
 	// the budgets, and keeps garbage from doubling the total.
-	HeapLimitBytes = 400 << 20
+	HeapLimitBytes = 352 << 20
 
 	maxQueueTime = 2 * time.Minute
 	// maxQueueTimeAfterEOF applies once a caller has closed its connection, or only its sending half.

@@ -133,6 +133,18 @@ func TestSlowCallerThatBlocksNobodyIsServed(t *testing.T) {
 	})
 }
 
+func TestStalledUploadThatBlocksAnotherGets408(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, request := startPipeServer(t), formatRequest("PUT", recordsPrefix+"key", len(largeValue), largeValue[:2*maxSmallBytes])
+		first := listener.openConnection(request)
+		time.Sleep(stallTimeout)
+		for range valueBudgetBytes / len(largeValue) {
+			listener.openConnection(request)
+		}
+		requireResponse(t, first, http.StatusRequestTimeout)
+	})
+}
+
 func TestOldestConnectionMakesRoom(t *testing.T) {
 	limit := newConnectionLimit(2)
 	active, _ := net.Pipe()
