@@ -23,8 +23,6 @@ const (
 
 	// batchBufferBytes is the size of a batch's output buffer.
 	batchBufferBytes = 32 << 10
-	// batchOverheadBytes is the most memory that a batch needs beside its keys and its large values.
-	batchOverheadBytes = batchWindow*maxSmallBytes + batchBufferBytes
 )
 
 // batchResult is the result for one key. It has either Value, Version and Writer, or Code and Detail.
@@ -144,18 +142,26 @@ func writeBatchResult(output *bufio.Writer, result batchResult) error {
 	return err
 }
 
+// estimateBatchBytes returns the most memory that a batch needs beside its large values.
+func estimateBatchBytes(bodyBytes, keyCount int) int {
+	return bodyBytes + min(keyCount, batchWindow)*maxSmallReadBytes + batchBufferBytes
+}
+
 // readBatchKeys reads the request, and fills memory with what its keys and their small results need.
 func readBatchKeys(c *call, memory *reservation) ([]string, *problem) {
-	reserve := func(bodyBytes int) *problem { return memory.acquire(bodyBytes + batchOverheadBytes) }
-	body, refusal := c.readBody(maxBatchBodyBytes, problemInvalidRequest, reserve)
-	if refusal == nil && len(body) <= maxSmallBytes {
-		refusal = reserve(len(body))
-	}
+	body, refusal := c.readBody(maxBatchBodyBytes, problemInvalidRequest, func(bodyBytes int) *problem {
+		return memory.acquire(estimateBatchBytes(bodyBytes, maxBatchKeyCount))
+	})
 	if refusal != nil {
 		return nil, refusal
 	}
-	memory.shrink(len(body) + batchOverheadBytes)
-	return parseBatchKeys(body)
+	keys, refusal := parseBatchKeys(body)
+	byteCount := estimateBatchBytes(len(body), len(keys))
+	if refusal == nil && len(body) <= maxSmallBytes {
+		refusal = memory.acquire(byteCount)
+	}
+	memory.shrink(byteCount)
+	return keys, refusal
 }
 
 func parseBatchKeys(body []byte) ([]string, *problem) {

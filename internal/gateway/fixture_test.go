@@ -19,6 +19,7 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
 )
 
@@ -50,6 +51,14 @@ func (s *memoryStore) Get(ctx context.Context, key string) (maskstore.Record, er
 		return record, nil
 	}
 	return maskstore.Record{}, maskstore.ErrNotFound
+}
+
+func (s *memoryStore) getSmallRecord(ctx context.Context, key string) (maskstore.Record, error) {
+	record, err := s.Get(ctx, key)
+	if len(record.Value) > maxSmallReadBytes {
+		return maskstore.Record{}, coordinator.ErrLargeValue
+	}
+	return record, err
 }
 
 func (s *memoryStore) Put(ctx context.Context, key string, value []byte) (maskstore.Version, error) {
@@ -105,6 +114,7 @@ func newFixture(t *testing.T) *fixture {
 	requireNoError(t, os.WriteFile(f.file.TokenFile, []byte(testToken+" pharmacy\n"), 0o600))
 	f.handler, err = openHandler(f.file, Options{Logger: slog.New(slog.NewTextHandler(&f.log, nil)), Timeout: time.Minute}, f.store, f.registry)
 	requireNoError(t, err)
+	f.handler.getSmallRecord = f.store.getSmallRecord
 	t.Cleanup(func() {
 		_ = f.handler.auditLog.close()
 		for _, budget := range []*memoryBudget{f.handler.batchBudget, f.handler.valueBudget, f.handler.writeBudget} {

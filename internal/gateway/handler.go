@@ -44,14 +44,15 @@ type recordStore interface {
 // handler routes requests itself, because http.ServeMux redirects paths
 // that contain "//", "/./" or "/../", and all of these are valid in a key.
 type handler struct {
-	store       recordStore
-	getRecordID func(key string) wire.RecordID
-	tokens      *tokenSet
-	auditLog    *auditLog
-	metrics     *metrics
-	logger      *slog.Logger
-	timeout     time.Duration       // for one operation on the cluster
-	operations  *semaphore.Weighted // of maxConcurrentOperations
+	store          recordStore
+	getSmallRecord getFunc // transfers no value above maxSmallReadBytes
+	getRecordID    func(key string) wire.RecordID
+	tokens         *tokenSet
+	auditLog       *auditLog
+	metrics        *metrics
+	logger         *slog.Logger
+	timeout        time.Duration       // for one operation on the cluster
+	operations     *semaphore.Weighted // of maxConcurrentOperations
 
 	batchBudget, valueBudget, writeBudget *memoryBudget
 }

@@ -11,13 +11,14 @@ import (
 // A request acquires the budgets in the order below. It waits for a budget of which it
 // holds a part only if that part is released regardless, so waits form no cycle.
 const (
-	batchBudgetBytes = 48 << 20  // the keys and small results of batches
+	batchBudgetBytes = 80 << 20  // the keys and small results of batches
 	valueBudgetBytes = 96 << 20  // large values, from or for callers
 	writeBudgetBytes = 160 << 20 // the client's copies of the large values that it is writing
 
-	// maxSmallBytes is the size up to which a value needs no reservation, and so never waits for one.
-	// maxConnectionCount and maxConcurrentOperations bound the number of such values.
-	maxSmallBytes = wire.MaxSmallValueBytes
+	// A body up to maxSmallBytes and a read up to maxSmallReadBytes need no reservation, and so never
+	// wait for one. maxConnectionCount and maxConcurrentOperations bound their number.
+	maxSmallBytes     = 32 << 10
+	maxSmallReadBytes = wire.MaxSmallValueBytes
 
 	// HeapLimitBytes is the memory limit for the Go runtime. It leaves room for connections beside
 	// the budgets, and keeps garbage from doubling the total.

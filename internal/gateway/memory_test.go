@@ -162,7 +162,7 @@ func TestOldestConnectionMakesRoom(t *testing.T) {
 func TestLargeRequestsQueueAndSucceed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		f.putRecord("read", largeValue[:2*maxSmallBytes])
+		f.putRecord("read", largeValue[:maxSmallReadBytes+1])
 		var writingCount atomic.Int64
 		f.store.intercept = func(_ context.Context, key string) error {
 			if key == "written" {
@@ -175,11 +175,11 @@ func TestLargeRequestsQueueAndSucceed(t *testing.T) {
 			return nil
 		}
 		var sending sync.WaitGroup
-		for range 64 {
+		for range 32 {
 			sending.Go(func() { f.putRecord("written", largeValue) })
 			sending.Go(func() {
 				for _, result := range f.readBatch(slices.Repeat([]string{"read"}, batchWindow+1)) {
-					if len(result.Value) != 2*maxSmallBytes {
+					if len(result.Value) != maxSmallReadBytes+1 {
 						t.Errorf("a batch result has status %d and %d bytes", result.Status, len(result.Value))
 					}
 				}

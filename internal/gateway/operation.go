@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/coordinator"
 )
 
 // The operations and outcomes of the audit log and the metrics. A failure's outcome is its problem code.
@@ -20,9 +21,7 @@ const (
 	outcomeStarted = "started"
 )
 
-var errLargeValue = errors.New("the value needs a reservation")
-
-// getFunc is recordStore.Get, or a variant that may return errLargeValue.
+// getFunc is recordStore.Get, or a variant that may return coordinator.ErrLargeValue.
 type getFunc func(ctx context.Context, key string) (maskstore.Record, error)
 
 // runOperation calls operation, which reads records with get. The size of a value is unknown until it is
@@ -30,7 +29,7 @@ type getFunc func(ctx context.Context, key string) (maskstore.Record, error)
 func (h *handler) runOperation(reserve func() *problem, operation func(ctx context.Context, get getFunc) error) *problem {
 	if reserve != nil {
 		err := h.runAttempt(func(ctx context.Context) error { return operation(ctx, h.getSmallRecord) })
-		if !errors.Is(err, errLargeValue) {
+		if !errors.Is(err, coordinator.ErrLargeValue) {
 			return convertError(err)
 		}
 		if refusal := reserve(); refusal != nil {
@@ -38,14 +37,6 @@ func (h *handler) runOperation(reserve func() *problem, operation func(ctx conte
 		}
 	}
 	return convertError(h.runAttempt(func(ctx context.Context) error { return operation(ctx, h.store.Get) }))
-}
-
-func (h *handler) getSmallRecord(ctx context.Context, key string) (maskstore.Record, error) {
-	record, err := h.store.Get(ctx, key)
-	if len(record.Value) > maxSmallBytes {
-		return maskstore.Record{}, errLargeValue
-	}
-	return record, err
 }
 
 // runAttempt calls attempt as one of maxConcurrentOperations. It does not use the request's context,

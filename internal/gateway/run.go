@@ -15,6 +15,7 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/monitor"
 	"pickett.example/maskstore/internal/reload"
@@ -106,7 +107,10 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 		return nil, err
 	}
 	return &handler{
-		store:       store,
+		store: store,
+		getSmallRecord: func(ctx context.Context, key string) (maskstore.Record, error) {
+			return store.Get(coordinator.WithSmallValueOnly(ctx), key)
+		},
 		getRecordID: keyring.GetRecordID,
 		tokens:      tokens,
 		auditLog:    auditLog,
