@@ -34,7 +34,11 @@ func newOptions(t *testing.T) Options {
 }
 
 func runScenario(t *testing.T, name string, overrides ...string) *report.Report {
-	r, err := Run(t.Context(), loadScenario(t, name, overrides...), newOptions(t))
+	return runLoadedScenario(t, loadScenario(t, name, overrides...))
+}
+
+func runLoadedScenario(t *testing.T, loaded *scenario.Scenario) *report.Report {
+	r, err := Run(t.Context(), loaded, newOptions(t))
 	if err != nil {
 		t.Fatal(err)
 	}

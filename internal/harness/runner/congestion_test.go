@@ -1,0 +1,17 @@
+package runner
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/harness/scenario"
+)
+
+// During the pause no write completes, so pending versions and waiting reads pile up. If replies or retries
+// grow with that backlog, they fill the links for as long as the load lasts.
+func TestServiceReturnsAfterCongestion(t *testing.T) {
+	loaded, err := scenario.Load("../../../scenarios/congestion.toml", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	requirePass(t, runLoadedScenario(t, loaded))
+}
