@@ -75,7 +75,7 @@ func (d *dispatcher) dispatchArrivals(ctx context.Context) {
 		if scheduled > now && timer.SleepUntil(ctx, d.start.Add(max(scheduled, now+d.minSleep))) != nil {
 			return
 		}
-		hasExpired := d.workload.QueuesArrivals && now >= scheduled+d.plan.Timeout.Duration
+		hasExpired := now >= scheduled+d.plan.Timeout.Duration
 		if hasExpired || !d.startOperation(scheduled) {
 			d.countDrop(scheduled)
 		}

@@ -36,7 +36,10 @@ const (
 	ReadBackWorkload uint8 = 255 // reads of Generator.ReadBack
 )
 
-const maxKeyCount = 1 << 30
+const (
+	maxKeyCount         = 1 << 30
+	maxOutstandingCount = 1 << 20
+)
 
 // Plan describes the load of one run. docs/harness.md documents the fields.
 type Plan struct {
@@ -118,12 +121,13 @@ func (w *Workload) normalize(keyCount int) error {
 		w.ReadWeight, w.WriteWeight = 10, 1
 	}
 	if w.Rate > 0 || w.PeakMultiple > 0 {
-		w.Outstanding = cmp.Or(w.Outstanding, max(32_768, w.ClientCount))
+		// A stall of under a second must show as latency. A dropped arrival would count as a whole timeout.
+		w.Outstanding = cmp.Or(w.Outstanding, max(32_768, w.ClientCount, int(min(w.Rate, maxOutstandingCount))))
 	}
 	w.Outstanding = cmp.Or(w.Outstanding, w.ClientCount)
 	errs := []error{
 		CheckRange("clients", w.ClientCount, 1, 1<<20),
-		CheckRange("outstanding", w.Outstanding, w.ClientCount, 1<<20),
+		CheckRange("outstanding", w.Outstanding, w.ClientCount, maxOutstandingCount),
 		CheckRange("rate", w.Rate, 0, 1e8),
 		CheckRange("peak_multiple", w.PeakMultiple, 0, 100),
 		CheckRange("reads", w.ReadWeight, 0, 1e9),
