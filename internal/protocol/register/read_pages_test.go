@@ -63,6 +63,7 @@ func TestTruncatedPageExcludesNothingBelowItself(t *testing.T) {
 	f := startFixture(t, newRead(), 9, 3)
 	f.answer(wire.KindRead, attachValue(makeReport(1), 1), 0, 1, 7, 8)
 	f.answer(wire.KindRead, makePage(wire.Version{}, 1, makeCounters(2, wire.PageSize+1)), 2)
+	f.answer(wire.KindRead, makeReport(1, 2), 3)
 	f.checkDone(false)
 }
 

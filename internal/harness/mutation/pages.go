@@ -1,0 +1,78 @@
+package mutation
+
+// These mutations break the rules of pages and follow-ups.
+func init() {
+	const directory, testPackage = "internal/protocol/register/", "./internal/protocol/register"
+	addMutations([]Mutation{
+		{
+			Name: "ignore-truncated", File: directory + "decision.go",
+			Old: "p.isTruncated && version.Less(p.pending[0])", New: "false",
+			Test: "TestTruncatedPageExcludesNothingBelowItself", TestPackage: testPackage,
+		},
+		{
+			Name: "first-committed", File: directory + "report.go",
+			Old: "p.valueBytes = reply.ValueBytes", New: "p.valueBytes, p.committed = reply.ValueBytes, r.first.committed",
+			Test: "TestCommitBetweenTwoPagesDoesNotHideTheVersion",
+		},
+		{
+			Name: "exclusive-cursor", File: "internal/protocol/replica/lookup.go",
+			Old: "if isAtCursor {", New: "if isAtCursor && false {",
+			Test: "TestVersionBelowAFullPageIsFound",
+		},
+		{
+			Name: "follow-up-excludes", File: directory + "read.go",
+			Old: "r.addHoldings(request, reply)", New: "r.addPage(request, reply)",
+			Test: "TestFollowUpExcludesNothing", TestPackage: testPackage,
+		},
+		{
+			Name: "higher-pending-holds", File: directory + "decision.go",
+			Old: "	claimants := e.findClaimants(c.version)\n",
+			New: `	claimants, holders := e.findClaimants(c.version), c.recentHolders
+				for _, other := range e.candidates {
+					if c.version.Less(other.version) {
+						holders |= other.recentHolders
+					}
+				}
+				if holders.Len() >= e.thresholds.WriteQuorum {
+					return true
+				}
+			`,
+			Test: "TestHigherPendingVersionDoesNotCountAsHolding", TestPackage: testPackage,
+		},
+		{
+			Name: "any-claim-holds", File: directory + "decision.go",
+			Old: "c.recentHolders|claimants)", New: "c.recentHolders|e.findClaimants(wire.Version{Counter: c.version.Counter}))",
+		},
+		{
+			Name: "shared-cursor", File: directory + "read_pages.go",
+			Old: "	r.prepareRequest(wire.KindRead).Cursor = cursor\n",
+			New: `	for other := range r.reported.All {
+					lowest := &r.reports[other].first
+					if later := r.reports[other].later; len(later) > 0 {
+						lowest = &later[len(later)-1]
+					}
+					if lowest.isTruncated && cursor.Less(lowest.pending[0]) {
+						cursor = lowest.pending[0].GetPredecessor()
+					}
+				}
+				r.prepareRequest(wire.KindRead).Cursor = cursor
+			`,
+			Test: "TestFloodingLiarsDoNotProlongPaging", IsBeyondSeeds: true,
+		},
+		{
+			Name: "page-blocking-only", File: directory + "read_pages.go",
+			Old: "pageCount < maxPrefetchedPageCount", New: "pageCount == 0",
+			Test: "TestFloodingLiarsDoNotProlongPaging", IsBeyondSeeds: true,
+		},
+		{
+			Name: "no-page-candidates", File: directory + "evidence.go",
+			Old: "c.isClaimed = true", New: "c.isClaimed = c.isClaimed || request.cursor == nil",
+			Test: "TestCommitPastTheCursorIsFetchedWithoutARetry", IsBeyondSeeds: true,
+		},
+		{
+			Name: "read-joins-a-started-read", File: "internal/coordinator/engine/admission.go",
+			Old: "!latest.isStarted && ", New: "",
+			Test: "TestReadNeverSharesAnEarlierRequest", TestPackage: "./internal/coordinator/engine",
+		},
+	})
+}
