@@ -45,14 +45,20 @@ func (i *Issuer) Activate(ctx context.Context) (isNew bool, err error) {
 			return false, err
 		}
 	}
-	// The repair agents deliver the map to the servers that this misses.
-	_ = forEachHost(i.store.Map().Servers, func(_ int, server cluster.Server) error {
+	a.sendMap(ctx)
+	// The local client and gateway share this file, and need no exchange before their first operation.
+	return isNew, atomicfile.Write(i.admin.MapFile, i.store.Map().Signed(), publicFileMode)
+}
+
+// sendMap ignores failures, because the repair agents and the servers pass the map on to each other.
+func (a activation) sendMap(ctx context.Context) {
+	_ = ExchangeWithAgents(ctx, a.credentials, a.store, a.admin.RepairAgents)
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	_ = forEachHost(a.store.Map().Servers, func(_ int, server cluster.Server) error {
 		_, err := a.client.Exchange(ctx, server)
 		return err
 	})
-	_ = ExchangeWithAgents(ctx, a.credentials, a.store, a.admin.RepairAgents)
-	// The local client and gateway share this file, and need no exchange before their first operation.
-	return isNew, atomicfile.Write(i.admin.MapFile, i.store.Map().Signed(), publicFileMode)
 }
 
 // retryDeclaration returns nil once every server is complete in epoch 0, or the store has a later map.

@@ -1,94 +1,17 @@
 package provision_test
 
 import (
-	"bytes"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
 
-	"pickett.example/maskstore/internal/clustertest"
-	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
-
-const exitUnavailable = 4
-
-// openCluster creates a cluster that is neither started nor activated.
-func openCluster(t *testing.T) liveCluster {
-	t.Parallel()
-	return liveCluster{t, clustertest.Open(t, devcluster.Options{Faults: new(1), PartitionCount: 16}), t.TempDir()}
-}
-
-func (c liveCluster) startProcesses(processes ...*devcluster.Process) {
-	c.Helper()
-	ctx, cancel := context.WithTimeout(c.Context(), clustertest.StartTimeout)
-	defer cancel()
-	for _, process := range processes {
-		c.check(errors.Join(process.Start(), process.WaitUntilLive(ctx)))
-	}
-}
-
-func (c liveCluster) killProcesses(processes ...*devcluster.Process) {
-	c.Helper()
-	for _, process := range processes {
-		c.check(process.Kill())
-	}
-}
-
-// copyDirectory copies over the files that destination already has.
-func (c liveCluster) copyDirectory(source, destination string) {
-	c.Helper()
-	if output, err := exec.Command("cp", "-R", source+"/.", destination).CombinedOutput(); err != nil {
-		c.Fatalf("cp returned %v: %s", err, output)
-	}
-}
-
-func (c liveCluster) putRecord(key string, flags ...string) {
-	c.Helper()
-	c.check(os.WriteFile(c.getPath("value"), []byte("value of "+key), 0o600))
-	c.runCommand(0, append([]string{"put", key, "value", "--timeout", waitTimeout.String()}, flags...)...)
-}
-
-func (c liveCluster) expectRecord(key string, flags ...string) {
-	c.Helper()
-	if value := c.runCommand(0, append([]string{"get", key, "--timeout", waitTimeout.String()}, flags...)...); string(value) != "value of "+key {
-		c.Errorf("value of %q is %q", key, value)
-	}
-}
-
-func (c liveCluster) expectText(output []byte, expected string) {
-	c.Helper()
-	if !bytes.Contains(output, []byte(expected)) {
-		c.Errorf("output is %q, expected it to contain %q", output, expected)
-	}
-}
-
-// callServer sends one request with the administrator's certificate, and leaves the state directory alone.
-func (c liveCluster) callServer(index int, request wire.Request, expected wire.Status) *wire.Reply {
-	c.Helper()
-	admin, err := config.LoadClient(c.AdminConfigPath())
-	c.check(err)
-	admin.StateDirectory = ""
-	credentials, store, err := admin.Open()
-	c.check(err)
-	client, err := coordinator.Open(c.Context(), coordinator.Options{Credentials: credentials, Store: store})
-	c.check(err)
-	defer client.Close()
-	reply, err := client.Call(c.Context(), c.Map().Servers[index], &request)
-	c.check(err)
-	if reply.Status != expected {
-		c.Fatalf("%v has status %q, expected %q", request.Kind, reply.Status, expected)
-	}
-	return reply
-}
 
 func TestCopyingTheBundlesAgainLosesNoRecord(t *testing.T) {
 	c := openCluster(t)

@@ -15,7 +15,8 @@ import (
 	"pickett.example/maskstore/internal/repair/daemon"
 )
 
-const agentTimeout = 5 * time.Second
+// exchangeTimeout bounds how long a silent host delays the delivery of a map.
+const exchangeTimeout = 5 * time.Second
 
 // connect opens a coordinator with the administrator's certificate. The caller closes it.
 func (i *Issuer) connect(ctx context.Context) (*pki.Credentials, *coordinator.Coordinator, error) {
@@ -38,7 +39,7 @@ func callServer(ctx context.Context, client *coordinator.Coordinator, server clu
 
 // ExchangeWithAgents brings store and the repair agents up to date with each other on the map, and returns the failures.
 func ExchangeWithAgents(ctx context.Context, credentials *pki.Credentials, store *cluster.Store, agents []cluster.Server) error {
-	ctx, cancel := context.WithTimeout(ctx, agentTimeout)
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	return forEachHost(agents, func(_ int, agent cluster.Server) error { return daemon.ExchangeMap(ctx, credentials, store, agent) })
 }

@@ -10,7 +10,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -18,7 +17,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
@@ -26,99 +24,6 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
-
-const waitTimeout = 30 * time.Second
-
-func TestMain(m *testing.M) { clustertest.Main(m) }
-
-// liveCluster is six server processes, and a working directory for commands.
-type liveCluster struct {
-	*testing.T
-	*devcluster.Cluster
-	workingDirectory string
-}
-
-func startCluster(t *testing.T) liveCluster {
-	t.Parallel()
-	return liveCluster{t, clustertest.Start(t, devcluster.Options{Faults: new(1), PartitionCount: 16}), t.TempDir()}
-}
-
-func (c liveCluster) check(err error) {
-	c.Helper()
-	if err != nil {
-		c.Fatal(err)
-	}
-}
-
-func (c liveCluster) getPath(name string) string { return filepath.Join(c.workingDirectory, name) }
-
-// runCommand runs maskstore with admin.toml, and returns its standard output.
-func (c liveCluster) runCommand(expectedExitCode int, arguments ...string) []byte {
-	c.Helper()
-	output, _ := c.captureCommand(expectedExitCode, arguments)
-	return output
-}
-
-// runFailingCommand is like runCommand, but returns the standard error.
-func (c liveCluster) runFailingCommand(expectedExitCode int, arguments ...string) []byte {
-	c.Helper()
-	_, standardError := c.captureCommand(expectedExitCode, arguments)
-	return standardError
-}
-
-func (c liveCluster) addValueKey() (id string) {
-	c.Helper()
-	var added struct{ ID string }
-	c.check(json.Unmarshal(c.runCommand(0, "key", "add", "--json"), &added))
-	return added.ID
-}
-
-func (c liveCluster) captureCommand(expectedExitCode int, arguments []string) (output, errorOutput []byte) {
-	c.Helper()
-	var standardError bytes.Buffer
-	command := exec.Command(clustertest.BuildBinary(c, "maskstore"), arguments...)
-	command.Dir, command.Env, command.Stderr = c.workingDirectory, append(os.Environ(), "MASKSTORE_CONFIG="+c.AdminConfigPath()), &standardError
-	output, err := command.Output()
-	if command.ProcessState.ExitCode() != expectedExitCode {
-		c.Fatalf("%v returned %v, expected exit code %d\n%s%s", arguments, err, expectedExitCode, output, &standardError)
-	}
-	return output, standardError.Bytes()
-}
-
-func (c liveCluster) copyFile(source, destination string) {
-	c.Helper()
-	data, err := os.ReadFile(source)
-	c.check(err)
-	c.check(atomicfile.Write(destination, data, 0o600))
-}
-
-func (c liveCluster) waitUntil(description string, condition func() bool) {
-	c.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.Fatalf("timeout of %v expired before %s", waitTimeout, description)
-		}
-	}
-}
-
-// createWorkstation creates a client bundle for a key that the administrator never has, and returns its client.toml.
-func (c liveCluster) createWorkstation(id string) string {
-	c.Helper()
-	c.runCommand(0, "cert", "request", "--id", id, "--role", "client", "--site", c.Servers[0].Site)
-	c.runCommand(0, "bundle", "client", "--id", id, "--site", c.Servers[0].Site, "--request", id+".csr", "--dir", id)
-	c.check(os.Rename(c.getPath(id+".key"), c.getPath(id+"/client.key")))
-	return c.getPath(id + "/client.toml")
-}
-
-func (c liveCluster) openClient(configPath string) *maskstore.Client {
-	c.Helper()
-	configuration, err := maskstore.LoadConfig(configPath)
-	c.check(err)
-	client, err := maskstore.Open(c.Context(), configuration)
-	c.check(err)
-	c.Cleanup(func() { client.Close() })
-	return client
-}
 
 // newTLSConfig returns the configuration of a client that ignores revocations.
 func (c liveCluster) newTLSConfig(configPath string, server *devcluster.Process) *tls.Config {
@@ -384,9 +289,9 @@ func TestInitReadsASpreadsheetAndNeverOverwrites(t *testing.T) {
 	}
 	c.check(os.WriteFile(c.getPath("servers.csv"), []byte(text), 0o600))
 	arguments := []string{"init", "--inventory", "servers.csv", "--dir", c.Directory, "--faults", "1", "--repair-agent", "agent@Hospital 0=10.0.1.1:7490"}
-	if output := c.runCommand(0, arguments...); !bytes.Contains(output, []byte("Back up these files")) {
-		t.Errorf("output is %q, expected the files to back up", output)
-	}
+	output := c.runCommand(0, arguments...)
+	c.expectText(output, "Back up these files")
+	c.expectText(output, "No site is spare")
 	c.runCommand(1, arguments...)
 	admin, err := config.LoadClient(c.AdminConfigPath())
 	c.check(err)
