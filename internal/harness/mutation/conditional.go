@@ -14,17 +14,27 @@ func init() {
 		},
 		{
 			Name: "conflict-on-closed-slot", File: proposal,
-			Old: "return outcomeOpen, errWinnerUnknown", New: "return outcomeLost, nil",
-			Test: "TestReplacedEvidenceGivesAnUnknownOutcome",
+			Old: "return p.checkLaterSlot()", New: "return outcomeLost, nil",
+			Test: "TestProposerLearnsThatAnotherCompletedItsValue",
 		},
 		{
-			Name: "undecided-winner", File: "internal/protocol/conditional/accepted.go",
-			Old: " || distance == 0 && getBallot(a.version) != markerBallot", New: "",
+			Name: "conflict-on-dropped-entry", File: proposal,
+			Old: "p.lowestIndex < log.droppedCount || ", New: "",
+			Test: "TestDroppedLogEntryGivesAnUnknownOutcome", IsBeyondSeeds: true,
+		},
+		{
+			Name: "conflict-on-fence", File: proposal,
+			Old: " || p.slot.Counter < log.fenceCounter", New: "",
+			Test: "TestFenceClosesEarlierSlotsAndNoLaterOne", IsBeyondSeeds: true,
+		},
+		{
+			Name: "undecided-winner", File: proposal,
+			Old: "isDecided := ", New: "isDecided := true || ",
 			Test: "TestUndecidedValueIsNoWinner",
 		},
 		{
 			Name: "ignore-higher-slot", File: proposal,
-			Old: "return p.slot.Less(slot)", New: "return false",
+			Old: "return p.ballotSlot.Less(slot)", New: "return false",
 			Test: "TestSlowProposerCannotDecideASlotAgain",
 		},
 		{
@@ -35,7 +45,7 @@ func init() {
 		{
 			// A loser reads the record again before it reports a conflict, so this flaw makes it loop.
 			Name: "loser-skips-store", File: proposal,
-			Old: "successor = newWrite(p.slot, value.stored)", New: "return outcomeLost, nil",
+			Old: "if log.slot == p.ballotSlot {", New: "if log.slot == p.ballotSlot && slices.Equal(log.stored, p.own.Value) {",
 			Test: "TestLoserCompletesTheDecidedValue", BreaksProgress: true,
 		},
 		{
@@ -51,7 +61,7 @@ func init() {
 		},
 		{
 			Name: "no-adoption", File: proposal,
-			Old: "if getSlot(accepted.version) != p.slot {", New: "{",
+			Old: "p.ballotSlot == p.slot && log.slot != p.slot", New: "p.ballotSlot == p.slot",
 			Test: "TestLoserCompletesTheDecidedValue",
 		},
 		{

@@ -16,7 +16,7 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // loadScenario reads a shipped scenario, reduced to a size that a small machine can run.
 // Limits on speed are removed: they are checked by the full scenarios.
-func loadScenario(t *testing.T, name string, overrides ...string) *scenario.Scenario {
+func loadScenario(t testing.TB, name string, overrides ...string) *scenario.Scenario {
 	reductions := []string{"warmup=0s", "keys=200", "gc_percent=0", "preload_outstanding=32", "cluster.partitions=64"}
 	loaded, err := scenario.Load("../../../scenarios/"+name+".toml", append(reductions, overrides...))
 	if err != nil {
@@ -26,7 +26,7 @@ func loadScenario(t *testing.T, name string, overrides ...string) *scenario.Scen
 	return loaded
 }
 
-func newOptions(t *testing.T) Options {
+func newOptions(t testing.TB) Options {
 	return Options{
 		BinaryPath: clustertest.BuildBinary(t, "maskstore"), HarnessPath: clustertest.BuildBinary(t, "maskstore-harness"),
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),

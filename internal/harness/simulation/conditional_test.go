@@ -109,6 +109,8 @@ func TestProposerLearnsThatAnotherCompletedItsValue(t *testing.T) {
 		"one later conditional write":  func(s *script) { s.extendChain(1) },
 		"254 later conditional writes": func(s *script) { s.extendChain(254) },
 		"a blind write":                func(s *script) { s.write(); s.extendChain(1) },
+		"a later chain on the pair":    func(s *script) { s.reusePair(); s.extendChain(1) },
+		"a later chain's promise":      func(s *script) { s.reusePair(); s.newProposer(s.record.floor).runUntilStep(stepAccept) },
 		// The condition holds again, and the value must not be applied twice.
 		"a blind delete": func(s *script) { s.writeTombstone() },
 	} {
@@ -127,20 +129,13 @@ func TestProposerLearnsThatAnotherCompletedItsValue(t *testing.T) {
 	}
 }
 
-func TestReplacedEvidenceGivesAnUnknownOutcome(t *testing.T) {
-	for name, writeMore := range map[string]func(*script){
-		"another chain on the pair":    func(s *script) { s.reusePair(); s.extendChain(1) },
-		"255 later conditional writes": func(s *script) { s.extendChain(255) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newConditionalScript(t)
-			base := s.write()
-			first := s.newProposer(base).runUntilStep(stepReadPromise)
-			s.newProposer(base).requireResult(conditional.ErrConflict)
-			writeMore(s)
-			first.requireResult(register.ErrOutcomeUnknown)
-		})
-	}
+func TestDroppedLogEntryGivesAnUnknownOutcome(t *testing.T) {
+	s := newConditionalScript(t)
+	base := s.write()
+	first := s.newProposer(base).runUntilStep(stepReadPromise)
+	s.newProposer(base).requireResult(conditional.ErrConflict)
+	s.extendChain(255)
+	first.requireResult(register.ErrOutcomeUnknown)
 }
 
 func TestUndecidedValueIsNoWinner(t *testing.T) {
@@ -148,9 +143,10 @@ func TestUndecidedValueIsNoWinner(t *testing.T) {
 	base := s.write()
 	first, second := s.newProposer(base).runUntilStep(stepAccept), s.newProposer(base).runUntilStep(stepAccept)
 	s.reusePair()
-	s.newProposer(s.record.floor).runUntilStep(stepAccept)
-	first.requireResult(register.ErrOutcomeUnknown)
-	second.requireResult(register.ErrOutcomeUnknown)
+	later := s.newProposer(s.record.floor).runUntilStep(stepAccept)
+	first.requireResult(nil)
+	second.requireResult(conditional.ErrConflict)
+	s.requireRead(later.requireResult(nil))
 }
 
 func TestSlowProposerCannotDecideASlotAgain(t *testing.T) {
@@ -234,7 +230,9 @@ func TestPendingImportDoesNotReplaceAnEdit(t *testing.T) {
 
 func TestFenceClosesEarlierSlotsAndNoLaterOne(t *testing.T) {
 	s := newConditionalScript(t)
-	paused := s.newProposer(s.write()).runUntilStep(stepAccept)
+	base := s.write()
+	paused := s.newProposer(base).runUntilStep(stepReadPromise)
+	s.newProposer(base).requireResult(conditional.ErrConflict)
 	s.reusePair()
 	for _, id := range conditional.ListRelatedIDs(s.record.id) {
 		s.storeVersion(s.record.getRegister(id), conditional.NewFence(s.record.id, id, s.record.floor.Counter))

@@ -12,7 +12,7 @@ const (
 	CountImports           = "operations: imports by release 0.1.0"
 	CountConditionalWrites = "operations: conditional writes"
 	CountConflicts         = "operations: conflicts"
-	CountWinnerUnknown     = "operations: conditional writes whose evidence was replaced"
+	CountWinnerUnknown     = "operations: conditional writes whose log entry was erased"
 	CountAbandoned         = "operations: crashed or timed out"
 
 	CountCrashes      = "faults: process crashes"

@@ -2,6 +2,7 @@ package conditional
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -12,7 +13,7 @@ import (
 var ErrConflict = errors.New("version conflict")
 
 var (
-	errWinnerUnknown = errors.New("later writes have replaced the evidence of which conditional write won")
+	errWinnerUnknown = fmt.Errorf("the winner is no longer recorded, after %d later conditional writes or a recovery of the record", maxWinnerCount)
 	errSlotClosed    = errors.New("the record's version admits no further conditional write; an unconditional write replaces it")
 )
 

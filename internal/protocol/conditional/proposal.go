@@ -1,8 +1,9 @@
 package conditional
 
 import (
-	"bytes"
 	"errors"
+	"math"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/register"
@@ -18,7 +19,7 @@ const (
 )
 
 // promiseValue is the value of every promise. Only its version has a meaning.
-var promiseValue = acceptedValue{}.encode()
+var promiseValue = []byte{logFormat}
 
 // proposal is the attempt to make one value the successor of base.
 type proposal struct {
@@ -30,20 +31,25 @@ type proposal struct {
 
 	promiseRegister, acceptedRegister registerNumber
 
-	ballot ballot
 	// hasProposed means that the caller's value may have reached a server. Any other proposer may
 	// then complete it, so a changed record no longer shows that it lost.
 	hasProposed bool
+	lowestIndex uint64 // of the caller's entry, among the logs that it was added to
 
-	highestRound    uint32 // the highest round known to have begun in this slot
+	// ballotSlot is slot, unless a later slot's promise has left the outcome open. The proposal then
+	// runs ballots in that slot, only to decide the log that it finds.
+	ballotSlot wire.Version
+	ballot     ballot
+
+	highestRound    uint32 // the highest round known to have begun in ballotSlot
 	promiseDuration time.Duration
 	waitCount       int
 }
 
 func newProposal(env Environment, record wire.RecordID, base wire.Version, stored []byte) *proposal {
-	p := &proposal{env: env, record: record, base: base, slot: GetSuccessor(base)}
-	p.own = newWrite(p.slot, stored)
-	p.promiseRegister, p.acceptedRegister = getPair(p.slot)
+	slot := GetSuccessor(base)
+	p := &proposal{env: env, record: record, base: base, slot: slot, own: newWrite(slot, stored), lowestIndex: math.MaxUint64, ballotSlot: slot}
+	p.promiseRegister, p.acceptedRegister = getPair(slot)
 	return p
 }
 
@@ -60,7 +66,7 @@ func (p *proposal) run() (outcome, error) {
 	return outcomeOpen, errSlotClosed
 }
 
-// runBallot tries to decide the slot in a new round. The outcome stays open if a higher ballot interferes.
+// runBallot tries to decide a log in a new round. The outcome stays open if a higher ballot interferes.
 func (p *proposal) runBallot() (outcome, error) {
 	startedAt := p.env.Now()
 	p.highestRound++
@@ -71,47 +77,55 @@ func (p *proposal) runBallot() (outcome, error) {
 		return outcomeOpen, err
 	}
 
-	// A lower ballot that has not seen the promise had stored its value before this read began.
-	accepted, err := p.readAccepted()
-	if err != nil || p.isPreemptedBy(accepted.version) {
-		return p.findOutcome(accepted), err
+	// A lower ballot that misses the promise had stored its log before this read began.
+	accepted, log, err := p.readAccepted()
+	if err == nil && getBallot(accepted) == markerBallot && p.isPreemptedBy(accepted) {
+		return p.findOutcome(log)
 	}
-	value := accepted.acceptedValue
-	if getSlot(accepted.version) != p.slot {
-		value = acceptedValue{winners: accepted.extendWinners(p.base, p.own.Version), stored: p.own.Value}
+	if err != nil || p.isPreemptedBy(accepted) {
+		return outcomeOpen, err
 	}
-	isOwn := bytes.Equal(value.stored, p.own.Value)
-	_, err = p.writeRegister(p.acceptedRegister, value.encode())
-	p.hasProposed = p.hasProposed || isOwn && !errors.Is(err, register.ErrUnavailable)
+	isExtended := p.ballotSlot == p.slot && log.slot != p.slot
+	if isExtended {
+		p.lowestIndex = min(p.lowestIndex, log.getLength())
+		log = log.extend(p.own)
+	} else if log.slot != p.ballotSlot {
+		log.stored = nil // The proposer of ballotSlot has read a later version of the record.
+	}
+	_, err = p.writeRegister(p.acceptedRegister, log.encode())
+	p.hasProposed = p.hasProposed || isExtended && !errors.Is(err, register.ErrUnavailable)
 	if err != nil {
 		return outcomeOpen, err
 	}
 
-	// A higher ballot that this read misses will find the value, and adopt it.
+	// A higher ballot that this read misses will find the log, and keep its entries.
 	promised, err := p.readRegister(p.promiseRegister)
 	if err != nil || p.isPreemptedBy(promised.Version) {
 		return outcomeOpen, err
 	}
-	return p.publishDecision(value, isOwn)
+	if log.slot == p.ballotSlot {
+		if err := p.publishWinner(log); err != nil {
+			return outcomeOpen, err
+		}
+	}
+	return p.findOutcome(log)
 }
 
-// publishDecision stores the slot's decided value on the record, whoever proposed it.
-func (p *proposal) publishDecision(value acceptedValue, isOwn bool) (outcome, error) {
-	successor := p.own
-	if !isOwn {
-		successor = newWrite(p.slot, value.stored)
-	}
-	marker := p.acceptedRegister.newWrite(p.slot, markerBallot, acceptedValue{winners: value.winners}.encode())
+// publishWinner stores the last value of a decided log on the record, whoever proposed it.
+func (p *proposal) publishWinner(log winnerLog) error {
+	successor := newWrite(log.slot, log.stored)
+	log.stored = nil
+	marker := p.acceptedRegister.newWrite(log.slot, markerBallot, log.encode())
 	if _, err := p.env.Write(p.record, successor); err != nil {
-		return outcomeOpen, err
+		return err
 	}
 	// The marker frees the second copy of the value, so it must not precede the record's write.
 	p.env.StartWrite(p.acceptedRegister.getID(p.record), marker)
-	return p.getOutcome(getProposalID(successor.Version)), nil
+	return nil
 }
 
-// waitForCompetitors backs off until the outcome is known, or no new round has begun during a whole
-// backoff. The proposer of the last round has then probably failed, and the outcome stays open.
+// waitForCompetitors backs off until the outcome is known, or until another ballot is worth its
+// interference: when no new round has begun during a whole backoff, or the pair is in a later slot.
 func (p *proposal) waitForCompetitors() (outcome, error) {
 	for {
 		if err := p.env.Sleep(getBallotBackoff(p.promiseDuration, p.waitCount, p.env.Random())); err != nil {
@@ -122,19 +136,20 @@ func (p *proposal) waitForCompetitors() (outcome, error) {
 			return result, err
 		}
 		// Even if a blind write has replaced the record, a reader may have seen the proposed value
-		// before that. Only deciding the slot tells.
+		// before that. Only a decided log tells.
 		promised, err := p.readRegister(p.promiseRegister)
 		if err != nil {
 			return outcomeOpen, err
 		}
-		if p.slot.Less(getSlot(promised.Version)) {
-			return p.resolveClosedSlot()
-		}
 		round := getBallot(promised.Version).getRound()
-		if round <= p.highestRound {
+		isNewRound := round > p.highestRound
+		p.ballotSlot, p.highestRound = getSlot(promised.Version), round
+		if p.ballotSlot != p.slot {
+			return p.checkLaterSlot()
+		}
+		if !isNewRound {
 			return outcomeOpen, nil
 		}
-		p.highestRound = round
 	}
 }
 
@@ -144,53 +159,54 @@ func (p *proposal) checkRecord() (outcome, error) {
 	switch {
 	case err != nil:
 		return outcomeOpen, err
-	case getSlot(current.Version) == p.slot:
-		return p.getOutcome(getProposalID(current.Version)), nil
-	case current.Version != p.base && !p.hasProposed:
+	case current.Version == p.own.Version:
+		return outcomeWon, nil
+	case getSlot(current.Version) == p.slot, current.Version != p.base && !p.hasProposed:
 		return outcomeLost, nil
 	}
 	return outcomeOpen, nil
 }
 
-// resolveClosedSlot finds the outcome once a higher slot uses the pair, so that no ballot can decide this one.
-func (p *proposal) resolveClosedSlot() (outcome, error) {
-	if result, err := p.checkRecord(); err != nil || result != outcomeOpen {
-		return result, err
-	}
+// checkLaterSlot returns the outcome as far as it is known without a ballot in the pair's later slot.
+func (p *proposal) checkLaterSlot() (outcome, error) {
 	if !p.hasProposed {
-		return outcomeOpen, errSlotClosed // the record has lost writes, so more than b servers failed
+		// That slot's proposer has read a later version, which the record can lose only if more than b servers fail.
+		if result, err := p.checkRecord(); err != nil || result != outcomeOpen {
+			return result, err
+		}
+		return outcomeOpen, errSlotClosed
 	}
-	accepted, err := p.readAccepted()
-	if result := p.findOutcome(accepted); err != nil || result != outcomeOpen {
-		return result, err
+	// A marker's log is decided. So is the entry of this slot in any log that continues the
+	// chain, because that log's proposer had read this slot's winner from the record.
+	accepted, log, err := p.readAccepted()
+	isDecided := getBallot(accepted) == markerBallot || isSameChain(log.slot, p.slot) && p.slot.Less(log.slot)
+	if err != nil || !isDecided {
+		return outcomeOpen, err
 	}
-	return outcomeOpen, errWinnerUnknown
+	return p.findOutcome(log)
 }
 
-func (p *proposal) findOutcome(accepted acceptedState) outcome {
-	if winner, isFound := accepted.findWinner(p.slot); isFound {
-		return p.getOutcome(winner)
+// findOutcome requires a log that is final as far as the proposal's slot.
+func (p *proposal) findOutcome(log winnerLog) (outcome, error) {
+	switch {
+	case slices.Contains(log.winners, getProposalID(p.own.Version)):
+		return outcomeWon, nil
+	case p.hasProposed && (p.lowestIndex < log.droppedCount || p.slot.Counter < log.fenceCounter):
+		return outcomeOpen, errWinnerUnknown
 	}
-	return outcomeOpen
+	return outcomeLost, nil
 }
 
-func (p *proposal) getOutcome(winner proposalID) outcome {
-	if winner == getProposalID(p.own.Version) {
-		return outcomeWon
-	}
-	return outcomeLost
-}
-
-// isPreemptedBy reports whether an auxiliary register's version has a higher slot, or a higher ballot in this slot.
+// isPreemptedBy reports whether an auxiliary register's version has a higher slot or ballot than the current ballot.
 func (p *proposal) isPreemptedBy(version wire.Version) bool {
-	if slot := getSlot(version); slot != p.slot {
-		return p.slot.Less(slot)
+	if slot := getSlot(version); slot != p.ballotSlot {
+		return p.ballotSlot.Less(slot)
 	}
 	return p.ballot.isBelow(getBallot(version))
 }
 
 func (p *proposal) writeRegister(number registerNumber, value []byte) (register.WriteResult, error) {
-	return p.env.Write(number.getID(p.record), number.newWrite(p.slot, p.ballot, value))
+	return p.env.Write(number.getID(p.record), number.newWrite(p.ballotSlot, p.ballot, value))
 }
 
 // readRegister needs no write-back: the proof relies only on seeing the writes that are complete.
@@ -198,11 +214,11 @@ func (p *proposal) readRegister(number registerNumber) (register.ReadResult, err
 	return p.env.Read(number.getID(p.record), register.ReadOptions{IsRegular: true})
 }
 
-func (p *proposal) readAccepted() (acceptedState, error) {
+func (p *proposal) readAccepted() (wire.Version, winnerLog, error) {
 	result, err := p.readRegister(p.acceptedRegister)
 	if err != nil || result.Version.IsZero() {
-		return acceptedState{}, err
+		return wire.Version{}, winnerLog{}, err
 	}
-	value, err := decodeAcceptedValue(result.Value)
-	return acceptedState{result.Version, value}, err
+	log, err := decodeWinnerLog(result.Value)
+	return result.Version, log, err
 }

@@ -14,8 +14,8 @@ import (
 //
 // A record has pairCount pairs of auxiliary registers, each a promise register and an accepted
 // register, which exist once they are written. Their versions are a slot, a ballot and a digest.
-// Consecutive chains use different pairs, so that a blind write does not at once lead to the loss
-// of the evidence from which a slow proposer of the earlier chain learns its outcome.
+// A promise preempts every ballot of a lower slot. Consecutive chains use different pairs, so that
+// frequent blind writes do not keep the earlier chains' proposers from finishing a ballot.
 const pairCount = 4
 
 // registerNumber is 1 to 2*pairCount. An auxiliary register's ID is its record's with the number
@@ -93,7 +93,7 @@ func NewFence(record, id wire.RecordID, counter uint64) register.WriteOptions {
 	if index < 0 || counter < 2 {
 		panic(fmt.Sprintf("conditional: fence on %s with counter %d, expected a register of record %s and at least 2", id, counter, record))
 	}
-	return registerNumber(index+1).newWrite(wire.Version{Counter: counter, Sequence: 1}, ballot{}, acceptedValue{}.encode())
+	return registerNumber(index+1).newWrite(wire.Version{Counter: counter, Sequence: 1}, ballot{}, winnerLog{fenceCounter: counter}.encode())
 }
 
 // CanFence reports whether a record that is stable at a version with counter needs no new write
