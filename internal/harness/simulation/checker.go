@@ -151,6 +151,7 @@ func (s *simulation) addGivenVersion(r *record, options register.WriteOptions) {
 
 // checkOutcome checks promises 2, 3 and 4 for one operation, be it a client's or a repair agent's.
 func (s *simulation) checkOutcome(e *execution) {
+	e.record = s.getRecord(e.record.id) // A register may have got its first write since the operation began.
 	r := e.record
 	if e.err != nil {
 		s.counts[CountAbandoned]++

@@ -82,10 +82,10 @@ func (s *script) reusePair() {
 	}
 }
 
-func (s *script) writeTombstone() wire.Version {
+func (s *script) writeTombstone() {
 	s.record.deleteRate = 1
-	defer func() { s.record.deleteRate = 0 }()
-	return s.write()
+	s.write()
+	s.record.deleteRate = 0
 }
 
 // prepareWrites returns count concurrent blind writes in ascending order. Counter 0 makes them imports.

@@ -19,8 +19,6 @@ type WriteOptions struct {
 	// Version, unless zero, replaces the Query and Seal: the write stores Value with that version.
 	Version wire.Version
 	Value   []byte
-	// Import skips the Query and uses counter 0, which is below every ordinary write.
-	Import bool
 	// IsPruned says that a read has just completed, so the write never ends with NeedsPruning.
 	IsPruned bool
 }
@@ -31,8 +29,6 @@ type WriteResult struct {
 	Rounds  int
 	// IsSuperseded means that b+1 members, and so a correct one, reported a higher version.
 	IsSuperseded bool
-	// Skipped, after an import, means that a correct server holds a higher version.
-	Skipped bool
 	// NeedsPruning means that nothing was written because the record has too many pending
 	// versions. The caller completes a read, which commits one, and writes again with IsPruned.
 	NeedsPruning bool
@@ -83,9 +79,6 @@ func (w *Write) Start(now time.Duration, group Group) {
 	w.counters, w.target = w.counters[:0], nil
 	if !w.options.Version.IsZero() {
 		w.result.Version, w.value = w.options.Version, w.options.Value
-	}
-	if w.options.Import && !w.MayTakeEffect() {
-		w.result.Version, w.value = w.options.Seal(0)
 	}
 	w.advance()
 }
@@ -143,7 +136,6 @@ func (w *Write) advance() {
 	}
 	w.result.Rounds = w.round
 	w.result.IsSuperseded = w.superseded.Len() >= w.group.Thresholds.Vouch
-	w.result.Skipped = w.options.Import && w.result.IsSuperseded
 	w.isDone = true
 	w.sendCommit(w.target)
 }

@@ -97,15 +97,15 @@ func TestEpochChangeDiscardsRepliesAndKeepsVersion(t *testing.T) {
 	f.checkDone(true)
 }
 
-func TestImportIsSkippedOnlyOnCorrectMembersWord(t *testing.T) {
+func TestWriteIsSupersededOnlyOnCorrectMembersWord(t *testing.T) {
 	for supersededCount, expected := range []bool{false, false, false, true} {
-		write := newWrite(t, 0, WriteOptions{Import: true})
+		write := NewWrite(wire.RecordID{}, WriteOptions{Version: makeVersion(1), Value: makeValue(1)})
 		f := startFixture(t, write, 5, 0)
 		for member := range 7 {
 			f.answer(wire.KindStore, wire.Reply{Superseded: member < supersededCount}, member)
 		}
-		if f.checkDone(true); write.Result().Skipped != expected {
-			t.Errorf("with %d superseded replies, Skipped is %t", supersededCount, !expected)
+		if f.checkDone(true); write.Result().IsSuperseded != expected {
+			t.Errorf("with %d superseded replies, IsSuperseded is %t", supersededCount, !expected)
 		}
 	}
 }

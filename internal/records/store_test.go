@@ -1,0 +1,102 @@
+package records
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/coordinator"
+	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func TestStore(t *testing.T) {
+	files := must(config.LoadClient(clustertest.Start(t, devcluster.Options{PartitionCount: 16}).ClientConfigPath()))
+	for name, run := range map[string]func(context.Context, *testing.T, func() *Store){
+		"LargestValueLeavesNoSecondCopy":    testLargestValueLeavesNoSecondCopy,
+		"ValueUnderAnUnknownKeyIsCompleted": testValueUnderAnUnknownKeyIsCompleted,
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+			defer cancel()
+			run(ctx, t, func() *Store {
+				credentials, mapStore, err := files.Open()
+				must(0, err)
+				store := NewStore(must(coordinator.Open(ctx, coordinator.Options{Credentials: credentials, Store: mapStore})), must(files.LoadKeyring(mapStore.Map())))
+				t.Cleanup(func() { _ = store.Close() })
+				return store
+			})
+		})
+	}
+}
+
+func testLargestValueLeavesNoSecondCopy(ctx context.Context, t *testing.T, openStore func() *Store) {
+	writer, reader := openStore(), openStore()
+	plaintext := envelope.Plaintext{Key: strings.Repeat("k", wire.MaxKeyBytes), Writer: strings.Repeat("w", 255)}
+	var version wire.Version
+	for range 255 { // fills the log of winners
+		version = must(writer.Replace(ctx, version, plaintext))
+	}
+	plaintext.Value, plaintext.Provenance = make([]byte, wire.MaxValueBytes), bytes.Repeat([]byte{1}, envelope.MaxProvenanceBytes)
+	version = must(writer.Replace(ctx, version, plaintext))
+	must(0, writer.Close())
+
+	if record := must(reader.Read(ctx, plaintext.Key)); record.Version != version || !bytes.Equal(record.Provenance, plaintext.Provenance) {
+		t.Errorf("read version %v with %d bytes of provenance, expected %v with %d", record.Version, len(record.Provenance), version, len(plaintext.Provenance))
+	}
+	auxiliaryBytes := 0
+	for _, id := range conditional.ListRelatedIDs(reader.keyring.GetRecordID(plaintext.Key)) {
+		auxiliaryBytes += len(must(reader.coordinator.Read(ctx, id, register.ReadOptions{})).Value)
+		if record := must(reader.ReadByID(ctx, id)); !record.Version.IsZero() {
+			t.Errorf("register %s reads as a record at version %v", id, record.Version)
+		}
+	}
+	if auxiliaryBytes == 0 || auxiliaryBytes > 4096 {
+		t.Errorf("the auxiliary registers hold %d bytes, expected 1 to 4096", auxiliaryBytes)
+	}
+}
+
+// crashingEnvironment fails the write of the record itself, when the value is already decided.
+type crashingEnvironment struct{ *environment }
+
+func (e crashingEnvironment) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
+	if !conditional.IsAuxiliary(options.Version) {
+		return register.WriteResult{}, register.ErrUnavailable
+	}
+	return e.environment.Write(id, options)
+}
+
+func testValueUnderAnUnknownKeyIsCompleted(ctx context.Context, t *testing.T, openStore func() *Store) {
+	store, otherKeyring, plaintext := openStore(), must(envelope.NewKeyring(envelope.GenerateSecrets())), envelope.Plaintext{Key: t.Name()}
+	id := store.keyring.GetRecordID(plaintext.Key)
+	decided, stored, err := otherKeyring.SealVersion(nil, id, conditional.GetSuccessor(wire.Version{}), plaintext)
+	must(0, err)
+	env, cancel := store.newEnvironment(ctx)
+	defer cancel()
+	if _, err := conditional.Replace(crashingEnvironment{env}, id, wire.Version{}, stored); !errors.Is(err, register.ErrOutcomeUnknown) {
+		t.Fatalf("the crashed write returned %v, expected %v", err, register.ErrOutcomeUnknown)
+	}
+	if _, err := store.Replace(ctx, wire.Version{}, plaintext); !errors.Is(err, conditional.ErrConflict) {
+		t.Errorf("the competing write returned %v, expected %v", err, conditional.ErrConflict)
+	}
+	if record, err := store.Read(ctx, plaintext.Key); record.Version != decided || !errors.Is(err, ErrUndecryptable) {
+		t.Errorf("Read returned version %v and %v, expected %v and %v", record.Version, err, decided, ErrUndecryptable)
+	}
+}
