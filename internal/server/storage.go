@@ -26,7 +26,11 @@ func (s *server) openReplica() error {
 	if s.options.ConfigureReplica != nil {
 		s.options.ConfigureReplica(&options)
 	}
-	opened, err := replica.Open(options)
+	open := replica.Open
+	if previous := s.replica.Load(); previous != nil {
+		open = previous.Reopen
+	}
+	opened, err := open(options)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 )
 
@@ -12,7 +13,11 @@ const (
 	maxSegmentBytes = 64 << 20
 )
 
-func (l *Log) getMinSegmentBytes() int { return cmp.Or(l.fixedSegmentBytes, minSegmentBytes) }
+func (l *Log) getMinSegmentBytes() int { return cmp.Or(l.options.SegmentBytes, minSegmentBytes) }
+
+// A segment is compacted only if its live share is below the limit for the disk's pressure.
+// With enough free space, compaction copies at most one byte for each byte that it frees.
+var maxLiveShares = [...]float64{PressureNone: 0.5, PressureLow: 0.75, PressureHigh: 0.98}
 
 // maintenancePlan is the background work that is due.
 type maintenancePlan struct {
@@ -21,40 +26,48 @@ type maintenancePlan struct {
 	victim      *segment   // the next to compact
 }
 
-// planMaintenance compacts the emptiest segment while the log is more than twice as large
-// as its live data. Compaction then copies at most one byte for each byte that it frees.
-// The caller holds manifestMutex.
+// planMaintenance compacts a damaged segment, or else the emptiest one while the log is more than twice
+// as large as its live data or space is short. The caller holds manifestMutex.
 func (l *Log) planMaintenance() (plan maintenancePlan) {
-	segments := *l.segments.Load()
+	l.appendMutex.Lock()
+	freeBytes, diskPressure := l.getFreeBytes(PriorityMaintenance), l.getPressureAt(l.getFreeBytes(PriorityWrite))
+	l.appendMutex.Unlock()
+	if freeBytes < -l.getManifestReserve()/2 {
+		return plan // Another program has filled the disk, and even a new manifest might not fit.
+	}
 	var totalBytes, liveBytes int64
 	var emptiest *segment
-	lowestLiveShare := 0.5
-	for _, s := range segments {
-		length, live := int64(s.length.Load()), s.liveBytes.Load()
+	lowestLiveShare := maxLiveShares[diskPressure]
+	for _, s := range *l.segments.Load() {
+		diskBytes, live := s.getDiskBytes(), s.liveBytes.Load()
 		if s.isDrained {
 			if live <= 0 {
 				plan.unused = append(plan.unused, s)
 			}
 			continue
 		}
-		totalBytes, liveBytes = totalBytes+length, liveBytes+live
-		if liveShare := float64(live) / float64(length+1); s.isSealed && liveShare < lowestLiveShare {
+		totalBytes, liveBytes = totalBytes+diskBytes, liveBytes+live
+		if !s.isSealed || live > max(freeBytes, 0) {
+			continue
+		}
+		if liveShare := float64(live+s.copiedCommitBytes.Load()) / float64(max(diskBytes, live+s.releasedBytes.Load(), 1)); liveShare < lowestLiveShare {
 			emptiest, lowestLiveShare = s, liveShare
 		}
-		if s.isSealed && s.isDamaged.Load() {
+		if s.isDamaged.Load() {
 			plan.victim = s
 		}
 	}
-	if plan.victim == nil && totalBytes > 2*liveBytes+int64(l.getMinSegmentBytes()) {
-		plan.victim = emptiest
+	minBytes, pressure := int64(l.getMinSegmentBytes()), l.GetPressure()
+	if pressure > PressureNone || lowestLiveShare < maxLiveShares[PressureNone] && totalBytes > 2*liveBytes+minBytes {
+		plan.victim = cmp.Or(plan.victim, emptiest)
 	}
-	head := segments[len(segments)-1]
-	segmentBytes := cmp.Or(int64(l.fixedSegmentBytes), min(max(liveBytes/8, minSegmentBytes), maxSegmentBytes))
-	plan.rotatesHead = int64(head.length.Load()) >= segmentBytes || head.isDamaged.Load()
+	segmentBytes := cmp.Or(int64(l.options.SegmentBytes), min(max((liveBytes-l.retainedBytes)/8, minSegmentBytes), maxSegmentBytes))
+	hasGarbageOnlyInHead := emptiest == nil && l.head.releasedBytes.Load() > max(l.head.getDiskBytes(), minBytes)/32
+	plan.rotatesHead = int64(l.head.length.Load()) >= segmentBytes || l.head.isDamaged.Load() || diskPressure == PressureHigh && hasGarbageOnlyInHead
 	return plan
 }
 
-// NeedsMaintenance reports whether Maintain has work to do.
+// NeedsMaintenance reports whether Maintain or DrainSegment has work to do.
 func (l *Log) NeedsMaintenance() bool {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
@@ -62,66 +75,79 @@ func (l *Log) NeedsMaintenance() bool {
 	return plan.rotatesHead || len(plan.unused) > 0 || plan.victim != nil
 }
 
-// Maintain rotates and deletes segments, and returns the entries of the next segment to compact. Before it calls
-// Maintain again, the caller must append and sync copies of those that it still needs, and release the originals.
-func (l *Log) Maintain() ([]Entry, error) {
-	if err := l.guardTail(true); err != nil {
-		return nil, err
-	}
+// Maintain syncs the index file, measures the free space, and starts a new segment when that is due.
+// retainedBytes is the cost of the values that are superseded but not yet released.
+func (l *Log) Maintain(retainedBytes int64) error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
-	plan := l.planMaintenance()
-	if plan.rotatesHead {
-		if err := l.rotateHead(); err != nil {
-			return nil, err
-		}
+	if err := l.syncIndex(); err != nil {
+		return err
 	}
-	if len(plan.unused) > 0 {
-		if err := l.deleteSegments(plan.unused); err != nil {
-			return nil, err
-		}
+	l.retainedBytes = retainedBytes
+	if err := l.measureSpace(); err != nil || !l.planMaintenance().rotatesHead {
+		return err
 	}
-	if plan.victim == nil {
-		return nil, nil
-	}
-	return l.drainSegment(plan.victim)
+	return l.recordFailure(l.rotateHead())
 }
 
 // rotateHead prepares the next segment without syncMutex, so that group commit continues meanwhile.
 func (l *Log) rotateHead() error {
-	next, err := l.addSegment()
+	if err := l.head.verifyLink(); err != nil {
+		return err
+	}
+	next, nextIndexFile, err := l.addSegment()
 	if err != nil {
 		return err
 	}
-	// Growing the index would copy megabytes during a group commit.
-	nextIndex := make([]byte, 0, l.previousIndexBytes*9/8)
+	previous, previousIndexFile := l.head, l.indexFile
+	defer previousIndexFile.Close()
 	l.syncMutex.Lock()
 	l.appendMutex.Lock()
-	previous, batch := l.head, l.takeBatch()
-	l.head, l.batchOffset = next, 0
+	batch := l.takeBatch()
+	l.head, l.batchOffset = next, emptyBatchBytes
+	l.space.maxLiveBytes = max(l.space.maxLiveBytes, previous.liveBytes.Load())
 	l.appendMutex.Unlock()
 	err = l.writeBatch(previous, batch)
-	index := l.headIndex
-	l.headIndex, l.allocatedEnd = nextIndex, 0
+	l.indexFile, l.syncedIndexBytes, l.allocatedEnd = nextIndexFile, next.indexBytes.Load(), emptyBatchBytes
 	l.syncMutex.Unlock()
+	if err == nil {
+		err = errors.Join(previousIndexFile.Sync(), previous.file.Truncate(int64(previous.length.Load())))
+	}
 	if err != nil {
 		return err
 	}
-	l.previousIndexBytes = len(index)
-	previous.isSealed = true // the next manifest records its length
-	previous.writeIndexFile(l.fileSystem, index)
-	return l.recordFailure(previous.file.Truncate(int64(previous.length.Load())))
+	previous.isSealed = true
+	return l.saveSegments(*l.segments.Load())
 }
 
-func (l *Log) drainSegment(s *segment) ([]Entry, error) {
-	contents, _, err := s.readContents(l.fileSystem, s.length.Load(), new([]byte))
+// DrainSegment deletes the segments that are compacted, and returns the entries of the next one to compact. Before
+// the next call, the caller must append copies of those that it still needs, sync the values, and release the originals.
+func (l *Log) DrainSegment() ([]Entry, error) {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	if unused := l.planMaintenance().unused; len(unused) > 0 {
+		if err := l.deleteSegments(unused); err != nil {
+			return nil, err
+		}
+	}
+	s := l.planMaintenance().victim
+	if s == nil {
+		return nil, nil
+	}
+	contents, err := s.readContents(l.fileSystem, s.length.Load(), new([]byte))
 	if err := cmp.Or(err, contents.loss); err != nil {
 		return nil, l.recordFailure(err)
 	}
-	entries := make([]Entry, 0, len(contents.index)/entryHeaderBytes)
-	visitIndexEntries(contents.index, s.number, func(entry Entry) { entries = append(entries, entry) })
 	s.isDrained = true
-	return entries, nil
+	return slices.AppendSeq(make([]Entry, 0, len(contents.index)/entryHeaderBytes), decodeEntries(contents.index, s.number)), nil
+}
+
+// CopyCommit appends a commit entry for the version of entry, which DrainSegment returned. The copy
+// keeps the original epoch. It counts as live, or else compaction would copy it again and again.
+func (l *Log) CopyCommit(entry Entry) {
+	entry.Kind = KindCommit
+	location := l.Append(entry, nil)
+	l.findSegment(location.Segment).copiedCommitBytes.Add(location.GetCost())
 }
 
 func (l *Log) deleteSegments(unused []*segment) error {
@@ -139,5 +165,5 @@ func (l *Log) deleteSegments(unused []*segment) error {
 		_ = l.fileSystem.Remove(formatFileName(s.number, indexSuffix))
 		_ = l.fileSystem.Remove(formatFileName(s.number, segmentSuffix))
 	}
-	return nil
+	return l.measureSpace()
 }

@@ -11,7 +11,7 @@ import (
 func TestSegmentIsDeletedOnlyAfterBufferedEntriesAreSynced(t *testing.T) {
 	fileSystem, commitCount := memfs.New(), 0
 	startLog := func() *storage.Log {
-		l, err := storage.OpenLog(fileSystem, 1024)
+		l, err := storage.OpenLog(fileSystem, storage.Options{SegmentBytes: 1024})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -28,7 +28,10 @@ func TestSegmentIsDeletedOnlyAfterBufferedEntriesAreSynced(t *testing.T) {
 	l := startLog()
 	maintainUntilIdle := func() {
 		for hasWork := true; hasWork; hasWork = l.NeedsMaintenance() {
-			if _, err := l.Maintain(); err != nil {
+			if err := l.Maintain(0); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := l.DrainSegment(); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -45,7 +48,7 @@ func TestSegmentIsDeletedOnlyAfterBufferedEntriesAreSynced(t *testing.T) {
 	maintainUntilIdle()
 	fileSystem.Crash(nil)
 	startLog()
-	if remainingBytes := len(fileSystem.GetContents("0000000001.segment")); commitCount != 1 {
+	if remainingBytes := len(fileSystem.GetContents("000000000001.segment")); commitCount != 1 {
 		t.Fatalf("%d commits survived and the first segment has %d bytes, expected the commit", commitCount, remainingBytes)
 	}
 }

@@ -31,6 +31,14 @@ type Location struct {
 // IsZero reports whether l addresses nothing.
 func (l Location) IsZero() bool { return l == Location{} }
 
+// GetCost returns the disk space of the value, with its header and that of its commit entry, in the segment and in the index file.
+func (l Location) GetCost() int64 {
+	if l.IsZero() {
+		return 0
+	}
+	return int64(l.ValueBytes) + 2*(2*entryHeaderBytes+offsetBytes)
+}
+
 // Entry is one change to one record.
 type Entry struct {
 	Kind     Kind

@@ -1,12 +1,14 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/gofrs/flock"
 
@@ -26,6 +28,8 @@ type FS interface {
 	// List returns the file names in ascending order.
 	List() ([]string, error)
 	SyncDirectory() error
+	// GetAvailableBytes returns the free space of the file system.
+	GetAvailableBytes() (int64, error)
 }
 
 // File is an open file. WriteAt and Truncate are durable only after Sync.
@@ -36,6 +40,8 @@ type File interface {
 	Size() (int64, error)
 	Truncate(size int64) error
 	Sync() error
+	// IsLinked reports whether the name by which the file was opened still refers to it.
+	IsLinked() bool
 }
 
 // DirectoryFS is the FS of the operating system's directory with that path. Lock creates the directory.
@@ -53,12 +59,26 @@ func (d DirectoryFS) Lock() (io.Closer, error) {
 			return nil, err
 		}
 	}
-	lock := flock.New(d.getPath("LOCK"))
-	isLocked, err := lock.TryLock()
-	if err == nil && !isLocked {
-		err = fmt.Errorf("%s is locked by another process", lock.Path())
+	locks := lockSet{flock.New(d.getPath("LOCK"))}
+	// Except on Windows, LOCK can be removed while it is open, and a second process would then lock a new one.
+	if runtime.GOOS != "windows" {
+		locks = append(locks, flock.New(string(d), flock.SetFlag(os.O_RDONLY)))
 	}
-	return lock, err
+	for _, lock := range locks {
+		if isLocked, err := lock.TryLock(); !isLocked {
+			return nil, errors.Join(cmp.Or(err, fmt.Errorf("%s is locked by another process", lock.Path())), locks.Close())
+		}
+	}
+	return locks, nil
+}
+
+type lockSet []*flock.Flock
+
+func (s lockSet) Close() (err error) {
+	for _, lock := range s {
+		err = errors.Join(err, lock.Close())
+	}
+	return err
 }
 
 // Open implements FS.
@@ -108,42 +128,8 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-// readFile reads a whole file into *buffer, and may grow it. It returns nil if there is no such file.
-func readFile(fileSystem FS, name string, buffer *[]byte) ([]byte, error) {
-	file, err := fileSystem.Open(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	size, err := file.Size()
-	if err != nil {
-		return nil, err
-	}
-	return readRange(file, buffer, 0, int(size))
-}
-
-// readRange reads byteCount bytes at offset into *buffer, and may grow it.
-func readRange(file File, buffer *[]byte, offset int64, byteCount int) ([]byte, error) {
-	if cap(*buffer) < byteCount || *buffer == nil {
-		*buffer = make([]byte, byteCount, byteCount+byteCount/8)
-	}
-	data := (*buffer)[:byteCount]
-	if readCount, err := file.ReadAt(data, offset); readCount < byteCount {
-		return nil, err
-	}
-	return data, nil
-}
-
-func writeFile(fileSystem FS, name string, data []byte, isDurable bool) error {
-	file, err := fileSystem.Create(name)
-	if err != nil {
-		return err
-	}
-	if _, err = file.WriteAt(data, 0); err == nil && isDurable {
-		err = file.Sync()
-	}
-	return errors.Join(err, file.Close())
+func (f osFile) IsLinked() bool {
+	opened, openedErr := f.Stat()
+	named, namedErr := os.Stat(f.Name())
+	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
 }

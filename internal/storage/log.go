@@ -7,6 +7,8 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (
@@ -24,35 +26,38 @@ const (
 var zeros [preallocationBytes]byte
 
 // Log appends entries to segment files. It has no goroutine. After OpenLog, the caller calls Replay
-// and Start once. The other methods are then safe for concurrent use, except Maintain with itself.
+// and Start once. The other methods are then safe for concurrent use, except that Maintain,
+// DrainSegment, VerifyFiles and Close exclude each other.
 //
 // Entries become durable in the order of their Append calls. After any
 // write has failed, every later one fails until the log is reopened.
 //
 // Lock order: manifestMutex, syncMutex, appendMutex.
 type Log struct {
-	fileSystem        FS
-	lock              io.Closer
-	fixedSegmentBytes int // zero: see getSegmentBytes
-	failure           atomic.Pointer[error]
-	recovery          *recovery // nil after Start
+	fileSystem FS
+	lock       io.Closer
+	options    Options
+	failure    atomic.Pointer[error]
+	recovery   *recovery // nil after Start
 
-	manifestMutex      sync.Mutex
-	metadata           []byte
-	previousIndexBytes int
-	segments           atomic.Pointer[[]*segment] // ascending; the last is the head. Copied on write.
+	manifestMutex    sync.Mutex
+	manifest         manifest                   // as last saved
+	retainedBytes    int64                      // as last passed to Maintain
+	syncedIndexBytes int64                      // of the head's index file
+	segments         atomic.Pointer[[]*segment] // ascending; the last is the head. Copied on write.
 
-	syncMutex     sync.Mutex
-	spareBatch    []byte
-	headIndex     []byte // the head's future index file
-	allocatedEnd  uint32 // the size of the head's file
-	isTailGuarded bool   // the last batch has no entry; see guardTail
-	isIdle        bool   // no batch since the last guardTail
+	syncMutex    sync.Mutex
+	spareBatch   []byte
+	indexBuffer  []byte
+	indexFile    File         // of the head; changing it also requires manifestMutex
+	allocatedEnd uint32       // the size of the head's file
+	writtenBytes atomic.Int64 // of all batches and their index records
 
 	appendMutex sync.Mutex
 	head        *segment // changing it also requires syncMutex
 	batch       []byte   // the next batch, or empty
 	batchOffset uint32
+	space       space
 }
 
 // Append buffers entry and a copy of value until the next Sync.
@@ -63,8 +68,9 @@ func (l *Log) Append(entry Entry, value []byte) Location {
 	l.beginBatch()
 	entry.Location = Location{Segment: l.head.number, Offset: l.batchOffset + uint32(len(l.batch)), ValueBytes: uint32(len(value))}
 	l.batch = append(appendEntryHeader(l.batch, &entry, valueChecksum), value...)
+	l.space.appendedBytes += int64(2*getEntryHeaderBytes(l.batch[entry.Location.Offset-l.batchOffset:]) + offsetBytes + len(value))
 	if entry.Kind != KindCommit {
-		l.head.liveBytes.Add(getLiveCost(entry.Location))
+		l.head.liveBytes.Add(entry.Location.GetCost())
 	}
 	return entry.Location
 }
@@ -73,6 +79,7 @@ func (l *Log) Append(entry Entry, value []byte) Location {
 func (l *Log) beginBatch() {
 	if len(l.batch) == 0 {
 		l.batch = append(l.batch, zeros[:batchHeaderBytes]...)
+		l.space.appendedBytes += emptyBatchBytes + offsetBytes + batchHeaderBytes
 	}
 }
 
@@ -120,34 +127,33 @@ func (l *Log) writeBatch(s *segment, batch []byte) error {
 	if err == nil {
 		err = s.file.Sync()
 	}
+	if err == nil {
+		err = s.verifyLink()
+	}
+	if err == nil {
+		l.indexBuffer = appendBatchToIndex(l.indexBuffer[:0], batch, offset)
+		_, err = l.indexFile.WriteAt(l.indexBuffer, s.indexBytes.Load())
+	}
 	if err != nil {
 		return l.recordFailure(err)
 	}
 	s.length.Store(end)
-	l.headIndex = appendBatchToIndex(l.headIndex, batch, offset)
-	l.isTailGuarded, l.isIdle = len(batch) == batchHeaderBytes+1, false
+	s.indexBytes.Add(int64(len(l.indexBuffer)))
+	l.writtenBytes.Add(int64(len(batch) + len(l.indexBuffer)))
 	if cap(batch) <= maxSpareBufferBytes {
 		l.spareBatch = batch[:0]
 	}
 	return nil
 }
 
-// guardTail writes an empty batch after the last entries. It proves that they were synced, so that
-// even a sector of zeros in them counts as corruption. With onlyIfIdle, it
-// does so only if nothing has been written since the previous call.
-func (l *Log) guardTail(onlyIfIdle bool) error {
-	l.syncMutex.Lock()
-	defer l.syncMutex.Unlock()
-	wasIdle := l.isIdle
-	l.isIdle = true
-	if l.isTailGuarded || onlyIfIdle && !wasIdle {
-		return l.getFailure()
+// syncIndex makes the records in the head's index file durable. The caller holds manifestMutex.
+func (l *Log) syncIndex() error {
+	indexBytes := l.head.indexBytes.Load()
+	if err := l.getFailure(); err != nil || indexBytes == l.syncedIndexBytes {
+		return err
 	}
-	l.appendMutex.Lock()
-	l.beginBatch()
-	batch := l.takeBatch()
-	l.appendMutex.Unlock()
-	return l.writeBatch(l.head, batch)
+	l.syncedIndexBytes = indexBytes
+	return l.recordFailure(l.indexFile.Sync())
 }
 
 // findSegment returns nil if the segment has been deleted.
@@ -167,72 +173,35 @@ func (l *Log) findSegment(number uint32) *segment {
 	return nil
 }
 
-// ReadValue reads and verifies the value of a synced entry. It uses *buffer, and may grow it.
-func (l *Log) ReadValue(buffer *[]byte, location Location) ([]byte, error) {
+// ReadValue reads and verifies the value of a synced entry with that version. It uses *buffer, and may grow it.
+func (l *Log) ReadValue(buffer *[]byte, location Location, version wire.Version) ([]byte, error) {
 	s := l.findSegment(location.Segment)
 	if s == nil {
 		return nil, fmt.Errorf("%w: segment %d does not exist", ErrCorrupt, location.Segment)
 	}
-	// A Location does not say whether the header has an extension, so the read allows for one.
-	byteCount := min(entryHeaderBytes+extensionBytes+location.ValueBytes, s.length.Load()-location.Offset)
-	data, err := readRange(s.file, buffer, int64(location.Offset), int(byteCount))
-	if err == nil && isEntryHeaderValid(data, s.number, location.Offset) && getEntryBytes(data) <= len(data) {
-		if data = data[:getEntryBytes(data)]; isValueValid(data) {
-			return data[getEntryHeaderBytes(data):], nil
-		}
+	value, isValid, damage := s.readValue(buffer, location, &version)
+	if damage != nil && !errors.Is(damage, os.ErrClosed) {
+		l.markDamaged(s, damage)
 	}
-	if err == nil {
-		err = errors.New("checksum mismatch")
+	if !isValid {
+		return nil, damage
 	}
-	s.isDamaged.Store(true)
-	return nil, fmt.Errorf("%w: %s at offset %d: %w", ErrCorrupt, formatFileName(s.number, segmentSuffix), location.Offset, err)
+	return value, nil
+}
+
+// markDamaged schedules the compaction of s, which moves its readable values to intact files.
+func (l *Log) markDamaged(s *segment, cause error) {
+	if !s.isDamaged.Swap(true) {
+		l.options.Logger.Error("a segment is damaged and will be rewritten", "segment", s.number, "error", cause)
+	}
 }
 
 // Release declares that a value from Replay or Append is no longer needed. It ignores the zero Location.
 func (l *Log) Release(location Location) {
 	if s := l.findSegment(location.Segment); s != nil {
-		s.liveBytes.Add(-getLiveCost(location))
+		s.liveBytes.Add(-location.GetCost())
+		s.releasedBytes.Add(location.GetCost())
 	}
-}
-
-// Metadata returns, before Start, the bytes last passed to Start or SaveMetadata, or nil if there are none.
-func (l *Log) Metadata() []byte { return l.metadata }
-
-// SaveMetadata replaces the metadata atomically and durably.
-func (l *Log) SaveMetadata(metadata []byte) error {
-	l.manifestMutex.Lock()
-	defer l.manifestMutex.Unlock()
-	l.metadata = metadata
-	return l.saveSegments(*l.segments.Load())
-}
-
-func (l *Log) buildManifest(segments []*segment) []byte {
-	entries := make([]manifestEntry, len(segments))
-	for index, s := range segments {
-		entries[index] = manifestEntry{s.number, unknownLength}
-		if s.isSealed {
-			entries[index].length = s.length.Load()
-		}
-	}
-	return encodeManifest(manifest{entries, l.metadata})
-}
-
-// saveSegments replaces the manifest, and then the list in memory. The caller holds manifestMutex.
-func (l *Log) saveSegments(segments []*segment) error {
-	err := l.getFailure()
-	if err == nil {
-		err = writeFile(l.fileSystem, temporaryManifestName, l.buildManifest(segments), true)
-	}
-	if err == nil {
-		err = l.fileSystem.Rename(temporaryManifestName, manifestName)
-	}
-	if err == nil {
-		err = l.fileSystem.SyncDirectory()
-	}
-	if err == nil {
-		l.segments.Store(&segments)
-	}
-	return l.recordFailure(err)
 }
 
 func (l *Log) getFailure() error {
@@ -253,14 +222,19 @@ func (l *Log) recordFailure(err error) error {
 
 // Close syncs the buffered entries, unless a write has failed, and releases the files.
 func (l *Log) Close() (err error) {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
 	if l.recovery == nil && l.getFailure() == nil {
 		if err = l.Sync(); err == nil {
-			err = l.guardTail(false)
+			err = l.syncIndex()
 		}
 	}
 	l.failure.CompareAndSwap(nil, &os.ErrClosed)
 	for _, s := range *l.segments.Load() {
 		err = errors.Join(err, s.file.Close())
+	}
+	if l.indexFile != nil {
+		err = errors.Join(err, l.indexFile.Close())
 	}
 	return errors.Join(err, l.lock.Close())
 }

@@ -6,32 +6,45 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"slices"
+	"strings"
+	"syscall"
 )
+
+// Options configure a Log.
+type Options struct {
+	// SegmentBytes fixes the size of a segment, which by default grows with the data.
+	SegmentBytes int
+	// NewDirectoryID is a random number, which a directory adopts if it has no ID yet.
+	NewDirectoryID uint64
+	// Previous is the position of this process's last Log in the directory, if there was one. Replay reports a loss if the files are older.
+	Previous Position
+	Logger   *slog.Logger
+}
 
 // recovery is the state between OpenLog and Start.
 type recovery struct {
-	fileNames       []string
-	encodedManifest []byte
-	entries         []manifestEntry
-	loss            error
-	tails           []tail
-	hasHead         bool // the last segment can take more batches
+	segments []manifestEntry
+	loss     error
+	scans    []scannedSegment
 }
 
-// tail is the last batch of a segment whose final sync is not known to have succeeded.
-type tail struct {
-	segment *segment
-	offset  uint32
+// scannedSegment is a segment whose index file may be incomplete.
+type scannedSegment struct {
+	*segment
+	contents  segmentContents
+	wasSealed bool
 }
 
-// OpenLog locks and opens the log in fileSystem. If segmentBytes is zero, the size of a segment grows with the data.
-func OpenLog(fileSystem FS, segmentBytes int) (*Log, error) {
+// OpenLog locks and opens the log in fileSystem.
+func OpenLog(fileSystem FS, options Options) (*Log, error) {
 	lock, err := fileSystem.Lock()
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{fileSystem: fileSystem, lock: lock, fixedSegmentBytes: segmentBytes, recovery: &recovery{}}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	l := &Log{fileSystem: fileSystem, lock: lock, options: options, recovery: &recovery{}}
 	l.segments.Store(new([]*segment))
 	if err := l.loadManifest(); err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -39,183 +52,223 @@ func OpenLog(fileSystem FS, segmentBytes int) (*Log, error) {
 	return l, nil
 }
 
-// loadManifest falls back on the directory listing, with no metadata, if the manifest is missing or corrupt.
-func (l *Log) loadManifest() (err error) {
-	r := l.recovery
-	if r.fileNames, err = l.fileSystem.List(); err != nil {
-		return err
-	}
-	if r.encodedManifest, err = readFile(l.fileSystem, manifestName, new([]byte)); err != nil {
-		return err
-	}
-	decoded, err := decodeManifest(r.encodedManifest)
-	if !errors.Is(err, ErrCorrupt) {
-		r.entries, l.metadata = decoded.segments, decoded.metadata
-		return err
-	}
-	for _, name := range r.fileNames {
-		if number, ok := parseFileName(name, segmentSuffix); ok {
-			r.entries = append(r.entries, manifestEntry{number, unknownLength})
-		}
-	}
-	if r.encodedManifest != nil {
-		r.loss = err
-	} else if len(r.entries) > 0 {
-		r.loss = fmt.Errorf("%w: %s is missing", ErrCorrupt, manifestName)
-	}
-	return nil
-}
-
 // Replay passes every stored entry to apply, oldest first.
-// It changes no segment, so a crash before Start leaves the damage detectable.
-func (l *Log) Replay(apply func(Entry)) (Damage, error) {
+// It repairs nothing, so a crash before Start leaves the damage detectable.
+func (l *Log) Replay(apply func(Entry)) (damage Damage, err error) {
+	if err := l.migrateDirectory(); err != nil {
+		return damage, err
+	}
+	if err := l.listSegments(); err != nil {
+		return damage, err
+	}
 	r := l.recovery
-	damage := Damage{Loss: r.loss}
 	var buffer []byte
 	var tornErr error
-	for _, listed := range r.entries {
-		r.hasHead = false
-		file, err := l.fileSystem.Open(formatFileName(listed.number, segmentSuffix))
-		if errors.Is(err, fs.ErrNotExist) {
-			damage.Loss = cmp.Or(damage.Loss, fmt.Errorf("%w: %w", ErrCorrupt, err))
-			continue
-		}
-		if err != nil {
-			return damage, err
-		}
-		s := &segment{number: listed.number, file: file, isSealed: true}
-		segments := append(*l.segments.Load(), s)
-		l.segments.Store(&segments)
-		contents, err := l.replaySegment(s, listed.length, &buffer, apply)
+	for _, listed := range r.segments {
+		contents, err := l.replaySegment(listed, &buffer, apply)
 		if err != nil {
 			return damage, err
 		}
 		damage.Values = append(damage.Values, contents.damagedValues...)
-		damage.Loss = cmp.Or(damage.Loss, contents.loss)
-		if contents.length > 0 {
-			damage.Loss = cmp.Or(damage.Loss, tornErr) // a later batch proves that the torn one was synced
+		r.loss = cmp.Or(r.loss, contents.loss)
+		if contents.length > emptyBatchBytes {
+			r.loss = cmp.Or(r.loss, tornErr) // A later batch proves that the torn one was synced.
 		}
 		if contents.isTorn {
-			tornErr = newLossError(s.number, contents.length)
+			tornErr = newLossError(listed.number, contents.length)
 		}
 	}
+	r.loss = cmp.Or(r.loss, l.GetPosition().checkSuccessorOf(l.options.Previous))
+	damage.Loss = r.loss
 	return damage, nil
 }
 
-func (l *Log) replaySegment(s *segment, expectedLength uint32, buffer *[]byte, apply func(Entry)) (segmentContents, error) {
-	contents, wasScanned, err := s.readContents(l.fileSystem, expectedLength, buffer)
+// listSegments takes the segments from the manifest, or from the directory if the manifest is lost or stale.
+func (l *Log) listSegments() error {
+	r := l.recovery
+	names, err := l.fileSystem.List()
+	if err != nil {
+		return err
+	}
+	var present []manifestEntry
+	for _, name := range names {
+		number, ok := parseFileName(name)
+		if !ok || !strings.HasSuffix(name, segmentSuffix) {
+			continue
+		}
+		present = append(present, manifestEntry{number, unknownLength})
+		if slices.ContainsFunc(l.manifest.segments, func(listed manifestEntry) bool { return listed.number >= number }) {
+			continue
+		}
+		// A segment is listed before it takes its first entry.
+		if size, _, err := getFileSize(l.fileSystem, name); err != nil {
+			return err
+		} else if size > emptyBatchBytes {
+			r.loss = cmp.Or(r.loss, fmt.Errorf("%w: every copy of the manifest is missing, corrupt or older than %s", ErrCorrupt, name))
+		}
+	}
+	if r.segments = l.manifest.segments; r.loss != nil {
+		r.segments = present
+	}
+	return nil
+}
+
+func (l *Log) replaySegment(listed manifestEntry, buffer *[]byte, apply func(Entry)) (contents segmentContents, err error) {
+	name := formatFileName(listed.number, segmentSuffix)
+	file, err := l.fileSystem.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		if listed.length == unknownLength {
+			return segmentContents{loss: fmt.Errorf("%w: %w", ErrCorrupt, err)}, nil
+		}
+		// An empty file is as evidently damaged, and the index file says which values are lost.
+		file, err = l.fileSystem.Create(name)
+	}
 	if err != nil {
 		return contents, err
 	}
+	s := &segment{number: listed.number, file: file, isSealed: true}
+	segments := append(*l.segments.Load(), s)
+	l.segments.Store(&segments)
+	if contents, err = s.readContents(l.fileSystem, listed.length, buffer); err != nil {
+		return contents, err
+	}
+	if contents.length == 0 && listed.length != 0 && l.manifest.formatVersion > 1 {
+		contents.loss = newLossError(s.number, 0) // addSegment wrote an empty batch.
+	}
 	s.length.Store(contents.length)
-	s.isDamaged.Store(len(contents.damagedValues) > 0)
-	visitIndexEntries(contents.index, s.number, func(entry Entry) {
+	s.indexBytes.Store(int64(len(contents.index)))
+	if contents.isDamaged() {
+		l.markDamaged(s, cmp.Or(contents.loss, ErrCorrupt))
+	}
+	for entry := range decodeEntries(contents.index, s.number) {
 		if entry.Kind != KindCommit {
-			s.liveBytes.Add(getLiveCost(entry.Location))
+			s.liveBytes.Add(entry.Location.GetCost())
 		}
 		apply(entry)
-	})
-	switch r := l.recovery; {
-	case wasScanned && expectedLength == unknownLength:
-		r.tails = append(r.tails, tail{s, contents.lastBatchOffset})
-		r.hasHead, l.headIndex = contents.loss == nil, contents.index
-	case wasScanned && contents.loss == nil:
-		s.writeIndexFile(l.fileSystem, contents.index)
+	}
+	if contents.wasScanned {
+		l.recovery.scans = append(l.recovery.scans, scannedSegment{s, contents, listed.length != unknownLength})
 	}
 	return contents, nil
 }
 
 // Start makes metadata and everything that Replay reported durable, and permits writes. The
 // next Replay may not report the same Damage, so metadata must account for it.
-// Start needs no free space unless the manifest has changed.
-func (l *Log) Start(metadata []byte) (err error) {
+// Start needs no free space unless the metadata has changed or a file is damaged.
+func (l *Log) Start(metadata []byte) error {
 	r := l.recovery
-	for _, t := range r.tails {
-		if err := t.rewriteBatch(); err != nil {
+	for _, scanned := range r.scans {
+		if err := scanned.finishTail(r.loss != nil); err != nil {
 			return err
 		}
 	}
-	l.metadata = metadata
-	if r.hasHead {
-		err = l.resumeHead()
-	} else {
-		l.headIndex = nil
-		l.head, err = l.addSegment()
+	if err := l.startHead(metadata); err != nil {
+		return err
 	}
-	if err != nil {
+	// An index file may be the evidence of a loss, so it changes only after the metadata is durable.
+	for _, scanned := range r.scans {
+		if err := l.rewriteIndex(scanned); err != nil {
+			return err
+		}
+	}
+	// The last process may have renamed the manifest without a sync.
+	if err := l.fileSystem.SyncDirectory(); err != nil {
 		return err
 	}
 	l.batchOffset, l.allocatedEnd = l.head.length.Load(), l.head.length.Load()
-	l.isTailGuarded = l.batchOffset == 0
 	l.removeUnlistedFiles()
 	l.recovery = nil
-	return nil
+	return l.measureSpace()
 }
 
-// rewriteBatch makes the batch durable. A sync alone would not suffice: after
-// a failed one, the page cache may hold data that it will never write.
-func (t tail) rewriteBatch() error {
-	batch, err := readRange(t.segment.file, new([]byte), int64(t.offset), int(t.segment.length.Load()-t.offset))
-	if err != nil || len(batch) == 0 {
-		return err
+// finishTail makes the last batch durable. A sync alone would not suffice: after a failed one, the page cache may
+// hold data that it will never write. It removes what follows the batch, unless that may be the evidence of a loss.
+func (s scannedSegment) finishTail(hasLoss bool) error {
+	batch := s.contents.unconfirmedBatch
+	offset := int64(s.contents.length) - int64(len(batch))
+	switch {
+	case s.wasSealed || s.contents.isUnreadable: // A write to part of an unreadable block fails.
+		return nil
+	case hasLoss:
+		return writeAndSync(s.file, offset, batch)
 	}
-	if _, err := t.segment.file.WriteAt(batch, int64(t.offset)); err != nil {
-		return err
-	}
-	return t.segment.file.Sync()
+	return replaceTail(s.file, offset, batch)
 }
 
-// resumeHead removes any torn write from the last segment, and makes the manifest durable.
-func (l *Log) resumeHead() error {
-	segments := *l.segments.Load()
+// startHead continues the last segment if it is intact, or else adds one, and saves the manifest if it has changed.
+func (l *Log) startHead(metadata []byte) (err error) {
+	r, segments := l.recovery, *l.segments.Load()
+	isIntact := r.loss == nil && !slices.ContainsFunc(r.scans, func(s scannedSegment) bool { return !s.wasSealed && s.contents.isDamaged() })
+	isUnchanged := bytes.Equal(metadata, l.manifest.metadata) && l.findChangedManifest() == ""
+	l.manifest.metadata = metadata
+	if l.manifest.formatVersion != formatVersion {
+		l.manifest.directoryID, isIntact = l.options.NewDirectoryID, false
+	}
+	if !isIntact {
+		l.head, l.indexFile, err = l.addSegment()
+		return err
+	}
 	l.head = segments[len(segments)-1]
 	l.head.isSealed = false
-	if err := l.head.file.Truncate(int64(l.head.length.Load())); err != nil {
+	if l.indexFile, err = openOrCreateFile(l.fileSystem, formatFileName(l.head.number, indexSuffix)); err != nil || isUnchanged {
 		return err
-	}
-	if err := l.head.file.Sync(); err != nil {
-		return err
-	}
-	if bytes.Equal(l.buildManifest(segments), l.recovery.encodedManifest) {
-		return l.fileSystem.SyncDirectory()
 	}
 	return l.saveSegments(segments)
 }
 
+// rewriteIndex writes over the old file, whose contents are mostly the same, so that a crash loses no record.
+func (l *Log) rewriteIndex(s scannedSegment) error {
+	file, err := openOrCreateFile(l.fileSystem, formatFileName(s.number, indexSuffix))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if s.contents.isIndexUnreadable {
+		err = file.Truncate(0)
+	}
+	if err == nil {
+		err = replaceTail(file, 0, s.contents.index)
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		l.markDamaged(s.segment, err)
+		return nil
+	}
+	return err
+}
+
 // removeUnlistedFiles deletes what an interrupted rotation or compaction left behind. The next Start retries after a failure.
 func (l *Log) removeUnlistedFiles() {
-	for _, name := range l.recovery.fileNames {
-		for _, suffix := range []string{segmentSuffix, indexSuffix} {
-			if number, ok := parseFileName(name, suffix); ok && l.findSegment(number) == nil {
-				_ = l.fileSystem.Remove(name)
-			}
+	names, _ := l.fileSystem.List()
+	for _, name := range names {
+		if number, ok := parseFileName(name); ok && l.findSegment(number) == nil {
+			_ = l.fileSystem.Remove(name)
 		}
 	}
 }
 
-// addSegment creates an empty segment and lists it in the manifest. The caller holds manifestMutex.
-func (l *Log) addSegment() (*segment, error) {
+// addSegment creates a segment and its index file, and lists it in the manifest. The segment
+// starts with an empty batch, so that an empty or zeroed file is not valid. The caller holds manifestMutex.
+func (l *Log) addSegment() (s *segment, indexFile File, err error) {
 	segments := *l.segments.Load()
-	s := &segment{number: 1}
+	s = &segment{number: 1}
 	if len(segments) > 0 {
 		s.number = segments[len(segments)-1].number + 1
 	}
-	// If a segment with this number was lost, its index file must not describe the new one.
-	err := l.fileSystem.Remove(formatFileName(s.number, indexSuffix))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, l.recordFailure(err)
+	batch := finishBatch(make([]byte, batchHeaderBytes), s.number, 0)
+	index := appendBatchToIndex(nil, batch, 0)
+	s.length.Store(emptyBatchBytes)
+	s.indexBytes.Store(int64(len(index)))
+	if indexFile, err = createFile(l.fileSystem, formatFileName(s.number, indexSuffix), index); err != nil {
+		return nil, nil, l.recordFailure(err)
 	}
-	if s.file, err = l.fileSystem.Create(formatFileName(s.number, segmentSuffix)); err != nil {
-		return nil, l.recordFailure(err)
+	if s.file, err = createFile(l.fileSystem, formatFileName(s.number, segmentSuffix), batch); err != nil {
+		return nil, nil, errors.Join(l.recordFailure(err), indexFile.Close())
 	}
-	if err = s.file.Sync(); err == nil {
-		err = l.fileSystem.SyncDirectory()
-	}
-	if err == nil {
+	if err = l.fileSystem.SyncDirectory(); err == nil {
 		err = l.saveSegments(append(slices.Clip(segments), s))
 	}
 	if err != nil {
-		return nil, errors.Join(l.recordFailure(err), s.file.Close())
+		return nil, nil, errors.Join(l.recordFailure(err), s.file.Close(), indexFile.Close())
 	}
-	return s, nil
+	return s, indexFile, nil
 }

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"strings"
+
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/storage"
 )
@@ -55,8 +57,16 @@ type unsyncedFS struct{ storage.FS }
 
 func (f unsyncedFS) Open(name string) (storage.File, error) {
 	file, err := f.FS.Open(name)
+	if strings.HasSuffix(name, ".index") {
+		// An index record that survived its batch would reveal the loss, and turn a wrong answer into an outage.
+		file = unwrittenFile{file}
+	}
 	return unsyncedFile{file}, err
 }
+
+type unwrittenFile struct{ storage.File }
+
+func (unwrittenFile) WriteAt(data []byte, _ int64) (int, error) { return len(data), nil }
 
 type unsyncedFile struct{ storage.File }
 

@@ -245,6 +245,7 @@ func TestActivateIsIgnoredAfterCorruptionIsFound(t *testing.T) {
 	for _, name := range names {
 		if offset := bytes.LastIndex(damaged.disk.GetContents(name), s.record.writes[1].value); offset >= 0 {
 			damaged.disk.FlipBit(name, 8*offset)
+			damaged.disk.FlipBit(name, 8*offset+1) // The log corrects a single bit.
 		}
 	}
 	reply := damaged.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindRead, Record: s.record.id, ValueChoice: wire.ValueHighest})

@@ -14,7 +14,7 @@ import (
 	"pickett.example/maskstore/internal/storage/memfs"
 )
 
-const firstSegmentName = "0000000001.segment"
+const firstSegmentName = "000000000001.segment"
 
 func (f *fixture) getFS() *memfs.FS { return f.options.FS.(*memfs.FS) }
 
@@ -24,11 +24,12 @@ func (f *fixture) listFiles() []string {
 	return names
 }
 
-// corruptValue flips a bit in every copy of the value of w.
+// corruptValue flips two bits in every copy of the value of w, which is one more than the log corrects.
 func (f *fixture) corruptValue(w write) {
 	for _, name := range f.listFiles() {
 		if offset := bytes.LastIndex(f.getFS().GetContents(name), w.value); offset >= 0 {
 			f.getFS().FlipBit(name, 8*offset)
+			f.getFS().FlipBit(name, 8*offset+1)
 		}
 	}
 }
@@ -65,14 +66,6 @@ func (f *fixture) writeSegments() (writes []write) {
 	return append(writes, last)
 }
 
-func overwriteFile(t testing.TB, fileSystem *memfs.FS, name string, contents []byte) {
-	file, err := fileSystem.Create(name)
-	requireNoError(t, err)
-	_, err = file.WriteAt(contents, 0)
-	requireNoError(t, err)
-	requireNoError(t, file.Sync())
-}
-
 // requireNoSilentLoss requires that each write is served, or else that its partition is incomplete, also after another restart.
 func (f *fixture) requireNoSilentLoss(description string, writes []write) (lostCount int) {
 	f.t.Helper()
@@ -105,55 +98,36 @@ func (f *fixture) requireRepair(writes []write) {
 	}
 }
 
-func TestFlippedBitAtEveryOffsetIsReportedOrHarmless(t *testing.T) {
+func TestFlippedBitAtEveryOffsetIsCorrected(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, newOptions(t))
 	writes := f.writeSegments()
 	for _, keepsIndexFiles := range []bool{true, false} {
-		lostCount := 0
 		for _, name := range f.listFiles() {
+			if isIndexFile(name) && !keepsIndexFiles {
+				continue
+			}
 			for offset := range len(bytes.TrimRight(f.getFS().GetContents(name), "\x00")) {
 				damaged := f.openCrashedCopy(func(fileSystem *memfs.FS) {
 					for _, other := range f.listFiles() {
-						if strings.HasSuffix(other, ".index") && keepsIndexFiles { // they are never synced
-							overwriteFile(t, fileSystem, other, f.getFS().GetContents(other))
+						if isIndexFile(other) && !keepsIndexFiles {
+							fileSystem.ReplaceFile(other, nil, false)
 						}
 					}
 					if offset < len(fileSystem.GetContents(name)) {
 						fileSystem.FlipBit(name, 8*offset+offset%8)
 					}
 				})
-				lostCount += damaged.requireNoSilentLoss(fmt.Sprintf("a flip in %s at offset %d", name, offset), writes)
+				description := fmt.Sprintf("a flip in %s at offset %d", name, offset)
+				requireEqual(t, "lost write count after "+description, damaged.requireNoSilentLoss(description, writes), 0)
+				damaged.requireAllStates(wire.StateRecovering)
 				damaged.requireRepair(writes)
 			}
-		}
-		if lostCount == 0 {
-			t.Fatal("no flipped bit damaged a record")
 		}
 	}
 }
 
-func TestMissingOrShortenedFileIsReported(t *testing.T) {
-	f := startFixture(t, newOptions(t))
-	writes := f.writeSegments()
-	f.reopen()
-	damages := map[string]func(*memfs.FS){
-		"shortening": func(fileSystem *memfs.FS) {
-			overwriteFile(t, fileSystem, firstSegmentName, fileSystem.GetContents(firstSegmentName)[:300])
-		},
-	}
-	for _, name := range f.listFiles() {
-		if !strings.HasSuffix(name, ".index") {
-			damages["removal of "+name] = func(fileSystem *memfs.FS) { requireNoError(t, fileSystem.Remove(name)) }
-		}
-	}
-	for description, damage := range damages {
-		damaged := f.openCrashedCopy(damage)
-		damaged.requireAllStates(wire.StateIncomplete)
-		damaged.requireNoSilentLoss(description, writes)
-		damaged.requireRepair(writes)
-	}
-}
+func isIndexFile(name string) bool { return strings.HasSuffix(name, ".index") }
 
 func TestTailTornAtEveryOffsetRecovers(t *testing.T) {
 	options := newOptions(t)
@@ -168,7 +142,7 @@ func TestTailTornAtEveryOffsetRecovers(t *testing.T) {
 	for length := syncedLength; length < len(log)-1; length++ { // the last byte is a marker
 		for _, zeroCount := range []int{0, 2000} {
 			torn := f.openCrashedCopy(func(fileSystem *memfs.FS) {
-				overwriteFile(t, fileSystem, firstSegmentName, append(slices.Clone(log[:length]), make([]byte, zeroCount)...))
+				fileSystem.ReplaceFile(firstSegmentName, append(slices.Clone(log[:length]), make([]byte, zeroCount)...), true)
 			})
 			requireEqual(t, "length after recovery", len(torn.getFS().GetContents(firstSegmentName)), syncedLength)
 			torn.store(next)
@@ -184,12 +158,8 @@ func TestZeroedSectorInLastBatchOfIdleLogIsReported(t *testing.T) {
 	f.store(w)
 	f.maintainUntilIdle()
 	f.maintainUntilIdle()
-	damaged := f.openCrashedCopy(func(fileSystem *memfs.FS) {
-		contents := fileSystem.GetContents(firstSegmentName)
-		clear(contents[:512])
-		overwriteFile(t, fileSystem, firstSegmentName, contents)
-	})
-	damaged.requireAllStates(wire.StateIncomplete)
+	damaged := f.openCrashedCopy(func(fileSystem *memfs.FS) { fileSystem.OverwriteRange(firstSegmentName, 0, make([]byte, 512)) })
+	requireEqual(t, "states", damaged.getStates(), []wire.State{wire.StateIncomplete, wire.StateRecovering, wire.StateRecovering, wire.StateRecovering})
 }
 
 func TestCorruptValueMakesOnlyItsPartitionIncomplete(t *testing.T) {

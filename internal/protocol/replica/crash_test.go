@@ -212,7 +212,7 @@ func TestPowerLossAtEveryFileOperation(t *testing.T) {
 func TestWorkloadCompacts(t *testing.T) {
 	w := newWorkload(t, 0)
 	w.runSteps()
-	if contents := w.disk.GetContents("0000000001.segment"); contents != nil {
+	if contents := w.disk.GetContents("000000000001.segment"); contents != nil {
 		t.Fatalf("the first segment still has %d bytes, expected that it is compacted", len(contents))
 	}
 }

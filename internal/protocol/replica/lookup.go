@@ -47,7 +47,7 @@ func (r *Replica) handleLookup(now time.Duration, role pki.Role, request *wire.R
 			reply.ValueVersion, reply.Value = selected.version, selected.value
 			return wire.StatusOK
 		}
-		value, err := r.log.ReadValue(&s.valueBuffer, selected.location)
+		value, err := r.log.ReadValue(&s.valueBuffer, selected.location, selected.version)
 		if err == nil {
 			reply.ValueVersion, reply.Value = selected.version, value
 			return wire.StatusOK

@@ -13,11 +13,15 @@ const (
 	entryCostBytes         = 128 // charged besides the value, so that small values are bounded too
 )
 
+// fileCheckInterval bounds how long a removed or replaced file goes unnoticed. Every sync checks its own segment.
+const fileCheckInterval = time.Second
+
 // maintenance is the progress of the background work. Replica.maintenanceMutex guards it.
 type maintenance struct {
 	valueBuffer       []byte
 	observedSyncCount uint64
 	compactionQueue   []storage.Entry
+	nextFileCheckAt   time.Duration
 
 	scrubQueue         []recordVersion
 	nextScrubPartition int
@@ -40,6 +44,16 @@ func (r *Replica) Maintain(now time.Duration) error {
 		return err
 	}
 	m := &r.maintenance
+	if now >= m.nextFileCheckAt {
+		m.nextFileCheckAt = now + fileCheckInterval
+		if err := r.recordFailure(r.log.VerifyFiles()); err != nil {
+			return err
+		}
+	}
+	if r.log.GetPressure() == storage.PressureHigh {
+		// One superseded value keeps a whole compacted segment on the disk.
+		r.retention.expireVersions(now + r.options.Retention*9/10)
+	}
 	r.retention.expireVersions(now)
 	r.subscriptions.expire(now)
 	// Commits reach the disk with the next Store's fsync, or here if no Store came.
@@ -69,8 +83,11 @@ type move struct {
 // The index changes only after the copies are durable.
 func (r *Replica) compactStep(now time.Duration) (err error) {
 	m := &r.maintenance
+	if err := r.log.Maintain(r.retention.getDiskBytes()); err != nil {
+		return r.recordFailure(err)
+	}
 	if len(m.compactionQueue) == 0 {
-		if m.compactionQueue, err = r.log.Maintain(); err != nil {
+		if m.compactionQueue, err = r.log.DrainSegment(); err != nil {
 			return r.recordFailure(err)
 		}
 	}
@@ -96,19 +113,21 @@ func (r *Replica) compactStep(now time.Duration) (err error) {
 	return nil
 }
 
-// copyValue appends the value of entry again if the index needs entry. A commit entry is needed
-// while its version is committed; unless the value is being compacted too, it is copied in its place.
+// copyValue appends entry again if the index needs it. A commit entry is needed while its version is committed,
+// unless its value is in the same segment: the copy of that value includes the commit.
 func (r *Replica) copyValue(entry storage.Entry) (move, bool) {
 	p := r.getPartition(entry.Record)
 	p.mutex.Lock()
 	location, isCommitted, found := p.findVersion(entry.Record, entry.Version)
 	p.mutex.Unlock()
-	carriesCommit := entry.Kind != storage.KindValue && isCommitted && location.Segment != entry.Location.Segment
-	if !found || location != entry.Location && !carriesCommit {
+	if found && isCommitted && entry.Kind != storage.KindValue && location.Segment != entry.Location.Segment {
+		r.log.CopyCommit(entry)
+	}
+	if !found || location != entry.Location {
 		return move{}, false
 	}
 	source := recordVersion{entry.Record, storedVersion{entry.Version, location}}
-	value, err := r.log.ReadValue(&r.maintenance.valueBuffer, location)
+	value, err := r.log.ReadValue(&r.maintenance.valueBuffer, location, entry.Version)
 	if err != nil {
 		r.discardCorruptValue(source, err)
 		return move{}, false
@@ -151,7 +170,7 @@ func (r *Replica) scrubStep(now time.Duration) {
 			stored := m.scrubQueue[0]
 			m.scrubQueue = m.scrubQueue[1:]
 			cost += entryCostBytes + int(stored.location.ValueBytes)
-			if _, err := r.log.ReadValue(&m.valueBuffer, stored.location); err != nil {
+			if _, err := r.log.ReadValue(&m.valueBuffer, stored.location, stored.version); err != nil {
 				r.discardCorruptValue(stored, err)
 			}
 			continue

@@ -12,24 +12,30 @@ import (
 
 // Open loads a data directory, or creates it. Every partition starts as recovering,
 // or as incomplete if its data is missing or corrupt.
-func Open(options Options) (*Replica, error) { return openReplica(options, false) }
+func Open(options Options) (*Replica, error) { return openReplica(options, false, storage.Position{}) }
 
-// Format creates the data directory of a server in a new cluster: empty, and yet complete.
-// Using it for a server of an existing cluster could lose acknowledged writes.
+// Reopen opens the directory of a closed replica again. Every partition is incomplete if the directory holds less than r had stored.
+func (r *Replica) Reopen(options Options) (*Replica, error) {
+	return openReplica(options, false, r.log.GetPosition())
+}
+
+// Format creates a data directory that is empty and yet complete, for tests and simulation.
+// No command uses it, because a copy of that directory would claim to be complete on any disk.
 func Format(options Options) error {
-	r, err := openReplica(options, true)
+	r, err := openReplica(options, true, storage.Position{})
 	if err != nil {
 		return err
 	}
 	return r.Close()
 }
 
-func openReplica(options Options, isNewCluster bool) (*Replica, error) {
+func openReplica(options Options, isNewCluster bool, previous storage.Position) (*Replica, error) {
 	options.applyDefaults()
 	if options.ServerID == "" || options.BootstrapMap == nil || options.FS == storage.DirectoryFS("") {
 		return nil, errors.New("replica options ServerID, Directory and BootstrapMap are required")
 	}
-	log, err := storage.OpenLog(options.FS, options.SegmentBytes)
+	bootID := options.Random()
+	log, err := storage.OpenLog(options.FS, storage.Options{SegmentBytes: options.SegmentBytes, NewDirectoryID: bootID, Previous: previous, Logger: options.Logger})
 	if err != nil {
 		return nil, fmt.Errorf("data directory %s: %w", options.Directory, err)
 	}
@@ -40,6 +46,7 @@ func openReplica(options Options, isNewCluster bool) (*Replica, error) {
 		retention:  retention{log: log, duration: options.Retention, maxBytes: options.MaxRetainedBytes},
 		deletedAt:  map[uint32]uint64{},
 	}
+	r.bootID.Store(bootID)
 	if err := r.loadState(isNewCluster); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.Directory, err), log.Close())
 	}
@@ -50,7 +57,6 @@ func (r *Replica) loadState(isNewCluster bool) error {
 	if isNewCluster && r.log.Metadata() != nil {
 		return errors.New("it is already formatted")
 	}
-	r.bootID.Store(r.options.Random())
 	// A random start lets the scrub reach every partition even if the server restarts often.
 	r.maintenance.nextScrubPartition = int(r.bootID.Load() % uint64(len(r.partitions)))
 	if err := r.loadMetadata(isNewCluster); err != nil {

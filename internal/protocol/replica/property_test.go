@@ -136,7 +136,7 @@ func TestCompactionKeepsCommitOfValueInAnotherSegment(t *testing.T) {
 		f.now += time.Second
 		f.maintainUntilIdle()
 	}
-	requireEqual(t, "the commit's segment exists", slices.Contains(f.listFiles(), "0000000002.segment"), false)
+	requireEqual(t, "the commit's segment exists", slices.Contains(f.listFiles(), "000000000002.segment"), false)
 	f.reopen()
 	f.requireRecord(w.record, w)
 }

@@ -151,7 +151,7 @@ func (r *Replica) handleStatus(reply *wire.Reply) wire.Status {
 
 // Status counts the partitions, records and undecided records of the server's current groups.
 func (r *Replica) Status() wire.ServerStatus {
-	status := wire.ServerStatus{StorageFailed: r.Err() != nil}
+	status := wire.ServerStatus{StorageFailed: r.Err() != nil, DiskFull: r.isDiskFull()}
 	for _, index := range *r.members.Load() {
 		r.partitions[index].addToStatus(&status)
 	}
@@ -173,7 +173,7 @@ func (p *partition) addToStatus(status *wire.ServerStatus) {
 	case wire.StateIncomplete:
 		status.IncompleteCount++
 	}
-	status.RecordCount += uint64(p.committed.count)
+	status.RecordCount += uint64(p.committed.count - p.committed.auxiliaryCount)
 	status.StoredBytes += p.storedBytes
 	status.UndecidedCount += uint32(len(p.undecided))
 	if len(p.undecided) > 0 && len(status.Undecided) < wire.MaxListEntryCount {

@@ -95,7 +95,7 @@ func (r *Replica) verifyIndex(damage storage.Damage) {
 			continue
 		}
 		for _, stored := range p.listVersions() {
-			if _, err := r.log.ReadValue(&buffer, stored.location); err != nil {
+			if _, err := r.log.ReadValue(&buffer, stored.location, stored.version); err != nil {
 				r.removeCorruptVersion(stored, err)
 				r.log.Release(stored.location)
 			}

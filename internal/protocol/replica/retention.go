@@ -38,6 +38,7 @@ type retention struct {
 	versions  map[retentionKey]retainedValue
 	deadlines []retentionDeadline // in order of arrival
 	usedBytes int
+	diskBytes int64 // the cost of the locations
 }
 
 type retainedValue struct {
@@ -56,6 +57,7 @@ func (t *retention) addVersion(now time.Duration, record wire.RecordID, held hel
 	t.versions[key] = retainedValue{held.location, held.value}
 	t.deadlines = append(t.deadlines, retentionDeadline{key, now + t.duration})
 	t.usedBytes += retainedOverheadBytes + len(held.value)
+	t.diskBytes += held.location.GetCost()
 	for t.usedBytes > t.maxBytes {
 		t.dropOldest()
 	}
@@ -110,5 +112,12 @@ func (t *retention) dropVersion(key retentionKey) {
 	}
 	delete(t.versions, key)
 	t.usedBytes -= len(retained.value)
+	t.diskBytes -= retained.location.GetCost()
 	t.log.Release(retained.location)
+}
+
+func (t *retention) getDiskBytes() int64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.diskBytes
 }

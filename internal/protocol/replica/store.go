@@ -52,6 +52,9 @@ func (r *Replica) handleStore(now time.Duration, role pki.Role, request *wire.Re
 	}
 	stored := storedVersion{version: version}
 	if !isPending {
+		if status := r.admitValue(p, role, request); status != wire.StatusOK {
+			return status
+		}
 		stored.location = r.appendEntry(storage.KindValue, record, version, request.Value)
 		p.setPending(record, slices.Insert(pending, index, pendingVersion{storedVersion: stored}))
 	}
@@ -89,7 +92,7 @@ func (r *Replica) handleCommit(now time.Duration, role pki.Role, request *wire.R
 	defer p.mutex.Unlock()
 	status, _ := r.admitRequest(p, role, wire.KindCommit, request.Map, request.Record)
 	pending := p.pending[request.Record]
-	if index, found := findPending(pending, request.Version); found && status == wire.StatusOK {
+	if index, found := findPending(pending, request.Version); found && status == wire.StatusOK && r.hasSpaceForCommit() {
 		pending[index].commitRequested = true
 		if pending[index].isDurable {
 			r.commitPending(now, p, request.Record, index)

@@ -14,6 +14,8 @@ import (
 type recordTable struct {
 	slots []tableSlot // at most four fifths are used
 	count int
+	// auxiliaryCount counts the committed versions with a ballot, which conditional writes store beside their records.
+	auxiliaryCount int
 	// extensions has one element for each record that has ever had a conditional version.
 	extensions []versionExtension
 }
@@ -77,6 +79,12 @@ func (t *recordTable) setVersion(record wire.RecordID, committed storedVersion) 
 		t.count++
 	}
 	slot, v := t.findSlot(record), &committed.version
+	if slot.tag >= tagFirstExtension && t.extensions[slot.tag-tagFirstExtension].ballot != (wire.Ballot{}) {
+		t.auxiliaryCount--
+	}
+	if v.Ballot != (wire.Ballot{}) {
+		t.auxiliaryCount++
+	}
 	*slot = tableSlot{record, max(slot.tag, tagBlind), committed.location, v.Counter, v.UnixNano, v.Digest}
 	if extension := (versionExtension{v.Origin, v.Sequence, v.Ballot}); slot.tag >= tagFirstExtension {
 		t.extensions[slot.tag-tagFirstExtension] = extension
@@ -88,6 +96,7 @@ func (t *recordTable) setVersion(record wire.RecordID, committed storedVersion) 
 // removeRecord takes linear time. Only corruption removes a record.
 func (t *recordTable) removeRecord(record wire.RecordID) {
 	if t.count > 0 {
+		t.setVersion(record, storedVersion{}) // clears its extension
 		*t.findSlot(record) = tableSlot{}
 		t.rebuildSlots(len(t.slots))
 	}

@@ -30,4 +30,6 @@ func TestRecordTableMatchesMap(t *testing.T) {
 		requireEqual(t, "record count", table.count, len(expected))
 	}
 	requireEqual(t, "records", maps.Collect(table.all), expected)
+	maps.DeleteFunc(expected, func(_ wire.RecordID, stored storedVersion) bool { return stored.version.Ballot == wire.Ballot{} })
+	requireEqual(t, "auxiliary register count", table.auxiliaryCount, len(expected))
 }

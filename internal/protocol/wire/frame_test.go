@@ -34,7 +34,7 @@ var (
 		{Kind: KindFollowUp, ID: 1 << 60, Committed: low, Versions: []Version{high}},
 		{Kind: KindActivate, Status: StatusStaleBootID},
 		{Kind: KindExchange, Map: testMap, Control: &ControlReply{BootID: 1, SignedMap: []byte("map"), SignedRevocations: []byte("list"), RevocationVersion: 2}},
-		{Kind: KindStatus, Control: &ControlReply{Server: ServerStatus{1, 2, 3, 4, 5, 6, []RecordID{{7}}, true}}},
+		{Kind: KindStatus, Control: &ControlReply{Server: ServerStatus{1, 2, 3, 4, 5, 6, []RecordID{{7}}, true, true}}},
 		{Kind: KindSummarize, Control: &ControlReply{Summaries: []Summary{{StateRecovering, [16]byte{1}, 2, 3}}}},
 		{Kind: KindList, Control: &ControlReply{More: true, Entries: []ListEntry{{RecordID{1}, StateActive, low, []Version{high}}, {Record: RecordID{2}}}}},
 	}

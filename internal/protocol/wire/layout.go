@@ -148,6 +148,7 @@ func (c *codec) codeServerStatus(s *ServerStatus) {
 	c.codeUint32(&s.UndecidedCount)
 	c.codeRecordIDs(&s.Undecided, MaxListEntryCount)
 	c.codeBool(&s.StorageFailed)
+	c.codeBool(&s.DiskFull)
 }
 
 func (c *codec) codeSummaries(summaries *[]Summary) {

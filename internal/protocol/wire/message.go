@@ -199,6 +199,7 @@ type ServerStatus struct {
 	UndecidedCount  uint32
 	Undecided       []RecordID // at most MaxListEntryCount of them
 	StorageFailed   bool
+	DiskFull        bool // the server refuses new data, and still answers reads
 }
 
 // Summary describes one partition on one server.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"syscall"
 )
 
 const sectorBytes = 512
@@ -15,6 +16,8 @@ type inode struct {
 
 	dirtyStart, dirtyEnd int // the range of data that the next sync writes
 	validBytes           int // the prefix of durable that no unsynced truncation has removed
+
+	unreadableStart, unreadableEnd int // a range that fails reads until it is overwritten or truncated
 }
 
 func resizeBytes(data []byte, size int) []byte {
@@ -28,6 +31,9 @@ func (n *inode) writeData(data []byte, offset int) {
 	end := offset + len(data)
 	n.data = resizeBytes(n.data, max(len(n.data), end))
 	copy(n.data[offset:], data)
+	if offset <= n.unreadableStart && end >= n.unreadableEnd {
+		n.unreadableEnd = 0
+	}
 	if n.dirtyStart == n.dirtyEnd {
 		n.dirtyStart, n.dirtyEnd = offset, end
 	}
@@ -36,7 +42,14 @@ func (n *inode) writeData(data []byte, offset int) {
 
 func (n *inode) truncateData(size int) {
 	n.data = resizeBytes(n.data, size)
+	if size <= n.unreadableStart {
+		n.unreadableEnd = 0
+	}
 	n.dirtyStart, n.dirtyEnd, n.validBytes = min(n.dirtyStart, size), min(n.dirtyEnd, size), min(n.validBytes, size)
+}
+
+func (n *inode) isUnreadable(start, end int) bool {
+	return max(start, n.unreadableStart) < min(end, n.unreadableEnd)
 }
 
 func (n *inode) persistSize() { n.durable = resizeBytes(n.durable[:n.validBytes], len(n.data)) }
@@ -102,6 +115,9 @@ func (h *handle) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	if h.inode.isUnreadable(int(offset), int(offset)+len(buffer)) {
+		return 0, &fs.PathError{Op: string(OperationRead), Path: h.name, Err: syscall.EIO}
+	}
 	readCount := copy(buffer, h.inode.data[min(int(offset), len(h.inode.data)):])
 	if readCount < len(buffer) {
 		return readCount, io.EOF
@@ -117,6 +133,12 @@ func (h *handle) WriteAt(data []byte, offset int64) (int, error) {
 	}
 	if err != nil {
 		data = data[:len(data)/2]
+	}
+	if maxBytes := int64(len(h.inode.data)) + h.owner.getAvailableBytes() - offset; int64(len(data)) > maxBytes {
+		data, err = data[:max(maxBytes, 0)], &fs.PathError{Op: string(OperationWrite), Path: h.name, Err: syscall.ENOSPC}
+	}
+	if len(data) == 0 {
+		return 0, err
 	}
 	h.inode.writeData(data, int(offset))
 	return len(data), err
@@ -149,6 +171,12 @@ func (h *handle) Size() (int64, error) {
 	h.owner.mutex.Lock()
 	defer h.owner.mutex.Unlock()
 	return int64(len(h.inode.data)), nil
+}
+
+func (h *handle) IsLinked() bool {
+	h.owner.mutex.Lock()
+	defer h.owner.mutex.Unlock()
+	return h.owner.files[h.name] == h.inode
 }
 
 func (h *handle) Close() error {

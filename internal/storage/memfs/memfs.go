@@ -38,13 +38,14 @@ type Fault func(operation Operation, name string) error
 
 // FS is safe for concurrent use.
 type FS struct {
-	mutex        sync.Mutex
-	files        map[string]*inode
-	durableFiles map[string]*inode
-	changes      []directoryChange // since the last SyncDirectory
-	fault        Fault
-	generation   int // a crash increments it, which invalidates the open files and the lock
-	isLocked     bool
+	mutex         sync.Mutex
+	files         map[string]*inode
+	durableFiles  map[string]*inode
+	changes       []directoryChange // since the last SyncDirectory
+	fault         Fault
+	generation    int // a crash increments it, which invalidates the open files and the lock
+	isLocked      bool
+	capacityBytes int64 // zero: unlimited
 }
 
 // directoryChange atomically removes oldName and links newName to file. Either name may be empty.
@@ -258,15 +259,4 @@ func (f *FS) GetContents(name string) []byte {
 		return slices.Clone(file.data)
 	}
 	return nil
-}
-
-// FlipBit inverts one bit of an existing file, in the cache and on the disk. bitIndex is below 8 times its size.
-func (f *FS) FlipBit(name string, bitIndex int) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	file := f.files[name]
-	file.data[bitIndex/8] ^= 1 << (bitIndex % 8)
-	if bitIndex/8 < len(file.durable) {
-		file.durable[bitIndex/8] ^= 1 << (bitIndex % 8)
-	}
 }

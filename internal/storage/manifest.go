@@ -1,0 +1,162 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// The manifest lists the segments, so that a missing or shortened one is detected, and holds the caller's metadata.
+//
+//	format version(4) directory ID(8) generation(8) segment count(4) {segment(4) length(4)}... metadata checksum(4)
+//
+// Format 1 has no directory ID and no generation.
+const (
+	formatVersion = 2
+	// unknownLength is the length of a segment that may still grow.
+	unknownLength   = math.MaxUint32
+	temporarySuffix = ".new"
+)
+
+// manifestNames are the two copies. A change counts only once both have it, so either one suffices.
+var manifestNames = [...]string{"MANIFEST", "MANIFEST.copy"}
+
+type manifest struct {
+	formatVersion uint32
+	directoryID   uint64          // tells a copy from before the directory was last emptied
+	generation    uint64          // counts the changes, which tells an older copy
+	segments      []manifestEntry // ascending
+	metadata      []byte
+}
+
+type manifestEntry struct{ number, length uint32 }
+
+func encodeManifest(m manifest) []byte {
+	data := byteOrder.AppendUint32(make([]byte, 0, 28+8*len(m.segments)+len(m.metadata)), formatVersion)
+	data = byteOrder.AppendUint64(byteOrder.AppendUint64(data, m.directoryID), m.generation)
+	data = byteOrder.AppendUint32(data, uint32(len(m.segments)))
+	for _, entry := range m.segments {
+		data = byteOrder.AppendUint32(byteOrder.AppendUint32(data, entry.number), entry.length)
+	}
+	data = append(data, m.metadata...)
+	return byteOrder.AppendUint32(data, computeChecksum(data))
+}
+
+func decodeManifest(data []byte) (decoded manifest, err error) {
+	body := data[:max(len(data)-checksumBytes, 0)]
+	if len(body) < 8 || byteOrder.Uint32(data[len(body):]) != computeChecksum(body) {
+		return decoded, ErrCorrupt
+	}
+	switch decoded.formatVersion, body = byteOrder.Uint32(body), body[4:]; {
+	case decoded.formatVersion == 1:
+	case decoded.formatVersion != formatVersion:
+		return decoded, fmt.Errorf("format version is %d, expected 1 to %d", decoded.formatVersion, formatVersion)
+	case len(body) < 20:
+		return decoded, ErrCorrupt
+	default:
+		decoded.directoryID, decoded.generation, body = byteOrder.Uint64(body), byteOrder.Uint64(body[8:]), body[16:]
+	}
+	segmentCount, body := int(byteOrder.Uint32(body)), body[4:]
+	if segmentCount > len(body)/8 {
+		return decoded, ErrCorrupt
+	}
+	for range segmentCount {
+		decoded.segments = append(decoded.segments, manifestEntry{byteOrder.Uint32(body), byteOrder.Uint32(body[4:])})
+		body = body[8:]
+	}
+	decoded.metadata = body
+	return decoded, nil
+}
+
+// loadManifest selects the newest valid copy. It leaves l.manifest zero if there is none.
+func (l *Log) loadManifest() error {
+	var copies []manifest
+	for _, name := range manifestNames {
+		data, _, err := readFile(l.fileSystem, name, new([]byte))
+		if err != nil {
+			return err
+		}
+		if decoded, err := decodeManifest(data); err == nil {
+			copies = append(copies, decoded)
+		} else if !errors.Is(err, ErrCorrupt) {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	if len(copies) > 0 {
+		l.manifest = slices.MaxFunc(copies, func(a, b manifest) int { return cmp.Compare(a.generation, b.generation) })
+	}
+	if slices.ContainsFunc(copies, func(m manifest) bool { return m.formatVersion > 1 && m.directoryID != l.manifest.directoryID }) {
+		l.recovery.loss = fmt.Errorf("%w: %s and %s belong to different directories", ErrCorrupt, manifestNames[0], manifestNames[1])
+	}
+	return nil
+}
+
+// findChangedManifest returns the name of a copy that differs from l.manifest, or "". The caller holds manifestMutex.
+func (l *Log) findChangedManifest() string {
+	expected, buffer := encodeManifest(l.manifest), new([]byte)
+	for _, name := range manifestNames {
+		// An error such as EMFILE says nothing about the file.
+		if data, _, err := readFile(l.fileSystem, name, buffer); err == nil && !bytes.Equal(data, expected) {
+			return name
+		}
+	}
+	return ""
+}
+
+// Metadata returns, before Start, the bytes last passed to Start or SaveMetadata, or nil if there are none.
+func (l *Log) Metadata() []byte { return l.manifest.metadata }
+
+// SaveMetadata replaces the metadata atomically and durably.
+func (l *Log) SaveMetadata(metadata []byte) error {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	l.manifest.metadata = metadata
+	return l.saveSegments(*l.segments.Load())
+}
+
+// saveSegments replaces the manifest, and then the list in memory. The caller holds manifestMutex.
+func (l *Log) saveSegments(segments []*segment) error {
+	if err := l.getFailure(); err != nil {
+		return err
+	}
+	next := manifest{formatVersion, l.manifest.directoryID, l.manifest.generation + 1, make([]manifestEntry, len(segments)), l.manifest.metadata}
+	for index, s := range segments {
+		next.segments[index] = manifestEntry{s.number, unknownLength}
+		if s.isSealed {
+			next.segments[index].length = s.length.Load()
+		}
+	}
+	if err := l.writeManifest(encodeManifest(next)); err != nil {
+		return l.recordFailure(err)
+	}
+	l.manifest = next
+	l.segments.Store(&segments)
+	return nil
+}
+
+// writeManifest writes both copies before it renames either, so that a full disk cannot leave them different.
+func (l *Log) writeManifest(encoded []byte) error {
+	if l.head != nil {
+		if err := l.head.verifyLink(); err != nil {
+			return err // The directory may be another one by now.
+		}
+	}
+	for _, name := range manifestNames {
+		file, err := createFile(l.fileSystem, name+temporarySuffix, encoded)
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, name := range manifestNames {
+		if err := l.fileSystem.Rename(name+temporarySuffix, name); err != nil {
+			return err
+		}
+	}
+	return l.fileSystem.SyncDirectory()
+}

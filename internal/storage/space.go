@@ -1,0 +1,125 @@
+package storage
+
+import "errors"
+
+// Freeing space needs space: compaction copies a segment's live values before it deletes the segment.
+// So the log divides the end of the disk into reserves, and a write may use only those of its priority.
+//
+//	| used | writes | repairs | deletions | commit entries and the largest segment | manifest |
+
+// Priority says which reserves a write may use.
+type Priority int
+
+// The priorities, ascending.
+const (
+	PriorityWrite       Priority = iota // new data
+	PriorityRepair                      // a value that a read or a catch-up waits for
+	PriorityDeletion                    // a value that replaces a much larger one
+	PriorityMaintenance                 // commit entries and compaction
+)
+
+// The results of CheckSpace.
+var (
+	ErrDiskFull         = errors.New("the disk is full")
+	ErrCompactionBehind = errors.New("the log is at its size limit")
+)
+
+// Pressure says how close the log is to refusing new data.
+type Pressure int
+
+// The levels of pressure.
+const (
+	PressureNone Pressure = iota
+	PressureLow           // compaction starts early
+	PressureHigh          // the caller should also release superseded values early
+)
+
+const (
+	// slackBytes is added to the log's size limit, so that a small log can absorb a burst.
+	slackBytes = 64 << 20
+	// minWriteBytes are admitted after each Maintain even above the size limit. Deleted partitions can put
+	// the log far above it, and writes then only slow down, to less than the compaction steps free.
+	minWriteBytes = 256 << 10
+)
+
+// space holds the limits as values of appendedBytes, so that they stay exact between measurements. Log.appendMutex guards it.
+type space struct {
+	appendedBytes int64 // Log.writtenBytes, plus the bytes that are not written yet
+	diskEnd       int64 // leaves only the manifest's reserve
+	sizeLimitEnd  int64 // makes the log 2.5 times its live data, plus the retained values and slackBytes
+	maxLiveBytes  int64 // of any sealed segment
+	reserveBytes  int64 // between one priority and the next
+}
+
+// measureSpace updates the limits. The caller holds manifestMutex.
+func (l *Log) measureSpace() error {
+	writtenBytes := l.writtenBytes.Load() // It is read first, so that a concurrent write counts twice rather than not at all.
+	availableBytes, err := l.fileSystem.GetAvailableBytes()
+	if err != nil {
+		return l.recordFailure(err)
+	}
+	var totalBytes, liveBytes, maxLiveBytes int64
+	for _, s := range *l.segments.Load() {
+		totalBytes, liveBytes = totalBytes+s.getDiskBytes(), liveBytes+s.liveBytes.Load()
+		if s.isSealed {
+			maxLiveBytes = max(maxLiveBytes, s.liveBytes.Load())
+		}
+	}
+	sizeLimit := (liveBytes-l.retainedBytes)*5/2 + l.retainedBytes + slackBytes
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	s := &l.space
+	// 1% holds the tombstones that make 2% of the log garbage, which the highest of maxLiveShares needs.
+	s.maxLiveBytes, s.reserveBytes = maxLiveBytes, totalBytes/100+int64(min(2*l.getMinSegmentBytes(), 1<<20))
+	s.diskEnd = writtenBytes + availableBytes - l.getManifestReserve()
+	s.sizeLimitEnd = max(writtenBytes+sizeLimit-totalBytes, min(s.sizeLimitEnd, s.appendedBytes)+minWriteBytes)
+	return nil
+}
+
+// getManifestReserve is twice what a rotation needs: both copies of the manifest, and some blocks. The caller holds manifestMutex.
+func (l *Log) getManifestReserve() int64 {
+	return int64(4 * (len(l.manifest.metadata) + 8*len(l.manifest.segments) + min(l.getMinSegmentBytes(), preallocationBytes)))
+}
+
+// getFreeBytes may be negative. The caller holds appendMutex.
+func (l *Log) getFreeBytes(priority Priority) int64 {
+	freeBytes := l.space.diskEnd - l.space.appendedBytes
+	if priority < PriorityMaintenance {
+		freeBytes -= max(l.space.maxLiveBytes, l.head.liveBytes.Load()) + int64(PriorityMaintenance-priority)*l.space.reserveBytes
+	}
+	return freeBytes
+}
+
+// CheckSpace returns nil if a value of valueBytes may be appended now.
+func (l *Log) CheckSpace(valueBytes int, priority Priority) error {
+	cost := Location{Segment: 1, ValueBytes: uint32(valueBytes)}.GetCost()
+	if priority < PriorityMaintenance {
+		cost *= 2 // The value may also enlarge the largest segment.
+	}
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	switch {
+	case cost > l.getFreeBytes(priority):
+		return ErrDiskFull
+	case priority < PriorityMaintenance && l.space.appendedBytes >= l.space.sizeLimitEnd:
+		return ErrCompactionBehind
+	}
+	return nil
+}
+
+// GetPressure compares the space that is left for new data with what a few segments need.
+func (l *Log) GetPressure() Pressure {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	return l.getPressureAt(min(l.getFreeBytes(PriorityWrite), l.space.sizeLimitEnd-l.space.appendedBytes))
+}
+
+func (l *Log) getPressureAt(remainingBytes int64) Pressure {
+	switch segmentCount := remainingBytes / int64(l.getMinSegmentBytes()); {
+	case segmentCount < 2:
+		return PressureHigh
+	case segmentCount < 4:
+		return PressureLow
+	}
+	return PressureNone
+}

@@ -1,0 +1,75 @@
+package storage
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// This file detects files that are removed or replaced while the log is open.
+
+// verifyLink fails if a restart would not find the file that s has open.
+func (s *segment) verifyLink() error {
+	if s.file.IsLinked() {
+		return nil
+	}
+	return fmt.Errorf("%w: %s was removed or replaced", ErrCorrupt, formatFileName(s.number, segmentSuffix))
+}
+
+// VerifyFiles fails the log if the head is gone. It restores any other file that was removed, replaced or shortened:
+// the manifest from memory, and a segment by compaction, which can still read the open file.
+func (l *Log) VerifyFiles() error {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	if err := cmp.Or(l.getFailure(), l.head.verifyLink()); err != nil {
+		return l.recordFailure(err)
+	}
+	if !l.indexFile.IsLinked() {
+		l.markDamaged(l.head, fmt.Errorf("%w: its index file was removed or replaced", ErrCorrupt))
+	}
+	segments := *l.segments.Load()
+	for _, s := range segments {
+		if err := cmp.Or(s.verifyLink(), l.verifySize(s, segmentSuffix, int64(s.length.Load())), l.verifySize(s, indexSuffix, s.indexBytes.Load())); err != nil {
+			l.markDamaged(s, err)
+		}
+	}
+	if name := l.findChangedManifest(); name != "" {
+		l.options.Logger.Error("a copy of the manifest was removed, replaced or corrupted, and will be rewritten", "file", name)
+		return l.saveSegments(segments)
+	}
+	return nil
+}
+
+func (l *Log) verifySize(s *segment, suffix string, minBytes int64) error {
+	name := formatFileName(s.number, suffix)
+	// An error such as EMFILE says nothing about the file.
+	if size, _, err := getFileSize(l.fileSystem, name); err == nil && size < minBytes {
+		return fmt.Errorf("%w: %s has %d bytes, expected at least %d", ErrCorrupt, name, size, minBytes)
+	}
+	return nil
+}
+
+// Position says how much a log has made durable. The zero Position precedes that of every directory.
+type Position struct {
+	directoryID, generation uint64
+	segment, length         uint32
+}
+
+// GetPosition may also be called after a failure and after Close.
+func (l *Log) GetPosition() Position {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	position := Position{directoryID: l.manifest.directoryID, generation: l.manifest.generation}
+	if segments := *l.segments.Load(); len(segments) > 0 {
+		last := segments[len(segments)-1]
+		position.segment, position.length = last.number, last.length.Load()
+	}
+	return position
+}
+
+func (p Position) checkSuccessorOf(previous Position) error {
+	isBehind := p.generation < previous.generation || cmp.Or(cmp.Compare(p.segment, previous.segment), cmp.Compare(p.length, previous.length)) < 0
+	if previous != (Position{}) && (p.directoryID != previous.directoryID || isBehind) {
+		return fmt.Errorf("%w: the files were removed, or replaced with older ones, while the server ran", ErrCorrupt)
+	}
+	return nil
+}
