@@ -126,13 +126,14 @@ func (m *Map) initialize(signed []byte, publicKey ed25519.PublicKey) (err error)
 	if err := ValidateServers(m.Servers, m.GroupSize); err != nil {
 		return err
 	}
-	m.placement, m.previousPlacement = newPlacement(m.Servers, m.GroupSize, m.PartitionCount), nil
+	m.previousPlacement = nil
 	if len(m.PreviousServers) > 0 {
 		if err := ValidateServers(m.PreviousServers, m.GroupSize); err != nil {
 			return fmt.Errorf("previous servers: %w", err)
 		}
-		m.previousPlacement = newPlacement(m.PreviousServers, m.GroupSize, m.PartitionCount)
+		m.previousPlacement = getPlacement(m.PreviousServers, m.GroupSize, m.PartitionCount)
 	}
+	m.placement = getPlacement(m.Servers, m.GroupSize, m.PartitionCount)
 	digest := sha256.Sum256(signed)
 	m.signed, m.publicKey = signed, publicKey
 	m.id = wire.MapID{Epoch: m.Epoch, Hash: binary.BigEndian.Uint64(digest[:])}

@@ -18,6 +18,7 @@ import (
 //
 // The scores are part of the map format: changing them needs a new mapHeader.
 type placement struct {
+	servers        []Server
 	groupSize      int
 	partitionCount int
 	indexByID      map[string]int
@@ -35,8 +36,22 @@ type candidate struct {
 	siteIndex uint16
 }
 
+// lastPlacement lets consecutive maps with the same servers share their groups, which are expensive to compute.
+var lastPlacement atomic.Pointer[placement]
+
+// getPlacement is like newPlacement, but may return an existing one. The caller must not modify servers afterwards.
+func getPlacement(servers []Server, groupSize, partitionCount int) *placement {
+	p := lastPlacement.Load()
+	if p == nil || p.groupSize != groupSize || p.partitionCount != partitionCount || !slices.Equal(p.servers, servers) {
+		p = newPlacement(servers, groupSize, partitionCount)
+		lastPlacement.Store(p)
+	}
+	return p
+}
+
 func newPlacement(servers []Server, groupSize, partitionCount int) *placement {
 	p := &placement{
+		servers:        servers,
 		groupSize:      groupSize,
 		partitionCount: partitionCount,
 		indexByID:      make(map[string]int, len(servers)),
