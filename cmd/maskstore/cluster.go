@@ -14,8 +14,8 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/daemon"
+	"pickett.example/maskstore/internal/repair/remote"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -185,7 +185,7 @@ func (a *administration) loadInventory() ([]cluster.Server, error) {
 
 // refreshMap installs the latest map that any reachable server has.
 func (a *administration) refreshMap() {
-	repair.NewSession(a).ExchangeMaps(a.Store().Map().Servers)
+	remote.NewCaller(a).ExchangeMaps(a.Store().Map().Servers)
 }
 
 // lockChanges loads the signing key and takes the membership lock.

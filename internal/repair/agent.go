@@ -2,11 +2,15 @@ package repair
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/detection"
+	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 const (
@@ -36,12 +40,13 @@ type Options struct {
 // Agent catches up every server that is not active, repairs active ones, and names those that lie.
 // It keeps no durable state, and several agents work without coordination.
 type Agent struct {
-	*Session
+	*Replicator
+	detector  *detection.Detector
 	options   Options
 	logger    *slog.Logger
 	watches   map[string]*watch // by server ID; never iterated
 	openRound *summaryRound
-	pace      pacer // of anti-entropy
+	pace      task.Pacer // of anti-entropy
 
 	activatedPartitionCount uint64
 }
@@ -56,20 +61,20 @@ type watch struct {
 	nextEarlyCopyAt time.Duration
 
 	isRepairing bool
-	evidence    evidence
 }
 
 // NewAgent returns an agent that does nothing until Run.
-func NewAgent(env Environment, options Options) *Agent {
+func NewAgent(env remote.Environment, options Options) *Agent {
 	options.AntiEntropyInterval = cmp.Or(options.AntiEntropyInterval, defaultAntiEntropyInterval)
-	session := NewSession(env)
-	session.pageSize = min(cmp.Or(options.PageSize, defaultPageSize), wire.MaxListEntryCount)
+	replicator := NewReplicator(env)
+	replicator.pageSize = min(cmp.Or(options.PageSize, defaultPageSize), wire.MaxListEntryCount)
 	return &Agent{
-		Session: session,
-		options: options,
-		logger:  cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		watches: map[string]*watch{},
-		pace:    pacer{interval: time.Second / antiEntropyRate},
+		Replicator: replicator,
+		detector:   detection.NewDetector(env, replicator.Caller),
+		options:    options,
+		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		watches:    map[string]*watch{},
+		pace:       task.Pacer{Interval: time.Second / antiEntropyRate},
 	}
 }
 
@@ -77,7 +82,7 @@ func NewAgent(env Environment, options Options) *Agent {
 func (a *Agent) Run() {
 	a.env.Go(a.runAntiEntropy)
 	for a.env.Err() == nil {
-		for _, server := range GetServers(a.env.Store().Map()) {
+		for _, server := range remote.GetServers(a.env.Store().Map()) {
 			if watch := a.getWatch(server.ID); !watch.isRunning {
 				watch.isRunning = true
 				a.env.Go(func() { a.watchServer(server, watch) })
@@ -102,7 +107,7 @@ func (a *Agent) waitForPoll(isUrgent bool) {
 	if !isUrgent && a.options.PollInterval == 0 {
 		interval = min(max(pollIntervalPerServer*time.Duration(len(a.env.Store().Map().Servers)), tick), maxPollInterval)
 	}
-	Sleep(a.env, interval.Truncate(tick)-a.env.Now()%tick)
+	task.Sleep(a.env, interval.Truncate(tick)-a.env.Now()%tick)
 }
 
 // watchServer polls one server for as long as the map names it. Each server has
@@ -114,7 +119,7 @@ func (a *Agent) watchServer(server cluster.Server, watch *watch) {
 		} else if remainingPollCount--; remainingPollCount < 0 {
 			break
 		}
-		reply, err := a.pollServer(server)
+		reply, err := a.PollServer(server)
 		if err == nil {
 			watch.status, watch.mapID = &reply.Control.Server, reply.Map
 			a.updateCatchUp(watch, server, reply)
@@ -123,6 +128,9 @@ func (a *Agent) watchServer(server cluster.Server, watch *watch) {
 				a.logger.Warn("server is unreachable", "server", server.ID, "error", err)
 			}
 			watch.status = nil
+		}
+		if errors.Is(err, cluster.ErrInvalidUpdate) {
+			task.Sleep(a.env, maxRetryDelay) // Verifying a forged document of megabytes delays every other task.
 		}
 		a.waitForPoll(watch.status == nil || watch.catchUp != nil)
 	}

@@ -2,9 +2,11 @@ package repair
 
 import (
 	"errors"
+	"fmt"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 const (
@@ -20,9 +22,9 @@ var errNoProgress = errors.New("the summaries differ but the listings do not")
 
 // runAntiEntropy compares every partition once per interval.
 func (a *Agent) runAntiEntropy() {
-	for Sleep(a.env, addJitter(a.env, a.options.AntiEntropyInterval)); a.env.Err() == nil; {
+	for task.Sleep(a.env, task.AddJitter(a.env, a.options.AntiEntropyInterval)); a.env.Err() == nil; {
 		a.sweepPartitions(a.env.Store().Map())
-		Sleep(a.env, addJitter(a.env, a.options.AntiEntropyInterval))
+		task.Sleep(a.env, task.AddJitter(a.env, a.options.AntiEntropyInterval))
 	}
 }
 
@@ -66,11 +68,14 @@ func (a *Agent) repairServer(clusterMap *cluster.Map, server cluster.Server, par
 		if copyCount++; copyCount&(copyCount-1) != 0 {
 			return nil
 		}
-		return a.verifyStore(clusterMap, server, record, version)
+		if err := a.detector.VerifyStore(clusterMap, server, record, version); err != nil {
+			return fmt.Errorf("%w: %w", errTargetFailed, err)
+		}
+		return nil
 	}
-	slots := &semaphore{env: a.env, getLimit: func() int { return min(maxRepairScanCount, copier.scanSlots.getLimit()) }}
-	return runEach(slots, rotateRandomly(a.env, partitions), func(partition uint32) error {
-		a.pace.wait(a.env)
+	slots := task.NewVariableSemaphore(a.env, func() int { return min(maxRepairScanCount, copier.scanSlots.GetLimit()) })
+	return task.RunEach(slots, task.RotateRandomly(a.env, partitions), func(partition uint32) error {
+		a.pace.Wait(a.env)
 		if err := copier.copyMissedRecords(partition, &a.pace, afterCopy); errors.Is(err, errTargetFailed) {
 			return err
 		}

@@ -8,6 +8,8 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 const (
@@ -44,7 +46,7 @@ func (c *catchUp) run() {
 		if c.fenceJoinedPartitions() {
 			readyAt = max(readyAt, env.Now()+catchUpDelay)
 		}
-		if Sleep(env, readyAt-env.Now()); c.isCanceled {
+		if task.Sleep(env, readyAt-env.Now()); c.isCanceled {
 			return
 		}
 		startedAt := env.Now()
@@ -60,21 +62,21 @@ func (c *catchUp) run() {
 
 // CatchUpServers makes one attempt at an agent's catch-up of each of servers. It returns those that
 // were not held back by their groups: if one of these stays inactive, the fault is its own.
-func CatchUpServers(env Environment, servers []cluster.Server) (supplied []cluster.Server) {
+func CatchUpServers(env remote.Environment, servers []cluster.Server) (supplied []cluster.Server) {
 	agent := NewAgent(env, Options{})
-	_ = runEach(newSemaphore(env, len(servers)), servers, func(server cluster.Server) error { // It fails only when env stops.
+	_ = task.RunEach(task.NewSemaphore(env, len(servers)), servers, func(server cluster.Server) error { // It fails only when env stops.
 		err := agent.catchUpOnce(server)
 		if !errors.Is(err, errUnfenced) && !errors.Is(err, errTooFewSources) && !errors.Is(err, errUndecided) {
 			supplied = append(supplied, server)
 		}
 		return nil
 	})
-	Sleep(env, callTimeout) // for the activations that the passes have queued
+	task.Sleep(env, remote.CallTimeout) // for the activations that the passes have queued
 	return supplied
 }
 
 func (a *Agent) catchUpOnce(server cluster.Server) error {
-	status, err := a.pollServer(server)
+	status, err := a.PollServer(server)
 	if err != nil {
 		return err
 	}
@@ -82,7 +84,7 @@ func (a *Agent) catchUpOnce(server cluster.Server) error {
 	if len(a.FencePreviousEpoch(c.clusterMap, GetJoinedPartitions(c.clusterMap, server.ID))) > 0 {
 		return errUnfenced
 	}
-	Sleep(a.env, catchUpDelay)
+	task.Sleep(a.env, catchUpDelay)
 	return c.runPass(maxDecisionDoublingCount)
 }
 
@@ -108,7 +110,7 @@ func (c *catchUp) copyDuringWait() {
 		}
 		return nil
 	}
-	_ = runEach(copier.scanSlots, rotateRandomly(env, behind), func(partition uint32) error { // The passes copy the rest.
+	_ = task.RunEach(copier.scanSlots, task.RotateRandomly(env, behind), func(partition uint32) error { // The passes copy the rest.
 		if err := checkDeadline(wire.RecordID{}, wire.Version{}); err != nil {
 			return err
 		}

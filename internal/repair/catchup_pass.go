@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 const (
@@ -39,7 +41,7 @@ type catchUpPass struct {
 func newCatchUpPass(catchUp *catchUp, attempt int) *catchUpPass {
 	return &catchUpPass{
 		copier: catchUp.agent.newCopier(catchUp.clusterMap, catchUp.target), catchUp: catchUp,
-		readTimeout: min(decisionTimeout<<min(attempt, maxDecisionDoublingCount), valueTimeout),
+		readTimeout: min(decisionTimeout<<min(attempt, maxDecisionDoublingCount), remote.ValueTimeout),
 	}
 }
 
@@ -79,7 +81,7 @@ func (p *catchUpPass) recordFailure(err error) {
 }
 
 func (p *catchUpPass) runScans() error {
-	err := runEach(p.scanSlots, rotateRandomly(p.env, p.scans), func(scan *scan) error {
+	err := task.RunEach(p.scanSlots, task.RotateRandomly(p.env, p.scans), func(scan *scan) error {
 		err := p.catchUpPartition(scan)
 		if errors.Is(err, errTargetFailed) || errors.Is(err, errCanceled) {
 			return err
@@ -125,7 +127,7 @@ func (p *catchUpPass) catchUpPartition(scan *scan) error {
 func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, activation *wire.ControlRequest) error {
 	activation.Decided = append(activation.Decided, page.decided...)
 	inactive := slices.DeleteFunc(page.differences, func(found difference) bool { return found.targetState == wire.StateActive })
-	return runEach(p.copySlots, inactive, func(found difference) error {
+	return task.RunEach(p.copySlots, inactive, func(found difference) error {
 		if p.catchUp.isCanceled {
 			return errCanceled
 		}
@@ -177,7 +179,7 @@ func (p *catchUpPass) queueActivation(partition uint32) {
 			partitions := p.queued
 			p.queued = nil
 			p.recordFailure(p.activate(wire.ControlRequest{Partitions: partitions}))
-			Sleep(p.env, activationInterval)
+			task.Sleep(p.env, activationInterval)
 		}
 		p.isActivating = false
 	})
@@ -185,7 +187,7 @@ func (p *catchUpPass) queueActivation(partition uint32) {
 
 func (p *catchUpPass) activate(activation wire.ControlRequest) error {
 	activation.BootID = p.catchUp.bootID
-	if _, err := p.call(p.target, &wire.Request{Kind: wire.KindActivate, Map: p.clusterMap.ID(), Control: &activation}); err != nil {
+	if _, err := p.Call(p.target, &wire.Request{Kind: wire.KindActivate, Map: p.clusterMap.ID(), Control: &activation}); err != nil {
 		return fmt.Errorf("%w: %w", errTargetFailed, err)
 	}
 	p.catchUp.agent.activatedPartitionCount += uint64(len(activation.Partitions))

@@ -10,9 +10,11 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
-// Limits that the targets of a Session share. See newCopier.
+// Limits that the targets of a Replicator share. See newCopier.
 const (
 	maxScanCount  = 512
 	maxCopyCount  = 256
@@ -21,11 +23,11 @@ const (
 
 // copier copies records to one target under one map.
 type copier struct {
-	*Session
+	*Replicator
 	clusterMap *cluster.Map
 	target     cluster.Server
-	scanSlots  *semaphore
-	copySlots  *semaphore
+	scanSlots  *task.Semaphore
+	copySlots  *task.Semaphore
 	// spreadsPartialWrites also copies a crashed writer's vouched version, which
 	// a read may exclude. Otherwise the members' summaries would differ for good.
 	spreadsPartialWrites bool
@@ -46,26 +48,27 @@ func (b *valueBudget) addSample(value []byte) {
 
 func (b *valueBudget) getCopyLimit() int { return min(maxCopyCount, maxValueBytes/b.getPeakBytes()) }
 
-// newCopier returns a copier that holds a share of the Session's limits until close.
+// newCopier returns a copier that holds a share of the Replicator's limits until close.
 //
 // Byzantine servers can pose as targets, and choose which values they seem to lack. So the
 // shares are computed as if b of the targets did not exist, and each target has its own size estimate.
-func (s *Session) newCopier(clusterMap *cluster.Map, target cluster.Server) *copier {
-	peer := s.getPeer(target.ID)
-	if peer.copierCount++; peer.copierCount == 1 {
-		s.targetCount++
+func (r *Replicator) newCopier(clusterMap *cluster.Map, target cluster.Server) *copier {
+	load := cmp.Or(r.targets[target.ID], &targetLoad{})
+	r.targets[target.ID] = load
+	if load.copierCount++; load.copierCount == 1 {
+		r.targetCount++
 	}
-	getShare := func(limit int) int { return limit / max(1, s.targetCount-clusterMap.Faults) / max(1, peer.copierCount) }
+	getShare := func(limit int) int { return limit / max(1, r.targetCount-clusterMap.Faults) / max(1, load.copierCount) }
 	return &copier{
-		Session: s, clusterMap: clusterMap, target: target,
-		scanSlots: &semaphore{env: s.env, getLimit: func() int { return getShare(maxScanCount) }},
-		copySlots: &semaphore{env: s.env, getLimit: func() int { return getShare(peer.values.getCopyLimit()) }},
+		Replicator: r, clusterMap: clusterMap, target: target,
+		scanSlots: task.NewVariableSemaphore(r.env, func() int { return getShare(maxScanCount) }),
+		copySlots: task.NewVariableSemaphore(r.env, func() int { return getShare(load.values.getCopyLimit()) }),
 	}
 }
 
 func (c *copier) close() {
-	peer := c.getPeer(c.target.ID)
-	if peer.copierCount--; peer.copierCount == 0 {
+	load := c.targets[c.target.ID]
+	if load.copierCount--; load.copierCount == 0 {
 		c.targetCount--
 	}
 }
@@ -73,7 +76,7 @@ func (c *copier) close() {
 // readRecord runs a register read under the copier's map.
 func (c *copier) readRecord(record wire.RecordID, catchUp register.CatchUp, timeout time.Duration) (register.ReadResult, error) {
 	result, err := c.env.Read(record, register.ReadOptions{CatchUp: &catchUp, Map: c.clusterMap.ID()}, timeout)
-	c.getPeer(c.target.ID).values.addSample(result.Value)
+	c.targets[c.target.ID].values.addSample(result.Value)
 	return result, err
 }
 
@@ -89,8 +92,8 @@ func (c *copier) storeResult(record wire.RecordID, result register.ReadResult) e
 	return nil
 }
 
-func (s *Session) sendCommit(clusterMap *cluster.Map, server cluster.Server, record wire.RecordID, version wire.Version) {
-	s.env.Send(server, &wire.Request{Kind: wire.KindCommit, Map: clusterMap.ID(), Record: record, Version: version}, callTimeout, nil)
+func (r *Replicator) sendCommit(clusterMap *cluster.Map, server cluster.Server, record wire.RecordID, version wire.Version) {
+	r.env.Send(server, &wire.Request{Kind: wire.KindCommit, Map: clusterMap.ID(), Record: record, Version: version}, remote.CallTimeout, nil)
 }
 
 // storeVouchedVersions stores the vouched versions above floor on the target. They stay
@@ -100,7 +103,7 @@ func (c *copier) storeVouchedVersions(found difference, floor wire.Version) erro
 		if !floor.Less(version) {
 			continue
 		}
-		value, ok := c.fetchValue(c.clusterMap, getMembers(c.clusterMap, c.clusterMap.GetPartition(found.record)), found.record, version)
+		value, ok := c.fetchValue(c.clusterMap, remote.GetMembers(c.clusterMap, c.clusterMap.GetPartition(found.record)), found.record, version)
 		if !ok {
 			return errUndecided
 		}
@@ -112,32 +115,27 @@ func (c *copier) storeVouchedVersions(found difference, floor wire.Version) erro
 }
 
 func (c *copier) storeVersion(record wire.RecordID, version wire.Version, value []byte) error {
-	if _, err := c.call(c.target, newStoreRequest(c.clusterMap, record, version, value)); err != nil {
+	if _, err := c.Call(c.target, remote.NewStoreRequest(c.clusterMap, record, version, value)); err != nil {
 		return fmt.Errorf("%w: %w", errTargetFailed, err)
 	}
 	c.copiedRecordCount++
 	return nil
 }
 
-func newStoreRequest(clusterMap *cluster.Map, record wire.RecordID, version wire.Version, value []byte) *wire.Request {
-	return &wire.Request{Kind: wire.KindStore, Map: clusterMap.ID(), Record: record, Version: version, Value: value}
-}
-
 // fetchValue returns bytes that hash to the digest of version, from the first of servers that supplies them.
-func (s *Session) fetchValue(clusterMap *cluster.Map, servers []cluster.Server, record wire.RecordID, version wire.Version) (value []byte, ok bool) {
-	fanOut{
-		session: s,
-		servers: servers,
-		getRequest: func(int) *wire.Request {
+func (r *Replicator) fetchValue(clusterMap *cluster.Map, servers []cluster.Server, record wire.RecordID, version wire.Version) (value []byte, ok bool) {
+	r.RunFanOut(remote.FanOut{
+		Servers: servers,
+		GetRequest: func(int) *wire.Request {
 			return &wire.Request{Kind: wire.KindFetch, Map: clusterMap.ID(), Record: record, Versions: []wire.Version{version}, ValueChoice: wire.ValueHighest}
 		},
-		handleReply: func(_ int, reply *wire.Reply) {
+		HandleReply: func(_ int, reply *wire.Reply) {
 			if !ok && reply != nil && reply.ValueVersion == version && hasValidValue(reply) {
 				value, ok = reply.Value, true
 			}
 		},
-		isComplete: func() bool { return ok },
-	}.run()
+		IsComplete: func() bool { return ok },
+	})
 	return value, ok
 }
 
@@ -149,15 +147,15 @@ func hasValidValue(reply *wire.Reply) bool {
 // copyMissedRecords copies the records of partition that more than b sources have and the target lacks.
 // It never activates the target, so it need not wait for catchUpDelay. Each copy first waits for pace,
 // and then calls afterCopy, whose error ends the partition.
-func (c *copier) copyMissedRecords(partition uint32, pace *pacer, afterCopy func(wire.RecordID, wire.Version) error) error {
+func (c *copier) copyMissedRecords(partition uint32, pace *task.Pacer, afterCopy func(wire.RecordID, wire.Version) error) error {
 	scan := c.newScan(c.clusterMap, partition, &c.target)
 	for scan.awaitsAll = c.spreadsPartialWrites; !scan.isFinished; {
 		page, err := scan.readPage()
 		if err != nil {
 			return err
 		}
-		err = runEach(c.copySlots, page.missed, func(found difference) error {
-			pace.wait(c.env)
+		err = task.RunEach(c.copySlots, page.missed, func(found difference) error {
+			pace.Wait(c.env)
 			version, err := c.copyRecord(found.record)
 			if err == nil && c.spreadsPartialWrites && slices.ContainsFunc(found.vouched, version.Less) {
 				// Once too few members exclude the partial write, a read completes and commits it.
@@ -180,7 +178,7 @@ func (c *copier) copyMissedRecords(partition uint32, pace *pacer, afterCopy func
 // copyRecord reads record from active sources and stores the result on the target. Unlike a
 // client's read, a catch-up read always commits its result on the members that hold it.
 func (c *copier) copyRecord(record wire.RecordID) (wire.Version, error) {
-	result, err := c.readRecord(record, newCatchUpRule(c.clusterMap, c.clusterMap.GetPartition(record), noMember), valueTimeout)
+	result, err := c.readRecord(record, newCatchUpRule(c.clusterMap, c.clusterMap.GetPartition(record), noMember), remote.ValueTimeout)
 	if err != nil {
 		return wire.Version{}, err
 	}
@@ -195,12 +193,12 @@ type Join struct {
 
 // CopyAhead copies records to the servers that join groups in the epoch after clusterMap's, which shortens their
 // catch-up. It calls reportPartition after each partition. What fails to copy is left to the catch-up.
-func (s *Session) CopyAhead(clusterMap *cluster.Map, joins []Join, reportPartition func()) {
-	slots := newSemaphore(s.env, maxScanCount)
-	_ = runEach(slots, joins, func(join Join) error {
-		copier := s.newCopier(clusterMap, join.Server)
+func (r *Replicator) CopyAhead(clusterMap *cluster.Map, joins []Join, reportPartition func()) {
+	slots := task.NewSemaphore(r.env, maxScanCount)
+	_ = task.RunEach(slots, joins, func(join Join) error {
+		copier := r.newCopier(clusterMap, join.Server)
 		defer copier.close()
-		_ = runEach(copier.scanSlots, join.Partitions, func(partition uint32) error {
+		_ = task.RunEach(copier.scanSlots, join.Partitions, func(partition uint32) error {
 			defer reportPartition()
 			return copier.copyMissedRecords(partition, nil, func(wire.RecordID, wire.Version) error { return nil })
 		})

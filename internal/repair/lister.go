@@ -8,18 +8,19 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
 )
 
 // Lister lists records by vote. It needs the repair or admin role, and is safe for concurrent use.
 type Lister struct {
-	env     *LiveEnvironment
-	session *Session
+	env        *remote.LiveEnvironment
+	replicator *Replicator
 }
 
 // NewLister returns a Lister that works until ctx ends or Close is called.
-func NewLister(ctx context.Context, network Network, store *cluster.Store) *Lister {
-	env := NewLiveEnvironment(ctx, network, store)
-	return &Lister{env: env, session: NewSession(env)}
+func NewLister(ctx context.Context, network remote.Network, store *cluster.Store) *Lister {
+	env := remote.NewLiveEnvironment(ctx, network, store)
+	return &Lister{env: env, replicator: NewReplicator(env)}
 }
 
 // Close releases the Lister's goroutines.
@@ -28,7 +29,7 @@ func (l *Lister) Close() { l.env.Close() }
 // ListPartition returns, in ascending order, every record of partition that may have a completed write.
 // A read of one of them may still find no record. Every error wraps register.ErrUnavailable.
 func (l *Lister) ListPartition(partition uint32, timeout time.Duration) (records []wire.RecordID, err error) {
-	l.env.RunTask(func() { records, err = l.session.ListPartition(partition, timeout) })
+	l.env.RunTask(func() { records, err = l.replicator.ListPartition(partition, timeout) })
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
 	}

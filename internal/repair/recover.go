@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 // recoveryBatchSize partitions are recovered concurrently and share one Activate for each server,
@@ -73,7 +75,7 @@ type recovery struct {
 	options     RecoverOptions
 	summary     RecoverySummary
 	values      valueBudget
-	copySlots   *semaphore
+	copySlots   *task.Semaphore
 	activations []*wire.ControlRequest // of the current batch, by index into the map's servers
 	err         error                  // of the first partition that failed
 }
@@ -84,10 +86,10 @@ type recovery struct {
 // It stores only versions that b+1 servers hold, so b Byzantine servers cannot introduce a value. It leaves a record
 // undecided if any server lists a higher version that the sources do not exclude. So it loses an acknowledged
 // write only if no correct server that takes part holds it.
-func Recover(env Environment, options RecoverOptions) (RecoverySummary, error) {
+func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, error) {
 	r := &recovery{survey: startSurvey(env, options.IgnoredIDs), options: options, summary: RecoverySummary{FailedIDs: []string{}}}
 	r.pageSize = cmp.Or(options.PageSize, defaultPageSize)
-	r.copySlots = &semaphore{env: env, getLimit: r.values.getCopyLimit}
+	r.copySlots = task.NewVariableSemaphore(env, r.values.getCopyLimit)
 	for _, id := range options.IgnoredIDs {
 		if _, isKnown := findServer(r.clusterMap, id); !isKnown {
 			return r.summary, fmt.Errorf("ignored server %q is not in the cluster map", id)
@@ -112,7 +114,7 @@ func Recover(env Environment, options RecoverOptions) (RecoverySummary, error) {
 func (r *recovery) findAffectedPartitions() (affected []uint32) {
 	for partition, row := range r.summarizeAll(r.clusterMap) {
 		activeCount, isAffected := 0, false
-		for member, server := range getMembers(r.clusterMap, partition) {
+		for member, server := range remote.GetMembers(r.clusterMap, partition) {
 			switch {
 			case row[member] == nil || slices.Contains(r.options.IgnoredIDs, server.ID):
 			case isFullyActive(row[member]):
@@ -130,7 +132,7 @@ func (r *recovery) findAffectedPartitions() (affected []uint32) {
 
 func (r *recovery) recoverBatch(partitions []uint32) {
 	r.activations = make([]*wire.ControlRequest, len(r.clusterMap.Servers))
-	_ = runEach(newSemaphore(r.env, recoveryBatchSize), partitions, func(partition uint32) error { // It fails only when env stops.
+	_ = task.RunEach(task.NewSemaphore(r.env, recoveryBatchSize), partitions, func(partition uint32) error { // It fails only when env stops.
 		if err := r.recoverPartition(partition); err != nil {
 			r.summary.FailedPartitionCount++
 			r.err = cmp.Or(r.err, fmt.Errorf("partition %d: %w", partition, err))

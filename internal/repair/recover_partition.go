@@ -9,6 +9,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 // partitionRecovery is the recovery of one partition.
@@ -56,7 +57,7 @@ func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID
 		}
 	}
 	p.outcomes = append(p.outcomes, outcomes...)
-	return end, runEach(p.recovery.copySlots, outcomes, func(outcome *recordOutcome) error {
+	return end, task.RunEach(p.recovery.copySlots, outcomes, func(outcome *recordOutcome) error {
 		if outcome.inactive == 0 {
 			return nil
 		}

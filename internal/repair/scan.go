@@ -8,6 +8,8 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 const (
@@ -28,7 +30,7 @@ var (
 
 // scan compares one partition's listings with a target's, page by page. It retains one page from each server.
 type scan struct {
-	session    *Session
+	replicator *Replicator
 	clusterMap *cluster.Map
 	partition  uint32
 	pageSize   int
@@ -43,10 +45,10 @@ type scan struct {
 	unvouchedPageCount int
 }
 
-func (s *Session) newScan(clusterMap *cluster.Map, partition uint32, target *cluster.Server) *scan {
+func (r *Replicator) newScan(clusterMap *cluster.Map, partition uint32, target *cluster.Server) *scan {
 	scan := &scan{
-		session: s, clusterMap: clusterMap, partition: partition, pageSize: s.pageSize, target: noMember,
-		rule: sourceRule{Thresholds: clusterMap.Thresholds()}, servers: getMembers(clusterMap, partition),
+		replicator: r, clusterMap: clusterMap, partition: partition, pageSize: r.pageSize, target: noMember,
+		rule: sourceRule{Thresholds: clusterMap.Thresholds()}, servers: remote.GetMembers(clusterMap, partition),
 		cursor: clusterMap.GetFirstRecordID(partition),
 	}
 	if target != nil {
@@ -91,11 +93,10 @@ func (s *scan) collectListings() []*wire.Reply {
 		}
 		return compareListings(listings, s.target, rule)
 	}
-	fanOut{
-		session:    s.session,
-		servers:    s.servers,
-		getRequest: func(int) *wire.Request { return new(*request) },
-		handleReply: func(index int, reply *wire.Reply) {
+	s.replicator.RunFanOut(remote.FanOut{
+		Servers:    s.servers,
+		GetRequest: func(int) *wire.Request { return new(*request) },
+		HandleReply: func(index int, reply *wire.Reply) {
 			if reply != nil && isValidPage(s.clusterMap, request, reply.Control) {
 				listings[index] = reply
 			} else if index == s.target {
@@ -103,16 +104,16 @@ func (s *scan) collectListings() []*wire.Reply {
 			}
 		},
 		// Only active sources end the wait early. With recovering ones, every reply that can be had counts.
-		isComplete: func() bool {
+		IsComplete: func() bool {
 			page := compare(sourceRule{Thresholds: s.rule.Thresholds})
 			return hasTargetFailed || !s.awaitsAll && page != nil && page.isFull && page.openCount == 0
 		},
-		isSufficient: func() bool {
+		IsSufficient: func() bool {
 			page := compare(s.rule)
 			return page != nil && page.makesProgress() && page.openCount <= maxOpenCount
 		},
-		gracePeriod: gracePeriod,
-	}.run()
+		GracePeriod: gracePeriod,
+	})
 	return listings
 }
 
@@ -149,25 +150,25 @@ func getNextRecordID(record wire.RecordID) wire.RecordID {
 
 // ListPartition returns, in ascending order, every record of partition that may have a completed write:
 // those whose absence x active members do not confirm. It retries until timeout.
-func (s *Session) ListPartition(partition uint32, timeout time.Duration) ([]wire.RecordID, error) {
-	deadline := s.env.Now() + timeout
+func (r *Replicator) ListPartition(partition uint32, timeout time.Duration) ([]wire.RecordID, error) {
+	deadline := r.env.Now() + timeout
 	for {
-		clusterMap := s.env.Store().Map()
-		records, err := s.listRecords(clusterMap, partition)
-		if s.env.Err() != nil {
-			return nil, s.env.Err()
+		clusterMap := r.env.Store().Map()
+		records, err := r.listRecords(clusterMap, partition)
+		if r.env.Err() != nil {
+			return nil, r.env.Err()
 		}
-		if err == nil || s.env.Now() >= deadline {
+		if err == nil || r.env.Now() >= deadline {
 			return records, err
 		}
-		s.ExchangeMaps(getMembers(clusterMap, partition))
-		Sleep(s.env, addJitter(s.env, listGracePeriod))
+		r.ExchangeMaps(remote.GetMembers(clusterMap, partition))
+		task.Sleep(r.env, task.AddJitter(r.env, listGracePeriod))
 	}
 }
 
-func (s *Session) listRecords(clusterMap *cluster.Map, partition uint32) ([]wire.RecordID, error) {
+func (r *Replicator) listRecords(clusterMap *cluster.Map, partition uint32) ([]wire.RecordID, error) {
 	var records []wire.RecordID
-	for scan := s.newScan(clusterMap, partition, nil); !scan.isFinished; {
+	for scan := r.newScan(clusterMap, partition, nil); !scan.isFinished; {
 		page, err := scan.readPage()
 		if err != nil {
 			return nil, err

@@ -11,6 +11,8 @@ import (
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 const (
@@ -60,7 +62,7 @@ type SettleOptions struct {
 //
 // Where a vote decides, Settle only brings the abstaining members up to date. Otherwise it stores
 // the administrator's choice as a new write. It never stores a candidate under that candidate's own version.
-func Settle(env Environment, ids []wire.RecordID, options SettleOptions) error {
+func Settle(env remote.Environment, ids []wire.RecordID, options SettleOptions) error {
 	s := startSurvey(env, nil)
 	var partitions []uint32
 	var sequences [][]wire.RecordID // IDs that may belong to one record are settled one after another
@@ -73,7 +75,7 @@ func Settle(env Environment, ids []wire.RecordID, options SettleOptions) error {
 	}
 	s.waitForEarlierWrites(partitions)
 	var failures []error
-	err := runEach(newSemaphore(env, maxConcurrentSettleCount), sequences, func(sequence []wire.RecordID) error {
+	err := task.RunEach(task.NewSemaphore(env, maxConcurrentSettleCount), sequences, func(sequence []wire.RecordID) error {
 		for _, id := range sequence {
 			group, err := s.getGroup(s.clusterMap.GetPartition(id))
 			if err == nil {
@@ -191,7 +193,7 @@ func (s *settlement) hasAbstainer(id wire.RecordID) bool {
 func (s *settlement) decideByVote(id wire.RecordID) (version wire.Version, isDecided bool) {
 	catchUp := newCatchUpRule(s.clusterMap, s.partition, noMember)
 	catchUp.RecoveringSources = true
-	result, err := s.env.Read(id, register.ReadOptions{CatchUp: &catchUp, Map: s.clusterMap.ID()}, callTimeout)
+	result, err := s.env.Read(id, register.ReadOptions{CatchUp: &catchUp, Map: s.clusterMap.ID()}, remote.CallTimeout)
 	if s.listRelatedIDs() != nil {
 		return version, false
 	}
@@ -294,7 +296,7 @@ func (s *settlement) describeDispute(current wire.Version, isDecided bool) Dispu
 			CommitterIDs: s.selectIDs(func(index int) bool { return c.hasCommitted(index, version) }),
 		})
 	}
-	_ = runEach(newSemaphore(s.env, len(indexes)), indexes, func(index int) error { // It fails only when env stops.
+	_ = task.RunEach(task.NewSemaphore(s.env, len(indexes)), indexes, func(index int) error { // It fails only when env stops.
 		dispute.Candidates[index].Value, _ = s.fetchCopy(c, s.record, dispute.Candidates[index].Version)
 		return nil
 	})

@@ -98,3 +98,19 @@ func findVouchedVersions(entries []*wire.ListEntry, voteCount int) []wire.Versio
 	}
 	return slices.Compact(vouched)
 }
+
+// GetJoinedPartitions returns, in ascending order, the partitions whose group
+// has the server in clusterMap but not in its previous membership.
+func GetJoinedPartitions(clusterMap *cluster.Map, serverID string) []uint32 {
+	if len(clusterMap.PreviousServers) == 0 {
+		return nil
+	}
+	isServer := func(index uint16) bool { return clusterMap.PreviousServers[index].ID == serverID }
+	var joined []uint32
+	for _, partition := range clusterMap.GetPartitionsOf(serverID) {
+		if !slices.ContainsFunc(clusterMap.GetPreviousGroup(partition), isServer) {
+			joined = append(joined, partition)
+		}
+	}
+	return joined
+}

@@ -8,6 +8,8 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 type summaryRow []*wire.Summary
 
 // summarize returns a row for each of partitions, with one request to each server involved.
-func (s *Session) summarize(clusterMap *cluster.Map, partitions []uint32) []summaryRow {
+func (r *Replicator) summarize(clusterMap *cluster.Map, partitions []uint32) []summaryRow {
 	type cell struct{ row, member int32 }
 	rule := sourceRule{Thresholds: clusterMap.Thresholds()}
 	rows := make([]summaryRow, len(partitions))
@@ -34,10 +36,9 @@ func (s *Session) summarize(clusterMap *cluster.Map, partitions []uint32) []summ
 		}
 	}
 	replyCounts, shortRowCount := make([]int, len(rows)), len(rows)
-	fanOut{
-		session: s,
-		servers: clusterMap.Servers,
-		getRequest: func(server int) *wire.Request {
+	r.RunFanOut(remote.FanOut{
+		Servers: clusterMap.Servers,
+		GetRequest: func(server int) *wire.Request {
 			if len(cellsByServer[server]) == 0 {
 				return nil
 			}
@@ -47,7 +48,7 @@ func (s *Session) summarize(clusterMap *cluster.Map, partitions []uint32) []summ
 			}
 			return newSummarizeRequest(clusterMap, requested)
 		},
-		handleReply: func(server int, reply *wire.Reply) {
+		HandleReply: func(server int, reply *wire.Reply) {
 			if reply == nil {
 				return
 			}
@@ -58,21 +59,21 @@ func (s *Session) summarize(clusterMap *cluster.Map, partitions []uint32) []summ
 				}
 			}
 		},
-		isSufficient: func() bool { return shortRowCount == 0 },
-		gracePeriod:  silenceTimeout,
-	}.run()
+		IsSufficient: func() bool { return shortRowCount == 0 },
+		GracePeriod:  remote.SilenceTimeout,
+	})
 	return rows
 }
 
 // summarizeAll iterates over the rows of all partitions, which it requests in batches.
-func (s *Session) summarizeAll(clusterMap *cluster.Map) iter.Seq2[uint32, summaryRow] {
+func (r *Replicator) summarizeAll(clusterMap *cluster.Map) iter.Seq2[uint32, summaryRow] {
 	return func(yield func(uint32, summaryRow) bool) {
-		for first := 0; first < clusterMap.PartitionCount && s.env.Err() == nil; first += summaryBatchSize {
+		for first := 0; first < clusterMap.PartitionCount && r.env.Err() == nil; first += summaryBatchSize {
 			partitions := make([]uint32, min(summaryBatchSize, clusterMap.PartitionCount-first))
 			for index := range partitions {
 				partitions[index] = uint32(first + index)
 			}
-			for index, row := range s.summarize(clusterMap, partitions) {
+			for index, row := range r.summarize(clusterMap, partitions) {
 				if !yield(partitions[index], row) {
 					return
 				}
@@ -90,8 +91,8 @@ func newSummarizeRequest(clusterMap *cluster.Map, partitions []uint32) *wire.Req
 }
 
 // findInactivePartitions returns those of partitions that server reports as not active or as having undecided records.
-func (s *Session) findInactivePartitions(clusterMap *cluster.Map, server cluster.Server, partitions []uint32) ([]uint32, error) {
-	reply, err := s.call(server, newSummarizeRequest(clusterMap, partitions))
+func (r *Replicator) findInactivePartitions(clusterMap *cluster.Map, server cluster.Server, partitions []uint32) ([]uint32, error) {
+	reply, err := r.Call(server, newSummarizeRequest(clusterMap, partitions))
 	if err != nil {
 		return nil, err
 	}
@@ -108,28 +109,27 @@ func selectInactivePartitions(partitions []uint32, reply *wire.Reply) (inactive 
 }
 
 // FindUnfinishedJoins returns joins without the partitions that their servers report as active and fully decided.
-func (s *Session) FindUnfinishedJoins(clusterMap *cluster.Map, joins []Join) []Join {
+func (r *Replicator) FindUnfinishedJoins(clusterMap *cluster.Map, joins []Join) []Join {
 	unfinished, servers := slices.Clone(joins), make([]cluster.Server, len(joins))
 	for index, join := range joins {
 		servers[index] = join.Server
 	}
-	fanOut{
-		session:    s,
-		servers:    servers,
-		getRequest: func(index int) *wire.Request { return newSummarizeRequest(clusterMap, joins[index].Partitions) },
-		handleReply: func(index int, reply *wire.Reply) {
+	r.RunFanOut(remote.FanOut{
+		Servers:    servers,
+		GetRequest: func(index int) *wire.Request { return newSummarizeRequest(clusterMap, joins[index].Partitions) },
+		HandleReply: func(index int, reply *wire.Reply) {
 			if reply != nil {
 				unfinished[index].Partitions = selectInactivePartitions(joins[index].Partitions, reply)
 			}
 		},
-	}.run()
+	})
 	return slices.DeleteFunc(unfinished, func(join Join) bool { return len(join.Partitions) == 0 })
 }
 
 // FindIncompleteMembers returns, for each of partitions, the members that report it as incomplete.
-func (s *Session) FindIncompleteMembers(clusterMap *cluster.Map, partitions []uint32) [][]cluster.Server {
+func (r *Replicator) FindIncompleteMembers(clusterMap *cluster.Map, partitions []uint32) [][]cluster.Server {
 	incomplete := make([][]cluster.Server, len(partitions))
-	for index, row := range s.summarize(clusterMap, partitions) {
+	for index, row := range r.summarize(clusterMap, partitions) {
 		for member, server := range clusterMap.GetGroup(partitions[index]) {
 			if row[member] != nil && row[member].State == wire.StateIncomplete {
 				incomplete[index] = append(incomplete[index], clusterMap.Servers[server])
@@ -179,7 +179,7 @@ type summaryRound struct {
 	clusterMap *cluster.Map
 	partitions []uint32
 	rows       []summaryRow
-	waiters    []Signal
+	waiters    []task.Signal
 }
 
 // summarizeShared returns a row for each of partitions, from requests sent after the call, or nil if the agent stops.
@@ -192,7 +192,7 @@ func (a *Agent) summarizeShared(clusterMap *cluster.Map, partitions []uint32) []
 	}
 	signal := a.env.NewSignal()
 	round.partitions, round.waiters = append(round.partitions, partitions...), append(round.waiters, signal)
-	waitUntil(a.env, signal, NoDeadline, func() bool { return round.rows != nil })
+	task.WaitUntil(a.env, signal, task.NoDeadline, func() bool { return round.rows != nil })
 	if round.rows == nil {
 		return nil
 	}
@@ -205,7 +205,7 @@ func (a *Agent) summarizeShared(clusterMap *cluster.Map, partitions []uint32) []
 }
 
 func (a *Agent) runSummaryRound(round *summaryRound) {
-	Sleep(a.env, summaryBatchDelay)
+	task.Sleep(a.env, summaryBatchDelay)
 	if a.openRound == round {
 		a.openRound = nil
 	}

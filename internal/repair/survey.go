@@ -8,6 +8,8 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 // This file has what Settle and Recover share. Both work where too few sources remain for a
@@ -20,18 +22,18 @@ var (
 
 // survey is one run of Settle or Recover, under one map and one boot ID of each server.
 type survey struct {
-	*Session
+	*Replicator
 	clusterMap *cluster.Map
 	bootIDs    map[string]uint64 // of the servers that take part; never iterated
 	unfenced   []uint32
 }
 
 // startSurvey installs the latest map. The servers that answer take part, except those in ignoredIDs.
-func startSurvey(env Environment, ignoredIDs []string) *survey {
-	s := &survey{Session: NewSession(env)}
+func startSurvey(env remote.Environment, ignoredIDs []string) *survey {
+	s := &survey{Replicator: NewReplicator(env)}
 	for s.clusterMap != env.Store().Map() {
 		s.clusterMap, s.bootIDs = env.Store().Map(), map[string]uint64{}
-		servers := GetServers(s.clusterMap)
+		servers := remote.GetServers(s.clusterMap)
 		for index, reply := range s.ExchangeMaps(servers) {
 			if id := servers[index].ID; reply != nil && reply.Map == s.clusterMap.ID() && !slices.Contains(ignoredIDs, id) {
 				s.bootIDs[id] = reply.Control.BootID
@@ -47,15 +49,14 @@ func (s *survey) waitForEarlierWrites(partitions []uint32) {
 	s.unfenced = s.FencePreviousEpoch(s.clusterMap, slices.DeleteFunc(slices.Clone(partitions), func(partition uint32) bool {
 		return findJoiningMember(s.clusterMap, partition) == noMember
 	}))
-	Sleep(s.env, catchUpDelay)
+	task.Sleep(s.env, catchUpDelay)
 }
 
 // activate sends each server its Activate, if getActivation returns one, and returns the IDs of those that did not confirm it.
 func (s *survey) activate(servers []cluster.Server, getActivation func(index int) *wire.ControlRequest) (failedIDs []string) {
-	fanOut{
-		session: s.Session,
-		servers: servers,
-		getRequest: func(index int) *wire.Request {
+	s.RunFanOut(remote.FanOut{
+		Servers: servers,
+		GetRequest: func(index int) *wire.Request {
 			activation := getActivation(index)
 			if activation == nil {
 				return nil
@@ -63,12 +64,12 @@ func (s *survey) activate(servers []cluster.Server, getActivation func(index int
 			activation.BootID = s.bootIDs[servers[index].ID]
 			return &wire.Request{Kind: wire.KindActivate, Map: s.clusterMap.ID(), Control: activation}
 		},
-		handleReply: func(index int, reply *wire.Reply) {
+		HandleReply: func(index int, reply *wire.Reply) {
 			if reply == nil {
 				failedIDs = append(failedIDs, servers[index].ID)
 			}
 		},
-	}.run()
+	})
 	return failedIDs
 }
 
@@ -87,7 +88,7 @@ func (s *survey) getGroup(partition uint32) (*groupSurvey, error) {
 	}
 	g := &groupSurvey{
 		survey: s, Thresholds: s.clusterMap.Thresholds(), partition: partition,
-		servers: getMembers(s.clusterMap, partition), joining: findJoiningMember(s.clusterMap, partition),
+		servers: remote.GetMembers(s.clusterMap, partition), joining: findJoiningMember(s.clusterMap, partition),
 	}
 	if g.joining != noMember {
 		_, leavingIDs := s.clusterMap.GetChange(partition)
@@ -101,22 +102,21 @@ func (s *survey) getGroup(partition uint32) (*groupSurvey, error) {
 // during the survey counts as silent, because it may have returned to an older map. isComplete may end the wait.
 func (g *groupSurvey) listPages(cursor wire.RecordID, limit int, isComplete func(pages []*wire.Reply) bool) []*wire.Reply {
 	pages, request := make([]*wire.Reply, len(g.servers)), newListRequest(g.clusterMap, g.partition, cursor, limit)
-	fanOut{
-		session: g.Session,
-		servers: g.servers,
-		getRequest: func(index int) *wire.Request {
+	g.RunFanOut(remote.FanOut{
+		Servers: g.servers,
+		GetRequest: func(index int) *wire.Request {
 			if _, takesPart := g.bootIDs[g.servers[index].ID]; !takesPart {
 				return nil
 			}
 			return new(*request)
 		},
-		handleReply: func(index int, reply *wire.Reply) {
+		HandleReply: func(index int, reply *wire.Reply) {
 			if reply != nil && isValidPage(g.clusterMap, request, reply.Control) && reply.Control.BootID == g.bootIDs[g.servers[index].ID] {
 				pages[index] = reply
 			}
 		},
-		isComplete: func() bool { return isComplete != nil && isComplete(pages) },
-	}.run()
+		IsComplete: func() bool { return isComplete != nil && isComplete(pages) },
+	})
 	return pages
 }
 
@@ -233,23 +233,22 @@ func (g *groupSurvey) fetchCopy(c copies, record wire.RecordID, version wire.Ver
 // versions that it has lost, while a read could still exclude this one.
 func (g *groupSurvey) storeOnGroup(c copies, record wire.RecordID, version wire.Version, value []byte) (holders quorum.Set, err error) {
 	members := g.servers[:g.GroupSize]
-	fanOut{
-		session: g.Session,
-		servers: members,
-		getRequest: func(member int) *wire.Request {
+	g.RunFanOut(remote.FanOut{
+		Servers: members,
+		GetRequest: func(member int) *wire.Request {
 			if c.holds(member, version) {
 				holders.Add(member)
 			} else if c[member] != nil {
-				return newStoreRequest(g.clusterMap, record, version, value)
+				return remote.NewStoreRequest(g.clusterMap, record, version, value)
 			}
 			return nil
 		},
-		handleReply: func(member int, reply *wire.Reply) {
+		HandleReply: func(member int, reply *wire.Reply) {
 			if reply != nil {
 				holders.Add(member)
 			}
 		},
-	}.run()
+	})
 	isKnownStable := version.IsZero() || g.hasCorrectVoter(func(index int) bool { return c.hasCommitted(index, version) })
 	if !isKnownStable && !g.confirmWriteQuorum(record, version) {
 		return 0, fmt.Errorf("%w: fewer than %d members confirmed version %s", errNoWriteQuorum, g.WriteQuorum, version)

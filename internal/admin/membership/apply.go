@@ -12,6 +12,8 @@ import (
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 const (
@@ -57,18 +59,18 @@ type Options struct {
 
 type change struct {
 	Options
-	env     repair.Environment
-	session *repair.Session
+	env        remote.Environment
+	replicator *repair.Replicator
 	// current is the map on which this change builds. A map with other servers in the store is a conflict.
 	current *cluster.Map
 	faulty  []cluster.Server // members that failed to catch up
 }
 
-func newChange(env repair.Environment, options Options) *change {
+func newChange(env remote.Environment, options Options) *change {
 	if options.ReportProgress == nil {
 		options.ReportProgress = func(Progress) {}
 	}
-	return &change{Options: options, env: env, session: repair.NewSession(env)}
+	return &change{Options: options, env: env, replicator: repair.NewReplicator(env)}
 }
 
 // Apply changes the cluster's membership to options.Target, and returns once the closing epoch is sent.
@@ -76,7 +78,7 @@ func newChange(env repair.Environment, options Options) *change {
 //
 // The only state is the map in env.Store, and every map is durable there before it is sent.
 // So calling Apply again resumes an interrupted change, also toward another target.
-func Apply(env repair.Environment, options Options) error {
+func Apply(env remote.Environment, options Options) error {
 	c := newChange(env, options)
 	if err := c.confirmCurrentMap(); err != nil {
 		return err
@@ -126,7 +128,7 @@ func (c *change) startStep(draft *cluster.Map) error {
 		joins := findJoins(draft)
 		progress := Progress{Epoch: draft.Epoch, Phase: PhaseCopy, TotalCount: countPartitions(joins)}
 		c.ReportProgress(progress)
-		c.session.CopyAhead(c.current, joins, func() {
+		c.replicator.CopyAhead(c.current, joins, func() {
 			progress.DoneCount++
 			c.ReportProgress(progress)
 		})
@@ -145,7 +147,7 @@ func (c *change) finishStep() error {
 	joins := findJoins(c.current)
 	unfenced := listPartitions(joins)
 	err := c.pollPhase(PhaseFence, len(unfenced), func() (int, []string) {
-		unfenced = c.session.FencePreviousEpoch(c.current, unfenced)
+		unfenced = c.replicator.FencePreviousEpoch(c.current, unfenced)
 		return len(unfenced), nil
 	})
 	if err != nil {
@@ -167,8 +169,8 @@ func (c *change) pollPhase(phase Phase, totalCount int, poll func() (remainingCo
 		if remainingCount == 0 {
 			break
 		}
-		repair.Sleep(c.env, pollInterval)
-		replies := c.session.ExchangeMaps(c.current.Servers)
+		task.Sleep(c.env, pollInterval)
+		replies := c.replicator.ExchangeMaps(c.current.Servers)
 		if len(findForks(c.env, c.env.Store().Map(), c.current.Servers, replies)) > 0 {
 			return cluster.ErrFork
 		}
@@ -213,10 +215,10 @@ func (c *change) signAndSend(spec cluster.Map) error {
 	if err := c.env.Store().PublishMap(next); err != nil {
 		return err
 	}
-	recipients := append(repair.GetServers(next), subtractServers(c.current.PreviousServers, repair.GetServers(next))...)
+	recipients := append(remote.GetServers(next), subtractServers(c.current.PreviousServers, remote.GetServers(next))...)
 	c.current = c.env.Store().Map()
 	c.ReportProgress(Progress{Epoch: next.Epoch, Phase: PhasePublish})
-	c.session.ExchangeMaps(recipients)
+	c.replicator.ExchangeMaps(recipients)
 	return nil
 }
 
@@ -241,7 +243,7 @@ func (c *change) confirmCurrentMap() error {
 	return c.retryContact(func() error {
 		clusterMap := c.env.Store().Map()
 		servers := updateAddresses(clusterMap.Servers, c.Target)
-		replies := c.session.ExchangeMaps(servers)
+		replies := c.replicator.ExchangeMaps(servers)
 		if len(findForks(c.env, c.env.Store().Map(), servers, replies)) > 0 {
 			return cluster.ErrFork
 		}
@@ -267,7 +269,7 @@ func (c *change) confirmCurrentMap() error {
 func (c *change) contactServers(servers []cluster.Server, requirement string) error {
 	return c.retryContact(func() error {
 		var unreachable []cluster.Server
-		for index, reply := range c.session.ExchangeMaps(servers) {
+		for index, reply := range c.replicator.ExchangeMaps(servers) {
 			if !hasMap(reply, c.env.Store().Map()) {
 				unreachable = append(unreachable, servers[index])
 			}
@@ -280,7 +282,7 @@ func (c *change) contactServers(servers []cluster.Server, requirement string) er
 }
 
 func (c *change) retryContact(attempt func() error) error {
-	for deadline := c.env.Now() + contactTimeout; ; repair.Sleep(c.env, pollInterval) {
+	for deadline := c.env.Now() + contactTimeout; ; task.Sleep(c.env, pollInterval) {
 		err := attempt()
 		if err == nil || c.env.Err() != nil {
 			return c.env.Err()

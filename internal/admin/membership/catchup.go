@@ -37,7 +37,7 @@ func (c *change) waitForNewMembers(joins []repair.Join) error {
 		if isStalled {
 			supplied = repair.CatchUpServers(c.env, listJoiningServers(joins))
 		}
-		if joins = c.session.FindUnfinishedJoins(c.current, joins); isStalled || countPartitions(joins) < previousCount {
+		if joins = c.replicator.FindUnfinishedJoins(c.current, joins); isStalled || countPartitions(joins) < previousCount {
 			stallsAt = c.env.Now() + stallTimeout
 		}
 		c.addFaultyMembers(supplied, listJoiningServers(joins))
@@ -97,8 +97,8 @@ func (c *change) waitForSources(draft *cluster.Map) error {
 func (c *change) findBlockingMembers(draft *cluster.Map) (blocking []cluster.Server) {
 	spareCount, partitions := max(0, countSpareSources(c.current.Thresholds())), listPartitions(findJoins(draft))
 	// A new member that finishStep did not wait for counts until it reports that it has every record.
-	unfinished := c.session.FindUnfinishedJoins(c.current, findJoins(c.current))
-	for index, incomplete := range c.session.FindIncompleteMembers(c.current, partitions) {
+	unfinished := c.replicator.FindUnfinishedJoins(c.current, findJoins(c.current))
+	for index, incomplete := range c.replicator.FindIncompleteMembers(c.current, partitions) {
 		for _, join := range unfinished {
 			if _, isUnfinished := slices.BinarySearch(join.Partitions, partitions[index]); isUnfinished && !slices.Contains(incomplete, join.Server) {
 				incomplete = append(incomplete, join.Server)

@@ -7,14 +7,15 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 const fetchMapTimeout = 3 * time.Second
 
 // findForks returns the signed maps that share clusterMap's epoch, given each server's Exchange reply.
 // A server must show the signed map, so a Byzantine one cannot invent a fork.
-func findForks(env repair.Environment, clusterMap *cluster.Map, servers []cluster.Server, replies []*wire.Reply) (forks []*cluster.Map) {
+func findForks(env remote.Environment, clusterMap *cluster.Map, servers []cluster.Server, replies []*wire.Reply) (forks []*cluster.Map) {
 	signal, outstandingCount := env.NewSignal(), 0
 	for index, reply := range replies {
 		if reply == nil || reply.Map.Epoch != clusterMap.Epoch || reply.Map == clusterMap.ID() {
@@ -31,7 +32,7 @@ func findForks(env repair.Environment, clusterMap *cluster.Map, servers []cluste
 		})
 	}
 	for outstandingCount > 0 && env.Err() == nil {
-		signal.Wait(repair.NoDeadline)
+		signal.Wait(task.NoDeadline)
 	}
 	return forks
 }
@@ -43,10 +44,10 @@ func findForks(env repair.Environment, clusterMap *cluster.Map, servers []cluste
 // has missed an acknowledged write because of the fork. That member may hold the other map, and
 // then cannot tell. The new map therefore skips an epoch, which makes every server catch up
 // before it votes again, under the rule that masks one outdated disk.
-func Reconcile(env repair.Environment, signingKey ed25519.PrivateKey, selectKey func(keyIDs ...[]byte) ([]byte, error)) (bool, error) {
+func Reconcile(env remote.Environment, signingKey ed25519.PrivateKey, selectKey func(keyIDs ...[]byte) ([]byte, error)) (bool, error) {
 	c := newChange(env, Options{SigningKey: signingKey})
-	servers := repair.GetServers(env.Store().Map())
-	replies := c.session.ExchangeMaps(servers)
+	servers := remote.GetServers(env.Store().Map())
+	replies := c.replicator.ExchangeMaps(servers)
 	own := env.Store().Map()
 	keyIDs := [][]byte{own.ValueKeyID}
 	for _, fork := range findForks(env, own, servers, replies) {
@@ -68,6 +69,6 @@ func Reconcile(env repair.Environment, signingKey ed25519.PrivateKey, selectKey 
 	if _, err := env.Store().InstallMap(next.Signed()); err != nil {
 		return true, fmt.Errorf("save the map of epoch %d: %w", next.Epoch, err)
 	}
-	c.session.ExchangeMaps(servers)
+	c.replicator.ExchangeMaps(servers)
 	return true, c.confirmCurrentMap()
 }

@@ -11,6 +11,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/remote"
 )
 
 // Plan describes the epochs that lead from the current map to a target membership.
@@ -83,7 +84,7 @@ func validateTarget(current *cluster.Map, target []cluster.Server) error {
 		return errors.New("group size is 1, expected at least 2: a new member would have no source to catch up from")
 	}
 	siteByID, siteByKey := map[string]string{}, map[string]string{}
-	for _, server := range repair.GetServers(current) {
+	for _, server := range remote.GetServers(current) {
 		siteByID[server.ID], siteByKey[cluster.GetSiteKey(server.Site)] = server.Site, server.Site
 	}
 	for _, server := range target {

@@ -6,7 +6,7 @@ import (
 	"errors"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/remote"
 )
 
 // PublishValueKey returns once a write quorum of every group has a map that names keyID. From then on
@@ -14,7 +14,7 @@ import (
 //
 // It takes no lock and keeps the membership of the current epoch, so it does not wait for a
 // running change. Apply continues under the new epoch.
-func PublishValueKey(env repair.Environment, signingKey ed25519.PrivateKey, keyID []byte, check func(*cluster.Map) error) error {
+func PublishValueKey(env remote.Environment, signingKey ed25519.PrivateKey, keyID []byte, check func(*cluster.Map) error) error {
 	c := newChange(env, Options{SigningKey: signingKey})
 	for {
 		if err := errors.Join(env.Store().Reload(), c.confirmCurrentMap()); err != nil {

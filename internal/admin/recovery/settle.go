@@ -14,6 +14,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/remote"
 )
 
 // candidateIDBytes of a value's digest identify a candidate. The text of a version cannot,
@@ -60,7 +61,7 @@ type Candidate struct {
 }
 
 // Settle runs repair.Settle. It returns the outcome of every record that it could examine, even with an error.
-func Settle(env repair.Environment, keyring *envelope.Keyring, ids []wire.RecordID, choice Choice) ([]*Settlement, error) {
+func Settle(env remote.Environment, keyring *envelope.Keyring, ids []wire.RecordID, choice Choice) ([]*Settlement, error) {
 	settlements := []*Settlement{}
 	byRecord := map[wire.RecordID]*Settlement{}
 	getSettlement := func(record wire.RecordID) *Settlement {

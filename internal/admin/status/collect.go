@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/detection"
 )
 
 // agentRetryDelays give an agent time for its next poll before the report says that it does not reach a server.
@@ -147,10 +148,10 @@ func classifyServer(reply *wire.Reply, expectedMap wire.MapID) (state, detail st
 
 // mergeFindings lists each server and record once, as the first agent that names it reported it.
 func mergeFindings(findings []repair.Report) repair.Report {
-	merged := repair.Report{Suspects: []repair.Suspect{}, Lagging: []repair.LaggingServer{}, Undecided: []repair.UndecidedRecord{}}
+	merged := repair.Report{Suspects: []detection.Suspect{}, Lagging: []detection.LaggingServer{}, Undecided: []repair.UndecidedRecord{}}
 	for _, found := range findings {
-		merged.Suspects = appendMissing(merged.Suspects, found.Suspects, func(s repair.Suspect) string { return s.ID })
-		merged.Lagging = appendMissing(merged.Lagging, found.Lagging, func(s repair.LaggingServer) string { return s.ID })
+		merged.Suspects = appendMissing(merged.Suspects, found.Suspects, func(s detection.Suspect) string { return s.ID })
+		merged.Lagging = appendMissing(merged.Lagging, found.Lagging, func(s detection.LaggingServer) string { return s.ID })
 		merged.Undecided = appendMissing(merged.Undecided, found.Undecided, func(r repair.UndecidedRecord) string { return r.Record })
 	}
 	return merged

@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/detection"
 )
 
 // newTestReport describes 12 sites of two servers each, at b=2. Servers 2i and 2i+1 are at site i.
@@ -27,7 +28,7 @@ func newTestReport(t *testing.T, unreachableIndexes []int, suspectIDs ...string)
 	}
 	var findings repair.Report
 	for _, id := range suspectIDs {
-		findings.Suspects = append(findings.Suspects, repair.Suspect{ID: id})
+		findings.Suspects = append(findings.Suspects, detection.Suspect{ID: id})
 	}
 	clusterMap, err := cluster.SignMap(spec, pki.GenerateKey())
 	if err != nil {
@@ -158,8 +159,8 @@ func TestExpiringCertificates(t *testing.T) {
 }
 
 func TestFindingsOfAllAgentsAreMerged(t *testing.T) {
-	merged := mergeFindings([]repair.Report{{Suspects: []repair.Suspect{{ID: "a"}}}, {}, {Suspects: []repair.Suspect{{ID: "a"}, {ID: "b"}}}})
-	if expected := []repair.Suspect{{ID: "a"}, {ID: "b"}}; !slices.Equal(merged.Suspects, expected) {
+	merged := mergeFindings([]repair.Report{{Suspects: []detection.Suspect{{ID: "a"}}}, {}, {Suspects: []detection.Suspect{{ID: "a"}, {ID: "b"}}}})
+	if expected := []detection.Suspect{{ID: "a"}, {ID: "b"}}; !slices.Equal(merged.Suspects, expected) {
 		t.Errorf("suspects are %v, expected %v", merged.Suspects, expected)
 	}
 }

@@ -16,20 +16,19 @@ const (
 	invalidExchangeInterval = 10 * time.Second
 )
 
-var errInvalidDocument = errors.New("server sent an unusable map or revocation list")
-
 // Exchange brings whichever of this client and the server is behind up to the other's signed map and revocation
 // list. It calls done once, with an error or the server's last reply, whose Map and RevocationVersion are durable there.
 func (e *Engine) Exchange(description cluster.Server, done func(*wire.Reply, error)) {
-	e.sendExchange(description, &wire.ControlRequest{}, func(reply *wire.Reply, err error) {
+	request, _ := e.options.Store.NewExchangeRequest(nil)
+	e.sendExchange(description, request, func(reply *wire.Reply, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		e.options.Go(func() {
-			if err := e.install(reply.Control); err != nil {
-				done(nil, fmt.Errorf("%w: %w", errInvalidDocument, err))
-			} else if updates := e.selectUpdates(reply); updates != nil {
+			if err := e.install(reply); err != nil {
+				done(nil, err)
+			} else if updates, hasUpdates := e.options.Store.NewExchangeRequest(reply); hasUpdates {
 				e.sendExchange(description, updates, done)
 			} else {
 				done(reply, nil)
@@ -46,7 +45,7 @@ func (e *Engine) RequestExchange(description cluster.Server) {
 	}
 	e.Exchange(description, func(_ *wire.Reply, err error) {
 		interval := minExchangeInterval
-		if errors.Is(err, errInvalidDocument) {
+		if errors.Is(err, cluster.ErrInvalidUpdate) {
 			interval = invalidExchangeInterval
 		}
 		if s.nextExchangeAt.Store(int64(e.options.Clock.Now() + interval)); err != nil {
@@ -55,9 +54,8 @@ func (e *Engine) RequestExchange(description cluster.Server) {
 	})
 }
 
-func (e *Engine) sendExchange(description cluster.Server, control *wire.ControlRequest, done func(*wire.Reply, error)) {
-	control.RevocationVersion = e.options.Store.Revocations().GetVersion()
-	e.Call(description, &wire.Request{Kind: wire.KindExchange, Map: e.options.Store.Map().ID(), Control: control}, func(reply *wire.Reply, err error) {
+func (e *Engine) sendExchange(description cluster.Server, request *wire.Request, done func(*wire.Reply, error)) {
+	e.Call(description, request, func(reply *wire.Reply, err error) {
 		if err == nil && reply.Status != wire.StatusOK {
 			reply, err = nil, fmt.Errorf("map exchange refused: %v", reply.Status)
 		}
@@ -65,32 +63,15 @@ func (e *Engine) sendExchange(description cluster.Server, control *wire.ControlR
 	})
 }
 
-// selectUpdates returns the documents that the sender of reply lacks, or nil.
-func (e *Engine) selectUpdates(reply *wire.Reply) *wire.ControlRequest {
-	var updates wire.ControlRequest
-	if clusterMap := e.options.Store.Map(); reply.Map.Epoch < clusterMap.Epoch {
-		updates.SignedMap = clusterMap.Signed()
-	}
-	if revocations := e.options.Store.Revocations(); reply.Control.RevocationVersion < revocations.GetVersion() {
-		updates.SignedRevocations = revocations.Signed()
-	}
-	if updates.SignedMap == nil && updates.SignedRevocations == nil {
-		return nil
-	}
-	return &updates
-}
-
 // install verifies and persists the signed documents in a reply.
-func (e *Engine) install(control *wire.ControlReply) (err error) {
+func (e *Engine) install(reply *wire.Reply) error {
 	store := e.options.Store
-	if len(control.SignedMap) > 0 {
-		var isNew bool
-		if isNew, err = store.InstallMap(control.SignedMap); isNew {
-			e.options.Logger.Info("installed cluster map", "epoch", store.Map().Epoch)
-		}
+	previous := store.Map()
+	err := store.InstallUpdates(reply)
+	if store.Map() != previous {
+		e.options.Logger.Info("installed cluster map", "epoch", store.Map().Epoch)
 	}
-	if len(control.SignedRevocations) > 0 && (err == nil || errors.Is(err, cluster.ErrNotPersisted)) {
-		_, err = store.InstallRevocations(control.SignedRevocations)
+	if len(reply.Control.SignedRevocations) > 0 {
 		e.DisconnectRevokedServers()
 	}
 	if errors.Is(err, cluster.ErrNotPersisted) {

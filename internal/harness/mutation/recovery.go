@@ -19,13 +19,13 @@ func init() {
 			Test: "TestRestoredServerIsNotItsOwnFifthSource",
 		},
 		{
-			Name: "map-confirmation-quorum", File: "internal/repair/exchange.go",
+			Name: "map-confirmation-quorum", File: "internal/repair/remote/exchange.go",
 			Old: "count >= clusterMap.Thresholds().WriteQuorum", New: "count >= clusterMap.Thresholds().WriteQuorum-1",
 			Test: "TestNewMemberDoesNotCountBeforeTheOldGroupHasTheMap",
 		},
 		{
-			Name: "map-confirmation-never-expires", File: "internal/repair/exchange.go",
-			Old: "s.env.Now() + quorum.AckWindow", New: "s.env.Now() + 1000*quorum.AckWindow",
+			Name: "map-confirmation-never-expires", File: "internal/repair/remote/exchange.go",
+			Old: "c.env.Now() + quorum.AckWindow", New: "c.env.Now() + 1000*quorum.AckWindow",
 			Test: "TestConfirmationOfANewMapExpires", IsBeyondSeeds: true,
 		},
 		{
@@ -75,7 +75,7 @@ func init() {
 		},
 		{
 			Name: "lying-target-takes-a-share", File: "internal/repair/copier.go",
-			Old: "s.targetCount-clusterMap.Faults", New: "s.targetCount",
+			Old: "r.targetCount-clusterMap.Faults", New: "r.targetCount",
 			Test: "TestLyingTargetDelaysNoOtherCatchUp", IsBeyondSeeds: true,
 		},
 		{

@@ -34,6 +34,9 @@ func (h *host) getEngine() *engine.Engine {
 	return h.engine
 }
 
+// Evidence implements remote.Environment.
+func (h *host) Evidence() []engine.Evidence { return h.getEngine().Evidence() }
+
 // checkEvidence requires that the host's engine has proof only against Byzantine servers.
 func (h *host) checkEvidence() {
 	if h.engine == nil {

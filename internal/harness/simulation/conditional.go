@@ -11,7 +11,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 const (
@@ -48,7 +48,7 @@ type conditionalCall struct {
 
 func (h *host) newConditionalCall(r *record, expected *wire.Version) *conditionalCall {
 	return &conditionalCall{
-		host: h, record: r, expected: expected, deadline: repair.NoDeadline,
+		host: h, record: r, expected: expected, deadline: task.NoDeadline,
 		progress: &execution{host: h, record: r, kind: kindConditionalWrite},
 	}
 }
@@ -172,13 +172,13 @@ func (c *conditionalCall) runStep(name step, e *execution, onStart func()) error
 	}
 	onStart()
 	var timeout time.Duration
-	if c.deadline != repair.NoDeadline {
+	if c.deadline != task.NoDeadline {
 		timeout = c.deadline - c.host.Now()
 	}
 	finished := c.host.NewSignal()
 	e.onDone, c.progress.record = finished.Notify, e.record
 	e.startRecorded(timeout)
-	finished.Wait(repair.NoDeadline)
+	finished.Wait(task.NoDeadline)
 	return errors.Join(c.host.err, e.err)
 }
 

@@ -9,7 +9,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 // proposer is a conditional write that a script advances from step to step.
@@ -18,7 +18,7 @@ type proposer struct {
 	script    *script
 	pauseStep step
 	isPaused  bool
-	resumed   repair.Signal
+	resumed   task.Signal
 }
 
 // newConditionalScript has two liars that support the most outdated correct server.
@@ -37,7 +37,7 @@ func (s *script) newProposer(expected wire.Version) *proposer {
 	p.beforeStep = func(next step, _ *execution) {
 		if next == p.pauseStep {
 			p.isPaused = true
-			p.resumed.Wait(repair.NoDeadline)
+			p.resumed.Wait(task.NoDeadline)
 		}
 	}
 	p.start(0)

@@ -7,7 +7,7 @@ import (
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 // unlimitedTimeout outlasts every run.
@@ -65,12 +65,12 @@ func (h *host) newWrite(r *record, valueBytes int) *execution {
 	return e
 }
 
-// Read implements repair.Environment.
+// Read implements remote.Environment.
 func (h *host) Read(id wire.RecordID, options register.ReadOptions, timeout time.Duration) (register.ReadResult, error) {
 	e, finished := h.newRead(h.sim.getRecord(id), options), h.NewSignal()
 	e.onDone = finished.Notify
 	e.start(timeout)
-	finished.Wait(repair.NoDeadline)
+	finished.Wait(task.NoDeadline)
 	if err := errors.Join(h.err, e.err); err != nil {
 		return register.ReadResult{}, errors.Join(register.ErrUnavailable, err)
 	}

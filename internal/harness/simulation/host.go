@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 // nominalClockRate is the rate of a clock that does not drift.
@@ -19,7 +20,7 @@ const nominalClockRate = 1000
 var errHostStopped = errors.New("the host has stopped")
 
 // host is one trusted process: a client, a repair agent or the administrator's command.
-// It implements repair.Environment, with a coroutine for each task.
+// It implements remote.Environment, with a coroutine for each task.
 type host struct {
 	sim   *simulation
 	name  string
@@ -49,16 +50,16 @@ func (s *simulation) addHost(role pki.Role, store *cluster.Store) *host {
 	return h
 }
 
-// Now implements repair.Environment.
+// Now implements remote.Environment.
 func (h *host) Now() time.Duration { return h.clockOffset + h.sim.now*h.clockRate/nominalClockRate }
 
-// Random implements repair.Environment.
+// Random implements remote.Environment.
 func (h *host) Random() uint64 { return h.sim.random.Uint64() }
 
-// Store implements repair.Environment.
+// Store implements remote.Environment.
 func (h *host) Store() *cluster.Store { return h.store }
 
-// Err implements repair.Environment.
+// Err implements remote.Environment.
 func (h *host) Err() error { return h.err }
 
 // scheduleAt calls run once the host's own clock has reached deadline.
@@ -90,7 +91,7 @@ type coroutine struct {
 	yield func(struct{}) bool
 }
 
-// Go implements repair.Environment.
+// Go implements remote.Environment.
 func (h *host) Go(task func()) {
 	s := h.sim
 	s.scheduleOn(h, 0, func() {
@@ -133,15 +134,15 @@ func (s *simulation) runProtected(run func()) {
 	run()
 }
 
-// signal implements repair.Signal.
+// signal implements task.Signal.
 type signal struct {
 	host   *host
 	isSet  bool
 	wakeUp func() // nil unless a task waits
 }
 
-// NewSignal implements repair.Environment.
-func (h *host) NewSignal() repair.Signal { return &signal{host: h} }
+// NewSignal implements remote.Environment.
+func (h *host) NewSignal() task.Signal { return &signal{host: h} }
 
 func (s *signal) Notify() {
 	if !s.isSet && s.wakeUp != nil {
@@ -158,7 +159,7 @@ func (s *signal) Wait(deadline time.Duration) {
 				waiter.resume()
 			}
 		}
-		if deadline != repair.NoDeadline {
+		if deadline != task.NoDeadline {
 			h.scheduleAt(deadline, s.wakeUp)
 		}
 		waiter.yield(struct{}{})

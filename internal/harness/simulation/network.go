@@ -70,7 +70,7 @@ func (s *simulation) removeAllRules() {
 	}
 }
 
-// Send implements repair.Environment.
+// Send implements remote.Environment.
 func (h *host) Send(to cluster.Server, request *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
 	c := &call{server: h.sim.serversByID[to.ID], request: request, done: done}
 	if !h.encodeCall(c) {

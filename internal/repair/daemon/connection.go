@@ -8,12 +8,12 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/remote"
 )
 
-// Connection is a repair.Environment over a host's connections to the cluster.
+// Connection is a remote.Environment over a host's connections to the cluster.
 type Connection struct {
-	*repair.LiveEnvironment
+	*remote.LiveEnvironment
 	Credentials *pki.Credentials
 	coordinator *coordinator.Coordinator
 }
@@ -31,7 +31,7 @@ func Connect(ctx context.Context, host config.Host, logger *slog.Logger) (*Conne
 	if err != nil {
 		return nil, err
 	}
-	return &Connection{LiveEnvironment: repair.NewLiveEnvironment(ctx, network, store), Credentials: credentials, coordinator: network}, nil
+	return &Connection{LiveEnvironment: remote.NewLiveEnvironment(ctx, network, store), Credentials: credentials, coordinator: network}, nil
 }
 
 // Close waits for the environment's tasks and closes the connections.

@@ -2,11 +2,9 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"net"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -47,23 +45,7 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 	return group.Wait()
 }
 
-// getReport adds the evidence from the coordinator's reads and connections to that from the agent's samples.
 func (d *daemon) getReport() (report repair.Report) {
 	d.RunTask(func() { report = d.agent.GetReport() })
-	for _, evidence := range d.coordinator.Evidence() {
-		_, isMember := d.coordinator.Map().FindServer(evidence.ID)
-		if !isMember || evidence.DigestMismatches+evidence.FalseCommits+evidence.MalformedReplies == 0 {
-			continue
-		}
-		index := slices.IndexFunc(report.Suspects, func(suspect repair.Suspect) bool { return suspect.ID == evidence.ID })
-		if index < 0 {
-			index, report.Suspects = len(report.Suspects), append(report.Suspects, repair.Suspect{ID: evidence.ID, Site: evidence.Site})
-		}
-		suspect := &report.Suspects[index]
-		suspect.DigestMismatches += evidence.DigestMismatches
-		suspect.FalseCommits += evidence.FalseCommits
-		suspect.MalformedReplies += evidence.MalformedReplies
-	}
-	slices.SortFunc(report.Suspects, func(a, b repair.Suspect) int { return cmp.Compare(a.ID, b.ID) })
 	return report
 }

@@ -16,8 +16,8 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/daemon"
+	"pickett.example/maskstore/internal/repair/remote"
 )
 
 // startNewServer starts a server that no map names yet.
@@ -121,7 +121,7 @@ func TestMembershipChangesUnderLoad(t *testing.T) {
 
 // checkIsEmpty returns an error while process holds a record of any partition.
 func checkIsEmpty(connection *daemon.Connection, process *devcluster.Process) error {
-	connection.RunTask(func() { repair.NewSession(connection).ExchangeMaps(connection.Store().Map().Servers[2:]) })
+	connection.RunTask(func() { remote.NewCaller(connection).ExchangeMaps(connection.Store().Map().Servers[2:]) })
 	control := &wire.ControlRequest{}
 	for partition := range uint32(connection.Store().Map().PartitionCount) {
 		control.Partitions = append(control.Partitions, partition)

@@ -204,7 +204,7 @@ func TestEndlessListingsBlockNeitherCatchUpNorExport(t *testing.T) {
 	var listed []wire.RecordID
 	for partition := range uint32(2) {
 		var records []wire.RecordID
-		connection.RunTask(func() { records, err = repair.NewSession(connection).ListPartition(partition, operationTimeout) })
+		connection.RunTask(func() { records, err = repair.NewReplicator(connection).ListPartition(partition, operationTimeout) })
 		f.requireSuccess(err)
 		listed = append(listed, records...)
 	}

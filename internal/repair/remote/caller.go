@@ -1,0 +1,192 @@
+package remote
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/task"
+)
+
+// The timeouts of requests.
+const (
+	CallTimeout    = 3 * time.Second
+	ValueTimeout   = 10 * time.Second // of a request that may carry wire.MaxStoredBytes
+	SilenceTimeout = time.Second      // a server that leaves requests unanswered this long is silent
+)
+
+const (
+	// A silent server gets few requests, so its timeouts neither delay nor enlarge the agent.
+	maxOutstandingCount       = 2048
+	maxSilentOutstandingCount = 4
+)
+
+var errUnresponsive = errors.New("too many requests are unanswered")
+
+// Caller sends requests to servers and tracks which of them respond. Its methods run in tasks of its Environment.
+type Caller struct {
+	env   Environment
+	peers map[string]*peer // by server ID; never iterated
+}
+
+// NewCaller returns a Caller over env.
+func NewCaller(env Environment) *Caller { return &Caller{env: env, peers: map[string]*peer{}} }
+
+// peer is what a Caller knows about one server's responsiveness.
+type peer struct {
+	outstandingCount int
+	isWaiting        bool // a request was sent after the last reply
+	waitingSince     time.Duration
+}
+
+func (p *peer) isSilent(now time.Duration) bool {
+	return p.isWaiting && now-p.waitingSince >= SilenceTimeout
+}
+
+func (c *Caller) getPeer(serverID string) *peer {
+	if c.peers[serverID] == nil {
+		c.peers[serverID] = &peer{}
+	}
+	return c.peers[serverID]
+}
+
+// send calls done with a reply whose status is wire.StatusOK, or with an error.
+// It may call done before it returns.
+func (c *Caller) send(server cluster.Server, request *wire.Request, done func(*wire.Reply, error)) {
+	peer, now := c.getPeer(server.ID), c.env.Now()
+	finish := func(reply *wire.Reply, err error) {
+		if err == nil {
+			err = validateReply(request, reply)
+		}
+		if err != nil {
+			reply, err = nil, fmt.Errorf("%s on server %s: %w", request.Kind, server.ID, err)
+		}
+		done(reply, err)
+	}
+	isThrottled := peer.isSilent(now) && peer.outstandingCount >= maxSilentOutstandingCount && request.Kind != wire.KindStatus
+	if isThrottled || peer.outstandingCount >= maxOutstandingCount {
+		finish(nil, errUnresponsive)
+		return
+	}
+	if !peer.isWaiting {
+		peer.isWaiting, peer.waitingSince = true, now
+	}
+	peer.outstandingCount++
+	timeout := CallTimeout
+	if request.Kind == wire.KindStore || request.ValueChoice != wire.ValueNone {
+		timeout = ValueTimeout
+	}
+	c.env.Send(server, request, timeout, func(reply *wire.Reply, err error) {
+		peer.outstandingCount--
+		if err == nil {
+			peer.isWaiting, peer.waitingSince = peer.outstandingCount > 0, c.env.Now()
+		}
+		finish(reply, err)
+	})
+}
+
+func validateReply(request *wire.Request, reply *wire.Reply) error {
+	if reply.Status != wire.StatusOK {
+		return fmt.Errorf("status is %q", reply.Status)
+	}
+	switch request.Kind {
+	case wire.KindExchange, wire.KindStatus, wire.KindList, wire.KindSummarize:
+		if reply.Kind != request.Kind || reply.Control == nil {
+			return fmt.Errorf("reply has kind %s or no body", reply.Kind)
+		}
+	}
+	if request.Kind == wire.KindSummarize && len(reply.Control.Summaries) != len(request.Control.Partitions) {
+		return fmt.Errorf("reply has %d summaries, expected %d", len(reply.Control.Summaries), len(request.Control.Partitions))
+	}
+	return nil
+}
+
+// Call sends request and waits for a reply with wire.StatusOK.
+func (c *Caller) Call(server cluster.Server, request *wire.Request) (reply *wire.Reply, err error) {
+	signal := c.env.NewSignal()
+	c.send(server, request, func(received *wire.Reply, failure error) {
+		reply, err = received, failure
+		signal.Notify()
+	})
+	task.WaitUntil(c.env, signal, task.NoDeadline, func() bool { return reply != nil || err != nil })
+	if reply == nil && err == nil {
+		return nil, c.env.Err()
+	}
+	return reply, err
+}
+
+// FanOut is one request to each of several servers.
+type FanOut struct {
+	Servers []cluster.Server
+	// GetRequest returns the request for servers[index], or nil to skip that server.
+	GetRequest func(index int) *wire.Request
+	// HandleReply receives each reply that arrives before RunFanOut returns. On failure reply is nil.
+	HandleReply func(index int, reply *wire.Reply)
+	// IsComplete, if set, reports that no further reply can change the result.
+	IsComplete func() bool
+	// IsSufficient, if set, reports that the replies give a result which more replies may improve.
+	// From then on RunFanOut waits at most GracePeriod, and not for silent servers.
+	IsSufficient func() bool
+	GracePeriod  time.Duration
+}
+
+// RunFanOut sends the requests and returns once they have all ended, or earlier as the fields describe.
+func (c *Caller) RunFanOut(f FanOut) {
+	env := c.env
+	signal := env.NewSignal()
+	isOutstanding, outstandingCount, hasReturned := make([]bool, len(f.Servers)), 0, false
+	for index, server := range f.Servers {
+		request := f.GetRequest(index)
+		if request == nil {
+			continue
+		}
+		isOutstanding[index] = true
+		outstandingCount++
+		c.send(server, request, func(reply *wire.Reply, _ error) {
+			if !hasReturned {
+				isOutstanding[index] = false
+				outstandingCount--
+				f.HandleReply(index, reply)
+				signal.Notify()
+			}
+		})
+	}
+	deadline := task.NoDeadline
+	for outstandingCount > 0 && env.Err() == nil && env.Now() < deadline && (f.IsComplete == nil || !f.IsComplete()) {
+		if f.IsSufficient != nil && f.IsSufficient() {
+			if c.areAllSilent(f.Servers, isOutstanding) {
+				break
+			}
+			deadline = min(deadline, env.Now()+f.GracePeriod)
+		}
+		signal.Wait(deadline)
+	}
+	hasReturned = true
+}
+
+func (c *Caller) areAllSilent(servers []cluster.Server, isOutstanding []bool) bool {
+	now := c.env.Now()
+	for index, server := range servers {
+		if isOutstanding[index] && !c.getPeer(server.ID).isSilent(now) {
+			return false
+		}
+	}
+	return true
+}
+
+// GetMembers returns the group of partition, in member order.
+func GetMembers(clusterMap *cluster.Map, partition uint32) []cluster.Server {
+	group := clusterMap.GetGroup(partition)
+	members := make([]cluster.Server, len(group), len(group)+1)
+	for member, index := range group {
+		members[member] = clusterMap.Servers[index]
+	}
+	return members
+}
+
+// NewStoreRequest returns a Store under clusterMap.
+func NewStoreRequest(clusterMap *cluster.Map, record wire.RecordID, version wire.Version, value []byte) *wire.Request {
+	return &wire.Request{Kind: wire.KindStore, Map: clusterMap.ID(), Record: record, Version: version, Value: value}
+}

@@ -1,0 +1,122 @@
+package remote
+
+import (
+	"errors"
+	"slices"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// GetServers returns the servers of clusterMap, followed by those that only its previous membership has.
+func GetServers(clusterMap *cluster.Map) []cluster.Server {
+	servers := slices.Clone(clusterMap.Servers)
+	for _, server := range clusterMap.PreviousServers {
+		if _, isCurrent := clusterMap.FindServer(server.ID); !isCurrent {
+			servers = append(servers, server)
+		}
+	}
+	return servers
+}
+
+// PollServer returns server's Status reply, after bringing whichever side
+// is behind up to date on the map and the revocation list.
+func (c *Caller) PollServer(server cluster.Server) (*wire.Reply, error) {
+	store := c.env.Store()
+	status, err := c.Call(server, &wire.Request{Kind: wire.KindStatus, Map: store.Map().ID()})
+	if err != nil || status.Map == store.Map().ID() && status.Control.RevocationVersion == store.Revocations().GetVersion() {
+		return status, err
+	}
+	request, _ := store.NewExchangeRequest(status)
+	reply, err := c.Call(server, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := store.InstallUpdates(reply); errors.Is(err, cluster.ErrInvalidUpdate) {
+		return nil, err
+	}
+	return c.Call(server, &wire.Request{Kind: wire.KindStatus, Map: store.Map().ID()})
+}
+
+// ExchangeMaps brings servers and this host up to date with each other on the map and the
+// revocation list. It returns each server's last reply, or nil for one that did not answer in time.
+func (c *Caller) ExchangeMaps(servers []cluster.Server) []*wire.Reply {
+	replies := make([]*wire.Reply, len(servers))
+	for round := range 2 {
+		c.RunFanOut(FanOut{
+			Servers: servers,
+			GetRequest: func(index int) *wire.Request {
+				request, hasUpdates := c.env.Store().NewExchangeRequest(replies[index])
+				if round > 0 && !hasUpdates {
+					return nil
+				}
+				return request
+			},
+			HandleReply: func(index int, reply *wire.Reply) {
+				// A server whose update fails verification counts as one that did not answer.
+				if reply != nil && !errors.Is(c.env.Store().InstallUpdates(reply), cluster.ErrInvalidUpdate) {
+					reply.Control.SignedMap, reply.Control.SignedRevocations = nil, nil
+					replies[index] = reply
+				}
+			},
+			IsSufficient: func() bool { return slices.ContainsFunc(replies, func(reply *wire.Reply) bool { return reply != nil }) },
+			GracePeriod:  quorum.AckWindow,
+		})
+	}
+	return replies
+}
+
+// FencePreviousEpoch has a write quorum of each partition's previous group confirm, within one quorum.AckWindow, that
+// clusterMap is durable. Such a group can no longer answer under an older map. It returns the partitions that remain unfenced.
+//
+// Older confirmations do not count, because a server may since have been restored to the old map.
+func (c *Caller) FencePreviousEpoch(clusterMap *cluster.Map, partitions []uint32) (unfenced []uint32) {
+	isNeeded := make([]bool, len(clusterMap.PreviousServers))
+	for _, partition := range partitions {
+		for _, index := range clusterMap.GetPreviousGroup(partition) {
+			isNeeded[index] = true
+		}
+	}
+	lastReplies := make([]*wire.Reply, len(isNeeded))
+	for range 2 { // The second round sends the map to the servers that the first found behind.
+		hasConfirmed := make([]bool, len(isNeeded))
+		isFenced := func(partition uint32) bool {
+			count := 0
+			for _, index := range clusterMap.GetPreviousGroup(partition) {
+				if hasConfirmed[index] {
+					count++
+				}
+			}
+			return count >= clusterMap.Thresholds().WriteQuorum
+		}
+		unfenced = slices.Clone(partitions)
+		expiresAt := c.env.Now() + quorum.AckWindow
+		c.RunFanOut(FanOut{
+			Servers: clusterMap.PreviousServers,
+			GetRequest: func(index int) *wire.Request {
+				if !isNeeded[index] {
+					return nil
+				}
+				request, _ := c.env.Store().NewExchangeRequest(lastReplies[index])
+				return request
+			},
+			HandleReply: func(index int, reply *wire.Reply) {
+				if reply != nil {
+					lastReplies[index] = reply
+					hasConfirmed[index] = reply.Map == clusterMap.ID() && c.env.Now() < expiresAt
+				}
+			},
+			IsComplete: func() bool {
+				for len(unfenced) > 0 && isFenced(unfenced[0]) {
+					unfenced = unfenced[1:]
+				}
+				return len(unfenced) == 0 || c.env.Now() >= expiresAt
+			},
+		})
+		if unfenced = slices.DeleteFunc(unfenced, isFenced); len(unfenced) == 0 {
+			break
+		}
+	}
+	return unfenced
+}
