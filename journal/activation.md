@@ -26,13 +26,16 @@ has a random activation ID, which later maps keep. A client that has seen one ac
 
 ## Start-up time
 
-`dev` until `ready`, alternately, on a machine with a load average above 100, so the figures are noisy. The first activation needs no 2.2 s wait, because no
+`dev` until `ready`, alternately, on a machine with a load average near 90, so the figures are noisy. The first activation needs no 2.2 s wait, because no
 acknowledgement can exist.
 
 | Servers | 0.1.0 | With activation |
 |---|---|---|
-| The default: 9, and now 10 | 3.06, 2.83, 3.09 s | 0.85, 0.60, 1.04 s |
-| 240 | 9.65, 7.35, 7.26 s | 8.08, 8.71, 7.56 s |
+| The default: 9, and now 10 | 2.83, 2.83, 2.83 s | 0.57, 0.47, 0.64 s |
+| 240 | 6.57, 7.88, 7.09 s | 5.93, 6.32, 4.54 s |
+
+At first 240 servers gained nothing: 8.08, 8.71 and 7.56 s against 9.65, 7.35 and 7.26 s. Each server computed all groups a second time for epoch 1,
+which takes about 50 ms of CPU. Consecutive maps with the same servers now share them.
 
 ## The other documented steps
 
