@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/plan"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -36,12 +37,13 @@ type batch struct {
 // listUpdate is the progress of one list of a batch.
 type listUpdate struct {
 	plan.List
-	changeBytes int
-	startedAt   int64
-	ledger      merge.Ledger // before this import
-	version     wire.Version // of the record that result was merged into
-	result      merge.Result // its Record is nil also if it was too large to retain
-	needsWrite  bool
+	changeBytes  int
+	startedAt    int64
+	ledger       merge.Ledger // that result was merged from
+	storedLedger merge.Ledger // that the shard is known to have
+	version      wire.Version // of the record that result was merged into
+	result       merge.Result // its Record is nil also if it was too large to retain
+	needsWrite   bool
 }
 
 func newListUpdate(list plan.List) *listUpdate {
@@ -70,7 +72,7 @@ func (b *batch) run(ctx context.Context) error {
 			writes = append(writes, list)
 		}
 		if ledger := list.result.Ledger; list.needsWrite || len(ledger.Rows) > 0 && !reflect.DeepEqual(ledger, list.ledger) {
-			ledgers[list.Key] = ledger
+			ledgers[list.Key], list.storedLedger = ledger, ledger
 		}
 	}
 	if err := b.storeLedgers(ctx, b.shard, ledgers); err != nil {
@@ -148,22 +150,32 @@ func (b *batch) prepareList(ctx context.Context, list *listUpdate) error {
 	return err
 }
 
+// writeList treats a write with an unknown outcome like that of an interrupted import: its intent stays.
 func (b *batch) writeList(ctx context.Context, list *listUpdate) error {
+	_, err := retryWhile(ctx, register.ErrOutcomeUnknown, func() (struct{}, error) {
+		err := b.attemptWrite(ctx, list)
+		list.ledger, list.result.Record = list.result.Ledger, nil
+		return struct{}{}, err
+	})
+	return err
+}
+
+func (b *batch) attemptWrite(ctx context.Context, list *listUpdate) error {
 	if list.result.Record != nil {
 		if _, err := b.records.Replace(ctx, list.version, *list.result.Record); !errors.Is(err, conditional.ErrConflict) {
 			return err
 		}
 	}
 	_, err := b.records.Update(ctx, list.Key, func(current records.Record) (envelope.Plaintext, error) {
-		storedLedger := list.result.Ledger
 		err := b.mergeList(ctx, list, current)
 		// The earlier attempts never take effect, so the new intent replaces theirs.
-		if err == nil && !reflect.DeepEqual(list.result.Ledger, storedLedger) {
+		if err == nil && !reflect.DeepEqual(list.result.Ledger, list.storedLedger) {
 			err = b.storeLedgers(ctx, b.shard, map[string]merge.Ledger{list.Key: list.result.Ledger})
 		}
 		if err != nil || !list.needsWrite {
 			return envelope.Plaintext{}, cmp.Or(err, errUnchanged)
 		}
+		list.storedLedger = list.result.Ledger
 		return *list.result.Record, b.checkRun(ctx)
 	})
 	return err

@@ -13,7 +13,7 @@ import (
 	"pickett.example/maskstore/internal/records"
 )
 
-// recordStore is a *records.Store, except in the tests that interrupt an import at every step.
+// recordStore has the methods of *records.Store that this package uses.
 type recordStore interface {
 	Read(ctx context.Context, key string) (records.Record, error)
 	ReadByID(ctx context.Context, id wire.RecordID) (records.Record, error)
@@ -33,7 +33,7 @@ type Cluster struct {
 
 // NewCluster takes ownership of c, which was opened with store and the certificate of identity.
 func NewCluster(c *coordinator.Coordinator, store *cluster.Store, keyring *envelope.Keyring, identity pki.Identity) *Cluster {
-	return &Cluster{records: records.NewStore(c, keyring), coordinator: c, store: store, keyring: keyring, identity: identity}
+	return &Cluster{records: retryingStore{records.NewStore(c, keyring)}, coordinator: c, store: store, keyring: keyring, identity: identity}
 }
 
 // Close sends the remaining background requests and closes the connections.

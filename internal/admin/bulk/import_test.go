@@ -10,6 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -70,6 +71,27 @@ func TestLaterImportOfASourceSupersedesARunningOne(t *testing.T) {
 	})
 	c.checkError(c.newImport("north", formatAllergy("a", 0, "refuted")), ErrSuperseded)
 	c.checkLists("active")
+}
+
+func TestFailedWritesAreRepeated(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.records = retryingStore{c.memory}
+	attemptCounts := map[string]int{}
+	c.memory.interceptWrite = func(key string, write func() error) error {
+		switch attemptCounts[key]++; attemptCounts[key] {
+		case 1:
+			return register.ErrUnavailable
+		case 2:
+			err := write()
+			if key == formatKey(0) {
+				c.replaceCode("latex", "")
+			}
+			return errors.Join(register.ErrOutcomeUnknown, err)
+		}
+		return write()
+	}
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy")))
+	c.checkLists("soy")
 }
 
 func TestConflictStaysUntilItIsResolved(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/progress"
 	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -198,7 +199,8 @@ func (c *Cluster) restoreRecord(ctx context.Context, record envelope.Plaintext, 
 		if err == nil && difference.IsReplaced && !isDryRun {
 			_, err = c.records.Replace(ctx, current.Version, record)
 		}
-		if !errors.Is(err, conditional.ErrConflict) {
+		// A write with an unknown outcome can only replace that version, so comparing again is safe.
+		if !errors.Is(err, conditional.ErrConflict) && (!errors.Is(err, register.ErrOutcomeUnknown) || ctx.Err() != nil) {
 			return difference, describeRecordError(record.Key, err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -40,11 +41,12 @@ func readState[T any](ctx context.Context, run *importRun, key string) (state T,
 	return state, len(record.Value), describeRecordError(key, err)
 }
 
-// updateState applies change to the record's current state, with a conditional write. change may return errUnchanged.
+// updateState applies change to the record's current state, with a conditional write. change may return
+// errUnchanged. It must be idempotent, because a write with an unknown outcome is repeated.
 func updateState[T any](ctx context.Context, run *importRun, key string, change func(*T) error) error {
 	ctx, cancel := context.WithTimeout(ctx, run.options.getTimeout())
 	defer cancel()
-	_, err := run.records.Update(ctx, key, func(current records.Record) (envelope.Plaintext, error) {
+	changeRecord := func(current records.Record) (envelope.Plaintext, error) {
 		state, err := decodeState[T](current)
 		if err == nil {
 			err = change(&state)
@@ -54,7 +56,8 @@ func updateState[T any](ctx context.Context, run *importRun, key string, change 
 			err = gob.NewEncoder(encoded).Encode(&state)
 		}
 		return envelope.Plaintext{Writer: run.identity.ID, Value: encoded.Bytes()}, err
-	})
+	}
+	_, err := retryWhile(ctx, register.ErrOutcomeUnknown, func() (records.Record, error) { return run.records.Update(ctx, key, changeRecord) })
 	return describeRecordError(key, err)
 }
 
