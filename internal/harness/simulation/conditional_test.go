@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -239,4 +240,22 @@ func TestFenceClosesEarlierSlotsAndNoLaterOne(t *testing.T) {
 	}
 	paused.requireResult(register.ErrOutcomeUnknown)
 	s.extendChain(2)
+}
+
+// One update takes 12 s, which is thousands of times as long as its promise. With a backoff that
+// depends only on the promise, the proposers preempt each other for minutes in some runs.
+func TestProposersOfLargeValuesOnSlowLinksFinish(t *testing.T) {
+	for seed := range uint64(25) {
+		s := newConditionalScript(t)
+		s.random, s.network.timePerByte, s.segmentBytes = rand.New(rand.NewPCG(seed, 0)), 10*time.Microsecond, 1<<20
+		var calls []*conditionalCall
+		for range 4 {
+			c := s.addClient().newConditionalCall(s.record, nil)
+			c.valueBytes = 30_000
+			calls = append(calls, c.start(0))
+		}
+		s.require(s.runUntil(150*time.Second, func() bool {
+			return !slices.ContainsFunc(calls, func(c *conditionalCall) bool { return !c.progress.hasSucceeded() })
+		}), "with seed %d the record is at %v, expected %d updates", seed, s.record.floor, len(calls))
+	}
 }

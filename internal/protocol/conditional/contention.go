@@ -45,19 +45,20 @@ func (b ballot) getRound() uint32 { return binary.BigEndian.Uint32(b[:]) >> 8 }
 func (b ballot) isBelow(other ballot) bool { return bytes.Compare(b[:], other[:]) < 0 }
 
 // getBallotBackoff returns how long a preempted proposer leaves the other one to finish: 4 to 12
-// times the duration of its own promise, doubling with each earlier wait up to 32-fold.
-func getBallotBackoff(promiseDuration time.Duration, waitCount int, random uint64) time.Duration {
-	limit := min(12*max(promiseDuration, minStepDuration)<<min(waitCount, 5), maxBackoff<<min(waitCount, 5))
+// times the duration of its own promise or, if a large value made that longer, 1 to 3 times the
+// duration of its whole ballot. That doubles with each earlier wait, up to 32-fold.
+func getBallotBackoff(promiseDuration, ballotDuration time.Duration, waitCount int, random uint64) time.Duration {
+	limit := max(min(12*max(promiseDuration, minStepDuration), maxBackoff), 3*ballotDuration) << min(waitCount, 5)
 	return limit/3 + time.Duration(random%uint64(2*limit/3))
 }
 
 // getUpdateBackoff returns how long a writer that lost a slot waits before it reads the record
 // again. It does not wait the first time, because a write with an expected version then only has
-// to report the conflict. After that the limit doubles from 4 to 32 times the duration of its read.
+// to report the conflict. After that the limit doubles from 4 to 128 times the duration of its read.
 func getUpdateBackoff(readDuration time.Duration, earlierLossCount int, random uint64) time.Duration {
 	if earlierLossCount == 0 {
 		return 0
 	}
-	limit := min(2*max(readDuration, minStepDuration)<<min(earlierLossCount, 4), maxBackoff)
+	limit := min(2*max(readDuration, minStepDuration)<<min(earlierLossCount, 6), maxBackoff)
 	return time.Duration(random % uint64(limit))
 }

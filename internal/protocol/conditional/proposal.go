@@ -56,10 +56,11 @@ func newProposal(env Environment, record wire.RecordID, base wire.Version, store
 // run returns outcomeWon, outcomeLost or an error.
 func (p *proposal) run() (outcome, error) {
 	for p.highestRound < maxRound {
-		if result, err := p.runBallot(); err != nil || result != outcomeOpen {
+		startedAt := p.env.Now()
+		if result, err := p.runBallot(startedAt); err != nil || result != outcomeOpen {
 			return result, err
 		}
-		if result, err := p.waitForCompetitors(); err != nil || result != outcomeOpen {
+		if result, err := p.waitForCompetitors(p.env.Now().Sub(startedAt)); err != nil || result != outcomeOpen {
 			return result, err
 		}
 	}
@@ -67,8 +68,7 @@ func (p *proposal) run() (outcome, error) {
 }
 
 // runBallot tries to decide a log in a new round. The outcome stays open if a higher ballot interferes.
-func (p *proposal) runBallot() (outcome, error) {
-	startedAt := p.env.Now()
+func (p *proposal) runBallot(startedAt time.Time) (outcome, error) {
 	p.highestRound++
 	p.ballot = newBallot(p.highestRound, startedAt, p.env.Random())
 	promise, err := p.writeRegister(p.promiseRegister, promiseValue)
@@ -126,9 +126,13 @@ func (p *proposal) publishWinner(log winnerLog) error {
 
 // waitForCompetitors backs off until the outcome is known, or until another ballot is worth its
 // interference: when no new round has begun during a whole backoff, or the pair is in a later slot.
-func (p *proposal) waitForCompetitors() (outcome, error) {
+func (p *proposal) waitForCompetitors(ballotDuration time.Duration) (outcome, error) {
 	for {
-		if err := p.env.Sleep(getBallotBackoff(p.promiseDuration, p.waitCount, p.env.Random())); err != nil {
+		backoff := getBallotBackoff(p.promiseDuration, ballotDuration, p.waitCount, p.env.Random())
+		if p.hasProposed && p.waitCount == 0 {
+			backoff = 0 // A first ballot is rarely preempted unless it was slow, and then the competitor has finished.
+		}
+		if err := p.env.Sleep(backoff); err != nil {
 			return outcomeOpen, err
 		}
 		p.waitCount++
@@ -147,7 +151,7 @@ func (p *proposal) waitForCompetitors() (outcome, error) {
 		if p.ballotSlot != p.slot {
 			return p.checkLaterSlot()
 		}
-		if !isNewRound {
+		if !isNewRound && backoff > 0 {
 			return outcomeOpen, nil
 		}
 	}
