@@ -30,4 +30,12 @@ func Example() {
 	default:
 		fmt.Printf("%s, written by %s\n", record.Value, record.Writer)
 	}
+
+	// Update calls the function again if another client edits the record in between.
+	_, err = client.Update(ctx, "Patient/42/notes", func(current []byte, _ bool) ([]byte, error) {
+		return append(current, "allergies reviewed\n"...), nil
+	})
+	if err != nil {
+		fmt.Println("the note may not be stored:", err)
+	}
 }

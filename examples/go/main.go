@@ -1,14 +1,17 @@
-// This program writes, reads and deletes an allergy list with the Go client.
+// This program edits, reads and deletes an allergy list with the Go client.
 //
 // Usage: go run . CLIENT_TOML
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
 	"os"
+	"slices"
 
 	"pickett.example/maskstore"
 )
@@ -34,7 +37,7 @@ func runExample(ctx context.Context, configPath string) error {
 	defer client.Close()
 
 	const key = "Patient/1042/AllergyIntolerance"
-	if _, err := client.Put(ctx, key, []byte(`{"allergies":["penicillin"]}`)); err != nil {
+	if err := addAllergy(ctx, client, key, "penicillin"); err != nil {
 		return err
 	}
 	record, err := client.Get(ctx, key)
@@ -43,7 +46,8 @@ func runExample(ctx context.Context, configPath string) error {
 	}
 	fmt.Printf("%s, written by %s\n", record.Value, record.Writer)
 
-	if _, err := client.Delete(ctx, key); err != nil {
+	// This fails with ErrConflict if anyone has edited the list since it was read.
+	if _, err := client.DeleteIf(ctx, key, record.Version); err != nil {
 		return err
 	}
 	// Only ErrNotFound means that there is no record. Any other error says nothing about it.
@@ -51,5 +55,27 @@ func runExample(ctx context.Context, configPath string) error {
 		fmt.Println("after delete: not found")
 		return nil
 	}
+	return err
+}
+
+// addAllergy loses no concurrent edit. It adds no duplicate, so it is safe to repeat after any error.
+func addAllergy(ctx context.Context, client *maskstore.Client, key, allergy string) error {
+	_, err := client.Update(ctx, key, func(current []byte, exists bool) ([]byte, error) {
+		var list struct {
+			Allergies []string `json:"allergies"`
+		}
+		if exists {
+			// A value of another shape, such as an imported Bundle, must not be mistaken for an empty list.
+			decoder := json.NewDecoder(bytes.NewReader(current))
+			decoder.DisallowUnknownFields()
+			if err := decoder.Decode(&list); err != nil {
+				return nil, err
+			}
+		}
+		if !slices.Contains(list.Allergies, allergy) {
+			list.Allergies = append(list.Allergies, allergy)
+		}
+		return json.Marshal(list)
+	})
 	return err
 }

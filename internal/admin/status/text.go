@@ -89,7 +89,7 @@ func (r *Report) writeFindings(output io.Writer) {
 		fmt.Fprintf(output, "Lagging: %s at %s stayed behind in %d checks. That is no proof of forgery.\n", s.ID, s.Site, s.LagCount)
 	}
 	for _, record := range r.Undecided[:min(len(r.Undecided), maxListedRecordCount)] {
-		fmt.Fprintf(output, "Undecided record: %s on %s.\n", record.Record, strings.Join(record.Servers, ", "))
+		fmt.Fprintf(output, "Undecided record or auxiliary register: %s on %s.\n", record.Record, strings.Join(record.Servers, ", "))
 	}
 	if len(r.Undecided) > maxListedRecordCount {
 		fmt.Fprintf(output, "%d records are undecided; --json lists them all.\n", len(r.Undecided))
