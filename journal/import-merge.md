@@ -33,9 +33,9 @@ Clients' conditional writes copy the mark. The next import finds one of these:
 |---|---|
 | The intent's mark | Happened |
 | An earlier mark, or none and no higher counter | Did not happen. Another proposer could still complete it, so the next import always rewrites the record. |
-| No mark and a higher counter: a blind write | Happened, if the list has a resource that only this intent wrote. Otherwise unknown, and reported as a conflict. |
+| No mark and a higher counter: a blind write | Did not happen, if the accepted register never reached the intent's slot. Happened, if the list has a resource that only this intent wrote. Otherwise unknown, and reported as a conflict. |
 
-The auxiliary registers could decide part of the last case, but not a write whose proposer died before its marker. Not built.
+The log of winners could decide more of the last case, but each attempt would then need its own intent. Not built.
 
 A restore moves a record back while its ledger stays, and a backup reads the two at different times. Both would make missing
 resources look like a clinician's deletions. So a ledger row keeps its last eight bases with their write IDs, and the
@@ -63,6 +63,7 @@ again" is the same sequence, and would have left allergies missing. Hence three 
 - `--complete` with one type's file would have removed every other type. It covers only the types in the files.
 - A mapped resource kept the source's patient ID in its references, where it names someone else. They are rewritten.
 - Two hospitals under one source name are caught if their base URLs differ.
+- After an upgrade, a second hospital can be the first named source. A sample of its Patient resources is compared with the stored ones.
 - An incremental export references Medications from earlier exports, so each is also stored in a record of its own.
 - A mistyped year in `meta.lastUpdated` would have frozen a resource silently.
 - A deletion can be imported before its resource.

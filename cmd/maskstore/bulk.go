@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/atomicfile"
 )
 
 // A bulk command allocates each value several times and retains little, so by default it
@@ -55,15 +56,11 @@ func (f *bulkFlags) runWithConflictsFile(run func(addLine func(any) error) error
 	if f.conflictsPath == "" {
 		return run(func(any) error { return nil })
 	}
-	file, err := os.OpenFile(f.conflictsPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return fmt.Errorf("--conflicts: %w", err)
+	if _, err := os.Lstat(f.conflictsPath); err == nil {
+		return fmt.Errorf("--conflicts: %s exists, expected the name of a new file", f.conflictsPath)
 	}
-	if err = errors.Join(run(json.NewEncoder(file).Encode), file.Close()); err != nil {
-		// The list is incomplete, and would keep the same command from running again.
-		return errors.Join(err, os.Remove(f.conflictsPath))
-	}
-	return nil
+	// The file appears only at the end, so that an interrupted command can be run again.
+	return atomicfile.WriteStream(f.conflictsPath, 0o600, func(output io.Writer) error { return run(json.NewEncoder(output).Encode) })
 }
 
 func connectBulkCluster(command *cobra.Command) (*bulk.Cluster, error) {

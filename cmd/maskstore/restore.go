@@ -102,8 +102,8 @@ func runRestore(command *cobra.Command, source *bulk.Backup, flags bulkFlags, op
 	}{BackupSummary: source.Summary, IsDryRun: options.IsDryRun}
 	err = flags.runWithConflictsFile(func(addLine func(any) error) (err error) {
 		options.OnDifference = func(difference bulk.Difference) error {
-			// Absent records are only counted: in a new cluster that is all of them.
-			if options.IsDryRun && difference.Reason != bulk.ReasonAbsent {
+			// Without a selection, absent records are only counted: in a new cluster that is all of them.
+			if options.IsDryRun && (difference.Reason != bulk.ReasonAbsent || len(options.Keys)+len(options.Prefixes) > 0) {
 				report.Differences = append(report.Differences, difference)
 			}
 			if difference.IsReplaced {

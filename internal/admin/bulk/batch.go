@@ -199,11 +199,22 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 			lookupErr = cmp.Or(lookupErr, err)
 			return ledgers
 		}),
+		IsSlotUnused: func(slot wire.Version) bool {
+			isUnused, err := b.records.IsSlotUnused(ctx, list.Key, slot)
+			lookupErr = cmp.Or(lookupErr, err)
+			return isUnused
+		},
 	})
 	if lookupErr != nil {
 		return lookupErr
 	}
 	if record := result.Record; record != nil {
+		// With the first attempt's slot, a further attempt usually needs no new intent, and so loses fewer races.
+		if intents, stored := result.Ledger.Intents, list.storedLedger.Intents; len(intents) == len(stored) {
+			if last := len(intents) - 1; intents[last].Slot.Counter == stored[last].Slot.Counter {
+				intents[last].Slot = stored[last].Slot
+			}
+		}
 		if record.Key, record.Writer = list.Key, current.Writer; result.IsChanged || record.Writer == "" {
 			record.Writer = b.identity.ID
 		}

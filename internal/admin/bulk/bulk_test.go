@@ -19,6 +19,8 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const patientCount = 200
@@ -140,6 +142,34 @@ func TestImportKeepsBlindWrites(t *testing.T) {
 	c.checkImport("latex", Counts{Stored: patientCount - 3, SkippedEdited: 3})
 	for patient, text := range []string{"edit before", "edit after", "", "latex"} {
 		c.checkValue(patient, text)
+	}
+}
+
+// killedStore fails every write of a list.
+type killedStore struct{ recordStore }
+
+func (killedStore) Replace(context.Context, wire.Version, envelope.Plaintext) (wire.Version, error) {
+	return wire.Version{}, errKilled
+}
+
+func TestBlindWritesAfterAnUnsentWriteAreNoConflict(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	store, next := c.records, c.newImport("north", formatAllergy("a", 0, "latex"))
+	c.records = killedStore{store}
+	c.checkError(next, errKilled)
+	c.records = store
+	for range 2 {
+		c.editValue(0, string(encodeEntries([]clientEntry{newClientEntry("x", "edit")}, false)))
+	}
+	c.checkConflicts(next)
+	c.checkLists("edit latex")
+
+	record, err := store.Read(t.Context(), formatKey(0))
+	requireNoError(t, err)
+	record.Version.Digest = [32]byte{}
+	if isUnused, err := store.IsSlotUnused(t.Context(), formatKey(0), record.Version); isUnused || err != nil {
+		t.Errorf("IsSlotUnused = %t, error %v; expected false for the import's write", isUnused, err)
 	}
 }
 

@@ -215,6 +215,15 @@ func (c *testCluster) storeLegacyList(patient int, resources ...string) {
 	}
 }
 
+func TestFirstSourceMustMatchTheLegacyPatients(t *testing.T) {
+	c := newMemoryCluster(t)
+	const format = `{"resourceType":"Patient","id":"1","name":[{"text":%q}],"birthDate":%q}`
+	c.storeLegacyList(0, fmt.Sprintf(format, "A", "1970-01-01"))
+	c.memory.records["Patient/1/Patient"] = c.memory.records[formatKey(0)]
+	c.checkError(c.newImport("south", fmt.Sprintf(format, "B", "1980-01-01")), ErrPatientIDs)
+	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, "A-B", "1970-01-01")))
+}
+
 func TestLegacyListsAreAdopted(t *testing.T) {
 	c := newMemoryCluster(t)
 	withoutID := strings.Replace(formatAllergy("", 0, "egg"), `"id":"",`, "", 1)

@@ -27,12 +27,13 @@ type memoryStore struct {
 	// interceptWrite, if not nil, runs in place of each conditional write. It may call write at any later time, or never.
 	interceptWrite func(key string, write func() error) error
 
-	mutex   sync.Mutex
-	records map[string]records.Record
+	mutex     sync.Mutex
+	records   map[string]records.Record
+	lastSlots map[string]wire.Version // of each record's conditional writes
 }
 
 func newMemoryCluster(t *testing.T) *testCluster {
-	store := &memoryStore{records: map[string]records.Record{}}
+	store := &memoryStore{records: map[string]records.Record{}, lastSlots: map[string]wire.Version{}}
 	return &testCluster{Cluster: &Cluster{records: store}, t: t, memory: store}
 }
 
@@ -50,13 +51,19 @@ func (s *memoryStore) Replace(_ context.Context, base wire.Version, plaintext en
 		if s.records[plaintext.Key].Version != base {
 			return conditional.ErrConflict
 		}
-		s.records[plaintext.Key] = records.Record{Version: successor, Plaintext: plaintext}
+		s.records[plaintext.Key], s.lastSlots[plaintext.Key] = records.Record{Version: successor, Plaintext: plaintext}, successor
 		return nil
 	}
 	if s.interceptWrite != nil {
 		return successor, s.interceptWrite(plaintext.Key, write)
 	}
 	return successor, write()
+}
+
+func (s *memoryStore) IsSlotUnused(_ context.Context, key string, slot wire.Version) (bool, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastSlots[key].Less(slot), nil
 }
 
 func (s *memoryStore) Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
@@ -82,6 +89,7 @@ func (s *memoryStore) editValue(key string, isBlind bool, change func(value []by
 	next := records.Record{Version: wire.Version{Counter: current.Version.Counter + 1, UnixNano: 1}}
 	if !isBlind {
 		next.Version, next.Provenance = conditional.GetSuccessor(current.Version), current.Provenance
+		s.lastSlots[key] = next.Version
 	}
 	next.Key, next.Writer, next.Value = key, "clinician", change(current.Value)
 	if next.Deleted = next.Value == nil; current.Exists() || !next.Deleted {

@@ -147,10 +147,14 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 	defer bar.Exit()     //nolint:errcheck // a progress bar's output is optional
 	var mutex sync.Mutex // guards counts and the calls of options.OnDifference
 	var counts Counts
+	backupTime := source.Summary.StartedAt.UnixMicro()
 	restoreAndCount := func(ctx context.Context, record envelope.Plaintext) error {
-		// A ledger also covers the records that were created after the backup, so it is overwritten only on request.
+		// A ledger also covers the records that were created after the backup, so a readable one is overwritten only on request.
 		isImplicit := !hasSelection && plan.IsStateKey(record.Key)
-		difference, err := c.restoreRecord(ctx, record, source.Summary.StartedAt.UnixMicro(), options.Overwrite && !isImplicit, options.IsDryRun)
+		difference, err := c.restoreRecord(ctx, record, backupTime, options.Overwrite && !isImplicit, options.IsDryRun)
+		if errors.Is(err, records.ErrUndecryptable) && options.Overwrite {
+			difference, err = c.restoreRecord(ctx, record, backupTime, true, false)
+		}
 		if err != nil || isImplicit {
 			return err
 		}

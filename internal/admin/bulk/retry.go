@@ -45,3 +45,7 @@ func (s retryingStore) Replace(ctx context.Context, base wire.Version, plaintext
 func (s retryingStore) Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
 	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.recordStore.Update(ctx, key, change) })
 }
+
+func (s retryingStore) IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error) {
+	return retryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.recordStore.IsSlotUnused(ctx, key, slot) })
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
 )
@@ -60,6 +61,8 @@ func (r *importRun) registerSource(ctx context.Context) error {
 		case declaresPatientIDs || !isNew && r.plan.Summary.ResourceCount == 0:
 		case index > 0:
 			refusal = fmt.Errorf("the source is %q, and the cluster's first source is %q: %w", name, state.Sources[0].Name, ErrPatientIDs)
+		case isNew:
+			refusal = r.compareLegacyPatients(ctx)
 		case !source.DefinesPatientIDs:
 			refusal = fmt.Errorf("source %q was imported with a patient map before: %w", name, ErrPatientIDs)
 		case baseURL != "" && source.BaseURL != "" && baseURL != source.BaseURL:
@@ -74,6 +77,29 @@ func (r *importRun) registerSource(ctx context.Context) error {
 		return nil
 	})
 	return cmp.Or(err, refusal)
+}
+
+// compareLegacyPatients refuses a first source if most of its patients that the cluster
+// already has are other people. Release 0.1.0 registered no source, so nothing else shows that.
+func (r *importRun) compareLegacyPatients(ctx context.Context) error {
+	var differentKeys []string
+	storedCount := 0
+	for key, patient := range r.plan.SamplePatients {
+		readCtx, cancel := context.WithTimeout(ctx, r.options.getTimeout())
+		record, err := r.records.Read(readCtx, key)
+		if cancel(); err != nil {
+			return describeRecordError(key, err)
+		}
+		if bundle := fhir.ParseBundle(record.Value); bundle != nil && len(bundle.Entries) > 0 {
+			if storedCount++; fhir.AreOtherPatients(bundle.Entries[0].GetResource(), patient) {
+				differentKeys = append(differentKeys, key)
+			}
+		}
+	}
+	if 2*len(differentKeys) > storedCount {
+		return fmt.Errorf("%s has another name and birth date in the cluster: %w", slices.Min(differentKeys), ErrPatientIDs)
+	}
+	return nil
 }
 
 // sourceState is the record of one source.

@@ -1,6 +1,7 @@
 package fhir
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -122,4 +123,19 @@ func collectReferences(members object, path string) (texts []string) {
 		}
 	}
 	return texts
+}
+
+// AreOtherPatients reports whether two Patient resources have neither their name nor their birth date in common.
+func AreOtherPatients(first, second []byte) bool {
+	firstMembers, _, _ := canonicalizeResource(first)
+	secondMembers, _, _ := canonicalizeResource(second)
+	isComparable := false
+	for _, name := range []string{"name", "birthDate"} {
+		if a, b := firstMembers.getValue(name), secondMembers.getValue(name); a != nil && b != nil {
+			if isComparable = true; bytes.Equal(a, b) {
+				return false
+			}
+		}
+	}
+	return isComparable
 }

@@ -70,7 +70,9 @@ func describeResource(members object, digest Digest) Description {
 
 func findMedication(members object) (target reference, display string) {
 	medication := splitObject(members.getValue("medicationReference"))
-	return parseReference(medication.getString("reference")), medication.getString("display")
+	// An export that was converted from Bundles can reference a Medication by its id in this form.
+	text := strings.Replace(medication.getString("reference"), "urn:uuid:", "Medication/", 1)
+	return parseReference(text), medication.getString("display")
 }
 
 // Resource is one resource of an export, or the deletion of one.

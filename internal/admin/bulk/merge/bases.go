@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // selectBases returns the bases as of the write that provenance names. The record is ahead of
@@ -32,10 +33,7 @@ func (m *merger) recoverBases() map[fhir.Name]fhir.Digest {
 		return bases
 	}
 	for index, intent := range m.Ledger.Intents {
-		// A blind write that follows a read of the intent's write has a higher counter, and erases its
-		// mark. A restore keeps the counter, but its value may come from such a blind write.
-		if m.provenance.DefaultWriteID == 0 && m.Version.Counter <= intent.Counter ||
-			m.provenance.DefaultWriteID != 0 && m.provenance.DefaultWriteID < intent.WriteID {
+		if !m.mayHaveLostMark(intent) {
 			continue
 		}
 		intendedBases := m.Ledger.getIntendedBases(intent)
@@ -49,6 +47,16 @@ func (m *merger) recoverBases() map[fhir.Name]fhir.Digest {
 		}
 	}
 	return bases
+}
+
+// mayHaveLostMark reports whether the value may come from a blind write that followed a read of the intent's write.
+func (m *merger) mayHaveLostMark(intent Intent) bool {
+	if backupTime := m.provenance.DefaultWriteID; backupTime != 0 {
+		return backupTime >= intent.WriteID // the version of a restored value says nothing about its history
+	}
+	slot := intent.Slot
+	return m.Version.Counter > slot.Counter &&
+		!m.IsSlotUnused(wire.Version{Counter: slot.Counter, UnixNano: slot.UnixNano, Origin: slot.Origin, Sequence: slot.Sequence})
 }
 
 // readBasesFromEntries requires a list that no client has edited, whose entries are therefore the bases.
@@ -75,14 +83,19 @@ func (m *merger) addMissingRow(name fhir.Name) {
 	m.setState(name, state)
 }
 
-// showsWrite reports whether the list has a version of a resource that intent was to write, and no earlier one.
+// showsWrite reports whether the list has a resource, or a version of one, that intent was the first to write.
 func (m *merger) showsWrite(intent Intent, earlierIntents []Intent) bool {
+	var earlierBases []Base
+	for _, earlier := range earlierIntents {
+		earlierBases = append(earlierBases, earlier.Bases...)
+	}
 	return slices.ContainsFunc(intent.Bases, func(base Base) bool {
-		if !base.IsWritten || slices.ContainsFunc(earlierIntents, func(other Intent) bool { return slices.Contains(other.Bases, base) }) {
+		if !base.IsWritten || slices.Contains(earlierBases, base) {
 			return false
 		}
+		isNew := len(m.Ledger.Rows[base.Name].History) == 0 && !slices.ContainsFunc(earlierBases, func(other Base) bool { return other.Name == base.Name })
 		entry := m.findEntry(Change{Description: fhir.Description{Name: base.Name, Digest: base.Digest}})
-		return entry != nil && isVersion(entry.GetDescription().Digest, base.Digest)
+		return entry != nil && (isNew && entry.HasSource() || isVersion(entry.GetDescription().Digest, base.Digest))
 	})
 }
 

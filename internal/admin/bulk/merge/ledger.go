@@ -31,8 +31,14 @@ type Revision struct {
 // Intent announces a write of the record.
 type Intent struct {
 	WriteID int64  // Unix microseconds, and above every earlier WriteID of the Ledger
-	Counter uint64 // of the version that the write creates
+	Slot    Slot   // of the write's first attempt; a later attempt has the same Counter
 	Bases   []Base // those that differ from the last revisions
+}
+
+// Slot is the version that a conditional write creates, without its digest.
+type Slot struct {
+	Counter, Origin, Sequence uint64
+	UnixNano                  int64
 }
 
 // Base is a resource's base after the write of an Intent.

@@ -19,6 +19,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -51,8 +52,9 @@ type Input struct {
 	Now        int64 // Unix microseconds
 
 	// Few merges need the following, so the caller supplies them on demand.
-	FindMedication  func(fhir.Name) *fhir.Entry // the source's newest version, or nil
-	GetOtherLedgers func() map[string]Ledger    // of this list, by source
+	FindMedication  func(fhir.Name) *fhir.Entry  // the source's newest version, or nil
+	GetOtherLedgers func() map[string]Ledger     // of this list, by source
+	IsSlotUnused    func(slot wire.Version) bool // see conditional.IsSlotUnused
 }
 
 // Counts are numbers of entries.
@@ -195,7 +197,8 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	for _, intent := range m.Ledger.Intents {
 		writeID = max(writeID, intent.WriteID)
 	}
-	intent := Intent{WriteID: max(m.Now, writeID+1), Counter: max(m.Version.Counter, 1)}
+	next := conditional.GetSuccessor(m.Version)
+	intent := Intent{WriteID: max(m.Now, writeID+1), Slot: Slot{next.Counter, next.Origin, next.Sequence, next.UnixNano}}
 	needsWrite, lastBases := m.result.IsChanged || len(m.Ledger.Intents) > 0, m.Ledger.getLastBases()
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
 		if m.bases[name] != lastBases[name] {

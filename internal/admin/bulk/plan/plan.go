@@ -19,7 +19,10 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-const defaultSortBufferBytes = 128 << 20
+const (
+	defaultSortBufferBytes = 128 << 20
+	maxSamplePatientCount  = 32
+)
 
 // Options configure Load.
 type Options struct {
@@ -55,6 +58,8 @@ type Plan struct {
 	CompleteTypes map[string]bool
 	// Shards has the shard of every list that VisitLists visits.
 	Shards ShardSet
+	// SamplePatients has some Patient resources of the export, by key.
+	SamplePatients map[string][]byte
 
 	byName, byList *spill.Sorter
 	exportTime     int64
@@ -66,11 +71,12 @@ type Plan struct {
 func Load(ctx context.Context, options Options) (*Plan, error) {
 	bufferBytes := cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)
 	p := &Plan{
-		Options:       options,
-		Summary:       Summary{WithoutPatient: map[string]int64{}, OversizedKeys: []string{}},
-		CompleteTypes: map[string]bool{},
-		byName:        spill.NewSorter(options.TemporaryDirectory, bufferBytes/4),
-		byList:        spill.NewSorter(options.TemporaryDirectory, bufferBytes/4*3),
+		Options:        options,
+		Summary:        Summary{WithoutPatient: map[string]int64{}, OversizedKeys: []string{}},
+		SamplePatients: map[string][]byte{},
+		CompleteTypes:  map[string]bool{},
+		byName:         spill.NewSorter(options.TemporaryDirectory, bufferBytes/4),
+		byList:         spill.NewSorter(options.TemporaryDirectory, bufferBytes/4*3),
 	}
 	for _, resourceType := range options.EmptyTypes {
 		p.CompleteTypes[resourceType] = true
@@ -109,6 +115,9 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		}
 	}
 	for _, key := range resource.Keys {
+		if len(p.SamplePatients) < maxSamplePatientCount && resource.Name.GetType() == "Patient" {
+			p.SamplePatients[key] = resource.Text
+		}
 		listed := item{itemHeader: header, medication: resource.Medication, text: resource.Text}
 		if err := p.addToList(key, resource.Name, listed, resource.Position); err != nil {
 			return err

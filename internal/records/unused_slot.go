@@ -1,0 +1,15 @@
+package records
+
+import (
+	"context"
+
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// IsSlotUnused shows, even after blind writes, that an interrupted Replace was never visible. See conditional.IsSlotUnused.
+func (s *Store) IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error) {
+	env, cancel := s.newEnvironment(ctx)
+	defer cancel()
+	return conditional.IsSlotUnused(env, s.keyring.GetRecordID(key), slot)
+}
