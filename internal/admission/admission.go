@@ -19,7 +19,7 @@ import (
 const (
 	delayThreshold   = 5 * time.Millisecond
 	shedThreshold    = 20 * time.Millisecond
-	refusalThreshold = 60 * time.Millisecond
+	refusalThreshold = 50 * time.Millisecond
 
 	// maxQueryDelay slows closed-loop writers about tenfold, and is well below a request's timeout.
 	maxQueryDelay = 400 * time.Millisecond
@@ -50,8 +50,9 @@ type Controller struct {
 // isolator protects the other flows from those that dominate the traffic. A flow is a record or a client.
 // Only the other flows' reports raise its pressure, so a flow that harms nobody is never restrained.
 type isolator struct {
-	usage          usage
-	delay, refusal pressure
+	usage   usage
+	delay   pressure
+	limiter limiter
 }
 
 // NewController returns a Controller. isStoreBudgetLow reports whether Stores
@@ -67,51 +68,60 @@ func (c *Controller) Admit(now time.Duration, client uint32, request *wire.Reque
 		return Decision{} // Repair and administration must work during an overload.
 	}
 	c.shedding.addReport(now, request.QueueingDelay, shedThreshold)
-	recordDelay, recordRefusal := c.records.observeRequest(now, getRecordFlow(request), request)
-	clientDelay, clientRefusal := c.clients.observeRequest(now, client, request)
-
 	var decision Decision
-	switch request.Kind {
-	case wire.KindCommit: // It shortens later replies.
-	case wire.KindStore:
-		// The value has already crossed the link, so only the disk can gain from a refusal.
-		isDominant := c.records.usage.isDominant(getRecordFlow(request)) || c.clients.usage.isDominant(client)
-		decision.IsRefused = isDominant && c.isStoreBudgetLow != nil && c.isStoreBudgetLow()
-	default:
-		decision.IsRefused = drawEvent(max(recordRefusal, clientRefusal))
+	isShed := request.QueueingDelay > shedThreshold
+	for _, flow := range [...]struct {
+		*isolator
+		number uint32
+	}{{&c.records, getRecordFlow(request)}, {&c.clients, client}} {
+		if !flow.usage.isDominant(flow.number) {
+			flow.addReport(now, request.QueueingDelay)
+			continue
+		}
+		c.restrainRequest(now, flow.isolator, request.Kind, &decision)
+		isShed = isShed || flow.limiter.isRefusing(now)
 	}
-	// A write starts with a Query, so delaying that slows writers before they send their values.
-	delay := time.Duration(max(recordDelay, clientDelay) * float64(maxQueryDelay))
 	switch {
 	case decision.IsRefused:
 		c.refusedCount.Add(1)
-	case request.Kind == wire.KindQuery && delay >= minQueryDelay:
-		decision.Delay = delay
+		decision.Delay = 0
+	case decision.Delay > 0:
 		c.delayedCount.Add(1)
-	case request.Kind == wire.KindRead:
-		c.shedOptionalWork(now, request)
+	case hasOptionalWork(request) && (isShed || drawEvent(c.shedding.getLevel(now))):
+		c.shedCount.Add(1)
+		if request.Window = 0; request.ValueChoice == wire.ValuePending {
+			request.ValueChoice = wire.ValueNone
+		}
 	}
 	return decision
 }
 
-// shedOptionalWork removes from a Read what would only save its client a round trip.
-func (c *Controller) shedOptionalWork(now time.Duration, request *wire.Request) {
-	if request.Window == 0 && request.ValueChoice != wire.ValuePending {
-		return
+// restrainRequest adds to decision what i imposes on a request of one of its dominant flows.
+func (c *Controller) restrainRequest(now time.Duration, i *isolator, kind wire.Kind, decision *Decision) {
+	switch kind {
+	case wire.KindCommit: // It shortens later replies.
+	case wire.KindStore:
+		// The value has already crossed the link, so only the disk can gain from a refusal.
+		decision.IsRefused = c.isStoreBudgetLow != nil && c.isStoreBudgetLow()
+	default:
+		decision.IsRefused = decision.IsRefused || i.limiter.checkRefusal(now)
 	}
-	if request.QueueingDelay > shedThreshold || drawEvent(c.shedding.getLevel(now)) {
-		if request.Window = 0; request.ValueChoice == wire.ValuePending {
-			request.ValueChoice = wire.ValueNone
-		}
-		c.shedCount.Add(1)
+	// A write starts with a Query, so delaying that slows writers before they send their values.
+	if delay := time.Duration(i.delay.getLevel(now) * float64(maxQueryDelay)); kind == wire.KindQuery && delay >= minQueryDelay {
+		decision.Delay = max(decision.Delay, delay)
 	}
 }
 
+// hasOptionalWork reports whether request asks for something that would only save its client a round trip.
+func hasOptionalWork(request *wire.Request) bool {
+	return request.Kind == wire.KindRead && (request.Window > 0 || request.ValueChoice == wire.ValuePending)
+}
+
 // RecordUsage charges an executed request to its record and its client. byteCount includes the reply.
-func (c *Controller) RecordUsage(client uint32, request *wire.Request, byteCount int) {
+func (c *Controller) RecordUsage(now time.Duration, client uint32, request *wire.Request, byteCount int) {
 	if count := drawSampleCount(byteCount); count > 0 && request.Kind <= wire.KindFetch {
-		c.records.usage.addSamples(getRecordFlow(request), count)
-		c.clients.usage.addSamples(client, count)
+		c.records.addSamples(now, getRecordFlow(request), count)
+		c.clients.addSamples(now, client, count)
 	}
 }
 
@@ -120,14 +130,17 @@ func (c *Controller) Stats() Stats {
 	return Stats{ShedCount: c.shedCount.Load(), DelayedCount: c.delayedCount.Load(), RefusedCount: c.refusedCount.Load()}
 }
 
-// observeRequest returns the levels that apply to a request of flow, or else counts its report.
-func (i *isolator) observeRequest(now time.Duration, flow uint32, request *wire.Request) (delayLevel, refusalLevel float64) {
-	if i.usage.isDominant(flow) {
-		return i.delay.getLevel(now), i.refusal.getLevel(now)
+// addReport takes the report of a flow that is not dominant.
+func (i *isolator) addReport(now, queueingDelay time.Duration) {
+	if weight := i.delay.addReport(now, queueingDelay, delayThreshold); weight > 0 {
+		i.limiter.addReport(now, queueingDelay, weight, &i.usage)
 	}
-	i.delay.addReport(now, request.QueueingDelay, delayThreshold)
-	i.refusal.addReport(now, request.QueueingDelay, refusalThreshold)
-	return 0, 0
+}
+
+func (i *isolator) addSamples(now time.Duration, flow uint32, count int) {
+	if i.usage.addSamples(now, flow, count); i.usage.isDominant(flow) {
+		i.limiter.addUsage(now, count*bytesPerSample)
+	}
 }
 
 // getRecordFlow takes bytes of the record's ID, which is a keyed hash, that do not select its partition.

@@ -40,7 +40,7 @@ func (f *fixture) submitRequest(from source, kind wire.Kind) (Decision, *wire.Re
 	binary.BigEndian.PutUint32(request.Record[4:], cmp.Or(from.record, 100+f.sequence%1000))
 	client := cmp.Or(from.client, 100+f.sequence%1000)
 	decision := f.Admit(f.now, client, request)
-	f.RecordUsage(client, request, bytesPerSample-requestOverheadBytes)
+	f.RecordUsage(f.now, client, request, bytesPerSample-requestOverheadBytes)
 	return decision, request
 }
 

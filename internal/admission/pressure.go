@@ -23,17 +23,20 @@ type pressure struct {
 }
 
 // addReport ignores a queueingDelay of 0, which means that the client has no recent measurement.
-func (p *pressure) addReport(now, queueingDelay, threshold time.Duration) {
+// It returns the time that the report stands for, or 0 if it was ignored.
+func (p *pressure) addReport(now, queueingDelay, threshold time.Duration) (weight time.Duration) {
 	previous := p.reportedAt.Load()
 	elapsed := now - time.Duration(previous)
 	if queueingDelay == 0 || elapsed < minReportInterval || !p.reportedAt.CompareAndSwap(previous, int64(now)) {
-		return
+		return 0
 	}
-	change := min(elapsed, maxReportWeight)
+	weight = min(elapsed, maxReportWeight)
+	change := weight
 	if queueingDelay <= threshold {
 		change = -change
 	}
 	p.level.Store(int64(min(max(p.getDecayedLevel(elapsed)+change, 0), riseTime)))
+	return weight
 }
 
 func (p *pressure) getDecayedLevel(elapsed time.Duration) time.Duration {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -25,7 +26,8 @@ type usage struct {
 	sampleCounts [bucketCount]atomic.Int32
 
 	mutex      sync.Mutex
-	window     [windowSampleCount]uint16 // a ring of buckets
+	window     [windowSampleCount]uint16        // a ring of buckets
+	sampledAt  [windowSampleCount]time.Duration // parallel to window
 	totalCount uint64
 }
 
@@ -33,17 +35,27 @@ func drawSampleCount(byteCount int) int {
 	return min((byteCount+requestOverheadBytes+rand.IntN(bytesPerSample))/bytesPerSample, maxSamplesPerRequest)
 }
 
-func (u *usage) addSamples(flow uint32, count int) {
+func (u *usage) addSamples(now time.Duration, flow uint32, count int) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	for range count {
 		sample := &u.window[u.totalCount%windowSampleCount]
+		u.sampledAt[u.totalCount%windowSampleCount] = now
 		if u.totalCount++; u.totalCount > windowSampleCount {
 			u.sampleCounts[*sample].Add(-1)
 		}
 		*sample = uint16(flow % bucketCount)
 		u.sampleCounts[*sample].Add(1)
 	}
+}
+
+// getBytesPerSecond returns the rate of all flows together over the window.
+func (u *usage) getBytesPerSecond(now time.Duration) float64 {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	count := min(u.totalCount, windowSampleCount)
+	oldestAt := u.sampledAt[(u.totalCount-count)%windowSampleCount]
+	return float64(count*bytesPerSample) / max(now-oldestAt, time.Microsecond).Seconds()
 }
 
 func (u *usage) isDominant(flow uint32) bool {

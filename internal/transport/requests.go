@@ -48,7 +48,7 @@ func (a *acceptedConnection) admitRequest(request *wire.Request, requestBytes in
 	default:
 		l.options.Handler(a, request)
 	}
-	l.admission.RecordUsage(a.number, request, requestBytes+a.setReplyDeadline(request))
+	l.admission.RecordUsage(now, a.number, request, requestBytes+a.setReplyDeadline(request))
 }
 
 // delayRequest executes request later, but early enough that the delay alone does not make it expire.

@@ -1,0 +1,89 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// medianReportCount is the number of recent reports whose median is taken as the queueing delay.
+	medianReportCount = 15
+	// In adaptationTime the allowance grows by a factor of e if there is no queue. It shrinks up to twice as fast.
+	adaptationTime = 500 * time.Millisecond
+	// limitLifetime is how long a limit outlasts the last report that justified it.
+	limitLifetime = time.Second
+	// maxBurstTime is how much unused rate a dominant flow may save up.
+	maxBurstTime = 10 * time.Millisecond
+)
+
+// limiter finds the byte rate of the dominant flows at which the others' queueing delay is refusalThreshold.
+//
+// The rate is an allowance of bytes divided by the current delay, like a congestion window over a round trip.
+// It thus falls at once when the queue grows, which keeps the control stable although reports are as late as
+// the queue is long. Refusing a share of the requests instead would fail, because retries multiply them.
+type limiter struct {
+	blockedUntil atomic.Int64
+	refusedAt    atomic.Int64
+
+	mutex          sync.Mutex
+	reports        [medianReportCount]time.Duration // a ring
+	reportCount    uint64
+	queueingDelay  time.Duration
+	allowanceBytes float64
+	activeUntil    time.Duration
+}
+
+// addReport takes a report that stands for the time weight. traffic gives the rate at which a new limit starts.
+func (l *limiter) addReport(now, queueingDelay, weight time.Duration, traffic *usage) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.reports[l.reportCount%medianReportCount] = queueingDelay
+	l.reportCount++
+	sorted := l.reports
+	slices.Sort(sorted[:])
+	l.queueingDelay = sorted[medianReportCount/2]
+
+	switch {
+	case now < l.activeUntil:
+		headroom := max(1-float64(l.queueingDelay)/float64(refusalThreshold), -2)
+		l.allowanceBytes *= math.Exp(headroom * float64(weight) / float64(adaptationTime))
+	case l.queueingDelay > refusalThreshold:
+		l.allowanceBytes = traffic.getBytesPerSecond(now) * l.getPeriod().Seconds()
+	default:
+		return
+	}
+	l.allowanceBytes = max(l.allowanceBytes, bytesPerSample)
+	if l.queueingDelay > refusalThreshold || l.isRefusing(now) {
+		l.activeUntil = now + limitLifetime
+	}
+}
+
+// getPeriod returns the time in which the dominant flows may use their allowance once.
+func (l *limiter) getPeriod() time.Duration { return refusalThreshold + l.queueingDelay }
+
+// addUsage charges the bytes of a dominant flow.
+func (l *limiter) addUsage(now time.Duration, byteCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if now < l.activeUntil {
+		cost := time.Duration(float64(byteCount) / l.allowanceBytes * float64(l.getPeriod()))
+		l.blockedUntil.Store(int64(min(max(time.Duration(l.blockedUntil.Load()), now-maxBurstTime)+cost, now+refusalThreshold)))
+	}
+}
+
+// checkRefusal reports whether a dominant flow's lookup exceeds the limit.
+func (l *limiter) checkRefusal(now time.Duration) bool {
+	if int64(now) >= l.blockedUntil.Load() {
+		return false
+	}
+	l.refusedAt.Store(int64(now))
+	return true
+}
+
+// isRefusing reports whether the limit has just refused a request.
+func (l *limiter) isRefusing(now time.Duration) bool {
+	return now-time.Duration(l.refusedAt.Load()) < adaptationTime
+}
