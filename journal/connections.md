@@ -13,7 +13,8 @@ The benchmarks are `BenchmarkExchange` in `internal/transport`, and those in `in
 
 A flush encrypts the queue and issues one non-blocking `sendto` on the caller's goroutine. Only a full send buffer starts a goroutine.
 The reader issues one `recvmsg` and dispatches inline. `net.Conn.Read` would add a second call that fails with `EAGAIN` before each wait.
-Skipping it after a short read misses a FIN that arrived with the data, because the poller is edge-triggered, so `TCP_INQ` says whether anything remains.
+Skipping it after a short read misses a FIN that arrived with the data, because the poller is edge-triggered, so `TCP_INQ` said whether anything remained.
+That missed a reset, and the reader now continues until `EAGAIN`; see [overload-control.md](overload-control.md).
 These choices were in the first version and were not measured one by one.
 
 A request expires together with its connection. If it expired alone, a correct server's late reply would look unsolicited and would count as evidence against it.

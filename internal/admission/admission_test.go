@@ -40,7 +40,9 @@ func (f *fixture) submitRequest(from source, kind wire.Kind) (Decision, *wire.Re
 	binary.BigEndian.PutUint32(request.Record[4:], cmp.Or(from.record, 100+f.sequence%1000))
 	client := cmp.Or(from.client, 100+f.sequence%1000)
 	decision := f.Admit(f.now, client, request)
-	f.RecordUsage(f.now, client, request, bytesPerSample-requestOverheadBytes)
+	if !decision.IsRefused {
+		f.RecordUsage(f.now, client, request, bytesPerSample-requestOverheadBytes)
+	}
 	return decision, request
 }
 
@@ -92,7 +94,10 @@ func TestDominantFlowIsRestrainedOnlyWhileOthersSuffer(t *testing.T) {
 		f.expectDecision(t, dominant, wire.KindRead, Decision{})
 
 		f.runTraffic(dominant, source{queueingDelay: congested})
-		f.expectDecision(t, dominant, wire.KindRead, Decision{IsRefused: true})
+		// The flow keeps a quarter of the traffic, which is a third of its own requests.
+		if count := f.Stats().RefusedCount; count < 500 || count > 750 {
+			t.Errorf("RefusedCount is %d of 1000, expected about two thirds", count)
+		}
 		f.expectDecision(t, source{}, wire.KindQuery, Decision{})
 		for _, kind := range []wire.Kind{wire.KindStore, wire.KindCommit, wire.KindStatus, wire.KindList} {
 			f.expectDecision(t, dominant, kind, Decision{})
@@ -102,6 +107,33 @@ func TestDominantFlowIsRestrainedOnlyWhileOthersSuffer(t *testing.T) {
 		f.expectDecision(t, dominant, wire.KindQuery, Decision{})
 		f.runTraffic(dominant, source{queueingDelay: uncongested})
 		f.expectDecision(t, dominant, wire.KindQuery, Decision{})
+	}
+}
+
+// This checks the steady state. The overshoot at the start is described in journal/overload-control.md.
+func TestLimitKeepsALinkFullAndItsQueueShort(t *testing.T) {
+	const transferTime = time.Millisecond // of one request's bytes
+	for _, overloadFactor := range []time.Duration{2, 20} {
+		f := newFixture()
+		type reply struct{ arrivesAt, queueingDelay time.Duration }
+		var inTransit []reply
+		var busyUntil, reported time.Duration
+		for startedAt := f.now; f.now < startedAt+30*time.Second; f.now += transferTime / overloadFactor {
+			for ; len(inTransit) > 0 && inTransit[0].arrivesAt <= f.now; inTransit = inTransit[1:] {
+				reported = inTransit[0].queueingDelay
+			}
+			from := source{record: 1}
+			if f.now%(5*transferTime) == 0 {
+				from = source{queueingDelay: reported}
+			}
+			if decision, _ := f.submitRequest(from, wire.KindRead); !decision.IsRefused {
+				busyUntil = max(busyUntil, f.now) + transferTime
+				inTransit = append(inTransit, reply{busyUntil, busyUntil - f.now})
+			}
+			if delay := busyUntil - f.now; f.now > startedAt+20*time.Second && (delay <= 0 || delay > 2*refusalThreshold) {
+				t.Fatalf("overloadFactor %d: the queue is %v long after %v", overloadFactor, delay, f.now-startedAt)
+			}
+		}
 	}
 }
 
