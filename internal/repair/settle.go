@@ -82,7 +82,7 @@ func Settle(env remote.Environment, ids []wire.RecordID, options SettleOptions) 
 				err = (&settlement{groupSurvey: group, options: options, record: id}).run()
 			}
 			if err != nil {
-				failures = append(failures, fmt.Errorf("record %s stays undecided: %w", id, err))
+				failures = append(failures, fmt.Errorf("record %s is not settled: %w", id, err))
 				break
 			}
 		}
@@ -109,11 +109,17 @@ func (s *settlement) run() error {
 		return err
 	}
 	s.record = s.findOwner()
-	undecidedRegisters := s.findUndecidedRegisters()
-	version, isDecided := s.decideByVote(s.record)
+	undecidedRegisters, err := s.findUndecidedRegisters()
+	if err != nil {
+		return err
+	}
+	version, err := s.decideByVote(s.record)
+	isDecided := err == nil
+	if !isDecided && !errors.Is(err, errUndecided) {
+		return err
+	}
 	needsRewrite := func(id wire.RecordID) bool { return !conditional.CanFence(s.record, id, version.Counter) }
 	if !isDecided || slices.ContainsFunc(undecidedRegisters, needsRewrite) {
-		var err error
 		if version, err = s.writeChoice(version, isDecided); err != nil {
 			return err
 		}
@@ -130,21 +136,19 @@ func (s *settlement) run() error {
 
 // findUndecidedRegisters returns both auxiliary registers of each pair of which no vote decides one.
 // With a fence on the accepted register alone, a proposer would begin new rounds for ever.
-func (s *settlement) findUndecidedRegisters() (undecided []wire.RecordID) {
-	isUndecided := func(id wire.RecordID) bool {
-		if !s.hasAbstainer(id) {
-			return false
-		}
-		_, isDecided := s.decideByVote(id)
-		return !isDecided
-	}
+func (s *settlement) findUndecidedRegisters() (undecided []wire.RecordID, err error) {
 	related := conditional.ListRelatedIDs(s.record)
 	for pair := range slices.Chunk(related[:], 2) {
-		if slices.ContainsFunc(pair, isUndecided) {
-			undecided = append(undecided, pair...)
+		for _, id := range pair {
+			if err == nil && s.hasAbstainer(id) {
+				_, err = s.decideByVote(id)
+			}
+		}
+		if errors.Is(err, errUndecided) {
+			undecided, err = append(undecided, pair...), nil
 		}
 	}
-	return undecided
+	return undecided, err
 }
 
 // findOwner returns the record of which s.record is an auxiliary register, or else s.record.
@@ -190,28 +194,28 @@ func (s *settlement) hasAbstainer(id wire.RecordID) bool {
 }
 
 // decideByVote activates id, and returns its version, if a read or the listings exclude every higher one.
-func (s *settlement) decideByVote(id wire.RecordID) (version wire.Version, isDecided bool) {
+// Otherwise it returns errUndecided.
+func (s *settlement) decideByVote(id wire.RecordID) (wire.Version, error) {
 	catchUp := newCatchUpRule(s.clusterMap, s.partition, noMember)
 	catchUp.RecoveringSources = true
-	result, err := s.env.Read(id, register.ReadOptions{CatchUp: &catchUp, Map: s.clusterMap.ID()}, remote.CallTimeout)
-	if s.listRelatedIDs() != nil {
-		return version, false
+	result, readErr := s.env.Read(id, register.ReadOptions{CatchUp: &catchUp, Map: s.clusterMap.ID()}, remote.CallTimeout)
+	if err := s.listRelatedIDs(); err != nil {
+		return wire.Version{}, err
 	}
 	c := getCopies(s.pages, id)
 	vouched := s.findHighestVouched(c)
-	if err != nil && s.judgeVersion(c, vouched) != VerdictCurrent {
-		return version, false
+	if readErr != nil && s.judgeVersion(c, vouched) != VerdictCurrent {
+		return wire.Version{}, errUndecided
 	}
 	// As in a catch-up, recovering sources never exclude a vouched version.
 	if result.Version.Less(vouched) {
-		var hasValue bool
-		if result.Value, hasValue = s.fetchCopy(c, id, vouched); hasValue {
-			result.Version = vouched
-		} else if err != nil {
-			return version, false
+		if value, hasValue := s.fetchCopy(c, id, vouched); hasValue {
+			result.Version, result.Value = vouched, value
+		} else if readErr != nil {
+			return wire.Version{}, errUndecided
 		}
 	}
-	return result.Version, s.storeAndActivate(id, result.Version, result.Value) == nil || err == nil
+	return result.Version, s.storeAndActivate(id, result.Version, result.Value)
 }
 
 // writeChoice stores the administrator's choice. If isDecided, current is the record's version.

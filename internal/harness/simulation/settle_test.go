@@ -170,6 +170,17 @@ func TestSettleLeavesADecidedRecordAlone(t *testing.T) {
 	s.require(s.counts[CountSettled] == 0, "settle replaced %v, which a vote decides", v1)
 }
 
+func TestSettleReportsNoVersionBeforeItIsStable(t *testing.T) {
+	s := newScript(t)
+	s.writeToAll()
+	s.writePartially(s.holders[:3]...)
+	// The read excludes the partial write, the listings vouch for it, and no further server stores it.
+	settle := s.startSettle(chooseLowest, s.record.id)
+	s.interruptLink(refuseMessage, link{from: settle.host, to: s.holders[:3], kinds: []wire.Kind{wire.KindRead}})
+	s.interruptLink(refuseMessage, link{from: settle.host, kinds: []wire.Kind{wire.KindStore}})
+	s.require(s.waitForCommand(settle) != nil && s.counts[CountSettled] == 0, "settle succeeded or asked for a choice")
+}
+
 func TestSettleFencesUndecidedAuxiliaryRegisters(t *testing.T) {
 	for name, laterWriteCount := range map[string]int{"of the current chain": 0, "of an earlier chain": 1} {
 		t.Run(name, func(t *testing.T) {
