@@ -125,6 +125,9 @@ func (p *partitionRecovery) recoverRecord(outcome *recordOutcome, c copies) erro
 			p.failed |= outcome.inactive &^ holders
 		}
 	}
+	if err := p.env.Err(); err != nil {
+		return err // The requests above ended early, so the verdict means nothing.
+	}
 	if outcome.verdict == VerdictUndecided || outcome.verdict == VerdictMayBeStale && !conditional.IsAuxiliary(version) {
 		return p.recovery.options.ReportRecord(RecoveredRecord{
 			Record: record, Verdict: outcome.verdict, Version: version, Value: value,

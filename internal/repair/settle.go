@@ -314,12 +314,15 @@ func (s *settlement) storeAndActivate(id wire.RecordID, version wire.Version, va
 	if err != nil {
 		return err
 	}
-	// The repair agents decide the record on a member that misses this.
-	s.activate(s.servers[:s.GroupSize], func(member int) *wire.ControlRequest {
+	failedIDs := s.activate(s.servers[:s.GroupSize], func(member int) *wire.ControlRequest {
 		if !holders.Contains(member) || c[member].State == wire.StateActive {
 			return nil
 		}
 		return &wire.ControlRequest{Decided: []wire.RecordID{id}}
 	})
-	return nil
+	// Once a write quorum is active, the repair agents decide the record on the other members.
+	if activeCount := holders.Len() - len(failedIDs); activeCount < s.WriteQuorum {
+		return fmt.Errorf("%w: %d members are active with version %s, expected at least %d", errNoWriteQuorum, activeCount, version, s.WriteQuorum)
+	}
+	return s.env.Err()
 }
