@@ -70,8 +70,9 @@ func (r *run) restoreOldDisk(s *server) {
 	}
 }
 
+// corruptDisk does not count a server's first disk fault as a lost disk, because the log corrects one flipped bit.
 func (r *run) corruptDisk(s *server) {
-	if !reserveFault(&r.lostDisks, s, r.maxLostDiskCount) {
+	if s.isByzantine || s.hasDiskFault && !reserveFault(&r.lostDisks, s, r.maxLostDiskCount) {
 		return
 	}
 	r.counts[CountCorruptions]++
@@ -79,6 +80,12 @@ func (r *run) corruptDisk(s *server) {
 	s.flipBit()
 	if r.drawBool(0.5) {
 		r.crashServer(s)
+	}
+}
+
+func (r *run) corruptAllDisks() {
+	for _, s := range r.selectServers(func(s *server) bool { return !s.hasDiskFault }) {
+		r.corruptDisk(s)
 	}
 }
 

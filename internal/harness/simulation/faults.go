@@ -27,6 +27,10 @@ var timedFaults = []timedFault{
 	{0.3, func(r *run) { r.restoreOldDisk(r.drawServer()) }},
 	{0.15, func(r *run) { r.corruptDisk(r.drawServer()) }},
 	{0.1, func(r *run) { r.failDisk(r.drawServer()) }},
+	{0.03, (*run).corruptAllDisks},
+	{0.15, func(r *run) { r.damageBlock(r.drawServer()) }},
+	{0.1, func(r *run) { r.replaceFiles(r.drawServer()) }},
+	{0.1, (*run).fillDisks},
 }
 
 // injectFaults runs the fault phase.
@@ -157,7 +161,7 @@ func (r *run) installTriggers() {
 		switch kind, isAccepted := m.request.Kind, m.reply != nil && m.reply.Status == wire.StatusOK; {
 		case kind == wire.KindStore && isAccepted && r.drawBool(ackRate):
 			r.delayStores(m, holdMessage, quorum.AckWindow/2+r.drawUniformDuration(2*quorum.AckWindow))
-			inject = drawElement(r.random, r.wipeDisk, r.restoreOldDisk, r.crashServer)
+			inject = drawElement(r.random, r.wipeDisk, r.restoreOldDisk, r.crashServer, r.damageBlock)
 		case kind == wire.KindStore && isAccepted && r.drawBool(partialWriteRate):
 			r.delayStores(m, dropMessage, time.Hour)
 			inject = drawElement(r.random, func(*server) { r.crashAllServers() }, func(*server) {})
@@ -165,7 +169,7 @@ func (r *run) installTriggers() {
 			inject = r.restoreOldDisk
 		case kind == wire.KindActivate && m.reply == nil && r.drawBool(activationRate):
 			r.addTimedRule(holdMessage, r.drawDuration(time.Millisecond, 4*time.Second), func(other message) bool { return other == m })
-			inject = drawElement(r.random, r.corruptDisk, r.wipeDisk, r.restoreOldDisk)
+			inject = drawElement(r.random, r.corruptDisk, r.damageBlock, r.wipeDisk, r.restoreOldDisk)
 		default:
 			return
 		}

@@ -42,6 +42,7 @@ func (r *run) checkLiveness() {
 func (r *run) restoreQuorum() (restored, silent serverSet) {
 	for _, server := range r.selectServers(func(*server) bool { return true }) {
 		server.disk.SetFault(nil)
+		server.disk.SetAvailableBytes(-1)
 		server.start()
 	}
 	correct := r.selectServers(func(s *server) bool { return !s.isByzantine })

@@ -27,6 +27,7 @@ type server struct {
 	bootstrapMap *cluster.Map
 	disk         *memfs.FS        // nil until the server is provisioned
 	replica      *replica.Replica // nil while the server is down
+	failed       *replica.Replica // the process's last replica, if its storage failed
 	snapshots    []*memfs.FS
 
 	isSyncScheduled        bool
@@ -72,7 +73,11 @@ func (s *server) start() {
 		return
 	}
 	var err error
-	s.replica, err = replica.Open(s.getOptions())
+	open := replica.Open
+	if s.failed != nil {
+		open = s.failed.Reopen
+	}
+	s.replica, err = open(s.getOptions())
 	s.sim.tracef("%s starts: %v", s.ID, err)
 	if s.handleError(err); err == nil && s.sim.mutation == SkipCatchUp {
 		s.activate()
@@ -90,6 +95,7 @@ func (s *server) activate() {
 func (s *server) crash(losesPower bool) {
 	s.sim.tracef("%s crashes, power loss: %t", s.ID, losesPower)
 	s.replica, s.isSyncScheduled, s.isMaintenanceScheduled = nil, false, false
+	s.failed = nil
 	if losesPower {
 		s.sim.counts[CountPowerLosses]++
 		s.disk.Crash(s.sim.random)
@@ -110,6 +116,7 @@ func (s *server) handleError(err error) {
 	s.sim.tracef("%s has a storage failure: %v", s.ID, err)
 	if s.isRunning() {
 		_ = s.replica.Close() // It repeats err.
+		s.failed = s.replica
 	}
 	s.replica, s.isSyncScheduled, s.isMaintenanceScheduled = nil, false, false
 	if s.sim.drawBool(0.5) {

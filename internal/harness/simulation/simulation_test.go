@@ -25,6 +25,7 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	}
 	for _, name := range []string{
 		CountReads, CountWrites, CountImports, CountAbandoned, CountCrashes, CountPowerLosses, CountWipes, CountRollbacks,
+		CountBlockFaults, CountFileFaults, CountFullDisks,
 		CountCorruptions, CountDiskErrors, CountPauses, CountAgentCrashes, CountLinkFaults, CountActivations, CountUndecided,
 		CountSuspects, CountEpochs, CountLiveWithQuorum, CountLiveWithAll, CountSettled, CountRecoveries, CountConditionalWrites, CountConflicts,
 	} {
