@@ -47,7 +47,10 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	}
 	current := m.server.replica.Load()
 	status, stats := current.Status(), m.server.listener.Stats()
-	var storageFailed uint64
+	var storageFailed, diskFull uint64
+	if status.DiskFull {
+		diskFull = 1
+	}
 	if current.Err() != nil {
 		storageFailed = 1
 	}
@@ -59,6 +62,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	send(gauge, "stored_bytes", "Size of the values held.", status.StoredBytes, nil)
 	send(gauge, "undecided_records", "Records on which the server abstains.", uint64(status.UndecidedCount), nil)
 	send(gauge, "storage_failed", "1 while the storage is unusable after an error.", storageFailed, nil)
+	send(gauge, "disk_full", "1 while the server refuses new data for lack of disk space.", diskFull, nil)
 	send(gauge, "map_epoch", "Epoch of the server's cluster map.", current.Map().Epoch, nil)
 
 	for result, count := range map[string]uint64{"full": stats.FullHandshakeCount, "resumed": stats.ResumedHandshakeCount, "failed": stats.FailedHandshakeCount} {
