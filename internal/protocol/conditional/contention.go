@@ -48,7 +48,7 @@ func (b ballot) isBelow(other ballot) bool { return bytes.Compare(b[:], other[:]
 // times the duration of its own promise or, if a large value made that longer, 1 to 3 times the
 // duration of its whole ballot. That doubles with each earlier wait, up to 32-fold.
 func getBallotBackoff(promiseDuration, ballotDuration time.Duration, waitCount int, random uint64) time.Duration {
-	limit := max(min(12*max(promiseDuration, minStepDuration), maxBackoff), 3*ballotDuration) << min(waitCount, 5)
+	limit := max(min(12*max(promiseDuration, minStepDuration), maxBackoff), 3*min(ballotDuration, maxBackoff)) << min(waitCount, 5)
 	return limit/3 + time.Duration(random%uint64(2*limit/3))
 }
 
