@@ -67,3 +67,4 @@ Further cases:
 - Another process can leave a partial line. An entry that lands behind one is written again, which also replaces the check at start-up.
 - A pipe as the audit log blocked every request for good once it was full. It now has a write deadline, and counts as unwritable.
 - The directory is synced after each open. A removed directory is not recreated, because it may be a mount point.
+- A limit of eight attempts for each entry was a mistake: back-to-back truncations in the test exhausted it, and an entry was refused. Only a rotation now causes another attempt, so there is no limit.

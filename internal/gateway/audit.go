@@ -21,8 +21,6 @@ const (
 	auditFormatVersion = 1
 	auditSyncInterval  = time.Second
 	runIDLength        = 12
-	// maxAppendAttemptCount keeps a file system that cannot confirm an entry from filling with its copies.
-	maxAppendAttemptCount = 8
 
 	// A rotation that copies and truncates the file drops what was appended between the two steps.
 	// So the entries of the last replayPeriod, up to maxReplayCount, are appended again after a truncation.
@@ -85,6 +83,9 @@ func openAuditLog(path string, logger *slog.Logger) (*auditLog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("audit_log_file: %w", err)
 	}
+	if !file.isAt(path) { // Every append would take this for a rotation, and repeat without end.
+		return nil, errors.Join(fmt.Errorf("audit_log_file %s changed its identity when it was opened", path), file.close())
+	}
 	return &auditLog{path: path, runID: rand.Text()[:runIDLength], logger: logger, file: file}, nil
 }
 
@@ -107,8 +108,9 @@ func (a *auditLog) append(entry auditEntry) error {
 }
 
 // appendLocked checks the path after the write too, because a rotation may have compressed and removed the file just before it.
+// Each further iteration takes another rotation.
 func (a *auditLog) appendLocked(line recentLine) error {
-	for range maxAppendAttemptCount {
+	for {
 		if err := a.followRotation(); err != nil {
 			return err
 		}
@@ -122,7 +124,6 @@ func (a *auditLog) appendLocked(line recentLine) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("%s lacks an entry that was appended %d times", a.path, maxAppendAttemptCount)
 }
 
 func (a *auditLog) pruneRecentLines(now time.Time) {

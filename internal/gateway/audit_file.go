@@ -82,7 +82,7 @@ func (f *auditFile) writeLine(line []byte) error {
 			return nil // lastLine stays, so that isTruncated tells the caller too.
 		}
 		f.lastLine, f.endOffset = line, endOffset
-		if isContiguous || f.hasTextBefore(startOffset, []byte("\n")) {
+		if isContiguous || !f.lacksTextBefore(startOffset, []byte("\n")) {
 			return nil
 		}
 	}
@@ -99,14 +99,15 @@ func (f *auditFile) writeToStream(line []byte) error {
 	return err
 }
 
-func (f *auditFile) hasTextBefore(endOffset int64, expected []byte) bool {
+// lacksTextBefore is false after an I/O error, which is no reason to append anything again.
+func (f *auditFile) lacksTextBefore(endOffset int64, expected []byte) bool {
 	actual := make([]byte, len(expected))
 	_, err := f.file.ReadAt(actual, endOffset-int64(len(expected)))
-	return err == nil && bytes.Equal(actual, expected)
+	return errors.Is(err, io.EOF) || err == nil && !bytes.Equal(actual, expected)
 }
 
 // isTruncated compares content, because another process may have restored the file's size.
-func (f *auditFile) isTruncated() bool { return !f.hasTextBefore(f.endOffset, f.lastLine) }
+func (f *auditFile) isTruncated() bool { return f.lacksTextBefore(f.endOffset, f.lastLine) }
 
 // forgetTruncation makes isTruncated false.
 func (f *auditFile) forgetTruncation() { f.lastLine, f.endOffset = nil, 0 }
