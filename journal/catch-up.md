@@ -78,5 +78,5 @@ membership change ([membership](membership.md)).
 
 ## Not done
 
-A server that pretends to have lost its disk again and again is refilled again and again. It delays no other target and the pause between passes grows to 10 s,
+A server that pretends to have lost its disk again and again is refilled again and again. It delays no other target ([at first it did](recovery-from-survivors.md#liars-as-targets-and-as-new-members)) and the pause between passes grows to 10 s,
 but the copying is load on its groups. `maskstore_repair_copied_records_total` shows it.

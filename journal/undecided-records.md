@@ -30,7 +30,7 @@ So a safe rule has to abstain.
 | A mark "may hold h" that neither vouches nor excludes | Safe, but with five such servers a read can neither return h nor exclude it. That is the same outage, with a new message type. |
 | Clients sign every value, so that agents can tell A from B | Would decide it, at the price of a signature on every write, and safety would no longer rest on voting alone. Not built. |
 | Activate a server that holds every listed version | Safe and built: the two holders need no decision. It does not restore service for the record. |
-| Decrypt h | Tells A from B, but needs the secret. This is `maskstore settle`. |
+| Decrypt h | Was `maskstore settle` in 0.1.0, and wrong: a forger may have the secret. |
 
 ## Forgers are not silent
 
@@ -65,3 +65,4 @@ A deployment that cannot accept this uses a group size of 4b+2 or more.
 The first idea was to compute the exclusions in the command and write back only afterwards. That repeats the read's rule for no gain:
 storing a version that a client really wrote is always safe, because its writer could have been slow instead of dead.
 `settle` stores the highest version that decrypts on the whole group, and then runs the ordinary read, which does the excluding.
+That was a mistake, because a liar can have the secrets too. See [settling by choice](settle-by-choice.md).
