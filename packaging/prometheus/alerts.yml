@@ -59,7 +59,13 @@ groups:
         expr: maskstore_server_storage_failed == 1 or increase(maskstore_server_storage_failures_total[15m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "The disk of {{ $labels.instance }} failed or is full."
+          summary: "The disk of {{ $labels.instance }} failed."
+      - alert: MaskstoreDiskFull
+        expr: maskstore_server_disk_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full, so it refuses writes."
       - alert: MaskstoreSlowDisk
         expr: histogram_quantile(0.99, rate(maskstore_server_sync_duration_seconds_bucket[5m])) > 0.25
         for: 10m

@@ -137,6 +137,8 @@ func classifyServer(reply *wire.Reply, expectedMap wire.MapID) (state, detail st
 	switch inactiveCount := uint64(status.RecoveringCount) + uint64(status.IncompleteCount); {
 	case status.StorageFailed:
 		return StateRecovering, "storage has failed"
+	case status.DiskFull:
+		return StateRecovering, "its disk is full, so it refuses writes"
 	case reply.Map != expectedMap:
 		return StateRecovering, fmt.Sprintf("has another map, of epoch %d", reply.Map.Epoch)
 	case inactiveCount > 0:
