@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
 )
@@ -71,27 +73,50 @@ func TestOutageIsNeverNotFound(t *testing.T) {
 	cli.requireValue("key", "value")
 }
 
-func TestByzantineServers(t *testing.T) {
-	t.Parallel()
+var forgerIDs = []string{"s1", "s2"}
+
+func startClusterWithForgers(t *testing.T, behavior string) (*devcluster.Cluster, commandLine) {
 	cluster := clustertest.Start(t, devcluster.Options{})
-	cli := commandLine{t, cluster.ClientConfigPath()}
-	forgerIDs := []string{"s1", "s2"}
 	for _, id := range forgerIDs {
 		server := cluster.FindServer(id)
 		requireNoError(t, server.Kill())
 		requireNoError(t, server.StartCommand(clustertest.BuildBinary(t, "maskstore-harness"),
-			"server", "--config", server.ConfigPath, "--secrets", cluster.ClientConfigPath(), "--behavior", "forge"))
+			"server", "--config", server.ConfigPath, "--secrets", cluster.ClientConfigPath(), "--behavior", behavior))
 	}
+	return cluster, commandLine{t, cluster.ClientConfigPath()}
+}
+
+func (c commandLine) namesBothForgers() bool {
+	output := c.run(nil, "status").stdout
+	return strings.Contains(output, "Suspect: s1 ") && strings.Contains(output, "Suspect: s2 ")
+}
+
+func TestServersThatLieOnlyToClientsAreNamed(t *testing.T) {
+	t.Parallel()
+	cluster, cli := startClusterWithForgers(t, "forge-to-clients")
+	config, err := maskstore.LoadConfig(cluster.ClientConfigPath())
+	requireNoError(t, err)
+	client, err := maskstore.Open(t.Context(), config)
+	requireNoError(t, err)
+	defer client.Close()
+	waitUntil(t, "status names both forgers", func() bool {
+		if _, err := client.Get(t.Context(), "absent"); !errors.Is(err, maskstore.ErrNotFound) {
+			t.Fatalf("Get returned %v, expected ErrNotFound", err)
+		}
+		return cli.namesBothForgers()
+	})
+}
+
+func TestByzantineServers(t *testing.T) {
+	t.Parallel()
+	cluster, cli := startClusterWithForgers(t, "forge")
 	for index := range 10 {
 		key := fmt.Sprint("key", index)
 		cli.putValue(key, "penicillin")
 		cli.requireValue(key, "penicillin")
 	}
 
-	waitUntil(t, "status names both forgers", func() bool {
-		output := cli.run(nil, "status").stdout
-		return strings.Contains(output, "Suspect: s1 ") && strings.Contains(output, "Suspect: s2 ")
-	})
+	waitUntil(t, "status names both forgers", cli.namesBothForgers)
 	inspection := cli.readReport(0, "inspect", "--values", "key0")
 	if !slices.Equal(selectIDs(inspection.Replicas, "outvoted"), forgerIDs) || string(inspection.Vote.Value) != "penicillin" {
 		t.Errorf("inspect reports %+v, expected that %v are outvoted", inspection, forgerIDs)

@@ -63,7 +63,8 @@ func collectOnce(ctx context.Context, options Options, clusterMap *cluster.Map) 
 		})
 	}
 	asking.Wait()
-	report := newReport(clusterMap, servers, mergeFindings(findings))
+	accused := repair.Report{Suspects: findAccusedServers(servers, clusterMap.Faults)}
+	report := newReport(clusterMap, servers, mergeFindings(append(findings, accused)))
 	for index, found := range findings {
 		agents[index].MissedServers = slices.DeleteFunc(found.Unreachable, func(id string) bool {
 			serverIndex, isMember := clusterMap.FindServer(id)
@@ -114,6 +115,7 @@ func askServer(ctx context.Context, c *coordinator.Coordinator, server cluster.S
 func (s *Server) setStatus(reply *wire.Reply, expectedMap wire.MapID) {
 	status := reply.Control.Server
 	s.RecordCount, s.StoredBytes, s.UndecidedCount = status.RecordCount, status.StoredBytes, status.UndecidedCount
+	s.accusations = reply.Control.Accusations
 	s.State, s.Detail = classifyServer(reply, expectedMap)
 	if s.servesAllPartitions = s.State == StateActive; s.servesAllPartitions && s.UndecidedCount > 0 {
 		s.State, s.Detail = StateRecovering, fmt.Sprintf("abstains on %d undecided records", s.UndecidedCount)

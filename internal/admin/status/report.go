@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 )
 
@@ -54,6 +55,7 @@ type Server struct {
 	UndecidedCount    uint32    `json:"undecided_count"`
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 
+	accusations         []wire.Accusation // that the server relays
 	hasForkedMap        bool
 	servesAllPartitions bool // although perhaps not all of their records
 }

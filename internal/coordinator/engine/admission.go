@@ -54,6 +54,7 @@ type scheduler struct {
 
 	mutex          sync.Mutex // also guards the fields of each job that say so
 	operationCount int
+	jobCount       uint64
 	freeSlotCount  int
 	reads          map[wire.RecordID]*job // each record's latest unfinished shareable read
 	queue          []*job                 // wait for a slot
@@ -84,7 +85,7 @@ func (s *scheduler) submit(o *Operation) {
 // assignJobLocked lets a read share a job only if that has not started. Its requests are then
 // sent after the read was called, which linearizability requires.
 func (s *scheduler) assignJobLocked(o *Operation) {
-	isShareable := o.isShareable() && s.operationCount >= s.limits.BatchingCount
+	isShareable := o.isShareable()
 	var latest *job
 	if isShareable {
 		latest = s.reads[o.Record]
@@ -94,7 +95,8 @@ func (s *scheduler) assignJobLocked(o *Operation) {
 		return
 	}
 	j := newJob(s.engine, o)
-	j.load = s.getLoadLocked(o.calledAt)
+	s.jobCount++
+	j.number, j.load = s.jobCount, s.getLoadLocked(o.calledAt)
 	s.retries.deposit(1)
 	if isShareable {
 		s.reads[o.Record] = j
@@ -168,6 +170,26 @@ func (s *scheduler) failOperationsLocked(j *job, getError func(*Operation) error
 	if len(j.operations) == 0 {
 		s.endSharingLocked(j)
 	}
+}
+
+// transferReadsLocked moves the operations of j to a later job for the same read, and reports whether there
+// is one. That job's result is valid for them too, so an outage leaves one backlogged read for each record.
+func (s *scheduler) transferReadsLocked(j *job) bool {
+	later := s.reads[j.record]
+	if later == nil || !later.isStarted || later.number <= j.number || later.readOptions != j.readOptions || j.writeOptions != nil {
+		return false
+	}
+	for _, o := range j.operations {
+		o.job = later
+	}
+	later.operations, j.operations = append(later.operations, j.operations...), nil
+	return true
+}
+
+func (s *scheduler) getJob(o *Operation) *job {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return o.job
 }
 
 func (s *scheduler) endSharingLocked(j *job) {

@@ -75,8 +75,8 @@ func TestOverloadedClientRefusesWithoutSending(t *testing.T) {
 		return 0
 	}
 	var reads []*testOperation
-	for range oneSlot.MaxCount + 1 {
-		reads = append(reads, f.startRead(DefaultTimeout))
+	for index := range oneSlot.MaxCount + 1 {
+		reads = append(reads, f.startOperation(&testOperation{Operation: Operation{Record: wire.RecordID{byte(index)}}}, DefaultTimeout))
 	}
 	requireErrors(t, reads[oneSlot.MaxCount].Err, register.ErrUnavailable, errTooManyOperations)
 	requireErrors(t, f.waitFor(reads[oneSlot.MaxCount-1]), register.ErrUnavailable, errNoSlot)

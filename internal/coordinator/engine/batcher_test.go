@@ -48,6 +48,26 @@ func TestSharedReadOutlivesTheCallersThatGiveUp(t *testing.T) {
 	f.requireReleased()
 }
 
+func TestStalledReadsOfOneRecordShareTheLatestJob(t *testing.T) {
+	f := newFixture(t, DefaultLimits)
+	f.alterAllLinks(dropEveryReply)
+	expiring := f.startRead(time.Second)
+	var reads []*testOperation
+	for range 5 {
+		reads = append(reads, f.startRead(DefaultTimeout))
+		f.runFor(time.Second)
+	}
+	requireErrors(t, expiring.Err, register.ErrUnavailable, context.DeadlineExceeded)
+	requireEqual(t, "job of the first read", reads[0].job, reads[4].job)
+	f.Cancel(&reads[0].Operation, context.Canceled)
+	requireErrors(t, f.waitFor(reads[0]), context.Canceled)
+	f.alterAllLinks(nil)
+	for _, read := range reads[1:] {
+		f.requireValue(read, "old")
+	}
+	f.requireReleased()
+}
+
 func TestOperationCanceledInItsBatchSendsNothing(t *testing.T) {
 	f := newFixture(t, alwaysBatching)
 	f.Cancel(&f.startWrite(time.Second).Operation, context.Canceled)

@@ -15,8 +15,10 @@ const (
 	missWeight     = 16
 	decayReadCount = 512
 	decayInterval  = time.Second
-	// exclusionTime is how long a server that is proven to have lied is asked only in retries.
-	exclusionTime = time.Minute
+	// A server that is proven to have lied is asked only in retries, for minExclusionTime.
+	// The time doubles with each further exclusion, up to maxExclusionDoublings times.
+	minExclusionTime      = time.Minute
+	maxExclusionDoublings = 6
 	// auditInterval limits the extra reads that test one server's claims.
 	auditInterval = 2 * time.Second
 )
@@ -43,7 +45,8 @@ func (e *Engine) Evidence() []Evidence {
 	for _, s := range e.listServers() {
 		evidence = append(evidence, Evidence{
 			ID: s.ID, Site: s.Site, Replies: s.replyCount.Load(), LaggingReplies: s.laggingCount.Load(),
-			DigestMismatches: s.digestMismatchCount.Load(), FalseCommits: s.falseCommitCount.Load(), MalformedReplies: s.peer.MalformedCount(),
+			DigestMismatches: s.forgeryCounts[wire.ForgeryDigestMismatch].Load(), FalseCommits: s.forgeryCounts[wire.ForgeryFalseCommit].Load(),
+			MalformedReplies: s.peer.MalformedCount(),
 		})
 	}
 	slices.SortFunc(evidence, func(a, b Evidence) int { return cmp.Compare(a.ID, b.ID) })
@@ -72,7 +75,7 @@ func (e *Engine) recordObservations(now time.Duration, x *execution) {
 		x.members[member].laggingCount.Add(1)
 	}
 	for member := range observations.Mismatched.All {
-		e.recordForgery(x.members[member], x.members[member].digestMismatchCount.Add(1), "value does not match its digest")
+		e.recordForgery(x.members[member], j.record, wire.ForgeryDigestMismatch)
 	}
 	for member := range observations.Unconfirmed.All {
 		if s, claim := x.members[member], x.read.GetClaim(member); claimInterval(&s.nextAuditAt, now, auditInterval) {
@@ -100,15 +103,32 @@ func (e *Engine) auditClaim(s *server, record wire.RecordID, claim wire.Version)
 	audit := &Operation{Record: record, Deadline: e.options.Clock.Now() + DefaultTimeout}
 	audit.OnDone = func() {
 		if audit.Err == nil && audit.ReadResult.Version.Less(claim) {
-			e.recordForgery(s, s.falseCommitCount.Add(1), "reported version was never committed")
+			e.recordForgery(s, record, wire.ForgeryFalseCommit)
 		}
 	}
 	e.Start(audit)
 }
 
-// recordForgery logs the first of a server's forgeries of one kind, and excludes the server from plans.
-func (e *Engine) recordForgery(s *server, count uint64, reason string) {
-	if s.excludedUntil.Store(int64(e.options.Clock.Now() + exclusionTime)); count == 1 {
-		e.options.Logger.Warn("server sent a forged reply", "server", s.ID, "site", s.Site, "reason", reason)
+// recordForgery counts a proof that s has lied about record. Unless s is excluded from
+// plans already, it excludes s, and tells the other members of the record's group.
+func (e *Engine) recordForgery(s *server, record wire.RecordID, kind wire.Forgery) {
+	if s.forgeryCounts[kind].Add(1) == 1 {
+		e.options.Logger.Warn("server sent a forged reply", "server", s.ID, "site", s.Site, "reason", kind.String())
+	}
+	if claimInterval(&s.excludedUntil, e.options.Clock.Now(), minExclusionTime<<min(s.exclusionCount.Load(), maxExclusionDoublings)) {
+		s.exclusionCount.Add(1)
+		e.options.Go(func() { e.sendAccusation(s, record, kind) })
+	}
+}
+
+func (e *Engine) sendAccusation(accused *server, record wire.RecordID, kind wire.Forgery) {
+	request, _ := e.options.Store.NewExchangeRequest(nil)
+	request.Control.Accusations = []wire.Accusation{{ServerID: accused.ID}}
+	request.Control.Accusations[0].Counts[kind] = 1
+	for _, member := range e.appendMembers(nil, e.getView(), record) {
+		if member != accused {
+			// If these are lost, the next exclusion or another client repeats them.
+			e.sendExchange(member.Server, request, func(*wire.Reply, error) {})
+		}
 	}
 }

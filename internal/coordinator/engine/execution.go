@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 // minRequestTimeout is the timeout of an operation's first requests. A server drops a
@@ -137,6 +139,11 @@ func (e *execution) startInEpoch(now time.Duration, v *view) {
 	e.operation.Start(now, group)
 }
 
+// isStalled reports whether the operation needs a retry, or a hedge that the budget has refused.
+func (e *execution) isStalled(now time.Duration) bool {
+	return e.operation.IsRetryDue(now) || (e.postponedUntil != 0 && now >= e.operation.NextTick())
+}
+
 // tick lets the operation hedge or retry, if the client's budget allows it.
 func (e *execution) tick(now time.Duration) {
 	if e.now = now; now < e.operation.NextTick() {
@@ -144,9 +151,6 @@ func (e *execution) tick(now time.Duration) {
 	}
 	j, s := e.job.Load(), &e.engine.scheduler
 	s.mutex.Lock()
-	if e.operation.IsRetryDue(now) || e.postponedUntil != 0 {
-		s.releaseSlotLocked(now, j) // a group that is unavailable must not hold up the others
-	}
 	// A repair agent bounds its own load, and a refused retry would leave a record undecided.
 	isRefused := j.readOptions.CatchUp == nil && s.retries.isExhausted(now)
 	s.mutex.Unlock()
@@ -171,7 +175,12 @@ func (e *execution) Send(member int, tag uint32, request *wire.Request) (err err
 		e.connecting.Add(member)
 	}
 	// Adding the operation's age doubles the timeout with each attempt that used all of it.
-	timeout := min(minRequestTimeout+e.now-e.startedAt, maxRequestTimeout, j.lastDeadline-e.now)
+	timeout := min(minRequestTimeout+e.now-e.startedAt, maxRequestTimeout)
+	if len(request.Value) > rpc.MaxSmallBytes {
+		// The Peer allows for one copy of the value, but those for the other members share the client's link.
+		timeout += rpc.GetTransferTime((len(e.members) - 1) * len(request.Value))
+	}
+	timeout = min(timeout, j.lastDeadline-e.now)
 	if request.Kind == wire.KindCommit {
 		err = s.peer.Send(request, nil, 0, timeout)
 	} else {
@@ -189,11 +198,14 @@ func (e *execution) handleOutcome(now time.Duration, tag uint64, reply *wire.Rep
 	if e.now = now; tag>>phaseShift != e.phase {
 		return
 	}
+	member := int(uint8(tag >> memberShift))
 	if err != nil {
+		if errors.Is(err, rpc.ErrMalformedReply) && !errors.Is(err, rpc.ErrNotSent) {
+			e.engine.recordForgery(e.members[member], e.job.Load().record, wire.ForgeryMalformedReply)
+		}
 		e.operation.HandleFailure(now, uint32(tag), err)
 		return
 	}
-	member := int(uint8(tag >> memberShift))
 	if reply.Status == wire.StatusWrongMap {
 		e.engine.RequestExchange(e.members[member].Server)
 	}

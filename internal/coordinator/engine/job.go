@@ -22,6 +22,7 @@ type job struct {
 	record      wire.RecordID
 	readOptions register.ReadOptions
 	load        load
+	number      uint64 // orders the jobs by their creation
 
 	// Guarded by the scheduler's mutex.
 	operations       []*Operation
@@ -109,10 +110,22 @@ func (j *job) advance(now time.Duration) {
 	case e.view == nil || e.view.clusterMap.Epoch < current.clusterMap.Epoch:
 		e.startInEpoch(now, current)
 		j.checkProgress(now)
+	case e.isStalled(now) && !j.yieldToOthers(now):
+		j.releaseExecution()
 	default:
 		e.tick(now)
 		j.checkProgress(now)
 	}
+}
+
+// yieldToOthers keeps a stalled job from holding up the others, and reports whether it still has operations.
+func (j *job) yieldToOthers(now time.Duration) bool {
+	s := &j.engine.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.releaseSlotLocked(now, j)
+	j.updateDeadlinesLocked() // it may have received operations
+	return now >= j.firstDeadline || !s.transferReadsLocked(j)
 }
 
 // checkProgress follows every call of the register operation.

@@ -46,10 +46,12 @@ func (e *Engine) Start(o *Operation) {
 
 // Cancel fails o with cause, unless it is done. Afterwards a write sends no further request.
 func (e *Engine) Cancel(o *Operation, cause error) {
-	if o.job != nil {
-		o.job.cancel(o, cause)
-		e.scheduler.requestFlush()
+	// A read may move to another job until it is canceled in its current one.
+	var previous *job
+	for j := e.scheduler.getJob(o); j != previous; j, previous = e.scheduler.getJob(o), j {
+		j.cancel(o, cause)
 	}
+	e.scheduler.requestFlush()
 }
 
 func (o *Operation) fail(err error) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 )
 
@@ -16,13 +17,14 @@ type server struct {
 
 	isUnflushed    atomic.Bool  // listed in scheduler.unflushed
 	missScore      atomic.Int32 // see recordMisses
+	exclusionCount atomic.Int32
 	minRoundTrip   atomic.Int64
 	excludedUntil  atomic.Int64 // set when the server is proven to have lied
 	nextExchangeAt atomic.Int64
 	nextAuditAt    atomic.Int64
 
-	replyCount, laggingCount              atomic.Uint64
-	digestMismatchCount, falseCommitCount atomic.Uint64
+	replyCount, laggingCount atomic.Uint64
+	forgeryCounts            [len(wire.ForgeryCounts{})]atomic.Uint64
 }
 
 // condition is what the planner knows of one server.

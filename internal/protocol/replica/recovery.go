@@ -3,6 +3,7 @@ package replica
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -141,11 +142,12 @@ func (r *Replica) removeCorruptVersion(corrupt recordVersion, cause error) {
 		"partition", r.Map().GetPartition(corrupt.record), "error", cause)
 }
 
-func (r *Replica) handleStatus(reply *wire.Reply) wire.Status {
+func (r *Replica) handleStatus(now time.Duration, reply *wire.Reply) wire.Status {
 	r.controlMutex.Lock()
 	defer r.controlMutex.Unlock()
 	reply.Map = r.Map().ID()
 	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: r.Revocations().GetVersion(), Server: r.Status()}
+	reply.Control.Accusations = r.accusations.list(now)
 	return wire.StatusOK
 }
 

@@ -76,6 +76,7 @@ type Replica struct {
 	partitions    []partition
 	retention     retention
 	subscriptions subscriptions
+	accusations   accusationTable
 	failure       atomic.Pointer[error]
 
 	// controlMutex serializes changes to the fields below, to partition states and to the metadata.
@@ -139,12 +140,13 @@ func (r *Replica) executeRequest(now time.Duration, role pki.Role, request *wire
 	case wire.KindCommit:
 		return r.handleCommit(now, role, request)
 	case wire.KindStatus:
-		return r.handleStatus(&s.reply)
+		return r.handleStatus(now, &s.reply)
 	}
 	if request.Control == nil {
 		return wire.StatusInvalid
 	}
 	if request.Kind == wire.KindExchange {
+		r.accusations.add(now, r.Map(), request.Control.Accusations)
 		return r.handleExchange(request, &s.reply)
 	}
 	return r.handleRepairRequest(request, &s.reply)

@@ -51,6 +51,7 @@ func (c *codec) codeControlRequest(r *ControlRequest) {
 	c.codeCopiedBytes(&r.SignedMap)
 	c.codeCopiedBytes(&r.SignedRevocations)
 	c.codeUint64(&r.RevocationVersion)
+	c.codeAccusations(&r.Accusations)
 	codeLength(c, &r.Partitions, 4, maxPartitionCount)
 	for index := range r.Partitions {
 		c.codeUint32(&r.Partitions[index])
@@ -131,6 +132,7 @@ func (c *codec) codeControlReply(kind Kind, r *ControlReply) {
 		c.codeCopiedBytes(&r.SignedRevocations)
 	case KindStatus:
 		c.codeServerStatus(&r.Server)
+		c.codeAccusations(&r.Accusations)
 	case KindSummarize:
 		c.codeSummaries(&r.Summaries)
 	case KindList:

@@ -136,9 +136,10 @@ func (r *Request) GetValueLimit() int {
 
 // ControlRequest holds the arguments of the requests outside the record path.
 type ControlRequest struct {
-	SignedMap         []byte // Exchange: a map to install if it is newer; may be empty
-	SignedRevocations []byte // Exchange: likewise
-	RevocationVersion uint64 // Exchange: the version that the sender has
+	SignedMap         []byte       // Exchange: a map to install if it is newer; may be empty
+	SignedRevocations []byte       // Exchange: likewise
+	RevocationVersion uint64       // Exchange: the version that the sender has
+	Accusations       []Accusation // Exchange: the sender's new ones
 
 	Partitions []uint32 // Summarize, Activate; List: exactly one
 	Limit      uint32   // List: the most entries to return
@@ -181,7 +182,8 @@ type ControlReply struct {
 	SignedRevocations []byte // Exchange: the server's list, if it is newer than the sender's
 	RevocationVersion uint64 // Exchange, Status
 
-	Server ServerStatus // Status
+	Server      ServerStatus // Status
+	Accusations []Accusation // Status: the sums of those that clients have sent
 
 	Summaries []Summary // Summarize: one for each of ControlRequest.Partitions, in order
 
