@@ -26,11 +26,13 @@ func (c *segmentContents) isDamaged() bool {
 type scanner struct {
 	segmentNumber   uint32
 	data            []byte
-	confirmedLength int // every batch that starts below it was synced
+	confirmedLength int  // every batch that starts below it was synced
+	hasConflict     bool // the index file describes another segment
 	segmentContents
 }
 
-// applyIndex overwrites the headers below maxLength with their copies in index.
+// applyIndex overwrites the headers below maxLength with their copies in index. It stops
+// at a header that is valid but different, because one of the two files then comes from another log.
 func (s *scanner) applyIndex(index []byte, maxLength uint32) {
 	for record := range parseIndex(index, s.segmentNumber) {
 		if record.getEnd() > int(min(maxLength, maxSegmentLength)) {
@@ -40,10 +42,15 @@ func (s *scanner) applyIndex(index []byte, maxLength uint32) {
 		if missingBytes := s.confirmedLength - len(s.data); missingBytes > 0 {
 			s.data, s.wasCorrected = append(s.data, make([]byte, missingBytes)...), true
 		}
-		if !bytes.HasPrefix(s.data[record.offset:], record.header) {
-			copy(s.data[record.offset:], record.header)
-			s.wasCorrected = true
+		data := s.data[record.offset:]
+		if bytes.HasPrefix(data, record.header) {
+			continue
 		}
+		if s.hasConflict = isBatchHeaderValid(data, s.segmentNumber, record.offset) || isEntryHeaderValid(data, s.segmentNumber, record.offset); s.hasConflict {
+			return
+		}
+		copy(data, record.header)
+		s.wasCorrected = true
 	}
 }
 

@@ -57,6 +57,9 @@ func (s *segment) readContents(fileSystem FS, expectedLength uint32, buffer *[]b
 	if expectedLength != unknownLength && contents.length != expectedLength {
 		contents.isTorn, contents.loss = false, newLossError(s.number, contents.length)
 	}
+	if scan.hasConflict {
+		contents.loss = fmt.Errorf("%w: %s and its index file belong to different logs", ErrCorrupt, formatFileName(s.number, segmentSuffix))
+	}
 	contents.isUnreadable, contents.isIndexUnreadable = isSegmentUnreadable, isIndexUnreadable
 	contents.unconfirmedBatch = bytes.Clone(contents.unconfirmedBatch)
 	return contents, nil

@@ -48,6 +48,10 @@ func init() {
 			Old: "m.formatVersion > 1 &&", New: "false &&", IsBeyondSeeds: true,
 		},
 		{
+			Name: "foreign-index-is-trusted", File: storageDirectory + "segment.go", Test: "TestFileFromAnotherLogIsReported",
+			Old: "if scan.hasConflict {", New: "if false {", IsBeyondSeeds: true,
+		},
+		{
 			Name: "unlisted-segment-is-deleted", File: storageDirectory + "open.go", Test: "TestStaleManifestsLoseNoSegment",
 			Old: "size > emptyBatchBytes", New: "size < 0", IsBeyondSeeds: true,
 		},

@@ -105,6 +105,20 @@ func TestManifestFromBeforeWipeIsNotTrusted(t *testing.T) {
 	wiped.openCrashedCopy(func(disk *memfs.FS) { copyFiles(old.getFS(), disk, true, "MANIFEST") }).requireAllStates(wire.StateIncomplete)
 }
 
+func TestFileFromAnotherLogIsReported(t *testing.T) {
+	f, other, writes := startFixture(t, newOptions(t)), startFixture(t, newOptions(t)), []write{newWrite(0, 1)}
+	f.store(writes[0])
+	for counter := range uint64(3) {
+		other.store(newWrite(1, counter+1))
+	}
+	f.getFS().WriteBack()
+	for _, name := range f.listFiles() {
+		damaged := f.openCrashedCopy(func(disk *memfs.FS) { copyFiles(other.getFS(), disk, true, name) })
+		damaged.requireNoSilentLoss("another log's "+name, writes)
+		damaged.requireRepair(writes)
+	}
+}
+
 func TestStoreIsNotAcknowledgedIntoRemovedSegment(t *testing.T) {
 	h := newDiskHistory(t)
 	h.getFS().ReplaceFile(h.getHeadName(), nil, false)
