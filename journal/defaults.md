@@ -38,6 +38,7 @@ server is `recovering` while all groups serve. Undecided records are critical af
 | `--omit-oversized`, `--omit-undecryptable` and `--overwrite` lose records. | None is a default. |
 | Never point the harness at production. | It starts its own cluster unless given a configuration. |
 | Sizes and access patterns are visible; the key exchange is not post-quantum. | A recording reveals what a server already knows. |
+| A power loss can lose the last second of the audit log. | **Open.** A sync before each response would put the disk into every read; see [the audit log](audit-log.md). |
 | On Windows, restrict a bundle's directory with an access control list. | **Open.** The files inherit the directory's list, and no Windows machine was available to test a change. |
 
 ## Inventory files
