@@ -18,13 +18,9 @@ import (
 	"pickett.example/maskstore/internal/records"
 )
 
-const (
-	// maxRetainedBytes is how much larger than its changes a merged value may be while it waits for
-	// its ledger. A larger one is merged again, because the batch's memory estimate does not cover it.
-	maxRetainedBytes = 32 << 10
-	// typicalResourceBytes estimates the size of a list from its ledger, before the list is read.
-	typicalResourceBytes = 1 << 10
-)
+// maxRetainedBytes is how much larger than its changes a merged value may be while it waits for
+// its ledger. A larger one is merged again, because the batch's memory estimate does not cover it.
+const maxRetainedBytes = 32 << 10
 
 // batch imports lists of one shard, with one write of each changed list and two writes of the shard.
 type batch struct {
@@ -46,10 +42,10 @@ type listUpdate struct {
 	needsWrite   bool
 }
 
-func newListUpdate(list plan.List) *listUpdate {
+func newListUpdate(source string, list plan.List) *listUpdate {
 	update := &listUpdate{List: list}
 	for _, change := range list.Changes {
-		update.changeBytes += len(change.Text)
+		update.changeBytes = fhir.AddEntryBytes(update.changeBytes, fhir.FormatFullURL(source, change.Name), change.Text)
 	}
 	return update
 }
@@ -113,8 +109,7 @@ func (b *batch) writeLists(ctx context.Context, lists []*listUpdate) error {
 func (b *batch) runForEach(ctx context.Context, lists []*listUpdate, step func(context.Context, *listUpdate) error) error {
 	succeeded := make(chan struct{}, len(lists))
 	for _, list := range lists {
-		valueBytes := min(wire.MaxValueBytes, max(list.changeBytes, typicalResourceBytes*len(list.ledger.Rows)))
-		err := b.submit(task{valueBytes, func(ctx context.Context) error {
+		err := b.submit(task{list.changeBytes, func(ctx context.Context) error {
 			err := describeRecordError(list.Key, step(ctx, list))
 			if err == nil {
 				succeeded <- struct{}{}
@@ -137,6 +132,7 @@ func (b *batch) runForEach(ctx context.Context, lists []*listUpdate, step func(c
 
 func (b *batch) prepareList(ctx context.Context, list *listUpdate) error {
 	current, err := b.records.Read(ctx, list.Key)
+	b.listSize.addSample(len(current.Value))
 	if errors.Is(err, records.ErrUndecryptable) {
 		list.result = merge.Result{Conflicts: []merge.Conflict{{Key: list.Key, Reason: merge.ReasonUndecryptable}}}
 		return nil

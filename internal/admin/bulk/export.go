@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -54,12 +53,10 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options)
 	}
 	var mutex sync.Mutex // guards writer, result and unavailableCount
 	unavailableCount := 0
-	// A value's size is unknown until it is read, so a moving average limits the bytes in flight.
-	var estimatedBytes atomic.Int64
-	estimatedBytes.Store(wire.MaxValueBytes)
+	var estimate sizeEstimate
 	exportRecord := func(ctx context.Context, ids []wire.RecordID) error {
 		record, err := c.readRegisters(ctx, ids, options.getTimeout())
-		estimatedBytes.Store((7*estimatedBytes.Load() + int64(len(record.Value))) / 8)
+		estimate.addSample(len(record.Value))
 		mutex.Lock()
 		defer mutex.Unlock()
 		switch {
@@ -78,7 +75,7 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options)
 	}
 	err = runTasks(ctx, options, func(ctx context.Context, submit submitFunc) error {
 		return c.visitRecordIDs(ctx, options, func(ids []wire.RecordID) error {
-			return submit(task{int(estimatedBytes.Load()), func(context.Context) error { return exportRecord(ctx, ids) }})
+			return submit(task{estimate.getBytes(), func(context.Context) error { return exportRecord(ctx, ids) }})
 		})
 	})
 	if err != nil {

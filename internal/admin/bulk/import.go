@@ -12,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
 	"pickett.example/maskstore/internal/progress"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (
@@ -54,6 +55,7 @@ type importRun struct {
 	shardBytes [plan.ShardCount]int
 	// shardMutexes keep this import's own updates of a shard from preempting each other.
 	shardMutexes [plan.ShardCount]sync.Mutex
+	listSize     sizeEstimate
 	bar          *progress.Bar
 
 	mutex  sync.Mutex // guards result and the calls of options.OnConflict
@@ -90,7 +92,14 @@ func (c *Cluster) Import(ctx context.Context, source *plan.Plan, options ImportO
 }
 
 // runBatches divides the plan's lists into batches, and runs several at a time.
-func (r *importRun) runBatches(ctx context.Context, submit submitFunc) error {
+func (r *importRun) runBatches(ctx context.Context, submitTask submitFunc) error {
+	var submitMutex sync.Mutex // lets each task use the newest estimate, however long it has waited
+	submit := func(next task) error {
+		submitMutex.Lock()
+		defer submitMutex.Unlock()
+		next.valueBytes = min(wire.MaxValueBytes, next.valueBytes+r.listSize.getBytes())
+		return submitTask(next)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	capacity, limiter := semaphore.NewWeighted(pipelineBytes), newRateLimiter(r.options.RecordsPerSecond)
 	minListBytes := pipelineBytes / (pipelineDepth*(r.options.getConcurrency()-1) + 1) // a concurrency of 1 is sequential
@@ -133,7 +142,7 @@ func (r *importRun) runBatches(ctx context.Context, submit submitFunc) error {
 		if next == nil {
 			next = &batch{importRun: r, submit: submit, shard: shard}
 		}
-		update := newListUpdate(list)
+		update := newListUpdate(r.source.Name, list)
 		// The list is in memory as its changes and as the merged value.
 		next.lists, nextBytes = append(next.lists, update), nextBytes+max(minListBytes, 2*update.changeBytes)
 		return limiter.Wait(ctx)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -53,12 +54,14 @@ func TestPatientIDsOfTwoSourcesAreNotEquated(t *testing.T) {
 	c.checkError(south, ErrPatientIDs)
 
 	c = newMemoryCluster(t)
-	mapped := south
-	mapped.HasPatientMap, mapped.input.PatientMap = true, map[string]string{"0": "1"}
-	c.checkConflicts(mapped)
-	c.checkError(south, ErrPatientIDs)
-	mapped.input.PatientMap["0"] = "2"
-	c.checkConflicts(mapped)
+	for _, row := range []string{"0,1", "0,2"} {
+		patientMap, err := fhir.LoadPatientMap(c.writeLines("source_id,patient_id", row)[0])
+		requireNoError(t, err)
+		mapped := south
+		mapped.HasPatientMap, mapped.input.PatientMap = true, patientMap
+		c.checkConflicts(mapped)
+		c.checkError(south, ErrPatientIDs)
+	}
 	c.checkLists("", "", "penicillin")
 }
 

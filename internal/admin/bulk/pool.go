@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // The defaults of Options.
@@ -36,6 +39,16 @@ func (o Options) getConcurrency() int { return cmp.Or(o.Concurrency, DefaultConc
 type task struct {
 	valueBytes int
 	run        func(ctx context.Context) error
+}
+
+// sizeEstimate is a moving average of the sizes of the values read, for the task of a value that is still unread.
+// Its zero value estimates the largest size.
+type sizeEstimate struct{ bytesBelowMax atomic.Int64 }
+
+func (e *sizeEstimate) getBytes() int { return wire.MaxValueBytes - int(e.bytesBelowMax.Load()) }
+
+func (e *sizeEstimate) addSample(valueBytes int) {
+	e.bytesBelowMax.Store((7*e.bytesBelowMax.Load() + int64(wire.MaxValueBytes-valueBytes)) / 8)
 }
 
 // submitFunc queues a task. It blocks on the limits, and fails once any task has failed.

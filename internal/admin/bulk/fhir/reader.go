@@ -26,10 +26,10 @@ const (
 // Options name the files of an export, and say how to read them.
 type Options struct {
 	Source       string
-	Paths        []string   // files of resources
-	DeletedPaths []string   // files of deletions
-	PatientMap   PatientMap // may be nil
-	Progress     io.Writer  // receives a progress bar; may be nil
+	Paths        []string    // files of resources
+	DeletedPaths []string    // files of deletions
+	PatientMap   *PatientMap // may be nil
+	Progress     io.Writer   // receives a progress bar; may be nil
 }
 
 // Export describes the files as a whole.

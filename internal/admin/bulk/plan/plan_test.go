@@ -245,7 +245,7 @@ func TestNewestOfTwoVersionsIsKept(t *testing.T) {
 		fmt.Sprintf(format, "2026-05-01T12:00:00Z", "p"), newest, fmt.Sprintf(format, "2026-05-01T11:00:00.5Z", "p"))
 }
 
-func loadPatientMap(t *testing.T, content string) (fhir.PatientMap, error) {
+func loadPatientMap(t *testing.T, content string) (*fhir.PatientMap, error) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "patients.csv")
 	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
