@@ -25,7 +25,7 @@ var errTooManyIncomplete = errors.New("these servers have not caught up")
 
 // countSpareSources returns how many members beyond the x+1 that a restart needs remain while one joins and b others fail.
 func countSpareSources(thresholds quorum.Thresholds) int {
-	return thresholds.GroupSize - 1 - thresholds.Faults - (thresholds.Exclusion + 1)
+	return thresholds.GroupSize - 1 - thresholds.Faults - thresholds.GetRecoveryExclusion()
 }
 
 // waitForNewMembers returns once the server of each of joins has caught up or is known to be faulty.

@@ -30,7 +30,7 @@ func init() {
 		},
 		{
 			Name: "skipped-epoch-is-ignored", File: "internal/protocol/replica/membership.go",
-			Old: "next.GetUninterruptedPartitions(r.options.ServerID, current.Epoch)", New: "members; current = next",
+			Old: "next.GetUninterruptedPartitions(r.options.ServerID, current.Epoch)\n\tskipsEpoch := ", New: "members; skipsEpoch := false && ",
 			Test: "TestServerThatMissedItsRemovalAndReturnCatchesUp",
 		},
 		{
@@ -87,6 +87,11 @@ func init() {
 			Name: "change-blames-a-member-for-its-group", File: "internal/repair/catchup.go",
 			Old: " && !errors.Is(err, errTooFewSources)", New: "",
 			Test: "TestChangeKeepsTheDepartingCopyWhileItsGroupLacksSources", IsBeyondSeeds: true,
+		},
+		{
+			Name: "change-counts-x-sources", File: "internal/admin/membership/catchup.go",
+			Old: "thresholds.GetRecoveryExclusion()", New: "thresholds.Exclusion",
+			Test: "TestChangeAddsNoMemberBesideAWipedOne", IsBeyondSeeds: true,
 		},
 	})
 }

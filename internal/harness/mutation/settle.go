@@ -11,7 +11,7 @@ func init() {
 		{
 			Name: "settle-exceeds-every-counter", File: "internal/repair/settle.go",
 			Old: "if counter <= limit {", New: "if true {",
-			Test: "TestSettleIgnoresAnExhaustedCounter", BreaksProgress: true,
+			Test: "TestSettleIgnoresAnExhaustedCounter", IsBeyondSeeds: true,
 		},
 		{
 			Name: "settle-has-no-margin", File: "internal/repair/settle.go",
@@ -87,6 +87,16 @@ func init() {
 			Name: "departing-member-excludes", File: "internal/repair/survey.go",
 			Old: "if index < g.GroupSize {", New: "if index <= g.GroupSize {",
 			Test: "TestDepartingMemberExcludesNothing", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recover-skips-the-wait", File: "internal/repair/survey.go",
+			Old: "task.Sleep(s.env, catchUpDelay)", New: "task.Sleep(s.env, 0)",
+			Test: "TestRecoverOutlastsAnAcknowledgementFromBeforeALostDisk", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recover-skips-the-fence", File: "internal/repair/survey.go",
+			Old: "slices.Contains(s.unfenced, partition)", New: "false",
+			Test: "TestRecoverActivatesNoNewMemberWhileTheOldGroupCanAnswer", IsBeyondSeeds: true,
 		},
 	})
 }

@@ -219,3 +219,33 @@ func TestChangeKeepsTheDepartingCopyWhileItsGroupLacksSources(t *testing.T) {
 	s.waitUntil("the change finishes", func() bool { return change.isDone })
 	s.requireRecovery(v1)
 }
+
+func TestChangeAddsNoMemberBesideAWipedOne(t *testing.T) {
+	s := newScript(t)
+	v1 := s.writeToAll()
+	wiped := s.holders[0]
+	wipeDisks(wiped)
+	s.startChange(s.getReplacedMembership())
+	// No agent runs, so the change has to catch up the wiped server itself.
+	s.require(s.runUntil(2*observationTime, func() bool { return s.adminStore.Map().Epoch > 1 }), "the change did not begin")
+	s.require(s.isServing(wiped)(), "the change began while two more failures would have left only x sources")
+	s.startDefaultAgent()
+	s.requireRecovery(v1)
+}
+
+func TestServerThatSendsInvalidMapsIsRarelyPolled(t *testing.T) {
+	s := newScript(t)
+	invalidMapCount := 0
+	s.interceptMessage = func(m message) {
+		if m.server != s.liars[0] || m.reply == nil {
+			return
+		}
+		if m.reply.Map.Epoch++; m.reply.Kind == wire.KindExchange {
+			m.reply.Control.SignedMap = []byte("forged")
+			invalidMapCount++
+		}
+	}
+	s.startDefaultAgent()
+	s.runFor(observationTime)
+	s.require(invalidMapCount == 2, "the agent verified %d invalid maps in %v, expected 2", invalidMapCount, observationTime)
+}

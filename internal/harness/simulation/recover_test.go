@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 )
@@ -173,4 +175,30 @@ func TestRecoverLeavesARecordUndecidedThatLostAConditionalWrite(t *testing.T) {
 	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, v1)
 	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
 	s.extendChain(1)
+}
+
+func TestRecoverOutlastsAnAcknowledgementFromBeforeALostDisk(t *testing.T) {
+	s := newScript(t)
+	s.writeToAll()
+	s.startLying(imitateOldest, imitateOldest)
+	s.dropStores(s.lagging...)
+	delay := s.interruptLink(holdMessage, link{to: s.holders[1:], kinds: []wire.Kind{wire.KindStore}})
+	write := s.startWrite(s.addClient())
+	s.runFor(quorum.AckWindow / 10)
+	wipeDisks(s.holders[0])
+	_, err := s.runRecover(repair.RecoverOptions{})
+	s.require(err == nil, "recover failed: %v", err)
+	s.removeRule(delay)
+	v2 := s.waitForResult(write)
+	state, _ := s.holders[0].readState(s.record.id, pki.RoleClient)
+	s.require(!state.excludes(v2), "the write finished without %v", state)
+}
+
+func TestRecoverActivatesNoNewMemberWhileTheOldGroupCanAnswer(t *testing.T) {
+	s := newScript(t)
+	s.writeToAll()
+	s.publishMap(s.getReplacedMembership())
+	s.interruptLink(refuseMessage, link{to: append(slices.Clone(s.lagging), s.departing)})
+	_, err := s.runRecover(repair.RecoverOptions{IgnoredIDs: []string{s.lagging[0].ID, s.lagging[1].ID, s.departing.ID}})
+	s.require(err != nil && !s.isServing(s.joining)(), "recover activated the new member, although three servers have the old map")
 }

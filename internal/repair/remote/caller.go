@@ -120,7 +120,7 @@ func (c *Caller) Call(server cluster.Server, request *wire.Request) (reply *wire
 // FanOut is one request to each of several servers.
 type FanOut struct {
 	Servers []cluster.Server
-	// GetRequest returns the request for servers[index], or nil to skip that server.
+	// GetRequest returns the request for Servers[index], or nil to skip that server.
 	GetRequest func(index int) *wire.Request
 	// HandleReply receives each reply that arrives before RunFanOut returns. On failure reply is nil.
 	HandleReply func(index int, reply *wire.Reply)
