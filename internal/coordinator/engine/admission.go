@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -35,8 +34,8 @@ var DefaultLimits = Limits{BatchingCount: 4, SaturationCount: 32, SlotCount: 512
 const maxQueueTime = time.Second
 
 var (
-	errTooManyOperations = wrapUnavailable(errors.New("client is overloaded: too many operations are in progress"))
-	errNoSlot            = wrapUnavailable(fmt.Errorf("client is overloaded: earlier operations took over %v", maxQueueTime))
+	errTooManyOperations = wrapUnavailable(fmt.Errorf("%w: too many operations are in progress", ErrOverloaded))
+	errNoSlot            = wrapUnavailable(fmt.Errorf("%w: earlier operations took over %v", ErrOverloaded, maxQueueTime))
 	errTooLate           = wrapUnavailable(fmt.Errorf("%w: less time is left than recent operations needed", context.DeadlineExceeded))
 )
 

@@ -30,6 +30,8 @@ const DefaultTimeout = 10 * time.Second
 var (
 	// ErrClosed means that Stop was called.
 	ErrClosed = errors.New("client is closed")
+	// ErrOverloaded means that the client itself refused an operation, and sent no request for it.
+	ErrOverloaded = errors.New("client is overloaded")
 	// ErrMapChanged means that the cluster map is not the one that ReadOptions.Map names.
 	ErrMapChanged = errors.New("cluster map changed")
 )

@@ -28,7 +28,7 @@ type execution struct {
 	lowerBound wire.Version // the record's floor at the start
 
 	isStarted   bool
-	isUnlimited bool // the caller waits for a result, however long that takes
+	cancelCause error
 	isDone      bool
 	err         error
 	version     wire.Version
@@ -93,7 +93,7 @@ func (e *execution) start(timeout time.Duration) *execution {
 		e.Deadline = h.Now() + timeout
 		h.scheduleAt(e.Deadline, func() { e.cancel(errTimeout) })
 	}
-	if e.isUnlimited = timeout == 0; h.isInCallback {
+	if h.isInCallback {
 		h.sim.scheduleOn(h, 0, e.callEngine)
 	} else {
 		e.callEngine()
@@ -101,16 +101,23 @@ func (e *execution) start(timeout time.Duration) *execution {
 	return e
 }
 
-func (e *execution) callEngine() { e.host.getEngine().Start(&e.Operation) }
+func (e *execution) callEngine() {
+	if e.cancelCause != nil {
+		e.Err = errors.Join(register.ErrUnavailable, e.cancelCause)
+		e.finish()
+		return
+	}
+	e.host.getEngine().Start(&e.Operation)
+}
 
 func (e *execution) cancel(cause error) {
-	if e.isUnlimited = false; e.isStarted && !e.isDone {
+	if e.cancelCause = cause; e.isStarted && !e.isDone {
 		e.host.getEngine().Cancel(&e.Operation, cause)
 	}
 }
 
 func (e *execution) finish() {
-	if e.Err != nil && e.isUnlimited && !errors.Is(e.Err, engine.ErrMapChanged) {
+	if errors.Is(e.Err, engine.ErrOverloaded) {
 		// The client was overloaded. The caller repeats the call, so that a refusal does not pass for progress.
 		e.Err = nil
 		e.host.sim.scheduleOn(e.host, time.Millisecond, e.callEngine)
