@@ -56,6 +56,21 @@ func newPreloadCommand() *cobra.Command {
 	return command
 }
 
+func newEnrollCommand() *cobra.Command {
+	var (
+		flags   scenarioFlags
+		machine runner.Machine
+	)
+	command := &cobra.Command{Use: "enroll SCENARIO", Short: "Give this machine's clients their certificates and cookies", Args: cobra.ExactArgs(1)}
+	flags.bindScenario(command, func(loaded *scenario.Scenario) error {
+		return runner.Enroll(command.Context(), loaded, flags.options, machine)
+	})
+	bindMachine(command, &machine)
+	flags.bindClientDirectory(command)
+	requireFlags(command, "config", "client-dir")
+	return command
+}
+
 func newLoadCommand() *cobra.Command {
 	var (
 		flags        scenarioFlags
@@ -77,7 +92,8 @@ func newLoadCommand() *cobra.Command {
 	})
 	rendezvous.bindRendezvous(command)
 	bindMachine(command, &machine)
-	command.Flags().IntVar(&machine.ClientsPerProcess, "clients-per-process", 0, "the most clients in one process (default: 18,000 / the server count)")
+	flags.bindClientDirectory(command)
+	command.Flags().IntVar(&machine.ClientsPerProcess, "clients-per-process", 0, "the most clients in one process (default: what fits in 18,000 descriptors)")
 	command.Flags().IntVar(&processIndex, processIndexFlag, 0, "set for each child process")
 	cobra.CheckErr(command.Flags().MarkHidden(processIndexFlag))
 	return command

@@ -24,6 +24,7 @@ func newRootCommand() *cobra.Command {
 		newRunCommand,
 		newCompareLiesCommand,
 		newPreloadCommand,
+		newEnrollCommand,
 		newLoadCommand,
 		newInjectCommand,
 		newCollectCommand,

@@ -33,6 +33,7 @@ func newRunCommand() *cobra.Command {
 		return output.writeReport(command, r, err)
 	})
 	flags.bindDaemonDirectory(command)
+	flags.bindClientDirectory(command)
 	output.bindReport(command)
 	flags.bindLocalCluster(command)
 	command.Flags().StringVar(&flags.options.ProfileDirectory, "cpu-profile", "", "write CPU profiles of the load, one server and one agent to `DIRECTORY`")

@@ -39,6 +39,10 @@ func (f *scenarioFlags) bindDaemonDirectory(command *cobra.Command) {
 	command.Flags().StringVar(&f.options.DaemonDirectory, "daemon-dir", "", "`DIRECTORY` with ID/pid for each daemon of the running cluster on this machine")
 }
 
+func (f *scenarioFlags) bindClientDirectory(command *cobra.Command) {
+	command.Flags().StringVar(&f.options.ClientDirectory, "client-dir", "", "keep a certificate and a state directory for each client in `DIRECTORY`; issuing needs admin.toml beside --config")
+}
+
 func requireFlags(command *cobra.Command, names ...string) {
 	for _, name := range names {
 		cobra.CheckErr(command.MarkFlagRequired(name))

@@ -31,7 +31,8 @@ type Part struct {
 	OperationCount int
 	Problem        string // why the process could not finish its run
 	// RoundTrips is what a load process measured before the run, by server index. It is 0 for a server that did not answer.
-	RoundTrips []time.Duration
+	RoundTrips        []time.Duration
+	SharesCertificate bool // among the clients of a load process
 	load.Recording
 }
 

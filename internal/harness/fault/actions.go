@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/harness/byzantine"
@@ -31,7 +32,7 @@ type ChildProcess interface {
 
 // NeedsNetwork reports whether the kind of fault acts on the clients' connections.
 func NeedsNetwork(kind string) bool {
-	return kind == Cut || kind == CutRequests || kind == CutReplies || kind == SlowLink || kind == Bandwidth
+	return kind == Cut || kind == CutRequests || kind == CutReplies || kind == SlowLink || kind == Bandwidth || slices.Contains(packetKinds, kind)
 }
 
 // NeedsProcess reports whether the kind of fault acts through a Process.
@@ -41,7 +42,16 @@ func NeedsProcess(kind string) bool { return kind == Lie || kind == Pause }
 func NeedsChildProcess(kind string) bool { return kind == Kill || kind == Rollback || kind == Wipe }
 
 func (e *Event) getCondition() network.Condition {
-	if e.Kind == SlowLink || e.Kind == Bandwidth {
+	switch e.Kind {
+	case Loss:
+		return network.Condition{LossShare: e.Share}
+	case Duplicate:
+		return network.Condition{DuplicateShare: e.Share}
+	case Reorder:
+		return network.Condition{ReorderShare: e.Share}
+	case BlockUDP, BlockUDPRequests, BlockUDPReplies:
+		return network.Condition{BlocksUDPRequests: e.Kind != BlockUDPReplies, BlocksUDPReplies: e.Kind != BlockUDPRequests, MaxUnblockedBytes: e.AboveBytes}
+	case SlowLink, Bandwidth:
 		return network.Condition{Delay: e.Delay.Duration, BytesPerSecond: e.MegabitsPerSecond * network.BytesPerMegabit}
 	}
 	return network.Condition{CutsRequests: e.Kind != CutReplies, CutsReplies: e.Kind != CutRequests}

@@ -31,8 +31,10 @@ type Injector struct {
 	CrashWriter func(ctx context.Context, random *rand.Rand) error
 	// CrashWriters performs the partial writes of a CrashedWriters event.
 	CrashWriters func(ctx context.Context, event Event, random *rand.Rand) error
-	Logger       *slog.Logger
-	Start        time.Time // of the run
+	// RestartClients restarts every client of this process within duration.
+	RestartClients func(ctx context.Context, duration time.Duration) error
+	Logger         *slog.Logger
+	Start          time.Time // of the run
 
 	mutex    sync.Mutex
 	applied  []Event
@@ -86,6 +88,9 @@ func (i *Injector) runEvent(ctx context.Context, event Event) error {
 	}
 	if event.Kind == CrashedWriters && i.CrashWriters != nil {
 		return i.CrashWriters(ctx, event, rand.New(rand.NewPCG(event.seed, 0)))
+	}
+	if event.Kind == RestartClients && i.RestartClients != nil {
+		return i.RestartClients(ctx, event.Duration.Duration)
 	}
 	i.countLies(&event, 1)
 	if err := i.applyToServers(&event, event.getCondition(), event.beginOnProcess); err != nil || event.End == Forever {

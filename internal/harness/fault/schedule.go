@@ -114,8 +114,8 @@ type Timeline [][]bool
 func NewTimeline(events []Event, serverCount int, end time.Duration) Timeline {
 	timeline := make(Timeline, serverCount)
 	for _, event := range events {
-		if event.Kind == CrashedWriters || event.Kind == Bandwidth {
-			continue // These add load to their servers, which stay correct.
+		if event.Kind == CrashedWriters || event.Kind == Bandwidth || slices.Contains(packetKinds, event.Kind) {
+			continue // The servers stay correct and reachable.
 		}
 		last := min(min(event.End, end)+min(event.Recovery, end), end)
 		for _, server := range event.ServerIndexes {

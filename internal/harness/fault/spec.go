@@ -15,17 +15,24 @@ import (
 
 // The kinds of fault. docs/harness.md describes each.
 const (
-	Lie         = "lie"
-	Kill        = "kill"
-	Pause       = "pause"
-	Cut         = "cut"
-	CutRequests = "cut-requests"
-	CutReplies  = "cut-replies"
-	SlowLink    = "slow-link"
-	Bandwidth   = "bandwidth"
-	Rollback    = "rollback"
-	Wipe        = "wipe"
-	WriterCrash = "writer-crash"
+	Lie              = "lie"
+	Kill             = "kill"
+	Pause            = "pause"
+	Cut              = "cut"
+	CutRequests      = "cut-requests"
+	CutReplies       = "cut-replies"
+	SlowLink         = "slow-link"
+	Bandwidth        = "bandwidth"
+	Loss             = "loss"
+	Duplicate        = "duplicate"
+	Reorder          = "reorder"
+	BlockUDP         = "block-udp"
+	BlockUDPRequests = "block-udp-requests"
+	BlockUDPReplies  = "block-udp-replies"
+	RestartClients   = "restart-clients"
+	Rollback         = "rollback"
+	Wipe             = "wipe"
+	WriterCrash      = "writer-crash"
 	// CrashedWriters is many writes whose Stores reach only a few members each.
 	CrashedWriters = "crashed-writers"
 	Mark           = "mark" // injects nothing: marks a fault that something else causes
@@ -39,6 +46,9 @@ const (
 )
 
 var injectedKinds = []string{Lie, Kill, Pause, Cut, CutRequests, CutReplies, SlowLink, Rollback, Wipe, WriterCrash}
+
+// packetKinds act on single packets. Random faults include them only on request.
+var packetKinds = []string{Loss, Duplicate, Reorder, BlockUDP, BlockUDPRequests, BlockUDPReplies}
 
 // Spec is a timed fault. Times are relative to the start of the run, warm-up included.
 type Spec struct {
@@ -57,6 +67,8 @@ type Spec struct {
 	Behavior          string        `toml:"behavior"`
 	Delay             load.Duration `toml:"delay"`
 	MegabitsPerSecond float64       `toml:"megabits_per_second"`
+	Share             float64       `toml:"share"` // of the packets
+	AboveBytes        int           `toml:"above_bytes"`
 
 	WriteCount     int `toml:"writes"`
 	KeyCount       int `toml:"keys"`
@@ -77,7 +89,7 @@ func (s Spec) AddHotMembers(hotGroup []uint16) (Spec, error) {
 
 // Normalize fills in the defaults and validates the fields that do not depend on the cluster.
 func (s *Spec) Normalize() error {
-	errs := []error{load.CheckChoice("kind", s.Kind, append(slices.Clone(injectedKinds), Bandwidth, CrashedWriters, Mark)...)}
+	errs := []error{load.CheckChoice("kind", s.Kind, slices.Concat(injectedKinds, packetKinds, []string{Bandwidth, CrashedWriters, RestartClients, Mark})...)}
 	switch s.Kind {
 	case Lie:
 		s.Behavior = cmp.Or(s.Behavior, string(byzantine.Forge))
@@ -95,7 +107,12 @@ func (s *Spec) Normalize() error {
 		s.WriteCount, s.KeyCount, s.MaxHolderCount = cmp.Or(s.WriteCount, 1000), cmp.Or(s.KeyCount, 1), cmp.Or(s.MaxHolderCount, 2)
 		errs = append(errs, load.CheckRange("writes", s.WriteCount, 1, 1<<24), load.CheckRange("keys", s.KeyCount, 1, 1<<30),
 			load.CheckRange("max_holders", s.MaxHolderCount, 1, quorum.MaxGroupSize))
-	case Rollback, Wipe:
+	case Loss, Duplicate, Reorder:
+		s.Share = cmp.Or(s.Share, 0.1)
+		errs = append(errs, load.CheckRange("share", s.Share, 0, 1))
+	case BlockUDP, BlockUDPRequests, BlockUDPReplies:
+		errs = append(errs, load.CheckRange("above_bytes", s.AboveBytes, 0, 1<<16))
+	case Rollback, Wipe, RestartClients:
 		errs = append(errs, load.CheckRange("duration", s.Duration.Duration, time.Millisecond, 24*time.Hour))
 	}
 	if s.Every.Duration > 0 {
@@ -103,7 +120,7 @@ func (s *Spec) Normalize() error {
 	}
 	if s.Target != "" {
 		errs = append(errs, load.CheckChoice("target", s.Target, targetAll, targetRandomServer, targetRandomSite))
-	} else if len(s.Servers)+len(s.Sites)+len(s.HotMembers) == 0 && s.Kind != WriterCrash && s.Kind != CrashedWriters && s.Kind != Mark {
+	} else if len(s.Servers)+len(s.Sites)+len(s.HotMembers) == 0 && !slices.Contains([]string{WriterCrash, CrashedWriters, RestartClients, Mark}, s.Kind) {
 		errs = append(errs, fmt.Errorf("kind %q has no target, expected servers, sites or target", s.Kind))
 	}
 	return errors.Join(errs...)
@@ -127,7 +144,7 @@ func (s *RandomSpec) Normalize() error {
 	s.MaxDuration.Duration = cmp.Or(s.MaxDuration.Duration, 10*time.Second)
 	errs := []error{load.CheckRange("concurrency", s.Concurrency, 0, 1000)}
 	for _, kind := range s.Kinds {
-		errs = append(errs, load.CheckChoice("kinds", kind, injectedKinds...))
+		errs = append(errs, load.CheckChoice("kinds", kind, slices.Concat(injectedKinds, packetKinds)...))
 	}
 	return errors.Join(errs...)
 }

@@ -35,6 +35,7 @@ func (s Shard) ListClients(plan *Plan) []int {
 type Recording struct {
 	Operations   history.History
 	Usage        []usage.Group // over the measured window
+	Requests     RequestCounts // of Run, warm-up included
 	ErrorSamples []string
 }
 
@@ -73,6 +74,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, listProcesses usag
 		defer tuneCollector(ctx, g.plan.GCPercent)()
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.plan.ProcessorCount)) // 0 changes nothing
+	earlier := g.countRequests()
 	g.start = start
 	close(g.started)
 	var workers sync.WaitGroup
@@ -88,6 +90,8 @@ func (g *Generator) Run(ctx context.Context, start time.Time, listProcesses usag
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.recording.Usage = measured
+	total := g.countRequests()
+	g.recording.Requests = RequestCounts{Datagram: total.Datagram - earlier.Datagram, TLS: total.TLS - earlier.TLS}
 }
 
 // InjectWrite writes to key through a client outside the plan, during Run. The write is

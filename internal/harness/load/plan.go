@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -77,6 +78,8 @@ type Workload struct {
 	KeyDistribution  string   `toml:"key_distribution"`
 	BurstInterval    Duration `toml:"burst_interval"`
 	BurstDuration    Duration `toml:"burst_duration"`
+	Start            Duration `toml:"start"`
+	End              Duration `toml:"end"` // 0: the end of the run
 
 	firstClient int
 }
@@ -137,19 +140,25 @@ func (w *Workload) normalize(keyCount int) error {
 		CheckRange("keys", w.KeyCount, 1, keyCount),
 		CheckChoice("key_distribution", w.KeyDistribution, zipfKeys, uniformKeys, burstKeys),
 	}
+	if w.End.Duration > 0 {
+		errs = append(errs, CheckRange("start (at most end)", w.Start.Duration, 0, w.End.Duration))
+	}
 	if w.BurstInterval.Duration > 0 || w.BurstDuration.Duration > 0 || w.KeyDistribution == burstKeys {
 		errs = append(errs, CheckRange("burst_duration (at most burst_interval)", w.BurstDuration.Duration, time.Millisecond, w.BurstInterval.Duration))
 	}
 	return errors.Join(errs...)
 }
 
-// getNextActiveTime returns at, or the start of the next burst if at lies between bursts.
+// getNextActiveTime returns the first time from at onward at which the workload runs, or the maximum duration.
 func (w *Workload) getNextActiveTime(at time.Duration) time.Duration {
-	interval := w.BurstInterval.Duration
-	if interval == 0 || at%interval < w.BurstDuration.Duration {
-		return at
+	at = max(at, w.Start.Duration)
+	if interval := w.BurstInterval.Duration; interval > 0 && at%interval >= w.BurstDuration.Duration {
+		at += interval - at%interval
 	}
-	return at - at%interval + interval
+	if w.End.Duration > 0 && at >= w.End.Duration {
+		return math.MaxInt64
+	}
+	return at
 }
 
 // IsInBurst reports whether the workload has bursts, and one of them includes at.

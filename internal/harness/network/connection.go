@@ -59,7 +59,7 @@ func (c *connection) Write(data []byte) (int, error) {
 	c.linkFreeAt = c.linkFreeAt.Add(condition.getTransferTime(len(data)))
 	offset := c.link.requests.enqueue(len(data))
 	// Only a short wait is predicted here, because the rate may change. deliverSegment waits for the rest.
-	delay := c.roundTrip + condition.Delay + min(c.link.requests.getWait(offset), maxBottleneckWait)
+	delay := c.roundTrip + condition.Delay + condition.drawSegmentDelay() + min(c.link.requests.getWait(offset), maxBottleneckWait)
 	c.queue = append(c.queue, segment{data: bytes.Clone(data), dueAt: c.linkFreeAt.Add(delay), offset: offset})
 	c.queuedBytes += len(data)
 	if len(c.queue) == 1 {
@@ -115,7 +115,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	condition, waitErr := c.link.waitWhile(c.ctx, func(condition *Condition) bool { return condition.CutsReplies })
-	if waitErr != nil || timer.SleepUntil(c.ctx, time.Now().Add(condition.getTransferTime(byteCount))) != nil {
+	if waitErr != nil || timer.SleepUntil(c.ctx, time.Now().Add(condition.getTransferTime(byteCount)+condition.drawSegmentDelay())) != nil {
 		return 0, net.ErrClosed
 	}
 	return byteCount, err

@@ -1,11 +1,14 @@
-// Package network delays, throttles and cuts the TCP connections of clients in this process.
+// Package network delays, throttles and cuts the TCP connections and the datagrams of clients in this process.
 package network
 
 import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
+	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,13 +19,39 @@ import (
 )
 
 // Condition is the state of the links between all clients and one server. The zero value is
-// healthy. Like TCP during an outage, a cut holds bytes back and delivers them when it ends.
+// healthy. Like TCP during an outage, a cut holds bytes back and delivers them when it ends. It drops datagrams.
 type Condition struct {
 	CutsRequests      bool
 	CutsReplies       bool
 	CutsRequestsAbove int // if positive, cuts requests from the first write of more bytes than this
 	Delay             time.Duration
 	BytesPerSecond    float64 // for each connection and direction; 0 is unlimited
+
+	// These are shares of the packets in each direction. TCP turns loss and reordering into delay, and hides duplicates.
+	LossShare, DuplicateShare, ReorderShare float64
+	// These drop the datagrams of more than MaxUnblockedBytes, and leave TCP alone.
+	BlocksUDPRequests, BlocksUDPReplies bool
+	MaxUnblockedBytes                   int
+}
+
+const (
+	reorderDelay        = 10 * time.Millisecond
+	retransmissionDelay = 200 * time.Millisecond // Linux's minimum for TCP
+)
+
+func (c *Condition) drawReorderDelay() time.Duration {
+	if rand.Float64() < c.ReorderShare {
+		return reorderDelay
+	}
+	return 0
+}
+
+// drawSegmentDelay returns the time for which loss and reordering stall a TCP connection.
+func (c *Condition) drawSegmentDelay() time.Duration {
+	if rand.Float64() < c.LossShare {
+		return retransmissionDelay
+	}
+	return c.drawReorderDelay()
 }
 
 func (c *Condition) getTransferTime(byteCount int) time.Duration {
@@ -74,6 +103,8 @@ type Network struct {
 	servers        []cluster.Server
 	links          []link
 	indexByAddress map[string]int
+
+	getIndexByEndpoint func() map[netip.AddrPort]int
 }
 
 // New returns a network with healthy links to servers.
@@ -84,6 +115,7 @@ func New(servers []cluster.Server, options Options) *Network {
 		n.links[index].state.Store(&linkState{replaced: make(chan struct{})})
 		n.SetBandwidth(index, 0)
 	}
+	n.getIndexByEndpoint = sync.OnceValue(n.resolveServers)
 	return n
 }
 
@@ -105,12 +137,16 @@ func (n *Network) GetRoundTrip(client, server int) time.Duration {
 	return n.options.MinRoundTrip + time.Duration(hash%uint64(n.options.MaxRoundTrip-n.options.MinRoundTrip+1))
 }
 
+func newUnknownAddressError(address string) error {
+	return fmt.Errorf("address %s is not in the cluster map that the run started with", address)
+}
+
 // NewDialer returns the dialer of the client with the given index.
 func (n *Network) NewDialer(client int) Dialer {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		server, ok := n.indexByAddress[address]
 		if !ok {
-			return nil, fmt.Errorf("address %s is not in the cluster map that the run started with", address)
+			return nil, newUnknownAddressError(address)
 		}
 		link, roundTrip := &n.links[server], n.GetRoundTrip(client, server)
 		condition, err := link.waitWhile(ctx, func(c *Condition) bool { return c.CutsRequests || c.CutsReplies })

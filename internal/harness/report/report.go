@@ -55,15 +55,16 @@ type Report struct {
 	DispatchLag  Percentiles `json:"dispatch_lag"`
 	NetworkLimit Percentiles `json:"network_limit,omitzero"` // of GetRoundTripLimit over the reads
 
-	ReadRounds        Rounds         `json:"read_rounds"`
-	HandshakeShare    float64        `json:"handshake_share"`
-	Writers           Fairness       `json:"writers"`
-	ConditionalCount  int            `json:"conditional_count"` // conditional writes that got an answer
-	ConflictCount     int            `json:"conflict_count"`
-	Failures          map[string]int `json:"failures"`
-	TotalFailureCount int            `json:"total_failure_count"` // warm-up included
-	Outage            Outage         `json:"outage,omitzero"`
-	ErrorSamples      []string       `json:"error_samples,omitempty"`
+	ReadRounds        Rounds             `json:"read_rounds"`
+	HandshakeShare    float64            `json:"handshake_share"`
+	Requests          load.RequestCounts `json:"requests"` // warm-up included
+	Writers           Fairness           `json:"writers"`
+	ConditionalCount  int                `json:"conditional_count"` // conditional writes that got an answer
+	ConflictCount     int                `json:"conflict_count"`
+	Failures          map[string]int     `json:"failures"`
+	TotalFailureCount int                `json:"total_failure_count"` // warm-up included
+	Outage            Outage             `json:"outage,omitzero"`
+	ErrorSamples      []string           `json:"error_samples,omitempty"`
 
 	Usage                       []usage.Group `json:"usage"`
 	CPUMicrosecondsPerOperation float64       `json:"cpu_us_per_operation"`
@@ -84,7 +85,7 @@ func Build(ctx context.Context, input Input) *Report {
 	report := &Report{
 		FormatVersion: FormatVersion, Name: input.Name, ClientCount: plan.CountClients(), workloadCount: len(plan.Workloads),
 		WarmupSeconds: plan.Warmup.Seconds(), Seconds: plan.Duration.Seconds(), PeakOperationsPerSecond: plan.GetPeakRate(),
-		Usage: usage.Merge(input.Recording.Usage), ErrorSamples: input.Recording.ErrorSamples,
+		Usage: usage.Merge(input.Recording.Usage), ErrorSamples: input.Recording.ErrorSamples, Requests: input.Recording.Requests,
 	}
 	ctx, cancel := context.WithTimeout(ctx, CheckTimeout)
 	defer cancel()

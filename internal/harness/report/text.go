@@ -117,9 +117,12 @@ func (r *Report) writeCounts(text *strings.Builder) {
 		fmt.Fprintf(text, "conditional writes: %d, of which %d conflicts\n", r.ConditionalCount, r.ConflictCount)
 	}
 	fmt.Fprintf(text, "waited for a handshake: %.3f%% of operations\n", 100*r.HandshakeShare)
+	if total := float64(r.Requests.Datagram + r.Requests.TLS); total > 0 {
+		fmt.Fprintf(text, "requests: %.0f, of which %.3f%% as datagrams and %.3f%% over TLS\n", total, 100*float64(r.Requests.Datagram)/total, 100*float64(r.Requests.TLS)/total)
+	}
 	for _, group := range r.Usage {
-		fmt.Fprintf(text, "%s: %.2f cores, %.1f µs CPU per operation, largest process %d MiB at peak\n", group.Name,
-			group.CPUSeconds/r.Seconds, group.CPUSeconds*1e6/max(r.OperationsPerSecond*r.Seconds, 1), group.PeakMemoryBytes>>20)
+		fmt.Fprintf(text, "%s: %.2f cores, %.1f µs CPU per operation, largest process %d MiB and %d descriptors at peak\n", group.Name,
+			group.CPUSeconds/r.Seconds, group.CPUSeconds*1e6/max(r.OperationsPerSecond*r.Seconds, 1), group.PeakMemoryBytes>>20, group.PeakDescriptorCount)
 	}
 	for _, kind := range slices.Sorted(maps.Keys(r.Failures)) {
 		fmt.Fprintf(text, "failures: %d %s\n", r.Failures[kind], kind)

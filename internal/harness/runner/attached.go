@@ -78,6 +78,9 @@ func (e *experiment) attachDaemons(directory string) (map[int]fault.Process, usa
 		groupNames[daemon] = agentGroup
 		if index, isServer := e.clusterMap.FindServer(entry.Name()); isServer {
 			servers[index], groupNames[daemon] = daemon, serverGroup
+			if e.mayLie(index) {
+				groupNames[daemon] = liarGroup
+			}
 		}
 	}
 	if len(groupNames) == 0 {

@@ -26,15 +26,25 @@ const (
 )
 
 // client adapts a maskstore client to load.Client.
-type client struct{ store *maskstore.Client }
+type client struct {
+	config maskstore.Config
 
-func (c client) Get(ctx context.Context, key string) ([]byte, load.Trace, error) {
+	mutex           sync.RWMutex // Operations share it, and a restart holds it exclusively.
+	store           *maskstore.Client
+	earlierRequests load.RequestCounts // before the latest restart
+}
+
+func (c *client) Get(ctx context.Context, key string) ([]byte, load.Trace, error) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	var trace maskstore.Trace
 	record, err := c.store.Get(maskstore.WithTrace(ctx, &trace), key)
 	return record.Value, convertTrace(trace), convertError(err)
 }
 
-func (c client) Put(ctx context.Context, key string, value []byte) (load.Trace, error) {
+func (c *client) Put(ctx context.Context, key string, value []byte) (load.Trace, error) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	var trace maskstore.Trace
 	_, err := c.store.Put(maskstore.WithTrace(ctx, &trace), key, value)
 	return convertTrace(trace), convertError(err)
@@ -63,22 +73,31 @@ type clientSet []load.Client
 
 // openClients opens the clients of shard.
 func (e *experiment) openClients(ctx context.Context, shard load.Shard) (clientSet, error) {
-	// Without a dialer the client keeps its fastest path, which needs a plain TCP connection.
-	needsDialer := e.Network.MaxRoundTrip.Duration > 0 || e.Network.MegabitsPerSecond > 0 || e.hasFault(fault.NeedsNetwork)
 	var clients clientSet
 	for _, index := range shard.ListClients(&e.Plan) {
-		config := e.clientConfig
-		if needsDialer && e.network != nil {
-			config.Dialer = e.network.NewDialer(index)
-		}
-		store, err := maskstore.Open(ctx, config)
+		next, err := e.openClient(ctx, index)
 		if err != nil {
 			clients.close()
 			return nil, err
 		}
-		clients = append(clients, client{store})
+		clients = append(clients, next)
 	}
 	return clients, nil
+}
+
+func (e *experiment) openClient(ctx context.Context, index int) (_ *client, err error) {
+	c := &client{config: e.clientConfig}
+	// Without emulation the client keeps its fastest paths, which need plain sockets.
+	if e.network != nil && (e.Network.MaxRoundTrip.Duration > 0 || e.Network.MegabitsPerSecond > 0 || e.hasFault(fault.NeedsNetwork)) {
+		c.config.Dialer = e.network.NewDialer(index)
+	}
+	if e.clientDirectory != "" {
+		if err := e.assignIdentity(&c.config, index); err != nil {
+			return nil, err
+		}
+	}
+	c.store, err = maskstore.Open(ctx, c.config)
+	return c, err
 }
 
 // connectClients waits until each client has tried every server, or ctx ends.
@@ -92,7 +111,7 @@ func (e *experiment) connectClients(ctx context.Context, clients clientSet) {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 			defer cancel()
-			return next.(client).store.WaitUntilConnected(ctx)
+			return next.(*client).store.WaitUntilConnected(ctx)
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -103,7 +122,7 @@ func (e *experiment) connectClients(ctx context.Context, clients clientSet) {
 func (s clientSet) close() {
 	var closing sync.WaitGroup
 	for _, next := range s {
-		closing.Go(func() { next.(client).store.Close() })
+		closing.Go(func() { next.(*client).store.Close() })
 	}
 	closing.Wait()
 }
@@ -128,7 +147,7 @@ func (e *experiment) crashWriter(ctx context.Context, generator *load.Generator,
 	for _, member := range random.Perm(len(group))[reachedCount:] {
 		links.SetCondition(int(group[member]), network.Condition{CutsRequestsAbove: maxQueryBytes})
 	}
-	outcome := generator.InjectWrite(ctx, client{store}, key)
+	outcome := generator.InjectWrite(ctx, &client{store: store}, key)
 	e.logger.Info("writer crashed", "key_index", key, "reachable_servers", reachedCount, "outcome", outcome)
 	return nil
 }

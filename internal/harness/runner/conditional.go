@@ -12,7 +12,9 @@ import (
 )
 
 // GetState implements load.VersionedClient.
-func (c client) GetState(ctx context.Context, key string) (load.State, load.Trace, error) {
+func (c *client) GetState(ctx context.Context, key string) (load.State, load.Trace, error) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	var (
 		trace   maskstore.Trace
 		witness records.Witness
@@ -26,7 +28,9 @@ func (c client) GetState(ctx context.Context, key string) (load.State, load.Trac
 }
 
 // Write implements load.VersionedClient.
-func (c client) Write(ctx context.Context, key string, expected *load.State, value []byte) (load.WriteReport, error) {
+func (c *client) Write(ctx context.Context, key string, expected *load.State, value []byte) (load.WriteReport, error) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	var (
 		trace   maskstore.Trace
 		witness records.Witness
@@ -39,7 +43,7 @@ func (c client) Write(ctx context.Context, key string, expected *load.State, val
 	return load.WriteReport{Trace: convertTrace(trace), Found: found, Version: formatVersion(witness.Sealed)}, convertError(err)
 }
 
-func (c client) callWrite(ctx context.Context, key string, expected *load.State, value []byte) (version maskstore.Version, err error) {
+func (c *client) callWrite(ctx context.Context, key string, expected *load.State, value []byte) (version maskstore.Version, err error) {
 	switch {
 	case expected == nil && value == nil:
 		return c.store.Delete(ctx, key)

@@ -105,8 +105,10 @@ func (e *experiment) recordShard(ctx context.Context, rendezvous Rendezvous, clo
 	if err != nil {
 		return err
 	}
-	err = e.applyLoad(ctx, generator, e.newInjector(start, nil), nil, part.Shard.Index == 0)
-	part.Recording = generator.GetRecording()
+	injector := e.newInjector(start, nil)
+	injector.RestartClients = clients.restart
+	err = e.applyLoad(ctx, generator, injector, nil, part.Shard.Index == 0)
+	part.Recording, part.SharesCertificate = generator.GetRecording(), e.clientDirectory == ""
 	clock.ConvertHistory(part.Operations, start, rendezvous.Start)
 	return err
 }
@@ -193,6 +195,7 @@ func (e *experiment) buildMergedReport(ctx context.Context, parts []*distributed
 	)
 	for _, part := range parts {
 		merged.Operations, merged.Usage = append(merged.Operations, part.Operations...), append(merged.Usage, part.Usage...)
+		merged.Requests.Add(part.Requests)
 		if len(merged.ErrorSamples) < maxMessageCount {
 			merged.ErrorSamples = append(merged.ErrorSamples, part.ErrorSamples...)
 		}
@@ -207,6 +210,7 @@ func (e *experiment) buildMergedReport(ctx context.Context, parts []*distributed
 	}
 	r := e.buildReport(ctx, merged, e.schedule, mergeRoundTrips(parts))
 	r.AddNote("merged %d recordings; the check allows for a clock error of %.3f ms on average, %.3f ms at most", len(parts), totalError/max(operationCount, 1), maxError)
+	addIdentityNote(r, slices.ContainsFunc(parts, func(part *distributed.Part) bool { return part.SharesCertificate }))
 	if len(problems) > 0 {
 		r.AddProblem("%d processes failed: %q", len(problems), problems[:min(len(problems), maxMessageCount)])
 	}

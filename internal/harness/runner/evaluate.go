@@ -41,6 +41,14 @@ func (e *experiment) buildReport(ctx context.Context, recording load.Recording, 
 	return r
 }
 
+func addIdentityNote(r *report.Report, sharesCertificate bool) {
+	if sharesCertificate {
+		r.AddNote("clients share one certificate, and have no state directory")
+	} else {
+		r.AddNote("each client has its own certificate and state directory")
+	}
+}
+
 func isFaultyDuring(timeline fault.Timeline, server uint16, operation *history.Operation) bool {
 	return timeline.IsFaulty(int(server), operation.Scheduled) || timeline.IsFaulty(int(server), operation.Return)
 }

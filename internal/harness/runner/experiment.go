@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,26 +22,30 @@ import (
 // experiment is a scenario bound to a cluster. Every process of a run derives the same one.
 type experiment struct {
 	*scenario.Scenario
-	logger       *slog.Logger
-	clientConfig maskstore.Config
-	agents       []cluster.Server
-	credentials  *pki.Credentials
-	store        *cluster.Store
-	keyring      *envelope.Keyring
-	clusterMap   *cluster.Map // as of the start; server indexes refer to it
-	schedule     []fault.Event
-	network      *network.Network // nil if the links are real, and something else applies their faults
+	logger          *slog.Logger
+	clientConfig    maskstore.Config
+	clientDirectory string
+	getAuthority    func() (*pki.Authority, error)
+	agents          []cluster.Server
+	credentials     *pki.Credentials
+	store           *cluster.Store
+	keyring         *envelope.Keyring
+	clusterMap      *cluster.Map // as of the start; server indexes refer to it
+	schedule        []fault.Event
+	network         *network.Network // nil if the links are real, and something else applies their faults
 }
 
-func newExperiment(s *scenario.Scenario, clientConfigPath string, logger *slog.Logger) (*experiment, error) {
+func newExperiment(s *scenario.Scenario, clientConfigPath string, options Options) (*experiment, error) {
 	file, err := config.LoadClient(clientConfigPath)
 	if err != nil {
 		return nil, err
 	}
-	e := &experiment{Scenario: s, logger: logger, agents: file.RepairAgents}
+	e := &experiment{Scenario: s, logger: options.Logger, agents: file.RepairAgents, clientDirectory: options.ClientDirectory}
+	e.getAuthority = sync.OnceValues(func() (*pki.Authority, error) { return loadAuthority(clientConfigPath) })
 	if e.clientConfig, err = maskstore.LoadConfig(clientConfigPath); err != nil {
 		return nil, err
 	}
+	e.clientConfig.StateDirectory = "" // Clients would share their cookies through it.
 	e.clientConfig.Logger = slog.New(slog.DiscardHandler)
 	if e.credentials, e.store, err = file.Open(); err != nil {
 		return nil, err

@@ -18,6 +18,7 @@ import (
 // The names of the process groups in the usage report.
 const (
 	serverGroup = "servers"
+	liarGroup   = "liars" // of a joined cluster, whose memory says nothing about the product
 	agentGroup  = "agents"
 )
 

@@ -13,6 +13,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/harness/fault"
 	"pickett.example/maskstore/internal/harness/load"
 	"pickett.example/maskstore/internal/harness/scenario"
@@ -22,6 +25,9 @@ const (
 	// connectionsPerProcess leaves 2,000 of 20,000 descriptors for timers, files and reconnects.
 	connectionsPerProcess = 18_000
 	preloadClientCount    = 4 // for each machine
+	// datagramClientSocketCount allows for the connections that large values need.
+	datagramClientSocketCount = 30
+	enrollTimeout             = 2 * time.Minute // for each client
 )
 
 // Machine is one of the Count machines that generate load.
@@ -47,9 +53,49 @@ func (e *experiment) countProcesses(machine Machine) (int, error) {
 	if e.network != nil && (e.Network.MegabitsPerSecond > 0 || e.hasFault(func(kind string) bool { return kind == fault.Bandwidth })) {
 		return 0, errors.New("load processes cannot share an emulated bandwidth: limit the real links, and set network.local_only")
 	}
-	clientsPerProcess := cmp.Or(machine.ClientsPerProcess, max(connectionsPerProcess/len(e.clusterMap.Servers), 1))
+	clientsPerProcess := cmp.Or(machine.ClientsPerProcess, max(connectionsPerProcess/e.estimateSocketsPerClient(), 1))
 	capacity := machine.Count * clientsPerProcess
 	return min((e.CountClients()+capacity-1)/capacity, e.CountClients()/machine.Count), nil
+}
+
+func (e *experiment) estimateSocketsPerClient() int {
+	serverCount := len(e.clusterMap.Servers)
+	return min(datagramClientSocketCount+int((e.Clients.TLSOnlyShare+e.Clients.UDPBlockedShare)*float64(serverCount)), serverCount+1)
+}
+
+// Enroll gives each of the machine's clients a certificate, and a cookie from every server, in options.ClientDirectory.
+func Enroll(ctx context.Context, s *scenario.Scenario, options Options, machine Machine) error {
+	e, err := joinCluster(&scenario.Scenario{Plan: s.Plan}, options)
+	if err = errors.Join(err, machine.validate()); err != nil {
+		return err
+	}
+	startedAt, indexes := time.Now(), load.Shard{Index: machine.Index, Count: machine.Count}.ListClients(&e.Plan)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentConnectCount)
+	for _, index := range indexes {
+		if ctx.Err() == nil {
+			group.Go(func() error { return e.enrollClient(ctx, index) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	e.logger.Info("enrolled", "clients", len(indexes), "duration", time.Since(startedAt).Round(time.Millisecond))
+	return nil
+}
+
+func (e *experiment) enrollClient(ctx context.Context, index int) error {
+	ctx, cancel := context.WithTimeout(ctx, enrollTimeout)
+	defer cancel()
+	c, err := e.openClient(ctx, index)
+	if err != nil {
+		return err
+	}
+	err = c.store.WaitUntilConnected(ctx)
+	for err != nil && clock.Sleep(ctx, time.Second) {
+		err = c.store.WaitUntilConnected(ctx)
+	}
+	return errors.Join(err, c.store.Close())
 }
 
 // StartLoadProcesses runs as many copies of command as the machine's clients need, each

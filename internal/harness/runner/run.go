@@ -23,6 +23,8 @@ type Options struct {
 	ClientConfigPath string
 	// DaemonDirectory has a subdirectory with a pid file for each local daemon of a running cluster.
 	DaemonDirectory string
+	// ClientDirectory, if set, keeps a certificate and a state directory for each client between runs.
+	ClientDirectory string
 
 	// Directory holds the cluster that Run starts. If it is empty, a temporary one is used and deleted.
 	Directory        string
@@ -59,7 +61,7 @@ func useLocalCluster(ctx context.Context, s *scenario.Scenario, options Options,
 		return err
 	}
 	defer func() { err = errors.Join(err, local.close()) }()
-	e, err := newExperiment(s, local.ClientConfigPath(), options.Logger)
+	e, err := newExperiment(s, local.ClientConfigPath(), options)
 	if err != nil {
 		return err
 	}
@@ -93,7 +95,7 @@ func runOnJoinedCluster(ctx context.Context, s *scenario.Scenario, options Optio
 }
 
 func joinCluster(s *scenario.Scenario, options Options) (*experiment, error) {
-	e, err := newExperiment(s, options.ClientConfigPath, options.Logger)
+	e, err := newExperiment(s, options.ClientConfigPath, options)
 	if err != nil {
 		return nil, err
 	}
@@ -123,6 +125,7 @@ func (e *experiment) runAndReport(ctx context.Context, cluster target, profileDi
 	}
 	start := time.Now()
 	injector, stopWatching := e.newInjector(start, cluster.processes), e.watchAgents(ctx, start)
+	injector.RestartClients = clients.restart
 	var profiling errgroup.Group
 	if profileDirectory != "" {
 		profiling.Go(func() error { return e.writeProfiles(ctx, start, cluster.local, profileDirectory) })
@@ -141,6 +144,7 @@ func (e *experiment) runAndReport(ctx context.Context, cluster target, profileDi
 
 	events := injector.GetEvents()
 	r := e.buildReport(ctx, generator.GetRecording(), events, measured)
+	addIdentityNote(r, e.clientDirectory == "")
 	e.addDetection(r, found, events, cluster.local != nil)
 	if runErr != nil {
 		r.AddProblem("%v", runErr)

@@ -36,7 +36,7 @@ func useClients(t testing.TB, clientCount int, behavior byzantine.Behavior, over
 		e.connectClients(t.Context(), clients)
 		var stores []*maskstore.Client
 		for _, next := range clients {
-			stores = append(stores, next.(client).store)
+			stores = append(stores, next.(*client).store)
 		}
 		return use(stores)
 	})

@@ -20,6 +20,7 @@ type Scenario struct {
 	load.Plan
 	ColdStart    bool             `toml:"cold_start"` // start the load without waiting for connections
 	Cluster      Cluster          `toml:"cluster"`
+	Clients      Clients          `toml:"clients"`
 	Network      Network          `toml:"network"`
 	Faults       []fault.Spec     `toml:"faults"`
 	RandomFaults fault.RandomSpec `toml:"random_faults"`
@@ -33,6 +34,12 @@ type Cluster struct {
 	Faults         *int `toml:"faults"`
 	GroupSize      int  `toml:"group_size"`
 	PartitionCount int  `toml:"partitions"`
+}
+
+// Clients says which shares of the clients cannot use datagrams.
+type Clients struct {
+	TLSOnlyShare    float64 `toml:"tls_only"`    // have no UDP socket
+	UDPBlockedShare float64 `toml:"udp_blocked"` // lose every datagram, and must detect that
 }
 
 // Network gives each pair of client and site a fixed round trip, uniform in a range.
@@ -74,6 +81,8 @@ func Load(path string, overrides []string) (*Scenario, error) {
 func (s *Scenario) normalize() error {
 	errs := []error{
 		s.Normalize(),
+		load.CheckRange("clients.tls_only", s.Clients.TLSOnlyShare, 0, 1),
+		load.CheckRange("clients.tls_only + clients.udp_blocked", s.Clients.TLSOnlyShare+s.Clients.UDPBlockedShare, s.Clients.TLSOnlyShare, 1),
 		load.CheckRange("network.min_round_trip", s.Network.MinRoundTrip.Duration, 0, s.Network.MaxRoundTrip.Duration),
 		load.CheckRange("network.megabits_per_second", s.Network.MegabitsPerSecond, 0, 1e6),
 	}

@@ -28,6 +28,8 @@ type Group struct {
 	CPUSeconds float64 `json:"cpu_seconds"`
 	// PeakMemoryBytes is the highest resident size that any one process reached since it started.
 	PeakMemoryBytes uint64 `json:"peak_memory_bytes"`
+	// PeakDescriptorCount is the most open files that any one process had in a sample.
+	PeakDescriptorCount int `json:"peak_descriptor_count"`
 }
 
 // Merge adds up the groups of the same name and sorts the result by name.
@@ -36,6 +38,7 @@ func Merge(groups []Group) []Group {
 	for _, group := range groups {
 		group.CPUSeconds += byName[group.Name].CPUSeconds
 		group.PeakMemoryBytes = max(group.PeakMemoryBytes, byName[group.Name].PeakMemoryBytes)
+		group.PeakDescriptorCount = max(group.PeakDescriptorCount, byName[group.Name].PeakDescriptorCount)
 		byName[group.Name] = group
 	}
 	var merged []Group
@@ -76,6 +79,7 @@ func sampleProcesses(list ListProcesses, samples map[int]Group) {
 		for _, processID := range group {
 			// A process that exited keeps its previous sample.
 			if sample, err := sampleProcess(name, processID); err == nil {
+				sample.PeakDescriptorCount = max(sample.PeakDescriptorCount, samples[processID].PeakDescriptorCount)
 				samples[processID] = sample
 			}
 		}
@@ -91,8 +95,12 @@ func sampleProcess(name string, processID int) (Group, error) {
 	if err != nil {
 		return Group{}, err
 	}
+	descriptorCount, err := process.FileDescriptorsLen()
+	if err != nil {
+		return Group{}, err
+	}
 	status, err := process.NewStatus()
-	return Group{Name: name, CPUSeconds: stat.CPUTime(), PeakMemoryBytes: status.VmHWM}, err
+	return Group{Name: name, CPUSeconds: stat.CPUTime(), PeakMemoryBytes: status.VmHWM, PeakDescriptorCount: descriptorCount}, err
 }
 
 // ReadArguments returns the command line of a process.

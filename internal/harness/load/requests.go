@@ -1,0 +1,25 @@
+package load
+
+// RequestCounts counts the requests that clients sent to servers, by transport.
+type RequestCounts struct {
+	Datagram uint64 `json:"datagram"`
+	TLS      uint64 `json:"tls"`
+}
+
+// Add adds other to c.
+func (c *RequestCounts) Add(other RequestCounts) {
+	c.Datagram += other.Datagram
+	c.TLS += other.TLS
+}
+
+// RequestCounter is a Client that counts its requests.
+type RequestCounter interface{ CountRequests() RequestCounts }
+
+func (g *Generator) countRequests() (total RequestCounts) {
+	for _, client := range g.clients {
+		if counter, ok := client.(RequestCounter); ok {
+			total.Add(counter.CountRequests())
+		}
+	}
+	return total
+}
