@@ -123,7 +123,7 @@ func TestSettleCountsNoServerThatRestartedMeanwhile(t *testing.T) {
 		wipeDisks(s.holders[2]) // It may now have an older map than the rest of the cluster.
 		return chooseLowest(dispute)
 	}, s.record.id))
-	s.require(err != nil, "settle succeeded with the acknowledgement of a server that had restarted")
+	s.require(err != nil && !s.isServing(s.lagging...)(), "settle counted the acknowledgement of a server that had restarted")
 }
 
 func TestSettleIgnoresAnExhaustedCounter(t *testing.T) {
