@@ -146,8 +146,6 @@ func classifyServer(reply *wire.Reply, expectedMap wire.MapID) (state, detail st
 	case inactiveCount > 0:
 		return StateRecovering, fmt.Sprintf("%d of %d partitions are not active, %d of them incomplete",
 			inactiveCount, inactiveCount+uint64(status.ActiveCount), status.IncompleteCount)
-	case status.DiskFull:
-		return StateRecovering, "its disk is full, so it refuses new data"
 	}
 	return StateActive, ""
 }

@@ -139,7 +139,6 @@ func TestClassifyServer(t *testing.T) {
 		{current, wire.ServerStatus{ActiveCount: 5, UndecidedCount: 1}, StateRecovering},
 		{current, wire.ServerStatus{ActiveCount: 5, DiskFull: true}, StateRecovering},
 		{current, wire.ServerStatus{StorageFailed: true}, StateRecovering},
-		{current, wire.ServerStatus{ActiveCount: 5, DiskFull: true}, StateRecovering},
 		{wire.MapID{Epoch: 1}, wire.ServerStatus{ActiveCount: 5}, StateRecovering},
 	} {
 		var server Server
