@@ -35,8 +35,8 @@ const (
 )
 
 const (
-	// slackBytes is added to the log's size limit, so that a small log can absorb a burst.
-	slackBytes = 64 << 20
+	// minSlackBytes is the least that the size limit exceeds twice the live data, so that a small log can absorb a burst.
+	minSlackBytes = 64 << 20
 	// minWriteBytes are admitted after each Maintain even above the size limit. Deleted partitions can put
 	// the log far above it, and writes then only slow down, to less than the compaction steps free.
 	minWriteBytes = 256 << 10
@@ -46,7 +46,7 @@ const (
 type space struct {
 	appendedBytes int64 // Log.writtenBytes, plus the bytes that are not written yet
 	diskEnd       int64 // leaves only the manifest's reserve
-	sizeLimitEnd  int64 // makes the log 2.5 times its live data, plus the retained values and slackBytes
+	sizeLimitEnd  int64 // makes the log 2.5 times its live data, plus the retained values
 	maxLiveBytes  int64 // of any sealed segment
 	reserveBytes  int64 // between one priority and the next
 }
@@ -65,7 +65,8 @@ func (l *Log) measureSpace() error {
 			maxLiveBytes = max(maxLiveBytes, s.liveBytes.Load())
 		}
 	}
-	sizeLimit := (liveBytes-l.retainedBytes)*5/2 + l.retainedBytes + slackBytes
+	liveBytes -= l.retainedBytes
+	sizeLimit := 2*liveBytes + max(liveBytes/2, minSlackBytes) + l.retainedBytes
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
 	s := &l.space

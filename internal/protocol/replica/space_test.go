@@ -139,7 +139,7 @@ func TestReplicaServesReadsOnDiskFilledByAnotherProgram(t *testing.T) {
 func TestWritesSlowDownBeforeDiskUsagePassesItsBound(t *testing.T) {
 	t.Parallel()
 	const recordCount, valueBytes = 100, 64 << 10
-	const maxDiskBytes = recordCount*(valueBytes+350)*5/2 + 64<<20
+	const maxDiskBytes = recordCount*(valueBytes+350)*2 + 64<<20
 	f, status := startSpaceFixture(t, 0, 1<<30), wire.StatusOK
 	requireBound := func() {
 		if availableBytes, _ := f.getFS().GetAvailableBytes(); 1<<30-availableBytes > maxDiskBytes {
