@@ -77,6 +77,27 @@ of the killed writes later, and has a clinician edit between writes.
 - A list that a clinician had created and emptied was taken for an emptied list of release 0.1.0. Conditional writes now inherit a marker from that release's values.
 - With equal IDs in two sources, and `fullUrl` and `meta` dropped, an entry was attributed to the wrong source.
 
+## Speed
+
+A new list costs three reads and four writes of registers, and its value is stored twice on each server: about 45 KB of log for a
+2.2 KB list on nine servers. Parsing, sorting and merging are about 15% of the client's CPU time; the rest is the protocol.
+
+I imported 150,000 new lists into nine local servers, once or twice per setting. Other work kept the 32 cores at the load averages shown, so these timings are noisy.
+
+| Coordinators | Records in flight | Records/s | Client CPU, s | Server CPU, s | Load average |
+|---|---|---|---|---|---|
+| 1 | 512 | 3,415; 2,576 | 254; 217 | 305; 256 | 25; 102 |
+| 1 | 1,536 | 2,744 | 257 | 283 | 38 |
+| 3 | 512 | 4,368 | 200 | 218 | 39 |
+| 3 | 1,536 (chosen) | 5,189 | 239 | 192 | 32 |
+| 4 | 2,048 | 3,918 | 263 | 210 | 47 |
+| 8 | 2,048 | 2,947 | 244 | 192 | 96 |
+
+More records in flight gain nothing by themselves, because a coordinator runs 512 operations. Peak memory was 316 to 331 MiB in every run.
+
+Adding one resource to each of 60 lists of 3 MB took 830 to 1,230 MiB, until reads were limited by a moving average of their size: 326 MiB.
+A dry run with a map of a million patients took 70 CPU-seconds and 460 to 480 MiB with a Go map of strings, and 29 s and 369 MiB without pointers.
+
 ## Limits
 
 - Release 0.1.0 recorded no source. Its lists are adopted when an export has a resource in common with them, so one that no export mentions stays as it is.

@@ -13,6 +13,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/coordinator"
 )
 
 // A bulk command allocates each value several times and retains little, so by default it
@@ -63,7 +64,7 @@ func (f *bulkFlags) runWithConflictsFile(run func(addLine func(any) error) error
 	return atomicfile.WriteStream(f.conflictsPath, 0o600, func(output io.Writer) error { return run(json.NewEncoder(output).Encode) })
 }
 
-func connectBulkCluster(command *cobra.Command) (*bulk.Cluster, error) {
+func connectBulkCluster(command *cobra.Command, options bulk.Options) (*bulk.Cluster, error) {
 	s, err := openSession(command)
 	if err != nil {
 		return nil, err
@@ -72,7 +73,18 @@ func connectBulkCluster(command *cobra.Command) (*bulk.Cluster, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.coordinator.Close())
 	}
-	return bulk.NewCluster(s.coordinator, s.store, keyring, s.credentials.Identity()), nil
+	coordinators := []*coordinator.Coordinator{s.coordinator}
+	for err == nil && len(coordinators)*bulk.ConcurrencyPerCoordinator < options.Concurrency {
+		var next *coordinator.Coordinator
+		if next, err = coordinator.Open(command.Context(), coordinator.Options{Credentials: s.credentials, Store: s.store}); err == nil {
+			coordinators = append(coordinators, next)
+		}
+	}
+	cluster := bulk.NewCluster(s.store, keyring, s.credentials.Identity(), coordinators...)
+	if err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return cluster, nil
 }
 
 func printCounts(output io.Writer, counts bulk.Counts) {

@@ -41,7 +41,7 @@ If some records cannot be read, export saves the others as FILE.incomplete and e
 }
 
 func runExport(command *cobra.Command, path string, options bulk.Options, omitUndecryptable bool) error {
-	cluster, err := connectBulkCluster(command)
+	cluster, err := connectBulkCluster(command, options)
 	if err != nil {
 		return err
 	}

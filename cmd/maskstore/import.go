@@ -154,7 +154,7 @@ func runImport(command *cobra.Command, flags importFlags) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := connectBulkCluster(command)
+	cluster, err := connectBulkCluster(command, flags.options)
 	if err != nil {
 		return err
 	}

@@ -89,7 +89,7 @@ func openBackup(command *cobra.Command, path, secretsPath string) (*bulk.Backup,
 }
 
 func runRestore(command *cobra.Command, source *bulk.Backup, flags bulkFlags, options bulk.RestoreOptions) error {
-	cluster, err := connectBulkCluster(command)
+	cluster, err := connectBulkCluster(command, flags.options)
 	if err != nil {
 		return err
 	}

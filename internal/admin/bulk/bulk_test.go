@@ -54,7 +54,7 @@ func startCluster(t *testing.T, faults int) *testCluster {
 	requireNoError(t, err)
 	connection, err := coordinator.Open(t.Context(), coordinator.Options{Credentials: credentials, Store: store, Logger: slog.New(slog.DiscardHandler)})
 	requireNoError(t, err)
-	c.Cluster = NewCluster(connection, store, keyring, credentials.Identity())
+	c.Cluster = NewCluster(store, keyring, credentials.Identity(), connection)
 	clientConfig, err := maskstore.LoadConfig(c.processes.ClientConfigPath())
 	requireNoError(t, err)
 	c.client, err = maskstore.Open(t.Context(), clientConfig)

@@ -32,9 +32,13 @@ type Cluster struct {
 	identity    pki.Identity
 }
 
-// NewCluster takes ownership of c, which was opened with store and the certificate of identity.
-func NewCluster(c *coordinator.Coordinator, store *cluster.Store, keyring *envelope.Keyring, identity pki.Identity) *Cluster {
-	return &Cluster{records: retryingStore{records.NewStore(c, keyring)}, coordinator: c, store: store, keyring: keyring, identity: identity}
+// NewCluster takes ownership of one or more coordinators, which were opened with store and the certificate of identity.
+func NewCluster(store *cluster.Store, keyring *envelope.Keyring, identity pki.Identity, coordinators ...*coordinator.Coordinator) *Cluster {
+	var pool storePool
+	for _, c := range coordinators {
+		pool = append(pool, records.NewStore(c, keyring))
+	}
+	return &Cluster{records: pool, coordinator: coordinators[0], store: store, keyring: keyring, identity: identity}
 }
 
 // Close sends the remaining background requests and closes the connections.

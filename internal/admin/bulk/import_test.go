@@ -78,7 +78,7 @@ func TestLaterImportOfASourceSupersedesARunningOne(t *testing.T) {
 
 func TestFailedWritesAreRepeated(t *testing.T) {
 	c := newMemoryCluster(t)
-	c.records = retryingStore{c.memory}
+	c.records = storePool{c.memory}
 	attemptCounts := map[string]int{}
 	c.memory.interceptWrite = func(key string, write func() error) error {
 		switch attemptCounts[key]++; attemptCounts[key] {

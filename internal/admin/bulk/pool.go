@@ -14,9 +14,12 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
+// ConcurrencyPerCoordinator is the number of operations that a coordinator runs without queueing them.
+const ConcurrencyPerCoordinator = 512
+
 // The defaults of Options.
 const (
-	DefaultConcurrency = 512 // as many as a coordinator runs without queueing them
+	DefaultConcurrency = 3 * ConcurrencyPerCoordinator // see journal/import-merge.md
 	DefaultTimeout     = time.Minute
 )
 

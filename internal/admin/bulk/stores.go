@@ -1,0 +1,62 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+const retryDelay = 200 * time.Millisecond
+
+// storePool spreads calls over stores that have their own connections. It repeats each call that
+// had no effect until its context ends: a coordinator refuses calls during a short overload, and
+// that should not end a command that runs for an hour.
+type storePool []recordStore
+
+func (s storePool) selectStore() recordStore { return s[rand.IntN(len(s))] }
+
+func (s storePool) Close() (err error) {
+	for _, store := range s {
+		err = errors.Join(err, store.Close())
+	}
+	return err
+}
+
+// retryWhile calls attempt again as long as its error wraps cause.
+func retryWhile[T any](ctx context.Context, cause error, attempt func() (T, error)) (T, error) {
+	result, firstErr := attempt()
+	err := firstErr
+	for ; errors.Is(err, cause); result, err = attempt() {
+		if !clock.Sleep(ctx, retryDelay) {
+			return result, firstErr
+		}
+	}
+	return result, err
+}
+
+func (s storePool) Read(ctx context.Context, key string) (records.Record, error) {
+	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore().Read(ctx, key) })
+}
+
+func (s storePool) ReadByID(ctx context.Context, id wire.RecordID) (records.Record, error) {
+	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore().ReadByID(ctx, id) })
+}
+
+func (s storePool) Replace(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
+	return retryWhile(ctx, register.ErrUnavailable, func() (wire.Version, error) { return s.selectStore().Replace(ctx, base, plaintext) })
+}
+
+func (s storePool) Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
+	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore().Update(ctx, key, change) })
+}
+
+func (s storePool) IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error) {
+	return retryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore().IsSlotUnused(ctx, key, slot) })
+}
