@@ -47,7 +47,8 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	logger := cmp.Or(config.Logger, slog.Default())
 	c := &Client{credentials: credentials}
 	c.coordinator, err = coordinator.Open(ctx, coordinator.Options{
-		Credentials: credentials, Store: store, Dialer: config.Dialer, Logger: logger,
+		Credentials: credentials, Store: store, Logger: logger,
+		Dialer: config.Dialer, ListenPacket: config.ListenPacket, StateDirectory: config.StateDirectory,
 	})
 	if err != nil {
 		return nil, err

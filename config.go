@@ -14,13 +14,16 @@ type Config struct {
 	CertificateFile string
 	KeyFile         string
 	MapFile         string // the signed cluster map with which the client starts
-	// StateDirectory receives newer maps and revocation lists. If it is empty or
-	// read-only, they are kept in memory.
+	// StateDirectory receives newer maps and revocation lists, and the keys with which a restarted
+	// client needs no handshake. If it is empty or read-only, they are kept in memory.
 	StateDirectory string
 	SecretsFile    string // the record ID secret and the value encryption keys
 
 	// Dialer opens the connections over which the client runs TLS. If it is nil, the client dials TCP.
 	Dialer func(ctx context.Context, network, address string) (net.Conn, error)
+	// ListenPacket supplies the socket for the client's datagrams, which the client closes. If it is nil, the client
+	// opens a UDP socket, unless it has a Dialer, whose proxy must not be bypassed. Without a socket it uses only TLS.
+	ListenPacket func(ctx context.Context) (net.PacketConn, error)
 	// Logger receives warnings, such as a forged reply or a certificate that expires soon.
 	// It never receives a key or a value. If it is nil, the client uses slog.Default.
 	Logger *slog.Logger

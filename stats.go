@@ -24,9 +24,17 @@ type Stats struct {
 	Epoch             uint64 // of the cluster map in use
 	CertificateExpiry time.Time
 	Servers           []ServerStats // the servers that the client has used, ordered by ID
+	// DatagramRequests and TLSRequests count the record requests that were sent to servers on each transport.
+	DatagramRequests, TLSRequests uint64
+	// Retransmissions counts the messages of datagrams that were sent again.
+	Retransmissions uint64
 }
 
 // Stats returns the client's current state and its counts since Open.
 func (c *Client) Stats() Stats {
-	return Stats{Epoch: c.coordinator.Map().Epoch, CertificateExpiry: c.credentials.Identity().NotAfter, Servers: c.coordinator.Evidence()}
+	totals := c.coordinator.GetTransportStats()
+	return Stats{
+		Epoch: c.coordinator.Map().Epoch, CertificateExpiry: c.credentials.Identity().NotAfter, Servers: c.coordinator.Evidence(),
+		DatagramRequests: totals.DatagramRequestCount, TLSRequests: totals.TLSRequestCount, Retransmissions: totals.RetransmissionCount,
+	}
 }

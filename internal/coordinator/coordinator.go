@@ -1,5 +1,5 @@
 // Package coordinator is a client of a real cluster. It gives an engine.Engine its clock, goroutines
-// and TLS connections, offers blocking calls, and confirms the cluster map. It handles only record
+// and transport, offers blocking calls, and confirms the cluster map. It handles only record
 // IDs and encrypted values.
 package coordinator
 
@@ -17,15 +17,11 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport"
 )
 
 // DefaultTimeout applies to a call whose context has no deadline.
 const DefaultTimeout = engine.DefaultTimeout
-
-// maxRedialCount bounds a client's concurrent dials to servers that have timed out.
-const maxRedialCount = 16
 
 // closeTimeout bounds how long Close waits for queued requests to be written.
 const closeTimeout = time.Second
@@ -36,6 +32,10 @@ type Options struct {
 	Store       *cluster.Store
 	// Dialer opens connections; nil means TCP.
 	Dialer func(ctx context.Context, network, address string) (net.Conn, error)
+	// ListenPacket opens the socket for datagrams. If it is nil, that is a UDP socket, or none if there is a Dialer.
+	ListenPacket func(ctx context.Context) (net.PacketConn, error)
+	// StateDirectory keeps the cookies for datagrams between runs. It may be empty.
+	StateDirectory string
 	// Logger receives map changes and evidence against servers; nil discards them.
 	Logger *slog.Logger
 }
@@ -43,10 +43,10 @@ type Options struct {
 // Coordinator is safe for concurrent use.
 type Coordinator struct {
 	*engine.Engine
-	options Options
+	options   Options
+	transport *transport.Client
 	// confirmedUntil is the clock.Now value at which the map's confirmation expires.
 	confirmedUntil atomic.Int64
-	redialSlots    chan struct{} // see transport.LinkOptions
 	confirmation   chan struct{} // semaphore: one confirmation runs at a time
 
 	background     context.Context // ends at Close
@@ -64,9 +64,7 @@ func Open(ctx context.Context, options Options) (*Coordinator, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	c := &Coordinator{options: options, confirmation: make(chan struct{}, 1)}
-	if options.Credentials.Identity().Role == pki.RoleClient { // agents are few, and must see a server return at once
-		c.redialSlots = make(chan struct{}, maxRedialCount)
-	}
+	c.transport = openTransport(ctx, options)
 	c.Engine = engine.New(engine.Options{
 		Store: options.Store, Clock: clock.System{}, Random: rand.Uint64, NewLink: c.newLink, Logger: options.Logger,
 		Go: func(task func()) { c.StartTask(func(context.Context) { task() }) },
@@ -98,6 +96,7 @@ func (c *Coordinator) Close() error {
 		closing.Go(func() { peer.Close(ctx) })
 	}
 	closing.Wait()
+	c.logSaveError(c.transport.Close())
 	return nil
 }
 
@@ -111,15 +110,6 @@ func (c *Coordinator) StartTask(task func(ctx context.Context)) {
 	if c.background.Err() == nil {
 		c.tasks.Go(func() { task(c.background) })
 	}
-}
-
-func (c *Coordinator) newLink(description cluster.Server, receiver rpc.Receiver) rpc.Link {
-	return transport.NewLink(transport.LinkOptions{
-		Address:     description.Address,
-		TLSConfig:   c.options.Credentials.NewClientTLSConfig(description.ID, pki.RoleServer, c.options.Store.IsRevoked),
-		Dialer:      c.options.Dialer,
-		RedialSlots: c.redialSlots,
-	}, receiver)
 }
 
 // applyDefaultTimeout gives ctx a deadline if it has none.

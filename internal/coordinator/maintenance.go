@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
 )
 
 const (
@@ -22,37 +23,44 @@ const (
 	maxConnectWait = 10 * time.Second
 	// pollInterval separates exchanges with one random server, which bring new maps and revocations.
 	pollInterval = time.Minute
+	// saveInterval separates the writes of renewed cookies.
+	saveInterval = time.Hour
 	// renewalMargin is how long before its expiry the map's confirmation is renewed.
 	renewalMargin = confirmationLifetime / 2
 	// connectConcurrency bounds the handshakes of WaitUntilConnected.
 	connectConcurrency = 16
 )
 
-// runMaintenance connects to every server once, and then polls until ctx ends.
+// runMaintenance connects to every server once, and then polls and renews cookies until ctx ends.
 func (c *Coordinator) runMaintenance(ctx context.Context) {
-	c.connectInBackground(ctx)
+	needsCookie := func(s cluster.Server) bool { return c.transport.NeedsCookie(s.ID, s.Address) }
+	c.connectInBackground(ctx, func(s cluster.Server) bool { return needsCookie(s) || !c.GetPeer(s).Health().Connected })
+	c.transport.WaitForProbes(ctx)
+	c.logSaveError(c.transport.SaveState())
+	saves := rate.Sometimes{Interval: saveInterval}
 	for clock.Sleep(ctx, addJitter(pollInterval)) {
 		c.poll(ctx)
+		renewalContext, cancel := context.WithTimeout(ctx, maxConnectWait) // Servers that are down must not delay the next poll.
+		c.connectInBackground(renewalContext, needsCookie)
+		cancel()
+		saves.Do(func() { c.logSaveError(c.transport.SaveState()) })
 	}
 }
 
 // connectInBackground keeps one handshake in progress, so that it slows down when the servers do. At a fixed
 // rate, thousands of clients that start together make most handshakes time out; see journal/scale-bottlenecks.md.
-func (c *Coordinator) connectInBackground(ctx context.Context) {
+func (c *Coordinator) connectInBackground(ctx context.Context, needsHandshake func(cluster.Server) bool) {
 	servers := c.Map().Servers
-	var connecting *rpc.Peer
-	var waitUntil time.Duration
-	for pending := rand.Perm(len(servers)); len(pending) > 0; {
-		if c.HasPeer(servers[pending[0]]) {
-			pending = pending[1:]
-			continue
-		}
-		if !clock.Sleep(ctx, addJitter(connectInterval)) {
-			return
-		}
-		if now := clock.Now(); now >= waitUntil || connecting.Health().Connected {
-			connecting, waitUntil = c.GetPeer(servers[pending[0]]), now+maxConnectWait
-			connecting.Connect()
+	for _, index := range rand.Perm(len(servers)) {
+		var waitUntil time.Duration
+		for needsHandshake(servers[index]) && (waitUntil == 0 || clock.Now() < waitUntil) {
+			if !clock.Sleep(ctx, addJitter(connectInterval/2)) {
+				return
+			}
+			if waitUntil == 0 {
+				waitUntil = clock.Now() + maxConnectWait
+				c.GetPeer(servers[index]).Connect()
+			}
 		}
 	}
 }
@@ -87,5 +95,6 @@ func (c *Coordinator) WaitUntilConnected(ctx context.Context) error {
 			return nil
 		})
 	}
+	defer c.transport.WaitForProbes(ctx)
 	return errors.Join(connecting.Wait(), errors.Join(failures...))
 }

@@ -13,17 +13,18 @@ import (
 const (
 	firstReservablePort = 20000
 	portsPerBlock       = 32
+	firstLockPort       = firstReservablePort - blockCount
 	blockCount          = (32768 - firstReservablePort) / portsPerBlock
 )
 
-// PortRange is a range of free loopback TCP ports that no other PortRange on this machine overlaps.
+// PortRange is a range of free loopback TCP and UDP ports that no other PortRange on this machine overlaps.
 type PortRange struct {
 	First int
 	locks []io.Closer
 }
 
 // ReservePorts reserves portCount consecutive ports until Release or the end of the process.
-// The lock on a block of TCP ports is a UDP socket bound to the block's first port number.
+// The lock on a block is a UDP socket whose port is firstLockPort plus the block's number.
 func ReservePorts(portCount int) (*PortRange, error) {
 	candidateCount := blockCount - (portCount-1)/portsPerBlock
 	for _, block := range rand.Perm(max(candidateCount, 0)) {
@@ -38,7 +39,7 @@ func ReservePorts(portCount int) (*PortRange, error) {
 
 func (r *PortRange) acquire(portCount int) error {
 	for offset := 0; offset < portCount; offset += portsPerBlock {
-		lock, err := net.ListenPacket("udp", formatAddress(r.First+offset))
+		lock, err := net.ListenPacket("udp", formatAddress(firstLockPort+(r.First+offset-firstReservablePort)/portsPerBlock))
 		if err != nil {
 			return err
 		}
@@ -72,7 +73,12 @@ func checkAddressIsFree(address string) error {
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	defer listener.Close()
+	conn, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
 }
 
 func formatAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

@@ -20,9 +20,6 @@ const (
 // Health is a snapshot of a Peer. Its times are values of the Peer's clock.
 type Health struct {
 	Connected bool
-	// Detached reports that the server closed the connection as idle and keeps its TLS session.
-	// A request then takes one round trip with TCP Fast Open, and two without it.
-	Detached bool
 	// RoundTrip and RoundTripDeviation are moving averages over the lookups (Read, Query and Fetch),
 	// including those answered after their timeout. The first connection seeds them.
 	RoundTrip          time.Duration
@@ -48,7 +45,6 @@ type healthEstimator struct {
 func (h *healthEstimator) getHealth(state LinkState) Health {
 	return Health{
 		Connected:          state == LinkConnected,
-		Detached:           state == LinkDetached,
 		RoundTrip:          time.Duration(h.roundTrip.Load()),
 		RoundTripDeviation: time.Duration(h.roundTripDeviation.Load()),
 		LastReplyAt:        time.Duration(h.lastReplyAt.Load()),

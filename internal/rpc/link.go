@@ -33,7 +33,6 @@ type LinkState uint8
 // A Link leaves LinkConnecting within a bounded time, and then calls HandleConnect or HandleFailure.
 const (
 	LinkDisconnected LinkState = iota // a request needs a handshake
-	LinkDetached                      // a request needs a new connection, but no handshake
 	LinkConnecting                    // requests wait, and do not time out
 	LinkConnected
 )

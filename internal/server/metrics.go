@@ -69,12 +69,18 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		send(counter, "handshakes_total", "TLS handshakes, by result.", count, prometheus.Labels{"result": result})
 	}
 	send(gauge, "connections", "Established connections.", uint64(stats.ConnectionCount), nil)
-	send(gauge, "detached_sessions", "TLS sessions whose connections were closed as idle.", uint64(stats.DetachedCount), nil)
-	for result, count := range map[string]uint64{"ok": stats.ReattachCount, "failed": stats.FailedReattachCount} {
-		send(counter, "reattachments_total", "Attempts to continue a detached session, by result.", count, prometheus.Labels{"result": result})
+	datagrams := stats.Datagrams
+	for direction, count := range map[string]uint64{"received": datagrams.ReceivedCount, "sent": datagrams.SentCount} {
+		send(counter, "datagrams_total", "Datagrams, by direction.", count, prometheus.Labels{"direction": direction})
+	}
+	for reason, count := range map[string]uint64{
+		"invalid": datagrams.InvalidCount, "rejected": datagrams.RejectedCount, "replayed": datagrams.ReplayedCount,
+		"address": datagrams.WrongAddressCount, "time": datagrams.WrongTimeCount,
+	} {
+		send(counter, "refused_datagrams_total", "Datagrams that were received and not executed, by reason.", count, prometheus.Labels{"reason": reason})
 	}
 	send(counter, "evicted_connections_total", "Idle connections closed near the file descriptor limit.", stats.EvictedCount, nil)
-	send(counter, "malformed_requests_total", "Connections closed because of a malformed frame.", stats.MalformedCount, nil)
+	send(counter, "malformed_requests_total", "Connections closed and messages dropped because of a malformed frame.", stats.MalformedCount, nil)
 	send(counter, "overloaded_requests_total", "Requests refused because of congestion or a full queue.", stats.OverloadedCount, nil)
 	for stage, count := range map[string]uint64{"request": stats.ExpiredRequestCount, "reply": stats.ExpiredReplyCount} {
 		send(counter, "expired_messages_total", "Requests not executed and replies not sent because their deadline had passed.", count, prometheus.Labels{"message": stage})

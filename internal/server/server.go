@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/config"
@@ -20,10 +22,14 @@ import (
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport"
+	"pickett.example/maskstore/internal/transport/datagram"
 )
 
 // connectionCheckInterval bounds how long a connection outlives its certificate's expiry.
 const connectionCheckInterval = 5 * time.Second
+
+// cookieKeyFileName is the file in the data directory that lets cookies outlive a restart.
+const cookieKeyFileName = "cookie-keys"
 
 // Options holds the optional arguments of Run.
 type Options struct {
@@ -80,7 +86,17 @@ func Run(ctx context.Context, configuration config.Server, options Options) (err
 }
 
 func (s *server) serve(ctx context.Context, configuration config.Server, credentials *pki.Credentials) error {
-	netListener, err := transport.Listen(ctx, configuration.Listen)
+	keyring := datagram.LoadKeyring(filepath.Join(configuration.DataDirectory, cookieKeyFileName))
+	saveWarnings := rate.Sometimes{Interval: time.Hour}
+	rotateCookieKeys := func() {
+		if err := keyring.Rotate(time.Now(), credentials.Identity().Serial); err != nil {
+			saveWarnings.Do(func() {
+				s.logger.Warn("cannot save the cookie keys, so each client needs a handshake after a restart", "error", err)
+			})
+		}
+	}
+	rotateCookieKeys()
+	netListener, packetConn, err := transport.Listen(ctx, configuration.Listen)
 	if err != nil {
 		return err
 	}
@@ -91,6 +107,8 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 	s.listener = transport.NewListener(netListener, transport.ListenerOptions{
 		TLSConfig:        credentials.NewServerTLSConfig(s.isRevoked),
 		Handler:          handler,
+		PacketConn:       packetConn,
+		Keyring:          keyring,
 		OnBatchEnd:       s.requestSync,
 		IsRejected:       func(client pki.Identity) bool { return s.isRevoked(client) || client.CheckValidity(time.Now()) != nil },
 		Logger:           s.logger,
@@ -109,6 +127,7 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 	group.Go(func() error {
 		for clock.Sleep(ctx, connectionCheckInterval) {
 			s.checkConnections()
+			rotateCookieKeys()
 		}
 		return nil
 	})

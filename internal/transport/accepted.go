@@ -13,8 +13,8 @@ import (
 // maxUnsentReplyBytes is the queue size above which a Listener stops reading from a connection.
 const maxUnsentReplyBytes = 256 << 10
 
-// Responder sends replies to one client. Its methods are safe for concurrent use, never
-// block, and do nothing once the connection is closed.
+// Responder sends replies on one connection, or to one message of datagrams. Its methods are
+// safe for concurrent use, never block, and do nothing once the connection is closed.
 type Responder interface {
 	// Respond queues reply without retaining it. It is written after the current read batch,
 	// or else by the next Flush or Listener.FlushReplies.
@@ -27,17 +27,14 @@ type Responder interface {
 	IsClosed() bool
 }
 
-// Handler handles a request on its connection's reading goroutine, or a delayed Query on a timer's. It must not retain request.
+// Handler handles a request on the goroutine that reads its socket, or else on one of its own. It must not retain request.
 type Handler func(client Responder, request *wire.Request)
 
 // acceptedConnection implements Responder.
 type acceptedConnection struct {
 	connection
-	listener  *Listener
-	number    uint32        // identifies the client for admission; workstations may share a certificate
-	roundTrip time.Duration // 0 if unknown
-
-	token token // set by detach, under mutex
+	listener *Listener
+	number   uint32 // identifies the client for admission; workstations may share a certificate
 
 	lastReadAt   atomic.Int64
 	isInBatch    atomic.Bool // the reader will flush
@@ -80,7 +77,7 @@ func (a *acceptedConnection) IsClosed() bool { return a.hasFailed.Load() }
 
 func (a *acceptedConnection) enqueue(id uint64, appendFrame func([]byte) []byte) {
 	a.mutex.Lock()
-	if a.err == nil && a.closeWhenDrained == nil { // Nothing may follow a token frame.
+	if a.err == nil && a.closeWhenDrained == nil { // Nothing may follow an idle frame.
 		a.enqueueLocked(id, 0, appendFrame)
 		if a.getUnsentBytesLocked() > maxUnsentReplyBytes {
 			a.hasLongQueue.Store(true)
@@ -101,9 +98,12 @@ func (a *acceptedConnection) beginBatch() {
 func (a *acceptedConnection) handleFrame(body []byte, buffers *readBuffers) error {
 	if a.hasLongQueue.Load() {
 		a.hasLongQueue.Store(false)
-		a.finishRequests()
+		a.listener.finishRequests(&a.requestCount)
 		a.waitForQueue(maxUnsentReplyBytes)
 		a.batchTime = clock.Now()
+	}
+	if len(body) == 1 && body[0] == grantKind {
+		return a.issueGrant()
 	}
 	if err := wire.DecodeRequest(body, &buffers.request); err != nil {
 		return err
@@ -118,23 +118,9 @@ func (a *acceptedConnection) endBatch(_, _ int) {
 		a.enqueueClockIfDue()
 	}
 	a.isInBatch.Store(false)
-	a.finishRequests()
+	a.listener.finishRequests(&a.requestCount)
 	a.flush()
 	a.listener.FlushReplies() // a request may have completed those of other connections
-}
-
-// finishRequests reports the requests handled since its last call.
-func (a *acceptedConnection) finishRequests() {
-	if a.requestCount == 0 {
-		return
-	}
-	l := a.listener
-	l.counters.requestCount.Add(a.requestCount)
-	l.counters.batchCount.Add(1)
-	a.requestCount = 0
-	if l.options.OnBatchEnd != nil {
-		l.options.OnBatchEnd()
-	}
 }
 
 func (a *acceptedConnection) getIdleTime(now time.Duration) time.Duration {

@@ -9,7 +9,7 @@ import (
 
 func TestConnectionThatWaitedInTheBacklogIsRefusedWithoutAHandshake(t *testing.T) {
 	t.Parallel()
-	netListener := must(Listen(t.Context(), "127.0.0.1:0"))
+	netListener := must(net.Listen("tcp", "127.0.0.1:0"))
 	address := netListener.Addr().String()
 	conn := must(net.Dial("tcp", address))
 	defer conn.Close()

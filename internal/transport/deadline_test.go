@@ -172,3 +172,9 @@ func TestListenerDelaysTheQueriesOfADominantRecord(t *testing.T) {
 		return server.Stats().Admission.DelayedCount > 0
 	})
 }
+
+func (c *connection) isIdle() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.isWriting
+}

@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
@@ -35,12 +33,11 @@ type dialedConnection struct {
 
 	// Owned by the reading goroutine.
 	connectedAt time.Duration
-	earlyBytes  int64         // of the queue, sent with an attempt to reattach
-	token       token         // from the server's token frame
 	batchTime   time.Duration // when the current read returned
 	hasReplies  bool          // in the current batch
 	input       inputBudget
 
+	awaitsGrant  atomic.Bool
 	requestCount atomic.Uint64
 	serverClock  rpc.ServerClock // guarded by mutex
 
@@ -49,38 +46,33 @@ type dialedConnection struct {
 	firstID, lastID uint64 // of the requests that were queued; 0 if there were none
 }
 
-// connect continues the detached TLS session, if there is one and the server still has it, or else starts a new one.
-func (d *dialedConnection) connect(ctx context.Context, detached *detachedSession, dialDelay time.Duration) {
+func (d *dialedConnection) connect(ctx context.Context, dialDelay time.Duration) {
 	if dialDelay > 0 {
 		time.Sleep(dialDelay)
 	}
-	var dialDuration time.Duration
-	if detached == nil || d.reattach(ctx, detached) != nil {
-		var err error
-		if dialDuration, err = d.handshake(ctx); err != nil {
-			d.finish(err)
-			return
-		}
+	dialDuration, err := d.handshake(ctx)
+	if err != nil {
+		d.finish(err)
+		return
 	}
 	l := d.link
 	d.connectedAt = clock.Now()
 	l.receiver.HandleConnect(d.connectedAt, dialDuration)
 	l.mutex.Lock()
 	if l.current.Load() == d {
-		l.setStateLocked(rpc.LinkConnected, d, nil)
+		l.setStateLocked(rpc.LinkConnected, d)
 	}
 	l.mutex.Unlock()
 	d.start()
 	l.goroutines.Go(func() { d.finish(d.read()) })
 }
 
-// dial uses control, which may be nil, unless the Link has its own Dialer.
-func (d *dialedConnection) dial(ctx context.Context, control func(string, string, syscall.RawConn) error) error {
+func (d *dialedConnection) dial(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	dialer := d.link.options.Dialer
 	if dialer == nil {
-		dialer = (&net.Dialer{KeepAlive: -1, Control: control}).DialContext
+		dialer = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
 	conn, err := dialer(ctx, "tcp", d.link.options.Address)
 	if err == nil {
@@ -103,7 +95,7 @@ func (d *dialedConnection) handshake(ctx context.Context) (dialDuration time.Dur
 			return 0, d.fail(errNoRedialSlot)
 		}
 	}
-	if err := d.dial(ctx, nil); err != nil {
+	if err := d.dial(ctx); err != nil {
 		return 0, d.fail(err)
 	}
 	dialDuration = clock.Now() - dialedAt
@@ -127,7 +119,7 @@ func (d *dialedConnection) sendLocked(request *wire.Request, attempt rpc.Attempt
 	if d.getUnsentBytesLocked() >= maxUnsentRequestBytes {
 		return errTooManyBytes
 	}
-	d.lastSendAt, d.firstID, d.lastID = attempt.QueuedAt, cmp.Or(d.firstID, attempt.ID), attempt.ID
+	d.lastSendAt, d.firstID, d.lastID = attempt.QueuedAt, min(cmp.Or(d.firstID, attempt.ID), attempt.ID), max(d.lastID, attempt.ID)
 	numbered := *request
 	numbered.ID, numbered.QueueingDelay = attempt.ID, attempt.QueueingDelay
 	numbered.Deadline = d.serverClock.ConvertDeadline(attempt.Deadline)
@@ -154,12 +146,14 @@ func (d *dialedConnection) endBatch(ciphertextBytes, recordCount int) {
 }
 
 func (d *dialedConnection) handleFrame(body []byte, buffers *readBuffers) error {
-	if len(body) == tokenBodyBytes && body[0] == tokenKind {
-		d.token = token(body[1:])
-		return errDetached
+	if len(body) == 1 && body[0] == idleKind {
+		return errIdle
 	}
-	if len(body) == clockBodyBytes && body[0] == clockKind {
-		d.handleClockFrame(body)
+	if body[0] == grantKind && d.awaitsGrant.Swap(false) {
+		return d.handleGrantFrame(body[1:])
+	}
+	if serverTime, isMatch := parseNumberFrame(body, clockKind); isMatch {
+		d.handleClockFrame(time.Duration(serverTime), len(body))
 		return nil
 	}
 	if err := wire.DecodeReply(body, &buffers.reply); err != nil {
@@ -172,19 +166,19 @@ func (d *dialedConnection) handleFrame(body []byte, buffers *readBuffers) error 
 	return nil
 }
 
-func (d *dialedConnection) handleClockFrame(body []byte) {
+func (d *dialedConnection) handleClockFrame(serverTime time.Duration, bodyBytes int) {
 	d.mutex.Lock()
-	d.serverClock.AddTimestamp(d.batchTime, time.Duration(binary.BigEndian.Uint64(body[1:])))
+	d.serverClock.AddTimestamp(d.batchTime, serverTime)
 	d.mutex.Unlock()
-	d.input.addFrame(len(body), false, false, d.requestCount.Load())
+	d.input.addFrame(bodyBytes, false, false, d.requestCount.Load())
 	d.link.receiver.HandleProgress(d.batchTime, 0)
 }
 
 // waitUntilDrained closes the connection once its queue is written, and waits for that or for ctx.
 func (d *dialedConnection) waitUntilDrained(ctx context.Context) {
-	d.mutex.Lock()
-	isUnused := d.enqueuedBytes == 0
-	d.mutex.Unlock()
+	d.link.mutex.Lock()
+	isUnused := d.lastID == 0
+	d.link.mutex.Unlock()
 	if isUnused {
 		return
 	}
@@ -210,17 +204,13 @@ func (d *dialedConnection) finish(err error) {
 	l.mutex.Lock()
 	if l.current.Load() == d {
 		l.planReconnectLocked(d.connectedAt, err)
-		if detached := d.getDetachedSessionLocked(err); detached != nil {
-			l.setStateLocked(rpc.LinkDetached, nil, detached)
-		} else {
-			l.setStateLocked(rpc.LinkDisconnected, nil, nil)
-		}
+		l.setStateLocked(rpc.LinkDisconnected, nil)
 	}
 	firstID, lastID := d.firstID, d.lastID
 	l.mutex.Unlock()
 
 	// encryptedBytes no longer changes, because the connection has failed.
-	if max(d.encryptedBytes, d.earlyBytes) == 0 && d.connectedAt == 0 {
+	if d.encryptedBytes == 0 && d.connectedAt == 0 {
 		err = fmt.Errorf("%w: %w", rpc.ErrNotSent, err)
 	}
 	l.receiver.HandleFailure(firstID, lastID, err)

@@ -11,22 +11,22 @@ import (
 const (
 	// evictionDivisor sets the share of the connections that one eviction closes, which amortizes its sort.
 	evictionDivisor = 64
-	// Round-trip times are clamped to this range for getEvictionScore.
-	minWeightedRoundTrip = 2 * time.Millisecond
-	maxWeightedRoundTrip = 40 * time.Millisecond
-	// busyIdleTime is the idle time below which a connection is evicted last, however near its client is.
-	busyIdleTime = 2 * time.Second
+	// idleCloseTimeout frees the descriptor of a client that does not read the idle frame.
+	idleCloseTimeout = time.Second
 )
 
-// getEvictionScore is highest for the connection to close first. A reconnect may cost round trips,
-// and those of distant clients set the tail latency, so they keep an idle connection for longer.
-// See journal/connections.md.
-func getEvictionScore(idleTime, roundTrip time.Duration) float64 {
-	roundTrip = min(max(roundTrip, minWeightedRoundTrip), maxWeightedRoundTrip)
-	if idleTime < busyIdleTime {
-		roundTrip = maxWeightedRoundTrip
+// closeAsIdle tells the client why the connection ends, so that it does not reconnect without demand.
+func (a *acceptedConnection) closeAsIdle() {
+	a.mutex.Lock()
+	if a.closeWhenDrained == nil && a.err == nil {
+		a.enqueueLocked(0, 0, func(queue []byte) []byte { return appendControlFrame(queue, idleKind, nil) })
+		a.closeWhenDrained = errIdle
 	}
-	return idleTime.Seconds() / (roundTrip.Seconds() * roundTrip.Seconds())
+	a.mutex.Unlock()
+	a.flush()
+	if !a.IsClosed() {
+		time.AfterFunc(idleCloseTimeout, a.Close)
+	}
 }
 
 // evictAbove closes idle connections if there are more than maxCount.
@@ -34,13 +34,13 @@ func (l *Listener) evictAbove(maxCount int) {
 	evicted := l.removeEvictedConnections(maxCount)
 	l.counters.evictedCount.Add(uint64(len(evicted)))
 	for _, candidate := range evicted {
-		candidate.connection.detach()
+		candidate.connection.closeAsIdle()
 	}
 }
 
 type evictionCandidate struct {
 	connection *acceptedConnection
-	score      float64
+	idleTime   time.Duration
 }
 
 func (l *Listener) removeEvictedConnections(maxCount int) []evictionCandidate {
@@ -51,9 +51,9 @@ func (l *Listener) removeEvictedConnections(maxCount int) []evictionCandidate {
 	}
 	now, candidates := clock.Now(), make([]evictionCandidate, 0, len(l.connections))
 	for a := range l.connections {
-		candidates = append(candidates, evictionCandidate{a, getEvictionScore(a.getIdleTime(now), a.roundTrip)})
+		candidates = append(candidates, evictionCandidate{a, a.getIdleTime(now)})
 	}
-	slices.SortFunc(candidates, func(a, b evictionCandidate) int { return cmp.Compare(b.score, a.score) })
+	slices.SortFunc(candidates, func(a, b evictionCandidate) int { return cmp.Compare(b.idleTime, a.idleTime) })
 	evicted := candidates[:max(len(candidates)/evictionDivisor, 1)]
 	for _, candidate := range evicted {
 		delete(l.connections, candidate.connection)

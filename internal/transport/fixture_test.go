@@ -107,9 +107,20 @@ type testServer struct {
 
 func startServer(t testing.TB, options ListenerOptions) testServer {
 	t.Helper()
-	netListener, err := Listen(t.Context(), "127.0.0.1:0")
+	return startServerAt(t, "127.0.0.1:0", options)
+}
+
+// startServerAt serves datagrams only if options has a Keyring.
+func startServerAt(t testing.TB, address string, options ListenerOptions) testServer {
+	t.Helper()
+	netListener, packetConn, err := Listen(t.Context(), address)
 	if err != nil {
 		t.Fatal(err)
+	}
+	if options.Keyring != nil {
+		options.PacketConn = packetConn
+	} else {
+		packetConn.Close()
 	}
 	if options.Handler == nil {
 		options.Handler = respond

@@ -55,6 +55,7 @@ type LinkOptions struct {
 type Link struct {
 	options    LinkOptions
 	receiver   rpc.Receiver
+	onGrant    func(g *grant, clockOffset time.Duration) // receives the result of requestGrant
 	goroutines sync.WaitGroup
 
 	// Written under mutex and read without it.
@@ -62,7 +63,7 @@ type Link struct {
 	state   atomic.Uint32                    // an rpc.LinkState
 
 	mutex           sync.Mutex        // acquired before a connection's mutex
-	detached        *detachedSession  // only while current is nil
+	needsGrant      bool              // each new connection asks for a cookie
 	retired         *dialedConnection // takes no new requests; may be nil
 	retirementTimer *time.Timer       // closes retired
 	hasTimedOut     bool              // the last connection ended with a timeout
@@ -138,7 +139,7 @@ func (l *Link) Disconnect() {
 	l.backoffErr, l.retryAt = nil, 0
 	l.closeRetiredLocked()
 	l.Abort(rpc.ErrClosed)
-	l.setStateLocked(rpc.LinkDisconnected, nil, nil)
+	l.setStateLocked(rpc.LinkDisconnected, nil)
 }
 
 // Close writes what is queued until ctx ends, closes the connection, and returns after the last call of the receiver.
@@ -167,7 +168,7 @@ func (l *Link) getConnectionLocked(now time.Duration) (*dialedConnection, error)
 		default:
 			return d, nil
 		}
-		l.setStateLocked(rpc.LinkDisconnected, nil, nil)
+		l.setStateLocked(rpc.LinkDisconnected, nil)
 	}
 	l.reconnectUntil = now + reconnectPeriod
 	if now < l.retryAt && l.backoffErr != nil {
@@ -206,17 +207,15 @@ func (l *Link) startConnectionLocked(now, dialDelay time.Duration) *dialedConnec
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &dialedConnection{link: l, lastSendAt: now, cancelDial: cancel, done: make(chan struct{})}
 	d.initialize(d)
-	detached := l.detached
-	l.setStateLocked(rpc.LinkConnecting, d, nil)
-	if detached != nil && now-detached.lastUsedAt >= maxIdleTime {
-		detached = nil
+	if l.needsGrant {
+		d.enqueueGrantRequest()
 	}
-	l.goroutines.Go(func() { d.connect(ctx, detached, dialDelay) })
+	l.setStateLocked(rpc.LinkConnecting, d)
+	l.goroutines.Go(func() { d.connect(ctx, dialDelay) })
 	return d
 }
 
-func (l *Link) setStateLocked(state rpc.LinkState, current *dialedConnection, detached *detachedSession) {
-	l.detached = detached
+func (l *Link) setStateLocked(state rpc.LinkState, current *dialedConnection) {
 	l.current.Store(current)
 	l.state.Store(uint32(state))
 }
@@ -226,7 +225,7 @@ func (l *Link) planReconnectLocked(connectedAt time.Duration, err error) {
 	now := clock.Now()
 	netErr, isNetError := errors.AsType[net.Error](err)
 	l.hasTimedOut = errors.Is(err, rpc.ErrTimeout) || (isNetError && netErr.Timeout())
-	if errors.Is(err, errDetached) {
+	if errors.Is(err, errIdle) {
 		// Reconnecting without demand would only evict another client.
 		l.failureCount, l.backoffErr, l.retryAt = 0, nil, connectedAt+minRedialInterval
 		return

@@ -22,9 +22,11 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/datagram"
 )
 
 const (
+	maxListenAttemptCount = 16
 	// acceptRetryDelay follows a failed accept.
 	acceptRetryDelay = 20 * time.Millisecond
 	// idleTimeMargin lets a request that was sent just within maxIdleTime arrive.
@@ -37,6 +39,9 @@ const (
 type ListenerOptions struct {
 	TLSConfig *tls.Config
 	Handler   Handler
+	// PacketConn and Keyring, if both are set, let the Listener serve datagrams. It owns PacketConn.
+	PacketConn net.PacketConn
+	Keyring    *datagram.Keyring
 	// OnBatchEnd, if set, is called after the Handler calls of one read.
 	OnBatchEnd func()
 	// IsRejected, if set, reports whether a certificate has been revoked or has expired since its handshake.
@@ -49,12 +54,9 @@ type ListenerOptions struct {
 	Logger           *slog.Logger
 }
 
-// ListenerStats holds a Listener's current connection and session counts, and its totals.
+// ListenerStats holds a Listener's current connection count, and its totals.
 type ListenerStats struct {
 	ConnectionCount       int
-	DetachedCount         int // TLS sessions without a connection
-	ReattachCount         uint64
-	FailedReattachCount   uint64
 	FullHandshakeCount    uint64
 	ResumedHandshakeCount uint64
 	FailedHandshakeCount  uint64
@@ -66,12 +68,12 @@ type ListenerStats struct {
 	ExpiredRequestCount   uint64 // not executed
 	ExpiredReplyCount     uint64 // not sent
 	Admission             admission.Stats
+	Datagrams             DatagramStats
 }
 
 type listenerCounters struct {
 	fullHandshakeCount, resumedHandshakeCount, failedHandshakeCount atomic.Uint64
 	evictedCount, malformedCount, overloadedCount                   atomic.Uint64
-	reattachCount, failedReattachCount                              atomic.Uint64
 	expiredRequestCount, expiredReplyCount                          atomic.Uint64
 	requestCount, batchCount                                        atomic.Uint64
 }
@@ -80,6 +82,7 @@ type listenerCounters struct {
 type Listener struct {
 	netListener   net.Listener
 	options       ListenerOptions
+	datagrams     *datagramServer // nil without a PacketConn
 	handshakes    *handshakeLimiter
 	admission     *admission.Controller
 	delayedCount  atomic.Int32 // requests that wait for their timers
@@ -90,7 +93,6 @@ type Listener struct {
 
 	mutex       sync.Mutex
 	connections map[*acceptedConnection]struct{} // established ones
-	detached    map[token]*detachedSession
 	isClosed    bool
 
 	hasUnflushed   atomic.Bool
@@ -98,12 +100,26 @@ type Listener struct {
 	unflushed      []*acceptedConnection // have replies that were queued outside a read batch
 }
 
-// Listen opens a TCP listener whose connections send no keepalive probes.
-func Listen(ctx context.Context, address string) (net.Listener, error) {
-	config := net.ListenConfig{KeepAlive: -1, Control: enableFastOpenListen}
+// Listen opens a TCP listener, whose connections send no keepalive probes, and a UDP socket with the same address.
+func Listen(ctx context.Context, address string) (net.Listener, net.PacketConn, error) {
+	config := net.ListenConfig{KeepAlive: -1}
 	// Go listens with Multipath TCP by default, which adds work to every accept.
 	config.SetMultipathTCP(false)
-	return config.Listen(ctx, "tcp", address)
+	for attempt := 1; ; attempt++ {
+		netListener, err := config.Listen(ctx, "tcp", address)
+		if err != nil {
+			return nil, nil, err
+		}
+		packetConn, err := config.ListenPacket(ctx, "udp", netListener.Addr().String())
+		if err == nil {
+			return netListener, packetConn, nil
+		}
+		_ = netListener.Close()
+		// The port that the kernel chose for TCP may be in use for UDP.
+		if _, port, _ := net.SplitHostPort(address); port != "0" || attempt == maxListenAttemptCount {
+			return nil, nil, err
+		}
+	}
 }
 
 // NewListener returns a Listener that owns netListener and options.TLSConfig.
@@ -120,20 +136,27 @@ func NewListener(netListener net.Listener, options ListenerOptions) *Listener {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Listener{
+	l := &Listener{
 		netListener: netListener,
 		options:     options,
 		handshakes:  newHandshakeLimiter(),
 		admission:   admission.NewController(options.IsStoreBudgetLow),
 		warnings:    rate.Sometimes{First: 10, Interval: 10 * time.Second},
-		detached:    make(map[token]*detachedSession),
 		connections: make(map[*acceptedConnection]struct{}),
 	}
+	if options.PacketConn != nil {
+		l.datagrams = newDatagramServer(l)
+	}
+	return l
 }
 
-// Serve accepts connections until ctx ends. It then closes them all and returns after the last Handler call.
+// Serve accepts connections and datagrams until ctx ends. It then closes them all and returns after the last Handler call.
 func (l *Listener) Serve(ctx context.Context) error {
 	defer l.shutDown()
+	if l.datagrams != nil {
+		l.goroutines.Go(l.datagrams.serve)
+		defer l.datagrams.socket.Close()
+	}
 	defer context.AfterFunc(ctx, func() { _ = l.netListener.Close() })()
 	for {
 		conn, err := l.netListener.Accept()
@@ -183,19 +206,11 @@ func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
 	})
 }
 
-// establishSession reattaches a TLS session or starts one, as the first bytes ask. After an error, the connection has failed.
+// establishSession performs the TLS handshake. After an error, the connection has failed.
 func (l *Listener) establishSession(a *acceptedConnection, slot *handshake) error {
 	defer a.startHandshakeTimer().Stop()
 	input := make([]byte, handshakeReadBytes)
-	byteCount, err := io.ReadAtLeast(slot, input, tokenBodyBytes)
-	if err == nil && input[0] == tokenKind {
-		if err := l.reattach(a, slot, input[:byteCount]); err != nil {
-			l.counters.failedReattachCount.Add(1)
-			return a.fail(err)
-		}
-		l.counters.reattachCount.Add(1)
-		return nil
-	}
+	byteCount, err := io.ReadAtLeast(slot, input, 1)
 	if err == nil {
 		slot.startComputing()
 		a.session = &tlsSession{Conn: a.conn, input: input[:byteCount]}
@@ -215,9 +230,6 @@ func (l *Listener) establishSession(a *acceptedConnection, slot *handshake) erro
 }
 
 func (l *Listener) addConnection(a *acceptedConnection) {
-	if a.raw != nil && a.roundTrip == 0 {
-		a.roundTrip = a.raw.getMinRoundTrip()
-	}
 	a.lastReadAt.Store(int64(clock.Now()))
 	l.evictAbove(l.options.MaxConnectionCount - 1)
 	l.mutex.Lock()
@@ -236,9 +248,6 @@ func (l *Listener) removeConnection(a *acceptedConnection, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	delete(l.connections, a)
-	if errors.Is(err, errDetached) && len(l.detached) < maxDetachedCount {
-		l.detached[a.token] = &detachedSession{session: a.session, lastUsedAt: time.Duration(a.lastReadAt.Load()), roundTrip: a.roundTrip}
-	}
 }
 
 // CheckConnections closes the connections whose identity IsRejected, those that stopped in the middle
@@ -255,14 +264,9 @@ func (l *Listener) CheckConnections() (rejectedCount int) {
 		case a.partialBytes.Load() > 0 && a.getIdleTime(now) > partialFrameTimeout, a.session.isOverdue(now):
 			a.Close()
 		case a.getIdleTime(now) > maxIdleTime+idleTimeMargin:
-			a.detach()
+			a.closeAsIdle()
 		}
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	maps.DeleteFunc(l.detached, func(_ token, detached *detachedSession) bool {
-		return now-detached.lastUsedAt > maxIdleTime+idleTimeMargin
-	})
 	return rejectedCount
 }
 
@@ -281,6 +285,7 @@ func (l *Listener) addUnflushed(a *acceptedConnection) {
 
 // FlushReplies writes the replies that were queued outside a read batch, with one system call for each connection.
 func (l *Listener) FlushReplies() {
+	l.datagrams.flush()
 	if !l.hasUnflushed.Load() {
 		return
 	}
@@ -301,9 +306,7 @@ func (l *Listener) Stats() ListenerStats {
 	defer l.mutex.Unlock()
 	return ListenerStats{
 		ConnectionCount:       len(l.connections),
-		DetachedCount:         len(l.detached),
-		ReattachCount:         l.counters.reattachCount.Load(),
-		FailedReattachCount:   l.counters.failedReattachCount.Load(),
+		Datagrams:             l.datagrams.getStats(),
 		FullHandshakeCount:    l.counters.fullHandshakeCount.Load(),
 		ResumedHandshakeCount: l.counters.resumedHandshakeCount.Load(),
 		FailedHandshakeCount:  l.counters.failedHandshakeCount.Load(),
@@ -322,7 +325,7 @@ func (l *Listener) warn(message string, attributes ...any) {
 	l.warnings.Do(func() { l.options.Logger.Warn(message, attributes...) })
 }
 
-// shutDown closes connections without detaching them, so that their Links reconnect by themselves.
+// shutDown closes connections without an idle frame, so that their Links reconnect by themselves.
 func (l *Listener) shutDown() {
 	_ = l.netListener.Close()
 	l.mutex.Lock()

@@ -13,7 +13,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-func TestEvictionClosesLongestIdleAndPeerReattachesOnDemand(t *testing.T) {
+func TestEvictionClosesLongestIdleAndPeerResumesOnDemand(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, ListenerOptions{MaxConnectionCount: 3})
 	peers := make([]*testPeer, 4)
@@ -31,28 +31,8 @@ func TestEvictionClosesLongestIdleAndPeerReattachesOnDemand(t *testing.T) {
 
 	mustExchange(t, peers[1], newRead(0))
 	waitUntil(t, "peer 2 is evicted", func() bool { return !peers[2].Health().Connected })
-	if stats := server.Stats(); stats.ReattachCount != 1 || stats.ResumedHandshakeCount != 0 || stats.FullHandshakeCount != 4 {
-		t.Errorf("stats are %+v, expected 4 full handshakes and 1 reattachment", stats)
-	}
-}
-
-func TestEvictionOrder(t *testing.T) {
-	const near, far = 3 * time.Millisecond, 30 * time.Millisecond
-	order := []struct{ idleTime, roundTrip time.Duration }{
-		{time.Minute, near},
-		{time.Hour, far},
-		{10 * time.Second, near},
-		{time.Minute, far},
-		{time.Minute, time.Second}, // a slow link earns a bounded advantage
-		{3 * time.Second, far},
-		{time.Second, 0}, // busy
-		{time.Millisecond, far},
-	}
-	for index := 1; index < len(order); index++ {
-		earlier, later := order[index-1], order[index]
-		if getEvictionScore(earlier.idleTime, earlier.roundTrip) <= getEvictionScore(later.idleTime, later.roundTrip) {
-			t.Errorf("%+v is not evicted before %+v", earlier, later)
-		}
+	if stats := server.Stats(); stats.ResumedHandshakeCount != 1 || stats.FullHandshakeCount != 4 {
+		t.Errorf("stats are %+v, expected 4 full handshakes and 1 resumed one", stats)
 	}
 }
 
@@ -77,12 +57,8 @@ func TestCheckConnectionsClosesAbandonedConnections(t *testing.T) {
 	waitUntil(t, "the peer knows that it was closed as idle", func() bool {
 		peer.link.mutex.Lock()
 		defer peer.link.mutex.Unlock()
-		return peer.link.detached != nil && peer.link.reconnectTimer == nil
+		return peer.link.current.Load() == nil && peer.link.reconnectTimer == nil
 	})
-	server.CheckConnections()
-	if count := server.Stats().DetachedCount; count != 0 {
-		t.Errorf("%d sessions outlive maxIdleTime", count)
-	}
 }
 
 func TestSocketOutputIsBounded(t *testing.T) {

@@ -49,17 +49,6 @@ func requestTCPOption(conn syscall.RawConn, option, value int) error {
 	return conn.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value) })
 }
 
-// enableFastOpenListen accepts data in a SYN, if net.ipv4.tcp_fastopen permits it.
-// A repeated SYN is harmless, because a token is valid once.
-func enableFastOpenListen(_, _ string, conn syscall.RawConn) error {
-	return requestTCPOption(conn, unix.TCP_FASTOPEN, maxHandshakeCount)
-}
-
-// enableFastOpenConnect sends the first write in the SYN, which saves one round trip.
-func enableFastOpenConnect(_, _ string, conn syscall.RawConn) error {
-	return requestTCPOption(conn, unix.TCP_FASTOPEN_CONNECT, 1)
-}
-
 // getTCPInfo returns zeros if the socket is closed.
 func (r *rawSocket) getTCPInfo() (info unix.TCPInfo) {
 	_ = r.conn.Control(func(descriptor uintptr) {
@@ -68,12 +57,6 @@ func (r *rawSocket) getTCPInfo() (info unix.TCPInfo) {
 		}
 	})
 	return info
-}
-
-// getMinRoundTrip returns the kernel's measurement, which excludes the other end's CPU time, or 0.
-func (r *rawSocket) getMinRoundTrip() time.Duration {
-	info := r.getTCPInfo()
-	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
 }
 
 // getInputAge returns the time since the kernel last received data, or since the connection began.

@@ -5,20 +5,13 @@ package transport
 import (
 	"errors"
 	"net"
-	"syscall"
 	"time"
 )
 
 // rawSocket exists only on Linux. Elsewhere, connections use net.Conn's blocking calls.
 type rawSocket struct{}
 
-func enableFastOpenListen(_, _ string, _ syscall.RawConn) error { return nil }
-
-func enableFastOpenConnect(_, _ string, _ syscall.RawConn) error { return nil }
-
 func newRawSocket(net.Conn) *rawSocket { return nil }
-
-func (*rawSocket) getMinRoundTrip() time.Duration { return 0 }
 
 func (*rawSocket) getInputAge() time.Duration { return 0 }
 

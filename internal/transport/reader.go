@@ -32,13 +32,7 @@ func (c *connection) read() error {
 	} else {
 		err = c.readBlocking()
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	// The client may react to the token frame before the writer has returned from sending it.
-	for c.err == nil && errors.Is(c.closeWhenDrained, errDetached) {
-		c.queueShrank.Wait()
-	}
-	return c.failLocked(err)
+	return c.fail(err)
 }
 
 // readBlocking reads with net.Conn.Read. It uses the large buffer only after a read has filled the small one.

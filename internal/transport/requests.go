@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"encoding/binary"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
@@ -10,9 +9,6 @@ import (
 )
 
 const (
-	// A clock frame holds the server's time, from which the client computes wire.Request.Deadline.
-	clockKind      = 0xfe
-	clockBodyBytes = 1 + 8
 	// clockInterval separates the clock frames of a connection on which no request expires.
 	clockInterval = 10 * time.Second
 
@@ -21,7 +17,7 @@ const (
 )
 
 func appendClockFrame(queue []byte) []byte {
-	return binary.BigEndian.AppendUint64(append(queue, 0, 0, 0, clockBodyBytes, clockKind), uint64(clock.Now()))
+	return appendNumberFrame(queue, clockKind, uint64(clock.Now()))
 }
 
 // admitRequest drops, refuses, delays or executes a request whose frame has requestBytes.
@@ -39,33 +35,55 @@ func (a *acceptedConnection) admitRequest(request *wire.Request, requestBytes in
 	if now < a.reportsIgnoredUntil {
 		request.QueueingDelay = 0
 	}
-	switch decision := l.admission.Admit(now, a.number, request); {
-	case decision.IsRefused, decision.Delay > 0 && l.delayedCount.Load() >= maxDelayedCount:
-		a.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID, Status: wire.StatusOverloaded})
+	switch delay, isAdmitted := l.admitRequest(now, a, a.number, request); {
+	case !isAdmitted:
 		return
-	case decision.Delay > 0:
-		a.delayRequest(request.Clone(), decision.Delay)
+	case delay > 0:
+		// The client will take the delay for queueing, and its report would cause further delays.
+		a.reportsIgnoredUntil = max(a.reportsIgnoredUntil, now+delay+2*rpc.MaxReportAge)
 	default:
 		l.options.Handler(a, request)
 	}
 	l.admission.RecordUsage(now, a.number, request, requestBytes+a.setReplyDeadline(request))
 }
 
-// delayRequest executes request later, but early enough that the delay alone does not make it expire.
-func (a *acceptedConnection) delayRequest(request *wire.Request, delay time.Duration) {
-	if request.Deadline != 0 {
-		delay = min(delay, (request.Deadline-a.batchTime)/2)
+// admitRequest refuses request, executes it after a delay, or returns 0 and true to let the caller execute it.
+func (l *Listener) admitRequest(now time.Duration, client Responder, clientNumber uint32, request *wire.Request) (delay time.Duration, isAdmitted bool) {
+	decision := l.admission.Admit(now, clientNumber, request)
+	if decision.IsRefused || (decision.Delay > 0 && l.delayedCount.Load() >= maxDelayedCount) {
+		client.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID, Status: wire.StatusOverloaded})
+		return 0, false
 	}
-	// The client will take the delay for queueing, and its report would cause further delays.
-	a.reportsIgnoredUntil = max(a.reportsIgnoredUntil, a.batchTime+delay+2*rpc.MaxReportAge)
-	l := a.listener
+	if delay = decision.Delay; request.Deadline != 0 {
+		delay = min(delay, (request.Deadline-now)/2) // The delay alone must not make the request expire.
+	}
+	if delay > 0 {
+		l.delayRequest(client, request.Clone(), delay)
+	}
+	return delay, true
+}
+
+// finishRequests ends a batch of *requestCount requests, and resets that count.
+func (l *Listener) finishRequests(requestCount *uint64) {
+	if *requestCount == 0 {
+		return
+	}
+	l.counters.requestCount.Add(*requestCount)
+	l.counters.batchCount.Add(1)
+	*requestCount = 0
+	if l.options.OnBatchEnd != nil {
+		l.options.OnBatchEnd()
+	}
+}
+
+func (l *Listener) delayRequest(client Responder, request *wire.Request, delay time.Duration) {
 	l.delayedCount.Add(1)
 	l.goroutines.Add(1)
 	time.AfterFunc(delay, func() {
 		defer l.goroutines.Done()
 		l.delayedCount.Add(-1)
-		if !a.IsClosed() {
-			l.options.Handler(a, request)
+		if !client.IsClosed() {
+			l.options.Handler(client, request)
 			l.FlushReplies()
 		}
 	})

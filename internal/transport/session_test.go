@@ -65,19 +65,19 @@ func TestBothEndsNameAProtocolMismatch(t *testing.T) {
 	}
 }
 
-func TestTokenFrameThatSpansRecordsIsNoEvidence(t *testing.T) {
+func TestIdleFrameThatSpansRecordsIsNoEvidence(t *testing.T) {
 	t.Parallel()
 	overheadBytes := len(wire.AppendReply(nil, setReply(new(wire.Reply), newRead(1)))) - 1
 	server := startServer(t, ListenerOptions{Handler: func(client Responder, request *wire.Request) {
 		respond(client, request)
-		client.(*acceptedConnection).detach()
+		client.(*acceptedConnection).closeAsIdle()
 	}})
-	for firstPartBytes := 1; firstPartBytes < wire.HeaderBytes+tokenBodyBytes; firstPartBytes++ {
+	for firstPartBytes := 1; firstPartBytes < wire.HeaderBytes+1; firstPartBytes++ {
 		peer := newTestPeer(t, server.address, newPacedDialer(16, 0))
 		mustExchange(t, peer, newRead(maxRecordBytes-overheadBytes-firstPartBytes))
 		waitUntil(t, "the connection has ended", func() bool { return !peer.Health().Connected })
 		if peer.Close(t.Context()); peer.MalformedCount() != 0 {
-			t.Errorf("a token frame split after %d bytes counts as malformed", firstPartBytes)
+			t.Errorf("an idle frame split after %d bytes counts as malformed", firstPartBytes)
 		}
 	}
 }

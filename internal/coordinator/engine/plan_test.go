@@ -63,7 +63,6 @@ func TestPlanFollowsMemberHealth(t *testing.T) {
 		{"erratic", func(i *planInput) { i.health[8].RoundTripDeviation *= 10 }, fastestLast, 5, 1, 17, []int{0, 1, 2, 8}},
 		{"silent", func(i *planInput) { i.health[8].WaitingSince = planTime - time.Second }, fastestLast, 5, 1, 17, []int{0, 1, 2, 8}},
 		{"disconnected", func(i *planInput) { i.health[8].Connected, i.isProbe = false, true }, fastestLast, 8, 3, 19, []int{0, 8}},
-		{"detached", func(i *planInput) { i.health[8].Connected, i.health[8].Detached = false, true }, fastestLast, 5, 1, 17, []int{0, 1, 2, 8}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			input := newPlanInput()

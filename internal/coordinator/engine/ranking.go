@@ -11,8 +11,6 @@ import (
 const (
 	// handshakeDelay is added to the delay of a server that is not connected.
 	handshakeDelay = 100 * time.Millisecond
-	// reattachRoundTripCount covers TCP, without Fast Open, and the request.
-	reattachRoundTripCount = 2
 	// excludedDelay is the delay of a server that is proven to have lied.
 	excludedDelay = time.Hour
 	// responsiveAge is how long a reply shows that its server is responsive.
@@ -74,11 +72,8 @@ func (r *ranking) addMember(now time.Duration, c condition) {
 
 func estimateTimeout(health rpc.Health) time.Duration {
 	timeout := health.RoundTrip + 2*health.RoundTripDeviation
-	switch {
-	case health.Connected:
+	if health.Connected {
 		return timeout
-	case health.Detached:
-		return reattachRoundTripCount * timeout
 	}
 	return handshakeDelay + timeout
 }

@@ -1,0 +1,215 @@
+// Package datagram defines the authenticated datagrams between clients and servers: their format,
+// their keys, and the cookies from which a server recovers those keys. It performs no network I/O.
+// docs/datagrams.md specifies the construction.
+package datagram
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+)
+
+const (
+	// MaxBytes is the UDP payload that fits the smallest MTU of IPv6.
+	MaxBytes = 1232
+	// MaxMessageBytes bounds the payload of all fragments of one message.
+	MaxMessageBytes = 68 << 10
+	// MaxCookieBytes leaves room for MaxMessageBytes in 255 fragments.
+	MaxCookieBytes = 768
+
+	sealOverheadBytes   = 12 + 16 // the nonce and the tag
+	clearHeaderBytes    = 1 + len(MessageID{}) + 2
+	sealedHeaderBytes   = 8 + 2 + 1 + 1 + 1
+	contentIDBytes      = 8
+	keyBytes            = 16
+	exporterLabel       = "EXPORTER-maskstore-datagram-1"
+	maxEncodedStoreTime = math.MaxUint16 * time.Millisecond
+)
+
+// Type is the first byte of a datagram. Another version of the format would use other values.
+type Type uint8
+
+// A rejection says that the server could not authenticate a request. It is not authenticated itself.
+const (
+	TypeRequest Type = iota + 1
+	TypeReply
+	TypeRejection
+)
+
+// MessageID is a random number that names a request message. Its replies repeat it.
+type MessageID [16]byte
+
+// NewMessageID returns an unpredictable ID.
+func NewMessageID() (id MessageID) {
+	rand.Read(id[:])
+	return id
+}
+
+// Keys holds the AES-128 key of the requests, and then that of the replies.
+type Keys [2 * keyBytes]byte
+
+// ExportKeys derives the same Keys at both ends of a TLS session. Each context gives independent keys.
+func ExportKeys(state tls.ConnectionState, context []byte) (Keys, error) {
+	material, err := state.ExportKeyingMaterial(exporterLabel, context, len(Keys{}))
+	if err != nil {
+		return Keys{}, err
+	}
+	return Keys(material), nil
+}
+
+// Ciphers holds the expanded form of Keys, which takes about 2 KiB. It is safe for concurrent use.
+type Ciphers struct{ request, reply cipher.AEAD }
+
+// NewCiphers expands keys.
+func NewCiphers(keys Keys) Ciphers {
+	return Ciphers{newAEAD(keys[:keyBytes]), newAEAD(keys[keyBytes:])}
+}
+
+func (c Ciphers) getAEAD(packetType Type) cipher.AEAD {
+	if packetType == TypeRequest {
+		return c.request
+	}
+	return c.reply
+}
+
+// newAEAD uses random nonces, because a counter would repeat when keys are loaded from a disk.
+func newAEAD(key []byte) cipher.AEAD {
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		panic(err)
+	}
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	if err != nil {
+		panic(err)
+	}
+	return aead
+}
+
+// Envelope is the part of a datagram that is authenticated but not encrypted.
+type Envelope struct {
+	Type   Type
+	ID     MessageID
+	Cookie []byte // only in a request
+}
+
+func (e *Envelope) appendTo(output []byte) []byte {
+	output = append(append(output, byte(e.Type)), e.ID[:]...)
+	return append(binary.BigEndian.AppendUint16(output, uint16(len(e.Cookie))), e.Cookie...)
+}
+
+// GetCapacity returns the size of the payload that fills exactly one datagram.
+func (e *Envelope) GetCapacity() int {
+	return MaxBytes - clearHeaderBytes - len(e.Cookie) - sealOverheadBytes - sealedHeaderBytes
+}
+
+// Header holds the encrypted fields that every fragment of one transmission repeats.
+type Header struct {
+	// Time is the server's clock, as a duration since the Unix epoch. In a request it is
+	// the client's estimate for the message's first transmission.
+	Time time.Duration
+	// StoreTime, in a reply, is how long the server's Stores currently wait for the disk.
+	StoreTime time.Duration
+	// Transmission counts the earlier transmissions of a request message. A reply repeats it.
+	Transmission uint8
+}
+
+// Sealer holds the buffers in which datagrams are built. Its zero value is ready to use.
+type Sealer struct{ envelope, plaintext, output [MaxBytes]byte }
+
+// SealMessage passes each datagram of a message to emit, which must not retain it.
+func (s *Sealer) SealMessage(ciphers Ciphers, envelope Envelope, header Header, payload []byte, emit func([]byte)) {
+	if len(payload) > MaxMessageBytes || len(envelope.Cookie) > MaxCookieBytes {
+		panic(fmt.Sprintf("datagram: payload of %d bytes or cookie of %d bytes is above its limit", len(payload), len(envelope.Cookie)))
+	}
+	prefix := binary.BigEndian.AppendUint64(s.plaintext[:0], uint64(header.Time))
+	prefix = binary.BigEndian.AppendUint16(prefix, uint16(min(header.StoreTime+time.Millisecond-1, maxEncodedStoreTime).Milliseconds()))
+	prefix = append(prefix, header.Transmission, 0, 0)
+	capacity, count := envelope.GetCapacity(), 1
+	if len(payload) > capacity {
+		capacity -= contentIDBytes
+		count = (len(payload) + capacity - 1) / capacity
+		prefix = binary.BigEndian.AppendUint64(prefix, computeContentID(envelope.ID, payload))
+	}
+	associatedData := envelope.appendTo(s.envelope[:0])
+	output := append(s.output[:0], associatedData...)
+	for index := range count {
+		prefix[sealedHeaderBytes-2], prefix[sealedHeaderBytes-1] = byte(index), byte(count)
+		plaintext := append(prefix, payload[index*capacity:min((index+1)*capacity, len(payload))]...)
+		emit(ciphers.getAEAD(envelope.Type).Seal(output, nil, plaintext, associatedData))
+	}
+}
+
+// computeContentID keeps the fragments of different replies to one request apart. Unlike a random
+// ID, it lets the fragments of identical replies complete each other after a loss.
+func computeContentID(id MessageID, payload []byte) uint64 {
+	hash := sha256.New()
+	hash.Write(id[:])
+	hash.Write(payload)
+	var digest [sha256.Size]byte
+	return binary.BigEndian.Uint64(hash.Sum(digest[:0]))
+}
+
+// NewRejection returns the rejection of the request with the given ID. It is shorter than any request.
+func NewRejection(id MessageID) []byte {
+	return (&Envelope{Type: TypeRejection, ID: id}).appendTo(make([]byte, 0, clearHeaderBytes))
+}
+
+// Packet is a datagram that has not been authenticated. It aliases the datagram's bytes.
+type Packet struct {
+	Envelope
+	associatedData, ciphertext []byte
+}
+
+// ParsePacket splits a datagram into its envelope and its ciphertext.
+func ParsePacket(data []byte) (packet Packet, isValid bool) {
+	if len(data) < clearHeaderBytes || len(data) > MaxBytes {
+		return Packet{}, false
+	}
+	end := clearHeaderBytes + int(binary.BigEndian.Uint16(data[clearHeaderBytes-2:]))
+	if end > len(data) {
+		return Packet{}, false
+	}
+	packet = Packet{Envelope{Type(data[0]), MessageID(data[1:]), data[clearHeaderBytes:end]}, data[:end], data[end:]}
+	isSealed := (packet.Type == TypeRequest || packet.Type == TypeReply) && len(packet.ciphertext) >= sealOverheadBytes+sealedHeaderBytes
+	return packet, isSealed || packet.Type == TypeRejection
+}
+
+// Fragment is the authenticated content of one datagram.
+type Fragment struct {
+	Header
+	Index, Count uint8
+	contentID    uint64
+	data         []byte
+}
+
+// Open authenticates and decrypts p. The fragment aliases buffer.
+func (p *Packet) Open(ciphers Ciphers, buffer *[MaxBytes]byte) (fragment Fragment, isValid bool) {
+	plaintext, err := ciphers.getAEAD(p.Type).Open(buffer[:0], nil, p.ciphertext, p.associatedData)
+	if err != nil {
+		return Fragment{}, false
+	}
+	return parseFragment(plaintext)
+}
+
+func parseFragment(plaintext []byte) (fragment Fragment, isValid bool) {
+	if len(plaintext) < sealedHeaderBytes {
+		return Fragment{}, false
+	}
+	fragment.Time = time.Duration(binary.BigEndian.Uint64(plaintext))
+	fragment.StoreTime = time.Duration(binary.BigEndian.Uint16(plaintext[8:])) * time.Millisecond
+	fragment.Transmission, fragment.Index, fragment.Count = plaintext[10], plaintext[11], plaintext[12]
+	fragment.data = plaintext[sealedHeaderBytes:]
+	if fragment.Count > 1 {
+		if len(fragment.data) <= contentIDBytes {
+			return Fragment{}, false
+		}
+		fragment.contentID, fragment.data = binary.BigEndian.Uint64(fragment.data), fragment.data[contentIDBytes:]
+	}
+	return fragment, fragment.Index < fragment.Count
+}

@@ -1,0 +1,78 @@
+package datagram
+
+import (
+	"bytes"
+	"slices"
+)
+
+// These estimate the memory of a partial message beyond its payload.
+const (
+	partialOverheadBytes = 192
+	sliceHeaderBytes     = 24
+)
+
+// partialKey includes the sender's keys, so that nobody can add a fragment to another sender's message.
+type partialKey struct {
+	sender    Keys
+	id        MessageID
+	contentID uint64
+	count     uint8
+}
+
+type partialMessage struct {
+	fragments                [][]byte
+	receivedCount, byteCount int
+}
+
+// Reassembler joins fragments in bounded memory. It keeps two generations of partial
+// messages, and discards the older one when the newer one is full.
+type Reassembler struct {
+	// GenerationBytes is the size at which a generation is full.
+	GenerationBytes int
+
+	current, previous map[partialKey]*partialMessage
+	addedBytes        int // since the last Rotate
+}
+
+// Rotate discards the partial messages that began before its previous call.
+func (r *Reassembler) Rotate() { r.current, r.previous, r.addedBytes = nil, r.current, 0 }
+
+// AddFragment returns the payload of the message that fragment completes. The payload may alias fragment.
+func (r *Reassembler) AddFragment(sender Keys, id MessageID, fragment Fragment) (payload []byte, isComplete bool) {
+	if fragment.Count == 1 {
+		return fragment.data, true
+	}
+	if r.addedBytes >= r.GenerationBytes {
+		r.Rotate()
+	}
+	key := partialKey{sender, id, fragment.contentID, fragment.Count}
+	partial := r.getPartial(key)
+	if partial.fragments[fragment.Index] != nil || partial.byteCount+len(fragment.data) > MaxMessageBytes {
+		return nil, false
+	}
+	partial.fragments[fragment.Index] = bytes.Clone(fragment.data)
+	partial.byteCount += len(fragment.data)
+	r.addedBytes += len(fragment.data)
+	if partial.receivedCount++; partial.receivedCount < len(partial.fragments) {
+		return nil, false
+	}
+	delete(r.current, key)
+	delete(r.previous, key)
+	return slices.Concat(partial.fragments...), true
+}
+
+func (r *Reassembler) getPartial(key partialKey) *partialMessage {
+	if partial := r.current[key]; partial != nil {
+		return partial
+	}
+	if partial := r.previous[key]; partial != nil {
+		return partial
+	}
+	if r.current == nil {
+		r.current = map[partialKey]*partialMessage{}
+	}
+	partial := &partialMessage{fragments: make([][]byte, key.count)}
+	r.current[key] = partial
+	r.addedBytes += partialOverheadBytes + int(key.count)*sliceHeaderBytes
+	return partial
+}

@@ -1,0 +1,104 @@
+// Package udp sends and receives datagrams in batches. On Linux a batch takes one system call,
+// and a reply leaves from the local address to which its request was sent.
+package udp
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxDatagramBytes exceeds every valid datagram, so that one which was truncated to it is invalid.
+	maxDatagramBytes = 1280
+	// errorDelay follows a failed read, so that a persistent error does not occupy a processor.
+	errorDelay = time.Millisecond
+)
+
+// Path names both ends of a datagram. Local is the zero Addr if the kernel chooses it.
+type Path struct {
+	Remote netip.AddrPort
+	Local  netip.Addr
+}
+
+// Socket is safe for concurrent use.
+type Socket struct {
+	conn     net.PacketConn
+	raw      *rawSocket // nil if conn supports only the calls of net.PacketConn
+	isClosed atomic.Bool
+}
+
+// NewSocket returns a Socket that owns conn. It requests kernel buffers of bufferBytes, which the kernel may reduce.
+func NewSocket(conn net.PacketConn, bufferBytes int) *Socket {
+	s := &Socket{conn: conn}
+	// The ReadFrom and WriteTo of a wrapper must not be bypassed, so only this exact type qualifies.
+	if udpConn, isUDP := conn.(*net.UDPConn); isUDP {
+		_ = udpConn.SetReadBuffer(bufferBytes)
+		_ = udpConn.SetWriteBuffer(bufferBytes)
+		s.raw = newRawSocket(udpConn)
+	}
+	return s
+}
+
+// Close makes Receive return.
+func (s *Socket) Close() {
+	s.isClosed.Store(true)
+	_ = s.conn.Close()
+}
+
+// Receive calls handle for each datagram and endBatch after each batch, until the socket is closed.
+// handle must not retain data.
+func (s *Socket) Receive(handle func(data []byte, path Path), endBatch func()) {
+	if s.raw != nil {
+		s.raw.receive(&s.isClosed, handle, endBatch)
+		return
+	}
+	buffer := make([]byte, maxDatagramBytes)
+	for {
+		byteCount, address, err := s.conn.ReadFrom(buffer)
+		switch {
+		case s.isClosed.Load() || errors.Is(err, net.ErrClosed):
+			return
+		case err != nil: // Windows reports oversized datagrams and ICMP messages here.
+			time.Sleep(errorDelay)
+		default:
+			udpAddress, _ := address.(*net.UDPAddr)
+			handle(buffer[:byteCount], Path{Remote: udpAddress.AddrPort()})
+			endBatch()
+		}
+	}
+}
+
+// Batch holds datagrams to send. Its zero value is empty.
+type Batch struct {
+	bytes   []byte
+	entries []batchEntry
+}
+
+type batchEntry struct {
+	start, end int
+	path       Path
+}
+
+// Add copies one datagram into the batch.
+func (b *Batch) Add(data []byte, path Path) {
+	b.entries = append(b.entries, batchEntry{len(b.bytes), len(b.bytes) + len(data), path})
+	b.bytes = append(b.bytes, data...)
+}
+
+// Len returns the number of datagrams.
+func (b *Batch) Len() int { return len(b.entries) }
+
+// Send transmits and empties batch. A datagram that the kernel refuses is lost like any other.
+func (s *Socket) Send(batch *Batch) {
+	if s.raw != nil {
+		s.raw.send(batch)
+	} else {
+		for _, entry := range batch.entries {
+			_, _ = s.conn.WriteTo(batch.bytes[entry.start:entry.end], net.UDPAddrFromAddrPort(entry.path.Remote))
+		}
+	}
+	batch.bytes, batch.entries = batch.bytes[:0], batch.entries[:0]
+}
