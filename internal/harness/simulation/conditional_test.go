@@ -259,3 +259,14 @@ func TestProposersOfLargeValuesOnSlowLinksFinish(t *testing.T) {
 		}), "with seed %d the record is at %v, expected %d updates", seed, s.record.floor, len(calls))
 	}
 }
+
+func TestOutageDoesNotProlongTheBackoff(t *testing.T) {
+	s := newConditionalScript(t)
+	stalled := s.newProposer(s.write())
+	outage := s.interruptLink(holdMessage, link{from: stalled.host, kinds: []wire.Kind{wire.KindStore}})
+	stalled.resume("")
+	s.runFor(3 * observationTime)
+	s.extendChain(2)
+	s.removeRule(outage)
+	stalled.requireResult(conditional.ErrConflict)
+}

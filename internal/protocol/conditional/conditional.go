@@ -2,8 +2,8 @@
 //
 // A conditional write stores the successor of the version that it read. No version lies between the
 // two, so the only question is which of several competing values becomes the successor. The clients
-// decide that by Paxos, in which two ordinary registers beside the record take the
-// part of the acceptors. Servers need no logic for it, and reads and blind writes take no part.
+// decide that by Paxos, in which two ordinary registers beside the record serve as the acceptors.
+// Servers need no logic for it, and reads and blind writes take no part.
 //
 // The logic is sequential code that reaches the outside world only through an Environment, so the
 // deterministic simulator runs the same code as the client. docs/conditional-writes.md has the proof.
