@@ -91,7 +91,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, listProcesses usag
 	defer g.mutex.Unlock()
 	g.recording.Usage = measured
 	total := g.countRequests()
-	g.recording.Requests = RequestCounts{Datagram: total.Datagram - earlier.Datagram, TLS: total.TLS - earlier.TLS}
+	g.recording.Requests = RequestCounts{Datagram: total.Datagram - earlier.Datagram, TLS: total.TLS - earlier.TLS, Retransmitted: total.Retransmitted - earlier.Retransmitted}
 }
 
 // InjectWrite writes to key through a client outside the plan, during Run. The write is

@@ -2,14 +2,16 @@ package load
 
 // RequestCounts counts the requests that clients sent to servers, by transport.
 type RequestCounts struct {
-	Datagram uint64 `json:"datagram"`
-	TLS      uint64 `json:"tls"`
+	Datagram      uint64 `json:"datagram"`
+	TLS           uint64 `json:"tls"`
+	Retransmitted uint64 `json:"retransmitted"` // not included in Datagram
 }
 
 // Add adds other to c.
 func (c *RequestCounts) Add(other RequestCounts) {
 	c.Datagram += other.Datagram
 	c.TLS += other.TLS
+	c.Retransmitted += other.Retransmitted
 }
 
 // RequestCounter is a Client that counts its requests.

@@ -118,7 +118,8 @@ func (r *Report) writeCounts(text *strings.Builder) {
 	}
 	fmt.Fprintf(text, "waited for a handshake: %.3f%% of operations\n", 100*r.HandshakeShare)
 	if total := float64(r.Requests.Datagram + r.Requests.TLS); total > 0 {
-		fmt.Fprintf(text, "requests: %.0f, of which %.3f%% as datagrams and %.3f%% over TLS\n", total, 100*float64(r.Requests.Datagram)/total, 100*float64(r.Requests.TLS)/total)
+		fmt.Fprintf(text, "requests: %.0f, of which %.3f%% as datagrams and %.3f%% over TLS; %d retransmissions\n",
+			total, 100*float64(r.Requests.Datagram)/total, 100*float64(r.Requests.TLS)/total, r.Requests.Retransmitted)
 	}
 	for _, group := range r.Usage {
 		fmt.Fprintf(text, "%s: %.2f cores, %.1f µs CPU per operation, largest process %d MiB and %d descriptors at peak\n", group.Name,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -89,7 +90,14 @@ func (e *experiment) openClient(ctx context.Context, index int) (_ *client, err 
 	c := &client{config: e.clientConfig}
 	// Without emulation the client keeps its fastest paths, which need plain sockets.
 	if e.network != nil && (e.Network.MaxRoundTrip.Duration > 0 || e.Network.MegabitsPerSecond > 0 || e.hasFault(fault.NeedsNetwork)) {
-		c.config.Dialer = e.network.NewDialer(index)
+		c.config.Dialer, c.config.ListenPacket = e.network.NewDialer(index), e.network.NewPacketListener(index)
+	}
+	// Multiples of the golden ratio spread the shares evenly over any range of indexes, and so over the workloads.
+	switch _, fraction := math.Modf(float64(index) * math.Phi); {
+	case fraction < e.Clients.TLSOnlyShare:
+		c.config.ListenPacket = network.RefuseSocket
+	case fraction < e.Clients.TLSOnlyShare+e.Clients.UDPBlockedShare:
+		c.config.ListenPacket = network.ListenBehindFirewall
 	}
 	if e.clientDirectory != "" {
 		if err := e.assignIdentity(&c.config, index); err != nil {
@@ -132,7 +140,7 @@ func (s clientSet) close() {
 func (e *experiment) crashWriter(ctx context.Context, generator *load.Generator, random *rand.Rand) error {
 	key := uint32(random.IntN([]int{min(hotKeyCount, e.KeyCount), e.KeyCount}[random.IntN(2)]))
 	links, config := network.New(e.clusterMap.Servers, network.Options{}), e.clientConfig
-	config.Dialer = links.NewDialer(0)
+	config.Dialer, config.ListenPacket = links.NewDialer(0), network.RefuseSocket
 	store, err := maskstore.Open(ctx, config)
 	if err != nil {
 		return err

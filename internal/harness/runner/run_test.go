@@ -63,11 +63,12 @@ func TestEveryBehaviorIsMasked(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			behaviors := byzantine.Behaviors[1:]
-			overrides := []string{fmt.Sprintf("duration=%dms", stepMilliseconds*len(behaviors)), "workloads.0.clients=8", "workloads.0.rate=300"}
+			overrides := []string{fmt.Sprintf("duration=%dms", stepMilliseconds*len(behaviors)), "workloads.0.clients=16", "clients.tls_only=0.5", "workloads.0.rate=600"}
 			for index, behavior := range behaviors {
 				overrides = append(overrides, fmt.Sprintf(`faults.%d={kind="lie", behavior=%q, servers=%s, at="%dms"}`, index, behavior, servers, index*stepMilliseconds))
 			}
 			r := runScenario(t, name, overrides...)
+			requireBothTransports(t, r)
 			if requirePass(t, r); len(r.Faults) != len(behaviors) {
 				t.Fatalf("%d faults were applied, expected %d", len(r.Faults), len(behaviors))
 			}
@@ -117,13 +118,14 @@ func TestKillOfAllServersLosesNoWrite(t *testing.T) {
 // TestEveryKindOfFaultIsMasked has at most two faulty servers at any time, however slowly they recover.
 func TestEveryKindOfFaultIsMasked(t *testing.T) {
 	t.Parallel()
-	overrides := []string{"duration=5s", "workloads.0.clients=8", "workloads.0.rate=300", "network.min_round_trip=1ms", "network.max_round_trip=3ms",
+	overrides := []string{"duration=5s", "workloads.0.clients=16", "clients.tls_only=0.5", "workloads.0.rate=600", "network.min_round_trip=1ms", "network.max_round_trip=3ms",
 		`faults.0={kind="writer-crash", every="500ms"}`, `faults.1={kind="wipe", servers=[0], at="500ms", duration="200ms"}`}
 	for index, kind := range []string{"pause", "cut", "cut-requests", "cut-replies", "slow-link", "rollback"} {
 		overrides = append(overrides, fmt.Sprintf(`faults.%d={kind=%q, sites=[1], at="%dms", duration="500ms"}`, index+2, kind, 700*index))
 	}
 	r := runScenario(t, "open-loop", overrides...)
 	requirePass(t, r)
+	requireBothTransports(t, r)
 	if notes := strings.Join(r.Notes, "\n"); !strings.Contains(notes, "after wipe") || !strings.Contains(notes, "after rollback") {
 		t.Errorf("notes are %q, expected the recovery times", r.Notes)
 	}

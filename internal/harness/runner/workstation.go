@@ -86,4 +86,7 @@ func (c *client) CountRequests() load.RequestCounts {
 	return counts
 }
 
-func countRequests(*maskstore.Client) load.RequestCounts { return load.RequestCounts{} }
+func countRequests(store *maskstore.Client) load.RequestCounts {
+	stats := store.Stats()
+	return load.RequestCounts{Datagram: stats.DatagramRequests, TLS: stats.TLSRequests, Retransmitted: stats.Retransmissions}
+}
