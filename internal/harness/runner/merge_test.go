@@ -27,7 +27,7 @@ func BenchmarkMergeContractRun(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	defer local.close() //nolint:errcheck // no process was started
+	defer local.close()
 	e, err := newExperiment(s, local.ClientConfigPath(), options)
 	if err != nil {
 		b.Fatal(err)
