@@ -100,6 +100,7 @@ Treating every bad tail as corruption would make all servers `incomplete` after 
 would hide the loss of acknowledged data. A second sync per batch separates the two, but doubles the write latency. The log uses the contents
 instead: it writes only over zeros, so a torn batch has a missing marker or a sector of zeros, and a flipped bit produces neither.
 A sector of the last batch that turns to zeros before the next batch is written remains ambiguous. It is treated as an old disk, which catch-up masks.
+That proved too weak, because zeros can cover several batches; [storage-faults.md](storage-faults.md) replaces it.
 
 ## Wrong guesses
 
