@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"net"
 	"os"
 	"slices"
@@ -42,32 +43,27 @@ func bindMachine(command *cobra.Command, machine *runner.Machine) {
 	command.Flags().IntVar(&machine.Count, "machine-count", 1, "the number of load machines")
 }
 
-func newPreloadCommand() *cobra.Command {
-	var (
-		flags   scenarioFlags
-		machine runner.Machine
-	)
-	command := &cobra.Command{Use: "preload SCENARIO", Short: "Write this machine's share of a scenario's keys", Args: cobra.ExactArgs(1)}
+// newShareCommand returns a command that calls run for this machine's share of a scenario.
+func newShareCommand(use, short string, flags *scenarioFlags, run func(context.Context, *scenario.Scenario, runner.Options, runner.Machine) error) *cobra.Command {
+	var machine runner.Machine
+	command := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}
 	flags.bindScenario(command, func(loaded *scenario.Scenario) error {
-		return runner.Preload(command.Context(), loaded, flags.options, machine)
+		return run(command.Context(), loaded, flags.options, machine)
 	})
 	bindMachine(command, &machine)
 	requireFlags(command, "config")
 	return command
 }
 
+func newPreloadCommand() *cobra.Command {
+	return newShareCommand("preload SCENARIO", "Write this machine's share of a scenario's keys", &scenarioFlags{}, runner.Preload)
+}
+
 func newEnrollCommand() *cobra.Command {
-	var (
-		flags   scenarioFlags
-		machine runner.Machine
-	)
-	command := &cobra.Command{Use: "enroll SCENARIO", Short: "Give this machine's clients their certificates and cookies", Args: cobra.ExactArgs(1)}
-	flags.bindScenario(command, func(loaded *scenario.Scenario) error {
-		return runner.Enroll(command.Context(), loaded, flags.options, machine)
-	})
-	bindMachine(command, &machine)
+	var flags scenarioFlags
+	command := newShareCommand("enroll SCENARIO", "Give this machine's clients their certificates and cookies", &flags, runner.Enroll)
 	flags.bindClientDirectory(command)
-	requireFlags(command, "config", "client-dir")
+	requireFlags(command, "client-dir")
 	return command
 }
 
