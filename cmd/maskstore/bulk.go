@@ -90,7 +90,7 @@ func connectBulkCluster(command *cobra.Command, options bulk.Options) (*bulk.Clu
 func printCounts(output io.Writer, counts bulk.Counts) {
 	fmt.Fprintf(output, "stored %d, skipped %d\n", counts.Stored, counts.Skipped)
 	printNonzeroCount(output, "  %d need no change\n", counts.SkippedIdentical)
-	printNonzeroCount(output, "  %d keep an edit\n", counts.SkippedEdited)
+	printNonzeroCount(output, "  %d keep an edit or a conflicting value\n", counts.SkippedEdited)
 	printNonzeroCount(output, "  %d keep an imported value\n", counts.SkippedImported)
 }
 
