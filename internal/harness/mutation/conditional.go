@@ -30,7 +30,7 @@ func init() {
 		{
 			Name: "undecided-winner", File: proposal,
 			Old: "isDecided := ", New: "isDecided := true || ",
-			Test: "TestUndecidedValueIsNoWinner",
+			Test: "TestUndecidedValueIsNoWinner", IsBeyondSeeds: true,
 		},
 		{
 			Name: "ignore-higher-slot", File: proposal,
@@ -76,7 +76,7 @@ func init() {
 		{
 			Name: "no-origin", File: registers,
 			Old: "Origin: version.GetOrigin()", New: "Origin: 1<<64 - 1",
-			Test: "TestNoBlindWriteFallsBetweenAVersionAndItsSuccessor",
+			Test: "TestNoBlindWriteFallsBetweenAVersionAndItsSuccessor", IsBeyondSeeds: true,
 		},
 		{
 			Name: "next-counter", File: registers,
