@@ -67,3 +67,6 @@ With six of ten disks wiped and 100,000 records of 2 KB in 16,384 partitions, th
 | `TestLostDisksLeaveARecordUndecidedUntilItIsSettled`, `TestUndecidedRecordBlocksOnlyItselfUntilSettled` | They expect the choice as a new write. The first now waits for all servers, not for any. | They tested the deleted behavior. |
 
 All are in commit 4fba3ec, except the limits on pending lists (7b4faba).
+
+The new `TestSettleCountsNoServerThatRestartedMeanwhile` failed once I had made it require that no server is active. `settle` had refused correctly, but an agent
+then completed the choice by an ordinary read. The test now stops that agent, and its mutation still fails it.

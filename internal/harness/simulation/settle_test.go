@@ -119,6 +119,7 @@ func TestSettleCountsNoConfirmationFromBeforeALostDisk(t *testing.T) {
 
 func TestSettleCountsNoServerThatRestartedMeanwhile(t *testing.T) {
 	s := newUndecidedScript(t)
+	s.agents[0].stop() // Its own read would complete the choice, and rightly activate the record.
 	err := s.waitForCommand(s.startSettle(func(dispute repair.Dispute) []byte {
 		wipeDisks(s.holders[2]) // It may now have an older map than the rest of the cluster.
 		return chooseLowest(dispute)
