@@ -46,6 +46,8 @@ type Attempt struct {
 	// Deadline is the time after which the Link and the server should drop the request.
 	// It does not apply to a request that has to wait for the Link to connect.
 	Deadline time.Duration
+	// WaitingCount is the number of earlier requests that are unanswered and have not timed out.
+	WaitingCount int32
 	// QueueingDelay replaces Request.QueueingDelay.
 	QueueingDelay time.Duration
 }

@@ -90,7 +90,7 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	timeout += GetTransferTime(p.largeBytes + largeBytes)
-	attempt := Attempt{QueuedAt: now, Deadline: now + timeout, QueueingDelay: p.health.getQueueingDelay(now)}
+	attempt := Attempt{QueuedAt: now, Deadline: now + timeout, WaitingCount: p.waitingCount, QueueingDelay: p.health.getQueueingDelay(now)}
 	if request.Kind == wire.KindStore || request.Kind == wire.KindCommit {
 		attempt.Deadline += writeGracePeriod
 	}

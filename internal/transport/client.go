@@ -133,7 +133,8 @@ func (c *Client) NeedsCookie(serverID, address string) bool {
 
 // WaitForProbes returns once each probe in progress has shown whether its server is reachable by datagrams, or ctx ends.
 func (c *Client) WaitForProbes(ctx context.Context) {
-	for c.isProbing() && clock.Sleep(ctx, probePollInterval) {
+	for c.isProbing() && ctx.Err() == nil {
+		clock.Sleep(ctx, probePollInterval)
 	}
 }
 
@@ -141,7 +142,7 @@ func (c *Client) isProbing() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, m := range c.messages {
-		if m.isProbe && m.silentAt != 0 {
+		if m.purpose == purposeProbe && m.silentAt != 0 {
 			return true
 		}
 	}

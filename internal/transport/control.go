@@ -16,7 +16,7 @@ const (
 	grantKind = 0xfc // the client asks for a cookie, or the server issues one
 
 	// In datagrams:
-	probeKind    = 0xfb // fills its datagram, in both directions
+	probeKind    = 0xfb // padding; the server answers with a datagram of the same size
 	retryKind    = 0xfa // the message had a wrong time, or came from another address than its cookie's
 	delayKind    = 0xf9 // admission control delays a request
 	oversizeKind = 0xf8 // a reply does not fit, so the client repeats the request over TLS

@@ -19,6 +19,8 @@ const (
 	// That bounds how late a replayed Store can take effect.
 	maxMessageAge  = 10 * time.Second
 	maxMessageLead = 2 * time.Second
+	// expiryNoticeInterval keeps a server that resumes after a pause from answering its whole backlog.
+	expiryNoticeInterval = time.Second
 	// maxMessageRequestCount bounds the requests in one message.
 	maxMessageRequestCount = 64
 
@@ -46,13 +48,14 @@ type DatagramStats struct {
 	ReplayedCount     uint64
 }
 
-// cachedSession is an opened cookie. It is immutable.
+// cachedSession is an opened cookie.
 type cachedSession struct {
 	datagram.Session
-	cookie    []byte
-	cookieKey *datagram.CookieKey
-	ciphers   datagram.Ciphers
-	number    uint64 // a hash of the keys, which identifies the client
+	cookie             []byte
+	cookieKey          *datagram.CookieKey
+	ciphers            datagram.Ciphers
+	number             uint64        // a hash of the keys, which identifies the client
+	nextExpiryNoticeAt time.Duration // owned by the receiving goroutine; the other fields are immutable
 }
 
 // executedMessage is an entry of the replay cache. Executing a message again is safe,
@@ -120,7 +123,7 @@ func (s *datagramServer) findSession(now time.Time, cookie []byte) *cachedSessio
 		if key == nil {
 			return nil
 		}
-		*slot = &cachedSession{session, bytes.Clone(cookie), key, datagram.NewCiphers(session.Keys), maphash.Comparable(s.seed, session.Keys)}
+		*slot = &cachedSession{session, bytes.Clone(cookie), key, datagram.NewCiphers(session.Keys), maphash.Comparable(s.seed, session.Keys), 0}
 	}
 	if !options.Keyring.IsAccepted(now, (*slot).cookieKey) || options.IsRejected((*slot).Client) {
 		return nil
@@ -156,9 +159,9 @@ func (s *datagramServer) handleFragment(r *datagramResponder, fragment datagram.
 			r.WriteRaw(appendControlFrame(nil, retryKind, cookie))
 		}
 	}
-	if moved := r.session.Session; moved.Address != r.path.Remote.Addr().As16() {
+	if moved := r.session.Session; moved.Address != r.path.Remote.Addr() {
 		// Only a client that has the keys and receives packets at the new address can read this cookie.
-		moved.Address = r.path.Remote.Addr().As16()
+		moved.Address = r.path.Remote.Addr()
 		requestRetry(&s.wrongAddressCount, r.session.cookieKey.SealCookie(moved))
 		return
 	}
@@ -190,7 +193,7 @@ func (s *datagramServer) handleFragment(r *datagramResponder, fragment datagram.
 
 func (s *datagramServer) handleMessage(r *datagramResponder, payload []byte, age time.Duration, isRepeated bool) error {
 	if len(payload) > wire.HeaderBytes && payload[wire.HeaderBytes] == probeKind {
-		r.WriteRaw(newProbeFrame(new(datagram.Envelope).GetCapacity()))
+		r.WriteRaw(newProbeFrame(len(payload) + len(r.session.cookie))) // as large as the request
 		return nil
 	}
 	request, requestCount, hasExpired := &s.request, 0, false
@@ -218,7 +221,9 @@ func (s *datagramServer) handleMessage(r *datagramResponder, payload []byte, age
 		}
 		return nil
 	})
-	if hasExpired { // The reply's header corrects the client's estimate of the clock, if that was the cause.
+	if hasExpired && r.receivedAt >= r.session.nextExpiryNoticeAt {
+		r.session.nextExpiryNoticeAt = r.receivedAt + expiryNoticeInterval
+		// The reply's header corrects the client's estimate of the clock, if that was the cause.
 		r.WriteRaw(appendControlFrame(nil, retryKind, nil))
 	}
 	return err

@@ -16,6 +16,9 @@ import (
 //
 // Silence alone never moves it back, because a stopped server is silent too. Silence only starts a check, at a limited
 // rate: a TLS handshake, followed by a probe. UDP is blocked if the handshake succeeds and the probe is silent.
+//
+// A path may also drop only large datagrams. So silence causes a ping, which is a small probe. If that is
+// answered and the silent message still is not, a probe decides, and no handshake is needed before it.
 
 const (
 	// A message is silent if its server sends nothing for silenceTimeoutCount timeouts, and at least minSilenceTime.
@@ -32,6 +35,7 @@ const (
 	probeLifetime = 3 * time.Second
 	// probeInterval separates the probes of a route that uses TLS. Only requests cause them.
 	probeInterval = 30 * time.Second
+	pingInterval  = time.Second
 	// rejectionInterval separates the connections that rejections can cause on one route.
 	rejectionInterval = time.Second
 )
@@ -43,14 +47,31 @@ func newCheckLimiter() *rate.Limiter {
 func (r *route) sendProbeLocked(now time.Duration) {
 	m := r.newMessageLocked(now)
 	envelope := m.getEnvelope()
-	m.isProbe, m.payload, m.expiresAt = true, newProbeFrame(envelope.GetCapacity()), now+probeLifetime
+	m.purpose, m.payload, m.expiresAt = purposeProbe, newProbeFrame(envelope.GetCapacity()), now+probeLifetime
 	r.nextProbeAt = now + probeInterval
 	m.startLocked(now)
+}
+
+func (r *route) sendPingLocked(now time.Duration) {
+	m := r.newMessageLocked(now)
+	m.purpose, m.payload, m.expiresAt = purposePing, appendControlFrame(nil, probeKind, nil), now+pingInterval
+	r.nextPingAt = now + pingInterval
+	m.startLocked(now)
+}
+
+func (m *message) isSilent() bool {
+	return m.unansweredCount > 0 && m.transmissionCount > 0 && m.silentAt == 0
 }
 
 func (m *message) handleProbeReplyLocked(now time.Duration) {
 	r := m.route
 	m.removeLocked()
+	if m.purpose == purposePing {
+		if r.isUsable.Load() && now >= r.congestedUntil && slices.ContainsFunc(r.listMessagesLocked(), (*message).isSilent) {
+			r.sendProbeLocked(now)
+		}
+		return
+	}
 	r.setUsableLocked(r.grant != nil)
 	if s := r.stream.Load(); s != nil {
 		s.watchLocked(now)
@@ -59,16 +80,19 @@ func (m *message) handleProbeReplyLocked(now time.Duration) {
 
 func (m *message) handleSilenceLocked(now time.Duration) {
 	r, c := m.route, m.route.client
-	if !r.isUsable.Load() {
+	if !r.isUsable.Load() || m.purpose == purposePing {
 		return
 	}
-	if m.isProbe { // A usable route is probed only after a handshake.
+	if m.purpose == purposeProbe { // The server has just answered a handshake or a ping.
 		r.handleBlockedLocked(now)
 		return
 	}
-	r.silentCount++
+	if !r.isSilent && now >= max(r.nextPingAt, r.congestedUntil) {
+		r.sendPingLocked(now)
+	}
 	if r.lastReplyAt < m.createdAt {
 		r.isSilent = true
+		r.silentCount++
 		if !c.hasWideSilenceLocked() && !slices.Contains(c.silentRoutes, r) {
 			c.silentRoutes = append(c.silentRoutes, r)
 		}

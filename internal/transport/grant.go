@@ -14,6 +14,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/udp"
 )
 
 const (
@@ -51,7 +52,7 @@ func (a *acceptedConnection) issueGrant() error {
 		key := keyring.GetCurrentKey()
 		fields = binary.BigEndian.AppendUint64(fields, uint64(getWallTime()))
 		fields = binary.BigEndian.AppendUint64(fields, uint64(time.Until(key.GetExpiry())))
-		fields = append(fields, key.SealCookie(datagram.Session{Keys: keys, Client: a.session.identity, Address: address.AddrPort().Addr().As16()})...)
+		fields = append(fields, key.SealCookie(datagram.Session{Keys: keys, Client: a.session.identity, Address: udp.NormalizeAddress(address.AddrPort()).Addr()})...)
 	}
 	a.WriteRaw(appendControlFrame(nil, grantKind, fields))
 	return nil
@@ -113,5 +114,5 @@ func (d *dialedConnection) resolveAddress() netip.AddrPort {
 		address = d.conn.RemoteAddr().String()
 	}
 	resolved, _ := net.ResolveUDPAddr("udp", address)
-	return netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), resolved.AddrPort().Port())
+	return udp.NormalizeAddress(resolved.AddrPort())
 }

@@ -15,6 +15,18 @@ import (
 // The Peer applies the exact limit, so this only needs to exceed it.
 const followUpTime = 4 * wire.MaxWindow
 
+// lateReplyTime is how long an expired message accepts replies. Their round trips are what reveals a long queue.
+const lateReplyTime = 5 * time.Second
+
+// purpose says why a message is sent. fallback.go explains pings and probes.
+type purpose uint8
+
+const (
+	purposeRequests purpose = iota
+	purposePing
+	purposeProbe
+)
+
 // sentRequest is a request that awaits a reply by datagram.
 type sentRequest struct {
 	attempt    rpc.Attempt
@@ -51,7 +63,9 @@ type message struct {
 	sentTime             time.Duration // the datagram.Header.Time of the last transmission
 	transmissionCount    uint8
 
-	isProbe, hasWindow bool
+	purpose   purpose
+	hasWindow bool
+	isExpired bool // it no longer counts toward any limit, and expiresAt is when it is removed
 }
 
 func (r *route) newMessageLocked(now time.Duration) *message {
@@ -123,7 +137,7 @@ func (r *route) flushQueuedLocked(now time.Duration) {
 // startLocked transmits m for the first time. A message of only Commits gets no reply, and is forgotten.
 func (m *message) startLocked(now time.Duration) {
 	c := m.route.client
-	c.budget.deposit(len(m.payload))
+	c.budget.deposit()
 	m.transmitLocked(now)
 	if m.isWaiting() {
 		m.silentAt = now + max(minSilenceTime, silenceTimeoutCount*m.getTimeout())
@@ -132,7 +146,9 @@ func (m *message) startLocked(now time.Duration) {
 	}
 }
 
-func (m *message) isWaiting() bool { return m.unansweredCount > 0 || m.isProbe }
+func (m *message) isWaiting() bool {
+	return !m.isExpired && (m.unansweredCount > 0 || m.purpose != purposeRequests)
+}
 
 // transmitLocked seals m for the client's sendAndUnlock, and plans its retransmission.
 func (m *message) transmitLocked(now time.Duration) {
@@ -168,7 +184,10 @@ func (m *message) handleTimerLocked(now time.Duration) {
 		m.silentAt = 0
 		m.handleSilenceLocked(now)
 	}
-	if now >= m.expiresAt { // The Peer reports the timeout.
+	if now >= m.expiresAt && m.isWaiting() { // The Peer reports the timeout.
+		m.expireLocked()
+		m.expiresAt = now + lateReplyTime
+	} else if now >= m.expiresAt {
 		m.removeLocked()
 		return
 	}
@@ -189,16 +208,23 @@ func (m *message) findRequest(id uint64) *sentRequest {
 }
 
 func (m *message) markAnsweredLocked(request *sentRequest) {
-	if !request.isAnswered {
-		request.isAnswered = true
+	if !request.isAnswered && !m.isExpired {
 		m.countUnansweredLocked(request, -1)
 	}
+	request.isAnswered = true
+}
+
+func (m *message) expireLocked() {
+	for index := range m.requests {
+		if request := &m.requests[index]; !request.isAnswered && !m.isExpired {
+			m.countUnansweredLocked(request, -1)
+		}
+	}
+	m.isExpired = true
 }
 
 func (m *message) removeLocked() {
-	for index := range m.requests {
-		m.markAnsweredLocked(&m.requests[index])
-	}
+	m.expireLocked()
 	m.route.queued.CompareAndSwap(m, nil)
 	delete(m.route.client.messages, m.id)
 }

@@ -59,9 +59,6 @@ func (c *Client) openReply(packet *datagram.Packet) (m *message, payload []byte,
 	}
 	m.recordFragmentLocked(now, &fragment)
 	payload, _ = m.reassembler.AddFragment(m.grant.Keys, m.id, fragment)
-	if max(len(payload), len(m.payload)) > datagram.MaxBytes/2 && len(payload) > 0 {
-		m.route.silentCount, m.route.checkCount = 0, 0 // Small datagrams alone do not show that the path's MTU suffices.
-	}
 	return m, payload, fragment.Transmission
 }
 
@@ -69,9 +66,12 @@ func (c *Client) openReply(packet *datagram.Packet) (m *message, payload []byte,
 func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fragment) {
 	r, c, sentAt := m.route, m.route.client, m.sentAt[fragment.Transmission]
 	if m.receivedCount++; m.receivedCount == 1 && len(m.storedRecords) == 0 {
-		r.roundTrip.addSample(now - sentAt)
+		if r.roundTrip.addSample(now - sentAt); now-sentAt > r.roundTrip.minimum+congestionDelay {
+			r.congestedUntil = now + congestionMemory
+		}
 	}
 	r.lastReplyAt, r.isSilent, r.storeTime = now, false, min(fragment.StoreTime, maxStoreTime)
+	r.lastAnsweredSentAt, r.nextRetransmitAt, r.silentCount, r.checkCount = max(r.lastAnsweredSentAt, sentAt), 0, 0, 0
 	c.silentRoutes, c.isBlocked = c.silentRoutes[:0], false
 	if m.retransmitAt != 0 { // The rest of the reply is probably on its way.
 		m.retransmitAt = max(m.retransmitAt, now+minTimeoutMargin)
@@ -117,7 +117,7 @@ func (c *Client) acceptReply(m *message, transmission uint8) bool {
 	case request.isAnswered:
 		return false
 	}
-	if m.markAnsweredLocked(request); m.unansweredCount == 0 {
+	if m.markAnsweredLocked(request); m.unansweredCount == 0 && !m.isExpired {
 		m.finishLocked(clock.GetUptime(), transmission)
 	}
 	return true
@@ -157,7 +157,7 @@ func (m *message) handleControlFrameLocked(now time.Duration, transmission uint8
 		delay := time.Duration(min(number, uint64(maxMessageAge)))
 		m.planRetransmission(m.sentAt[transmission] + delay)
 		m.route.reportsMutedUntil = now + delay + 2*rpc.MaxReportAge
-	} else if body[0] == probeKind && m.isProbe {
+	} else if body[0] == probeKind && m.purpose != purposeRequests {
 		m.handleProbeReplyLocked(now)
 	} else if cookie := body[1:]; body[0] == retryKind && (len(cookie) == 0 || len(cookie) == len(m.grant.Cookie)) {
 		m.handleRetryLocked(now, transmission, cookie)
@@ -179,7 +179,7 @@ func (m *message) handleRetryLocked(now time.Duration, transmission uint8, cooki
 	}
 	isCorrected := len(cookie) > 0 || (m.createdAt+r.clockOffset-m.sentTime).Abs() >= minClockCorrection
 	if isCorrected && m.isWaiting() && transmission+1 == m.transmissionCount {
-		m.retransmitLocked(now)
+		m.repeatLocked(now)
 		r.client.scheduleLocked(now, m.getDueTime())
 	}
 }

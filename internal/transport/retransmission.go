@@ -3,14 +3,13 @@ package transport
 import (
 	"cmp"
 	"time"
-
-	"pickett.example/maskstore/internal/transport/datagram"
 )
 
 const (
-	// maxTransmissionCount bounds the transmissions of a message, and maxSilentTransmissionCount those to a server that is silent.
-	maxTransmissionCount       = 8
-	maxSilentTransmissionCount = 2
+	// maxTransmissionCount bounds the transmissions of a message.
+	maxTransmissionCount = 8
+	// silentRetransmissionInterval separates the retransmissions to a server that is silent.
+	silentRetransmissionInterval = 5 * time.Second
 	// minTimeoutMargin is the least time by which a timeout exceeds the mean round trip.
 	minTimeoutMargin = 5 * time.Millisecond
 	// initialRoundTrip applies without a sample (RFC 8085, section 3.1.1).
@@ -21,18 +20,19 @@ const (
 	// timePerByte allows for a link of 16 Mbit/s.
 	timePerByte = 500 * time.Nanosecond
 
-	// Retransmissions may add one datagram for every retransmissionDivisor that are sent for the
+	// Retransmissions may add one message for every retransmissionDivisor that are sent for the
 	// first time, and one in each retransmissionRefillInterval, after a burst of maxRetransmissionBalance.
-	retransmissionDivisor        = 5
+	retransmissionDivisor        = 8
 	retransmissionRefillInterval = 200 * time.Millisecond
-	maxRetransmissionBalance     = 256
+	maxRetransmissionBalance     = 32
 )
 
 // roundTripEstimator is that of RFC 6298, adapted to one sample a minute: it starts with a
 // small deviation, and follows a shorter round trip quickly, because delays only ever add to it.
-type roundTripEstimator struct{ mean, deviation time.Duration }
+type roundTripEstimator struct{ mean, deviation, minimum time.Duration }
 
 func (e *roundTripEstimator) addSample(sample time.Duration) {
+	e.minimum = min(cmp.Or(e.minimum, sample), sample)
 	switch excess := sample - e.mean; {
 	case e.mean == 0 || sample < e.mean/2:
 		e.mean, e.deviation = sample, max(sample/16, e.deviation/2)
@@ -47,26 +47,20 @@ func (e *roundTripEstimator) getTimeout() time.Duration {
 	return cmp.Or(e.mean, initialRoundTrip) + max(4*e.deviation, minTimeoutMargin+e.mean/8)
 }
 
-// retransmissionBudget keeps retransmissions from sustaining an overload. Its unit is a datagram.
+// retransmissionBudget keeps retransmissions from sustaining an overload. Its unit is a message.
 type retransmissionBudget struct {
 	balance    float64
 	refilledAt time.Duration
 }
 
-func estimateDatagramCount(payloadBytes int) float64 {
-	return float64(1 + payloadBytes/datagram.MaxBytes)
-}
+func (b *retransmissionBudget) deposit() { b.balance += 1.0 / retransmissionDivisor }
 
-func (b *retransmissionBudget) deposit(payloadBytes int) {
-	b.balance += estimateDatagramCount(payloadBytes) / retransmissionDivisor
-}
-
-func (b *retransmissionBudget) withdraw(now time.Duration, payloadBytes int) (isAllowed bool) {
+func (b *retransmissionBudget) withdraw(now time.Duration) (isAllowed bool) {
 	b.balance = min(b.balance+float64(now-b.refilledAt)/float64(retransmissionRefillInterval), maxRetransmissionBalance)
 	if b.refilledAt = now; b.balance < 1 {
 		return false
 	}
-	b.balance -= estimateDatagramCount(payloadBytes)
+	b.balance--
 	return true
 }
 
@@ -84,15 +78,30 @@ func (m *message) planRetransmission(now time.Duration) {
 	m.retransmitAt = now + m.getTimeout()<<(m.transmissionCount-1)
 }
 
-// retransmitLocked sends m again if the limits allow it, and otherwise waits for another timeout.
+// retransmitLocked follows a timeout of m. Like TCP's single timer, it lets a route repeat only one message
+// until a reply arrives, and none while replies to earlier messages still arrive, because m is then behind them in a queue.
 func (m *message) retransmitLocked(now time.Duration) {
-	switch c := m.route.client; {
-	case m.transmissionCount == maxTransmissionCount:
+	r := m.route
+	switch queueEnd := r.lastReplyAt + m.getTimeout(); {
+	case m.purpose == purposePing:
 		m.retransmitAt = 0
-	case m.route.isSilent && !m.isProbe && m.transmissionCount >= maxSilentTransmissionCount, !c.budget.withdraw(now, len(m.payload)):
-		m.retransmitAt = now + max(m.getTimeout(), now-m.createdAt)
+	case r.lastAnsweredSentAt < m.sentAt[m.transmissionCount-1] && now < queueEnd:
+		m.retransmitAt = queueEnd
+	case m.purpose == purposeProbe: // A probe that is not repeated would mistake a loss for a firewall.
+		m.repeatLocked(now)
+	case now < r.nextRetransmitAt || !r.client.budget.withdraw(now):
+		m.retransmitAt = now + max(m.getTimeout(), (now-m.createdAt)/2)
 	default:
-		c.retransmissionCount.Add(1)
+		m.repeatLocked(now)
+		if r.nextRetransmitAt = m.retransmitAt; r.isSilent {
+			r.nextRetransmitAt = now + silentRetransmissionInterval
+		}
+	}
+}
+
+func (m *message) repeatLocked(now time.Duration) {
+	if m.retransmitAt = 0; m.transmissionCount < maxTransmissionCount {
+		m.route.client.retransmissionCount.Add(1)
 		m.transmitLocked(now)
 	}
 }

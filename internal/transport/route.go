@@ -17,6 +17,11 @@ const (
 	maxRouteRequestCount  = 32
 	maxRouteRequestBytes  = 128 << 10
 	maxClientRequestCount = 256
+	// maxCongestedRequestCount replaces maxRouteRequestCount for congestionMemory after
+	// a reply that took congestionDelay longer than the route's shortest round trip.
+	maxCongestedRequestCount = 2
+	congestionDelay          = 100 * time.Millisecond
+	congestionMemory         = time.Second
 	// maxRequestOverheadBytes exceeds the frame of any record request without its value.
 	maxRequestOverheadBytes = 1200
 )
@@ -35,14 +40,18 @@ type route struct {
 	tlsRequestCount atomic.Uint64
 
 	// Guarded by client.mutex.
-	grant           *grant
-	clockOffset     time.Duration // the server's getWallTime minus this process's clock.GetUptime
-	roundTrip       roundTripEstimator
-	storeTime       time.Duration // see datagram.Header
-	lastDatagramID  uint64        // the highest request ID that was put in a message
-	lastReplyAt     time.Duration
-	nextProbeAt     time.Duration
-	nextRejectionAt time.Duration
+	grant              *grant
+	clockOffset        time.Duration // the server's getWallTime minus this process's clock.GetUptime
+	roundTrip          roundTripEstimator
+	storeTime          time.Duration // see datagram.Header
+	lastDatagramID     uint64        // the highest request ID that was put in a message
+	lastReplyAt        time.Duration
+	lastAnsweredSentAt time.Duration // of the latest transmission that has had a reply
+	nextRetransmitAt   time.Duration // see retransmitLocked
+	nextPingAt         time.Duration
+	congestedUntil     time.Duration
+	nextProbeAt        time.Duration
+	nextRejectionAt    time.Duration
 	// reportsMutedUntil keeps a delay that the server imposed from being reported as queueing, which would cause further delays.
 	reportsMutedUntil                time.Duration
 	unansweredCount, unansweredBytes int32
@@ -55,7 +64,7 @@ type route struct {
 
 func (r *route) Send(request *wire.Request, attempt rpc.Attempt) error {
 	// The requests of a saturated client do not contend for the client's mutex.
-	if s := r.stream.Load(); s != nil && s.isPreferred(attempt.QueuedAt) {
+	if s := r.stream.Load(); s != nil && s.isPreferred(attempt) {
 		return s.send(request, attempt)
 	}
 	c, now := r.client, clock.GetUptime()
@@ -69,12 +78,15 @@ func (r *route) Send(request *wire.Request, attempt rpc.Attempt) error {
 	case !r.isUsable.Load():
 		r.connectLocked(now)
 	case request.Kind > wire.KindFetch:
-	case request.Kind == wire.KindCommit && s != nil && s.unansweredCount.Load() > 0: // It must not overtake its Store.
+	case request.Kind == wire.KindCommit && s != nil && s.unansweredCount.Load() > 0 && int64(attempt.QueuedAt) < s.lastDeadline.Load():
+		// It must not overtake its Store.
 	case len(request.Value) > maxPayloadBytes-maxRequestOverheadBytes || len(request.Versions) > wire.MaxFetchCount:
 		r.openStreamLocked(now).keepOpenLocked(now + streamReuseTime)
-	case request.Kind != wire.KindCommit && r.isSaturatedLocked():
+	case request.Kind != wire.KindCommit && r.isSaturatedLocked(now):
 		r.flushQueuedLocked(now)
-		r.openStreamLocked(now).preferredUntil.Store(int64(attempt.QueuedAt + preferenceTime))
+		s = r.openStreamLocked(now)
+		s.minPreferredCount.Store(max(r.getRequestLimitLocked(now)/4, maxCongestedRequestCount))
+		s.preferredUntil.Store(int64(attempt.QueuedAt + preferenceTime))
 	default:
 		r.enqueueLocked(now, request, attempt)
 		return nil
@@ -82,8 +94,15 @@ func (r *route) Send(request *wire.Request, attempt rpc.Attempt) error {
 	return r.openStreamLocked(now).send(request, attempt)
 }
 
-func (r *route) isSaturatedLocked() bool {
-	return r.unansweredCount >= maxRouteRequestCount || r.unansweredBytes >= maxRouteRequestBytes ||
+func (r *route) getRequestLimitLocked(now time.Duration) int32 {
+	if now < r.congestedUntil {
+		return maxCongestedRequestCount
+	}
+	return maxRouteRequestCount
+}
+
+func (r *route) isSaturatedLocked(now time.Duration) bool {
+	return r.unansweredCount >= r.getRequestLimitLocked(now) || r.unansweredBytes >= maxRouteRequestBytes ||
 		// An outage also leaves many requests unanswered, and must not open connections to every server.
 		(r.client.unansweredCount >= maxClientRequestCount && len(r.client.silentRoutes) == 0)
 }

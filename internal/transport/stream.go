@@ -19,8 +19,7 @@ const (
 	// streamReuseTime replaces it after a large value, which others often follow, and after a failure, whose backoff the stream holds.
 	streamReuseTime = 2 * time.Second
 	// A saturated route uses only its stream, until it has had fewer than minPreferredCount unanswered requests for preferenceTime.
-	preferenceTime    = time.Second
-	minPreferredCount = 8
+	preferenceTime = time.Second
 )
 
 // stream is the TLS Link of a route, and that Link's rpc.Receiver.
@@ -30,7 +29,8 @@ type stream struct {
 	link         *Link
 
 	// unansweredCount includes requests that expired at the server, so it may stay above 0.
-	unansweredCount atomic.Int32
+	unansweredCount   atomic.Int32
+	minPreferredCount atomic.Int32
 	// These are values of clock.Now.
 	preferredUntil, lastInputAt, lastDeadline atomic.Int64
 
@@ -91,10 +91,11 @@ func (s *stream) closeIfIdleLocked(now time.Duration) {
 	})
 }
 
-// isPreferred reports whether every request uses the stream. now is a value of clock.Now.
-func (s *stream) isPreferred(now time.Duration) bool {
+// isPreferred reports whether every request uses the stream.
+func (s *stream) isPreferred(attempt rpc.Attempt) bool {
+	now := attempt.QueuedAt
 	remaining := time.Duration(s.preferredUntil.Load()) - now
-	if remaining > 0 && remaining < preferenceTime/2 && s.unansweredCount.Load() >= minPreferredCount {
+	if remaining > 0 && remaining < preferenceTime/2 && attempt.WaitingCount >= s.minPreferredCount.Load() {
 		s.preferredUntil.Store(int64(now + preferenceTime))
 	}
 	return remaining > 0 || s.route.client.socket == nil
@@ -110,7 +111,7 @@ func (s *stream) send(request *wire.Request, attempt rpc.Attempt) error {
 	if request.Kind <= wire.KindFetch {
 		s.route.tlsRequestCount.Add(1)
 	}
-	if deadline := int64(attempt.Deadline); deadline > s.lastDeadline.Load() {
+	if deadline := int64(attempt.Deadline); request.Kind != wire.KindCommit && deadline > s.lastDeadline.Load() {
 		s.lastDeadline.Store(deadline)
 	}
 	return nil
@@ -129,7 +130,7 @@ func (s *stream) handleGrant(g *grant, clockOffset time.Duration) {
 	s.grantDueAt, s.isGrantRefused = 0, g == nil
 	if g != nil && c.isGrantValid(g) {
 		r.grant, r.clockOffset, r.isOffsetLoaded, c.isDirty = g, clockOffset, false, true
-		if !r.isClosed {
+		if !r.isClosed && (r.isSilent || !r.isUsable.Load()) {
 			r.sendProbeLocked(clock.GetUptime())
 		}
 	}

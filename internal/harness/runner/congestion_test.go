@@ -9,9 +9,13 @@ import (
 // During the pause no write completes, so pending versions and waiting reads pile up. If replies or retries
 // grow with that backlog, they fill the links for as long as the load lasts.
 func TestServiceReturnsAfterCongestion(t *testing.T) {
-	loaded, err := scenario.Load("../../../scenarios/congestion.toml", nil)
-	if err != nil {
-		t.Fatal(err)
+	for _, transport := range []string{"clients.tls_only=0", "clients.tls_only=1"} {
+		t.Run(transport, func(t *testing.T) {
+			loaded, err := scenario.Load("../../../scenarios/congestion.toml", []string{transport})
+			if err != nil {
+				t.Fatal(err)
+			}
+			requirePass(t, runLoadedScenario(t, loaded))
+		})
 	}
-	requirePass(t, runLoadedScenario(t, loaded))
 }

@@ -48,6 +48,7 @@ func TestWorkstations(t *testing.T) {
 		"blocked":          `faults.0={kind="block-udp", target="all", at="300ms"}`,
 		"blocked requests": `faults.0={kind="block-udp-requests", target="all", at="300ms"}`,
 		"blocked replies":  `faults.0={kind="block-udp-replies", target="all", at="300ms"}`,
+		"small MTU":        `faults.0={kind="block-udp", above_bytes=600, target="all", at="300ms"}`,
 	} {
 		t.Run("fall back to TLS/"+name, func(t *testing.T) { requireBothTransports(t, runWithOverride(t, options, override)) })
 	}

@@ -5,6 +5,9 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
+	"math"
+	"math/big"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -23,9 +26,8 @@ const (
 	maxClockStep = time.Hour
 
 	keyFileVersion   = 1
-	cookieFixedBytes = len(Keys{}) + 8 + 8
-	addressBytes     = 16
-	fieldSeparator   = "\x00" // no ID, site or serial number contains it
+	cookieFixedBytes = len(Keys{}) + 4 + 4 + 1 + 1
+	fieldSeparator   = "\x00" // no ID contains it
 )
 
 // Session is the content of a cookie.
@@ -33,8 +35,8 @@ type Session struct {
 	Keys Keys
 	// Client always has pki.RoleClient, so that a stolen cookie key cannot impersonate an administrator.
 	Client pki.Identity
-	// Address is the IP address at which the client has been shown to receive packets, in 16-byte form.
-	Address [addressBytes]byte
+	// Address is the IP address at which the client has been shown to receive packets.
+	Address netip.Addr
 }
 
 // CookieKey seals and opens cookies.
@@ -54,29 +56,37 @@ func (k *CookieKey) isValid(now time.Time) bool {
 	return now.Before(k.GetExpiry()) && now.After(k.CreatedAt.Add(-maxClockStep))
 }
 
-// SealCookie returns a cookie that holds session.
+// SealCookie returns a cookie that holds session. Every request datagram carries it, so its encoding is compact.
 func (k *CookieKey) SealCookie(session Session) []byte {
-	client := session.Client
-	plaintext := binary.BigEndian.AppendUint64(session.Keys[:], uint64(client.NotBefore.Unix()))
-	plaintext = binary.BigEndian.AppendUint64(plaintext, uint64(client.NotAfter.Unix()))
-	plaintext = append(plaintext, session.Address[:]...)
-	plaintext = append(plaintext, strings.Join([]string{client.Serial, client.ID, client.Site}, fieldSeparator)...)
-	return k.aead.Seal(nil, nil, plaintext, nil)
+	client, address := session.Client, session.Address.AsSlice()
+	serial, isHexadecimal := new(big.Int).SetString(client.Serial, 16)
+	if !isHexadecimal {
+		panic("datagram: serial number is not hexadecimal: " + client.Serial)
+	}
+	plaintext := binary.BigEndian.AppendUint32(session.Keys[:], uint32(client.NotBefore.Unix()))
+	plaintext = binary.BigEndian.AppendUint32(plaintext, uint32(min(client.NotAfter.Unix(), math.MaxUint32)))
+	plaintext = append(plaintext, byte(len(address)), byte(len(serial.Bytes())))
+	return k.aead.Seal(nil, nil, slices.Concat(plaintext, address, serial.Bytes(), []byte(client.ID+fieldSeparator+client.Site)), nil)
 }
 
 func (k *CookieKey) openCookie(cookie []byte) (session Session, isValid bool) {
 	plaintext, err := k.aead.Open(nil, nil, cookie, nil)
-	if err != nil || len(plaintext) < cookieFixedBytes+addressBytes {
+	if err != nil || len(plaintext) < cookieFixedBytes {
 		return Session{}, false
 	}
-	names := strings.Split(string(plaintext[cookieFixedBytes+addressBytes:]), fieldSeparator)
-	if len(names) != 3 {
+	serialStart := cookieFixedBytes + int(plaintext[cookieFixedBytes-2])
+	namesStart := serialStart + int(plaintext[cookieFixedBytes-1])
+	if namesStart > len(plaintext) {
 		return Session{}, false
 	}
-	getTime := func(offset int) time.Time { return time.Unix(int64(binary.BigEndian.Uint64(plaintext[offset:])), 0) }
-	return Session{Keys: Keys(plaintext), Address: [addressBytes]byte(plaintext[cookieFixedBytes:]), Client: pki.Identity{
-		Role: pki.RoleClient, Serial: names[0], ID: names[1], Site: names[2],
-		NotBefore: getTime(len(Keys{})), NotAfter: getTime(len(Keys{}) + 8),
+	address, _ := netip.AddrFromSlice(plaintext[cookieFixedBytes:serialStart])
+	id, site, _ := strings.Cut(string(plaintext[namesStart:]), fieldSeparator)
+	getTime := func(offset int) time.Time {
+		return time.Unix(int64(binary.BigEndian.Uint32(plaintext[offset:])), 0).UTC()
+	}
+	return Session{Keys: Keys(plaintext), Address: address, Client: pki.Identity{
+		Role: pki.RoleClient, Serial: new(big.Int).SetBytes(plaintext[serialStart:namesStart]).Text(16), ID: id, Site: site,
+		NotBefore: getTime(len(Keys{})), NotAfter: getTime(len(Keys{}) + 4),
 	}}, true
 }
 

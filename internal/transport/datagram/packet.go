@@ -140,8 +140,8 @@ func (s *Sealer) SealMessage(ciphers Ciphers, envelope Envelope, header Header, 
 	output := append(s.output[:0], associatedData...)
 	for index := range count {
 		prefix[sealedHeaderBytes-2], prefix[sealedHeaderBytes-1] = byte(index), byte(count)
-		plaintext := append(prefix, payload[index*capacity:min((index+1)*capacity, len(payload))]...)
-		emit(ciphers.getAEAD(envelope.Type).Seal(output, nil, plaintext, associatedData))
+		data := payload[index*capacity : min((index+1)*capacity, len(payload))]
+		emit(ciphers.getAEAD(envelope.Type).Seal(output, nil, append(prefix, data...), associatedData))
 	}
 }
 

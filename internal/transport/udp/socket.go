@@ -23,6 +23,11 @@ type Path struct {
 	Local  netip.Addr
 }
 
+// NormalizeAddress returns the form that a Path has: without a zone, and not IPv4 mapped to IPv6.
+func NormalizeAddress(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap().WithZone(""), address.Port())
+}
+
 // Socket is safe for concurrent use.
 type Socket struct {
 	conn     net.PacketConn
@@ -65,7 +70,7 @@ func (s *Socket) Receive(handle func(data []byte, path Path), endBatch func()) {
 			time.Sleep(errorDelay)
 		default:
 			udpAddress, _ := address.(*net.UDPAddr)
-			handle(buffer[:byteCount], Path{Remote: udpAddress.AddrPort()})
+			handle(buffer[:byteCount], Path{Remote: NormalizeAddress(udpAddress.AddrPort())})
 			endBatch()
 		}
 	}

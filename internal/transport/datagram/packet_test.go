@@ -1,0 +1,137 @@
+package datagram
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+var (
+	testKeys    = Keys{0: 1, keyBytes: 2}
+	testCiphers = NewCiphers(testKeys)
+	testHeader  = Header{Time: time.Hour, StoreTime: 3 * time.Millisecond, Transmission: 2}
+)
+
+func sealPayload(envelope Envelope, payload []byte) (datagrams [][]byte) {
+	new(Sealer).SealMessage(testCiphers, envelope, testHeader, payload, func(data []byte) { datagrams = append(datagrams, bytes.Clone(data)) })
+	return datagrams
+}
+
+func openDatagram(data []byte) (Fragment, bool) {
+	packet, isValid := ParsePacket(data)
+	if !isValid {
+		return Fragment{}, false
+	}
+	return packet.Open(testCiphers, new([MaxBytes]byte))
+}
+
+func addDatagram(t *testing.T, r *Reassembler, sender Keys, data []byte) ([]byte, bool) {
+	t.Helper()
+	fragment, isValid := openDatagram(data)
+	if !isValid || fragment.Header != testHeader {
+		t.Fatalf("datagram of %d bytes opens as %+v, %v", len(data), fragment.Header, isValid)
+	}
+	return r.AddFragment(sender, MessageID{}, fragment)
+}
+
+func TestMessagesSurviveReorderingAndDuplication(t *testing.T) {
+	source := rand.NewChaCha8([32]byte{})
+	for _, cookieBytes := range []int{0, 100, MaxCookieBytes} {
+		envelope := Envelope{Type: TypeRequest, Cookie: make([]byte, cookieBytes)}
+		for _, payloadBytes := range []int{1, envelope.GetCapacity(), envelope.GetCapacity() + 1, MaxMessageBytes} {
+			expected := make([]byte, payloadBytes)
+			_, _ = source.Read(expected)
+			datagrams, r := sealPayload(envelope, expected), &Reassembler{GenerationBytes: MaxMessageBytes}
+			rand.New(source).Shuffle(len(datagrams), func(a, b int) { datagrams[a], datagrams[b] = datagrams[b], datagrams[a] })
+			for _, data := range slices.Repeat(datagrams[1:], 2) {
+				if _, isComplete := addDatagram(t, r, testKeys, data); isComplete {
+					t.Fatalf("payload of %d bytes is complete without one fragment", payloadBytes)
+				}
+			}
+			if payload, _ := addDatagram(t, r, testKeys, datagrams[0]); !bytes.Equal(payload, expected) {
+				t.Errorf("payload of %d bytes with a cookie of %d differs", payloadBytes, cookieBytes)
+			}
+		}
+	}
+}
+
+func TestEveryChangedBitAndTruncationIsDetected(t *testing.T) {
+	data := sealPayload(Envelope{TypeRequest, NewMessageID(), []byte("cookie")}, []byte("payload"))[0]
+	for bit := range 8 * len(data) {
+		changed := bytes.Clone(data)
+		changed[bit/8] ^= 1 << (bit % 8)
+		if _, isValid := openDatagram(changed); isValid {
+			t.Errorf("bit %d is not authenticated", bit)
+		}
+		if _, isValid := openDatagram(data[:bit/8]); isValid {
+			t.Errorf("the first %d bytes open", bit/8)
+		}
+	}
+	data[0] = byte(TypeReply)
+	if _, isValid := openDatagram(data); isValid {
+		t.Error("a reflected request opens as a reply")
+	}
+}
+
+func TestOnlyFragmentsOfOneSenderAndContentCombine(t *testing.T) {
+	seal := func(fill byte) [][]byte {
+		return sealPayload(Envelope{Type: TypeReply}, bytes.Repeat([]byte{fill}, 2000))
+	}
+	r := &Reassembler{GenerationBytes: MaxMessageBytes}
+	addDatagram(t, r, testKeys, seal(1)[0])
+	if _, isComplete := addDatagram(t, r, testKeys, seal(2)[1]); isComplete {
+		t.Error("the fragments of two different replies were combined")
+	}
+	if _, isComplete := addDatagram(t, r, Keys{}, seal(1)[1]); isComplete {
+		t.Error("the fragments of two senders were combined")
+	}
+	if _, isComplete := addDatagram(t, r, testKeys, seal(1)[1]); !isComplete {
+		t.Error("a second transmission did not complete the first")
+	}
+	if bytes.Equal(seal(1)[0], seal(1)[0]) {
+		t.Error("a nonce was repeated")
+	}
+}
+
+func FuzzOpen(f *testing.F) {
+	f.Add(sealPayload(Envelope{Type: TypeRequest, Cookie: []byte("cookie")}, []byte("payload"))[0])
+	f.Add(NewRejection(MessageID{}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if fragment, isValid := openDatagram(data); isValid && string(fragment.data) != "payload" {
+			t.Errorf("a forged datagram opens as %q", fragment.data)
+		}
+	})
+}
+
+// The input is a list of plaintexts from a sender that has the keys. Each has its index, count, content ID and size.
+func FuzzReassembler(f *testing.F) {
+	f.Add([]byte{0, 2, 1, 255, 1, 2, 1, 9})
+	var manyMessages, oversizedMessage []byte
+	for index := range byte(255) {
+		manyMessages, oversizedMessage = append(manyMessages, 0, 255, index, 255), append(oversizedMessage, index, 255, 0, 255)
+	}
+	f.Add(manyMessages)
+	f.Add(oversizedMessage)
+	f.Fuzz(func(t *testing.T, input []byte) {
+		r := &Reassembler{GenerationBytes: MaxMessageBytes}
+		for ; len(input) >= 4; input = input[4:] {
+			plaintext := [MaxBytes]byte{11: input[0], 12: input[1], 13: input[2]}
+			if fragment, isValid := parseFragment(plaintext[:4*int(input[3])]); isValid {
+				if payload, _ := r.AddFragment(testKeys, MessageID{}, fragment); len(payload) > MaxMessageBytes {
+					t.Fatalf("payload has %d bytes", len(payload))
+				}
+			}
+		}
+		heldBytes := 0
+		for _, generation := range []map[partialKey]*partialMessage{r.current, r.previous} {
+			for _, partial := range generation {
+				heldBytes += partial.byteCount + len(partial.fragments)*sliceHeaderBytes
+			}
+		}
+		if limit := 2 * (r.GenerationBytes + 8<<10); heldBytes > limit {
+			t.Errorf("partial messages hold %d bytes, expected at most %d", heldBytes, limit)
+		}
+	})
+}
