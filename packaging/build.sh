@@ -54,6 +54,7 @@ build_deb() {
 	local share=$root/usr/share
 	install -D -m 755 "$binary" "$root/usr/bin/maskstore"
 	install -D -m 644 -t "$root/lib/systemd/system" packaging/systemd/*
+	install -D -m 644 -t "$root/usr/lib/sysctl.d" packaging/sysctl/*
 	install -D -m 644 -t "$share/maskstore" packaging/prometheus/alerts.yml internal/gateway/openapi.yaml
 	print_debian_copyright | install -D -m 644 /dev/stdin "$share/doc/maskstore/copyright"
 	print_debian_changelog | gzip -9n >"$share/doc/maskstore/changelog.gz"

@@ -235,7 +235,7 @@ func FuzzReplyPayload(f *testing.F) {
 		mustSend(t, &testPeer{Peer: peer}, newRead(1), results, 0)
 		m := r.queued.Load()
 		peer.Flush()
-		new(datagram.Sealer).SealMessage(m.ciphers, datagram.Envelope{Type: datagram.TypeReply, ID: m.id}, datagram.Header{Time: time.Duration(serverTime)},
+		new(datagram.Sealer).SealMessage(m.ciphers.Ciphers, datagram.Envelope{Type: datagram.TypeReply, ID: m.id}, datagram.Header{Time: time.Duration(serverTime)},
 			payload[:min(len(payload), datagram.MaxMessageBytes)], func(data []byte) { client.handleDatagram(data, udp.Path{}) })
 		peer.Close(t.Context())
 		if err := client.Close(); err != nil || len(results) != 1 || client.unansweredCount != 0 || r.unansweredBytes != 0 {

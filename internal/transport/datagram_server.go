@@ -153,7 +153,7 @@ func (s *datagramServer) handleDatagram(data []byte, path udp.Path) {
 }
 
 func (s *datagramServer) handleFragment(r *datagramResponder, fragment datagram.Fragment, age time.Duration) {
-	// Only the first fragment is answered, and with fewer bytes than it has.
+	// Only the first fragment is answered, so an address that is not validated gets hardly more bytes than it has sent.
 	requestRetry := func(counter *atomic.Uint64, cookie []byte) {
 		if counter.Add(1); fragment.Index == 0 {
 			r.WriteRaw(appendControlFrame(nil, retryKind, cookie))

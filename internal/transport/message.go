@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"time"
+	"weak"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
@@ -45,7 +46,7 @@ type message struct {
 	route   *route
 	id      datagram.MessageID
 	grant   *grant
-	ciphers datagram.Ciphers
+	ciphers *keyedCiphers
 	payload []byte
 
 	requests        []sentRequest // without the Commits
@@ -68,9 +69,24 @@ type message struct {
 	isExpired bool // it no longer counts toward any limit, and expiresAt is when it is removed
 }
 
+type keyedCiphers struct {
+	datagram.Ciphers
+	keys datagram.Keys
+}
+
+// getCiphersLocked caches its result behind a weak pointer, so a busy route reuses it and an idle one does not retain it.
+func (r *route) getCiphersLocked() *keyedCiphers {
+	ciphers := r.ciphers.Value()
+	if ciphers == nil || ciphers.keys != r.grant.Keys {
+		ciphers = &keyedCiphers{datagram.NewCiphers(r.grant.Keys), r.grant.Keys}
+		r.ciphers = weak.Make(ciphers)
+	}
+	return ciphers
+}
+
 func (r *route) newMessageLocked(now time.Duration) *message {
 	return &message{
-		route: r, id: datagram.NewMessageID(), grant: r.grant, ciphers: datagram.NewCiphers(r.grant.Keys), createdAt: now,
+		route: r, id: datagram.NewMessageID(), grant: r.grant, ciphers: r.getCiphersLocked(), createdAt: now,
 		reassembler: datagram.Reassembler{GenerationBytes: datagram.MaxMessageBytes},
 	}
 }
@@ -161,7 +177,7 @@ func (m *message) transmitLocked(now time.Duration) {
 	if c.output == nil {
 		c.output = getDatagramOutput()
 	}
-	c.output.addMessage(udp.Path{Remote: m.grant.Address}, m.ciphers, m.getEnvelope(), header, m.payload)
+	c.output.addMessage(udp.Path{Remote: m.grant.Address}, m.ciphers.Ciphers, m.getEnvelope(), header, m.payload)
 	m.sentAt[m.transmissionCount], m.sentTime = now, header.Time
 	m.transmissionCount++
 	m.planRetransmission(now)

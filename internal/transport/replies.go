@@ -53,7 +53,7 @@ func (c *Client) openReply(packet *datagram.Packet) (m *message, payload []byte,
 		m.handleRejectionLocked(now)
 		return nil, nil, 0
 	}
-	fragment, isValid := packet.Open(m.ciphers, &c.plaintext)
+	fragment, isValid := packet.Open(m.ciphers.Ciphers, &c.plaintext)
 	if !isValid || fragment.Transmission >= m.transmissionCount {
 		return nil, nil, 0
 	}

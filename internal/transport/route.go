@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
@@ -41,6 +42,7 @@ type route struct {
 
 	// Guarded by client.mutex.
 	grant              *grant
+	ciphers            weak.Pointer[keyedCiphers]
 	clockOffset        time.Duration // the server's getWallTime minus this process's clock.GetUptime
 	roundTrip          roundTripEstimator
 	storeTime          time.Duration // see datagram.Header
