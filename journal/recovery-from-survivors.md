@@ -13,6 +13,13 @@ which needs no further timestamps. `scenarios/four-wiped.toml` then left none of
 
 `scenarios/restarts-two-silent.toml` left none of 3,000 undecided at n=10, after five restarts and 3,828 crashed writers. A reduced run with the group size left at nine left 28 of 200.
 
+## Activation before the Commit
+
+One of 50,000 seeds (3037963, at commit 6378bcb) gave a stale read. A wiped server was activated while the new version was still pending on it, so it excluded the older
+write that it had lost. A read that had begun earlier had already excluded the new version, and returned neither. The ordinary catch-up had the same flaw,
+because a Commit has no reply. Every activation now waits until the server reports the Commit, which costs a round trip for each copied record.
+A Store that also commits would avoid that cost, and is not built.
+
 ## Full pending lists
 
 | Option | Verdict |

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/task"
@@ -150,7 +151,7 @@ func (p *catchUpPass) catchUpRecord(scan *scan, page *comparison, found differen
 	rule := newCatchUpRule(p.clusterMap, scan.partition, scan.target)
 	if triesActiveSources {
 		if result, err := p.readRecord(found.record, rule, activeSourceTimeout); err == nil {
-			return p.storeResult(found.record, result)
+			return p.commitResult(found.record, result)
 		}
 	}
 	rule.RecoveringSources = true
@@ -163,7 +164,15 @@ func (p *catchUpPass) catchUpRecord(scan *scan, page *comparison, found differen
 	if err := p.storeVouchedVersions(found, result.Version); err != nil {
 		return err
 	}
-	return p.storeResult(found.record, result)
+	return p.commitResult(found.record, result)
+}
+
+// commitResult returns once the target has committed the result of a read.
+func (p *catchUpPass) commitResult(record wire.RecordID, result register.ReadResult) error {
+	if err := p.storeResult(record, result); err != nil || result.Version.IsZero() {
+		return err
+	}
+	return p.confirmCommit(p.clusterMap, p.target, record, result.Version)
 }
 
 // queueActivation activates partition in the background, together with others.

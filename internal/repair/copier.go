@@ -96,6 +96,25 @@ func (r *Replicator) sendCommit(clusterMap *cluster.Map, server cluster.Server, 
 	r.env.Send(server, &wire.Request{Kind: wire.KindCommit, Map: clusterMap.ID(), Record: record, Version: version}, remote.CallTimeout, nil)
 }
 
+// confirmCommit repeats a Commit that was already sent until server reports it. It must precede an activation.
+//
+// While version is only pending, the server excludes the lower versions that it has lost. A read that
+// began before version was stable may already have excluded version itself, and would then miss them all.
+func (r *Replicator) confirmCommit(clusterMap *cluster.Map, server cluster.Server, record wire.RecordID, version wire.Version) error {
+	const maxAttemptCount = 3
+	for range maxAttemptCount {
+		reply, err := r.Call(server, &wire.Request{Kind: wire.KindFetch, Map: clusterMap.ID(), Record: record, Versions: []wire.Version{version}})
+		if err != nil {
+			return fmt.Errorf("%w: %w", errTargetFailed, err)
+		}
+		if !reply.Committed.Less(version) {
+			return nil
+		}
+		r.sendCommit(clusterMap, server, record, version)
+	}
+	return fmt.Errorf("%w: server %s does not commit version %s", errTargetFailed, server.ID, version)
+}
+
 // storeVouchedVersions stores the vouched versions above floor on the target. They stay
 // pending, because no quorum is known to hold them. It returns errUndecided if it cannot get a value.
 func (c *copier) storeVouchedVersions(found difference, floor wire.Version) error {

@@ -253,12 +253,21 @@ func (g *groupSurvey) storeOnGroup(c copies, record wire.RecordID, version wire.
 	if !isKnownStable && !g.confirmWriteQuorum(record, version) {
 		return 0, fmt.Errorf("%w: fewer than %d members confirmed version %s", errNoWriteQuorum, g.WriteQuorum, version)
 	}
-	for member := range holders.All {
-		if c[member].Committed.Less(version) {
-			g.sendCommit(g.clusterMap, members[member], record, version)
+	return g.commitOnGroup(c, record, version, holders)
+}
+
+// commitOnGroup commits a stable version, and returns those of holders that have confirmed that.
+func (g *groupSurvey) commitOnGroup(c copies, record wire.RecordID, version wire.Version, holders quorum.Set) (quorum.Set, error) {
+	uncommitted := slices.DeleteFunc(slices.Collect(holders.All), func(member int) bool { return !c[member].Committed.Less(version) })
+	err := task.RunEach(task.NewSemaphore(g.env, g.GroupSize), uncommitted, func(member int) error {
+		g.sendCommit(g.clusterMap, g.servers[member], record, version)
+		// An active member is not activated, and so needs no confirmation.
+		if c[member].State != wire.StateActive && g.confirmCommit(g.clusterMap, g.servers[member], record, version) != nil {
+			holders.Remove(member)
 		}
-	}
-	return holders, nil
+		return nil
+	})
+	return holders, err
 }
 
 // confirmWriteQuorum reports whether a write quorum lists version within one acknowledgement window.

@@ -93,5 +93,10 @@ func init() {
 			Old: "thresholds.GetRecoveryExclusion()", New: "thresholds.Exclusion",
 			Test: "TestChangeAddsNoMemberBesideAWipedOne", IsBeyondSeeds: true,
 		},
+		{
+			Name: "activation-precedes-the-commit", File: "internal/repair/copier.go",
+			Old: "if !reply.Committed.Less(version) {", New: "if reply != nil {",
+			Test: "TestServerIsNotActivatedBeforeItHasCommitted", IsBeyondSeeds: true,
+		},
 	})
 }

@@ -249,3 +249,27 @@ func TestServerThatSendsInvalidMapsIsRarelyPolled(t *testing.T) {
 	s.runFor(observationTime)
 	s.require(invalidMapCount == 2, "the agent verified %d invalid maps in %v, expected 2", invalidMapCount, observationTime)
 }
+
+func TestServerIsNotActivatedBeforeItHasCommitted(t *testing.T) {
+	for name, startRepair := range map[string]func(*script) *host{
+		"by an agent": (*script).startDefaultAgent,
+		"by recover":  func(s *script) *host { return s.startRecover(0).host },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.startLying(imitateOldest, imitateNewest)
+			s.writeToExactQuorum()
+			// The read excludes every later write, and then lacks one exclusion of the completed one.
+			wiped, reader := s.holders[0], s.addClient()
+			wipeDisks(wiped)
+			s.interruptLink(dropMessage, link{from: reader, to: s.holders[2:]})
+			read := s.startRead(reader)
+			s.runFor(time.Second)
+			s.interruptLink(dropMessage, link{from: reader, to: slices.Concat(s.lagging, s.liars, s.holders[1:])})
+			s.storeDirectly(s.record, 2, 0, slices.Concat(s.lagging, s.holders[1:])...)
+
+			s.interruptLink(dropMessage, link{from: startRepair(s), to: []*server{wiped}, kinds: []wire.Kind{wire.KindCommit}})
+			s.requireNever("the read finished without the completed write", read.hasSucceeded)
+		})
+	}
+}
