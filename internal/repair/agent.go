@@ -33,6 +33,8 @@ type Options struct {
 	PollInterval time.Duration
 	// AntiEntropyInterval is the time between two comparisons of every partition.
 	AntiEntropyInterval time.Duration
+	// AbandonedWriteAge is how long x active members exclude a pending version before it is removed.
+	AbandonedWriteAge time.Duration
 	// PageSize is the number of records in one List reply.
 	PageSize int
 }
@@ -49,6 +51,7 @@ type Agent struct {
 	pace      task.Pacer // of anti-entropy
 
 	activatedPartitionCount uint64
+	removedVersionCount     uint64
 }
 
 // watch is the agent's state for one server.
@@ -60,12 +63,14 @@ type watch struct {
 	// nextEarlyCopyAt limits the work that a server can cause by changing its boot ID.
 	nextEarlyCopyAt time.Duration
 
-	isRepairing bool
+	isRepairing  bool
+	removalQueue removalQueue
 }
 
 // NewAgent returns an agent that does nothing until Run.
 func NewAgent(env remote.Environment, options Options) *Agent {
 	options.AntiEntropyInterval = cmp.Or(options.AntiEntropyInterval, defaultAntiEntropyInterval)
+	options.AbandonedWriteAge = cmp.Or(options.AbandonedWriteAge, defaultAbandonedWriteAge)
 	replicator := NewReplicator(env)
 	replicator.pageSize = min(cmp.Or(options.PageSize, defaultPageSize), wire.MaxListEntryCount)
 	return &Agent{

@@ -63,6 +63,13 @@ func (a *Agent) repairServer(clusterMap *cluster.Map, server cluster.Server, par
 	defer copier.close()
 	copier.spreadsPartialWrites = true
 	copyCount, idleScanCount := 0, 0
+	copier.reportExcluded = func(excluded []excludedVersions) {
+		for _, found := range excluded {
+			if a.trackExcludedVersions(server, found) {
+				idleScanCount-- // Each record pays for one scan, and the removal queue limits their number.
+			}
+		}
+	}
 	afterCopy := func(record wire.RecordID, version wire.Version) error {
 		idleScanCount = 0
 		if copyCount++; copyCount&(copyCount-1) != 0 {

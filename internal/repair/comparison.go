@@ -15,12 +15,13 @@ type comparison struct {
 	end               wire.RecordID // the last record ID that the comparison covers
 	targetState       wire.State    // of the partition
 	activeSourceCount int
-	differences       []difference    // records for which too few sources agree with the target
-	missed            []difference    // records of which more than b sources have a version that the target lacks
-	decided           []wire.RecordID // undecided records of an active target for which enough do
-	openCount         int             // differences that at most b sources cause
-	hasVouchedRecord  bool            // b+1 members list some record
-	isFull            bool            // no further listing would extend the page, or a correct source's page ends within it
+	differences       []difference       // records for which too few sources agree with the target
+	missed            []difference       // records of which more than b sources have a version that the target lacks
+	excluded          []excludedVersions // of the target
+	decided           []wire.RecordID    // undecided records of an active target for which enough do
+	openCount         int                // differences that at most b sources cause
+	hasVouchedRecord  bool               // b+1 members list some record
+	isFull            bool               // no further listing would extend the page, or a correct source's page ends within it
 }
 
 // difference is a record on which the target lacks a version.
@@ -147,6 +148,9 @@ func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 		found.vouched = slices.DeleteFunc(findVouchedVersions(entries[:rule.GroupSize], rule.Vouch), func(version wire.Version) bool {
 			return holdsVersion(targetEntry.Committed, targetEntry.Pending, version)
 		})
+	}
+	if versions := findExcludedVersions(targetEntry, listings[:rule.GroupSize], entries, rule.Exclusion); len(versions) > 0 {
+		c.excluded = append(c.excluded, excludedVersions{record, versions})
 	}
 	if isMissed {
 		c.missed = append(c.missed, found)

@@ -31,6 +31,8 @@ type copier struct {
 	// spreadsPartialWrites also copies a crashed writer's vouched version, which
 	// a read may exclude. Otherwise the members' summaries would differ for good.
 	spreadsPartialWrites bool
+	// reportExcluded, if set, receives the target's excluded versions in each page that copyMissedRecords compares.
+	reportExcluded func([]excludedVersions)
 }
 
 // valueBudget estimates how many values fit in maxValueBytes. It assumes the largest size until it has seen smaller values.
@@ -172,6 +174,9 @@ func (c *copier) copyMissedRecords(partition uint32, pace *task.Pacer, afterCopy
 		page, err := scan.readPage()
 		if err != nil {
 			return err
+		}
+		if c.reportExcluded != nil {
+			c.reportExcluded(page.excluded)
 		}
 		err = task.RunEach(c.copySlots, page.missed, func(found difference) error {
 			pace.Wait(c.env)

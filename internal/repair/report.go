@@ -27,6 +27,7 @@ type UndecidedRecord struct {
 type Statistics struct {
 	CopiedRecordCount       uint64
 	ActivatedPartitionCount uint64
+	RemovedVersionCount     uint64
 	ActiveServerCount       int
 	RecoveringServerCount   int
 	UnreachableServerCount  int
@@ -60,7 +61,7 @@ func (a *Agent) GetReport() Report {
 
 // GetStatistics runs in a task.
 func (a *Agent) GetStatistics() Statistics {
-	statistics := Statistics{CopiedRecordCount: a.copiedRecordCount, ActivatedPartitionCount: a.activatedPartitionCount}
+	statistics := Statistics{CopiedRecordCount: a.copiedRecordCount, ActivatedPartitionCount: a.activatedPartitionCount, RemovedVersionCount: a.removedVersionCount}
 	for _, server := range a.env.Store().Map().Servers {
 		switch status := a.getWatch(server.ID).status; {
 		case status == nil:

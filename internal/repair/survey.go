@@ -164,6 +164,11 @@ func (c copies) holds(index int, version wire.Version) bool {
 	return c[index] != nil && holdsVersion(c[index].Committed, c[index].Pending, version)
 }
 
+// holdsUnmarked reports whether the server counts toward a write quorum of version. A marked version may be removed at any time.
+func (c copies) holdsUnmarked(index int, version wire.Version) bool {
+	return c.holds(index, version) && !slices.Contains(c[index].Marked, version)
+}
+
 func (c copies) hasCommitted(index int, version wire.Version) bool {
 	return c[index] != nil && c[index].Committed == version
 }
@@ -236,7 +241,7 @@ func (g *groupSurvey) storeOnGroup(c copies, record wire.RecordID, version wire.
 	g.RunFanOut(remote.FanOut{
 		Servers: members,
 		GetRequest: func(member int) *wire.Request {
-			if c.holds(member, version) {
+			if c.holdsUnmarked(member, version) {
 				holders.Add(member)
 			} else if c[member] != nil {
 				return remote.NewStoreRequest(g.clusterMap, record, version, value)
@@ -275,7 +280,7 @@ func (g *groupSurvey) commitOnGroup(c copies, record wire.RecordID, version wire
 func (g *groupSurvey) confirmWriteQuorum(record wire.RecordID, version wire.Version) bool {
 	isAtQuorum := func(pages []*wire.Reply) bool {
 		c := getCopies(pages, record)
-		return len(g.selectIDs(func(index int) bool { return index < g.GroupSize && c.holds(index, version) })) >= g.WriteQuorum
+		return len(g.selectIDs(func(index int) bool { return index < g.GroupSize && c.holdsUnmarked(index, version) })) >= g.WriteQuorum
 	}
 	expiresAt := g.env.Now() + quorum.AckWindow
 	return isAtQuorum(g.listPages(record, 1, isAtQuorum)) && g.env.Now() < expiresAt

@@ -146,6 +146,17 @@ func (l *Log) DrainSegment() ([]Entry, error) {
 // keeps the original epoch. It counts as live, or else compaction would copy it again and again.
 func (l *Log) CopyCommit(entry Entry) {
 	entry.Kind = KindCommit
+	l.appendLiveCopy(entry)
+}
+
+// CopyRemoval is CopyCommit for a removal entry. It does nothing if no older segment remains that may have the removed value.
+func (l *Log) CopyRemoval(entry Entry) {
+	if slices.ContainsFunc(*l.segments.Load(), func(s *segment) bool { return s.number < entry.Location.Segment }) {
+		l.appendLiveCopy(entry)
+	}
+}
+
+func (l *Log) appendLiveCopy(entry Entry) {
 	location := l.Append(entry, nil)
 	l.findSegment(location.Segment).copiedCommitBytes.Add(location.GetCost())
 }

@@ -19,7 +19,11 @@ const (
 	KindValue          Kind = iota + 1 // a pending version and its value
 	KindCommit                         // the version is committed; has no value
 	KindCommittedValue                 // both at once; written by compaction
+	KindRemoval                        // the version's earlier value entries are void; has no value
 )
+
+// HasValue reports whether an entry of this kind has a value, which its owner must release.
+func (k Kind) HasValue() bool { return k == KindValue || k == KindCommittedValue }
 
 // Location addresses one entry. It is never reused while the log is open.
 type Location struct {

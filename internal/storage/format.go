@@ -114,7 +114,7 @@ func isEntryHeaderValid(data []byte, segmentNumber, offset uint32) bool {
 		return false
 	}
 	kind := Kind(data[12] &^ extensionFlag)
-	return kind >= KindValue && kind <= KindCommittedValue &&
+	return kind >= KindValue && kind <= KindRemoval &&
 		byteOrder.Uint32(data) == computeChecksumAt(segmentNumber, offset, data[checksumBytes:getEntryHeaderBytes(data)])
 }
 

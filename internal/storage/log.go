@@ -69,7 +69,7 @@ func (l *Log) Append(entry Entry, value []byte) Location {
 	entry.Location = Location{Segment: l.head.number, Offset: l.batchOffset + uint32(len(l.batch)), ValueBytes: uint32(len(value))}
 	l.batch = append(appendEntryHeader(l.batch, &entry, valueChecksum), value...)
 	l.space.appendedBytes += int64(2*getEntryHeaderBytes(l.batch[entry.Location.Offset-l.batchOffset:]) + offsetBytes + len(value))
-	if entry.Kind != KindCommit {
+	if entry.Kind.HasValue() {
 		l.head.liveBytes.Add(entry.Location.GetCost())
 	}
 	return entry.Location

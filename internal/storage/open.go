@@ -141,7 +141,7 @@ func (l *Log) replaySegment(listed manifestEntry, buffer *[]byte, apply func(Ent
 		l.markDamaged(s, cmp.Or(contents.loss, ErrCorrupt))
 	}
 	for entry := range decodeEntries(contents.index, s.number) {
-		if entry.Kind != KindCommit {
+		if entry.Kind.HasValue() {
 			s.liveBytes.Add(entry.Location.GetCost())
 		}
 		apply(entry)

@@ -65,6 +65,8 @@ func (a *adversary) handleCall(c *call) {
 		return
 	case kind == wire.KindStatus:
 		reply.Map = request.Map
+	case kind == wire.KindMark || kind == wire.KindRemove:
+		reply.Control = &wire.ControlReply{MarkNumber: 1}
 	case kind == wire.KindSummarize:
 		reply.Control = &wire.ControlReply{}
 		for _, partition := range request.Control.Partitions {
@@ -77,7 +79,7 @@ func (a *adversary) handleCall(c *call) {
 	default:
 		reply = a.imitateReply(c, selected)
 	}
-	reply.Kind, reply.ID, reply.State = request.Kind, request.ID, wire.StateActive
+	reply.Kind, reply.ID, reply.State, reply.Marked = request.Kind, request.ID, wire.StateActive, 0
 	if a.feignsRecovery && a.random.IntN(2) == 0 {
 		feignRecovery(reply, drawElement(a.random, wire.StateRecovering, wire.StateIncomplete))
 	}
@@ -171,7 +173,7 @@ func (a *adversary) imitateListing(c *call, selected strategy) *wire.Reply {
 	reply.Control.BootID = 0 // as in the liar's other replies
 	entries := reply.Control.Entries
 	for index := range entries {
-		if entries[index].State = wire.StateActive; selected == inventState {
+		if entries[index].State, entries[index].Marked = wire.StateActive, nil; selected == inventState {
 			entries[index].Committed, entries[index].Pending = a.inventVersions(a.sim.getRecord(entries[index].Record))
 		}
 	}

@@ -39,6 +39,9 @@ func (r *run) injectFaults() {
 		r.scheduleMembershipChanges()
 	}
 	r.startClients()
+	if r.drawBool(0.15) {
+		r.scheduleRemovalRace()
+	}
 	if r.drawBool(0.5) {
 		r.scheduleFault(r.drawUniformDuration(r.duration/2)*drawElement[time.Duration](r.random, 0, 1), r.withholdStores)
 	}

@@ -149,9 +149,13 @@ func (s *server) execute(role pki.Role, request *wire.Request, responder replica
 	if current == nil {
 		return
 	}
+	if request.Kind == wire.KindRemove {
+		before, _ := s.readState(request.Record, pki.RoleRepair)
+		defer s.checkRemoval(request.Record, before)
+	}
 	current.Handle(s.sim.now, role, request, responder)
 	switch request.Kind {
-	case wire.KindStore, wire.KindCommit:
+	case wire.KindStore, wire.KindCommit, wire.KindRemove:
 		s.lastWriteAt = s.sim.now
 		s.scheduleSync()
 		s.scheduleMaintenance(s.sim.drawUniformDuration(time.Second))

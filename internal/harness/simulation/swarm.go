@@ -51,6 +51,7 @@ func (s *simulation) drawRun() *run {
 	r.agentOptions = repair.Options{
 		PollInterval:        drawElement(s.random, 200*time.Millisecond, time.Second, time.Second, 2*time.Second),
 		AntiEntropyInterval: drawElement(s.random, 500*time.Millisecond, 3*time.Second, 10*time.Second, 10*time.Second),
+		AbandonedWriteAge:   drawElement(s.random, time.Millisecond, time.Millisecond, time.Second, 0),
 		PageSize:            drawElement(s.random, 1, 2, 0),
 	}
 	for range drawElement(s.random, 1, 1, 2) {

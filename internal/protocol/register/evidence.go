@@ -109,6 +109,15 @@ func (e *evidence) addVote(c *candidate, request *sentRequest, state wire.State)
 	}
 }
 
+// addListedVote is addVote for one of a reply's Versions. A marked version may be removed at any time, so its member only vouches for it.
+func (e *evidence) addListedVote(c *candidate, request *sentRequest, state wire.State, isMarked bool) {
+	if isMarked {
+		c.vouchers.Add(request.member)
+	} else {
+		e.addVote(c, request, state)
+	}
+}
+
 func (e *evidence) addClaim(member int, committed wire.Version) {
 	if e.claims[member].Less(committed) {
 		e.claims[member] = committed
@@ -118,11 +127,11 @@ func (e *evidence) addClaim(member int, committed wire.Version) {
 // addHoldings records the reply to a Fetch, or a follow-up. Neither excludes any version.
 func (e *evidence) addHoldings(request *sentRequest, reply *wire.Reply) {
 	e.addClaim(request.member, reply.Committed)
-	for _, version := range reply.Versions {
+	for position, version := range reply.Versions {
 		if index, isFound := e.searchCandidates(version); isFound {
-			e.addVote(e.candidates[index], request, reply.State)
+			e.addListedVote(e.candidates[index], request, reply.State, reply.Marked.Contains(position))
 		} else if reply.Kind == wire.KindFollowUp {
-			e.addVote(e.getCandidate(version), request, reply.State)
+			e.addListedVote(e.getCandidate(version), request, reply.State, reply.Marked.Contains(position))
 		}
 	}
 }
@@ -144,7 +153,7 @@ func (e *evidence) addPage(request *sentRequest, reply *wire.Reply) {
 // and in a burst of writes most never become so.
 func (e *evidence) countVotes(p *page, lowest wire.Version) {
 	for ; p.uncountedCount > 0 && !p.pending[p.uncountedCount-1].Less(lowest); p.uncountedCount-- {
-		e.addVote(e.getCandidate(p.pending[p.uncountedCount-1]), &p.request, p.state)
+		e.addListedVote(e.getCandidate(p.pending[p.uncountedCount-1]), &p.request, p.state, p.marked.Contains(p.uncountedCount-1))
 	}
 }
 

@@ -11,6 +11,7 @@ type page struct {
 	request     sentRequest
 	state       wire.State
 	isTruncated bool
+	marked      wire.MarkSet
 	valueBytes  uint32
 	committed   wire.Version
 	pending     []wire.Version // ascending, above committed, and not above the request's cursor
@@ -50,7 +51,7 @@ func (r *report) addPage(request *sentRequest, reply *wire.Reply) *page {
 		p = &r.later[len(r.later)-1]
 	}
 	p.request, p.state, p.isTruncated, p.committed = *request, reply.State, reply.IsTruncated, reply.Committed
-	p.valueBytes = reply.ValueBytes
+	p.valueBytes, p.marked = reply.ValueBytes, reply.Marked
 	p.pending, p.uncountedCount = append(p.pending[:0], reply.Versions...), len(reply.Versions)
 	return p
 }

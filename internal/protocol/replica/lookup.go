@@ -114,6 +114,10 @@ func fillPage(reply *wire.Reply, committed storedVersion, pending []pendingVersi
 				highest = pending[index].storedVersion
 			}
 			reply.Versions = append(reply.Versions, pending[index].version)
+			// The versions are appended in descending order, so each further one raises the indexes of the others.
+			if reply.Marked <<= 1; pending[index].markNumber != 0 {
+				reply.Marked.Add(0)
+			}
 		}
 	}
 	slices.Reverse(reply.Versions)
@@ -144,5 +148,6 @@ func (r *Replica) fetchVersions(p *partition, request *wire.Request, committed s
 	}
 	slices.SortFunc(reply.Versions, wire.Version.Compare)
 	reply.Versions = slices.Compact(reply.Versions)
+	reply.Marked = findMarks(pending, reply.Versions)
 	return first
 }

@@ -93,7 +93,10 @@ func (r *Replica) compactStep(now time.Duration) (err error) {
 	}
 	var moves []move
 	for cost := 0; cost < maxCompactionStepBytes && len(m.compactionQueue) > 0; m.compactionQueue = m.compactionQueue[1:] {
-		if copied, ok := r.copyValue(m.compactionQueue[0]); ok {
+		if entry := m.compactionQueue[0]; entry.Kind == storage.KindRemoval {
+			r.copyRemoval(entry)
+			cost += entryCostBytes
+		} else if copied, ok := r.copyValue(entry); ok {
 			moves = append(moves, copied)
 			cost += entryCostBytes + int(copied.location.ValueBytes)
 		}

@@ -20,8 +20,9 @@ type storedVersion struct {
 
 type pendingVersion struct {
 	storedVersion
-	isDurable       bool // until then no reply shows the version
-	commitRequested bool // a Commit arrived before isDurable
+	isDurable       bool   // until then no reply shows the version
+	commitRequested bool   // a Commit arrived before isDurable
+	markNumber      uint64 // of the first Mark since the last Store, or 0
 }
 
 // partition is the index and the recovery state of one partition.
@@ -136,7 +137,8 @@ func (p *partition) removeVersion(record wire.RecordID, stored storedVersion) {
 		p.removeFromSummary(record, stored, true)
 		p.committed.setVersion(record, storedVersion{})
 	}
-	if highest, _ := p.getHighest(record); highest.version.IsZero() {
+	hasPending := slices.ContainsFunc(p.pending[record], func(other pendingVersion) bool { return other.isDurable })
+	if !hasPending && p.committed.getVersion(record).version.IsZero() {
 		p.committed.removeRecord(record)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// handleRepairRequest executes a Summarize, List or Activate. It holds
+// handleRepairRequest executes a Summarize, List, Activate, Mark or Remove. It holds
 // controlMutex, so the states in the reply belong to the reply's boot ID.
 func (r *Replica) handleRepairRequest(request *wire.Request, reply *wire.Reply) wire.Status {
 	r.controlMutex.Lock()
@@ -23,6 +23,8 @@ func (r *Replica) handleRepairRequest(request *wire.Request, reply *wire.Reply) 
 	switch {
 	case request.Kind == wire.KindActivate:
 		return r.activatePartitions(control)
+	case request.Kind == wire.KindMark || request.Kind == wire.KindRemove:
+		return r.handleRemovalStep(request, reply)
 	case request.Kind == wire.KindSummarize:
 		reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), Summaries: make([]wire.Summary, len(control.Partitions))}
 		for position, index := range control.Partitions {
@@ -68,6 +70,7 @@ func (p *partition) listRecords(first wire.RecordID, limit, pendingLimit int) (e
 		if versionCount += len(entry.Pending); len(entries) == limit || versionCount > wire.MaxListPendingCount {
 			return entries, true
 		}
+		entry.Marked = selectMarkedVersions(p.pending[record], entry.Pending)
 		entries = append(entries, entry)
 	}
 	return entries, false

@@ -35,7 +35,7 @@ func (r *Replica) replayEntry(entry storage.Entry, pending []pendingVersion) []p
 	p, record := &r.partitions[partitionIndex], entry.Record
 	committed := p.committed.getVersion(record)
 	stored := storedVersion{version: entry.Version}
-	if entry.Kind != storage.KindCommit {
+	if entry.Kind.HasValue() {
 		stored.location = entry.Location
 	}
 	order := entry.Version.Compare(committed.version)
@@ -52,9 +52,15 @@ func (r *Replica) replayEntry(entry storage.Entry, pending []pendingVersion) []p
 		stored = r.selectCopy(pending[index].storedVersion, stored)
 		pending = slices.Delete(pending, index, index+1)
 	}
-	if entry.Kind == storage.KindValue {
+	switch entry.Kind {
+	case storage.KindValue:
 		pending = slices.Insert(pending, index, pendingVersion{storedVersion: stored, isDurable: true})
-	} else {
+	case storage.KindRemoval:
+		if r.log.Release(stored.location); len(pending) == 0 && committed.version.IsZero() {
+			p.committed.removeRecord(record)
+			return nil
+		}
+	default:
 		r.log.Release(committed.location)
 		for _, lower := range pending[:index] {
 			r.log.Release(lower.location)

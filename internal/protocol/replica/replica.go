@@ -86,6 +86,7 @@ type Replica struct {
 	revocations  atomic.Pointer[cluster.Revocations]
 	bootID       atomic.Uint64
 	deletedAt    map[uint32]uint64 // see metadata.DeletedAt
+	markCount    uint64
 
 	waiterMutex   sync.Mutex
 	waiters       []waiter
@@ -164,7 +165,7 @@ func (r *Replica) sendReply(responder Responder, reply *wire.Reply, status wire.
 
 func isPermitted(role pki.Role, kind wire.Kind) bool {
 	switch kind {
-	case wire.KindSummarize, wire.KindList, wire.KindActivate:
+	case wire.KindSummarize, wire.KindList, wire.KindActivate, wire.KindMark, wire.KindRemove:
 		return canRepair(role)
 	default:
 		return role == pki.RoleClient || canRepair(role)

@@ -38,6 +38,9 @@ func (r *Replica) handleStore(now time.Duration, role pki.Role, request *wire.Re
 	}
 	committed, pending := p.committed.getVersion(record).version, p.pending[record]
 	index, isPending := findPending(pending, version)
+	if isPending {
+		pending[index].markNumber = 0 // The acknowledgement counts toward a write quorum.
+	}
 	if version.Less(committed) && r.retention.findVersion(record, version).version.IsZero() {
 		r.retention.addVersion(now, record, heldVersion{storedVersion{version: version}, bytes.Clone(request.Value)})
 	}

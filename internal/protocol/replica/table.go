@@ -93,7 +93,7 @@ func (t *recordTable) setVersion(record wire.RecordID, committed storedVersion) 
 	}
 }
 
-// removeRecord takes linear time. Only corruption removes a record.
+// removeRecord takes linear time. Only corruption and the removal of an abandoned first write need it.
 func (t *recordTable) removeRecord(record wire.RecordID) {
 	if t.count > 0 {
 		t.setVersion(record, storedVersion{}) // clears its extension

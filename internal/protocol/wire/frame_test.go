@@ -23,6 +23,7 @@ var (
 		{Kind: KindExchange, Control: &ControlRequest{SignedMap: []byte("map"), SignedRevocations: []byte("list"), RevocationVersion: 2}},
 		{Kind: KindSummarize, Control: &ControlRequest{Partitions: []uint32{1, 2}}},
 		{Kind: KindList, Record: RecordID{1}, Control: &ControlRequest{Partitions: []uint32{1}, Limit: 5}},
+		{Kind: KindRemove, Versions: []Version{{Counter: 1}}, Control: &ControlRequest{BootID: 3, MarkNumber: 4}},
 		{Kind: KindActivate, Control: &ControlRequest{BootID: 3, Undecided: []RecordID{{1}}, Decided: []RecordID{{2}}}},
 	}
 	sampleReplies = []Reply{
@@ -33,10 +34,12 @@ var (
 		{Kind: KindFetch, Committed: high, Versions: []Version{low, high}},
 		{Kind: KindFollowUp, ID: 1 << 60, Committed: low, Versions: []Version{high}},
 		{Kind: KindActivate, Status: StatusStaleBootID},
+		{Kind: KindMark, Control: &ControlReply{BootID: 3, MarkNumber: 4}},
+		{Kind: KindRead, Versions: []Version{low, high}, Marked: 0b10},
 		{Kind: KindExchange, Map: testMap, Control: &ControlReply{BootID: 1, SignedMap: []byte("map"), SignedRevocations: []byte("list"), RevocationVersion: 2}},
 		{Kind: KindStatus, Control: &ControlReply{Server: ServerStatus{1, 2, 3, 4, 5, 6, []RecordID{{7}}, true, true}}},
 		{Kind: KindSummarize, Control: &ControlReply{Summaries: []Summary{{StateRecovering, [16]byte{1}, 2, 3}}}},
-		{Kind: KindList, Control: &ControlReply{More: true, Entries: []ListEntry{{RecordID{1}, StateActive, low, []Version{high}}, {Record: RecordID{2}}}}},
+		{Kind: KindList, Control: &ControlReply{More: true, Entries: []ListEntry{{RecordID{1}, StateActive, low, []Version{high}, []Version{high}}, {Record: RecordID{2}}}}},
 	}
 )
 

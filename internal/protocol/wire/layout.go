@@ -17,7 +17,7 @@ func getControl[T any](c *codec, control **T) *T {
 }
 
 func (c *codec) codeRequest(r *Request) {
-	codeEnum(c, &r.Kind, KindActivate)
+	codeEnum(c, &r.Kind, KindRemove)
 	c.codeUint64(&r.ID)
 	c.codeTime(&r.Deadline)
 	c.codeMicroseconds(&r.QueueingDelay)
@@ -42,6 +42,11 @@ func (c *codec) codeRequest(r *Request) {
 		c.codeVersions(&r.Versions, MaxFetchCount)
 	case KindExchange, KindSummarize, KindList, KindActivate:
 		c.codeControlRequest(getControl(c, &r.Control))
+	case KindMark, KindRemove:
+		control := getControl(c, &r.Control)
+		c.codeUint64(&control.BootID)
+		c.codeUint64(&control.MarkNumber)
+		c.codeVersions(&r.Versions, MaxListPendingCount)
 	default:
 		c.rejectKind(r.Kind)
 	}
@@ -85,12 +90,14 @@ func (c *codec) codeReply(r *Reply) {
 	case KindFollowUp:
 		c.codeVersion(&r.Committed)
 		c.codeAscendingVersions(&r.Versions, Version{}, 1)
+		c.codeMarks(r)
 	case KindFetch:
 		c.codeVersion(&r.Committed)
 		c.codeAscendingVersions(&r.Versions, Version{}, MaxFetchCount)
+		c.codeMarks(r)
 		c.codeValue(r)
-	case KindActivate:
-	case KindExchange, KindStatus, KindSummarize, KindList:
+	case KindActivate, KindRemove:
+	case KindExchange, KindStatus, KindSummarize, KindList, KindMark:
 		c.codeControlReply(r.Kind, getControl(c, &r.Control))
 	default:
 		c.rejectKind(r.Kind)
@@ -106,6 +113,7 @@ func (c *codec) rejectKind(kind Kind) {
 func (c *codec) codePage(r *Reply) {
 	c.codeVersion(&r.Committed)
 	c.codeAscendingVersions(&r.Versions, r.Committed, PageSize)
+	c.codeMarks(r)
 	if c.codeBool(&r.IsTruncated); c.isDecoding && r.IsTruncated && len(r.Versions) < PageSize {
 		c.fail("truncated page has %d versions, expected %d", len(r.Versions), PageSize)
 	}
@@ -138,6 +146,8 @@ func (c *codec) codeControlReply(kind Kind, r *ControlReply) {
 	case KindList:
 		c.codeEntries(&r.Entries)
 		c.codeBool(&r.More)
+	case KindMark:
+		c.codeUint64(&r.MarkNumber)
 	}
 }
 
@@ -172,6 +182,9 @@ func (c *codec) codeEntries(entries *[]ListEntry) {
 		codeEnum(c, &entry.State, StateIncomplete)
 		c.codeVersion(&entry.Committed)
 		c.codeAscendingVersions(&entry.Pending, entry.Committed, MaxListPendingCount)
+		if len(entry.Pending) > 0 {
+			c.codeAscendingVersions(&entry.Marked, Version{}, len(entry.Pending))
+		}
 		if c.isDecoding && index > 0 && entry.Record.Compare((*entries)[index-1].Record) <= 0 {
 			c.fail("record at index %d is not above its predecessor", index)
 			return

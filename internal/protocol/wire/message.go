@@ -28,7 +28,7 @@ const (
 // Kind is the type of a request and of its reply.
 type Kind uint8
 
-// The first five kinds are the record requests. Summarize, List and Activate
+// The first five kinds are the record requests. Summarize, List, Activate, Mark and Remove
 // require the repair or admin role.
 const (
 	KindQuery Kind = iota + 1
@@ -41,10 +41,12 @@ const (
 	KindSummarize
 	KindList
 	KindActivate
+	KindMark     // marks pending versions as abandoned; see MarkSet
+	KindRemove   // removes marked versions
 	KindFollowUp // only a reply: a version that became pending within the Window of the Read with this ID
 )
 
-var kindNames = []string{1: "Query", "Store", "Commit", "Read", "Fetch", "Exchange", "Status", "Summarize", "List", "Activate", "FollowUp"}
+var kindNames = []string{1: "Query", "Store", "Commit", "Read", "Fetch", "Exchange", "Status", "Summarize", "List", "Activate", "Mark", "Remove", "FollowUp"}
 
 func (k Kind) String() string { return getName(kindNames, k) }
 
@@ -61,7 +63,7 @@ const (
 	StatusForbidden           // the certificate's role does not permit the request
 	StatusInvalid             // an argument is invalid, such as a value that does not match its digest
 	StatusStorageError        // the disk failed or is full
-	StatusStaleBootID         // Activate named a BootID that is no longer current
+	StatusStaleBootID         // Activate or Remove named a BootID that is no longer current
 )
 
 var statusNames = []string{"ok", "wrong map", "not a group member", "recovering", "overloaded", "forbidden", "invalid request", "storage error", "stale boot ID"}
@@ -104,12 +106,12 @@ type Request struct {
 	// server took, or 0 if it had none just now. The transport sets it. Its resolution is a microsecond.
 	QueueingDelay time.Duration
 
-	Record      RecordID    // the record requests; List: the first record ID to return
+	Record      RecordID    // the record requests, Mark, Remove; List: the first record ID to return
 	Version     Version     // Store, Commit
 	Value       []byte      // Store
 	IsWriteBack bool        // Store: it completes a write that has begun, so a full pending list admits it
 	ValueChoice ValueChoice // Read, Fetch
-	Versions    []Version   // Fetch, in any order
+	Versions    []Version   // Fetch, Mark, Remove; in any order
 	// SmallValueOnly, in a Read or Fetch, omits a value above MaxSmallValueBytes.
 	// A client sets it on the redundant value requests that mask a faulty server.
 	SmallValueOnly bool
@@ -118,7 +120,7 @@ type Request struct {
 	// Window, in a Read, is the time for which the server sends follow-ups. Its resolution is a microsecond.
 	Window time.Duration
 
-	Control *ControlRequest // Exchange, Summarize, List, Activate
+	Control *ControlRequest // Exchange, Summarize, List, Activate, Remove
 }
 
 // GetValueLimit returns the most stored bytes that the reply to a Read or Fetch may carry, or -1 for no value.
@@ -144,9 +146,11 @@ type ControlRequest struct {
 	Partitions []uint32 // Summarize, Activate; List: exactly one
 	Limit      uint32   // List: the most entries to return
 
-	BootID    uint64     // Activate
+	BootID    uint64     // Activate, Remove
 	Undecided []RecordID // Activate: records of Partitions that keep their state
 	Decided   []RecordID // Activate: undecided records of any active partition that become active
+
+	MarkNumber uint64 // Remove: from the reply to the Mark, like BootID
 }
 
 // Reply is any reply. Each field's comment names the kinds that use it.
@@ -165,13 +169,14 @@ type Reply struct {
 	// Versions ascend strictly. Read: the PageSize highest pending versions at or below the cursor, all
 	// above Committed. Fetch: the requested versions that the server holds. FollowUp: the new version.
 	Versions    []Version
-	IsTruncated bool   // Read: there are pending versions below Versions
-	ValueBytes  uint32 // Read: the size of the value that ValueHighest selects, whether or not it is sent
+	Marked      MarkSet // Read, Fetch, FollowUp
+	IsTruncated bool    // Read: there are pending versions below Versions
+	ValueBytes  uint32  // Read: the size of the value that ValueHighest selects, whether or not it is sent
 	// ValueVersion is the version of Value, or the zero Version if the reply has no value.
 	ValueVersion Version
 	Value        []byte
 
-	Control *ControlReply // Exchange, Status, Summarize, List
+	Control *ControlReply // Exchange, Status, Summarize, List, Mark
 }
 
 // ControlReply holds the results of the requests outside the record path.
@@ -189,6 +194,8 @@ type ControlReply struct {
 
 	Entries []ListEntry // List: strictly ascending by Record
 	More    bool        // List: the partition has records above the last entry
+
+	MarkNumber uint64 // Mark: rises with each Mark under one BootID; 0 if no version is marked
 }
 
 // ServerStatus is a server's report on itself. The counts cover the partitions of its current groups.
@@ -219,6 +226,7 @@ type ListEntry struct {
 	State     State
 	Committed Version
 	Pending   []Version // strictly ascending, all above Committed
+	Marked    []Version // the marked ones of Pending; see MarkSet
 }
 
 func getName[T ~uint8](names []string, value T) string {

@@ -10,6 +10,7 @@ var (
 	serversMetric   = newMetric("servers", "Servers by their state at the last poll.", "state")
 	quorumMetric    = newMetric("partitions_below_quorum", "Partitions with fewer active members than the write quorum.")
 	copiedMetric    = newMetric("copied_records_total", "Versions stored on servers that lacked them.")
+	removedMetric   = newMetric("removed_versions_total", "Abandoned versions named in accepted Remove requests.")
 	activatedMetric = newMetric("activated_partitions_total", "Partitions named in accepted Activate requests.")
 	undecidedMetric = newMetric("undecided_records", "Records on which some server abstains.")
 	forgeriesMetric = newMetric("forged_replies_total", "Replies that no correct server sends.", "server", "site", "kind")
@@ -43,6 +44,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(serversMetric, statistics.RecoveringServerCount, "recovering")
 	sendGauge(serversMetric, statistics.UnreachableServerCount, "unreachable")
 	sendCounter(copiedMetric, statistics.CopiedRecordCount)
+	sendCounter(removedMetric, statistics.RemovedVersionCount)
 	sendCounter(activatedMetric, statistics.ActivatedPartitionCount)
 	sendGauge(epochMetric, int(c.coordinator.Map().Epoch))
 

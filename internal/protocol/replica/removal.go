@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"slices"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/storage"
+)
+
+// This file is the server's part in the removal of abandoned writes (docs/recovery.md, "Abandoned writes").
+//
+// The server numbers the marks itself. If the agent chose a token, a late duplicate of its
+// Mark would restore a mark that a Store has canceled, and its Remove would delete an acknowledged version.
+
+// handleRemovalStep executes a Mark or a Remove. The caller holds controlMutex.
+//
+// Only an active record takes part. It gets a new boot ID when it leaves that state, so
+// no Remove can delete a version on which a catch-up has relied.
+func (r *Replica) handleRemovalStep(request *wire.Request, reply *wire.Reply) wire.Status {
+	p := r.getPartition(request.Record)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case p.getRecordState(request.Record) != wire.StateActive:
+		return wire.StatusRecovering
+	case request.Kind == wire.KindMark:
+		reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), MarkNumber: r.markVersions(p, request)}
+		return wire.StatusOK
+	case request.Control.BootID != r.bootID.Load():
+		return wire.StatusStaleBootID
+	}
+	return r.removeMarkedVersions(p, request)
+}
+
+// markVersions returns the number of this Mark, or 0 if none of request.Versions is pending.
+// A version keeps an earlier mark, so that agents do not cancel each other's removals.
+func (r *Replica) markVersions(p *partition, request *wire.Request) (markNumber uint64) {
+	r.markCount++
+	pending := p.pending[request.Record]
+	for _, version := range request.Versions {
+		if index, found := findPending(pending, version); found && pending[index].isDurable {
+			if markNumber = r.markCount; pending[index].markNumber == 0 {
+				pending[index].markNumber = markNumber
+			}
+		}
+	}
+	return markNumber
+}
+
+// removeMarkedVersions removes those of request.Versions that have been marked ever since the Mark that request names.
+// Like a Commit, the removal reaches the disk with the next fsync. If it is lost, an agent repeats it.
+func (r *Replica) removeMarkedVersions(p *partition, request *wire.Request) wire.Status {
+	for _, version := range slices.Backward(request.Versions) {
+		pending := p.pending[request.Record]
+		index, found := findPending(pending, version)
+		if !found || pending[index].markNumber == 0 || pending[index].markNumber > request.Control.MarkNumber {
+			continue
+		}
+		if !r.hasSpaceForCommit() {
+			return wire.StatusStorageError
+		}
+		removed := pending[index].storedVersion
+		r.appendEntry(storage.KindRemoval, request.Record, version, nil)
+		p.removeVersion(request.Record, removed)
+		r.log.Release(removed.location)
+	}
+	return wire.StatusOK
+}
+
+func isMarked(pending []pendingVersion, version wire.Version) bool {
+	index, found := findPending(pending, version)
+	return found && pending[index].markNumber != 0
+}
+
+// findMarks returns the indexes of the marked ones of versions.
+func findMarks(pending []pendingVersion, versions []wire.Version) (marked wire.MarkSet) {
+	for index, version := range versions {
+		if isMarked(pending, version) {
+			marked.Add(index)
+		}
+	}
+	return marked
+}
+
+// selectMarkedVersions returns the marked ones of versions.
+func selectMarkedVersions(pending []pendingVersion, versions []wire.Version) (marked []wire.Version) {
+	for _, version := range versions {
+		if isMarked(pending, version) {
+			marked = append(marked, version)
+		}
+	}
+	return marked
+}
+
+// copyRemoval appends a removal entry again, unless its version is superseded or has been stored again:
+// the copy would then follow the new value in the log, and remove it at the next start.
+func (r *Replica) copyRemoval(entry storage.Entry) {
+	// controlMutex waits until the loss of a version that was discarded as corrupt is in the metadata.
+	r.controlMutex.Lock()
+	defer r.controlMutex.Unlock()
+	p := r.getPartition(entry.Record)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_, _, isHeld := p.findVersion(entry.Record, entry.Version)
+	if !isHeld && p.committed.getVersion(entry.Record).version.Less(entry.Version) {
+		r.log.CopyRemoval(entry)
+	}
+}
