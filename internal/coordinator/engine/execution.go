@@ -95,6 +95,7 @@ func (e *execution) release() {
 	if e.operation == &e.write || e.phase > 1 {
 		e.write.Reset(wire.RecordID{}, register.WriteOptions{})
 	}
+	clear(e.members) // they would keep a closed client alive for as long as others reuse e
 	e.job.Store(nil)
 	e.executionProgress = executionProgress{}
 	executionPool.Put(e)
