@@ -17,7 +17,7 @@ import (
 
 // Each measure applies, with growing strength, while most reports exceed its threshold.
 const (
-	delayThreshold   = 5 * time.Millisecond
+	delayThreshold   = 15 * time.Millisecond
 	shedThreshold    = 20 * time.Millisecond
 	refusalThreshold = 50 * time.Millisecond
 

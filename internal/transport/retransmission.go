@@ -10,8 +10,9 @@ const (
 	maxTransmissionCount = 8
 	// silentRetransmissionInterval separates the retransmissions to a server that is silent.
 	silentRetransmissionInterval = 5 * time.Second
-	// minTimeoutMargin is the least time by which a timeout exceeds the mean round trip.
-	minTimeoutMargin = 5 * time.Millisecond
+	// minTimeoutMargin is the least time by which a timeout exceeds the mean round trip. A busy server's
+	// jitter reaches that, and a read seldom needs a retransmission, because other members answer.
+	minTimeoutMargin = 20 * time.Millisecond
 	// initialRoundTrip applies without a sample (RFC 8085, section 3.1.1).
 	initialRoundTrip = time.Second
 	// initialStoreTime applies until a server has reported its own, and maxStoreTime bounds that.

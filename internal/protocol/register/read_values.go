@@ -46,10 +46,17 @@ func (r *Read) chooseValueRequest(isProvider bool) valueRequest {
 		return anyValue
 	case isProvider:
 		return smallValue
-	case plan.AsksPendingValues && !r.isRetried:
+	case plan.AsksPendingValues && !r.isRetried && (plan.Windows == nil || r.isNextMemberLikelyToSetBound()):
 		return pendingValue
 	}
 	return noValue
+}
+
+// isNextMemberLikelyToSetBound selects the x-th and the next member. Over a wide-area network a farther member
+// answers later, and so lists higher versions. The x-th nearest member's highest one is usually the result.
+func (r *Read) isNextMemberLikelyToSetBound() bool {
+	rank := r.asked.Len() + 1
+	return rank == r.thresholds.Exclusion || rank == r.thresholds.Exclusion+1
 }
 
 // sendWithValue sends the prepared Read or Fetch.
