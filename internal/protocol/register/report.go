@@ -51,7 +51,8 @@ func (r *report) addPage(request *sentRequest, reply *wire.Reply) *page {
 		p = &r.later[len(r.later)-1]
 	}
 	p.request, p.state, p.isTruncated, p.committed = *request, reply.State, reply.IsTruncated, reply.Committed
-	p.valueBytes, p.marked = reply.ValueBytes, reply.Marked
+	p.valueBytes = reply.ValueBytes
+	p.marked = reply.Marked
 	p.pending, p.uncountedCount = append(p.pending[:0], reply.Versions...), len(reply.Versions)
 	return p
 }
