@@ -16,6 +16,8 @@ const (
 	minDispatchInterval = 50 * time.Microsecond
 	// dropResolution is the precision of a dropped arrival's recorded time.
 	dropResolution = time.Millisecond
+	// deadlineResolution is the time by which a deadline may be extended, so that arrivals share a context and its timer.
+	deadlineResolution = time.Millisecond
 )
 
 // dispatcher hands Poisson arrivals to callers, whatever the store's speed. Its own cost must not
@@ -27,9 +29,12 @@ type dispatcher struct {
 	minSleep       time.Duration
 	maxCallerCount int
 	callerCount    int
-	drops          []dropCount
 
-	mutex         sync.Mutex // also guards source.operations, which all callers share
+	mutex         sync.Mutex // also guards source, which all callers share
+	nextArrival   time.Duration
+	deadline      time.Duration // of ctx
+	ctx           context.Context
+	drops         []dropCount
 	hasIdleCaller sync.Cond
 	// idleCallers is a stack, so that the callers which a stall created stay unused afterwards,
 	// and those in use keep their goroutine stacks and contexts warm.
@@ -37,7 +42,13 @@ type dispatcher struct {
 }
 
 // caller is the input of a goroutine that runs one operation at a time.
-type caller chan history.Operation
+type caller chan arrival
+
+// arrival is an operation that has not begun, and the context of its call.
+type arrival struct {
+	ctx       context.Context
+	operation history.Operation
+}
 
 // dropCount stands for dropped arrivals until the run has ended. At five times the peak,
 // recording each at once would take more memory than everything else in the process.
@@ -56,82 +67,100 @@ func (s *stream) startDispatchers(ctx context.Context, rate float64, outstanding
 		d.hasIdleCaller.L = &d.mutex
 		s.dispatchers = append(s.dispatchers, d)
 		workers.Go(func() {
-			d.dispatchArrivals(d.source.parent)
-			for range d.callerCount {
-				close(d.takeIdleCaller(true))
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			d.dispatchArrivalsLocked(d.source.parent)
+			for len(d.idleCallers) < d.callerCount {
+				d.hasIdleCaller.Wait()
+			}
+			for _, idle := range d.idleCallers {
+				close(idle)
 			}
 		})
 	}
 }
 
-// dispatchArrivals needs no memory for a workload's queue: the arrivals that are due but not yet drawn are the queue.
-func (d *dispatcher) dispatchArrivals(ctx context.Context) {
-	for scheduled, end := time.Duration(0), d.plan.GetEnd(); ctx.Err() == nil; {
-		scheduled += time.Duration(min(d.source.random.ExpFloat64()/d.rate*float64(time.Second), float64(end)))
-		if scheduled = d.workload.getNextActiveTime(scheduled); scheduled >= end {
-			return
-		}
-		now := time.Since(d.start)
-		if scheduled > now && timer.SleepUntil(ctx, d.start.Add(max(scheduled, now+d.minSleep))) != nil {
-			return
-		}
-		hasExpired := now >= scheduled+d.plan.Timeout.Duration
-		if hasExpired || !d.startOperation(scheduled) {
+// dispatchArrivalsLocked needs no memory for a workload's queue: the arrivals that are due but not yet drawn are the queue.
+func (d *dispatcher) dispatchArrivalsLocked(ctx context.Context) {
+	for d.advanceScheduleLocked(); ctx.Err() == nil && d.nextArrival < d.plan.GetEnd(); {
+		scheduled, now := d.nextArrival, time.Since(d.start)
+		isFull := len(d.idleCallers) == 0 && d.callerCount == d.maxCallerCount
+		switch {
+		case scheduled > now:
+			d.mutex.Unlock()
+			_ = timer.SleepUntil(ctx, d.start.Add(max(scheduled, now+d.minSleep))) // the loop checks ctx
+			d.mutex.Lock()
+		case d.workload.QueuesArrivals && isFull:
+			d.hasIdleCaller.Wait()
+		case !d.workload.QueuesArrivals && (isFull || now >= scheduled+d.plan.Timeout.Duration):
 			d.countDrop(scheduled)
+			d.advanceScheduleLocked()
+		default:
+			next, due := d.takeCallerLocked(), d.takeArrivalLocked(now)
+			d.mutex.Unlock()
+			next <- due
+			d.mutex.Lock()
 		}
 	}
 }
 
-// startOperation returns false if every caller is busy, unless the workload queues its arrivals.
-func (d *dispatcher) startOperation(scheduled time.Duration) bool {
-	isFull := d.callerCount == d.maxCallerCount
-	next := d.takeIdleCaller(isFull && d.workload.QueuesArrivals)
-	if next == nil {
-		if isFull {
-			return false
-		}
-		next = make(caller, 1)
-		d.callerCount++
-		go d.runCaller(next, uint64(scheduled))
+func (d *dispatcher) advanceScheduleLocked() {
+	interval := min(d.source.random.ExpFloat64()/d.rate*float64(time.Second), float64(d.plan.GetEnd()))
+	d.nextArrival = d.workload.getNextActiveTime(d.nextArrival + time.Duration(interval))
+}
+
+// takeArrivalLocked starts the timeout at the arrival if the workload has a queue, and otherwise now.
+func (d *dispatcher) takeArrivalLocked(now time.Duration) arrival {
+	scheduled := d.nextArrival
+	d.advanceScheduleLocked()
+	deadline := now + d.plan.Timeout.Duration
+	if d.workload.QueuesArrivals {
+		deadline = scheduled + d.plan.Timeout.Duration
 	}
-	next <- d.drawArrival(scheduled)
-	return true
+	if deadline > d.deadline {
+		// Earlier contexts are still in use. Each ends at its deadline, or with its parent.
+		d.deadline = deadline + deadlineResolution
+		d.ctx, d.source.cancel = context.WithDeadline(d.source.parent, d.start.Add(d.deadline))
+	}
+	return arrival{d.ctx, d.drawArrival(scheduled)}
 }
 
 func (d *dispatcher) drawArrival(scheduled time.Duration) history.Operation {
 	return d.drawOperation(d.source, d.clientIndexes[d.source.random.IntN(len(d.clientIndexes))], scheduled)
 }
 
-// takeIdleCaller returns nil if none is idle and mayWait is false.
-func (d *dispatcher) takeIdleCaller(mayWait bool) (idle caller) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for mayWait && len(d.idleCallers) == 0 {
-		d.hasIdleCaller.Wait()
-	}
+// takeCallerLocked starts a new caller if none is idle.
+func (d *dispatcher) takeCallerLocked() (next caller) {
 	if last := len(d.idleCallers) - 1; last >= 0 {
-		idle, d.idleCallers = d.idleCallers[last], d.idleCallers[:last]
+		next, d.idleCallers = d.idleCallers[last], d.idleCallers[:last]
+		return next
 	}
-	return idle
+	next = make(caller, 1)
+	d.callerCount++
+	go d.runCaller(next, uint64(d.nextArrival))
+	return next
 }
 
 func (d *dispatcher) runCaller(arrivals caller, seed uint64) {
 	w := d.newWorker(d.source.parent, seed)
 	defer w.cancelParent()
-	for operation := range arrivals {
-		if d.workload.QueuesArrivals {
-			w.setDeadline(d.start.Add(operation.Scheduled + d.plan.Timeout.Duration))
-		}
-		w.callStore(d.getClient(&operation), &operation)
+	for next := range arrivals {
+		w.setContext(next.ctx)
+		w.callStore(d.getClient(&next.operation), &next.operation)
 		d.mutex.Lock()
 		for read := range w.operations.All { // the one that precedes a conditional write
 			d.source.operations.Append(*read)
 		}
 		w.operations = nil
-		d.source.operations.Append(operation)
-		d.idleCallers = append(d.idleCallers, arrivals)
+		d.source.operations.Append(next.operation)
+		// As in a worker pool, a caller takes the head of a queue without waking another goroutine.
+		if now := next.operation.Return; d.workload.QueuesArrivals && d.nextArrival < min(now, d.plan.GetEnd()) && w.parent.Err() == nil {
+			arrivals <- d.takeArrivalLocked(now)
+		} else {
+			d.idleCallers = append(d.idleCallers, arrivals)
+			d.hasIdleCaller.Signal()
+		}
 		d.mutex.Unlock()
-		d.hasIdleCaller.Signal()
 	}
 }
 

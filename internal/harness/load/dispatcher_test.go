@@ -17,6 +17,9 @@ type deadlineStore struct {
 func (s *deadlineStore) Get(ctx context.Context, key string) ([]byte, Trace, error) {
 	deadline, _ := ctx.Deadline()
 	s.deadlines = append(s.deadlines, deadline)
+	if ctx.Err() != nil {
+		return nil, Trace{}, ErrUnavailable
+	}
 	return s.memoryStore.Get(ctx, key)
 }
 
@@ -27,20 +30,20 @@ func TestQueuedArrivalsKeepTheirOrderAndDeadline(t *testing.T) {
 	generator, start := NewGenerator(plan, Shard{}, []Client{store}), time.Now()
 	generator.Run(t.Context(), start, nil)
 	var last history.Operation
-	callCount, dropCount := 0, 0
+	callCount, expiredCount := 0, 0
 	for operation := range generator.GetRecording().Operations.All {
-		if operation.Outcome == history.Dropped {
-			dropCount++
-			continue
+		if operation.Outcome == history.Unavailable {
+			expiredCount++
 		}
-		if deadline := store.deadlines[callCount].Sub(start); operation.Scheduled < last.Scheduled || deadline != operation.Scheduled+plan.Timeout.Duration {
+		deadline := store.deadlines[callCount].Sub(start)
+		if extension := deadline - operation.Scheduled - plan.Timeout.Duration; operation.Scheduled < last.Scheduled || extension < 0 || extension > deadlineResolution {
 			t.Fatalf("operation %+v has deadline %v and follows %+v", operation, deadline, last)
 		}
 		last = *operation
 		callCount++
 	}
-	if dropCount < 200 || last.Call-last.Scheduled < plan.Timeout.Duration/2 {
-		t.Fatalf("%d arrivals expired and the last call is %+v, expected most of 300 and a long wait", dropCount, last)
+	if expiredCount < 200 || last.Call-last.Scheduled < plan.Timeout.Duration/2 {
+		t.Fatalf("%d arrivals expired and the last call is %+v, expected most of 300 and a long wait", expiredCount, last)
 	}
 }
 

@@ -49,6 +49,7 @@ type Generator struct {
 	start       time.Time
 	started     chan struct{} // closed once start is set
 	dispatchers []*dispatcher
+	errorCount  atomic.Int32 // stops at about maxErrorSamples
 
 	mutex     sync.Mutex // guards recording
 	recording Recording
@@ -113,9 +114,10 @@ func (g *Generator) GetRecording() Recording {
 }
 
 func (g *Generator) sampleError(operation *history.Operation, err error) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if operation.Workload != InjectedWorkload && len(g.recording.ErrorSamples) < maxErrorSamples {
+	// The load comes first, so that the callers of an overloaded store share no write.
+	if operation.Workload != InjectedWorkload && g.errorCount.Load() < maxErrorSamples && g.errorCount.Add(1) <= maxErrorSamples {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
 		sample := fmt.Sprintf("%s of key %d from %.3fs to %.3fs: %v", operation.Kind, operation.Key, operation.Call.Seconds(), operation.Return.Seconds(), err)
 		g.recording.ErrorSamples = append(g.recording.ErrorSamples, sample)
 	}

@@ -74,12 +74,8 @@ func (w *worker) getContext(now time.Duration) context.Context {
 	return w.ctx
 }
 
-// setDeadline replaces the plan's timeout for the following operations.
-func (w *worker) setDeadline(deadline time.Time) {
-	w.cancel()
-	w.ctx, w.cancel = context.WithDeadline(w.parent, deadline)
-	w.refreshAt = math.MaxInt64
-}
+// setContext replaces the plan's timeout for the following operations.
+func (w *worker) setContext(ctx context.Context) { w.ctx, w.refreshAt = ctx, math.MaxInt64 }
 
 // execute runs operation on client, fills in its result and records it.
 func (w *worker) execute(client Client, operation *history.Operation) {

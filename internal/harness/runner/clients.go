@@ -3,7 +3,6 @@ package runner
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -64,10 +63,15 @@ func convertError(err error) error {
 	case errors.Is(err, maskstore.ErrUndecryptable):
 		return nil // the vote chose bytes that no client wrote; the empty value is recorded as corrupt
 	case errors.Is(err, maskstore.ErrUnavailable):
-		return fmt.Errorf("%w: %w", load.ErrUnavailable, err)
+		return unavailableError{err}
 	}
 	return err
 }
+
+// unavailableError marks an error as load.ErrUnavailable without formatting it, which would cost more than the refusal did.
+type unavailableError struct{ error }
+
+func (unavailableError) Is(target error) bool { return target == load.ErrUnavailable }
 
 // clientSet holds clients that share no state and no connection.
 type clientSet []load.Client
