@@ -25,7 +25,7 @@ func (e *evidence) decide(isRegular bool) *candidate {
 func (e *evidence) isVouched(c *candidate) bool { return c.vouchers.Len() >= e.thresholds.Vouch }
 
 // isFresh reports whether no version above c was complete when the read began.
-func (e *evidence) isFresh(c *candidate) bool { return e.hasBound && !c.version.Less(e.bound) }
+func (e *evidence) isFresh(c *candidate) bool { return e.hasBound && !isBelow(&c.version, &e.bound) }
 
 // isVerified reports whether the read has the bytes that c's digest names.
 func (c *candidate) isVerified() bool { return c.value != nil || c.version.IsZero() }
@@ -42,7 +42,7 @@ func (e *evidence) isStable(c *candidate) bool {
 // findClaimants returns the members that reported a committed version at or above version.
 func (e *evidence) findClaimants(version wire.Version) (claimants quorum.Set) {
 	for member := range e.claims {
-		if !e.claims[member].Less(version) {
+		if !isBelow(&e.claims[member], &version) {
 			claimants.Add(member)
 		}
 	}
@@ -70,7 +70,7 @@ func (e *evidence) findBound(rule exclusionRule) (bound wire.Version, isFound bo
 		ascending := buffer[:0]
 		for member := range rule.sources.All {
 			ascending = append(ascending, e.reports[member].findUnexcluded(current, rule.maxState))
-			for index := len(ascending) - 1; index > 0 && ascending[index].Less(*ascending[index-1]); index-- {
+			for index := len(ascending) - 1; index > 0 && isBelow(ascending[index], ascending[index-1]); index-- {
 				ascending[index], ascending[index-1] = ascending[index-1], ascending[index]
 			}
 		}
@@ -96,11 +96,11 @@ func (r *report) findUnexcluded(bound *wire.Version, maxState wire.State) *wire.
 // findUnexcluded is the report's function of the same name for one page. A page excludes the
 // versions in its range that are above its own committed version and that it does not list.
 func (p *page) findUnexcluded(bound *wire.Version) *wire.Version {
-	if !p.committed.Less(*bound) || !p.covers(bound) {
+	if !isBelow(&p.committed, bound) || !p.covers(bound) {
 		return bound
 	}
 	for index := len(p.pending) - 1; index >= 0; index-- {
-		if !bound.Less(p.pending[index]) {
+		if !isBelow(bound, &p.pending[index]) {
 			return &p.pending[index]
 		}
 	}
@@ -109,9 +109,11 @@ func (p *page) findUnexcluded(bound *wire.Version) *wire.Version {
 
 // covers reports whether the page would list version if it were pending.
 func (p *page) covers(version *wire.Version) bool {
-	isBelowPage := p.isTruncated && version.Less(p.pending[0])
+	isBelowPage := p.isTruncated && isBelow(version, &p.pending[0])
 	return !isBelowPage && (p.request.cursor == nil || !p.request.cursor.Less(*version))
 }
+
+func isBelow(a, b *wire.Version) bool { return wire.CompareVersions(a, b) < 0 }
 
 // assertConsistent panics if the bookkeeping of c is wrong. No reply can cause that.
 func (e *evidence) assertConsistent(c *candidate) {

@@ -3,6 +3,7 @@ package register
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/quorum"
@@ -70,9 +71,8 @@ func (e *evidence) releaseCandidate(c *candidate) {
 }
 
 func (e *evidence) searchCandidates(version wire.Version) (index int, isFound bool) {
-	return slices.BinarySearchFunc(e.candidates, &version, func(c *candidate, version *wire.Version) int {
-		return c.version.Compare(*version)
-	})
+	// slices.BinarySearchFunc would copy version in each step, or move it to the heap.
+	return sort.Find(len(e.candidates), func(index int) int { return wire.CompareVersions(&version, &e.candidates[index].version) })
 }
 
 // getCandidate returns the candidate for version, which it may have to add.

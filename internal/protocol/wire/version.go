@@ -38,12 +38,13 @@ func (v Version) GetOrigin() uint64 {
 
 // Compare orders versions by Counter, UnixNano, GetOrigin, Sequence, Ballot and Digest. UnixNano
 // is compared as an unsigned number, so that no version is below the zero Version.
-func (v Version) Compare(other Version) int { return compareVersions(&v, &other) }
+func (v Version) Compare(other Version) int { return CompareVersions(&v, &other) }
 
 // Less reports whether v is below other.
-func (v Version) Less(other Version) bool { return compareVersions(&v, &other) < 0 }
+func (v Version) Less(other Version) bool { return CompareVersions(&v, &other) < 0 }
 
-func compareVersions(a, b *Version) int {
+// CompareVersions is Compare without the copies of its arguments, for a read's inner loops.
+func CompareVersions(a, b *Version) int {
 	switch {
 	case a.Counter != b.Counter:
 		return cmp.Compare(a.Counter, b.Counter)
