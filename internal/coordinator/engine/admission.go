@@ -117,8 +117,17 @@ func (s *scheduler) getLoadLocked(now time.Duration) load {
 	return loadIdle
 }
 
+// hasFreeSlotLocked offers only a quarter of the slots while requests wait in long queues. The path is
+// then full, and more jobs in flight would only push each other's state out of the processor's cache.
+func (s *scheduler) hasFreeSlotLocked() bool {
+	if time.Duration(s.queueingDelay.Load()) >= maxBatchDelay {
+		return s.freeSlotCount > s.limits.SlotCount*3/4
+	}
+	return s.freeSlotCount > 0
+}
+
 func (s *scheduler) enqueueLocked(j *job) {
-	if s.freeSlotCount == 0 {
+	if !s.hasFreeSlotLocked() {
 		s.queue = append(s.queue, j)
 		return
 	}
@@ -132,7 +141,7 @@ func (s *scheduler) releaseSlotLocked(now time.Duration, j *job) {
 		return
 	}
 	j.hasSlot = false
-	for s.freeSlotCount++; s.freeSlotCount > 0 && len(s.queue) > 0; {
+	for s.freeSlotCount++; len(s.queue) > 0 && s.hasFreeSlotLocked(); {
 		queued := s.queue[0]
 		s.queue[0], s.queue = nil, s.queue[1:]
 		s.failOperationsLocked(queued, func(o *Operation) error { return s.checkQueueTime(now, o) })
