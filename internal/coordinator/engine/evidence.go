@@ -56,7 +56,7 @@ func (e *Engine) Evidence() []Evidence {
 // recordObservations learns from the read that x has completed.
 func (e *Engine) recordObservations(now time.Duration, x *execution) {
 	j, observations := x.job.Load(), x.read.Observations()
-	e.planner.recordContention(j.record, observations.IsContended, j.load)
+	e.planner.recordContention(j.record, observations.IsContended, x.load)
 	missed := observations.Mismatched
 	if !observations.IsContended {
 		missed |= observations.Dissenting | observations.Refusing

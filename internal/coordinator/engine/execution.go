@@ -51,6 +51,7 @@ type executionProgress struct {
 	startedAt time.Duration
 	now       time.Duration
 	timerAt   time.Duration // 0 unless the timer is active
+	load      load          // the one for which the plan is made
 	isNarrow  bool          // the plan relies on x members
 
 	postponedUntil    time.Duration // 0 unless the retry budget has refused a tick
@@ -127,10 +128,15 @@ func (e *execution) startInEpoch(now time.Duration, v *view) {
 	for _, s := range e.members {
 		r.addMember(now, s.getCondition())
 	}
+	if e.load = j.load; e.load == loadBusy && r.isLocal() {
+		e.load = loadSaturated
+	}
 	group.Plan, e.isNarrow = e.engine.planner.choosePlan(&r, planRequest{
-		record: j.record, load: j.load, isProbe: group.Seed%probeInterval == 0,
+		record: j.record, load: e.load, isProbe: group.Seed%probeInterval == 0,
 		isCollecting: j.readOptions.Audit || j.readOptions.CatchUp != nil, isRegular: j.readOptions.IsRegular,
 	})
+	// The read that prunes a pending list before a write, and a repair agent's read, exist for their Commit.
+	group.Plan.OmitsSupersededCommit = group.Seed%supersededCommitInterval != 0 && e.phase == 1 && isOrdinary(j.readOptions)
 	if j.load == loadSaturated {
 		e.engine.scheduler.queueingDelay.Store(int64(r.getQueueingDelay()))
 	}
@@ -151,9 +157,14 @@ func (e *execution) tick(now time.Duration) {
 		return
 	}
 	j, s := e.job.Load(), &e.engine.scheduler
+	// A repair agent bounds its own load, and a refused retry would leave a record undecided. A plan that
+	// is not narrow has asked the group already, so until its first retry a tick only starts the next round.
+	if j.readOptions.CatchUp != nil || (!e.isNarrow && !e.operation.IsRetryDue(now)) {
+		e.operation.Tick(now)
+		return
+	}
 	s.mutex.Lock()
-	// A repair agent bounds its own load, and a refused retry would leave a record undecided.
-	isRefused := j.readOptions.CatchUp == nil && s.retries.isExhausted(now)
+	isRefused := s.retries.isExhausted(now)
 	s.mutex.Unlock()
 	if isRefused {
 		e.postponedUntil = now + budgetPollInterval
@@ -161,7 +172,7 @@ func (e *execution) tick(now time.Duration) {
 	}
 	previousCount := e.requestCount
 	e.operation.Tick(now)
-	if sentCount := e.requestCount - previousCount; sentCount > 0 && j.readOptions.CatchUp == nil {
+	if sentCount := e.requestCount - previousCount; sentCount > 0 {
 		e.retryRequestCount += sentCount
 		s.mutex.Lock()
 		s.retries.deposit(-sentCount)

@@ -61,7 +61,11 @@ func (o *Operation) fail(err error) {
 
 // isShareable reports whether o is a client's ordinary read, which may share its requests with others.
 func (o *Operation) isShareable() bool {
-	return o.Write == nil && o.Read == register.ReadOptions{SmallValueOnly: o.Read.SmallValueOnly}
+	return o.Write == nil && isOrdinary(o.Read)
+}
+
+func isOrdinary(options register.ReadOptions) bool {
+	return options == register.ReadOptions{SmallValueOnly: options.SmallValueOnly}
 }
 
 func wrapUnavailable(cause error) error { return fmt.Errorf("%w: %w", register.ErrUnavailable, cause) }

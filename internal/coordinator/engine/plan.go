@@ -28,6 +28,9 @@ const (
 	followUpMargin = 5 * time.Millisecond
 	// Below minFollowUpRoundTrip a second round costs less than the follow-ups that would save it.
 	minFollowUpRoundTrip = 2 * time.Millisecond
+	// One operation in supersededCommitInterval commits its version although members hold higher
+	// ones. In a burst of writes that is true of every version, and pending lists must stay short.
+	supersededCommitInterval = 8
 	// contentionMemory is the number of uncontended reads after which a record no longer counts as contended.
 	contentionMemory = 8
 )
@@ -138,6 +141,13 @@ func (r *ranking) countMembersToAsk() int {
 		count++
 	}
 	return count
+}
+
+// isLocal reports whether a write quorum is so near that a second round costs less than the messages that would save it.
+func (r *ranking) isLocal() bool {
+	return !slices.ContainsFunc(r.order[:r.thresholds.WriteQuorum], func(member uint8) bool {
+		return r.estimates[member].minRoundTrip >= minFollowUpRoundTrip
+	})
 }
 
 // addWindows asks each member for follow-ups until the reply of the farthest member of the nearest write quorum is due.

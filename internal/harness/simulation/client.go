@@ -169,6 +169,7 @@ func (s *simulation) drawPlan(kind operationKind) register.Plan {
 	plan.AskCount = drawElement(s.random, thresholds.Exclusion, thresholds.Exclusion+1, thresholds.WriteQuorum, thresholds.GroupSize)
 	plan.ValueCount = drawElement(s.random, 0, 1, thresholds.Vouch, thresholds.GroupSize)
 	plan.AsksPendingValues = s.drawBool(0.5)
+	plan.OmitsSupersededCommit = kind != kindCatchUpRead && s.drawBool(0.5)
 	plan.Silent = quorum.Set(s.random.Uint64() & s.random.Uint64())
 	if kind != kindCatchUpRead || s.drawBool(0.5) {
 		plan.HedgeDelay = s.drawDuration(500*time.Microsecond, 500*time.Millisecond)

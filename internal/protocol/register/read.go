@@ -191,9 +191,23 @@ func (r *Read) finish(c *candidate) {
 	r.result, r.isDone = ReadResult{Version: c.version, Value: c.value, Rounds: r.round}, true
 	// A follow-up shows that writers are active. They will commit c or a higher version, and a Commit
 	// from each reader of a hot record would double its requests.
-	if !r.hasFollowUp || r.writeBack != nil {
+	if r.hasFollowUp && r.writeBack == nil {
+		return
+	}
+	if !r.group.Plan.OmitsSupersededCommit || !r.hasCorrectPage(func(p *page) bool { return c.version.Less(p.getHighest()) }) {
 		r.sendCommit(c)
 	}
+}
+
+// hasCorrectPage reports whether the first pages of b+1 members, and so that of a correct one, match.
+func (r *Read) hasCorrectPage(matches func(*page) bool) bool {
+	count := 0
+	for member := range r.reported.All {
+		if matches(&r.reports[member].first) {
+			count++
+		}
+	}
+	return count >= r.thresholds.Vouch
 }
 
 // isCollectionFinished reports whether every member has answered or failed, or the hedge delay has passed.

@@ -80,7 +80,7 @@ func (r *Read) requestEvidence() {
 	hasQuorum := r.reported.Len() >= r.thresholds.WriteQuorum || r.isCollectionFinished()
 	switch {
 	case verified != nil:
-		if hasQuorum && !r.isPostponed(r.startedAt+r.group.Plan.FollowUpDelay) {
+		if hasQuorum && !r.awaitsFollowUps() {
 			r.writeBack = verified
 			r.stabilize(verified)
 		}
@@ -95,11 +95,24 @@ func (r *Read) requestEvidence() {
 	case hasQuorum && (r.awaited&^r.group.Plan.Silent == 0 || r.isHedged || r.paging.hasStarted):
 		// Each further report lowers the bound to a more widely held version, so
 		// a Fetch before the last one would often need a second.
+		if !r.paging.hasStarted && r.isInWriteBurst() {
+			// The pages cover different ranges, but most members hold the bound or soon will.
+			r.fetchVotes(r.getCandidate(r.bound))
+		}
 		r.fetchVotes(nil)
 		r.requestPages()
 	case isNewRound:
 		r.fetchVotes(r.getCandidate(r.bound))
 	}
+}
+
+// awaitsFollowUps reports whether follow-ups may still save the write-back. A member with a truncated page sends none.
+func (r *Read) awaitsFollowUps() bool {
+	return !r.isInWriteBurst() && r.isPostponed(r.startedAt+r.group.Plan.FollowUpDelay)
+}
+
+func (r *Read) isInWriteBurst() bool {
+	return r.hasCorrectPage(func(p *page) bool { return p.isTruncated })
 }
 
 func (r *Read) isReturnable(c *candidate) bool { return r.isVouched(c) && r.isFresh(c) }

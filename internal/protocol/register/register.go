@@ -78,6 +78,9 @@ type Plan struct {
 	// are expected after FollowUpDelay, and the read sends no write-back before then.
 	Windows       []time.Duration
 	FollowUpDelay time.Duration
+	// OmitsSupersededCommit sends no Commit for a version if members already hold higher
+	// ones, whose Commits will replace it.
+	OmitsSupersededCommit bool
 	// Excluded members get no request of a read before the first retry.
 	Excluded quorum.Set
 	// Silent members are not expected to answer within HedgeDelay.

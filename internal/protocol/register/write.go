@@ -137,7 +137,9 @@ func (w *Write) advance() {
 	w.result.Rounds = w.round
 	w.result.IsSuperseded = w.superseded.Len() >= w.group.Thresholds.Vouch
 	w.isDone = true
-	w.sendCommit(w.target)
+	if !w.group.Plan.OmitsSupersededCommit || w.superseded.Len() < w.thresholds.Exclusion {
+		w.sendCommit(w.target)
+	}
 }
 
 // selectVersion seals the value once the Query replies determine the counter.

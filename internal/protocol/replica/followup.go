@@ -78,6 +78,14 @@ func (s *subscriptionShard) removeExpired(now time.Duration) {
 	s.queue = slices.DeleteFunc(s.queue, func(open subscription) bool { return open.expiresAt < now || open.remainingCount == 0 })
 }
 
+// hasWriteBurst reports whether record has more pending versions than a page holds. Follow-ups
+// would then multiply the server's messages, and would rarely name the same version as another member's.
+func (p *partition) hasWriteBurst(record wire.RecordID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.pending[record]) > wire.PageSize
+}
+
 // sendFollowUps tells the subscribers to record that version has become durable. Each follow-up is
 // the reply that a Fetch of version would get at that moment.
 func (r *Replica) sendFollowUps(now time.Duration, record wire.RecordID, version wire.Version, s *scratch) {

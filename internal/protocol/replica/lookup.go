@@ -32,11 +32,11 @@ func (r *Replica) handleLookup(now time.Duration, role pki.Role, request *wire.R
 	if len(request.Versions) > wire.MaxFetchCount && request.Kind == wire.KindFetch {
 		return wire.StatusInvalid
 	}
-	if request.Kind == wire.KindRead && request.Window > 0 {
+	p := r.getPartition(request.Record)
+	if request.Kind == wire.KindRead && request.Window > 0 && !p.hasWriteBurst(request.Record) {
 		// The subscription precedes the page, so that each version is in the page or in a follow-up.
 		r.subscriptions.add(now, role, request, responder)
 	}
-	p := r.getPartition(request.Record)
 	for {
 		reply := s.resetReply(request.Kind, request.ID)
 		selected, status := r.lookUpVersions(p, role, request, reply)
