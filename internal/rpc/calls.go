@@ -31,6 +31,7 @@ type call struct {
 	expiresAt        time.Duration
 	window           time.Duration
 	largeBytes       int32 // the size of the request's value, if that is large
+	replyLimit       int32
 	kind             wire.Kind
 	state            callState
 	followUpCount    uint8

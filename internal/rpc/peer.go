@@ -39,6 +39,8 @@ type PeerOptions struct {
 	// OnBatchEnd, if set, is called after each batch of ReplyHandler calls,
 	// so that the requests which they queued can be flushed together.
 	OnBatchEnd func()
+	// OnMalformed, if set, is called whenever MalformedCount rises, even if no handler awaits a reply.
+	OnMalformed func()
 }
 
 // Peer is a client's view of one server. It is safe for concurrent use.
@@ -47,6 +49,7 @@ type Peer struct {
 	clock          clock.Clock
 	link           Link
 	onBatchEnd     func()
+	onMalformed    func()
 	health         healthEstimator // written under mutex and read without it
 	malformedCount atomic.Uint64
 	timerCallbacks sync.WaitGroup
@@ -65,7 +68,7 @@ type Peer struct {
 
 // NewPeer returns a Peer over the Link that options.NewLink returns.
 func NewPeer(options PeerOptions) *Peer {
-	p := &Peer{clock: options.Clock, onBatchEnd: options.OnBatchEnd}
+	p := &Peer{clock: options.Clock, onBatchEnd: options.OnBatchEnd, onMalformed: options.OnMalformed}
 	p.link = options.NewLink(receiver{p})
 	return p
 }
@@ -112,7 +115,7 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 	}
 	c.handler, c.tag, c.kind, c.state = handler, tag, request.Kind, callWaiting
 	c.queuedAt, c.expiresAt, c.largeBytes = now, p.timeouts.getTime(now)+timeout, int32(largeBytes)
-	c.awaitsConnection = p.link.State() == LinkConnecting
+	c.awaitsConnection, c.replyLimit = p.link.State() == LinkConnecting, int32(request.GetReplyLimit())
 	if request.Kind == wire.KindRead {
 		c.window = request.Window
 	}

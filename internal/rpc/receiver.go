@@ -3,6 +3,7 @@ package rpc
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -33,6 +34,11 @@ func (r receiver) HandleReply(now time.Duration, reply *wire.Reply) (isExpected 
 	r.mutex.Lock()
 	r.timeouts.endTransfer(now)
 	if c := r.calls.findCall(reply.ID); c != nil {
+		if limit := int(c.replyLimit); len(reply.Value) > limit {
+			r.mutex.Unlock()
+			r.HandleFailure(reply.ID, reply.ID, fmt.Errorf("%w: value has %d bytes, expected at most %d", ErrMalformedReply, len(reply.Value), limit))
+			return false
+		}
 		handler, tag = c.handler, c.tag
 		if reply.Kind == wire.KindFollowUp {
 			isExpected = reply.Status == wire.StatusOK && r.acceptFollowUpLocked(now, c)
@@ -93,7 +99,9 @@ func (r receiver) recordInputLocked(now time.Duration) {
 
 func (r receiver) HandleFailure(firstID, lastID uint64, err error) {
 	if errors.Is(err, ErrMalformedReply) && !errors.Is(err, ErrNotSent) {
-		r.malformedCount.Add(1)
+		if r.malformedCount.Add(1); r.onMalformed != nil {
+			r.onMalformed()
+		}
 	}
 	var failed []call
 	now := r.clock.Now()

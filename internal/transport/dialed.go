@@ -39,6 +39,7 @@ type dialedConnection struct {
 
 	awaitsGrant  atomic.Bool
 	requestCount atomic.Uint64
+	replyLimit   atomic.Int32    // the highest of the requests so far
 	serverClock  rpc.ServerClock // guarded by mutex
 
 	// Guarded by link.mutex.
@@ -126,6 +127,9 @@ func (d *dialedConnection) sendLocked(request *wire.Request, attempt rpc.Attempt
 	if d.link.State() != rpc.LinkConnected {
 		attempt.Deadline = 0
 	}
+	if limit := int32(request.GetReplyLimit()); limit > d.replyLimit.Load() {
+		d.replyLimit.Store(limit)
+	}
 	d.requestCount.Add(1)
 	d.enqueueLocked(attempt.ID, attempt.Deadline, func(queue []byte) []byte { return wire.AppendRequest(queue, &numbered) })
 	return nil
@@ -141,6 +145,10 @@ func (d *dialedConnection) endBatch(ciphertextBytes, recordCount int) {
 		d.link.receiver.HandleBatchEnd()
 	}
 	if _, frameBytes, _ := wire.SplitFrame(d.partialFrame); frameBytes > rpc.MaxSmallBytes {
+		// The header suffices to refuse a frame, before its megabytes delay the other servers' replies.
+		if limit := int(d.replyLimit.Load()); frameBytes > limit {
+			d.abort(fmt.Errorf("%w: frame has %d bytes, expected at most %d", wire.ErrMalformed, frameBytes, limit))
+		}
 		d.link.receiver.HandleProgress(d.batchTime, len(d.partialFrame))
 	}
 }

@@ -70,7 +70,7 @@ func runWithEachDialer(t *testing.T, test func(t *testing.T, dialer dialFunction
 
 // newRead returns a request that respond answers with a value of valueBytes.
 func newRead(valueBytes int) *wire.Request {
-	return &wire.Request{Kind: wire.KindRead, Map: wire.MapID{Epoch: uint64(valueBytes)}}
+	return &wire.Request{Kind: wire.KindRead, ValueChoice: wire.ValueHighest, Map: wire.MapID{Epoch: uint64(valueBytes)}}
 }
 
 func newStore(valueBytes int) *wire.Request {

@@ -50,6 +50,7 @@ type message struct {
 	payload []byte
 
 	requests        []sentRequest // without the Commits
+	replyLimit      int           // the sum over the requests
 	frameCount      int
 	unansweredCount int
 	storedRecords   []wire.RecordID // one for each Store
@@ -118,6 +119,7 @@ func (r *route) enqueueLocked(now time.Duration, request *wire.Request, attempt 
 	m.requests = append(m.requests, sentRequest{attempt: attempt, start: int32(start), end: int32(len(m.payload))})
 	m.countUnansweredLocked(&m.requests[len(m.requests)-1], 1)
 	m.expiresAt = max(m.expiresAt, m.createdAt+numbered.Deadline)
+	m.replyLimit += request.GetReplyLimit()
 	m.hasWindow = m.hasWindow || request.Window > 0
 	if request.Kind == wire.KindStore {
 		m.storedRecords = append(m.storedRecords, request.Record)

@@ -147,6 +147,9 @@ func (c *Client) setBatchReceiver(receiver rpc.Receiver) {
 
 func (m *message) handleControlFrameLocked(now time.Duration, transmission uint8, body []byte) error {
 	if id, isMatch := parseNumberFrame(body, oversizeKind); isMatch {
+		if m.replyLimit <= maxPayloadBytes {
+			return fmt.Errorf("%w: replies of at most %d bytes are said to exceed %d", wire.ErrMalformed, m.replyLimit, maxPayloadBytes)
+		}
 		if request := m.findRequest(id); request != nil && !request.isAnswered {
 			s := m.route.openStreamLocked(now)
 			s.keepOpenLocked(now + streamReuseTime)

@@ -131,11 +131,14 @@ func (e *Engine) getServer(description cluster.Server) *server {
 	if s := e.serversByKey[description]; s != nil {
 		return s
 	}
-	s := &server{Server: description, peer: rpc.NewPeer(rpc.PeerOptions{
-		Clock:      e.options.Clock,
-		OnBatchEnd: e.scheduler.requestFlush,
-		NewLink:    func(receiver rpc.Receiver) rpc.Link { return e.options.NewLink(description, receiver) },
-	})}
+	s := &server{Server: description}
+	s.peer = rpc.NewPeer(rpc.PeerOptions{
+		// Any group can relay the accusation.
+		OnMalformed: func() { e.recordForgery(s, wire.RecordID{}, wire.ForgeryMalformedReply) },
+		Clock:       e.options.Clock,
+		OnBatchEnd:  e.scheduler.requestFlush,
+		NewLink:     func(receiver rpc.Receiver) rpc.Link { return e.options.NewLink(description, receiver) },
+	})
 	e.servers, e.serversByKey[description] = append(e.servers, s), s
 	if e.isStopped.Load() {
 		s.peer.Close(context.Background()) // returns at once, because nothing is queued

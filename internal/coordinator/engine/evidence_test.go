@@ -110,3 +110,18 @@ func TestSmallValueOnlyReadTransfersNoLargeValue(t *testing.T) {
 		requireEqual(t, "NeedsLargeValue", read.ReadResult.NeedsLargeValue, valueBytes > wire.MaxSmallValueBytes)
 	}
 }
+
+func TestOversizedReplyAfterTheResultExcludesItsServer(t *testing.T) {
+	f, readCount := newFixture(t, DefaultLimits), 0
+	f.links[8].alter = func(_ *wire.Request, reply *wire.Reply) time.Duration {
+		readCount++
+		reply.ValueVersion, reply.Value = f.version, make([]byte, wire.MaxSmallValueBytes)
+		return 0
+	}
+	for range 3 {
+		f.requireValue(f.startRead(DefaultTimeout), "old")
+		f.runFor(time.Second)
+	}
+	requireEqual(t, "number of Reads that the server received", readCount, 1)
+	requireEqual(t, "MalformedReplies", f.Evidence()[8].MalformedReplies, 1)
+}

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -212,9 +211,6 @@ func (e *execution) handleOutcome(now time.Duration, tag uint64, reply *wire.Rep
 	}
 	member := int(uint8(tag >> memberShift))
 	if err != nil {
-		if errors.Is(err, rpc.ErrMalformedReply) && !errors.Is(err, rpc.ErrNotSent) {
-			e.engine.recordForgery(e.members[member], e.job.Load().record, wire.ForgeryMalformedReply)
-		}
 		e.operation.HandleFailure(now, uint32(tag), err)
 		return
 	}

@@ -77,3 +77,40 @@ func TestRetriesAreBudgetedAndResumeAfterAnOutage(t *testing.T) {
 		f.requireValue(read, "old")
 	}
 }
+
+func TestRetryBudgetDoesNotDelayAWriteBack(t *testing.T) {
+	f := newFixture(t, DefaultLimits)
+	committed := f.version
+	f.setValue([]byte("new"))
+	for member, link := range f.links {
+		link.alter = func(request *wire.Request, reply *wire.Reply) time.Duration {
+			if reply.Committed = committed; member < 5 && request.Kind == wire.KindRead {
+				reply.Versions = []wire.Version{f.version}
+			}
+			return 0
+		}
+	}
+	f.scheduler.retries = retryBudget{balance: -100, refilledAt: f.now}
+	read := f.startRead(DefaultTimeout)
+	if f.requireValue(read, "new"); read.Trace.Rounds != 2 || read.latency > 60*time.Millisecond {
+		t.Errorf("the read took %d rounds and %v, expected 2 rounds of at most 30 ms", read.Trace.Rounds, read.latency)
+	}
+}
+
+func TestLongQueuesReduceTheJobsInFlight(t *testing.T) {
+	for serviceTime, expectedCount := range map[time.Duration]int{0: 512, time.Millisecond: 128} {
+		f := newFixture(t, DefaultLimits)
+		for _, link := range f.links {
+			link.serviceTime = serviceTime
+		}
+		var startLoop func(record wire.RecordID)
+		startLoop = func(record wire.RecordID) {
+			f.startOperation(&testOperation{Operation: Operation{Record: record}, next: func() { startLoop(record) }}, DefaultTimeout)
+		}
+		for index := range 600 {
+			startLoop(wire.RecordID{byte(index), byte(index >> 8)})
+		}
+		f.runFor(time.Second)
+		requireEqual(t, "number of slots in use", DefaultLimits.SlotCount-f.scheduler.freeSlotCount, expectedCount)
+	}
+}

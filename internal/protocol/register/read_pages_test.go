@@ -82,7 +82,7 @@ func TestPageAboveItsCursorIsRejected(t *testing.T) {
 	read := newRead()
 	g := startPagedGroup(t, read, 600)
 	g.answerRound()
-	member := g.unanswered[0].member
+	member := g.unanswered[len(g.unanswered)-1].member
 	g.answer(wire.KindRead, makePage(wire.Version{}, 1, g.pending[member]), member)
 	if !slices.Contains(read.Failures(), Failure{member, wire.ErrMalformed}) {
 		t.Errorf("failures are %v, expected a malformed reply of member %d", read.Failures(), member)

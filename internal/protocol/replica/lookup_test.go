@@ -74,3 +74,13 @@ func TestFollowUpsAreBounded(t *testing.T) {
 	requireEqual(t, "follow-ups to the first Read", len(recorders[0].versions), wire.MaxFollowUpCount)
 	requireEqual(t, "follow-ups to the last Read", len(recorders[maxShardSubscriptionCount].versions), 0)
 }
+
+func TestReadInABurstOfWritesGetsNoFollowUp(t *testing.T) {
+	f, last := startFixture(t, newOptions(t)), newWrite(0, 100)
+	for counter := range uint64(wire.PageSize + 1) {
+		f.store(newWrite(0, 1+counter))
+	}
+	recorder := f.subscribe(last.record)
+	f.store(last)
+	requireEqual(t, "number of follow-ups", len(recorder.versions), 0)
+}

@@ -136,6 +136,17 @@ func (r *Request) GetValueLimit() int {
 	return MaxStoredBytes
 }
 
+// maxReplyOverheadBytes exceeds a record request's reply without its value, plus all its follow-ups.
+const maxReplyOverheadBytes = 4 << 10
+
+// GetReplyLimit returns the most bytes that a correct server sends in answer to r.
+func (r *Request) GetReplyLimit() int {
+	if r.Kind > KindFetch {
+		return MaxFrameBytes
+	}
+	return maxReplyOverheadBytes + max(r.GetValueLimit(), 0)
+}
+
 // ControlRequest holds the arguments of the requests outside the record path.
 type ControlRequest struct {
 	SignedMap         []byte       // Exchange: a map to install if it is newer; may be empty
