@@ -37,10 +37,11 @@ type dialedConnection struct {
 	hasReplies  bool          // in the current batch
 	input       inputBudget
 
-	awaitsGrant  atomic.Bool
-	requestCount atomic.Uint64
-	replyLimit   atomic.Int32    // the highest of the requests so far
-	serverClock  rpc.ServerClock // guarded by mutex
+	awaitsGrant     atomic.Bool
+	requestCount    atomic.Uint64
+	replyLimit      atomic.Int32    // the highest of the requests since all were last answered
+	unansweredCount atomic.Int64    // includes requests that expired, so it may stay above 0
+	serverClock     rpc.ServerClock // guarded by mutex
 
 	// Guarded by link.mutex.
 	lastSendAt      time.Duration
@@ -127,8 +128,10 @@ func (d *dialedConnection) sendLocked(request *wire.Request, attempt rpc.Attempt
 	if d.link.State() != rpc.LinkConnected {
 		attempt.Deadline = 0
 	}
-	if limit := int32(request.GetReplyLimit()); limit > d.replyLimit.Load() {
-		d.replyLimit.Store(limit)
+	if request.Kind != wire.KindCommit {
+		if limit := int32(request.GetReplyLimit()); d.unansweredCount.Add(1) == 1 || limit > d.replyLimit.Load() {
+			d.replyLimit.Store(limit)
+		}
 	}
 	d.requestCount.Add(1)
 	d.enqueueLocked(attempt.ID, attempt.Deadline, func(queue []byte) []byte { return wire.AppendRequest(queue, &numbered) })
@@ -169,6 +172,9 @@ func (d *dialedConnection) handleFrame(body []byte, buffers *readBuffers) error 
 	}
 	d.hasReplies = true
 	isFollowUp := buffers.reply.Kind == wire.KindFollowUp
+	if !isFollowUp {
+		d.unansweredCount.Add(-1)
+	}
 	isExpected := d.link.receiver.HandleReply(d.batchTime, &buffers.reply)
 	d.input.addFrame(len(body), isExpected, isFollowUp, d.requestCount.Load())
 	return nil

@@ -133,8 +133,7 @@ func (e *Engine) getServer(description cluster.Server) *server {
 	}
 	s := &server{Server: description}
 	s.peer = rpc.NewPeer(rpc.PeerOptions{
-		// Any group can relay the accusation.
-		OnMalformed: func() { e.recordForgery(s, wire.RecordID{}, wire.ForgeryMalformedReply) },
+		OnMalformed: func() { e.recordMalformedReply(s) },
 		Clock:       e.options.Clock,
 		OnBatchEnd:  e.scheduler.requestFlush,
 		NewLink:     func(receiver rpc.Receiver) rpc.Link { return e.options.NewLink(description, receiver) },

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -121,12 +122,19 @@ func (e *Engine) recordForgery(s *server, record wire.RecordID, kind wire.Forger
 	}
 }
 
+// recordMalformedReply knows no record, so a random group relays the accusation.
+func (e *Engine) recordMalformedReply(s *server) {
+	var record wire.RecordID
+	binary.BigEndian.PutUint64(record[:], e.options.Random())
+	e.recordForgery(s, record, wire.ForgeryMalformedReply)
+}
+
 func (e *Engine) sendAccusation(accused *server, record wire.RecordID, kind wire.Forgery) {
 	request, _ := e.options.Store.NewExchangeRequest(nil)
 	request.Control.Accusations = []wire.Accusation{{ServerID: accused.ID}}
 	request.Control.Accusations[0].Counts[kind] = 1
 	for _, member := range e.appendMembers(nil, e.getView(), record) {
-		if member != accused {
+		if member != accused && e.options.Clock.Now() >= time.Duration(member.excludedUntil.Load()) {
 			// If these are lost, the next exclusion or another client repeats them.
 			e.sendExchange(member.Server, request, func(*wire.Reply, error) {})
 		}

@@ -6,7 +6,7 @@ func init() {
 	addMutations([]Mutation{
 		{
 			Name: "ignore-truncated", File: directory + "decision.go",
-			Old: "p.isTruncated && version.Less(p.pending[0])", New: "false",
+			Old: "p.isTruncated && isBelow(version, &p.pending[0])", New: "false",
 			Test: "TestTruncatedPageExcludesNothingBelowItself", TestPackage: testPackage,
 		},
 		{

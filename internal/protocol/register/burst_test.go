@@ -50,14 +50,14 @@ func TestWriteOmitsOnlyASupersededCommit(t *testing.T) {
 }
 
 func TestByzantineMembersCannotSuppressAReadsCommit(t *testing.T) {
-	members := []int{0, 1, 2, 3, 4, 5, 6}
+	members := []int{0, 1, 2, 3, 4, 5, 6, 7, 8}
 	for higherCount, expected := range map[int][]int{2: members, 3: nil} {
 		read := newRead()
 		f := startFixture(t, read, 9, 3)
 		read.group.Plan.OmitsSupersededCommit = true
 		f.answer(wire.KindRead, makeReport(1), 7)
 		f.answer(wire.KindRead, attachValue(makeReport(1, 2), 2), members[:7-higherCount]...)
-		f.answer(wire.KindRead, makeReport(1, 2, 3), members[7-higherCount:]...)
+		f.answer(wire.KindRead, makeReport(1, 2, 3), members[7-higherCount:7]...)
 		f.checkRead(2, 1)
 		f.checkUnanswered(wire.KindCommit, expected...)
 	}
