@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -88,7 +89,10 @@ func Run(ctx context.Context, configuration config.Server, options Options) (err
 func (s *server) serve(ctx context.Context, configuration config.Server, credentials *pki.Credentials) error {
 	keyring := datagram.LoadKeyring(filepath.Join(configuration.DataDirectory, cookieKeyFileName))
 	saveWarnings := rate.Sometimes{Interval: time.Hour}
+	var rotationMutex sync.Mutex
 	rotateCookieKeys := func() {
+		rotationMutex.Lock()
+		defer rotationMutex.Unlock()
 		if err := keyring.Rotate(time.Now(), credentials.Identity().Serial); err != nil {
 			saveWarnings.Do(func() {
 				s.logger.Warn("cannot save the cookie keys, so each client needs a handshake after a restart", "error", err)
@@ -96,6 +100,12 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 		}
 	}
 	rotateCookieKeys()
+	// Revoking a certificate discards only the cookies issued under it, so its cookie key must not seal those of the next one.
+	rotateAfterReload := func() {
+		if keyring.GetCurrentKey().ServerSerial != credentials.Identity().Serial {
+			rotateCookieKeys()
+		}
+	}
 	netListener, packetConn, err := transport.Listen(ctx, configuration.Listen)
 	if err != nil {
 		return err
@@ -109,6 +119,7 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 		Handler:          handler,
 		PacketConn:       packetConn,
 		Keyring:          keyring,
+		OnGrant:          rotateAfterReload,
 		OnBatchEnd:       s.requestSync,
 		IsRejected:       func(client pki.Identity) bool { return s.isRevoked(client) || client.CheckValidity(time.Now()) != nil },
 		Logger:           s.logger,

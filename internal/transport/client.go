@@ -80,7 +80,6 @@ type Client struct {
 	silentRoutes    []*route // have had a silent message since the last reply from any server
 	checkLimiter    *rate.Limiter
 	isBlocked       bool // UDP seems to reach no server, although TLS does
-	hasClockStepped bool // a saved clock offset was too high, so the others may be too
 	isDirty         bool // the state file is out of date
 	isClosed        bool
 }

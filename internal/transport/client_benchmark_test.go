@@ -35,7 +35,9 @@ func BenchmarkNewClient(b *testing.B) {
 	writer := openClient()
 	for index := range serverCount {
 		key := serverKey{fmt.Sprint("server-", index), "127.0.0.1:1"}
-		writer.routes[key] = &route{server: key, grant: &grant{Cookie: make([]byte, 120), Server: serverCredentials.Identity(), ExpiresAt: getWallTime() + time.Hour}}
+		writer.routes[key] = &route{server: key, grant: &grant{
+			Cookie: make([]byte, 120), ClientSerial: clientCredentials.Identity().Serial, Server: serverCredentials.Identity(), ExpiresAt: getWallTime() + time.Hour,
+		}}
 	}
 	writer.isDirty = true
 	closeClient(writer)

@@ -225,7 +225,7 @@ func FuzzReplyPayload(f *testing.F) {
 			Credentials: clientCredentials, PacketConn: socket, IsRevoked: func(pki.Identity) bool { return false }, GetFaultCount: func() int { return 0 },
 			Dialer: func(context.Context, string, string) (net.Conn, error) { return nil, errors.ErrUnsupported },
 		})
-		r := &route{client: client, grant: &grant{Cookie: make([]byte, 8), ExpiresAt: getWallTime() + time.Hour}}
+		r := &route{client: client, grant: &grant{Cookie: make([]byte, 8), ClientSerial: clientCredentials.Identity().Serial, ExpiresAt: getWallTime() + time.Hour}}
 		r.isUsable.Store(true)
 		peer := rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link {
 			r.receiver = receiver

@@ -35,6 +35,7 @@ func TestRestartOfBothEndsNeedsNoHandshakeOrCorrection(t *testing.T) {
 	if health := f.peer.Health(); !health.Connected || health.RoundTrip == 0 {
 		t.Errorf("health is %+v, expected the saved state", health)
 	}
+	mustExchange(t, f.peer, &wire.Request{Kind: wire.KindQuery}) // As in a write, its reply confirms the saved clock offset.
 	f.requireValue(100)
 	if stats := f.server.Stats().Datagrams; f.countHandshakes()+stats.RejectedCount+stats.WrongAddressCount+stats.WrongTimeCount != 0 {
 		t.Errorf("there were %d handshakes, and the stats are %+v", f.countHandshakes(), stats)
@@ -201,11 +202,6 @@ func TestWrongClockEstimateIsCorrected(t *testing.T) {
 		f.editRoute(func(r *route) { r.clockOffset += step })
 		f.restartClient("127.0.0.1")
 		mustExchange(t, f.peer, newRead(10))
-		f.editRoute(func(r *route) {
-			if r.client.hasClockStepped != (step > 0) {
-				t.Errorf("after a step of %v, hasClockStepped is %v", step, r.client.hasClockStepped)
-			}
-		})
 	}
 	if stats := f.server.Stats().Datagrams; stats.WrongTimeCount < 2 || f.countHandshakes() != 1 {
 		t.Errorf("stats are %+v with %d handshakes, expected corrections without a further handshake", stats, f.countHandshakes())

@@ -31,6 +31,8 @@ type grant struct {
 	Cookie  []byte
 	Server  pki.Identity
 	Address netip.AddrPort
+	// ClientSerial is that of the client's certificate. A new certificate discards the grant.
+	ClientSerial string
 	// These are values of getWallTime at the client.
 	RenewAt, ExpiresAt time.Duration
 }
@@ -49,6 +51,9 @@ func (a *acceptedConnection) issueGrant() error {
 			return err
 		}
 		address, _ := a.conn.RemoteAddr().(*net.TCPAddr)
+		if onGrant := a.listener.options.OnGrant; onGrant != nil {
+			onGrant()
+		}
 		key := keyring.GetCurrentKey()
 		fields = binary.BigEndian.AppendUint64(fields, uint64(getWallTime()))
 		fields = binary.BigEndian.AppendUint64(fields, uint64(time.Until(key.GetExpiry())))

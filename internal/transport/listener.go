@@ -42,6 +42,8 @@ type ListenerOptions struct {
 	// PacketConn and Keyring, if both are set, let the Listener serve datagrams. It owns PacketConn.
 	PacketConn net.PacketConn
 	Keyring    *datagram.Keyring
+	// OnGrant, if set, is called before each grant, so that it can replace a cookie key that must not be used any more.
+	OnGrant func()
 	// OnBatchEnd, if set, is called after the Handler calls of one read.
 	OnBatchEnd func()
 	// IsRejected, if set, reports whether a certificate has been revoked or has expired since its handshake.

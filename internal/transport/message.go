@@ -172,8 +172,9 @@ func (m *message) isWaiting() bool {
 func (m *message) transmitLocked(now time.Duration) {
 	r, c := m.route, m.route.client
 	header := datagram.Header{Time: m.createdAt + r.clockOffset, Transmission: m.transmissionCount}
-	if len(m.storedRecords) > 0 && r.isOffsetLoaded && c.hasClockStepped {
-		// A Store with a time in the future could be replayed at that time. This one only asks for the server's clock.
+	if len(m.storedRecords) > 0 && r.isOffsetLoaded {
+		// A clock may have stepped since the offset was saved, and a Store with a time in the
+		// future could be replayed at that time. This one only asks for the server's clock.
 		header.Time = 0
 	}
 	if c.output == nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/datagram"
@@ -57,6 +58,10 @@ func (c *Client) openReply(packet *datagram.Packet) (m *message, payload []byte,
 	if !isValid || fragment.Transmission >= m.transmissionCount {
 		return nil, nil, 0
 	}
+	if c.options.IsRevoked(m.grant.Server) {
+		m.route.failMessagesLocked(pki.ErrRevoked)
+		return nil, nil, 0
+	}
 	m.recordFragmentLocked(now, &fragment)
 	payload, _ = m.reassembler.AddFragment(m.grant.Keys, m.id, fragment)
 	return m, payload, fragment.Transmission
@@ -79,7 +84,6 @@ func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fra
 
 	// The server read its clock between sentAt and now.
 	offset := min(max(r.clockOffset, fragment.Time-now), fragment.Time-sentAt)
-	c.hasClockStepped = c.hasClockStepped || (r.isOffsetLoaded && r.clockOffset-offset > maxMessageLead)
 	c.isDirty = c.isDirty || (r.clockOffset-offset).Abs() > maxMessageLead/4
 	r.clockOffset, r.isOffsetLoaded = offset, false
 }
@@ -162,7 +166,7 @@ func (m *message) handleControlFrameLocked(now time.Duration, transmission uint8
 		m.route.reportsMutedUntil = now + delay + 2*rpc.MaxReportAge
 	} else if body[0] == probeKind && m.purpose != purposeRequests {
 		m.handleProbeReplyLocked(now)
-	} else if cookie := body[1:]; body[0] == retryKind && (len(cookie) == 0 || len(cookie) == len(m.grant.Cookie)) {
+	} else if cookie := body[1:]; body[0] == retryKind && len(cookie) <= datagram.MaxCookieBytes {
 		m.handleRetryLocked(now, transmission, cookie)
 	} else {
 		return fmt.Errorf("%w: unexpected control frame of kind %#x and %d bytes", wire.ErrMalformed, body[0], len(body))

@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/datagram"
 )
 
 // Datagrams have no congestion control, so requests beyond these limits on the unanswered ones use TLS (RFC 8085, section 3.1).
@@ -169,7 +170,7 @@ func (r *route) connectLocked(now time.Duration) {
 }
 
 func (r *route) needsGrantLocked() bool {
-	return r.client.socket != nil && (r.grant == nil || getWallTime() >= r.grant.RenewAt)
+	return r.client.socket != nil && (r.grant == nil || getWallTime() >= r.grant.RenewAt || !r.client.isGrantValid(r.grant))
 }
 
 // checkGrantLocked stops the use of datagrams if the grant is no longer valid or UDP is blocked.
@@ -182,8 +183,11 @@ func (r *route) checkGrantLocked() {
 	}
 }
 
+// isGrantValid also bounds the remaining lifetime, which a backward step of the wall clock would extend.
 func (c *Client) isGrantValid(g *grant) bool {
-	return getWallTime() < g.ExpiresAt && !c.options.IsRevoked(g.Server)
+	lifetime := g.ExpiresAt - getWallTime()
+	return lifetime > 0 && lifetime <= datagram.MaxCookieLifetime+datagram.MaxClockStep &&
+		g.ClientSerial == c.options.Credentials.Identity().Serial && !c.options.IsRevoked(g.Server)
 }
 
 func (r *route) setUsableLocked(isUsable bool) {

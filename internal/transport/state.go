@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/gob"
 	"os"
 	"path/filepath"
@@ -14,18 +13,14 @@ import (
 )
 
 const (
-	stateFileVersion = 1
+	// stateFilePurpose holds the file's version. A file of another version does not open.
+	stateFilePurpose = "maskstore cookies 1"
 	// minEstimateTime is how long a client must have run for its round-trip times alone to be worth saving.
 	minEstimateTime = 10 * time.Second
 )
 
-// savedState is the content of the state file, which holds its gob encoding and the SHA-256 of that.
-type savedState struct {
-	Version      int
-	ClientSerial string
-	Routes       []savedRoute
-}
-
+// savedRoute is an element of the gob-encoded list in the state file. That file is sealed with a key that derives
+// from the client's private key, because whoever could read or write it could forge the replies of every server.
 type savedRoute struct {
 	Server      serverKey
 	Grant       *grant
@@ -37,16 +32,14 @@ type savedRoute struct {
 // readSavedRoutes returns the valid routes in the state file. The file is a cache, so one that is unreadable counts as empty.
 func (c *Client) readSavedRoutes() []savedRoute {
 	data, err := os.ReadFile(c.options.StateFile)
-	end := len(data) - sha256.Size
-	if err != nil || end < 0 || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]) {
+	if err == nil {
+		data, err = c.options.Credentials.NewFileCipher(stateFilePurpose).Open(nil, nil, data, nil)
+	}
+	var routes []savedRoute
+	if err != nil || gob.NewDecoder(bytes.NewReader(data)).Decode(&routes) != nil {
 		return nil
 	}
-	var state savedState
-	err = gob.NewDecoder(bytes.NewReader(data[:end])).Decode(&state)
-	if err != nil || state.Version != stateFileVersion || state.ClientSerial != c.options.Credentials.Identity().Serial {
-		return nil
-	}
-	return slices.DeleteFunc(state.Routes, func(saved savedRoute) bool { return saved.Grant == nil || !c.isGrantValid(saved.Grant) })
+	return slices.DeleteFunc(routes, func(saved savedRoute) bool { return saved.Grant == nil || !c.isGrantValid(saved.Grant) })
 }
 
 func (c *Client) loadState() {
@@ -83,12 +76,12 @@ func (c *Client) SaveState() error {
 	c.mutex.Unlock()
 
 	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(savedState{stateFileVersion, c.options.Credentials.Identity().Serial, routes}); err != nil {
+	if err := gob.NewEncoder(&encoded).Encode(routes); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(filepath.Dir(c.options.StateFile), 0o700); err != nil {
 		return err
 	}
-	digest := sha256.Sum256(encoded.Bytes())
-	return atomicfile.Write(c.options.StateFile, append(encoded.Bytes(), digest[:]...), 0o600)
+	sealed := c.options.Credentials.NewFileCipher(stateFilePurpose).Seal(nil, nil, encoded.Bytes(), nil)
+	return atomicfile.Write(c.options.StateFile, sealed, 0o600)
 }

@@ -128,7 +128,10 @@ func (s *stream) handleGrant(g *grant, clockOffset time.Duration) {
 	c.mutex.Lock()
 	defer c.sendAndUnlock()
 	s.grantDueAt, s.isGrantRefused = 0, g == nil
-	if g != nil && c.isGrantValid(g) {
+	if g == nil {
+		return
+	}
+	if g.ClientSerial = c.options.Credentials.Identity().Serial; c.isGrantValid(g) {
 		r.grant, r.clockOffset, r.isOffsetLoaded, c.isDirty = g, clockOffset, false, true
 		if !r.isClosed && (r.isSilent || !r.isUsable.Load()) {
 			r.sendProbeLocked(clock.GetUptime())
@@ -178,7 +181,7 @@ func (s *stream) HandleFailure(firstID, lastID uint64, err error) {
 		err = removeNotSent(err)
 	}
 	if r.isSilent && r.stream.Load() == s && !errors.Is(err, rpc.ErrMalformedReply) {
-		r.failMessagesLocked(fmt.Errorf("no reply to datagrams, and TLS failed: %w", err))
+		r.failMessagesLocked(fmt.Errorf("no reply to datagrams, and TLS failed: %w", removeNotSent(err)))
 	}
 	r.client.mutex.Unlock()
 	s.Receiver.HandleFailure(firstID, lastID, err)

@@ -22,8 +22,8 @@ const (
 	// MaxCookieLifetime is the age at which a cookie key, and so each of its cookies, expires.
 	MaxCookieLifetime = 48 * time.Hour
 	rotationInterval  = 24 * time.Hour
-	// maxClockStep is how far the wall clock may step back before a cookie key's age counts as unknown.
-	maxClockStep = time.Hour
+	// MaxClockStep is how far the wall clock may step back before a key's age counts as unknown.
+	MaxClockStep = time.Hour
 
 	keyFileVersion   = 1
 	cookieFixedBytes = len(Keys{}) + 4 + 4 + 1 + 1
@@ -53,7 +53,7 @@ type CookieKey struct {
 func (k *CookieKey) GetExpiry() time.Time { return k.CreatedAt.Add(MaxCookieLifetime) }
 
 func (k *CookieKey) isValid(now time.Time) bool {
-	return now.Before(k.GetExpiry()) && now.After(k.CreatedAt.Add(-maxClockStep))
+	return now.Before(k.GetExpiry()) && now.After(k.CreatedAt.Add(-MaxClockStep))
 }
 
 // SealCookie returns a cookie that holds session. Every request datagram carries it, so its encoding is compact.

@@ -55,7 +55,7 @@ func TestCookieKeyIsDiscarded(t *testing.T) {
 	for name, restart := range map[string]func(path string) *Keyring{
 		"new certificate": func(path string) *Keyring { return restartKeyring(t, path, 0, "2") },
 		"another server":  func(path string) *Keyring { return restartKeyring(t, path+"2", 0, "1") },
-		"unknown age":     func(path string) *Keyring { return restartKeyring(t, path, -2*maxClockStep, "1") },
+		"unknown age":     func(path string) *Keyring { return restartKeyring(t, path, -2*MaxClockStep, "1") },
 		"damaged file": func(path string) *Keyring {
 			if err := os.Truncate(path, 20); err != nil {
 				t.Fatal(err)

@@ -1,0 +1,28 @@
+package pki
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
+)
+
+// NewFileCipher returns AES-256-GCM with random nonces, under a key that derives from the current
+// private key. Each purpose and each certificate has an independent key.
+func (c *Credentials) NewFileCipher(purpose string) cipher.AEAD {
+	pair := c.current.Load()
+	key, err := hkdf.Key(sha256.New, pair.certificate.PrivateKey.(ed25519.PrivateKey).Seed(), []byte(pair.identity.Serial), purpose, 32)
+	if err != nil {
+		panic(err)
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		panic(err)
+	}
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	if err != nil {
+		panic(err)
+	}
+	return aead
+}
