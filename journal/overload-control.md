@@ -42,10 +42,26 @@ What remains after the fault is the backlog of operations in the clients, which 
 After a 3 s pause of three servers, reads were near normal after 1 s, and after 3 s with neither deadlines nor these measures.
 
 **Not solved.** After a 30 s pause, service had not returned within the 5 s observed, with the busiest inbound link full. The cause was not isolated.
-A sudden load of 20 times the link's capacity overshoots, because the limit starts at the current rate: in the unit test's link model, the queue was still 750 ms long after 5 s.
-That test first required a short queue by then, and now checks only the steady state, from 20 s on.
 On separate machines whose servers were 85% busy, other clients always saw 5 to 20 ms of queueing. The hot record's open-loop writes were then delayed permanently
 (median 114 to 311 ms against 55), which reduces no load.
+
+## Overshoot after a sudden load
+
+The limit starts at the current rate. Under 20 times the link's capacity, the queue in `TestLimitKeepsALinkFullAndItsQueueShort` was still 750 ms long after the 5 s that the test allows.
+The test was relaxed to 20 s, which was wrong, and is back at 5 s. The fix is the acknowledgement clock of a congestion window: time by which the reported delay grows earns no allowance.
+Starting the limit at a fraction of the rate was rejected by reasoning, because one short pause would then throttle a hot record for a second.
+
+These figures come from that test's link model. The tables above were measured before this change.
+
+| Load, times the capacity | Longest queue, s, before | After | Last queue over 100 ms at, s, before | After |
+|---|---|---|---|---|
+| 2 | 0.24 | 0.16 | 0.6 | 0.4 |
+| 5 | 0.81 | 0.47 | 1.4 | 0.8 |
+| 20 | 3.9 | 2.0 | 5.9 | 2.8 |
+| 40 | 8.3 | 4.1 | 12.0 | 5.6 |
+| 5, with reports up to 300 ms old | 1.3 | 1.0 | still oscillating at 30 | 1.7 |
+
+Most of the remaining queue forms before the median report passes the threshold. After the larger overshoots the link is still idle for about 1 s in all, while the allowance regrows.
 
 ## Cost
 

@@ -110,7 +110,6 @@ func TestDominantFlowIsRestrainedOnlyWhileOthersSuffer(t *testing.T) {
 	}
 }
 
-// This checks the steady state. The overshoot at the start is described in journal/overload-control.md.
 func TestLimitKeepsALinkFullAndItsQueueShort(t *testing.T) {
 	const transferTime = time.Millisecond // of one request's bytes
 	for _, overloadFactor := range []time.Duration{2, 20} {
@@ -130,7 +129,7 @@ func TestLimitKeepsALinkFullAndItsQueueShort(t *testing.T) {
 				busyUntil = max(busyUntil, f.now) + transferTime
 				inTransit = append(inTransit, reply{busyUntil, busyUntil - f.now})
 			}
-			if delay := busyUntil - f.now; f.now > startedAt+20*time.Second && (delay <= 0 || delay > 2*refusalThreshold) {
+			if delay := busyUntil - f.now; f.now > startedAt+5*time.Second && (delay <= 0 || delay > 2*refusalThreshold) {
 				t.Fatalf("overloadFactor %d: the queue is %v long after %v", overloadFactor, delay, f.now-startedAt)
 			}
 		}

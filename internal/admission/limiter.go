@@ -24,6 +24,9 @@ const (
 // The rate is an allowance of bytes divided by the current delay, like a congestion window over a round trip.
 // It thus falls at once when the queue grows, which keeps the control stable although reports are as late as
 // the queue is long. Refusing a share of the requests instead would fail, because retries multiply them.
+//
+// Time by which the delay grows earns no allowance, because bytes that were due have not left the queue. Without that rule,
+// a limit that starts at many times the link's capacity would add seconds of queue before it has shrunk.
 type limiter struct {
 	blockedUntil atomic.Int64
 	refusedAt    atomic.Int64
@@ -44,12 +47,14 @@ func (l *limiter) addReport(now, queueingDelay, weight time.Duration, traffic *u
 	l.reportCount++
 	sorted := l.reports
 	slices.Sort(sorted[:])
-	l.queueingDelay = sorted[medianReportCount/2]
+	delayIncrease := sorted[medianReportCount/2] - l.queueingDelay
+	l.queueingDelay += delayIncrease
 
 	switch {
 	case now < l.activeUntil:
 		headroom := max(1-float64(l.queueingDelay)/float64(refusalThreshold), -2)
 		l.allowanceBytes *= math.Exp(headroom * float64(weight) / float64(adaptationTime))
+		l.extendBlocking(now, delayIncrease)
 	case l.queueingDelay > refusalThreshold:
 		l.allowanceBytes = traffic.getBytesPerSecond(now) * l.getPeriod().Seconds()
 	default:
@@ -69,9 +74,13 @@ func (l *limiter) addUsage(now time.Duration, byteCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if now < l.activeUntil {
-		cost := time.Duration(float64(byteCount) / l.allowanceBytes * float64(l.getPeriod()))
-		l.blockedUntil.Store(int64(min(max(time.Duration(l.blockedUntil.Load()), now-maxBurstTime)+cost, now+refusalThreshold)))
+		l.extendBlocking(now, time.Duration(float64(byteCount)/l.allowanceBytes*float64(l.getPeriod())))
 	}
+}
+
+// extendBlocking moves blockedUntil by duration, which may be negative. It requires mutex.
+func (l *limiter) extendBlocking(now, duration time.Duration) {
+	l.blockedUntil.Store(int64(min(max(time.Duration(l.blockedUntil.Load()), now-maxBurstTime)+duration, now+refusalThreshold)))
 }
 
 // checkRefusal reports whether a dominant flow's lookup exceeds the limit.
