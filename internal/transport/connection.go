@@ -54,6 +54,7 @@ type connection struct {
 	queued           *writeBuffer // frames not yet moved to writing
 	enqueuedBytes    int64        // plaintext since the connection was created
 	encryptedBytes   int64        // the prefix of enqueuedBytes that has been dropped or may have been sent
+	maxEncryptedID   uint64       // of the frames that begin in that prefix
 	hasRecords       bool         // session holds TLS records that carry no frame
 	isWriting        bool         // one goroutine is writing; also set until the handshake ends
 }

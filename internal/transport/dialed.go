@@ -223,9 +223,13 @@ func (d *dialedConnection) finish(err error) {
 	firstID, lastID := d.firstID, d.lastID
 	l.mutex.Unlock()
 
-	// encryptedBytes no longer changes, because the connection has failed.
+	// encryptedBytes and maxEncryptedID no longer change, because the connection has failed.
 	if d.encryptedBytes == 0 && d.connectedAt == 0 {
 		err = fmt.Errorf("%w: %w", rpc.ErrNotSent, err)
+	} else if d.maxEncryptedID < lastID {
+		// This is deferred so that the requests fail in the order of their IDs.
+		defer l.receiver.HandleFailure(max(firstID, d.maxEncryptedID+1), lastID, fmt.Errorf("%w: %w", rpc.ErrNotSent, err))
+		lastID = d.maxEncryptedID
 	}
 	l.receiver.HandleFailure(firstID, lastID, err)
 }

@@ -103,7 +103,7 @@ func TestPausedServerFillsBoundedQueue(t *testing.T) {
 		for len(results) > 0 {
 			last = <-results
 		}
-		if !errors.Is(first.err, rpc.ErrClosed) || errors.Is(first.err, rpc.ErrNotSent) || !errors.Is(last.err, rpc.ErrClosed) {
+		if !errors.Is(first.err, rpc.ErrClosed) || errors.Is(first.err, rpc.ErrNotSent) || !errors.Is(last.err, rpc.ErrNotSent) {
 			t.Errorf("first error is %q and last is %q, expected only the last to wrap ErrNotSent", first.err, last.err)
 		}
 	})
@@ -112,7 +112,11 @@ func TestPausedServerFillsBoundedQueue(t *testing.T) {
 func TestOutstandingRequestsAreBounded(t *testing.T) {
 	t.Parallel()
 	const maxOutstandingCount = 1 << 15
+	// The dial outlasts its timeout, because a loaded machine may need longer than that to queue the requests.
+	queueing, endQueueing := context.WithCancel(t.Context())
+	defer endQueueing()
 	blockDial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		<-queueing.Done()
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
@@ -124,6 +128,7 @@ func TestOutstandingRequestsAreBounded(t *testing.T) {
 		t.Errorf("Send returned %v, expected ErrQueueFull", err)
 	}
 	peer.Disconnect()
+	endQueueing()
 	for index := range maxOutstandingCount {
 		if received := results.receive(t); received.tag != uint64(index) || !errors.Is(received.err, rpc.ErrNotSent) {
 			t.Fatalf("result %d is %+v, expected ErrNotSent", index, received)

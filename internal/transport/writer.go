@@ -126,6 +126,7 @@ func (c *connection) takePlaintext() (plaintext []byte, hasOutput bool) {
 			c.expiredCount.Add(droppedCount)
 		}
 		c.encryptedBytes += int64(c.writing.offset - previousOffset)
+		c.maxEncryptedID = max(c.maxEncryptedID, c.writing.maxID)
 		c.queueShrank.Broadcast()
 	}
 	hasOutput, c.hasRecords = c.writing.buffer != nil || c.hasRecords, false
