@@ -108,9 +108,15 @@ func (r *run) checkFullProgress() {
 		}
 		r.change = r.startChange(r.change.target)
 	}
+	// Without the liars, n-q lost disks leave enough sources, so repairing the liars must make recover unnecessary.
+	mayRecover := r.countSpareSources(0) < 0
+	if mayRecover && r.change == nil && r.lostDisks.Len() <= r.thresholds.GroupSize-r.thresholds.WriteQuorum && r.drawBool(0.5) {
+		r.stopLying()
+		mayRecover = false
+	}
 	truthful := getServerSet(r.selectServers(func(s *server) bool { return !s.isLying })...)
 	intervene := func() *command {
-		if r.countSpareSources(0) < 0 && !r.hasEnoughSources(truthful) {
+		if mayRecover && !r.hasEnoughSources(truthful) {
 			r.counts[CountRecoveries]++
 			return r.startRecover(r.agentOptions.PageSize)
 		}
@@ -120,6 +126,7 @@ func (r *run) checkFullProgress() {
 		return r.areOperationsDone() && r.areAllServersActive() && (r.change == nil || r.change.isDone)
 	}) {
 		r.counts[CountLiveWithAll]++
+		r.checkFaultyMembers()
 	} else {
 		r.reportNoProgress("with all servers")
 	}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"pickett.example/maskstore/internal/admin/membership"
@@ -18,6 +19,8 @@ type membershipChange struct {
 	host   *host
 	target []cluster.Server
 	isDone bool
+	// faultyMembersErr is set if the change went on without some members.
+	faultyMembersErr error
 }
 
 // startChange provisions the new servers of target, and applies it until it succeeds or its host stops.
@@ -39,13 +42,25 @@ func (s *simulation) startChange(target []cluster.Server) *membershipChange {
 		}
 		if errors.Is(err, membership.ErrFaultyMembers) {
 			s.counts[CountFaultyMembers]++
-			err = nil
+			change.faultyMembersErr, err = err, nil
 		}
 		if change.isDone = err == nil; err != nil && change.host.err == nil {
 			s.reportViolation(ViolationFailure, "the membership change failed: %v", err)
 		}
 	})
 	return change
+}
+
+// checkFaultyMembers requires that a change which began after the faults names only Byzantine servers as faulty.
+func (r *run) checkFaultyMembers() {
+	if r.change == nil || r.change.faultyMembersErr == nil {
+		return
+	}
+	for _, correct := range r.selectServers(func(s *server) bool { return !s.isByzantine }) {
+		if strings.Contains(r.change.faultyMembersErr.Error(), membership.FormatServers([]cluster.Server{correct.Server})) {
+			r.reportViolation(ViolationFalseAccusation, "the membership change blames the correct server %s: %v", correct.ID, r.change.faultyMembersErr)
+		}
+	}
 }
 
 func (s *simulation) isLyingOutsider(server cluster.Server) bool {
