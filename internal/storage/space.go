@@ -46,7 +46,7 @@ const (
 type space struct {
 	appendedBytes int64 // Log.writtenBytes, plus the bytes that are not written yet
 	diskEnd       int64 // leaves only the manifest's reserve
-	sizeLimitEnd  int64 // makes the log 2.5 times its live data, plus the retained values
+	sizeLimitEnd  int64 // makes the log 2.5 times its live data, plus the retained values up to that data's size
 	maxLiveBytes  int64 // of any sealed segment
 	reserveBytes  int64 // between one priority and the next
 }
@@ -66,7 +66,8 @@ func (l *Log) measureSpace() error {
 		}
 	}
 	liveBytes -= l.retainedBytes
-	sizeLimit := 2*liveBytes + max(liveBytes/2, minSlackBytes) + l.retainedBytes
+	// Without a cap on the retained values, a burst of overwrites would raise the limit as fast as it fills the log.
+	sizeLimit := 2*liveBytes + max(liveBytes/2, minSlackBytes) + min(l.retainedBytes, max(liveBytes, minSlackBytes))
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
 	s := &l.space

@@ -158,3 +158,19 @@ func TestWritesSlowDownBeforeDiskUsagePassesItsBound(t *testing.T) {
 	}
 	f.requireReadable()
 }
+
+func TestRetainedValuesRaiseTheSizeLimitOnlyUpToItsCap(t *testing.T) {
+	t.Parallel()
+	const valueBytes, maxDiskBytes = 256 << 10, 130 << 20
+	f := startSpaceFixture(t, 0, 1<<30)
+	for f.tryWrite(pki.RoleClient, 0, valueBytes) == wire.StatusOK { // No time passes, so no retained value expires.
+		if f.counter%64 == 0 {
+			requireNoError(t, f.Maintain(f.now))
+		}
+		if availableBytes, _ := f.getFS().GetAvailableBytes(); 1<<30-availableBytes > maxDiskBytes {
+			t.Fatalf("the files have %d bytes, expected at most %d", 1<<30-availableBytes, maxDiskBytes)
+		}
+	}
+	f.requireWrite(0, valueBytes)
+	f.requireReadable()
+}
