@@ -12,8 +12,8 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// historyTimeout is the real time that Porcupine gets for one record. It needs under a millisecond.
-const historyTimeout = time.Minute
+// maxSearchStepCount bounds one search by Porcupine. Unlike a timeout, it gives the same result on every machine.
+const maxSearchStepCount = 2_000_000
 
 // access is one call in a record's history.
 type access struct {
@@ -55,7 +55,7 @@ func (e *execution) startRecorded(timeout time.Duration) *execution {
 }
 
 // checkHistories has Porcupine search each record's history for a linearization. Unlike the checks
-// of single operations, it uses versions only as the names of values, and not for their order.
+// of single operations, it does not assume that the order of versions is correct.
 func (s *simulation) checkHistories() {
 	for _, r := range s.records {
 		if result := r.checkHistory(); result != porcupine.Ok && !r.hasLostWrite {
@@ -68,12 +68,45 @@ func (s *simulation) checkHistories() {
 	}
 }
 
+// checkHistory first searches only the linearizations that have the writes in version order, because
+// the full search is exponential in the number of concurrent writes. Both use the same specification.
 func (r *record) checkHistory() porcupine.CheckResult {
+	operations, written := r.listOperations(), []wire.Version{{}}
+	for _, operation := range operations {
+		if a := operation.Input.(*access); a.kind != kindRead {
+			written = append(written, a.version)
+		}
+	}
+	slices.SortFunc(written, wire.Version.Compare)
+	isSuccessor := func(current, next wire.Version) bool {
+		index, _ := slices.BinarySearchFunc(written, next, wire.Version.Compare)
+		return index > 0 && written[index-1] == current
+	}
+	if r.searchLinearization(operations, isSuccessor) == porcupine.Ok {
+		return porcupine.Ok
+	}
+	return r.searchLinearization(operations, func(_, _ wire.Version) bool { return true })
+}
+
+// searchLinearization tries only the changes of version that allowsChange accepts. It returns Unknown after maxSearchStepCount steps.
+func (r *record) searchLinearization(operations []porcupine.Operation, allowsChange func(current, next wire.Version) bool) porcupine.CheckResult {
+	stepCount := 0
 	model := porcupine.Model{
 		Init: func() any { return wire.Version{} },
-		Step: func(state, input, _ any) (bool, any) { return r.applyAccess(state.(wire.Version), input.(*access)) },
+		Step: func(state, input, _ any) (bool, any) {
+			stepCount++
+			current := state.(wire.Version)
+			isLegal, next := r.applyAccess(current, input.(*access))
+			return isLegal && (next == current || allowsChange(current, next)) && stepCount <= maxSearchStepCount, next
+		},
 	}
-	return porcupine.CheckOperationsTimeout(model, r.listOperations(), historyTimeout)
+	switch {
+	case porcupine.CheckOperations(model, operations):
+		return porcupine.Ok
+	case stepCount > maxSearchStepCount:
+		return porcupine.Unknown
+	}
+	return porcupine.Illegal
 }
 
 // applyAccess is the sequential specification of a record.

@@ -50,3 +50,19 @@ func TestCheckHistoryDecidesKnownHistories(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckHistoryDecidesManyConcurrentWrites(t *testing.T) {
+	const writeCount = 64
+	r := &record{historyClock: 1000}
+	for index := range int64(writeCount) {
+		r.history = append(r.history, &access{kind: kindWrite, version: wire.Version{Counter: uint64(writeCount - index)}, startedAt: 1 + index, endedAt: 100 + index})
+	}
+	r.history = append(r.history, &access{kind: kindRead, version: r.history[0].version, startedAt: 200, endedAt: 201})
+	if actual := r.checkHistory(); actual != porcupine.Ok {
+		t.Errorf("result is %s, expected %s", actual, porcupine.Ok)
+	}
+	r.history = append(r.history, &access{kind: kindRead, version: r.history[1].version, startedAt: 202, endedAt: 203})
+	if r.checkHistory() == porcupine.Ok {
+		t.Error("a value that changed without a write is accepted")
+	}
+}
