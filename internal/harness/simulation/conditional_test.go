@@ -270,3 +270,26 @@ func TestOutageDoesNotProlongTheBackoff(t *testing.T) {
 	s.removeRule(outage)
 	stalled.requireResult(conditional.ErrConflict)
 }
+
+func TestProposersDoNotTakeTurnsInAFinishedSlot(t *testing.T) {
+	s := newConditionalScript(t)
+	base := s.write()
+	var stalled []*proposer
+	for range 6 {
+		p := s.newProposer(base)
+		p.host.clockOffset -= time.Duration(len(stalled)) * time.Minute // An earlier clock gives the higher ballot.
+		stalled = append(stalled, p.runUntilStep(stepAccept))
+	}
+	s.runFor(observationTime)
+	s.extendChain(1)
+	s.write()
+	stepCounts := map[step]int{}
+	for _, p := range stalled {
+		p.beforeStep = func(next step, _ *execution) { stepCounts[next]++ }
+		p.resume("")
+	}
+	for _, p := range stalled {
+		p.requireResult(conditional.ErrConflict)
+	}
+	s.require(stepCounts[stepPromise] == 0, "the proposers began %d further ballots, expected none", stepCounts[stepPromise])
+}

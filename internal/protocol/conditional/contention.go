@@ -47,8 +47,12 @@ func (b ballot) isBelow(other ballot) bool { return bytes.Compare(b[:], other[:]
 // getBallotBackoff returns how long a preempted proposer leaves the other one to finish: 4 to 12
 // times the duration of its own promise or, if a large value made that longer, 1 to 3 times the
 // duration of its whole ballot. That doubles with each earlier wait, up to 32-fold.
-func getBallotBackoff(promiseDuration, ballotDuration time.Duration, waitCount int, random uint64) time.Duration {
+//
+// The result is at most 6 s, doubled for each of the proposer's ballots that took over maxBackoff.
+// An outage makes one ballot slow, and a slow link every one.
+func getBallotBackoff(promiseDuration, ballotDuration time.Duration, waitCount, slowBallotCount int, random uint64) time.Duration {
 	limit := max(min(12*max(promiseDuration, minStepDuration), maxBackoff), 3*min(ballotDuration, maxBackoff)) << min(waitCount, 5)
+	limit = min(limit, 6*maxBackoff<<min(slowBallotCount, 4))
 	return limit/3 + time.Duration(random%uint64(2*limit/3))
 }
 

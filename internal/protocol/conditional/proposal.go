@@ -44,6 +44,8 @@ type proposal struct {
 	highestRound    uint32 // the highest round known to have begun in ballotSlot
 	promiseDuration time.Duration
 	waitCount       int
+	slowBallotCount int
+	isBaseReplaced  bool // the record no longer has the version base
 }
 
 func newProposal(env Environment, record wire.RecordID, base wire.Version, stored []byte) *proposal {
@@ -127,8 +129,11 @@ func (p *proposal) publishWinner(log winnerLog) error {
 // waitForCompetitors backs off until the outcome is known, or until another ballot is worth its
 // interference: when no new round has begun during a whole backoff, or the pair is in a later slot.
 func (p *proposal) waitForCompetitors(ballotDuration time.Duration) (outcome, error) {
+	if ballotDuration > maxBackoff {
+		p.slowBallotCount++
+	}
 	for {
-		backoff := getBallotBackoff(p.promiseDuration, ballotDuration, p.waitCount, p.env.Random())
+		backoff := getBallotBackoff(p.promiseDuration, ballotDuration, p.waitCount, p.slowBallotCount, p.env.Random())
 		if p.hasProposed && p.waitCount == 0 {
 			backoff = 0 // A first ballot is rarely preempted unless it was slow, and then the competitor has finished.
 		}
@@ -151,6 +156,9 @@ func (p *proposal) waitForCompetitors(ballotDuration time.Duration) (outcome, er
 		if p.ballotSlot != p.slot {
 			return p.checkLaterSlot()
 		}
+		if result, err := p.checkMarker(); err != nil || result != outcomeOpen {
+			return result, err
+		}
 		if !isNewRound && backoff > 0 {
 			return outcomeOpen, nil
 		}
@@ -168,7 +176,21 @@ func (p *proposal) checkRecord() (outcome, error) {
 	case getSlot(current.Version) == p.slot, current.Version != p.base && !p.hasProposed:
 		return outcomeLost, nil
 	}
+	p.isBaseReplaced = current.Version != p.base
 	return outcomeOpen, nil
+}
+
+// checkMarker returns the outcome if a competitor has finished the slot. Otherwise the proposers
+// whose winner a blind write has replaced would take turns, each with a ballot and a longer backoff.
+func (p *proposal) checkMarker() (outcome, error) {
+	if !p.isBaseReplaced {
+		return outcomeOpen, nil // A marker follows the record's write, and until then the register holds a whole value.
+	}
+	accepted, log, err := p.readAccepted()
+	if err != nil || getBallot(accepted) != markerBallot || getSlot(accepted) != p.slot {
+		return outcomeOpen, err
+	}
+	return p.findOutcome(log)
 }
 
 // checkLaterSlot returns the outcome as far as it is known without a ballot in the pair's later slot.
