@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/task"
@@ -15,6 +17,9 @@ import (
 // recoveryBatchSize partitions are recovered concurrently and share one Activate for each server,
 // which costs an fsync. Their undecided records fit in one frame.
 const recoveryBatchSize = 64
+
+// evidenceExpiryDelay outlasts every reply that a client may still use. The margin covers clock rate error.
+const evidenceExpiryDelay = quorum.EvidenceWindow + quorum.EvidenceWindow/10
 
 // ErrTooFewSurvivors means that at most b members claim to have a partition's data. They may all be
 // Byzantine, so a record that none of them lists may well have existed.
@@ -78,6 +83,9 @@ type recovery struct {
 	copySlots   *task.Semaphore
 	activations []*wire.ControlRequest // of the current batch, by index into the map's servers
 	err         error                  // of the first partition that failed
+
+	mayLoseWrites     bool          // too few sources prove that some partition or record is current
+	evidenceExpiresAt time.Duration // from then on no client uses a reply from before the servers' boot IDs
 }
 
 // Recover activates every partition and record that is out of service on some member, even if too few
@@ -95,6 +103,7 @@ func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, e
 			return r.summary, fmt.Errorf("ignored server %q is not in the cluster map", id)
 		}
 	}
+	r.evidenceExpiresAt = env.Now() + evidenceExpiryDelay
 	partitions := r.findAffectedPartitions()
 	if len(partitions) > 0 && !options.IsDryRun {
 		r.waitForEarlierWrites(partitions)
@@ -139,6 +148,9 @@ func (r *recovery) recoverBatch(partitions []uint32) {
 		}
 		return nil
 	})
+	if !r.options.IsDryRun && r.mayLoseWrites {
+		task.Sleep(r.env, r.evidenceExpiresAt-r.env.Now())
+	}
 	if !r.options.IsDryRun && r.env.Err() == nil {
 		r.addFailedServers(r.activate(r.clusterMap.Servers, func(index int) *wire.ControlRequest { return r.activations[index] }))
 	}

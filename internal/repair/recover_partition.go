@@ -171,6 +171,9 @@ func (p *partitionRecovery) addActivations() error {
 		if outcome.inactive != 0 && (outcome.verdict == VerdictUndecided || !conditional.IsAuxiliary(outcome.version)) {
 			counts[outcome.verdict]++
 		}
+		if outcome.inactive != 0 && outcome.verdict == VerdictMayBeStale {
+			p.recovery.mayLoseWrites = true
+		}
 	}
 	if counts[VerdictUndecided] > maxUndecidedCount {
 		return fmt.Errorf("%d records are undecided, expected at most %d", counts[VerdictUndecided], maxUndecidedCount)
@@ -180,6 +183,7 @@ func (p *partitionRecovery) addActivations() error {
 	summary.UndecidedCount += counts[VerdictUndecided]
 	if summary.RecoveredPartitionCount++; p.isUnproven {
 		summary.UnprovenPartitionCount++
+		p.recovery.mayLoseWrites = true
 	}
 	p.recovery.addFailedServers(p.selectIDs(p.failed.Contains))
 	for member, server := range p.clusterMap.GetGroup(p.partition) {

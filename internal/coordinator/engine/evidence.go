@@ -80,7 +80,8 @@ func (e *Engine) recordObservations(now time.Duration, x *execution) {
 	}
 	for member := range observations.Unconfirmed.All {
 		if s, claim := x.members[member], x.read.GetClaim(member); claimInterval(&s.nextAuditAt, now, auditInterval) {
-			e.options.Go(func() { e.auditClaim(s, j.record, claim) })
+			expiresAt := x.startedAt + quorum.EvidenceWindow
+			e.options.Go(func() { e.auditClaim(s, j.record, claim, expiresAt) })
 		}
 	}
 }
@@ -100,10 +101,11 @@ func (e *Engine) recordMisses(now time.Duration, members []*server, missed quoru
 
 // auditClaim tests a server's claim that a version was committed. A correct server learns that only
 // once the version is stable, so no read that starts after the claim returns a lower version.
-func (e *Engine) auditClaim(s *server, record wire.RecordID, claim wire.Version) {
+// After expiresAt that proves nothing, because a recovery from lost disks may have dropped the version.
+func (e *Engine) auditClaim(s *server, record wire.RecordID, claim wire.Version, expiresAt time.Duration) {
 	audit := &Operation{Record: record, Deadline: e.options.Clock.Now() + DefaultTimeout}
 	audit.OnDone = func() {
-		if audit.Err == nil && audit.ReadResult.Version.Less(claim) {
+		if audit.Err == nil && audit.ReadResult.Version.Less(claim) && e.options.Clock.Now() < expiresAt {
 			e.recordForgery(s, record, wire.ForgeryFalseCommit)
 		}
 	}

@@ -26,5 +26,20 @@ func init() {
 			Old: "state != wire.StateIncomplete ||", New: "state <= wire.StateIncomplete ||",
 			Test: "TestNewMemberDoesNotCountBeforeTheOldGroupHasTheMap",
 		},
+		{
+			Name: "read-keeps-expired-replies", File: "internal/protocol/register/expiry.go",
+			Old: "< quorum.EvidenceWindow", New: "< 1000*quorum.EvidenceWindow",
+			Test: "TestLostVersionIsNotWrittenBackOverANewerWrite", IsBeyondSeeds: true,
+		},
+		{
+			Name: "write-keeps-expired-claims", File: "internal/protocol/register/expiry.go",
+			Old: "clear(w.claims)", New: "",
+			Test: "TestExpiredClaimsCompleteNoWrite", TestPackage: "./internal/protocol/register", IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-of-an-expired-claim", File: "internal/coordinator/engine/evidence.go",
+			Old: " && e.options.Clock.Now() < expiresAt", New: "",
+			Test: "TestAuditAcrossARecoveryAccusesNobody", IsBeyondSeeds: true,
+		},
 	})
 }

@@ -98,5 +98,10 @@ func init() {
 			Old: "slices.Contains(s.unfenced, partition)", New: "false",
 			Test: "TestRecoverActivatesNoNewMemberWhileTheOldGroupCanAnswer", IsBeyondSeeds: true,
 		},
+		{
+			Name: "recover-skips-the-expiry", File: "internal/repair/recover.go",
+			Old: "r.evidenceExpiresAt-r.env.Now()", New: "0",
+			Test: "TestReadUsesNoReplyFromBeforeARecovery", IsBeyondSeeds: true,
+		},
 	})
 }

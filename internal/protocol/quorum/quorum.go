@@ -16,6 +16,11 @@ const MaxGroupSize = 64
 // a restart cannot complete a write that the catch-up missed.
 const AckWindow = 2 * time.Second
 
+// EvidenceWindow is how long after a request was sent its reply still supports a read's result, a write-back
+// or an accusation. A recovery that may lose writes waits longer than this, so no client combines
+// replies from before the loss with later ones.
+const EvidenceWindow = 10 * time.Second
+
 // Thresholds are the reply counts for one group.
 type Thresholds struct {
 	Faults      int // b: Byzantine members that are masked

@@ -13,7 +13,7 @@ import (
 // decide returns the lowest candidate that meets all four conditions, or nil. A regular read omits isStable.
 func (e *evidence) decide(isRegular bool) *candidate {
 	for _, c := range e.candidates {
-		if e.isVouched(c) && e.isFresh(c) && c.isVerified() && (isRegular || e.isStable(c)) {
+		if (e.isVouched(c) || c.wasVouched) && e.isFresh(c) && c.isVerified() && (isRegular || e.isStable(c)) {
 			e.assertConsistent(c)
 			return c
 		}

@@ -44,6 +44,7 @@ type candidate struct {
 	// These recentHolders were not active.
 	recoveringHolders, incompleteHolders quorum.Set
 	isClaimed                            bool // some page has it as committed
+	wasVouched                           bool // by replies that have expired, which allow no write-back
 
 	requested candidateRequests
 }

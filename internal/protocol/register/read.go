@@ -91,10 +91,14 @@ func (r *Read) Start(now time.Duration, group Group) {
 	if r.options.Audit {
 		group.Plan.ValueCount = group.Thresholds.GroupSize
 	}
+	r.clearProgress(now, group)
+	r.advance()
+}
+
+func (r *Read) clearProgress(now time.Duration, group Group) {
 	r.start(now, group)
 	r.reports = slices.Grow(r.reports[:0], group.Thresholds.GroupSize)[:group.Thresholds.GroupSize]
 	r.readProgress, r.backingOff = readProgress{startedAt: now}, group.Plan.Excluded
-	r.advance()
 }
 
 // HandleReply implements Operation.
@@ -178,6 +182,7 @@ func (r *Read) advance() {
 		r.collectPages()
 	}
 	r.updateBound()
+	r.discardExpiredEvidence()
 	if !r.hasBound || (r.options.Audit && !r.isCollectionFinished()) {
 		r.sendInitialReads()
 	} else if c := r.decide(r.options.IsRegular); c != nil {

@@ -41,7 +41,7 @@ type largeValueTransfer struct {
 // chooseValueRequest returns what the next Read of a first page asks for.
 func (r *Read) chooseValueRequest(isProvider bool) valueRequest {
 	switch plan := &r.group.Plan; {
-	case isProvider && len(r.requests) == 0 && !r.options.SmallValueOnly && (plan.ValueCount == 1 || r.options.Audit):
+	case isProvider && len(r.requests)+len(r.candidates) == 0 && !r.options.SmallValueOnly && (plan.ValueCount == 1 || r.options.Audit):
 		// A plan with several providers trusts none of them to send megabytes that no other member has vouched for.
 		return anyValue
 	case isProvider:

@@ -51,6 +51,8 @@ type Write struct {
 	value      []byte
 	target     *candidate // nil during the Query
 	superseded quorum.Set
+
+	claimWindowStart time.Duration // the ackWindowStart under which the claims were collected
 }
 
 // NewWrite returns a write of record that is ready to Start.
@@ -114,7 +116,9 @@ func (w *Write) handleOutcome(now time.Duration, tag uint32, reply *wire.Reply, 
 	case request.kind == wire.KindQuery:
 		w.queried.Remove(request.member)
 	case isUsable:
-		w.handleHoldings(request, reply)
+		if w.handleHoldings(request, reply); request.sentAt < w.ackWindowStart {
+			w.claims[request.member] = wire.Version{}
+		}
 		if reply.Superseded || w.result.Version.Less(reply.Committed) {
 			w.superseded.Add(request.member)
 		}
@@ -130,7 +134,7 @@ func (w *Write) advance() {
 		w.target = w.getCandidate(w.result.Version)
 		w.target.value = w.value
 	}
-	if !w.isStable(w.target) {
+	if w.discardExpiredClaims(); !w.isStable(w.target) {
 		w.stabilize(w.target)
 		return
 	}

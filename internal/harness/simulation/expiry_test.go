@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// In these scripts a client's work spans a recovery that loses a committed version.
+
+// startIsolatedRead starts a read that only the given servers answer, and then cuts its client off.
+func (s *script) startIsolatedRead(answering ...*server) *execution {
+	reader := s.addClient()
+	s.addRule(refuseMessage, func(m message) bool { return m.host == reader && !slices.Contains(answering, m.server) })
+	read := s.startRead(reader)
+	s.runFor(100 * time.Millisecond)
+	s.interruptLink(refuseMessage, link{from: reader})
+	return read
+}
+
+func (s *script) recoverWithoutData() {
+	s.t.Helper()
+	wipeDisks(slices.Concat(s.lagging, s.liars, s.holders)...)
+	s.forgetLostWrites()
+	_, err := s.runRecover(repair.RecoverOptions{AllowsMissingRecords: true})
+	s.require(err == nil, "recover failed: %v", err)
+}
+
+func TestReadUsesNoReplyFromBeforeARecovery(t *testing.T) {
+	for name, answeringCount := range map[string]int{"one claim is not audited": 1, "b+1 claims make nothing stable": 3} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.writeToAll()
+			read := s.startIsolatedRead(s.servers[:answeringCount]...)
+			s.recoverWithoutData()
+			s.removeAllRules()
+			s.interruptLink(refuseMessage, link{to: s.servers[:answeringCount]})
+			version := s.waitForResult(read)
+			s.require(version.IsZero(), "the read returned the lost version %v", version)
+			s.runFor(observationTime)
+		})
+	}
+}
+
+func TestLostVersionIsNotWrittenBackOverANewerWrite(t *testing.T) {
+	s := newScript(t)
+	s.writeToAll()
+	s.interruptLink(dropMessage, link{kinds: []wire.Kind{wire.KindCommit}})
+	s.writeToAll()
+	read := s.startIsolatedRead(s.servers[:3]...)
+	s.recoverWithoutData()
+	newer := s.writeToAll()
+	s.removeAllRules()
+	s.interruptLink(refuseMessage, link{to: s.servers[:3], kinds: []wire.Kind{wire.KindRead}})
+	s.interruptLink(refuseMessage, link{from: read.host, to: s.servers[3:5], kinds: []wire.Kind{wire.KindRead}})
+	s.runFor(observationTime)
+	s.requireRecovery(newer)
+	s.waitForResult(read)
+}
+
+func TestAuditAcrossARecoveryAccusesNobody(t *testing.T) {
+	s := newScript(t)
+	reader := s.addClient()
+	firstDelay := s.interruptLink(holdMessage, link{from: reader, to: s.servers[:1]})
+	s.interruptLink(dropMessage, link{from: reader, to: s.servers[1:4]})
+	s.interruptLink(dropMessage, link{from: reader, kinds: []wire.Kind{wire.KindFetch}})
+	lastDelay := s.addRule(holdMessage, func(m message) bool { return m.host == reader && m.reply != nil && m.server == s.departing })
+	read := s.startRead(reader)
+	s.runFor(10 * time.Millisecond)
+	s.write()
+	s.removeRule(firstDelay)
+	s.runFor(10 * time.Millisecond)
+	read.onDone = func() { reader.pausedUntil = s.now + observationTime }
+	s.removeRule(lastDelay)
+	s.require(s.waitForResult(read).IsZero(), "the read returned the concurrent write")
+
+	s.recoverWithoutData()
+	s.removeAllRules()
+	s.runFor(observationTime) // The checker examines the client's evidence when the script ends.
+}

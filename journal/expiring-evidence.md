@@ -1,0 +1,52 @@
+# Replies that outlive a recovery
+
+A campaign of 1,000,000 seeds at commit 9f99896 gave seven violations with three causes. Each seed passes once the fixes are applied to that commit,
+and its trace is unchanged until all its faults have been injected.
+
+## Old replies (seeds 284823, 82863, 607819, 609843)
+
+In all four, every correct holder of a committed version lost its disk, and `recover` rightly went on without the version. A read had collected some
+replies before the loss, and got the rest after the recovery. Acknowledgements expired after 2 s, but votes and committed claims never did: within the
+fault model they stay true. In the first seed the read returned the lost version as stable. In the others it audited the old claim, and accused a correct server.
+
+Further cases of the kind, found by reading the code and then scripted:
+
+- The read writes the lost version back. Its counter can be above those of later writes, so it replaces a write that was acknowledged after the recovery.
+- An old claim and b liars make any lower version stable, so a write is acknowledged without a quorum.
+- The read ends before the loss, and only its audit spans the recovery.
+
+| Option | Result |
+|---|---|
+| Let the checker accept it: the read could be linearized before the loss | Rejected. True of the first seed, but not of the further cases. |
+| Drop a member's claim when it reports that it is incomplete | Rejected. A client that is cut off from the member never hears that. |
+| Expire claims alone | Rejected. The read would then write the lost version back, which is worse. |
+| Expire everything after 2 s | Rejected. Slow transfers would pay a round, and overloaded clients would never finish. |
+| **Restart a read after 10 s; `recover` waits 11 s if it may lose a write** | Chosen. No read within the default timeout changes. |
+
+The restart happens only when the read has something to return or write back. It keeps the bound, the values and the fact that they were vouched.
+My first version dropped that fact, so a transfer of over 10 s would never have finished on a record that is overwritten more often.
+A write-back that takes over 10 s may be sent twice. A write needs round trips under 2 s anyway, so its claims expire with its acknowledgements.
+
+Not covered: a server that `recover` was told to ignore but that still answers clients, and a write that began before the loss and is still
+being retried afterwards. That write is concurrent with the later ones, and may win with its old counter.
+
+## Backoffs of a minute (seeds 555380, 895261)
+
+An outage made one ballot of each proposer slow, which set the base of its backoff to 3 s. That doubled with every wait, up to 96 s. The slot was
+long decided, but a blind write had replaced its winner, so each proposer needed a ballot to learn the outcome. Each such ballot looked like a live competitor
+to the others, and doubled their wait. The last one slept for over 26 s on an idle cluster.
+
+A proposer that finds the record changed now reads the marker, and needs no ballot. The marker is missing if its writer crashed, so the backoff is also
+capped: at 6 s, doubled for each of the proposer's own slow ballots. A fixed cap would let proposers on slow links preempt each other for ever.
+
+## A checker timeout (seed 975978)
+
+The fault phase ended just after a burst began, so over 60 writes that were meant to be partial all completed, concurrently. Porcupine tried their subsets for a minute.
+It now first searches only the orders in which versions ascend, under the same specification, and runs the full search if that fails. The seed takes under 0.2 s.
+A budget of 2,000,000 steps replaces the timeout, so the result no longer depends on the machine. Exhausting it is still a violation.
+
+## Changed fault tests
+
+| Test | Change | Why |
+|---|---|---|
+| `checkHistory` in the simulation | A restricted search precedes the full one; a step budget replaces the timeout | Above. It accepts a history only with a linearization that the full search would accept too. |
