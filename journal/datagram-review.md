@@ -62,3 +62,12 @@ No finding concerned the sealing itself. They concerned the lifetime of keys, th
 |---|---|---|
 | `TestRestartOfBothEndsNeedsNoHandshakeOrCorrection` | It sends a Query before its first Store. | It required that a Store dated by an unconfirmed offset is executed, which is the first finding. |
 | `TestWrongClockEstimateIsCorrected` | It no longer reads `hasClockStepped`. | That field is deleted. The new test checks the time in the datagram itself. |
+
+## Tests that failed under load
+
+These failed with the race detector at load averages of 45 to 235, and are unchanged.
+
+- `TestForgedRejectionsCauseFewHandshakes` counted 5 handshakes against a limit of 4. Its filter also drops the genuine replies, so after a stall
+  the separately limited checks for silence add handshakes. Waiting for the connection to close between requests gave 6 in 2.2 s, with 3 checks started.
+- `TestOutstandingRequestsAreBounded`, `TestConstantEviction` and `TestConcurrentSendersGetTheirOwnReplies` use only TLS, and were not diagnosed.
+  The first two also failed before the fixes. The second reports a wrong value without checking the reply's status, so it may have seen refusals for overload.
