@@ -17,7 +17,7 @@ import (
 
 // Each measure applies, with growing strength, while most reports exceed its threshold.
 const (
-	delayThreshold   = 15 * time.Millisecond
+	delayThreshold   = 5 * time.Millisecond
 	shedThreshold    = 20 * time.Millisecond
 	refusalThreshold = 50 * time.Millisecond
 
@@ -25,6 +25,10 @@ const (
 	maxQueryDelay = 400 * time.Millisecond
 	// minQueryDelay is the shortest delay that is worth a timer.
 	minQueryDelay = time.Millisecond
+	// Queries are delayed only while they come faster than one in undelayedQueryInterval, after a burst of
+	// queryBurstTime. Below that rate they come from independent writers, whom a delay would not slow.
+	undelayedQueryInterval = 3 * time.Millisecond
+	queryBurstTime         = 100 * time.Millisecond
 )
 
 // Decision says what to do with a request. The zero value means that it runs at once.
@@ -53,6 +57,8 @@ type isolator struct {
 	usage   usage
 	delay   pressure
 	limiter limiter
+	// queriesDueAt is when the dominant flows' Queries would end at one in undelayedQueryInterval.
+	queriesDueAt atomic.Int64
 }
 
 // NewController returns a Controller. isStoreBudgetLow reports whether Stores
@@ -107,9 +113,16 @@ func (c *Controller) restrainRequest(now time.Duration, i *isolator, kind wire.K
 		decision.IsRefused = decision.IsRefused || i.limiter.checkRefusal(now)
 	}
 	// A write starts with a Query, so delaying that slows writers before they send their values.
-	if delay := time.Duration(i.delay.getLevel(now) * float64(maxQueryDelay)); kind == wire.KindQuery && delay >= minQueryDelay {
+	if delay := time.Duration(i.delay.getLevel(now) * float64(maxQueryDelay)); kind == wire.KindQuery && delay >= minQueryDelay && i.isQueryRateHigh(now) {
 		decision.Delay = max(decision.Delay, delay)
 	}
+}
+
+// isQueryRateHigh counts one Query. It may lose a concurrent one, which only lowers the estimate.
+func (i *isolator) isQueryRateHigh(now time.Duration) bool {
+	lead := min(max(time.Duration(i.queriesDueAt.Load())-now, 0)+undelayedQueryInterval, 2*queryBurstTime)
+	i.queriesDueAt.Store(int64(now + lead))
+	return lead > queryBurstTime
 }
 
 // hasOptionalWork reports whether request asks for something that would only save its client a round trip.

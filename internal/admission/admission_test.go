@@ -90,6 +90,9 @@ func TestDominantFlowIsRestrainedOnlyWhileOthersSuffer(t *testing.T) {
 	for _, dominant := range []source{{record: 1, queueingDelay: congested}, {client: 1, queueingDelay: congested}} {
 		f := newFixture()
 		f.runTraffic(dominant, source{queueingDelay: 2 * delayThreshold})
+		for range queryBurstTime / undelayedQueryInterval {
+			f.expectDecision(t, dominant, wire.KindQuery, Decision{})
+		}
 		f.expectDecision(t, dominant, wire.KindQuery, Decision{Delay: maxQueryDelay})
 		f.expectDecision(t, dominant, wire.KindRead, Decision{})
 

@@ -164,7 +164,7 @@ func TestListenerDelaysTheQueriesOfADominantRecord(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, ListenerOptions{})
 	peer, other := newTestPeer(t, server.address, nil), dialTLS(t, server.address)
-	report := wire.AppendRequest(nil, &wire.Request{Kind: wire.KindCommit, Record: wire.RecordID{7: 1}, QueueingDelay: 45 * time.Millisecond})
+	report := wire.AppendRequest(nil, &wire.Request{Kind: wire.KindCommit, Record: wire.RecordID{7: 1}, QueueingDelay: 15 * time.Millisecond})
 	waitUntil(t, "a Query is delayed and then answered", func() bool {
 		must(other.Write(report))
 		mustExchange(t, peer, newRead(rpc.MaxSmallBytes))
