@@ -75,7 +75,7 @@ A second attempt showed the same state from another cause: a run that was starte
 Not fixed. A shorter list changes the read rule, because a truncated list must not exclude the versions that it omits, and needs the simulator first.
 The other candidate is a lower threshold at which writers must first complete a read, now 1,024 pending versions; bursts of 200 writers set its floor.
 
-## 6. Catch-up lists a partition once for each server (open)
+## 6. Catch-up lists a partition once for each server (see [catch-up cost](catch-up-cost.md))
 
 After that second attempt every process was killed, with many writes missing on many servers. All 240 servers were active again only after 135 s.
 Both agents ran at 1.7 cores throughout, and one of them copied just 25,000 records. The time goes into comparing: one differing record makes the agent list the partition's 490 records

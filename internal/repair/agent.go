@@ -60,6 +60,7 @@ type watch struct {
 	status    *wire.ServerStatus // nil if the last poll failed
 	mapID     wire.MapID         // the server's map at the last successful poll
 	catchUp   *catchUp
+	pass      *catchUpPass // the latest that has begun its scans, or nil
 	// nextEarlyCopyAt limits the work that a server can cause by changing its boot ID.
 	nextEarlyCopyAt time.Duration
 

@@ -3,6 +3,7 @@ package repair
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -30,10 +31,13 @@ type catchUpPass struct {
 	catchUp *catchUp
 	// After readTimeout a record is left undecided, so that it does not block its partition.
 	readTimeout time.Duration
-	scans       []*scan
 	err         error // the first failure that did not end the pass
 	// needsRecoveringSources is set once they have decided a record that the active sources did not.
 	needsRecoveringSources bool
+
+	waitingScans    map[uint32]*scan // by partition, until they start
+	joinedCount     int              // running scans that other passes have started
+	joinedScanEnded task.Signal
 
 	queued       []uint32 // partitions that are current and wait for an Activate
 	isActivating bool
@@ -42,6 +46,7 @@ type catchUpPass struct {
 func newCatchUpPass(catchUp *catchUp, attempt int) *catchUpPass {
 	return &catchUpPass{
 		copier: catchUp.agent.newCopier(catchUp.clusterMap, catchUp.target), catchUp: catchUp,
+		waitingScans: map[uint32]*scan{}, joinedScanEnded: catchUp.agent.env.NewSignal(),
 		readTimeout: min(decisionTimeout<<min(attempt, maxDecisionDoublingCount), remote.ValueTimeout),
 	}
 }
@@ -68,8 +73,9 @@ func (p *catchUpPass) compareSummaries(partition uint32, row summaryRow, isFallb
 		// Waiting for the fallback is cheaper than a scan, in which active liars would cause a read of every record.
 	case rule.isEnough(replied):
 		scan := p.newScan(p.clusterMap, partition, &p.target)
-		scan.rule = rule
-		p.scans = append(p.scans, scan)
+		// A target with few records has a short listing, or lacks a part of most buckets.
+		scan.rule, scan.comparesBuckets = rule, int(own.RecordCount) >= p.pageSize/8
+		p.waitingScans[partition] = scan
 	default:
 		p.recordFailure(errTooFewSources)
 	}
@@ -82,21 +88,35 @@ func (p *catchUpPass) recordFailure(err error) {
 }
 
 func (p *catchUpPass) runScans() error {
-	err := task.RunEach(p.scanSlots, task.RotateRandomly(p.env, p.scans), func(scan *scan) error {
-		err := p.catchUpPartition(scan)
-		if errors.Is(err, errTargetFailed) || errors.Is(err, errCanceled) {
-			return err
+	p.catchUp.agent.getWatch(p.target.ID).pass = p
+	partitions := slices.Sorted(maps.Keys(p.waitingScans))
+	err := task.RunEach(p.scanSlots, task.RotateRandomly(p.env, partitions), func(partition uint32) error {
+		if scan := p.waitingScans[partition]; scan != nil {
+			p.shareScan(scan)
+			p.runScan(scan)
 		}
-		p.recordFailure(err)
 		return nil
 	})
+	task.WaitUntil(p.env, p.joinedScanEnded, task.NoDeadline, func() bool { return p.joinedCount == 0 })
 	return errors.Join(err, p.err)
+}
+
+// runScan also ends the pass if no further scan can succeed.
+func (p *catchUpPass) runScan(scan *scan) {
+	err := p.catchUpPartition(scan)
+	if errors.Is(err, errTargetFailed) || errors.Is(err, errCanceled) {
+		clear(p.waitingScans)
+	}
+	p.recordFailure(err)
 }
 
 // catchUpPartition brings each record of one partition up to date, or names it as undecided, and activates the partition.
 func (p *catchUpPass) catchUpPartition(scan *scan) error {
 	var activation wire.ControlRequest
 	wasActive := false
+	if scan.comparesBuckets {
+		scan.shared.skipCurrentBuckets(scan)
+	}
 	for !scan.isFinished {
 		if p.catchUp.isCanceled {
 			return errCanceled
@@ -150,12 +170,12 @@ func (p *catchUpPass) catchUpRecord(scan *scan, page *comparison, found differen
 	triesActiveSources := page.activeSourceCount >= scan.rule.Exclusion && !p.needsRecoveringSources
 	rule := newCatchUpRule(p.clusterMap, scan.partition, scan.target)
 	if triesActiveSources {
-		if result, err := p.readRecord(found.record, rule, activeSourceTimeout); err == nil {
+		if result, err := scan.shared.readRecord(p.copier, found.record, rule, activeSourceTimeout); err == nil {
 			return p.commitResult(found.record, result)
 		}
 	}
 	rule.RecoveringSources = true
-	result, err := p.readRecord(found.record, rule, p.readTimeout)
+	result, err := scan.shared.readRecord(p.copier, found.record, rule, p.readTimeout)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUndecided, err)
 	}

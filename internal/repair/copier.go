@@ -17,9 +17,11 @@ import (
 // Limits that the targets of a Replicator share. See newCopier.
 const (
 	maxScanCount  = 512
-	maxCopyCount  = 256
+	maxCopyCount  = 2048
 	maxValueBytes = 24 << 20 // estimated from the largest recent value; below a connection's queue limit
 )
+
+const maxCopyCountPerTarget = 256
 
 // copier copies records to one target under one map.
 type copier struct {
@@ -37,14 +39,18 @@ type copier struct {
 
 // valueBudget estimates how many values fit in maxValueBytes. It assumes the largest size until it has seen smaller values.
 type valueBudget struct {
-	peakBytes int // a decaying maximum, or 0 before the first sample
+	peakBytes int // a decaying maximum of the samples
+	// The assumed size falls faster than peakBytes, because with hundreds of targets each copies one record at a time until it has.
+	assumedBytes int // 0 before the first sample
 }
 
-func (b *valueBudget) getPeakBytes() int { return cmp.Or(b.peakBytes, wire.MaxStoredBytes) }
+func (b *valueBudget) getPeakBytes() int {
+	return max(b.peakBytes, cmp.Or(b.assumedBytes, wire.MaxStoredBytes))
+}
 
 func (b *valueBudget) addSample(value []byte) {
-	if peakBytes := b.getPeakBytes(); len(value) > 0 {
-		b.peakBytes = max(len(value), peakBytes-peakBytes/32)
+	if assumedBytes := cmp.Or(b.assumedBytes, wire.MaxStoredBytes); len(value) > 0 {
+		b.peakBytes, b.assumedBytes = max(len(value), b.peakBytes-b.peakBytes/32), assumedBytes-assumedBytes/4
 	}
 }
 
@@ -64,7 +70,7 @@ func (r *Replicator) newCopier(clusterMap *cluster.Map, target cluster.Server) *
 	return &copier{
 		Replicator: r, clusterMap: clusterMap, target: target,
 		scanSlots: task.NewVariableSemaphore(r.env, func() int { return getShare(maxScanCount) }),
-		copySlots: task.NewVariableSemaphore(r.env, func() int { return getShare(load.values.getCopyLimit()) }),
+		copySlots: task.NewVariableSemaphore(r.env, func() int { return min(maxCopyCountPerTarget, getShare(load.values.getCopyLimit())) }),
 	}
 }
 
@@ -170,6 +176,9 @@ func hasValidValue(reply *wire.Reply) bool {
 // and then calls afterCopy, whose error ends the partition.
 func (c *copier) copyMissedRecords(partition uint32, pace *task.Pacer, afterCopy func(wire.RecordID, wire.Version) error) error {
 	scan := c.newScan(c.clusterMap, partition, &c.target)
+	if scan.target < scan.rule.GroupSize {
+		scan.skipBuckets(scan.summarizeBuckets(nil).findUndisputedBuckets(scan))
+	}
 	for scan.awaitsAll = c.spreadsPartialWrites; !scan.isFinished; {
 		page, err := scan.readPage()
 		if err != nil {

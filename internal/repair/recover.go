@@ -97,7 +97,7 @@ type recovery struct {
 func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, error) {
 	r := &recovery{survey: startSurvey(env, options.IgnoredIDs), options: options, summary: RecoverySummary{FailedIDs: []string{}}}
 	r.pageSize = cmp.Or(options.PageSize, defaultPageSize)
-	r.copySlots = task.NewVariableSemaphore(env, r.values.getCopyLimit)
+	r.copySlots = task.NewVariableSemaphore(env, func() int { return min(maxCopyCountPerTarget, r.values.getCopyLimit()) })
 	for _, id := range options.IgnoredIDs {
 		if _, isKnown := findServer(r.clusterMap, id); !isKnown {
 			return r.summary, fmt.Errorf("ignored server %q is not in the cluster map", id)

@@ -39,6 +39,10 @@ type scan struct {
 	target     int              // an index into servers, or noMember to compare with an empty partition
 	// awaitsAll also waits for the listings that only show incomplete writes.
 	awaitsAll bool
+	// comparesBuckets makes a catch-up request the summaries of the buckets first.
+	comparesBuckets bool
+	skippedBuckets  wire.BucketSet
+	shared          *sharedScan // nil outside a catch-up
 
 	cursor             wire.RecordID
 	isFinished         bool
@@ -83,10 +87,8 @@ func (s *scan) readPage() (*comparison, error) {
 // collectListings returns one page from each server, or nil where none arrived in time.
 func (s *scan) collectListings() []*wire.Reply {
 	listings, request := make([]*wire.Reply, len(s.servers)), newListRequest(s.clusterMap, s.partition, s.cursor, s.pageSize)
-	hasTargetFailed, gracePeriod := false, listGracePeriod
-	if s.rule.allowsRecovering {
-		gracePeriod = activeSourceTimeout
-	}
+	request.Control.SkippedBuckets = s.skippedBuckets
+	hasTargetFailed := false
 	compare := func(rule sourceRule) *comparison {
 		if s.target != noMember && listings[s.target] == nil {
 			return nil
@@ -95,6 +97,7 @@ func (s *scan) collectListings() []*wire.Reply {
 	}
 	s.replicator.RunFanOut(remote.FanOut{
 		Servers:    s.servers,
+		Shared:     s.shared.getPageCalls(pageKey{s.cursor, s.skippedBuckets}),
 		GetRequest: func(int) *wire.Request { return new(*request) },
 		HandleReply: func(index int, reply *wire.Reply) {
 			if reply != nil && isValidPage(s.clusterMap, request, reply.Control) {
@@ -112,9 +115,16 @@ func (s *scan) collectListings() []*wire.Reply {
 			page := compare(s.rule)
 			return page != nil && page.makesProgress() && page.openCount <= maxOpenCount
 		},
-		GracePeriod: gracePeriod,
+		GracePeriod: s.getGracePeriod(),
 	})
 	return listings
+}
+
+func (s *scan) getGracePeriod() time.Duration {
+	if s.rule.allowsRecovering {
+		return activeSourceTimeout
+	}
+	return listGracePeriod
 }
 
 func newListRequest(clusterMap *cluster.Map, partition uint32, cursor wire.RecordID, limit int) *wire.Request {
@@ -126,6 +136,9 @@ func newListRequest(clusterMap *cluster.Map, partition uint32, cursor wire.Recor
 func isValidPage(clusterMap *cluster.Map, request *wire.Request, page *wire.ControlReply) bool {
 	if len(page.Entries) == 0 {
 		return !page.More
+	}
+	if slices.ContainsFunc(page.Entries, func(entry wire.ListEntry) bool { return request.Control.SkippedBuckets.ContainsRecord(entry.Record) }) {
+		return false
 	}
 	first, last := page.Entries[0].Record, page.Entries[len(page.Entries)-1].Record
 	return len(page.Entries) <= int(request.Control.Limit) && first.Compare(request.Record) >= 0 &&

@@ -52,7 +52,7 @@ func init() {
 		{
 			Name: "inactive-member-votes-for-a-removal", File: agentFile,
 			Old: "listing.State != wire.StateActive || ", New: "",
-			Test: "TestWriteThatCompletesJustAfterTheMarkIsNotRemoved",
+			Test: "TestWriteThatCompletesJustAfterTheMarkIsNotRemoved", IsBeyondSeeds: true,
 		},
 		{
 			Name: "undecided-record-votes-for-a-removal", File: agentFile,

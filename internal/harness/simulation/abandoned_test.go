@@ -246,7 +246,9 @@ func TestInventedAbandonedWritesCauseBoundedWork(t *testing.T) {
 		case wire.KindMark:
 			markCount++
 		case wire.KindSummarize:
-			control.Summaries[0].RecordCount++
+			for index := range control.Summaries {
+				control.Summaries[index].RecordCount++
+			}
 		case wire.KindList:
 			for control.Entries = nil; len(control.Entries) < int(m.request.Control.Limit); inventedCount++ {
 				id := wire.RecordID{2, byte(inventedCount >> 8), byte(inventedCount)}

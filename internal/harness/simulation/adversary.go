@@ -70,7 +70,7 @@ func (a *adversary) handleCall(c *call) {
 	case kind == wire.KindSummarize:
 		reply.Control = &wire.ControlReply{}
 		for _, partition := range request.Control.Partitions {
-			reply.Control.Summaries = append(reply.Control.Summaries, a.imitateSummary(c, selected, partition))
+			reply.Control.Summaries = append(reply.Control.Summaries, a.imitateSummaries(c, selected, partition)...)
 		}
 	case kind == wire.KindList:
 		reply = a.imitateListing(c, selected)
@@ -160,12 +160,16 @@ func (a *adversary) drawRecordOf(partition uint32) wire.RecordID {
 	return a.sim.initialMap.GetFirstRecordID(partition)
 }
 
-func (a *adversary) imitateSummary(c *call, selected strategy, partition uint32) wire.Summary {
-	request := wire.Request{Kind: c.request.Kind, Control: &wire.ControlRequest{Partitions: []uint32{partition}}}
-	if summaries := a.imitate(selected, a.drawRecordOf(partition), request).Control.Summaries; len(summaries) == 1 {
-		return wire.Summary{Hash: summaries[0].Hash, RecordCount: summaries[0].RecordCount}
+// imitateSummaries returns the summary of partition, or those of its buckets.
+func (a *adversary) imitateSummaries(c *call, selected strategy, partition uint32) []wire.Summary {
+	control, summaries := &wire.ControlRequest{Partitions: []uint32{partition}, IsByBucket: c.request.Control.IsByBucket}, make([]wire.Summary, 1)
+	if control.IsByBucket {
+		summaries = make([]wire.Summary, wire.BucketCount)
 	}
-	return wire.Summary{}
+	for index, summary := range a.imitate(selected, a.drawRecordOf(partition), wire.Request{Kind: c.request.Kind, Control: control}).Control.Summaries {
+		summaries[index] = wire.Summary{Hash: summary.Hash, RecordCount: summary.RecordCount}
+	}
+	return summaries
 }
 
 func (a *adversary) imitateListing(c *call, selected strategy) *wire.Reply {

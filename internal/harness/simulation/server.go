@@ -163,6 +163,10 @@ func (s *server) execute(role pki.Role, request *wire.Request, responder replica
 		s.sim.counts[CountActivations]++
 		s.sim.counts[CountUndecided] += len(request.Control.Undecided)
 		s.sim.checkAllExclusions()
+	case wire.KindSummarize:
+		if request.Control.IsByBucket {
+			s.sim.counts[CountBucketSummaries]++
+		}
 	case wire.KindExchange:
 		s.sim.checkAllExclusions()
 	}

@@ -66,18 +66,18 @@ func (p *partition) setPending(record wire.RecordID, pending []pendingVersion) {
 
 // addToSummary and removeFromSummary account for one durable version.
 func (p *partition) addToSummary(record wire.RecordID, stored storedVersion, isCommitted bool) {
-	p.toggleHash(record, stored.version, isCommitted)
+	toggleHash(&p.hash, record, stored.version, isCommitted)
 	p.storedBytes += uint64(stored.location.ValueBytes)
 }
 
 func (p *partition) removeFromSummary(record wire.RecordID, stored storedVersion, isCommitted bool) {
-	p.toggleHash(record, stored.version, isCommitted)
+	toggleHash(&p.hash, record, stored.version, isCommitted)
 	p.storedBytes -= uint64(stored.location.ValueBytes)
 }
 
 // toggleHash needs no cryptographic hash: only trusted clients choose
 // its input, and a Byzantine server can report any summary anyway.
-func (p *partition) toggleHash(record wire.RecordID, version wire.Version, isCommitted bool) {
+func toggleHash(sum *xxh3.Uint128, record wire.RecordID, version wire.Version, isCommitted bool) {
 	if version.IsZero() {
 		return
 	}
@@ -93,8 +93,8 @@ func (p *partition) toggleHash(record wire.RecordID, version wire.Version, isCom
 	binary.BigEndian.PutUint64(input[73:], version.Sequence)
 	copy(input[81:], version.Ballot[:])
 	hash := xxh3.Hash128(input[:])
-	p.hash.Hi ^= hash.Hi
-	p.hash.Lo ^= hash.Lo
+	sum.Hi ^= hash.Hi
+	sum.Lo ^= hash.Lo
 }
 
 // findVersion returns the location of a committed or pending version, which may not be durable yet.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -25,7 +27,9 @@ func (r *Replica) handleRepairRequest(request *wire.Request, reply *wire.Reply) 
 		return r.activatePartitions(control)
 	case request.Kind == wire.KindMark || request.Kind == wire.KindRemove:
 		return r.handleRemovalStep(request, reply)
-	case request.Kind == wire.KindSummarize:
+	case request.Kind == wire.KindSummarize && control.IsByBucket && len(control.Partitions) == 1:
+		reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), Summaries: r.partitions[control.Partitions[0]].summarizeBuckets()}
+	case request.Kind == wire.KindSummarize && !control.IsByBucket:
 		reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), Summaries: make([]wire.Summary, len(control.Partitions))}
 		for position, index := range control.Partitions {
 			reply.Control.Summaries[position] = r.partitions[index].getSummary()
@@ -34,7 +38,7 @@ func (r *Replica) handleRepairRequest(request *wire.Request, reply *wire.Reply) 
 		p := &r.partitions[control.Partitions[0]]
 		reply.State, reply.Control = p.state, &wire.ControlReply{BootID: r.bootID.Load()}
 		reply.Control.Entries, reply.Control.More = p.listRecords(
-			request.Record, int(min(control.Limit, wire.MaxListEntryCount)), min(r.options.MaxPendingCount, wire.MaxListPendingCount))
+			request.Record, control.SkippedBuckets, int(min(control.Limit, wire.MaxListEntryCount)), min(r.options.MaxPendingCount, wire.MaxListPendingCount))
 	default:
 		return wire.StatusInvalid
 	}
@@ -47,14 +51,39 @@ func (p *partition) getSummary() wire.Summary {
 	return wire.Summary{State: p.state, Hash: p.hash.Bytes(), RecordCount: uint32(p.committed.count), UndecidedCount: uint32(len(p.undecided))}
 }
 
+// summarizeBuckets hashes the records for each call, so that buckets cost no memory and no time in a write.
+func (p *partition) summarizeBuckets() []wire.Summary {
+	summaries := make([]wire.Summary, wire.BucketCount)
+	var hashes [wire.BucketCount]xxh3.Uint128
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for record, committed := range p.committed.all {
+		bucket := record.GetBucket()
+		summaries[bucket].RecordCount++
+		toggleHash(&hashes[bucket], record, committed.version, true)
+	}
+	for record := range p.pending {
+		for _, version := range p.appendPendingVersions(nil, record) {
+			toggleHash(&hashes[record.GetBucket()], record, version, false)
+		}
+	}
+	for record := range p.undecided {
+		summaries[record.GetBucket()].UndecidedCount++
+	}
+	for bucket := range summaries {
+		summaries[bucket].State, summaries[bucket].Hash = p.state, hashes[bucket].Bytes()
+	}
+	return summaries
+}
+
 // listRecords returns up to limit records with up to pendingLimit pending versions each, starting at first.
 // The caller holds controlMutex.
-func (p *partition) listRecords(first wire.RecordID, limit, pendingLimit int) (entries []wire.ListEntry, more bool) {
+func (p *partition) listRecords(first wire.RecordID, skipped wire.BucketSet, limit, pendingLimit int) (entries []wire.ListEntry, more bool) {
 	p.mutex.Lock()
 	records := p.committed.listRecords()
 	p.mutex.Unlock()
 	records = slices.AppendSeq(records, maps.Keys(p.undecided))
-	records = slices.DeleteFunc(records, func(record wire.RecordID) bool { return record.Compare(first) < 0 })
+	records = slices.DeleteFunc(records, func(record wire.RecordID) bool { return skipped.ContainsRecord(record) || record.Compare(first) < 0 })
 	slices.SortFunc(records, wire.RecordID.Compare)
 	records = slices.Compact(records)
 

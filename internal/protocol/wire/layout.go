@@ -62,6 +62,8 @@ func (c *codec) codeControlRequest(r *ControlRequest) {
 		c.codeUint32(&r.Partitions[index])
 	}
 	c.codeUint32(&r.Limit)
+	c.codeBool(&r.IsByBucket)
+	c.codeUint64((*uint64)(&r.SkippedBuckets))
 	c.codeUint64(&r.BootID)
 	c.codeRecordIDs(&r.Undecided, MaxFrameBytes)
 	c.codeRecordIDs(&r.Decided, MaxFrameBytes)

@@ -156,6 +156,9 @@ type ControlRequest struct {
 
 	Partitions []uint32 // Summarize, Activate; List: exactly one
 	Limit      uint32   // List: the most entries to return
+	// IsByBucket makes a Summarize of exactly one partition return the summary of each of its buckets.
+	IsByBucket     bool
+	SkippedBuckets BucketSet // List: their records are left out
 
 	BootID    uint64     // Activate, Remove
 	Undecided []RecordID // Activate: records of Partitions that keep their state
@@ -201,7 +204,7 @@ type ControlReply struct {
 	Server      ServerStatus // Status
 	Accusations []Accusation // Status: the sums of those that clients have sent
 
-	Summaries []Summary // Summarize: one for each of ControlRequest.Partitions, in order
+	Summaries []Summary // Summarize: one for each of ControlRequest.Partitions or each bucket, in order
 
 	Entries []ListEntry // List: strictly ascending by Record
 	More    bool        // List: the partition has records above the last entry
@@ -222,7 +225,7 @@ type ServerStatus struct {
 	DiskFull        bool // the server refuses new data, and still answers reads
 }
 
-// Summary describes one partition on one server.
+// Summary describes one partition, or one of its buckets, on one server.
 type Summary struct {
 	State          State
 	Hash           [16]byte // over each record's committed and durable pending versions; zero if empty

@@ -97,8 +97,15 @@ func validateReply(request *wire.Request, reply *wire.Reply) error {
 			return fmt.Errorf("reply has kind %s or no body", reply.Kind)
 		}
 	}
-	if request.Kind == wire.KindSummarize && len(reply.Control.Summaries) != len(request.Control.Partitions) {
-		return fmt.Errorf("reply has %d summaries, expected %d", len(reply.Control.Summaries), len(request.Control.Partitions))
+	if request.Kind != wire.KindSummarize {
+		return nil
+	}
+	expectedCount := len(request.Control.Partitions)
+	if request.Control.IsByBucket {
+		expectedCount = wire.BucketCount
+	}
+	if len(reply.Control.Summaries) != expectedCount {
+		return fmt.Errorf("reply has %d summaries, expected %d", len(reply.Control.Summaries), expectedCount)
 	}
 	return nil
 }
@@ -120,6 +127,7 @@ func (c *Caller) Call(server cluster.Server, request *wire.Request) (reply *wire
 // FanOut is one request to each of several servers.
 type FanOut struct {
 	Servers []cluster.Server
+	Shared  SharedCalls // may be nil
 	// GetRequest returns the request for Servers[index], or nil to skip that server.
 	GetRequest func(index int) *wire.Request
 	// HandleReply receives each reply that arrives before RunFanOut returns. On failure reply is nil.
@@ -144,7 +152,7 @@ func (c *Caller) RunFanOut(f FanOut) {
 		}
 		isOutstanding[index] = true
 		outstandingCount++
-		c.send(server, request, func(reply *wire.Reply, _ error) {
+		c.sendShared(f.Shared, server, request, func(reply *wire.Reply, _ error) {
 			if !hasReturned {
 				isOutstanding[index] = false
 				outstandingCount--
