@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -269,5 +270,32 @@ func TestOutageFailsImportAndExport(t *testing.T) {
 	}
 	if summary, err := c.Export(t.Context(), &bytes.Buffer{}, options); !errors.Is(errors.Join(err, summary.UnavailableErr), maskstore.ErrUnavailable) {
 		t.Errorf("summary = %+v, error %v; expected ErrUnavailable", summary, err)
+	}
+	r := c.newCommandRunner()
+	r.checkCommand("export --timeout 300ms backup", 4, "unavailable")
+	if r.readFile("backup") != "" {
+		t.Error("the export created the backup, expected at most backup.incomplete")
+	}
+}
+
+func TestConcurrentBlindWritesSurviveImports(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	var importers sync.WaitGroup
+	for _, source := range []string{"north", "south"} {
+		next := c.newImport(source, formatAllergies(source)...).sharePatientIDs()
+		importers.Go(func() {
+			if _, _, err := c.runImport(t.Context(), next); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	defer importers.Wait()
+	for patient := range patientCount {
+		c.editValue(patient, "edit")
+	}
+	importers.Wait()
+	for patient := range patientCount {
+		c.checkValue(patient, "edit")
 	}
 }

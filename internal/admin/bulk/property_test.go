@@ -120,11 +120,16 @@ func TestOrderOfImportsMakesNoDifference(t *testing.T) {
 				c.t.Fatalf("error = %v, expected none and no conflict", err)
 			}
 			for _, conflict := range conflicts {
-				hasConflict[conflict.Key] = true // meta.lastUpdated cannot order every removal
+				if conflict.Reason != merge.ReasonUnknownOrder { // meta.lastUpdated cannot order every removal
+					c.t.Fatalf("unexpected conflict %+v", conflict)
+				}
+				hasConflict[conflict.Key+strings.Replace(conflict.Resource, "AllergyIntolerance", source.name, 1)] = true
 			}
 		}
 		for patient := range modelPatientCount {
-			if actual, expected := c.listCodes(formatKey(patient)), source.listCodes(patient); !slices.Equal(actual, expected) && !hasConflict[formatKey(patient)] {
+			isReported := func(code string) bool { return hasConflict[formatKey(patient)+getResourceName(code)] }
+			actual, expected := slices.DeleteFunc(c.listCodes(formatKey(patient)), isReported), slices.DeleteFunc(source.listCodes(patient), isReported)
+			if !slices.Equal(actual, expected) {
 				c.t.Errorf("patient %d has %q, expected %q of %+v", patient, actual, expected, source)
 			}
 		}
