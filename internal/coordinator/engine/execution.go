@@ -174,7 +174,7 @@ func (e *execution) tick(now time.Duration) {
 	if sentCount := e.requestCount - previousCount; sentCount > 0 {
 		e.retryRequestCount += sentCount
 		s.mutex.Lock()
-		s.retries.deposit(-sentCount)
+		s.retries.withdraw(sentCount)
 		s.mutex.Unlock()
 	}
 }

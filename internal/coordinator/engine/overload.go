@@ -77,6 +77,12 @@ func (b *retryBudget) deposit(requestCount int) {
 	b.balance = min(b.balance+requestCount, maxRetryBalance)
 }
 
+// withdraw leaves at most one job's debt. Many jobs can pass isExhausted before the first of them
+// withdraws, and repaying their total at the refill rate would stop all retries for seconds.
+func (b *retryBudget) withdraw(requestCount int) {
+	b.balance = max(b.balance, 0) - requestCount
+}
+
 func (b *retryBudget) isExhausted(now time.Duration) bool {
 	if refill := int((now - b.refilledAt) / retryRefillInterval); refill > 0 {
 		b.balance, b.refilledAt = max(b.balance, min(b.balance+refill, idleRetryBalance)), now

@@ -114,3 +114,12 @@ func TestLongQueuesReduceTheJobsInFlight(t *testing.T) {
 		requireEqual(t, "number of slots in use", DefaultLimits.SlotCount-f.scheduler.freeSlotCount, expectedCount)
 	}
 }
+
+func TestConcurrentRetriesLeaveOnlyOneJobsDebt(t *testing.T) {
+	budget := retryBudget{balance: 1}
+	for range 32 { // Each has found the budget not exhausted.
+		budget.withdraw(9)
+	}
+	requireEqual(t, "isExhausted at once", budget.isExhausted(0), true)
+	requireEqual(t, "isExhausted after 500 ms", budget.isExhausted(500*time.Millisecond), false)
+}
