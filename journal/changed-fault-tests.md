@@ -1,0 +1,56 @@
+# Review of the changed fault tests
+
+A fault test or checker may be replaced only by one as strict, and someone else must check the replacement. A separate model instance, which had written none of the code,
+read the removed and changed lines of the tests and scenarios commit by commit since release 0.1.0, and the simulator's and the history's checkers.
+A new test that was loosened before its first commit is visible only if its author said so.
+
+| Test or checker | Change | Commit | Verdict |
+|---|---|---|---|
+| `TestLimitKeepsALinkFullAndItsQueueShort` | Allowed 20 s instead of 5 s after it had failed | 636bcf4 | **Weaker. Restored**, and [the limiter fixed](overload-control.md#overshoot-after-a-sudden-load) (4cc99a6). |
+| `TestPausedServerFillsBoundedQueue` | No longer required "not sent" for a request that was still queued | 11cf4c3 | **Weaker. Restored**, with the behavior (3677764). Only error messages depended on it. |
+| `TestInvalidRepliesCloseTheConnection`, `TestRepeatedReplyIsDeliveredOnce` | A repeated reply, an unknown ID and a wrong kind no longer count as malformed | 11cf4c3 | Accepted. `TestOnlyTheFirstMatchingReplyIsDelivered` requires that none is delivered. Late and repeated replies now come from correct servers too. A wrong kind is no longer evidence, which is a small loss of detection. |
+| `TestUnsolicitedPartialFrameClosesTheConnection` | Requires the close, not an accusation | 11cf4c3 | Accepted. The accusation was the fault that blamed a correct server. |
+| `TestWithheldReplyExpires` | A real timeout instead of an edited timestamp | 11cf4c3 | As strict |
+| `TestDominantFlowIsRestrainedOnlyWhileOthersSuffer` | A range of refusals instead of one refusal | 636bcf4 | As strict. It bounds both sides. |
+| `TestListenerDelaysTheQueriesOfADominantRecord` | Reports 45 ms instead of 15 ms | 23d290f | Follows the product: both are three times its threshold, which rose in that commit. |
+| `TestLateRateShowsAShareOfDroppedOrDelayedLookups` | Deleted with its counter | 6daaa35 | Accepted. `TestLiarsDelayReadsNoMoreThanStoppedServers` checks the effect. |
+| The tests of detached TLS sessions and of the eviction order | Deleted with that code | e08517a | Accepted. The tests of constant eviction, revocation and a split frame remain. |
+| `TestWallClockStepIsIgnored`, `TestSuspendIsCounted` | Merged; a forward step now counts as elapsed time | 2589669 | Accepted. Ignoring the step was the fault. |
+| `TestOutageIsNeverNotFound` | The gateway must be unready during the outage and ready after it | 45a9422 | Stricter |
+| `TestAuditLogFollowsRotation`; the gateway's refusals | Replaced by `TestRotationUnderTwoWritersLosesNoEntry`; new status codes and non-empty bodies | 855949c | Stricter |
+| `TestEveryBehaviorIsMasked`, `TestEveryKindOfFaultIsMasked`, `TestServiceReturnsAfterCongestion` | Run on both transports | a8c7f93, 9f99896 | Stricter. Each transport gets the whole former load. |
+| The contract scenarios | Share a base file | c2c0881 | The values are the same. |
+| The load generator | A higher default for `outstanding` above 32,768/s; deadlines rounded up by at most 1 ms | dae6f42, dfae32c | Accepted. No check of answers changed. Fewer arrivals are dropped, so failure counts above that rate do not compare with those of 0.1.0. |
+| The history checker | Conditional writes and tombstones | 7976c33 | As strict for reads and writes |
+| Process tests at b=1, and `TestDev` | Six and ten servers instead of five and nine | e0c743c | Accepted. These are the new defaults, and the simulator still draws five. |
+| `TestValueKeyRotatesUnderLoad` | A client without the key must refuse to write | 1f9473c | Stricter |
+| The coordinator's and the read's tests | Moved to the engine, or rewritten for pages | 3b44f82, 050317c, dc7f6f9 | Accepted. Only `TestEarlierOperationsTimerAndReplyAreIgnored` has no successor, and jobs are no longer reused. |
+| The flipped bit, zeroed sector and corrupt value tests | One bit must be corrected, so the others flip two; exactly one partition is incomplete | 799a9a8 | Stricter |
+| `TestMissingOrShortenedFileIsReported` | Replaced by tests of every file and pair of files, which accept a repair instead of a report | 799a9a8 | As strict: no write is lost silently. |
+| `TestConcurrentEditsSurviveImports` | Its successor on real processes edits only conditionally | 76d17e6 | **Weaker. Restored** as `TestConcurrentBlindWritesSurviveImports`. |
+| `TestOutageFailsImportAndExport` | Accepts a backup that is marked as incomplete | 76d17e6 | **Weaker. Restored** for the command: exit code 4, and no file under the backup's name. |
+| `TestInterruptedImportResumes`, `TestExportOmitsUndecryptableRecordsOnlyOnRequest`, `TestByzantineServersChangeNoCountOrBackup` | Killed processes, the real commands, and a second import that now updates | 76d17e6 | As strict on the data |
+| `TestOrderOfImportsMakesNoDifference` | Skipped a whole list after any conflict | 76d17e6 | **Too wide. Narrowed** to the one resource, and to `unknown-order`. 1,000 seeds pass. |
+| `TestKilledImportsBesideEditsLoseNothing` | Accepts `unknown-history` for one resource, only with blind writes | 76d17e6 | Accepted. The import reports it and fails. |
+| `TestSettleCountsNoServerThatRestartedMeanwhile` | Stops the agent, after a stricter assertion had failed | 6378bcb | Accepted. The agent's read is a legitimate way to finish. |
+| The two older tests of `settle`; `TestReplacedEvidenceGivesAnUnknownOutcome` | Expect a new write; expect a known outcome | 4fba3ec, b675d50 | Stricter |
+| `TestEveryMutationIsCaught` | Searches past violations that are not wrong answers | ee9fb8d, c85950b | As strict: a wrong answer within the same 5,000 seeds |
+| Three mutations of conditional writes | One may stall; two are caught only by scripts | 03ff52b, 6a555f1 | **Weaker, and left.** Their scripts must fail, but the seeds are no evidence for those two rules. Every mutation of 0.1.0 remains. |
+| Simulator: faults, liars, workload and draws | More kinds; a first flipped bit is no lost disk | 6355cf1, a59b556, 4fba3ec, fe59d90 | Stricter, except that seeds with conditional writes make fewer calls |
+| Simulator: excluders counted by map, not by epoch | For forks | 205ff53 | Equal without a fork |
+| Simulator: the search for a linearization | Version order first, and a budget of steps | 493b580 | As strict. The first search accepts a subset, and an exhausted budget is a violation. |
+| Simulator: an import that 0.1.0 abandoned | A conditional write may replace it | a59b556 | Accepted. It is the documented behavior, for counter 0 only, and not if a read returned it before the call. |
+| Simulator: progress | No stall exception; liars keep lying; `recover` may help | 4fba3ec | Stricter, but **one check was lost and is restored** (fd959ac): after at most n-q lost disks, repairing the liars must suffice without `recover`. |
+| Simulator: a membership change that names faulty members | Counted as done, whomever it named | 4fba3ec | **Too wide. Narrowed** (fd959ac): after the faults it may name only liars. 40,000 seeds pass with both checks. |
+| `TestOutstandingRequestsAreBounded` | The mock's dial outlasts its 5 s timeout | 3677764 | The reviewer's own change. Under the race detector and load, the dial timed out before 32,768 requests were queued. No assertion changed. |
+
+## What the simulator still allows
+
+No seed ends in an excused stall, and `settle` and `recover` get nothing from the checker: the administrator draws any candidate. The checker's knowledge only forbids commands. These allowances remain:
+
+- `settle` and `recover` may run once the injected faults exceed the limits in `docs/guarantees.md`. At n=4b+1 and 4b+3 that always holds for `settle` while only q servers answer.
+  A server counts as faulty for the whole run, even after it was refilled. In 8,000 seeds, `recover` ran 84 times.
+- At `recover`, a write that no correct server holds is forgotten, and its record's history is not checked. That was 6 writes in those seeds.
+- A change is given up if a new server lies and refuses the map. At n=5 and 7, which `init` refuses, the liars stop before a change must finish.
+- When the faults end, full disks get space, and the agents get the latest map, as in 0.1.0. Recovery from a full disk has only the replica's tests.
+- The seeds draw all nine sizes from 4b+1 to 4b+3. A third have n=5 or 7, and half have no conditional write.
