@@ -45,6 +45,32 @@ The fault phase ended just after a burst began, so over 60 writes that were mean
 It now first searches only the orders in which versions ascend, under the same specification, and runs the full search if that fails. The seed takes under 0.2 s.
 A budget of 2,000,000 steps replaces the timeout, so the result no longer depends on the machine. Exhausting it is still a violation.
 
+## Biased campaigns
+
+I made every seed wipe most disks. About 95% of those seeds run `recover`, against 1% of ordinary ones. The first 6,315 gave ten violations with two causes:
+
+- Nine: a waiting proposer found its promise register empty, took the zero version for the pair's current slot, and wrote a promise without a slot.
+  A proposer now stops if that register is below its own promise.
+- One: the record had lost a version whose promise survived. `settle` fenced the pair with the record's counter, which was below that slot, and activated it.
+  If the sources cannot exclude a slot above the fence, `settle` now treats the record as undecided, and so picks a counter above every listed one.
+
+With only conditional workloads, two more clients, and more pauses and power losses, 12,000 seeds gave no violation.
+
+## The rewrite in settle
+
+To close the current pair, `settle` stores the record's value again with the next counter. That replaced any write with the current counter that completed
+after the vote. An absent record went straight to counter 2, so there even a Put that began later was lost.
+
+| Option | Result |
+|---|---|
+| A version adjacent to the current one, in the same chain | Safe against blind writes, but not against a winner that is decided and not yet published. It needs a new fence format. |
+| Never rewrite: conditional writes fail until a Put | Moves the same race to the user, with a longer window. |
+| Take the record out of service first | Needs a new request, and the agents would activate the record again at once. |
+| **Wait 11 s, vote again, and raise the counter by one at a time** | Chosen. A write with the current counter began before the first vote, so the default timeout has ended it. |
+
+This narrows the race and does not remove it: the slot's consensus state is what was lost. A write with a longer timeout can still complete between
+the last vote and the Store, and so can one that a silent member's return has just made possible.
+
 ## Changed fault tests
 
 | Test | Change | Why |

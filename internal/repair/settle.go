@@ -26,6 +26,8 @@ const (
 	maxConcurrentSettleCount = 16
 	// relatedIDCount consecutive, aligned IDs include a record's and those of its auxiliary registers.
 	relatedIDCount = 16
+	// minFenceCounter is above the slot that follows an absent record.
+	minFenceCounter = 2
 )
 
 // Candidate is a version that some server claims to hold. Unless IsVouched, a Byzantine server may have
@@ -109,20 +111,9 @@ func (s *settlement) run() error {
 		return err
 	}
 	s.record = s.findOwner()
-	undecidedRegisters, err := s.findUndecidedRegisters()
+	version, undecidedRegisters, err := s.settleRecord()
 	if err != nil {
 		return err
-	}
-	version, err := s.decideByVote(s.record)
-	isDecided := err == nil
-	if !isDecided && !errors.Is(err, errUndecided) {
-		return err
-	}
-	needsRewrite := func(id wire.RecordID) bool { return !conditional.CanFence(s.record, id, version.Counter) }
-	if !isDecided || slices.ContainsFunc(undecidedRegisters, needsRewrite) {
-		if version, err = s.writeChoice(version, isDecided); err != nil {
-			return err
-		}
 	}
 	for _, id := range undecidedRegisters {
 		fence := conditional.NewFence(s.record, id, version.Counter)
@@ -132,6 +123,39 @@ func (s *settlement) run() error {
 	}
 	s.options.ReportVersion(s.record, version)
 	return nil
+}
+
+// settleRecord makes the record stable at a version whose counter can fence undecidedRegisters.
+//
+// If that takes a rewrite of a record that is in service, the rewrite would replace a concurrent write with the
+// current counter. All such writes began before the vote ended. So it waits for their timeouts, and votes again.
+func (s *settlement) settleRecord() (version wire.Version, undecidedRegisters []wire.RecordID, err error) {
+	var awaitedCounter *uint64
+	for {
+		if undecidedRegisters, err = s.findUndecidedRegisters(); err != nil {
+			return version, nil, err
+		}
+		version, err = s.decideByVote(s.record)
+		needsRewrite := func(id wire.RecordID) bool { return !conditional.CanFence(s.record, id, version.Counter) }
+		// If a recovery has lost writes of the record, a register may hold a slot that the fence would not close.
+		mayBeAhead := func(id wire.RecordID) bool {
+			return s.judgeVersion(getCopies(s.pages, id), wire.Version{Counter: addSaturated(max(version.Counter, 1), 1)}) == VerdictUndecided
+		}
+		switch {
+		case errors.Is(err, errUndecided), err == nil && slices.ContainsFunc(undecidedRegisters, mayBeAhead):
+			version, err = s.writeChoice(version, false)
+			return version, undecidedRegisters, err
+		case err != nil, !slices.ContainsFunc(undecidedRegisters, needsRewrite):
+			return version, undecidedRegisters, err
+		case awaitedCounter == nil || *awaitedCounter != version.Counter:
+			awaitedCounter = new(version.Counter)
+			task.Sleep(s.env, evidenceExpiryDelay)
+		default:
+			if version, err = s.writeChoice(version, true); err != nil || version.Counter >= minFenceCounter {
+				return version, undecidedRegisters, err
+			}
+		}
+	}
 }
 
 // findUndecidedRegisters returns both auxiliary registers of each pair of which no vote decides one.
@@ -221,8 +245,8 @@ func (s *settlement) decideByVote(id wire.RecordID) (wire.Version, error) {
 // writeChoice stores the administrator's choice. If isDecided, current is the record's version.
 func (s *settlement) writeChoice(current wire.Version, isDecided bool) (version wire.Version, err error) {
 	if isDecided {
-		// The lowest version that closes the record's slots, so that a client's concurrent write replaces it.
-		version = wire.Version{Counter: addSaturated(max(current.Counter, 1), 1), UnixNano: 1}
+		// The lowest version with the next counter, so that a client's later write replaces it.
+		version = wire.Version{Counter: addSaturated(current.Counter, 1), UnixNano: 1}
 	} else if version, err = s.selectVersion(); err != nil {
 		return version, err
 	}

@@ -64,6 +64,7 @@ type Candidate struct {
 func Settle(env remote.Environment, keyring *envelope.Keyring, ids []wire.RecordID, choice Choice) ([]*Settlement, error) {
 	settlements := []*Settlement{}
 	byRecord := map[wire.RecordID]*Settlement{}
+	repeatedChoices := map[wire.RecordID]*Choice{}
 	getSettlement := func(record wire.RecordID) *Settlement {
 		if byRecord[record] == nil {
 			byRecord[record] = &Settlement{RecordID: record.String()}
@@ -76,11 +77,13 @@ func Settle(env remote.Environment, keyring *envelope.Keyring, ids []wire.Record
 		Choose: func(dispute repair.Dispute, version wire.Version) ([]byte, error) {
 			settlement := getSettlement(dispute.Record)
 			settlement.setDispute(keyring, dispute)
-			plaintext, err := settlement.applyChoice(choice)
+			plaintext, err := settlement.applyChoice(*cmp.Or(repeatedChoices[dispute.Record], &choice))
 			if err != nil {
 				return nil, err
 			}
-			_, stored, err := keyring.SealVersion(env.Store().Map().ValueKeyID, dispute.Record, version, plaintext)
+			version, stored, err := keyring.SealVersion(env.Store().Map().ValueKeyID, dispute.Record, version, plaintext)
+			// A record with counter 0 is written twice. The second choice is the first one's result, and no client's write.
+			repeatedChoices[dispute.Record] = &Choice{CandidateIDs: []string{getCandidateID(version)}, Writer: choice.Writer}
 			return stored, err
 		},
 		ReportVersion: func(record wire.RecordID, version wire.Version) {
@@ -90,6 +93,10 @@ func Settle(env remote.Environment, keyring *envelope.Keyring, ids []wire.Record
 	})
 	slices.SortFunc(settlements, func(a, b *Settlement) int { return cmp.Compare(a.RecordID, b.RecordID) })
 	return settlements, err
+}
+
+func getCandidateID(version wire.Version) string {
+	return hex.EncodeToString(version.Digest[:candidateIDBytes])
 }
 
 func formatVersion(version wire.Version) string {
@@ -103,7 +110,7 @@ func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute repair.Disput
 	s.IsValueKnown, s.SilentIDs, s.Candidates = dispute.IsValueKnown, dispute.SilentIDs, nil
 	for _, found := range dispute.Candidates {
 		candidate := Candidate{
-			ID: hex.EncodeToString(found.Version.Digest[:candidateIDBytes]), Version: found.Version.String(),
+			ID: getCandidateID(found.Version), Version: found.Version.String(),
 			IsVouched: found.IsVouched, HolderIDs: found.HolderIDs, CommitterIDs: found.CommitterIDs,
 		}
 		if plaintext, err := openValue(keyring, dispute.Record, found.Version, found.Value); err != nil {

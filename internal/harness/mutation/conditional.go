@@ -93,5 +93,10 @@ func init() {
 			Old: "if version.Counter == 0 {", New: "if version.IsZero() {",
 			Test: "TestAbsenceAndImportsShareOneSlot",
 		},
+		{
+			Name: "ignore-lost-promise", File: proposal,
+			Old: "result.Version.Less(p.lastPromise)", New: "false",
+			Test: "TestProposerStopsWhenARecoveryHasLostItsPromise", IsBeyondSeeds: true,
+		},
 	})
 }

@@ -103,5 +103,15 @@ func init() {
 			Old: "r.evidenceExpiresAt-r.env.Now()", New: "0",
 			Test: "TestReadUsesNoReplyFromBeforeARecovery", IsBeyondSeeds: true,
 		},
+		{
+			Name: "rewrite-skips-the-wait", File: "internal/repair/settle.go",
+			Old: "task.Sleep(s.env, evidenceExpiryDelay)", New: "",
+			Test: "TestSettleKeepsAWriteThatIsInFlight", IsBeyondSeeds: true,
+		},
+		{
+			Name: "fence-below-a-lost-slot", File: "internal/repair/settle.go",
+			Old: "err == nil && slices.ContainsFunc(", New: "false && slices.ContainsFunc(",
+			Test: "TestFenceIsAboveTheSlotOfALostVersion", IsBeyondSeeds: true,
+		},
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 )
@@ -80,4 +81,14 @@ func TestAuditAcrossARecoveryAccusesNobody(t *testing.T) {
 	s.recoverWithoutData()
 	s.removeAllRules()
 	s.runFor(observationTime) // The checker examines the client's evidence when the script ends.
+}
+
+func TestProposerStopsWhenARecoveryHasLostItsPromise(t *testing.T) {
+	s := newScript(t)
+	preempted := s.newProposer(wire.Version{}).runUntilStep(stepReadPromise)
+	s.newProposer(wire.Version{}).runUntilStep(stepAccept)
+	preempted.runUntilStep(stepReadRecord)
+	s.recoverWithoutData()
+	preempted.requireResult(register.ErrOutcomeUnknown)
+	s.extendChain(1)
 }

@@ -38,8 +38,9 @@ type proposal struct {
 
 	// ballotSlot is slot, unless a later slot's promise has left the outcome open. The proposal then
 	// runs ballots in that slot, only to decide the log that it finds.
-	ballotSlot wire.Version
-	ballot     ballot
+	ballotSlot  wire.Version
+	ballot      ballot
+	lastPromise wire.Version
 
 	highestRound    uint32 // the highest round known to have begun in ballotSlot
 	promiseDuration time.Duration
@@ -74,7 +75,7 @@ func (p *proposal) runBallot(startedAt time.Time) (outcome, error) {
 	p.highestRound++
 	p.ballot = newBallot(p.highestRound, startedAt, p.env.Random())
 	promise, err := p.writeRegister(p.promiseRegister, promiseValue)
-	p.promiseDuration = p.env.Now().Sub(startedAt)
+	p.lastPromise, p.promiseDuration = promise.Version, p.env.Now().Sub(startedAt)
 	if err != nil || promise.IsSuperseded {
 		return outcomeOpen, err
 	}
@@ -101,7 +102,7 @@ func (p *proposal) runBallot(startedAt time.Time) (outcome, error) {
 	}
 
 	// A higher ballot that this read misses will find the log, and keep its entries.
-	promised, err := p.readRegister(p.promiseRegister)
+	promised, err := p.readPromise()
 	if err != nil || p.isPreemptedBy(promised.Version) {
 		return outcomeOpen, err
 	}
@@ -146,7 +147,7 @@ func (p *proposal) waitForCompetitors(ballotDuration time.Duration) (outcome, er
 		}
 		// Even if a blind write has replaced the record, a reader may have seen the proposed value
 		// before that. Only a decided log tells.
-		promised, err := p.readRegister(p.promiseRegister)
+		promised, err := p.readPromise()
 		if err != nil {
 			return outcomeOpen, err
 		}
@@ -238,6 +239,16 @@ func (p *proposal) writeRegister(number registerNumber, value []byte) (register.
 // readRegister needs no write-back: the proof relies only on seeing the writes that are complete.
 func (p *proposal) readRegister(number registerNumber) (register.ReadResult, error) {
 	return p.env.Read(number.getID(p.record), register.ReadOptions{IsRegular: true})
+}
+
+// readPromise follows a complete promise. A lower version proves that the registers have lost
+// writes, so that they can no longer decide the outcome.
+func (p *proposal) readPromise() (register.ReadResult, error) {
+	result, err := p.readRegister(p.promiseRegister)
+	if err == nil && result.Version.Less(p.lastPromise) {
+		err = errPromiseLost
+	}
+	return result, err
 }
 
 func (p *proposal) readAccepted() (wire.Version, winnerLog, error) {
