@@ -54,6 +54,11 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	}
 }
 
+// AddJitter returns between 0.75 and 1.25 times duration, as selected by the uniformly distributed number random.
+func AddJitter(duration time.Duration, random uint64) time.Duration {
+	return duration*3/4 + time.Duration(random%uint64(duration/2+1))
+}
+
 // clock derives both sources from readTime, which needs no system call. A suspend or a step
 // changes the difference between its two results, and only then is readUptime called.
 type clock struct {

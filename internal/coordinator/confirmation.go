@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -102,7 +103,7 @@ func (c *Coordinator) contactSite(ctx context.Context, servers []cluster.Server)
 		if err == nil {
 			return nil
 		}
-		if !clock.Sleep(ctx, addJitter(confirmationRetryInterval)) {
+		if !clock.Sleep(ctx, clock.AddJitter(confirmationRetryInterval, rand.Uint64())) {
 			return fmt.Errorf("%s: %w", description.ID, err)
 		}
 	}

@@ -38,7 +38,7 @@ func (c *Coordinator) runMaintenance(ctx context.Context) {
 	c.transport.WaitForProbes(ctx)
 	c.logSaveError(c.transport.SaveState())
 	saves := rate.Sometimes{Interval: saveInterval}
-	for clock.Sleep(ctx, addJitter(pollInterval)) {
+	for clock.Sleep(ctx, clock.AddJitter(pollInterval, rand.Uint64())) {
 		c.poll(ctx)
 		renewalContext, cancel := context.WithTimeout(ctx, maxConnectWait) // Servers that are down must not delay the next poll.
 		c.connectInBackground(renewalContext, needsCookie)
@@ -54,7 +54,7 @@ func (c *Coordinator) connectInBackground(ctx context.Context, needsHandshake fu
 	for _, index := range rand.Perm(len(servers)) {
 		var waitUntil time.Duration
 		for needsHandshake(servers[index]) && (waitUntil == 0 || clock.Now() < waitUntil) {
-			if !clock.Sleep(ctx, addJitter(connectInterval/2)) {
+			if !clock.Sleep(ctx, clock.AddJitter(connectInterval/2, rand.Uint64())) {
 				return
 			}
 			if waitUntil == 0 {
@@ -64,9 +64,6 @@ func (c *Coordinator) connectInBackground(ctx context.Context, needsHandshake fu
 		}
 	}
 }
-
-// addJitter returns a random duration from half of interval to one and a half times it.
-func addJitter(interval time.Duration) time.Duration { return interval/2 + rand.N(interval) }
 
 func (c *Coordinator) poll(ctx context.Context) {
 	c.DisconnectRevokedServers()

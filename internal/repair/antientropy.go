@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/task"
@@ -22,9 +23,9 @@ var errNoProgress = errors.New("the summaries differ but the listings do not")
 
 // runAntiEntropy compares every partition once per interval.
 func (a *Agent) runAntiEntropy() {
-	for task.Sleep(a.env, task.AddJitter(a.env, a.options.AntiEntropyInterval)); a.env.Err() == nil; {
+	for task.Sleep(a.env, clock.AddJitter(a.options.AntiEntropyInterval, a.env.Random())); a.env.Err() == nil; {
 		a.sweepPartitions(a.env.Store().Map())
-		task.Sleep(a.env, task.AddJitter(a.env, a.options.AntiEntropyInterval))
+		task.Sleep(a.env, clock.AddJitter(a.options.AntiEntropyInterval, a.env.Random()))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
@@ -175,7 +176,7 @@ func (r *Replicator) ListPartition(partition uint32, timeout time.Duration) ([]w
 			return records, err
 		}
 		r.ExchangeMaps(remote.GetMembers(clusterMap, partition))
-		task.Sleep(r.env, task.AddJitter(r.env, listGracePeriod))
+		task.Sleep(r.env, clock.AddJitter(listGracePeriod, r.env.Random()))
 	}
 }
 

@@ -17,11 +17,6 @@ func WaitUntil(runtime Runtime, signal Signal, deadline time.Duration, isDone fu
 	}
 }
 
-// AddJitter returns a random duration between 0.75 and 1.25 times duration.
-func AddJitter(runtime Runtime, duration time.Duration) time.Duration {
-	return duration*3/4 + time.Duration(runtime.Random()%uint64(duration/2+1))
-}
-
 // RotateRandomly returns a copy of items that starts at a random index,
 // so that uncoordinated agents rarely work on the same item at the same time.
 func RotateRandomly[T any](runtime Runtime, items []T) []T {
