@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -34,8 +35,8 @@ var DefaultLimits = Limits{BatchingCount: 4, SaturationCount: 32, SlotCount: 512
 const maxQueueTime = time.Second
 
 var (
-	errTooManyOperations = wrapUnavailable(fmt.Errorf("%w: too many operations are in progress", ErrOverloaded))
-	errNoSlot            = wrapUnavailable(fmt.Errorf("%w: earlier operations took over %v", ErrOverloaded, maxQueueTime))
+	errTooManyOperations = wrapUnavailable(fmt.Errorf("%w: too many operations are in progress", register.ErrOverloaded))
+	errNoSlot            = wrapUnavailable(fmt.Errorf("%w: earlier operations took over %v", register.ErrOverloaded, maxQueueTime))
 	errTooLate           = wrapUnavailable(fmt.Errorf("%w: less time is left than recent operations needed", context.DeadlineExceeded))
 )
 

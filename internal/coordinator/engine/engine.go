@@ -30,8 +30,6 @@ const DefaultTimeout = 10 * time.Second
 var (
 	// ErrClosed means that Stop was called.
 	ErrClosed = errors.New("client is closed")
-	// ErrOverloaded means that the client itself refused an operation, and sent no request for it.
-	ErrOverloaded = errors.New("client is overloaded")
 	// ErrMapChanged means that the cluster map is not the one that ReadOptions.Map names.
 	ErrMapChanged = errors.New("cluster map changed")
 )
@@ -62,6 +60,8 @@ type Engine struct {
 	isStopped atomic.Bool
 	scheduler scheduler
 	planner   planner
+	// loggedEpoch keeps concurrent exchanges that bring one map from each logging it.
+	loggedEpoch atomic.Uint64
 
 	mutex        sync.Mutex // guards the fields below
 	servers      []*server  // in order of first use

@@ -66,10 +66,10 @@ func (e *Engine) sendExchange(description cluster.Server, request *wire.Request,
 // install verifies and persists the signed documents in a reply.
 func (e *Engine) install(reply *wire.Reply) error {
 	store := e.options.Store
-	previous := store.Map()
+	previousEpoch := store.Map().Epoch
 	err := store.InstallUpdates(reply)
-	if store.Map() != previous {
-		e.options.Logger.Info("installed cluster map", "epoch", store.Map().Epoch)
+	if epoch := store.Map().Epoch; epoch != previousEpoch && e.loggedEpoch.Swap(epoch) != epoch {
+		e.options.Logger.Info("installed cluster map", "epoch", epoch)
 	}
 	if len(reply.Control.SignedRevocations) > 0 {
 		e.DisconnectRevokedServers()

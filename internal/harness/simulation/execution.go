@@ -117,7 +117,7 @@ func (e *execution) cancel(cause error) {
 }
 
 func (e *execution) finish() {
-	if errors.Is(e.Err, engine.ErrOverloaded) {
+	if errors.Is(e.Err, register.ErrOverloaded) {
 		// The client was overloaded. The caller repeats the call, so that a refusal does not pass for progress.
 		e.Err = nil
 		e.host.sim.scheduleOn(e.host, time.Millisecond, e.callEngine)

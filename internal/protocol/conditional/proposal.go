@@ -51,7 +51,8 @@ type proposal struct {
 
 func newProposal(env Environment, record wire.RecordID, base wire.Version, stored []byte) *proposal {
 	slot := GetSuccessor(base)
-	p := &proposal{env: env, record: record, base: base, slot: slot, own: newWrite(slot, stored), lowestIndex: math.MaxUint64, ballotSlot: slot}
+	p := &proposal{record: record, base: base, slot: slot, own: newWrite(slot, stored), lowestIndex: math.MaxUint64, ballotSlot: slot}
+	p.env = retryingEnvironment{env, &p.hasProposed}
 	p.promiseRegister, p.acceptedRegister = getPair(slot)
 	return p
 }

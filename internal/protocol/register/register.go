@@ -23,6 +23,8 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 	// ErrOutcomeUnknown means that a write was not acknowledged but may take effect.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
+	// ErrOverloaded accompanies ErrUnavailable if the client itself refused an operation, and sent no request for it.
+	ErrOverloaded = errors.New("client is overloaded")
 )
 
 // Operation is a Read or a Write.
