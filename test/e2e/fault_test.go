@@ -1,16 +1,18 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // selectIDs returns the IDs of the members whose state or verdict is expected.
@@ -94,14 +96,19 @@ func (c commandLine) namesBothForgers() bool {
 func TestServersThatLieOnlyToClientsAreNamed(t *testing.T) {
 	t.Parallel()
 	cluster, cli := startClusterWithForgers(t, "forge-to-clients")
-	config, err := maskstore.LoadConfig(cluster.ClientConfigPath())
+	files, err := config.LoadClient(cluster.ClientConfigPath())
 	requireNoError(t, err)
-	client, err := maskstore.Open(t.Context(), config)
+	credentials, store, err := files.Open()
+	requireNoError(t, err)
+	client, err := coordinator.Open(t.Context(), coordinator.Options{Credentials: credentials, Store: store})
 	requireNoError(t, err)
 	defer client.Close()
 	waitUntil(t, "status names both forgers", func() bool {
-		if _, err := client.Get(t.Context(), "absent"); !errors.Is(err, maskstore.ErrNotFound) {
-			t.Fatalf("Get returned %v, expected ErrNotFound", err)
+		if result, err := client.Read(t.Context(), wire.RecordID{1}, register.ReadOptions{}); err != nil || !result.Version.IsZero() {
+			t.Fatalf("Read returned %v and %v, expected the zero version", result.Version, err)
+		}
+		for _, server := range client.Map().Servers { // the polls of several minutes
+			client.RequestExchange(server)
 		}
 		return cli.namesBothForgers()
 	})

@@ -127,6 +127,12 @@ func (s *scheduler) hasFreeSlotLocked() bool {
 	return s.freeSlotCount > 0
 }
 
+func (s *scheduler) isBusy() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.activity.isBusy()
+}
+
 func (s *scheduler) enqueueLocked(j *job) {
 	if !s.hasFreeSlotLocked() {
 		s.queue = append(s.queue, j)

@@ -113,15 +113,45 @@ func (e *Engine) auditClaim(s *server, record wire.RecordID, claim wire.Version,
 }
 
 // recordForgery counts a proof that s has lied about record. Unless s is excluded from
-// plans already, it excludes s, and tells the other members of the record's group.
+// plans already, it excludes s, and accuses it in the next n map exchanges.
 func (e *Engine) recordForgery(s *server, record wire.RecordID, kind wire.Forgery) {
 	if s.forgeryCounts[kind].Add(1) == 1 {
 		e.options.Logger.Warn("server sent a forged reply", "server", s.ID, "site", s.Site, "reason", kind.String())
 	}
 	if claimInterval(&s.excludedUntil, e.options.Clock.Now(), minExclusionTime<<min(s.exclusionCount.Load(), maxExclusionDoublings)) {
 		s.exclusionCount.Add(1)
-		e.options.Go(func() { e.sendAccusation(s, record, kind) })
+		s.unsentAccusationCount.Store(int32(e.options.Store.Map().GroupSize))
+		e.options.Go(func() { e.hastenAccusation(s, record) })
 	}
+}
+
+// hastenAccusation lets a busy client exchange maps with the group at once. An idle one waits for its polls, because
+// each exchange costs it a TLS handshake, and thousands of workstations catch a liar within the same second.
+func (e *Engine) hastenAccusation(accused *server, record wire.RecordID) {
+	if !e.scheduler.isBusy() {
+		return
+	}
+	for _, member := range e.appendMembers(nil, e.getView(), record) {
+		if member != accused {
+			e.RequestExchange(member.Server)
+		}
+	}
+}
+
+// takeAccusations returns the accusations for one map exchange.
+func (e *Engine) takeAccusations() (accusations []wire.Accusation) {
+	for _, s := range e.listServers() {
+		if s.unsentAccusationCount.Load() <= 0 {
+			continue
+		}
+		s.unsentAccusationCount.Add(-1)
+		accusation := wire.Accusation{ServerID: s.ID}
+		for kind := range accusation.Counts {
+			accusation.Counts[kind] = min(s.forgeryCounts[kind].Load(), 1)
+		}
+		accusations = append(accusations, accusation)
+	}
+	return accusations
 }
 
 // recordMalformedReply knows no record, so a random group relays the accusation.
@@ -129,16 +159,4 @@ func (e *Engine) recordMalformedReply(s *server) {
 	var record wire.RecordID
 	binary.BigEndian.PutUint64(record[:], e.options.Random())
 	e.recordForgery(s, record, wire.ForgeryMalformedReply)
-}
-
-func (e *Engine) sendAccusation(accused *server, record wire.RecordID, kind wire.Forgery) {
-	request, _ := e.options.Store.NewExchangeRequest(nil)
-	request.Control.Accusations = []wire.Accusation{{ServerID: accused.ID}}
-	request.Control.Accusations[0].Counts[kind] = 1
-	for _, member := range e.appendMembers(nil, e.getView(), record) {
-		if member != accused && e.options.Clock.Now() >= time.Duration(member.excludedUntil.Load()) {
-			// If these are lost, the next exclusion or another client repeats them.
-			e.sendExchange(member.Server, request, func(*wire.Reply, error) {})
-		}
-	}
 }

@@ -82,6 +82,19 @@ func TestProvenLiarIsNoLongerAsked(t *testing.T) {
 	}
 	requireEqual(t, "number of requests, which are one read and its audit,", requestCount, 2)
 	requireEqual(t, "FalseCommits", f.Evidence()[0].FalseCommits, 1)
+
+	requireEqual(t, "number of Exchanges that an idle client starts", f.requestCounts[wire.KindExchange], 0)
+	accusationCount := 0
+	f.links[1].alter = func(request *wire.Request, reply *wire.Reply) time.Duration {
+		accusationCount += len(request.Control.Accusations)
+		reply.Map, reply.Control = request.Map, &wire.ControlReply{}
+		return 0
+	}
+	for range 2 * len(f.links) {
+		f.RequestExchange(f.options.Store.Map().Servers[1])
+		f.runFor(time.Second)
+	}
+	requireEqual(t, "number of polls with an accusation", accusationCount, len(f.links))
 }
 
 func TestInvalidMapsAreFetchedRarely(t *testing.T) {

@@ -20,6 +20,7 @@ const (
 // list. It calls done once, with an error or the server's last reply, whose Map and RevocationVersion are durable there.
 func (e *Engine) Exchange(description cluster.Server, done func(*wire.Reply, error)) {
 	request, _ := e.options.Store.NewExchangeRequest(nil)
+	request.Control.Accusations = e.takeAccusations()
 	e.sendExchange(description, request, func(reply *wire.Reply, err error) {
 		if err != nil {
 			done(nil, err)

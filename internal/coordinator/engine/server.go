@@ -15,13 +15,14 @@ type server struct {
 	cluster.Server
 	peer *rpc.Peer
 
-	isUnflushed    atomic.Bool  // listed in scheduler.unflushed
-	missScore      atomic.Int32 // see recordMisses
-	exclusionCount atomic.Int32
-	minRoundTrip   atomic.Int64
-	excludedUntil  atomic.Int64 // set when the server is proven to have lied
-	nextExchangeAt atomic.Int64
-	nextAuditAt    atomic.Int64
+	isUnflushed           atomic.Bool  // listed in scheduler.unflushed
+	missScore             atomic.Int32 // see recordMisses
+	unsentAccusationCount atomic.Int32
+	exclusionCount        atomic.Int32
+	minRoundTrip          atomic.Int64
+	excludedUntil         atomic.Int64 // set when the server is proven to have lied
+	nextExchangeAt        atomic.Int64
+	nextAuditAt           atomic.Int64
 
 	replyCount, laggingCount atomic.Uint64
 	forgeryCounts            [len(wire.ForgeryCounts{})]atomic.Uint64
