@@ -12,7 +12,7 @@ A new test that was loosened before its first commit is visible only if its auth
 | `TestUnsolicitedPartialFrameClosesTheConnection` | Requires the close, not an accusation | 11cf4c3 | Accepted. The accusation was the fault that blamed a correct server. |
 | `TestWithheldReplyExpires` | A real timeout instead of an edited timestamp | 11cf4c3 | As strict |
 | `TestDominantFlowIsRestrainedOnlyWhileOthersSuffer` | A range of refusals instead of one refusal | 636bcf4 | As strict. It bounds both sides. |
-| `TestListenerDelaysTheQueriesOfADominantRecord` | Reports 45 ms instead of 15 ms | 23d290f | Follows the product: both are three times its threshold, which rose in that commit. |
+| `TestListenerDelaysTheQueriesOfADominantRecord` | Reported 45 ms instead of 15 ms, with a higher threshold in the product | 23d290f | Reverted in b5dad6f |
 | `TestLateRateShowsAShareOfDroppedOrDelayedLookups` | Deleted with its counter | 6daaa35 | Accepted. `TestLiarsDelayReadsNoMoreThanStoppedServers` checks the effect. |
 | The tests of detached TLS sessions and of the eviction order | Deleted with that code | e08517a | Accepted. The tests of constant eviction, revocation and a split frame remain. |
 | `TestWallClockStepIsIgnored`, `TestSuspendIsCounted` | Merged; a forward step now counts as elapsed time | 2589669 | Accepted. Ignoring the step was the fault. |
@@ -42,6 +42,10 @@ A new test that was loosened before its first commit is visible only if its auth
 | Simulator: an import that 0.1.0 abandoned | A conditional write may replace it | a59b556 | Accepted. It is the documented behavior, for counter 0 only, and not if a read returned it before the call. |
 | Simulator: progress | No stall exception; liars keep lying; `recover` may help | 4fba3ec | Stricter, but **one check was lost and is restored** (fd959ac): after at most n-q lost disks, repairing the liars must suffice without `recover`. |
 | Simulator: a membership change that names faulty members | Counted as done, whomever it named | 4fba3ec | **Too wide. Narrowed** (fd959ac): after the faults it may name only liars. 40,000 seeds pass with both checks. |
+| `TestInventedAbandonedWritesCauseBoundedWork` | Its liar falsifies every summary | d04a050 | As strict |
+| The mutation `inactive-member-votes-for-a-removal` | Only its script must catch it | d04a050 | **Weaker, and left**, like those of conditional writes |
+| `TestRestartOfBothEndsNeedsNoHandshakeOrCorrection`, `TestWrongClockEstimateIsCorrected` | A Query precedes the Store; a deleted field is not read | 78aa3c9 | Accepted. `TestStoreIsNeverDatedByAnUnconfirmedOffset` checks the new rule. |
+| `TestConstantEviction` | An empty refusal for overload counts as no answer, not as a wrong value | The one that adds this row | The reviewer's own change. On a starved core all 88 "wrong values" were such refusals. Each client still needs 60 correct values. |
 | `TestOutstandingRequestsAreBounded` | The mock's dial outlasts its 5 s timeout | 3677764 | The reviewer's own change. Under the race detector and load, the dial timed out before 32,768 requests were queued. No assertion changed. |
 
 ## What the simulator still allows
