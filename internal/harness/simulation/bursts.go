@@ -38,7 +38,11 @@ func (r *run) scheduleBurst() {
 		})
 		write := writer.newWrite(record, 0)
 		write.onDone = func() {
-			r.schedule(0, func() { r.startPartialWrites(record) })
+			r.scheduleFault(0, func() {
+				if holders := r.startPartialWrites(record); r.drawBool(0.5) {
+					r.forceLaterPage(reader, record, holders[0])
+				}
+			})
 			spread := r.drawDuration(10*time.Millisecond, 300*time.Millisecond)
 			r.schedule(r.drawUniformDuration(2*spread), func() { r.removeRule(commits) })
 			for range 4 {
@@ -52,10 +56,7 @@ func (r *run) scheduleBurst() {
 }
 
 // startPartialWrites starts writes that each reach one of a few members, and then crash.
-func (r *run) startPartialWrites(record *record) {
-	if !r.isFaulty {
-		return
-	}
+func (r *run) startPartialWrites(record *record) (holders []*server) {
 	crasher, holders := r.addClient(), drawSample(r.random, r.getMembers(r.initialMap, record.id), drawElement(r.random, 1, 1, 2, 3))
 	r.addRule(dropMessage, func(m message) bool {
 		holderIndex := int(m.request.Version.Digest[0]) % len(holders)
@@ -64,4 +65,23 @@ func (r *run) startPartialWrites(record *record) {
 	for range len(holders) * (wire.PageSize + r.random.IntN(wire.PageSize)) {
 		crasher.newWrite(record, 0).startRecorded(20 * time.Millisecond)
 	}
+	return holders
+}
+
+// forceLaterPage starts a read that hears only two correct holders of the hidden write, so that its result
+// depends on a later page of truncated. The write's Commit may arrive just before that page is produced.
+func (r *run) forceLaterPage(reader *host, record *record, truncated *server) {
+	const duration = time.Second
+	others := slices.DeleteFunc(r.getMembers(r.initialMap, record.id), func(member *server) bool {
+		return member == truncated || member.isByzantine || r.lagging.Contains(member.index)
+	})
+	hidden := getServerSet(drawSample(r.random, others, len(others)-1)...)
+	r.addTimedRule(dropMessage, duration, func(m message) bool { return m.host == reader && hidden.Contains(m.server.index) })
+	r.addTimedRule(holdMessage, duration*8/10, func(m message) bool { return m.host == reader && !m.request.Cursor.IsZero() })
+	r.addTimedRule(holdMessage, drawElement(r.random, duration*7/10, duration), func(m message) bool {
+		return m.request.Record == record.id && (m.request.Kind == wire.KindCommit || m.request.Kind == wire.KindStore && m.server != truncated)
+	})
+	r.scheduleOn(reader, duration/10, func() {
+		r.operations = append(r.operations, reader.newRead(record, register.ReadOptions{}).startRecorded(0))
+	})
 }

@@ -92,3 +92,11 @@ func TestProposerStopsWhenARecoveryHasLostItsPromise(t *testing.T) {
 	preempted.requireResult(register.ErrOutcomeUnknown)
 	s.extendChain(1)
 }
+
+func TestProposerStopsAtAnAcceptedSlotWithoutAPromise(t *testing.T) {
+	s := newScript(t)
+	interrupted := s.newProposer(s.write()).runUntilStep(stepAccept)
+	s.recoverWithoutData()
+	interrupted.requireResult(register.ErrOutcomeUnknown)
+	s.newProposer(wire.Version{}).requireResult(register.ErrUnavailable)
+}

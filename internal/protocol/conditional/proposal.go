@@ -40,7 +40,7 @@ type proposal struct {
 	// runs ballots in that slot, only to decide the log that it finds.
 	ballotSlot  wire.Version
 	ballot      ballot
-	lastPromise wire.Version
+	lastPromise wire.Version // the promise register is known to be complete at or above it
 
 	highestRound    uint32 // the highest round known to have begun in ballotSlot
 	promiseDuration time.Duration
@@ -256,6 +256,9 @@ func (p *proposal) readAccepted() (wire.Version, winnerLog, error) {
 	result, err := p.readRegister(p.acceptedRegister)
 	if err != nil || result.Version.IsZero() {
 		return wire.Version{}, winnerLog{}, err
+	}
+	if slot := getSlot(result.Version); p.lastPromise.Less(slot) {
+		p.lastPromise = slot // A complete promise precedes every write of the accepted register.
 	}
 	log, err := decodeWinnerLog(result.Value)
 	return result.Version, log, err

@@ -2,6 +2,7 @@ package daemon_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/server"
 	"pickett.example/maskstore/internal/transport"
@@ -131,6 +133,35 @@ func TestUndecidedRecordBlocksOnlyItselfUntilSettled(t *testing.T) {
 	if c := f.findCandidate(candidates, "old"); !c.IsVouched {
 		t.Errorf("the acknowledged write is shown as %+v, expected it to be vouched", c)
 	}
+}
+
+func TestSettleEndsAnInterruptedCreation(t *testing.T) {
+	f := startFixture(t, 1, 1)
+	connection, admin := f.connectAdmin()
+	keyring, err := admin.LoadKeyring(f.Map())
+	f.requireSuccess(err)
+	record := keyring.GetRecordID(undecidedKey)
+	const promiseRegisterNumber = 3 // of the slot that follows an absent record
+	promise := wire.Version{Counter: 1, Sequence: 1, Ballot: wire.Ballot{2: 1, 15: promiseRegisterNumber}, Digest: sha256.Sum256([]byte{1})}
+	for _, process := range f.Servers[:2] {
+		request := wire.Request{Kind: wire.KindStore, Record: conditional.GetRecordID(record, promise), Version: promise, Value: []byte{1}}
+		_, err := callServer(connection, process, request)
+		f.requireSuccess(err)
+	}
+	f.killServers(f.Servers...)
+	f.startServers(f.Servers[:7]...)
+	client := f.openClient(f.ClientConfigPath())
+	f.waitUntil(func() error {
+		_, err := client.Put(f.Context(), "neighbor", nil)
+		return err
+	})
+
+	if output := f.runAdminCommand("settle", record.String(), "--delete"); !strings.Contains(output, "has version 2-") {
+		t.Fatalf("settle printed %q, expected a version with counter 2", output)
+	}
+	_, err = client.PutIf(f.Context(), undecidedKey, maskstore.Version{}, []byte("created"))
+	f.requireSuccess(err)
+	f.requireValue(client, undecidedKey, "created")
 }
 
 func TestSettleStoresNoForgeryAfterLostDisks(t *testing.T) {
