@@ -156,14 +156,17 @@ func TestServerCannotAnswerForAnother(t *testing.T) {
 
 func TestForgedRejectionsCauseFewHandshakes(t *testing.T) {
 	f, startTime := newDatagramFixture(t, respond), time.Now()
+	f.disableSilenceChecks() // The filter also hides the replies, and the handshakes for that have a limit of their own.
 	f.socket.setFilter(func(data []byte) []byte {
 		if isReply(data) && len(data) < datagram.MaxBytes {
 			return datagram.NewRejection(datagram.MessageID(data[1:]))
 		}
 		return data
 	})
-	for range 20 {
-		f.requireValue(10)
+	for index := range 20 {
+		if f.requireValue(10); index < 2 {
+			f.waitUntilIdle() // A rejection causes a handshake only if no connection is open.
+		}
 	}
 	if limit := 2 + uint64(time.Since(startTime)/rejectionInterval); f.countHandshakes() > limit || f.peer.MalformedCount() != 0 {
 		t.Errorf("there were %d handshakes and %d malformed replies, expected at most %d and 0", f.countHandshakes(), f.peer.MalformedCount(), limit)

@@ -138,6 +138,11 @@ func (f *datagramFixture) editRoute(edit func(*route)) {
 	f.client.isDirty = true
 }
 
+// disableSilenceChecks keeps late or missing replies from causing a handshake and a probe.
+func (f *datagramFixture) disableSilenceChecks() {
+	f.editRoute(func(r *route) { r.client.checkLimiter.SetBurst(0) })
+}
+
 func (f *datagramFixture) getGrant() (current grant) {
 	f.editRoute(func(r *route) { current = *r.grant })
 	return current

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"math/rand/v2"
 	"os"
 	"strings"
@@ -136,6 +137,9 @@ func TestBudgetBoundsRetransmissions(t *testing.T) {
 
 func TestOneFlushSharesDatagramsAndSaturationMovesToTLS(t *testing.T) {
 	f, messageIDs := newDatagramFixture(t, respond), map[datagram.MessageID]bool{}
+	// On a slow machine, a late reply would otherwise count as congestion, which lowers the limit, or cause a ping.
+	f.editRoute(func(r *route) { r.congestedUntil, r.nextPingAt = 0, math.MaxInt64 })
+	f.disableSilenceChecks()
 	f.socket.setFilter(func(data []byte) []byte {
 		messageIDs[datagram.MessageID(data[1:])] = true
 		return data

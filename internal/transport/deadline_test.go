@@ -168,7 +168,17 @@ func TestListenerDelaysTheQueriesOfADominantRecord(t *testing.T) {
 	waitUntil(t, "a Query is delayed and then answered", func() bool {
 		must(other.Write(report))
 		mustExchange(t, peer, newRead(rpc.MaxSmallBytes))
-		mustExchange(t, peer, &wire.Request{Kind: wire.KindQuery})
+		// Only a burst is delayed, and the Queries of one flush are a burst on any machine.
+		results := make(resultQueue, 64)
+		for range cap(results) {
+			mustSend(t, peer, &wire.Request{Kind: wire.KindQuery}, results, 0)
+		}
+		peer.Flush()
+		for range cap(results) {
+			if received := results.receive(t); received.err != nil || received.reply.Status != wire.StatusOK {
+				t.Fatalf("a Query returned reply %v and error %v", received.reply, received.err)
+			}
+		}
 		return server.Stats().Admission.DelayedCount > 0
 	})
 }

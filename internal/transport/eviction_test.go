@@ -26,12 +26,9 @@ func TestConstantEviction(t *testing.T) {
 						_ = peer.Send(&wire.Request{Kind: wire.KindCommit, Version: storedVersion}, nil, 0, testTimeout)
 						peer.Flush()
 					} else if reply, err := exchange(t, peer, newRead(valueBytes)); err == nil {
-						if reply.Status == wire.StatusOverloaded && len(reply.Value) == 0 {
-							continue // On a loaded machine, admission control refuses a dominant client.
-						}
 						answeredCount++
 						if !bytes.Equal(reply.Value, patternValue[:valueBytes]) {
-							t.Errorf("wrong value of %d bytes", valueBytes)
+							t.Errorf("wrong value of %d bytes with status %v, expected %d bytes", len(reply.Value), reply.Status, valueBytes)
 						}
 					}
 				}

@@ -42,8 +42,11 @@ func TestConcurrentSendersGetTheirOwnReplies(t *testing.T) {
 		for _, queue := range queues {
 			for range requestCount {
 				received := queue.receive(t)
-				if received.err != nil || received.reply.Status != wire.StatusOK || !bytes.Equal(received.reply.Value, patternValue[:received.tag]) {
-					t.Fatalf("wrong result for a value of %d bytes; error is %v", received.tag, received.err)
+				if received.err != nil {
+					t.Fatal(received.err)
+				}
+				if reply := received.reply; reply.Status != wire.StatusOK || !bytes.Equal(reply.Value, patternValue[:received.tag]) {
+					t.Fatalf("wrong value of %d bytes with status %v, expected %d bytes", len(reply.Value), reply.Status, received.tag)
 				}
 			}
 		}

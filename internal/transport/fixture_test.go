@@ -154,9 +154,17 @@ func newPeer(options LinkOptions) *testPeer {
 	peer := &testPeer{}
 	peer.Peer = rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link {
 		peer.link = NewLink(options, receiver)
-		return peer.link
+		return zeroDelayLink{peer.link}
 	}})
 	return peer
+}
+
+// zeroDelayLink reports no queueing delay, so that a slow machine does not make the server refuse requests as overloaded.
+type zeroDelayLink struct{ *Link }
+
+func (l zeroDelayLink) Send(request *wire.Request, attempt rpc.Attempt) error {
+	attempt.QueueingDelay = 0
+	return l.Link.Send(request, attempt)
 }
 
 func newTestPeer(t testing.TB, address string, dialer dialFunction) *testPeer {

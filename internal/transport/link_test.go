@@ -122,7 +122,9 @@ func TestOutstandingRequestsAreBounded(t *testing.T) {
 	}
 	peer, results := newTestPeer(t, "unused", blockDial), make(resultQueue, maxOutstandingCount)
 	for index := range maxOutstandingCount {
-		mustSend(t, peer, newRead(0), results, uint64(index))
+		if err := peer.Send(newRead(0), results, uint64(index), time.Hour); err != nil {
+			t.Fatalf("Send of request %d returned %v", index, err)
+		}
 	}
 	if err := peer.Send(newRead(0), results, 0, testTimeout); !errors.Is(err, rpc.ErrQueueFull) {
 		t.Errorf("Send returned %v, expected ErrQueueFull", err)

@@ -131,5 +131,8 @@ func TestByzantineServers(t *testing.T) {
 	if status := cli.readReport(1, "status", "--can-stop", "s3"); len(status.Suspects) != 2 || status.ToleratedFailureCount != 0 {
 		t.Errorf("status is %+v, expected 2 suspects and no tolerated failure", status)
 	}
-	requireSubstrings(t, scrapeMetrics(t, cluster), forgeryMetric+`{kind="false_commit",server="s1",site="site-1"}`)
+	// The clients' accusations may reach status before the agent has evidence of its own.
+	waitUntil(t, "the agent's metrics name s1", func() bool {
+		return strings.Contains(scrapeMetrics(t, cluster), forgeryMetric+`{kind="false_commit",server="s1",site="site-1"}`)
+	})
 }

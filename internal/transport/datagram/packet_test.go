@@ -105,23 +105,38 @@ func FuzzOpen(f *testing.F) {
 	})
 }
 
-// The input is a list of plaintexts from a sender that has the keys. Each has its index, count, content ID and size.
-func FuzzReassembler(f *testing.F) {
-	f.Add([]byte{0, 2, 1, 255, 1, 2, 1, 9})
-	var manyMessages, oversizedMessage []byte
-	for index := range byte(255) {
-		manyMessages, oversizedMessage = append(manyMessages, 0, 255, index, 255), append(oversizedMessage, index, 255, 0, 255)
+// decodeFragments expands a fuzz input into fragments from a sender that has the keys. Each step has an index, a count,
+// a content ID and a size. Its fifth byte may select one of the first three, and its sixth how often to increment that.
+func decodeFragments(input []byte) (fragments []Fragment) {
+	// The fuzzer minimizes each new input, which takes a number of executions that is quadratic in its length.
+	const stepBytes, maxStepCount, indexOffset = 6, 8, 11
+	if len(input) > maxStepCount*stepBytes {
+		return nil
 	}
-	f.Add(manyMessages)
-	f.Add(oversizedMessage)
+	for ; len(input) >= stepBytes; input = input[stepBytes:] {
+		plaintext := [MaxBytes]byte{indexOffset: input[0], input[1], input[2]}
+		for range 1 + int(input[5]) {
+			if fragment, isValid := parseFragment(plaintext[:4*int(input[3])]); isValid {
+				fragments = append(fragments, fragment)
+			}
+			if input[4] > 2 {
+				break
+			}
+			plaintext[indexOffset+input[4]]++
+		}
+	}
+	return fragments
+}
+
+func FuzzReassembler(f *testing.F) {
+	f.Add([]byte{0, 2, 1, 255, 9, 0, 1, 2, 1, 9, 9, 0}) // one complete message
+	f.Add([]byte{0, 255, 0, 255, 2, 254})               // many partial messages
+	f.Add([]byte{0, 100, 0, 255, 0, 254})               // an oversized message
 	f.Fuzz(func(t *testing.T, input []byte) {
 		r := &Reassembler{GenerationBytes: MaxMessageBytes}
-		for ; len(input) >= 4; input = input[4:] {
-			plaintext := [MaxBytes]byte{11: input[0], 12: input[1], 13: input[2]}
-			if fragment, isValid := parseFragment(plaintext[:4*int(input[3])]); isValid {
-				if payload, _ := r.AddFragment(testKeys, MessageID{}, fragment); len(payload) > MaxMessageBytes {
-					t.Fatalf("payload has %d bytes", len(payload))
-				}
+		for _, fragment := range decodeFragments(input) {
+			if payload, _ := r.AddFragment(testKeys, MessageID{}, fragment); len(payload) > MaxMessageBytes {
+				t.Fatalf("payload has %d bytes", len(payload))
 			}
 		}
 		heldBytes := 0
