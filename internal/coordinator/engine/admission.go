@@ -162,9 +162,11 @@ func (s *scheduler) releaseSlotLocked(now time.Duration, j *job) {
 	}
 }
 
+// checkQueueTime runs when a slot has been released and o has left the queue. Withholding slots only saves
+// CPU time, so it causes no refusal as long as the other free slots would suffice for o and the whole queue.
 func (s *scheduler) checkQueueTime(now time.Duration, o *Operation) error {
 	switch queueTime := now - o.calledAt; {
-	case queueTime > maxQueueTime:
+	case queueTime > maxQueueTime && 1+len(s.queue) > s.freeSlotCount-1:
 		return errNoSlot
 	case queueTime > o.Deadline-now || !s.deadlines.isFeasible(now, o.Deadline):
 		return errTooLate

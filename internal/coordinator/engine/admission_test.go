@@ -109,3 +109,18 @@ func TestWriteAfterTheMaximumCounterFails(t *testing.T) {
 	requireErrors(t, f.waitFor(f.startWrite(time.Second)), register.ErrUnavailable, errCounterExhausted)
 	requireEqual(t, "number of Stores", f.requestCounts[wire.KindStore], 0)
 }
+
+func TestWithheldSlotsCauseNoRefusal(t *testing.T) {
+	f := newFixture(t, Limits{BatchingCount: 100, SaturationCount: 100, SlotCount: 4, MaxCount: 100})
+	f.scheduler.queueingDelay.Store(int64(maxBatchDelay))
+	var reads []*testOperation
+	for index := range byte(4) {
+		reads = append(reads, f.startOperation(&testOperation{Operation: Operation{Record: wire.RecordID{index}}}, DefaultTimeout))
+		reads[index].calledAt -= maxQueueTime
+	}
+	requireEqual(t, "number of queued jobs", len(f.scheduler.queue), 3)
+	for _, read := range reads {
+		requireEqual(t, "error", f.waitFor(read), nil)
+	}
+	f.requireReleased()
+}
