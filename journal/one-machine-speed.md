@@ -43,7 +43,8 @@ At five times the peak, 39% of the peak succeeded behind a queue, and 60% withou
 
 **With a queue** the cost was in the load generator (noisy profile): a context and timer for each arrival took 17% of the process, channel
 operations 12%, and formatting errors 5%. The client's own share of a refusal is mostly the HMAC of the key, at 6%. Arrivals of one millisecond now share a context, a caller
-takes the head of the queue itself, and errors are wrapped without formatting. Expired arrivals now reach the client; the generator used to drop them. One run gave 87%.
+takes the head of the queue itself, and errors are wrapped without formatting. Expired arrivals now reach the client; the generator used to drop them.
+Three runs gave 90, 90 and 98%, in at most 2.4 GiB. At twice the peak, one run with a queue gave 100%, and two without gave 100 and 110%.
 
 **Without a queue** each of 64 clients filled its 512 slots, four times the concurrency of the peak. One run each gave 54% with 512 slots and 90% with 128.
 A fixed 128 would limit a client to 4,300 operations/s at a round trip of 30 ms, so it applies only while requests queue for 10 ms.
