@@ -56,6 +56,7 @@ I made every seed wipe most disks. About 95% of those seeds run `recover`, again
 
 With those fixed, 16,000 seeds gave two stalls. An accepted value had outlived its promise, so a proposer of a lower slot began new rounds until its deadline.
 It now fails at once. The record's conditional writes stay refused, as behind any closed slot, until blind writes move it to another pair.
+The next 10,000 seeds gave no violation.
 
 With only conditional workloads, two more clients, and more pauses and power losses, 12,000 seeds gave no violation.
 
@@ -80,3 +81,4 @@ the last vote and the Store, and so can one that a silent member's return has ju
 |---|---|---|
 | `checkHistory` in the simulation | A restricted search precedes the full one; a step budget replaces the timeout | Above. It accepts a history only with a linearization that the full search would accept too. |
 | `scheduleBurst` in the simulation | Half of the bursts add a read that depends on a later page | No seed of the first 4,000 caught the mutations `first-committed` and `exclusive-cursor`. Seed 158 now catches both. |
+| `isConcurrentImport` in the simulation | A version with a sequence number is no import | It excused the lost edit of the mutation `slot-per-import`, which no seed of the first 25,000 caught. |

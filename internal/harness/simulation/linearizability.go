@@ -127,7 +127,7 @@ func (r *record) applyAccess(current wire.Version, a *access) (isLegal bool, nex
 // became visible only during the conditional write a. Absence and all such imports share one slot,
 // so a replaces it too.
 func (r *record) isConcurrentImport(current wire.Version, a *access) bool {
-	return current.Counter == 0 && a.expected.Less(current) && !slices.ContainsFunc(r.history, func(read *access) bool {
+	return current.Counter == 0 && current.Sequence == 0 && a.expected.Less(current) && !slices.ContainsFunc(r.history, func(read *access) bool {
 		return read.version == current && read.endedAt < a.startedAt
 	})
 }
