@@ -60,6 +60,9 @@ The next 10,000 seeds gave no violation.
 
 With only conditional workloads, two more clients, and more pauses and power losses, 12,000 seeds gave no violation.
 
+One of 40,000 further ordinary seeds stalled because `settle` failed: its three Fetches, sent within 3 ms, all overtook their Commits. The attempts are now spaced out.
+That trace also shows an agent holding back a decided record until it has tried the partition's other undecided ones, here for over 18 s. That is unchanged.
+
 ## The rewrite in settle
 
 To close the current pair, `settle` stores the record's value again with the next counter. That replaced any write with the current counter that completed

@@ -109,8 +109,10 @@ func (r *Replicator) sendCommit(clusterMap *cluster.Map, server cluster.Server, 
 // While version is only pending, the server excludes the lower versions that it has lost. A read that
 // began before version was stable may already have excluded version itself, and would then miss them all.
 func (r *Replicator) confirmCommit(clusterMap *cluster.Map, server cluster.Server, record wire.RecordID, version wire.Version) error {
-	const maxAttemptCount = 3
-	for range maxAttemptCount {
+	for _, delay := range []time.Duration{0, time.Millisecond, 20 * time.Millisecond, 200 * time.Millisecond} {
+		if delay > 0 { // A Commit has no reply, and an immediate Fetch may overtake it again.
+			task.Sleep(r.env, delay)
+		}
 		reply, err := r.Call(server, &wire.Request{Kind: wire.KindFetch, Map: clusterMap.ID(), Record: record, Versions: []wire.Version{version}})
 		if err != nil {
 			return fmt.Errorf("%w: %w", errTargetFailed, err)

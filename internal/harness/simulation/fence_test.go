@@ -67,3 +67,13 @@ func TestFenceIsAboveTheSlotOfALostVersion(t *testing.T) {
 	s.write()
 	s.extendChain(1)
 }
+
+func TestSettleWaitsForACommitThatItsFetchOvertakes(t *testing.T) {
+	s := newUndecidedScript(t)
+	s.agents[0].stop()
+	delay := s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindCommit}})
+	s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
+		s.schedule(100*time.Millisecond, func() { s.removeRule(delay) })
+		return chooseLowest(dispute)
+	}, s.record.id))
+}
