@@ -26,8 +26,8 @@ That this caused the one failure is an inference from the rate; `TestWithheldSlo
 | `TestForgedRejectionsCauseFewHandshakes` | It also counted the handshakes of checks for silence. | It disables those, and keeps its bound. It also lets the connection close twice: before, it passed without `rejectionInterval`, and now it fails 3 of 3 times. | 4695855 |
 | `TestListenerDelaysTheQueriesOfADominantRecord` | It needed 333 Queries/s, one after another. | It sends 64 in a flush. | 4695855 |
 | `TestByzantineServers` | Clients' accusations reached `status` before the agent had evidence. | It waits for the same metric. | 4695855 |
-| `TestKillOfAllServersLosesNoWrite` | A crashing writer's time ended inside `Open`, and that error canceled the whole schedule. | The harness opens that client without the deadline. | The parent of 055f636 |
-| `TestServiceReturnsWithoutAnOperator` | The second kill hit servers whose first recovery was still being awaited. | The harness postpones such a kill. Every recovery is still required, but no longer before the next kill is due; `active_within` sets a limit. Waiting across the kill instead would have passed a server that needs two restarts. | The parent of 055f636 |
+| `TestKillOfAllServersLosesNoWrite` | A crashing writer's time ended inside `Open`, and that error canceled the whole schedule. | The harness opens that client without the deadline. | db49126 |
+| `TestServiceReturnsWithoutAnOperator` | The second kill hit servers whose first recovery was still being awaited. | The harness postpones such a kill. Every recovery is still required, but no longer before the next kill is due; `active_within` sets a limit. Waiting across the kill instead would have passed a server that needs two restarts. | db49126 |
 
 `TestServiceReturnsAfterCongestion` is unchanged. The one failure of which a log exists had 7,392 retransmissions, and predates 9f99896.
 It now passed 9 of 9 runs under load, with 646 to 801. The last failed operation arrived at most 1.4 s after the fault, against a limit of 6 s.
