@@ -59,8 +59,10 @@ func runRecover(a *administration, options repair.RecoverOptions, isJSON bool) e
 	switch {
 	case errors.Is(err, repair.ErrTooFewSurvivors):
 		return fmt.Errorf("%w\nrestore a backup into a new cluster, or pass --allow-missing-records: the lost records then read as not found", err)
+	case len(summary.BlockingIDs) > 0:
+		return fmt.Errorf("%w\nstart or repair these servers, or give up their copies with --ignore: %v", err, summary.BlockingIDs)
 	case len(summary.FailedIDs) > 0:
-		return fmt.Errorf("%w\nstart or repair these servers, or give up their copies with --ignore: %v", err, summary.FailedIDs)
+		return fmt.Errorf("%w\nrepair these servers, keep their data, and run the command again: %v", err, summary.FailedIDs)
 	}
 	return err
 }

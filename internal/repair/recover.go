@@ -25,6 +25,9 @@ const evidenceExpiryDelay = quorum.EvidenceWindow + quorum.EvidenceWindow/10
 // Byzantine, so a record that none of them lists may well have existed.
 var ErrTooFewSurvivors = errors.New("too few members still have their data")
 
+// ErrRecoveryMapChanged means that a newer map, under which correct servers refuse its requests, ended a recovery.
+var ErrRecoveryMapChanged = errors.New("the cluster map changed during the recovery")
+
 // Verdict says what the surviving copies show about the highest version of a record that b+1 servers hold.
 type Verdict string
 
@@ -72,6 +75,9 @@ type RecoverySummary struct {
 
 	// FailedIDs are the servers that did not answer or refused a request.
 	FailedIDs []string `json:"failed_servers"`
+	// BlockingIDs are those of them that failed a partition, because they supplied no usable listing.
+	// Ignoring any other server would give up its copies and recover nothing more.
+	BlockingIDs []string `json:"blocking_servers,omitempty"`
 }
 
 // recovery is one call of Recover.
@@ -116,7 +122,23 @@ func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, e
 	} else if len(r.summary.FailedIDs) > 0 {
 		r.err = fmt.Errorf("these servers failed and were not activated: %s", strings.Join(r.summary.FailedIDs, ", "))
 	}
-	return r.summary, cmp.Or(env.Err(), r.err)
+	if err := r.checkInterruption(); err != nil {
+		// Correct servers fail too then, and an administrator who ignored one could lose the last copy of a write.
+		r.summary.FailedIDs, r.summary.BlockingIDs, r.err = []string{}, nil, err
+	}
+	return r.summary, r.err
+}
+
+// checkInterruption returns an error if requests may have failed through no fault of their servers.
+// Only a signed map proves a map change, so a Byzantine server cannot forge one to stay out of FailedIDs.
+func (r *recovery) checkInterruption() error {
+	if r.err != nil && r.env.Err() == nil {
+		r.ExchangeMaps(remote.GetServers(r.clusterMap))
+		if epoch := r.env.Store().Map().Epoch; epoch != r.clusterMap.Epoch {
+			return fmt.Errorf("%w, from epoch %d to %d; run the command again", ErrRecoveryMapChanged, r.clusterMap.Epoch, epoch)
+		}
+	}
+	return r.env.Err()
 }
 
 // findAffectedPartitions returns those that a member reports as not fully active, or that no write quorum reports at all.
@@ -157,9 +179,19 @@ func (r *recovery) recoverBatch(partitions []uint32) {
 }
 
 func (r *recovery) addFailedServers(ids []string) {
-	r.summary.FailedIDs = append(r.summary.FailedIDs, ids...)
-	slices.Sort(r.summary.FailedIDs)
-	r.summary.FailedIDs = slices.Compact(r.summary.FailedIDs)
+	r.summary.FailedIDs = mergeIDs(r.summary.FailedIDs, ids)
+}
+
+func (r *recovery) addBlockingServers(ids []string) {
+	r.addFailedServers(ids)
+	r.summary.BlockingIDs = mergeIDs(r.summary.BlockingIDs, ids)
+}
+
+// mergeIDs adds addedIDs to ids, and returns them sorted and without duplicates.
+func mergeIDs(ids, addedIDs []string) []string {
+	ids = append(ids, addedIDs...)
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 func (r *recovery) recoverPartition(partition uint32) error {

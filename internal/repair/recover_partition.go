@@ -52,7 +52,7 @@ func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID
 	if !makesProgress {
 		if p.unvouchedPageCount++; p.unvouchedPageCount > maxUnvouchedPageCount {
 			ids := p.selectIDs(func(index int) bool { return pages[index] != nil && getListingEnd(pages[index]) == end })
-			p.recovery.addFailedServers(ids)
+			p.recovery.addBlockingServers(ids)
 			return end, fmt.Errorf("%d pages from %s had no record that %d servers hold", p.unvouchedPageCount, strings.Join(ids, ", "), p.Vouch)
 		}
 	}
@@ -72,7 +72,7 @@ func (p *partitionRecovery) checkPages(pages []*wire.Reply) error {
 		return pages[index] == nil && !slices.Contains(options.IgnoredIDs, p.servers[index].ID)
 	})
 	if len(silentIDs) > 0 {
-		p.recovery.addFailedServers(silentIDs)
+		p.recovery.addBlockingServers(silentIDs)
 		return fmt.Errorf("no answer from %s, whose copies may be the newest", strings.Join(silentIDs, ", "))
 	}
 	var survivors tally
