@@ -20,7 +20,7 @@ import (
 // would collect garbage hundreds of times a second. The limit keeps the process under 512 MiB.
 const (
 	bulkGCPercent   = 800
-	bulkMemoryLimit = 320 << 20
+	bulkMemoryLimit = 400 << 20
 )
 
 // bulkFlags are the flags that import, export and restore share.

@@ -14,12 +14,13 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// ConcurrencyPerCoordinator is the number of operations that a coordinator runs without queueing them.
-const ConcurrencyPerCoordinator = 512
+// ConcurrencyPerCoordinator is the number of records in flight that share a coordinator. A coordinator
+// runs only 128 operations while its requests wait in queues, so a fast import needs several.
+const ConcurrencyPerCoordinator = 256
 
 // The defaults of Options.
 const (
-	DefaultConcurrency = 3 * ConcurrencyPerCoordinator // see journal/import-merge.md
+	DefaultConcurrency = 6 * ConcurrencyPerCoordinator // see journal/import-speed.md
 	DefaultTimeout     = time.Minute
 )
 
