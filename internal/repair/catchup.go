@@ -32,6 +32,8 @@ type catchUp struct {
 	target     cluster.Server
 	bootID     uint64
 	isCanceled bool
+	// isSinglePass means that no later pass retries an undecided record.
+	isSinglePass bool
 
 	unfenced   []uint32      // joined partitions whose previous group may still answer under the old map
 	fallbackAt time.Duration // when recovering sources begin to count
@@ -80,7 +82,7 @@ func (a *Agent) catchUpOnce(server cluster.Server) error {
 	if err != nil {
 		return err
 	}
-	c := &catchUp{agent: a, clusterMap: a.env.Store().Map(), target: server, bootID: status.Control.BootID}
+	c := &catchUp{agent: a, clusterMap: a.env.Store().Map(), target: server, bootID: status.Control.BootID, isSinglePass: true}
 	if len(a.FencePreviousEpoch(c.clusterMap, GetJoinedPartitions(c.clusterMap, server.ID))) > 0 {
 		return errUnfenced
 	}

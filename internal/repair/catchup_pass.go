@@ -29,7 +29,7 @@ var errUndecided = errors.New("the record is undecided")
 type catchUpPass struct {
 	*copier
 	catchUp *catchUp
-	// After readTimeout a record is left undecided, so that it does not block its partition.
+	// After readTimeout at the latest, a record is left undecided. See getReadTimeout.
 	readTimeout time.Duration
 	err         error // the first failure that did not end the pass
 	// needsRecoveringSources is set once they have decided a record that the active sources did not.
@@ -39,7 +39,7 @@ type catchUpPass struct {
 	joinedCount     int              // running scans that other passes have started
 	joinedScanEnded task.Signal
 
-	queued       []uint32 // partitions that are current and wait for an Activate
+	queued       wire.ControlRequest // the partitions and records that are current and wait for an Activate
 	isActivating bool
 }
 
@@ -132,10 +132,7 @@ func (p *catchUpPass) catchUpPartition(scan *scan) error {
 		}
 	}
 	if wasActive {
-		if len(activation.Decided) == 0 {
-			return nil
-		}
-		return p.activate(wire.ControlRequest{Decided: activation.Decided[:min(len(activation.Decided), maxUndecidedCount)]})
+		return nil
 	}
 	if len(activation.Undecided) == 0 {
 		p.queueActivation(scan.partition)
@@ -144,29 +141,40 @@ func (p *catchUpPass) catchUpPartition(scan *scan) error {
 	return p.activate(wire.ControlRequest{Partitions: []uint32{scan.partition}, Undecided: activation.Undecided})
 }
 
-// catchUpPage adds the outcome of each record in page to activation.
+// catchUpPage adds the undecided records of page to activation. In an active partition, it activates each other record at once.
 func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, activation *wire.ControlRequest) error {
-	activation.Decided = append(activation.Decided, page.decided...)
+	for _, record := range page.decided {
+		p.queueRecordActivation(record)
+	}
 	inactive := slices.DeleteFunc(page.differences, func(found difference) bool { return found.targetState == wire.StateActive })
 	return task.RunEach(p.copySlots, inactive, func(found difference) error {
 		if p.catchUp.isCanceled {
 			return errCanceled
 		}
-		err := p.catchUpRecord(scan, page, found)
+		err := p.catchUpRecord(scan, page, found, p.getReadTimeout(page, len(activation.Undecided)))
 		switch {
 		case errors.Is(err, errUndecided) && len(activation.Undecided) < maxUndecidedCount:
 			activation.Undecided = append(activation.Undecided, found.record)
 			p.recordFailure(fmt.Errorf("record %s: %w", found.record, err))
 			return nil
 		case err == nil && page.targetState == wire.StateActive:
-			activation.Decided = append(activation.Decided, found.record)
+			p.queueRecordActivation(found.record)
 		}
 		return err
 	})
 }
 
+// getReadTimeout is short while the whole partition waits for the read, because each record that cannot be decided
+// uses all of it. A large value gets readTimeout once the partition is active, or if it nears maxUndecidedCount.
+func (p *catchUpPass) getReadTimeout(page *comparison, undecidedCount int) time.Duration {
+	if page.targetState == wire.StateActive || undecidedCount >= maxUndecidedCount/2 || p.catchUp.isSinglePass {
+		return p.readTimeout
+	}
+	return decisionTimeout
+}
+
 // catchUpRecord runs an ordinary read, with all four conditions, and stores its result on the target.
-func (p *catchUpPass) catchUpRecord(scan *scan, page *comparison, found difference) error {
+func (p *catchUpPass) catchUpRecord(scan *scan, page *comparison, found difference, timeout time.Duration) error {
 	triesActiveSources := page.activeSourceCount >= scan.rule.Exclusion && !p.needsRecoveringSources
 	rule := newCatchUpRule(p.clusterMap, scan.partition, scan.target)
 	if triesActiveSources {
@@ -175,7 +183,7 @@ func (p *catchUpPass) catchUpRecord(scan *scan, page *comparison, found differen
 		}
 	}
 	rule.RecoveringSources = true
-	result, err := scan.shared.readRecord(p.copier, found.record, rule, p.readTimeout)
+	result, err := scan.shared.readRecord(p.copier, found.record, rule, timeout)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUndecided, err)
 	}
@@ -198,16 +206,29 @@ func (p *catchUpPass) commitResult(record wire.RecordID, result register.ReadRes
 // queueActivation activates partition in the background, together with others.
 // If the request fails, the next pass finds the partition inactive.
 func (p *catchUpPass) queueActivation(partition uint32) {
-	p.queued = append(p.queued, partition)
+	p.queued.Partitions = append(p.queued.Partitions, partition)
+	p.sendQueuedActivations()
+}
+
+// queueRecordActivation does the same for a decided record of an active partition.
+// It leaves the record to the next pass if the request is full.
+func (p *catchUpPass) queueRecordActivation(record wire.RecordID) {
+	if len(p.queued.Decided) < maxUndecidedCount {
+		p.queued.Decided = append(p.queued.Decided, record)
+	}
+	p.sendQueuedActivations()
+}
+
+func (p *catchUpPass) sendQueuedActivations() {
 	if p.isActivating {
 		return
 	}
 	p.isActivating = true
 	p.env.Go(func() {
-		for len(p.queued) > 0 && p.env.Err() == nil {
-			partitions := p.queued
-			p.queued = nil
-			p.recordFailure(p.activate(wire.ControlRequest{Partitions: partitions}))
+		for len(p.queued.Partitions)+len(p.queued.Decided) > 0 && p.env.Err() == nil {
+			activation := p.queued
+			p.queued = wire.ControlRequest{}
+			p.recordFailure(p.activate(activation))
 			task.Sleep(p.env, activationInterval)
 		}
 		p.isActivating = false
