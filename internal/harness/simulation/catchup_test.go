@@ -37,7 +37,7 @@ func TestWipedMembersDoNotReviveAnOldEpoch(t *testing.T) {
 	// An agent finds the partial write vouched and not excluded, and pauses before its write-back arrives.
 	paused := s.addHost(pki.RoleRepair, s.adminStore.CloneInMemory())
 	s.interruptLink(dropMessage, link{from: paused, to: []*server{s.lagging[1], s.holders[3]}})
-	delay := s.interruptLink(dropMessage, link{from: paused, to: wiped, kinds: []wire.Kind{wire.KindStore}})
+	delay := s.interruptLink(refuseMessage, link{from: paused, to: wiped, kinds: []wire.Kind{wire.KindStore}})
 	s.interruptLink(dropMessage, link{from: paused, kinds: []wire.Kind{wire.KindExchange}})
 	read := paused.newRead(s.record, register.ReadOptions{CatchUp: &register.CatchUp{CountedIfIncomplete: ^quorum.Set(0)}}).start(0)
 	s.runFor(time.Second)

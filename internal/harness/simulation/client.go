@@ -92,9 +92,11 @@ type simulatedLink struct {
 	server   *server
 	receiver rpc.Receiver
 	queued   []*call
+	lastID   uint64 // of the latest request
 }
 
 func (l *simulatedLink) Send(request *wire.Request, attempt rpc.Attempt) error {
+	l.lastID = attempt.ID
 	if !l.host.countRequest() {
 		return nil
 	}
@@ -128,10 +130,16 @@ func (l *simulatedLink) Flush() {
 	}
 }
 
+// Abort fails the requests so far, as the transport does when it closes a silent connection.
+// Those in transit may still be executed.
+func (l *simulatedLink) Abort(cause error) {
+	lastID := l.lastID
+	l.host.sim.scheduleOn(l.host, 0, func() { l.receiver.HandleFailure(0, lastID, cause) })
+}
+
 func (*simulatedLink) State() rpc.LinkState           { return rpc.LinkConnected }
 func (*simulatedLink) Identity() (pki.Identity, bool) { return pki.Identity{}, false }
 func (*simulatedLink) Connect()                       {}
-func (*simulatedLink) Abort(error)                    {}
 func (*simulatedLink) Disconnect()                    {}
 func (*simulatedLink) Close(context.Context)          {}
 
