@@ -35,7 +35,7 @@ type record struct {
 
 	history      []*access
 	historyClock int64
-	sealedAt     map[wire.Version]int64 // the historyClock at which a blind write got its version
+	calledAt     map[wire.Version]int64 // the historyClock at the start of a blind write
 }
 
 type write struct {
@@ -130,10 +130,10 @@ func (s *simulation) createVersion(r *record, counter uint64, valueBytes int) (w
 }
 
 func (r *record) addBlindWrite(version wire.Version, value []byte) {
-	if r.sealedAt == nil {
-		r.sealedAt = map[wire.Version]int64{}
+	if r.calledAt == nil {
+		r.calledAt = map[wire.Version]int64{}
 	}
-	r.writes, r.sealedAt[version] = append(r.writes, write{version, value}), r.historyClock
+	r.writes, r.calledAt[version] = append(r.writes, write{version, value}), r.historyClock
 }
 
 // addGivenVersion records the write of a conditional write's step. Several clients may write one successor.

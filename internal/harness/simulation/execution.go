@@ -24,6 +24,7 @@ type execution struct {
 	// crashAfter is the number of requests after which the caller crashes, or negative.
 	crashAfter int
 	onDone     func()
+	access     *access // its entry in the history, or nil
 
 	lowerBound wire.Version // the record's floor at the start
 
@@ -58,8 +59,13 @@ func (h *host) newRead(r *record, options register.ReadOptions) *execution {
 }
 
 func (h *host) newWrite(r *record, valueBytes int) *execution {
-	e := h.newStore(r, register.WriteOptions{Seal: func(counter uint64) (wire.Version, []byte) {
-		return h.sim.createVersion(r, counter, valueBytes)
+	var e *execution
+	e = h.newStore(r, register.WriteOptions{Seal: func(counter uint64) (wire.Version, []byte) {
+		version, value := h.sim.createVersion(r, counter, valueBytes)
+		if e.access != nil {
+			r.calledAt[version] = e.access.startedAt
+		}
+		return version, value
 	}})
 	e.kind = kindWrite
 	return e

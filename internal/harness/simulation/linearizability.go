@@ -42,10 +42,11 @@ func (e *execution) startRecorded(timeout time.Duration) *execution {
 	if e.kind != kindRead && e.kind != kindWrite {
 		return e.start(timeout)
 	}
-	entry, onDone := e.record.beginAccess(e.kind), e.onDone
+	e.access = e.record.beginAccess(e.kind)
+	onDone := e.onDone
 	e.onDone = func() {
 		if e.err == nil {
-			e.record.endAccess(entry, e.version)
+			e.record.endAccess(e.access, e.version)
 		}
 		if onDone != nil {
 			onDone()
@@ -154,7 +155,7 @@ func (r *record) listOperations() (operations []porcupine.Operation) {
 	}
 	for _, w := range r.writes {
 		if isUnexplained[w.version] && w.version.Sequence == 0 {
-			addOperation(&access{kind: kindWrite, version: w.version, startedAt: r.sealedAt[w.version]})
+			addOperation(&access{kind: kindWrite, version: w.version, startedAt: r.calledAt[w.version]})
 		}
 	}
 	return operations
