@@ -24,7 +24,7 @@ const (
 	// A message is silent if its server sends nothing for silenceTimeoutCount timeouts, and at least minSilenceTime.
 	minSilenceTime      = 250 * time.Millisecond
 	silenceTimeoutCount = 4
-	// A client starts checkBurstCount checks at once, and then one in each checkInterval.
+	// A client starts checkBurstCount checks at once, and then one in each checkInterval. A connection that congestion opens counts as one.
 	checkBurstCount = 3
 	checkInterval   = 5 * time.Second
 	// While other servers answer, a route is checked after minSilentCount silent
@@ -33,6 +33,8 @@ const (
 	maxCheckDoublingCount = 5
 
 	probeLifetime = 3 * time.Second
+	// minProbeSilenceTime exceeds minSilenceTime, because a wrong verdict costs a handshake with every server.
+	minProbeSilenceTime = time.Second
 	// probeInterval separates the probes of a route that uses TLS. Only requests cause them.
 	probeInterval = 30 * time.Second
 	pingInterval  = time.Second
@@ -44,12 +46,15 @@ func newCheckLimiter() *rate.Limiter {
 	return rate.NewLimiter(rate.Every(checkInterval), checkBurstCount)
 }
 
-func (r *route) sendProbeLocked(now time.Duration) {
+// sendProbeLocked takes the duration of the handshake or ping that the server has just answered, or 0.
+// A slow one shows a queue, in which the probe will wait too.
+func (r *route) sendProbeLocked(now, checkDuration time.Duration) {
 	m := r.newMessageLocked(now)
 	envelope := m.getEnvelope()
 	m.purpose, m.payload, m.expiresAt = purposeProbe, newProbeFrame(envelope.GetCapacity()), now+probeLifetime
 	r.nextProbeAt = now + probeInterval
 	m.startLocked(now)
+	m.silentAt = max(m.silentAt, now+max(minProbeSilenceTime, 2*checkDuration))
 }
 
 func (r *route) sendPingLocked(now time.Duration) {
@@ -68,7 +73,7 @@ func (m *message) handleProbeReplyLocked(now time.Duration) {
 	m.removeLocked()
 	if m.purpose == purposePing {
 		if r.isUsable.Load() && now >= r.congestedUntil && slices.ContainsFunc(r.listMessagesLocked(), (*message).isSilent) {
-			r.sendProbeLocked(now)
+			r.sendProbeLocked(now, now-m.createdAt)
 		}
 		return
 	}

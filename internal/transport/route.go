@@ -105,9 +105,11 @@ func (r *route) getRequestLimitLocked(now time.Duration) int32 {
 }
 
 func (r *route) isSaturatedLocked(now time.Duration) bool {
-	return r.unansweredCount >= r.getRequestLimitLocked(now) || r.unansweredBytes >= maxRouteRequestBytes ||
+	return r.unansweredCount >= maxRouteRequestCount || r.unansweredBytes >= maxRouteRequestBytes ||
 		// An outage also leaves many requests unanswered, and must not open connections to every server.
-		(r.client.unansweredCount >= maxClientRequestCount && len(r.client.silentRoutes) == 0)
+		(r.client.unansweredCount >= maxClientRequestCount && len(r.client.silentRoutes) == 0) ||
+		// Handshakes add to congestion, so without a limit those of many idle clients would sustain it.
+		(r.unansweredCount >= r.getRequestLimitLocked(now) && (r.stream.Load() != nil || r.client.checkLimiter.Allow()))
 }
 
 func (r *route) Flush() {
@@ -164,7 +166,7 @@ func (r *route) connectLocked(now time.Duration) {
 	if !r.isUsable.Load() {
 		r.openStreamLocked(now).link.Connect()
 		if r.grant != nil && now >= r.nextProbeAt {
-			r.sendProbeLocked(now)
+			r.sendProbeLocked(now, 0)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ const (
 	streamReuseTime = 2 * time.Second
 	// A saturated route uses only its stream, until it has had fewer than minPreferredCount unanswered requests for preferenceTime.
 	preferenceTime = time.Second
+	grantTimeout   = 2 * handshakeTimeout
 )
 
 // stream is the TLS Link of a route, and that Link's rpc.Receiver.
@@ -118,7 +120,7 @@ func (s *stream) send(request *wire.Request, attempt rpc.Attempt) error {
 }
 
 func (s *stream) requestGrantLocked(now time.Duration) {
-	s.grantDueAt = now + 2*handshakeTimeout
+	s.grantDueAt = now + grantTimeout
 	s.link.requestGrant()
 }
 
@@ -127,6 +129,8 @@ func (s *stream) handleGrant(g *grant, clockOffset time.Duration) {
 	r, c := s.route, s.route.client
 	c.mutex.Lock()
 	defer c.sendAndUnlock()
+	now := clock.GetUptime()
+	requestedAt := cmp.Or(s.grantDueAt, now+grantTimeout) - grantTimeout
 	s.grantDueAt, s.isGrantRefused = 0, g == nil
 	if g == nil {
 		return
@@ -134,7 +138,7 @@ func (s *stream) handleGrant(g *grant, clockOffset time.Duration) {
 	if g.ClientSerial = c.options.Credentials.Identity().Serial; c.isGrantValid(g) {
 		r.grant, r.clockOffset, r.isOffsetLoaded, c.isDirty = g, clockOffset, false, true
 		if !r.isClosed && (r.isSilent || !r.isUsable.Load()) {
-			r.sendProbeLocked(clock.GetUptime())
+			r.sendProbeLocked(now, now-requestedAt)
 		}
 	}
 }
