@@ -46,7 +46,7 @@ A new test that was loosened before its first commit is visible only if its auth
 | The mutation `inactive-member-votes-for-a-removal` | Only its script must catch it | d04a050 | **Weaker, and left**, like those of conditional writes |
 | `TestRestartOfBothEndsNeedsNoHandshakeOrCorrection`, `TestWrongClockEstimateIsCorrected` | A Query precedes the Store; a deleted field is not read | 78aa3c9 | Accepted. `TestStoreIsNeverDatedByAnUnconfirmedOffset` checks the new rule. |
 | `TestServersThatLieOnlyToClientsAreNamed` | Uses the coordinator, and triggers its map polls itself | 8710f9b | **Weaker, and left.** It no longer shows that an ordinary client reports a liar unprompted. |
-| `TestConstantEviction` | An empty refusal for overload counts as no answer, not as a wrong value | The one that adds this row | The reviewer's own change. On a starved core all 88 "wrong values" were such refusals. Each client still needs 60 correct values. |
+| `TestConstantEviction` | An empty refusal for overload counts as no answer, not as a wrong value | dae9679 | The reviewer's own change. On a starved core all 88 "wrong values" were such refusals. 4695855 removed this exception again; see [speed-independent-tests.md](speed-independent-tests.md). |
 | `TestOutstandingRequestsAreBounded` | The mock's dial outlasts its 5 s timeout | 3677764 | The reviewer's own change. Under the race detector and load, the dial timed out before 32,768 requests were queued. No assertion changed. |
 
 ## What the simulator still allows
