@@ -48,6 +48,13 @@ A new test that was loosened before its first commit is visible only if its auth
 | `TestServersThatLieOnlyToClientsAreNamed` | Uses the coordinator, and triggers its map polls itself | 8710f9b | **Weaker, and left.** It no longer shows that an ordinary client reports a liar unprompted. |
 | `TestConstantEviction` | An empty refusal for overload counts as no answer, not as a wrong value | dae9679 | The reviewer's own change. On a starved core all 88 "wrong values" were such refusals. 4695855 removed this exception again; see [speed-independent-tests.md](speed-independent-tests.md). |
 | `TestOutstandingRequestsAreBounded` | The mock's dial outlasts its 5 s timeout | 3677764 | The reviewer's own change. Under the race detector and load, the dial timed out before 32,768 requests were queued. No assertion changed. |
+| `TestConstantEviction`, and the transport's fixture | The test's peer reports no queueing delay; the allowance for refusals is gone | 4695855 | Stricter than the reviewer's change. A third reader accepted that one and the row above. |
+| `TestOneFlushSharesDatagramsAndSaturationMovesToTLS`, the test of forged rejections | Silence checks are off | 4695855 | Accepted. The second now fails without the rate limit, and did not before. |
+| The test of delayed Queries; `TestByzantineServers` | Sends a burst; waits for the same metric | 4695855 | Accepted |
+| Repeated kills, and a crashing writer's `Open` | A kill waits for the previous recovery | db49126 | **Weaker, and left.** Each recovery must finish, but no longer before the next kill is due. |
+| `TestPageAboveItsCursorIsRejected`, the mutation for truncated pages, `TestQueuedArrivalsKeepTheirOrderAndDeadline` | Follow the Fetch beside paging; allow the deadline's rounding of 1 ms | Up to bd57b57 | Accepted |
+| Simulator: `Abort`; `TestWipedMembersDoNotReviveAnOldEpoch` | Fails outstanding requests; refuses the Stores that it dropped | cf5c07b | Accepted. The transport does so, and the test still catches its mutation. |
+| Simulator: the start of a write of unknown outcome | Its call, not the end of its Query | The parent of c6129a0 | See [the campaigns](simulation-campaigns.md). |
 
 ## What the simulator still allows
 

@@ -1,6 +1,6 @@
 # Bottlenecks at scale
 
-What the runs on separate machines revealed, in the order found. [Scale](../docs/scale.md) describes the hardware and has the final figures.
+What the runs on separate machines revealed, in the order found. [The figures of 0.1.0](figures-0.1.0-scale.md) describe the hardware and have the final results.
 Each configuration ran once, because a run takes minutes on 700 cores.
 
 The rehearsals used 36 servers on nine 4-core machines and six 8-core load machines, with the full run's records, requests and connections per server.

@@ -1,0 +1,35 @@
+# Handshake storms with 40,000 workstations
+
+Datagrams remove the connections, but each fallback to TLS can bring them back. Four runs on [the contract's machines](../docs/scale.md#the-contract), with servers of 126e18e and clients of 8710f9b:
+
+| Run | Failed | Requests over TLS | Most descriptors in a load process |
+|---|---|---|---|
+| Two sites lie, 180 s. Thirteen load processes failed, several because they were not ready at the start. | 1,504,072 | 11.9% | 19,999 |
+| The same for 90 s, with all processes ready | 0 | 0.003% | 358 |
+| Power loss, and 60 s of load after the restart | 1,535,333 | 9.1% | 15,330 |
+| Power loss, and 37 s after it, with the changes below | 563,847 | 3.5% | 18,864 |
+
+In the third run a load machine still opened 1,400 connections a second, at 100% CPU, a minute after the restart. A server machine had idle cores.
+
+## A violation that was none
+
+The first run reported a stale read of key 1470, in a read-back that had lasted into the next run.
+A value's ID is a hash of its header. A search over the headers found that ID for write 17 of process 13 of the *next* run, so the value was newer.
+The checker takes any other run's value for an initial one. Runs on the same keys must not overlap.
+
+## Changes
+
+Both come from reading the code, and were measured only together.
+
+- **Congestion opened a connection** to each server with two unanswered requests, which an idle client has after any outage. Those connections now share the limit of the checks: three, then one in 5 s.
+  Removing the rule was rejected, because `scenarios/congestion.toml` needs it.
+- **A probe that was 250 ms late meant that UDP is blocked**, even after a handshake that had taken seconds. It now has 1 s, and twice the handshake's time.
+
+In the third run the median read of the whole run took 7.3 s. In the fourth, the median was 36 ms after 7 s, but about 8,000 operations a second kept failing.
+
+## Not solved
+
+A load process holds 334 clients on less than two cores, so one client's handshakes starve the others, and starved clients see silence and start more.
+Arrivals were dispatched up to 24 s late. Separate workstations lack that coupling, but a site's uplink may supply it. No saturated process was profiled.
+
+Next: count the connections by cause; measure the retries of the operations that wait through an outage (11 million retransmissions); and repeat the run with load machines of twice the size.

@@ -1,0 +1,24 @@
+# The campaigns of 0.2.0
+
+Each campaign used new seeds, because any change to the code shifts their schedules.
+
+| Commit | Seeds | Violations |
+|---|---|---|
+| About 9f99896 | 1,000,000 | 7; see [expiring evidence](expiring-evidence.md) |
+| 674f3a7 | 2,004,000 from 10,000,000 | 4, below |
+| c6129a0 | 2,004,000 from 20,000,000 | 0 |
+
+At two violations in a million before, one clean campaign does not show that none remains.
+
+| Seed | Report | Cause | Change |
+|---|---|---|---|
+| 10254600 | A stable version was lost | Product, past the fault model. `recover` blamed correct servers for a map change, and advised ignoring them. One held the last copy. | It reports the map change, and advises `--ignore` only for a server that gave no listing. |
+| 10813351 | No progress | Product. Six undecidable records took 10 s each, in series, before their partition was activated. | A read gets 1.5 s while its partition waits. A decided record is activated at once. |
+| 10623865 | No progress | Simulator. Its link ignored `Abort`, with which the client ends a silent connection. | It fails the outstanding requests. |
+| 10940402 | Not linearizable | Checker. It dated a write of unknown outcome from the end of its Query. With the time of the call, the same history is linearizable. | It uses the time of the call. |
+
+## Left
+
+- A correct server that restarts during `recover` is still named as blocking, because a liar can claim a restart. Ignoring it can lose its copies.
+- The simulated administrator ignores any server that fails twice, which is more than the command advises. A link's backlog can outlast the faults. Either may fail a future seed.
+- From reading the code: replies in datagrams may keep a dead connection from counting as silent, so that a large Store waits for its whole timeout.
