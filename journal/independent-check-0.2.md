@@ -96,7 +96,7 @@ The failed calls include those that were canceled or made without a quorum.
 The calls met 346 server kills, most of them in 31 restarts of all servers, 85 cuts, 38 pauses, 19 damaged disks, 241 changes of a liar's behavior,
 655 client restarts, 5 membership changes and 2 key rotations.
 
-All seven clusters ran again after later fixes, with no violation: 481,121 calls at cf5c07b.
+All seven clusters ran again after later fixes, with no violation: 481,121 calls at cf5c07b, and 501,586 at c1c2c89.
 Earlier runs passed too: 220,996 calls at 23d290f, and 277,676 at 4aed9ff, of which 53,805 ran with the race detector in every process.
 
 Two more runs at 674f3a7 aimed at the removal of abandoned writes. They let up to 400 writes reach only the liars and two correct servers.
