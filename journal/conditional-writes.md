@@ -63,6 +63,20 @@ Nine servers, six runs each, at a load average of 14 to 23.
 | 16 clients at 2 to 30 ms, the same liars | Means 3.2 to 3.5 s, worst 4.0 s |
 | Median PutIf over median Put: 0 B, 2 KB, 4 MiB; 2 KB at 2 to 30 ms | 3.10, 3.21, 2.93; 3.01 |
 
+## Cost of the longer version
+
+The target was under 3% of the peak benchmark. I ran `DURATION=4s scripts/measure-targets peak` five times on each commit, alternately,
+on a 32-core virtual machine that ran nothing else. Its cores waited 7 to 33 s per run for the host's.
+
+| Commit | Operations/s, in order | Median | Median CPU per operation |
+|---|---|---|---|
+| 986b543, before | 194,780; 213,822; 197,055; 202,745; 200,188 | 200,188 | 119.0 µs |
+| 563bb0f, with origin, sequence and ballot | 212,557; 200,611; 174,748; 190,122; 190,833 | 190,833 | 125.4 µs |
+
+**That misses the target:** the median throughput fell by 4.7% and the CPU time rose by 5.4%. The longer version was slower in four of five pairs,
+but the pairs range from 9% faster to 11% slower, so these runs cannot exclude a cost under 3%.
+Later, f6b89fa made a read's inner loops compare versions through pointers. That change was not timed by itself, so the remaining cost is unknown.
+
 ## Checking
 
 The simulator gives each record's history to Porcupine's own search. That timed out on 200 concurrent updates, so the harness for real processes still finds

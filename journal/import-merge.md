@@ -94,6 +94,7 @@ I imported 150,000 new lists into nine local servers, once or twice per setting.
 | 8 | 2,048 | 2,947 | 244 | 192 | 96 |
 
 More records in flight gain nothing by themselves, because a coordinator runs 512 operations. Peak memory was 316 to 331 MiB in every run.
+import-speed.md has later measurements, which changed these settings.
 
 Adding one resource to each of 60 lists of 3 MB took 830 to 1,230 MiB, until reads were limited by a moving average of their size: 326 MiB.
 A dry run with a map of a million patients took 70 CPU-seconds and 460 to 480 MiB with a Go map of strings, and 29 s and 369 MiB without pointers.
