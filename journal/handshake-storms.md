@@ -30,6 +30,24 @@ In the third run the median read of the whole run took 7.3 s. In the fourth, the
 ## Not solved
 
 A load process holds 334 clients on less than two cores, so one client's handshakes starve the others, and starved clients see silence and start more.
-Arrivals were dispatched up to 24 s late. Separate workstations lack that coupling, but a site's uplink may supply it. No saturated process was profiled.
+Arrivals were dispatched up to 24 s late. Separate workstations lack that coupling, but a site's uplink may supply it.
 
-Next: count the connections by cause; measure the retries of the operations that wait through an outage (11 million retransmissions); and repeat the run with load machines of twice the size.
+We then counted connections and messages by cause on 50 cores: 240 servers at 10 sites, 16 ms from two load machines with 350 to 450 clients each.
+
+- **Each client's first operation caused ten or more map exchanges over TLS**: 450 clients opened 8,500 connections in 12 s, and none in their next run.
+  We first blamed the daily confirmation of the map, but confirming in advance changed nothing, and was reverted. The remaining explanation is that the clients had `init`'s map of epoch 0,
+  and that the engine exchanges maps with *every* member that answers `WrongMap`. It would explain the first run above, and would recur at each membership change.
+  Asking b+1 sites at a time would save 70%. Sending exchanges in datagrams would save all, and 670 handshakes a second for polls. Neither is built.
+- **An outage quadruples a client's messages and CPU time.** On the 3-core machine, latency was not recorded, but the message rate was normal 7 to 11 s after the servers' start.
+  The 2-core machine was saturated before the fault. There, each wrong verdict that UDP is blocked opened 30 to 80 connections.
+
+| 350 clients, in 4 s | New messages, of which pings | Retransmissions | CPU, s |
+|---|---|---|---|
+| Before the outage | 17,301; 0 | 1 | 2.2 |
+| At its end | 51,712; 9,621 | 13,607 | 7.9 |
+| The same, with one ping a second for each client, and no retransmission while over b servers are silent | 44,956; 1,667 | 386 | 8.5 |
+
+That last change was **rejected**: it saved no CPU time, released 22,387 retransmissions at the restart, and made `TestForgedRejectionsCauseFewHandshakes` time out.
+So the CPU time is elsewhere, perhaps in the engine's retries or in redials.
+
+Next: profile a client during an outage; move routes to TLS one at a time; and repeat the run with load machines of twice the size.
