@@ -64,7 +64,10 @@ func TestFloodingLiarsDoNotProlongPaging(t *testing.T) {
 	}
 	s.startLying(imitateOldest, imitateOldest)
 	// The liars fill each page with invented versions directly below the cursor, and so vouch for no partial write.
+	messageCount := 0
 	s.interceptMessage = func(m message) {
+		messageCount++
+		s.require(messageCount <= 10*partialWriteCount, "the read has no result after %d messages", messageCount)
 		if m.reply == nil || m.reply.Kind != wire.KindRead || !m.server.isByzantine {
 			return
 		}
