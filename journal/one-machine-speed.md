@@ -77,3 +77,30 @@ The peak of bd57b57 was 152,532, 185,163 and 183,956 operations/s, alternated wi
 The client's profile (noisy) is flat: system calls take 9%, and comparing versions, searching candidates and the first access to an execution take 3 to 5% each,
 probably as cache misses among 8,192 operations. Comparing versions through pointers removed one allocation from each search, and was not timed by itself.
 One owner for each shard of operations, working in contiguous memory, is the next thing to try.
+
+## Comparison with 0.1.0 and etcd
+
+Release 0.1.0 (4429eea) and f2217f2 ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine. No run was discarded.
+Each run includes etcd 3.7.4, which thus has six, listed in order: the odd ones ran beside 0.1.0. All 36 histories were linearizable, and no operation failed.
+
+```sh
+go -C comparison/etcd run . --rounds 1 --set duration=4s --set processors=16
+```
+
+| Figure | 0.1.0 | f2217f2 | Ratio of the medians | etcd |
+|---|---|---|---|---|
+| `peak`: thousand operations/s | 205; 261; 251 | 205; 229; 217 | 0.87 | 106; 110; 121; 122; 120; 115 |
+| CPU per operation, µs | 128; 101; 105 | 128; 116; 121 | 1.15 | 235; 229; 209; 209; 213; 220 |
+| `open-loop`: read p50, ms | 0.76; 0.67; 0.70 | 1.28; 1.15; 1.13 | 1.65 | 7.8; 7.9; 7.7; 7.8; 7.8; 7.6 |
+| Read p99, ms | 3.10; 2.25; 2.36 | 7.49; 6.55; 6.69 | 2.83 | 16.1; 15.9; 15.8; 16.6; 17.3; 15.4 |
+| Read p99.9, ms | 10.5; 7.7; 6.5 | 11.3; 9.9; 9.8 | 1.28 | 20.7; 19.5; 20.3; 21.6; 24.7; 21.0 |
+| Write p99, ms | 6.8; 4.5; 4.5 | 11.0; 10.3; 10.2 | 2.29 | 12.9; 12.0; 12.2; 12.9; 14.0; 12.1 |
+| CPU per operation, µs | 642; 623; 631 | 647; 650; 649 | 1.03 | 648; 660; 658; 658; 660; 658 |
+| `hot-record`: thousand operations/s | 21.7; 22.7; 21.4 | 16.4; 15.7; 15.9 | 0.73 | 29.6; 29.3; 29.9; 28.7; 29.1; 27.3 |
+| Thousand writes/s | 8.20; 8.61; 8.03 | 7.83; 7.41; 7.48 | 0.91 | 17.6; 17.3; 17.7; 17.0; 17.2; 16.2 |
+| Read p99, ms | 28.0; 28.1; 30.5 | 43.8; 46.6; 45.9 | 1.63 | 40.0; 45.1; 44.8; 46.7; 45.6; 48.3 |
+| Read p99.9, ms | 80.6; 68.5; 75.8 | 59.0; 60.9; 65.3 | 0.80 | 52.2; 56.4; 55.0; 56.6; 52.7; 54.7 |
+| CPU per operation, µs | 1,229; 1,173; 1,257 | 1,526; 1,601; 1,573 | 1.28 | 690; 687; 678; 690; 684; 710 |
+
+Only the hot record's read p99.9 improved. The medians of `peak` and of the read p99.9 of `open-loop` are worse, but within the range of 0.1.0; the other rows are regressions beyond it.
+The read p99 at 33,000/s is further behind than in the section above (2.8 times instead of 1.5), mostly because 0.1.0 was faster in this series. These runs do not isolate a cause.
