@@ -54,9 +54,9 @@ A new test that was loosened before its first commit is visible only if its auth
 | Repeated kills, and a crashing writer's `Open` | A kill waits for the previous recovery | db49126 | **Weaker, and left.** Each recovery must finish, but no longer before the next kill is due. |
 | `TestPageAboveItsCursorIsRejected`, the mutation for truncated pages, `TestQueuedArrivalsKeepTheirOrderAndDeadline` | Follow the Fetch beside paging; allow the deadline's rounding of 1 ms | Up to bd57b57 | Accepted |
 | Simulator: `Abort`; `TestWipedMembersDoNotReviveAnOldEpoch` | Fails outstanding requests; refuses the Stores that it dropped | cf5c07b | Accepted. The transport does so, and the test still catches its mutation. |
-| Simulator: the start of a write of unknown outcome | Its call, not the end of its Query | The parent of c6129a0 | See [the campaigns](simulation-campaigns.md). |
+| Simulator: the start of a write of unknown outcome | Its call, not the end of its Query | 733af1b | Accepted by a second reader as a correction. See [the campaigns](simulation-campaigns.md). |
 | `TestFloodingLiarsDoNotProlongPaging` | Fails after 6,000 messages | dd1847f | Stricter. Under `shared-cursor` it had run for minutes. |
-| The mutation `settle-fences-one-register` | Only its script must catch it | The one that adds this row | **Weaker.** At c6129a0, two searches of 7 and 4 minutes found no seed that stalls, and were stopped. |
+| The mutation `settle-fences-one-register` | Only its script must catch it | 495613b | **Weaker.** At c6129a0, two searches of 7 and 4 minutes found no seed that stalls, and were stopped. The second reader asks for a bisection, because the seeds may no longer cover fencing. |
 
 ## What the simulator still allows
 

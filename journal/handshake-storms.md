@@ -27,6 +27,9 @@ Both come from reading the code, and were measured only together.
 
 In the third run the median read of the whole run took 7.3 s. In the fourth, the median was 36 ms after 7 s, but about 8,000 operations a second kept failing.
 
+A second reader found no safety fault in them, and three costs that remain. A client with 256 unanswered requests still opens connections without a limit.
+Congestion can use up the checks that would detect blocked UDP. Where UDP is blocked, `WaitUntilConnected` now waits 1 to 3 s for its probes.
+
 ## Not solved
 
 A load process holds 334 clients on less than two cores, so one client's handshakes starve the others, and starved clients see silence and start more.

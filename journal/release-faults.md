@@ -37,7 +37,7 @@ The machine was busy, so times are noisy. "Test only" means that the fault was n
 | A paused machine's clock | `TestSuspendsPausesAndSteps` | Test only. `docs/guarantees.md` states what remains. |
 | Sessions without a maximum age | `TestServerEndsAnOverdueSession` | Test only |
 | Half-close, encodings and HEAD | `TestHalfClosedConnectionIsAnswered`, `TestRefusedRequestsWriteNothing` | 100 of 100 half-closed requests succeeded; 415 twice; 200 |
-| A rename on Windows; the audit directory's sync | `TestOnlyAFileInUseIsRetried`; none | Not run on Windows. The sync is in the code, but no test observes it. |
+| A rename on Windows; the audit directory's sync | `TestOnlyAFileInUseIsRetried`; `TestRotationSyncsTheDirectory` | Not run on Windows. The second observes that the directory is opened, not the fsync, and fails without the call. |
 | Debian versions and lintian | `packaging/verify.sh` | It passes. |
 | An inventory row that starts with `#` | `TestErrorsNameTheLineAndValue` | Refused, with the line and the cause |
 | The files of 0.1.0 | `TestReleasedClusterOpensWhole`, `TestReleasedBackupRestores` | Both pass, on real processes. |
