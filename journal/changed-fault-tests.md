@@ -56,7 +56,7 @@ A new test that was loosened before its first commit is visible only if its auth
 | Simulator: `Abort`; `TestWipedMembersDoNotReviveAnOldEpoch` | Fails outstanding requests; refuses the Stores that it dropped | cf5c07b | Accepted. The transport does so, and the test still catches its mutation. |
 | Simulator: the start of a write of unknown outcome | Its call, not the end of its Query | 733af1b | Accepted by a second reader as a correction. See [the campaigns](simulation-campaigns.md). |
 | `TestFloodingLiarsDoNotProlongPaging` | Fails after 6,000 messages | dd1847f | Stricter. Under `shared-cursor` it had run for minutes. |
-| The mutation `settle-fences-one-register` | Only its script must catch it | 495613b | **Weaker.** At c6129a0, two searches of 7 and 4 minutes found no seed that stalls, and were stopped. The second reader asks for a bisection, because the seeds may no longer cover fencing. |
+| The mutation `settle-fences-one-register` | Only its script must catch it | 495613b | **Weaker. Restored**, so `mutate` may fail. At c6129a0, two searches of 7 and 4 minutes found no seed that stalls, and were stopped. The second reader asks for a bisection, because the seeds may no longer cover fencing. |
 
 ## What the simulator still allows
 

@@ -31,7 +31,7 @@ func init() {
 		{
 			Name: "settle-fences-one-register", File: "internal/repair/settle.go",
 			Old: "slices.Chunk(related[:], 2)", New: "slices.Chunk(related[:], 1)",
-			Test: "TestSettleFencesUndecidedAuxiliaryRegisters", IsBeyondSeeds: true,
+			Test: "TestSettleFencesUndecidedAuxiliaryRegisters", BreaksProgress: true,
 		},
 		{
 			Name: "settle-fences-the-current-chain", File: "internal/repair/settle.go",
