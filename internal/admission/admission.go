@@ -70,7 +70,7 @@ func NewController(isStoreBudgetLow func() bool) *Controller {
 // Admit decides on a request from the client with the given number, and may remove its optional parts.
 // The caller passes every request that it executes to RecordUsage.
 func (c *Controller) Admit(now time.Duration, client uint32, request *wire.Request) Decision {
-	if request.Kind > wire.KindFetch {
+	if !request.Kind.IsRecordRequest() {
 		return Decision{} // Repair and administration must work during an overload.
 	}
 	c.shedding.addReport(now, request.QueueingDelay, shedThreshold)
@@ -132,7 +132,7 @@ func hasOptionalWork(request *wire.Request) bool {
 
 // RecordUsage charges an executed request to its record and its client. byteCount includes the reply.
 func (c *Controller) RecordUsage(now time.Duration, client uint32, request *wire.Request, byteCount int) {
-	if count := drawSampleCount(byteCount); count > 0 && request.Kind <= wire.KindFetch {
+	if count := drawSampleCount(byteCount); count > 0 && request.Kind.IsRecordRequest() {
 		c.records.addSamples(now, getRecordFlow(request), count)
 		c.clients.addSamples(now, client, count)
 	}

@@ -211,7 +211,7 @@ func (s *datagramServer) handleMessage(r *datagramResponder, payload []byte, age
 			request.Window = 0 // The first execution has subscribed to the follow-ups.
 		}
 		switch {
-		case request.Kind > wire.KindFetch:
+		case !request.Kind.IsRecordRequest():
 			r.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID, Status: wire.StatusForbidden})
 		case request.Deadline < r.receivedAt:
 			s.listener.counters.expiredRequestCount.Add(1)

@@ -80,7 +80,7 @@ func (r *route) Send(request *wire.Request, attempt rpc.Attempt) error {
 	switch s := r.stream.Load(); {
 	case !r.isUsable.Load():
 		r.connectLocked(now)
-	case request.Kind > wire.KindFetch:
+	case !request.Kind.IsRecordRequest():
 	case request.Kind == wire.KindCommit && s != nil && s.unansweredCount.Load() > 0 && int64(attempt.QueuedAt) < s.lastDeadline.Load():
 		// It must not overtake its Store.
 	case len(request.Value) > maxPayloadBytes-maxRequestOverheadBytes || len(request.Versions) > wire.MaxFetchCount:

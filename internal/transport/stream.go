@@ -110,7 +110,7 @@ func (s *stream) send(request *wire.Request, attempt rpc.Attempt) error {
 	if request.Kind != wire.KindCommit {
 		s.unansweredCount.Add(1)
 	}
-	if request.Kind <= wire.KindFetch {
+	if request.Kind.IsRecordRequest() {
 		s.route.tlsRequestCount.Add(1)
 	}
 	if deadline := int64(attempt.Deadline); request.Kind != wire.KindCommit && deadline > s.lastDeadline.Load() {

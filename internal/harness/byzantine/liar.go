@@ -142,7 +142,7 @@ func (e *exchange) selectEquivocation() {
 // A client's record request runs with the repair role, which a recovering replica also answers.
 func (e *exchange) execute(request *wire.Request, alter func(*wire.Reply)) {
 	role := e.call.Caller.Role
-	if role == pki.RoleClient && request.Kind <= wire.KindFetch {
+	if role == pki.RoleClient && request.Kind.IsRecordRequest() {
 		role = pki.RoleRepair
 	}
 	e.call.Replica(role, request, func(reply *wire.Reply) {

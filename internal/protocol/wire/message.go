@@ -50,6 +50,9 @@ var kindNames = []string{1: "Query", "Store", "Commit", "Read", "Fetch", "Exchan
 
 func (k Kind) String() string { return getName(kindNames, k) }
 
+// IsRecordRequest reports whether k is a step of a read or a write, and not of a map exchange, repair or administration.
+func (k Kind) IsRecordRequest() bool { return k <= KindFetch }
+
 // Status says whether a server executed a request.
 type Status uint8
 
