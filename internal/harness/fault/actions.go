@@ -45,6 +45,8 @@ func (e *Event) getCondition() network.Condition {
 	switch e.Kind {
 	case Loss:
 		return network.Condition{LossShare: e.Share}
+	case UDPLoss:
+		return network.Condition{UDPLossShare: e.Share}
 	case Duplicate:
 		return network.Condition{DuplicateShare: e.Share}
 	case Reorder:

@@ -24,6 +24,7 @@ const (
 	SlowLink         = "slow-link"
 	Bandwidth        = "bandwidth"
 	Loss             = "loss"
+	UDPLoss          = "udp-loss"
 	Duplicate        = "duplicate"
 	Reorder          = "reorder"
 	BlockUDP         = "block-udp"
@@ -48,7 +49,7 @@ const (
 var injectedKinds = []string{Lie, Kill, Pause, Cut, CutRequests, CutReplies, SlowLink, Rollback, Wipe, WriterCrash}
 
 // packetKinds act on single packets. Random faults include them only on request.
-var packetKinds = []string{Loss, Duplicate, Reorder, BlockUDP, BlockUDPRequests, BlockUDPReplies}
+var packetKinds = []string{Loss, UDPLoss, Duplicate, Reorder, BlockUDP, BlockUDPRequests, BlockUDPReplies}
 
 // Spec is a timed fault. Times are relative to the start of the run, warm-up included.
 type Spec struct {
@@ -107,7 +108,7 @@ func (s *Spec) Normalize() error {
 		s.WriteCount, s.KeyCount, s.MaxHolderCount = cmp.Or(s.WriteCount, 1000), cmp.Or(s.KeyCount, 1), cmp.Or(s.MaxHolderCount, 2)
 		errs = append(errs, load.CheckRange("writes", s.WriteCount, 1, 1<<24), load.CheckRange("keys", s.KeyCount, 1, 1<<30),
 			load.CheckRange("max_holders", s.MaxHolderCount, 1, quorum.MaxGroupSize))
-	case Loss, Duplicate, Reorder:
+	case Loss, UDPLoss, Duplicate, Reorder:
 		s.Share = cmp.Or(s.Share, 0.1)
 		errs = append(errs, load.CheckRange("share", s.Share, 0, 1))
 	case BlockUDP, BlockUDPRequests, BlockUDPReplies:

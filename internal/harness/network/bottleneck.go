@@ -22,14 +22,30 @@ const (
 	maxBottleneckWait = 100 * time.Millisecond
 )
 
-// bottleneck is one direction of a server's link: a first-in, first-out queue that all connections
-// share, and that never drops. It only counts bytes, which stay with their connections.
+// bottleneck is one direction of a link: a first-in, first-out queue that all connections and datagrams
+// share. It only counts bytes, which stay with their senders.
 type bottleneck struct {
 	mutex          sync.Mutex
 	bytesPerSecond float64 // 0 is unlimited
 	enqueuedBytes  float64
 	sentBytes      float64 // as of updatedAt
 	updatedAt      time.Time
+
+	datagrams     []queuedDatagram // those that enqueueDatagram has not yet seen leave
+	datagramBytes int
+}
+
+type queuedDatagram struct {
+	offset    float64
+	byteCount int
+}
+
+// bottleneckPair is both directions of a link.
+type bottleneckPair struct{ requests, replies bottleneck }
+
+func (p *bottleneckPair) setRate(bytesPerSecond float64) {
+	p.requests.setRate(bytesPerSecond)
+	p.replies.setRate(bytesPerSecond)
 }
 
 // lockAndUpdate brings sentBytes up to the present. The caller unlocks the mutex.
@@ -52,6 +68,31 @@ func (b *bottleneck) setRate(bytesPerSecond float64) {
 func (b *bottleneck) enqueue(byteCount int) (offset float64) {
 	b.lockAndUpdate()
 	defer b.mutex.Unlock()
+	return b.appendBytes(byteCount)
+}
+
+// enqueueDatagram is enqueue, but drops the datagram if the queue would then hold more than maxQueuedBytes of
+// datagrams. 0 is unlimited. TCP's bytes do not count, because a real sender keeps its backlog in its own socket.
+func (b *bottleneck) enqueueDatagram(byteCount, maxQueuedBytes int) (offset float64, isAccepted bool) {
+	b.lockAndUpdate()
+	defer b.mutex.Unlock()
+	if maxQueuedBytes == 0 {
+		return b.appendBytes(byteCount), true
+	}
+	for len(b.datagrams) > 0 && b.datagrams[0].offset <= b.sentBytes {
+		b.datagramBytes -= b.datagrams[0].byteCount
+		b.datagrams = b.datagrams[1:]
+	}
+	if b.datagramBytes+byteCount > maxQueuedBytes {
+		return 0, false
+	}
+	offset = b.appendBytes(byteCount)
+	b.datagrams = append(b.datagrams, queuedDatagram{offset, byteCount})
+	b.datagramBytes += byteCount
+	return offset, true
+}
+
+func (b *bottleneck) appendBytes(byteCount int) (offset float64) {
 	packetCount := (byteCount + packetPayloadBytes - 1) / packetPayloadBytes
 	b.enqueuedBytes += float64(byteCount + packetCount*packetHeaderBytes)
 	return b.enqueuedBytes

@@ -16,7 +16,7 @@ const maxQueuedBytes = 4 << 20
 type segment struct {
 	data  []byte
 	dueAt time.Time
-	// offset is where the segment ends among all bytes for the server.
+	// offset is where the segment ends among all bytes in the bottleneck.
 	offset float64
 }
 
@@ -25,6 +25,7 @@ type segment struct {
 type connection struct {
 	net.Conn
 	link      *link
+	queues    *bottleneckPair
 	roundTrip time.Duration
 	ctx       context.Context // ends with Close
 	cancel    context.CancelFunc
@@ -36,8 +37,8 @@ type connection struct {
 	linkFreeAt  time.Time
 }
 
-func newConnection(conn net.Conn, link *link, roundTrip time.Duration) *connection {
-	c := &connection{Conn: conn, link: link, roundTrip: roundTrip}
+func newConnection(conn net.Conn, link *link, queues *bottleneckPair, roundTrip time.Duration) *connection {
+	c := &connection{Conn: conn, link: link, queues: queues, roundTrip: roundTrip}
 	c.hasSpace.L = &c.mutex
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
@@ -57,9 +58,9 @@ func (c *connection) Write(data []byte) (int, error) {
 		c.linkFreeAt = now
 	}
 	c.linkFreeAt = c.linkFreeAt.Add(condition.getTransferTime(len(data)))
-	offset := c.link.requests.enqueue(len(data))
+	offset := c.queues.requests.enqueue(len(data))
 	// Only a short wait is predicted here, because the rate may change. deliverSegment waits for the rest.
-	delay := c.roundTrip + condition.Delay + condition.drawSegmentDelay() + min(c.link.requests.getWait(offset), maxBottleneckWait)
+	delay := c.roundTrip + condition.Delay + condition.drawSegmentDelay() + min(c.queues.requests.getWait(offset), maxBottleneckWait)
 	c.queue = append(c.queue, segment{data: bytes.Clone(data), dueAt: c.linkFreeAt.Add(delay), offset: offset})
 	c.queuedBytes += len(data)
 	if len(c.queue) == 1 {
@@ -81,7 +82,7 @@ func (c *connection) deliverSegment(next segment) error {
 	if err := timer.SleepUntil(c.ctx, next.dueAt); err != nil {
 		return err
 	}
-	if err := c.link.requests.waitUntilSent(c.ctx, next.offset); err != nil {
+	if err := c.queues.requests.waitUntilSent(c.ctx, next.offset); err != nil {
 		return err
 	}
 	_, err := c.link.waitWhile(c.ctx, func(condition *Condition) bool {
@@ -111,7 +112,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if byteCount == 0 {
 		return 0, err
 	}
-	if c.link.replies.waitUntilSent(c.ctx, c.link.replies.enqueue(byteCount)) != nil {
+	if c.queues.replies.waitUntilSent(c.ctx, c.queues.replies.enqueue(byteCount)) != nil {
 		return 0, net.ErrClosed
 	}
 	condition, waitErr := c.link.waitWhile(c.ctx, func(condition *Condition) bool { return condition.CutsReplies })

@@ -41,6 +41,10 @@ func (n *Network) NewPacketListener(client int) PacketListener {
 		if err != nil {
 			return nil, err
 		}
+		// A burst must reach the emulated queue. The kernel caps the size, and reports no error for that.
+		if err := conn.(*net.UDPConn).SetReadBuffer(maxReceivedCount * receiveBufferBytes); err != nil {
+			return nil, errors.Join(err, conn.Close())
+		}
 		s := &socket{PacketConn: conn, network: n, client: client, received: make(chan datagram, maxReceivedCount), closed: make(chan struct{})}
 		go s.receiveDatagrams()
 		return s, nil
@@ -75,7 +79,8 @@ func (s *socket) WriteTo(data []byte, address net.Addr) (int, error) {
 	}
 	link := &s.network.links[server]
 	if condition := link.state.Load(); !condition.CutsRequests && !condition.dropsDatagram(condition.BlocksUDPRequests, len(data)) {
-		condition.transmit(data, &link.requests, s.network.GetRoundTrip(s.client, server)+condition.Delay, func(data []byte) {
+		queue, delay := &s.network.getQueues(s.client, server).requests, s.network.GetRoundTrip(s.client, server)
+		s.network.transmit(&condition.Condition, data, queue, delay+condition.Delay, func(data []byte) {
 			_, _ = s.PacketConn.WriteTo(data, net.UDPAddrFromAddrPort(endpoint)) // An error is one more lost datagram.
 		})
 	}
@@ -98,7 +103,8 @@ func (s *socket) receiveDatagrams() {
 		}
 		link := &s.network.links[server]
 		if condition := link.state.Load(); !condition.CutsReplies && !condition.dropsDatagram(condition.BlocksUDPReplies, byteCount) {
-			condition.transmit(buffer[:byteCount], &link.replies, 0, func(data []byte) {
+			queue := &s.network.getQueues(s.client, server).replies
+			s.network.transmit(&condition.Condition, buffer[:byteCount], queue, 0, func(data []byte) {
 				select {
 				case s.received <- datagram{data, source}:
 				default:
@@ -118,20 +124,25 @@ func (s *socket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 }
 
 func (c *Condition) dropsDatagram(isBlocked bool, byteCount int) bool {
-	return (isBlocked && byteCount > c.MaxUnblockedBytes) || rand.Float64() < c.LossShare
+	return (isBlocked && byteCount > c.MaxUnblockedBytes) || rand.Float64() < max(c.LossShare, c.UDPLossShare)
 }
 
 // transmit passes a copy of data to deliver after delay and the wait in queue. It uses the runtime's
 // timers, which cost no system call or descriptor, but are up to 1 ms late in an idle process.
-func (c *Condition) transmit(data []byte, queue *bottleneck, delay time.Duration, deliver func([]byte)) {
+func (n *Network) transmit(c *Condition, data []byte, queue *bottleneck, delay time.Duration, deliver func([]byte)) {
 	data = bytes.Clone(data)
 	copyCount := 1
 	if rand.Float64() < c.DuplicateShare {
 		copyCount++
 	}
 	for range copyCount {
+		offset, isAccepted := queue.enqueueDatagram(len(data), n.options.QueueBytes)
+		if !isAccepted {
+			n.droppedDatagramCount.Add(1)
+			continue
+		}
 		total := delay + c.getTransferTime(len(data)) + c.drawReorderDelay()
-		if wait := queue.getWait(queue.enqueue(len(data))); wait > minBottleneckWait {
+		if wait := queue.getWait(offset); wait > minBottleneckWait {
 			total += wait
 		}
 		if total == 0 {

@@ -49,17 +49,20 @@ func TestConditionsApplyToDatagrams(t *testing.T) {
 		requestCount, replyCount int
 		minElapsed               time.Duration
 	}{
-		"round trip":       {Options{MinRoundTrip: delay, MaxRoundTrip: delay}, Condition{}, 1, 1, delay},
-		"slow link":        {Options{}, Condition{Delay: delay, BytesPerSecond: 250}, 1, 1, 3 * delay},
-		"shared bandwidth": {Options{BytesPerSecond: 3000}, Condition{}, 1, 1, 2 * delay},
-		"reordering":       {Options{}, Condition{ReorderShare: 1}, 1, 1, 2 * reorderDelay},
-		"duplication":      {Options{}, Condition{DuplicateShare: 1}, 2, 4, 0},
-		"loss":             {Options{}, Condition{LossShare: 1}, 0, 0, 0},
-		"cut requests":     {Options{}, Condition{CutsRequests: true}, 0, 0, 0},
-		"cut replies":      {Options{}, Condition{CutsReplies: true}, 1, 0, 0},
-		"blocked replies":  {Options{}, Condition{BlocksUDPReplies: true}, 1, 0, 0},
-		"above size limit": {Options{}, Condition{BlocksUDPRequests: true, MaxUnblockedBytes: 4}, 0, 0, 0},
-		"at size limit":    {Options{}, Condition{BlocksUDPRequests: true, MaxUnblockedBytes: 5}, 1, 1, 0},
+		"round trip":         {Options{MinRoundTrip: delay, MaxRoundTrip: delay}, Condition{}, 1, 1, delay},
+		"slow link":          {Options{}, Condition{Delay: delay, BytesPerSecond: 250}, 1, 1, 3 * delay},
+		"shared bandwidth":   {Options{BytesPerSecond: 3000}, Condition{}, 1, 1, 2 * delay},
+		"reordering":         {Options{}, Condition{ReorderShare: 1}, 1, 1, 2 * reorderDelay},
+		"duplication":        {Options{}, Condition{DuplicateShare: 1}, 2, 4, 0},
+		"loss":               {Options{}, Condition{LossShare: 1}, 0, 0, 0},
+		"UDP loss":           {Options{}, Condition{UDPLossShare: 1}, 0, 0, 0},
+		"queue too small":    {Options{BytesPerSecond: 1e6, QueueBytes: 4}, Condition{}, 0, 0, 0},
+		"client's bandwidth": {Options{BytesPerSecond: 3000, LimitsClients: true}, Condition{}, 1, 1, 2 * delay},
+		"cut requests":       {Options{}, Condition{CutsRequests: true}, 0, 0, 0},
+		"cut replies":        {Options{}, Condition{CutsReplies: true}, 1, 0, 0},
+		"blocked replies":    {Options{}, Condition{BlocksUDPReplies: true}, 1, 0, 0},
+		"above size limit":   {Options{}, Condition{BlocksUDPRequests: true, MaxUnblockedBytes: 4}, 0, 0, 0},
+		"at size limit":      {Options{}, Condition{BlocksUDPRequests: true, MaxUnblockedBytes: 5}, 1, 1, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -29,6 +29,8 @@ type Condition struct {
 
 	// These are shares of the packets in each direction. TCP turns loss and reordering into delay, and hides duplicates.
 	LossShare, DuplicateShare, ReorderShare float64
+	// UDPLossShare is like LossShare, but leaves TCP alone.
+	UDPLossShare float64
 	// These drop the datagrams of more than MaxUnblockedBytes, and leave TCP alone.
 	BlocksUDPRequests, BlocksUDPReplies bool
 	MaxUnblockedBytes                   int
@@ -67,8 +69,8 @@ type linkState struct {
 }
 
 type link struct {
-	state             atomic.Pointer[linkState]
-	requests, replies bottleneck
+	state  atomic.Pointer[linkState]
+	queues bottleneckPair
 }
 
 // waitWhile blocks while isCut holds for the link's condition.
@@ -92,6 +94,11 @@ type Options struct {
 	Seed                       uint64
 	// BytesPerSecond is each server's bandwidth in each direction, for all connections together. 0 is unlimited.
 	BytesPerSecond float64
+	// LimitsClients makes BytesPerSecond the bandwidth of each client instead, for all servers together.
+	LimitsClients bool
+	// QueueBytes is the most datagram bytes that wait for that bandwidth in each direction. A datagram
+	// that does not fit is dropped. 0 is unlimited.
+	QueueBytes int
 }
 
 // Dialer has the type of maskstore.Config.Dialer.
@@ -104,7 +111,9 @@ type Network struct {
 	links          []link
 	indexByAddress map[string]int
 
-	getIndexByEndpoint func() map[netip.AddrPort]int
+	getIndexByEndpoint   func() map[netip.AddrPort]int
+	clientQueues         sync.Map // from a client's index to its *bottleneckPair
+	droppedDatagramCount atomic.Int64
 }
 
 // New returns a network with healthy links to servers.
@@ -125,11 +134,27 @@ func (n *Network) SetCondition(server int, condition Condition) {
 }
 
 // SetBandwidth replaces Options.BytesPerSecond for one server, also for the bytes already queued. 0 restores it.
+// It has no effect with Options.LimitsClients.
 func (n *Network) SetBandwidth(server int, bytesPerSecond float64) {
-	bytesPerSecond = cmp.Or(bytesPerSecond, n.options.BytesPerSecond)
-	n.links[server].requests.setRate(bytesPerSecond)
-	n.links[server].replies.setRate(bytesPerSecond)
+	n.links[server].queues.setRate(cmp.Or(bytesPerSecond, n.options.BytesPerSecond))
 }
+
+// getQueues returns the bottleneck of the path between a client and a server.
+func (n *Network) getQueues(client, server int) *bottleneckPair {
+	if !n.options.LimitsClients {
+		return &n.links[server].queues
+	}
+	queues, isKnown := n.clientQueues.Load(client)
+	if !isKnown {
+		created := new(bottleneckPair)
+		created.setRate(n.options.BytesPerSecond)
+		queues, _ = n.clientQueues.LoadOrStore(client, created)
+	}
+	return queues.(*bottleneckPair)
+}
+
+// CountQueueDrops returns the number of datagrams that have found their queue full.
+func (n *Network) CountQueueDrops() int64 { return n.droppedDatagramCount.Load() }
 
 // GetRoundTrip returns the round trip of the healthy link between a client and a server.
 func (n *Network) GetRoundTrip(client, server int) time.Duration {
@@ -164,6 +189,6 @@ func (n *Network) NewDialer(client int) Dialer {
 		if err != nil {
 			return nil, err
 		}
-		return newConnection(conn, link, roundTrip), nil
+		return newConnection(conn, link, n.getQueues(client, server), roundTrip), nil
 	}
 }

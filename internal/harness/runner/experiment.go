@@ -57,6 +57,7 @@ func newExperiment(s *scenario.Scenario, clientConfigPath string, options Option
 	e.network = network.New(e.clusterMap.Servers, network.Options{
 		MinRoundTrip: s.Network.MinRoundTrip.Duration, MaxRoundTrip: s.Network.MaxRoundTrip.Duration, Seed: s.Seed,
 		BytesPerSecond: s.Network.MegabitsPerSecond * network.BytesPerMegabit,
+		LimitsClients:  s.Network.LimitsClients, QueueBytes: s.Network.QueueBytes,
 	})
 	specs := make([]fault.Spec, len(s.Faults))
 	for index, spec := range s.Faults {

@@ -47,6 +47,8 @@ type Network struct {
 	MinRoundTrip      load.Duration `toml:"min_round_trip"`
 	MaxRoundTrip      load.Duration `toml:"max_round_trip"`
 	MegabitsPerSecond float64       `toml:"megabits_per_second"` // of each server
+	LimitsClients     bool          `toml:"limit_clients"`       // makes MegabitsPerSecond that of each client
+	QueueBytes        int           `toml:"queue_bytes"`
 	// IsLocalOnly means that these settings stand in for the real network of a joined cluster.
 	IsLocalOnly bool `toml:"local_only"`
 }
@@ -85,6 +87,7 @@ func (s *Scenario) normalize() error {
 		load.CheckRange("clients.tls_only + clients.udp_blocked", s.Clients.TLSOnlyShare+s.Clients.UDPBlockedShare, s.Clients.TLSOnlyShare, 1),
 		load.CheckRange("network.min_round_trip", s.Network.MinRoundTrip.Duration, 0, s.Network.MaxRoundTrip.Duration),
 		load.CheckRange("network.megabits_per_second", s.Network.MegabitsPerSecond, 0, 1e6),
+		load.CheckRange("network.queue_bytes", s.Network.QueueBytes, 0, 1<<30),
 	}
 	if err := s.RandomFaults.Normalize(); err != nil {
 		errs = append(errs, fmt.Errorf("random_faults: %w", err))
@@ -92,6 +95,9 @@ func (s *Scenario) normalize() error {
 	for index := range s.Faults {
 		if err := s.Faults[index].Normalize(); err != nil {
 			errs = append(errs, fmt.Errorf("faults.%d: %w", index, err))
+		}
+		if s.Faults[index].Kind == fault.Bandwidth && s.Network.LimitsClients {
+			errs = append(errs, fmt.Errorf("faults.%d: kind %q needs network.limit_clients = false", index, fault.Bandwidth))
 		}
 	}
 	return errors.Join(errs...)
