@@ -7,6 +7,7 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/sentinel"
 )
 
 // PutIf replaces the record's value if its version is expected, and otherwise returns ErrConflict.
@@ -30,7 +31,9 @@ func (c *Client) DeleteIf(ctx context.Context, key string, expected Version) (Ve
 //
 // If another write intervenes, Update backs off and calls change again with the newer value, until
 // the deadline. At most one result is ever stored, that of the last call, so change should have no
-// other effect. If change returns an error, Update stores nothing and returns that error.
+// other effect. If change returns an error, Update stores nothing and returns that error. Should it
+// wrap an outcome that is false of this call, such as another record's ErrNotFound, the result matches
+// everything in it except that outcome.
 //
 // After ErrOutcomeUnknown the last result may or may not take effect. Repeat the call only with
 // a change that recognizes its own earlier result.
@@ -40,9 +43,19 @@ func (c *Client) Update(ctx context.Context, key string, change func(current []b
 			current.Value = nil
 		}
 		value, err := change(current.Value, current.Exists())
-		return envelope.Plaintext{Value: value}, err
+		return envelope.Plaintext{Value: value}, maskChangeError(err, current.Exists())
 	})
 	return newRecord(record), err
+}
+
+// maskChangeError keeps the outcomes that are true of an Update that its function has ended: the
+// write had no effect, and the record may be absent.
+func maskChangeError(err error, exists bool) error {
+	allowed := []error{ErrConflict, ErrUnavailable, ErrValueTooLarge, ErrInvalidVersion}
+	if !exists {
+		allowed = append(allowed, ErrNotFound)
+	}
+	return sentinel.Mask(err, allowed...)
 }
 
 func (c *Client) writeIf(ctx context.Context, key string, expected Version, next envelope.Plaintext) (Version, error) {

@@ -1,7 +1,6 @@
 package maskstore
 
 import (
-	"errors"
 	"fmt"
 	"unicode/utf8"
 
@@ -9,6 +8,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
+	"pickett.example/maskstore/internal/sentinel"
 )
 
 // Size limits, in bytes.
@@ -17,11 +17,12 @@ const (
 	MaxValueBytes = wire.MaxValueBytes
 )
 
-// Test for these errors with errors.Is. An error's text never contains a key or a value.
+// Test for these errors with errors.Is. An error matches only the outcome of its own call, whatever a
+// context's cause, a Dialer or a socket wraps. Its text never contains a key or a value.
 var (
 	// ErrNotFound means that the vote says that the record is absent or deleted.
 	// An outage or a wrong secret never causes it.
-	ErrNotFound = errors.New("record not found")
+	ErrNotFound = sentinel.New("record not found")
 	// ErrUnavailable means that no decision was reached in time, and that a write had no effect.
 	// The error names the servers that failed, and why.
 	ErrUnavailable = register.ErrUnavailable
@@ -30,9 +31,9 @@ var (
 	// ErrConflict means that the record was not at the expected version. The write had no effect, and never will.
 	ErrConflict = conditional.ErrConflict
 	// ErrInvalidVersion means that a text is not the result of Version.String.
-	ErrInvalidVersion = errors.New("invalid version")
+	ErrInvalidVersion = sentinel.New("invalid version")
 	// ErrInvalidKey means that a key is not 1 to MaxKeyBytes bytes of UTF-8.
-	ErrInvalidKey = errors.New("invalid key")
+	ErrInvalidKey = sentinel.New("invalid key")
 	// ErrValueTooLarge means that a value is longer than MaxValueBytes.
 	ErrValueTooLarge = records.ErrValueTooLarge
 	// ErrUndecryptable means that the record exists, but that this client's secrets do not decrypt it.

@@ -46,7 +46,7 @@ func (c *Coordinator) ensureMapConfirmed(ctx context.Context, margin time.Durati
 	case c.confirmation <- struct{}{}:
 		defer func() { <-c.confirmation }()
 	case <-ctx.Done():
-		return fmt.Errorf("cluster map is not confirmed: %w", context.Cause(ctx))
+		return fmt.Errorf("cluster map is not confirmed: %w", ctx.Err())
 	}
 	for c.getConfirmationMargin() <= margin {
 		clusterMap, startTime := c.Map(), time.Now()

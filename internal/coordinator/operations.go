@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/sentinel"
 )
 
 type (
@@ -91,7 +92,7 @@ func (c *Coordinator) run(ctx context.Context, b *blockingOperation) {
 		timeout = min(time.Until(deadline), maxTimeout)
 	}
 	b.Deadline = clock.Now() + timeout
-	if err := cmp.Or(context.Cause(ctx), c.ensureMapConfirmed(ctx, 0)); err != nil {
+	if err := cmp.Or(ctx.Err(), c.ensureMapConfirmed(ctx, 0)); err != nil {
 		b.Err = fmt.Errorf("%w: %w", register.ErrUnavailable, err)
 		return
 	}
@@ -99,7 +100,7 @@ func (c *Coordinator) run(ctx context.Context, b *blockingOperation) {
 	select {
 	case <-b.done:
 	case <-ctx.Done():
-		c.Cancel(&b.Operation, context.Cause(ctx))
+		c.Cancel(&b.Operation, ctx.Err())
 		<-b.done
 	}
 	if trace := GetTrace(ctx); trace != nil && b.Err == nil {
@@ -132,9 +133,9 @@ func waitForReply(ctx context.Context, start func(done func(*wire.Reply, error))
 	defer cancel()
 	select {
 	case result := <-outcomes:
-		return result.reply, result.err
+		return result.reply, sentinel.Mask(result.err) // It may come from the caller's Dialer or socket.
 	case <-ctx.Done():
-		return nil, fmt.Errorf("no reply: %w", context.Cause(ctx))
+		return nil, fmt.Errorf("no reply: %w", ctx.Err())
 	}
 }
 

@@ -69,7 +69,7 @@ func (e *environment) StartWrite(id wire.RecordID, options register.WriteOptions
 
 func (e *environment) Sleep(duration time.Duration) error {
 	clock.Sleep(e.ctx, duration)
-	return context.Cause(e.ctx)
+	return e.ctx.Err()
 }
 
 func (*environment) Now() time.Time { return time.Now() }

@@ -5,7 +5,6 @@ package records
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/sentinel"
 )
 
 const (
@@ -27,9 +27,9 @@ const (
 
 var (
 	// ErrUndecryptable means that the keyring does not open a record's voted value.
-	ErrUndecryptable = errors.New("record cannot be decrypted")
+	ErrUndecryptable = sentinel.New("record cannot be decrypted")
 	// ErrValueTooLarge means that a value or its provenance exceeds its limit.
-	ErrValueTooLarge = errors.New("value too large")
+	ErrValueTooLarge = sentinel.New("value too large")
 )
 
 // Record is a decrypted version of a record. It is zero if the record was never written.

@@ -7,10 +7,11 @@ import (
 	"strings"
 
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/sentinel"
 )
 
 // ErrConflict means that another write has replaced the version, and that this one never takes effect.
-var ErrConflict = errors.New("version conflict")
+var ErrConflict = sentinel.New("version conflict")
 
 var (
 	errWinnerUnknown = fmt.Errorf("the winner is no longer recorded, after %d later conditional writes or a recovery of the record", maxWinnerCount)

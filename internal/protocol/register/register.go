@@ -11,20 +11,20 @@
 package register
 
 import (
-	"errors"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/sentinel"
 )
 
 var (
 	// ErrUnavailable means that an operation reached no decision and had no effect.
-	ErrUnavailable = errors.New("unavailable")
+	ErrUnavailable = sentinel.New("unavailable")
 	// ErrOutcomeUnknown means that a write was not acknowledged but may take effect.
-	ErrOutcomeUnknown = errors.New("outcome unknown")
+	ErrOutcomeUnknown = sentinel.New("outcome unknown")
 	// ErrOverloaded accompanies ErrUnavailable if the client itself refused an operation, and sent no request for it.
-	ErrOverloaded = errors.New("client is overloaded")
+	ErrOverloaded = sentinel.New("client is overloaded")
 )
 
 // Operation is a Read or a Write.
