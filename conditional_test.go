@@ -81,7 +81,10 @@ func testFailedPromiseIsUnavailable(t *testing.T, config maskstore.Config) {
 }
 
 func TestParseVersionAcceptsOnlyCanonicalText(t *testing.T) {
-	for _, text := range []string{"0-0-0000000000000000", "7-9-00d068b6a553b13b", "0--5-ffffffffffffffff", "1-0-0000000000000000-1", "3-17-00d068b6a553b13b-18446744073709551615"} {
+	for _, text := range []string{
+		"0-0-0000000000000000", "7-9-00d068b6a553b13b", "0--5-ffffffffffffffff", "1-0-0000000000000000-1",
+		"1-0-0000000000000000-1-00c4e1f7a2d95c38", "3-17-00d068b6a553b13b-18446744073709551615-ffffffffffffffff",
+	} {
 		if version, err := maskstore.ParseVersion(text); err != nil || version.String() != text {
 			t.Errorf("ParseVersion(%q) returned %v and %v", text, version, err)
 		}
@@ -89,6 +92,8 @@ func TestParseVersionAcceptsOnlyCanonicalText(t *testing.T) {
 	for _, text := range []string{
 		"", "7", "7-9", "7-9-d068b6a553b13b", "07-9-00d068b6a553b13b", "7-9-00d068b6a553b13b-", "7-9-00d068b6a553b13b-0",
 		"7-9-00d068b6a553b13b-1-01000000000000000000000000000003", "-7-9-00d068b6a553b13b", "18446744073709551616-9-00d068b6a553b13b",
+		"7-9-00d068b6a553b13b-0-00c4e1f7a2d95c38", "7-9-00d068b6a553b13b-1-", "7-9-00d068b6a553b13b-1-c4e1f7a2d95c38",
+		"7-9-00d068b6a553b13b-1-0000000000000000", "7-9-00d068b6a553b13b-1-00c4e1f7a2d95c38-1",
 	} {
 		checkError(t, getError(maskstore.ParseVersion(text)), maskstore.ErrInvalidVersion)
 	}

@@ -85,7 +85,7 @@ func init() {
 		},
 		{
 			Name: "no-record-read", File: "internal/protocol/conditional/conditional.go",
-			Old: "isSameChain(expected, current) && expected.Sequence == current.Sequence", New: "true",
+			Old: "expected.String() == current.String()", New: "true",
 			Test: "TestCompletedWriteFailsTheCondition",
 		},
 		{

@@ -27,7 +27,7 @@ type Environment interface {
 	StartWrite(id wire.RecordID, options register.WriteOptions)
 	// Sleep returns an error if the call is canceled, or reaches its deadline, within duration.
 	Sleep(duration time.Duration) error
-	// Now returns the wall-clock time. It affects only how soon competing writers finish.
+	// Now returns the wall-clock time. Within the fault model, it affects only how soon competing writers finish.
 	Now() time.Time
 	// Random returns a uniformly distributed number.
 	Random() uint64
@@ -56,7 +56,7 @@ func Update(env Environment, record wire.RecordID, change Change) (wire.Version,
 		if err != nil {
 			return wire.Version{}, err
 		}
-		if version, err := Replace(env, record, current.Version, stored); !errors.Is(err, ErrConflict) {
+		if version, err := replace(env, record, current.Version, stored, startedAt); !errors.Is(err, ErrConflict) {
 			return version, err
 		}
 		if err := env.Sleep(getUpdateBackoff(readDuration, lossCount, env.Random())); err != nil {
@@ -69,7 +69,12 @@ func Update(env Environment, record wire.RecordID, change Change) (wire.Version,
 // ErrConflict. base must be the result of a read of record, which counts as the start of the call.
 // An invented base would block the record's later conditional writes.
 func Replace(env Environment, record wire.RecordID, base wire.Version, stored []byte) (wire.Version, error) {
+	return replace(env, record, base, stored, env.Now())
+}
+
+func replace(env Environment, record wire.RecordID, base wire.Version, stored []byte, readAt time.Time) (wire.Version, error) {
 	p := newProposal(env, record, base, stored)
+	p.baseReadAt = readAt
 	result, err := p.run()
 	switch {
 	case err != nil && p.hasProposed:
@@ -84,10 +89,10 @@ func Replace(env Environment, record wire.RecordID, base wire.Version, stored []
 
 // IsExpected reports whether a record at version current meets the condition expected. exists is
 // false for an absent record and for a tombstone, both of which a zero expected matches.
-// The digests are not compared, because the text of a version does not include them.
+// It compares the texts, because expected may be parsed from one and then lacks most of its digest.
 func IsExpected(expected, current wire.Version, exists bool) bool {
 	if expected.IsZero() {
 		return !exists
 	}
-	return isSameChain(expected, current) && expected.Sequence == current.Sequence
+	return expected.String() == current.String()
 }

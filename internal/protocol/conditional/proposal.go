@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -30,6 +31,8 @@ type proposal struct {
 	own    register.WriteOptions // the caller's value, as it would be written to the record
 
 	promiseRegister, acceptedRegister registerNumber
+
+	baseReadAt time.Time // when the read of base began
 
 	// hasProposed means that the caller's value may have reached a server. Any other proposer may
 	// then complete it, so a changed record no longer shows that it lost.
@@ -91,6 +94,9 @@ func (p *proposal) runBallot(startedAt time.Time) (outcome, error) {
 	}
 	isExtended := p.ballotSlot == p.slot && log.slot != p.slot
 	if isExtended {
+		if result, err := p.checkExpiredBase(); err != nil || result != outcomeOpen {
+			return result, err
+		}
 		p.lowestIndex = min(p.lowestIndex, log.getLength())
 		log = log.extend(p.own)
 	} else if log.slot != p.ballotSlot {
@@ -180,6 +186,16 @@ func (p *proposal) checkRecord() (outcome, error) {
 	}
 	p.isBaseReplaced = current.Version != p.base
 	return outcomeOpen, nil
+}
+
+// checkExpiredBase reads the record again if a recovery from lost disks may have run since the read of base.
+// That can drop base and let another value take its slot, which the proposal would then replace unseen.
+func (p *proposal) checkExpiredBase() (outcome, error) {
+	// Round removes the monotonic reading, which does not advance while the machine is suspended.
+	if p.hasProposed || p.env.Now().Round(0).Sub(p.baseReadAt) < quorum.EvidenceWindow {
+		return outcomeOpen, nil
+	}
+	return p.checkRecord()
 }
 
 // checkMarker returns the outcome if a competitor has finished the slot. Otherwise the proposers

@@ -101,7 +101,11 @@ func decrement(number []byte) (hasWrapped bool) {
 	return true
 }
 
-// String returns the counter, the time, the origin and, unless they are zero, the sequence and the ballot.
+// String returns the counter, the time and the origin. For a conditional write it adds the sequence,
+// and the ballot or else the first 8 bytes of the digest, unless those are zero.
+//
+// The text of a record's version thus always includes part of its own digest. Without that it could name
+// two values, because another cluster, or this one after it has lost writes, uses the same sequences again.
 func (v Version) String() string {
 	text := fmt.Sprintf("%d-%d-%016x", v.Counter, v.UnixNano, v.GetOrigin())
 	if v.Sequence > 0 {
@@ -109,6 +113,8 @@ func (v Version) String() string {
 	}
 	if v.Ballot != (Ballot{}) {
 		text += fmt.Sprintf("-%x", v.Ballot[:])
+	} else if digestPrefix := binary.BigEndian.Uint64(v.Digest[:]); v.Sequence > 0 && digestPrefix != 0 {
+		text += fmt.Sprintf("-%016x", digestPrefix)
 	}
 	return text
 }
