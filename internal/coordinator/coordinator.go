@@ -17,7 +17,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/transport"
+	transportclient "pickett.example/maskstore/internal/transport/client"
 )
 
 // DefaultTimeout applies to a call whose context has no deadline.
@@ -44,7 +44,7 @@ type Options struct {
 type Coordinator struct {
 	*engine.Engine
 	options   Options
-	transport *transport.Client
+	transport *transportclient.Client
 	// confirmedUntil is the clock.Now value at which the map's confirmation expires.
 	confirmedUntil atomic.Int64
 	confirmation   chan struct{} // semaphore: one confirmation runs at a time

@@ -8,14 +8,14 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/rpc"
-	"pickett.example/maskstore/internal/transport"
+	transportclient "pickett.example/maskstore/internal/transport/client"
 )
 
 // cookieFileName is the transport's file in the state directory.
 const cookieFileName = "cookies"
 
-func openTransport(ctx context.Context, options Options) *transport.Client {
-	clientOptions := transport.ClientOptions{
+func openTransport(ctx context.Context, options Options) *transportclient.Client {
+	clientOptions := transportclient.Options{
 		Credentials: options.Credentials, IsRevoked: options.Store.IsRevoked, Dialer: options.Dialer,
 		GetFaultCount: func() int { return options.Store.Map().Thresholds().Faults },
 	}
@@ -27,7 +27,7 @@ func openTransport(ctx context.Context, options Options) *transport.Client {
 	} else {
 		clientOptions.PacketConn = conn
 	}
-	return transport.NewClient(clientOptions)
+	return transportclient.NewClient(clientOptions)
 }
 
 // listenPacket returns nil if the client must not send datagrams.
@@ -47,7 +47,7 @@ func (c *Coordinator) newLink(description cluster.Server, receiver rpc.Receiver)
 }
 
 // GetTransportStats returns the transport's totals.
-func (c *Coordinator) GetTransportStats() transport.ClientStats { return c.transport.Stats() }
+func (c *Coordinator) GetTransportStats() transportclient.Stats { return c.transport.Stats() }
 
 // logSaveError does not warn, because a read-only state directory is a supported configuration.
 func (c *Coordinator) logSaveError(err error) {

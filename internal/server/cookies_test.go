@@ -10,12 +10,12 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/rpc"
-	"pickett.example/maskstore/internal/transport"
+	transportclient "pickett.example/maskstore/internal/transport/client"
 	"pickett.example/maskstore/internal/transport/datagram"
 )
 
-func newDatagramClient(credentials *pki.Credentials, stateFile string) *transport.Client {
-	return transport.NewClient(transport.ClientOptions{
+func newDatagramClient(credentials *pki.Credentials, stateFile string) *transportclient.Client {
+	return transportclient.NewClient(transportclient.Options{
 		Credentials: credentials, PacketConn: must(net.ListenPacket("udp", "127.0.0.1:0")), StateFile: stateFile,
 		IsRevoked: func(pki.Identity) bool { return false }, GetFaultCount: func() int { return 0 },
 	})

@@ -21,7 +21,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
-	"pickett.example/maskstore/internal/transport"
+	transportclient "pickett.example/maskstore/internal/transport/client"
 )
 
 const testTimeout = 60 * time.Second
@@ -107,8 +107,8 @@ func (f *fixture) writeCertificate(identity pki.Identity, validity time.Duration
 }
 
 func (f *fixture) newPeer(credentials *pki.Credentials) *rpc.Peer {
-	options := transport.LinkOptions{Address: f.process.Address, TLSConfig: credentials.NewClientTLSConfig(f.process.ID, pki.RoleServer, nil)}
-	peer := rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link { return transport.NewLink(options, receiver) }})
+	options := transportclient.LinkOptions{Address: f.process.Address, TLSConfig: credentials.NewClientTLSConfig(f.process.ID, pki.RoleServer, nil)}
+	peer := rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link { return transportclient.NewLink(options, receiver) }})
 	f.Cleanup(func() { peer.Close(f.Context()) })
 	return peer
 }

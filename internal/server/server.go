@@ -22,8 +22,8 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/transport"
 	"pickett.example/maskstore/internal/transport/datagram"
+	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 
 // connectionCheckInterval bounds how long a connection outlives its certificate's expiry.
@@ -36,7 +36,7 @@ const cookieKeyFileName = "cookie-keys"
 type Options struct {
 	Logger *slog.Logger
 	// WrapHandler returns the handler to use instead of next, which passes requests to the replica.
-	WrapHandler func(next transport.Handler) transport.Handler
+	WrapHandler func(next transportserver.Handler) transportserver.Handler
 	// TuneCollector lets the server set the garbage collector's target for the whole process, unless GOGC is set.
 	TuneCollector bool
 	// OnListen is called once the server accepts connections.
@@ -48,7 +48,7 @@ type Options struct {
 type server struct {
 	options        Options
 	logger         *slog.Logger
-	listener       *transport.Listener
+	listener       *transportserver.Listener
 	metrics        *metrics
 	replicaOptions replica.Options
 	// replica is never nil. Between a storage error and the next successful Open it is a closed replica, which refuses requests.
@@ -106,15 +106,15 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 			rotateCookieKeys()
 		}
 	}
-	netListener, packetConn, err := transport.Listen(ctx, configuration.Listen)
+	netListener, packetConn, err := transportserver.Listen(ctx, configuration.Listen)
 	if err != nil {
 		return err
 	}
-	handler := transport.Handler(s.handleRequest)
+	handler := transportserver.Handler(s.handleRequest)
 	if s.options.WrapHandler != nil {
 		handler = s.options.WrapHandler(handler)
 	}
-	s.listener = transport.NewListener(netListener, transport.ListenerOptions{
+	s.listener = transportserver.NewListener(netListener, transportserver.ListenerOptions{
 		TLSConfig:        credentials.NewServerTLSConfig(s.isRevoked),
 		Handler:          handler,
 		PacketConn:       packetConn,
@@ -148,7 +148,7 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 	return group.Wait()
 }
 
-func (s *server) handleRequest(client transport.Responder, request *wire.Request) {
+func (s *server) handleRequest(client transportserver.Responder, request *wire.Request) {
 	current := s.replica.Load()
 	if request.Kind != wire.KindExchange {
 		current.Handle(clock.Now(), client.Identity().Role, request, client)

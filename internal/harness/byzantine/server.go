@@ -15,7 +15,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/server"
-	"pickett.example/maskstore/internal/transport"
+	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 
 // pollInterval is the time between two reads of the behavior file, and between two bytes of a slow reply.
@@ -56,7 +56,7 @@ func RunServer(ctx context.Context, options ServerOptions) error {
 func runUntilRestart(ctx context.Context, options ServerOptions) (isRestart bool, err error) {
 	serverContext, stopServer := context.WithCancel(ctx)
 	defer stopServer()
-	slow := &slowWriter{frames: map[transport.Responder][]byte{}}
+	slow := &slowWriter{frames: map[transportserver.Responder][]byte{}}
 	stopped := make(chan error, 1)
 	behavior := options.Liar.Behavior()
 	floodsKeyUpdates := behavior == FloodKeyUpdates
@@ -68,7 +68,9 @@ func runUntilRestart(ctx context.Context, options ServerOptions) (isRestart bool
 		stopped <- server.Run(serverContext, options.Config, server.Options{
 			Logger:        options.Logger,
 			TuneCollector: true,
-			WrapHandler:   func(next transport.Handler) transport.Handler { return wrapHandler(options.Liar, slow, next) },
+			WrapHandler: func(next transportserver.Handler) transportserver.Handler {
+				return wrapHandler(options.Liar, slow, next)
+			},
 		})
 	}()
 
@@ -110,8 +112,8 @@ func applyBehaviorFile(options ServerOptions) error {
 	return nil
 }
 
-func wrapHandler(liar *Liar, slow *slowWriter, next transport.Handler) transport.Handler {
-	return func(client transport.Responder, request *wire.Request) {
+func wrapHandler(liar *Liar, slow *slowWriter, next transportserver.Handler) transportserver.Handler {
+	return func(client transportserver.Responder, request *wire.Request) {
 		if liar.selectBehavior(client.Identity().Role) == Honest {
 			next(client, request)
 			return
@@ -132,7 +134,7 @@ func wrapHandler(liar *Liar, slow *slowWriter, next transport.Handler) transport
 }
 
 type connection struct {
-	transport.Responder
+	transportserver.Responder
 	slow *slowWriter
 }
 
@@ -140,7 +142,7 @@ func (c connection) WriteSlowly(frame []byte) { c.slow.addFrame(c.Responder, fra
 
 // interceptor presents a caller to the correct server under another role, and receives the reply.
 type interceptor struct {
-	transport.Responder
+	transportserver.Responder
 	role    pki.Role
 	respond func(*wire.Reply)
 }

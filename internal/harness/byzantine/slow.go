@@ -3,17 +3,17 @@ package byzantine
 import (
 	"sync"
 
-	"pickett.example/maskstore/internal/transport"
+	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 
 // slowWriter sends one frame at a time on each connection, one byte per call of writeNextBytes.
 type slowWriter struct {
 	mutex  sync.Mutex
-	frames map[transport.Responder][]byte // the bytes that remain
+	frames map[transportserver.Responder][]byte // the bytes that remain
 }
 
 // addFrame drops frame if another is in progress on the connection.
-func (w *slowWriter) addFrame(client transport.Responder, frame []byte) {
+func (w *slowWriter) addFrame(client transportserver.Responder, frame []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.frames[client] == nil {

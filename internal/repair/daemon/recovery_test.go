@@ -17,7 +17,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/daemon"
-	"pickett.example/maskstore/internal/transport"
+	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 
 // callServer sends one request under the connection's map, and returns an error unless its status is wire.StatusOK.
@@ -147,7 +147,7 @@ func TestServersRecoverUnderLoad(t *testing.T) {
 
 // endlessLister answers every List with a full page of records that do not exist.
 type endlessLister struct {
-	transport.Responder
+	transportserver.Responder
 	cursor wire.RecordID
 	limit  uint32
 }
@@ -163,8 +163,8 @@ func (l endlessLister) Respond(reply *wire.Reply) {
 
 func (f fixture) startEndlessLister(process *devcluster.Process) {
 	f.killServers(process)
-	f.runInProcess(process, func(next transport.Handler) transport.Handler {
-		return func(client transport.Responder, request *wire.Request) {
+	f.runInProcess(process, func(next transportserver.Handler) transportserver.Handler {
+		return func(client transportserver.Responder, request *wire.Request) {
 			if request.Kind == wire.KindList {
 				client = endlessLister{Responder: client, cursor: request.Record, limit: request.Control.Limit}
 			}

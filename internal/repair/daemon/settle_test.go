@@ -22,7 +22,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/server"
-	"pickett.example/maskstore/internal/transport"
+	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 
 const undecidedKey = "patient"
@@ -62,7 +62,7 @@ func (f fixture) wipeServers(servers ...*devcluster.Process) {
 }
 
 // runInProcess runs a stopped server in the test's process, with its handler wrapped.
-func (f fixture) runInProcess(process *devcluster.Process, wrap func(transport.Handler) transport.Handler) {
+func (f fixture) runInProcess(process *devcluster.Process, wrap func(transportserver.Handler) transportserver.Handler) {
 	configuration, err := config.LoadServer(process.ConfigPath)
 	f.requireSuccess(err)
 	stopped := make(chan error)
@@ -182,8 +182,8 @@ func (f fixture) startForger(process *devcluster.Process) {
 	f.requireSuccess(err)
 	record := keyring.GetRecordID(undecidedKey)
 	version, stored := keyring.Seal(record, math.MaxUint64, 1, envelope.Plaintext{Key: undecidedKey, Writer: "forger", Value: []byte("forged")})
-	f.runInProcess(process, func(transport.Handler) transport.Handler {
-		return func(responder transport.Responder, request *wire.Request) {
+	f.runInProcess(process, func(transportserver.Handler) transportserver.Handler {
+		return func(responder transportserver.Responder, request *wire.Request) {
 			reply := &wire.Reply{Kind: request.Kind, ID: request.ID, Map: request.Map, State: wire.StateIncomplete}
 			switch request.Kind {
 			case wire.KindCommit:

@@ -20,6 +20,15 @@ const (
 	MaxBytes = 1232
 	// MaxMessageBytes bounds the payload of all fragments of one message.
 	MaxMessageBytes = 68 << 10
+	// MaxPayloadBytes bounds the requests in one message, and all replies and follow-ups
+	// to one message. The rest of MaxMessageBytes is for control frames.
+	MaxPayloadBytes = 66 << 10
+	// MaxRequestCount bounds the requests in one message.
+	MaxRequestCount = 64
+	// MaxMessageAge is how long after its time a message is executed. It bounds how late a replayed Store takes effect.
+	MaxMessageAge = 10 * time.Second
+	// MaxMessageLead is how long before its time a message is executed.
+	MaxMessageLead = 2 * time.Second
 	// MaxCookieBytes leaves room for MaxMessageBytes in 255 fragments.
 	MaxCookieBytes = 768
 

@@ -1,0 +1,135 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"net/netip"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/control"
+	"pickett.example/maskstore/internal/transport/datagram"
+	transportserver "pickett.example/maskstore/internal/transport/server"
+	"pickett.example/maskstore/internal/transport/udp"
+)
+
+// The saved offset is too high after the client's clock steps forward, or the server's steps back.
+func TestStoreIsNeverDatedByAnUnconfirmedOffset(t *testing.T) {
+	f := newDatagramFixture(t, respond)
+	f.editRoute(func(r *route) { r.clockOffset += time.Hour })
+	f.restartClient("127.0.0.1")
+	ciphers, maxLead := datagram.NewCiphers(f.getGrant().Keys), time.Duration(0)
+	f.socket.setFilter(func(data []byte) []byte {
+		packet, _ := datagram.ParsePacket(data)
+		if fragment, isValid := packet.Open(ciphers, new([datagram.MaxBytes]byte)); isValid {
+			maxLead = max(maxLead, fragment.Time-getWallTime())
+		}
+		return data
+	})
+	mustExchange(t, f.peer, newStore(10))
+	if f.socket.setFilter(nil); maxLead > datagram.MaxMessageLead {
+		t.Errorf("a Store can be replayed after %v, expected at most %v", maxLead, datagram.MaxMessageLead)
+	}
+}
+
+func TestStateFileRevealsNoKey(t *testing.T) {
+	f := newDatagramFixture(t, respond)
+	keys := f.getGrant().Keys
+	f.closeClient()
+	// gob writes a byte above 127 with the prefix 0xff.
+	removePrefixes := func(data []byte) []byte { return bytes.ReplaceAll(data, []byte{0xff}, nil) }
+	if bytes.Contains(removePrefixes(must(os.ReadFile(f.client.options.StateFile))), removePrefixes(keys[:])) {
+		t.Error("the state file holds the keys in plaintext")
+	}
+}
+
+func TestStateFileOfAnotherPrivateKeyIsIgnored(t *testing.T) {
+	f := newDatagramFixture(t, respond)
+	f.closeClient()
+	path, other := f.client.options.StateFile, must(authority.NewCredentials(clientCredentials.Identity()))
+	plaintext := must(clientCredentials.NewFileCipher(stateFilePurpose).Open(nil, nil, must(os.ReadFile(path)), nil))
+	for credentials, expectedCount := range map[*pki.Credentials]int{clientCredentials: 1, other: 0} {
+		if err := os.WriteFile(path, credentials.NewFileCipher(stateFilePurpose).Seal(nil, nil, plaintext, nil), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if count := len(f.client.readSavedRoutes()); count != expectedCount {
+			t.Errorf("the file gave %d routes, expected %d", count, expectedCount)
+		}
+	}
+}
+
+func TestExecutedStoreIsNeverReportedAsNotSent(t *testing.T) {
+	f := newDatagramFixture(t, func(transportserver.Responder, *wire.Request) {})
+	f.editRoute(func(r *route) { r.client.options.GetFaultCount = func() int { return 2 } })
+	results := make(resultQueue, 1)
+	f.socket.setFilter(func(data []byte) []byte {
+		if isReply(data) {
+			return nil
+		}
+		return data
+	})
+	mustSend(t, f.peer, newStore(10), results, 0)
+	f.peer.Flush()
+	waitUntil(t, "the Store is executed and its server is silent", func() (isSilent bool) {
+		f.editRoute(func(r *route) { isSilent = r.isSilent })
+		return isSilent && f.executedCount.Load() > 0
+	})
+	f.server.stop()
+	mustSend(t, f.peer, &wire.Request{Kind: wire.KindExchange}, make(resultQueue, 1), 0)
+	if err := results.receive(t).err; err == nil || errors.Is(err, rpc.ErrNotSent) {
+		t.Errorf("error is %v, expected one without ErrNotSent", err)
+	}
+}
+
+// Anyone who sees a request can send a copy from an address of the other family, and forward the server's retry frame to the client.
+func TestRetryForAnotherAddressFamilyIsNoEvidence(t *testing.T) {
+	f := newDatagramFixture(t, respond)
+	current, hasForwarded := f.getGrant(), false
+	session, key := f.server.keyring.OpenCookie(time.Now(), current.Cookie)
+	session.Address = netip.IPv6Loopback()
+	f.socket.setFilter(func(data []byte) []byte {
+		if packet, _ := datagram.ParsePacket(data); isReply(data) && !hasForwarded {
+			new(datagram.Sealer).SealMessage(datagram.NewCiphers(current.Keys), packet.Envelope, datagram.Header{Time: getWallTime()},
+				control.AppendFrame(nil, control.KindRetry, key.SealCookie(session)), func(retry []byte) { data, hasForwarded = retry, true })
+		}
+		return data
+	})
+	if _, err := exchange(t, f.peer, newRead(10)); err != nil || f.peer.MalformedCount() != 0 {
+		t.Errorf("error is %v and MalformedCount %d, expected nil and 0", err, f.peer.MalformedCount())
+	}
+}
+
+func TestReplyAfterRevocationIsNoVote(t *testing.T) {
+	f := newDatagramFixture(t, respond)
+	var heldReply atomic.Pointer[[]byte]
+	f.socket.setFilter(func(data []byte) []byte {
+		if isReply(data) {
+			heldReply.CompareAndSwap(nil, &data)
+			return nil
+		}
+		return data
+	})
+	results := make(resultQueue, 1)
+	mustSend(t, f.peer, newRead(10), results, 0)
+	f.peer.Flush()
+	waitUntil(t, "the server has replied", func() bool { return heldReply.Load() != nil })
+	f.isServerRevoked.Store(true)
+	f.client.handleDatagram(*heldReply.Load(), udp.Path{})
+	if received := results.receive(t); received.err == nil {
+		t.Error("the reply of a revoked server was accepted")
+	}
+}
+
+func TestGrantExpiresAfterTheClockStepsBack(t *testing.T) {
+	f := newDatagramFixture(t, respond)
+	stepped := f.getGrant()
+	stepped.ExpiresAt += 30 * 24 * time.Hour
+	if f.client.isGrantValid(&stepped) {
+		t.Errorf("a grant is valid for %v, expected at most %v", stepped.ExpiresAt-getWallTime(), datagram.MaxCookieLifetime)
+	}
+}

@@ -1,0 +1,232 @@
+package client
+
+import (
+	"math"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/transport/control"
+	"pickett.example/maskstore/internal/transport/datagram"
+	transportserver "pickett.example/maskstore/internal/transport/server"
+)
+
+func TestOnlyLargeValuesUseTLS(t *testing.T) {
+	f := newDatagramFixture(t, respond)
+	for _, valueBytes := range []int{1, 2 << 10, 16 << 10, 64 << 10} {
+		f.requireValue(valueBytes)
+	}
+	if stats := f.client.Stats(); stats.TLSRequestCount != 0 || stats.DatagramRequestCount != 8 {
+		t.Errorf("stats are %+v, expected 8 requests in datagrams", stats)
+	}
+	f.requireValue(datagram.MaxPayloadBytes)
+	f.requireValue(wire.MaxStoredBytes)
+	if stats := f.client.Stats(); stats.TLSRequestCount != 4 {
+		t.Errorf("stats are %+v, expected 4 requests over TLS", stats)
+	}
+	f.waitUntilIdle()
+}
+
+func TestRestartOfBothEndsNeedsNoHandshakeOrCorrection(t *testing.T) {
+	f := newDatagramFixture(t, respond)
+	f.restartServer("1")
+	f.restartClient("127.0.0.1")
+	if health := f.peer.Health(); !health.Connected || health.RoundTrip == 0 {
+		t.Errorf("health is %+v, expected the saved state", health)
+	}
+	mustExchange(t, f.peer, &wire.Request{Kind: wire.KindQuery}) // As in a write, its reply confirms the saved clock offset.
+	f.requireValue(100)
+	if stats := f.server.Stats().Datagrams; f.countHandshakes()+stats.RejectedCount+stats.WrongAddressCount+stats.WrongTimeCount != 0 {
+		t.Errorf("there were %d handshakes, and the stats are %+v", f.countHandshakes(), stats)
+	}
+	if mode := must(os.Stat(f.client.options.StateFile)).Mode(); mode != 0o600 {
+		t.Errorf("state file has mode %v", mode)
+	}
+}
+
+func TestDamagedStateFileCostsOneHandshake(t *testing.T) {
+	f := newDatagramFixture(t, respond)
+	f.closeClient()
+	if err := os.Truncate(f.client.options.StateFile, 100); err != nil {
+		t.Fatal(err)
+	}
+	f.restartClient("127.0.0.1")
+	f.requireValue(100)
+	if f.waitUntilIdle(); f.countHandshakes() != 2 {
+		t.Errorf("there were %d handshakes, expected 2", f.countHandshakes())
+	}
+}
+
+func TestLostDatagramsAreRetransmitted(t *testing.T) {
+	f, random := newDatagramFixture(t, respond), rand.New(rand.NewPCG(1, 1))
+	f.socket.setFilter(func(data []byte) []byte {
+		if random.IntN(40) == 0 {
+			return nil
+		}
+		return data
+	})
+	for range 30 {
+		f.requireValue(4000)
+	}
+	if stats := f.client.Stats(); stats.RetransmissionCount == 0 {
+		t.Errorf("stats are %+v, expected retransmissions", stats)
+	}
+}
+
+func TestCommitIsRepeatedAfterItsLostStore(t *testing.T) {
+	var isStored, isCommitted, hasDropped atomic.Bool
+	f := newDatagramFixture(t, func(client transportserver.Responder, request *wire.Request) {
+		isCommitted.CompareAndSwap(false, request.Kind == wire.KindCommit && isStored.Load())
+		isStored.CompareAndSwap(false, request.Kind == wire.KindStore)
+		hasDropped.Store(true)
+		respond(client, request)
+	})
+	f.socket.setFilter(func(data []byte) []byte {
+		if len(data) > 500 && !hasDropped.Load() {
+			return nil
+		}
+		return data
+	})
+	mustSend(t, f.peer, newStore(500), make(resultQueue, 1), 0)
+	f.peer.Flush()
+	mustSend(t, f.peer, &wire.Request{Kind: wire.KindCommit, Version: storedVersion}, nil, 0)
+	f.peer.Flush()
+	waitUntil(t, "the Commit follows the Store", isCommitted.Load)
+}
+
+func TestStoreTimeoutIncludesTheServersDiskTime(t *testing.T) {
+	const syncTime = 80 * time.Millisecond
+	f := newDatagramFixture(t, func(client transportserver.Responder, request *wire.Request) {
+		clone := request.Clone()
+		time.AfterFunc(syncTime, func() { respond(client, clone); client.Flush() })
+	})
+	for range 3 {
+		mustExchange(t, f.peer, newStore(10))
+	}
+	f.editRoute(func(r *route) {
+		store, lookup := message{route: r, storedRecords: make([]wire.RecordID, 1)}, message{route: r}
+		if allowance := store.getTimeout() - lookup.getTimeout(); allowance < syncTime {
+			t.Errorf("a Store gets %v more than a lookup, expected at least %v", allowance, syncTime)
+		}
+	})
+}
+
+func TestDelayFramePostponesRetransmission(t *testing.T) {
+	m := &message{route: &route{roundTrip: roundTripEstimator{mean: time.Millisecond}}, transmissionCount: 1}
+	err := m.handleControlFrameLocked(0, 0, control.AppendNumberFrame(nil, control.KindDelay, uint64(time.Second))[wire.HeaderBytes:])
+	if expected := time.Second + m.getTimeout(); err != nil || m.retransmitAt != expected {
+		t.Errorf("retransmitAt is %v and the error %v, expected %v", m.retransmitAt, err, expected)
+	}
+}
+
+func TestBudgetBoundsRetransmissions(t *testing.T) {
+	const messageCount = 8000
+	budget, allowedCount := retransmissionBudget{balance: maxRetransmissionBalance}, 0
+	for range messageCount {
+		for budget.withdraw(0) {
+			allowedCount++
+		}
+		budget.deposit()
+	}
+	if expected := maxRetransmissionBalance + (messageCount-1)/retransmissionDivisor; allowedCount != expected {
+		t.Errorf("%d retransmissions were allowed, expected %d", allowedCount, expected)
+	}
+}
+
+func TestOneFlushSharesDatagramsAndSaturationMovesToTLS(t *testing.T) {
+	f, messageIDs := newDatagramFixture(t, respond), map[datagram.MessageID]bool{}
+	// On a slow machine, a late reply would otherwise count as congestion, which lowers the limit, or cause a ping.
+	f.editRoute(func(r *route) { r.congestedUntil, r.nextPingAt = 0, math.MaxInt64 })
+	f.disableSilenceChecks()
+	f.socket.setFilter(func(data []byte) []byte {
+		messageIDs[datagram.MessageID(data[1:])] = true
+		return data
+	})
+	const requestCount = maxRouteRequestCount + 100
+	results := make(resultQueue, requestCount)
+	for range requestCount {
+		mustSend(t, f.peer, newRead(10), results, 0)
+	}
+	f.peer.Flush()
+	for range requestCount {
+		if err := results.receive(t).err; err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.socket.setFilter(nil)
+	if stats := f.client.Stats(); stats.TLSRequestCount != 100 || len(messageIDs) != 1 {
+		t.Errorf("stats are %+v with %d messages, expected 100 requests over TLS and 1 message", stats, len(messageIDs))
+	}
+	f.waitUntilIdle()
+}
+
+func TestBlockedPathFallsBackToTLSAndReturns(t *testing.T) {
+	for name, isDropped := range map[string]func([]byte) bool{
+		"all":            func([]byte) bool { return true },
+		"replies":        isReply,
+		"large requests": func(data []byte) bool { return len(data) > 600 && !isReply(data) },
+		"large replies":  func(data []byte) bool { return len(data) > 600 && isReply(data) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDatagramFixture(t, respond)
+			f.socket.setFilter(func(data []byte) []byte {
+				if isDropped(data) {
+					return nil
+				}
+				return data
+			})
+			f.requireValue(2000)
+			if f.restartClient("127.0.0.1"); f.peer.Health().Connected {
+				t.Error("the state file does not record that UDP is blocked")
+			}
+			f.requireValue(2000)
+			f.waitUntilIdle()
+		})
+	}
+}
+
+func TestStoppedServerIsNamedAndNotTakenForAFirewall(t *testing.T) {
+	f := newDatagramFixture(t, respond)
+	f.server.stop()
+	if _, err := exchange(t, f.peer, newStore(10)); err == nil || !strings.Contains(err.Error(), "refused") || strings.Contains(err.Error(), "not sent") {
+		t.Errorf("error is %v, expected a refused connection for a request that was sent", err)
+	}
+	f.waitUntilIdle()
+	f.restartServer("1")
+	if f.requireValue(10); f.countHandshakes() != 0 {
+		t.Errorf("there were %d handshakes after the restart", f.countHandshakes())
+	}
+}
+
+func TestWrongClockEstimateIsCorrected(t *testing.T) {
+	f := newDatagramFixture(t, respond)
+	for _, step := range []time.Duration{-time.Hour, time.Hour} {
+		f.editRoute(func(r *route) { r.clockOffset += step })
+		f.restartClient("127.0.0.1")
+		mustExchange(t, f.peer, newRead(10))
+	}
+	if stats := f.server.Stats().Datagrams; stats.WrongTimeCount < 2 || f.countHandshakes() != 1 {
+		t.Errorf("stats are %+v with %d handshakes, expected corrections without a further handshake", stats, f.countHandshakes())
+	}
+}
+
+func TestCookieIsRenewedWhenDueAndNotUsedAfterExpiry(t *testing.T) {
+	f := newDatagramFixture(t, respond)
+	due := f.getGrant()
+	due.RenewAt = 0
+	f.editRoute(func(r *route) { r.grant = &due })
+	f.peer.Connect()
+	waitUntil(t, "the cookie is renewed", func() bool { return !f.client.NeedsCookie(serverID, f.server.address) })
+	f.waitUntilIdle()
+	expired := f.getGrant()
+	expired.ExpiresAt = 0
+	f.editRoute(func(r *route) { r.grant = &expired })
+	mustExchange(t, f.peer, newRead(10))
+	if stats := f.client.Stats(); stats.DatagramRequestCount != 0 || expired.Keys == due.Keys {
+		t.Errorf("stats are %+v, expected new keys and no request with the expired cookie", stats)
+	}
+}

@@ -1,0 +1,65 @@
+// Package control encodes the frames that the ends of the transport exchange about the transport itself.
+package control
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// The body of a control frame starts with one of these bytes, none of which is a wire.Kind.
+// docs/wire-protocol.md and docs/datagrams.md list their fields.
+const (
+	// On TLS connections:
+	KindClock = 0xfe // the server's time, from which the client computes wire.Request.Deadline
+	KindIdle  = 0xfd // the server closes the connection as idle
+	KindGrant = 0xfc // the client asks for a cookie, or the server issues one
+
+	// In datagrams:
+	KindProbe    = 0xfb // padding; the server answers with a datagram of the same size
+	KindRetry    = 0xfa // the message had a wrong time, or came from another address than its cookie's
+	KindDelay    = 0xf9 // admission control delays a request
+	KindOversize = 0xf8 // a reply does not fit, so the client repeats the request over TLS
+)
+
+// AppendFrame appends a control frame to output.
+func AppendFrame(output []byte, kind byte, fields []byte) []byte {
+	return append(append(binary.BigEndian.AppendUint32(output, uint32(1+len(fields))), kind), fields...)
+}
+
+// AppendNumberFrame appends a control frame whose only field is number.
+func AppendNumberFrame(output []byte, kind byte, number uint64) []byte {
+	return AppendFrame(output, kind, binary.BigEndian.AppendUint64(make([]byte, 0, 8), number))
+}
+
+// ParseNumberFrame is the inverse of AppendNumberFrame.
+func ParseNumberFrame(body []byte, kind byte) (number uint64, isMatch bool) {
+	if len(body) != 1+8 || body[0] != kind {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(body[1:]), true
+}
+
+// NewProbeFrame returns a probe of frameBytes, including its header.
+func NewProbeFrame(frameBytes int) []byte {
+	return AppendFrame(nil, KindProbe, make([]byte, frameBytes-wire.HeaderBytes-1))
+}
+
+// VisitFrames passes the body of each frame in a message's payload to visit, until an error occurs.
+func VisitFrames(payload []byte, visit func(body []byte) error) error {
+	for len(payload) > 0 {
+		body, frameBytes, err := wire.SplitFrame(payload)
+		if err != nil {
+			return err
+		}
+		if body == nil {
+			return fmt.Errorf("%w: the message ends %d bytes into a frame", wire.ErrMalformed, len(payload))
+		}
+		if err := visit(body); err != nil {
+			return err
+		}
+		payload = payload[frameBytes:]
+	}
+	return nil
+}

@@ -1,0 +1,31 @@
+package datagram
+
+import (
+	"sync"
+
+	"pickett.example/maskstore/internal/transport/udp"
+)
+
+// Output is the scratch space of one batch of outgoing datagrams.
+type Output struct {
+	udp.Batch
+	sealer Sealer
+}
+
+var outputPool = sync.Pool{New: func() any { return new(Output) }}
+
+// GetOutput returns an empty Output, which SendAndRelease returns to its pool.
+func GetOutput() *Output { return outputPool.Get().(*Output) }
+
+// AddMessage adds the datagrams of one transmission of a message.
+func (o *Output) AddMessage(path udp.Path, ciphers Ciphers, envelope Envelope, header Header, payload []byte) {
+	o.sealer.SealMessage(ciphers, envelope, header, payload, func(data []byte) { o.Add(data, path) })
+}
+
+// SendAndRelease transmits the datagrams. The caller must not use o afterwards.
+func (o *Output) SendAndRelease(socket *udp.Socket) {
+	if o.Len() > 0 {
+		socket.Send(&o.Batch)
+	}
+	outputPool.Put(o)
+}

@@ -1,0 +1,151 @@
+package server
+
+import (
+	"crypto/rand"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/control"
+	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/tlsconn"
+	"pickett.example/maskstore/internal/transport/udp"
+)
+
+// maxUnsentReplyBytes is the queue size above which a Listener stops reading from a connection.
+const maxUnsentReplyBytes = 256 << 10
+
+// Responder sends replies on one connection, or to one message of datagrams. Its methods are
+// safe for concurrent use, never block, and do nothing once the connection is closed.
+type Responder interface {
+	// Respond queues reply without retaining it. It is written after the current read batch,
+	// or else by the next Flush or Listener.FlushReplies.
+	Respond(reply *wire.Reply)
+	// WriteRaw queues bytes that need not be a frame.
+	WriteRaw(data []byte)
+	Flush()
+	Identity() pki.Identity
+	Close()
+	IsClosed() bool
+}
+
+// Handler handles a request on the goroutine that reads its socket, or else on one of its own. It must not retain request.
+type Handler func(client Responder, request *wire.Request)
+
+// acceptedConnection implements Responder.
+type acceptedConnection struct {
+	tlsconn.Conn
+	listener *Listener
+	number   uint32 // identifies the client for admission; workstations may share a certificate
+
+	lastReadAt   atomic.Int64
+	isInBatch    atomic.Bool // the reader will flush
+	isUnflushed  atomic.Bool // listed in listener.unflushed
+	hasLongQueue atomic.Bool // more than maxUnsentReplyBytes were unsent at some time since the last wait
+
+	// Owned by the reading goroutine.
+	batchTime           time.Duration // when the current read returned
+	requestCount        uint64        // in the current batch
+	nextClockAt         time.Duration
+	reportsIgnoredUntil time.Duration
+	deadlineExtension   time.Duration // is added to the deadline of a request that is read before extendedUntil
+	extendedUntil       time.Duration
+}
+
+func (a *acceptedConnection) Respond(reply *wire.Reply) {
+	if reply.Status == wire.StatusOverloaded {
+		a.listener.counters.overloadedCount.Add(1)
+	}
+	a.enqueue(reply.ID, func(queue []byte) []byte {
+		if extended := wire.AppendReply(queue, reply); len(extended)-len(queue) <= wire.MaxFrameBytes {
+			return extended
+		}
+		// The client would count an oversized frame as evidence against this server.
+		return wire.AppendReply(queue, &wire.Reply{Kind: reply.Kind, ID: reply.ID, Status: wire.StatusOverloaded})
+	})
+}
+
+func (a *acceptedConnection) WriteRaw(data []byte) {
+	a.enqueue(0, func(queue []byte) []byte { return append(queue, data...) })
+}
+
+func (a *acceptedConnection) Identity() pki.Identity { return a.Session.Identity }
+
+func (a *acceptedConnection) Close() { _ = a.Fail(rpc.ErrClosed) }
+
+func (a *acceptedConnection) IsClosed() bool { return a.HasFailed() }
+
+func (a *acceptedConnection) enqueue(id uint64, appendFrame func([]byte) []byte) {
+	if a.Enqueue(id, 0, appendFrame) > maxUnsentReplyBytes {
+		a.hasLongQueue.Store(true)
+	}
+	if !a.isInBatch.Load() && !a.isUnflushed.Swap(true) {
+		a.listener.addUnflushed(a)
+	}
+}
+
+func (a *acceptedConnection) BeginBatch() {
+	a.isInBatch.Store(true)
+	a.batchTime = clock.Now()
+	a.lastReadAt.Store(int64(a.batchTime))
+}
+
+func (a *acceptedConnection) HandleFrame(body []byte, messages *tlsconn.Messages) error {
+	if a.hasLongQueue.Load() {
+		a.hasLongQueue.Store(false)
+		a.listener.finishRequests(&a.requestCount)
+		a.WaitForQueue(maxUnsentReplyBytes)
+		a.batchTime = clock.Now()
+	}
+	if len(body) == 1 && body[0] == control.KindGrant {
+		return a.issueGrant()
+	}
+	if err := wire.DecodeRequest(body, &messages.Request); err != nil {
+		return err
+	}
+	a.requestCount++
+	a.admitRequest(&messages.Request, len(body))
+	return nil
+}
+
+// issueGrant answers a client's grant frame. An empty answer says that the client has to use TLS.
+func (a *acceptedConnection) issueGrant() error {
+	options, identity := &a.listener.options, a.Session.Identity
+	if options.Keyring == nil || identity.Role != pki.RoleClient {
+		a.WriteRaw(control.AppendFrame(nil, control.KindGrant, nil))
+		return nil
+	}
+	grant := control.Grant{ServerTime: time.Duration(time.Now().UnixNano())}
+	rand.Read(grant.Context[:])
+	keys, err := datagram.ExportKeys(a.Session.GetState(), grant.Context[:])
+	if err != nil {
+		return err
+	}
+	if options.OnGrant != nil {
+		options.OnGrant()
+	}
+	remote, _ := a.NetConn.RemoteAddr().(*net.TCPAddr)
+	address, key := udp.NormalizeAddress(remote.AddrPort()).Addr(), options.Keyring.GetCurrentKey()
+	grant.Lifetime = time.Until(key.GetExpiry())
+	grant.Cookie = key.SealCookie(datagram.Session{Keys: keys, Client: identity, Address: address})
+	a.WriteRaw(control.AppendGrantFrame(nil, &grant))
+	return nil
+}
+
+func (a *acceptedConnection) EndBatch(_, _ int) {
+	if a.requestCount > 0 {
+		a.enqueueClockIfDue()
+	}
+	a.isInBatch.Store(false)
+	a.listener.finishRequests(&a.requestCount)
+	a.Flush()
+	a.listener.FlushReplies() // a request may have completed those of other connections
+}
+
+func (a *acceptedConnection) getIdleTime(now time.Duration) time.Duration {
+	return now - time.Duration(a.lastReadAt.Load())
+}

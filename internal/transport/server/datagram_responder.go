@@ -1,0 +1,118 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/transport/control"
+	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/udp"
+)
+
+var replyBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// datagramResponder implements Responder for one transmission of one message.
+type datagramResponder struct {
+	server       *datagramServer
+	session      *cachedSession
+	path         udp.Path
+	id           datagram.MessageID
+	transmission uint8
+	receivedAt   time.Duration
+
+	// Written under server.mutex.
+	replyBytes atomic.Int32 // queued or sent
+	queued     *[]byte      // nil unless listed in server.unflushed
+}
+
+func (r *datagramResponder) Respond(reply *wire.Reply) {
+	if reply.Status == wire.StatusOverloaded {
+		r.server.listener.counters.overloadedCount.Add(1)
+	} else if reply.Kind == wire.KindStore {
+		r.server.recordStoreTime(clock.Now() - r.receivedAt)
+	}
+	r.enqueue(func(queue []byte) []byte {
+		if freeBytes := datagram.MaxPayloadBytes - int(r.replyBytes.Load()); len(reply.Value) < freeBytes {
+			if extended := wire.AppendReply(queue, reply); len(extended)-len(queue) <= freeBytes {
+				return extended
+			}
+		}
+		if reply.Kind == wire.KindFollowUp {
+			return queue
+		}
+		return control.AppendNumberFrame(queue, control.KindOversize, reply.ID)
+	})
+}
+
+func (r *datagramResponder) WriteRaw(data []byte) {
+	r.enqueue(func(queue []byte) []byte { return append(queue, data...) })
+}
+
+func (r *datagramResponder) Flush() { r.server.flush() }
+
+func (r *datagramResponder) Identity() pki.Identity { return r.session.Client }
+
+func (*datagramResponder) Close() {}
+
+// IsClosed reports whether the client no longer accepts replies to the message.
+func (r *datagramResponder) IsClosed() bool {
+	return r.replyBytes.Load() == datagram.MaxMessageBytes || clock.Now()-r.receivedAt > datagram.MaxMessageAge
+}
+
+// enqueue truncates the output at datagram.MaxMessageBytes, which only WriteRaw can reach.
+func (r *datagramResponder) enqueue(appendFrame func([]byte) []byte) {
+	s := r.server
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if r.queued == nil {
+		r.queued, s.unflushed = replyBufferPool.Get().(*[]byte), append(s.unflushed, r)
+		s.hasUnflushed.Store(true)
+	}
+	previousBytes := len(*r.queued)
+	extended := appendFrame(*r.queued)
+	addedBytes := min(len(extended)-previousBytes, datagram.MaxMessageBytes-int(r.replyBytes.Load()))
+	*r.queued = extended[:previousBytes+addedBytes]
+	r.replyBytes.Add(int32(addedBytes))
+}
+
+// flush sends the queued replies of each responder as one message.
+func (s *datagramServer) flush() {
+	if s == nil || !s.hasUnflushed.Load() {
+		return
+	}
+	output := datagram.GetOutput()
+	s.mutex.Lock()
+	header := datagram.Header{Time: time.Duration(time.Now().UnixNano()), StoreTime: time.Duration(s.storeTime.Load())}
+	for _, r := range s.unflushed {
+		if header.Transmission = r.transmission; len(*r.queued) > 0 {
+			output.AddMessage(r.path, r.session.ciphers, datagram.Envelope{Type: datagram.TypeReply, ID: r.id}, header, *r.queued)
+		}
+		*r.queued = (*r.queued)[:0]
+		replyBufferPool.Put(r.queued)
+		r.queued = nil
+	}
+	clear(s.unflushed)
+	s.unflushed = s.unflushed[:0]
+	s.hasUnflushed.Store(false)
+	s.mutex.Unlock()
+	s.send(output)
+}
+
+func (s *datagramServer) send(output *datagram.Output) {
+	s.sentCount.Add(uint64(output.Len()))
+	output.SendAndRelease(s.socket)
+}
+
+// recordStoreTime follows a high quantile of the time until a Store's reply: the estimate rises quickly and
+// falls slowly. Clients add it to a Store's retransmission timeout. Losing a concurrent update is harmless.
+func (s *datagramServer) recordStoreTime(sample time.Duration) {
+	estimate, divisor := s.storeTime.Load(), int64(64)
+	if int64(sample) > estimate {
+		divisor = 2
+	}
+	s.storeTime.Store(estimate + (int64(sample)-estimate)/divisor)
+}

@@ -1,0 +1,337 @@
+// Package server is the server's end of the transport. It accepts requests on TLS connections and in authenticated
+// datagrams (docs/datagrams.md), passes them through admission control, and never blocks a Handler on the network.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pickett.example/maskstore/internal/admission"
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/tlsconn"
+)
+
+const (
+	maxListenAttemptCount = 16
+	// acceptRetryDelay follows a failed accept.
+	acceptRetryDelay = 20 * time.Millisecond
+	// idleTimeMargin lets a request that was sent just within tlsconn.MaxIdleTime arrive.
+	idleTimeMargin = 10 * time.Second
+	// partialFrameTimeout closes a connection that stops in the middle of a frame.
+	partialFrameTimeout = 30 * time.Second
+)
+
+// ListenerOptions configures a Listener. TLSConfig and Handler are required.
+type ListenerOptions struct {
+	TLSConfig *tls.Config
+	Handler   Handler
+	// PacketConn and Keyring, if both are set, let the Listener serve datagrams. It owns PacketConn.
+	PacketConn net.PacketConn
+	Keyring    *datagram.Keyring
+	// OnGrant, if set, is called before each grant, so that it can replace a cookie key that must not be used any more.
+	OnGrant func()
+	// OnBatchEnd, if set, is called after the Handler calls of one read.
+	OnBatchEnd func()
+	// IsRejected, if set, reports whether a certificate has been revoked or has expired since its handshake.
+	IsRejected func(pki.Identity) bool
+	// MaxConnectionCount is the number of established connections above which idle ones
+	// are closed. If it is 0, it is derived from the process's file descriptor limit.
+	MaxConnectionCount int
+	// IsStoreBudgetLow, if set, reports whether Stores that await fsync fill most of their budget.
+	IsStoreBudgetLow func() bool
+	Logger           *slog.Logger
+}
+
+// ListenerStats holds a Listener's current connection count, and its totals.
+type ListenerStats struct {
+	ConnectionCount       int
+	FullHandshakeCount    uint64
+	ResumedHandshakeCount uint64
+	FailedHandshakeCount  uint64
+	EvictedCount          uint64
+	MalformedCount        uint64
+	OverloadedCount       uint64 // replies with wire.StatusOverloaded
+	RequestCount          uint64
+	BatchCount            uint64
+	ExpiredRequestCount   uint64 // not executed
+	ExpiredReplyCount     uint64 // not sent
+	Admission             admission.Stats
+	Datagrams             DatagramStats
+}
+
+type listenerCounters struct {
+	fullHandshakeCount, resumedHandshakeCount, failedHandshakeCount atomic.Uint64
+	evictedCount, malformedCount, overloadedCount                   atomic.Uint64
+	expiredRequestCount, expiredReplyCount                          atomic.Uint64
+	requestCount, batchCount                                        atomic.Uint64
+}
+
+// Listener is the server end of the transport.
+type Listener struct {
+	netListener   net.Listener
+	options       ListenerOptions
+	datagrams     *datagramServer // nil without a PacketConn
+	handshakes    *handshakeLimiter
+	admission     *admission.Controller
+	delayedCount  atomic.Int32 // requests that wait for their timers
+	acceptedCount uint32       // owned by Serve
+	goroutines    sync.WaitGroup
+	counters      listenerCounters
+	warnings      rate.Sometimes // remote hosts must not be able to fill the log
+
+	mutex       sync.Mutex
+	connections map[*acceptedConnection]struct{} // established ones
+	isClosed    bool
+
+	hasUnflushed   atomic.Bool
+	unflushedMutex sync.Mutex
+	unflushed      []*acceptedConnection // have replies that were queued outside a read batch
+}
+
+// Listen opens a TCP listener, whose connections send no keepalive probes, and a UDP socket with the same address.
+func Listen(ctx context.Context, address string) (net.Listener, net.PacketConn, error) {
+	config := net.ListenConfig{KeepAlive: -1}
+	// Go listens with Multipath TCP by default, which adds work to every accept.
+	config.SetMultipathTCP(false)
+	for attempt := 1; ; attempt++ {
+		netListener, err := config.Listen(ctx, "tcp", address)
+		if err != nil {
+			return nil, nil, err
+		}
+		packetConn, err := config.ListenPacket(ctx, "udp", netListener.Addr().String())
+		if err == nil {
+			return netListener, packetConn, nil
+		}
+		_ = netListener.Close()
+		// The port that the kernel chose for TCP may be in use for UDP.
+		if _, port, _ := net.SplitHostPort(address); port != "0" || attempt == maxListenAttemptCount {
+			return nil, nil, err
+		}
+	}
+}
+
+// NewListener returns a Listener that owns netListener and options.TLSConfig.
+func NewListener(netListener net.Listener, options ListenerOptions) *Listener {
+	tlsconn.ConfigureTLS(options.TLSConfig)
+	if options.MaxConnectionCount == 0 {
+		// The reserve is for handshakes and storage files.
+		limit := getDescriptorLimit()
+		options.MaxConnectionCount = limit - min(limit-limit/4, 2*maxHandshakeCount)
+	}
+	if options.IsRejected == nil {
+		options.IsRejected = func(pki.Identity) bool { return false }
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	l := &Listener{
+		netListener: netListener,
+		options:     options,
+		handshakes:  newHandshakeLimiter(),
+		admission:   admission.NewController(options.IsStoreBudgetLow),
+		warnings:    rate.Sometimes{First: 10, Interval: 10 * time.Second},
+		connections: make(map[*acceptedConnection]struct{}),
+	}
+	if options.PacketConn != nil {
+		l.datagrams = newDatagramServer(l)
+	}
+	return l
+}
+
+// Serve accepts connections and datagrams until ctx ends. It then closes them all and returns after the last Handler call.
+func (l *Listener) Serve(ctx context.Context) error {
+	defer l.shutDown()
+	if l.datagrams != nil {
+		l.goroutines.Go(l.datagrams.serve)
+		defer l.datagrams.socket.Close()
+	}
+	defer context.AfterFunc(ctx, func() { _ = l.netListener.Close() })()
+	for {
+		conn, err := l.netListener.Accept()
+		switch {
+		case err == nil:
+			l.startHandshake(ctx, conn)
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept on %v: %w", l.netListener.Addr(), err)
+		default:
+			l.warn("accept failed", "error", err)
+			if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+				l.evictAbove(0)
+			}
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
+	l.acceptedCount++
+	a := &acceptedConnection{listener: l, number: l.acceptedCount}
+	a.Initialize(a)
+	a.ExpiredCount = &l.counters.expiredReplyCount
+	a.SetConn(conn)
+	if a.GetInputAge() > maxBacklogTime {
+		l.counters.failedHandshakeCount.Add(1)
+		l.warn("refused a connection that waited too long in the backlog", "max_backlog_time", maxBacklogTime)
+		a.Close()
+		return
+	}
+	slot := l.handshakes.acquireSlot(ctx, &a.Conn)
+	if slot == nil {
+		a.Close()
+		return
+	}
+	l.goroutines.Go(func() {
+		err := l.establishSession(a, slot)
+		slot.release()
+		if err != nil {
+			return
+		}
+		l.addConnection(a)
+		a.Start()
+		l.goroutines.Go(func() { l.removeConnection(a, a.ReadFrames()) })
+	})
+}
+
+// establishSession performs the TLS handshake. After an error, the connection has failed.
+func (l *Listener) establishSession(a *acceptedConnection, slot *handshake) error {
+	defer a.StartHandshakeTimer().Stop()
+	err := a.Handshake(slot, tls.Server, l.options.TLSConfig)
+	switch {
+	case err != nil:
+		err = a.Fail(err)
+		l.counters.failedHandshakeCount.Add(1)
+		l.warn("TLS handshake failed", "address", a.NetConn.RemoteAddr(), "error", err)
+	case a.Session.GetState().DidResume:
+		l.counters.resumedHandshakeCount.Add(1)
+	default:
+		l.counters.fullHandshakeCount.Add(1)
+	}
+	return err
+}
+
+func (l *Listener) addConnection(a *acceptedConnection) {
+	a.lastReadAt.Store(int64(clock.Now()))
+	l.evictAbove(l.options.MaxConnectionCount - 1)
+	l.mutex.Lock()
+	l.connections[a] = struct{}{}
+	if l.isClosed || l.options.IsRejected(a.Session.Identity) {
+		a.Close()
+	}
+	l.mutex.Unlock()
+}
+
+func (l *Listener) removeConnection(a *acceptedConnection, err error) {
+	if errors.Is(err, wire.ErrMalformed) {
+		l.counters.malformedCount.Add(1)
+		l.warn("closed a connection that sent a malformed frame", "client", a.Session.Identity.ID, "error", err)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.connections, a)
+}
+
+// CheckConnections closes the connections whose identity IsRejected, those that stopped in the middle
+// of a frame, those whose TLS session is overdue, and those idle beyond tlsconn.MaxIdleTime.
+// It returns the number rejected. Call it every few seconds.
+func (l *Listener) CheckConnections() (rejectedCount int) {
+	now := clock.Now()
+	for _, a := range l.listConnections() {
+		switch {
+		case a.HasFailed():
+		case l.options.IsRejected(a.Session.Identity):
+			a.Close()
+			rejectedCount++
+		case a.HasPartialFrame() && a.getIdleTime(now) > partialFrameTimeout, a.Session.IsOverdue(now):
+			a.Close()
+		case a.getIdleTime(now) > tlsconn.MaxIdleTime+idleTimeMargin:
+			a.closeAsIdle()
+		}
+	}
+	return rejectedCount
+}
+
+func (l *Listener) listConnections() []*acceptedConnection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.AppendSeq(make([]*acceptedConnection, 0, len(l.connections)), maps.Keys(l.connections))
+}
+
+func (l *Listener) addUnflushed(a *acceptedConnection) {
+	l.unflushedMutex.Lock()
+	defer l.unflushedMutex.Unlock()
+	l.unflushed = append(l.unflushed, a)
+	l.hasUnflushed.Store(true)
+}
+
+// FlushReplies writes the replies that were queued outside a read batch, with one system call for each connection.
+func (l *Listener) FlushReplies() {
+	l.datagrams.flush()
+	if !l.hasUnflushed.Load() {
+		return
+	}
+	l.unflushedMutex.Lock()
+	unflushed := l.unflushed
+	l.unflushed = nil
+	l.hasUnflushed.Store(false)
+	l.unflushedMutex.Unlock()
+	for _, a := range unflushed {
+		a.isUnflushed.Store(false)
+		a.Flush()
+	}
+}
+
+// Stats returns the current counts.
+func (l *Listener) Stats() ListenerStats {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return ListenerStats{
+		ConnectionCount:       len(l.connections),
+		Datagrams:             l.datagrams.getStats(),
+		FullHandshakeCount:    l.counters.fullHandshakeCount.Load(),
+		ResumedHandshakeCount: l.counters.resumedHandshakeCount.Load(),
+		FailedHandshakeCount:  l.counters.failedHandshakeCount.Load(),
+		EvictedCount:          l.counters.evictedCount.Load(),
+		MalformedCount:        l.counters.malformedCount.Load(),
+		OverloadedCount:       l.counters.overloadedCount.Load(),
+		RequestCount:          l.counters.requestCount.Load(),
+		BatchCount:            l.counters.batchCount.Load(),
+		ExpiredRequestCount:   l.counters.expiredRequestCount.Load(),
+		ExpiredReplyCount:     l.counters.expiredReplyCount.Load(),
+		Admission:             l.admission.Stats(),
+	}
+}
+
+func (l *Listener) warn(message string, attributes ...any) {
+	l.warnings.Do(func() { l.options.Logger.Warn(message, attributes...) })
+}
+
+// shutDown closes connections without an idle frame, so that their Links reconnect by themselves.
+func (l *Listener) shutDown() {
+	_ = l.netListener.Close()
+	l.mutex.Lock()
+	l.isClosed = true
+	l.mutex.Unlock()
+	l.handshakes.closeHandshakes(0, rpc.ErrClosed)
+	for _, a := range l.listConnections() {
+		a.Close()
+	}
+	l.goroutines.Wait()
+}

@@ -1,0 +1,54 @@
+package tlsconn
+
+import (
+	"sync"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	readBufferBytes = 64 << 10
+	// maxPooledBytes keeps a few large values from inflating every buffer in the pool.
+	maxPooledBytes = 256 << 10
+)
+
+// writeBuffer holds outgoing plaintext or ciphertext.
+type writeBuffer struct {
+	bytes  []byte
+	frames []queuedFrame // only for plaintext
+}
+
+var writeBufferPool = sync.Pool{New: func() any { return new(writeBuffer) }}
+
+func getWriteBuffer() *writeBuffer { return writeBufferPool.Get().(*writeBuffer) }
+
+func putWriteBuffer(buffer *writeBuffer) {
+	if cap(buffer.bytes) <= maxPooledBytes {
+		buffer.bytes, buffer.frames = buffer.bytes[:0], buffer.frames[:0]
+		writeBufferPool.Put(buffer)
+	}
+}
+
+// Messages is scratch space into which an Endpoint decodes a frame.
+type Messages struct {
+	Request wire.Request
+	Reply   wire.Reply
+}
+
+// readBuffers is the scratch space of one read batch. A connection returns it to the pool before it waits.
+type readBuffers struct {
+	Messages
+	ciphertext [readBufferBytes]byte
+	plaintext  [readBufferBytes]byte
+}
+
+var readBuffersPool = sync.Pool{New: func() any { return new(readBuffers) }}
+
+func getReadBuffers() *readBuffers { return readBuffersPool.Get().(*readBuffers) }
+
+func putReadBuffers(buffers *readBuffers) {
+	// The decoded messages may refer to a large frame.
+	buffers.Request.Value, buffers.Request.Control = nil, nil
+	buffers.Reply.Value, buffers.Reply.Control = nil, nil
+	readBuffersPool.Put(buffers)
+}

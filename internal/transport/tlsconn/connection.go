@@ -1,0 +1,118 @@
+// Package tlsconn carries wire frames on one TLS connection, at either end. It never blocks a sender on the network.
+//
+// Messages dominate the store's CPU time, so a connection has no writer goroutine: Flush
+// encrypts the queued frames and writes them with one system call on the caller's goroutine.
+// The reader decodes and dispatches every frame inline. An idle connection holds no frame buffer.
+package tlsconn
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore/internal/rpc"
+)
+
+const (
+	// HandshakeTimeout bounds a TLS handshake at both ends, and a dial.
+	HandshakeTimeout = 5 * time.Second
+	// MaxIdleTime replaces keepalive probes. After it, a firewall may have dropped the connection
+	// or the client may be gone, so a client does not reuse it and a server closes it.
+	MaxIdleTime = 5 * time.Minute
+
+	// MaxSessionAge exists because crypto/tls never updates a session's keys.
+	// A client starts a new session after a random time from half of it to all of it.
+	MaxSessionAge = 24 * time.Hour
+	// MaxSessionRecordCount also ends a session. RFC 8446, section 5.5, allows 2^24.5 records of 16 KiB.
+	// Ours are under a sixth of that, so twice this count is still within the limit.
+	MaxSessionRecordCount = 1 << 25
+)
+
+// ErrIdle ends a connection that the server has evicted. The client then reconnects only on demand.
+var ErrIdle = errors.New("the server closed the connection as idle")
+
+// Endpoint is the client or server logic above a connection. The reading goroutine calls it.
+type Endpoint interface {
+	// BeginBatch and EndBatch enclose the frames of one read system call.
+	BeginBatch()
+	EndBatch(ciphertextBytes, recordCount int)
+	// HandleFrame must not retain body. An error closes the connection.
+	HandleFrame(body []byte, messages *Messages) error
+}
+
+// Conn carries frames over one network connection, at either end. Frames may be queued before its handshake.
+type Conn struct {
+	NetConn net.Conn // set by SetConn
+	Session *Session // set by Handshake
+	// ExpiredCount, if set, counts the frames that expired in the queue.
+	ExpiredCount *atomic.Uint64
+
+	endpoint Endpoint
+	raw      *rawSocket // nil if NetConn supports only blocking calls
+
+	partialFrame []byte       // owned by the reading goroutine
+	partialBytes atomic.Int32 // len(partialFrame), for timeouts
+	hasFailed    atomic.Bool
+
+	writing frameCursor // owned by the goroutine that set isWriting
+
+	mutex            sync.Mutex
+	queueShrank      sync.Cond
+	err              error        // the first reason to close
+	closeWhenDrained error        // if not nil, the reason to close once nothing is queued
+	queued           *writeBuffer // frames not yet moved to writing
+	enqueuedBytes    int64        // plaintext since the connection was created
+	encryptedBytes   int64        // the prefix of enqueuedBytes that has been dropped or may have been sent
+	maxEncryptedID   uint64       // of the frames that begin in that prefix
+	hasRecords       bool         // session holds TLS records that carry no frame
+	isWriting        bool         // one goroutine is writing; also set until the handshake ends
+}
+
+// Initialize precedes every other call.
+func (c *Conn) Initialize(endpoint Endpoint) {
+	c.endpoint = endpoint
+	c.queueShrank.L = &c.mutex
+	c.isWriting = true
+}
+
+// SetConn supplies the network connection, which c owns from then on.
+func (c *Conn) SetConn(conn net.Conn) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.NetConn, c.raw = conn, newRawSocket(conn)
+	if c.err != nil {
+		_ = conn.Close()
+	}
+}
+
+// StartHandshakeTimer closes the connection after HandshakeTimeout, unless the timer is stopped.
+func (c *Conn) StartHandshakeTimer() *time.Timer {
+	return time.AfterFunc(HandshakeTimeout, func() { _ = c.Fail(fmt.Errorf("%w after %v", rpc.ErrTimeout, HandshakeTimeout)) })
+}
+
+// HasFailed reports whether the connection has been closed.
+func (c *Conn) HasFailed() bool { return c.hasFailed.Load() }
+
+// Fail closes the connection without blocking and returns the first reason that it was given.
+func (c *Conn) Fail(err error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.failLocked(err)
+}
+
+func (c *Conn) failLocked(err error) error {
+	if c.err != nil {
+		return c.err
+	}
+	c.err = err
+	c.hasFailed.Store(true)
+	c.queueShrank.Broadcast()
+	if c.NetConn != nil {
+		// Close waits for the reader to leave RawConn.Read, and the caller may be that reader.
+		go c.NetConn.Close()
+	}
+	return err
+}

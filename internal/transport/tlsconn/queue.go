@@ -1,0 +1,63 @@
+package tlsconn
+
+import (
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+)
+
+// queuedFrame describes the next byteCount bytes of a writeBuffer.
+type queuedFrame struct {
+	byteCount int
+	id        uint64        // of the request or reply, or 0
+	deadline  time.Duration // the clock.Now value after which the frame is not sent, or 0
+}
+
+// SetLastDeadline sets the deadline of the last queued frame and returns its size, or returns 0 if it has another id.
+func (c *Conn) SetLastDeadline(id uint64, deadline time.Duration) (frameBytes int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.queued == nil || c.queued.frames[len(c.queued.frames)-1].id != id {
+		return 0
+	}
+	frame := &c.queued.frames[len(c.queued.frames)-1]
+	frame.deadline = deadline
+	return frame.byteCount
+}
+
+// frameCursor is the writer's position in a buffer of frames.
+type frameCursor struct {
+	buffer     *writeBuffer // nil if there is none
+	offset     int          // of the first byte that has been neither taken nor dropped
+	frameIndex int          // of the first frame whose deadline has not been checked
+	frameStart int          // the offset of that frame
+	maxID      uint64       // of the frames before that one
+}
+
+// takeBytes returns the next run of at most maxBytes, and the number of expired frames that it dropped before
+// that run. Once part of a frame has been taken, the rest follows. The run is empty only at the buffer's end.
+func (c *frameCursor) takeBytes(maxBytes int) (run []byte, droppedCount uint64) {
+	now := clock.Now()
+	for ; c.frameIndex < len(c.buffer.frames) && c.frameStart < c.offset+maxBytes; c.frameIndex++ {
+		frame := &c.buffer.frames[c.frameIndex]
+		if c.frameStart >= c.offset && frame.deadline != 0 && now > frame.deadline {
+			if c.frameStart > c.offset {
+				break
+			}
+			c.offset += frame.byteCount
+			droppedCount++
+		}
+		c.frameStart, c.maxID = c.frameStart+frame.byteCount, max(c.maxID, frame.id)
+	}
+	run = c.buffer.bytes[c.offset:min(c.frameStart, c.offset+maxBytes)]
+	c.offset += len(run)
+	return run, droppedCount
+}
+
+// releaseIfFinished returns the buffer to its pool once every byte has been taken or dropped.
+func (c *frameCursor) releaseIfFinished() {
+	if c.buffer != nil && c.offset == len(c.buffer.bytes) {
+		putWriteBuffer(c.buffer)
+		*c = frameCursor{}
+	}
+}

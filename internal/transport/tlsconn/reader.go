@@ -1,0 +1,148 @@
+package tlsconn
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
+)
+
+// idleReadBytes is the buffer that a connection without a rawSocket holds while it waits for input.
+const idleReadBytes = 2560
+
+// Start dispatches the frames that the handshake has read, and writes its last flight together with the queued frames.
+func (c *Conn) Start() {
+	buffers := getReadBuffers()
+	defer putReadBuffers(buffers)
+	c.startWriting()
+	if err := c.processInput(c.Session.input, buffers); err != nil {
+		_ = c.Fail(err)
+	}
+	c.Flush()
+}
+
+// ReadFrames dispatches frames until the connection fails, and returns the reason.
+// It should run on a new goroutine, because the handshake has grown its own stack.
+func (c *Conn) ReadFrames() error {
+	var err error
+	if c.raw != nil {
+		err = c.raw.read(c)
+	} else {
+		err = c.readBlocking()
+	}
+	return c.Fail(err)
+}
+
+// readBlocking reads with net.Conn.Read. It uses the large buffer only after a read has filled the small one.
+func (c *Conn) readBlocking() error {
+	idleBuffer := make([]byte, idleReadBytes)
+	var buffers *readBuffers
+	for input := idleBuffer; ; {
+		byteCount, readErr := c.NetConn.Read(input)
+		if buffers == nil {
+			buffers = getReadBuffers()
+		}
+		err := c.processInput(input[:byteCount], buffers)
+		if err == nil && readErr == nil && byteCount == len(input) {
+			input = buffers.ciphertext[:]
+			continue
+		}
+		putReadBuffers(buffers)
+		buffers, input = nil, idleBuffer
+		switch {
+		case err != nil:
+			return err
+		case errors.Is(readErr, io.EOF):
+			return io.ErrUnexpectedEOF
+		case readErr != nil:
+			return readErr
+		}
+	}
+}
+
+// processInput decrypts ciphertext and dispatches every frame that it completes.
+func (c *Conn) processInput(ciphertext []byte, buffers *readBuffers) error {
+	c.Session.input = ciphertext
+	c.endpoint.BeginBatch()
+	var decryptErr, err error
+	for decryptErr == nil && err == nil {
+		var byteCount int
+		byteCount, decryptErr = c.decrypt(buffers.plaintext[:])
+		err = c.dispatchFrames(buffers.plaintext[:byteCount], buffers)
+	}
+	c.Session.input = nil
+	c.endpoint.EndBatch(len(ciphertext), c.Session.takeReceivedRecordCount())
+	switch {
+	case err != nil:
+		return err
+	case errors.Is(decryptErr, errWouldBlock):
+		return nil
+	}
+	return decryptErr
+}
+
+// decrypt fills destination, or returns the error that prevented it.
+func (c *Conn) decrypt(destination []byte) (totalBytes int, err error) {
+	for totalBytes < len(destination) && err == nil {
+		var byteCount int
+		byteCount, err = c.Session.tlsConn.Read(destination[totalBytes:])
+		totalBytes += byteCount
+		if err == nil && totalBytes < len(destination) && len(c.Session.input) == 0 {
+			// tlsConn holds no further record, and asking it for one would allocate.
+			err = errWouldBlock
+		}
+	}
+	return totalBytes, err
+}
+
+// dispatchFrames handles complete frames in place, and copies only a frame that spans reads.
+func (c *Conn) dispatchFrames(plaintext []byte, buffers *readBuffers) error {
+	for len(plaintext) > 0 {
+		if c.hasFailed.Load() {
+			return rpc.ErrClosed
+		}
+		var body []byte
+		var err error
+		if body, plaintext, err = c.takeFrame(plaintext); err != nil {
+			return err
+		}
+		if body != nil {
+			if err := c.endpoint.HandleFrame(body, &buffers.Messages); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// HasPartialFrame reports whether the input so far ends inside a frame.
+func (c *Conn) HasPartialFrame() bool { return c.partialBytes.Load() > 0 }
+
+// GetPartialFrame returns the received part of that frame. Only the Endpoint's methods may call it.
+func (c *Conn) GetPartialFrame() []byte { return c.partialFrame }
+
+// takeFrame consumes a prefix of plaintext and returns the body of the frame that it completes, if any.
+func (c *Conn) takeFrame(plaintext []byte) (body, rest []byte, err error) {
+	if c.partialFrame == nil {
+		body, frameBytes, err := wire.SplitFrame(plaintext)
+		if body != nil || err != nil {
+			return body, plaintext[frameBytes:], err
+		}
+	}
+	// The header was validated when it became complete.
+	_, frameBytes, _ := wire.SplitFrame(c.partialFrame)
+	missingBytes := max(frameBytes, wire.HeaderBytes) - len(c.partialFrame)
+	takenBytes := min(missingBytes, len(plaintext))
+	if cap(c.partialFrame)-len(c.partialFrame) < takenBytes {
+		// Capacity follows the bytes received, not the length that the header claims.
+		c.partialFrame = slices.Grow(c.partialFrame, min(missingBytes, 3*(len(c.partialFrame)+takenBytes)))
+	}
+	c.partialFrame = append(c.partialFrame, plaintext[:takenBytes]...)
+	if body, _, err = wire.SplitFrame(c.partialFrame); body != nil {
+		c.partialFrame = nil
+	}
+	c.partialBytes.Store(int32(len(c.partialFrame)))
+	return body, plaintext[takenBytes:], err
+}

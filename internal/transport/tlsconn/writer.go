@@ -1,0 +1,185 @@
+package tlsconn
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"pickett.example/maskstore/internal/rpc"
+)
+
+const (
+	// MaxRecordBytes is the plaintext in one TLS record. The other end's tls.Conn keeps a buffer
+	// for the largest record that it has received, also while idle. This size holds a 2 KiB value
+	// in its frame, and keeps that buffer at 3 KiB. See journal/connections.md.
+	MaxRecordBytes = 2530
+	// writeChunkBytes is the most plaintext that one write system call carries.
+	writeChunkBytes = 128 << 10
+	// maxInlineWriteCount bounds the time that a caller of Flush spends on large values and on other callers' frames.
+	maxInlineWriteCount = 3
+	// writeTimeout closes a connection whose other end does not accept one chunk in this time.
+	writeTimeout = 30 * time.Second
+)
+
+// Enqueue queues the frame that appendFrame appends, unless the connection is closing, and returns GetUnsentBytes.
+// id is that of the request or reply, or 0. The frame is not sent once clock.Now exceeds a deadline other than 0.
+func (c *Conn) Enqueue(id uint64, deadline time.Duration, appendFrame func([]byte) []byte) (unsentBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.enqueueLocked(id, deadline, appendFrame)
+	return c.getUnsentBytesLocked()
+}
+
+func (c *Conn) enqueueLocked(id uint64, deadline time.Duration, appendFrame func([]byte) []byte) {
+	if c.err != nil || c.closeWhenDrained != nil {
+		return
+	}
+	if c.queued == nil {
+		c.queued = getWriteBuffer()
+	}
+	previousBytes := len(c.queued.bytes)
+	c.queued.bytes = appendFrame(c.queued.bytes)
+	frameBytes := len(c.queued.bytes) - previousBytes
+	c.queued.frames = append(c.queued.frames, queuedFrame{frameBytes, id, deadline})
+	c.enqueuedBytes += int64(frameBytes)
+}
+
+func (c *Conn) getUnsentBytesLocked() int64 { return c.enqueuedBytes - c.encryptedBytes }
+
+// GetUnsentBytes returns the size of the queue.
+func (c *Conn) GetUnsentBytes() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getUnsentBytesLocked()
+}
+
+// GetProgress reports whether any frame may have been sent, and the highest ID of those. It requires HasFailed.
+func (c *Conn) GetProgress() (hasSent bool, maxSentID uint64) {
+	return c.encryptedBytes > 0, c.maxEncryptedID
+}
+
+// startWriting lets Flush write, beginning with the handshake's last flight.
+func (c *Conn) startWriting() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isWriting, c.hasRecords = false, true
+}
+
+// Flush writes the queued frames without blocking. If another goroutine is writing, that one takes them.
+func (c *Conn) Flush() {
+	c.mutex.Lock()
+	if c.isWriting || (c.queued == nil && !c.hasRecords) {
+		c.mutex.Unlock()
+		return
+	}
+	c.isWriting = true
+	c.mutex.Unlock()
+
+	for writeCount := 0; ; writeCount++ {
+		chunk := c.encryptChunk()
+		if chunk == nil {
+			return
+		}
+		writtenBytes := 0
+		if c.raw != nil && writeCount < maxInlineWriteCount {
+			var err error
+			if writtenBytes, err = c.raw.tryWrite(chunk.bytes); err != nil {
+				_ = c.Fail(err)
+				return
+			}
+		}
+		if writtenBytes < len(chunk.bytes) {
+			go c.drain(chunk, writtenBytes)
+			return
+		}
+		putWriteBuffer(chunk)
+	}
+}
+
+// drain writes the rest of chunk and then the queue, with blocking calls.
+func (c *Conn) drain(chunk *writeBuffer, writtenBytes int) {
+	for ; chunk != nil; chunk, writtenBytes = c.encryptChunk(), 0 {
+		_ = c.NetConn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		_, err := c.NetConn.Write(chunk.bytes[writtenBytes:])
+		_ = c.NetConn.SetWriteDeadline(time.Time{})
+		putWriteBuffer(chunk)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			err = fmt.Errorf("%w: the other end did not read for %v", rpc.ErrTimeout, writeTimeout)
+		}
+		if err != nil {
+			_ = c.Fail(err)
+			return
+		}
+	}
+}
+
+// encryptChunk returns the next ciphertext to write. If it returns nil, the caller is no longer the writer.
+func (c *Conn) encryptChunk() *writeBuffer {
+	for {
+		plaintext, hasOutput := c.takePlaintext()
+		if !hasOutput {
+			return nil
+		}
+		if err := c.Session.encrypt(plaintext); err != nil {
+			_ = c.Fail(err)
+			return nil
+		}
+		if chunk := c.Session.takeOutput(); chunk != nil {
+			return chunk
+		}
+	}
+}
+
+// takePlaintext returns the next chunk of the queue. If there is no output, it clears isWriting.
+func (c *Conn) takePlaintext() (plaintext []byte, hasOutput bool) {
+	c.writing.releaseIfFinished()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err != nil {
+		return nil, false
+	}
+	if c.writing.buffer == nil {
+		c.writing.buffer, c.queued = c.queued, nil
+	}
+	if c.writing.buffer != nil {
+		previousOffset := c.writing.offset
+		var droppedCount uint64
+		if plaintext, droppedCount = c.writing.takeBytes(writeChunkBytes); droppedCount > 0 && c.ExpiredCount != nil {
+			c.ExpiredCount.Add(droppedCount)
+		}
+		c.encryptedBytes += int64(c.writing.offset - previousOffset)
+		c.maxEncryptedID = max(c.maxEncryptedID, c.writing.maxID)
+		c.queueShrank.Broadcast()
+	}
+	hasOutput, c.hasRecords = c.writing.buffer != nil || c.hasRecords, false
+	if !hasOutput {
+		c.isWriting = false
+		if c.closeWhenDrained != nil {
+			_ = c.failLocked(c.closeWhenDrained)
+		}
+	}
+	return plaintext, hasOutput
+}
+
+// DrainAndClose closes the connection with reason once the queue and then lastFrame, which may be nil, have
+// been written. It does not block.
+func (c *Conn) DrainAndClose(reason error, lastFrame []byte) {
+	c.mutex.Lock()
+	if lastFrame != nil {
+		c.enqueueLocked(0, 0, func(queue []byte) []byte { return append(queue, lastFrame...) })
+	}
+	c.closeWhenDrained, c.hasRecords = reason, true
+	c.mutex.Unlock()
+	c.Flush()
+}
+
+// WaitForQueue flushes and blocks while more than maxBytes are unsent.
+func (c *Conn) WaitForQueue(maxBytes int64) {
+	c.Flush()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.err == nil && c.getUnsentBytesLocked() > maxBytes {
+		c.queueShrank.Wait()
+	}
+}
