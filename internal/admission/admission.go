@@ -8,7 +8,6 @@ package admission
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +44,7 @@ type Stats struct {
 // Controller holds one server's state, which has a fixed size. It is safe for concurrent use.
 type Controller struct {
 	isStoreBudgetLow func() bool
+	random           func() uint64
 	shedding         pressure
 	records, clients isolator
 
@@ -62,9 +62,9 @@ type isolator struct {
 }
 
 // NewController returns a Controller. isStoreBudgetLow reports whether Stores
-// that await fsync fill most of their budget. It may be nil.
-func NewController(isStoreBudgetLow func() bool) *Controller {
-	return &Controller{isStoreBudgetLow: isStoreBudgetLow}
+// that await fsync fill most of their budget. It may be nil. random must be safe for concurrent use.
+func NewController(isStoreBudgetLow func() bool, random func() uint64) *Controller {
+	return &Controller{isStoreBudgetLow: isStoreBudgetLow, random: random}
 }
 
 // Admit decides on a request from the client with the given number, and may remove its optional parts.
@@ -93,7 +93,7 @@ func (c *Controller) Admit(now time.Duration, client uint32, request *wire.Reque
 		decision.Delay = 0
 	case decision.Delay > 0:
 		c.delayedCount.Add(1)
-	case hasOptionalWork(request) && (isShed || drawEvent(c.shedding.getLevel(now))):
+	case hasOptionalWork(request) && (isShed || c.drawEvent(c.shedding.getLevel(now))):
 		c.shedCount.Add(1)
 		if request.Window = 0; request.ValueChoice == wire.ValuePending {
 			request.ValueChoice = wire.ValueNone
@@ -132,7 +132,7 @@ func hasOptionalWork(request *wire.Request) bool {
 
 // RecordUsage charges an executed request to its record and its client. byteCount includes the reply.
 func (c *Controller) RecordUsage(now time.Duration, client uint32, request *wire.Request, byteCount int) {
-	if count := drawSampleCount(byteCount); count > 0 && request.Kind.IsRecordRequest() {
+	if count := drawSampleCount(byteCount, c.random()); count > 0 && request.Kind.IsRecordRequest() {
 		c.records.addSamples(now, getRecordFlow(request), count)
 		c.clients.addSamples(now, client, count)
 	}
@@ -159,4 +159,6 @@ func (i *isolator) addSamples(now time.Duration, flow uint32, count int) {
 // getRecordFlow takes bytes of the record's ID, which is a keyed hash, that do not select its partition.
 func getRecordFlow(request *wire.Request) uint32 { return binary.BigEndian.Uint32(request.Record[4:]) }
 
-func drawEvent(probability float64) bool { return probability > 0 && rand.Float64() < probability }
+func (c *Controller) drawEvent(probability float64) bool {
+	return probability > 0 && float64(c.random()>>11) < probability*(1<<53)
+}

@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"encoding/binary"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ type fixture struct {
 
 func newFixture() *fixture {
 	f := &fixture{now: time.Hour}
-	f.Controller = NewController(func() bool { return f.isStoreBudgetLow })
+	f.Controller = NewController(func() bool { return f.isStoreBudgetLow }, rand.Uint64)
 	return f
 }
 

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,8 +30,8 @@ type usage struct {
 	totalCount uint64
 }
 
-func drawSampleCount(byteCount int) int {
-	return min((byteCount+requestOverheadBytes+rand.IntN(bytesPerSample))/bytesPerSample, maxSamplesPerRequest)
+func drawSampleCount(byteCount int, random uint64) int {
+	return min((byteCount+requestOverheadBytes+int(random%bytesPerSample))/bytesPerSample, maxSamplesPerRequest)
 }
 
 func (u *usage) addSamples(now time.Duration, flow uint32, count int) {

@@ -58,6 +58,12 @@ func LoadCredentials(caFile, certificateFile, keyFile string) (*Credentials, err
 // Identity returns the identity in the current certificate.
 func (c *Credentials) Identity() Identity { return c.current.Load().identity }
 
+// GetIdentityAndKey returns the identity and the public key of one certificate, even during a Reload.
+func (c *Credentials) GetIdentityAndKey() (Identity, ed25519.PublicKey) {
+	current := c.current.Load()
+	return current.identity, current.certificate.Leaf.PublicKey.(ed25519.PublicKey)
+}
+
 // ClusterID returns the cluster ID in the authority's certificate.
 func (c *Credentials) ClusterID() string { return c.authority.Subject.CommonName }
 

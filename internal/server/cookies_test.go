@@ -55,8 +55,8 @@ func TestNewCertificateNeverUsesThePreviousCookieKey(t *testing.T) {
 		return serial != previous.Serial
 	})
 	key := datagram.LoadKeyring(filepath.Join(f.configuration.DataDirectory, cookieKeyFileName)).GetCurrentKey()
-	if key.ServerSerial != serial {
-		t.Errorf("the cookie key belongs to certificate %s, expected %s", key.ServerSerial, serial)
+	if key.Server.Serial != serial {
+		t.Errorf("the cookie key belongs to certificate %s, expected %s", key.Server.Serial, serial)
 	}
 }
 

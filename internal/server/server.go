@@ -93,7 +93,8 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 	rotateCookieKeys := func() {
 		rotationMutex.Lock()
 		defer rotationMutex.Unlock()
-		if err := keyring.Rotate(time.Now(), credentials.Identity().Serial); err != nil {
+		identity, publicKey := credentials.GetIdentityAndKey()
+		if err := keyring.Rotate(time.Now(), identity, publicKey, s.isRevoked); err != nil {
 			saveWarnings.Do(func() {
 				s.logger.Warn("cannot save the cookie keys, so each client needs a handshake after a restart", "error", err)
 			})
@@ -102,7 +103,7 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 	rotateCookieKeys()
 	// Revoking a certificate discards only the cookies issued under it, so its cookie key must not seal those of the next one.
 	rotateAfterReload := func() {
-		if keyring.GetCurrentKey().ServerSerial != credentials.Identity().Serial {
+		if keyring.GetCurrentKey().Server.Serial != credentials.Identity().Serial {
 			rotateCookieKeys()
 		}
 	}
@@ -150,7 +151,7 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 
 func (s *server) handleRequest(client transportserver.Responder, request *wire.Request) {
 	current := s.replica.Load()
-	if request.Kind != wire.KindExchange {
+	if request.Control == nil || len(request.Control.SignedRevocations) == 0 {
 		current.Handle(clock.Now(), client.Identity().Role, request, client)
 		return
 	}

@@ -38,7 +38,7 @@ func (c liveCluster) newHostTLSConfig(host config.Host, server *devcluster.Proce
 	credentials, _, err := host.Open()
 	c.check(err)
 	tlsConfig := credentials.NewClientTLSConfig(server.ID, pki.RoleServer, nil)
-	tlsConfig.NextProtos = []string{wire.Protocol}
+	tlsConfig.NextProtos = wire.ListProtocols()
 	return tlsConfig
 }
 

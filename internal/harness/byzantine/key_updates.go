@@ -90,7 +90,7 @@ func acceptHandshake(conn net.Conn, base *tls.Config) (*trafficKeys, error) {
 		selected, err := base.GetConfigForClient(hello)
 		if err == nil {
 			selected = selected.Clone()
-			selected.KeyLogWriter, selected.SessionTicketsDisabled, selected.NextProtos = &keyLog, true, []string{wire.Protocol}
+			selected.KeyLogWriter, selected.SessionTicketsDisabled, selected.NextProtos = &keyLog, true, wire.ListProtocols()
 		}
 		return selected, err
 	}})

@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// Protocol is the ALPN name of this wire format version.
-const Protocol = "maskstore/2"
-
 // Limits that both ends enforce.
 const (
 	MaxKeyBytes          = 512

@@ -66,7 +66,7 @@ func TestClientKeepsItsKeysAtANewAddress(t *testing.T) {
 func TestInvalidRequestsAreRejected(t *testing.T) {
 	f := newDatagramFixture(t, respond)
 	keyring := datagram.LoadKeyring(filepath.Join(t.TempDir(), "keys"))
-	if err := keyring.Rotate(time.Now(), "1"); err != nil {
+	if err := rotateKeyring(keyring, "1"); err != nil {
 		t.Fatal(err)
 	}
 	data := f.sealRequest(newRead(10), 0)
@@ -83,9 +83,9 @@ func TestInvalidRequestsAreRejected(t *testing.T) {
 	f.requireExecutedCount(1)
 }
 
-func TestCookieGrantsOnlyRecordRequests(t *testing.T) {
+func TestCookieGrantsNoAdministrativeRequest(t *testing.T) {
 	f := newDatagramFixture(t, respond)
-	for kind := wire.KindExchange; kind <= wire.KindActivate; kind++ {
+	for kind := wire.KindStatus; kind <= wire.KindActivate; kind++ {
 		sendDatagram(t, "127.0.0.1", f.server, f.sealRequest(&wire.Request{Kind: kind}, 0))()
 	}
 	f.requireExecutedCount(0)
@@ -178,7 +178,7 @@ func TestForgedRejectionsCauseFewHandshakes(t *testing.T) {
 func TestDiscardedCookieKeyFailsNoRequest(t *testing.T) {
 	f := newDatagramFixture(t, respond)
 	previous := f.getGrant()
-	if err := f.server.keyring.Rotate(time.Now(), "2"); err != nil {
+	if err := rotateKeyring(f.server.keyring, "2"); err != nil {
 		t.Fatal(err)
 	}
 	f.requireValue(5000)

@@ -89,10 +89,10 @@ func newDatagramFixture(t *testing.T, handler transportserver.Handler) *datagram
 	return f
 }
 
-func (f *datagramFixture) restartServer(serial string) {
+func (f *datagramFixture) restartServer(publicKey string) {
 	f.server.stop()
 	keyring := datagram.LoadKeyring(filepath.Join(f.directory, "keys"))
-	if err := keyring.Rotate(time.Now(), serial); err != nil {
+	if err := rotateKeyring(keyring, publicKey); err != nil {
 		f.t.Fatal(err)
 	}
 	f.server = startServerAt(f.t, f.server.address, transportserver.ListenerOptions{
@@ -102,6 +102,11 @@ func (f *datagramFixture) restartServer(serial string) {
 			f.handler(client, request)
 		},
 	})
+}
+
+// rotateKeyring discards the keys that belong to another publicKey.
+func rotateKeyring(keyring *datagram.Keyring, publicKey string) error {
+	return keyring.Rotate(time.Now(), serverCredentials.Identity(), []byte(publicKey), nil)
 }
 
 func (f *datagramFixture) restartClient(host string) {

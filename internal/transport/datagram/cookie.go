@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"bytes"
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
@@ -20,12 +21,13 @@ import (
 
 const (
 	// MaxCookieLifetime is the age at which a cookie key, and so each of its cookies, expires.
-	MaxCookieLifetime = 48 * time.Hour
-	rotationInterval  = 24 * time.Hour
+	// It exceeds rotationInterval by over 16 days, so a workstation that was off for two weeks needs no handshake.
+	MaxCookieLifetime = 17 * 24 * time.Hour
+	rotationInterval  = 23 * time.Hour
 	// MaxClockStep is how far the wall clock may step back before a key's age counts as unknown.
 	MaxClockStep = time.Hour
 
-	keyFileVersion   = 1
+	keyFileVersion   = 2
 	cookieFixedBytes = len(Keys{}) + 4 + 4 + 1 + 1
 	fieldSeparator   = "\x00" // no ID contains it
 )
@@ -43,8 +45,13 @@ type Session struct {
 type CookieKey struct {
 	Secret    [32]byte  `json:"secret"`
 	CreatedAt time.Time `json:"created_at"`
-	// ServerSerial is that of the server's certificate. A new certificate discards the key.
-	ServerSerial string `json:"server_serial"`
+	// Prefix starts each cookie, so that opening one needs no trial of every key. It is empty in a file of version 1.
+	Prefix []byte `json:"prefix"`
+	// Server and PublicKey are those of the certificate under which the key issues cookies.
+	Server    pki.Identity `json:"server"`
+	PublicKey []byte       `json:"public_key"`
+	// Version1Serial is all that a file of version 1 says about that certificate.
+	Version1Serial string `json:"server_serial,omitempty"`
 
 	aead cipher.AEAD
 }
@@ -66,11 +73,16 @@ func (k *CookieKey) SealCookie(session Session) []byte {
 	plaintext := binary.BigEndian.AppendUint32(session.Keys[:], uint32(client.NotBefore.Unix()))
 	plaintext = binary.BigEndian.AppendUint32(plaintext, uint32(min(client.NotAfter.Unix(), math.MaxUint32)))
 	plaintext = append(plaintext, byte(len(address)), byte(len(serial.Bytes())))
-	return k.aead.Seal(nil, nil, slices.Concat(plaintext, address, serial.Bytes(), []byte(client.ID+fieldSeparator+client.Site)), nil)
+	plaintext = slices.Concat(plaintext, address, serial.Bytes(), []byte(client.ID+fieldSeparator+client.Site))
+	return k.aead.Seal(slices.Clone(k.Prefix), nil, plaintext, nil)
 }
 
 func (k *CookieKey) openCookie(cookie []byte) (session Session, isValid bool) {
-	plaintext, err := k.aead.Open(nil, nil, cookie, nil)
+	sealed, hasPrefix := bytes.CutPrefix(cookie, k.Prefix)
+	if !hasPrefix {
+		return Session{}, false
+	}
+	plaintext, err := k.aead.Open(nil, nil, sealed, nil)
 	if err != nil || len(plaintext) < cookieFixedBytes {
 		return Session{}, false
 	}
@@ -95,7 +107,7 @@ type keyFile struct {
 	Keys    []*CookieKey `json:"keys"` // the newest first
 }
 
-// Keyring holds one server's current cookie key and its predecessor.
+// Keyring holds one server's current cookie key and its predecessors.
 // It is safe for concurrent use, except that calls of Rotate must not overlap.
 type Keyring struct {
 	path    string
@@ -103,11 +115,11 @@ type Keyring struct {
 	isSaved bool
 }
 
-// LoadKeyring returns the keyring that is stored at path. The caller calls Rotate before it uses the keyring.
+// LoadKeyring returns the keyring at path, or one in memory if path is empty. The caller calls Rotate before any use.
 // A file that is missing or damaged gives an empty keyring, which costs each client one handshake.
 func LoadKeyring(path string) *Keyring {
 	var file keyFile
-	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &file) != nil || file.Version != keyFileVersion {
+	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &file) != nil || file.Version > keyFileVersion {
 		file.Keys = nil
 	}
 	file.Keys = slices.DeleteFunc(file.Keys, func(key *CookieKey) bool { return key == nil || key.Secret == [32]byte{} })
@@ -119,13 +131,24 @@ func LoadKeyring(path string) *Keyring {
 	return keyring
 }
 
-// Rotate discards the keys that have expired or belong to another certificate, and adds a key if one is due.
+// Rotate adds a key for the server's current certificate if one is due, and discards the expired keys. It keeps those
+// of an earlier certificate only while that is valid and has the same publicKey.
 // After an error the change is in effect but not on disk, and the next call writes it again.
-func (r *Keyring) Rotate(now time.Time, serverSerial string) error {
+func (r *Keyring) Rotate(now time.Time, server pki.Identity, publicKey []byte, isRevoked func(pki.Identity) bool) error {
 	previous := *r.keys.Load()
-	keys := slices.DeleteFunc(slices.Clone(previous), func(key *CookieKey) bool { return key.ServerSerial != serverSerial || !key.isValid(now) })
-	if len(keys) == 0 || now.Sub(keys[0].CreatedAt) >= rotationInterval {
-		key := &CookieKey{CreatedAt: now.Round(0), ServerSerial: serverSerial}
+	for _, key := range previous {
+		if key.PublicKey == nil && key.Version1Serial == server.Serial {
+			key.Version1Serial, key.Server, key.PublicKey = "", server, publicKey
+			r.isSaved = false
+		}
+	}
+	keys := slices.DeleteFunc(slices.Clone(previous), func(key *CookieKey) bool {
+		isRetired := key.Server.Serial != server.Serial && (now.After(key.Server.NotAfter) || isRevoked(key.Server))
+		return isRetired || !bytes.Equal(key.PublicKey, publicKey) || !key.isValid(now)
+	})
+	if len(keys) == 0 || keys[0].Server.Serial != server.Serial || now.Sub(keys[0].CreatedAt) >= rotationInterval {
+		key := &CookieKey{CreatedAt: now.Round(0), Prefix: make([]byte, 1), Server: server, PublicKey: publicKey}
+		rand.Read(key.Prefix)
 		rand.Read(key.Secret[:])
 		key.aead = newAEAD(key.Secret[:])
 		keys = slices.Insert(keys, 0, key)
@@ -135,7 +158,7 @@ func (r *Keyring) Rotate(now time.Time, serverSerial string) error {
 	}
 	r.keys.Store(&keys)
 	data, err := json.Marshal(keyFile{keyFileVersion, keys})
-	if err == nil {
+	if err == nil && r.path != "" {
 		err = atomicfile.Write(r.path, data, 0o600)
 	}
 	r.isSaved = err == nil

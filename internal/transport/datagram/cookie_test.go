@@ -21,7 +21,7 @@ var (
 func restartKeyring(t *testing.T, path string, age time.Duration, serial string) *Keyring {
 	t.Helper()
 	keyring := LoadKeyring(path)
-	if err := keyring.Rotate(startTime.Add(age), serial); err != nil {
+	if err := keyring.Rotate(startTime.Add(age), pki.Identity{Serial: serial, Role: pki.RoleServer}, []byte("key"), nil); err != nil {
 		t.Fatal(err)
 	}
 	return keyring

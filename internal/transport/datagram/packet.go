@@ -32,13 +32,12 @@ const (
 	// MaxCookieBytes leaves room for MaxMessageBytes in 255 fragments.
 	MaxCookieBytes = 768
 
-	sealOverheadBytes   = 12 + 16 // the nonce and the tag
-	clearHeaderBytes    = 1 + len(MessageID{}) + 2
-	sealedHeaderBytes   = 8 + 2 + 1 + 1 + 1
-	contentIDBytes      = 8
-	keyBytes            = 16
-	exporterLabel       = "EXPORTER-maskstore-datagram-1"
-	maxEncodedStoreTime = math.MaxUint16 * time.Millisecond
+	sealOverheadBytes = 12 + 16 // the nonce and the tag
+	clearHeaderBytes  = 1 + len(MessageID{}) + 2
+	sealedHeaderBytes = 8 + 2 + 1 + 1 + 1
+	contentIDBytes    = 8
+	keyBytes          = 16
+	exporterLabel     = "EXPORTER-maskstore-datagram-1"
 )
 
 // Type is the first byte of a datagram. Another version of the format would use other values.
@@ -124,6 +123,8 @@ type Header struct {
 	Time time.Duration
 	// StoreTime, in a reply, is how long the server's Stores currently wait for the disk.
 	StoreTime time.Duration
+	// ReplyLimit, in a request, lowers MaxPayloadBytes for the replies unless it is 0. It is rounded up to a whole KiB.
+	ReplyLimit int
 	// Transmission counts the earlier transmissions of a request message. A reply repeats it.
 	Transmission uint8
 }
@@ -137,7 +138,11 @@ func (s *Sealer) SealMessage(ciphers Ciphers, envelope Envelope, header Header, 
 		panic(fmt.Sprintf("datagram: payload of %d bytes or cookie of %d bytes is above its limit", len(payload), len(envelope.Cookie)))
 	}
 	prefix := binary.BigEndian.AppendUint64(s.plaintext[:0], uint64(header.Time))
-	prefix = binary.BigEndian.AppendUint16(prefix, uint16(min(header.StoreTime+time.Millisecond-1, maxEncodedStoreTime).Milliseconds()))
+	parameter := int((header.StoreTime + time.Millisecond - 1).Milliseconds())
+	if envelope.Type == TypeRequest {
+		parameter = (header.ReplyLimit + 1023) >> 10
+	}
+	prefix = binary.BigEndian.AppendUint16(prefix, uint16(min(parameter, math.MaxUint16)))
 	prefix = append(prefix, header.Transmission, 0, 0)
 	capacity, count := envelope.GetCapacity(), 1
 	if len(payload) > capacity {
@@ -154,8 +159,8 @@ func (s *Sealer) SealMessage(ciphers Ciphers, envelope Envelope, header Header, 
 	}
 }
 
-// computeContentID keeps the fragments of different replies to one request apart. Unlike a random
-// ID, it lets the fragments of identical replies complete each other after a loss.
+// computeContentID authenticates a whole payload, and keeps the fragments of different replies to one request apart.
+// Unlike a random ID, it lets the fragments of identical replies complete each other after a loss.
 func computeContentID(id MessageID, payload []byte) uint64 {
 	hash := sha256.New()
 	hash.Write(id[:])
@@ -203,15 +208,19 @@ func (p *Packet) Open(ciphers Ciphers, buffer *[MaxBytes]byte) (fragment Fragmen
 	if err != nil {
 		return Fragment{}, false
 	}
-	return parseFragment(plaintext)
+	return parseFragment(p.Type, plaintext)
 }
 
-func parseFragment(plaintext []byte) (fragment Fragment, isValid bool) {
+func parseFragment(packetType Type, plaintext []byte) (fragment Fragment, isValid bool) {
 	if len(plaintext) < sealedHeaderBytes {
 		return Fragment{}, false
 	}
 	fragment.Time = time.Duration(binary.BigEndian.Uint64(plaintext))
-	fragment.StoreTime = time.Duration(binary.BigEndian.Uint16(plaintext[8:])) * time.Millisecond
+	if parameter := binary.BigEndian.Uint16(plaintext[8:]); packetType == TypeRequest {
+		fragment.ReplyLimit = int(parameter) << 10
+	} else {
+		fragment.StoreTime = time.Duration(parameter) * time.Millisecond
+	}
 	fragment.Transmission, fragment.Index, fragment.Count = plaintext[10], plaintext[11], plaintext[12]
 	fragment.data = plaintext[sealedHeaderBytes:]
 	if fragment.Count > 1 {

@@ -11,7 +11,7 @@ import (
 var (
 	testKeys    = Keys{0: 1, keyBytes: 2}
 	testCiphers = NewCiphers(testKeys)
-	testHeader  = Header{Time: time.Hour, StoreTime: 3 * time.Millisecond, Transmission: 2}
+	testHeader  = Header{Time: time.Hour, Transmission: 2}
 )
 
 func sealPayload(envelope Envelope, payload []byte) (datagrams [][]byte) {
@@ -116,7 +116,7 @@ func decodeFragments(input []byte) (fragments []Fragment) {
 	for ; len(input) >= stepBytes; input = input[stepBytes:] {
 		plaintext := [MaxBytes]byte{indexOffset: input[0], input[1], input[2]}
 		for range 1 + int(input[5]) {
-			if fragment, isValid := parseFragment(plaintext[:4*int(input[3])]); isValid {
+			if fragment, isValid := parseFragment(TypeReply, plaintext[:4*int(input[3])]); isValid {
 				fragments = append(fragments, fragment)
 			}
 			if input[4] > 2 {

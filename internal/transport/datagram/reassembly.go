@@ -58,7 +58,12 @@ func (r *Reassembler) AddFragment(sender Keys, id MessageID, fragment Fragment) 
 	}
 	delete(r.current, key)
 	delete(r.previous, key)
-	return slices.Concat(partial.fragments...), true
+	// Authentic fragments need not fit together: a retransmission with a longer cookie has other boundaries.
+	payload = slices.Concat(partial.fragments...)
+	if computeContentID(id, payload) != fragment.contentID {
+		return nil, false
+	}
+	return payload, true
 }
 
 func (r *Reassembler) getPartial(key partialKey) *partialMessage {

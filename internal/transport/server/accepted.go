@@ -114,24 +114,20 @@ func (a *acceptedConnection) HandleFrame(body []byte, messages *tlsconn.Messages
 
 // issueGrant answers a client's grant frame. An empty answer says that the client has to use TLS.
 func (a *acceptedConnection) issueGrant() error {
-	options, identity := &a.listener.options, a.Session.Identity
-	if options.Keyring == nil || identity.Role != pki.RoleClient {
+	datagrams, identity := a.listener.datagrams, a.Session.Identity
+	if datagrams == nil || identity.Role != pki.RoleClient {
 		a.WriteRaw(control.AppendFrame(nil, control.KindGrant, nil))
 		return nil
 	}
-	grant := control.Grant{ServerTime: time.Duration(time.Now().UnixNano())}
+	var grant control.Grant
 	rand.Read(grant.Context[:])
 	keys, err := datagram.ExportKeys(a.Session.GetState(), grant.Context[:])
 	if err != nil {
 		return err
 	}
-	if options.OnGrant != nil {
-		options.OnGrant()
-	}
 	remote, _ := a.NetConn.RemoteAddr().(*net.TCPAddr)
-	address, key := udp.NormalizeAddress(remote.AddrPort()).Addr(), options.Keyring.GetCurrentKey()
-	grant.Lifetime = time.Until(key.GetExpiry())
-	grant.Cookie = key.SealCookie(datagram.Session{Keys: keys, Client: identity, Address: address})
+	address := udp.NormalizeAddress(remote.AddrPort()).Addr()
+	datagrams.FillGrant(&grant, datagram.Session{Keys: keys, Client: identity, Address: address})
 	a.WriteRaw(control.AppendGrantFrame(nil, &grant))
 	return nil
 }

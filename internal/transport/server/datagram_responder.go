@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/control"
@@ -17,12 +16,13 @@ var replyBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // datagramResponder implements Responder for one transmission of one message.
 type datagramResponder struct {
-	server       *datagramServer
+	server       *DatagramServer
 	session      *cachedSession
 	path         udp.Path
 	id           datagram.MessageID
 	transmission uint8
 	receivedAt   time.Duration
+	replyLimit   int // for the replies and follow-ups; control frames may exceed it
 
 	// Written under server.mutex.
 	replyBytes atomic.Int32 // queued or sent
@@ -31,12 +31,16 @@ type datagramResponder struct {
 
 func (r *datagramResponder) Respond(reply *wire.Reply) {
 	if reply.Status == wire.StatusOverloaded {
-		r.server.listener.counters.overloadedCount.Add(1)
+		r.server.counters.overloadedCount.Add(1)
 	} else if reply.Kind == wire.KindStore {
-		r.server.recordStoreTime(clock.Now() - r.receivedAt)
+		r.server.recordStoreTime(r.server.clock.Now() - r.receivedAt)
+	}
+	minBytes := len(reply.Value) // A reply that is far too large is not even encoded.
+	if reply.Control != nil {
+		minBytes += len(reply.Control.SignedMap) + len(reply.Control.SignedRevocations)
 	}
 	r.enqueue(func(queue []byte) []byte {
-		if freeBytes := datagram.MaxPayloadBytes - int(r.replyBytes.Load()); len(reply.Value) < freeBytes {
+		if freeBytes := r.replyLimit - int(r.replyBytes.Load()); minBytes < freeBytes {
 			if extended := wire.AppendReply(queue, reply); len(extended)-len(queue) <= freeBytes {
 				return extended
 			}
@@ -52,7 +56,7 @@ func (r *datagramResponder) WriteRaw(data []byte) {
 	r.enqueue(func(queue []byte) []byte { return append(queue, data...) })
 }
 
-func (r *datagramResponder) Flush() { r.server.flush() }
+func (r *datagramResponder) Flush() { r.server.FlushReplies() }
 
 func (r *datagramResponder) Identity() pki.Identity { return r.session.Client }
 
@@ -60,7 +64,7 @@ func (*datagramResponder) Close() {}
 
 // IsClosed reports whether the client no longer accepts replies to the message.
 func (r *datagramResponder) IsClosed() bool {
-	return r.replyBytes.Load() == datagram.MaxMessageBytes || clock.Now()-r.receivedAt > datagram.MaxMessageAge
+	return r.replyBytes.Load() == datagram.MaxMessageBytes || r.server.clock.Now()-r.receivedAt > datagram.MaxMessageAge
 }
 
 // enqueue truncates the output at datagram.MaxMessageBytes, which only WriteRaw can reach.
@@ -79,16 +83,18 @@ func (r *datagramResponder) enqueue(appendFrame func([]byte) []byte) {
 	r.replyBytes.Add(int32(addedBytes))
 }
 
-// flush sends the queued replies of each responder as one message.
-func (s *datagramServer) flush() {
+// FlushReplies sends the queued replies of each responder as one message.
+func (s *DatagramServer) FlushReplies() {
 	if s == nil || !s.hasUnflushed.Load() {
 		return
 	}
 	output := datagram.GetOutput()
 	s.mutex.Lock()
-	header := datagram.Header{Time: time.Duration(time.Now().UnixNano()), StoreTime: time.Duration(s.storeTime.Load())}
+	now := s.environment.GetWallTime()
+	header := datagram.Header{Time: time.Duration(now.UnixNano()), StoreTime: time.Duration(s.storeTime.Load())}
 	for _, r := range s.unflushed {
-		if header.Transmission = r.transmission; len(*r.queued) > 0 {
+		header.Transmission = r.transmission
+		if len(*r.queued) > 0 {
 			output.AddMessage(r.path, r.session.ciphers, datagram.Envelope{Type: datagram.TypeReply, ID: r.id}, header, *r.queued)
 		}
 		*r.queued = (*r.queued)[:0]
@@ -102,14 +108,14 @@ func (s *datagramServer) flush() {
 	s.send(output)
 }
 
-func (s *datagramServer) send(output *datagram.Output) {
+func (s *DatagramServer) send(output *datagram.Output) {
 	s.sentCount.Add(uint64(output.Len()))
-	output.SendAndRelease(s.socket)
+	output.SendAndRelease(s.environment.Sender)
 }
 
 // recordStoreTime follows a high quantile of the time until a Store's reply: the estimate rises quickly and
 // falls slowly. Clients add it to a Store's retransmission timeout. Losing a concurrent update is harmless.
-func (s *datagramServer) recordStoreTime(sample time.Duration) {
+func (s *DatagramServer) recordStoreTime(sample time.Duration) {
 	estimate, divisor := s.storeTime.Load(), int64(64)
 	if int64(sample) > estimate {
 		divisor = 2

@@ -2,39 +2,28 @@ package server
 
 import (
 	"bytes"
-	"fmt"
-	"hash/maphash"
+	"cmp"
+	"math"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/datagram"
 	"pickett.example/maskstore/internal/transport/udp"
 )
 
 const (
-	// expiryNoticeInterval keeps a server that resumes after a pause from answering its whole backlog.
-	expiryNoticeInterval = time.Second
-	// minReportedDelay is the delay by admission control above which a client would suspect a loss.
-	minReportedDelay = 10 * time.Millisecond
-
-	serverSocketBufferBytes = 4 << 20
 	// The server holds at most two generations of partial messages.
 	reassemblyGenerationBytes = 8 << 20
 	reassemblyGenerationTime  = 2 * time.Second
-	sessionCacheSize          = 1 << 10
-	replayCacheSize           = 1 << 15
-
-	// While reading a value takes over slowReadTime on average, up to maxConcurrentReadCount
-	// reads get their own goroutines, so that a disk does not delay the socket's other requests.
-	slowReadTime           = 200 * time.Microsecond
-	maxConcurrentReadCount = 64
 )
 
-// DatagramStats holds a Listener's totals for datagrams.
+// DatagramStats holds a DatagramServer's totals.
 type DatagramStats struct {
 	ReceivedCount, SentCount uint64
 	// These count the received datagrams that were not executed.
@@ -62,23 +51,35 @@ type executedMessage struct {
 	transmissionCount uint16
 }
 
-// datagramServer is the part of a Listener that serves datagrams. Its memory does not depend on the number of clients.
-type datagramServer struct {
-	listener *Listener
-	socket   *udp.Socket
+// Environment holds what a DatagramServer takes from its machine, or from a simulator.
+type Environment struct {
+	GetWallTime func() time.Time
+	Random      func() uint64
+	Sender      udp.Sender
+	// StartGoroutine runs a request that may wait for the disk. If it is nil, the caller of HandleDatagram does.
+	StartGoroutine func(func())
+	// The cache sizes count entries, and must be positive.
+	SessionCacheSize, ReplayCacheSize int
+}
+
+// DatagramServer serves the requests in datagrams. Its memory does not depend on the number of clients.
+// Calls of HandleDatagram and EndBatch must not overlap. The other methods are safe for concurrent use.
+type DatagramServer struct {
+	*dispatcher
+	environment Environment
 
 	// Owned by the receiving goroutine.
-	seed         maphash.Seed
-	sessions     [sessionCacheSize]*cachedSession
-	executed     [replayCacheSize]executedMessage
+	seed         uint64
+	sessions     []*cachedSession
+	executed     []executedMessage
 	reassembler  datagram.Reassembler
 	rotateAt     time.Duration
 	plaintext    [datagram.MaxBytes]byte
-	request      wire.Request
-	requestCount uint64 // in the current batch
+	requests     []parsedRequest // of the current message
+	requestCount uint64          // in the current batch
 
-	storeTime, readTime atomic.Int64 // see recordStoreTime and slowReadTime
-	concurrentReadCount atomic.Int32
+	storeTime, readTime     atomic.Int64 // see recordStoreTime and slowReadTime
+	readCount, installCount atomic.Int32 // the goroutines of each purpose
 
 	receivedCount, sentCount, invalidCount, rejectedCount atomic.Uint64
 	wrongAddressCount, wrongTimeCount, replayedCount      atomic.Uint64
@@ -88,14 +89,27 @@ type datagramServer struct {
 	unflushed    []*datagramResponder
 }
 
-func newDatagramServer(listener *Listener) *datagramServer {
-	return &datagramServer{
-		listener: listener, socket: udp.NewSocket(listener.options.PacketConn, serverSocketBufferBytes),
-		seed: maphash.MakeSeed(), reassembler: datagram.Reassembler{GenerationBytes: reassemblyGenerationBytes},
+// NewDatagramServer returns a server without a socket or a goroutine. options needs only Handler and Keyring.
+func NewDatagramServer(options ListenerOptions, clock clock.Clock, environment Environment) *DatagramServer {
+	s := newDatagramServer(newDispatcher(options, clock, environment.Random), environment)
+	s.flushReplies = s.FlushReplies
+	return s
+}
+
+func newDatagramServer(d *dispatcher, environment Environment) *DatagramServer {
+	if environment.StartGoroutine == nil {
+		environment.StartGoroutine = func(run func()) { run() }
+	}
+	return &DatagramServer{
+		dispatcher: d, environment: environment, seed: environment.Random(),
+		sessions:    make([]*cachedSession, environment.SessionCacheSize),
+		executed:    make([]executedMessage, environment.ReplayCacheSize),
+		reassembler: datagram.Reassembler{GenerationBytes: reassemblyGenerationBytes},
 	}
 }
 
-func (s *datagramServer) getStats() DatagramStats {
+// Stats returns the totals.
+func (s *DatagramServer) Stats() DatagramStats {
 	if s == nil {
 		return DatagramStats{}
 	}
@@ -105,40 +119,56 @@ func (s *datagramServer) getStats() DatagramStats {
 	}
 }
 
-func (s *datagramServer) serve() {
-	s.socket.Receive(s.handleDatagram, func() {
-		s.listener.finishRequests(&s.requestCount)
-		s.listener.FlushReplies()
-	})
+// FillGrant sets the times of grant, and a cookie that holds session.
+func (s *DatagramServer) FillGrant(grant *control.Grant, session datagram.Session) {
+	if s.options.OnGrant != nil {
+		s.options.OnGrant()
+	}
+	now, key := s.environment.GetWallTime(), s.options.Keyring.GetCurrentKey()
+	grant.ServerTime, grant.Lifetime = time.Duration(now.UnixNano()), key.GetExpiry().Sub(now)
+	grant.Cookie = key.SealCookie(session)
+}
+
+// EndBatch follows the HandleDatagram calls of one read, and sends their replies.
+func (s *DatagramServer) EndBatch() {
+	s.finishRequests(&s.requestCount)
+	s.flushReplies()
 }
 
 // findSession returns nil unless cookie is valid now, and its certificate too.
-func (s *datagramServer) findSession(now time.Time, cookie []byte) *cachedSession {
-	options, slot := &s.listener.options, &s.sessions[maphash.Bytes(s.seed, cookie)%sessionCacheSize]
+// The cache is indexed by the sender, because the random nonce of a cookie would make a simulation irreproducible.
+func (s *DatagramServer) findSession(now time.Time, sender netip.AddrPort, cookie []byte) *cachedSession {
+	address := sender.Addr().As16()
+	slot := &s.sessions[xxh3.HashSeed(address[:], s.seed+uint64(sender.Port()))%uint64(len(s.sessions))]
 	if *slot == nil || !bytes.Equal((*slot).cookie, cookie) {
-		session, key := options.Keyring.OpenCookie(now, cookie)
+		session, key := s.options.Keyring.OpenCookie(now, cookie)
 		if key == nil {
 			return nil
 		}
-		*slot = &cachedSession{session, bytes.Clone(cookie), key, datagram.NewCiphers(session.Keys), maphash.Comparable(s.seed, session.Keys), 0}
+		number := xxh3.HashSeed(session.Keys[:], s.seed)
+		*slot = &cachedSession{session, bytes.Clone(cookie), key, datagram.NewCiphers(session.Keys), number, 0}
 	}
-	if !options.Keyring.IsAccepted(now, (*slot).cookieKey) || options.IsRejected((*slot).Client) {
+	if !s.options.Keyring.IsAccepted(now, (*slot).cookieKey) || s.options.IsRejected((*slot).Client) {
 		return nil
 	}
 	return *slot
 }
 
-func (s *datagramServer) handleDatagram(data []byte, path udp.Path) {
+// HandleDatagram authenticates data, and executes the message that it completes. It does not retain data.
+func (s *DatagramServer) HandleDatagram(data []byte, path udp.Path) {
 	s.receivedCount.Add(1)
 	packet, isValid := datagram.ParsePacket(data)
 	if !isValid || packet.Type != datagram.TypeRequest {
 		s.invalidCount.Add(1)
 		return
 	}
-	now := time.Now()
-	if session := s.findSession(now, packet.Cookie); session != nil {
+	now := s.environment.GetWallTime()
+	if session := s.findSession(now, path.Remote, packet.Cookie); session != nil {
 		if fragment, isValid := packet.Open(session.ciphers, &s.plaintext); isValid {
-			responder := &datagramResponder{server: s, session: session, path: path, id: packet.ID, transmission: fragment.Transmission, receivedAt: clock.Now()}
+			responder := &datagramResponder{
+				server: s, session: session, path: path, id: packet.ID, transmission: fragment.Transmission,
+				receivedAt: s.clock.Now(), replyLimit: min(cmp.Or(fragment.ReplyLimit, math.MaxInt), datagram.MaxPayloadBytes),
+			}
 			s.handleFragment(responder, fragment, time.Duration(now.UnixNano())-fragment.Time)
 			return
 		}
@@ -149,7 +179,7 @@ func (s *datagramServer) handleDatagram(data []byte, path udp.Path) {
 	s.send(output)
 }
 
-func (s *datagramServer) handleFragment(r *datagramResponder, fragment datagram.Fragment, age time.Duration) {
+func (s *DatagramServer) handleFragment(r *datagramResponder, fragment datagram.Fragment, age time.Duration) {
 	// Only the first fragment is answered, so an address that is not validated gets hardly more bytes than it has sent.
 	requestRetry := func(counter *atomic.Uint64, cookie []byte) {
 		if counter.Add(1); fragment.Index == 0 {
@@ -166,8 +196,8 @@ func (s *datagramServer) handleFragment(r *datagramResponder, fragment datagram.
 		requestRetry(&s.wrongTimeCount, nil)
 		return
 	}
-	hash := maphash.Comparable(s.seed, r.id) ^ r.session.number
-	executed, fingerprint := &s.executed[hash%replayCacheSize], uint32(hash>>32)
+	hash := xxh3.HashSeed(r.id[:], s.seed) ^ r.session.number
+	executed, fingerprint := &s.executed[hash%uint64(len(s.executed))], uint32(hash>>32)
 	isRepeated := executed.fingerprint == fingerprint
 	if isRepeated && uint16(fragment.Transmission) < executed.transmissionCount {
 		s.replayedCount.Add(1)
@@ -183,77 +213,7 @@ func (s *datagramServer) handleFragment(r *datagramResponder, fragment datagram.
 	}
 	*executed = executedMessage{fingerprint, uint16(fragment.Transmission) + 1}
 	if err := s.handleMessage(r, payload, age, isRepeated); err != nil {
-		s.listener.counters.malformedCount.Add(1)
-		s.listener.warn("dropped a malformed message", "client", r.session.Client.ID, "error", err)
+		s.counters.malformedCount.Add(1)
+		s.warn("dropped a malformed message", "client", r.session.Client.ID, "error", err)
 	}
-}
-
-func (s *datagramServer) handleMessage(r *datagramResponder, payload []byte, age time.Duration, isRepeated bool) error {
-	if len(payload) > wire.HeaderBytes && payload[wire.HeaderBytes] == control.KindProbe {
-		r.WriteRaw(control.NewProbeFrame(len(payload) + len(r.session.cookie))) // as large as the request
-		return nil
-	}
-	request, requestCount, hasExpired := &s.request, 0, false
-	err := control.VisitFrames(payload, func(body []byte) error {
-		if requestCount++; requestCount > datagram.MaxRequestCount {
-			return fmt.Errorf("%w: the message has over %d requests", wire.ErrMalformed, datagram.MaxRequestCount)
-		}
-		if err := wire.DecodeRequest(body, request); err != nil {
-			return err
-		}
-		s.requestCount++
-		// In a datagram, the deadline counts from the message's time.
-		request.Deadline = r.receivedAt + min(request.Deadline, datagram.MaxMessageAge) - age
-		if isRepeated {
-			request.Window = 0 // The first execution has subscribed to the follow-ups.
-		}
-		switch {
-		case !request.Kind.IsRecordRequest():
-			r.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID, Status: wire.StatusForbidden})
-		case request.Deadline < r.receivedAt:
-			s.listener.counters.expiredRequestCount.Add(1)
-			hasExpired = true
-		default:
-			s.admitRequest(r, request, len(body))
-		}
-		return nil
-	})
-	if hasExpired && r.receivedAt >= r.session.nextExpiryNoticeAt {
-		r.session.nextExpiryNoticeAt = r.receivedAt + expiryNoticeInterval
-		// The reply's header corrects the client's estimate of the clock, if that was the cause.
-		r.WriteRaw(control.AppendFrame(nil, control.KindRetry, nil))
-	}
-	return err
-}
-
-func (s *datagramServer) admitRequest(r *datagramResponder, request *wire.Request, requestBytes int) {
-	l := s.listener
-	switch delay, isAdmitted := l.admitRequest(r.receivedAt, r, uint32(r.session.number), request); {
-	case !isAdmitted:
-	case delay > 0:
-		l.admission.RecordUsage(r.receivedAt, uint32(r.session.number), request, requestBytes)
-		if delay > minReportedDelay {
-			r.WriteRaw(control.AppendNumberFrame(nil, control.KindDelay, uint64(delay)))
-		}
-	case request.ValueChoice != wire.ValueNone && s.readTime.Load() > int64(slowReadTime) && s.concurrentReadCount.Load() < maxConcurrentReadCount:
-		s.concurrentReadCount.Add(1)
-		clone := request.Clone()
-		l.goroutines.Go(func() {
-			s.executeRequest(r, clone, requestBytes)
-			s.concurrentReadCount.Add(-1)
-			l.FlushReplies()
-		})
-	default:
-		s.executeRequest(r, request, requestBytes)
-	}
-}
-
-func (s *datagramServer) executeRequest(r *datagramResponder, request *wire.Request, requestBytes int) {
-	previousBytes, startedAt := r.replyBytes.Load(), clock.GetUptime()
-	s.listener.options.Handler(r, request)
-	if request.ValueChoice != wire.ValueNone {
-		average := s.readTime.Load()
-		s.readTime.Store(average + (int64(clock.GetUptime()-startedAt)-average)/8)
-	}
-	s.listener.admission.RecordUsage(r.receivedAt, uint32(r.session.number), request, requestBytes+int(r.replyBytes.Load()-previousBytes))
 }

@@ -9,14 +9,13 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"pickett.example/maskstore/internal/admission"
 	"pickett.example/maskstore/internal/clock"
@@ -25,10 +24,12 @@ import (
 	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/datagram"
 	"pickett.example/maskstore/internal/transport/tlsconn"
+	"pickett.example/maskstore/internal/transport/udp"
 )
 
 const (
 	maxListenAttemptCount = 16
+	socketBufferBytes     = 4 << 20
 	// acceptRetryDelay follows a failed accept.
 	acceptRetryDelay = 20 * time.Millisecond
 	// idleTimeMargin lets a request that was sent just within tlsconn.MaxIdleTime arrive.
@@ -84,16 +85,12 @@ type listenerCounters struct {
 
 // Listener is the server end of the transport.
 type Listener struct {
+	*dispatcher
 	netListener   net.Listener
-	options       ListenerOptions
-	datagrams     *datagramServer // nil without a PacketConn
+	socket        *udp.Socket     // nil without a PacketConn
+	datagrams     *DatagramServer // likewise
 	handshakes    *handshakeLimiter
-	admission     *admission.Controller
-	delayedCount  atomic.Int32 // requests that wait for their timers
-	acceptedCount uint32       // owned by Serve
-	goroutines    sync.WaitGroup
-	counters      listenerCounters
-	warnings      rate.Sometimes // remote hosts must not be able to fill the log
+	acceptedCount uint32 // owned by Serve
 
 	mutex       sync.Mutex
 	connections map[*acceptedConnection]struct{} // established ones
@@ -134,22 +131,19 @@ func NewListener(netListener net.Listener, options ListenerOptions) *Listener {
 		limit := getDescriptorLimit()
 		options.MaxConnectionCount = limit - min(limit-limit/4, 2*maxHandshakeCount)
 	}
-	if options.IsRejected == nil {
-		options.IsRejected = func(pki.Identity) bool { return false }
-	}
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
 	l := &Listener{
+		dispatcher:  newDispatcher(options, clock.System{}, rand.Uint64),
 		netListener: netListener,
-		options:     options,
 		handshakes:  newHandshakeLimiter(),
-		admission:   admission.NewController(options.IsStoreBudgetLow),
-		warnings:    rate.Sometimes{First: 10, Interval: 10 * time.Second},
 		connections: make(map[*acceptedConnection]struct{}),
 	}
+	l.flushReplies = l.FlushReplies
 	if options.PacketConn != nil {
-		l.datagrams = newDatagramServer(l)
+		l.socket = udp.NewSocket(options.PacketConn, socketBufferBytes)
+		l.datagrams = newDatagramServer(l.dispatcher, Environment{
+			GetWallTime: time.Now, Random: rand.Uint64, Sender: l.socket, StartGoroutine: l.goroutines.Go,
+			SessionCacheSize: 1 << 10, ReplayCacheSize: 1 << 15,
+		})
 	}
 	return l
 }
@@ -158,8 +152,8 @@ func NewListener(netListener net.Listener, options ListenerOptions) *Listener {
 func (l *Listener) Serve(ctx context.Context) error {
 	defer l.shutDown()
 	if l.datagrams != nil {
-		l.goroutines.Go(l.datagrams.serve)
-		defer l.datagrams.socket.Close()
+		l.goroutines.Go(func() { l.socket.Receive(l.datagrams.HandleDatagram, l.datagrams.EndBatch) })
+		defer l.socket.Close()
 	}
 	defer context.AfterFunc(ctx, func() { _ = l.netListener.Close() })()
 	for {
@@ -283,7 +277,7 @@ func (l *Listener) addUnflushed(a *acceptedConnection) {
 
 // FlushReplies writes the replies that were queued outside a read batch, with one system call for each connection.
 func (l *Listener) FlushReplies() {
-	l.datagrams.flush()
+	l.datagrams.FlushReplies()
 	if !l.hasUnflushed.Load() {
 		return
 	}
@@ -304,7 +298,7 @@ func (l *Listener) Stats() ListenerStats {
 	defer l.mutex.Unlock()
 	return ListenerStats{
 		ConnectionCount:       len(l.connections),
-		Datagrams:             l.datagrams.getStats(),
+		Datagrams:             l.datagrams.Stats(),
 		FullHandshakeCount:    l.counters.fullHandshakeCount.Load(),
 		ResumedHandshakeCount: l.counters.resumedHandshakeCount.Load(),
 		FailedHandshakeCount:  l.counters.failedHandshakeCount.Load(),
@@ -317,10 +311,6 @@ func (l *Listener) Stats() ListenerStats {
 		ExpiredReplyCount:     l.counters.expiredReplyCount.Load(),
 		Admission:             l.admission.Stats(),
 	}
-}
-
-func (l *Listener) warn(message string, attributes ...any) {
-	l.warnings.Do(func() { l.options.Logger.Warn(message, attributes...) })
 }
 
 // shutDown closes connections without an idle frame, so that their Links reconnect by themselves.

@@ -9,13 +9,8 @@ import (
 	"pickett.example/maskstore/internal/transport/control"
 )
 
-const (
-	// clockInterval separates the clock frames of a connection on which no request expires.
-	clockInterval = 10 * time.Second
-
-	// maxDelayedCount bounds the requests that a Listener delays. It refuses further ones.
-	maxDelayedCount = 1 << 14
-)
+// clockInterval separates the clock frames of a connection on which no request expires.
+const clockInterval = 10 * time.Second
 
 func appendClockFrame(queue []byte) []byte {
 	return control.AppendNumberFrame(queue, control.KindClock, uint64(clock.Now()))
@@ -46,48 +41,6 @@ func (a *acceptedConnection) admitRequest(request *wire.Request, requestBytes in
 		l.options.Handler(a, request)
 	}
 	l.admission.RecordUsage(now, a.number, request, requestBytes+a.setReplyDeadline(request))
-}
-
-// admitRequest refuses request, executes it after a delay, or returns 0 and true to let the caller execute it.
-func (l *Listener) admitRequest(now time.Duration, client Responder, clientNumber uint32, request *wire.Request) (delay time.Duration, isAdmitted bool) {
-	decision := l.admission.Admit(now, clientNumber, request)
-	if decision.IsRefused || (decision.Delay > 0 && l.delayedCount.Load() >= maxDelayedCount) {
-		client.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID, Status: wire.StatusOverloaded})
-		return 0, false
-	}
-	if delay = decision.Delay; request.Deadline != 0 {
-		delay = min(delay, (request.Deadline-now)/2) // The delay alone must not make the request expire.
-	}
-	if delay > 0 {
-		l.delayRequest(client, request.Clone(), delay)
-	}
-	return delay, true
-}
-
-// finishRequests ends a batch of *requestCount requests, and resets that count.
-func (l *Listener) finishRequests(requestCount *uint64) {
-	if *requestCount == 0 {
-		return
-	}
-	l.counters.requestCount.Add(*requestCount)
-	l.counters.batchCount.Add(1)
-	*requestCount = 0
-	if l.options.OnBatchEnd != nil {
-		l.options.OnBatchEnd()
-	}
-}
-
-func (l *Listener) delayRequest(client Responder, request *wire.Request, delay time.Duration) {
-	l.delayedCount.Add(1)
-	l.goroutines.Add(1)
-	time.AfterFunc(delay, func() {
-		defer l.goroutines.Done()
-		l.delayedCount.Add(-1)
-		if !client.IsClosed() {
-			l.options.Handler(client, request)
-			l.FlushReplies()
-		}
-	})
 }
 
 // setReplyDeadline lets the reply to request expire in the queue, and returns its size.

@@ -2,7 +2,6 @@ package tlsconn
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -10,11 +9,12 @@ import (
 )
 
 // ErrProtocolMismatch means that the ends have no wire protocol in common.
-var ErrProtocolMismatch = errors.New("the other end does not speak wire protocol " + wire.Protocol + "; upgrade the end that runs the older release")
+var ErrProtocolMismatch = fmt.Errorf("the other end does not speak wire protocol %s; upgrade the end that runs the older release",
+	strings.Join(wire.ListProtocols(), " or "))
 
 // ConfigureTLS makes config negotiate the wire format and not split records further, and returns it.
 func ConfigureTLS(config *tls.Config) *tls.Config {
-	config.NextProtos = []string{wire.Protocol}
+	config.NextProtos = wire.ListProtocols()
 	config.DynamicRecordSizingDisabled = true
 	return config
 }

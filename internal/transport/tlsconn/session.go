@@ -39,6 +39,7 @@ type Session struct {
 	net.Conn    // crypto/tls asks only for its address
 	tlsConn     *tls.Conn
 	Identity    pki.Identity  // of the other end; set by the handshake
+	Revision    wire.Revision // the newest that both ends speak
 	RenewAt     time.Duration // see MaxSessionAge
 	RecordCount atomic.Int64  // in both directions
 
@@ -67,9 +68,11 @@ func (c *Conn) Handshake(conn io.ReadWriter, newTLSConn func(net.Conn, *tls.Conf
 	}
 	s.RenewAt = clock.Now() + MaxSessionAge - rand.N(MaxSessionAge/2)
 	state := s.tlsConn.ConnectionState()
-	if state.NegotiatedProtocol != wire.Protocol {
+	revision, isKnown := wire.ParseProtocol(state.NegotiatedProtocol)
+	if !isKnown {
 		return ErrProtocolMismatch
 	}
+	s.Revision = revision
 	s.Identity, err = pki.GetPeerIdentity(state)
 	return err
 }

@@ -28,6 +28,9 @@ func NormalizeAddress(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(address.Addr().Unmap().WithZone(""), address.Port())
 }
 
+// Sender transmits and empties a Batch. Socket implements it, and so does a simulated network.
+type Sender interface{ Send(batch *Batch) }
+
 // Socket is safe for concurrent use.
 type Socket struct {
 	conn     net.PacketConn
@@ -96,14 +99,20 @@ func (b *Batch) Add(data []byte, path Path) {
 // Len returns the number of datagrams.
 func (b *Batch) Len() int { return len(b.entries) }
 
-// Send transmits and empties batch. A datagram that the kernel refuses is lost like any other.
-func (s *Socket) Send(batch *Batch) {
-	if s.raw != nil {
-		s.raw.send(batch)
-	} else {
-		for _, entry := range batch.entries {
-			_, _ = s.conn.WriteTo(batch.bytes[entry.start:entry.end], net.UDPAddrFromAddrPort(entry.path.Remote))
-		}
+// Drain passes each datagram to visit, which must not retain it, and empties the batch.
+func (b *Batch) Drain(visit func(data []byte, path Path)) {
+	for _, entry := range b.entries {
+		visit(b.bytes[entry.start:entry.end], entry.path)
 	}
+	b.bytes, b.entries = b.bytes[:0], b.entries[:0]
+}
+
+// Send implements Sender. A datagram that the kernel refuses is lost like any other.
+func (s *Socket) Send(batch *Batch) {
+	if s.raw == nil {
+		batch.Drain(func(data []byte, path Path) { _, _ = s.conn.WriteTo(data, net.UDPAddrFromAddrPort(path.Remote)) })
+		return
+	}
+	s.raw.send(batch)
 	batch.bytes, batch.entries = batch.bytes[:0], batch.entries[:0]
 }
