@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"net"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/harness/runner"
 	"pickett.example/maskstore/internal/harness/scenario"
@@ -69,10 +71,11 @@ func newEnrollCommand() *cobra.Command {
 
 func newLoadCommand() *cobra.Command {
 	var (
-		flags        scenarioFlags
-		rendezvous   rendezvousFlags
-		machine      runner.Machine
-		processIndex int
+		flags           scenarioFlags
+		rendezvous      rendezvousFlags
+		machine         runner.Machine
+		processIndex    int
+		previousHarness string
 	)
 	command := &cobra.Command{Use: "load SCENARIO", Short: "Run this machine's clients in a distributed run", Args: cobra.ExactArgs(1)}
 	flags.bindScenario(command, func(loaded *scenario.Scenario) error {
@@ -84,8 +87,19 @@ func newLoadCommand() *cobra.Command {
 			return err
 		}
 		child := slices.Concat([]string{executable}, os.Args[1:], []string{"--" + processIndexFlag})
-		return runner.StartLoadProcesses(command.Context(), loaded, flags.options, machine, child)
+		var releases errgroup.Group
+		if loaded.IsUpgrade() {
+			previous, err := newPreviousLoadCommand(command, previousHarness, loaded, machine)
+			if err != nil {
+				return err
+			}
+			releases.Go(previous.Run)
+		}
+		err = runner.StartLoadProcesses(command.Context(), loaded, flags.options, machine, child)
+		return errors.Join(err, releases.Wait())
 	})
+	command.Flags().StringVar(&previousHarness, previousHarnessFlag, "",
+		"the maskstore-harness `FILE` of the previous release, for a scenario that upgrades the clients")
 	rendezvous.bindRendezvous(command)
 	bindMachine(command, &machine)
 	flags.bindClientDirectory(command)

@@ -28,6 +28,7 @@ func newRootCommand() *cobra.Command {
 		newLoadCommand,
 		newInjectCommand,
 		newCollectCommand,
+		newBarrierCommand,
 		newServerCommand,
 		newDemoCommand,
 		newSimulateCommand,

@@ -35,6 +35,8 @@ type Collector struct {
 	runID         uint64
 	keyCount      int
 	injectorCount int
+	// HasSuccessors makes the collector expect two parts of each shard. Set it before adding a part.
+	HasSuccessors bool
 	createdAt     time.Time
 	isComplete    chan struct{}
 
@@ -108,8 +110,13 @@ func (c *Collector) checkCompleteness() error {
 			injectorCount++
 		}
 	}
-	if shardCount := len(c.parts) - injectorCount; shardCount < max(c.shardCount, 1) || injectorCount < c.injectorCount {
-		return fmt.Errorf("recordings arrived from %d of %d load processes and %d of %d injectors", shardCount, max(c.shardCount, 1), injectorCount, c.injectorCount)
+	loadCount, expectedLoadCount := len(c.parts)-injectorCount, max(c.shardCount, 1)
+	if c.HasSuccessors {
+		expectedLoadCount *= 2
+	}
+	if loadCount < expectedLoadCount || injectorCount < c.injectorCount {
+		return fmt.Errorf("recordings arrived from %d of %d load processes and %d of %d injectors",
+			loadCount, expectedLoadCount, injectorCount, c.injectorCount)
 	}
 	return nil
 }

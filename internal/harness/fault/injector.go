@@ -33,8 +33,10 @@ type Injector struct {
 	CrashWriters func(ctx context.Context, event Event, random *rand.Rand) error
 	// RestartClients restarts every client of this process within duration.
 	RestartClients func(ctx context.Context, duration time.Duration) error
-	Logger         *slog.Logger
-	Start          time.Time // of the run
+	// RunCommand runs the command of event, if that is this process's job.
+	RunCommand func(ctx context.Context, event Event) error
+	Logger     *slog.Logger
+	Start      time.Time // of the run
 
 	mutex    sync.Mutex
 	applied  []Event
@@ -73,7 +75,7 @@ func (i *Injector) RunSchedule(ctx context.Context, events []Event) error {
 func (i *Injector) GetEvents() []Event {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	return slices.SortedFunc(slices.Values(i.applied), compareStarts)
+	return slices.SortedFunc(slices.Values(i.applied), CompareStarts)
 }
 
 // EndPermanentFaults ends the lies and pauses that have no duration, in a cluster that outlives the run.
@@ -105,6 +107,11 @@ func (i *Injector) runEvent(ctx context.Context, event Event) error {
 	}
 	if event.Kind == RestartClients && i.RestartClients != nil {
 		return i.RestartClients(ctx, event.Duration.Duration)
+	}
+	if event.Command != "" {
+		err := i.RunCommand(ctx, event)
+		event.End = max(event.End, time.Since(i.Start))
+		return err
 	}
 	i.countLies(&event, 1)
 	if err := i.applyToServers(&event, event.getCondition(), event.beginOnProcess); err != nil || event.End == Forever {

@@ -35,15 +35,19 @@ func Schedule(specs []Spec, clusterMap *cluster.Map, end time.Duration, seed uin
 	var events []Event
 	for index, spec := range specs {
 		random := rand.New(rand.NewPCG(seed, uint64(index)))
-		for start := spec.At.Duration; start < end; start += cmp.Or(spec.Every.Duration, end) {
-			serverIndexes, err := spec.selectServers(clusterMap, random)
+		for repetition := 0; spec.Target != targetEachSite || repetition < len(clusterMap.GetSites()); repetition++ {
+			start := spec.At.Duration + time.Duration(repetition)*cmp.Or(spec.Every.Duration, end)
+			if start >= end {
+				break
+			}
+			serverIndexes, err := spec.selectServers(clusterMap, random, repetition)
 			if err != nil {
 				return nil, fmt.Errorf("faults.%d: %w", index, err)
 			}
 			events = append(events, newEvent(spec, clusterMap, serverIndexes, start, random.Uint64()))
 		}
 	}
-	slices.SortStableFunc(events, compareStarts)
+	slices.SortStableFunc(events, CompareStarts)
 	return events, nil
 }
 
@@ -53,7 +57,8 @@ func (e *Event) followsRestart(earlier *Event) bool {
 		slices.ContainsFunc(e.ServerIndexes, func(server int) bool { return slices.Contains(earlier.ServerIndexes, server) })
 }
 
-func compareStarts(a, b Event) int { return cmp.Compare(a.Start, b.Start) }
+// CompareStarts orders events by their Start.
+func CompareStarts(a, b Event) int { return cmp.Compare(a.Start, b.Start) }
 
 func newEvent(spec Spec, clusterMap *cluster.Map, serverIndexes []int, start time.Duration, seed uint64) Event {
 	event := Event{Spec: spec, ServerIndexes: serverIndexes, Start: start, End: Forever, seed: seed}
@@ -75,7 +80,7 @@ func newEvent(spec Spec, clusterMap *cluster.Map, serverIndexes []int, start tim
 	return event
 }
 
-func (s *Spec) selectServers(clusterMap *cluster.Map, random *rand.Rand) ([]int, error) {
+func (s *Spec) selectServers(clusterMap *cluster.Map, random *rand.Rand, repetition int) ([]int, error) {
 	sites := groupServersBySite(clusterMap)
 	selected := slices.Clone(s.Servers)
 	var errs []error
@@ -93,6 +98,8 @@ func (s *Spec) selectServers(clusterMap *cluster.Map, random *rand.Rand) ([]int,
 		selected = append(selected, slices.Concat(sites...)...)
 	case targetRandomServer:
 		selected = append(selected, random.IntN(len(clusterMap.Servers)))
+	case targetEachSite:
+		selected = append(selected, sites[repetition]...)
 	case targetRandomSite:
 		selected = append(selected, sites[random.IntN(len(sites))]...)
 	}
@@ -119,8 +126,9 @@ type Timeline [][]bool
 // NewTimeline covers the time up to end. A restarted server is faulty until it is active.
 func NewTimeline(events []Event, serverCount int, end time.Duration) Timeline {
 	timeline := make(Timeline, serverCount)
+	correctKinds := slices.Concat(packetKinds, []string{CrashedWriters, Bandwidth, AdminCommand, ServerCommand})
 	for _, event := range events {
-		if event.Kind == CrashedWriters || event.Kind == Bandwidth || slices.Contains(packetKinds, event.Kind) {
+		if slices.Contains(correctKinds, event.Kind) {
 			continue // The servers stay correct and reachable.
 		}
 		last := min(min(event.End, end)+min(event.Recovery, end), end)

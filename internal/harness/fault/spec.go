@@ -31,6 +31,10 @@ const (
 	BlockUDPRequests = "block-udp-requests"
 	BlockUDPReplies  = "block-udp-replies"
 	RestartClients   = "restart-clients"
+	StartClients     = "start-clients"
+	AdminCommand     = "admin-command"
+	ServerCommand    = "server-command"
+	AgentCommand     = "agent-command"
 	Rollback         = "rollback"
 	Wipe             = "wipe"
 	WriterCrash      = "writer-crash"
@@ -44,12 +48,16 @@ const (
 	targetAll          = "all"
 	targetRandomServer = "random-server"
 	targetRandomSite   = "random-site"
+	targetEachSite     = "each-site"
 )
 
 var injectedKinds = []string{Lie, Kill, Pause, Cut, CutRequests, CutReplies, SlowLink, Rollback, Wipe, WriterCrash}
 
 // packetKinds act on single packets. Random faults include them only on request.
 var packetKinds = []string{Loss, UDPLoss, Duplicate, Reorder, BlockUDP, BlockUDPRequests, BlockUDPReplies}
+
+// untargetedKinds need no server, and are never drawn at random.
+var untargetedKinds = []string{CrashedWriters, RestartClients, StartClients, AdminCommand, AgentCommand, Mark}
 
 // Spec is a timed fault. Times are relative to the start of the run, warm-up included.
 type Spec struct {
@@ -74,6 +82,11 @@ type Spec struct {
 	WriteCount     int `toml:"writes"`
 	KeyCount       int `toml:"keys"`
 	MaxHolderCount int `toml:"max_holders"`
+
+	Command        string `toml:"command"`
+	RevokesClients bool   `toml:"revokes_clients"` // those of the target's sites
+	DeletesCookies bool   `toml:"without_cookies"`
+	IsUpgrade      bool   `toml:"upgrade"` // The clients run in the previous release until they start.
 }
 
 // AddHotMembers returns the spec with the servers that HotMembers selects from hotGroup.
@@ -90,7 +103,8 @@ func (s Spec) AddHotMembers(hotGroup []uint16) (Spec, error) {
 
 // Normalize fills in the defaults and validates the fields that do not depend on the cluster.
 func (s *Spec) Normalize() error {
-	errs := []error{load.CheckChoice("kind", s.Kind, slices.Concat(injectedKinds, packetKinds, []string{Bandwidth, CrashedWriters, RestartClients, Mark})...)}
+	kinds := slices.Concat(injectedKinds, packetKinds, untargetedKinds, []string{Bandwidth, ServerCommand})
+	errs := []error{load.CheckChoice("kind", s.Kind, kinds...)}
 	switch s.Kind {
 	case Lie:
 		s.Behavior = cmp.Or(s.Behavior, string(byzantine.Forge))
@@ -113,15 +127,21 @@ func (s *Spec) Normalize() error {
 		errs = append(errs, load.CheckRange("share", s.Share, 0, 1))
 	case BlockUDP, BlockUDPRequests, BlockUDPReplies:
 		errs = append(errs, load.CheckRange("above_bytes", s.AboveBytes, 0, 1<<16))
-	case Rollback, Wipe, RestartClients:
+	case AdminCommand, ServerCommand, AgentCommand:
+		s.Duration.Duration = cmp.Or(s.Duration.Duration, time.Second)
+	case Rollback, Wipe, RestartClients, StartClients:
 		errs = append(errs, load.CheckRange("duration", s.Duration.Duration, time.Millisecond, 24*time.Hour))
+	}
+	isCommand := s.Kind == AdminCommand || s.Kind == ServerCommand || s.Kind == AgentCommand
+	if isCommand != (s.Command != "") {
+		errs = append(errs, fmt.Errorf("kind %q has command %q, expected one exactly for the *-command kinds", s.Kind, s.Command))
 	}
 	if s.Every.Duration > 0 {
 		errs = append(errs, load.CheckRange("duration (at most every)", s.Duration.Duration, time.Millisecond, s.Every.Duration))
 	}
 	if s.Target != "" {
-		errs = append(errs, load.CheckChoice("target", s.Target, targetAll, targetRandomServer, targetRandomSite))
-	} else if len(s.Servers)+len(s.Sites)+len(s.HotMembers) == 0 && !slices.Contains([]string{WriterCrash, CrashedWriters, RestartClients, Mark}, s.Kind) {
+		errs = append(errs, load.CheckChoice("target", s.Target, targetAll, targetRandomServer, targetRandomSite, targetEachSite))
+	} else if len(s.Servers)+len(s.Sites)+len(s.HotMembers) == 0 && s.Kind != WriterCrash && !slices.Contains(untargetedKinds, s.Kind) {
 		errs = append(errs, fmt.Errorf("kind %q has no target, expected servers, sites or target", s.Kind))
 	}
 	return errors.Join(errs...)

@@ -104,9 +104,16 @@ func (d *dispatcher) dispatchArrivalsLocked(ctx context.Context) {
 	}
 }
 
+// advanceScheduleLocked skips the share of the arrivals that belongs to clients which have not started.
 func (d *dispatcher) advanceScheduleLocked() {
-	interval := min(d.source.random.ExpFloat64()/d.rate*float64(time.Second), float64(d.plan.GetEnd()))
-	d.nextArrival = d.workload.getNextActiveTime(d.nextArrival + time.Duration(interval))
+	for {
+		interval := min(d.source.random.ExpFloat64()/d.rate*float64(time.Second), float64(d.plan.GetEnd()))
+		d.nextArrival = d.workload.getNextActiveTime(d.nextArrival + time.Duration(interval))
+		startedCount, clientCount := len(d.listStartedClients(d.nextArrival)), len(d.clientIndexes)
+		if startedCount == clientCount || d.source.random.IntN(clientCount) < startedCount {
+			return
+		}
+	}
 }
 
 // takeArrivalLocked starts the timeout at the arrival if the workload has a queue, and otherwise now.
@@ -126,7 +133,8 @@ func (d *dispatcher) takeArrivalLocked(now time.Duration) arrival {
 }
 
 func (d *dispatcher) drawArrival(scheduled time.Duration) history.Operation {
-	return d.drawOperation(d.source, d.clientIndexes[d.source.random.IntN(len(d.clientIndexes))], scheduled)
+	clients := d.listStartedClients(scheduled)
+	return d.drawOperation(d.source, clients[d.source.random.IntN(len(clients))], scheduled)
 }
 
 // takeCallerLocked starts a new caller if none is idle.
@@ -165,8 +173,7 @@ func (d *dispatcher) runCaller(arrivals caller, seed uint64) {
 }
 
 func (d *dispatcher) countDrop(scheduled time.Duration) {
-	scheduled = scheduled.Truncate(dropResolution)
-	if len(d.drops) == 0 || d.drops[len(d.drops)-1].scheduled != scheduled {
+	if len(d.drops) == 0 || scheduled >= d.drops[len(d.drops)-1].scheduled+dropResolution {
 		d.drops = append(d.drops, dropCount{scheduled: scheduled})
 	}
 	d.drops[len(d.drops)-1].count++

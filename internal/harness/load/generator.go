@@ -20,6 +20,8 @@ const maxErrorSamples = 5
 type Shard struct {
 	Index, Count int
 	RunID        uint64 // equal in all shards of a run, and different between runs
+	// IsSuccessor marks the second process of this shard, which takes over the clients of the first during the run.
+	IsSuccessor bool
 }
 
 // ListClients returns the indexes of the clients that the shard owns.
@@ -36,11 +38,15 @@ type Recording struct {
 	Operations   history.History
 	Usage        []usage.Group // over the measured window
 	Requests     RequestCounts // of Run, warm-up included
+	DialCount    int           // of the whole machine during Run; only one process of a machine reports it
 	ErrorSamples []string
 }
 
 // Generator applies a Plan. Call Preload, Run, ReadBack and GetRecording in that order.
 type Generator struct {
+	// IsRevoked, if set before Run, selects the operations whose errors are expected and not sampled.
+	IsRevoked func(*history.Operation) bool
+
 	plan        *Plan
 	shard       Shard
 	clients     []Client
@@ -65,6 +71,9 @@ func NewGenerator(plan *Plan, shard Shard, clients []Client) *Generator {
 	}
 	generator := &Generator{plan: plan, shard: shard, clients: clients, runID: shard.RunID, started: make(chan struct{})}
 	generator.sequence.Store(uint64(shard.Index) << 40)
+	if shard.IsSuccessor {
+		generator.sequence.Add(1 << 39)
+	}
 	return generator
 }
 
@@ -75,7 +84,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, listProcesses usag
 		defer tuneCollector(ctx, g.plan.GCPercent)()
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.plan.ProcessorCount)) // 0 changes nothing
-	earlier := g.countRequests()
+	earlier, earlierDialCount := g.countRequests(), usage.CountDials()
 	g.start = start
 	close(g.started)
 	var workers sync.WaitGroup
@@ -90,7 +99,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, listProcesses usag
 	workers.Wait()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.recording.Usage = measured
+	g.recording.Usage, g.recording.DialCount = measured, usage.CountDials()-earlierDialCount
 	total := g.countRequests()
 	g.recording.Requests = RequestCounts{Datagram: total.Datagram - earlier.Datagram, TLS: total.TLS - earlier.TLS, Retransmitted: total.Retransmitted - earlier.Retransmitted}
 }
@@ -114,6 +123,9 @@ func (g *Generator) GetRecording() Recording {
 }
 
 func (g *Generator) sampleError(operation *history.Operation, err error) {
+	if g.IsRevoked != nil && g.IsRevoked(operation) {
+		return
+	}
 	// The load comes first, so that the callers of an overloaded store share no write.
 	if operation.Workload != InjectedWorkload && g.errorCount.Load() < maxErrorSamples && g.errorCount.Add(1) <= maxErrorSamples {
 		g.mutex.Lock()

@@ -58,7 +58,24 @@ type Plan struct {
 	ProcessorCount     int        `toml:"processors"`
 	Workloads          []Workload `toml:"workloads"`
 
+	// ClientStart is the time in which the clients start, in order of their indexes. A client has no earlier arrival.
+	ClientStart Interval `toml:"-"`
+
 	peakRate float64 // set by deriveRates
+}
+
+// Interval is a part of the run.
+type Interval struct{ Start, Duration time.Duration }
+
+// GetPart returns the part with the given index, of count equal ones.
+func (i Interval) GetPart(index, count int) Interval {
+	duration := i.Duration / time.Duration(count)
+	return Interval{Start: i.Start + duration*time.Duration(index), Duration: duration}
+}
+
+// GetClientStart returns the time at which the client with the given index starts.
+func (p *Plan) GetClientStart(client int) time.Duration {
+	return p.ClientStart.GetPart(client, p.CountClients()).Start
 }
 
 // Workload is one stream of operations.

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math"
+	"sort"
 	"sync"
 	"time"
 
@@ -46,6 +47,17 @@ func (s *stream) startWorkers(ctx context.Context, workers *sync.WaitGroup) {
 	s.startDispatchers(ctx, s.workload.Rate*share, outstanding, workers)
 }
 
+// listStartedClients returns those of clientIndexes that have started by the given time.
+func (s *stream) listStartedClients(at time.Duration) []int {
+	if at >= s.plan.ClientStart.Start+s.plan.ClientStart.Duration {
+		return s.clientIndexes
+	}
+	count := sort.Search(len(s.clientIndexes), func(index int) bool {
+		return s.plan.GetClientStart(s.clientIndexes[index]) > at
+	})
+	return s.clientIndexes[:count]
+}
+
 func (s *stream) newStreamWorker(ctx context.Context, index int) *worker {
 	return s.newWorker(ctx, uint64(s.index)<<32|uint64(index))
 }
@@ -72,7 +84,7 @@ func (s *stream) getClient(operation *history.Operation) Client {
 // runClosedLoop starts each operation when the previous one ends.
 func (s *stream) runClosedLoop(w *worker, client int) {
 	defer w.close()
-	now, earliest := time.Since(s.start), time.Duration(0)
+	now, earliest := time.Since(s.start), s.plan.GetClientStart(client)
 	for w.parent.Err() == nil {
 		scheduled := s.workload.getNextActiveTime(max(now, earliest))
 		if scheduled >= s.plan.GetEnd() {

@@ -80,13 +80,15 @@ func (g *Generator) sweepKeys(ctx context.Context, phase string, keys []uint32, 
 	var next atomic.Int64
 	for index := range max(g.plan.PreloadOutstanding/g.shard.Count, 1) {
 		group.Go(func() error {
-			w, client := g.newWorker(ctx, ^uint64(index)), g.clients[index%len(g.clients)]
+			w, client := g.newWorker(ctx, ^uint64(index)), index%len(g.clients)
 			defer w.close()
 			for keyIndex := next.Add(1) - 1; keyIndex < int64(len(keys)); keyIndex = next.Add(1) - 1 {
 				deadline := time.Now().Add(sweepRetryTimeout)
-				for err := visit(w, client, keys[keyIndex]); err != nil; err = visit(w, client, keys[keyIndex]) {
+				key := keys[keyIndex]
+				for err := visit(w, g.clients[client], key); err != nil; err = visit(w, g.clients[client], key) {
+					client = (client + 1) % len(g.clients) // The client may have been revoked.
 					if time.Now().After(deadline) || timer.SleepUntil(ctx, time.Now().Add(sweepRetryDelay)) != nil {
-						return fmt.Errorf("%s of key %d: %w", phase, keys[keyIndex], err)
+						return fmt.Errorf("%s of key %d: %w", phase, key, err)
 					}
 				}
 			}

@@ -84,6 +84,10 @@ func (r *Report) addSeries(input *Input) {
 	}
 	for second := range r.Series {
 		r.Series[second].Latencies = bySecond[second].summarize("")
+		p99 := r.Series[second].Reads.P99
+		if p99 > r.WorstSecondReadP99 && time.Duration(second+1)*time.Second > input.Plan.Warmup.Duration {
+			r.WorstSecond, r.WorstSecondReadP99 = second, p99
+		}
 	}
 	for index, mark := range marks {
 		r.Faults = append(r.Faults, FaultImpact{Latencies: byMark[index].summarize(mark.Label), StartSeconds: mark.Start.Seconds(), EndSeconds: mark.End.Seconds()})

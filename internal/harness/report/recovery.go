@@ -1,6 +1,7 @@
 package report
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 
 // recoveryFactor is how far the read p99 may be above its earlier value and still count as normal.
 const recoveryFactor = 1.25
+
+// settledWindowCount normal seconds in a row end a recovery. A single slow second occurs without any fault too.
+const settledWindowCount = 5
 
 // Recovery describes how the read p99 returned to its earlier value after a fault. Its times
 // count from the fault's end, and equal len(WindowP99s) if the p99 did not return.
@@ -33,7 +37,10 @@ func (r *Report) addRecoveries(input *Input, marks []Mark) {
 	for _, subset := range []filter{allOperations, hottest, others} {
 		reads := indexReads(input, subset)
 		earlier := reads.summarize(input.Plan.Warmup.Duration, marks[first].Start, marks[first].Start)
-		for index := first; index < len(marks) && earlier.Count > 0; index++ {
+		if earlier.Count == 0 {
+			earlier.P99 = float64(input.ReferenceReadP99) / float64(time.Millisecond)
+		}
+		for index := first; index < len(marks) && earlier.P99 > 0; index++ {
 			recovery := Recovery{Name: subset.name, EarlierP99: earlier.P99}
 			nextFault := findNextFault(marks[first:], marks[index].End)
 			for start := marks[index].End; start+time.Second <= min(nextFault, input.Plan.GetEnd()); start += time.Second {
@@ -44,6 +51,29 @@ func (r *Report) addRecoveries(input *Input, marks []Mark) {
 			}
 		}
 	}
+}
+
+// GetSecondsUntilNormal returns the time from the end of the last fault until the read p99 of all records is normal
+// for settledWindowCount seconds in a row, with no later failure. It is +Inf if that did not happen, and NaN if
+// the run has no such fault.
+func (r *Report) GetSecondsUntilNormal() float64 {
+	for _, fault := range slices.Backward(r.Faults) {
+		if len(fault.Recoveries) == 0 {
+			continue
+		}
+		recovery, normalCount := fault.Recoveries[0], 0
+		for second, p99 := range recovery.WindowP99s {
+			normalCount++
+			if p99 > recoveryFactor*recovery.EarlierP99 || fault.EndSeconds+float64(second) < r.Outage.LastFailureSeconds {
+				normalCount = 0
+			}
+			if normalCount == settledWindowCount {
+				return float64(second + 1 - settledWindowCount)
+			}
+		}
+		return math.Inf(1)
+	}
+	return math.NaN()
 }
 
 // findNextFault returns the earliest time, from at onward, at which one of marks is in progress.

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -55,6 +56,19 @@ func TestSubsetsSeparateRecordsAndBursts(t *testing.T) {
 		subset := subsets[slices.IndexFunc(subsets, func(subset Subset) bool { return subset.Name == name })]
 		if actual := [3]float64{subset.Reads.P99, subset.NetworkLimit.P99, subset.SecondRoundShare}; actual != expected {
 			t.Errorf("%s: p99, limit and second round share are %v, expected %v", name, actual, expected)
+		}
+	}
+}
+
+func TestNormalLatencyNeedsConsecutiveSeconds(t *testing.T) {
+	input := newHotRecordInput(t, load.Workload{}, 900, 500, 8, 8, 20, 8, 8, 8, 8, 8, 20)
+	input.Marks = []Mark{{Start: time.Nanosecond, End: time.Second}}
+	input.IsRevoked = func(operation *history.Operation) bool { return operation.Scheduled < time.Second }
+	for reference, expected := range map[time.Duration]float64{8: 4, 20: 1, 4: math.Inf(1)} {
+		input.ReferenceReadP99 = reference * time.Millisecond
+		r := Build(t.Context(), input)
+		if actual := r.GetSecondsUntilNormal(); actual != expected || r.WorstSecond != 1 || r.WorstSecondReadP99 != 500 {
+			t.Errorf("with a reference of %d ms: %s, expected normal after %g s and 500 ms", reference, r.FormatHeadline(), expected)
 		}
 	}
 }

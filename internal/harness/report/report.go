@@ -34,6 +34,11 @@ type Input struct {
 	HasFaultyMember func(*history.Operation) bool
 	// GetRoundTripLimit returns the lowest latency that the network allows for a read.
 	GetRoundTripLimit func(*history.Operation) time.Duration
+	// IsRevoked reports whether the operation's client was revoked. Such an operation is checked, but not measured.
+	IsRevoked func(*history.Operation) bool
+
+	// ReferenceReadP99 is the normal read p99 if no read precedes the first fault.
+	ReferenceReadP99 time.Duration
 
 	hotKeys []uint32 // the most used first
 }
@@ -57,7 +62,8 @@ type Report struct {
 
 	ReadRounds        Rounds             `json:"read_rounds"`
 	HandshakeShare    float64            `json:"handshake_share"`
-	Requests          load.RequestCounts `json:"requests"` // warm-up included
+	Requests          load.RequestCounts `json:"requests"`   // warm-up included
+	DialCount         int                `json:"dial_count"` // of the load's machines, warm-up included
 	Writers           Fairness           `json:"writers"`
 	ConditionalCount  int                `json:"conditional_count"` // conditional writes that got an answer
 	ConflictCount     int                `json:"conflict_count"`
@@ -68,6 +74,9 @@ type Report struct {
 
 	Usage                       []usage.Group `json:"usage"`
 	CPUMicrosecondsPerOperation float64       `json:"cpu_us_per_operation"`
+
+	WorstSecond        int     `json:"worst_second"` // the index of the measured second in Series with the highest read p99
+	WorstSecondReadP99 float64 `json:"worst_second_read_p99_ms"`
 
 	Series []Second            `json:"series"`
 	Faults []FaultImpact       `json:"faults,omitempty"`
@@ -86,6 +95,7 @@ func Build(ctx context.Context, input Input) *Report {
 		FormatVersion: FormatVersion, Name: input.Name, ClientCount: plan.CountClients(), workloadCount: len(plan.Workloads),
 		WarmupSeconds: plan.Warmup.Seconds(), Seconds: plan.Duration.Seconds(), PeakOperationsPerSecond: plan.GetPeakRate(),
 		Usage: usage.Merge(input.Recording.Usage), ErrorSamples: input.Recording.ErrorSamples, Requests: input.Recording.Requests,
+		DialCount: input.Recording.DialCount,
 	}
 	ctx, cancel := context.WithTimeout(ctx, CheckTimeout)
 	defer cancel()
@@ -122,7 +132,7 @@ func (r *Report) AddNote(format string, arguments ...any) {
 
 // isLoad reports whether operation belongs to a workload, unlike the read-back and injected writes.
 func (i *Input) isLoad(operation *history.Operation) bool {
-	return int(operation.Workload) < len(i.Plan.Workloads)
+	return int(operation.Workload) < len(i.Plan.Workloads) && (i.IsRevoked == nil || !i.IsRevoked(operation))
 }
 
 func (i *Input) isInWindow(at time.Duration) bool {

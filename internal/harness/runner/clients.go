@@ -3,8 +3,11 @@ package runner
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -21,21 +24,25 @@ const (
 	// concurrentConnectCount clients of a process connect at a time, each to every server.
 	concurrentConnectCount = 4
 	// maxQueryBytes lies between the sizes of a Query and the smallest Store, as TLS records.
-	maxQueryBytes = 140
-	hotKeyCount   = 10
+	maxQueryBytes  = 140
+	hotKeyCount    = 10
+	cookieFileName = "cookies" // in a client's state directory
 )
 
 // client adapts a maskstore client to load.Client.
 type client struct {
-	config maskstore.Config
+	config  maskstore.Config
+	startAt time.Duration // in a run with a fault of kind start-clients
 
-	mutex           sync.RWMutex // Operations share it, and a restart holds it exclusively.
-	store           *maskstore.Client
+	mutex           sync.RWMutex       // Operations share it, and a restart holds it exclusively.
+	store           *maskstore.Client  // nil until the client has started
 	earlierRequests load.RequestCounts // before the latest restart
 }
 
 func (c *client) Get(ctx context.Context, key string) ([]byte, load.Trace, error) {
-	c.mutex.RLock()
+	if err := c.lockOpenStore(ctx); err != nil {
+		return nil, load.Trace{}, err
+	}
 	defer c.mutex.RUnlock()
 	var trace maskstore.Trace
 	record, err := c.store.Get(maskstore.WithTrace(ctx, &trace), key)
@@ -43,7 +50,9 @@ func (c *client) Get(ctx context.Context, key string) ([]byte, load.Trace, error
 }
 
 func (c *client) Put(ctx context.Context, key string, value []byte) (load.Trace, error) {
-	c.mutex.RLock()
+	if err := c.lockOpenStore(ctx); err != nil {
+		return load.Trace{}, err
+	}
 	defer c.mutex.RUnlock()
 	var trace maskstore.Trace
 	_, err := c.store.Put(maskstore.WithTrace(ctx, &trace), key, value)
@@ -76,11 +85,20 @@ func (unavailableError) Is(target error) bool { return target == load.ErrUnavail
 // clientSet holds clients that share no state and no connection.
 type clientSet []load.Client
 
-// openClients opens the clients of shard.
+// openClients opens the clients of shard, unless the scenario starts them later.
 func (e *experiment) openClients(ctx context.Context, shard load.Shard) (clientSet, error) {
+	if e.clientDirectory == "" && e.needsClientDirectory() {
+		return nil, fmt.Errorf("scenario %s starts or revokes clients, which needs --client-dir", e.Name)
+	}
 	var clients clientSet
+	start := e.FindClientStart()
 	for _, index := range shard.ListClients(&e.Plan) {
-		next, err := e.openClient(ctx, index)
+		next, err := e.newClient(index)
+		if err == nil && start == nil {
+			err = next.open(ctx)
+		} else if err == nil && start.DeletesCookies {
+			err = os.RemoveAll(filepath.Join(next.config.StateDirectory, cookieFileName))
+		}
 		if err != nil {
 			clients.close()
 			return nil, err
@@ -90,8 +108,8 @@ func (e *experiment) openClients(ctx context.Context, shard load.Shard) (clientS
 	return clients, nil
 }
 
-func (e *experiment) openClient(ctx context.Context, index int) (_ *client, err error) {
-	c := &client{config: e.clientConfig}
+func (e *experiment) newClient(index int) (*client, error) {
+	c := &client{config: e.clientConfig, startAt: e.GetClientStart(index)}
 	// Without emulation the client keeps its fastest paths, which need plain sockets.
 	if e.network != nil && (e.Network.MaxRoundTrip.Duration > 0 || e.Network.MegabitsPerSecond > 0 || e.hasFault(fault.NeedsNetwork)) {
 		c.config.Dialer, c.config.ListenPacket = e.network.NewDialer(index), e.network.NewPacketListener(index)
@@ -108,13 +126,12 @@ func (e *experiment) openClient(ctx context.Context, index int) (_ *client, err 
 			return nil, err
 		}
 	}
-	c.store, err = maskstore.Open(ctx, c.config)
-	return c, err
+	return c, nil
 }
 
 // connectClients waits until each client has tried every server, or ctx ends.
 func (e *experiment) connectClients(ctx context.Context, clients clientSet) {
-	if e.ColdStart {
+	if e.ColdStart || e.FindClientStart() != nil {
 		return
 	}
 	var group errgroup.Group
@@ -134,7 +151,9 @@ func (e *experiment) connectClients(ctx context.Context, clients clientSet) {
 func (s clientSet) close() {
 	var closing sync.WaitGroup
 	for _, next := range s {
-		closing.Go(func() { next.(*client).store.Close() })
+		if store := next.(*client).store; store != nil {
+			closing.Go(func() { store.Close() })
+		}
 	}
 	closing.Wait()
 }

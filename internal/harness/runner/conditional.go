@@ -13,7 +13,9 @@ import (
 
 // GetState implements load.VersionedClient.
 func (c *client) GetState(ctx context.Context, key string) (load.State, load.Trace, error) {
-	c.mutex.RLock()
+	if err := c.lockOpenStore(ctx); err != nil {
+		return load.State{}, load.Trace{}, err
+	}
 	defer c.mutex.RUnlock()
 	var (
 		trace   maskstore.Trace
@@ -29,7 +31,9 @@ func (c *client) GetState(ctx context.Context, key string) (load.State, load.Tra
 
 // Write implements load.VersionedClient.
 func (c *client) Write(ctx context.Context, key string, expected *load.State, value []byte) (load.WriteReport, error) {
-	c.mutex.RLock()
+	if err := c.lockOpenStore(ctx); err != nil {
+		return load.WriteReport{}, err
+	}
 	defer c.mutex.RUnlock()
 	var (
 		trace   maskstore.Trace

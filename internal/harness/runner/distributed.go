@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/harness/distributed"
+	"pickett.example/maskstore/internal/harness/fault"
 	"pickett.example/maskstore/internal/harness/load"
 	"pickett.example/maskstore/internal/harness/report"
 	"pickett.example/maskstore/internal/harness/scenario"
@@ -58,6 +59,9 @@ func (r Rendezvous) sendPart(ctx context.Context, part *distributed.Part, runErr
 	}
 	if r.RecordingDirectory != "" {
 		path := filepath.Join(r.RecordingDirectory, fmt.Sprintf("%d-%d.recording", part.Shard.RunID, part.Shard.Index))
+		if part.Shard.IsSuccessor {
+			path += "-successor"
+		}
 		runErr = errors.Join(runErr, os.MkdirAll(r.RecordingDirectory, 0o755), os.WriteFile(path, encoded.Bytes(), 0o644))
 	}
 	return errors.Join(runErr, distributed.Upload(ctx, r.CollectorAddress, encoded.Bytes()))
@@ -83,7 +87,12 @@ func RunLoadProcess(ctx context.Context, s *scenario.Scenario, options Options, 
 		return err
 	}
 	part := &distributed.Part{Shard: load.Shard{Index: processIndex*machine.Count + machine.Index, Count: processCount * machine.Count, RunID: rendezvous.getRunID()}}
-	return rendezvous.sendPart(ctx, part, e.recordShard(ctx, rendezvous, clock, part))
+	part.Shard.IsSuccessor, e.ClientStart = s.IsUpgrade(), machine.GetClientStart(s)
+	err = e.recordShard(ctx, rendezvous, clock, part)
+	if processIndex > 0 {
+		part.DialCount = 0
+	}
+	return rendezvous.sendPart(ctx, part, err)
 }
 
 func (e *experiment) recordShard(ctx context.Context, rendezvous Rendezvous, clock *distributed.Clock, part *distributed.Part) (err error) {
@@ -105,15 +114,14 @@ func (e *experiment) recordShard(ctx context.Context, rendezvous Rendezvous, clo
 	if err != nil {
 		return err
 	}
-	injector := e.newInjector(start, nil)
-	injector.RestartClients = clients.restart
-	err = e.applyLoad(ctx, generator, injector, nil, part.Shard.Index == 0)
+	injector := e.newInjector(start, target{}, false)
+	err = e.applyLoad(ctx, generator, clients, injector, nil, part.Shard.Index == 0)
 	part.Recording, part.SharesCertificate = generator.GetRecording(), e.clientDirectory == ""
 	clock.ConvertHistory(part.Operations, start, rendezvous.Start)
 	return err
 }
 
-// RunInjector applies the scenario's lies and pauses to the servers in options.DaemonDirectory,
+// RunInjector applies the scenario's lies, pauses and server commands to the servers in options.DaemonDirectory,
 // and sends their CPU and memory use to the collector.
 func RunInjector(ctx context.Context, s *scenario.Scenario, options Options, rendezvous Rendezvous) error {
 	e, err := joinCluster(s, options)
@@ -139,7 +147,7 @@ func (e *experiment) injectFaults(ctx context.Context, rendezvous Rendezvous, cl
 	if err != nil {
 		return err
 	}
-	injector := e.newInjector(start, processes)
+	injector := e.newInjector(start, target{processes: processes, listProcesses: listProcesses}, false)
 	var faults errgroup.Group
 	faults.Go(func() error { return injector.RunSchedule(ctx, e.schedule) })
 	measured := usage.Measure(ctx, start.Add(e.Warmup.Duration), start.Add(e.GetEnd()), listProcesses)
@@ -157,13 +165,15 @@ type CollectOptions struct {
 	RecordingPaths []string      // recordings that are read from files instead
 }
 
-// Collect is the reference clock of a distributed run. It merges and checks the recordings.
+// Collect is the reference clock of a distributed run. It runs the administrator's commands, and merges
+// and checks the recordings.
 func Collect(ctx context.Context, s *scenario.Scenario, options Options, collect CollectOptions) (*report.Report, error) {
 	e, err := joinCluster(s, options)
 	if err != nil {
 		return nil, err
 	}
 	collector := distributed.NewCollector(Rendezvous{Start: collect.Start}.getRunID(), e.KeyCount, collect.InjectorCount)
+	collector.HasSuccessors = s.IsUpgrade()
 	for _, path := range collect.RecordingPaths {
 		encoded, err := os.ReadFile(path)
 		if err = cmp.Or(err, collector.AddPart(bytes.NewReader(encoded))); err != nil {
@@ -174,17 +184,41 @@ func Collect(ctx context.Context, s *scenario.Scenario, options Options, collect
 	collectContext, cancel := context.WithDeadline(ctx, collect.Start.Add(e.GetEnd()+collect.Timeout))
 	defer cancel()
 	stopWatching := e.watchAgents(ctx, collect.Start)
+	var commands errgroup.Group
+	if len(collect.RecordingPaths) == 0 { // Otherwise the run is over.
+		commands.Go(func() error { return e.runAdminCommands(ctx, collect.Start) })
+	}
 	parts, missingErr := collector.Collect(collectContext, collect.Listener)
-	found := stopWatching()
+	found, commandErr := stopWatching(), commands.Wait()
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	r := e.buildMergedReport(ctx, parts)
 	e.addDetection(r, found, e.schedule, false)
+	if commandErr != nil {
+		r.AddProblem("%v", commandErr)
+	}
 	if missingErr != nil {
 		r.AddProblem("%v; a read of a value from a missing recording shows as a violation", missingErr)
 	}
 	return r, nil
+}
+
+// runAdminCommands runs the commands, and puts their actual times in the schedule.
+func (e *experiment) runAdminCommands(ctx context.Context, start time.Time) error {
+	var commands, others []fault.Event
+	for _, event := range e.schedule {
+		if event.Kind == fault.AdminCommand {
+			commands = append(commands, event)
+		} else {
+			others = append(others, event)
+		}
+	}
+	injector := e.newInjector(start, target{}, true)
+	err := injector.RunSchedule(ctx, commands)
+	e.schedule = slices.Concat(others, injector.GetEvents())
+	slices.SortStableFunc(e.schedule, fault.CompareStarts)
+	return err
 }
 
 func (e *experiment) buildMergedReport(ctx context.Context, parts []*distributed.Part) *report.Report {
@@ -196,6 +230,7 @@ func (e *experiment) buildMergedReport(ctx context.Context, parts []*distributed
 	for _, part := range parts {
 		merged.Operations, merged.Usage = append(merged.Operations, part.Operations...), append(merged.Usage, part.Usage...)
 		merged.Requests.Add(part.Requests)
+		merged.DialCount += part.DialCount
 		if len(merged.ErrorSamples) < maxMessageCount {
 			merged.ErrorSamples = append(merged.ErrorSamples, part.ErrorSamples...)
 		}

@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 func (e *experiment) buildReport(ctx context.Context, recording load.Recording, events []fault.Event, measured measuredRoundTrips) *report.Report {
 	e.logger.Info("checking the history")
 	input := report.Input{Name: e.Name, Plan: &e.Plan, Recording: recording}
+	input.IsRevoked, input.ReferenceReadP99 = e.newRevocationFilter(events), e.Expect.ReferenceReadP99.Duration
 	for _, event := range events {
 		input.Marks = append(input.Marks, report.Mark{Label: event.Label, Start: event.Start, End: min(event.End, e.GetEnd())})
 	}
@@ -36,9 +38,29 @@ func (e *experiment) buildReport(ctx context.Context, recording load.Recording, 
 	r.AddNote("cluster: %d servers at %d sites, b=%d, n=%d; clients share no state and no connection",
 		len(e.clusterMap.Servers), len(e.clusterMap.GetSites()), thresholds.Faults, thresholds.GroupSize)
 	addPartialWriteCount(r, recording.Operations)
+	addRevokedCounts(r, &input)
 	e.checkExpectations(r)
 	e.addRecoveries(r, events)
 	return r
+}
+
+func addRevokedCounts(r *report.Report, input *report.Input) {
+	if input.IsRevoked == nil {
+		return
+	}
+	var operationCount, failureCount int
+	for operation := range input.Recording.Operations.All {
+		if input.IsRevoked(operation) {
+			operationCount++
+			if operation.Outcome != history.Succeeded {
+				failureCount++
+			}
+		}
+	}
+	r.AddNote("revoked clients, checked but not measured: %d operations, of which %d failed", operationCount, failureCount)
+	if failureCount == 0 {
+		r.AddProblem("no operation of a revoked client failed, expected failures after the revocation")
+	}
 }
 
 func addIdentityNote(r *report.Report, sharesCertificate bool) {
@@ -82,6 +104,13 @@ func (e *experiment) checkExpectations(r *report.Report) {
 		}
 	} else if r.TotalFailureCount > 0 && !e.Expect.AllowFailures {
 		r.AddProblem("%d operations failed, expected none", r.TotalFailureCount)
+	}
+	if limit := e.Expect.MaxSecondReadP99.Duration; limit > 0 && r.WorstSecondReadP99 > 1000*limit.Seconds() {
+		r.AddProblem("the read p99 at %ds is %.1f ms, expected at most %v", r.WorstSecond, r.WorstSecondReadP99, limit)
+	}
+	if limit, seconds := e.Expect.NormalWithin, r.GetSecondsUntilNormal(); limit.Duration > 0 &&
+		(math.IsNaN(seconds) || seconds > limit.Seconds()) {
+		r.AddProblem("latency was normal %g s after the last fault, expected at most %v", seconds, limit)
 	}
 	if r.Check.OperationCount < e.Expect.MinOperationCount {
 		r.AddProblem("%d operations were checked, expected at least %d", r.Check.OperationCount, e.Expect.MinOperationCount)

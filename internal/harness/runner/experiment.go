@@ -4,6 +4,7 @@ package runner
 import (
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,9 @@ type experiment struct {
 	logger          *slog.Logger
 	clientConfig    maskstore.Config
 	clientDirectory string
+	daemonDirectory string
+	binaryDirectory string // of the maskstore that commands run; if it is empty, PATH selects one
+	adminConfigPath string
 	getAuthority    func() (*pki.Authority, error)
 	agents          []cluster.Server
 	credentials     *pki.Credentials
@@ -41,7 +45,11 @@ func newExperiment(s *scenario.Scenario, clientConfigPath string, options Option
 		return nil, err
 	}
 	e := &experiment{Scenario: s, logger: options.Logger, agents: file.RepairAgents, clientDirectory: options.ClientDirectory}
-	e.getAuthority = sync.OnceValues(func() (*pki.Authority, error) { return loadAuthority(clientConfigPath) })
+	e.daemonDirectory = options.DaemonDirectory
+	if e.adminConfigPath, err = filepath.Abs(filepath.Join(filepath.Dir(clientConfigPath), "admin.toml")); err != nil {
+		return nil, err
+	}
+	e.getAuthority = sync.OnceValues(func() (*pki.Authority, error) { return loadAuthority(e.adminConfigPath) })
 	if e.clientConfig, err = maskstore.LoadConfig(clientConfigPath); err != nil {
 		return nil, err
 	}
@@ -75,8 +83,11 @@ func (e *experiment) hasFault(matches func(kind string) bool) bool {
 		(e.RandomFaults.Concurrency > 0 && slices.ContainsFunc(e.RandomFaults.Kinds, matches))
 }
 
-func (e *experiment) newInjector(start time.Time, processes map[int]fault.Process) *fault.Injector {
-	return &fault.Injector{Map: e.clusterMap, Processes: processes, Network: e.network, Logger: e.logger, Start: start}
+func (e *experiment) newInjector(start time.Time, daemons target, isAdministrator bool) *fault.Injector {
+	return &fault.Injector{
+		Map: e.clusterMap, Processes: daemons.processes, Network: e.network, Logger: e.logger, Start: start,
+		RunCommand: operator{e, start, isAdministrator, daemons}.runCommand,
+	}
 }
 
 func (e *experiment) getPartition(key uint32) uint32 {

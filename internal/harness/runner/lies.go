@@ -114,7 +114,7 @@ func (e *experiment) measureSizes(ctx context.Context, cluster target, event fau
 	for _, runLoad := range loads {
 		tasks.Go(runLoad)
 	}
-	faultErr := e.newInjector(start, cluster.processes).RunSchedule(ctx, []fault.Event{event})
+	faultErr := e.newInjector(start, cluster, false).RunSchedule(ctx, []fault.Event{event})
 	if err := errors.Join(faultErr, timer.SleepUntil(ctx, time.Now().Add(switchDelay)), tasks.Wait(), cluster.local.checkProcesses()); err != nil {
 		return nil, err
 	}

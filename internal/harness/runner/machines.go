@@ -45,6 +45,15 @@ func (m Machine) validate() error {
 	)
 }
 
+// GetClientStart returns the time in which the machine's clients start. In an upgrade the machines take turns,
+// because a load process of the previous release can only end the arrivals of all its clients at once.
+func (m Machine) GetClientStart(s *scenario.Scenario) load.Interval {
+	if s.IsUpgrade() {
+		return s.ClientStart.GetPart(m.Index, max(m.Count, 1))
+	}
+	return s.ClientStart
+}
+
 // countProcesses returns the number of load processes on each machine.
 func (e *experiment) countProcesses(machine Machine) (int, error) {
 	if err := errors.Join(machine.validate(), load.CheckRange("machine count (at most the client count)", machine.Count, 1, e.CountClients())); err != nil {
@@ -69,7 +78,11 @@ func Enroll(ctx context.Context, s *scenario.Scenario, options Options, machine 
 	if err = errors.Join(err, machine.validate()); err != nil {
 		return err
 	}
-	startedAt, indexes := time.Now(), load.Shard{Index: machine.Index, Count: machine.Count}.ListClients(&e.Plan)
+	return e.enrollClients(ctx, load.Shard{Index: machine.Index, Count: machine.Count})
+}
+
+func (e *experiment) enrollClients(ctx context.Context, shard load.Shard) error {
+	startedAt, indexes := time.Now(), shard.ListClients(&e.Plan)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentConnectCount)
 	for _, index := range indexes {
@@ -87,8 +100,11 @@ func Enroll(ctx context.Context, s *scenario.Scenario, options Options, machine 
 func (e *experiment) enrollClient(ctx context.Context, index int) error {
 	ctx, cancel := context.WithTimeout(ctx, enrollTimeout)
 	defer cancel()
-	c, err := e.openClient(ctx, index)
+	c, err := e.newClient(index)
 	if err != nil {
+		return err
+	}
+	if err := c.open(ctx); err != nil {
 		return err
 	}
 	err = c.store.WaitUntilConnected(ctx)

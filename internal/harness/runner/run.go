@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,6 +45,9 @@ type target struct {
 
 // Run runs a scenario in this process. A run that completes but does not pass has Problems in its report.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (r *report.Report, err error) {
+	if s.IsUpgrade() {
+		return nil, fmt.Errorf("scenario %s has upgrade = true, which needs the distributed mode", s.Name)
+	}
 	if options.ClientConfigPath != "" {
 		return runOnJoinedCluster(ctx, s, options)
 	}
@@ -65,10 +69,22 @@ func useLocalCluster(ctx context.Context, s *scenario.Scenario, options Options,
 	if err != nil {
 		return err
 	}
+	e.daemonDirectory = filepath.Join(local.Directory, "servers")
+	if e.binaryDirectory, err = filepath.Abs(filepath.Dir(options.BinaryPath)); err != nil {
+		return err
+	}
+	if e.clientDirectory == "" && e.needsClientDirectory() {
+		e.clientDirectory = filepath.Join(local.Directory, "workstations")
+	}
 	e.logger.Info("starting the cluster", "servers", len(local.Servers))
 	processes, err := local.start(ctx, e, options.HarnessPath)
 	if err != nil {
 		return err
+	}
+	if s.FindClientStart() != nil {
+		if err := e.enrollClients(ctx, load.Shard{}); err != nil {
+			return err
+		}
 	}
 	return use(e, target{processes: processes, listProcesses: local.listProcesses, local: local})
 }
@@ -86,7 +102,7 @@ func runOnJoinedCluster(ctx context.Context, s *scenario.Scenario, options Optio
 	}
 	for _, event := range e.schedule {
 		for _, server := range event.ServerIndexes {
-			if fault.NeedsProcess(event.Kind) && joined.processes[server] == nil {
+			if (fault.NeedsProcess(event.Kind) || event.Kind == fault.ServerCommand) && joined.processes[server] == nil {
 				return nil, fmt.Errorf("fault %q needs the pid file of %s in the daemon directory", event.Label, e.clusterMap.Servers[server].ID)
 			}
 		}
@@ -124,13 +140,12 @@ func (e *experiment) runAndReport(ctx context.Context, cluster target, profileDi
 		return nil, err
 	}
 	start := time.Now()
-	injector, stopWatching := e.newInjector(start, cluster.processes), e.watchAgents(ctx, start)
-	injector.RestartClients = clients.restart
+	injector, stopWatching := e.newInjector(start, cluster, true), e.watchAgents(ctx, start)
 	var profiling errgroup.Group
 	if profileDirectory != "" {
 		profiling.Go(func() error { return e.writeProfiles(ctx, start, cluster.local, profileDirectory) })
 	}
-	runErr := e.applyLoad(ctx, generator, injector, cluster.listProcesses, true)
+	runErr := e.applyLoad(ctx, generator, clients, injector, cluster.listProcesses, true)
 	found := stopWatching()
 	clients.close()
 	if cluster.local != nil {
@@ -165,7 +180,10 @@ func (e *experiment) prepareLoad(ctx context.Context, shard load.Shard, clients 
 }
 
 // applyLoad runs the workloads and the faults, and then reads the keys back.
-func (e *experiment) applyLoad(ctx context.Context, generator *load.Generator, injector *fault.Injector, listProcesses usage.ListProcesses, crashesWriters bool) error {
+func (e *experiment) applyLoad(ctx context.Context, generator *load.Generator, clients clientSet, injector *fault.Injector,
+	listProcesses usage.ListProcesses, crashesWriters bool,
+) error {
+	injector.RestartClients, generator.IsRevoked = clients.restart, e.newRevocationFilter(e.schedule)
 	if crashesWriters {
 		injector.CrashWriter = func(ctx context.Context, random *rand.Rand) error { return e.crashWriter(ctx, generator, random) }
 		injector.CrashWriters = func(ctx context.Context, event fault.Event, random *rand.Rand) error {
@@ -173,6 +191,9 @@ func (e *experiment) applyLoad(ctx context.Context, generator *load.Generator, i
 		}
 	}
 	var faults errgroup.Group
+	if e.FindClientStart() != nil {
+		faults.Go(func() error { return clients.start(ctx, injector.Start) })
+	}
 	faults.Go(func() error { return injector.RunSchedule(ctx, e.schedule) })
 	faults.Go(func() error { return injector.RunRandom(ctx, e.RandomFaults, e.GetEnd(), e.Seed) })
 	generator.Run(ctx, injector.Start, listProcesses)

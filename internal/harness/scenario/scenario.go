@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"pickett.example/maskstore/internal/harness/fault"
@@ -61,6 +62,10 @@ type Expectations struct {
 	ServedWithin      load.Duration `toml:"served_within"`
 	ActiveWithin      load.Duration `toml:"active_within"`
 	LiarsNamedWithin  load.Duration `toml:"liars_named_within"`
+	MaxSecondReadP99  load.Duration `toml:"max_second_read_p99"`
+	NormalWithin      load.Duration `toml:"normal_within"`
+	// ReferenceReadP99 replaces the read p99 before the first fault, in a run that has no reads then.
+	ReferenceReadP99 load.Duration `toml:"reference_read_p99"`
 }
 
 // Load reads a scenario file, applies overrides of the form "path=value" and validates the result.
@@ -100,5 +105,26 @@ func (s *Scenario) normalize() error {
 			errs = append(errs, fmt.Errorf("faults.%d: kind %q needs network.limit_clients = false", index, fault.Bandwidth))
 		}
 	}
+	if start := s.FindClientStart(); start != nil {
+		s.ClientStart = load.Interval{Start: start.At.Duration, Duration: start.Duration.Duration}
+		end := start.At.Duration + start.Duration.Duration
+		errs = append(errs, load.CheckRange("the end of "+fault.StartClients, end, 0, s.GetEnd()),
+			load.CheckChoice("preload (with "+fault.StartClients+")", s.Preload, load.PreloadExisting, load.PreloadNone))
+	}
 	return errors.Join(errs...)
+}
+
+// FindClientStart returns the scenario's first fault of kind start-clients, or nil.
+func (s *Scenario) FindClientStart() *fault.Spec {
+	index := slices.IndexFunc(s.Faults, func(spec fault.Spec) bool { return spec.Kind == fault.StartClients })
+	if index < 0 {
+		return nil
+	}
+	return &s.Faults[index]
+}
+
+// IsUpgrade reports whether the clients run in the previous release until they start.
+func (s *Scenario) IsUpgrade() bool {
+	start := s.FindClientStart()
+	return start != nil && start.IsUpgrade
 }
