@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"slices"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -23,12 +24,32 @@ func (m *Map) FindFork(reply *wire.Reply) *Map {
 }
 
 // NewRevertingSuccessor returns an unsigned map that skips an epoch, and whose groups are those of the epoch before m.
-func (m *Map) NewRevertingSuccessor() Map {
+// It is suspended if m or one of forks, the other maps of its epoch, has other servers.
+func (m *Map) NewRevertingSuccessor(forks []*Map) Map {
 	next := m.NewSuccessor(m.Servers, m.PreviousServers)
 	if m.HasChangedServersSince(m.Epoch - 1) {
 		next = m.NewSuccessor(m.PreviousServers, nil)
 	}
 	next.Epoch++
 	next.History = append(next.History, Change{Epoch: next.Epoch})
+	next.ForkedMemberships = nil
+	for _, forked := range append([]*Map{m}, forks...) {
+		for _, servers := range append([][]Server{forked.Servers}, forked.ForkedMemberships...) {
+			isSame := func(other []Server) bool { return slices.Equal(other, servers) }
+			if !isSame(next.Servers) && !slices.ContainsFunc(next.ForkedMemberships, isSame) {
+				next.ForkedMemberships = append(next.ForkedMemberships, servers)
+			}
+		}
+	}
 	return next
+}
+
+// IsSuspended reports whether no server may become active under m.
+func (m *Map) IsSuspended() bool { return len(m.ForkedMemberships) > 0 }
+
+// WithPreviousServers returns a copy of m, with the same ID, whose previous groups are those of a valid membership.
+func (m *Map) WithPreviousServers(servers []Server) *Map {
+	view := *m
+	view.PreviousServers, view.previousPlacement = servers, getPlacement(servers, m.GroupSize, m.PartitionCount)
+	return &view
 }

@@ -57,6 +57,9 @@ type Map struct {
 	Servers   []Server  `json:"servers"`
 	// PreviousServers is, during a change, the last membership whose groups were all active.
 	PreviousServers []Server `json:"previous_servers,omitempty"`
+	// ForkedMemberships, if set, suspends the cluster: no server becomes active under this map.
+	// They may still be in service under the maps of a fork, and the next epoch requires that they are fenced.
+	ForkedMemberships [][]Server `json:"forked_memberships,omitempty"`
 	// ParentHash is the hash in the ID of the map from which this one was derived. Format 1 has none.
 	ParentHash uint64 `json:"parent_hash,omitempty,string"`
 	// History holds the changes of the latest epochs, the oldest first.
@@ -75,6 +78,10 @@ func SignMap(spec Map, key ed25519.PrivateKey) (*Map, error) {
 	m := &spec
 	m.RecordIDCheck, m.Servers, m.PreviousServers = slices.Clone(m.RecordIDCheck), slices.Clone(m.Servers), slices.Clone(m.PreviousServers)
 	m.History, m.ValueKeyID = slices.Clone(m.History), slices.Clone(m.ValueKeyID)
+	m.ForkedMemberships = slices.Clone(m.ForkedMemberships)
+	for index, servers := range m.ForkedMemberships {
+		m.ForkedMemberships[index] = slices.Clone(servers)
+	}
 	signed, err := signDocument(mapHeader, m, key)
 	if err == nil {
 		err = m.initialize(signed, key.Public().(ed25519.PublicKey))
@@ -125,6 +132,11 @@ func (m *Map) initialize(signed []byte, publicKey ed25519.PublicKey) (err error)
 	}
 	if err := ValidateServers(m.Servers, m.GroupSize); err != nil {
 		return err
+	}
+	for _, servers := range m.ForkedMemberships {
+		if err := ValidateServers(servers, m.GroupSize); err != nil {
+			return fmt.Errorf("forked membership: %w", err)
+		}
 	}
 	m.previousPlacement = nil
 	if len(m.PreviousServers) > 0 {

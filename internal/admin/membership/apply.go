@@ -244,25 +244,37 @@ func (c *change) confirmCurrentMap() error {
 		clusterMap := c.env.Store().Map()
 		servers := updateAddresses(clusterMap.Servers, c.Target)
 		replies := c.replicator.ExchangeMaps(servers)
-		if len(findForks(c.env, c.env.Store().Map(), servers, replies)) > 0 {
+		latest := c.env.Store().Map()
+		if latest.IsSuspended() || len(findForks(c.env, latest, servers, replies)) > 0 {
 			return cluster.ErrFork
 		}
-		for partition := range uint32(clusterMap.PartitionCount) {
-			var unconfirmed []cluster.Server
-			for _, index := range clusterMap.GetGroup(partition) {
-				if !hasMap(replies[index], c.env.Store().Map()) {
-					unconfirmed = append(unconfirmed, servers[index])
-				}
-			}
-			if len(unconfirmed) > clusterMap.GroupSize-clusterMap.Thresholds().WriteQuorum {
-				return fmt.Errorf("partition %d has no write quorum in epoch %d: no answer from %s", partition, clusterMap.Epoch, FormatServers(unconfirmed))
-			}
+		hasConfirmed := func(index int) bool { return hasMap(replies[index], latest) }
+		if err := requireWriteQuorums(clusterMap, servers, hasConfirmed); err != nil {
+			return err
 		}
 		if c.env.Store().Map() != clusterMap {
 			return fmt.Errorf("epoch %d is outdated", clusterMap.Epoch)
 		}
 		return nil
 	})
+}
+
+// requireWriteQuorums returns an error unless a write quorum of every group has confirmed.
+// servers are in the map's order.
+func requireWriteQuorums(clusterMap *cluster.Map, servers []cluster.Server, hasConfirmed func(index int) bool) error {
+	for partition := range uint32(clusterMap.PartitionCount) {
+		var unconfirmed []cluster.Server
+		for _, index := range clusterMap.GetGroup(partition) {
+			if !hasConfirmed(int(index)) {
+				unconfirmed = append(unconfirmed, servers[index])
+			}
+		}
+		if len(unconfirmed) > clusterMap.GroupSize-clusterMap.Thresholds().WriteQuorum {
+			return fmt.Errorf("partition %d has no write quorum in epoch %d: no answer from %s",
+				partition, clusterMap.Epoch, FormatServers(unconfirmed))
+		}
+	}
+	return nil
 }
 
 // contactServers returns once each of servers is running and has the current map. An error starts with requirement.

@@ -3,9 +3,11 @@ package membership
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/task"
@@ -44,31 +46,79 @@ func findForks(env remote.Environment, clusterMap *cluster.Map, servers []cluste
 // has missed an acknowledged write because of the fork. That member may hold the other map, and
 // then cannot tell. The new map therefore skips an epoch, which makes every server catch up
 // before it votes again, under the rule that masks one outdated disk.
+//
+// A member that a forked map lacks would count toward write quorums that the forked group never sees. So if the
+// memberships differ, the new map is suspended, and one more epoch follows once each of them is fenced.
+// Calling Reconcile again resumes an interrupted call.
 func Reconcile(env remote.Environment, signingKey ed25519.PrivateKey, selectKey func(keyIDs ...[]byte) ([]byte, error)) (bool, error) {
 	c := newChange(env, Options{SigningKey: signingKey})
-	servers := remote.GetServers(env.Store().Map())
+	wasForked, err := c.revertFork(selectKey)
+	if c.current = env.Store().Map(); err == nil && c.current.IsSuspended() {
+		wasForked, err = true, c.endSuspension()
+	}
+	if err != nil {
+		return wasForked, err
+	}
+	return wasForked, c.confirmCurrentMap()
+}
+
+// revertFork publishes the reverting map, if some server shows another map of the current epoch.
+func (c *change) revertFork(selectKey func(keyIDs ...[]byte) ([]byte, error)) (wasForked bool, err error) {
+	servers := remote.GetServers(c.env.Store().Map())
 	replies := c.replicator.ExchangeMaps(servers)
-	own := env.Store().Map()
-	keyIDs := [][]byte{own.ValueKeyID}
-	for _, fork := range findForks(env, own, servers, replies) {
-		keyIDs = append(keyIDs, fork.ValueKeyID)
+	own := c.env.Store().Map()
+	forks := findForks(c.env, own, servers, replies)
+	if len(forks) == 0 {
+		return false, nil
 	}
-	if len(keyIDs) == 1 {
-		return false, c.confirmCurrentMap()
+	maps, keyIDs := append([]*cluster.Map{own}, forks...), [][]byte{}
+	for _, forked := range maps {
+		keyIDs = append(keyIDs, forked.ValueKeyID)
 	}
-	keyID, err := selectKey(keyIDs...)
+	spec := own.NewRevertingSuccessor(forks)
+	if spec.ValueKeyID, err = selectKey(keyIDs...); err != nil {
+		return true, err
+	}
+	next, err := cluster.SignMap(spec, c.SigningKey)
 	if err != nil {
 		return true, err
 	}
-	spec := own.NewRevertingSuccessor()
-	spec.ValueKeyID = keyID
-	next, err := cluster.SignMap(spec, signingKey)
-	if err != nil {
-		return true, err
+	// A new member is active only under a map that a write quorum of the old group has.
+	// So if a write quorum has known maps, no unknown map has an active new member.
+	hasKnownMap := map[string]bool{}
+	for index, reply := range replies {
+		hasKnownMap[servers[index].ID] = slices.ContainsFunc(maps, func(m *cluster.Map) bool { return hasMap(reply, m) })
 	}
-	if _, err := env.Store().InstallMap(next.Signed()); err != nil {
+	hasConfirmed := func(index int) bool { return hasKnownMap[next.Servers[index].ID] }
+	if err := requireWriteQuorums(next, next.Servers, hasConfirmed); err != nil {
+		return true, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
+	}
+	if _, err := c.env.Store().InstallMap(next.Signed()); err != nil {
 		return true, fmt.Errorf("save the map of epoch %d: %w", next.Epoch, err)
 	}
 	c.replicator.ExchangeMaps(servers)
-	return true, c.confirmCurrentMap()
+	return true, nil
+}
+
+// endSuspension publishes the next epoch once no forked membership can answer under its map.
+func (c *change) endSuspension() error {
+	partitions := make([]uint32, c.current.PartitionCount)
+	for index := range partitions {
+		partitions[index] = uint32(index)
+	}
+	for _, servers := range c.current.ForkedMemberships {
+		forked := c.current.WithPreviousServers(servers)
+		if err := c.retryContact(func() error {
+			if unfenced := c.replicator.FencePreviousEpoch(forked, partitions); len(unfenced) > 0 {
+				return fmt.Errorf("the forked group of partition %d has no write quorum in epoch %d; "+
+					"start its servers, and run the command again", unfenced[0], forked.Epoch)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	spec := c.current.NewSuccessor(c.current.Servers, c.current.PreviousServers)
+	spec.ForkedMemberships = nil
+	return c.signAndSend(spec)
 }

@@ -9,6 +9,31 @@ func init() {
 			Old: "next.Epoch++", New: "",
 		},
 		{
+			Name: "reconcile-without-a-fence", File: "internal/cluster/fork.go", IsBeyondSeeds: true,
+			Test: "TestReconcileServesNothingWhileAForkedGroupCanAnswer",
+			Old:  "!isSame(next.Servers) &&", New: "false &&",
+		},
+		{
+			Name: "reconcile-fences-only-its-own-map", File: "internal/cluster/fork.go", IsBeyondSeeds: true,
+			Test: "TestReconcileServesNothingWhileAForkedGroupCanAnswer",
+			Old:  "append([]*Map{m}, forks...)", New: "[]*Map{m}",
+		},
+		{
+			Name: "activate-while-suspended", File: "internal/protocol/replica/recovery.go", IsBeyondSeeds: true,
+			Test: "TestReconcileServesNothingWhileAForkedGroupCanAnswer",
+			Old:  "r.Map().IsSuspended()", New: "false",
+		},
+		{
+			Name: "change-while-suspended", File: "internal/admin/membership/apply.go", IsBeyondSeeds: true,
+			Test: "TestReconcileServesNothingWhileAForkedGroupCanAnswer",
+			Old:  "latest.IsSuspended() || ", New: "",
+		},
+		{
+			Name: "reconcile-without-a-write-quorum", File: "internal/admin/membership/fork.go", IsBeyondSeeds: true,
+			Test: "TestReconcileSignsNothingWithoutAWriteQuorum",
+			Old:  "return hasKnownMap[", New: "return true || hasKnownMap[",
+		},
+		{
 			Name: "ignore-parent-map", File: "internal/cluster/history.go", Test: "TestServerThatHeldTheLosingMapCatchesUp", IsBeyondSeeds: true,
 			Old: "m.ParentHash == 0 ||", New: "true ||",
 		},

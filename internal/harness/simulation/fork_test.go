@@ -1,11 +1,16 @@
 package simulation
 
 import (
+	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -42,12 +47,106 @@ func TestReconcileKeepsAWriteThatOneMapMissed(t *testing.T) {
 		}
 		admin, isReconciled := s.addHost(pki.RoleAdmin, s.adminStore), false
 		admin.Go(func() {
-			wasForked, err := membership.Reconcile(admin, signingKey, func(...[]byte) ([]byte, error) { return nil, nil })
+			wasForked, err := membership.Reconcile(
+				admin,
+				signingKey,
+				func(...[]byte) ([]byte, error) { return nil, nil },
+			)
 			isReconciled = wasForked && err == nil
 		})
 		s.requireCatchUpAfterFork(missed)
 		s.require(isReconciled, "Reconcile did not end the fork")
 	}
+}
+
+func (s *script) startReconcile() *command {
+	return s.startCommand(func(admin *host) error {
+		s.adminStore = admin.store
+		_, err := membership.Reconcile(admin, signingKey, func(...[]byte) ([]byte, error) { return nil, nil })
+		return err
+	})
+}
+
+// isolateForkedGroup leaves a reader with x servers of the forked group: its new member, the lagging ones and the
+// liars, which tell every other host the truth. It returns the reader and the store that signed the other map.
+func (s *script) isolateForkedGroup() (reader *host, otherStore *cluster.Store) {
+	s.checksOnlyResults = true // Only a read shows that a forked group still answers.
+	_, otherStore = s.forkMap()
+	s.removeAllRules()
+	reader = s.addHost(pki.RoleClient, s.adminStore.CloneInMemory())
+	s.waitForResult(s.startWrite(reader))
+	s.runFor(time.Second)
+	s.addRule(dropMessage, func(m message) bool {
+		isIsolated := m.server == s.joining || slices.Contains(s.lagging, m.server)
+		return !m.server.isByzantine && isIsolated != (m.host == reader)
+	})
+	s.adversary.behaviors = []byzantine.Behavior{byzantine.Honest}
+	s.adversary.selectStrategy = func(c *call) strategy {
+		if c.host == reader {
+			return imitateOldest
+		}
+		return useBehavior
+	}
+	return reader, otherStore
+}
+
+// requireNoStaleRead lets the checker judge a read by reader after any write that can complete.
+func (s *script) requireNoStaleRead(reader *host) {
+	s.runUntil(observationTime, s.startWrite(s.addClient()).hasSucceeded)
+	s.runUntil(observationTime, s.startRead(reader).hasSucceeded)
+}
+
+func TestReconcileServesNothingWhileAForkedGroupCanAnswer(t *testing.T) {
+	for name, usesOtherStore := range map[string]bool{"its own map's group": false, "the other map's group": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newDefaultSizeScript(t)
+			reader, otherStore := s.isolateForkedGroup()
+			if usesOtherStore {
+				s.adminStore = otherStore
+			}
+			err := s.waitForCommand(s.startReconcile())
+			s.requireNoStaleRead(reader)
+			s.require(
+				errors.Is(err, register.ErrUnavailable),
+				"Reconcile returned %v, expected %v",
+				err,
+				register.ErrUnavailable,
+			)
+
+			err = s.waitForCommand(s.startCommand(func(admin *host) error {
+				return membership.PublishValueKey(admin, signingKey, []byte{1}, func(*cluster.Map) error { return nil })
+			}))
+			s.require(errors.Is(err, cluster.ErrFork), "another command returned %v, expected %v", err, cluster.ErrFork)
+
+			s.removeAllRules()
+			s.requireSuccess(s.startReconcile())
+			s.requireRead(s.write())
+		})
+	}
+}
+
+// One server holds the map of a third copy of the directory, and no server that answers shows the map in service.
+func TestReconcileSignsNothingWithoutAWriteQuorum(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	spec := s.initialMap.NewSuccessor(s.initialMap.Servers, nil)
+	spec.ValueKeyID = []byte{1}
+	third, err := cluster.SignMap(spec, signingKey)
+	s.require(err == nil, "sign the third map: %v", err)
+	installMap(third, s.lagging[0])
+	s.lagging[0].crash(false)
+	_, s.adminStore = s.forkMap()
+	s.lagging[0].start()
+	s.removeAllRules()
+	s.interruptLink(refuseMessage, link{to: slices.Concat(s.lagging[1:], s.liars, s.holders[:5])})
+	err = s.waitForCommand(s.startReconcile())
+	epoch := s.adminStore.Map().Epoch
+	s.require(
+		err != nil && epoch == third.Epoch,
+		"Reconcile returned %v in epoch %d, expected an error in epoch %d",
+		err,
+		epoch,
+		third.Epoch,
+	)
 }
 
 func TestServerThatHeldTheLosingMapCatchesUp(t *testing.T) {

@@ -39,6 +39,14 @@ func newScript(t *testing.T) *script {
 	return s
 }
 
+// newDefaultSizeScript is newScript with n=10, and so with six holders.
+func newDefaultSizeScript(t *testing.T) *script {
+	s := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 1})
+	s.lagging, s.liars, s.holders = s.servers[:2], s.servers[2:4], s.servers[4:10]
+	s.departing, s.joining = s.servers[9], s.servers[10]
+	return s
+}
+
 // newScriptWithTopology assigns the servers no roles.
 func newScriptWithTopology(t *testing.T, layout topology) *script {
 	s := &script{simulation: newSimulation(1, Options{}), t: t}
