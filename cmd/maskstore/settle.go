@@ -13,20 +13,27 @@ import (
 
 func newSettleCommand() *cobra.Command {
 	var choice recovery.Choice
+	var keys []string
 	var showValues bool
 	command := addAdministration(&cobra.Command{
-		Use:   "settle RECORD_ID...",
+		Use:   "settle [RECORD_ID...]",
 		Short: "Show the candidates for an undecided record, and store your choice",
 		Long: `Decide records that catch-up left undecided. "maskstore status" lists their IDs.
 
 A record is undecided when a few servers hold a version that may be an acknowledged write or a
 forgery. Without --choose or --delete, this command shows the candidates with their writers and
 holders, and exits with 1. With one of them, it stores your choice as a new write.
-A record that a vote can decide needs no choice, and keeps its value.`,
+A record that a vote can decide needs no choice, and keeps its value.
+
+An ID may also belong to the state of a record's conditional writes. If no copy proves which record
+that is, name the record with --key.`,
 		Example: `  maskstore settle --config admin.toml 6f1c0d5e8a7b49c2b3d4e5f60718293a --values
   maskstore settle --config admin.toml 6f1c0d5e8a7b49c2b3d4e5f60718293a --choose 0b7e3f4c9d2a41c8a5e6f70819203b4c`,
-		Args: cobra.MinimumNArgs(1),
-	}, func(a *administration, arguments []string) error { return runSettle(a, arguments, choice, showValues) })
+		Args: cobra.ArbitraryArgs,
+	}, func(a *administration, arguments []string) error {
+		return runSettle(a, arguments, keys, choice, showValues)
+	})
+	command.Flags().StringArrayVar(&keys, "key", nil, "settle the record with this `KEY`; repeat it for several records")
 	command.Flags().StringSliceVar(&choice.CandidateIDs, "choose", nil, "store the value of this `CANDIDATE`; repeat it for several records")
 	command.Flags().BoolVar(&choice.IsDeletion, "delete", false, "reject every candidate, so that the record reads as not found")
 	command.Flags().BoolVar(&showValues, "values", false, "also show the decrypted values")
@@ -35,7 +42,15 @@ A record that a vote can decide needs no choice, and keeps its value.`,
 	return command
 }
 
-func runSettle(a *administration, arguments []string, choice recovery.Choice, showValues bool) error {
+func runSettle(a *administration, arguments, keys []string, choice recovery.Choice, showValues bool) error {
+	if len(arguments)+len(keys) == 0 {
+		return newUsageError("expected a RECORD_ID or --key")
+	}
+	for _, key := range keys {
+		if key == "" || len(key) > wire.MaxKeyBytes {
+			return newUsageError("--key has %d bytes, expected 1 to %d", len(key), wire.MaxKeyBytes)
+		}
+	}
 	records := make([]wire.RecordID, len(arguments))
 	for index, argument := range arguments {
 		decoded, err := hex.DecodeString(argument)
@@ -49,7 +64,7 @@ func runSettle(a *administration, arguments []string, choice recovery.Choice, sh
 		return err
 	}
 	choice.Writer = a.Credentials.Identity().ID
-	settlements, err := recovery.Settle(a, keyring, records, choice)
+	settlements, err := recovery.Settle(a, keyring, records, keys, choice)
 	if !showValues {
 		for _, settlement := range settlements {
 			settlement.RemoveValues()

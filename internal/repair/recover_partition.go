@@ -29,6 +29,8 @@ type recordOutcome struct {
 	version  wire.Version
 	verdict  Verdict
 	inactive quorum.Set // members on which the record is not active
+	// claims are the highest versions that the servers list, if the verdict is VerdictUndecided.
+	claims []wire.Version
 }
 
 // recoverPage recovers the records from cursor to end, which is as far as every server's page reaches.
@@ -104,6 +106,11 @@ func (p *partitionRecovery) judgeRecord(record wire.RecordID, c copies) *recordO
 			outcome.inactive.Add(member)
 		}
 	}
+	if outcome.verdict == VerdictUndecided {
+		for _, entry := range c {
+			outcome.claims = append(outcome.claims, listVersions(entry, 1)...)
+		}
+	}
 	return outcome
 }
 
@@ -138,30 +145,46 @@ func (p *partitionRecovery) recoverRecord(outcome *recordOutcome, c copies) erro
 	return nil
 }
 
-// markLostConditionalWrites leaves each record undecided whose auxiliary registers prove that it had a higher
-// version. It is certainly stale, and its next conditional write would meet a slot that is already closed.
+// markLostConditionalWrites leaves each record undecided whose auxiliary registers show that it had a higher
+// version. It is stale, and its next conditional write would meet a slot that is already closed.
+//
+// Where the partition has too few sources, the claim of one server suffices, as it does on the record itself.
 func (p *partitionRecovery) markLostConditionalWrites() error {
 	for _, auxiliary := range slices.Clone(p.outcomes) {
-		if !conditional.IsAuxiliary(auxiliary.version) {
-			continue
+		versions := []wire.Version{auxiliary.version}
+		if p.isUnproven {
+			versions = append(versions, auxiliary.claims...)
 		}
-		record := conditional.GetRecordID(auxiliary.record, auxiliary.version)
-		index, isListed := slices.BinarySearchFunc(p.outcomes, record, func(o *recordOutcome, id wire.RecordID) int { return o.record.Compare(id) })
-		owner := &recordOutcome{record: record, inactive: p.inactive}
-		if isListed {
-			owner = p.outcomes[index]
-		}
-		if owner.verdict == VerdictUndecided || owner.verdict == VerdictCurrent || !conditional.IsAheadOf(auxiliary.version, owner.version) {
-			continue
-		}
-		if owner.verdict = VerdictUndecided; !isListed {
-			p.outcomes = slices.Insert(p.outcomes, index, owner)
-		}
-		if err := p.recovery.options.ReportRecord(RecoveredRecord{Record: record, Verdict: VerdictUndecided, Version: owner.version}); err != nil {
-			return err
+		for _, version := range versions {
+			if err := p.markOwner(auxiliary.record, version); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// markOwner leaves the record undecided to which version of the register id belongs, if version is ahead of it.
+func (p *partitionRecovery) markOwner(id wire.RecordID, version wire.Version) error {
+	record := conditional.GetRecordID(id, version)
+	if related := conditional.ListRelatedIDs(record); !slices.Contains(related[:], id) {
+		return nil
+	}
+	index, isListed := slices.BinarySearchFunc(p.outcomes, record, func(o *recordOutcome, id wire.RecordID) int {
+		return o.record.Compare(id)
+	})
+	owner := &recordOutcome{record: record, inactive: p.inactive}
+	if isListed {
+		owner = p.outcomes[index]
+	}
+	if owner.verdict == VerdictUndecided || owner.verdict == VerdictCurrent || !conditional.IsAheadOf(version, owner.version) {
+		return nil
+	}
+	owner.verdict = VerdictUndecided
+	if !isListed {
+		p.outcomes = slices.Insert(p.outcomes, index, owner)
+	}
+	return p.recovery.options.ReportRecord(RecoveredRecord{Record: record, Verdict: VerdictUndecided, Version: owner.version})
 }
 
 // addActivations counts the outcomes, and adds the partition to the activations of the members that have every record.

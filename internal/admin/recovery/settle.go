@@ -21,7 +21,11 @@ import (
 // because a forger can give another value the same text.
 const candidateIDBytes = 16
 
-var errNoChoice = errors.New("run the command again with --choose CANDIDATE or --delete")
+var (
+	errNoChoice = errors.New("run the command again with --choose CANDIDATE or --delete")
+	errOtherKey = errors.New("the value names another record's key")
+	errNoKey    = errors.New("the value is a deletion without a key")
+)
 
 // Choice is what the administrator wants stored. The zero Choice only shows the candidates.
 type Choice struct {
@@ -37,8 +41,9 @@ type Settlement struct {
 	// IsDecided means that the record is in service. Version is then empty if it does not exist.
 	IsDecided bool   `json:"decided"`
 	Version   string `json:"version,omitempty"`
-	// IsValueKnown has the meaning that it has in repair.Dispute.
+	// IsValueKnown and IsForged have the meaning that they have in repair.Dispute.
 	IsValueKnown bool        `json:"value_known,omitempty"`
+	IsForged     bool        `json:"forged,omitempty"`
 	Candidates   []Candidate `json:"candidates,omitempty"`
 	SilentIDs    []string    `json:"silent_servers,omitempty"`
 }
@@ -60,11 +65,13 @@ type Candidate struct {
 	plaintext envelope.Plaintext
 }
 
-// Settle runs repair.Settle. It returns the outcome of every record that it could examine, even with an error.
-func Settle(env remote.Environment, keyring *envelope.Keyring, ids []wire.RecordID, choice Choice) ([]*Settlement, error) {
+// Settle runs repair.Settle for ids and keys.
+// It returns the outcome of every record that it could examine, even with an error.
+func Settle(
+	env remote.Environment, keyring *envelope.Keyring, ids []wire.RecordID, keys []string, choice Choice,
+) ([]*Settlement, error) {
 	settlements := []*Settlement{}
 	byRecord := map[wire.RecordID]*Settlement{}
-	repeatedChoices := map[wire.RecordID]*Choice{}
 	getSettlement := func(record wire.RecordID) *Settlement {
 		if byRecord[record] == nil {
 			byRecord[record] = &Settlement{RecordID: record.String()}
@@ -72,18 +79,25 @@ func Settle(env remote.Environment, keyring *envelope.Keyring, ids []wire.Record
 		}
 		return byRecord[record]
 	}
+	var keyedIDs []wire.RecordID
+	for _, key := range keys {
+		id := keyring.GetRecordID(key)
+		keyedIDs, getSettlement(id).Key = append(keyedIDs, id), key
+	}
 	err := repair.Settle(env, ids, repair.SettleOptions{
+		KeyedIDs:    keyedIDs,
 		GetWallTime: time.Now,
+		NamesRecord: func(id wire.RecordID, version wire.Version, stored []byte) (bool, error) {
+			return checkKey(keyring, id, version, stored)
+		},
 		Choose: func(dispute repair.Dispute, version wire.Version) ([]byte, error) {
 			settlement := getSettlement(dispute.Record)
 			settlement.setDispute(keyring, dispute)
-			plaintext, err := settlement.applyChoice(*cmp.Or(repeatedChoices[dispute.Record], &choice))
-			if err != nil {
+			plaintext, err := settlement.applyChoice(choice)
+			if err != nil || dispute.IsForged {
 				return nil, err
 			}
-			version, stored, err := keyring.SealVersion(env.Store().Map().ValueKeyID, dispute.Record, version, plaintext)
-			// A record with counter 0 is written twice. The second choice is the first one's result, and no client's write.
-			repeatedChoices[dispute.Record] = &Choice{CandidateIDs: []string{getCandidateID(version)}, Writer: choice.Writer}
+			_, stored, err := keyring.SealVersion(env.Store().Map().ValueKeyID, dispute.Record, version, plaintext)
 			return stored, err
 		},
 		ReportVersion: func(record wire.RecordID, version wire.Version) {
@@ -107,7 +121,8 @@ func formatVersion(version wire.Version) string {
 }
 
 func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute repair.Dispute) {
-	s.IsValueKnown, s.SilentIDs, s.Candidates = dispute.IsValueKnown, dispute.SilentIDs, nil
+	s.IsValueKnown, s.IsForged = dispute.IsValueKnown, dispute.IsForged
+	s.SilentIDs, s.Candidates = dispute.SilentIDs, []Candidate{}
 	for _, found := range dispute.Candidates {
 		candidate := Candidate{
 			ID: getCandidateID(found.Version), Version: found.Version.String(),
@@ -127,25 +142,39 @@ func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute repair.Disput
 // openValue decrypts stored, and verifies that the key inside it belongs to record.
 func openValue(keyring *envelope.Keyring, record wire.RecordID, version wire.Version, stored []byte) (envelope.Plaintext, error) {
 	if conditional.IsAuxiliary(version) {
-		return envelope.Plaintext{}, fmt.Errorf("state of a conditional write to record %s", conditional.GetRecordID(record, version))
+		return envelope.Plaintext{}, errors.New("it is the state of a conditional write, and no value")
 	}
 	if stored == nil {
 		return envelope.Plaintext{}, errors.New("no holder supplied the value")
 	}
 	plaintext, err := keyring.Open(record, version, stored)
 	if isKeylessTombstone := plaintext.Deleted && plaintext.Key == ""; err == nil && !isKeylessTombstone && keyring.GetRecordID(plaintext.Key) != record {
-		return envelope.Plaintext{}, errors.New("the value names another record's key")
+		return envelope.Plaintext{}, errOtherKey
 	}
 	return plaintext, err
+}
+
+// checkKey is repair.SettleOptions.NamesRecord.
+func checkKey(keyring *envelope.Keyring, id wire.RecordID, version wire.Version, stored []byte) (bool, error) {
+	plaintext, err := openValue(keyring, id, version, stored)
+	switch {
+	case errors.Is(err, envelope.ErrInvalid), errors.Is(err, errOtherKey):
+		return false, nil
+	case err == nil && plaintext.Key == "":
+		return false, errNoKey
+	}
+	return err == nil, err
 }
 
 func (s *Settlement) applyChoice(choice Choice) (envelope.Plaintext, error) {
 	chosen := slices.DeleteFunc(slices.Clone(s.Candidates), func(c Candidate) bool {
 		return c.Problem != "" || !slices.Contains(choice.CandidateIDs, c.ID)
 	})
+	vouchedIndex := slices.IndexFunc(s.Candidates, func(c Candidate) bool { return c.IsVouched })
 	switch {
-	case choice.IsDeletion && s.IsValueKnown && len(s.Candidates) > 0:
-		return envelope.Plaintext{}, fmt.Errorf("its value is not in doubt, so --delete does not apply: pass --choose %s", s.Candidates[0].ID)
+	case choice.IsDeletion && s.IsValueKnown && vouchedIndex >= 0:
+		return envelope.Plaintext{}, fmt.Errorf("it has a value, so --delete does not apply: pass --choose %s",
+			s.Candidates[vouchedIndex].ID)
 	case choice.IsDeletion:
 		return envelope.Plaintext{Key: s.Key, Writer: choice.Writer, Deleted: true}, nil
 	case len(choice.CandidateIDs) == 0:

@@ -21,7 +21,11 @@ func (s *Settlement) String() string {
 	case s.IsDecided:
 		return name + " has version " + s.Version
 	case s.IsValueKnown:
-		fmt.Fprintf(&text, "%s has a known value, but an interrupted conditional write is undecided. Storing the value again ends it.", name)
+		fmt.Fprintf(&text, "%s is readable, but an interrupted conditional write is undecided.", name)
+	case s.IsForged:
+		fmt.Fprintf(&text, "%s is undecided, and no server holds a genuine version. --delete ends that.", name)
+	case s.Candidates == nil:
+		return name + " is not settled"
 	default:
 		fmt.Fprintf(&text, "%s is undecided.", name)
 	}

@@ -57,7 +57,7 @@ func init() {
 		{
 			Name: "equal-ballots", File: proposal,
 			Old: "startedAt, p.env.Random())", New: "startedAt, 0)",
-			Test: "TestProposersWithEqualClocksHaveDistinctBallots", BreaksProgress: true,
+			Test: "TestProposersWithEqualClocksHaveDistinctBallots",
 		},
 		{
 			Name: "no-adoption", File: proposal,

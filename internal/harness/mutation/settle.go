@@ -4,39 +4,29 @@ package mutation
 func init() {
 	addMutations([]Mutation{
 		{
-			Name: "settle-ignores-reported-counters", File: "internal/repair/settle.go",
+			Name: "settle-ignores-reported-counters", File: "internal/repair/settle_choice.go",
 			Old: "if counter <= limit {", New: "if false {",
 			Test: "TestRejectedVersionNeverReplacesTheChoice", IsBeyondSeeds: true,
 		},
 		{
-			Name: "settle-exceeds-every-counter", File: "internal/repair/settle.go",
+			Name: "settle-exceeds-every-counter", File: "internal/repair/settle_choice.go",
 			Old: "if counter <= limit {", New: "if true {",
 			Test: "TestSettleIgnoresAnExhaustedCounter", IsBeyondSeeds: true,
 		},
 		{
-			Name: "settle-has-no-margin", File: "internal/repair/settle.go",
+			Name: "settle-has-no-margin", File: "internal/repair/settle_choice.go",
 			Old: "counterMargin = 1 << 20", New: "counterMargin = 1",
 			Test: "TestRejectedVersionNeverReplacesTheChoice", IsBeyondSeeds: true,
 		},
 		{
-			Name: "settle-limit-ignores-the-clock", File: "internal/repair/settle.go",
+			Name: "settle-limit-ignores-the-clock", File: "internal/repair/settle_choice.go",
 			Old: "uint64(unixNano))", New: "0)",
 			Test: "TestRejectedVersionNeverReplacesTheChoice", IsBeyondSeeds: true,
 		},
 		{
-			Name: "settle-trusts-too-few-sources", File: "internal/repair/settle.go",
+			Name: "settle-trusts-too-few-sources", File: "internal/repair/settle_choice.go",
 			Old: "highest = limit //", New: "//",
 			Test: "TestRejectedVersionNeverReplacesTheChoice", IsBeyondSeeds: true,
-		},
-		{
-			Name: "settle-fences-one-register", File: "internal/repair/settle.go",
-			Old: "slices.Chunk(related[:], 2)", New: "slices.Chunk(related[:], 1)",
-			Test: "TestSettleFencesUndecidedAuxiliaryRegisters", BreaksProgress: true,
-		},
-		{
-			Name: "settle-fences-the-current-chain", File: "internal/repair/settle.go",
-			Old: "!conditional.CanFence(s.record, id, version.Counter)", New: "version.Counter < 2",
-			Test: "TestSettleFencesUndecidedAuxiliaryRegisters", IsBeyondSeeds: true,
 		},
 		{
 			Name: "activation-without-a-write-quorum", File: "internal/repair/survey.go",
@@ -75,7 +65,7 @@ func init() {
 		},
 		{
 			Name: "recover-ignores-auxiliary-registers", File: "internal/repair/recover_partition.go",
-			Old: "if !conditional.IsAuxiliary(auxiliary.version) {", New: "if true {",
+			Old: "!slices.Contains(related[:], id) {", New: "len(related) > 0 {",
 			Test: "TestRecoverLeavesARecordUndecidedThatLostAConditionalWrite", IsBeyondSeeds: true,
 		},
 		{
@@ -102,16 +92,6 @@ func init() {
 			Name: "recover-skips-the-expiry", File: "internal/repair/recover.go",
 			Old: "r.evidenceExpiresAt-r.env.Now()", New: "0",
 			Test: "TestReadUsesNoReplyFromBeforeARecovery", IsBeyondSeeds: true,
-		},
-		{
-			Name: "rewrite-skips-the-wait", File: "internal/repair/settle.go",
-			Old: "task.Sleep(s.env, evidenceExpiryDelay)", New: "",
-			Test: "TestSettleKeepsAWriteThatIsInFlight", IsBeyondSeeds: true,
-		},
-		{
-			Name: "fence-below-a-lost-slot", File: "internal/repair/settle.go",
-			Old: "err == nil && slices.ContainsFunc(", New: "false && slices.ContainsFunc(",
-			Test: "TestFenceIsAboveTheSlotOfALostVersion", IsBeyondSeeds: true,
 		},
 	})
 }

@@ -1,18 +1,16 @@
 package simulation
 
 import (
-	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 )
 
-// This file runs the production settle and recover commands. The simulated administrator sees
+// This file and settle.go run the production recover and settle commands. The simulated administrator sees
 // only their output, and so cannot tell a forgery from a client's value, or a liar from a correct server.
 
 // maxRecoveryAttemptCount allows for two failures of each liar, and for one refusal.
@@ -36,75 +34,6 @@ func (s *simulation) startCommand(run func(admin *host) error) *command {
 		s.tracef("%s ends: %v", c.host.name, c.err)
 	})
 	return c
-}
-
-// drawCandidate returns the value of any candidate, or nil to delete the record.
-func (s *simulation) drawCandidate(dispute repair.Dispute) []byte {
-	return drawElement(s.random, append(dispute.Candidates, repair.Candidate{})...).Value
-}
-
-// startSettle settles ids with the value that choose returns. The checker takes that as a new write.
-func (s *simulation) startSettle(choose func(repair.Dispute) []byte, ids ...wire.RecordID) *command {
-	floors := map[wire.RecordID]wire.Version{}
-	for _, id := range ids {
-		owner := s.getOwner(id)
-		floors[owner.id] = owner.floor
-	}
-	return s.startCommand(func(admin *host) error {
-		return repair.Settle(admin, ids, repair.SettleOptions{
-			GetWallTime: func() time.Time { return startOfRun.Add(s.now) },
-			Choose: func(dispute repair.Dispute, version wire.Version) ([]byte, error) {
-				r := s.getOwner(dispute.Record)
-				value := append(s.createValue(r, 0), choose(dispute)...)
-				version.Digest = sha256.Sum256(value)
-				s.counts[CountSettled]++
-				s.tracef("%s settles %v with %v", admin.name, r, version)
-				if floor := r.getSurvivor(floors[r.id]); !floor.Less(version) {
-					s.reportViolation(ViolationLostWrite, "settle by %s got %v of %v, expected more than %v", admin.name, version, r, floor)
-				}
-				r.addBlindWrite(version, value)
-				return value, nil
-			},
-			ReportVersion: func(id wire.RecordID, version wire.Version) {
-				r := s.getOwner(id)
-				if floor := r.getSurvivor(floors[id]); version.Less(floor) {
-					s.reportViolation(ViolationStaleRead, "settle by %s reported %v of %v, expected at least %v", admin.name, version, r, floor)
-				}
-				if r.floor.Less(version) {
-					r.floor = version
-					s.markStable(r, version)
-				}
-			},
-		})
-	})
-}
-
-// getOwner returns the record of which id may be an auxiliary register, or else the record id, which a liar may have invented.
-func (s *simulation) getOwner(id wire.RecordID) *record {
-	for _, r := range slices.Concat(s.records, s.inventedRecords) {
-		if r.id == id || r.getRegisterNumber(id) > 0 {
-			return r
-		}
-	}
-	s.inventedRecords = append(s.inventedRecords, &record{id: id})
-	return s.inventedRecords[len(s.inventedRecords)-1]
-}
-
-// checkStore requires that repair agents and the administrator's commands store only what
-// a client wrote, what the administrator chose, or a fence, which the checker then knows as a write.
-func (s *simulation) checkStore(c *call) {
-	id, version := c.request.Record, c.request.Version
-	if _, isWritten := s.getRecord(id).findValue(version); isWritten || c.host.role == pki.RoleClient {
-		return
-	}
-	if owner := s.getOwner(id); owner.id != id && version.Counter >= 2 {
-		if fence := conditional.NewFence(owner.id, id, version.Counter); fence.Version == version {
-			s.counts[CountFences]++
-			s.addGivenVersion(owner.getRegister(id), fence)
-			return
-		}
-	}
-	s.reportViolation(ViolationForgedRead, "%s stored %v of %v, which no client wrote", c.host.name, version, s.getRecord(id))
 }
 
 func newRecoverOptions(pageSize int) repair.RecoverOptions {
@@ -197,14 +126,15 @@ func (r *run) runNeedlessCommand() {
 	}
 	var c *command
 	if r.drawBool(0.5) {
-		c = r.startSettle(r.drawCandidate, drawElement(r.random, r.records...).id)
+		// A liar can make status show any ID.
+		id := drawElement(r.random, r.records...).id
+		id[len(id)-1] = drawElement(r.random, 0, byte(r.random.IntN(relatedIDCount)))
+		c = r.startSettle(r.drawCandidate, id)
 	} else {
 		c = r.startCommand(func(admin *host) error {
 			_, err := repair.Recover(admin, newRecoverOptions(r.agentOptions.PageSize))
 			return err
 		})
 	}
-	if r.drawBool(0.3) {
-		r.scheduleFault(2*time.Second+r.drawFaultDuration(), c.host.stop)
-	}
+	r.interruptSometimes(c)
 }

@@ -25,14 +25,17 @@ type record struct {
 	stable wire.Version
 
 	auxiliaries []*record // the auxiliary registers that clients have used
-	deleteRate  float64   // the share of new values that are tombstones
-	valueCount  uint32
+	// highestFence is the highest fence that settle has sent to this auxiliary register.
+	highestFence wire.Version
+	deleteRate   float64 // the share of new values that are tombstones
+	valueCount   uint32
 
 	// Past the fault model, survivors maps each write that no correct server holds any more to the version that
 	// remains. hasLostWrite is set if that happened to the record or to one of its auxiliary registers.
 	survivors    map[wire.Version]wire.Version
 	hasLostWrite bool
 
+	choices      []wire.Version // what the administrator chose, whether or not settle went on to store it
 	history      []*access
 	historyClock int64
 	calledAt     map[wire.Version]int64 // the historyClock at the start of a blind write

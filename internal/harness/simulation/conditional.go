@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/coordinator/engine"
@@ -89,17 +90,40 @@ func (c *conditionalCall) run() {
 		s.counts[CountConflicts]++
 		r.endAccess(entry, wire.Version{})
 	case errors.Is(err, register.ErrUnavailable):
-		entry.version = wire.Version{}
-		if !isInterruption(err) && !r.hasLostWrite {
+		if !isInterruption(err) && !r.hasLostWrite && !r.hasFenceAbove(entry.version) {
 			s.reportViolation(ViolationFailure, "a conditional write of %v by %s failed: %v", r, c.host.name, err)
 		}
+		entry.version = wire.Version{}
 	case !isInterruption(err):
 		s.counts[CountWinnerUnknown]++
+		if !r.hasLostWrite && !r.hasFenceAbove(entry.version) && r.countWinnersAbove(entry.version) < maxLoggedWinnerCount {
+			s.reportViolation(ViolationFailure, "a conditional write of %v by %s has an unexplained outcome: %v", r, c.host.name, err)
+		}
 	}
 	c.progress.isDone, c.progress.version, c.progress.err = true, version, err
 	if c.progress.onDone != nil {
 		c.progress.onDone()
 	}
+}
+
+// maxLoggedWinnerCount later conditional writes erase the outcome of an earlier one, as the manual says.
+const maxLoggedWinnerCount = 255
+
+func (r *record) countWinnersAbove(version wire.Version) (count int) {
+	for _, w := range r.writes {
+		if w.version.Sequence > 0 && version.Less(w.version) {
+			count++
+		}
+	}
+	return count
+}
+
+// hasFenceAbove reports whether settle has closed the slot of a proposed version, on the pair that the slot uses.
+func (r *record) hasFenceAbove(proposed wire.Version) bool {
+	promise, accepted := conditional.GetPairIDs(r.id, proposed)
+	return slices.ContainsFunc(r.auxiliaries, func(auxiliary *record) bool {
+		return (auxiliary.id == promise || auxiliary.id == accepted) && proposed.Less(auxiliary.highestFence)
+	})
 }
 
 func isInterruption(err error) bool { return errors.Is(err, errTimeout) || errors.Is(err, errCrashed) }

@@ -236,7 +236,8 @@ func TestFenceClosesEarlierSlotsAndNoLaterOne(t *testing.T) {
 	s.newProposer(base).requireResult(conditional.ErrConflict)
 	s.reusePair()
 	for _, id := range conditional.ListRelatedIDs(s.record.id) {
-		s.storeVersion(s.record.getRegister(id), conditional.NewFence(s.record.id, id, s.record.floor.Counter))
+		auxiliary := s.record.getRegister(id)
+		auxiliary.highestFence = s.storeVersion(auxiliary, conditional.NewFence(s.record.id, id, s.record.floor.Counter))
 	}
 	paused.requireResult(register.ErrOutcomeUnknown)
 	s.extendChain(2)

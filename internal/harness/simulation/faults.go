@@ -38,6 +38,9 @@ func (r *run) injectFaults() {
 	if r.drawBool(0.25) {
 		r.scheduleMembershipChanges()
 	}
+	if r.drawBool(0.04) {
+		r.scheduleUndecidedRegister()
+	}
 	r.startClients()
 	if r.drawBool(0.15) {
 		r.scheduleRemovalRace()

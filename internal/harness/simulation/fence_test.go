@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/coordinator/engine"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 )
@@ -22,34 +24,168 @@ func (s *script) leaveSlotUndecided() *record {
 	return proposer.progress.record
 }
 
-func TestSettleKeepsAWriteThatIsInFlight(t *testing.T) {
-	s := newScript(t)
-	writes := s.prepareWrites(1, 2)
-	s.storeVersion(s.record, writes[0])
-	var rewritten wire.Version
-	settle := s.startSettle(func(dispute repair.Dispute) []byte {
-		rewritten = dispute.Candidates[0].Version
-		return chooseLowest(dispute)
-	}, s.leaveSlotUndecided().id)
-	s.runFor(engine.DefaultTimeout)
-	concurrent := s.storeVersion(s.record, writes[1])
-	s.requireSuccess(settle)
-	s.require(rewritten == concurrent, "settle stored the value of %v again, expected that of %v", rewritten, concurrent)
+// holdStores delays the Stores that c sends for id.
+func (s *script) holdStores(c *command, id wire.RecordID) *linkRule {
+	s.t.Helper()
+	delay := s.addRule(holdMessage, func(m message) bool {
+		return m.host == c.host && m.reply == nil && m.request.Kind == wire.KindStore && m.request.Record == id
+	})
+	s.require(
+		s.runUntil(3*observationTime, func() bool { return len(delay.held) > 0 }),
+		"timeout until settle stores %s",
+		id,
+	)
+	return delay
 }
 
-func TestSettleKeepsTheFirstWriteOfAnAbsentRecord(t *testing.T) {
+// requireValue requires that the record has the value of expected, which settle may have stored again behind a prefix.
+func (s *script) requireValue(expected wire.Version) {
+	s.t.Helper()
+	actual := s.waitForResult(s.addClient().newRead(s.record, register.ReadOptions{}).startRecorded(0))
+	actualValue, _ := s.record.findValue(actual)
+	expectedValue, _ := s.record.findValue(expected)
+	s.require(
+		bytes.HasSuffix(actualValue, expectedValue),
+		"the record has version %v, expected the value of %v",
+		actual,
+		expected,
+	)
+}
+
+func TestSettleKeepsABlindWriteThatIsInFlight(t *testing.T) {
+	for name, isAbsent := range map[string]bool{"with the same counter": false, "of an absent record": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			writes := s.prepareWrites(1, 2)
+			if !isAbsent {
+				s.storeVersion(s.record, writes[0])
+			}
+			settle := s.startSettle(chooseLowest, s.leaveSlotUndecided().id)
+			delay := s.holdStores(settle, s.record.id)
+			concurrent := s.storeVersion(s.record, writes[1])
+			s.removeRule(delay)
+			s.requireSuccess(settle)
+			s.requireRead(concurrent)
+		})
+	}
+}
+
+// The silent members return, and the agent decides the pair, while one of settle's Stores is delayed.
+func TestSettleKeepsAnUpdateThatAReturningMemberAllows(t *testing.T) {
+	for name, mask := range map[string]byte{"promise register": 3, "accepted register": 4, "record": 0} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			expected := s.writeToAll()
+			accepted := s.leaveSlotUndecided()
+			settle := s.startSettle(chooseLowest, accepted.id)
+			delay := s.holdStores(settle, s.getRelatedID(mask))
+			settle.host.pausedUntil = s.now + 5*time.Second
+			s.rules = []*linkRule{delay}
+			s.waitUntil("all servers are active", s.areAllServersActive)
+			update := s.addClient().newConditionalCall(s.record, nil).start(time.Second).progress
+			if s.runUntil(time.Second, update.hasSucceeded) {
+				expected = update.version
+			}
+			s.removeRule(delay)
+			s.requireSuccess(settle)
+			s.requireValue(expected)
+			s.extendChain(1)
+		})
+	}
+}
+
+// pauseBesideUndecidedPromise pauses a proposer before next, and leaves a competitor's promise undecided.
+func (s *script) pauseBesideUndecidedPromise(next step) *proposer {
+	s.t.Helper()
+	base := s.writeToAll()
+	competitor := s.newProposer(base)
+	competitor.host.clockOffset /= 2 // Its ballot is the higher one.
+	paused := s.newProposer(base).runUntilStep(next)
+	s.interruptLink(
+		dropMessage,
+		link{
+			from:  competitor.host,
+			to:    slices.Concat(s.lagging, s.liars, s.holders[2:]),
+			kinds: []wire.Kind{wire.KindStore},
+		},
+	)
+	competitor.resume("")
+	s.runFor(time.Second)
+	competitor.host.stop()
+	s.restartWithoutTwoServers(competitor.progress.record)
+	return paused
+}
+
+func TestSettleKeepsADecidedValueWhoseWriterIsPaused(t *testing.T) {
+	for name, isInterrupted := range map[string]bool{"in one run": false, "after an interrupted run": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			winner := s.pauseBesideUndecidedPromise(stepPublish)
+			if isInterrupted {
+				first := s.startSettle(chooseLowest, s.record.id)
+				s.holdStores(first, s.record.id)
+				first.host.stop()
+				s.newProposer(s.record.floor).requireResult(register.ErrUnavailable)
+			}
+			s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+			s.requireValue(winner.requireResult(nil))
+			s.extendChain(1)
+		})
+	}
+}
+
+// The proposer's log reaches the accepted register after settle has read that register.
+func TestProposalThatSettleOmitsDoesNotSucceed(t *testing.T) {
+	for name, waitsForSettle := range map[string]bool{"while settle runs": false, "after a later update": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			late := s.pauseBesideUndecidedPromise(stepAccept)
+			settle := s.startSettle(chooseLowest, s.record.id)
+			delay := s.addRule(holdMessage, func(m message) bool {
+				isStore := m.host == settle.host && m.reply == nil && m.request.Kind == wire.KindStore
+				return isStore && m.request.Record != s.getRelatedID(3)
+			})
+			s.waitUntil("settle has read the accepted register", func() bool { return len(delay.held) > 0 })
+			if late.runUntilStep(stepReadPromise); !waitsForSettle {
+				late.requireResult(register.ErrOutcomeUnknown)
+			}
+			s.removeRule(delay)
+			s.requireSuccess(settle)
+			s.extendChain(1)
+			late.requireResult(register.ErrOutcomeUnknown)
+		})
+	}
+}
+
+func TestSettleWithoutAChoiceClosesNoSlot(t *testing.T) {
 	s := newScript(t)
-	var last *repair.Dispute
-	settle := s.startSettle(func(dispute repair.Dispute) []byte {
-		last = &dispute
-		return nil
-	}, s.leaveSlotUndecided().id)
-	delay := s.interruptLink(holdMessage, link{from: settle.host, kinds: []wire.Kind{wire.KindStore}})
-	s.require(s.runUntil(3*observationTime, func() bool { return last != nil }), "timeout until settle stores its choice")
-	concurrent := s.write()
-	s.removeRule(delay)
-	s.requireSuccess(settle)
-	s.require(len(last.Candidates) == 1 && last.Candidates[0].Version == concurrent, "settle's last choice was among %+v, expected only %v", last.Candidates, concurrent)
+	s.writeToAll()
+	accepted := s.leaveSlotUndecided()
+	err := s.waitForCommand(s.startCommand(func(admin *host) error {
+		return repair.Settle(admin, []wire.RecordID{accepted.id}, repair.SettleOptions{
+			GetWallTime: func() time.Time { return startOfRun },
+			Choose:      func(repair.Dispute, wire.Version) ([]byte, error) { return nil, errCrashed },
+		})
+	}))
+	s.require(errors.Is(err, errCrashed), "settle returned %v, expected the error of Choose", err)
+	s.requireRecovery(s.record.floor)
+	s.waitForResult(s.addClient().newConditionalCall(s.record, nil).start(0).progress)
+}
+
+func TestSettleExceedsTheSlotOfAnInterruptedRun(t *testing.T) {
+	s := newScript(t)
+	s.writeToAll()
+	first := s.startSettle(chooseLowest, s.leaveSlotUndecided().id)
+	s.holdStores(first, s.record.id)
+	first.host.stop()
+	interrupted := s.record.choices[len(s.record.choices)-1]
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+	s.require(
+		interrupted.Sequence < s.record.floor.Sequence,
+		"the second run wrote %v, expected a slot above %v",
+		s.record.floor,
+		interrupted,
+	)
 }
 
 func TestFenceIsAboveTheSlotOfALostVersion(t *testing.T) {
@@ -62,8 +198,8 @@ func TestFenceIsAboveTheSlotOfALostVersion(t *testing.T) {
 	s.removeAllRules()
 	wipeDisks(slices.Concat(s.lagging[1:], s.liars, s.holders)...)
 	s.requireSuccess(s.startRecover(0))
-	s.requireSuccess(s.startSettle(s.drawCandidate, s.record.id))
-	s.require(s.counts[CountFences] == 2, "settle fenced %d registers, expected both of the pair", s.counts[CountFences])
+	s.requireSuccess(s.startSettleWithKeys(s.drawCandidate, nil, []wire.RecordID{s.record.id}))
+	s.require(s.areAllServersActive(), "a register is still undecided")
 	s.write()
 	s.extendChain(1)
 }

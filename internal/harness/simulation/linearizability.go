@@ -17,11 +17,14 @@ const maxSearchStepCount = 2_000_000
 
 // access is one call in a record's history.
 type access struct {
-	kind operationKind // kindRead, kindWrite or kindConditionalWrite
+	kind operationKind // kindRead, kindWrite, kindConditionalWrite or kindSettlement
 	// version is the one returned or written. It is zero for a conditional write that had no effect.
 	version wire.Version
 	// expected is a conditional write's condition.
 	expected wire.Version
+	// candidates are the versions that a settlement showed, and floor is the record's when the command began.
+	candidates []wire.Version
+	floor      wire.Version
 	// startedAt and endedAt count the history's events. endedAt is 0 until the call has a result.
 	startedAt, endedAt int64
 }
@@ -118,6 +121,8 @@ func (r *record) applyAccess(current wire.Version, a *access) (isLegal bool, nex
 		return a.version == current, current
 	case a.kind == kindWrite:
 		return true, a.version
+	case a.kind == kindSettlement:
+		return current == a.expected || r.isReplaceable(current, a) || r.isConcurrentImport(current, a), a.version
 	case a.version.IsZero():
 		return !isExpected, current
 	}

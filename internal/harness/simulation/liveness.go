@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
 )
 
 const (
@@ -61,13 +64,33 @@ func (r *run) restoreQuorum() (restored, silent serverSet) {
 	return getServerSet(correct...) &^ silent, silent
 }
 
-// startProbes reads and then writes every record, from a client that has the first map.
+// startProbes reads, updates and then writes every record, from a client that has the first map.
 func (r *run) startProbes() {
 	client := r.addClient()
 	for _, record := range r.records {
 		read, write := client.newRead(record, register.ReadOptions{}), client.newWrite(record, 0)
 		read.onDone = func() { write.startRecorded(0) }
+		if r.hasConditionalWrites {
+			read.onDone = func() { r.startUpdateProbe(write) }
+		}
 		r.operations = append(r.operations, read.startRecorded(0), write)
+	}
+	for _, record := range r.inventedRecords {
+		r.operations = append(r.operations, client.newRead(record, register.ReadOptions{}).start(0))
+	}
+}
+
+// startUpdateProbe repeats an Update until it succeeds, and then starts write. Its user reports each refusal.
+func (r *run) startUpdateProbe(write *execution) {
+	progress := write.host.newConditionalCall(write.record, nil).start(0).progress
+	r.operations = append(r.operations, progress)
+	progress.onDone = func() {
+		if progress.err == nil {
+			write.startRecorded(0)
+			return
+		}
+		r.refusedIDs = append(r.refusedIDs, write.record.id)
+		r.scheduleOn(write.host, time.Second, func() { r.startUpdateProbe(write) })
 	}
 }
 
@@ -165,16 +188,26 @@ func (r *run) runWithAdministrator(timeout time.Duration, intervene func() *comm
 	return true
 }
 
-// settleRecords settles the records on which one of servers abstains, if the run's faults can explain that.
+// settleRecords settles the IDs that status shows as undecided, and the keys whose conditional writes users
+// report as refused. It adds the keys of the users' stalled operations if the last command asked for a key.
+// The checker only forbids the IDs for which the run's faults cannot explain the need.
 func (r *run) settleRecords(servers, silent serverSet) *command {
-	ids := slices.DeleteFunc(r.listUndecidedIDs(servers), func(id wire.RecordID) bool { return !r.hasPartialState(r.getRecord(id), servers) })
-	if len(ids) == 0 || r.countSpareSources(silent) >= r.thresholds.Faults {
+	ids := slices.DeleteFunc(r.listReportedIDs(), func(id wire.RecordID) bool {
+		return !r.hasPartialState(r.getRecord(id), servers) || r.countSpareSources(silent) >= r.thresholds.Faults
+	})
+	keyedIDs := r.refusedIDs
+	if r.lastSettle != nil && errors.Is(r.lastSettle.err, repair.ErrUnidentified) && len(ids) > 0 {
+		for _, e := range r.operations {
+			if !e.isDone {
+				keyedIDs = append(keyedIDs, r.getOwner(e.record.id).id) // A user knows the key of its own operation.
+			}
+		}
+	}
+	if len(ids)+len(keyedIDs) == 0 {
 		return nil
 	}
-	for index, id := range ids {
-		ids[index] = r.getOwner(id).id // An administrator knows the keys, and so the records' own IDs.
-	}
-	return r.startSettle(r.drawCandidate, ids...)
+	r.refusedIDs, r.lastSettle = nil, r.startSettleWithKeys(r.drawCandidate, ids, keyedIDs)
+	return r.lastSettle
 }
 
 func (s *server) isUndecided(r *record) bool {
@@ -219,15 +252,18 @@ func (s *simulation) hasEnoughSources(servers serverSet) bool {
 	return true
 }
 
-// listUndecidedIDs includes the records that only a liar has listed.
-func (s *simulation) listUndecidedIDs(servers serverSet) (ids []wire.RecordID) {
-	for index := range servers.All {
-		if server := s.servers[index]; server.isRunning() {
-			ids = append(ids, server.replica.Status().Undecided...)
+// listReportedIDs returns the undecided IDs that status prints, which include those that liars claim.
+func (s *simulation) listReportedIDs() (ids []wire.RecordID) {
+	for _, h := range s.agents {
+		for _, undecided := range h.agent.GetReport().Undecided {
+			id, err := hex.DecodeString(undecided.Record)
+			if err != nil {
+				panic(err)
+			}
+			ids = append(ids, wire.RecordID(id))
 		}
 	}
-	slices.SortFunc(ids, wire.RecordID.Compare)
-	return slices.Compact(ids)
+	return ids
 }
 
 func (s *simulation) areActive(servers serverSet) bool {

@@ -64,6 +64,9 @@ func (s *script) requireSuccess(c *command) {
 }
 
 func chooseLowest(dispute repair.Dispute) []byte {
+	if len(dispute.Candidates) == 0 {
+		return nil
+	}
 	return dispute.Candidates[len(dispute.Candidates)-1].Value
 }
 
@@ -161,6 +164,19 @@ func TestSettleShowsAForgeryAndStoresOnlyTheChoice(t *testing.T) {
 	s.requireRecovery(s.record.writes[2].version)
 }
 
+func TestSettleOffersNoVersionBelowAVouchedOne(t *testing.T) {
+	s := newScript(t)
+	s.writeToAll()
+	acknowledged := s.writeToExactQuorum()
+	s.writePartially(s.holders[:2]...)
+	s.restartWithoutTwoServers(s.record)
+	s.agents[0].stop()
+	s.removeAllRules()
+	s.interruptLink(refuseMessage, link{to: s.liars})
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+	s.requireValue(acknowledged)
+}
+
 func TestSettleLeavesADecidedRecordAlone(t *testing.T) {
 	s := newScript(t)
 	v1 := s.writeToAll()
@@ -200,13 +216,13 @@ func TestSettleFencesUndecidedAuxiliaryRegisters(t *testing.T) {
 
 			// The production code has to find the record from the ID that status shows.
 			s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
-				if dispute.Record != s.record.id || !dispute.IsValueKnown || len(dispute.Candidates) != 1 {
-					t.Errorf("dispute is %+v, expected only the record's current value", dispute)
+				if dispute.Record != s.record.id || !dispute.IsValueKnown || len(dispute.Candidates) != 2 {
+					t.Errorf("dispute is %+v, expected the proposed value and the record's current one", dispute)
 				}
 				return chooseLowest(dispute)
 			}, accepted.id))
 			s.require(s.counts[CountSettled] == 1-laterWriteCount, "settle wrote the record %d times, expected %d", s.counts[CountSettled], 1-laterWriteCount)
-			s.require(s.counts[CountFences] == 2, "settle fenced %d registers, expected both of the pair", s.counts[CountFences])
+			s.require(s.counts[CountFences] == 2-laterWriteCount, "settle fenced %d registers, expected %d", s.counts[CountFences], 2-laterWriteCount)
 			s.requireRecovery(s.record.floor)
 			for range 4 {
 				s.extendChain(1)

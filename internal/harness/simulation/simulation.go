@@ -95,7 +95,7 @@ type simulation struct {
 	agents      []*host
 	adminStore  *cluster.Store // has the latest map
 	records     []*record
-	// inventedRecords are outside the workload: that of a removal race, and those that only liars named before the administrator settled them.
+	// inventedRecords are outside the workload: that of a removal race.
 	inventedRecords []*record
 	adversary       adversary
 

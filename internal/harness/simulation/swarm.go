@@ -7,6 +7,7 @@ import (
 
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 )
 
@@ -31,6 +32,11 @@ type run struct {
 	// lostDisks are the correct servers whose disk was wiped or corrupted.
 	lostDisks        serverSet
 	maxLostDiskCount int
+
+	hasConditionalWrites bool
+	// refusedIDs are those of the keys whose users have seen a conditional write fail since lastSettle began.
+	refusedIDs []wire.RecordID
+	lastSettle *command
 
 	change *membershipChange // nil if the run has none
 	// redirectedChangeCount changes got another target while unfinished, and so may have left a new member incomplete.

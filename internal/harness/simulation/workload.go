@@ -31,6 +31,7 @@ func (r *run) startClients() {
 	}
 	if w.conditionalRate > 0 {
 		r.counts[CountConditionalSeeds]++
+		r.hasConditionalWrites = true
 		// A conditional write is seven register operations, one of which reads the record.
 		operationCount, w.writeRate = (operationCount+2)/2, max(w.writeRate, 0.5)
 	}

@@ -16,7 +16,8 @@ var ErrConflict = sentinel.New("version conflict")
 var (
 	errWinnerUnknown = fmt.Errorf("the winner is no longer recorded, after %d later conditional writes or a recovery of the record", maxWinnerCount)
 	errPromiseLost   = errors.New("a recovery from lost disks has dropped the state of the record's conditional writes; if this error persists, write the record unconditionally")
-	errSlotClosed    = errors.New("the record's version admits no further conditional write; an unconditional write replaces it")
+	errSlotClosed    = errors.New("the record's version admits no further conditional write; " +
+		`an administrator's "maskstore settle --key KEY" or an unconditional write ends that`)
 )
 
 // outcomeError gives the failure of one step the outcome of the whole call. The two often differ:

@@ -2,8 +2,6 @@ package conditional
 
 import (
 	"crypto/sha256"
-	"fmt"
-	"slices"
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -79,32 +77,4 @@ func ListRelatedIDs(id wire.RecordID) (related [2 * pairCount]wire.RecordID) {
 		related[index] = registerNumber(index + 1).getID(id)
 	}
 	return related
-}
-
-// NewFence returns the write that closes every slot below counter on id, an auxiliary register of
-// record. It is the only safe way to replace a state that no vote can establish: an older accepted
-// value could give a slot two winners, and an invented promise could block the pair for ever.
-//
-// The record must already be stable at a version with that counter, which must exceed the counter
-// of every slot on the register. The slot that follows an absent record has counter 1.
-func NewFence(record, id wire.RecordID, counter uint64) register.WriteOptions {
-	related := ListRelatedIDs(record)
-	index := slices.Index(related[:], id)
-	if index < 0 || counter < 2 {
-		panic(fmt.Sprintf("conditional: fence on %s with counter %d, expected a register of record %s and at least 2", id, counter, record))
-	}
-	return registerNumber(index+1).newWrite(wire.Version{Counter: counter, Sequence: 1}, ballot{}, winnerLog{fenceCounter: counter}.encode())
-}
-
-// CanFence reports whether a record that is stable at a version with counter needs no new write
-// before NewFence(record, id, counter), because its current chain uses another pair.
-func CanFence(record, id wire.RecordID, counter uint64) bool {
-	promise, accepted := getPair(wire.Version{Counter: counter})
-	return counter >= 2 && id != promise.getID(record) && id != accepted.getID(record)
-}
-
-// IsAheadOf reports whether the version of an auxiliary register proves that its record once had a version above current.
-func IsAheadOf(auxiliary, current wire.Version) bool {
-	slot, successor := getSlot(auxiliary), GetSuccessor(current)
-	return successor.Less(slot) || successor == slot && getBallot(auxiliary) == markerBallot
 }

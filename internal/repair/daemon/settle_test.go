@@ -156,12 +156,45 @@ func TestSettleEndsAnInterruptedCreation(t *testing.T) {
 		return err
 	})
 
-	if output := f.runAdminCommand("settle", record.String(), "--delete"); !strings.Contains(output, "has version 2-") {
-		t.Fatalf("settle printed %q, expected a version with counter 2", output)
+	promiseID := conditional.GetRecordID(record, promise).String()
+	if output, err := f.newAdminCommand("settle", promiseID, "--delete").CombinedOutput(); err == nil || !strings.Contains(string(output), "--key") {
+		t.Fatalf("settle of the register's ID returned %v and printed %q, expected a request for the key", err, output)
+	}
+	if output := f.runAdminCommand("settle", "--key", undecidedKey, "--delete"); !strings.Contains(output, "has version 1-0-") {
+		t.Fatalf("settle printed %q, expected a later slot of the absent record's chain", output)
 	}
 	_, err = client.PutIf(f.Context(), undecidedKey, maskstore.Version{}, []byte("created"))
 	f.requireSuccess(err)
 	f.requireValue(client, undecidedKey, "created")
+}
+
+// Two servers list a value under the promise register's ID. It decrypts, but its key has another ID.
+func TestSettleOfAForgedRegisterWritesNothing(t *testing.T) {
+	f := startFixture(t, 1, 1)
+	connection, admin := f.connectAdmin()
+	keyring, err := admin.LoadKeyring(f.Map())
+	f.requireSuccess(err)
+	promiseID, _ := conditional.GetPairIDs(keyring.GetRecordID(undecidedKey), wire.Version{})
+	version, stored := keyring.Seal(promiseID, 1, 1, envelope.Plaintext{Key: undecidedKey, Writer: "forger"})
+	for _, process := range f.Servers[:2] {
+		_, err := callServer(connection, process, wire.Request{Kind: wire.KindStore, Record: promiseID, Version: version, Value: stored})
+		f.requireSuccess(err)
+	}
+	f.killServers(f.Servers...)
+	f.wipeServers(f.Servers[2:4]...)
+	f.startServers(f.Servers...)
+	f.waitUntil(func() error {
+		if undecided := f.fetchReport().Undecided; len(undecided) != 1 || len(undecided[0].Servers) < len(f.Servers)-2 {
+			return fmt.Errorf("undecided records are %v, expected only %v", undecided, promiseID)
+		}
+		return nil
+	})
+	if output := f.runAdminCommand("settle", promiseID.String(), "--delete"); !strings.Contains(output, "does not exist") {
+		t.Fatalf("settle printed %q, expected that it stored nothing", output)
+	}
+	client := f.openClient(f.ClientConfigPath())
+	_, err = client.PutIf(f.Context(), undecidedKey, maskstore.Version{}, []byte("created"))
+	f.requireSuccess(err)
 }
 
 func TestSettleStoresNoForgeryAfterLostDisks(t *testing.T) {

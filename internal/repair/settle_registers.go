@@ -1,0 +1,136 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file returns the auxiliary registers of a record to service. Clients may write the record meanwhile.
+
+// sequenceMargin exceeds the conditional writes that can complete between a vote and the following fence.
+const sequenceMargin = 1 << 20
+
+var errChainReplaced = errors.New("a blind write has replaced the record")
+
+func (s *settlement) findUndecidedRegisters() (undecided []wire.RecordID, err error) {
+	for _, id := range conditional.ListRelatedIDs(s.record) {
+		if !s.hasAbstainer(id) {
+			continue
+		}
+		if _, err := s.decideByVote(id); errors.Is(err, errUndecided) {
+			undecided = append(undecided, id)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return undecided, nil
+}
+
+// fenceRegisters closes the slots of earlier chains on ids, none of which has a slot of the chain of current.
+func (s *settlement) fenceRegisters(ids []wire.RecordID, current wire.Version) error {
+	for _, id := range ids {
+		if err := s.storeFence(id, conditional.NewFence(s.record, id, max(current.Counter, 1))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *settlement) storeFence(id wire.RecordID, fence register.WriteOptions) error {
+	return s.storeAndActivate(id, fence.Version, fence.Value)
+}
+
+// continueChain moves the record past the slot that follows current, whose winner no vote can establish.
+//
+// The new version is a far later slot of the same chain. Every blind write is below current or above that slot, so
+// it replaces none. The fence on the promise register stops the conditional writes before the value is read.
+func (s *settlement) continueChain(current register.ReadResult) (wire.Version, error) {
+	promise, accepted := conditional.GetPairIDs(s.record, current.Version)
+	slot := conditional.GetSuccessor(current.Version)
+	// The clock puts the slot above that of an interrupted settlement, which only silent members may hold.
+	slot.Sequence = max(addSaturated(slot.Sequence, sequenceMargin), uint64(max(s.options.GetWallTime().UnixNano(), 0)))
+
+	// A run that only shows the candidates must close nothing.
+	if _, err := s.options.Choose(s.newChainDispute(current, s.fetchCandidates(accepted)), slot); err != nil {
+		return slot, err
+	}
+	err := s.storeFence(promise, conditional.NewChainFence(s.record, promise, slot, register.WriteOptions{}))
+	if err == nil {
+		slot, err = s.writeSlot(accepted, slot)
+	}
+	if err != nil {
+		err = fmt.Errorf("%w; its conditional writes may be refused until this command succeeds", err)
+	}
+	return slot, err
+}
+
+// writeSlot writes the record in slot, which is fenced on the promise register.
+func (s *settlement) writeSlot(accepted wire.RecordID, slot wire.Version) (wire.Version, error) {
+	// A decided value leaves the accepted register only after it has reached the record, so the record is read last.
+	var logs []Candidate
+	switch log, err := s.decideByVote(accepted); {
+	case errors.Is(err, errUndecided):
+		logs = s.fetchCandidates(accepted)
+	case err != nil:
+		return slot, err
+	default:
+		logs = []Candidate{s.newVotedCandidate(accepted, log)}
+	}
+	current, err := s.decideByVote(s.record)
+	if err != nil {
+		return slot, err
+	}
+	if !current.Version.Less(slot) {
+		return slot, errChainReplaced
+	}
+	dispute := s.newChainDispute(current, logs)
+	var proposal register.WriteOptions // The fence keeps it, in case this run ends before the record's write.
+	for _, candidate := range dispute.Candidates {
+		if candidate.IsVouched && candidate.Version != current.Version {
+			proposal = register.WriteOptions{Version: candidate.Version, Value: candidate.Value}
+		}
+	}
+	// The fence comes first, because a proposer takes an entry for a winner once the chain has continued after it.
+	if err := s.storeFence(accepted, conditional.NewChainFence(s.record, accepted, slot, proposal)); err != nil {
+		return slot, err
+	}
+	return s.storeChoice(dispute, slot)
+}
+
+// newChainDispute offers the values that logs, the accepted register's candidates, propose as the successor of
+// current. It offers current too, unless a proposal is vouched: that one may be decided, and its writer may return.
+func (s *settlement) newChainDispute(current register.ReadResult, logs []Candidate) Dispute {
+	dispute := s.newDispute(nil)
+	dispute.IsValueKnown, dispute.Current = true, current.Version
+	for _, candidate := range logs {
+		proposal, isFound := conditional.FindProposal(candidate.Value, current.Version)
+		if !isFound {
+			continue
+		}
+		// Several ballots may have proposed one value. The vouched one is the last.
+		dispute.Candidates = slices.DeleteFunc(
+			dispute.Candidates,
+			func(c Candidate) bool { return c.Version == proposal.Version },
+		)
+		candidate.Version, candidate.Value, candidate.CommitterIDs = proposal.Version, proposal.Value, nil
+		dispute.Candidates = append(dispute.Candidates, candidate)
+		if candidate.IsVouched {
+			return dispute
+		}
+	}
+	if !current.Version.IsZero() {
+		dispute.Candidates = append(dispute.Candidates, s.newVotedCandidate(s.record, current))
+	}
+	return dispute
+}
+
+func (s *settlement) newVotedCandidate(id wire.RecordID, result register.ReadResult) Candidate {
+	candidate := s.newCandidate(id, result.Version)
+	candidate.Value, candidate.IsVouched = result.Value, true
+	return candidate
+}
