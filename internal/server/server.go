@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"pickett.example/maskstore/internal/buildinfo"
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/monitor"
@@ -73,6 +74,7 @@ func Run(ctx context.Context, configuration config.Server, options Options) (err
 	s.metrics = newMetrics(s, credentials)
 	s.replicaOptions = replica.Options{
 		ServerID:             identity.ID,
+		Release:              buildinfo.GetVersion(),
 		Directory:            configuration.DataDirectory,
 		BootstrapMap:         store.Map(),
 		BootstrapRevocations: store.Revocations(),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -115,11 +116,22 @@ func askServer(ctx context.Context, c *coordinator.Coordinator, server cluster.S
 func (s *Server) setStatus(reply *wire.Reply, expectedMap wire.MapID) {
 	status := reply.Control.Server
 	s.RecordCount, s.StoredBytes, s.UndecidedCount = status.RecordCount, status.StoredBytes, status.UndecidedCount
+	s.Release, s.isDiskFull = formatRelease(status.Release), status.DiskFull
+	s.needsCatchUp = status.RecoveringCount > 0 || status.IncompleteCount > 0
 	s.accusations = reply.Control.Accusations
 	s.State, s.Detail = classifyServer(reply, expectedMap)
 	if s.servesAllPartitions = s.State == StateActive; s.servesAllPartitions && s.UndecidedCount > 0 {
 		s.State, s.Detail = StateRecovering, fmt.Sprintf("abstains on %d undecided records", s.UndecidedCount)
 	}
+}
+
+// formatRelease escapes control characters, because a lying server chooses the text.
+func formatRelease(release string) string {
+	if release == "" {
+		return "0.2.0" // the only release that answers and does not name itself
+	}
+	quoted := strconv.QuoteToASCII(release)
+	return quoted[1 : len(quoted)-1]
 }
 
 // fetchStatus exchanges maps first, because a server's partition counts refer to its own map.

@@ -49,7 +49,8 @@ type Server struct {
 	Site              string    `json:"site"`
 	State             string    `json:"state"`
 	Address           string    `json:"address"`
-	Detail            string    `json:"detail,omitempty"` // why it is not active
+	Release           string    `json:"release,omitempty"` // empty if it is unreachable
+	Detail            string    `json:"detail,omitempty"`  // why it is not active
 	RecordCount       uint64    `json:"record_count"`
 	StoredBytes       uint64    `json:"stored_bytes"`
 	UndecidedCount    uint32    `json:"undecided_count"`
@@ -57,6 +58,8 @@ type Server struct {
 
 	accusations         []wire.Accusation // that the server relays
 	hasForkedMap        bool
+	isDiskFull          bool
+	needsCatchUp        bool // some of its partitions are not active
 	servesAllPartitions bool // although perhaps not all of their records
 }
 
@@ -92,6 +95,8 @@ func (r *Report) Err() error {
 		return errors.New("the stop is not safe: " + r.StopCheck.Reason)
 	case len(r.Undecided) > 0:
 		return fmt.Errorf(`%d records are undecided; start every server, and run "maskstore settle" on those that remain`, len(r.Undecided))
+	case slices.ContainsFunc(r.Servers, func(server Server) bool { return server.isDiskFull }):
+		return fmt.Errorf("%d of %d servers are not active; free or add space on those whose disk is full", inactiveCount, len(r.Servers))
 	case inactiveCount > 0:
 		return fmt.Errorf("%d of %d servers are not active", inactiveCount, len(r.Servers))
 	case r.BelowQuorumCount > 0:

@@ -174,3 +174,44 @@ func TestSuspectsAreUnknownWithoutAnAgent(t *testing.T) {
 		t.Errorf("the text is %q (%v), expected unknown suspects", &text, err)
 	}
 }
+
+// writeReport returns the text and the error for a cluster in which ten servers report status.
+func writeReport(t *testing.T, status wire.ServerStatus, unreachableIndexes ...int) string {
+	t.Helper()
+	report := newTestReport(t, unreachableIndexes)
+	for index := range 10 {
+		report.Servers[index].setStatus(&wire.Reply{Control: &wire.ControlReply{Server: status}}, wire.MapID{})
+	}
+	var text strings.Builder
+	if err := report.WriteText(&text); err != nil {
+		t.Fatal(err)
+	}
+	return fmt.Sprint(&text, report.Err())
+}
+
+func TestRecoverIsSuggestedOnlyWhereItCanHelp(t *testing.T) {
+	for name, text := range map[string]string{
+		"full disks":          writeReport(t, wire.ServerStatus{DiskFull: true}),
+		"failed disks":        writeReport(t, wire.ServerStatus{StorageFailed: true}),
+		"undecided records":   writeReport(t, wire.ServerStatus{UndecidedCount: 1}),
+		"interrupted upgrade": writeReport(t, wire.ServerStatus{RecoveringCount: 1}, 20, 21),
+	} {
+		if strings.Contains(text, "maskstore recover") {
+			t.Errorf("%s: the text suggests recover:\n%s", name, text)
+		}
+	}
+	if text := writeReport(t, wire.ServerStatus{IncompleteCount: 1}); !strings.Contains(text, "maskstore recover") {
+		t.Errorf("the text does not suggest recover for lost disks:\n%s", text)
+	}
+	if text := writeReport(t, wire.ServerStatus{DiskFull: true}); !strings.Contains(text, "free or add space") {
+		t.Errorf("the error does not name the full disks:\n%s", text)
+	}
+}
+
+func TestReleaseIsShownAsText(t *testing.T) {
+	for release, expected := range map[string]string{"": "0.2.0", "0.3.1": "0.3.1", "1\n\x1b[2J": `1\n\x1b[2J`} {
+		if text := writeReport(t, wire.ServerStatus{Release: release}); strings.Count(text, " "+expected+" ") != 10 {
+			t.Errorf("release %q is not shown as %s:\n%s", release, expected, text)
+		}
+	}
+}

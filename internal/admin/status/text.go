@@ -13,12 +13,13 @@ const maxListedRecordCount = 20
 // WriteText prints the servers as a table, and then the findings.
 func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SERVER\tSITE\tRECORDS\tSTATE")
+	fmt.Fprintln(table, "SERVER\tSITE\tRELEASE\tRECORDS\tSTATE")
 	for _, server := range r.Servers {
 		if server.State == StateUnreachable {
-			fmt.Fprintf(table, "%s\t%s\t-\t%s: %s\n", server.ID, server.Site, server.State, server.Detail)
+			fmt.Fprintf(table, "%s\t%s\t-\t-\t%s: %s\n", server.ID, server.Site, server.State, server.Detail)
 		} else {
-			fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", server.ID, server.Site, server.RecordCount, strings.TrimSuffix(server.State+": "+server.Detail, ": "))
+			state := strings.TrimSuffix(server.State+": "+server.Detail, ": ")
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\n", server.ID, server.Site, server.Release, server.RecordCount, state)
 		}
 	}
 	fmt.Fprintf(table, "\nCluster %s, epoch %d: b=%d, groups of %d, write quorum %d.\n", r.ClusterID, r.Epoch, r.Faults, r.GroupSize, r.WriteQuorum)
@@ -30,7 +31,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "Tolerance: %v.\n", r.Tolerance)
 	if r.countServers(StateRecovering) > 0 {
 		fmt.Fprintln(table, "That is the worst case: a recovering server counts as failed in all its groups, although it serves its active partitions.")
-		if r.BelowQuorumCount > 0 && r.clusterMap.IsActivated() && !r.Forked {
+		if r.mayNeedRecovery() {
 			fmt.Fprintln(table, `If servers stay recovering although all of them and a repair agent run, see "maskstore recover --dry-run".`)
 		}
 	}

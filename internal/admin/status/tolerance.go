@@ -84,6 +84,17 @@ func (r *Report) CountUnservedPartitions() int {
 	return computeTolerance(r.clusterMap, isServing, func([]uint16) bool { return true }).BelowQuorumCount
 }
 
+// mayNeedRecovery reports whether inactive partitions alone cost a group its write quorum. Recovery can lose writes, so it
+// is no answer to a full disk, or to a server that does not answer, which may only be of another release.
+func (r *Report) mayNeedRecovery() bool {
+	isCaughtUp := make([]bool, len(r.Servers))
+	for index, server := range r.Servers {
+		isCaughtUp[index] = !server.needsCatchUp
+	}
+	tolerance := computeTolerance(r.clusterMap, isCaughtUp, func([]uint16) bool { return true })
+	return tolerance.BelowQuorumCount > 0 && r.countServers(StateUnreachable) == 0 && r.clusterMap.IsActivated() && !r.Forked
+}
+
 // findHealthyServers returns a slice that is parallel to r.Servers.
 func (r *Report) findHealthyServers() []bool {
 	isHealthy := make([]bool, len(r.Servers))

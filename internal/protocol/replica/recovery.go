@@ -188,7 +188,7 @@ func (r *Replica) handleStatus(now time.Duration, reply *wire.Reply) wire.Status
 
 // Status counts the partitions, records and undecided records of the server's current groups.
 func (r *Replica) Status() wire.ServerStatus {
-	status := wire.ServerStatus{StorageFailed: r.Err() != nil, DiskFull: r.isDiskFull()}
+	status := wire.ServerStatus{StorageFailed: r.Err() != nil, DiskFull: r.IsDiskFull(), Release: r.options.Release}
 	for _, index := range *r.members.Load() {
 		r.partitions[index].addToStatus(&status)
 	}

@@ -32,6 +32,7 @@ type Responder interface{ Respond(reply *wire.Reply) }
 // Options configure a Replica. A zero limit or duration selects its default.
 type Options struct {
 	ServerID  string
+	Release   string // for Status replies
 	Directory string
 	FS        storage.FS // replaces Directory, for simulation
 	// SegmentBytes fixes the size of the log's files, which by default grows with the data.

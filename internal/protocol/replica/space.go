@@ -32,7 +32,7 @@ func (r *Replica) hasSpaceForCommit() bool {
 	return r.log.CheckSpace(0, storage.PriorityMaintenance) == nil
 }
 
-// isDiskFull reports whether a client's Store of the largest value would be refused for lack of space.
-func (r *Replica) isDiskFull() bool {
+// IsDiskFull reports whether a client's Store of the largest value would be refused for lack of space.
+func (r *Replica) IsDiskFull() bool {
 	return errors.Is(r.log.CheckSpace(wire.MaxStoredBytes, storage.PriorityWrite), storage.ErrDiskFull)
 }

@@ -37,7 +37,7 @@ var (
 		{Kind: KindMark, Control: &ControlReply{BootID: 3, MarkNumber: 4}},
 		{Kind: KindRead, Versions: []Version{low, high}, Marked: 0b10},
 		{Kind: KindExchange, Map: testMap, Control: &ControlReply{BootID: 1, SignedMap: []byte("map"), SignedRevocations: []byte("list"), RevocationVersion: 2}},
-		{Kind: KindStatus, Control: &ControlReply{Server: ServerStatus{1, 2, 3, 4, 5, 6, []RecordID{{7}}, true, true}}},
+		{Kind: KindStatus, Control: &ControlReply{Server: ServerStatus{1, 2, 3, 4, 5, 6, []RecordID{{7}}, true, true, ""}}},
 		{Kind: KindSummarize, Control: &ControlReply{Summaries: []Summary{{StateRecovering, [16]byte{1}, 2, 3}}}},
 		{Kind: KindList, Control: &ControlReply{More: true, Entries: []ListEntry{{RecordID{1}, StateActive, low, []Version{high}, []Version{high}}, {Record: RecordID{2}}}}},
 	}

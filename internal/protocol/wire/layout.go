@@ -143,6 +143,7 @@ func (c *codec) codeControlReply(kind Kind, r *ControlReply) {
 	case KindStatus:
 		c.codeServerStatus(&r.Server)
 		c.codeAccusations(&r.Accusations)
+		c.codeRelease(&r.Server.Release)
 	case KindSummarize:
 		c.codeSummaries(&r.Summaries)
 	case KindList:

@@ -66,7 +66,7 @@ const (
 	StatusStaleBootID         // Activate or Remove named a BootID that is no longer current
 )
 
-var statusNames = []string{"ok", "wrong map", "not a group member", "recovering", "overloaded", "forbidden", "invalid request", "storage error", "stale boot ID"}
+var statusNames = []string{"ok", "wrong map", "not a group member", "recovering", "overloaded", "forbidden", "invalid request", "disk full or failed", "stale boot ID"}
 
 func (s Status) String() string { return getName(statusNames, s) }
 
@@ -223,6 +223,8 @@ type ServerStatus struct {
 	Undecided       []RecordID // at most MaxListEntryCount of them
 	StorageFailed   bool
 	DiskFull        bool // the server refuses new data, and still answers reads
+	// Release names the server's build. It is empty in revision 2.
+	Release string
 }
 
 // Summary describes one partition, or one of its buckets, on one server.

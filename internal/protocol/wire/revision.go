@@ -41,3 +41,30 @@ func (k Kind) GetRevision() Revision {
 	}
 	return OldestRevision
 }
+
+// maxReleaseBytes bounds ServerStatus.Release. Encoding truncates a longer one.
+const maxReleaseBytes = 64
+
+// LimitToRevision returns r, or else a copy without the fields that revision lacks.
+func (r *Reply) LimitToRevision(revision Revision) *Reply {
+	if revision >= 3 || r.Kind != KindStatus || r.Control == nil {
+		return r
+	}
+	limited, control := *r, *r.Control
+	limited.Control, control.Server.Release = &control, ""
+	return &limited
+}
+
+// codeRelease codes the last field of a Status reply, which is absent if it is empty.
+func (c *codec) codeRelease(release *string) {
+	if (c.isDecoding && len(c.buffer) == 0) || (!c.isDecoding && *release == "") {
+		return
+	}
+	text := []byte((*release)[:min(len(*release), maxReleaseBytes)])
+	c.codeBytes(&text, maxReleaseBytes)
+	if len(text) == 0 {
+		c.fail("release is present and empty")
+	} else if c.isDecoding {
+		*release = string(text)
+	}
+}

@@ -57,6 +57,7 @@ type acceptedConnection struct {
 }
 
 func (a *acceptedConnection) Respond(reply *wire.Reply) {
+	reply = reply.LimitToRevision(a.Session.Revision)
 	if reply.Status == wire.StatusOverloaded {
 		a.listener.counters.overloadedCount.Add(1)
 	}

@@ -1,0 +1,27 @@
+package wire
+
+import "testing"
+
+func TestProtocolsNameTheirRevisions(t *testing.T) {
+	for protocol, expected := range map[string]Revision{"maskstore/3": 3, "maskstore/2": 2, "maskstore/1": 0, "": 0} {
+		if revision, isKnown := ParseProtocol(protocol); revision != expected || isKnown != (expected != 0) {
+			t.Errorf("protocol %q has revision %d, expected %d", protocol, revision, expected)
+		}
+	}
+}
+
+func TestOnlyRevision3HasTheRelease(t *testing.T) {
+	reply := &Reply{Kind: KindStatus, Control: &ControlReply{Server: ServerStatus{Release: "1.2.3"}}}
+	// This is the size of a Status reply in revision 2, which refuses any further byte.
+	const revision2Bytes = HeaderBytes + 27 + 16 + 38 + 4
+	if frame := AppendReply(nil, reply.LimitToRevision(2)); len(frame) != revision2Bytes {
+		t.Errorf("the reply has %d bytes in revision 2, expected %d", len(frame), revision2Bytes)
+	}
+	for revision, expected := range map[Revision]string{2: "", 3: "1.2.3"} {
+		var decoded Reply
+		err := DecodeReply(AppendReply(nil, reply.LimitToRevision(revision))[HeaderBytes:], &decoded)
+		if actual := decoded.Control.Server.Release; err != nil || actual != expected {
+			t.Errorf("revision %d: release is %q with error %v, expected %q", revision, actual, err, expected)
+		}
+	}
+}
