@@ -117,19 +117,6 @@ func TestRandomFaultsStayWithinConcurrency(t *testing.T) {
 	}
 }
 
-func TestRepeatedKillWaitsForThePreviousRecovery(t *testing.T) {
-	process := &fakeProcess{counter: &faultCounter{faultyServers: map[int]bool{}}}
-	injector := &Injector{Processes: map[int]Process{0: process}, Logger: slog.New(slog.DiscardHandler), Start: time.Now()}
-	spec := Spec{Kind: Kill, Servers: []int{0}, Duration: toDuration(1), Every: toDuration(2)}
-	events, err := Schedule([]Spec{spec}, newMap(t), 4*time.Millisecond, 1)
-	if err == nil {
-		err = injector.RunSchedule(t.Context(), events)
-	}
-	if events = injector.GetEvents(); err != nil || len(events) != 2 || events[1].Start < events[0].End+events[0].Recovery {
-		t.Fatalf("events are %+v and error is %v, expected a second kill after the first one's recovery", events, err)
-	}
-}
-
 func TestRollbackRestoresEarlierFiles(t *testing.T) {
 	process := &fakeProcess{counter: &faultCounter{faultyServers: map[int]bool{}}, directory: filepath.Join(t.TempDir(), "data")}
 	event := Event{Spec: Spec{Kind: Rollback}}

@@ -44,26 +44,12 @@ type Injector struct {
 }
 
 // RunSchedule applies events at their times, and returns when each has ended or lasts forever.
-// An event that restarts servers is postponed until their previous restart's recovery has been checked.
 func (i *Injector) RunSchedule(ctx context.Context, events []Event) error {
 	group, ctx := errgroup.WithContext(ctx)
-	finished := make([]sync.WaitGroup, len(events))
-	for index, event := range events {
-		finished[index].Add(1)
+	for _, event := range events {
 		group.Go(func() error {
-			defer finished[index].Done()
-			var delay time.Duration
-			for earlierIndex := range index {
-				if event.followsRestart(&events[earlierIndex]) {
-					finished[earlierIndex].Wait()
-					delay = max(time.Since(i.Start)-event.Start, 0)
-				}
-			}
 			if err := timer.SleepUntil(ctx, i.Start.Add(event.Start)); err != nil {
 				return err
-			}
-			if event.End != Forever {
-				event.End += delay
 			}
 			return i.runEvent(ctx, event)
 		})

@@ -51,12 +51,6 @@ func Schedule(specs []Spec, clusterMap *cluster.Map, end time.Duration, seed uin
 	return events, nil
 }
 
-// followsRestart reports whether e stops a server that earlier is scheduled to have restarted by then.
-func (e *Event) followsRestart(earlier *Event) bool {
-	return NeedsChildProcess(e.Kind) && NeedsChildProcess(earlier.Kind) && earlier.End <= e.Start &&
-		slices.ContainsFunc(e.ServerIndexes, func(server int) bool { return slices.Contains(earlier.ServerIndexes, server) })
-}
-
 // CompareStarts orders events by their Start.
 func CompareStarts(a, b Event) int { return cmp.Compare(a.Start, b.Start) }
 

@@ -164,8 +164,7 @@ func (e *experiment) crashWriter(ctx context.Context, generator *load.Generator,
 	key := uint32(random.IntN([]int{min(hotKeyCount, e.KeyCount), e.KeyCount}[random.IntN(2)]))
 	links, config := network.New(e.clusterMap.Servers, network.Options{}), e.clientConfig
 	config.Dialer, config.ListenPacket = links.NewDialer(0), network.RefuseSocket
-	// The end of ctx is the crash, and no error of the run, even if a slow machine reaches it this early.
-	store, err := maskstore.Open(context.WithoutCancel(ctx), config)
+	store, err := maskstore.Open(ctx, config)
 	if err != nil {
 		return err
 	}
