@@ -35,7 +35,7 @@ A new test that was loosened before its first commit is visible only if its auth
 | `TestSettleCountsNoServerThatRestartedMeanwhile` | Stops the agent, after a stricter assertion had failed | 6378bcb | Accepted. The agent's read is a legitimate way to finish. |
 | The two older tests of `settle`; `TestReplacedEvidenceGivesAnUnknownOutcome` | Expect a new write; expect a known outcome | 4fba3ec, b675d50 | Stricter |
 | `TestEveryMutationIsCaught` | Searches past violations that are not wrong answers | ee9fb8d, c85950b | As strict: a wrong answer within the same 5,000 seeds |
-| Three mutations of conditional writes | One may stall; two are caught only by scripts | 03ff52b, 6a555f1 | **Weaker, and left.** Their scripts must fail, but the seeds are no evidence for those two rules. Every mutation of 0.1.0 remains. |
+| Three mutations of conditional writes | One may stall; two are caught only by scripts | 03ff52b, 6a555f1 | **Weaker.** `equal-ballots` must again give a wrong answer. For the other two the scripts must fail, but the seeds are no evidence. Every mutation of 0.1.0 remains. |
 | Simulator: faults, liars, workload and draws | More kinds; a first flipped bit is no lost disk | 6355cf1, a59b556, 4fba3ec, fe59d90 | Stricter, except that seeds with conditional writes make fewer calls |
 | Simulator: excluders counted by map, not by epoch | For forks | 205ff53 | Equal without a fork |
 | Simulator: the search for a linearization | Version order first, and a budget of steps | 493b580 | As strict. The first search accepts a subset, and an exhausted budget is a violation. |
@@ -51,16 +51,33 @@ A new test that was loosened before its first commit is visible only if its auth
 | `TestConstantEviction`, and the transport's fixture | The test's peer reports no queueing delay; the allowance for refusals is gone | 4695855 | Stricter than the reviewer's change. A third reader accepted that one and the row above. |
 | `TestOneFlushSharesDatagramsAndSaturationMovesToTLS`, the test of forged rejections | Silence checks are off | 4695855 | Accepted. The second now fails without the rate limit, and did not before. |
 | The test of delayed Queries; `TestByzantineServers` | Sends a burst; waits for the same metric | 4695855 | Accepted |
-| Repeated kills, and a crashing writer's `Open` | A kill waits for the previous recovery | db49126 | **Weaker, and left.** Each recovery must finish, but no longer before the next kill is due. |
+| Repeated kills, and a crashing writer's `Open` | A kill waits for the previous recovery | db49126 | **Weaker. Restored.** Each recovery must again finish before the next kill. Six runs of six passed on four cores of a busy machine, with recoveries of 3.6 to 5.0 s against 5.5 s. |
 | `TestPageAboveItsCursorIsRejected`, the mutation for truncated pages, `TestQueuedArrivalsKeepTheirOrderAndDeadline` | Follow the Fetch beside paging; allow the deadline's rounding of 1 ms | Up to bd57b57 | Accepted |
 | Simulator: `Abort`; `TestWipedMembersDoNotReviveAnOldEpoch` | Fails outstanding requests; refuses the Stores that it dropped | cf5c07b | Accepted. The transport does so, and the test still catches its mutation. |
 | Simulator: the start of a write of unknown outcome | Its call, not the end of its Query | 733af1b | Accepted by a second reader as a correction. See [the campaigns](simulation-campaigns.md). |
 | `TestFloodingLiarsDoNotProlongPaging` | Fails after 6,000 messages | dd1847f | Stricter. Under `shared-cursor` it had run for minutes. |
-| The mutation `settle-fences-one-register` | Only its script must catch it | 495613b | **Weaker. Restored**, so `mutate` may fail. At c6129a0, two searches of 7 and 4 minutes found no seed that stalls, and were stopped. The second reader asks for a bisection, because the seeds may no longer cover fencing. |
+| The mutation `settle-fences-one-register` | Only its script must catch it | 495613b | **Weaker. Restored**, and then [deleted with its rule](settle-and-auxiliary-registers.md#the-rule-that-both-registers-are-fenced). |
+
+These changes came with [the new rules of `settle`](settle-and-auxiliary-registers.md), and are listed by their author.
+
+| Test or checker | Change | Why |
+|---|---|---|
+| Simulator: the administrator | Gets IDs from the agents' reports, and keys only from failing operations | Stricter. It had the checker's map from IDs to records. |
+| Simulator: a write by `settle` | A blind write only if the record itself is in doubt | Stricter |
+| Simulator: `ErrOutcomeUnknown` | A violation unless explained | Stricter. It was only counted. |
+| Simulator: `ErrUnavailable` from a conditional write | **Allowed** if `settle` has fenced that slot | New behavior: the pair is closed while `settle` moves the record. A new probe requires that an Update succeeds in the end. |
+| Simulator: the model of a settlement, after seeds 30001838, 30010654 and 30016240 | The command's vote counts as a read; one of two concurrent choices may replace the other | The new model had rejected a rewrite of a value that only `settle` had read. No client's write is excused. |
+| Simulator: probes, after seed 30017019 | Also read the record of the removal race | Liars withheld its only copies, so `settle` asked for a key that no simulated user reported. The read is one more operation that must finish. An ID whose key nobody uses can stay undecided; see the entry above. |
+| `TestSettleKeepsAWriteThatIsInFlight`, `TestSettleKeepsTheFirstWriteOfAnAbsentRecord` | Replaced by `TestSettleKeepsABlindWriteThatIsInFlight` | Stricter. The write completes after the last vote, which the former tests did not require to survive. |
+| `TestSettleFencesUndecidedAuxiliaryRegisters` | Expects the proposal as a second candidate, and one fence on an unused pair | The new behavior |
+| `TestFenceIsAboveTheSlotOfALostVersion`, `TestSettleEndsAnInterruptedCreation` | Pass the key. The first requires that no register is undecided, not two fences. | Nothing else identifies their records. |
+| `TestReconcileEndsAFork` | Expects epoch 5, not 4 | The suspended map takes one epoch. |
+| `mutate` | Searches past violations that are not wrong answers | As strict: it still needs a wrong answer within the same seeds. With the new schedules, `skip-fsync` and `next-counter` stall or fail first. |
+| The mutation `rewrite-skips-the-wait` | Deleted with the wait | `rewrite-begins-a-chain` and `rewrite-without-a-promise` check what replaces it. |
 
 ## What the simulator still allows
 
-No seed ends in an excused stall, and `settle` and `recover` get nothing from the checker: the administrator draws any candidate. The checker's knowledge only forbids commands. These allowances remain:
+No seed ends in an excused stall, and `settle` and `recover` get nothing from the checker: the administrator takes the IDs that `status` prints, and draws any candidate. The checker's knowledge only forbids commands. These allowances remain:
 
 - `settle` and `recover` may run once the injected faults exceed the limits in `docs/guarantees.md`. At n=4b+1 and 4b+3 that always holds for `settle` while only q servers answer.
   A server counts as faulty for the whole run, even after it was refilled. In 8,000 seeds, `recover` ran 84 times.

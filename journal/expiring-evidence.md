@@ -65,6 +65,8 @@ That trace also shows an agent holding back a decided record until it has tried 
 
 ## The rewrite in settle
 
+The first option below [later replaced the chosen one](settle-and-auxiliary-registers.md).
+
 To close the current pair, `settle` stores the record's value again with the next counter. That replaced any write with the current counter that completed
 after the vote. An absent record went straight to counter 2, so there even a Put that began later was lost.
 

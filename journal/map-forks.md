@@ -28,6 +28,29 @@ successor of its own. A map now names its parent's hash, and a server with anoth
 
 Forks are tested by scripted schedules and on real processes. Random seeds have one administrator.
 
+## Fencing the forked groups
+
+The first reverting map gave a stale read. It restored a member D that the forked group had replaced by N, and D counted at once. At n=10, D, five other correct servers and
+two liars completed a write. N, two lagging servers and the liars still had the forked map, and were x exclusions.
+
+| Option | Result |
+|---|---|
+| Name the forked servers as the map's previous ones | Fences one membership with no new code. But two maps that make different changes can each be in service, in different partitions. |
+| Prove from the replies that all but one membership never served | Needs x members of every group to hold another map. With 16,384 groups and maps that arrive at random, some group always fails, so the outage would never end. |
+| Require q+1 members of the restored group | Fences any fork, even an unseen one, but stalls while b members are silent. |
+| Agents fence a list of memberships | Catch-up, `settle`, `recover` and `apply` all assume one joining member in a group. |
+| **A suspended map, and one more epoch after the fences** | Chosen. A server refuses Activate, and the command reuses the ordinary fence. The map holds the list, so a killed command resumes. |
+
+The cost is a new field in that one map, which 0.2.0 refuses. A fork with equal memberships needs no suspension.
+
+| Further case | Result |
+|---|---|
+| The other copy's map is the one in service | Every map that a server shows is fenced (`reconcile-fences-only-its-own-map`). |
+| A third map that no answering server shows | Its new member is active only if q of the old group hold it. So the command signs only after q show known maps (`reconcile-without-a-write-quorum`). |
+| `apply` or `key activate` after a killed `reconcile` | They refuse a suspended map (`change-while-suspended`). |
+| Both copies reconcile at once | The next suspended map inherits both lists. By reading only. |
+| One map wins, and its administrator never sees the other | The loser has no active new member, so the ordinary fence covers it. By reading only. |
+
 ## Changed fault tests
 
 | Test | Change | Why | Commit |

@@ -26,6 +26,8 @@ Using the clock for every `settle` would be simpler, but would make it depend on
 
 ## Auxiliary registers
 
+These rules were [replaced later](settle-and-auxiliary-registers.md).
+
 No version of one is ever chosen. The first version fenced only the undecided register. Seed 2943 then stalled: a proposer found the fence on the accepted register,
 no higher promise, and began new rounds for ever. Both registers of the pair are fenced now.
 

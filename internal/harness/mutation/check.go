@@ -50,10 +50,35 @@ func (m Mutation) Check(ctx context.Context, options Options) (*simulation.Viola
 	return m.runSeeds(ctx, options, overlayFlag)
 }
 
+// runSeeds goes on past an outage or an error, which does not count as catching a flaw unless m.BreaksProgress.
 func (m Mutation) runSeeds(ctx context.Context, options Options, overlayFlag string) (*simulation.Violation, error) {
+	for firstSeed := uint64(0); firstSeed < options.SeedCount; {
+		violation, err := m.findViolation(ctx, options, overlayFlag, firstSeed)
+		if err != nil {
+			return nil, err
+		}
+		if violation == nil {
+			break
+		}
+		if unmutated := simulation.Run(violation.Seed, simulation.Options{}).Violation; unmutated != nil {
+			return nil, fmt.Errorf("the seed also fails without the mutation: %w", unmutated)
+		}
+		if violation.Kind.IsWrongAnswer() || m.BreaksProgress && violation.Kind == simulation.ViolationNoProgress {
+			return violation, nil
+		}
+		firstSeed = violation.Seed + 1
+	}
+	return nil, fmt.Errorf("%d seeds gave no wrong answer", options.SeedCount)
+}
+
+// findViolation returns the first violation from firstSeed on, or nil.
+func (m Mutation) findViolation(
+	ctx context.Context, options Options, overlayFlag string, firstSeed uint64,
+) (*simulation.Violation, error) {
 	arguments := []string{
 		"run", "./cmd/maskstore-harness", "simulate", "--json", "--max-violations=1",
-		fmt.Sprint("--seeds=", options.SeedCount), fmt.Sprint("--workers=", options.WorkerCount), fmt.Sprint("--results-only=", options.ChecksOnlyResults),
+		fmt.Sprint("--first-seed=", firstSeed), fmt.Sprint("--seeds=", options.SeedCount-firstSeed),
+		fmt.Sprint("--workers=", options.WorkerCount), fmt.Sprint("--results-only=", options.ChecksOnlyResults),
 	}
 	if m.File == "" {
 		arguments = append(arguments, "--mutation="+m.Name)
@@ -64,16 +89,9 @@ func (m Mutation) runSeeds(ctx context.Context, options Options, overlayFlag str
 		return nil, errors.Join(runErr, err)
 	}
 	if len(summary.Violations) == 0 {
-		return nil, fmt.Errorf("%d seeds passed", summary.SeedCount)
+		return nil, nil
 	}
-	first := summary.Violations[0]
-	if !first.Kind.IsWrongAnswer() && (!m.BreaksProgress || first.Kind != simulation.ViolationNoProgress) {
-		return nil, fmt.Errorf("expected a wrong answer, got %w", first)
-	}
-	if unmutated := simulation.Run(first.Seed, simulation.Options{}).Violation; unmutated != nil {
-		return nil, fmt.Errorf("the seed also fails without the mutation: %w", unmutated)
-	}
-	return first, nil
+	return summary.Violations[0], nil
 }
 
 // runGo passes overlayFlag in the environment, so that it also applies to the binaries that a test builds.

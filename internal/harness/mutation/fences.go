@@ -103,6 +103,12 @@ func init() {
 			Test: "TestProposalThatSettleOmitsDoesNotSucceed", IsBeyondSeeds: true,
 		},
 		{
+			Name: "export-opens-auxiliary-registers", File: "internal/records/store.go",
+			Old: `key == "" && conditional.IsAuxiliary(`, New: `false && conditional.IsAuxiliary(`,
+			Test: "TestValueDecidedUnderTheFormerKeyIsCompleted", TestPackage: "./internal/admin/provision",
+			IsBeyondSeeds: true,
+		},
+		{
 			Name: "fence-below-a-lost-slot", File: "internal/repair/recover_partition.go",
 			Old: "if p.isUnproven {", New: "if false {",
 			Test: "TestFenceIsAboveTheSlotOfALostVersion", IsBeyondSeeds: true,
