@@ -13,7 +13,11 @@ import (
 	"pickett.example/maskstore/internal/repair/task"
 )
 
-const fetchMapTimeout = 3 * time.Second
+const (
+	fetchMapTimeout = 3 * time.Second
+	// fenceAttemptCount is small, so that the administrator of a suspended cluster soon learns what is missing.
+	fenceAttemptCount = 2
+)
 
 // findForks returns the signed maps that share clusterMap's epoch, given each server's Exchange reply.
 // A server must show the signed map, so a Byzantine one cannot invent a fork.
@@ -107,15 +111,13 @@ func (c *change) endSuspension() error {
 		partitions[index] = uint32(index)
 	}
 	for _, servers := range c.current.ForkedMemberships {
-		forked := c.current.WithPreviousServers(servers)
-		if err := c.retryContact(func() error {
-			if unfenced := c.replicator.FencePreviousEpoch(forked, partitions); len(unfenced) > 0 {
-				return fmt.Errorf("the forked group of partition %d has no write quorum in epoch %d; "+
-					"start its servers, and run the command again", unfenced[0], forked.Epoch)
-			}
-			return nil
-		}); err != nil {
-			return err
+		forked, unfenced := c.current.WithPreviousServers(servers), partitions
+		for range fenceAttemptCount {
+			unfenced = c.replicator.FencePreviousEpoch(forked, unfenced)
+		}
+		if len(unfenced) > 0 {
+			return fmt.Errorf("%w: the forked group of partition %d has no write quorum in epoch %d; "+
+				"start its servers, and run the command again", register.ErrUnavailable, unfenced[0], forked.Epoch)
 		}
 	}
 	spec := c.current.NewSuccessor(c.current.Servers, c.current.PreviousServers)

@@ -78,6 +78,7 @@ func collectOnce(ctx context.Context, options Options, clusterMap *cluster.Map) 
 }
 
 func newReport(clusterMap *cluster.Map, servers []Server, findings repair.Report) *Report {
+	hasForkedMap := func(server Server) bool { return server.hasForkedMap }
 	report := &Report{
 		ClusterID:          clusterMap.ClusterID,
 		Epoch:              clusterMap.Epoch,
@@ -85,7 +86,7 @@ func newReport(clusterMap *cluster.Map, servers []Server, findings repair.Report
 		GroupSize:          clusterMap.GroupSize,
 		WriteQuorum:        clusterMap.Thresholds().WriteQuorum,
 		MembershipChanging: len(clusterMap.PreviousServers) > 0,
-		Forked:             slices.ContainsFunc(servers, func(server Server) bool { return server.hasForkedMap }),
+		Forked:             clusterMap.IsSuspended() || slices.ContainsFunc(servers, hasForkedMap),
 		Servers:            servers,
 		Report:             findings,
 		clusterMap:         clusterMap,

@@ -28,7 +28,7 @@ type Report struct {
 	GroupSize          int    `json:"group_size"`
 	WriteQuorum        int    `json:"write_quorum"`
 	MembershipChanging bool   `json:"membership_changing"`
-	// Forked means that a server has shown another signed map of Epoch.
+	// Forked means that a server has shown another signed map of Epoch, or that reconcile has not finished.
 	Forked bool `json:"forked"`
 
 	Servers      []Server `json:"servers"` // parallel to the map's servers
