@@ -75,7 +75,7 @@ func (e *evidence) findBound(rule exclusionRule) (bound wire.Version, isFound bo
 			}
 		}
 		next := ascending[rule.count-1]
-		if *next == *current {
+		if next == current || *next == *current {
 			return *current, true
 		}
 		current = next

@@ -71,13 +71,13 @@ func (e *evidence) releaseCandidate(c *candidate) {
 	}
 }
 
-func (e *evidence) searchCandidates(version wire.Version) (index int, isFound bool) {
-	// slices.BinarySearchFunc would copy version in each step, or move it to the heap.
-	return sort.Find(len(e.candidates), func(index int) int { return wire.CompareVersions(&version, &e.candidates[index].version) })
+func (e *evidence) searchCandidates(version *wire.Version) (index int, isFound bool) {
+	// slices.BinarySearchFunc would move version to the heap.
+	return sort.Find(len(e.candidates), func(index int) int { return wire.CompareVersions(version, &e.candidates[index].version) })
 }
 
 // getCandidate returns the candidate for version, which it may have to add.
-func (e *evidence) getCandidate(version wire.Version) (c *candidate) {
+func (e *evidence) getCandidate(version *wire.Version) (c *candidate) {
 	index, isFound := e.searchCandidates(version)
 	if isFound {
 		return e.candidates[index]
@@ -87,7 +87,7 @@ func (e *evidence) getCandidate(version wire.Version) (c *candidate) {
 	} else {
 		c = new(candidate)
 	}
-	c.version = version
+	c.version = *version
 	e.candidates = slices.Insert(e.candidates, index, c)
 	return c
 }
@@ -119,16 +119,17 @@ func (e *evidence) addListedVote(c *candidate, request *sentRequest, state wire.
 	}
 }
 
-func (e *evidence) addClaim(member int, committed wire.Version) {
-	if e.claims[member].Less(committed) {
-		e.claims[member] = committed
+func (e *evidence) addClaim(member int, committed *wire.Version) {
+	if isBelow(&e.claims[member], committed) {
+		e.claims[member] = *committed
 	}
 }
 
 // addHoldings records the reply to a Fetch, or a follow-up. Neither excludes any version.
 func (e *evidence) addHoldings(request *sentRequest, reply *wire.Reply) {
-	e.addClaim(request.member, reply.Committed)
-	for position, version := range reply.Versions {
+	e.addClaim(request.member, &reply.Committed)
+	for position := range reply.Versions {
+		version := &reply.Versions[position]
 		if index, isFound := e.searchCandidates(version); isFound {
 			e.addListedVote(e.candidates[index], request, reply.State, reply.Marked.Contains(position))
 		} else if reply.Kind == wire.KindFollowUp {
@@ -141,20 +142,20 @@ func (e *evidence) addHoldings(request *sentRequest, reply *wire.Reply) {
 func (e *evidence) addPage(request *sentRequest, reply *wire.Reply) {
 	p := e.reports[request.member].addPage(request, reply)
 	e.reported.Add(request.member)
-	e.addClaim(request.member, p.committed)
-	c := e.getCandidate(p.committed)
+	e.addClaim(request.member, &p.committed)
+	c := e.getCandidate(&p.committed)
 	c.isClaimed = true
 	e.addVote(c, request, p.state)
 	if e.catchUp != nil {
-		e.countVotes(p, wire.Version{}) // findRecoveringBound needs them before the bound falls
+		e.countVotes(p, &wire.Version{}) // findRecoveringBound needs them before the bound falls
 	}
 }
 
 // countVotes adds the votes of p for the versions at or above lowest. Lower versions are not fresh,
 // and in a burst of writes most never become so.
-func (e *evidence) countVotes(p *page, lowest wire.Version) {
-	for ; p.uncountedCount > 0 && !p.pending[p.uncountedCount-1].Less(lowest); p.uncountedCount-- {
-		e.addListedVote(e.getCandidate(p.pending[p.uncountedCount-1]), &p.request, p.state, p.marked.Contains(p.uncountedCount-1))
+func (e *evidence) countVotes(p *page, lowest *wire.Version) {
+	for ; p.uncountedCount > 0 && !isBelow(&p.pending[p.uncountedCount-1], lowest); p.uncountedCount-- {
+		e.addListedVote(e.getCandidate(&p.pending[p.uncountedCount-1]), &p.request, p.state, p.marked.Contains(p.uncountedCount-1))
 	}
 }
 
@@ -168,7 +169,7 @@ func (e *evidence) lowerBound(bound wire.Version) {
 	for member := range e.reported.All {
 		report := &e.reports[member]
 		for p := range report.allPages {
-			e.countVotes(p, bound)
+			e.countVotes(p, &e.bound)
 		}
 		hasPassedPage = report.removePagesAbove(bound) || hasPassedPage
 	}

@@ -28,7 +28,7 @@ func (r *Read) discardExpiredEvidence() {
 	r.clearProgress(r.now, r.group)
 	r.bound, r.mismatched = bound, mismatched
 	for _, c := range verified {
-		*r.getCandidate(c.version) = c
+		*r.getCandidate(&c.version) = c
 	}
 }
 

@@ -39,10 +39,10 @@ func (r *Read) Observations() Observations {
 		if len(first.pending) > 0 || first.committed != r.result.Version {
 			observations.Dissenting.Add(member)
 		}
-		if first.getHighest().Less(r.result.Version) {
+		if isBelow(first.getHighest(), &r.result.Version) {
 			observations.Lagging.Add(member)
 		}
-		if claim := r.claims[member]; r.result.Version.Less(claim) && r.findClaimants(claim).Len() < r.thresholds.Vouch {
+		if claim := &r.claims[member]; isBelow(&r.result.Version, claim) && r.findClaimants(*claim).Len() < r.thresholds.Vouch {
 			observations.Unconfirmed.Add(member)
 		}
 	}

@@ -199,7 +199,7 @@ func (r *Read) finish(c *candidate) {
 	if r.hasFollowUp && r.writeBack == nil {
 		return
 	}
-	if !r.group.Plan.OmitsSupersededCommit || !r.hasCorrectPage(func(p *page) bool { return c.version.Less(p.getHighest()) }) {
+	if !r.group.Plan.OmitsSupersededCommit || !r.hasCorrectPage(func(p *page) bool { return isBelow(&c.version, p.getHighest()) }) {
 		r.sendCommit(c)
 	}
 }

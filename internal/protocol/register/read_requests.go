@@ -97,12 +97,12 @@ func (r *Read) requestEvidence() {
 		// a Fetch before the last one would often need a second.
 		if !r.paging.hasStarted && r.isInWriteBurst() {
 			// The pages cover different ranges, but most members hold the bound or soon will.
-			r.fetchVotes(r.getCandidate(r.bound))
+			r.fetchVotes(r.getCandidate(&r.bound))
 		}
 		r.fetchVotes(nil)
 		r.requestPages()
 	case isNewRound:
-		r.fetchVotes(r.getCandidate(r.bound))
+		r.fetchVotes(r.getCandidate(&r.bound))
 	}
 }
 

@@ -149,7 +149,7 @@ func (r *Read) addValue(request *sentRequest, reply *wire.Reply) {
 	case reply.ValueVersion.IsZero():
 		r.recordOmission(request, reply)
 	default:
-		c := r.getCandidate(reply.ValueVersion)
+		c := r.getCandidate(&reply.ValueVersion)
 		if c.value != nil && bytes.Equal(c.value, reply.Value) {
 			return
 		}

@@ -20,11 +20,11 @@ type page struct {
 }
 
 // getHighest returns the highest version that the page names.
-func (p *page) getHighest() wire.Version {
+func (p *page) getHighest() *wire.Version {
 	if len(p.pending) == 0 {
-		return p.committed
+		return &p.committed
 	}
-	return p.pending[len(p.pending)-1]
+	return &p.pending[len(p.pending)-1]
 }
 
 // report holds one member's pages.

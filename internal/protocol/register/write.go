@@ -131,7 +131,7 @@ func (w *Write) advance() {
 		return
 	}
 	if w.target == nil {
-		w.target = w.getCandidate(w.result.Version)
+		w.target = w.getCandidate(&w.result.Version)
 		w.target.value = w.value
 	}
 	if w.discardExpiredClaims(); !w.isStable(w.target) {

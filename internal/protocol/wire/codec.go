@@ -166,7 +166,7 @@ func getVersionForm(version *Version) versionForm {
 		return formBallot
 	case version.Sequence > 0:
 		return formConditional
-	case version.IsZero():
+	case version.isZero():
 		return formZero
 	}
 	return formBlind

@@ -16,10 +16,12 @@ import (
 type Version struct {
 	Counter  uint64
 	UnixNano int64    // the writer's clock; it only breaks ties
-	Origin   uint64   // the first 8 bytes of the digest of the blind write that began the chain
-	Sequence uint64   // the number of conditional writes since that blind write
-	Ballot   Ballot   // zero except on an auxiliary register
+	Sequence uint64   // the number of conditional writes since the blind write that began the chain
 	Digest   [32]byte // SHA-256 of the stored bytes, so equal versions mean equal values
+
+	// A comparison of blind writes reads only the fields above, which can share one cache line.
+	Origin uint64 // the first 8 bytes of that blind write's digest
+	Ballot Ballot // zero except on an auxiliary register
 }
 
 // Ballot orders the attempts to decide one conditional write, bytewise.
@@ -60,7 +62,12 @@ func CompareVersions(a, b *Version) int {
 }
 
 // IsZero reports whether v means "no record".
-func (v Version) IsZero() bool { return v.Counter == 0 && v == Version{} }
+func (v Version) IsZero() bool { return v.isZero() }
+
+// isZero reads the fields in place and by words. Comparing with Version{} would copy v and call memequal.
+func (v *Version) isZero() bool {
+	return v.Counter|uint64(v.UnixNano)|v.Sequence|v.Origin == 0 && v.Digest == [32]byte{} && v.Ballot == Ballot{}
+}
 
 // GetPredecessor returns the highest version below v. The zero Version wraps to MaxVersion.
 func (v Version) GetPredecessor() Version {
