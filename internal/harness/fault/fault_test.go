@@ -56,6 +56,14 @@ func TestScheduleExpandsSitesAndRepetitions(t *testing.T) {
 	}
 }
 
+func TestEachSiteIsTheTargetOnce(t *testing.T) {
+	specs := []Spec{{Kind: Pause, Target: targetEachSite, Duration: toDuration(50), Every: toDuration(100)}}
+	events, err := Schedule(specs, newMap(t), time.Second, 1)
+	if err != nil || len(events) != 5 || events[4].Label != "pause s8 s9" || events[4].Start != 400*time.Millisecond {
+		t.Fatalf("events are %+v with error %v, expected one for each of 5 sites", events, err)
+	}
+}
+
 // faultCounter tracks the sites with a server that is faulty or has not caught up.
 type faultCounter struct {
 	mutex         sync.Mutex

@@ -59,3 +59,17 @@ func TestPeakMultipleSetsTheRate(t *testing.T) {
 		t.Fatalf("check result is %+v", result)
 	}
 }
+
+func TestClientsHaveNoArrivalBeforeTheyStart(t *testing.T) {
+	plan := newPlan(t, PreloadNone, Workload{ClientCount: 10, Rate: 10_000}, Workload{ClientCount: 2})
+	plan.ClientStart = Interval{Start: 60 * time.Millisecond, Duration: 240 * time.Millisecond}
+	operations := runShards(t, plan, &memoryStore{delay: time.Millisecond}, 2, func() {})
+	earlyCount := countOperations(operations, func(o *history.Operation) bool {
+		return o.Workload != ReadBackWorkload && o.Scheduled < time.Duration(60+20*o.Client)*time.Millisecond
+	})
+	// The ten clients run for 240, 220, ... 60 ms, each at 1,000 arrivals a second.
+	arrivalCount := countOperations(operations, func(o *history.Operation) bool { return o.Workload == 0 })
+	if earlyCount > 0 || arrivalCount < 1350 || arrivalCount > 1650 {
+		t.Fatalf("%d operations preceded their client's start and %d arrived, expected 0 and about 1500", earlyCount, arrivalCount)
+	}
+}

@@ -90,3 +90,46 @@ func checkMergedReport(t *testing.T, r *report.Report) {
 		t.Errorf("notes are %q and faults are %+v, expected 5 recordings and 1 fault", r.Notes, r.Faults)
 	}
 }
+
+// TestUpgradeOfClients lets this release stand in for the previous one.
+func TestUpgradeOfClients(t *testing.T) {
+	t.Parallel()
+	options := newOptions(t)
+	options.ClientConfigPath = clustertest.Start(t, devcluster.Options{PartitionCount: 64}).ClientConfigPath()
+	const scenarioPath = "../../../scenarios/contract-upgrade.toml"
+	overrides := []string{"warmup=0s", "duration=3s", "keys=200", "preload=none", "preload_outstanding=8",
+		"workloads.0.clients=8", "workloads.0.rate=300", "workloads.1.clients=2", "faults.2.at=1s", "faults.2.duration=1s"}
+	loaded, err := scenario.Load(scenarioPath, overrides)
+	if err != nil {
+		t.Fatal(err)
+	}
+	options.ClientDirectory = t.TempDir()
+	if err := Enroll(t.Context(), loadScenario(t, "open-loop", "workloads.0.clients=8"), options, Machine{Count: 1}); err != nil {
+		t.Fatal(err)
+	}
+	collect := CollectOptions{Listener: listen(t), Timeout: time.Minute}
+	collect.Start = time.Now().Add(6 * time.Second).Truncate(time.Second)
+	var machines errgroup.Group
+	for _, index := range []string{"0", "1"} {
+		command := exec.CommandContext(t.Context(), options.HarnessPath, "load", scenarioPath,
+			"--config", options.ClientConfigPath, "--client-dir", options.ClientDirectory,
+			"--previous-harness", options.HarnessPath,
+			"--collector", collect.Listener.Addr().String(), "--start", strconv.FormatInt(collect.Start.Unix(), 10),
+			"--machine-index", index, "--machine-count", "2")
+		for _, override := range overrides {
+			command.Args = append(command.Args, "--set", override)
+		}
+		command.Stderr = t.Output()
+		machines.Go(command.Run)
+	}
+	r, err := Collect(t.Context(), loaded, options, collect)
+	if err = errors.Join(err, machines.Wait()); err != nil {
+		t.Fatal(err)
+	}
+	requirePass(t, r)
+	// Each release has about half of 900 Poisson arrivals.
+	workstations := r.Subsets[len(r.Subsets)-2]
+	if count := workstations.Reads.Count + workstations.Writes.Count; count < 750 || count > 1050 {
+		t.Errorf("%d operations of %s were merged, expected about 900", count, workstations.Name)
+	}
+}
