@@ -28,6 +28,8 @@ type Stats struct {
 	DatagramRequests, TLSRequests uint64
 	// Retransmissions counts the messages of datagrams that were sent again.
 	Retransmissions uint64
+	// Dials counts the attempts to open a TLS connection.
+	Dials uint64
 }
 
 // Stats returns the client's current state and its counts since Open.
@@ -36,5 +38,6 @@ func (c *Client) Stats() Stats {
 	return Stats{
 		Epoch: c.coordinator.Map().Epoch, CertificateExpiry: c.credentials.Identity().NotAfter, Servers: c.coordinator.Evidence(),
 		DatagramRequests: totals.DatagramRequestCount, TLSRequests: totals.TLSRequestCount, Retransmissions: totals.RetransmissionCount,
+		Dials: totals.DialCount,
 	}
 }

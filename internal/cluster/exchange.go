@@ -41,3 +41,26 @@ func (s *Store) InstallUpdates(reply *wire.Reply) error {
 	}
 	return errors.Join(mapErr, revocationsErr)
 }
+
+// InstallUpdatesEarly is like InstallUpdates, but if reply has a newer document, it puts that in effect and calls
+// onInstall before it writes to the disk. A client that loses a map in a crash is merely behind. A server must not use it.
+func (s *Store) InstallUpdatesEarly(reply *wire.Reply, onInstall func()) error {
+	if len(reply.Control.SignedMap)+len(reply.Control.SignedRevocations) == 0 {
+		return nil
+	}
+	s.mutex.Lock()
+	previous, staged := s.state.Load(), s.CloneInMemory()
+	err := staged.InstallUpdates(reply)
+	next := staged.state.Load()
+	s.state.Store(next)
+	s.mutex.Unlock()
+	if next == previous {
+		return err
+	}
+	onInstall()
+	diskErr := s.updateState(false, func(*storeState) error { return nil })
+	if err != nil {
+		return err
+	}
+	return diskErr
+}

@@ -4,107 +4,160 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/sentinel"
 )
 
 const (
 	// confirmationLifetime is how long a client uses a map before it must hear from a majority of
 	// sites again. Servers that the administrator retired may have been breached since.
 	confirmationLifetime = 24 * time.Hour
-	// confirmationRetryInterval separates attempts on a site whose servers all failed.
-	confirmationRetryInterval = 200 * time.Millisecond
-	// siteHedgeDelay is how long a site's server may be silent before the next one is asked.
-	siteHedgeDelay = time.Second
+	// An expired confirmation asks all missing sites at once, at intervals that double up to maxRoundInterval.
+	minRoundInterval = 250 * time.Millisecond
+	maxRoundInterval = 8 * time.Second
 )
 
-func (c *Coordinator) setConfirmedAt(confirmedAt time.Time) {
-	// A time in the future means that the wall clock was wrong, so the age is unknown.
-	if age := time.Since(confirmedAt); age > -time.Hour && age < confirmationLifetime {
-		c.confirmedUntil.Store(int64(clock.Now() + confirmationLifetime - max(age, 0)))
+// confirmation records which sites have shown that they have no newer map. Its times are values of clock.Now.
+type confirmation struct {
+	expiresAt atomic.Int64
+
+	mutex      sync.Mutex
+	clusterMap *cluster.Map
+	askedAt    map[string]time.Duration // by site: when its latest answered request under clusterMap was sent
+	lastErr    error
+
+	asking        chan struct{} // a semaphore that guards the fields below
+	nextRoundAt   time.Duration
+	roundInterval time.Duration
+}
+
+func (f *confirmation) isValid() bool { return int64(clock.Now()) < f.expiresAt.Load() }
+
+// extend takes the age of a confirmation. A negative one means that the wall clock was wrong, so the age is unknown.
+func (f *confirmation) extend(age time.Duration) (isExtended bool) {
+	expiresAt := int64(clock.Now() + confirmationLifetime - max(age, 0))
+	isExtended = age > -time.Hour && age < confirmationLifetime && expiresAt > f.expiresAt.Load()
+	if isExtended {
+		f.expiresAt.Store(expiresAt)
+	}
+	return isExtended
+}
+
+// groupBySite returns the servers of each site, in the order of the sites' names.
+func groupBySite(clusterMap *cluster.Map) (sites [][]cluster.Server) {
+	byName := map[string][]cluster.Server{}
+	for _, server := range clusterMap.Servers {
+		byName[server.Site] = append(byName[server.Site], server)
+	}
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		sites = append(sites, byName[name])
+	}
+	return sites
+}
+
+// askSite exchanges maps with server, and counts its site if clusterMap is still the current map afterwards.
+func (c *Coordinator) askSite(clusterMap *cluster.Map, server cluster.Server, isNeeded func() bool, done func(error)) {
+	f, askedAt := &c.confirmation, clock.Now()
+	c.Engine.Exchange(server, isNeeded, func(_ *wire.Reply, err error) {
+		defer done(err)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if err != nil {
+			f.lastErr = fmt.Errorf("%s: %w", server.ID, sentinel.Mask(err))
+		} else if c.Map() == clusterMap {
+			c.countSiteLocked(clusterMap, server.Site, askedAt)
+		}
+	})
+}
+
+// countSiteLocked dates the confirmation from the oldest request that a majority of the sites needs.
+func (c *Coordinator) countSiteLocked(clusterMap *cluster.Map, site string, askedAt time.Duration) {
+	f := &c.confirmation
+	if f.clusterMap != clusterMap {
+		f.clusterMap, f.askedAt = clusterMap, map[string]time.Duration{}
+	}
+	f.askedAt[site] = max(f.askedAt[site], askedAt)
+	majority := len(clusterMap.GetSites())/2 + 1
+	if len(f.askedAt) < majority {
+		return
+	}
+	wasValid, age := f.isValid(), clock.Now()-slices.Sorted(maps.Values(f.askedAt))[len(f.askedAt)-majority]
+	confirmedAt := time.Now().Add(-age)
+	if f.extend(age) && (!wasValid || confirmedAt.Sub(c.options.Store.ConfirmedAt()) > time.Hour) {
+		c.StartTask(func(context.Context) {
+			if err := c.options.Store.MarkConfirmed(confirmedAt); err != nil {
+				c.options.Logger.Warn("cannot record the map's confirmation", "error", err)
+			}
+		})
 	}
 }
 
-// getConfirmationMargin returns the time until the map's confirmation expires.
-func (c *Coordinator) getConfirmationMargin() time.Duration {
-	return time.Duration(c.confirmedUntil.Load()) - clock.Now()
+// listMissingSites returns the sites without a recent answer, and the latest failure.
+func (f *confirmation) listMissingSites(clusterMap *cluster.Map) (missing [][]cluster.Server, lastErr error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.DeleteFunc(groupBySite(clusterMap), func(site []cluster.Server) bool {
+		askedAt, isFound := f.askedAt[site[0].Site]
+		return isFound && f.clusterMap == clusterMap && clock.Now()-askedAt < confirmationLifetime/2
+	}), f.lastErr
 }
 
-// ensureMapConfirmed returns once the map's confirmation lasts for at least margin.
-func (c *Coordinator) ensureMapConfirmed(ctx context.Context, margin time.Duration) error {
-	if c.getConfirmationMargin() > margin {
+// ensureMapConfirmed returns once the map's confirmation is valid.
+func (c *Coordinator) ensureMapConfirmed(ctx context.Context) error {
+	f := &c.confirmation
+	if f.isValid() {
 		return nil
 	}
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.background, cancel)()
 	select {
-	case c.confirmation <- struct{}{}:
-		defer func() { <-c.confirmation }()
+	case f.asking <- struct{}{}:
+		c.askUntilConfirmed(ctx)
+		<-f.asking
 	case <-ctx.Done():
-		return fmt.Errorf("cluster map is not confirmed: %w", ctx.Err())
 	}
-	for c.getConfirmationMargin() <= margin {
-		clusterMap, startTime := c.Map(), time.Now()
-		if err := c.contactSiteMajority(ctx, clusterMap); err != nil {
-			return err
+	if f.isValid() {
+		return nil
+	}
+	missing, lastErr := f.listMissingSites(c.Map())
+	return fmt.Errorf("cluster map was last confirmed over %v ago, and %d of %d sites have not answered: %w",
+		confirmationLifetime, len(missing), len(c.Map().GetSites()), errors.Join(ctx.Err(), lastErr))
+}
+
+func (c *Coordinator) askUntilConfirmed(ctx context.Context) {
+	f, answers := &c.confirmation, make(chan struct{}, 1)
+	signal := func(error) {
+		select {
+		case answers <- struct{}{}:
+		default:
 		}
-		if c.Map() == clusterMap {
-			c.setConfirmedAt(startTime)
-			if err := c.options.Store.MarkConfirmed(startTime); err != nil {
-				c.options.Logger.Warn("cannot record the map's confirmation", "error", err)
+	}
+	for askedMap := c.Map(); !f.isValid() && ctx.Err() == nil; {
+		if clusterMap := c.Map(); clusterMap != askedMap || clock.Now() >= f.nextRoundAt {
+			f.roundInterval = min(max(2*f.roundInterval, minRoundInterval), maxRoundInterval)
+			askedMap, f.nextRoundAt = clusterMap, clock.Now()+clock.AddJitter(f.roundInterval, rand.Uint64())
+			missing, _ := f.listMissingSites(clusterMap)
+			for _, site := range missing {
+				c.askSite(clusterMap, site[rand.N(len(site))], func() bool { return ctx.Err() == nil }, signal)
 			}
 		}
-	}
-	return nil
-}
-
-// contactSiteMajority exchanges maps with one server in each of a majority of clusterMap's sites.
-// It returns early if that installs a newer map.
-func (c *Coordinator) contactSiteMajority(ctx context.Context, clusterMap *cluster.Map) error {
-	sites := map[string][]cluster.Server{}
-	for _, description := range clusterMap.Servers {
-		sites[description.Site] = append(sites[description.Site], description)
-	}
-	var contacting sync.WaitGroup
-	defer contacting.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	outcomes := make(chan error, len(sites))
-	for _, servers := range sites {
-		contacting.Go(func() { outcomes <- c.contactSite(ctx, servers) })
-	}
-	var failures []error
-	for confirmedCount := 0; confirmedCount <= len(sites)/2 && c.Map() == clusterMap; {
-		if confirmedCount+len(failures) == len(sites) {
-			return fmt.Errorf("cluster map was last confirmed over %v ago, and only %d of %d sites answered: %w",
-				confirmationLifetime, confirmedCount, len(sites), errors.Join(failures...))
-		}
-		if err := <-outcomes; err != nil {
-			failures = append(failures, err)
-		} else {
-			confirmedCount++
+		select {
+		case <-answers:
+		case <-time.After(min(f.nextRoundAt-clock.Now(), minRoundInterval)): // An earlier caller's request may be answered.
+		case <-ctx.Done():
 		}
 	}
-	return nil
-}
-
-// contactSite tries a site's servers in turn until one completes an exchange or ctx ends.
-func (c *Coordinator) contactSite(ctx context.Context, servers []cluster.Server) error {
-	for attempt := 0; ; attempt++ {
-		description := servers[attempt%len(servers)]
-		attemptContext, cancel := context.WithTimeout(ctx, siteHedgeDelay*time.Duration(1+attempt/len(servers)))
-		_, err := c.Exchange(attemptContext, description)
-		cancel()
-		if err == nil {
-			return nil
-		}
-		if !clock.Sleep(ctx, clock.AddJitter(confirmationRetryInterval, rand.Uint64())) {
-			return fmt.Errorf("%s: %w", description.ID, err)
-		}
+	if f.isValid() {
+		f.roundInterval, f.nextRoundAt = 0, 0
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"net"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
@@ -43,11 +42,9 @@ type Options struct {
 // Coordinator is safe for concurrent use.
 type Coordinator struct {
 	*engine.Engine
-	options   Options
-	transport *transportclient.Client
-	// confirmedUntil is the clock.Now value at which the map's confirmation expires.
-	confirmedUntil atomic.Int64
-	confirmation   chan struct{} // semaphore: one confirmation runs at a time
+	options      Options
+	transport    *transportclient.Host
+	confirmation confirmation
 
 	background     context.Context // ends at Close
 	stopBackground context.CancelFunc
@@ -63,7 +60,7 @@ func Open(ctx context.Context, options Options) (*Coordinator, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	c := &Coordinator{options: options, confirmation: make(chan struct{}, 1)}
+	c := &Coordinator{options: options, confirmation: confirmation{asking: make(chan struct{}, 1)}}
 	c.transport = openTransport(ctx, options)
 	c.Engine = engine.New(engine.Options{
 		Store: options.Store, Clock: clock.System{}, Random: rand.Uint64, NewLink: c.newLink, Logger: options.Logger,
@@ -74,7 +71,7 @@ func Open(ctx context.Context, options Options) (*Coordinator, error) {
 		},
 	})
 	c.background, c.stopBackground = context.WithCancel(context.Background())
-	c.setConfirmedAt(options.Store.ConfirmedAt())
+	c.confirmation.extend(time.Since(options.Store.ConfirmedAt()))
 	c.StartTask(c.runMaintenance)
 	c.StartTask(func(ctx context.Context) { options.Credentials.WatchFiles(ctx, options.Logger) })
 	return c, nil

@@ -8,70 +8,48 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	transportclient "pickett.example/maskstore/internal/transport/client"
 )
 
 const (
-	// connectInterval separates background connections, so that the workstations of a whole
-	// site can start together, and a one-shot command connects to little more than one group.
-	connectInterval = 50 * time.Millisecond
-	// maxConnectWait is how long one background connection may delay the next.
-	maxConnectWait = 10 * time.Second
-	// pollInterval separates exchanges with one random server, which bring new maps and revocations.
+	// backgroundDelay precedes the background handshakes, so that a one-shot command connects to only one group.
+	backgroundDelay = 100 * time.Millisecond
+	// pollInterval separates the exchanges with one server, which bring new maps and revocations, and confirm the map.
 	pollInterval = time.Minute
-	// saveInterval separates the writes of renewed cookies.
-	saveInterval = time.Hour
-	// renewalMargin is how long before its expiry the map's confirmation is renewed.
-	renewalMargin = confirmationLifetime / 2
 	// connectConcurrency bounds the handshakes of WaitUntilConnected.
 	connectConcurrency = 16
+	probePollInterval  = 2 * time.Millisecond
 )
 
-// runMaintenance connects to every server once, and then polls and renews cookies until ctx ends.
+// runMaintenance obtains the missing cookies, and then polls the sites in turn and renews cookies until ctx ends.
 func (c *Coordinator) runMaintenance(ctx context.Context) {
-	needsCookie := func(s cluster.Server) bool { return c.transport.NeedsCookie(s.ID, s.Address) }
-	c.connectInBackground(ctx, func(s cluster.Server) bool { return needsCookie(s) || !c.GetPeer(s).Health().Connected })
-	c.transport.WaitForProbes(ctx)
-	c.logSaveError(c.transport.SaveState())
-	saves := rate.Sometimes{Interval: saveInterval}
-	for clock.Sleep(ctx, clock.AddJitter(pollInterval, rand.Uint64())) {
-		c.poll(ctx)
-		renewalContext, cancel := context.WithTimeout(ctx, maxConnectWait) // Servers that are down must not delay the next poll.
-		c.connectInBackground(renewalContext, needsCookie)
-		cancel()
-		saves.Do(func() { c.logSaveError(c.transport.SaveState()) })
+	if !clock.Sleep(ctx, backgroundDelay) {
+		return
 	}
-}
-
-// connectInBackground keeps one handshake in progress, so that it slows down when the servers do. At a fixed
-// rate, thousands of clients that start together make most handshakes time out; see journal/scale-bottlenecks.md.
-func (c *Coordinator) connectInBackground(ctx context.Context, needsHandshake func(cluster.Server) bool) {
 	servers := c.Map().Servers
 	for _, index := range rand.Perm(len(servers)) {
-		var waitUntil time.Duration
-		for needsHandshake(servers[index]) && (waitUntil == 0 || clock.Now() < waitUntil) {
-			if !clock.Sleep(ctx, clock.AddJitter(connectInterval/2, rand.Uint64())) {
-				return
-			}
-			if waitUntil == 0 {
-				waitUntil = clock.Now() + maxConnectWait
-				c.GetPeer(servers[index]).Connect()
-			}
-		}
+		c.GetPeer(servers[index]).Connect()
+	}
+	for turn := rand.N(1 << 20); clock.Sleep(ctx, clock.AddJitter(pollInterval, rand.Uint64())); turn++ {
+		clusterMap := c.Map()
+		sites := groupBySite(clusterMap)
+		site := sites[turn%len(sites)]
+		c.askSite(clusterMap, site[rand.N(len(site))], nil, func(error) {})
+		c.DisconnectRevokedServers()
+		c.transport.Maintain(listServers(clusterMap))
+		c.logSaveError(c.transport.SaveState())
 	}
 }
 
-func (c *Coordinator) poll(ctx context.Context) {
-	c.DisconnectRevokedServers()
-	servers := c.Map().Servers
-	c.RequestExchange(servers[rand.N(len(servers))])
-	if err := c.ensureMapConfirmed(ctx, renewalMargin); err != nil && ctx.Err() == nil {
-		c.options.Logger.Warn("cannot confirm the cluster map", "error", err)
+func listServers(clusterMap *cluster.Map) (servers []transportclient.Server) {
+	for _, s := range clusterMap.Servers {
+		servers = append(servers, transportclient.Server{ID: s.ID, Address: s.Address})
 	}
+	return servers
 }
 
 // WaitUntilConnected completes one round trip with every server, and returns the failures.
@@ -92,6 +70,10 @@ func (c *Coordinator) WaitUntilConnected(ctx context.Context) error {
 			return nil
 		})
 	}
-	defer c.transport.WaitForProbes(ctx)
-	return errors.Join(connecting.Wait(), errors.Join(failures...))
+	err := errors.Join(connecting.Wait(), errors.Join(failures...))
+	for c.transport.IsProbing() && ctx.Err() == nil {
+		clock.Sleep(ctx, probePollInterval)
+	}
+	c.logSaveError(c.transport.SaveState())
+	return err
 }

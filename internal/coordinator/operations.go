@@ -52,7 +52,8 @@ func (c *Coordinator) Read(ctx context.Context, record wire.RecordID, options re
 	defer b.release()
 	options.SmallValueOnly = options.SmallValueOnly || ctx.Value(smallValueKey{}) != nil
 	b.Record, b.Read = record, options
-	if c.run(ctx, b); b.ReadResult.NeedsLargeValue {
+	c.run(ctx, b)
+	if b.ReadResult.NeedsLargeValue {
 		return register.ReadResult{}, ErrLargeValue
 	}
 	return b.ReadResult, b.Err
@@ -92,7 +93,7 @@ func (c *Coordinator) run(ctx context.Context, b *blockingOperation) {
 		timeout = min(time.Until(deadline), maxTimeout)
 	}
 	b.Deadline = clock.Now() + timeout
-	if err := cmp.Or(ctx.Err(), c.ensureMapConfirmed(ctx, 0)); err != nil {
+	if err := cmp.Or(ctx.Err(), c.ensureMapConfirmed(ctx)); err != nil {
 		b.Err = fmt.Errorf("%w: %w", register.ErrUnavailable, err)
 		return
 	}
@@ -112,25 +113,34 @@ func (c *Coordinator) run(ctx context.Context, b *blockingOperation) {
 const maxTimeout = 10 * 365 * 24 * time.Hour
 
 // Call sends one request to any server and returns its reply, or nil for a Commit.
-// It does not retry. The caller sets request.Map and checks the reply's status.
+// It does not retry after a refusal. The caller sets request.Map and checks the reply's status.
 func (c *Coordinator) Call(ctx context.Context, description cluster.Server, request *wire.Request) (*wire.Reply, error) {
-	return waitForReply(ctx, func(done func(*wire.Reply, error)) { c.Engine.Call(description, request, done) })
+	if request.Kind == wire.KindCommit {
+		peer, err := c.Enqueue(description, request, nil)
+		peer.Flush()
+		return nil, sentinel.Mask(err)
+	}
+	return waitForReply(ctx, func(isNeeded func() bool, done func(*wire.Reply, error)) {
+		c.Engine.Call(description, request, isNeeded, done)
+	})
 }
 
 // Exchange is the blocking form of Engine.Exchange.
 func (c *Coordinator) Exchange(ctx context.Context, description cluster.Server) (*wire.Reply, error) {
-	return waitForReply(ctx, func(done func(*wire.Reply, error)) { c.Engine.Exchange(description, done) })
+	return waitForReply(ctx, func(isNeeded func() bool, done func(*wire.Reply, error)) {
+		c.Engine.Exchange(description, isNeeded, done)
+	})
 }
 
-func waitForReply(ctx context.Context, start func(done func(*wire.Reply, error))) (*wire.Reply, error) {
+func waitForReply(ctx context.Context, start func(isNeeded func() bool, done func(*wire.Reply, error))) (*wire.Reply, error) {
 	type outcome struct {
 		reply *wire.Reply
 		err   error
 	}
 	outcomes := make(chan outcome, 1)
-	start(func(reply *wire.Reply, err error) { outcomes <- outcome{reply, err} })
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
+	start(func() bool { return ctx.Err() == nil }, func(reply *wire.Reply, err error) { outcomes <- outcome{reply, err} })
 	select {
 	case result := <-outcomes:
 		return result.reply, sentinel.Mask(result.err) // It may come from the caller's Dialer or socket.

@@ -14,10 +14,10 @@ import (
 // cookieFileName is the transport's file in the state directory.
 const cookieFileName = "cookies"
 
-func openTransport(ctx context.Context, options Options) *transportclient.Client {
-	clientOptions := transportclient.Options{
+func openTransport(ctx context.Context, options Options) *transportclient.Host {
+	clientOptions := transportclient.HostOptions{
 		Credentials: options.Credentials, IsRevoked: options.Store.IsRevoked, Dialer: options.Dialer,
-		GetFaultCount: func() int { return options.Store.Map().Thresholds().Faults },
+		Thresholds: options.Store.Map().Thresholds(),
 	}
 	if options.StateDirectory != "" {
 		clientOptions.StateFile = filepath.Join(options.StateDirectory, cookieFileName)
@@ -27,7 +27,7 @@ func openTransport(ctx context.Context, options Options) *transportclient.Client
 	} else {
 		clientOptions.PacketConn = conn
 	}
-	return transportclient.NewClient(clientOptions)
+	return transportclient.Open(clientOptions)
 }
 
 // listenPacket returns nil if the client must not send datagrams.
@@ -43,7 +43,7 @@ func listenPacket(ctx context.Context, options Options) (conn net.PacketConn, er
 }
 
 func (c *Coordinator) newLink(description cluster.Server, receiver rpc.Receiver) rpc.Link {
-	return c.transport.NewLink(description.ID, description.Address, receiver)
+	return c.transport.NewLink(transportclient.Server{ID: description.ID, Address: description.Address}, receiver)
 }
 
 // GetTransportStats returns the transport's totals.

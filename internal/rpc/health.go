@@ -11,6 +11,9 @@ const (
 	restartSampleCount = 3
 	restartTime        = 500 * time.Millisecond
 
+	// minTimeoutMargin is the least time by which a timeout exceeds the mean round trip. A busy server's jitter reaches it.
+	minTimeoutMargin = 20 * time.Millisecond
+
 	// MaxReportAge is how long after a round trip further requests report its queueing delay to the server.
 	MaxReportAge = 100 * time.Millisecond
 	// baseRoundTripRiseTime is the time in which the shortest round trip follows a change to a longer route.
@@ -20,6 +23,7 @@ const (
 // Health is a snapshot of a Peer. Its times are values of the Peer's clock.
 type Health struct {
 	Connected bool
+	IsLossy   bool // see LinkLossy
 	// RoundTrip and RoundTripDeviation are moving averages over the lookups (Read, Query and Fetch),
 	// including those answered after their timeout. The first connection seeds them.
 	RoundTrip          time.Duration
@@ -28,6 +32,11 @@ type Health struct {
 	// WaitingSince is when the current silence began, or 0 if no request is unanswered.
 	// A request still counts as unanswered for some seconds after its timeout.
 	WaitingSince time.Duration
+}
+
+// GetTimeout returns the time after which a lookup without a reply may have been lost.
+func (h Health) GetTimeout() time.Duration {
+	return h.RoundTrip + max(2*h.RoundTripDeviation, minTimeoutMargin+h.RoundTrip/8)
 }
 
 // healthEstimator has one writer at a time. getHealth reads only its atomic fields.
@@ -44,7 +53,8 @@ type healthEstimator struct {
 
 func (h *healthEstimator) getHealth(state LinkState) Health {
 	return Health{
-		Connected:          state == LinkConnected,
+		Connected:          state >= LinkConnected,
+		IsLossy:            state == LinkLossy,
 		RoundTrip:          time.Duration(h.roundTrip.Load()),
 		RoundTripDeviation: time.Duration(h.roundTripDeviation.Load()),
 		LastReplyAt:        time.Duration(h.lastReplyAt.Load()),

@@ -35,6 +35,7 @@ const (
 	LinkDisconnected LinkState = iota // a request needs a handshake
 	LinkConnecting                    // requests wait, and do not time out
 	LinkConnected
+	LinkLossy // connected, but a request may be lost and need Repeat
 )
 
 // Attempt describes one transmission of a request. Its times are values of the Peer's clock.
@@ -46,8 +47,6 @@ type Attempt struct {
 	// Deadline is the time after which the Link and the server should drop the request.
 	// It does not apply to a request that has to wait for the Link to connect.
 	Deadline time.Duration
-	// WaitingCount is the number of earlier requests that are unanswered and have not timed out.
-	WaitingCount int32
 	// QueueingDelay replaces Request.QueueingDelay.
 	QueueingDelay time.Duration
 }
@@ -62,14 +61,14 @@ type Link interface {
 	Flush()
 	// State takes no lock.
 	State() LinkState
-	// Identity returns the identity in the server's certificate, if the Link is connected.
+	// Repeat implements Peer.Repeat for one request, whose reply normally takes at most timeout.
+	Repeat(id uint64, timeout time.Duration, repetition Repetition) (nextAt time.Duration)
+	// Identity returns the identity in the server's certificate, if the Link has a connection.
 	Identity() (pki.Identity, bool)
-	// Connect starts connecting in the background, after any backoff.
+	// Connect prepares the Link in the background, so that a later request needs no handshake.
 	Connect()
-	// Abort ends the connection as if the network had failed with err, so that the Link replaces it.
+	// Abort ends the connections as if the network had failed with err. Only the next Send or Connect opens another.
 	Abort(err error)
-	// Disconnect ends the connection with ErrClosed. Only the next Send or Connect opens another.
-	Disconnect()
 	// Close transmits what is queued until ctx ends, and returns after its last call of the Receiver.
 	Close(ctx context.Context)
 }
@@ -78,6 +77,8 @@ type Link interface {
 type Receiver interface {
 	// HandleConnect precedes the change to LinkConnected. roundTrip is an estimate, or 0 if there is none.
 	HandleConnect(now, roundTrip time.Duration)
+	// HandleDelayedSend precedes the reply to a transmission that the Link made at sentAt, long after Send.
+	HandleDelayedSend(id uint64, sentAt time.Duration)
 	// HandleReply does not retain reply. It returns false if reply is a duplicate or answers no recent request.
 	HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool)
 	// HandleProgress reports input that completed no reply, and so shows only that the connection works.
@@ -88,4 +89,6 @@ type Receiver interface {
 	HandleFailure(firstID, lastID uint64, err error)
 	// HandleBatchEnd follows one or more calls of HandleReply.
 	HandleBatchEnd()
+	// Health takes no lock, so the Link may hold its own.
+	Health() Health
 }

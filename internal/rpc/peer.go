@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -93,7 +94,7 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	timeout += GetTransferTime(p.largeBytes + largeBytes)
-	attempt := Attempt{QueuedAt: now, Deadline: now + timeout, WaitingCount: p.waitingCount, QueueingDelay: p.health.getQueueingDelay(now)}
+	attempt := Attempt{QueuedAt: now, Deadline: now + timeout, QueueingDelay: p.health.getQueueingDelay(now)}
 	if request.Kind == wire.KindStore || request.Kind == wire.KindCommit {
 		attempt.Deadline += writeGracePeriod
 	}
@@ -119,11 +120,11 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 	if request.Kind == wire.KindRead {
 		c.window = request.Window
 	}
-	if p.waitingCount++; p.health.waitingSince.Load() == 0 {
+	p.waitingCount++
+	p.largeBytes += largeBytes
+	p.silentSince = cmp.Or(p.silentSince, now)
+	if p.health.waitingSince.Load() == 0 {
 		p.health.waitingSince.Store(int64(now))
-	}
-	if p.largeBytes += largeBytes; p.silentSince == 0 {
-		p.silentSince = now
 	}
 	p.scheduleCheckLocked(now, min(timeout, silenceTimeout))
 	return nil
@@ -132,13 +133,13 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 // Flush transmits the queued requests without blocking.
 func (p *Peer) Flush() { p.link.Flush() }
 
-// Connect starts connecting in the background, after any backoff.
+// Connect prepares the Link in the background, so that a later request needs no handshake.
 func (p *Peer) Connect() { p.link.Connect() }
 
-// Disconnect closes the connection and fails its outstanding requests. The next Send or Connect opens a new one.
-func (p *Peer) Disconnect() { p.link.Disconnect() }
+// Abort closes the connections, and fails their outstanding requests with err.
+func (p *Peer) Abort(err error) { p.link.Abort(err) }
 
-// Identity returns the identity in the server's certificate, if the Peer is connected.
+// Identity returns the identity in the server's certificate, if the Peer has a connection.
 func (p *Peer) Identity() (pki.Identity, bool) { return p.link.Identity() }
 
 // Health takes no lock.
@@ -169,7 +170,8 @@ func (p *Peer) setStateLocked(c *call, state callState) {
 	case callTimedOut:
 		p.timedOutCount--
 	}
-	switch c.state = state; state {
+	c.state = state
+	switch state {
 	case callTimedOut:
 		p.timedOutCount++
 		c.handler = nil

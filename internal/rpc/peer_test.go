@@ -140,7 +140,7 @@ func TestFollowUpsAreBoundedInCountAndTime(t *testing.T) {
 
 	reply = f.sendRequest(wire.Request{Kind: wire.KindRead, Window: window}, time.Second)
 	f.deliverReply(reply)
-	f.advanceClock(window + followUpMargin + 1)
+	f.advanceClock(window + followUpTransitTime + 1)
 	f.deliverReply(&wire.Reply{Kind: wire.KindFollowUp, ID: reply.ID})
 	f.receiver.HandleFailure(0, reply.ID, ErrClosed)
 	f.expectEvents("Read")

@@ -9,8 +9,8 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// followUpMargin is how much longer than its Read's reply a follow-up may be in transit.
-const followUpMargin = 50 * time.Millisecond
+// followUpTransitTime is how much longer than its Read's reply a follow-up may be in transit.
+const followUpTransitTime = 50 * time.Millisecond
 
 // receiver implements Receiver, so that those methods are not part of the Peer's interface.
 type receiver struct{ *Peer }
@@ -26,6 +26,14 @@ func (r receiver) HandleConnect(now, roundTrip time.Duration) {
 		}
 	}
 	r.recordInputLocked(now)
+}
+
+func (r receiver) HandleDelayedSend(id uint64, sentAt time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if c := r.calls.findCall(id); c != nil {
+		c.queuedAt = sentAt
+	}
 }
 
 func (r receiver) HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool) {
@@ -73,8 +81,8 @@ func (r receiver) acceptReplyLocked(now time.Duration, c *call) {
 		return
 	}
 	r.setStateLocked(c, callAnswered)
-	c.expiresAt = r.timeouts.getTime(now) + c.window + followUpMargin
-	r.scheduleCheckLocked(now, c.window+followUpMargin+cleanupDelay)
+	c.expiresAt = r.timeouts.getTime(now) + c.window + followUpTransitTime
+	r.scheduleCheckLocked(now, c.window+followUpTransitTime+cleanupDelay)
 }
 
 func (r receiver) HandleProgress(now time.Duration, partialBytes int) {
@@ -92,7 +100,8 @@ func (r receiver) HandleProgress(now time.Duration, partialBytes int) {
 
 // recordInputLocked ends the connection's silence. Another begins at once if replies are still due.
 func (r receiver) recordInputLocked(now time.Duration) {
-	if r.silentSince = 0; r.waitingCount > 0 {
+	r.silentSince = 0
+	if r.waitingCount > 0 {
 		r.silentSince = now
 	}
 }
@@ -106,8 +115,12 @@ func (r receiver) HandleFailure(firstID, lastID uint64, err error) {
 	var failed []call
 	now := r.clock.Now()
 	r.mutex.Lock()
-	for index := range r.calls.slots {
-		if c := &r.calls.slots[index]; c.state != callFree && firstID <= c.id && c.id <= lastID {
+	slots := r.calls.slots
+	if index := int(firstID % maxCallCount); firstID == lastID && index < len(slots) {
+		slots = slots[index : index+1]
+	}
+	for index := range slots {
+		if c := &slots[index]; c.state != callFree && firstID <= c.id && c.id <= lastID {
 			if c.state == callWaiting {
 				failed = append(failed, *c)
 			}

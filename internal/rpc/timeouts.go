@@ -77,7 +77,8 @@ func (p *Peer) scheduleCheckLocked(now, delay time.Duration) {
 func (p *Peer) checkTimeouts() {
 	now := p.clock.Now()
 	p.mutex.Lock()
-	if p.timerAt = 0; p.isClosed || p.link.State() == LinkConnecting {
+	p.timerAt = 0
+	if p.isClosed || p.link.State() == LinkConnecting {
 		p.scheduleCheckLocked(now, connectingCheckInterval)
 		p.mutex.Unlock()
 		return

@@ -140,7 +140,7 @@ func BenchmarkIdleConnections(b *testing.B) {
 	f.sendFromEveryClient(readRequest, 16)
 	reportMemory("3-after-16-values")
 	for _, peer := range f.peers {
-		peer.Disconnect()
+		f.disconnect(peer)
 	}
 	time.Sleep(time.Second)
 	f.reportCPU("resumed", *clientCount, func() { f.sendFromEveryClient(query, 1) })
@@ -187,26 +187,5 @@ func BenchmarkOpenLoopReads(b *testing.B) {
 	}
 	b.ReportMetric(100*float64(reconnectCount)/float64(len(latencies)), "%-reconnected")
 	b.ReportMetric(float64(failedCount.Load()), "failed")
-	b.ReportMetric(getResidentBytes(f.process.PID())/(1<<20), "server-MiB")
-}
-
-// BenchmarkRestart kills the server, starts it again after -duration, and waits until its idle clients have returned.
-func BenchmarkRestart(b *testing.B) {
-	f := newBenchmarkFixture(b)
-	f.sendFromEveryClient(readRequest, 1)
-	if err := f.process.Kill(); err != nil {
-		b.Fatal(err)
-	}
-	isConnected := func(peer *rpc.Peer) bool { return peer.Health().Connected }
-	f.waitUntil("every client is disconnected", func() bool { return !slices.ContainsFunc(f.peers, isConnected) })
-	time.Sleep(*loadDuration)
-	startedAt := time.Now()
-	f.startServer()
-	f.reportCPU("client", *clientCount, func() {
-		for _, peer := range f.peers {
-			f.waitUntil("the client has reconnected", func() bool { return isConnected(peer) })
-		}
-	})
-	b.ReportMetric(time.Since(startedAt).Seconds(), "s-until-all-connected")
 	b.ReportMetric(getResidentBytes(f.process.PID())/(1<<20), "server-MiB")
 }

@@ -3,41 +3,24 @@ package server
 import (
 	"net"
 	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/rpc"
 	transportclient "pickett.example/maskstore/internal/transport/client"
 	"pickett.example/maskstore/internal/transport/datagram"
 )
 
-func newDatagramClient(credentials *pki.Credentials, stateFile string) *transportclient.Client {
-	return transportclient.NewClient(transportclient.Options{
-		Credentials: credentials, PacketConn: must(net.ListenPacket("udp", "127.0.0.1:0")), StateFile: stateFile,
-		IsRevoked: func(pki.Identity) bool { return false }, GetFaultCount: func() int { return 0 },
-	})
+func newDatagramOptions(credentials *pki.Credentials, stateFile string) transportclient.HostOptions {
+	return transportclient.HostOptions{Credentials: credentials, PacketConn: must(net.ListenPacket("udp", "127.0.0.1:0")), StateFile: stateFile}
 }
 
 // obtainCookie returns the certificate under which the server issued a cookie to a new client.
 func (f *fixture) obtainCookie(credentials *pki.Credentials, stateFile string) (server pki.Identity, closeClient func()) {
-	client := newDatagramClient(credentials, stateFile)
-	peer := rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link {
-		return client.NewLink(f.process.ID, f.process.Address, receiver)
-	}})
-	closeClient = sync.OnceFunc(func() {
-		peer.Close(f.Context())
-		if err := client.Close(); err != nil {
-			f.Error(err)
-		}
-	})
-	f.Cleanup(closeClient)
+	peer, host, closeClient := f.openClient(newDatagramOptions(credentials, stateFile))
 	peer.Connect()
-	f.waitUntil("the client has a cookie", func() bool { return !client.NeedsCookie(f.process.ID, f.process.Address) })
-	server, _ = peer.Identity()
-	return server, closeClient
+	f.waitUntil("the client has a cookie", func() bool { return peer.Health().IsLossy })
+	return host.ExportRoutes()[0].Grant.Server, closeClient
 }
 
 // Revoking the previous certificate would not discard such a cookie, so a thief of its key could vote as the server.
@@ -71,9 +54,8 @@ func TestNewClientCertificateDiscardsTheCookies(t *testing.T) {
 	f.writeCertificate(identity, time.Hour, certificateFile, keyFile)
 	must(credentials.Reload())
 	closeClient()
-	restarted := newDatagramClient(credentials, stateFile)
-	defer restarted.Close()
-	if !restarted.NeedsCookie(f.process.ID, f.process.Address) {
+	_, restarted, _ := f.openClient(newDatagramOptions(credentials, stateFile))
+	if len(restarted.ExportRoutes()) > 0 {
 		t.Error("the keys of the previous certificate outlived its replacement and a restart")
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 	transportclient "pickett.example/maskstore/internal/transport/client"
+	"pickett.example/maskstore/internal/transport/tlsconn"
 )
 
 const testTimeout = 60 * time.Second
@@ -107,10 +108,30 @@ func (f *fixture) writeCertificate(identity pki.Identity, validity time.Duration
 }
 
 func (f *fixture) newPeer(credentials *pki.Credentials) *rpc.Peer {
-	options := transportclient.LinkOptions{Address: f.process.Address, TLSConfig: credentials.NewClientTLSConfig(f.process.ID, pki.RoleServer, nil)}
-	peer := rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link { return transportclient.NewLink(options, receiver) }})
-	f.Cleanup(func() { peer.Close(f.Context()) })
+	peer, _, _ := f.openClient(transportclient.HostOptions{Credentials: credentials})
 	return peer
+}
+
+func (f *fixture) openClient(options transportclient.HostOptions) (peer *rpc.Peer, host *transportclient.Host, closeClient func()) {
+	options.IsRevoked, options.Thresholds = func(pki.Identity) bool { return false }, f.clusterMap.Thresholds()
+	host = transportclient.Open(options)
+	peer = rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link {
+		return host.NewLink(transportclient.Server{ID: f.process.ID, Address: f.process.Address}, receiver)
+	}})
+	closeClient = sync.OnceFunc(func() {
+		peer.Close(f.Context())
+		if err := host.Close(); err != nil {
+			f.Error(err)
+		}
+	})
+	f.Cleanup(closeClient)
+	return peer, host, closeClient
+}
+
+// disconnect returns once the next request needs a handshake, and is not refused by the backoff.
+func (f *fixture) disconnect(peer *rpc.Peer) {
+	peer.Abort(tlsconn.ErrIdle)
+	f.waitUntil("the connection has ended", func() bool { return !peer.Health().Connected })
 }
 
 // resultFunction is a rpc.ReplyHandler.

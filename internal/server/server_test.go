@@ -76,7 +76,7 @@ func TestRevocationRefusesOpenResumedAndNewConnections(t *testing.T) {
 		}
 	}
 	expectRefusal("open", revoked)
-	revoked.Disconnect()
+	f.disconnect(revoked)
 	expectRefusal("resumed", revoked)
 	expectRefusal("new", f.newPeer(credentials))
 	stop()
@@ -102,7 +102,7 @@ func TestCertificateIsReloaded(t *testing.T) {
 	f.runServer(Options{})
 	peer := f.newPeer(f.newCredentials(pki.RoleClient))
 	getIdentity := func() pki.Identity {
-		peer.Disconnect()
+		f.disconnect(peer)
 		f.expectStatus(peer, wire.Request{Kind: wire.KindStatus}, wire.StatusOK)
 		identity, _ := peer.Identity()
 		return identity

@@ -1,18 +1,16 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clustertest"
-	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/devcluster"
-	"pickett.example/maskstore/internal/protocol/register"
-	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // selectIDs returns the IDs of the members whose state or verdict is expected.
@@ -96,19 +94,14 @@ func (c commandLine) namesBothForgers() bool {
 func TestServersThatLieOnlyToClientsAreNamed(t *testing.T) {
 	t.Parallel()
 	cluster, cli := startClusterWithForgers(t, "forge-to-clients")
-	files, err := config.LoadClient(cluster.ClientConfigPath())
+	config, err := maskstore.LoadConfig(cluster.ClientConfigPath())
 	requireNoError(t, err)
-	credentials, store, err := files.Open()
-	requireNoError(t, err)
-	client, err := coordinator.Open(t.Context(), coordinator.Options{Credentials: credentials, Store: store})
+	client, err := maskstore.Open(t.Context(), config)
 	requireNoError(t, err)
 	defer client.Close()
 	waitUntil(t, "status names both forgers", func() bool {
-		if result, err := client.Read(t.Context(), wire.RecordID{1}, register.ReadOptions{}); err != nil || !result.Version.IsZero() {
-			t.Fatalf("Read returned %v and %v, expected the zero version", result.Version, err)
-		}
-		for _, server := range client.Map().Servers { // the polls of several minutes
-			client.RequestExchange(server)
+		if _, err := client.Get(t.Context(), "absent"); !errors.Is(err, maskstore.ErrNotFound) {
+			t.Fatalf("Get returned %v, expected ErrNotFound", err)
 		}
 		return cli.namesBothForgers()
 	})

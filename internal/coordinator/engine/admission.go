@@ -63,7 +63,6 @@ type scheduler struct {
 	unflushed      []*server
 	activity       activityMeter
 	deadlines      deadlineFilter
-	retries        retryBudget
 }
 
 func (s *scheduler) submit(o *Operation) {
@@ -97,7 +96,7 @@ func (s *scheduler) assignJobLocked(o *Operation) {
 	j := newJob(s.engine, o)
 	s.jobCount++
 	j.number, j.load = s.jobCount, s.getLoadLocked(o.calledAt)
-	s.retries.deposit(1)
+	s.engine.retries.Earn(o.calledAt, retryRefillPause, retryCapacityPerOperation*s.operationCount)
 	if isShareable {
 		s.reads[o.Record] = j
 	}
@@ -125,12 +124,6 @@ func (s *scheduler) hasFreeSlotLocked() bool {
 		return s.freeSlotCount > s.limits.SlotCount*3/4
 	}
 	return s.freeSlotCount > 0
-}
-
-func (s *scheduler) isBusy() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.activity.isBusy()
 }
 
 func (s *scheduler) enqueueLocked(j *job) {

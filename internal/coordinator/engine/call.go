@@ -7,10 +7,10 @@ import (
 )
 
 // callbackHandler adapts a function to rpc.ReplyHandler.
-type callbackHandler func(*wire.Reply, error)
+type callbackHandler struct{ callback func(*wire.Reply, error) }
 
-func (h callbackHandler) HandleReply(_ uint64, reply *wire.Reply) { h(reply.Clone(), nil) }
-func (h callbackHandler) HandleFailure(_ uint64, err error)       { h(nil, err) }
+func (h *callbackHandler) HandleReply(_ uint64, reply *wire.Reply) { h.callback(reply.Clone(), nil) }
+func (h *callbackHandler) HandleFailure(_ uint64, err error)       { h.callback(nil, err) }
 
 // Enqueue queues one request for any server, and returns the connection, which the caller flushes.
 // Unless it returns an error or the request is a Commit, callback is called exactly once, on a
@@ -20,13 +20,19 @@ func (e *Engine) Enqueue(description cluster.Server, request *wire.Request, call
 	if request.Kind == wire.KindCommit {
 		return peer, peer.Send(request, nil, 0, DefaultTimeout)
 	}
-	return peer, peer.Send(request, callbackHandler(callback), 0, DefaultTimeout)
+	return peer, peer.Send(request, &callbackHandler{callback}, 0, DefaultTimeout)
 }
 
-// Call is Enqueue with a flush. It passes every error to callback, also from inside Call, and nil for a Commit.
-func (e *Engine) Call(description cluster.Server, request *wire.Request, callback func(*wire.Reply, error)) {
-	peer, err := e.Enqueue(description, request, callback)
-	if peer.Flush(); err != nil || request.Kind == wire.KindCommit {
+// Call sends one request that has a reply, and passes that or any error to callback, also from inside Call.
+// If the request may have been lost, it is repeated as long as isNeeded, which may be nil, returns true.
+func (e *Engine) Call(description cluster.Server, request *wire.Request, isNeeded func() bool, callback func(*wire.Reply, error)) {
+	peer, handler := e.GetPeer(description), &callbackHandler{callback}
+	if err := peer.Send(request, handler, 0, DefaultTimeout); err != nil {
 		callback(nil, err)
+		return
+	}
+	peer.Flush()
+	if isNeeded != nil {
+		peer.RepeatWhile(handler, rpc.Repetition{Budget: e.retries, StallsAt: e.options.Clock.Now() + rpc.StallTime}, isNeeded)
 	}
 }

@@ -60,6 +60,10 @@ type Engine struct {
 	isStopped atomic.Bool
 	scheduler scheduler
 	planner   planner
+	retries   *rpc.Budget
+	// accusationRounds limits the calls of sendAccusations.
+	accusationRounds *rpc.Budget
+	nextExchangeAt   atomic.Int64 // see exchangeMaps
 	// loggedEpoch keeps concurrent exchanges that bring one map from each logging it.
 	loggedEpoch atomic.Uint64
 
@@ -77,6 +81,8 @@ type view struct {
 // New returns an Engine that has not contacted any server.
 func New(options Options) *Engine {
 	e := &Engine{options: options, serversByKey: map[cluster.Server]*server{}}
+	e.retries = rpc.NewBudget(retryCapacity, retryRefillInterval)
+	e.accusationRounds = rpc.NewBudget(options.Store.Map().Faults, accusationInterval)
 	s := &e.scheduler
 	s.engine, s.limits, s.reads = e, cmp.Or(options.Limits, DefaultLimits), map[wire.RecordID]*job{}
 	s.freeSlotCount, s.boundStartBatch = s.limits.SlotCount, s.startBatch
@@ -94,13 +100,6 @@ func (e *Engine) Stop() (peers []*rpc.Peer) {
 
 // GetPeer returns the peer of any server, also of one outside the map.
 func (e *Engine) GetPeer(description cluster.Server) *rpc.Peer { return e.getServer(description).peer }
-
-// HasPeer reports whether the engine has used the server.
-func (e *Engine) HasPeer(description cluster.Server) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.serversByKey[description] != nil
-}
 
 // getView follows the store, in which other components may install maps too.
 func (e *Engine) getView() *view {

@@ -22,6 +22,8 @@ const (
 	maxExclusionDoublings = 6
 	// auditInterval limits the extra reads that test one server's claims.
 	auditInterval = 2 * time.Second
+	// A client tells a whole group about b liars at once, and then once in each accusationInterval.
+	accusationInterval = 10 * time.Second
 )
 
 // Evidence is what one client has observed of one server. A correct server can lag,
@@ -121,19 +123,19 @@ func (e *Engine) recordForgery(s *server, record wire.RecordID, kind wire.Forger
 	if claimInterval(&s.excludedUntil, e.options.Clock.Now(), minExclusionTime<<min(s.exclusionCount.Load(), maxExclusionDoublings)) {
 		s.exclusionCount.Add(1)
 		s.unsentAccusationCount.Store(int32(e.options.Store.Map().GroupSize))
-		e.options.Go(func() { e.hastenAccusation(s, record) })
+		e.options.Go(func() { e.sendAccusations(s, record) })
 	}
 }
 
-// hastenAccusation lets a busy client exchange maps with the group at once. An idle one waits for its polls, because
-// each exchange costs it a TLS handshake, and thousands of workstations catch a liar within the same second.
-func (e *Engine) hastenAccusation(accused *server, record wire.RecordID) {
-	if !e.scheduler.isBusy() {
+// sendAccusations exchanges maps with the other members of record's group, so that b+1 sites relay
+// the accusations even if the client is about to close. Beyond its budget, it leaves them to later exchanges.
+func (e *Engine) sendAccusations(accused *server, record wire.RecordID) {
+	if accused.unsentAccusationCount.Load() <= 1 || !e.accusationRounds.TryWithdraw(e.options.Clock.Now()) {
 		return
 	}
 	for _, member := range e.appendMembers(nil, e.getView(), record) {
 		if member != accused {
-			e.RequestExchange(member.Server)
+			e.Exchange(member.Server, nil, func(*wire.Reply, error) {})
 		}
 	}
 }

@@ -70,7 +70,15 @@ func TestLiarsDelayReadsNoMoreThanStoppedServers(t *testing.T) {
 }
 
 func TestProvenLiarIsNoLongerAsked(t *testing.T) {
-	f, requestCount := newFixture(t, DefaultLimits), 0
+	f, requestCount, accusationCounts := newFixture(t, DefaultLimits), 0, map[int]int{}
+	for member, link := range f.links {
+		link.alter = func(request *wire.Request, _ *wire.Reply) time.Duration {
+			if request.Kind == wire.KindExchange {
+				accusationCounts[member] += len(request.Control.Accusations)
+			}
+			return 0
+		}
+	}
 	f.links[0].alter = func(_ *wire.Request, reply *wire.Reply) time.Duration {
 		requestCount++
 		reply.Committed.Counter++
@@ -83,18 +91,12 @@ func TestProvenLiarIsNoLongerAsked(t *testing.T) {
 	requireEqual(t, "number of requests, which are one read and its audit,", requestCount, 2)
 	requireEqual(t, "FalseCommits", f.Evidence()[0].FalseCommits, 1)
 
-	requireEqual(t, "number of Exchanges that an idle client starts", f.requestCounts[wire.KindExchange], 0)
-	accusationCount := 0
-	f.links[1].alter = func(request *wire.Request, reply *wire.Reply) time.Duration {
-		accusationCount += len(request.Control.Accusations)
-		reply.Map, reply.Control = request.Map, &wire.ControlReply{}
-		return 0
-	}
+	requireEqual(t, "number of members that an idle client has told", len(accusationCounts), len(f.links)-1)
 	for range 2 * len(f.links) {
-		f.RequestExchange(f.options.Store.Map().Servers[1])
+		f.Exchange(f.options.Store.Map().Servers[1], nil, func(*wire.Reply, error) {})
 		f.runFor(time.Second)
 	}
-	requireEqual(t, "number of polls with an accusation", accusationCount, len(f.links))
+	requireEqual(t, "number of accusations to the polled member", accusationCounts[1], 2)
 }
 
 func TestInvalidMapsAreFetchedRarely(t *testing.T) {
@@ -106,6 +108,13 @@ func TestInvalidMapsAreFetchedRarely(t *testing.T) {
 		return 0
 	}
 	f.measureP99(1, time.Millisecond)
+	requireEqual(t, "number of Exchanges", f.requestCounts[wire.KindExchange], 0)
+
+	// The operations now stall, and so ask the only server that refuses the map.
+	for _, link := range f.links[1:] {
+		link.alter = dropEveryReply
+	}
+	f.runFor(invalidExchangeInterval)
 	requireEqual(t, "number of Exchanges", f.requestCounts[wire.KindExchange], 1)
 }
 

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 const (
@@ -18,19 +20,33 @@ const (
 
 // Exchange brings whichever of this client and the server is behind up to the other's signed map and revocation
 // list. It calls done once, with an error or the server's last reply, whose Map and RevocationVersion are durable there.
-func (e *Engine) Exchange(description cluster.Server, done func(*wire.Reply, error)) {
+// isNeeded is that of Call.
+func (e *Engine) Exchange(description cluster.Server, isNeeded func() bool, done func(*wire.Reply, error)) {
+	e.exchange(description, isNeeded, func() {}, done)
+}
+
+// exchange calls onInstall once the server's documents are in effect, which is before they are on disk.
+func (e *Engine) exchange(description cluster.Server, isNeeded func() bool, onInstall func(), done func(*wire.Reply, error)) {
+	send := func(request *wire.Request, done func(*wire.Reply, error)) {
+		e.Call(description, request, isNeeded, func(reply *wire.Reply, err error) {
+			if err == nil && reply.Status != wire.StatusOK {
+				reply, err = nil, fmt.Errorf("map exchange refused: %v", reply.Status)
+			}
+			done(reply, err)
+		})
+	}
 	request, _ := e.options.Store.NewExchangeRequest(nil)
 	request.Control.Accusations = e.takeAccusations()
-	e.sendExchange(description, request, func(reply *wire.Reply, err error) {
+	send(request, func(reply *wire.Reply, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		e.options.Go(func() {
-			if err := e.install(reply); err != nil {
+			if err := e.install(reply, onInstall); err != nil {
 				done(nil, err)
 			} else if updates, hasUpdates := e.options.Store.NewExchangeRequest(reply); hasUpdates {
-				e.sendExchange(description, updates, done)
+				send(updates, done)
 			} else {
 				done(reply, nil)
 			}
@@ -38,42 +54,55 @@ func (e *Engine) Exchange(description cluster.Server, done func(*wire.Reply, err
 	})
 }
 
-// RequestExchange starts an Exchange, unless one with that server is in progress or has just ended.
-func (e *Engine) RequestExchange(description cluster.Server) {
-	s := e.getServer(description)
-	if !claimInterval(&s.nextExchangeAt, e.options.Clock.Now(), DefaultTimeout) {
-		return
+// exchangeMaps starts an exchange with one of the members that have refused the operation's map, and
+// returns when to call it again, or 0. The client as a whole asks one server at a time, and the next
+// after the first one's timeout. Up to b refusals may be lies, so they count only once the operation retries.
+func (x *execution) exchangeMaps(now time.Duration) (nextAt time.Duration) {
+	e, j := x.engine, x.job.Load()
+	x.doubtsMap = x.doubtsMap || x.wrongMap.Len() > x.view.clusterMap.Faults
+	if !x.doubtsMap {
+		return 0
 	}
-	e.Exchange(description, func(_ *wire.Reply, err error) {
+	for _, member := range x.buffers.order {
+		s := x.members[member]
+		if !x.wrongMap.Contains(int(member)) || int64(now) < s.nextExchangeAt.Load() {
+			continue
+		}
+		if claimInterval(&e.nextExchangeAt, now, min(s.peer.Health().GetTimeout(), rpc.StallTime)) {
+			x.wrongMap.Remove(int(member))
+			s.nextExchangeAt.Store(int64(now + DefaultTimeout))
+			e.options.Go(func() { e.exchangeForJob(s, j) })
+		}
+		return time.Duration(e.nextExchangeAt.Load())
+	}
+	return 0
+}
+
+func (e *Engine) exchangeForJob(s *server, j *job) {
+	previous := e.options.Store.Map()
+	isNeeded := func() bool { return e.options.Store.Map() == previous }
+	e.exchange(s.Server, isNeeded, j.handleTimer, func(_ *wire.Reply, err error) {
 		interval := minExchangeInterval
 		if errors.Is(err, cluster.ErrInvalidUpdate) {
 			interval = invalidExchangeInterval
 		}
-		if s.nextExchangeAt.Store(int64(e.options.Clock.Now() + interval)); err != nil {
+		s.nextExchangeAt.Store(int64(e.options.Clock.Now() + interval))
+		if err != nil {
 			e.options.Logger.Debug("map exchange failed", "server", s.ID, "error", err)
 		}
 	})
 }
 
-func (e *Engine) sendExchange(description cluster.Server, request *wire.Request, done func(*wire.Reply, error)) {
-	e.Call(description, request, func(reply *wire.Reply, err error) {
-		if err == nil && reply.Status != wire.StatusOK {
-			reply, err = nil, fmt.Errorf("map exchange refused: %v", reply.Status)
-		}
-		done(reply, err)
-	})
-}
-
 // install verifies and persists the signed documents in a reply.
-func (e *Engine) install(reply *wire.Reply) error {
+func (e *Engine) install(reply *wire.Reply, onInstall func()) error {
 	store := e.options.Store
 	previousEpoch := store.Map().Epoch
-	err := store.InstallUpdates(reply)
+	err := store.InstallUpdatesEarly(reply, func() {
+		e.DisconnectRevokedServers()
+		onInstall()
+	})
 	if epoch := store.Map().Epoch; epoch != previousEpoch && e.loggedEpoch.Swap(epoch) != epoch {
 		e.options.Logger.Info("installed cluster map", "epoch", epoch)
-	}
-	if len(reply.Control.SignedRevocations) > 0 {
-		e.DisconnectRevokedServers()
 	}
 	if errors.Is(err, cluster.ErrNotPersisted) {
 		e.options.Logger.Warn("cluster state is in effect but not on disk", "error", err)
@@ -86,7 +115,7 @@ func (e *Engine) install(reply *wire.Reply) error {
 func (e *Engine) DisconnectRevokedServers() {
 	for _, s := range e.listServers() {
 		if identity, isConnected := s.peer.Identity(); isConnected && e.options.Store.IsRevoked(identity) {
-			s.peer.Disconnect()
+			s.peer.Abort(pki.ErrRevoked)
 		}
 	}
 }

@@ -57,6 +57,13 @@ type executionProgress struct {
 	requestCount      int
 	retryRequestCount int
 
+	hedgeDelay time.Duration
+	repeatAt   time.Duration // 0 if no request can be lost
+	lossy      quorum.Set    // members whose requests can be lost
+	hasStores  bool
+	wrongMap   quorum.Set // members that have refused the map, and have not been asked for theirs
+	doubtsMap  bool
+
 	connecting         quorum.Set // members that were asked while unconnected
 	waitedForHandshake bool
 }
@@ -106,7 +113,8 @@ func (e *execution) setTimer(now, dueAt time.Duration) {
 	if e.timerAt != 0 && e.timerAt <= dueAt {
 		return
 	}
-	if e.timerAt = dueAt; e.timerClock == e.engine.options.Clock {
+	e.timerAt = dueAt
+	if e.timerClock == e.engine.options.Clock {
 		e.timer.Reset(dueAt - now)
 		return
 	}
@@ -120,14 +128,16 @@ func (e *execution) setTimer(now, dueAt time.Duration) {
 
 func (e *execution) startInEpoch(now time.Duration, v *view) {
 	j, options := e.job.Load(), &e.engine.options
-	e.now, e.view, e.connecting = now, v, 0
+	e.now, e.view = now, v
+	e.connecting, e.lossy, e.wrongMap, e.doubtsMap = 0, 0, 0, false
 	e.members = e.engine.appendMembers(e.members[:0], v, j.record)
 	group := register.Group{Map: v.clusterMap.ID(), Thresholds: v.clusterMap.Thresholds(), Sender: e, Seed: options.Random()}
 	r := ranking{planBuffers: &e.buffers, thresholds: group.Thresholds}
 	for _, s := range e.members {
 		r.addMember(now, s.getCondition())
 	}
-	if e.load = j.load; e.load == loadBusy && r.isLocal() {
+	e.load = j.load
+	if e.load == loadBusy && r.isLocal() {
 		e.load = loadSaturated
 	}
 	group.Plan, e.isNarrow = e.engine.planner.choosePlan(&r, planRequest{
@@ -142,6 +152,7 @@ func (e *execution) startInEpoch(now time.Duration, v *view) {
 	if options.AlterGroup != nil {
 		group = options.AlterGroup(group, e.operation, j.readOptions)
 	}
+	e.hedgeDelay = group.Plan.HedgeDelay
 	e.operation.Start(now, group)
 }
 
@@ -150,22 +161,24 @@ func (e *execution) isStalled(now time.Duration) bool {
 	return e.operation.IsRetryDue(now) || (e.postponedUntil != 0 && now >= e.operation.NextTick())
 }
 
-// tick lets the operation hedge or retry, if the client's budget allows it.
+// tick repeats lost requests, and lets the operation hedge or retry, as far as the client's budget allows.
 func (e *execution) tick(now time.Duration) {
-	if e.now = now; now < e.operation.NextTick() {
+	e.now = now
+	if e.repeatAt != 0 && now >= e.repeatAt {
+		e.repeatRequests(e.startedAt + rpc.StallTime)
+	}
+	if now < e.operation.NextTick() {
 		return
 	}
-	j, s := e.job.Load(), &e.engine.scheduler
+	isRetry := e.operation.IsRetryDue(now)
+	e.doubtsMap = e.doubtsMap || isRetry
 	// A repair agent bounds its own load, and a refused retry would leave a record undecided. A plan that
 	// is not narrow has asked the group already, so until its first retry a tick only starts the next round.
-	if j.readOptions.CatchUp != nil || (!e.isNarrow && !e.operation.IsRetryDue(now)) {
+	if e.job.Load().readOptions.CatchUp != nil || (!e.isNarrow && !isRetry) {
 		e.operation.Tick(now)
 		return
 	}
-	s.mutex.Lock()
-	isRefused := s.retries.isExhausted(now)
-	s.mutex.Unlock()
-	if isRefused {
+	if e.engine.retries.GetBalance(now) <= 0 {
 		e.postponedUntil = now + budgetPollInterval
 		return
 	}
@@ -173,17 +186,36 @@ func (e *execution) tick(now time.Duration) {
 	e.operation.Tick(now)
 	if sentCount := e.requestCount - previousCount; sentCount > 0 {
 		e.retryRequestCount += sentCount
-		s.mutex.Lock()
-		s.retries.withdraw(sentCount)
-		s.mutex.Unlock()
+		e.engine.retries.Overdraw(sentCount)
+	}
+}
+
+func (e *execution) repeatRequests(stallsAt time.Duration) {
+	e.repeatAt = 0
+	for member := range e.lossy.All {
+		nextAt := e.members[member].peer.Repeat(e.job.Load(), rpc.Repetition{Budget: e.engine.retries, StallsAt: stallsAt})
+		e.repeatAt = rpc.GetEarlierTime(e.repeatAt, nextAt)
+	}
+}
+
+// finishStores goes on repeating the Stores of a finished operation. Otherwise
+// each lost datagram would leave a copy for anti-entropy to repair.
+func (e *execution) finishStores() {
+	for member := range e.lossy.All {
+		repetition := rpc.Repetition{Budget: e.engine.retries, OnlyStores: true}
+		e.members[member].peer.RepeatWhile(e.job.Load(), repetition, func() bool { return true })
 	}
 }
 
 // Send implements register.Sender. It only queues the request; the scheduler flushes it.
 func (e *execution) Send(member int, tag uint32, request *wire.Request) (err error) {
 	j, s := e.job.Load(), e.members[member]
-	if !s.peer.Health().Connected {
+	if health := s.peer.Health(); !health.Connected {
 		e.connecting.Add(member)
+	} else if health.IsLossy {
+		e.lossy.Add(member)
+		e.repeatAt = rpc.GetEarlierTime(e.repeatAt, e.now+e.hedgeDelay)
+		e.hasStores = e.hasStores || request.Kind == wire.KindStore
 	}
 	// Adding the operation's age doubles the timeout with each attempt that used all of it.
 	timeout := min(minRequestTimeout+e.now-e.startedAt, maxRequestTimeout)
@@ -206,7 +238,8 @@ func (e *execution) Send(member int, tag uint32, request *wire.Request) (err err
 
 // handleOutcome passes a reply, or else err, to the operation that sent the request.
 func (e *execution) handleOutcome(now time.Duration, tag uint64, reply *wire.Reply, err error) {
-	if e.now = now; tag>>phaseShift != e.phase {
+	e.now = now
+	if tag>>phaseShift != e.phase {
 		return
 	}
 	member := int(uint8(tag >> memberShift))
@@ -215,7 +248,7 @@ func (e *execution) handleOutcome(now time.Duration, tag uint64, reply *wire.Rep
 		return
 	}
 	if reply.Status == wire.StatusWrongMap {
-		e.engine.RequestExchange(e.members[member].Server)
+		e.wrongMap.Add(member)
 	}
 	e.waitedForHandshake = e.waitedForHandshake || e.connecting.Contains(member)
 	e.operation.HandleReply(now, uint32(tag), reply)

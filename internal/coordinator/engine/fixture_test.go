@@ -153,6 +153,9 @@ func (l *mockLink) Flush() {
 		if request.ValueChoice == wire.ValueHighest && len(f.value) <= request.GetValueLimit() {
 			reply.ValueVersion, reply.Value = f.version, f.value
 		}
+		if request.Kind == wire.KindExchange {
+			reply.Map, reply.Control = request.Map, &wire.ControlReply{}
+		}
 		var delay time.Duration
 		if l.alter != nil {
 			delay = l.alter(request, reply)
@@ -171,8 +174,9 @@ func (*mockLink) State() rpc.LinkState           { return rpc.LinkConnected }
 func (*mockLink) Identity() (pki.Identity, bool) { return pki.Identity{}, false }
 func (*mockLink) Connect()                       {}
 func (*mockLink) Abort(error)                    {}
-func (*mockLink) Disconnect()                    {}
 func (*mockLink) Close(context.Context)          {}
+
+func (*mockLink) Repeat(uint64, time.Duration, rpc.Repetition) time.Duration { return 0 }
 
 func (f *fixture) alterAllLinks(alter func(*wire.Request, *wire.Reply) time.Duration) {
 	for _, link := range f.links {

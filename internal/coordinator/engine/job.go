@@ -10,6 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 var errCounterExhausted = errors.New("the record's version counter is at its maximum")
@@ -90,7 +91,11 @@ func (j *job) handleOutcome(tag uint64, reply *wire.Reply, err error) {
 	if j.execution != nil {
 		now := j.engine.options.Clock.Now()
 		j.execution.handleOutcome(now, tag, reply, err)
-		j.checkProgress(now)
+		if j.execution.wrongMap != 0 && j.execution.view != j.engine.getView() && !j.execution.operation.IsDone() {
+			j.advance(now)
+		} else {
+			j.checkProgress(now)
+		}
 	}
 }
 
@@ -132,7 +137,8 @@ func (j *job) yieldToOthers(now time.Duration) bool {
 func (j *job) checkProgress(now time.Duration) {
 	switch e := j.execution; {
 	case !e.operation.IsDone():
-		e.setTimer(now, min(max(e.operation.NextTick(), e.postponedUntil), j.firstDeadline))
+		dueAt := min(max(e.operation.NextTick(), e.postponedUntil), j.firstDeadline)
+		e.setTimer(now, rpc.GetEarlierTime(dueAt, rpc.GetEarlierTime(e.repeatAt, e.exchangeMaps(now))))
 	case j.writeOptions == nil && e.read.Result().NeedsLargeValue:
 		j.succeed(now)
 	case j.writeOptions == nil:
@@ -164,7 +170,9 @@ func (j *job) succeed(now time.Duration) {
 	}
 	if e.postponedUntil != 0 {
 		// Retries succeed again, as after an outage. Each success lets two more of the waiting jobs retry.
-		s.retries.deposit(2 * e.retryRequestCount)
+		j.engine.retries.Deposit(2 * e.retryRequestCount)
+	} else if j.hasSlot && j.load == loadIdle && s.operationCount > 0 {
+		j.engine.retries.Deposit(len(e.members)) // An idle client's few jobs would earn a waiting one's retry too slowly.
 	}
 	s.endSharingLocked(j)
 	s.releaseSlotLocked(now, j)
@@ -179,6 +187,9 @@ func (j *job) succeed(now time.Duration) {
 		o.Trace = Trace{Rounds: o.ReadResult.Rounds + o.WriteResult.Rounds, WaitedForHandshake: e.waitedForHandshake}
 		o.OnDone()
 	}
+	if e.hasStores {
+		e.finishStores()
+	}
 	j.releaseExecution()
 }
 
@@ -189,6 +200,9 @@ func (j *job) fail(now time.Duration, cause error) {
 // failOperations fails the selected operations with cause, and ends a running job that has no other.
 func (j *job) failOperations(now time.Duration, cause error, isSelected func(*Operation) bool) {
 	s, err := &j.engine.scheduler, j.execution.explain(cause)
+	if j.execution != nil && now >= j.lastDeadline-time.Millisecond {
+		j.execution.repeatRequests(now) // Deadlines below rpc.StallTime must not hide a blocked path for good.
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.failOperationsLocked(j, func(o *Operation) error {
@@ -204,7 +218,8 @@ func (j *job) failOperations(now time.Duration, cause error, isSelected func(*Op
 		return
 	}
 	j.hasCancellation = false
-	if j.updateDeadlinesLocked(); len(j.operations) == 0 {
+	j.updateDeadlinesLocked()
+	if len(j.operations) == 0 {
 		s.releaseSlotLocked(now, j)
 		j.releaseExecution()
 	}

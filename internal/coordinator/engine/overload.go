@@ -2,8 +2,7 @@ package engine
 
 import "time"
 
-// The types in this file keep an overload from sustaining itself. See journal/client-overload.md.
-// The scheduler's mutex guards them.
+// This file keeps an overload from sustaining itself. See journal/client-overload.md.
 
 const (
 	// filterDuration is how long after an operation has expired the deadlineFilter applies.
@@ -13,7 +12,7 @@ const (
 	successDivisor = 1024
 )
 
-// deadlineFilter refuses the operations that would expire before their result.
+// deadlineFilter refuses the operations that would expire before their result. The scheduler's mutex guards it.
 //
 // Behind a caller's overloaded FIFO queue, every operation arrives with almost no time left. Sending
 // them takes the whole capacity, and none succeeds. Refusing them shortens that queue until they have enough.
@@ -56,36 +55,15 @@ func (f *deadlineFilter) recordSuccess(duration time.Duration) {
 	}
 }
 
+// One rpc.Budget pays for every request that a client sends again, whether it is a hedge, a retry or a lost
+// datagram. Each job earns one request. Time adds more only while no job starts, because a client that
+// starts jobs learns from those when an outage ends. A workstation thus never sends much more than when healthy.
 const (
-	// maxRetryBalance lets every job in flight hedge when a server stops.
-	maxRetryBalance = 4096
-	// Time alone adds one request in each retryRefillInterval, up to idleRetryBalance.
-	idleRetryBalance    = 64
-	retryRefillInterval = 50 * time.Millisecond
+	retryCapacity = 64
+	// retryCapacityPerOperation lets every operation in progress hedge when a server stops.
+	retryCapacityPerOperation = 8
+	retryRefillInterval       = 100 * time.Millisecond
+	retryRefillPause          = 2 * time.Second
 	// budgetPollInterval is how long a job that was refused a retry waits before it asks again.
 	budgetPollInterval = 100 * time.Millisecond
 )
-
-// retryBudget bounds the requests that a client's hedges and retries send. Each job deposits
-// one request, which is about a seventh of those that it sends anyway.
-type retryBudget struct {
-	balance    int
-	refilledAt time.Duration
-}
-
-func (b *retryBudget) deposit(requestCount int) {
-	b.balance = min(b.balance+requestCount, maxRetryBalance)
-}
-
-// withdraw leaves at most one job's debt. Many jobs can pass isExhausted before the first of them
-// withdraws, and repaying their total at the refill rate would stop all retries for seconds.
-func (b *retryBudget) withdraw(requestCount int) {
-	b.balance = max(b.balance, 0) - requestCount
-}
-
-func (b *retryBudget) isExhausted(now time.Duration) bool {
-	if refill := int((now - b.refilledAt) / retryRefillInterval); refill > 0 {
-		b.balance, b.refilledAt = max(b.balance, min(b.balance+refill, idleRetryBalance)), now
-	}
-	return b.balance <= 0
-}

@@ -90,7 +90,7 @@ func TestRetryBudgetDoesNotDelayAWriteBack(t *testing.T) {
 			return 0
 		}
 	}
-	f.scheduler.retries = retryBudget{balance: -100, refilledAt: f.now}
+	f.retries.Overdraw(1000)
 	read := f.startRead(DefaultTimeout)
 	if f.requireValue(read, "new"); read.Trace.Rounds != 2 || read.latency > 60*time.Millisecond {
 		t.Errorf("the read took %d rounds and %v, expected 2 rounds of at most 30 ms", read.Trace.Rounds, read.latency)
@@ -113,13 +113,4 @@ func TestLongQueuesReduceTheJobsInFlight(t *testing.T) {
 		f.runFor(time.Second)
 		requireEqual(t, "number of slots in use", DefaultLimits.SlotCount-f.scheduler.freeSlotCount, expectedCount)
 	}
-}
-
-func TestConcurrentRetriesLeaveOnlyOneJobsDebt(t *testing.T) {
-	budget := retryBudget{balance: 1}
-	for range 32 { // Each has found the budget not exhausted.
-		budget.withdraw(9)
-	}
-	requireEqual(t, "isExhausted at once", budget.isExhausted(0), true)
-	requireEqual(t, "isExhausted after 500 ms", budget.isExhausted(500*time.Millisecond), false)
 }

@@ -58,10 +58,8 @@ func (m *activityMeter) recordStart(now time.Duration) bool {
 		m.intervalEndsAt, m.count = now+responsiveAge, 0
 	}
 	m.count++
-	return m.isBusy()
+	return m.wasBusy || m.count >= busyJobCount
 }
-
-func (m *activityMeter) isBusy() bool { return m.wasBusy || m.count >= busyJobCount }
 
 // planner holds what a client has learned from its earlier operations.
 type planner struct {

@@ -140,8 +140,9 @@ func (l *simulatedLink) Abort(cause error) {
 func (*simulatedLink) State() rpc.LinkState           { return rpc.LinkConnected }
 func (*simulatedLink) Identity() (pki.Identity, bool) { return pki.Identity{}, false }
 func (*simulatedLink) Connect()                       {}
-func (*simulatedLink) Disconnect()                    {}
 func (*simulatedLink) Close(context.Context)          {}
+
+func (*simulatedLink) Repeat(uint64, time.Duration, rpc.Repetition) time.Duration { return 0 }
 
 // planSource says which plans the operations of a run use.
 type planSource uint8

@@ -15,13 +15,13 @@ import (
 func BenchmarkNewClient(b *testing.B) {
 	const serverCount = 240
 	stateFile := filepath.Join(b.TempDir(), "cookies")
-	openClient := func() *Client {
-		return NewClient(Options{
+	openClient := func() *Host {
+		return Open(HostOptions{
 			Credentials: clientCredentials, IsRevoked: func(pki.Identity) bool { return false },
 			PacketConn: must(net.ListenPacket("udp", "127.0.0.1:0")), StateFile: stateFile,
 		})
 	}
-	closeClient := func(client *Client) {
+	closeClient := func(client *Host) {
 		if err := client.Close(); err != nil {
 			b.Fatal(err)
 		}
@@ -34,15 +34,14 @@ func BenchmarkNewClient(b *testing.B) {
 	}
 	writer := openClient()
 	for index := range serverCount {
-		key := serverKey{fmt.Sprint("server-", index), "127.0.0.1:1"}
-		writer.routes[key] = &route{server: key, grant: &grant{
+		writer.getRouteLocked(Server{fmt.Sprint("server-", index), "127.0.0.1:1"}).grant = &Grant{
 			Cookie: make([]byte, 120), ClientSerial: clientCredentials.Identity().Serial, Server: serverCredentials.Identity(), ExpiresAt: getWallTime() + time.Hour,
-		}}
+		}
 	}
 	writer.isDirty = true
 	closeClient(writer)
 
-	var clients []*Client
+	var clients []*Host
 	initialBytes := measureHeap()
 	for b.Loop() {
 		clients = append(clients, openClient())

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
@@ -131,15 +130,10 @@ func TestForgedRepliesAreNeitherVotesNorEvidence(t *testing.T) {
 
 func TestServerCannotAnswerForAnother(t *testing.T) {
 	f := newDatagramFixture(t, respond)
-	other := rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link {
-		return f.client.NewLink(serverID, f.server.address, receiver)
-	}})
-	defer other.Close(t.Context())
+	other := openPeer(t, f.route.server, HostOptions{PacketConn: must(net.ListenPacket("udp", "127.0.0.1:0"))})
 	other.Connect()
-	waitUntil(t, "the second route has its own keys", func() bool { return !f.client.NeedsCookie(serverID, f.server.address) })
-	var keys datagram.Keys
-	f.editRoute(func(r *route) { keys = r.client.routes[r.server].grant.Keys })
-	f.client.WaitForProbes(t.Context())
+	waitUntil(t, "another route has its own keys", func() bool { return other.Health().IsLossy })
+	keys := other.host.ExportRoutes()[0].Grant.Keys
 	ownKeys, hasForged := f.getGrant().Keys, false
 	f.socket.setFilter(func(data []byte) []byte {
 		packet, _ := datagram.ParsePacket(data)
@@ -158,7 +152,6 @@ func TestServerCannotAnswerForAnother(t *testing.T) {
 
 func TestForgedRejectionsCauseFewHandshakes(t *testing.T) {
 	f, startTime := newDatagramFixture(t, respond), time.Now()
-	f.disableSilenceChecks() // The filter also hides the replies, and the handshakes for that have a limit of their own.
 	f.socket.setFilter(func(data []byte) []byte {
 		if isReply(data) && len(data) < datagram.MaxBytes {
 			return datagram.NewRejection(datagram.MessageID(data[1:]))
@@ -170,7 +163,7 @@ func TestForgedRejectionsCauseFewHandshakes(t *testing.T) {
 			f.waitUntilIdle() // A rejection causes a handshake only if no connection is open.
 		}
 	}
-	if limit := 2 + uint64(time.Since(startTime)/rejectionInterval); f.countHandshakes() > limit || f.peer.MalformedCount() != 0 {
+	if limit := 2 + uint64(time.Since(startTime)/time.Second); f.countHandshakes() > limit || f.peer.MalformedCount() != 0 {
 		t.Errorf("there were %d handshakes and %d malformed replies, expected at most %d and 0", f.countHandshakes(), f.peer.MalformedCount(), limit)
 	}
 }
@@ -226,25 +219,21 @@ func FuzzReplyPayload(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, serverTime int64, payload []byte) {
 		socket := &filteredSocket{PacketConn: must(net.ListenPacket("udp", "127.0.0.1:0")), filter: func([]byte) []byte { return nil }}
-		client := NewClient(Options{
-			Credentials: clientCredentials, PacketConn: socket, IsRevoked: func(pki.Identity) bool { return false }, GetFaultCount: func() int { return 0 },
-			Dialer: func(context.Context, string, string) (net.Conn, error) { return nil, errors.ErrUnsupported },
+		peer := openPeer(t, Server{}, HostOptions{
+			PacketConn: socket,
+			Dialer:     func(context.Context, string, string) (net.Conn, error) { return nil, errors.ErrUnsupported },
 		})
-		r := &route{client: client, grant: &grant{Cookie: make([]byte, 8), ClientSerial: clientCredentials.Identity().Serial, ExpiresAt: getWallTime() + time.Hour}}
-		r.isUsable.Store(true)
-		peer := rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link {
-			r.receiver = receiver
-			return r
-		}})
-		results := make(resultQueue, 100)
-		mustSend(t, &testPeer{Peer: peer}, newRead(1), results, 0)
+		r, results := peer.route, make(resultQueue, 100)
+		r.grant = &Grant{Cookie: make([]byte, 8), ClientSerial: clientCredentials.Identity().Serial, ExpiresAt: getWallTime() + time.Hour}
+		r.setUsableLocked(true)
+		mustSend(t, peer, newRead(1), results, 0)
 		m := r.queued.Load()
 		peer.Flush()
 		new(datagram.Sealer).SealMessage(m.ciphers.Ciphers, datagram.Envelope{Type: datagram.TypeReply, ID: m.id}, datagram.Header{Time: time.Duration(serverTime)},
-			payload[:min(len(payload), datagram.MaxMessageBytes)], func(data []byte) { client.handleDatagram(data, udp.Path{}) })
-		peer.Close(t.Context())
-		if err := client.Close(); err != nil || len(results) != 1 || client.unansweredCount != 0 || r.unansweredBytes != 0 {
-			t.Errorf("the request had %d outcomes, %d requests remain, and Close returned %v", len(results), client.unansweredCount, err)
+			payload[:min(len(payload), datagram.MaxMessageBytes)], func(data []byte) { peer.host.HandleDatagram(data, udp.Path{}) })
+		peer.close()
+		if len(results) != 1 || r.waitingCount != 0 || r.waitingBytes != 0 {
+			t.Errorf("the request had %d outcomes, and %d requests of %d bytes remain", len(results), r.waitingCount, r.waitingBytes)
 		}
 	})
 }

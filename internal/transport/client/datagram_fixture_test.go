@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
@@ -67,7 +66,7 @@ type datagramFixture struct {
 	handler   transportserver.Handler
 	server    testServer
 
-	client      *Client
+	client      *Host
 	socket      *filteredSocket
 	route       *route
 	peer        *testPeer
@@ -112,28 +111,17 @@ func rotateKeyring(keyring *datagram.Keyring, publicKey string) error {
 func (f *datagramFixture) restartClient(host string) {
 	f.closeClient()
 	f.socket = &filteredSocket{PacketConn: must(net.ListenPacket("udp", host+":0"))}
-	client := NewClient(Options{
-		Credentials: clientCredentials, PacketConn: f.socket, StateFile: filepath.Join(f.directory, "cookies"),
-		IsRevoked: func(pki.Identity) bool { return f.isServerRevoked.Load() }, GetFaultCount: func() int { return 0 },
+	f.peer = openPeer(f.t, Server{serverID, f.server.address}, HostOptions{
+		PacketConn: f.socket, StateFile: filepath.Join(f.directory, "cookies"),
+		IsRevoked: func(pki.Identity) bool { return f.isServerRevoked.Load() },
 	})
-	peer := rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link {
-		f.route = client.NewLink(serverID, f.server.address, receiver).(*route)
-		return f.route
-	}})
-	f.client, f.peer = client, &testPeer{Peer: peer}
-	f.closeClient = sync.OnceFunc(func() {
-		peer.Close(f.t.Context())
-		if err := client.Close(); err != nil {
-			f.t.Error(err)
-		}
-	})
-	f.t.Cleanup(f.closeClient)
+	f.client, f.route, f.closeClient = f.peer.host, f.peer.route, f.peer.close
 }
 
 func (f *datagramFixture) waitUntilIdle() {
 	f.t.Helper()
 	waitUntil(f.t, "the client uses only datagrams", func() bool {
-		return f.route.isUsable.Load() && f.route.stream.Load() == nil && f.server.Stats().ConnectionCount == 0
+		return f.route.State() == rpc.LinkLossy && f.server.Stats().ConnectionCount == 0
 	})
 }
 
@@ -144,12 +132,7 @@ func (f *datagramFixture) editRoute(edit func(*route)) {
 	f.client.isDirty = true
 }
 
-// disableSilenceChecks keeps late or missing replies from causing a handshake and a probe.
-func (f *datagramFixture) disableSilenceChecks() {
-	f.editRoute(func(r *route) { r.client.checkLimiter.SetBurst(0) })
-}
-
-func (f *datagramFixture) getGrant() (current grant) {
+func (f *datagramFixture) getGrant() (current Grant) {
 	f.editRoute(func(r *route) { current = *r.grant })
 	return current
 }
@@ -189,3 +172,5 @@ func sendDatagram(t *testing.T, host string, server testServer, data []byte) (re
 		return buffer[:must(conn.Read(buffer))]
 	}
 }
+
+func getWallTime() time.Duration { return time.Duration(time.Now().UnixNano()) }

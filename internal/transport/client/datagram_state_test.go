@@ -57,7 +57,7 @@ func TestStateFileOfAnotherPrivateKeyIsIgnored(t *testing.T) {
 		if err := os.WriteFile(path, credentials.NewFileCipher(stateFilePurpose).Seal(nil, nil, plaintext, nil), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if count := len(f.client.readSavedRoutes()); count != expectedCount {
+		if count := len(f.client.readStateFile()); count != expectedCount {
 			t.Errorf("the file gave %d routes, expected %d", count, expectedCount)
 		}
 	}
@@ -65,7 +65,6 @@ func TestStateFileOfAnotherPrivateKeyIsIgnored(t *testing.T) {
 
 func TestExecutedStoreIsNeverReportedAsNotSent(t *testing.T) {
 	f := newDatagramFixture(t, func(transportserver.Responder, *wire.Request) {})
-	f.editRoute(func(r *route) { r.client.options.GetFaultCount = func() int { return 2 } })
 	results := make(resultQueue, 1)
 	f.socket.setFilter(func(data []byte) []byte {
 		if isReply(data) {
@@ -75,12 +74,10 @@ func TestExecutedStoreIsNeverReportedAsNotSent(t *testing.T) {
 	})
 	mustSend(t, f.peer, newStore(10), results, 0)
 	f.peer.Flush()
-	waitUntil(t, "the Store is executed and its server is silent", func() (isSilent bool) {
-		f.editRoute(func(r *route) { isSilent = r.isSilent })
-		return isSilent && f.executedCount.Load() > 0
-	})
+	waitUntil(t, "the Store is executed", func() bool { return f.executedCount.Load() > 0 })
 	f.server.stop()
-	mustSend(t, f.peer, &wire.Request{Kind: wire.KindExchange}, make(resultQueue, 1), 0)
+	mustSend(t, f.peer, &wire.Request{Kind: wire.KindStatus}, make(resultQueue, 1), 0)
+	f.peer.flushAndRepeat(results)
 	if err := results.receive(t).err; err == nil || errors.Is(err, rpc.ErrNotSent) {
 		t.Errorf("error is %v, expected one without ErrNotSent", err)
 	}
@@ -119,7 +116,7 @@ func TestReplyAfterRevocationIsNoVote(t *testing.T) {
 	f.peer.Flush()
 	waitUntil(t, "the server has replied", func() bool { return heldReply.Load() != nil })
 	f.isServerRevoked.Store(true)
-	f.client.handleDatagram(*heldReply.Load(), udp.Path{})
+	f.client.HandleDatagram(*heldReply.Load(), udp.Path{})
 	if received := results.receive(t); received.err == nil {
 		t.Error("the reply of a revoked server was accepted")
 	}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"math"
 	"math/rand/v2"
 	"os"
 	"strings"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/datagram"
 	transportserver "pickett.example/maskstore/internal/transport/server"
@@ -91,10 +91,11 @@ func TestCommitIsRepeatedAfterItsLostStore(t *testing.T) {
 		}
 		return data
 	})
-	mustSend(t, f.peer, newStore(500), make(resultQueue, 1), 0)
+	results := make(resultQueue, 1)
+	mustSend(t, f.peer, newStore(500), results, 0)
 	f.peer.Flush()
 	mustSend(t, f.peer, &wire.Request{Kind: wire.KindCommit, Version: storedVersion}, nil, 0)
-	f.peer.Flush()
+	f.peer.flushAndRepeat(results)
 	waitUntil(t, "the Commit follows the Store", isCommitted.Load)
 }
 
@@ -107,60 +108,80 @@ func TestStoreTimeoutIncludesTheServersDiskTime(t *testing.T) {
 	for range 3 {
 		mustExchange(t, f.peer, newStore(10))
 	}
-	f.editRoute(func(r *route) {
-		store, lookup := message{route: r, storedRecords: make([]wire.RecordID, 1)}, message{route: r}
-		if allowance := store.getTimeout() - lookup.getTimeout(); allowance < syncTime {
-			t.Errorf("a Store gets %v more than a lookup, expected at least %v", allowance, syncTime)
-		}
-	})
-}
-
-func TestDelayFramePostponesRetransmission(t *testing.T) {
-	m := &message{route: &route{roundTrip: roundTripEstimator{mean: time.Millisecond}}, transmissionCount: 1}
-	err := m.handleControlFrameLocked(0, 0, control.AppendNumberFrame(nil, control.KindDelay, uint64(time.Second))[wire.HeaderBytes:])
-	if expected := time.Second + m.getTimeout(); err != nil || m.retransmitAt != expected {
-		t.Errorf("retransmitAt is %v and the error %v, expected %v", m.retransmitAt, err, expected)
+	f.socket.setFilter(dropAll)
+	lookupTimeout := f.measureTimeout(newRead(10))
+	if allowance := f.measureTimeout(newStore(10)) - lookupTimeout; allowance < syncTime {
+		t.Errorf("a Store gets %v more than a lookup, expected at least %v", allowance, syncTime)
 	}
 }
 
-func TestBudgetBoundsRetransmissions(t *testing.T) {
-	const messageCount = 8000
-	budget, allowedCount := retransmissionBudget{balance: maxRetransmissionBalance}, 0
-	for range messageCount {
-		for budget.withdraw(0) {
-			allowedCount++
-		}
-		budget.deposit()
-	}
-	if expected := maxRetransmissionBalance + (messageCount-1)/retransmissionDivisor; allowedCount != expected {
-		t.Errorf("%d retransmissions were allowed, expected %d", allowedCount, expected)
+func dropAll([]byte) []byte { return nil }
+
+// sendUnanswered returns the message of a request, which it has sent once.
+func (f *datagramFixture) sendUnanswered(request *wire.Request) *message {
+	mustSend(f.t, f.peer, request, make(resultQueue, 1), 0)
+	m := f.route.queued.Load()
+	f.peer.Flush()
+	return m
+}
+
+// findRepeatTime returns when the request of m is due again, if its normal timeout is an hour.
+func (f *datagramFixture) findRepeatTime(m *message) time.Duration {
+	return f.route.Repeat(m.requests[0].attempt.ID, time.Hour, rpc.Repetition{}) - time.Hour
+}
+
+func (f *datagramFixture) measureTimeout(request *wire.Request) time.Duration {
+	m := f.sendUnanswered(request)
+	return f.findRepeatTime(m) - m.sentAt[0]
+}
+
+func TestDelayFramePostponesRepetition(t *testing.T) {
+	f := newDatagramFixture(t, func(transportserver.Responder, *wire.Request) {})
+	m := f.sendUnanswered(newRead(10))
+	expected := f.findRepeatTime(m) + time.Second
+	err := f.client.handleFrame(m, 0, control.AppendNumberFrame(nil, control.KindDelay, uint64(time.Second))[wire.HeaderBytes:])
+	if actual := f.findRepeatTime(m); err != nil || actual != expected {
+		t.Errorf("the request is due at %v and the error is %v, expected %v", actual, err, expected)
 	}
 }
 
-func TestOneFlushSharesDatagramsAndSaturationMovesToTLS(t *testing.T) {
+func TestOneFlushSharesDatagramsAndTheWindowHoldsTheRest(t *testing.T) {
 	f, messageIDs := newDatagramFixture(t, respond), map[datagram.MessageID]bool{}
-	// On a slow machine, a late reply would otherwise count as congestion, which lowers the limit, or cause a ping.
-	f.editRoute(func(r *route) { r.congestedUntil, r.nextPingAt = 0, math.MaxInt64 })
-	f.disableSilenceChecks()
 	f.socket.setFilter(func(data []byte) []byte {
 		messageIDs[datagram.MessageID(data[1:])] = true
-		return data
+		return nil
 	})
-	const requestCount = maxRouteRequestCount + 100
+	const requestCount = maxWindowCount + 100
 	results := make(resultQueue, requestCount)
 	for range requestCount {
 		mustSend(t, f.peer, newRead(10), results, 0)
 	}
 	f.peer.Flush()
+	f.socket.setFilter(nil)
+	if stats := f.client.Stats(); stats.DatagramRequestCount != maxWindowCount || stats.DialCount != 1 || len(messageIDs) != 1 {
+		t.Errorf("stats are %+v with %d messages, expected one window in one message, and no new dial", stats, len(messageIDs))
+	}
+	f.peer.flushAndRepeat(results)
 	for range requestCount {
 		if err := results.receive(t).err; err != nil {
 			t.Fatal(err)
 		}
 	}
-	f.socket.setFilter(nil)
-	if stats := f.client.Stats(); stats.TLSRequestCount != 100 || len(messageIDs) != 1 {
-		t.Errorf("stats are %+v with %d messages, expected 100 requests over TLS and 1 message", stats, len(messageIDs))
-	}
+}
+
+func TestBusyRouteUsesTLSUntilItIsIdle(t *testing.T) {
+	f := newDatagramFixture(t, respond)
+	results := make(resultQueue, busyDemand)
+	waitUntil(t, "a request uses TLS", func() bool {
+		for range busyDemand {
+			mustSend(t, f.peer, newRead(10), results, 0)
+		}
+		f.peer.flushAndRepeat(results)
+		for range busyDemand {
+			must(0, results.receive(t).err)
+		}
+		return f.client.Stats().TLSRequestCount > 0
+	})
 	f.waitUntilIdle()
 }
 
@@ -180,6 +201,7 @@ func TestBlockedPathFallsBackToTLSAndReturns(t *testing.T) {
 				return data
 			})
 			f.requireValue(2000)
+			waitUntil(t, "the check has ended", func() bool { return !f.client.IsProbing() })
 			if f.restartClient("127.0.0.1"); f.peer.Health().Connected {
 				t.Error("the state file does not record that UDP is blocked")
 			}
@@ -219,8 +241,8 @@ func TestCookieIsRenewedWhenDueAndNotUsedAfterExpiry(t *testing.T) {
 	due := f.getGrant()
 	due.RenewAt = 0
 	f.editRoute(func(r *route) { r.grant = &due })
-	f.peer.Connect()
-	waitUntil(t, "the cookie is renewed", func() bool { return !f.client.NeedsCookie(serverID, f.server.address) })
+	f.client.Maintain([]Server{f.route.server})
+	waitUntil(t, "the cookie is renewed", func() bool { return f.getGrant().RenewAt != 0 })
 	f.waitUntilIdle()
 	expired := f.getGrant()
 	expired.ExpiresAt = 0

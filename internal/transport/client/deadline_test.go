@@ -15,13 +15,13 @@ import (
 )
 
 // waitForServerClock completes a request, and waits until further ones carry a deadline.
-func waitForServerClock(t *testing.T, peer *testPeer) *dialedConnection {
+func waitForServerClock(t *testing.T, peer *testPeer) *tlsConnection {
 	t.Helper()
 	mustExchange(t, peer, newRead(0))
-	d := peer.link.current.Load()
+	d := peer.getConnection()
 	waitUntil(t, "the clock frame has arrived", func() bool {
-		d.link.mutex.Lock()
-		defer d.link.mutex.Unlock()
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
 		return d.serverClock != rpc.ServerClock{}
 	})
 	return d
@@ -63,14 +63,14 @@ func TestWrongClockEstimateCostsOneRequest(t *testing.T) {
 	d := waitForServerClock(t, peer)
 	var wrong rpc.ServerClock
 	wrong.AddTimestamp(clock.Now(), clock.Now()-time.Hour)
-	d.link.mutex.Lock()
+	d.mutex.Lock()
 	d.serverClock = wrong
-	d.link.mutex.Unlock()
+	d.mutex.Unlock()
 	mustSend(t, peer, newRead(0), make(resultQueue, 1), 0)
 	peer.Flush()
 	waitUntil(t, "the estimate is corrected", func() bool {
-		d.link.mutex.Lock()
-		defer d.link.mutex.Unlock()
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
 		return d.serverClock != wrong
 	})
 	mustExchange(t, peer, newRead(0))

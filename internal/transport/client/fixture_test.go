@@ -12,6 +12,7 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/datagram"
@@ -148,33 +149,57 @@ func newClientTLSConfig() *tls.Config {
 	return clientCredentials.NewClientTLSConfig(serverID, pki.RoleServer, nil)
 }
 
-// testPeer is a Peer over a Link, as a client has it.
+// testPeer is a Peer over the route of its own Host.
 type testPeer struct {
 	*rpc.Peer
-	link *Link
+	host    *Host
+	route   *route
+	retries *rpc.Budget
+	close   func()
 }
 
-func newPeer(options LinkOptions) *testPeer {
-	peer := &testPeer{}
+// openPeer fills in the options that are not set, for a group of one server.
+func openPeer(t testing.TB, server Server, options HostOptions) *testPeer {
+	options.Credentials, options.Thresholds = clientCredentials, quorum.Thresholds{GroupSize: 1, Vouch: 1}
+	if options.IsRevoked == nil {
+		options.IsRevoked = func(pki.Identity) bool { return false }
+	}
+	peer := &testPeer{host: Open(options), retries: rpc.NewBudget(64, 100*time.Millisecond)}
 	peer.Peer = rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link {
-		peer.link = NewLink(options, receiver)
-		return zeroDelayLink{peer.link}
+		peer.route = peer.host.NewLink(server, receiver).(*route)
+		return zeroDelayLink{peer.route}
 	}})
+	peer.close = sync.OnceFunc(func() {
+		peer.Close(t.Context())
+		if err := peer.host.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(peer.close)
 	return peer
 }
 
 // zeroDelayLink reports no queueing delay, so that a slow machine does not make the server refuse requests as overloaded.
-type zeroDelayLink struct{ *Link }
+type zeroDelayLink struct{ rpc.Link }
 
 func (l zeroDelayLink) Send(request *wire.Request, attempt rpc.Attempt) error {
 	attempt.QueueingDelay = 0
 	return l.Link.Send(request, attempt)
 }
 
+// newTestPeer returns a peer that uses only TLS.
 func newTestPeer(t testing.TB, address string, dialer dialFunction) *testPeer {
-	peer := newPeer(LinkOptions{Address: address, TLSConfig: newClientTLSConfig(), Dialer: dialer})
-	t.Cleanup(func() { peer.Close(t.Context()) })
-	return peer
+	return openPeer(t, Server{serverID, address}, HostOptions{Dialer: dialer})
+}
+
+func (p *testPeer) getConnection() *tlsConnection {
+	return p.route.established.Load().Connection.(*tlsConnection)
+}
+
+// flushAndRepeat does for the requests of handler what the engine does for those of an operation.
+func (p *testPeer) flushAndRepeat(handler rpc.ReplyHandler) {
+	p.Flush()
+	p.RepeatWhile(handler, rpc.Repetition{Budget: p.retries, StallsAt: clock.Now() + rpc.StallTime}, func() bool { return true })
 }
 
 // dialTLS returns a connection on which a test writes its own bytes.
@@ -227,7 +252,7 @@ func exchange(t testing.TB, peer *testPeer, request *wire.Request) (*wire.Reply,
 	if err := peer.Send(request, results, 0, testTimeout); err != nil {
 		return nil, err
 	}
-	peer.Flush()
+	peer.flushAndRepeat(results)
 	received := results.receive(t)
 	return received.reply, received.err
 }

@@ -1,88 +1,88 @@
 package client
 
 import (
-	mathrand "math/rand/v2"
-	"net"
 	"net/netip"
+	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/datagram"
-	"pickett.example/maskstore/internal/transport/udp"
 )
 
-// minCookieLifetime keeps a server from making its clients renew their cookies constantly.
-const minCookieLifetime = time.Hour
+const (
+	// minCookieLifetime keeps a server from making its clients renew their cookies constantly.
+	minCookieLifetime = time.Hour
+	// renewalInterval bounds the age of a running client's cookies, and so the nonces under one key.
+	renewalInterval = 24 * time.Hour
+)
 
-// grant is what a client needs to exchange datagrams with one server. It is immutable.
-type grant struct {
-	Keys    datagram.Keys
-	Cookie  []byte
-	Server  pki.Identity
-	Address netip.AddrPort
+// Grant is what a client needs to exchange datagrams with one server. It is immutable.
+type Grant struct {
+	Keys     datagram.Keys
+	Cookie   []byte
+	Server   pki.Identity
+	Revision wire.Revision  // the server's; 0 if it is unknown
+	Address  netip.AddrPort // only in a SavedRoute
 	// ClientSerial is that of the client's certificate. A new certificate discards the grant.
 	ClientSerial string
-	// These are values of getWallTime at the client.
+	// These are values of the client's wall clock.
 	RenewAt, ExpiresAt time.Duration
 }
 
-// getWallTime returns the time since the Unix epoch. Unlike clock.Now, it continues across a reboot.
-func getWallTime() time.Duration { return time.Duration(time.Now().UnixNano()) }
-
-// requestGrant connects if necessary, and asks the server for a cookie unless an answer is already due.
-func (l *Link) requestGrant() {
-	l.mutex.Lock()
-	l.needsGrant = true
-	if d, err := l.getConnectionLocked(clock.Now()); err == nil {
-		d.enqueueGrantRequest()
+func (r *route) installGrantLocked(s *connection, issued *control.Grant, keys datagram.Keys, address netip.AddrPort) {
+	c := r.client
+	now, lifetime := c.environment.GetWallTime(), min(max(issued.Lifetime, minCookieLifetime), datagram.MaxCookieLifetime)
+	renewalDelay := min(lifetime*3/4, renewalInterval)
+	r.grant = &Grant{
+		Keys: keys, Cookie: issued.Cookie, Server: s.identity, Revision: s.revision, ClientSerial: c.GetIdentity().Serial,
+		RenewAt:   now + renewalDelay - time.Duration(c.environment.Random()%uint64(renewalDelay/3)),
+		ExpiresAt: min(now+lifetime, time.Duration(s.identity.NotAfter.UnixNano())),
 	}
-	l.mutex.Unlock()
-	l.Flush()
+	r.address, r.clockOffset = address, issued.ServerTime-c.environment.GetUptime()
+	r.isRejected, r.isOffsetLoaded, r.isAddressStale, r.repeatCount, c.isDirty = false, false, false, 0, true
+	r.checkGrantLocked()
 }
 
-func (d *dialedConnection) enqueueGrantRequest() {
-	if !d.awaitsGrant.Swap(true) {
-		d.requestCount.Add(1)
-		d.Enqueue(0, 0, func(queue []byte) []byte { return control.AppendFrame(queue, control.KindGrant, nil) })
+// checkGrantLocked stops the use of datagrams if the grant is no longer valid.
+func (r *route) checkGrantLocked() {
+	if r.grant != nil && !r.client.isGrantValid(r.grant) {
+		r.grant = nil
+		r.setUsableLocked(false)
 	}
 }
 
-// handleGrantFrame passes the answer to requestGrant to the Link's onGrant.
-func (d *dialedConnection) handleGrantFrame(fields []byte) error {
-	l := d.link
-	l.mutex.Lock()
-	l.needsGrant = false
-	l.mutex.Unlock()
-	d.input.addFrame(len(fields), true, false, d.requestCount.Load())
-	if len(fields) == 0 {
-		l.onGrant(nil, 0)
-		return nil
-	}
-	issued, err := control.ParseGrant(fields)
-	if err != nil {
-		return err
-	}
-	keys, err := datagram.ExportKeys(d.Session.GetState(), issued.Context[:])
-	if err != nil {
-		return err
-	}
-	now, lifetime := getWallTime(), min(max(issued.Lifetime, minCookieLifetime), datagram.MaxCookieLifetime)
-	clockOffset := issued.ServerTime - clock.GetUptime()
-	l.onGrant(&grant{
-		Keys: keys, Cookie: issued.Cookie, Server: d.Session.Identity, Address: d.resolveAddress(),
-		RenewAt: now + lifetime/2 + mathrand.N(lifetime/4), ExpiresAt: now + min(lifetime, time.Until(d.Session.Identity.NotAfter)),
-	}, clockOffset)
-	return nil
+// isGrantValid also bounds the remaining lifetime, which a backward step of the wall clock would extend.
+func (c *Client) isGrantValid(g *Grant) bool {
+	lifetime := g.ExpiresAt - c.environment.GetWallTime()
+	return lifetime > 0 && lifetime <= datagram.MaxCookieLifetime+datagram.MaxClockStep &&
+		g.ClientSerial == c.GetIdentity().Serial && !c.IsRevoked(g.Server)
 }
 
-// resolveAddress returns the server's UDP address. If there is none, it returns the zero address, whose probes fail.
-func (d *dialedConnection) resolveAddress() netip.AddrPort {
-	address := d.link.options.Address
-	if d.link.options.Dialer == nil { // The connection of a Dialer may end at a proxy.
-		address = d.NetConn.RemoteAddr().String()
+// Maintain does a bounded amount of the work that no request waits for. Call it about once a minute.
+// It renews one cookie, and for up to n servers it probes a bad path or looks up a silent one's address.
+func (c *Client) Maintain(servers []Server) {
+	now := c.lock()
+	defer c.unlock()
+	// While checks fail, the cluster or this client is in trouble, and a renewal would fail too.
+	mayRenew := c.HasSocket && c.dialer.budgets[dialCheck].GetBalance(now) >= c.Thresholds.Vouch
+	remainingCount, start := c.Thresholds.GroupSize, c.environment.Random()%uint64(len(servers))
+	for _, server := range slices.Concat(servers[start:], servers[:start]) {
+		r := c.routesByKey[server]
+		if r == nil || r.receiver == nil {
+			continue
+		}
+		r.checkGrantLocked()
+		isDue := r.grant == nil || r.isRejected || r.grant.Revision == 0 || c.environment.GetWallTime() >= r.grant.RenewAt
+		if mayRenew && isDue && r.current == nil {
+			mayRenew = !r.requestDialLocked(now, dialBackground)
+		} else if remainingCount > 0 && r.needsProbeLocked() {
+			remainingCount--
+			r.sendProbeLocked(now, 0)
+		} else if remainingCount > 0 && r.lastExpiryAt > r.lastReplyAt {
+			remainingCount--
+			r.lookUpLocked()
+		}
 	}
-	resolved, _ := net.ResolveUDPAddr("udp", address)
-	return udp.NormalizeAddress(resolved.AddrPort())
 }

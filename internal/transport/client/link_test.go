@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 	transportserver "pickett.example/maskstore/internal/transport/server"
@@ -69,9 +68,9 @@ func TestLongIdleConnectionIsNotReused(t *testing.T) {
 	server := startServer(t, transportserver.ListenerOptions{})
 	peer := newTestPeer(t, server.address, nil)
 	mustExchange(t, peer, newRead(0))
-	peer.link.mutex.Lock()
-	peer.link.current.Load().lastSendAt -= tlsconn.MaxIdleTime
-	peer.link.mutex.Unlock()
+	peer.getConnection().mutex.Lock()
+	peer.getConnection().lastSendAt -= tlsconn.MaxIdleTime
+	peer.getConnection().mutex.Unlock()
 	mustExchange(t, peer, newRead(0))
 	if stats := server.Stats(); stats.ResumedHandshakeCount != 1 {
 		t.Errorf("stats are %+v, expected one resumed handshake", stats)
@@ -135,7 +134,7 @@ func TestOutstandingRequestsAreBounded(t *testing.T) {
 	if err := peer.Send(newRead(0), results, 0, testTimeout); !errors.Is(err, rpc.ErrQueueFull) {
 		t.Errorf("Send returned %v, expected ErrQueueFull", err)
 	}
-	peer.Disconnect()
+	peer.Abort(rpc.ErrClosed)
 	endQueueing()
 	for index := range maxOutstandingCount {
 		if received := results.receive(t); received.tag != uint64(index) || !errors.Is(received.err, rpc.ErrNotSent) {
@@ -229,7 +228,7 @@ func TestBackoffLimitsDials(t *testing.T) {
 	}
 }
 
-func TestAttachedPeersReturnAfterRestart(t *testing.T) {
+func TestPeersReturnAfterARestartOnlyOnDemand(t *testing.T) {
 	t.Parallel()
 	const peerCount = 200
 	server := startServer(t, transportserver.ListenerOptions{})
@@ -238,25 +237,30 @@ func TestAttachedPeersReturnAfterRestart(t *testing.T) {
 	dial := func(ctx context.Context, network, _ string) (net.Conn, error) {
 		return (&net.Dialer{}).DialContext(ctx, network, *address.Load())
 	}
+	var peers []*testPeer
 	for range peerCount {
-		mustExchange(t, newTestPeer(t, "unused", dial), newRead(0))
+		peers = append(peers, newTestPeer(t, "unused", dial))
+		mustExchange(t, peers[len(peers)-1], newRead(0))
 	}
 	restarted := startServer(t, transportserver.ListenerOptions{})
 	address.Store(&restarted.address)
 	server.stop()
-
-	stoppedAt := time.Now()
-	waitUntil(t, "every peer has reconnected", func() bool { return restarted.Stats().ConnectionCount == peerCount })
-	if elapsed := time.Since(stoppedAt); elapsed < reconnectJitterStep/2 {
-		t.Errorf("all peers reconnected within %v, expected jitter of up to %v", elapsed, reconnectJitterStep)
+	for _, peer := range peers {
+		waitUntil(t, "the peer has noticed the end", func() bool { return !peer.Health().Connected })
+	}
+	time.Sleep(2 * maxBackoff)
+	if stats := restarted.Stats(); stats.FullHandshakeCount+stats.ResumedHandshakeCount != 0 {
+		t.Errorf("stats are %+v, expected no handshake without a request", stats)
+	}
+	for _, peer := range peers {
+		mustExchange(t, peer, newRead(0))
 	}
 }
 
 func TestServerMustProveItsIdentity(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, transportserver.ListenerOptions{})
-	peer := newPeer(LinkOptions{Address: server.address, TLSConfig: clientCredentials.NewClientTLSConfig("server-2", pki.RoleServer, nil)})
-	defer peer.Close(t.Context())
+	peer := openPeer(t, Server{"server-2", server.address}, HostOptions{})
 	if _, err := exchange(t, peer, newRead(0)); !errors.Is(err, rpc.ErrNotSent) {
 		t.Errorf("error is %v, expected ErrNotSent", err)
 	}

@@ -25,7 +25,7 @@ func TestEvictionClosesLongestIdleAndPeerResumesOnDemand(t *testing.T) {
 		mustExchange(t, peers[index], newRead(0))
 	}
 	waitUntil(t, "peer 1 is evicted", func() bool { return !peers[1].Health().Connected })
-	time.Sleep(reconnectJitterStep + maxBackoff)
+	time.Sleep(2500 * time.Millisecond)
 	if stats := server.Stats(); stats.EvictedCount != 1 || stats.ConnectionCount != 3 || peers[1].Health().Connected {
 		t.Fatalf("stats are %+v, expected one eviction and no reconnect", stats)
 	}

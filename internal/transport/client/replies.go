@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
@@ -22,126 +21,28 @@ const (
 	minClockCorrection = 10 * time.Millisecond
 )
 
-// handleDatagram runs on the receiving goroutine. The source address is irrelevant: a reply
-// counts for the server whose key opens it, and only while its message is outstanding.
-func (c *Client) handleDatagram(data []byte, _ udp.Path) {
+// HandleDatagram processes one datagram. Calls of it and of EndBatch must not overlap. The source address
+// is irrelevant: a reply counts for the server whose key opens it, and only while its message is outstanding.
+func (c *Client) HandleDatagram(data []byte, _ udp.Path) {
 	packet, isValid := datagram.ParsePacket(data)
 	if !isValid || packet.Type == datagram.TypeRequest {
 		return
 	}
 	m, payload, transmission := c.openReply(&packet)
-	if len(payload) == 0 {
-		return
-	}
 	err := control.VisitFrames(payload, func(body []byte) error { return c.handleFrame(m, transmission, body) })
-	if c.reply.Value, c.reply.Control = nil, nil; err != nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
+	c.reply.Value, c.reply.Control = nil, nil
+	if err != nil {
+		c.lock()
+		defer c.unlock()
 		if c.messages[m.id] == m {
 			m.route.failMessagesLocked(fmt.Errorf("%w: %w", rpc.ErrMalformedReply, err))
+			m.removeLocked()
 		}
 	}
 }
 
-// openReply returns the payload that packet completes, if any, and the transmission that it answers.
-func (c *Client) openReply(packet *datagram.Packet) (m *message, payload []byte, transmission uint8) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	m, now := c.messages[packet.ID], clock.GetUptime()
-	switch {
-	case m == nil || m.receivedCount >= int(m.transmissionCount)*(maxReplyDatagramCount+2*len(m.requests)*(wire.MaxFollowUpCount+2)):
-		return nil, nil, 0
-	case packet.Type == datagram.TypeRejection:
-		m.handleRejectionLocked(now)
-		return nil, nil, 0
-	}
-	fragment, isValid := packet.Open(m.ciphers.Ciphers, &c.plaintext)
-	if !isValid || fragment.Transmission >= m.transmissionCount {
-		return nil, nil, 0
-	}
-	if c.options.IsRevoked(m.grant.Server) {
-		m.route.failMessagesLocked(pki.ErrRevoked)
-		return nil, nil, 0
-	}
-	m.recordFragmentLocked(now, &fragment)
-	payload, _ = m.reassembler.AddFragment(m.grant.Keys, m.id, fragment)
-	return m, payload, fragment.Transmission
-}
-
-// recordFragmentLocked updates the estimates with an authenticated datagram.
-func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fragment) {
-	r, c, sentAt := m.route, m.route.client, m.sentAt[fragment.Transmission]
-	if m.receivedCount++; m.receivedCount == 1 && len(m.storedRecords) == 0 {
-		if r.roundTrip.addSample(now - sentAt); now-sentAt > r.roundTrip.minimum+congestionDelay {
-			r.congestedUntil = now + congestionMemory
-		}
-	}
-	r.lastReplyAt, r.isSilent, r.storeTime = now, false, min(fragment.StoreTime, maxStoreTime)
-	r.lastAnsweredSentAt, r.nextRetransmitAt, r.silentCount, r.checkCount = max(r.lastAnsweredSentAt, sentAt), 0, 0, 0
-	c.silentRoutes, c.isBlocked = c.silentRoutes[:0], false
-	if m.retransmitAt != 0 { // The rest of the reply is probably on its way.
-		m.retransmitAt = max(m.retransmitAt, now+minTimeoutMargin)
-	}
-
-	// The server read its clock between sentAt and now.
-	offset := min(max(r.clockOffset, fragment.Time-now), fragment.Time-sentAt)
-	c.isDirty = c.isDirty || (r.clockOffset-offset).Abs() > datagram.MaxMessageLead/4
-	r.clockOffset, r.isOffsetLoaded = offset, false
-}
-
-// handleFrame holds no lock while it passes a reply to the receiver.
-func (c *Client) handleFrame(m *message, transmission uint8, body []byte) error {
-	if body[0] >= control.KindOversize {
-		c.mutex.Lock()
-		defer c.sendAndUnlock()
-		if c.messages[m.id] != m {
-			return nil
-		}
-		return m.handleControlFrameLocked(clock.GetUptime(), transmission, body)
-	}
-	if err := wire.DecodeReply(body, &c.reply); err != nil {
-		return err
-	}
-	if c.acceptReply(m, transmission) {
-		c.setBatchReceiver(m.route.receiver)
-		m.route.receiver.HandleReply(clock.Now(), &c.reply)
-	}
-	return nil
-}
-
-// acceptReply reports whether c.reply is a follow-up or the first reply to a request of m.
-func (c *Client) acceptReply(m *message, transmission uint8) bool {
-	c.mutex.Lock()
-	defer c.sendAndUnlock()
-	request := m.findRequest(c.reply.ID)
-	switch {
-	case request == nil || c.messages[m.id] != m:
-		return false
-	case c.reply.Kind == wire.KindFollowUp:
-		return true
-	case request.isAnswered:
-		return false
-	}
-	if m.markAnsweredLocked(request); m.unansweredCount == 0 && !m.isExpired {
-		m.finishLocked(clock.GetUptime(), transmission)
-	}
-	return true
-}
-
-// finishLocked follows the last reply to m, which answered the given transmission.
-func (m *message) finishLocked(now time.Duration, transmission uint8) {
-	r := m.route
-	if m.expiresAt = now + followUpTime; !m.hasWindow {
-		m.removeLocked()
-	}
-	if transmission > 0 && len(m.commits) > 0 && r.grant != nil {
-		for _, commit := range m.commits {
-			r.enqueueLocked(now, commit.request, commit.attempt)
-		}
-		r.flushQueuedLocked(now)
-	}
-	r.client.postponeTimerLocked(now)
-}
+// EndBatch follows one or more calls of HandleDatagram.
+func (c *Client) EndBatch() { c.setBatchReceiver(nil) }
 
 func (c *Client) setBatchReceiver(receiver rpc.Receiver) {
 	if c.batchReceiver != nil && c.batchReceiver != receiver {
@@ -150,23 +51,133 @@ func (c *Client) setBatchReceiver(receiver rpc.Receiver) {
 	c.batchReceiver = receiver
 }
 
-func (m *message) handleControlFrameLocked(now time.Duration, transmission uint8, body []byte) error {
-	if id, isMatch := control.ParseNumberFrame(body, control.KindOversize); isMatch {
-		if m.replyLimit <= datagram.MaxPayloadBytes {
-			return fmt.Errorf("%w: replies of at most %d bytes are said to exceed %d", wire.ErrMalformed, m.replyLimit, datagram.MaxPayloadBytes)
+// openReply returns the payload that packet completes, if any, and the transmission that it answers.
+func (c *Client) openReply(packet *datagram.Packet) (m *message, payload []byte, transmission uint8) {
+	now := c.lock()
+	defer c.unlock()
+	m = c.messages[packet.ID]
+	if m == nil || m.receivedCount >= int(m.transmissionCount)*(maxReplyDatagramCount+2*len(m.requests)*(wire.MaxFollowUpCount+2)) {
+		return nil, nil, 0
+	}
+	if packet.Type == datagram.TypeRejection {
+		m.route.isRejected = m.route.isRejected || m.grant == m.route.grant
+		return nil, nil, 0
+	}
+	fragment, isValid := packet.Open(m.ciphers.Ciphers, &c.plaintext)
+	if !isValid || fragment.Transmission >= m.transmissionCount {
+		return nil, nil, 0
+	}
+	if c.IsRevoked(m.grant.Server) {
+		m.route.failMessagesLocked(pki.ErrRevoked)
+		return nil, nil, 0
+	}
+	m.recordFragmentLocked(now, &fragment)
+	payload, isComplete := m.reassembler.AddFragment(m.grant.Keys, m.id, fragment)
+	if m.partialReplyBytes = 0; !isComplete {
+		m.partialReplyBytes = int(fragment.Count) * datagram.MaxBytes
+	}
+	return m, payload, fragment.Transmission
+}
+
+// recordFragmentLocked learns from an authenticated datagram.
+func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fragment) {
+	r, c := m.route, m.route.client
+	m.receivedCount++
+	r.lastReplyAt, r.storeTime, r.repeatCount, r.isRejected = now, min(fragment.StoreTime, maxStoreTime), 0, false
+	if r.owesCheckToken {
+		r.owesCheckToken = false
+		c.dialer.budgets[dialCheck].Deposit(1)
+	}
+
+	// The server read its clock between the transmission and now.
+	earliest := fragment.Time - c.environment.GetUptime()
+	offset := min(max(r.clockOffset, earliest), earliest+now-m.sentAt[fragment.Transmission])
+	c.isDirty = c.isDirty || (r.clockOffset-offset).Abs() > datagram.MaxMessageLead/4
+	r.clockOffset, r.isOffsetLoaded = offset, false
+}
+
+// handleFrame holds no lock while it passes a reply to the receiver.
+func (c *Client) handleFrame(m *message, transmission uint8, body []byte) error {
+	if body[0] >= control.KindOversize {
+		now := c.lock()
+		defer c.unlock()
+		if c.messages[m.id] != m {
+			return nil
 		}
-		if request := m.findRequest(id); request != nil && !request.isAnswered {
-			s := m.route.openStreamLocked(now)
-			s.keepOpenLocked(now + streamReuseTime)
-			m.moveRequestLocked(s, request)
-			s.link.Flush()
+		return m.handleControlFrameLocked(now, transmission, body)
+	}
+	if err := wire.DecodeReply(body, &c.reply); err != nil {
+		return err
+	}
+	if now, delayedSendAt, isAccepted := c.acceptReply(m, transmission); isAccepted {
+		c.setBatchReceiver(m.route.receiver)
+		if delayedSendAt != 0 {
+			m.route.receiver.HandleDelayedSend(c.reply.ID, delayedSendAt)
+		}
+		m.route.receiver.HandleReply(now, &c.reply)
+	}
+	return nil
+}
+
+// acceptReply reports whether c.reply is a follow-up or the first reply to a request of m.
+func (c *Client) acceptReply(m *message, transmission uint8) (now, delayedSendAt time.Duration, isAccepted bool) {
+	now = c.lock()
+	defer c.unlock()
+	r, request := m.route, m.findRequest(c.reply.ID)
+	switch {
+	case request == nil || c.messages[m.id] != m:
+		return now, 0, false
+	case c.reply.Kind == wire.KindFollowUp:
+		return now, 0, true
+	case request.isAnswered:
+		return now, 0, false
+	}
+	if sentAt := m.sentAt[transmission]; sentAt > request.attempt.QueuedAt+time.Millisecond {
+		delayedSendAt = sentAt
+	}
+	wasWaiting := m.waitingCount > 0
+	m.markAnsweredLocked(request)
+	if wasWaiting && m.waitingCount == 0 {
+		m.finishLocked(now, transmission)
+	}
+	r.demand.Add(1)
+	if r.isBusyLocked(now) {
+		r.requestDialLocked(now, dialRequired)
+	}
+	r.sendBacklogLocked(now)
+	return now, delayedSendAt, true
+}
+
+// finishLocked follows the last reply to m, which answered the given transmission.
+func (m *message) finishLocked(now time.Duration, transmission uint8) {
+	if transmission > 0 && m.retries != nil {
+		// The earlier transmission was lost and not merely late. Such repetitions
+		// pay for themselves as long as half of them succeed, which none do in an outage.
+		m.retries.Deposit(2)
+	}
+	m.expiresAt = now + followUpTime
+	if !m.hasFollowUps {
+		m.removeLocked()
+	}
+}
+
+func (m *message) handleControlFrameLocked(now time.Duration, transmission uint8, body []byte) error {
+	r := m.route
+	if id, isMatch := control.ParseNumberFrame(body, control.KindOversize); isMatch {
+		if m.replyBytes <= m.sizeLimit {
+			return fmt.Errorf("%w: replies of at most %d bytes are said to exceed %d", wire.ErrMalformed, m.replyBytes, m.sizeLimit)
+		}
+		if request := m.findRequest(id); request != nil && !request.isAnswered && m.waitingCount > 0 {
+			r.placeAgainLocked(now, []heldRequest{m.takeRequestLocked(request, dialClaimed)})
 		}
 	} else if number, isMatch := control.ParseNumberFrame(body, control.KindDelay); isMatch {
 		delay := time.Duration(min(number, uint64(datagram.MaxMessageAge)))
-		m.planRetransmission(m.sentAt[transmission] + delay)
-		m.route.reportsMutedUntil = now + delay + 2*rpc.MaxReportAge
-	} else if body[0] == control.KindProbe && m.purpose != purposeRequests {
-		m.handleProbeReplyLocked(now)
+		m.repeatAfter = m.sentAt[transmission] + delay
+		// Reporting the server's own delay as queueing would cause further delays.
+		r.reportsMutedUntil = now + delay + 2*rpc.MaxReportAge
+	} else if body[0] == control.KindProbe && m.isProbe {
+		m.removeLocked()
+		r.handleProbeReplyLocked(now)
 	} else if cookie := body[1:]; body[0] == control.KindRetry && len(cookie) <= datagram.MaxCookieBytes {
 		m.handleRetryLocked(now, transmission, cookie)
 	} else {
@@ -175,19 +186,23 @@ func (m *message) handleControlFrameLocked(now time.Duration, transmission uint8
 	return nil
 }
 
-// handleRetryLocked sends m again at once if it now has a better cookie or time.
+// handleRetryLocked answers the server's correction of a message's cookie or time. An address and a
+// clock may both be wrong, and a lying server must gain no more, so only the first two transmissions count.
 func (m *message) handleRetryLocked(now time.Duration, transmission uint8, cookie []byte) {
 	r := m.route
 	if len(cookie) > 0 {
 		moved := *m.grant
 		moved.Cookie = bytes.Clone(cookie)
-		if m.grant = &moved; r.grant != nil && r.grant.Keys == moved.Keys {
+		// The cookie's length moves the fragments' boundaries, and a server of revision 2 would combine both kinds.
+		delete(r.client.messages, m.id)
+		m.id, m.grant = datagram.NewMessageID(), &moved
+		r.client.messages[m.id] = m
+		if r.grant != nil && r.grant.Keys == moved.Keys {
 			r.grant, r.client.isDirty = &moved, true
 		}
 	}
-	isCorrected := len(cookie) > 0 || (m.createdAt+r.clockOffset-m.sentTime).Abs() >= minClockCorrection
-	if isCorrected && m.isWaiting() && transmission+1 == m.transmissionCount {
-		m.repeatLocked(now)
-		r.client.scheduleLocked(now, m.getDueTime())
+	isCorrected := len(cookie) > 0 || (m.createdUptime+r.clockOffset-m.sentTime).Abs() >= minClockCorrection
+	if isCorrected && (m.waitingCount > 0 || m.isProbe) && transmission+1 == m.transmissionCount && transmission < 2 {
+		m.transmitLocked(now)
 	}
 }

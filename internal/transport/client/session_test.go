@@ -24,7 +24,7 @@ func TestRenewingASessionFailsNoRequest(t *testing.T) {
 		peer, results := newTestPeer(t, server.address, nil), make(resultQueue, 1)
 		mustSend(t, peer, newStore(1), results, 0)
 		acknowledge := <-deferred
-		exhaust(peer.link.current.Load().Session)
+		exhaust(peer.getConnection().Session)
 		mustExchange(t, peer, newRead(0))
 		acknowledge()
 		server.FlushReplies()
@@ -46,7 +46,7 @@ func TestBothEndsNameAProtocolMismatch(t *testing.T) {
 	t.Parallel()
 	lines := make(lineQueue, 100)
 	peer := newTestPeer(t, startServer(t, transportserver.ListenerOptions{Logger: slog.New(slog.NewTextHandler(lines, nil))}).address, nil)
-	peer.link.options.TLSConfig.NextProtos = []string{"maskstore/1"}
+	peer.host.getTLSConfig(serverID).NextProtos = []string{"maskstore/1"}
 	if _, err := exchange(t, peer, newRead(0)); !errors.Is(err, tlsconn.ErrProtocolMismatch) {
 		t.Errorf("error is %v, expected tlsconn.ErrProtocolMismatch", err)
 	}

@@ -1,0 +1,184 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/control"
+	"pickett.example/maskstore/internal/transport/datagram"
+)
+
+const (
+	// A route is busy after busyDemand replies within busyInterval. Only answered requests count,
+	// so an outage opens no connection. A large value counts as that many, because others often follow.
+	busyDemand   = 256
+	busyInterval = time.Second
+	// idleTime is how long a connection stays open for a route that can use datagrams and is not busy.
+	idleTime = 2 * busyInterval
+)
+
+// connection is one Connection of a route, and its ConnectionHandler.
+type connection struct {
+	Connection
+	route  *route
+	reason dialReason
+	closed chan struct{}
+
+	// HandleConnect sets these.
+	identity pki.Identity
+	revision wire.Revision
+
+	dialedAt, connectedAt, openUntil time.Duration
+	isAccepted                       bool // by the server; see HandleGrant
+	hasReturnedToken                 bool
+}
+
+func (s *connection) send(request *wire.Request, attempt rpc.Attempt) error {
+	r := s.route
+	if request.Kind.GetRevision() > s.revision {
+		return errUnsupported
+	}
+	err := s.Send(request, attempt)
+	if err == nil && request.Kind.IsRecordRequest() {
+		r.tlsRequestCount.Add(1)
+	}
+	if len(request.Value) > r.client.getValueLimit(attempt.QueuedAt) {
+		r.demand.Store(busyDemand)
+	}
+	return err
+}
+
+func (r *route) isBusyLocked(now time.Duration) bool {
+	isBusy := r.demand.Load() >= busyDemand
+	if now-r.demandSince >= busyInterval {
+		r.demandSince = now
+		r.demand.Store(0)
+	}
+	return isBusy
+}
+
+// retireIfIdleLocked closes a connection that datagrams can replace, or else sees to another call.
+func (r *route) retireIfIdleLocked(now time.Duration) {
+	s := r.established.Load()
+	if s == nil || !r.isUsable {
+		return
+	}
+	if now >= s.openUntil && r.isBusyLocked(now) {
+		s.openUntil = now + idleTime
+	}
+	if now < s.openUntil || r.probeDueAt != 0 {
+		r.watchLocked()
+		return
+	}
+	s.retireLocked()
+}
+
+// retireLocked keeps s open only for its outstanding requests.
+func (s *connection) retireLocked() {
+	s.Retire()
+	s.route.current, s.route.failureCount = nil, 0
+	s.route.established.Store(nil)
+	s.route.updateStateLocked()
+}
+
+func (s *connection) HandleConnect(server pki.Identity, revision wire.Revision, roundTrip time.Duration) {
+	r, c := s.route, s.route.client
+	r.receiver.HandleConnect(c.environment.Now(), roundTrip)
+	now := c.lock()
+	defer c.unlock()
+	s.identity, s.revision, s.connectedAt, s.openUntil = server, revision, now, now+idleTime
+	r.established.Store(s)
+	if s.reason == dialCheck {
+		r.placeAgainLocked(now, r.takeAllRequestsLocked())
+	}
+	r.releaseHeldRequestsLocked(now)
+	r.updateStateLocked()
+	r.retireIfIdleLocked(now)
+	if r.isClosed {
+		s.Drain()
+	}
+}
+
+func (s *connection) HandleGrant(issued *control.Grant, keys datagram.Keys, address netip.AddrPort) {
+	r, c := s.route, s.route.client
+	now := c.lock()
+	defer c.unlock()
+	s.isAccepted = true
+	isCheckUseful := r.isRejected || address != r.address
+	if s.reason == dialBackground || (s.reason == dialCheck && isCheckUseful) || (s.reason == dialRequired && now-s.dialedAt < slowDialTime) {
+		s.returnTokenLocked(now)
+	}
+	if issued == nil || !c.HasSocket || r.isClosed {
+		return
+	}
+	if s.reason == dialBackground || !r.isUsable {
+		s.openUntil = 0 // Thousands of clients that obtain their cookies together must not keep the connections.
+	}
+	r.installGrantLocked(s, issued, keys, address)
+	if r.grant != nil && (s.reason == dialCheck || !r.isUsable) {
+		r.sendProbeLocked(now, now-s.dialedAt)
+		r.checkedConnection = s
+	}
+	r.retireIfIdleLocked(now)
+}
+
+func (s *connection) HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool) {
+	r, c := s.route, s.route.client
+	isExpected = r.receiver.HandleReply(now, reply)
+	if !isExpected || !c.HasSocket {
+		return isExpected
+	}
+	if len(reply.Value) > c.getValueLimit(now) {
+		r.demand.Store(busyDemand)
+		if s.reason == dialClaimed {
+			s.returnTokenLocked(c.lock())
+			c.unlock()
+		}
+	} else if r.demand.Load() < busyDemand {
+		r.demand.Add(1)
+	}
+	return true
+}
+
+func (s *connection) HandleProgress(now time.Duration, partialBytes int) {
+	s.route.receiver.HandleProgress(now, partialBytes)
+}
+
+func (s *connection) HandleBatchEnd() { s.route.receiver.HandleBatchEnd() }
+
+func (s *connection) HandleClose(closure Closure) {
+	defer close(s.closed)
+	r, c, err := s.route, s.route.client, closure.Err
+	now := c.lock()
+	r.connections = slices.DeleteFunc(r.connections, func(other *connection) bool { return other == s })
+	var awaiting []heldRequest
+	if r.current == s {
+		r.current, awaiting = nil, r.awaiting.takeAll()
+		r.established.Store(nil)
+		r.backOffLocked(now, s, err)
+		r.updateStateLocked()
+	}
+	if s.reason == dialBackground || (s.reason == dialRequired && closure.IsRefused) {
+		s.returnTokenLocked(now)
+	}
+	if s.reason == dialCheck && !s.isAccepted && !errors.Is(err, rpc.ErrMalformedReply) {
+		r.owesCheckToken = true
+		r.failMessagesLocked(fmt.Errorf("no reply to datagrams, and TLS failed: %w", err))
+	}
+	lastSentID := min(max(closure.LastSentID, r.lastDatagramID), closure.LastID)
+	c.unlock()
+
+	r.receiver.HandleFailure(closure.FirstID, lastSentID, err)
+	if lastSentID < closure.LastID {
+		r.receiver.HandleFailure(max(closure.FirstID, lastSentID+1), closure.LastID, heldRequest{}.explain(err))
+	}
+	for _, held := range awaiting {
+		r.receiver.HandleFailure(held.attempt.ID, held.attempt.ID, held.explain(err))
+	}
+}

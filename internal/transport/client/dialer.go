@@ -1,0 +1,162 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/tlsconn"
+)
+
+// dialReason selects the budget that pays for a dial. A dial that proves worthwhile gets its
+// token back, so a budget bounds both the concurrent dials and the rate of the useless ones.
+type dialReason uint8
+
+// A route that has several reasons uses the last of them.
+const (
+	dialNone       dialReason = iota
+	dialBackground            // a cookie is missing or due
+	dialClaimed               // the server says that a reply is too large for datagrams
+	dialCheck                 // an operation has stalled, and the server is silent or rejects its cookie
+	dialRequired              // a request cannot use datagrams, or the client is busy
+	dialReasonCount
+)
+
+const (
+	// requiredDialInterval frees a token of a stalled handshake, so that silent servers cannot hold them all.
+	requiredDialInterval = time.Second
+	// optionalDialInterval separates the useless dials that an outage or lying servers can cause, after the first b+1.
+	optionalDialInterval = 40 * time.Second
+	// slowDialTime is the duration above which a dial shows that servers or the network are overloaded.
+	slowDialTime = tlsconn.HandshakeTimeout / 2
+	// unlimitedDialCount applies to agents and administrators, which are few and must see a server return at once.
+	unlimitedDialCount = 1 << 20
+
+	// After a failure, a server is not dialed for a jittered time that doubles from minBackoff to maxBackoff.
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = 500 * time.Millisecond
+	// misbehaviorBackoff follows a flood or a malformed frame, so that a liar cannot keep a client computing handshakes.
+	misbehaviorBackoff = 2 * time.Second
+	// stableLifetime is the age at which a connection resets the backoff.
+	stableLifetime = time.Second
+)
+
+var errNoDialToken = fmt.Errorf("%w: too many other handshakes are in progress or have failed", rpc.ErrTimeout)
+
+// dialer opens every connection of a Client.
+type dialer struct {
+	budgets [dialReasonCount]*rpc.Budget
+	queue   []*route // those whose wantedDial is not dialNone
+}
+
+// dialState is the dialer's part of a route.
+type dialState struct {
+	current        *connection   // dialing or established; nil if there is none
+	connections    []*connection // including retired ones
+	wantedDial     dialReason
+	wantedUntil    time.Duration
+	redialAt       time.Duration
+	dialErr        error // of the last connection
+	failureCount   int
+	owesCheckToken bool // a check has failed, so the server's next reply shows that it was down
+}
+
+func newDialer(options Options) (d dialer) {
+	requiredCount, optionalCount := options.Thresholds.GroupSize, options.Thresholds.Vouch
+	if options.GetIdentity().Role != pki.RoleClient {
+		requiredCount = unlimitedDialCount
+	}
+	d.budgets[dialBackground] = rpc.NewBudget(1, tlsconn.HandshakeTimeout)
+	d.budgets[dialClaimed] = rpc.NewBudget(optionalCount, optionalDialInterval)
+	d.budgets[dialCheck] = rpc.NewBudget(optionalCount, optionalDialInterval)
+	d.budgets[dialRequired] = rpc.NewBudget(requiredCount, requiredDialInterval)
+	return d
+}
+
+// Connect implements rpc.Link.
+func (r *route) Connect() {
+	now := r.client.lock()
+	defer r.client.unlock()
+	if r.checkGrantLocked(); !r.isUsable {
+		r.requestDialLocked(now, dialBackground)
+	}
+}
+
+// requestDialLocked sees to a connection, unless it returns false because the server's backoff has not ended.
+func (r *route) requestDialLocked(now time.Duration, reason dialReason) bool {
+	if r.current != nil {
+		return true
+	}
+	if now < r.redialAt {
+		return false
+	}
+	d := &r.client.dialer
+	if r.wantedDial == dialNone {
+		d.queue = append(d.queue, r)
+	}
+	r.wantedUntil = now + tlsconn.HandshakeTimeout
+	if reason > r.wantedDial {
+		r.wantedDial = reason
+		r.watchLocked()
+		r.client.startDialsLocked(now)
+	}
+	return true
+}
+
+// startDialsLocked spends the available tokens. Servers that have failed come last. Among the others
+// the latest request comes first, so that an overloaded client completes one operation's group.
+func (c *Client) startDialsLocked(now time.Duration) {
+	d := &c.dialer
+	for _, hasFailed := range []bool{false, true} {
+		for _, r := range slices.Backward(d.queue) {
+			if r.isClosed || (now >= r.wantedUntil && r.wantedDial > dialBackground) {
+				r.wantedDial = dialNone
+			}
+			if r.wantedDial != dialNone && (r.failureCount > 0) == hasFailed && d.budgets[r.wantedDial].TryWithdraw(now) {
+				r.dialLocked(now)
+			}
+		}
+	}
+	d.queue = slices.DeleteFunc(d.queue, func(r *route) bool { return r.wantedDial == dialNone })
+}
+
+func (r *route) dialLocked(now time.Duration) {
+	s := &connection{route: r, reason: r.wantedDial, dialedAt: now, closed: make(chan struct{})}
+	s.Connection = r.client.environment.Dial(r.server, s)
+	r.current, r.connections, r.wantedDial = s, append(r.connections, s), dialNone
+	r.client.stats.DialCount++
+	if r.grant != nil && !r.isUsable { // If UDP works after all, the answer precedes the connection.
+		r.sendProbeLocked(now, 0)
+	}
+	r.updateStateLocked()
+}
+
+// returnTokenLocked gives the token of s back, at most once.
+func (s *connection) returnTokenLocked(now time.Duration) {
+	if c := s.route.client; !s.hasReturnedToken {
+		s.hasReturnedToken = true
+		c.dialer.budgets[s.reason].Deposit(1)
+		c.startDialsLocked(now)
+	}
+}
+
+// backOffLocked follows the end of the route's current connection s.
+func (r *route) backOffLocked(now time.Duration, s *connection, err error) {
+	r.dialErr = err
+	if errors.Is(err, tlsconn.ErrIdle) {
+		r.failureCount, r.redialAt = 0, 0
+		return
+	}
+	if s.connectedAt != 0 && now-s.connectedAt >= stableLifetime {
+		r.failureCount = 0
+	}
+	backoff := min(minBackoff<<min(r.failureCount, 10), maxBackoff)
+	if errors.Is(err, errFlooded) || errors.Is(err, rpc.ErrMalformedReply) {
+		backoff = misbehaviorBackoff
+	}
+	r.failureCount++
+	r.redialAt = now + backoff - time.Duration(r.client.environment.Random()%uint64(backoff/2))
+}

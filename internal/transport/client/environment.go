@@ -1,0 +1,70 @@
+package client
+
+import (
+	"errors"
+	"net/netip"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/control"
+	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/udp"
+)
+
+// Server names a server as the cluster map does.
+type Server struct{ ID, Address string }
+
+// Environment supplies a Client's time, randomness and network. No method blocks or calls the Client.
+type Environment interface {
+	clock.Clock
+	// GetUptime ignores the wall clock. GetWallTime is the time since the Unix epoch, and continues across a reboot.
+	GetUptime() time.Duration
+	GetWallTime() time.Duration
+	Random() uint64
+	// Go runs task outside the caller's stack.
+	Go(task func())
+	udp.Sender
+	// Dial starts a connection, which ends with one call of handler.HandleClose.
+	Dial(server Server, handler ConnectionHandler) Connection
+	// LookUp later passes the current addresses of a host name and port to done, unless that fails.
+	LookUp(address string, done func([]netip.AddrPort))
+}
+
+// ErrRetired means that a Connection takes no further request.
+var ErrRetired = errors.New("the connection is retired")
+
+// Connection is an authenticated, ordered connection to one server. No method blocks or calls its handler.
+type Connection interface {
+	// Send queues a request after HandleConnect. Its error is ErrRetired or wraps rpc.ErrNotSent.
+	Send(request *wire.Request, attempt rpc.Attempt) error
+	Flush()
+	// Retire closes the connection once its requests are answered, and Drain once they are written.
+	Retire()
+	Drain()
+	Abort(err error)
+}
+
+// ConnectionHandler receives the events of a Connection, one at a time.
+type ConnectionHandler interface {
+	HandleConnect(server pki.Identity, revision wire.Revision, roundTrip time.Duration)
+	// HandleGrant receives the answer to the request for a cookie with which every connection
+	// begins. It shows that the server accepts the client. issued is nil if there is no cookie.
+	HandleGrant(issued *control.Grant, keys datagram.Keys, address netip.AddrPort)
+	// These three are those of rpc.Receiver.
+	HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool)
+	HandleProgress(now time.Duration, partialBytes int)
+	HandleBatchEnd()
+	HandleClose(Closure)
+}
+
+// Closure describes the end of a Connection.
+type Closure struct {
+	Err error
+	// IsRefused means that the dial failed at once, and cost no handshake.
+	IsRefused bool
+	// The requests had IDs from FirstID to LastID. Those above LastSentID did not leave this process.
+	FirstID, LastSentID, LastID uint64
+}

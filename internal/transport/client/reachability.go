@@ -1,0 +1,145 @@
+package client
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/transport/control"
+)
+
+// This file decides whether a route uses datagrams. It starts on TLS, and switches once a full-size probe is answered.
+//
+// Silence alone never moves it back, because a stopped server is silent too. A stalled operation starts a check
+// of each silent member: a probe, a handshake, and another probe. The path is bad if only the handshake succeeds.
+
+const (
+	// minProbeTimeout is long, because a starved client or a long queue must not look like a firewall.
+	minProbeTimeout = time.Second
+	// A client checks n servers at once, and then one in each checkInterval. It checks one server once in recheckInterval.
+	checkInterval   = 2 * time.Second
+	recheckInterval = 5 * time.Second
+)
+
+// probeState is the part of a route that this file uses.
+type probeState struct {
+	address           netip.AddrPort // for datagrams
+	probeDueAt        time.Duration  // 0 unless a probe awaits its answer
+	checkedConnection *connection    // has succeeded just before that probe; may be nil
+	nextCheckAt       time.Duration
+}
+
+// checkReachabilityLocked follows a message that is overdue while its operation is stalled.
+func (r *route) checkReachabilityLocked(now time.Duration) {
+	switch {
+	case !r.isUsable || r.current != nil || now < r.nextCheckAt:
+		return
+	case r.isRejected:
+		r.requestDialLocked(now, dialCheck)
+	case r.client.checks.TryWithdraw(now):
+		r.lookUpLocked()
+		r.sendProbeLocked(now, 0)
+	default:
+		return
+	}
+	r.nextCheckAt = now + recheckInterval
+}
+
+// sendProbeLocked takes the duration of the handshake that the server has just answered, or 0.
+// A slow one shows a queue, in which the probe will wait too.
+func (r *route) sendProbeLocked(now, handshakeDuration time.Duration) {
+	m := r.newMessageLocked(now)
+	envelope := m.getEnvelope()
+	r.probeDueAt, r.checkedConnection = now+max(minProbeTimeout, 2*handshakeDuration), nil
+	m.isProbe, m.payload, m.expiresAt = true, control.NewProbeFrame(envelope.GetCapacity()), r.probeDueAt+lateReplyTime
+	m.transmitLocked(now)
+}
+
+func (r *route) handleProbeReplyLocked(now time.Duration) {
+	c := r.client
+	r.probeDueAt, r.checkedConnection = 0, nil
+	if r.wantedDial == dialCheck || (!r.isUsable && r.wantedDial == dialBackground) {
+		r.wantedUntil, r.wantedDial = now, dialCheck // The next tick removes it from the dialer's queue.
+	}
+	if !r.isUsable && r.grant != nil {
+		r.setUsableLocked(true)
+		r.releaseHeldRequestsLocked(now)
+		c.callbacks = append(c.callbacks, func() { r.receiver.HandleConnect(now, 0) })
+	}
+	r.retireIfIdleLocked(now)
+	wasBlocked := c.badPathCount > c.Thresholds.Faults
+	c.badPathCount = 0
+	for _, other := range c.routes {
+		if wasBlocked && other.needsProbeLocked() {
+			other.sendProbeLocked(now, 0)
+		}
+	}
+}
+
+func (r *route) needsProbeLocked() bool {
+	return r.receiver != nil && r.grant != nil && !r.isUsable && r.probeDueAt == 0 && !r.isClosed
+}
+
+// expireProbeLocked takes a check to its next step.
+func (r *route) expireProbeLocked(now time.Duration) {
+	if r.probeDueAt == 0 || now < r.probeDueAt {
+		return
+	}
+	c, checked := r.client, r.checkedConnection
+	r.probeDueAt, r.checkedConnection = 0, nil
+	switch {
+	case !r.isUsable:
+	case checked == nil:
+		r.requestDialLocked(now, dialCheck)
+	case checked == r.current: // Otherwise the server may have stopped in between.
+		checked.returnTokenLocked(now)
+		r.stopDatagramsLocked(now)
+		c.checks.Deposit(1)
+		c.badPathCount++
+		// One of b+1 servers is correct, so the cause is the network. The other routes follow without a check.
+		for _, other := range c.routes {
+			if c.badPathCount > c.Thresholds.Faults && other.lastReplyAt < checked.dialedAt {
+				other.stopDatagramsLocked(now)
+			}
+		}
+	}
+}
+
+func (r *route) stopDatagramsLocked(now time.Duration) {
+	r.setUsableLocked(false)
+	r.placeAgainLocked(now, append(r.takeAllRequestsLocked(), r.backlog.takeAll()...))
+}
+
+func (r *route) setUsableLocked(isUsable bool) {
+	r.client.isDirty = r.client.isDirty || r.isUsable != isUsable
+	r.isUsable = isUsable
+	r.updateStateLocked()
+}
+
+// lookUpLocked follows the server's host name if it no longer has the address in use.
+func (r *route) lookUpLocked() {
+	c := r.client
+	r.isAddressStale = false
+	c.environment.LookUp(r.server.Address, func(addresses []netip.AddrPort) {
+		now := c.lock()
+		defer c.unlock()
+		if len(addresses) == 0 || slices.Contains(addresses, r.address) || r.isClosed {
+			return
+		}
+		index := slices.IndexFunc(addresses, func(other netip.AddrPort) bool { return other.Addr().Is4() == r.address.Addr().Is4() })
+		r.address, c.isDirty = addresses[max(index, 0)], true
+		c.checks.Deposit(1)
+		for _, m := range r.messages {
+			if (m.waitingCount > 0 || m.isProbe) && m.transmissionCount > 0 && m.transmissionCount < maxTransmissionCount {
+				m.transmitLocked(now)
+			}
+		}
+	})
+}
+
+// IsProbing reports whether any probe has yet to show whether its server is reachable by datagrams.
+func (c *Client) IsProbing() bool {
+	c.lock()
+	defer c.unlock()
+	return slices.ContainsFunc(c.routes, func(r *route) bool { return r.probeDueAt != 0 })
+}

@@ -1,0 +1,234 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/control"
+	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/tlsconn"
+)
+
+// retirementTime is how long a retired connection may still deliver replies.
+const retirementTime = 2 * time.Minute
+
+// tlsConnection implements Connection for a Host.
+type tlsConnection struct {
+	tlsconn.Conn
+	host       *Host
+	server     Server
+	handler    ConnectionHandler
+	cancelDial context.CancelFunc
+
+	// Owned by the reading goroutine.
+	batchTime  time.Duration // when the current read returned
+	hasReplies bool          // in the current batch
+	hasGrant   bool
+	input      inputBudget
+
+	requestCount    atomic.Uint64
+	replyLimit      atomic.Int32 // the highest of the requests since all were last answered
+	unansweredCount atomic.Int64 // includes requests that expired, so it may stay above 0
+	isRetired       atomic.Bool  // written under mutex
+
+	mutex           sync.Mutex
+	serverClock     rpc.ServerClock
+	lastSendAt      time.Duration
+	firstID, lastID uint64 // of the requests that were queued; 0 if there were none
+	retirementTimer *time.Timer
+}
+
+// Dial implements Environment.
+func (h *Host) Dial(server Server, handler ConnectionHandler) Connection {
+	ctx, cancel := context.WithTimeout(context.Background(), tlsconn.HandshakeTimeout)
+	t := &tlsConnection{host: h, server: server, handler: handler, cancelDial: cancel, lastSendAt: clock.Now()}
+	t.Initialize(t)
+	t.requestCount.Store(1)
+	t.Enqueue(0, 0, func(queue []byte) []byte { return control.AppendFrame(queue, control.KindGrant, nil) })
+	h.Go(func() { t.connect(ctx) })
+	return t
+}
+
+func (t *tlsConnection) connect(ctx context.Context) {
+	dial, dialedAt := t.host.options.Dialer, clock.Now()
+	if dial == nil {
+		dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	conn, err := dial(ctx, "tcp", t.server.Address)
+	if err != nil {
+		t.finish(t.Fail(err), ctx.Err() == nil)
+		return
+	}
+	t.SetConn(conn)
+	roundTrip, timer := clock.Now()-dialedAt, t.StartHandshakeTimer()
+	err = t.Handshake(conn, tls.Client, t.host.getTLSConfig(t.server.ID))
+	if timer.Stop(); err != nil {
+		t.finish(fmt.Errorf("TLS handshake: %w", t.Fail(err)), false)
+		return
+	}
+	t.handler.HandleConnect(t.Session.Identity, t.Session.Revision, roundTrip)
+	t.Start()
+	t.host.Go(func() { t.finish(t.ReadFrames(), false) }) // The handshake has grown this goroutine's stack.
+}
+
+func (h *Host) getTLSConfig(serverID string) *tls.Config {
+	config, isFound := h.tlsConfigs.Load(serverID)
+	if !isFound {
+		config = tlsconn.ConfigureTLS(h.options.Credentials.NewClientTLSConfig(serverID, pki.RoleServer, h.IsRevoked))
+		h.tlsConfigs.Store(serverID, config)
+	}
+	return config.(*tls.Config)
+}
+
+func (t *tlsConnection) Send(request *wire.Request, attempt rpc.Attempt) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := attempt.QueuedAt
+	if t.isRetired.Load() || now-t.lastSendAt >= tlsconn.MaxIdleTime || t.Session.NeedsRenewal(now) {
+		return ErrRetired
+	}
+	if t.GetUnsentBytes() >= maxUnsentBytes {
+		return errTooManyBytes
+	}
+	t.lastSendAt = max(t.lastSendAt, now)
+	t.firstID, t.lastID = min(cmp.Or(t.firstID, attempt.ID), attempt.ID), max(t.lastID, attempt.ID)
+	numbered := *request
+	numbered.ID, numbered.QueueingDelay = attempt.ID, attempt.QueueingDelay
+	numbered.Deadline = t.serverClock.ConvertDeadline(attempt.Deadline)
+	if request.Kind != wire.KindCommit {
+		isOnly := t.unansweredCount.Add(1) == 1
+		if limit := int32(request.GetReplyLimit()); isOnly || limit > t.replyLimit.Load() {
+			t.replyLimit.Store(limit)
+		}
+	}
+	t.requestCount.Add(1)
+	t.Enqueue(attempt.ID, attempt.Deadline, func(queue []byte) []byte { return wire.AppendRequest(queue, &numbered) })
+	return nil
+}
+
+func (t *tlsConnection) Retire() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isRetired.Swap(true) {
+		return
+	}
+	t.retirementTimer = time.AfterFunc(retirementTime, func() { t.Abort(rpc.ErrClosed) })
+	if t.Flush(); t.unansweredCount.Load() <= 0 {
+		t.Drain()
+	}
+}
+
+func (t *tlsConnection) Drain() { t.DrainAndClose(rpc.ErrClosed, nil) }
+
+func (t *tlsConnection) Abort(err error) {
+	_ = t.Fail(err)
+	t.cancelDial()
+}
+
+func (t *tlsConnection) BeginBatch() { t.batchTime, t.hasReplies = clock.Now(), false }
+
+func (t *tlsConnection) EndBatch(ciphertextBytes, recordCount int) {
+	partialFrame := t.GetPartialFrame()
+	t.input.addInput(ciphertextBytes, recordCount)
+	if t.input.settleBatch(len(partialFrame)) {
+		t.Abort(errFlooded)
+	}
+	if t.hasReplies {
+		t.handler.HandleBatchEnd()
+	}
+	if _, frameBytes, _ := wire.SplitFrame(partialFrame); frameBytes > rpc.MaxSmallBytes {
+		// The header suffices to refuse a frame, before its megabytes delay the other servers' replies.
+		if limit := int(t.replyLimit.Load()); frameBytes > limit {
+			t.Abort(fmt.Errorf("%w: frame has %d bytes, expected at most %d", wire.ErrMalformed, frameBytes, limit))
+		}
+		t.handler.HandleProgress(t.batchTime, len(partialFrame))
+	}
+	if t.isRetired.Load() && t.unansweredCount.Load() <= 0 {
+		t.Drain()
+	}
+}
+
+func (t *tlsConnection) HandleFrame(body []byte, messages *tlsconn.Messages) error {
+	if len(body) == 1 && body[0] == control.KindIdle {
+		return tlsconn.ErrIdle
+	}
+	if body[0] == control.KindGrant && !t.hasGrant {
+		return t.handleGrantFrame(body[1:])
+	}
+	if serverTime, isMatch := control.ParseNumberFrame(body, control.KindClock); isMatch {
+		t.mutex.Lock()
+		t.serverClock.AddTimestamp(t.batchTime, time.Duration(serverTime))
+		t.mutex.Unlock()
+		t.input.addFrame(len(body), false, false, t.requestCount.Load())
+		t.handler.HandleProgress(t.batchTime, 0)
+		return nil
+	}
+	if err := wire.DecodeReply(body, &messages.Reply); err != nil {
+		return err
+	}
+	t.hasReplies = true
+	isFollowUp := messages.Reply.Kind == wire.KindFollowUp
+	if !isFollowUp {
+		t.unansweredCount.Add(-1)
+	}
+	isExpected := t.handler.HandleReply(t.batchTime, &messages.Reply)
+	t.input.addFrame(len(body), isExpected, isFollowUp, t.requestCount.Load())
+	return nil
+}
+
+func (t *tlsConnection) handleGrantFrame(fields []byte) error {
+	t.hasGrant = true
+	t.input.addFrame(len(fields), true, false, t.requestCount.Load())
+	if len(fields) == 0 || !t.host.HasSocket {
+		t.handler.HandleGrant(nil, datagram.Keys{}, netip.AddrPort{})
+		return nil
+	}
+	issued, err := control.ParseGrant(fields)
+	if err != nil {
+		return err
+	}
+	keys, err := datagram.ExportKeys(t.Session.GetState(), issued.Context[:])
+	if err != nil {
+		return err
+	}
+	address := t.server.Address
+	if t.host.options.Dialer == nil { // The connection of a Dialer may end at a proxy.
+		address = t.NetConn.RemoteAddr().String()
+	}
+	// Without an address, the probes of the zero address fail.
+	t.handler.HandleGrant(&issued, keys, append(resolve(t.host.lookups, address), netip.AddrPort{})[0])
+	return nil
+}
+
+// finish follows the connection's failure.
+func (t *tlsConnection) finish(err error, isRefused bool) {
+	t.cancelDial()
+	switch {
+	case errors.Is(err, wire.ErrMalformed):
+		err = fmt.Errorf("%w: %w", rpc.ErrMalformedReply, err)
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		err = fmt.Errorf("the server closed the connection: %w", err)
+	}
+	t.mutex.Lock()
+	t.isRetired.Store(true)
+	if t.retirementTimer != nil {
+		t.retirementTimer.Stop()
+	}
+	_, lastSentID := t.GetProgress()
+	closure := Closure{Err: err, IsRefused: isRefused, FirstID: t.firstID, LastSentID: lastSentID, LastID: t.lastID}
+	t.mutex.Unlock()
+	t.handler.HandleClose(closure)
+}
