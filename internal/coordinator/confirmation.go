@@ -130,8 +130,9 @@ func (c *Coordinator) ensureMapConfirmed(ctx context.Context) error {
 		return nil
 	}
 	missing, lastErr := f.listMissingSites(c.Map())
-	return fmt.Errorf("cluster map was last confirmed over %v ago, and %d of %d sites have not answered: %w",
-		confirmationLifetime, len(missing), len(c.Map().GetSites()), errors.Join(ctx.Err(), lastErr))
+	siteCount := len(c.Map().GetSites())
+	return fmt.Errorf("cluster map was last confirmed over %v ago, and only %d of %d sites answered: %w",
+		confirmationLifetime, siteCount-len(missing), siteCount, errors.Join(ctx.Err(), lastErr))
 }
 
 func (c *Coordinator) askUntilConfirmed(ctx context.Context) {

@@ -10,9 +10,10 @@ type Budget struct {
 	capacity       int
 	refillInterval time.Duration
 
-	mutex      sync.Mutex
-	balance    int
-	refilledAt time.Duration
+	mutex         sync.Mutex
+	balance       int
+	extraCapacity int // for deposits; see Earn
+	refilledAt    time.Duration
 }
 
 // NewBudget returns a full Budget, to which time adds one token in each refillInterval.
@@ -61,13 +62,13 @@ func (b *Budget) Overdraw(count int) {
 func (b *Budget) Deposit(count int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.balance = max(b.balance, min(b.balance+count, b.capacity))
+	b.balance = max(b.balance, min(b.balance+count, b.capacity+b.extraCapacity))
 }
 
-// Earn adds one token, with a capacity that is raised by extraCapacity. Time then adds none for pause.
+// Earn adds one token, after which time adds none for pause. Until its next call, deposits may exceed the capacity by extraCapacity.
 func (b *Budget) Earn(now, pause time.Duration, extraCapacity int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.refillLocked(now)
-	b.balance, b.refilledAt = min(b.balance+1, b.capacity+extraCapacity), now+pause
+	b.balance, b.refilledAt, b.extraCapacity = min(b.balance+1, b.capacity+extraCapacity), now+pause, extraCapacity
 }

@@ -31,8 +31,12 @@ type Limits struct {
 // DefaultLimits are those of a real client. See journal/client-batching.md.
 var DefaultLimits = Limits{BatchingCount: 4, SaturationCount: 32, SlotCount: 512, MaxCount: 1 << 14}
 
-// maxQueueTime bounds the wait for a slot, and so the time for which an overload outlasts its cause.
-const maxQueueTime = time.Second
+const (
+	// maxQueueTime bounds the wait for a slot, and so the time for which an overload outlasts its cause.
+	maxQueueTime = time.Second
+	// slowJobTime shows congestion. A read waits for the same record's read that has taken this long, and shares the next.
+	slowJobTime = 100 * time.Millisecond
+)
 
 var (
 	errTooManyOperations = wrapUnavailable(fmt.Errorf("%w: too many operations are in progress", register.ErrOverloaded))
@@ -100,7 +104,7 @@ func (s *scheduler) assignJobLocked(o *Operation) {
 	if isShareable {
 		s.reads[o.Record] = j
 	}
-	if latest != nil && latest.hasSlot && j.load == loadSaturated {
+	if latest != nil && latest.hasSlot && (j.load == loadSaturated || o.calledAt-latest.calledAt > slowJobTime) {
 		latest.next = j
 	} else {
 		s.enqueueLocked(j)

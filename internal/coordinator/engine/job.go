@@ -23,6 +23,7 @@ type job struct {
 	record      wire.RecordID
 	readOptions register.ReadOptions
 	load        load
+	calledAt    time.Duration
 	number      uint64 // orders the jobs by their creation
 
 	// Guarded by the scheduler's mutex.
@@ -40,7 +41,7 @@ type job struct {
 }
 
 func newJob(e *Engine, o *Operation) *job {
-	j := &job{engine: e, record: o.Record, readOptions: o.Read, writeOptions: o.Write}
+	j := &job{engine: e, record: o.Record, readOptions: o.Read, writeOptions: o.Write, calledAt: o.calledAt}
 	o.job, j.operations = j, append(j.inlineOperations[:0], o)
 	return j
 }
@@ -171,7 +172,7 @@ func (j *job) succeed(now time.Duration) {
 	if e.postponedUntil != 0 {
 		// Retries succeed again, as after an outage. Each success lets two more of the waiting jobs retry.
 		j.engine.retries.Deposit(2 * e.retryRequestCount)
-	} else if j.hasSlot && j.load == loadIdle && s.operationCount > 0 {
+	} else if now-e.startedAt < slowJobTime && j.load == loadIdle && s.operationCount > 0 {
 		j.engine.retries.Deposit(len(e.members)) // An idle client's few jobs would earn a waiting one's retry too slowly.
 	}
 	s.endSharingLocked(j)

@@ -73,7 +73,8 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	if isStalled {
 		r.checkReachabilityLocked(now)
 	}
-	if r.repeatCount < maxRepeatCount && m.transmissionCount < maxTransmissionCount && repetition.Budget.TryWithdraw(now) {
+	mayRepeat := now >= r.congestedUntil && r.repeatCount < maxRepeatCount && m.transmissionCount < maxTransmissionCount
+	if mayRepeat && repetition.Budget.TryWithdraw(now) {
 		r.repeatCount++
 		m.retries = repetition.Budget
 		m.transmitLocked(now)
