@@ -34,12 +34,38 @@ func correctValue(value []byte, checksum uint32, digest [32]byte) bool {
 	if hasDigest() {
 		return true
 	}
+	bitIndex, isLocated := locateFlippedBit(value, checksum)
+	if !isLocated {
+		return false
+	}
+	return flipBitIfValid(value, bitIndex, hasDigest)
+}
+
+// correctManifest flips the one bit that makes the checksum at the end of data valid, if there is one.
+// Two flipped bits never look like one, and heavier damage does with a probability of 2^-19 for each KiB.
+func correctManifest(data []byte) {
+	if len(data) < checksumBytes {
+		return
+	}
+	body, checksum := data[:len(data)-checksumBytes], data[len(data)-checksumBytes:]
+	expected := computeChecksum(body)
+	if correctHeader(checksum, func() bool { return byteOrder.Uint32(checksum) == expected }) {
+		return
+	}
+	if bitIndex, isLocated := locateFlippedBit(body, byteOrder.Uint32(checksum)); isLocated {
+		body[bitIndex/8] ^= 1 << (bitIndex % 8)
+	}
+}
+
+// locateFlippedBit returns the one bit of data whose inversion gives checksum.
+func locateFlippedBit(data []byte, checksum uint32) (bitIndex int, isLocated bool) {
 	// An error in the last bit changes the checksum by one step of the shift register, and each earlier bit by one more.
-	syndrome, register := checksum^computeChecksum(value), uint32(1)
-	for bitIndex := 8*len(value) - 1; bitIndex >= 0; bitIndex-- {
-		if register = register>>1 ^ (register&1)*crc32.Castagnoli; register == syndrome {
-			return flipBitIfValid(value, bitIndex, hasDigest)
+	syndrome, register := checksum^computeChecksum(data), uint32(1)
+	for bitIndex := 8*len(data) - 1; bitIndex >= 0; bitIndex-- {
+		register = register>>1 ^ (register&1)*crc32.Castagnoli
+		if register == syndrome {
+			return bitIndex, true
 		}
 	}
-	return false
+	return 0, false
 }

@@ -71,19 +71,33 @@ func decodeManifest(data []byte) (decoded manifest, err error) {
 	return decoded, nil
 }
 
-// loadManifest selects the newest valid copy. It leaves l.manifest zero if there is none.
-func (l *Log) loadManifest() error {
-	var copies []manifest
+// readManifests returns the copies that are valid, after correctManifest if isCorrected.
+func (l *Log) readManifests(isCorrected bool) (copies []manifest, err error) {
 	for _, name := range manifestNames {
 		data, _, err := readFile(l.fileSystem, name, new([]byte))
 		if err != nil {
-			return err
+			return nil, err
+		}
+		if isCorrected {
+			correctManifest(data)
 		}
 		if decoded, err := decodeManifest(data); err == nil {
 			copies = append(copies, decoded)
 		} else if !errors.Is(err, ErrCorrupt) {
-			return fmt.Errorf("%s: %w", name, err)
+			return nil, fmt.Errorf("%s: %w", name, err)
 		}
+	}
+	return copies, nil
+}
+
+// loadManifest selects the newest valid copy. It leaves l.manifest zero if there is none.
+func (l *Log) loadManifest() error {
+	copies, err := l.readManifests(false)
+	if err == nil && len(copies) == 0 { // A correction can be wrong, so it never competes with an intact copy.
+		copies, err = l.readManifests(true)
+	}
+	if err != nil {
+		return err
 	}
 	if len(copies) > 0 {
 		l.manifest = slices.MaxFunc(copies, func(a, b manifest) int { return cmp.Compare(a.generation, b.generation) })

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"syscall"
@@ -124,6 +125,47 @@ func TestFlippedBitAtEveryOffsetIsCorrected(t *testing.T) {
 				damaged.requireRepair(writes)
 			}
 		}
+	}
+}
+
+// The pairs include both copies of the manifest, and both copies of each header.
+func TestOneFlippedBitInEveryFileAtOnceIsCorrected(t *testing.T) {
+	t.Parallel()
+	f, random := startFixture(t, newOptions(t)), rand.New(rand.NewPCG(1, 2))
+	writes := f.writeSegments()
+	manifestBytes := len(f.getFS().GetContents("MANIFEST"))
+	for offset := range manifestBytes {
+		damaged := f.openCrashedCopy(func(fileSystem *memfs.FS) {
+			for _, name := range f.listFiles() {
+				bitIndex := 8*offset + offset%8
+				if name != "MANIFEST" && (name != "MANIFEST.copy" || offset%4 != 0) {
+					bitIndex = random.IntN(8 * len(bytes.TrimRight(fileSystem.GetContents(name), "\x00")))
+				}
+				fileSystem.FlipBit(name, bitIndex)
+			}
+			if offset%4 == 1 {
+				fileSystem.ReplaceFile("MANIFEST.copy", nil, false)
+			}
+		})
+		damaged.requireAllStates(wire.StateRecovering)
+		description := fmt.Sprintf("a flip in every file, and in MANIFEST at offset %d", offset)
+		requireEqual(t, "lost write count after "+description, damaged.requireNoSilentLoss(description, writes), 0)
+		damaged.requireRepair(writes)
+		requireEqual(t, "the copies are equal", damaged.getFS().GetContents("MANIFEST"), damaged.getFS().GetContents("MANIFEST.copy"))
+	}
+}
+
+func TestTwoFlippedBitsInEachManifestAreNeverAccepted(t *testing.T) {
+	f, random := startFixture(t, newOptions(t)), rand.New(rand.NewPCG(1, 2))
+	f.writeSegments()
+	for range 100 {
+		f.openCrashedCopy(func(fileSystem *memfs.FS) {
+			for _, name := range []string{"MANIFEST", "MANIFEST.copy"} {
+				for _, bitIndex := range random.Perm(8 * len(fileSystem.GetContents(name)))[:2] {
+					fileSystem.FlipBit(name, bitIndex)
+				}
+			}
+		}).requireAllStates(wire.StateIncomplete)
 	}
 }
 
