@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/protocol/replica"
@@ -107,12 +108,18 @@ func (s *server) runGroupCommit(ctx context.Context, current *replica.Replica) e
 }
 
 func (s *server) runMaintenance(ctx context.Context, current *replica.Replica) error {
+	fullDiskErrors := rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		err := current.Maintain(clock.Now())
 		s.listener.FlushReplies()
 		s.requestSync()
 		if err != nil {
 			return err
+		}
+		if current.IsDiskFull() {
+			fullDiskErrors.Do(func() {
+				s.logger.Error("the disk is full, so writes are refused; free or add space", "directory", s.replicaOptions.Directory)
+			})
 		}
 		if !current.NeedsMaintenance() {
 			clock.Sleep(ctx, maintenanceInterval)

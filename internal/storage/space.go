@@ -5,7 +5,7 @@ import "errors"
 // Freeing space needs space: compaction copies a segment's live values before it deletes the segment.
 // So the log divides the end of the disk into reserves, and a write may use only those of its priority.
 //
-//	| used | writes | repairs | deletions | commit entries and the largest segment | manifest |
+//	| used | writes | repairs | promises | deletions | commit entries and the largest segment | manifest |
 
 // Priority says which reserves a write may use.
 type Priority int
@@ -14,6 +14,7 @@ type Priority int
 const (
 	PriorityWrite       Priority = iota // new data
 	PriorityRepair                      // a value that a read or a catch-up waits for
+	PriorityPromise                     // a step of a conditional write that may be a deletion
 	PriorityDeletion                    // a value that replaces a much larger one
 	PriorityMaintenance                 // commit entries and compaction
 )

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 )
@@ -14,9 +15,15 @@ func (r *Replica) admitValue(p *partition, role pki.Role, request *wire.Request)
 	if isWriteBack(role, request) {
 		priority = storage.PriorityRepair
 	}
+	getValueBytes := func(id wire.RecordID) int { return int(p.committed.getVersion(id).location.ValueBytes) }
 	// A tombstone is encrypted, so a server can tell it only by its size.
-	if 2*len(request.Value) < int(p.committed.getVersion(request.Record).location.ValueBytes) {
+	switch replacedBytes := getValueBytes(request.Record); {
+	case 2*len(request.Value) < replacedBytes:
 		priority = storage.PriorityDeletion
+	case conditional.IsAuxiliary(request.Version) &&
+		2*(len(request.Value)-replacedBytes) < getValueBytes(conditional.GetRecordID(request.Record, request.Version)):
+		// The promise of any conditional write passes this test, so it must not use up the reserve of blind deletions.
+		priority = storage.PriorityPromise
 	}
 	switch err := r.log.CheckSpace(len(request.Value), priority); {
 	case errors.Is(err, storage.ErrDiskFull):
