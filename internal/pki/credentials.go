@@ -64,6 +64,18 @@ func (c *Credentials) GetIdentityAndKey() (Identity, ed25519.PublicKey) {
 	return current.identity, current.certificate.Leaf.PublicKey.(ed25519.PublicKey)
 }
 
+// CheckUsable returns an error if other hosts refuse the current certificate at now.
+func (c *Credentials) CheckUsable(now time.Time, isRevoked func(Identity) bool) error {
+	identity := c.Identity()
+	switch {
+	case now.After(c.authority.NotAfter):
+		return fmt.Errorf("certificate of the authority expired at %s", c.authority.NotAfter.Format(time.RFC3339))
+	case isRevoked(identity):
+		return fmt.Errorf("%s %q: %w", identity.Role, identity.ID, ErrRevoked)
+	}
+	return identity.CheckValidity(now)
+}
+
 // ClusterID returns the cluster ID in the authority's certificate.
 func (c *Credentials) ClusterID() string { return c.authority.Subject.CommonName }
 

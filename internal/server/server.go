@@ -135,7 +135,8 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.listener.Serve(ctx) })
-	group.Go(func() error { return monitor.Serve(ctx, configuration.MonitorListen, s.metrics.registry, s.checkReady) })
+	checkReady := func() error { return errors.Join(credentials.CheckUsable(time.Now(), s.isRevoked), s.checkReplica()) }
+	group.Go(func() error { return monitor.Serve(ctx, configuration.MonitorListen, s.metrics.registry, checkReady) })
 	group.Go(func() error { credentials.WatchFiles(ctx, s.logger); return nil })
 	group.Go(func() error { s.runStorage(ctx); return nil })
 	group.Go(func() error {
@@ -174,8 +175,8 @@ func (s *server) checkConnections() {
 	}
 }
 
-// checkReady returns nil only if every partition is active.
-func (s *server) checkReady() error {
+// checkReplica returns nil only if every partition is active.
+func (s *server) checkReplica() error {
 	current := s.replica.Load()
 	if err := current.Err(); err != nil {
 		return fmt.Errorf("storage failed: %w", err)

@@ -38,9 +38,8 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 	registry := monitor.NewRegistry("repair", func() time.Time { return d.Credentials.Identity().NotAfter })
 	registry.MustRegister(collector{d})
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return monitor.Serve(ctx, configuration.MonitorListen, registry, func() error { return nil })
-	})
+	checkReady := func() error { return d.Credentials.CheckUsable(time.Now(), d.Store().Revocations().IsRevoked) }
+	group.Go(func() error { return monitor.Serve(ctx, configuration.MonitorListen, registry, checkReady) })
 	group.Go(func() error { return serveReport(ctx, listener, d.Credentials, d.Store(), d.getReport, logger) })
 	return group.Wait()
 }
