@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -46,11 +48,18 @@ func runExport(command *cobra.Command, path string, options bulk.Options, omitUn
 		return err
 	}
 	defer cluster.Close()
+	// A closing terminal must not leave the temporary file behind. Under nohup, SIGHUP stays ignored.
+	ctx := command.Context()
+	if !signal.Ignored(syscall.SIGHUP) {
+		var stop func()
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
 	// An incomplete backup must not replace a complete one, or be mistaken for one.
 	incompletePath := path + ".incomplete"
 	var result bulk.ExportResult
 	err = atomicfile.WriteStream(incompletePath, 0o600, func(output io.Writer) (err error) {
-		result, err = cluster.Export(command.Context(), output, options)
+		result, err = cluster.Export(ctx, output, options)
 		return err
 	})
 	if err != nil {

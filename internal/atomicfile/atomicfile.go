@@ -2,6 +2,7 @@
 package atomicfile
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -45,13 +46,21 @@ func Write(path string, data []byte, mode fs.FileMode) error {
 
 // WriteStream is like Write for the content that writeContent produces. If that fails, path is unchanged.
 func WriteStream(path string, mode fs.FileMode, writeContent func(io.Writer) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
+	temporaryPath := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"."+rand.Text()[:10])
+	// A file without a name disappears however the process ends.
+	file, link := createUnnamedFile(temporaryPath)
+	var err error
+	if file == nil {
+		if file, err = os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+			return fmt.Errorf("write %s: %w", path, err)
+		}
 	}
-	defer os.Remove(file.Name())
-	if err = errors.Join(writeContent(file), file.Chmod(mode), file.Sync(), file.Close()); err == nil {
-		err = retryWhileInUse(func() error { return os.Rename(file.Name(), path) }, isInUseError)
+	defer os.Remove(temporaryPath)
+	if err = writeContent(file); err == nil && link != nil {
+		err = link() // It precedes the sync, which then covers the link count.
+	}
+	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
+		err = retryWhileInUse(func() error { return os.Rename(temporaryPath, path) }, isInUseError)
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
