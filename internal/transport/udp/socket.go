@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -16,6 +17,9 @@ const (
 	// errorDelay follows a failed read, so that a persistent error does not occupy a processor.
 	errorDelay = time.Millisecond
 )
+
+// errWindowsMessageSize is WSAEMSGSIZE. Other systems truncate an oversized datagram silently.
+const errWindowsMessageSize = syscall.Errno(10040)
 
 // Path names both ends of a datagram. Local is the zero Addr if the kernel chooses it.
 type Path struct {
@@ -69,7 +73,9 @@ func (s *Socket) Receive(handle func(data []byte, path Path), endBatch func()) {
 		switch {
 		case s.isClosed.Load() || errors.Is(err, net.ErrClosed):
 			return
-		case err != nil: // Windows reports oversized datagrams and ICMP messages here.
+		case err != nil && (byteCount > 0 || errors.Is(err, errWindowsMessageSize)):
+			// The error concerns one oversized datagram. A delay would let any sender hold back those behind it.
+		case err != nil:
 			time.Sleep(errorDelay)
 		default:
 			udpAddress, _ := address.(*net.UDPAddr)
