@@ -1,6 +1,10 @@
 package datagram
 
 import (
+	"cmp"
+	"crypto/cipher"
+	"encoding/hex"
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -17,17 +21,121 @@ var (
 	}}
 )
 
-// restartKeyring returns the keyring of a server that starts at startTime plus age.
-func restartKeyring(t *testing.T, path string, age time.Duration, serial string) *Keyring {
+const day = 24 * time.Hour
+
+// certificate is a server's. The zero value is valid for a year.
+type certificate struct {
+	serial, publicKey, revokedSerial string
+	validity                         time.Duration
+}
+
+func (c certificate) rotate(t *testing.T, keyring *Keyring, age time.Duration) *Keyring {
 	t.Helper()
-	keyring := LoadKeyring(path)
-	if err := keyring.Rotate(startTime.Add(age), pki.Identity{Serial: serial, Role: pki.RoleServer}, []byte("key"), nil); err != nil {
+	identity := pki.Identity{Serial: c.serial, Role: pki.RoleServer, NotAfter: startTime.Add(cmp.Or(c.validity, 365*day))}
+	isRevoked := func(identity pki.Identity) bool { return identity.Serial == c.revokedSerial }
+	if err := keyring.Rotate(startTime.Add(age), identity, []byte("key"+c.publicKey), isRevoked); err != nil {
 		t.Fatal(err)
 	}
 	return keyring
 }
 
-func TestCookieOutlivesRestartsAndOneRotation(t *testing.T) {
+// restartKeyring returns the keyring of a server that starts at startTime plus age.
+func restartKeyring(t *testing.T, path string, age time.Duration, serial string) *Keyring {
+	t.Helper()
+	return certificate{serial: serial}.rotate(t, LoadKeyring(path), age)
+}
+
+func TestEveryCookieLasts16Days(t *testing.T) {
+	keyring, cookies := LoadKeyring(""), map[time.Duration][]byte{}
+	for age := time.Duration(0); age < 40*day; age += time.Hour {
+		if age > 0 { // The last cookie before a rotation has the shortest life.
+			cookies[age] = keyring.GetCurrentKey().SealCookie(testSession)
+		}
+		certificate{serial: "1"}.rotate(t, keyring, age)
+		for cookieAge, expected := range map[time.Duration]bool{16 * day: true, MaxCookieLifetime: false} {
+			cookie, isIssued := cookies[age-cookieAge]
+			if _, key := keyring.OpenCookie(startTime.Add(age), cookie); isIssued && (key != nil) != expected {
+				t.Fatalf("a cookie of %v is accepted: %t, expected %t", cookieAge, !expected, expected)
+			}
+		}
+	}
+}
+
+// countingAEAD counts the attempts to decrypt.
+type countingAEAD struct {
+	cipher.AEAD
+	openCount *int
+}
+
+func (c countingAEAD) Open(output, nonce, ciphertext, associatedData []byte) ([]byte, error) {
+	*c.openCount++
+	return c.AEAD.Open(output, nonce, ciphertext, associatedData)
+}
+
+func TestInvalidCookieIsNotTriedUnderEveryKey(t *testing.T) {
+	keyring, openCount := LoadKeyring(""), 0
+	for age := time.Duration(0); age < 20*day; age += time.Hour {
+		certificate{serial: "1"}.rotate(t, keyring, age)
+	}
+	keys := *keyring.keys.Load()
+	for _, key := range keys {
+		key.aead = countingAEAD{key.aead, &openCount}
+	}
+	for firstByte := range 256 {
+		keyring.OpenCookie(startTime, append([]byte{byte(firstByte)}, make([]byte, 100)...))
+	}
+	if len(keys) > 18 || openCount != len(keys) {
+		t.Errorf("256 different cookies took %d decryptions with %d keys, expected one for each of at most 18", openCount, len(keys))
+	}
+}
+
+func TestCookieOutlivesARenewalWhileItsCertificateIsValid(t *testing.T) {
+	for name, test := range map[string]struct {
+		renewed    certificate
+		age        time.Duration
+		isAccepted bool
+	}{
+		"renewed":         {certificate{serial: "2"}, 4 * day, true},
+		"expired":         {certificate{serial: "2"}, 6 * day, false},
+		"revoked":         {certificate{serial: "2", revokedSerial: "1"}, 4 * day, false},
+		"new private key": {certificate{serial: "2", publicKey: "2"}, 0, false},
+	} {
+		path := filepath.Join(t.TempDir(), "keys")
+		first := certificate{serial: "1", validity: 5 * day}.rotate(t, LoadKeyring(path), 0).GetCurrentKey()
+		keyring := test.renewed.rotate(t, LoadKeyring(path), test.age)
+		if _, key := keyring.OpenCookie(startTime.Add(test.age), first.SealCookie(testSession)); (key != nil) != test.isAccepted {
+			t.Errorf("%s: the cookie is accepted: %t, expected %t", name, !test.isAccepted, test.isAccepted)
+		}
+		if keyring.GetCurrentKey().Secret == first.Secret {
+			t.Errorf("%s: the new certificate uses the key of the old one", name)
+		}
+	}
+}
+
+// Release 0.2.0 wrote both files at startTime, for the certificate with serial number 1.
+func TestKeyFileOfVersion1KeepsItsCookies(t *testing.T) {
+	text, err := os.ReadFile("testdata/cookie-version-1")
+	cookie, decodeErr := hex.DecodeString(string(text))
+	if err := errors.Join(err, decodeErr); err != nil {
+		t.Fatal(err)
+	}
+	// Each digit is the serial number at one start. The second start has a renewed certificate.
+	for serials, expected := range map[string]Session{"1": testSession, "12": testSession, "2": {}} {
+		directory := t.TempDir()
+		if err := os.CopyFS(directory, os.DirFS("testdata")); err != nil {
+			t.Fatal(err)
+		}
+		var keyring *Keyring
+		for _, serial := range serials {
+			keyring = restartKeyring(t, filepath.Join(directory, "cookie-keys-version-1"), time.Hour, string(serial))
+		}
+		if session, _ := keyring.OpenCookie(startTime.Add(time.Hour), cookie); session != expected {
+			t.Errorf("after starts with the serial numbers %s the cookie opens as %+v, expected %+v", serials, session, expected)
+		}
+	}
+}
+
+func TestCookieOutlivesRestartsUntilItsKeyExpires(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "keys")
 	first := restartKeyring(t, path, 0, "1")
 	cookie := first.GetCurrentKey().SealCookie(testSession)
@@ -53,9 +161,8 @@ func TestCookieOutlivesRestartsAndOneRotation(t *testing.T) {
 
 func TestCookieKeyIsDiscarded(t *testing.T) {
 	for name, restart := range map[string]func(path string) *Keyring{
-		"new certificate": func(path string) *Keyring { return restartKeyring(t, path, 0, "2") },
-		"another server":  func(path string) *Keyring { return restartKeyring(t, path+"2", 0, "1") },
-		"unknown age":     func(path string) *Keyring { return restartKeyring(t, path, -2*MaxClockStep, "1") },
+		"another server": func(path string) *Keyring { return restartKeyring(t, path+"2", 0, "1") },
+		"unknown age":    func(path string) *Keyring { return restartKeyring(t, path, -2*MaxClockStep, "1") },
 		"damaged file": func(path string) *Keyring {
 			if err := os.Truncate(path, 20); err != nil {
 				t.Fatal(err)

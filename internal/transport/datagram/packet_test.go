@@ -95,6 +95,44 @@ func TestOnlyFragmentsOfOneSenderAndContentCombine(t *testing.T) {
 	}
 }
 
+// A cookie for an IPv6 address is 12 bytes longer than one for IPv4, so a retransmission can have other boundaries.
+func TestFragmentsWithOtherBoundariesNeverAlterAMessage(t *testing.T) {
+	expected := make([]byte, 4000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
+	var transmissions [3][][]byte
+	for index := range transmissions {
+		transmissions[index] = sealPayload(Envelope{Type: TypeRequest, Cookie: make([]byte, 100+12*index)}, expected)
+	}
+	for choices := range 3 * 3 * 3 * 3 {
+		r, isMixed := &Reassembler{GenerationBytes: MaxMessageBytes}, false
+		var payload []byte
+		for index, rest := 0, choices; index < 4; index, rest = index+1, rest/3 {
+			payload, _ = addDatagram(t, r, testKeys, transmissions[rest%3][index])
+			isMixed = isMixed || rest%3 != choices%3
+		}
+		if isMixed && payload != nil {
+			t.Fatalf("choices %d: mixed fragments gave a payload of %d bytes", choices, len(payload))
+		}
+		for _, data := range transmissions[0] {
+			payload, _ = addDatagram(t, r, testKeys, data)
+		}
+		if !bytes.Equal(payload, expected) {
+			t.Fatalf("choices %d: the next transmission does not arrive", choices)
+		}
+	}
+}
+
+func TestOneHeaderFieldHoldsTheStoreTimeOrTheReplyLimit(t *testing.T) {
+	header := Header{StoreTime: 2500 * time.Microsecond, ReplyLimit: 1025}
+	for packetType, expected := range map[Type]Header{TypeRequest: {ReplyLimit: 2048}, TypeReply: {StoreTime: 3 * time.Millisecond}} {
+		new(Sealer).SealMessage(testCiphers, Envelope{Type: packetType}, header, []byte{1}, func(data []byte) {
+			if fragment, _ := openDatagram(data); fragment.Header != expected {
+				t.Errorf("type %d has the header %+v, expected %+v", packetType, fragment.Header, expected)
+			}
+		})
+	}
+}
+
 func FuzzOpen(f *testing.F) {
 	f.Add(sealPayload(Envelope{Type: TypeRequest, Cookie: []byte("cookie")}, []byte("payload"))[0])
 	f.Add(NewRejection(MessageID{}))
