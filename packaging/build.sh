@@ -13,13 +13,14 @@ if ((${#targets[@]} == 0)); then
 	targets=({linux,darwin,windows}/{amd64,arm64})
 fi
 
-# Prints the latest v* tag, with the distance from it, or else the commit count and hash.
+# Prints the latest v* tag, with the distance from it. A clone without tags gets a prerelease of the changelog's newest
+# version, with the commit count and hash.
 get_version() {
 	local description
 	if description=$(git describe --tags --match 'v[0-9]*' 2>/dev/null); then
 		packaging/version.sh "$description"
 	else
-		echo "0.0.0+$(git rev-list --count HEAD).g$(git rev-parse --short HEAD)"
+		echo "$(sed -n '/^## [0-9]/{s/^## \([0-9.]*\).*/\1/p;q;}' CHANGELOG.md)~$(git rev-list --count HEAD).g$(git rev-parse --short HEAD)"
 	fi
 }
 
@@ -53,7 +54,7 @@ build_deb() {
 	local binary=$1 architecture=$2 root=$staging_directory/$2
 	local share=$root/usr/share
 	install -D -m 755 "$binary" "$root/usr/bin/maskstore"
-	install -D -m 644 -t "$root/lib/systemd/system" packaging/systemd/*
+	install -D -m 644 -t "$root/usr/lib/systemd/system" packaging/systemd/*
 	install -D -m 644 -t "$root/usr/lib/sysctl.d" packaging/sysctl/*
 	install -D -m 644 -t "$share/maskstore" packaging/prometheus/alerts.yml internal/gateway/openapi.yaml
 	print_debian_copyright | install -D -m 644 /dev/stdin "$share/doc/maskstore/copyright"
@@ -67,7 +68,7 @@ build_deb() {
 	go run ./cmd/maskstore completion zsh | install -D -m 644 /dev/stdin "$share/zsh/vendor-completions/_maskstore"
 	go run ./cmd/maskstore completion fish | install -D -m 644 /dev/stdin "$share/fish/vendor_completions.d/maskstore.fish"
 	install -d "$root/var/lib/maskstore"
-	(cd "$root" && find lib usr -type f -print0 | sort -z | xargs -0 md5sum) | install -D -m 644 /dev/stdin "$root/DEBIAN/md5sums"
+	(cd "$root" && find usr -type f -print0 | sort -z | xargs -0 md5sum) | install -D -m 644 /dev/stdin "$root/DEBIAN/md5sums"
 	install -D -m 755 -t "$root/DEBIAN" packaging/deb/{postinst,prerm,postrm}
 	sed -e "s/@VERSION@/$version/" -e "s/@ARCHITECTURE@/$architecture/" -e "s/@INSTALLED_SIZE@/$(du -sk "$root" | cut -f 1)/" \
 		packaging/deb/control >"$root/DEBIAN/control"

@@ -35,7 +35,7 @@ cd "$work_directory"
 git -c advice.detachedHead=false clone --quiet "file://$repository" clone
 
 echo "== order of versions"
-previous_version=0.0.0+1.gabcdef0
+previous_version=0.9.0~400.gabcdef0
 for description in v0.9.0 v0.9.0-9-gfffffff v0.9.0-10-g0000000 v1.0.0-rc1 v1.0.0-rc1-2-gabcdef0 v1.0.0-rc2 v1.0.0 v1.0.0-1-gabcdef0 v1.0.1; do
 	version=$(clone/packaging/version.sh "$description")
 	dpkg --compare-versions "$previous_version" lt "$version" || { echo "version $version is not above $previous_version" >&2 && exit 1; }
@@ -46,6 +46,9 @@ echo "== .deb"
 OUTPUT_DIRECTORY=dist clone/packaging/build.sh "linux/$(go env GOARCH)"
 dpkg-deb --extract dist/*.deb root
 test -s root/usr/share/man/man1/maskstore-cluster-apply.1.gz
+test -s root/usr/lib/systemd/system/maskstore@.service
+test ! -e root/lib
+dpkg --compare-versions "$(dpkg-deb --field dist/*.deb Version)" gt 0.1.0
 if command -v lintian >/dev/null; then
 	lintian --fail-on error dist/*.deb
 fi
@@ -53,6 +56,16 @@ if command -v promtool >/dev/null; then
 	promtool test rules clone/packaging/prometheus/alerts_test.yml
 fi
 check_binary root/usr/bin/maskstore
+
+echo "== purge"
+units=root/etc/systemd/system/multi-user.target.wants
+mkdir -p "$units"
+for unit in maskstore@server other; do
+	ln -s /usr/lib/systemd/system/maskstore@.service "$units/$unit.service"
+done
+dpkg-deb --control dist/*.deb control
+DPKG_ROOT=$PWD/root control/postrm purge
+test "$(ls "$units")" = other.service
 
 echo "== go install in a clone"
 GOBIN=$PWD/bin go -C clone install ./cmd/maskstore
