@@ -78,6 +78,7 @@ type Replica struct {
 	retention     retention
 	subscriptions subscriptions
 	accusations   accusationTable
+	queues        queueTable
 	failure       atomic.Pointer[error]
 
 	// controlMutex serializes changes to the fields below, to partition states and to the metadata.
@@ -141,6 +142,8 @@ func (r *Replica) executeRequest(now time.Duration, role pki.Role, request *wire
 		return r.handleStore(now, role, request, responder, &s.reply)
 	case wire.KindCommit:
 		return r.handleCommit(now, role, request)
+	case wire.KindAnnounce, wire.KindCollect, wire.KindReceipt:
+		return r.handleQueueRequest(now, request, &s.reply)
 	case wire.KindStatus:
 		return r.handleStatus(now, &s.reply)
 	}

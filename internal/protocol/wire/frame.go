@@ -64,14 +64,14 @@ func DecodeReply(body []byte, reply *Reply) error {
 	return c.finishDecoding()
 }
 
-// Clone returns a copy that shares only Control, which decoding never reuses.
+// Clone returns a copy that shares only Control and Queue, which decoding never reuses.
 func (r *Request) Clone() *Request {
 	clone := *r
 	clone.Value, clone.Versions = slices.Clone(r.Value), slices.Clone(r.Versions)
 	return &clone
 }
 
-// Clone returns a copy that shares only Control, which decoding never reuses.
+// Clone returns a copy that shares only Control and Queue, which decoding never reuses.
 func (r *Reply) Clone() *Reply {
 	clone := *r
 	clone.Value, clone.Versions = slices.Clone(r.Value), slices.Clone(r.Versions)

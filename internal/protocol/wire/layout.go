@@ -17,7 +17,7 @@ func getControl[T any](c *codec, control **T) *T {
 }
 
 func (c *codec) codeRequest(r *Request) {
-	codeEnum(c, &r.Kind, KindRemove)
+	codeEnum(c, &r.Kind, KindReceipt)
 	c.codeUint64(&r.ID)
 	c.codeTime(&r.Deadline)
 	c.codeMicroseconds(&r.QueueingDelay)
@@ -47,6 +47,8 @@ func (c *codec) codeRequest(r *Request) {
 		c.codeUint64(&control.BootID)
 		c.codeUint64(&control.MarkNumber)
 		c.codeVersions(&r.Versions, MaxListPendingCount)
+	case KindAnnounce, KindCollect, KindReceipt:
+		c.codeQueueRequest(r)
 	default:
 		c.rejectKind(r.Kind)
 	}
@@ -70,7 +72,7 @@ func (c *codec) codeControlRequest(r *ControlRequest) {
 }
 
 func (c *codec) codeReply(r *Reply) {
-	codeEnum(c, &r.Kind, KindFollowUp)
+	codeEnum(c, &r.Kind, KindReceipt)
 	c.codeUint64(&r.ID)
 	codeEnum(c, &r.Status, StatusStaleBootID)
 	codeEnum(c, &r.State, StateIncomplete)
@@ -101,6 +103,8 @@ func (c *codec) codeReply(r *Reply) {
 	case KindActivate, KindRemove:
 	case KindExchange, KindStatus, KindSummarize, KindList, KindMark:
 		c.codeControlReply(r.Kind, getControl(c, &r.Control))
+	case KindAnnounce, KindCollect, KindReceipt:
+		c.codeQueueReply(r)
 	default:
 		c.rejectKind(r.Kind)
 	}

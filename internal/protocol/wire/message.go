@@ -25,7 +25,7 @@ const (
 // Kind is the type of a request and of its reply.
 type Kind uint8
 
-// The first five kinds are the record requests. Summarize, List, Activate, Mark and Remove
+// The first five kinds and the last three are the record requests. Summarize, List, Activate, Mark and Remove
 // require the repair or admin role.
 const (
 	KindQuery Kind = iota + 1
@@ -41,14 +41,20 @@ const (
 	KindMark     // marks pending versions as abandoned; see MarkSet
 	KindRemove   // removes marked versions
 	KindFollowUp // only a reply: a version that became pending within the Window of the Read with this ID
+	KindAnnounce // adds, renews or removes a ticket in the record's queue of writers; see QueueRequest
+	KindCollect  // returns the queue's patches and receipts
+	KindReceipt  // stores a receipt
 )
 
-var kindNames = []string{1: "Query", "Store", "Commit", "Read", "Fetch", "Exchange", "Status", "Summarize", "List", "Activate", "Mark", "Remove", "FollowUp"}
+var kindNames = []string{
+	1: "Query", "Store", "Commit", "Read", "Fetch", "Exchange", "Status", "Summarize", "List", "Activate", "Mark", "Remove",
+	"FollowUp", "Announce", "Collect", "Receipt",
+}
 
 func (k Kind) String() string { return getName(kindNames, k) }
 
 // IsRecordRequest reports whether k is a step of a read or a write, and not of a map exchange, repair or administration.
-func (k Kind) IsRecordRequest() bool { return k <= KindFetch }
+func (k Kind) IsRecordRequest() bool { return k <= KindFetch || k.IsQueueRequest() }
 
 // Status says whether a server executed a request.
 type Status uint8
@@ -121,6 +127,7 @@ type Request struct {
 	Window time.Duration
 
 	Control *ControlRequest // Exchange, Summarize, List, Activate, Remove
+	Queue   *QueueRequest   // Announce, Collect, Receipt
 }
 
 // GetValueLimit returns the most stored bytes that the reply to a Read or Fetch may carry, or -1 for no value.
@@ -141,6 +148,9 @@ const maxReplyOverheadBytes = 4 << 10
 
 // GetReplyLimit returns the most bytes that a correct server sends in answer to r.
 func (r *Request) GetReplyLimit() int {
+	if r.Kind.IsQueueRequest() {
+		return maxReplyOverheadBytes + getQueueReplyLimit(r.Kind)
+	}
 	if r.Kind > KindFetch {
 		return MaxFrameBytes
 	}
@@ -191,6 +201,7 @@ type Reply struct {
 	Value        []byte
 
 	Control *ControlReply // Exchange, Status, Summarize, List, Mark
+	Queue   *QueueReply   // Announce, Collect, Receipt
 }
 
 // ControlReply holds the results of the requests outside the record path.

@@ -1,0 +1,88 @@
+package wire
+
+import "time"
+
+// The writers of a contended record wait in a queue that each member of its group keeps in memory
+// (docs/patches.md). No safety argument relies on a server's part in it.
+
+// Limits of the queue's messages, which all fit in datagrams.
+const (
+	MaxAnnouncementBytes = 16 << 10 // one encrypted patch
+	MaxReceiptBytes      = 8 << 10  // one encrypted receipt
+	MaxBatchCount        = 512      // the patches in one Collect reply, and so in one receipt
+	// MaxCollectBytes bounds the receipts and patches in one Collect reply, with QueueItemOverheadBytes for each.
+	MaxCollectBytes        = 60 << 10
+	QueueItemOverheadBytes = 4
+	MaxLease               = 10 * time.Second // a server shortens a longer QueueRequest.Lease
+)
+
+// IsQueueRequest reports whether k is Announce, Collect or Receipt.
+func (k Kind) IsQueueRequest() bool { return k >= KindAnnounce }
+
+// QueueRequest holds the arguments of a queue request, besides these fields of the Request:
+//
+//	Announce: Version orders the ticket, and Value, unless empty, replaces its patch
+//	Collect:  Version is the lowest version whose receipt is returned
+//	Receipt:  Value is the receipt of the proposed or decided Version
+type QueueRequest struct {
+	TicketID uint64        // Announce: it orders the tickets with equal versions
+	Lease    time.Duration // Announce: how long the ticket stays; 0 removes it. Its resolution is a microsecond.
+	// FinishedIDs, in a Receipt, are the tickets whose outcome it proves. It is empty unless Version is decided.
+	FinishedIDs []uint64
+}
+
+// QueueReply holds the results of a queue request. The reply to an Announce also has the record's Committed version.
+type QueueReply struct {
+	// TurnCount, in the reply to an Announce, is how many conditional writes the earlier tickets need.
+	TurnCount uint32
+	HasPatch  bool     // Announce: the server holds the ticket's patch
+	Receipts  [][]byte // Announce: the one that finished the ticket, if any. Collect: by ascending version.
+	Patches   [][]byte // Collect: in the order of their tickets
+}
+
+// getQueueReplyLimit returns the most bytes of receipts and patches in the reply to a request of kind.
+func getQueueReplyLimit(kind Kind) int {
+	if kind == KindCollect {
+		return MaxCollectBytes
+	}
+	return MaxReceiptBytes
+}
+
+func (c *codec) codeQueueRequest(r *Request) {
+	queue := getControl(c, &r.Queue)
+	c.codeVersion(&r.Version)
+	switch r.Kind {
+	case KindAnnounce:
+		c.codeUint64(&queue.TicketID)
+		c.codeMicroseconds(&queue.Lease)
+		c.codeBytes(&r.Value, MaxAnnouncementBytes)
+	case KindReceipt:
+		codeLength(c, &queue.FinishedIDs, 8, MaxBatchCount)
+		for index := range queue.FinishedIDs {
+			c.codeUint64(&queue.FinishedIDs[index])
+		}
+		c.codeBytes(&r.Value, MaxReceiptBytes)
+	}
+}
+
+func (c *codec) codeQueueReply(r *Reply) {
+	queue := getControl(c, &r.Queue)
+	switch r.Kind {
+	case KindAnnounce:
+		c.codeVersion(&r.Committed)
+		c.codeUint32(&queue.TurnCount)
+		c.codeBool(&queue.HasPatch)
+		c.codeQueueItems(&queue.Receipts, 1)
+	case KindCollect:
+		c.codeQueueItems(&queue.Receipts, MaxBatchCount)
+		c.codeQueueItems(&queue.Patches, MaxBatchCount)
+	}
+}
+
+func (c *codec) codeQueueItems(items *[][]byte, maxCount int) {
+	codeLength(c, items, QueueItemOverheadBytes, maxCount)
+	for index := range *items {
+		codeLength(c, &(*items)[index], 1, MaxAnnouncementBytes)
+		c.codeArray((*items)[index])
+	}
+}
