@@ -111,6 +111,8 @@ func (l *Liar) Handle(call Call) {
 	case behavior == Stale && kind == wire.KindCommit:
 	case kind == wire.KindQuery || kind == wire.KindRead || kind == wire.KindFetch:
 		e.answerRecordRequest()
+	case kind.IsQueueRequest():
+		e.execute(call.Request, e.alterQueueReply)
 	case behavior == FloodMaps && kind == wire.KindExchange:
 		e.sendInvalidMap()
 	default:

@@ -63,6 +63,8 @@ func (a *adversary) handleCall(c *call) {
 		reply.Superseded, reply.Map = a.random.IntN(2) == 0, c.host.store.Map().ID()
 	case selected == staySilent:
 		return
+	case kind.IsQueueRequest():
+		reply = a.inventQueueReply(request)
 	case kind == wire.KindStatus:
 		reply.Map = request.Map
 	case kind == wire.KindMark || kind == wire.KindRemove:

@@ -35,7 +35,11 @@ type record struct {
 	survivors    map[wire.Version]wire.Version
 	hasLostWrite bool
 
-	choices      []wire.Version // what the administrator chose, whether or not settle went on to store it
+	choices  []wire.Version // what the administrator chose, whether or not settle went on to store it
+	patches  []*patchCall
+	batches  []*batch
+	messages [][]byte // the announcements and receipts that clients have sealed
+
 	history      []*access
 	historyClock int64
 	calledAt     map[wire.Version]int64 // the historyClock at the start of a blind write

@@ -40,6 +40,7 @@ type conditionalCall struct {
 	// expected is nil for an Update, which replaces whichever version it reads.
 	expected   *wire.Version
 	valueBytes int
+	update     func(conditional.Change) (wire.Version, error) // the production code that the call runs
 	// beforeStep, if set, runs in the call's task. It may pause the call, or make the step crash.
 	beforeStep func(step, *execution)
 	// progress stands for the whole call in the liveness check. Its record is that of the current step.
@@ -48,10 +49,12 @@ type conditionalCall struct {
 }
 
 func (h *host) newConditionalCall(r *record, expected *wire.Version) *conditionalCall {
-	return &conditionalCall{
+	c := &conditionalCall{
 		host: h, record: r, expected: expected, deadline: task.NoDeadline,
 		progress: &execution{host: h, record: r, kind: kindConditionalWrite},
 	}
+	c.update = func(change conditional.Change) (wire.Version, error) { return conditional.Update(c, r.id, change) }
+	return c
 }
 
 // start begins the call. A timeout of 0 means none.
@@ -68,7 +71,7 @@ func (c *conditionalCall) run() {
 	s.tracef("%s starts a conditional write of %v, expecting %v", c.host.name, r, c.expected)
 	// The history has only the last proposal, so an earlier one that takes effect is a violation.
 	entry := r.beginAccess(kindConditionalWrite)
-	version, err := conditional.Update(c, r.id, func(current register.ReadResult, successor wire.Version) ([]byte, error) {
+	version, err := c.update(func(current register.ReadResult, successor wire.Version) ([]byte, error) {
 		entry.expected = *cmp.Or(c.expected, &current.Version)
 		if !conditional.IsExpected(entry.expected, current.Version, r.existsAt(current.Version)) {
 			return nil, conditional.ErrConflict

@@ -34,15 +34,21 @@ func newConditionalScript(t *testing.T) *script {
 func (s *script) newProposer(expected wire.Version) *proposer {
 	client := s.addClient()
 	client.clockOffset = time.Hour
-	p := &proposer{conditionalCall: client.newConditionalCall(s.record, &expected), script: s, resumed: client.NewSignal()}
+	p := s.addPauses(client.newConditionalCall(s.record, &expected))
+	p.start(0)
+	return p.runUntilStep(stepReadRecord)
+}
+
+// addPauses lets the script advance c.
+func (s *script) addPauses(c *conditionalCall) *proposer {
+	p := &proposer{conditionalCall: c, script: s, resumed: c.host.NewSignal()}
 	p.beforeStep = func(next step, _ *execution) {
 		if next == p.pauseStep {
 			p.isPaused = true
 			p.resumed.Wait(task.NoDeadline)
 		}
 	}
-	p.start(0)
-	return p.runUntilStep(stepReadRecord)
+	return p
 }
 
 func (p *proposer) resume(pauseStep step) {

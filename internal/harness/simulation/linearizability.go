@@ -62,6 +62,9 @@ func (e *execution) startRecorded(timeout time.Duration) *execution {
 // of single operations, it does not assume that the order of versions is correct.
 func (s *simulation) checkHistories() {
 	for _, r := range s.records {
+		if !r.hasLostWrite {
+			s.checkPatches(r)
+		}
 		if result := r.checkHistory(); result != porcupine.Ok && !r.hasLostWrite {
 			var details strings.Builder
 			for _, a := range r.history {

@@ -29,6 +29,8 @@ type Options struct {
 	Mutation Mutation
 	// ChecksOnlyResults turns off the check of the servers' states, so that only a wrong result is a violation.
 	ChecksOnlyResults bool
+	// HasPatches adds patches to the workload of every seed, and not only of every fourth.
+	HasPatches bool
 	// Trace, if set, receives one line for each message, fault and operation.
 	Trace io.Writer
 }
@@ -85,6 +87,8 @@ type simulation struct {
 	seed              uint64
 	mutation          Mutation
 	checksOnlyResults bool
+	hasPatches        bool
+	queues            queueSettings
 	trace             io.Writer
 
 	initialMap  *cluster.Map
@@ -147,6 +151,7 @@ func newSimulation(seed uint64, options Options) *simulation {
 		seed:      seed, mutation: options.Mutation, checksOnlyResults: options.ChecksOnlyResults, trace: options.Trace,
 		serversByID: map[string]*server{}, counts: Counts{}, fingerprint: xxh3.New(),
 	}
+	s.hasPatches = options.HasPatches || seed%patchSeedInterval == patchSeedInterval-1
 	s.adversary = adversary{sim: s, period: time.Hour, isColluding: true}
 	s.adversary.random = rand.New(&s.adversary.source)
 	return s

@@ -28,6 +28,7 @@ func TestSeedsKeepThePromises(t *testing.T) {
 		CountBlockFaults, CountFileFaults, CountFullDisks,
 		CountCorruptions, CountDiskErrors, CountPauses, CountAgentCrashes, CountLinkFaults, CountActivations, CountUndecided,
 		CountSuspects, CountEpochs, CountLiveWithQuorum, CountLiveWithAll, CountSettled, CountRecoveries, CountConditionalWrites, CountConflicts,
+		CountPatches, CountRefusedPatches, CountCarriedPatches, CountMovedPatches,
 	} {
 		if summary.Counts[name] == 0 {
 			t.Errorf("no seed reached %q", name)

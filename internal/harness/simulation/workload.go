@@ -53,6 +53,9 @@ func (r *run) startClients() {
 	if r.drawBool(0.1) {
 		r.scheduleBurst()
 	}
+	if r.hasPatches {
+		r.startPatchClients(w)
+	}
 }
 
 // startImports leaves the versions with counter 0 that release 0.1.0's imports stored, complete or not.
@@ -112,6 +115,12 @@ func (r *run) drawConditionalCall(client *host, record *record, w workload) *con
 		written = drawElement(r.random, record.writes...).version
 	}
 	c := client.newConditionalCall(record, drawElement(r.random, nil, nil, &current, &current, &current, &wire.Version{}, &written))
+	r.addStepFaults(c, w)
+	return c
+}
+
+// addStepFaults pauses and crashes a conditional write before its steps.
+func (r *run) addStepFaults(c *conditionalCall, w workload) {
 	c.beforeStep = func(_ step, e *execution) {
 		const stepCount = 7
 		if r.isFaulty && r.drawBool(w.pauseRate) {
@@ -121,5 +130,4 @@ func (r *run) drawConditionalCall(client *host, record *record, w workload) *con
 			e.crashAfter = 1 + r.random.IntN(r.thresholds.GroupSize+1)
 		}
 	}
-	return c
 }

@@ -77,10 +77,8 @@ func replace(env Environment, record wire.RecordID, base wire.Version, stored []
 	p.baseReadAt = readAt
 	result, err := p.run()
 	switch {
-	case err != nil && p.hasProposed:
-		return wire.Version{}, outcomeError{register.ErrOutcomeUnknown, err}
 	case err != nil:
-		return wire.Version{}, outcomeError{register.ErrUnavailable, err}
+		return wire.Version{}, outcomeError{p.getFailureOutcome(), err}
 	case result == outcomeLost:
 		return wire.Version{}, ErrConflict
 	}

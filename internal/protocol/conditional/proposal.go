@@ -32,7 +32,13 @@ type proposal struct {
 
 	promiseRegister, acceptedRegister registerNumber
 
-	baseReadAt time.Time // when the read of base began
+	baseReadAt time.Time  // when the read of base began
+	tag        proposalID // unless zero, it precedes the caller's entry in the log; see getTag
+
+	// These say how the proposal treats a competitor. With none set, it backs off until that has finished or stalled.
+	yields          bool // it loses at once if it has not proposed, so that its caller can join the queue
+	leads           bool // its caller is first in the queue, so it retries once without a backoff
+	isSlotContended bool // it reads the promise register before its first ballot, to outbid an abandoned one
 
 	// hasProposed means that the caller's value may have reached a server. Any other proposer may
 	// then complete it, so a changed record no longer shows that it lost.
@@ -50,6 +56,8 @@ type proposal struct {
 	waitCount       int
 	slowBallotCount int
 	isBaseReplaced  bool // the record no longer has the version base
+
+	finalLog winnerLog // the log that gave the outcome, if one did
 }
 
 func newProposal(env Environment, record wire.RecordID, base wire.Version, stored []byte) *proposal {
@@ -62,16 +70,36 @@ func newProposal(env Environment, record wire.RecordID, base wire.Version, store
 
 // run returns outcomeWon, outcomeLost or an error.
 func (p *proposal) run() (outcome, error) {
+	if p.isSlotContended {
+		promised, err := p.readPromise()
+		if err != nil {
+			return outcomeOpen, err
+		}
+		if getSlot(promised.Version) == p.slot {
+			p.highestRound = min(getBallot(promised.Version).getRound(), maxRound-1)
+		}
+	}
 	for p.highestRound < maxRound {
 		startedAt := p.env.Now()
 		if result, err := p.runBallot(startedAt); err != nil || result != outcomeOpen {
 			return result, err
+		}
+		if p.yields && !p.hasProposed {
+			return outcomeLost, nil
 		}
 		if result, err := p.waitForCompetitors(p.env.Now().Sub(startedAt)); err != nil || result != outcomeOpen {
 			return result, err
 		}
 	}
 	return outcomeOpen, errSlotClosed
+}
+
+// getFailureOutcome returns the outcome of a call whose proposal has ended with an error.
+func (p *proposal) getFailureOutcome() error {
+	if p.hasProposed {
+		return register.ErrOutcomeUnknown
+	}
+	return register.ErrUnavailable
 }
 
 // runBallot tries to decide a log in a new round. The outcome stays open if a higher ballot interferes.
@@ -98,7 +126,7 @@ func (p *proposal) runBallot(startedAt time.Time) (outcome, error) {
 			return result, err
 		}
 		p.lowestIndex = min(p.lowestIndex, log.getLength())
-		log = log.extend(p.own)
+		log = log.extend(p.tag, p.own)
 	} else if log.slot != p.ballotSlot {
 		log.stored = nil // The proposer of ballotSlot has read a later version of the record.
 	}
@@ -142,7 +170,8 @@ func (p *proposal) waitForCompetitors(ballotDuration time.Duration) (outcome, er
 	}
 	for {
 		backoff := getBallotBackoff(p.promiseDuration, ballotDuration, p.waitCount, p.slowBallotCount, p.env.Random())
-		if p.hasProposed && p.waitCount == 0 {
+		isFirstWait := p.waitCount == 0
+		if isFirstWait && (p.hasProposed || p.leads) {
 			backoff = 0 // A first ballot is rarely preempted unless it was slow, and then the competitor has finished.
 		}
 		if err := p.env.Sleep(backoff); err != nil {
@@ -159,7 +188,8 @@ func (p *proposal) waitForCompetitors(ballotDuration time.Duration) (outcome, er
 			return outcomeOpen, err
 		}
 		round := getBallot(promised.Version).getRound()
-		isNewRound := round > p.highestRound
+		// A round that is seen for the first time may have been abandoned long ago.
+		isNewRound := round > p.highestRound && !isFirstWait
 		p.ballotSlot, p.highestRound = getSlot(promised.Version), round
 		if p.ballotSlot != p.slot {
 			return p.checkLaterSlot()
@@ -167,7 +197,7 @@ func (p *proposal) waitForCompetitors(ballotDuration time.Duration) (outcome, er
 		if result, err := p.checkMarker(); err != nil || result != outcomeOpen {
 			return result, err
 		}
-		if !isNewRound && backoff > 0 {
+		if !isNewRound && (backoff > 0 || p.leads) {
 			return outcomeOpen, nil
 		}
 	}
@@ -232,6 +262,7 @@ func (p *proposal) checkLaterSlot() (outcome, error) {
 
 // findOutcome requires a log that is final as far as the proposal's slot.
 func (p *proposal) findOutcome(log winnerLog) (outcome, error) {
+	p.finalLog = log
 	switch {
 	case slices.Contains(log.winners, getProposalID(p.own.Version)):
 		return outcomeWon, nil

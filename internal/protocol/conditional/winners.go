@@ -24,7 +24,7 @@ type proposalID [8]byte
 func getProposalID(version wire.Version) proposalID { return proposalID(version.Digest[:]) }
 
 // winnerLog is the value of an accepted register: the proposals that have won the pair's slots, in
-// order. Each ballot stores the log that it read, extended by at most one entry. Once a ballot is
+// order. Each ballot stores the log that it read, extended by at most one slot. Once a ballot is
 // decided, every higher one therefore stores an extension of its log. The encoding is
 //
 //	format (1) | winner count (1) | slot (4 x 8) | fence counter (8) | dropped count (8) | winners (8 each) | stored
@@ -41,12 +41,15 @@ type winnerLog struct {
 
 func (l winnerLog) getLength() uint64 { return l.droppedCount + uint64(len(l.winners)) }
 
-// extend returns l with an entry for write, a successor and its value.
-func (l winnerLog) extend(write register.WriteOptions) winnerLog {
-	if len(l.winners) == maxWinnerCount {
-		l.winners, l.droppedCount = l.winners[1:], l.droppedCount+1
+// extend returns l with an entry for write, a successor and its value. Unless tag is zero, it is the entry before that.
+func (l winnerLog) extend(tag proposalID, write register.WriteOptions) winnerLog {
+	l.winners = slices.Clip(l.winners)
+	if tag != (proposalID{}) {
+		l.winners = append(l.winners, tag)
 	}
-	l.winners = append(slices.Clip(l.winners), getProposalID(write.Version))
+	l.winners = append(l.winners, getProposalID(write.Version))
+	excessCount := max(len(l.winners)-maxWinnerCount, 0)
+	l.winners, l.droppedCount = l.winners[excessCount:], l.droppedCount+uint64(excessCount)
 	l.slot, l.stored = getSlot(write.Version), write.Value
 	return l
 }

@@ -1,0 +1,205 @@
+package simulation
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// The counts of the patches.
+const (
+	CountPatchSeeds      = "seeds: with patches"
+	CountPatches         = "operations: patches"
+	CountRefusedPatches  = "operations: refused patches"
+	CountCarriedPatches  = "operations: patches decided by another caller's write"
+	CountMovedPatches    = "operations: patches announced in a second range"
+	CountUnknownPatches  = "operations: patches whose log entry was erased"
+	CountReceiptFailures = "operations: patches whose receipt was lost"
+)
+
+// The refusals of a simulated patch.
+const (
+	refusalAbsent = iota + 1
+	refusalFailedTest
+)
+
+// announcementKind is the first byte of an announcement.
+const announcementKind = 1
+
+// patchCall is one Patch, and its conditional.Codec. The patch is its index in the record's patches.
+type patchCall struct {
+	*queuedCall
+	// isRefused is the patch's test, on a hash of everything that the record then contains.
+	isRefused func(state uint64) bool
+
+	firstBase         wire.Version // the first version that the call read
+	announcementCount int
+	lastRefusal       uint16 // of the last document to which the caller itself applied the patch
+	// startedAt and endedAt count the history's events. endedAt is 0 unless the call has a result.
+	startedAt, endedAt int64
+	result             conditional.PatchResult
+	isWithoutEffect    bool // the call has returned ErrUnavailable
+}
+
+// batch is the value that one proposal computes, and its conditional.Document.
+type batch struct {
+	proposer      *patchCall
+	base, version wire.Version
+	exists        bool
+	state         uint64
+	calls         []*patchCall
+	refusals      []uint16 // parallel to calls
+}
+
+func (h *host) newPatchCall(r *record) *patchCall {
+	return &patchCall{queuedCall: h.newQueuedUpdate(r), isRefused: func(uint64) bool { return false }}
+}
+
+// start begins the call. A timeout of 0 means none.
+func (c *patchCall) start(timeout time.Duration) *patchCall {
+	if timeout > 0 {
+		c.deadline = c.host.Now() + timeout
+	}
+	c.host.Go(c.run)
+	return c
+}
+
+func (c *patchCall) run() {
+	s, r := c.host.sim, c.record
+	index := len(r.patches)
+	s.tracef("%s starts patch %d of %v", c.host.name, index, r)
+	r.historyClock++
+	r.patches, c.startedAt = append(r.patches, c), r.historyClock
+	result, err := conditional.Patch(c, r.id, binary.BigEndian.AppendUint32(nil, uint32(index)), c)
+	if c.host.err != nil {
+		return
+	}
+	s.tracef("%s ends patch %d of %v with %+v: %v", c.host.name, index, r, result, err)
+	c.isWithoutEffect = errors.Is(err, register.ErrUnavailable)
+	switch {
+	case err == nil:
+		r.historyClock++
+		c.result, c.endedAt = result, r.historyClock
+		s.counts[map[bool]string{true: CountPatches, false: CountRefusedPatches}[result.Refusal == 0]]++
+	case isInterruption(err):
+	case errors.Is(err, conditional.ErrReceiptLost):
+		s.counts[CountReceiptFailures]++
+	case r.hasLostWrite || r.hasFence() || r.countWinnersAbove(c.firstBase) >= maxLoggedWinnerCount/2:
+		s.counts[CountUnknownPatches]++
+	default:
+		s.reportViolation(ViolationFailure, "patch %d of %v by %s has an unexplained outcome: %v", index, r, c.host.name, err)
+	}
+	c.progress.isDone, c.progress.version, c.progress.err = true, result.Version, err
+	if c.progress.onDone != nil {
+		c.progress.onDone()
+	}
+}
+
+func (r *record) hasFence() bool {
+	return slices.ContainsFunc(r.auxiliaries, func(auxiliary *record) bool { return !auxiliary.highestFence.IsZero() })
+}
+
+// OpenDocument implements conditional.Codec.
+func (c *patchCall) OpenDocument(current register.ReadResult) (conditional.Document, error) {
+	if c.firstBase.IsZero() {
+		c.firstBase = current.Version
+	}
+	return &batch{proposer: c, base: current.Version, exists: c.record.existsAt(current.Version), state: xxh3.Hash(current.Value)}, nil
+}
+
+// SealMessage implements conditional.Codec.
+func (c *patchCall) SealMessage(message []byte) ([]byte, error) {
+	if message[0] == announcementKind {
+		c.announcementCount++
+	}
+	c.record.messages = append(c.record.messages, message)
+	return message, nil
+}
+
+// OpenMessage implements conditional.Codec. The liars have the secrets, so every message is authentic.
+func (c *patchCall) OpenMessage(sealed []byte) []byte { return sealed }
+
+// Apply implements conditional.Document.
+func (b *batch) Apply(patch []byte) (refusal uint16) {
+	call, next := b.proposer.record.patches[binary.BigEndian.Uint32(patch)], xxh3.HashSeed(patch, b.state)
+	switch {
+	case !b.exists:
+		refusal = refusalAbsent
+	case call.isRefused(next):
+		refusal = refusalFailedTest
+	default:
+		b.state = next
+	}
+	if call == b.proposer {
+		call.lastRefusal = refusal
+	}
+	b.calls, b.refusals = append(b.calls, call), append(b.refusals, refusal)
+	return refusal
+}
+
+// Seal implements conditional.Document.
+func (b *batch) Seal(successor wire.Version) ([]byte, error) {
+	r := b.proposer.record
+	value := b.proposer.host.sim.createValue(r, 0)
+	copy(value, "doc")
+	if !b.exists {
+		copy(value, tombstonePrefix)
+	}
+	b.version = successor
+	b.version.Digest = sha256.Sum256(value)
+	r.batches = append(r.batches, b)
+	return value, nil
+}
+
+// checkPatches requires that each patch has the one effect that its call reported. It adds each batch that took effect
+// to the history, as one conditional write that lies within all of its patches' calls. That implies their linearizability.
+func (s *simulation) checkPatches(r *record) {
+	deciders := map[*patchCall]*batch{}
+	for _, b := range r.batches {
+		_, isPublished := r.findValue(b.version)
+		if !isPublished && !slices.ContainsFunc(r.patches, func(c *patchCall) bool { return c.result.Version == b.version }) {
+			continue
+		}
+		entry := &access{kind: kindConditionalWrite, version: b.version, expected: b.base, endedAt: math.MaxInt64}
+		for index, c := range b.calls {
+			expected := conditional.PatchResult{Version: b.version, Refusal: b.refusals[index]}
+			if deciders[c] != nil || c.isWithoutEffect || c.endedAt != 0 && c.result != expected {
+				s.reportViolation(ViolationNotLinearizable, "patch %d of %v has the outcome %+v, but it has another or its call returned %+v and %v",
+					slices.Index(r.patches, c), r, expected, c.result, c.progress.err)
+			}
+			deciders[c], entry.startedAt = b, max(entry.startedAt, c.startedAt)
+			if c.endedAt != 0 {
+				entry.endedAt = min(entry.endedAt, c.endedAt)
+			}
+		}
+		if entry.endedAt < entry.startedAt {
+			s.reportViolation(ViolationNotLinearizable, "%v of %v has a patch that began after another had ended", b.version, r)
+		}
+		if entry.endedAt == math.MaxInt64 {
+			entry.endedAt = 0
+		}
+		r.history = append(r.history, entry)
+	}
+	for index, c := range r.patches {
+		// A caller that refuses its patch alone has read the value on which it failed, and that read is in the history.
+		isRefusedAlone := c.result.Version.IsZero() && c.result.Refusal != 0 && c.result.Refusal == c.lastRefusal
+		switch decider := deciders[c]; {
+		case c.endedAt != 0 && decider == nil && !isRefusedAlone:
+			s.reportViolation(ViolationNotLinearizable, "patch %d of %v returned %+v, which no write decided", index, r, c.result)
+		case decider != nil && decider.proposer != c:
+			s.counts[CountCarriedPatches]++
+		}
+		if c.announcementCount > 1 {
+			s.counts[CountMovedPatches]++
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package simulation
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/task"
+)
+
+// queueSettings describe how a run's servers and clients support the writers' queues.
+type queueSettings struct {
+	oldServers serverSet // they run release 0.2.0, to which a client sends no queue request
+	// hasDivergentClocks gives the callers their hosts' clocks, which are too far apart for them to apply each other's patches.
+	hasDivergentClocks bool
+}
+
+// queuedCall is an Update or a Patch. It is the conditional.QueueEnvironment of the production code.
+type queuedCall struct {
+	*conditionalCall
+	// beforeBroadcast, if set, runs in the call's task. It returns how many members get the request before the caller crashes.
+	beforeBroadcast func(*wire.Request) int
+	// alterReply, if set, lets a script decide what the members answer.
+	alterReply func(*wire.Request, *wire.Reply)
+	hasCrashed bool
+}
+
+// noCrash is the result of beforeBroadcast for a caller that goes on.
+const noCrash = math.MaxInt
+
+// newQueuedUpdate returns an Update that waits for its turn.
+func (h *host) newQueuedUpdate(r *record) *queuedCall {
+	c := &queuedCall{conditionalCall: h.newConditionalCall(r, nil)}
+	c.update = func(change conditional.Change) (wire.Version, error) {
+		return conditional.UpdateInTurn(c, r.id, change)
+	}
+	return c
+}
+
+// Now implements conditional.Environment. The clocks are up to 5 s apart, unless the settings say otherwise.
+func (c *queuedCall) Now() time.Time {
+	if s := c.host.sim; !s.hasFrozenWallClock && !s.queues.hasDivergentClocks {
+		return startOfRun.Add(s.now + c.host.clockOffset%(5*time.Second))
+	}
+	return c.conditionalCall.Now()
+}
+
+// Read implements conditional.Environment.
+func (c *queuedCall) Read(id wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
+	if c.hasCrashed {
+		return register.ReadResult{}, errors.Join(register.ErrUnavailable, errCrashed)
+	}
+	result, err := c.conditionalCall.Read(id, options)
+	c.hasCrashed = errors.Is(err, errCrashed)
+	return result, err
+}
+
+// Write implements conditional.Environment.
+func (c *queuedCall) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
+	if c.hasCrashed {
+		return register.WriteResult{}, errors.Join(register.ErrUnavailable, errCrashed)
+	}
+	result, err := c.conditionalCall.Write(id, options)
+	c.hasCrashed = errors.Is(err, errCrashed)
+	return result, err
+}
+
+// GetThresholds implements conditional.QueueEnvironment.
+func (c *queuedCall) GetThresholds() quorum.Thresholds { return c.host.sim.thresholds }
+
+// Broadcast implements conditional.QueueEnvironment.
+func (c *queuedCall) Broadcast(request *wire.Request) conditional.Broadcast {
+	h, b := c.host, &broadcast{call: c, request: request, changed: c.host.NewSignal()}
+	sendCount := noCrash
+	if c.beforeBroadcast != nil && !c.hasCrashed {
+		sendCount = c.beforeBroadcast(request)
+	}
+	if c.hasCrashed || h.err != nil {
+		return b
+	}
+	c.hasCrashed = sendCount != noCrash
+	request.Map = h.store.Map().ID()
+	for index, member := range h.sim.getMembers(h.store.Map(), request.Record) {
+		if index < sendCount && !h.sim.queues.oldServers.Contains(member.index) {
+			b.openCount++
+			h.getEngine().Call(member.Server, request, b.handleReply)
+		}
+	}
+	return b
+}
+
+type broadcast struct {
+	call      *queuedCall
+	request   *wire.Request
+	changed   task.Signal
+	openCount int
+	replies   []*wire.Reply
+}
+
+func (b *broadcast) handleReply(reply *wire.Reply, _ error) {
+	b.openCount--
+	if reply != nil && reply.Status == wire.StatusOK {
+		if b.call.alterReply != nil {
+			b.call.alterReply(b.request, reply)
+		}
+		b.replies = append(b.replies, reply)
+	}
+	b.changed.Notify()
+}
+
+// Wait implements conditional.Broadcast.
+func (b *broadcast) Wait(replyCount int) ([]*wire.Reply, error) {
+	for {
+		if b.call.hasCrashed {
+			return nil, errCrashed
+		}
+		if err := b.call.Sleep(0); err != nil || len(b.replies) >= replyCount || b.openCount == 0 {
+			return b.replies, err
+		}
+		b.changed.Wait(b.call.deadline)
+	}
+}
+
+// inventQueueReply hides, replays, misplaces and forges announcements and receipts, and invents the queue's length.
+func (a *adversary) inventQueueReply(request *wire.Request) *wire.Reply {
+	r := a.sim.getRecord(request.Record)
+	drawMessages := func(maxCount int) [][]byte {
+		messages := drawSample(a.random, r.messages, min(drawElement(a.random, 0, 1, maxCount, maxCount), len(r.messages)))
+		for index, message := range messages {
+			if a.random.IntN(3) == 0 {
+				messages[index] = a.alterMessage(message)
+			}
+		}
+		return messages
+	}
+	reply := &wire.Reply{Committed: a.drawWrite(r).version, Queue: &wire.QueueReply{
+		TurnCount: drawElement[uint32](a.random, 0, 1, math.MaxUint32), HasPatch: true,
+	}}
+	if request.Kind == wire.KindCollect {
+		reply.Queue.Receipts, reply.Queue.Patches = drawMessages(64), drawMessages(64)
+	} else {
+		reply.Queue.Receipts = drawMessages(1)
+	}
+	return reply
+}
+
+// alterMessage gives an announcement another ID, and makes a receipt final or drops its last outcome.
+func (a *adversary) alterMessage(message []byte) []byte {
+	const finalReceiptKind, outcomeBytes = 3, 10
+	message = slices.Clone(message)
+	switch {
+	case message[0] == announcementKind:
+		message[1]++
+	case a.random.IntN(2) == 0:
+		message[0] = finalReceiptKind
+	default:
+		message = message[:len(message)-outcomeBytes]
+	}
+	return message
+}

@@ -1,0 +1,223 @@
+package conditional
+
+import (
+	"errors"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/sentinel"
+)
+
+// Codec gives the protocol the meaning of one record's values and patches, and their encryption.
+type Codec interface {
+	// OpenDocument leaves current unchanged.
+	OpenDocument(current register.ReadResult) (Document, error)
+	// SealMessage encrypts a message for the record's other writers.
+	SealMessage(message []byte) (sealed []byte, err error)
+	// OpenMessage returns nil unless the message was sealed for this record.
+	OpenMessage(sealed []byte) (message []byte)
+}
+
+// Document is the state of a record, even of an absent one, while patches are applied to it.
+type Document interface {
+	// Apply returns 0, or leaves the document unchanged and returns a number that tells the patch's caller why.
+	Apply(patch []byte) (refusal uint16)
+	// Seal is the Change that stores the document.
+	Seal(successor wire.Version) (stored []byte, err error)
+}
+
+// PatchResult is the outcome of a patch.
+type PatchResult struct {
+	Refusal uint16       // from Document.Apply; unless it is 0, the patch had no effect and never will
+	Version wire.Version // the version that applied or refused the patch; zero if the caller refused it alone
+}
+
+// patchCall is one call of Patch.
+type patchCall struct {
+	*ticket
+	registers Environment // repeats refused steps while the patch is announced
+	codec     Codec
+	ownPatch  []byte
+
+	// While isAnnounced, other writers may apply the patch in the range of own, so only a decided log gives its outcome.
+	isAnnounced bool
+	own         announcement
+	anchor      proposalID // an entry from before the range, or zero
+
+	receipts map[taggedWinner]receipt
+	others   []announcement // collected in this turn
+}
+
+// Patch applies patch to record at most once. Without contention it is an Update. Otherwise it announces the
+// patch, and whichever writer has the next turn applies all announced patches in one conditional write.
+//
+// An error of codec is returned as it is, unless the patch may take effect. Every other error is one of Update's.
+func Patch(env QueueEnvironment, record wire.RecordID, patch []byte, codec Codec) (PatchResult, error) {
+	c := &patchCall{ticket: newTicket(env, record), codec: codec, ownPatch: patch, receipts: map[taggedWinner]receipt{}}
+	c.registers = retryingEnvironment{c.wrapEnvironment(env), &c.isAnnounced}
+	defer c.release()
+	for {
+		result, err := c.runRound()
+		if result == nil && err == nil {
+			result, err = c.waitForResult()
+		}
+		failure, isStepError := errors.AsType[outcomeError](err)
+		switch {
+		case err != nil && c.isAnnounced:
+			return PatchResult{}, c.explainError(register.ErrOutcomeUnknown, sentinel.Mask(err))
+		case isStepError:
+			return PatchResult{}, c.explainError(failure.outcome, failure.cause)
+		case err != nil:
+			return PatchResult{}, err
+		case result != nil:
+			return *result, nil
+		}
+	}
+}
+
+// newStepError marks a failure of the protocol before a proposal, as opposed to an error of the Codec.
+func newStepError(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return outcomeError{register.ErrUnavailable, cause}
+}
+
+// runRound reads the record, looks for the outcome, and proposes if the call has the turn.
+// It returns nil if the outcome is still open.
+func (c *patchCall) runRound() (*PatchResult, error) {
+	current, err := c.readRecord(c.registers)
+	if err != nil {
+		return nil, newStepError(err)
+	}
+	slot := GetSuccessor(current.Version)
+	if c.isAnnounced && !isSameChain(slot, c.own.FirstSlot) {
+		if result, err := c.resolveReplacedChain(slot); result != nil || err != nil || c.isAnnounced {
+			return result, err
+		}
+	}
+	log, err := c.readDecisions(slot)
+	if err != nil {
+		return nil, newStepError(err)
+	}
+	if c.isAnnounced {
+		if result, err := c.resolveRange(log, slot); result != nil || err != nil {
+			return result, err
+		}
+	}
+	if c.isAnnounced && !c.hasTurn {
+		return nil, nil
+	}
+	document, err := c.codec.OpenDocument(current)
+	if err != nil {
+		return nil, err
+	}
+	refusal := document.Apply(c.ownPatch)
+	if refusal != 0 && !c.isAnnounced {
+		return &PatchResult{Refusal: refusal}, nil
+	}
+	if c.hasTurn {
+		if result, err := c.proposePatches(current, document, refusal, log); result != nil || err != nil {
+			return result, err
+		}
+	}
+	if c.isAnnounced || c.hasTurn {
+		return nil, nil
+	}
+	return nil, c.announcePatch(current.Version)
+}
+
+// readDecisions returns a log that is final below slot, and collects the waiting patches if the call is
+// first in the queue. A call that is neither first nor announced needs neither.
+func (c *patchCall) readDecisions(slot wire.Version) (winnerLog, error) {
+	c.others = nil
+	if !c.isFirst && !c.isAnnounced {
+		return winnerLog{}, nil
+	}
+	var collection Broadcast
+	if c.isFirst {
+		// No waiting patch has a range that begins before the first ticket.
+		lowest := slot
+		lowest.Sequence -= min(rangeSlotCount, slot.Sequence-1)
+		collection = c.sendCollect(maxVersion(lowest, minVersion(c.order, slot)))
+	}
+	_, log, err := c.readLog(slot)
+	if err != nil || collection == nil {
+		return log, err
+	}
+	replies, err := collection.Wait(c.env.GetThresholds().WriteQuorum)
+	c.addReceipts(replies)
+	c.others = c.listAnnouncements(replies)
+	return log, err
+}
+
+func (c *patchCall) readLog(slot wire.Version) (wire.Version, winnerLog, error) {
+	return newObserver(c.registers, c.record, slot).readAccepted()
+}
+
+// announcePatch opens a range above base, which the call has read. It does nothing if the patch is
+// too large, or too few members keep a queue. The call then waits for a turn of its own.
+func (c *patchCall) announcePatch(base wire.Version) error {
+	if len(c.ownPatch) > maxAnnouncedPatchBytes {
+		return nil
+	}
+	replies, err := c.probe.Wait(c.env.GetThresholds().Exclusion)
+	if err != nil || !c.isAvailable(replies) && !c.hasSeenQueue {
+		return newStepError(err)
+	}
+	first := GetSuccessor(base)
+	_, log, err := c.readLog(first)
+	if err != nil || getChainEnd(first).Less(log.slot) {
+		return newStepError(err)
+	}
+	if base.Counter == 0 {
+		// The imports of release 0.1.0 share a successor, whose proposer may have read an older one than base.
+		first = addSlots(first, 1)
+	}
+	// A value that is already proposed cannot include the patch, and its receipt may be gone.
+	first = maxVersion(first, addSlots(log.slot, 1))
+	c.own = announcement{announcementHeader{kindAnnouncement, c.id, c.env.Now().UnixNano(), first}, c.ownPatch}
+	if c.patch, err = c.codec.SealMessage(encodeMessage(c.own.announcementHeader, c.own.patch)); err != nil {
+		return err
+	}
+	// The last slots may be undecided, and so be missing from later logs.
+	const undecidedEntryCount = 4
+	c.anchor = proposalID{}
+	if len(log.winners) > 0 {
+		c.anchor = log.winners[max(len(log.winners)-1-undecidedEntryCount, 0)]
+	}
+	c.isAnnounced, c.isPatchHeld = true, false
+	return nil
+}
+
+// maxAnnouncedPatchBytes leaves room for an announcement's header and envelope.
+const maxAnnouncedPatchBytes = wire.MaxAnnouncementBytes - 512
+
+// waitForResult returns nil when the call has the turn, or needs a new range.
+func (c *patchCall) waitForResult() (result *PatchResult, err error) {
+	pollCount := 0
+	err = c.waitForTurn(func(replies []*wire.Reply) bool {
+		result = c.findFinalResult(replies)
+		committed := selectVouched(c.env, replies, func(r *wire.Reply) wire.Version { return r.Committed }, wire.Version.Compare)
+		hasRangeEnded := c.isAnnounced && !GetSuccessor(committed).Less(c.own.getEnd())
+		canAnnounce := !c.isAnnounced && len(c.ownPatch) <= maxAnnouncedPatchBytes
+		// The second poll follows a sleep, so a round that cannot make progress yet does not spin.
+		pollCount++
+		return result != nil || pollCount > 1 && (hasRangeEnded || canAnnounce)
+	})
+	return result, newStepError(err)
+}
+
+func minVersion(a, b wire.Version) wire.Version {
+	if b.Less(a) {
+		return b
+	}
+	return a
+}
+
+func maxVersion(a, b wire.Version) wire.Version {
+	if a.Less(b) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,126 @@
+package conditional
+
+import (
+	"errors"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// ErrReceiptLost is a cause of ErrOutcomeUnknown. Members keep receipts only in memory.
+var ErrReceiptLost = errors.New("no server still has the receipt of a write that may have applied the patch")
+
+// A call asks for a receipt several times, because each request may be lost.
+const (
+	maxReceiptAttemptCount = 5
+	receiptBackoff         = 100 * time.Millisecond
+)
+
+// resolveRange returns the outcome of the announced patch if a slot below end has decided it. log must be
+// final below end, and the record stable there. If the whole range lies below end, the announcement is over.
+func (c *patchCall) resolveRange(log winnerLog, end wire.Version) (*PatchResult, error) {
+	first := c.own.FirstSlot
+	for _, winner := range log.listTagged(batchID, first, minVersion(end, c.own.getEnd())) {
+		batch, err := c.fetchReceipt(winner)
+		if err != nil {
+			return nil, err
+		}
+		if result := batch.findResult(c.id); result != nil {
+			c.sendFinalReceipt(batch) // Its proposer has failed to, or the call has missed it.
+			return result, nil
+		}
+	}
+	if first.Less(end) && !log.hasEntriesSince(first, c.anchor) {
+		return nil, errWinnerUnknown
+	}
+	if !end.Less(c.own.getEnd()) {
+		c.isAnnounced, c.patch = false, nil
+	}
+	return nil, nil
+}
+
+// fetchReceipt first waits for q members, which suffice unless some have restarted, and then for all.
+func (c *patchCall) fetchReceipt(winner taggedWinner) (receipt, error) {
+	thresholds := c.env.GetThresholds()
+	replyCount := thresholds.WriteQuorum
+	for attemptCount := 0; ; attemptCount++ {
+		if batch, isKnown := c.receipts[winner]; isKnown {
+			return batch, nil
+		}
+		if attemptCount == maxReceiptAttemptCount {
+			return receipt{}, ErrReceiptLost
+		}
+		if err := c.env.Sleep(time.Duration(attemptCount) * receiptBackoff); err != nil {
+			return receipt{}, err
+		}
+		replies, err := c.sendCollect(winner.slot).Wait(replyCount)
+		if err != nil {
+			return receipt{}, err
+		}
+		c.addReceipts(replies)
+		replyCount = thresholds.GroupSize
+	}
+}
+
+// resolveReplacedChain is resolveRange once the record is stable in another chain, of which slot is the next.
+// A slow proposer could still decide the old chain's next slot, and a concurrent read could return its value.
+// So the patch stays announced until a ballot above that chain is decided, which the call runs in its turn.
+func (c *patchCall) resolveReplacedChain(slot wire.Version) (*PatchResult, error) {
+	end := getChainEnd(c.own.FirstSlot)
+	if slot.Less(end) {
+		return nil, errPromiseLost
+	}
+	accepted, log, err := c.readLog(end)
+	if err != nil {
+		return nil, err
+	}
+	if getBallot(accepted) != markerBallot || getSlot(accepted).Less(end) {
+		if !c.hasTurn {
+			return nil, nil
+		}
+		if log, err = closeChain(c.registers, c.record, c.own.FirstSlot); err != nil {
+			return nil, err
+		}
+	}
+	return c.resolveRange(log, end)
+}
+
+// newObserver returns a proposal without a value, for the pair of slot.
+func newObserver(env Environment, record wire.RecordID, slot wire.Version) *proposal {
+	p := &proposal{env: env, record: record, slot: slot}
+	p.promiseRegister, p.acceptedRegister = getPair(slot)
+	return p
+}
+
+// closeChain returns a decided log after which the chain of slot gets no further entry.
+// The record must be stable in a later chain.
+func closeChain(env Environment, record wire.RecordID, slot wire.Version) (winnerLog, error) {
+	p, end := newObserver(env, record, slot), getChainEnd(slot)
+	for ; ; p.waitCount++ {
+		promised, err := p.readPromise()
+		if err != nil {
+			return winnerLog{}, err
+		}
+		p.ballotSlot, p.highestRound = end, 0
+		if !getSlot(promised.Version).Less(end) {
+			p.ballotSlot, p.highestRound = getSlot(promised.Version), getBallot(promised.Version).getRound()
+		}
+		if p.highestRound >= maxRound {
+			return winnerLog{}, errSlotClosed
+		}
+		startedAt := env.Now()
+		result, err := p.runBallot(startedAt)
+		if err == nil && result != outcomeOpen && p.ballotSlot == end {
+			// The marker saves each other waiting patch a ballot of its own.
+			p.ballot = markerBallot
+			_, err = p.writeRegister(p.acceptedRegister, p.finalLog.encode())
+		}
+		if err != nil || result != outcomeOpen {
+			return p.finalLog, err
+		}
+		backoff := getBallotBackoff(p.promiseDuration, env.Now().Sub(startedAt), p.waitCount, 0, env.Random())
+		if err := env.Sleep(backoff); err != nil {
+			return winnerLog{}, err
+		}
+	}
+}

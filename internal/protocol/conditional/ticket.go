@@ -1,0 +1,261 @@
+package conditional
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// QueueEnvironment adds the requests of a record's queue (docs/patches.md) to an Environment.
+type QueueEnvironment interface {
+	Environment
+	GetThresholds() quorum.Thresholds
+	// Broadcast sends request once to each member of its record's group, even after the call's deadline.
+	Broadcast(request *wire.Request) Broadcast
+}
+
+// Broadcast is one request to each member of a group.
+type Broadcast interface {
+	// Wait returns the replies with StatusOK, one for each member, once there are replyCount of them or no
+	// more can come. It returns an error if the call is canceled, or reaches its deadline, before that.
+	Wait(replyCount int) ([]*wire.Reply, error)
+}
+
+const (
+	// minPollStep keeps the writers on a local network from polling many times during one fsync.
+	minPollStep = time.Millisecond
+	// maxPollInterval lets a waiting patch see its range end before the log has dropped the range's entries.
+	maxPollInterval = 500 * time.Millisecond
+	// A writer that fails delays the queue by its lease: leaseStepCount round trips, and at least minLease.
+	leaseStepCount = 10
+	minLease       = 250 * time.Millisecond
+)
+
+// ticket is one call's position in the record's queue. A call takes a position only when it meets
+// another writer, and then proposes only in its turn. That affects the order of the writers, and no result.
+type ticket struct {
+	env    QueueEnvironment
+	record wire.RecordID
+	id     uint64
+	// order is the slot in which the call met another writer, or zero. Slots serve as the clock that all clients share.
+	order wire.Version
+	patch []byte // the encrypted announcement, or nil
+
+	probe          Broadcast // asks for the queue's length beside the first read
+	hasTurn        bool
+	isFirst        bool // the members have confirmed the turn
+	isTurnRepeated bool // the call has lost once since the last poll
+	isPatchHeld    bool // the members have the patch, so a poll need not carry it
+	hasSeenQueue   bool // x members have answered a poll
+	turnCount      uint32
+	lossCount      int
+
+	startedAt, readAt          time.Time
+	renewedAt                  time.Time // zero until the ticket is sent
+	answeredAt                 time.Time // the end of the last step that succeeded
+	readDuration, stepDuration time.Duration
+}
+
+func newTicket(env QueueEnvironment, record wire.RecordID) *ticket {
+	t := &ticket{env: env, record: record, id: env.Random(), hasTurn: true, startedAt: env.Now()}
+	t.probe = t.sendAnnounce(wire.MaxVersion, 0, nil)
+	return t
+}
+
+// UpdateInTurn is Update for a caller that has to win eventually. Contending callers win in order of arrival.
+func UpdateInTurn(env QueueEnvironment, record wire.RecordID, change Change) (wire.Version, error) {
+	t := newTicket(env, record)
+	defer t.release()
+	for {
+		current, err := t.readRecord(env)
+		if err != nil {
+			return wire.Version{}, t.explainError(register.ErrUnavailable, err)
+		}
+		if t.hasTurn {
+			stored, err := change(current, GetSuccessor(current.Version))
+			if err != nil {
+				return wire.Version{}, err
+			}
+			p := newProposal(t.wrapEnvironment(env), record, current.Version, stored)
+			if isWon, err := t.runProposal(p); err != nil {
+				return wire.Version{}, t.explainError(p.getFailureOutcome(), err)
+			} else if isWon {
+				return p.own.Version, nil
+			}
+		}
+		if err := t.waitForTurn(func([]*wire.Reply) bool { return false }); err != nil {
+			return wire.Version{}, t.explainError(register.ErrUnavailable, err)
+		}
+	}
+}
+
+// readRecord is step 0. The first one joins the queue if others wait, at no cost in time to a lone writer.
+func (t *ticket) readRecord(env Environment) (register.ReadResult, error) {
+	t.readAt = env.Now()
+	current, err := env.Read(t.record, register.ReadOptions{})
+	if err != nil {
+		return current, err
+	}
+	t.answeredAt = env.Now()
+	t.readDuration = t.answeredAt.Sub(t.readAt)
+	t.stepDuration = t.readDuration
+	if !t.order.IsZero() {
+		return current, nil
+	}
+	replies, _ := t.probe.Wait(0)
+	t.turnCount = t.getTurnCount(replies)
+	if t.turnCount > 0 {
+		t.order, t.hasTurn = GetSuccessor(current.Version), false
+	}
+	return current, nil
+}
+
+// runProposal makes the call's attempt of one turn.
+func (t *ticket) runProposal(p *proposal) (isWon bool, err error) {
+	p.baseReadAt = t.readAt
+	p.yields, p.leads = t.order.IsZero(), t.isFirst
+	p.isSlotContended = t.isFirst && t.order == p.slot
+	result, err := p.run()
+	if t.order.IsZero() && (result == outcomeLost || p.waitCount > 0) {
+		t.order = p.slot
+	}
+	if result == outcomeLost {
+		t.lossCount++
+		// The first in the queue has usually lost by completing an earlier writer's value, and is still first.
+		t.hasTurn = t.isFirst && !t.isTurnRepeated
+		t.isFirst, t.isTurnRepeated = t.hasTurn, t.hasTurn
+	}
+	return result == outcomeWon, err
+}
+
+// waitForTurn polls the group until hasTurn is set, or until isDone accepts the replies to a poll.
+func (t *ticket) waitForTurn(isDone func([]*wire.Reply) bool) error {
+	for !t.hasTurn {
+		var patch []byte
+		if !t.isPatchHeld {
+			patch = t.patch
+		}
+		lease := t.getLease()
+		t.renewedAt = t.env.Now()
+		replies, err := t.waitForPoll(t.sendAnnounce(t.order, lease, patch))
+		if err != nil {
+			return err
+		}
+		t.stepDuration = t.env.Now().Sub(t.renewedAt)
+		t.turnCount = t.getTurnCount(replies)
+		t.isPatchHeld = !slices.ContainsFunc(replies, func(reply *wire.Reply) bool { return !reply.Queue.HasPatch })
+		isAvailable := t.isAvailable(replies)
+		if isAvailable {
+			t.answeredAt, t.hasSeenQueue = t.env.Now(), true
+		}
+		t.isFirst = isAvailable && t.turnCount == 0
+		t.hasTurn = t.isFirst || !isAvailable
+		switch {
+		case isDone(replies), t.isFirst:
+			return nil
+		case !isAvailable:
+			// Too few members keep a queue, so the writers contend as in Update.
+			return t.env.Sleep(getUpdateBackoff(t.readDuration, t.lossCount, t.env.Random()))
+		}
+		if err := t.env.Sleep(min(t.getPollInterval(), lease/3)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForPoll waits for x replies, or for q if some have a receipt, which needs the votes of b+1.
+func (t *ticket) waitForPoll(poll Broadcast) ([]*wire.Reply, error) {
+	thresholds := t.env.GetThresholds()
+	replies, err := poll.Wait(thresholds.Exclusion)
+	if err == nil && t.patch != nil && slices.ContainsFunc(replies, func(r *wire.Reply) bool { return len(r.Queue.Receipts) > 0 }) {
+		return poll.Wait(thresholds.WriteQuorum)
+	}
+	return replies, err
+}
+
+// isAvailable reports whether replies are enough for their (b+1)th highest to lie between those of correct members.
+func (t *ticket) isAvailable(replies []*wire.Reply) bool {
+	return len(replies) >= t.env.GetThresholds().Exclusion
+}
+
+func (t *ticket) getTurnCount(replies []*wire.Reply) uint32 {
+	getCount := func(reply *wire.Reply) uint32 { return reply.Queue.TurnCount }
+	return selectVouched(t.env, replies, getCount, cmp.Compare)
+}
+
+// selectVouched returns the (b+1)th highest value of a field of replies, which liars cannot inflate, or zero.
+func selectVouched[T any](env QueueEnvironment, replies []*wire.Reply, get func(*wire.Reply) T, compare func(a, b T) int) T {
+	vouch := env.GetThresholds().Vouch
+	values := make([]T, max(len(replies), vouch))
+	for index, reply := range replies {
+		values[index] = get(reply)
+	}
+	slices.SortFunc(values, compare)
+	return values[len(values)-vouch]
+}
+
+// getPollInterval is under a third of the time that the earlier tickets need, since a turn takes six round trips.
+func (t *ticket) getPollInterval() time.Duration {
+	stepCount := max(2*time.Duration(min(t.turnCount, math.MaxUint16))-1, 0)
+	return min(stepCount*max(t.stepDuration, minPollStep), maxPollInterval)
+}
+
+func (t *ticket) getLease() time.Duration {
+	return max(leaseStepCount*t.stepDuration, minLease) + 3*t.getPollInterval()
+}
+
+func (t *ticket) sendAnnounce(order wire.Version, lease time.Duration, patch []byte) Broadcast {
+	return t.env.Broadcast(&wire.Request{
+		Kind: wire.KindAnnounce, Record: t.record, Version: order, Value: patch,
+		Queue: &wire.QueueRequest{TicketID: t.id, Lease: lease},
+	})
+}
+
+// release ends the call's position, so that the next writer does not wait for the lease.
+func (t *ticket) release() {
+	if !t.renewedAt.IsZero() {
+		t.sendAnnounce(t.order, 0, nil)
+	}
+}
+
+// renewingEnvironment keeps the ticket while its turn makes progress.
+type renewingEnvironment struct {
+	Environment
+	ticket *ticket
+}
+
+func (t *ticket) wrapEnvironment(env Environment) Environment { return renewingEnvironment{env, t} }
+
+func (e renewingEnvironment) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
+	t, now := e.ticket, e.Now()
+	if t.isFirst && now.Sub(t.renewedAt) > t.getLease()/3 {
+		t.renewedAt = now
+		t.sendAnnounce(t.order, t.getLease(), nil)
+	}
+	result, err := e.Environment.Write(id, options)
+	if err == nil {
+		t.answeredAt = e.Now()
+		t.stepDuration = max(t.stepDuration, t.answeredAt.Sub(now))
+	}
+	return result, err
+}
+
+// explainError names other writers as the cause of a timeout if the group still answered in the second half
+// of the call. The step that happened to reach the deadline would blame the servers.
+func (t *ticket) explainError(outcome, cause error) error {
+	now := t.env.Now()
+	isGroupResponsive := now.Sub(t.answeredAt) <= now.Sub(t.startedAt)/2
+	if !t.order.IsZero() && isGroupResponsive && errors.Is(cause, context.DeadlineExceeded) {
+		cause = fmt.Errorf("timed out behind other writers of the record: %w", context.DeadlineExceeded)
+	}
+	return outcomeError{outcome, cause}
+}
