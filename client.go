@@ -2,7 +2,7 @@
 //
 // Each record is a linearizable register on a group of servers, of which up to b may forge
 // replies, serve old data, crash or be cut off. The client encrypts every value and votes on
-// every answer. Edit a record with Update or PutIf, which lose no concurrent edit. Put and Delete
+// every answer. Edit a record with Patch, Update or PutIf, which lose no concurrent edit. Put and Delete
 // replace whatever is there.
 package maskstore
 

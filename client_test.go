@@ -61,6 +61,8 @@ func TestClient(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, maskstore.Config){
 		"Lifecycle":                        testLifecycle,
 		"ConditionalLifecycle":             testConditionalLifecycle,
+		"PatchLifecycle":                   testPatchLifecycle,
+		"RefusedPatchFailsAlone":           testRefusedPatchFailsAlone,
 		"InventedVersionBlocksNothing":     testInventedVersionBlocksNothing,
 		"UpdateRetriesWithNewerValue":      testUpdateRetriesWithNewerValue,
 		"FailedPromiseIsUnavailable":       testFailedPromiseIsUnavailable,

@@ -17,20 +17,22 @@ func (c *Client) PutIf(ctx context.Context, key string, expected Version, value 
 	if err := records.CheckSize(next); err != nil {
 		return Version{}, err
 	}
-	return c.writeIf(ctx, key, expected, next)
+	return c.writeIf(ctx, key, expected, func(records.Record) (envelope.Plaintext, error) { return next, nil })
 }
 
 // DeleteIf deletes the record if its version is expected, and otherwise returns ErrConflict.
 // A zero expected means that the record must be absent or deleted.
 func (c *Client) DeleteIf(ctx context.Context, key string, expected Version) (Version, error) {
-	return c.writeIf(ctx, key, expected, envelope.Plaintext{Deleted: true})
+	return c.writeIf(ctx, key, expected, func(records.Record) (envelope.Plaintext, error) {
+		return envelope.Plaintext{Deleted: true}, nil
+	})
 }
 
 // Update atomically replaces the record's value with the result of change, and returns the new record.
 // exists is false if the record is absent or deleted. change may modify and return current.
 //
-// If another write intervenes, Update backs off and calls change again with the newer value, until
-// the deadline. At most one result is ever stored, that of the last call, so change should have no
+// If another write intervenes, Update waits for its turn and calls change again with the newer value, until
+// the deadline. Contending calls finish one at a time, in order of arrival, so many should use Patch. At most one result is ever stored, that of the last call, so change should have no
 // other effect. If change returns an error, Update stores nothing and returns that error. Should it
 // wrap an outcome that is false of this call, such as another record's ErrNotFound, the result matches
 // everything in it except that outcome.
@@ -38,7 +40,7 @@ func (c *Client) DeleteIf(ctx context.Context, key string, expected Version) (Ve
 // After ErrOutcomeUnknown the last result may or may not take effect. Repeat the call only with
 // a change that recognizes its own earlier result.
 func (c *Client) Update(ctx context.Context, key string, change func(current []byte, exists bool) ([]byte, error)) (Record, error) {
-	record, err := c.updateRecord(ctx, key, func(current records.Record) (envelope.Plaintext, error) {
+	record, err := c.updateRecord(ctx, key, c.records.UpdateInTurn, func(current records.Record) (envelope.Plaintext, error) {
 		if !current.Exists() {
 			current.Value = nil
 		}
@@ -58,13 +60,13 @@ func maskChangeError(err error, exists bool) error {
 	return sentinel.Mask(err, allowed...)
 }
 
-func (c *Client) writeIf(ctx context.Context, key string, expected Version, next envelope.Plaintext) (Version, error) {
-	record, err := c.updateRecord(ctx, key, func(current records.Record) (envelope.Plaintext, error) {
+func (c *Client) writeIf(ctx context.Context, key string, expected Version, change changeFunc) (Version, error) {
+	record, err := c.updateRecord(ctx, key, c.records.Update, func(current records.Record) (envelope.Plaintext, error) {
 		if !conditional.IsExpected(expected, current.Version, current.Exists()) {
-			return next, fmt.Errorf("%w: record is %s, expected it to be %s", ErrConflict,
+			return envelope.Plaintext{}, fmt.Errorf("%w: record is %s, expected it to be %s", ErrConflict,
 				describeVersion(current.Version, current.Exists()), describeVersion(expected, !expected.IsZero()))
 		}
-		return next, nil
+		return change(current)
 	})
 	return record.Version, err
 }
@@ -76,12 +78,17 @@ func describeVersion(version Version, exists bool) string {
 	return "at version " + version.String()
 }
 
+type (
+	changeFunc = func(records.Record) (envelope.Plaintext, error)
+	updateFunc = func(context.Context, string, changeFunc) (records.Record, error)
+)
+
 // updateRecord keeps the record's provenance, from which a later import learns what this write changed.
-func (c *Client) updateRecord(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
+func (c *Client) updateRecord(ctx context.Context, key string, update updateFunc, change changeFunc) (records.Record, error) {
 	if err := ValidateKey(key); err != nil {
 		return records.Record{}, err
 	}
-	return c.records.Update(ctx, key, func(current records.Record) (envelope.Plaintext, error) {
+	return update(ctx, key, func(current records.Record) (envelope.Plaintext, error) {
 		next, err := change(current)
 		next.Writer, next.Provenance = c.credentials.Identity().ID, current.Provenance
 		return next, err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"unicode/utf8"
 
+	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -28,10 +29,13 @@ var (
 	ErrUnavailable = register.ErrUnavailable
 	// ErrOutcomeUnknown means that a write was not acknowledged but may take effect, also later.
 	ErrOutcomeUnknown = register.ErrOutcomeUnknown
-	// ErrConflict means that the record was not at the expected version. The write had no effect, and never will.
+	// ErrConflict means that the record was not at the expected version, or that a patch does not apply.
+	// The write had no effect, and never will.
 	ErrConflict = conditional.ErrConflict
 	// ErrInvalidVersion means that a text is not the result of Version.String.
 	ErrInvalidVersion = sentinel.New("invalid version")
+	// ErrInvalidPatch means that a patch is not a JSON Patch within the limits, or changes an array element that it has not tested.
+	ErrInvalidPatch = jsonpatch.ErrInvalid
 	// ErrInvalidKey means that a key is not 1 to MaxKeyBytes bytes of UTF-8.
 	ErrInvalidKey = sentinel.New("invalid key")
 	// ErrValueTooLarge means that a value is longer than MaxValueBytes.

@@ -22,6 +22,7 @@ import (
 var allOutcomes = []error{
 	maskstore.ErrNotFound, maskstore.ErrUnavailable, maskstore.ErrOutcomeUnknown, maskstore.ErrConflict,
 	maskstore.ErrInvalidVersion, maskstore.ErrInvalidKey, maskstore.ErrValueTooLarge, maskstore.ErrUndecryptable,
+	maskstore.ErrInvalidPatch,
 }
 
 const foreignKey = "Patient/foreign"
@@ -53,6 +54,8 @@ func checkEveryCallFails(ctx context.Context, t *testing.T, client *maskstore.Cl
 		"PutIf":       func() error { return getError(client.PutIf(ctx, key, absent, nil)) },
 		"DeleteIf":    func() error { return getError(client.DeleteIf(ctx, key, absent)) },
 		"Update":      func() error { return getError(client.Update(ctx, key, appendBytes(nil))) },
+		"Patch":       func() error { return getError(client.Patch(ctx, key, []byte("[]"))) },
+		"PatchIf":     func() error { return getError(client.PatchIf(ctx, key, absent, []byte("[]"))) },
 		"CheckHealth": func() error { return client.CheckHealth(ctx) },
 	} {
 		calling.Go(func() {

@@ -11,7 +11,7 @@ import (
 
 const (
 	exitFailure        = 1
-	exitUsage          = 2 // also an invalid key or an empty or oversized value
+	exitUsage          = 2 // also an invalid key or patch, or an empty or oversized value
 	exitNotFound       = 3
 	exitUnavailable    = 4
 	exitOutcomeUnknown = 5
@@ -58,7 +58,8 @@ func markRunErrors(command *cobra.Command) {
 
 func getExitCode(err error) int {
 	switch {
-	case isUsageError(err), errors.Is(err, maskstore.ErrInvalidKey), errors.Is(err, maskstore.ErrValueTooLarge):
+	case isUsageError(err), errors.Is(err, maskstore.ErrInvalidKey), errors.Is(err, maskstore.ErrInvalidPatch),
+		errors.Is(err, maskstore.ErrValueTooLarge):
 		return exitUsage
 	case errors.Is(err, maskstore.ErrOutcomeUnknown):
 		return exitOutcomeUnknown

@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newGetCommand(),
 
 		newPutCommand(),
+		newPatchCommand(),
 
 		newDeleteCommand(),
 

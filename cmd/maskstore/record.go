@@ -20,9 +20,10 @@ const recordCommandMemoryBytes = 256 << 20
 
 const exitCodeHelp = `
 
-Exit codes: 0 success, 2 invalid key, value or command line, 3 not found,
+Exit codes: 0 success, 2 invalid key, value, patch or command line, 3 not found,
 4 unavailable (a write had no effect), 5 the write may take effect,
-6 the condition is false (the write had no effect), 1 any other error.`
+6 the condition is false or the patch does not apply (no effect),
+1 any other error.`
 
 const editExample = `  maskstore get --version-file version Patient/1042/note > note &&
     echo latex >> note &&

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Edits, reads and deletes an allergy list through the gateway. Needs curl 7.84 or later.
+# Edits, reads and deletes an allergy list through the gateway. Needs curl 7.76 or later.
 # Usage: records.sh GATEWAY_URL TOKEN_FILE
 set -eu
 gateway_url=${1:?usage: records.sh GATEWAY_URL TOKEN_FILE}
@@ -11,31 +11,24 @@ call_gateway() {
 	printf 'Authorization: Bearer %s\n' "$token" | curl --silent --show-error --header @- "$@"
 }
 
-list_file=$(mktemp)
-trap 'rm -f "$list_file"' EXIT
+# Creates the list, unless it exists already: the gateway then responds 412.
+status=$(call_gateway --request PUT --header 'If-None-Match: *' --data '{"allergies":[]}' \
+	--output /dev/null --write-out '%{http_code}' "$record_url")
+if [ "$status" != 204 ] && [ "$status" != 412 ]; then
+	echo "creating the list ended with status $status" >&2
+	exit 1
+fi
 
-# Appends a line to the list. If another writer changes the list in between, the gateway responds 412 and the edit starts again.
+# Appends a JSON value to the list, and keeps whatever other writers add at the same time.
+# After status 504 the patch may still take effect, so read the list before you repeat it.
 add_allergy() {
-	for attempt in 1 2 3 4 5 6 7 8; do
-		response=$(call_gateway --output "$list_file" --write-out '%{http_code} %header{etag}' "$record_url")
-		case $response in
-		'200 "'*) condition="If-Match: ${response#200 }" ;;
-		'404 ') condition='If-None-Match: *' && : >"$list_file" ;;
-		*) break ;;
-		esac
-		printf '%s\n' "$1" >>"$list_file"
-		response=$(call_gateway --request PUT --header "$condition" --data-binary "@$list_file" \
-			--output /dev/null --write-out '%{http_code}' "$record_url")
-		[ "$response" != 204 ] || return 0
-		[ "$response" = 412 ] || break
-	done
-	echo "attempt $attempt ended with status $response" >&2
-	return 1
+	call_gateway --fail-with-body --request PATCH --header 'Content-Type: application/json-patch+json' \
+		--data '[{"op":"add","path":"/allergies/-","value":'"$1"'}]' "$record_url"
 }
 
-add_allergy penicillin
-add_allergy latex
-call_gateway --fail-with-body "$record_url"
+add_allergy '"penicillin"'
+add_allergy '"latex"'
+call_gateway --fail-with-body --write-out '\n' "$record_url"
 call_gateway --fail-with-body --header 'Content-Type: application/json' \
 	--data '{"keys":["Patient/1042/AllergyIntolerance","Patient/1042/MedicationRequest"]}' \
 	"$gateway_url/v1/batch-read"

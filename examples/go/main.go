@@ -4,14 +4,12 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
 	"os"
-	"slices"
 
 	"pickett.example/maskstore"
 )
@@ -58,24 +56,19 @@ func runExample(ctx context.Context, configPath string) error {
 	return err
 }
 
-// addAllergy loses no concurrent edit. It adds no duplicate, so it is safe to repeat after any error.
+// addAllergy loses no concurrent edit. After ErrOutcomeUnknown, read the list before you repeat it.
 func addAllergy(ctx context.Context, client *maskstore.Client, key, allergy string) error {
-	_, err := client.Update(ctx, key, func(current []byte, exists bool) ([]byte, error) {
-		var list struct {
-			Allergies []string `json:"allergies"`
-		}
-		if exists {
-			// A value of another shape, such as an imported Bundle, must not be mistaken for an empty list.
-			decoder := json.NewDecoder(bytes.NewReader(current))
-			decoder.DisallowUnknownFields()
-			if err := decoder.Decode(&list); err != nil {
-				return nil, err
-			}
-		}
-		if !slices.Contains(list.Allergies, allergy) {
-			list.Allergies = append(list.Allergies, allergy)
-		}
-		return json.Marshal(list)
-	})
+	patch, err := json.Marshal([]map[string]any{{"op": "add", "path": "/allergies/-", "value": allergy}})
+	if err != nil {
+		return err
+	}
+	if _, err = client.Patch(ctx, key, patch); !errors.Is(err, maskstore.ErrNotFound) {
+		return err
+	}
+	// ErrConflict means that another writer has just created the list.
+	_, err = client.PutIf(ctx, key, maskstore.Version{}, []byte(`{"allergies":[]}`))
+	if err == nil || errors.Is(err, maskstore.ErrConflict) {
+		_, err = client.Patch(ctx, key, patch)
+	}
 	return err
 }

@@ -12,8 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
 
 /**
  * Edits, reads and deletes an allergy list through the gateway. Needs Java 11 or later.
@@ -22,8 +20,6 @@ import java.util.function.Function;
  */
 public final class Records {
   private static final Duration TIMEOUT = Duration.ofSeconds(15); // longer than the gateway's own
-  private static final int MAX_ATTEMPT_COUNT = 20;
-  private static final long BACKOFF_STEP_MILLIS = 50;
 
   /** A record's value, and the ETag of its version. */
   static final class StoredValue {
@@ -56,25 +52,22 @@ public final class Records {
     return Optional.of(new StoredValue(requireStatus(response, 200), response.headers().firstValue("ETag").orElseThrow()));
   }
 
-  /**
-   * Stores the result of change. If another writer intervenes, calls change again with the newer
-   * value. After status 504 the write may still take effect.
-   */
-  void updateRecord(String key, Function<Optional<byte[]>, byte[]> change) throws IOException, InterruptedException {
-    for (int attempt = 1; ; attempt++) {
-      Optional<StoredValue> current = getRecord(key);
-      HttpRequest.Builder request =
-          current.isPresent()
-              ? newRequest(key).header("If-Match", current.get().eTag)
-              : newRequest(key).header("If-None-Match", "*");
-      byte[] next = change.apply(current.map(value -> value.bytes));
-      HttpResponse<byte[]> response = sendRequest(request.PUT(BodyPublishers.ofByteArray(next)));
-      if (response.statusCode() != 412 || attempt == MAX_ATTEMPT_COUNT) {
-        requireStatus(response, 204);
-        return;
-      }
-      Thread.sleep(ThreadLocalRandom.current().nextLong(attempt * BACKOFF_STEP_MILLIS));
+  /** Does nothing if the record exists. */
+  void createRecord(String key, String value) throws IOException, InterruptedException {
+    HttpResponse<byte[]> response =
+        sendRequest(newRequest(key).header("If-None-Match", "*").PUT(BodyPublishers.ofString(value)));
+    if (response.statusCode() != 412) {
+      requireStatus(response, 204);
     }
+  }
+
+  /**
+   * Applies a JSON Patch, and keeps whatever other writers change at the same time. After status
+   * 504 the patch may still take effect.
+   */
+  void patchRecord(String key, String patch) throws IOException, InterruptedException {
+    HttpRequest.Builder request = newRequest(key).header("Content-Type", "application/json-patch+json");
+    requireStatus(sendRequest(request.method("PATCH", BodyPublishers.ofString(patch))), 204);
   }
 
   void deleteRecord(String key, String expectedETag) throws IOException, InterruptedException {
@@ -107,11 +100,10 @@ public final class Records {
     }
     Records records = new Records(arguments[0], Files.readString(Path.of(arguments[1])).strip());
     String key = "Patient/1042/AllergyIntolerance";
-    for (String allergy : new String[] {"penicillin", "latex"}) {
-      records.updateRecord(key, list -> (new String(list.orElse(new byte[0]), UTF_8) + allergy + "\n").getBytes(UTF_8));
-    }
+    records.createRecord(key, "{\"allergies\":[]}");
+    records.patchRecord(key, "[{\"op\":\"add\",\"path\":\"/allergies/-\",\"value\":\"penicillin\"}]");
     StoredValue allergies = records.getRecord(key).orElseThrow();
-    System.out.print(new String(allergies.bytes, UTF_8));
+    System.out.println(new String(allergies.bytes, UTF_8));
     records.deleteRecord(key, allergies.eTag);
     System.out.println("after delete: " + records.getRecord(key));
   }

@@ -7,10 +7,7 @@ from __future__ import annotations
 
 import base64
 import json
-import random
 import sys
-import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.error import HTTPError
@@ -18,8 +15,6 @@ from urllib.parse import quote
 from urllib.request import ProxyHandler, Request, build_opener
 
 TIMEOUT_SECONDS: float = 15.0  # longer than the gateway's own timeout
-MAX_ATTEMPT_COUNT: int = 20
-BACKOFF_STEP_SECONDS: float = 0.05
 
 
 class Response(NamedTuple):
@@ -56,19 +51,18 @@ class Gateway:
         response = self._send_request("POST", "/v1/batch-read", {"Content-Type": "application/json"}, body)
         return {result["key"]: decode_batch_result(result) for result in json.loads(response.body)["records"]}
 
-    def update_record(self, key: str, change: Callable[[bytes | None], bytes]) -> None:
-        """Stores change(current value). If another writer intervenes, calls change again with the newer value."""
-        for attempt in range(MAX_ATTEMPT_COUNT):
-            time.sleep(random.uniform(0, attempt * BACKOFF_STEP_SECONDS))
-            current = self.get_record(key)
-            headers = {"If-Match": current.etag} if current else {"If-None-Match": "*"}
-            headers["Content-Type"] = "application/octet-stream"
-            try:
-                self._send_request("PUT", format_record_path(key), headers, change(current.body if current else None))
-                return
-            except GatewayError as error:
-                if error.code != "precondition_failed" or attempt == MAX_ATTEMPT_COUNT - 1:
-                    raise
+    def create_record(self, key: str, value: bytes) -> None:
+        """Does nothing if the record exists."""
+        try:
+            self._send_request("PUT", format_record_path(key), {"If-None-Match": "*"}, value)
+        except GatewayError as error:
+            if error.code != "precondition_failed":
+                raise
+
+    def patch_record(self, key: str, operations: list[dict[str, Any]]) -> None:
+        """Applies a JSON Patch, and keeps whatever other writers change at the same time."""
+        headers = {"Content-Type": "application/json-patch+json"}
+        self._send_request("PATCH", format_record_path(key), headers, json.dumps(operations).encode())
 
     def delete_record(self, key: str, expected_etag: str) -> None:
         self._send_request("DELETE", format_record_path(key), {"If-Match": expected_etag})
@@ -101,11 +95,12 @@ def main() -> None:
         sys.exit(__doc__)
     gateway = Gateway(sys.argv[1], Path(sys.argv[2]).read_text().strip())
     key = "Patient/1042/AllergyIntolerance"
-    gateway.update_record(key, lambda allergies: (allergies or b"") + b"penicillin\n")
-    gateway.update_record(key, lambda allergies: (allergies or b"") + b"latex\n")
+    gateway.create_record(key, b'{"allergies":[]}')
+    for allergy in ("penicillin", "latex"):
+        gateway.patch_record(key, [{"op": "add", "path": "/allergies/-", "value": allergy}])
     print(gateway.get_records([key, "Patient/1042/MedicationRequest"]))
     if record := gateway.get_record(key):
-        print(record.body.decode(), end="")
+        print(record.body.decode())
         gateway.delete_record(key, record.etag)
     print("after delete:", gateway.get_record(key))
 

@@ -39,6 +39,8 @@ type recordStore interface {
 	Delete(ctx context.Context, key string) (maskstore.Version, error)
 	PutIf(ctx context.Context, key string, expected maskstore.Version, value []byte) (maskstore.Version, error)
 	DeleteIf(ctx context.Context, key string, expected maskstore.Version) (maskstore.Version, error)
+	Patch(ctx context.Context, key string, patch []byte) (maskstore.Version, error)
+	PatchIf(ctx context.Context, key string, expected maskstore.Version, patch []byte) (maskstore.Version, error)
 }
 
 // handler routes requests itself, because http.ServeMux redirects paths
@@ -105,10 +107,12 @@ func (h *handler) routeRecord(c *call, key string) *problem {
 		serve = h.serveGet
 	case http.MethodPut:
 		serve = h.servePut
+	case http.MethodPatch:
+		serve = h.servePatch
 	case http.MethodDelete:
 		serve = h.serveDelete
 	default:
-		return refuseMethod(c, "GET, HEAD, PUT, DELETE")
+		return refuseMethod(c, "GET, HEAD, PUT, PATCH, DELETE")
 	}
 	refusal := convertError(maskstore.ValidateKey(key))
 	if refusal != nil {

@@ -32,7 +32,10 @@ func newMetrics(registry prometheus.Registerer, auditLog *auditLog) *metrics {
 		}, []string{"code"}),
 	}
 	// A series must exist at zero, or an alert on its increase misses the first event.
-	for _, operation := range []string{operationGet, operationPut, operationDelete, operationPut + conditionalSuffix, operationDelete + conditionalSuffix} {
+	for _, operation := range []string{
+		operationGet, operationPut, operationPatch, operationDelete,
+		operationPut + conditionalSuffix, operationPatch + conditionalSuffix, operationDelete + conditionalSuffix,
+	} {
 		m.durations.WithLabelValues(operation)
 		for _, outcome := range []string{outcomeOK, problemUnavailable.Code, problemOutcomeUnknown.Code, problemInternal.Code} {
 			m.operations.WithLabelValues(operation, outcome)

@@ -3,8 +3,8 @@ info:
   title: maskstore gateway
   version: "1"
   description: |
-    Linearizable reads and writes of single records. To edit a record, read it and send its ETag
-    in If-Match; a write without a condition replaces whatever the record holds. Status 404 always
+    Linearizable reads and writes of single records. To edit a record, send a PATCH, or read it and
+    send its ETag in If-Match; a PUT without a condition replaces whatever the record holds. Status 404 always
     means that the servers' vote found no record; an outage or a wrong path never produces it.
 servers:
   - url: http://127.0.0.1:7480
@@ -71,6 +71,36 @@ paths:
             schema: {type: string, format: binary, maxLength: 4194304}
       responses:
         "204": {$ref: "#/components/responses/Written"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: patchRecord
+      summary: Apply a JSON Patch to a record
+      description: |
+        Concurrent patches are all applied, each at most once. An operation that removes or replaces
+        by array index must follow a test of that element. The ETag is the first version that includes the patch.
+      requestBody:
+        required: true
+        description: An RFC 6902 JSON Patch of up to 4 MiB.
+        content:
+          application/json-patch+json:
+            schema:
+              type: array
+              maxItems: 1000
+              items:
+                type: object
+                required: [op, path]
+                properties:
+                  op: {type: string, enum: [add, remove, replace, move, copy, test]}
+                  path: {type: string}
+                  from: {type: string}
+                  value: {nullable: true}
+      responses:
+        "204": {$ref: "#/components/responses/Written"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/PatchConflict"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
@@ -147,6 +177,9 @@ components:
       description: The record matches If-None-Match.
       headers:
         ETag: {$ref: "#/components/headers/ETag"}
+    PatchConflict:
+      description: A test fails, a path is missing, or the value is not JSON. The patch had no effect, and never will.
+      content: *problem
     PreconditionFailed:
       description: A condition is false. A write had no effect, and never will.
       content: *problem
@@ -165,15 +198,18 @@ components:
       enum:
         - invalid_request
         - invalid_key
+        - invalid_patch
         - empty_value
         - unknown_route
         - unauthorized
         - not_found
         - method_not_allowed
         - request_timeout
+        - patch_conflict
         - precondition_failed
         - value_too_large
         - unsupported_encoding
+        - unsupported_media_type
         - internal_error
         - conditional_write_unsupported
         - unavailable

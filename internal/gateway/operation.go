@@ -13,6 +13,7 @@ import (
 const (
 	operationGet    = "get"
 	operationPut    = "put"
+	operationPatch  = "patch"
 	operationDelete = "delete"
 	// conditionalSuffix separates conditional writes in the metrics, because they take several times as long.
 	conditionalSuffix = "_if"

@@ -21,15 +21,18 @@ var (
 	problemNotModified          = newProblem(http.StatusNotModified, "not_modified") // sent without a body
 	problemInvalidRequest       = newProblem(http.StatusBadRequest, "invalid_request")
 	problemInvalidKey           = newProblem(http.StatusBadRequest, "invalid_key")
+	problemInvalidPatch         = newProblem(http.StatusBadRequest, "invalid_patch")
 	problemEmptyValue           = newProblem(http.StatusBadRequest, "empty_value")
 	problemUnknownRoute         = newProblem(http.StatusBadRequest, "unknown_route")
 	problemUnauthorized         = newProblem(http.StatusUnauthorized, "unauthorized")
 	problemNotFound             = newProblem(http.StatusNotFound, "not_found")
 	problemMethodNotAllowed     = newProblem(http.StatusMethodNotAllowed, "method_not_allowed")
 	problemRequestTimeout       = newProblem(http.StatusRequestTimeout, "request_timeout")
+	problemPatchConflict        = newProblem(http.StatusConflict, "patch_conflict")
 	problemPreconditionFailed   = newProblem(http.StatusPreconditionFailed, "precondition_failed")
 	problemValueTooLarge        = newProblem(http.StatusRequestEntityTooLarge, "value_too_large")
 	problemUnsupportedEncoding  = newProblem(http.StatusUnsupportedMediaType, "unsupported_encoding")
+	problemUnsupportedMediaType = newProblem(http.StatusUnsupportedMediaType, "unsupported_media_type")
 	problemInternal             = newProblem(http.StatusInternalServerError, "internal_error")
 	problemUnsupportedCondition = newProblem(http.StatusNotImplemented, "conditional_write_unsupported")
 	problemUnavailable          = newProblem(http.StatusServiceUnavailable, "unavailable")
@@ -64,6 +67,10 @@ func convertError(err error) *problem {
 		kind = problemUnavailable
 	case errors.Is(err, maskstore.ErrNotFound):
 		kind = problemNotFound
+	case errors.Is(err, maskstore.ErrConflict):
+		kind = problemPatchConflict
+	case errors.Is(err, maskstore.ErrInvalidPatch):
+		kind = problemInvalidPatch
 	case errors.Is(err, maskstore.ErrInvalidKey):
 		kind = problemInvalidKey
 	case errors.Is(err, maskstore.ErrValueTooLarge):

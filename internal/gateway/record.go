@@ -42,6 +42,11 @@ func (h *handler) serveGet(c *call, key string) *problem {
 }
 
 func (h *handler) servePut(c *call, key string) *problem {
+	return h.serveBodyWrite(c, write{operation: operationPut, key: key})
+}
+
+// serveBodyWrite executes w with the request's body as its value.
+func (h *handler) serveBodyWrite(c *call, w write) *problem {
 	memory := h.valueBudget.newReservation(c)
 	defer memory.release()
 	value, refusal := c.readBody(maskstore.MaxValueBytes, problemValueTooLarge, memory.acquire)
@@ -49,11 +54,12 @@ func (h *handler) servePut(c *call, key string) *problem {
 		return refusal
 	}
 	// A failed command in a pipeline, or an unset variable, also produces an empty body.
-	if len(value) == 0 && !strings.EqualFold(c.request.Header.Get(allowEmptyHeader), "true") {
+	if len(value) == 0 && w.operation == operationPut && !strings.EqualFold(c.request.Header.Get(allowEmptyHeader), "true") {
 		return problemEmptyValue.withDetail("the body is empty; to store an empty value, send the header %s: true", allowEmptyHeader)
 	}
 	memory.shrink(len(value))
-	version, failure := h.writeRecord(c, write{operationPut, key, value})
+	w.value = value
+	version, failure := h.writeRecord(c, w)
 	memory.release()
 	respondToWrite(c.response, version, failure)
 	return nil

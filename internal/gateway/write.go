@@ -12,7 +12,7 @@ import (
 // the default size: once encrypted, and once in the queue of each member.
 const writeCopyCount = 11
 
-// write is a PUT or a DELETE.
+// write is a PUT, a PATCH or a DELETE.
 type write struct {
 	operation, key string
 	value          []byte
@@ -27,7 +27,11 @@ func (h *handler) writeRecord(c *call, w write) (maskstore.Version, *problem) {
 		h.observeOperation(entry, startedAt, failure)
 		return maskstore.Version{}, failure
 	}
-	version, failure := h.executeWrite(c, w)
+	execute := h.executeWrite
+	if w.operation == operationPatch {
+		execute = h.executePatch
+	}
+	version, failure := execute(c, w)
 	// The write cannot be undone, so the caller gets its true result even if this entry is lost.
 	_ = h.auditLog.append(entry.withResult(version, failure))
 	h.observeOperation(entry, startedAt, failure)
@@ -64,6 +68,8 @@ func (h *handler) executeWrite(c *call, w write) (version maskstore.Version, fai
 // writeConditionally replaces exactly the version that satisfied the conditions. After a
 // conflict it evaluates them again, because * or a list may hold for the next version too.
 func (h *handler) writeConditionally(ctx context.Context, get getFunc, required conditions, w write) (version maskstore.Version, err error) {
+	var conflict error
+	var refusedVersion maskstore.Version
 	for {
 		current, err := get(ctx, w.key)
 		if err != nil && !errors.Is(err, maskstore.ErrNotFound) {
@@ -72,13 +78,20 @@ func (h *handler) writeConditionally(ctx context.Context, get getFunc, required 
 		if failure := required.evaluate(current.Version, problemPreconditionFailed); failure != nil {
 			return maskstore.Version{}, failure
 		}
-		if w.operation == operationDelete {
+		if conflict != nil && w.operation == operationPatch && current.Version == refusedVersion {
+			return maskstore.Version{}, conflict // The version was right, so the patch does not apply.
+		}
+		switch w.operation {
+		case operationDelete:
 			version, err = h.store.DeleteIf(ctx, w.key, current.Version)
-		} else {
+		case operationPatch:
+			version, err = h.store.PatchIf(ctx, w.key, current.Version, w.value)
+		default:
 			version, err = h.store.PutIf(ctx, w.key, current.Version, w.value)
 		}
 		if !errors.Is(err, maskstore.ErrConflict) {
 			return version, err
 		}
+		conflict, refusedVersion = err, current.Version
 	}
 }

@@ -104,11 +104,24 @@ func (s *Store) Write(ctx context.Context, plaintext envelope.Plaintext) (wire.V
 // Update reads the record, and replaces exactly that version with the result of change, whose Key
 // it fills in. It calls change again if another write intervenes. See conditional.Update for the errors.
 func (s *Store) Update(ctx context.Context, key string, change func(current Record) (envelope.Plaintext, error)) (Record, error) {
+	return s.runUpdate(ctx, key, change, func(env conditional.QueueEnvironment, id wire.RecordID, change conditional.Change) (wire.Version, error) {
+		return conditional.Update(env, id, change)
+	})
+}
+
+// UpdateInTurn is Update for a change that applies to any version. It waits behind earlier writers.
+func (s *Store) UpdateInTurn(ctx context.Context, key string, change func(current Record) (envelope.Plaintext, error)) (Record, error) {
+	return s.runUpdate(ctx, key, change, conditional.UpdateInTurn)
+}
+
+type updateProtocol func(conditional.QueueEnvironment, wire.RecordID, conditional.Change) (wire.Version, error)
+
+func (s *Store) runUpdate(ctx context.Context, key string, change func(Record) (envelope.Plaintext, error), update updateProtocol) (Record, error) {
 	env, cancel := s.newEnvironment(ctx)
 	defer cancel()
 	id := s.keyring.GetRecordID(key)
 	var next envelope.Plaintext
-	version, err := conditional.Update(env, id, func(result register.ReadResult, successor wire.Version) ([]byte, error) {
+	version, err := update(env, id, func(result register.ReadResult, successor wire.Version) ([]byte, error) {
 		current, err := s.openRecord(ctx, id, key, result)
 		if err != nil {
 			return nil, err

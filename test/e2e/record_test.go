@@ -29,6 +29,7 @@ func TestHealthyCluster(t *testing.T) {
 		{"delete", checkDelete},
 		{"missing input is not an empty value", checkEmptyValues},
 		{"conditional commands", checkConditionalCommands},
+		{"patches", checkPatches},
 		{"concurrent edits keep every allergy", checkConcurrentEdits},
 		{"status and inspect", checkReports},
 		{"a wrong secret is an error", checkWrongSecrets},

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"pickett.example/maskstore"
+)
+
+func newPatchCommand() *cobra.Command {
+	var condition conditionFlags
+	command := configureRecordCommand(&cobra.Command{
+		Use:   "patch KEY [FILE]",
+		Short: "Apply a JSON Patch to a record",
+		Long: `Apply the RFC 6902 JSON Patch in FILE to the record's value. Without FILE, or if it is -, read standard input.
+Concurrent patches are all applied. One that removes or replaces by array index must first test that element.` + exitCodeHelp,
+		Example: `  echo '[{"op": "add", "path": "/allergies/-", "value": "latex"}]' |
+    maskstore patch Patient/1042/AllergyIntolerance`,
+		Args: requireKey(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if _, err := getConfigPath(command); err != nil {
+				return err // before waiting for standard input
+			}
+			patch, err := readValue(command, arguments[1:])
+			if err != nil {
+				return err
+			}
+			return runWithClient(command, func(ctx context.Context, client *maskstore.Client) (err error) {
+				if condition.isConditional() {
+					_, err = client.PatchIf(ctx, arguments[0], condition.expected, patch)
+				} else {
+					_, err = client.Patch(ctx, arguments[0], patch)
+				}
+				return err
+			})
+		},
+	})
+	condition.addVersionFlag(command)
+	return command
+}

@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"mime"
+
+	"pickett.example/maskstore"
+)
+
+const patchMediaType = "application/json-patch+json"
+
+func (h *handler) servePatch(c *call, key string) *problem {
+	// Another format, such as a JSON Merge Patch, would mean something else.
+	contentType := c.request.Header.Get("Content-Type")
+	if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType != patchMediaType {
+		c.response.Header().Set("Accept-Patch", patchMediaType)
+		return problemUnsupportedMediaType.withDetail("Content-Type is %q, expected %s", contentType, patchMediaType)
+	}
+	return h.serveBodyWrite(c, write{operation: operationPatch, key: key})
+}
+
+// executePatch first reads the record, because its size and not the patch's determines the memory of the write.
+func (h *handler) executePatch(c *call, w write) (version maskstore.Version, failure *problem) {
+	if err := maskstore.ValidatePatch(w.value); err != nil {
+		return version, convertError(err)
+	}
+	memory, valueBytes := h.writeBudget.newReservation(c), len(w.value)
+	defer memory.release()
+	reserve := func() *problem { return memory.acquire(maskstore.MaxValueBytes) }
+	failure = h.runOperation(reserve, func(ctx context.Context, get getFunc) error {
+		current, err := get(ctx, w.key)
+		valueBytes += len(current.Value)
+		if errors.Is(err, maskstore.ErrNotFound) && !c.conditions.isEmpty() {
+			return nil // The conditions may turn this into another status.
+		}
+		return err
+	})
+	memory.release()
+	if failure == nil && valueBytes > maxSmallBytes {
+		failure = memory.acquire(writeCopyCount * valueBytes)
+	}
+	if failure != nil {
+		return version, failure
+	}
+	failure = h.runOperation(nil, func(ctx context.Context, get getFunc) (err error) {
+		if c.conditions.isEmpty() {
+			version, err = h.store.Patch(ctx, w.key, w.value)
+		} else {
+			version, err = h.writeConditionally(ctx, get, c.conditions, w)
+		}
+		return err
+	})
+	return version, failure
+}

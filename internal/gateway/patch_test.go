@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+
+	"pickett.example/maskstore"
+)
+
+// Patch stores the patch itself as the value. It refuses every patch with a test.
+func (s *memoryStore) Patch(ctx context.Context, key string, patch []byte) (maskstore.Version, error) {
+	current, err := s.Get(ctx, key)
+	if err != nil {
+		return maskstore.Version{}, err
+	}
+	return s.PatchIf(ctx, key, current.Version, patch)
+}
+
+func (s *memoryStore) PatchIf(ctx context.Context, key string, expected maskstore.Version, patch []byte) (maskstore.Version, error) {
+	if strings.Contains(string(patch), `"test"`) {
+		return maskstore.Version{}, maskstore.ErrConflict
+	}
+	return s.PutIf(ctx, key, expected, patch)
+}
+
+func TestPatchStatuses(t *testing.T) {
+	const applicable, refused = `[{"op":"remove","path":"/a"}]`, `[{"op":"test","path":"/a","value":1}]`
+	f := newFixture(t)
+	eTag := f.putRecord("list", "{}").Header().Get("ETag")
+	for _, test := range []struct {
+		key, contentType, ifMatch, patch string
+		expectedStatus                   int
+		expectedCode                     string
+	}{
+		{"list", "application/merge-patch+json", "", applicable, http.StatusUnsupportedMediaType, "unsupported_media_type"},
+		{"list", "", "", applicable, http.StatusUnsupportedMediaType, "unsupported_media_type"},
+		{"list", patchMediaType, "", "", http.StatusBadRequest, "invalid_patch"},
+		{"absent", patchMediaType, "", "{}", http.StatusBadRequest, "invalid_patch"},
+		{"absent", patchMediaType, "", applicable, http.StatusNotFound, "not_found"},
+		{"absent", patchMediaType, eTag, applicable, http.StatusPreconditionFailed, "precondition_failed"},
+		{"list", patchMediaType, "", refused, http.StatusConflict, "patch_conflict"},
+		{"list", patchMediaType, eTag, refused, http.StatusConflict, "patch_conflict"},
+		{"list", patchMediaType, eTag, applicable, http.StatusNoContent, ""},
+		{"list", patchMediaType, eTag, applicable, http.StatusPreconditionFailed, "precondition_failed"},
+		{"list", "Application/JSON-Patch+JSON; charset=utf-8", "", applicable, http.StatusNoContent, ""},
+	} {
+		headers := []string{"Content-Type", test.contentType}
+		if test.ifMatch != "" {
+			headers = append(headers, "If-Match", test.ifMatch)
+		}
+		response := f.send(http.MethodPatch, recordsPrefix+test.key, strings.NewReader(test.patch), headers...)
+		if test.expectedCode != "" {
+			requireProblem(t, response, test.expectedStatus, test.expectedCode)
+		} else if response.Code != test.expectedStatus || response.Header().Get("ETag") != formatETag(f.store.records["list"].Version) {
+			t.Errorf("%+v: status %d and ETag %s, expected the record's", test, response.Code, response.Header().Get("ETag"))
+		}
+	}
+}
+
+func TestPatchOfLargeRecordReservesItsMemory(t *testing.T) {
+	f := newFixture(t)
+	f.putRecord("large", strings.Repeat("x", maskstore.MaxValueBytes))
+	var reservedBytes int
+	f.store.intercept = func(context.Context, string) error {
+		reservedBytes = writeBudgetBytes - f.handler.writeBudget.freeBytes
+		return nil
+	}
+	response := f.send(http.MethodPatch, recordsPrefix+"large", strings.NewReader("[]"), "Content-Type", patchMediaType)
+	if response.Code != http.StatusNoContent || reservedBytes < writeCopyCount*maskstore.MaxValueBytes {
+		t.Errorf("status is %d with %d bytes reserved, expected 204 and %d copies", response.Code, reservedBytes, writeCopyCount)
+	}
+}

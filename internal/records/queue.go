@@ -1,0 +1,48 @@
+package records
+
+import (
+	"context"
+
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// GetThresholds implements conditional.QueueEnvironment.
+func (e *environment) GetThresholds() quorum.Thresholds {
+	return e.store.coordinator.Map().Thresholds()
+}
+
+// Broadcast implements conditional.QueueEnvironment.
+func (e *environment) Broadcast(request *wire.Request) conditional.Broadcast {
+	clusterMap := e.store.coordinator.Map()
+	group := clusterMap.GetGroup(clusterMap.GetPartition(request.Record))
+	b := &broadcast{ctx: e.ctx, outcomes: make(chan *wire.Reply, len(group)), openCount: len(group)}
+	request.Map = clusterMap.ID()
+	for _, index := range group {
+		e.store.coordinator.Engine.Call(clusterMap.Servers[index], request, func(reply *wire.Reply, _ error) { b.outcomes <- reply })
+	}
+	return b
+}
+
+type broadcast struct {
+	ctx       context.Context
+	outcomes  chan *wire.Reply // nil for a member that has failed
+	openCount int
+	replies   []*wire.Reply
+}
+
+func (b *broadcast) Wait(replyCount int) ([]*wire.Reply, error) {
+	for len(b.outcomes) > 0 || len(b.replies) < replyCount && b.openCount > 0 {
+		select {
+		case reply := <-b.outcomes:
+			b.openCount--
+			if reply != nil && reply.Status == wire.StatusOK {
+				b.replies = append(b.replies, reply)
+			}
+		case <-b.ctx.Done():
+			return b.replies, b.ctx.Err()
+		}
+	}
+	return b.replies, nil
+}
