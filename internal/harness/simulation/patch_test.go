@@ -59,11 +59,16 @@ func TestReplayedPatchIsNotAppliedAgain(t *testing.T) {
 		} {
 			t.Run(decision+"/"+delay, func(t *testing.T) {
 				s := newPatchScript(t)
+				// This leader has joined the queue so early that it collects the receipt, which a later one lacks.
+				early := s.newLeader()
+				early.runUntilStep(stepReadAccepted)
 				decided := decide(s)
 				s.removeAllRules()
 				pass(s)
-				s.replayAnnouncement(decided)
-				s.newLeader().requireResult(nil)
+				for _, leader := range []*patcher{early, s.newLeader()} {
+					s.replayAnnouncement(decided)
+					leader.requireResult(nil)
+				}
 				s.require(s.countDecisions(decided) == 1, "%d writes decided the patch, expected 1", s.countDecisions(decided))
 			})
 		}
