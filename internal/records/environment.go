@@ -3,6 +3,7 @@ package records
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
@@ -22,6 +23,8 @@ type environment struct {
 	// callTrace, unless nil, receives the sum of the traces that the steps leave in stepTrace.
 	callTrace *coordinator.Trace
 	stepTrace coordinator.Trace
+
+	broadcastCount atomic.Uint64
 }
 
 // newEnvironment applies the default timeout to the whole call, and not to each of its steps.

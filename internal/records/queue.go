@@ -19,8 +19,15 @@ func (e *environment) Broadcast(request *wire.Request) conditional.Broadcast {
 	group := clusterMap.GetGroup(clusterMap.GetPartition(request.Record))
 	b := &broadcast{ctx: e.ctx, outcomes: make(chan *wire.Reply, len(group)), openCount: len(group)}
 	request.Map = clusterMap.ID()
+	// Lost requests are repeated until the call's next broadcast, except for a probe or a release, which few calls need.
+	number := e.broadcastCount.Add(1)
+	isNeeded := func() bool { return e.broadcastCount.Load() == number && e.ctx.Err() == nil }
+	if request.Kind == wire.KindAnnounce && request.Queue.Lease == 0 {
+		isNeeded = nil
+	}
+	handleReply := func(reply *wire.Reply, _ error) { b.outcomes <- reply }
 	for _, index := range group {
-		e.store.coordinator.Engine.Call(clusterMap.Servers[index], request, func(reply *wire.Reply, _ error) { b.outcomes <- reply })
+		e.store.coordinator.Engine.Call(clusterMap.Servers[index], request, isNeeded, handleReply)
 	}
 	return b
 }

@@ -26,8 +26,9 @@ type queuedCall struct {
 	// beforeBroadcast, if set, runs in the call's task. It returns how many members get the request before the caller crashes.
 	beforeBroadcast func(*wire.Request) int
 	// alterReply, if set, lets a script decide what the members answer.
-	alterReply func(*wire.Request, *wire.Reply)
-	hasCrashed bool
+	alterReply    func(*wire.Request, *wire.Reply)
+	hasCrashed    bool
+	lastBroadcast *broadcast // only its lost requests are repeated
 }
 
 // noCrash is the result of beforeBroadcast for a caller that goes on.
@@ -84,11 +85,12 @@ func (c *queuedCall) Broadcast(request *wire.Request) conditional.Broadcast {
 		return b
 	}
 	c.hasCrashed = sendCount != noCrash
+	c.lastBroadcast = b
 	request.Map = h.store.Map().ID()
 	for index, member := range h.sim.getMembers(h.store.Map(), request.Record) {
 		if index < sendCount && !h.sim.queues.oldServers.Contains(member.index) {
 			b.openCount++
-			h.getEngine().Call(member.Server, request, b.handleReply)
+			h.getEngine().Call(member.Server, request, func() bool { return c.lastBroadcast == b && !c.progress.isDone }, b.handleReply)
 		}
 	}
 	return b
