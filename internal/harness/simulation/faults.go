@@ -31,6 +31,7 @@ var timedFaults = []timedFault{
 	{0.15, func(r *run) { r.damageBlock(r.drawServer()) }},
 	{0.1, func(r *run) { r.replaceFiles(r.drawServer()) }},
 	{0.1, (*run).fillDisks},
+	{0.1, (*run).zeroLogEnds},
 }
 
 // injectFaults runs the fault phase.

@@ -64,6 +64,29 @@ func (r *run) damageBlock(s *server) {
 	})
 }
 
+// zeroLogEnds erases the latest batches of n-q servers at once, while the lagging servers get no Store.
+// Catch-up masks one such loss even if it goes unnoticed, so damageBlock rarely shows whether the log detects it.
+func (r *run) zeroLogEnds() {
+	r.withholdStores()
+	holders := r.selectServers(func(s *server) bool { return !s.isByzantine && !r.lagging.Contains(s.index) })
+	delay := r.drawUniformDuration(r.duration / 2)
+	for _, s := range drawSample(r.random, holders, r.thresholds.GroupSize-r.thresholds.WriteQuorum) {
+		name := s.drawFile()
+		offset := len(bytes.TrimRight(s.disk.GetContents(name), "\x00"))
+		r.scheduleFault(delay, func() {
+			byteCount := len(s.disk.GetContents(name)) - offset
+			if byteCount <= 0 || !strings.HasSuffix(name, ".segment") || !r.reserveDamage(s) {
+				return
+			}
+			r.counts[CountBlockFaults]++
+			r.tracef("%s: %s is zeroed from %d", s.ID, name, offset)
+			s.disk.OverwriteRange(name, offset, make([]byte, byteCount))
+			r.crashServer(s)
+		})
+	}
+	r.scheduleFault(delay, r.hideHolders)
+}
+
 // replaceFiles removes, empties or rolls back one file, or removes or empties all of them.
 func (r *run) replaceFiles(s *server) {
 	names := []string{s.drawFile()}
