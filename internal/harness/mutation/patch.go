@@ -13,7 +13,7 @@ func init() {
 	addMutations([]Mutation{
 		{
 			Name: "patch-ignores-receipts", File: batch,
-			Old: "!isKnown || batch.findResult(a.ID) != nil", New: "!isKnown || batch.outcomes == nil",
+			Old: "!isKnown || decided.findResult(a.ID) != nil", New: "!isKnown || decided.outcomes == nil",
 			Test: "TestReplayedPatchIsNotAppliedAgain",
 		},
 		{
@@ -23,12 +23,12 @@ func init() {
 		},
 		{
 			Name: "patch-without-own-tag", File: batch,
-			Old: "p.tag = getTag(slot, c.id)", New: "",
+			Old: "p.tag = getTag(p.slot, c.id)", New: "",
 			Test: "TestReplayedPatchIsNotAppliedAgain",
 		},
 		{
 			Name: "patch-without-batch-tag", File: batch,
-			Old: "p.tag = getTag(slot, batchID)", New: "",
+			Old: "p.tag = getTag(p.slot, batchID)", New: "",
 			Test: "TestWaiterFindsItsOutcomeInTheLog",
 		},
 		{
@@ -38,7 +38,7 @@ func init() {
 		},
 		{
 			Name: "patch-batch-before-range", File: batch,
-			Old: "!c.isAnnounced || !slot.Less(c.own.FirstSlot)", New: "true",
+			Old: "!c.isAnnounced || !p.slot.Less(c.own.FirstSlot)", New: "true",
 			Test: "TestReplayedPatchIsNotAppliedAgain", IsBeyondSeeds: true,
 		},
 		{
@@ -91,13 +91,13 @@ func init() {
 			Test: "TestBatchNeedsItsReceiptAtAQuorum", IsBeyondSeeds: true,
 		},
 		{
-			Name: "patch-undecided-batch", File: outcome,
-			Old: "minVersion(end, c.own.getEnd())", New: "c.own.getEnd()",
-			Test: "TestProposedBatchIsNoOutcome",
+			Name: "patch-proposed-again", File: batch,
+			Old: "err == nil && c.isAnnounced", New: "false",
+			Test: "TestWaiterFindsItsOutcomeInTheLog",
 		},
 		{
-			Name: "patch-leaves-open-range", File: outcome,
-			Old: "if !end.Less(c.own.getEnd()) {", New: "if !addSlots(end, 1).Less(c.own.getEnd()) {",
+			Name: "patch-leaves-open-range", File: announcement,
+			Old: "return !slot.Less(a.getEnd())", New: "return !addSlots(slot, 1).Less(a.getEnd()) || slot.Sequence == math.MaxUint64",
 			Test: "TestPatchStaysAnnouncedUntilItsRangeEnds", IsBeyondSeeds: true,
 		},
 		{

@@ -177,13 +177,9 @@ func TestPatchStaysAnnouncedUntilItsRangeEnds(t *testing.T) {
 	waiter := s.newWaiter()
 	s.extendChain(rangeSlotCount - 1)
 	s.replayAnnouncement(waiter)
-	leader := s.newLeader().runUntilStep(stepPromise)
-	waiter.failsFromNowOn()
-	waiter.hasTurn = true
-	waiter.resume(stepPromise) // It may not return the refusal that it finds, because the leader has applied the patch.
-	s.runFor(time.Second)
-	version := leader.requireResult(nil)
-	s.requireVersion(waiter.requireResult(nil), version)
+	leader := s.newLeader().runUntilStep(stepAccept).runUntilStep(stepReadPromise)
+	waiter.failsFromNowOn() // It may not return the refusal that it finds, because the leader has applied the patch.
+	s.requireVersion(waiter.takeTurn(nil), leader.requireResult(nil))
 	waiter.requireRefusal(0)
 }
 
@@ -251,10 +247,12 @@ func TestPatchIsNotAppliedToAnOlderImport(t *testing.T) {
 	imports := s.prepareWrites(0, 2)
 	s.storeVersion(s.record, imports[0])
 	leader := s.newLeader()
-	leader.runUntilBroadcast(wire.KindCollect)
+	collection := s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindCollect}})
+	leader.runUntilStep(stepPromise)
 	s.storeVersion(s.record, imports[1])
 	s.waitForResult(s.addClient().newRead(s.record, register.ReadOptions{}).startRecorded(0))
 	waiter := s.newWaiter()
+	s.removeRule(collection)
 	first := leader.requireResult(nil)
 	s.require(first.Less(waiter.takeTurn(nil)), "the patch was applied to an import that its caller had seen replaced")
 }

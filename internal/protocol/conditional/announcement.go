@@ -93,6 +93,9 @@ func (r receipt) findResult(id uint64) *PatchResult {
 // getEnd returns the first slot after the range.
 func (a *announcement) getEnd() wire.Version { return addSlots(a.FirstSlot, rangeSlotCount) }
 
+// hasEndedBefore reports whether the whole range is below slot.
+func (a *announcement) hasEndedBefore(slot wire.Version) bool { return !slot.Less(a.getEnd()) }
+
 // isValidIn reports whether another writer may apply the patch in slot, at the time now.
 func (a *announcement) isValidIn(slot wire.Version, now time.Time) bool {
 	isInRange := !slot.Less(a.FirstSlot) && slot.Less(a.getEnd())

@@ -55,20 +55,26 @@ func (c *patchCall) sendCollect(lowest wire.Version) Broadcast {
 // addReceipts keeps the receipts that the replies to a Collect vouch for.
 func (c *patchCall) addReceipts(replies []*wire.Reply) {
 	for _, message := range c.listVouched(replies, getReceipts, getContent) {
-		if batch, isValid := decodeReceipt(message); isValid {
-			c.receipts[taggedWinner{getSlot(batch.Version), getProposalID(batch.Version)}] = batch
+		if r, isValid := decodeReceipt(message); isValid {
+			c.receipts[taggedWinner{getSlot(r.Version), getProposalID(r.Version)}] = r
 		}
 	}
 }
 
-// listAnnouncements returns those that the replies to a Collect vouch for.
-func (c *patchCall) listAnnouncements(replies []*wire.Reply) (announcements []announcement) {
+// receiveCollection keeps the receipts, and returns the announcements, for which the replies
+// to a Collect vouch. collection may be nil.
+func (c *patchCall) receiveCollection(collection Broadcast) (announcements []announcement, err error) {
+	if collection == nil {
+		return nil, nil
+	}
+	replies, err := collection.Wait(c.env.GetThresholds().WriteQuorum)
+	c.addReceipts(replies)
 	for _, message := range c.listVouched(replies, getPatches, getWholeMessage) {
 		if next, isValid := decodeAnnouncement(message); isValid {
 			announcements = append(announcements, next)
 		}
 	}
-	return announcements
+	return announcements, err
 }
 
 // findFinalResult returns the call's outcome if the replies to a poll vouch for a final receipt, and otherwise nil.
@@ -82,9 +88,9 @@ func (c *patchCall) findFinalResult(replies []*wire.Reply) *PatchResult {
 }
 
 // storeProposedReceipt reports whether q members hold the receipt, so that any q include b+1 correct holders.
-func (c *patchCall) storeProposedReceipt(batch receipt) (isStored bool, err error) {
-	batch.Kind = kindProposedReceipt
-	sent, err := c.sendReceipt(batch, nil)
+func (c *patchCall) storeProposedReceipt(r receipt) (isStored bool, err error) {
+	r.Kind = kindProposedReceipt
+	sent, err := c.sendReceipt(r, nil)
 	if err != nil {
 		return false, err
 	}
@@ -94,22 +100,22 @@ func (c *patchCall) storeProposedReceipt(batch receipt) (isStored bool, err erro
 }
 
 // sendFinalReceipt ends the calls that a decided batch names. Without it, each finds its outcome in the log.
-func (c *patchCall) sendFinalReceipt(batch receipt) {
-	batch.Kind = kindFinalReceipt
+func (c *patchCall) sendFinalReceipt(r receipt) {
+	r.Kind = kindFinalReceipt
 	var finishedIDs []uint64
-	for _, next := range batch.outcomes {
+	for _, next := range r.outcomes {
 		finishedIDs = append(finishedIDs, next.ID)
 	}
-	_, _ = c.sendReceipt(batch, finishedIDs)
+	_, _ = c.sendReceipt(r, finishedIDs)
 }
 
-func (c *patchCall) sendReceipt(batch receipt, finishedIDs []uint64) (Broadcast, error) {
-	sealed, err := c.codec.SealMessage(encodeMessage(batch.receiptHeader, batch.outcomes))
+func (c *patchCall) sendReceipt(r receipt, finishedIDs []uint64) (Broadcast, error) {
+	sealed, err := c.codec.SealMessage(encodeMessage(r.receiptHeader, r.outcomes))
 	if err != nil {
 		return nil, err
 	}
 	return c.env.Broadcast(&wire.Request{
-		Kind: wire.KindReceipt, Record: c.record, Version: batch.Version, Value: sealed,
+		Kind: wire.KindReceipt, Record: c.record, Version: r.Version, Value: sealed,
 		Queue: &wire.QueueRequest{FinishedIDs: finishedIDs},
 	}), nil
 }

@@ -45,13 +45,12 @@ type patchCall struct {
 	anchor      proposalID // an entry from before the range, or zero
 
 	receipts map[taggedWinner]receipt
-	others   []announcement // collected in this turn
 }
 
 // Patch applies patch to record at most once. Without contention it is an Update. Otherwise it announces the
 // patch, and whichever writer has the next turn applies all announced patches in one conditional write.
 //
-// An error of codec is returned as it is, unless the patch may take effect. Every other error is one of Update's.
+// An error of OpenDocument is returned as it is, unless the patch may take effect. Every other error is one of Update's.
 func Patch(env QueueEnvironment, record wire.RecordID, patch []byte, codec Codec) (PatchResult, error) {
 	c := &patchCall{ticket: newTicket(env, record), codec: codec, ownPatch: patch, receipts: map[taggedWinner]receipt{}}
 	c.registers = retryingEnvironment{c.wrapEnvironment(env), &c.isAnnounced}
@@ -83,41 +82,29 @@ func newStepError(cause error) error {
 	return outcomeError{register.ErrUnavailable, cause}
 }
 
-// runRound reads the record, looks for the outcome, and proposes if the call has the turn.
-// It returns nil if the outcome is still open.
+// runRound reads the record, and proposes if the call has the turn. It returns nil if the outcome is still open.
 func (c *patchCall) runRound() (*PatchResult, error) {
 	current, err := c.readRecord(c.registers)
 	if err != nil {
 		return nil, newStepError(err)
 	}
-	slot := GetSuccessor(current.Version)
-	if c.isAnnounced && !isSameChain(slot, c.own.FirstSlot) {
-		if result, err := c.resolveReplacedChain(slot); result != nil || err != nil || c.isAnnounced {
-			return result, err
-		}
-	}
-	log, err := c.readDecisions(slot)
-	if err != nil {
-		return nil, newStepError(err)
-	}
 	if c.isAnnounced {
-		if result, err := c.resolveRange(log, slot); result != nil || err != nil {
+		if result, err := c.resolveEndedRange(GetSuccessor(current.Version)); result != nil || err != nil {
 			return result, err
 		}
 	}
 	if c.isAnnounced && !c.hasTurn {
 		return nil, nil
 	}
-	document, err := c.codec.OpenDocument(current)
+	b, err := c.newBatch(current)
 	if err != nil {
 		return nil, err
 	}
-	refusal := document.Apply(c.ownPatch)
-	if refusal != 0 && !c.isAnnounced {
+	if refusal := b.outcomes[0].Refusal; refusal != 0 && !c.isAnnounced {
 		return &PatchResult{Refusal: refusal}, nil
 	}
 	if c.hasTurn {
-		if result, err := c.proposePatches(current, document, refusal, log); result != nil || err != nil {
+		if result, err := c.proposeBatch(b); result != nil || err != nil {
 			return result, err
 		}
 	}
@@ -125,30 +112,6 @@ func (c *patchCall) runRound() (*PatchResult, error) {
 		return nil, nil
 	}
 	return nil, c.announcePatch(current.Version)
-}
-
-// readDecisions returns a log that is final below slot, and collects the waiting patches if the call is
-// first in the queue. A call that is neither first nor announced needs neither.
-func (c *patchCall) readDecisions(slot wire.Version) (winnerLog, error) {
-	c.others = nil
-	if !c.isFirst && !c.isAnnounced {
-		return winnerLog{}, nil
-	}
-	var collection Broadcast
-	if c.isFirst {
-		// No waiting patch has a range that begins before the first ticket.
-		lowest := slot
-		lowest.Sequence -= min(rangeSlotCount, slot.Sequence-1)
-		collection = c.sendCollect(maxVersion(lowest, minVersion(c.order, slot)))
-	}
-	_, log, err := c.readLog(slot)
-	if err != nil || collection == nil {
-		return log, err
-	}
-	replies, err := collection.Wait(c.env.GetThresholds().WriteQuorum)
-	c.addReceipts(replies)
-	c.others = c.listAnnouncements(replies)
-	return log, err
 }
 
 func (c *patchCall) readLog(slot wire.Version) (wire.Version, winnerLog, error) {
@@ -177,8 +140,9 @@ func (c *patchCall) announcePatch(base wire.Version) error {
 	// A value that is already proposed cannot include the patch, and its receipt may be gone.
 	first = maxVersion(first, addSlots(log.slot, 1))
 	c.own = announcement{announcementHeader{kindAnnouncement, c.id, c.env.Now().UnixNano(), first}, c.ownPatch}
-	if c.patch, err = c.codec.SealMessage(encodeMessage(c.own.announcementHeader, c.own.patch)); err != nil {
-		return err
+	c.patch, err = c.codec.SealMessage(encodeMessage(c.own.announcementHeader, c.own.patch))
+	if err != nil {
+		return newStepError(err)
 	}
 	// The last slots may be undecided, and so be missing from later logs.
 	const undecidedEntryCount = 4
@@ -199,7 +163,7 @@ func (c *patchCall) waitForResult() (result *PatchResult, err error) {
 	err = c.waitForTurn(func(replies []*wire.Reply) bool {
 		result = c.findFinalResult(replies)
 		committed := selectVouched(c.env, replies, func(r *wire.Reply) wire.Version { return r.Committed }, wire.Version.Compare)
-		hasRangeEnded := c.isAnnounced && !GetSuccessor(committed).Less(c.own.getEnd())
+		hasRangeEnded := c.isAnnounced && c.own.hasEndedBefore(GetSuccessor(committed))
 		canAnnounce := !c.isAnnounced && len(c.ownPatch) <= maxAnnouncedPatchBytes
 		// The second poll follows a sleep, so a round that cannot make progress yet does not spin.
 		pollCount++

@@ -1,69 +1,108 @@
 package conditional
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// proposePatches proposes the successor of current, with the call's own patch and as many others as
-// it may apply. document and refusal are the result of its own. It returns nil if the proposal has lost.
-func (c *patchCall) proposePatches(current register.ReadResult, document Document, refusal uint16, log winnerLog) (*PatchResult, error) {
-	slot := GetSuccessor(current.Version)
-	batch := receipt{outcomes: []patchOutcome{{c.id, refusal}}}
+// errAlreadyDecided ends a proposal whose caller finds its patch in the log.
+var errAlreadyDecided = errors.New("an earlier write has decided the patch")
+
+// batch is the successor of base while patches are applied to it. The caller's own is the first.
+type batch struct {
+	receipt
+	base     register.ReadResult
+	document Document
+}
+
+func (c *patchCall) newBatch(base register.ReadResult) (*batch, error) {
+	document, err := c.codec.OpenDocument(base)
+	if err != nil {
+		return nil, err
+	}
+	return &batch{receipt{outcomes: []patchOutcome{{c.id, document.Apply(c.ownPatch)}}}, base, document}, nil
+}
+
+// proposeBatch returns nil if the proposal has lost. It adds the other patches only after its promise,
+// so that writers who ignore the queue cannot always take the slot first.
+func (c *patchCall) proposeBatch(b *batch) (result *PatchResult, err error) {
+	p := newProposal(c.registers, c.record, b.base.Version, nil)
+	var collection Broadcast
 	// Other writers look for a receipt of the call's own patch only in its range.
-	if !c.isAnnounced || !slot.Less(c.own.FirstSlot) {
-		batch.outcomes = c.applyOthers(document, log, slot, batch.outcomes)
+	if c.isFirst && (!c.isAnnounced || !p.slot.Less(c.own.FirstSlot)) {
+		// No waiting patch has a range that begins before the first ticket.
+		lowest := p.slot
+		lowest.Sequence -= min(rangeSlotCount, lowest.Sequence-1)
+		collection = c.sendCollect(maxVersion(lowest, minVersion(c.order, p.slot)))
 	}
-	stored, err := document.Seal(slot)
-	if err != nil {
-		return nil, err
+	p.prepare = func(log winnerLog) error {
+		others, err := c.receiveCollection(collection)
+		if err == nil && c.isAnnounced {
+			result, err = c.resolveRange(log, p.slot)
+		}
+		if result != nil || err != nil {
+			return cmp.Or(err, errAlreadyDecided)
+		}
+		c.applyOthers(b, others, log, p.slot)
+		return c.sealBatch(b, p)
 	}
-	p := newProposal(c.registers, c.record, current.Version, stored)
-	batch.Version = p.own.Version
+	isWon, err := c.runProposal(p)
 	switch {
-	case len(batch.outcomes) > 1:
-		p.tag = getTag(slot, batchID)
-		if isStored, err := c.storeProposedReceipt(batch); err != nil {
-			return nil, newStepError(err)
-		} else if !isStored {
-			return c.proposeAlone(current)
-		}
-	case c.isAnnounced:
-		p.tag = getTag(slot, c.id)
-	}
-	if isWon, err := c.runProposal(p); err != nil {
+	case result != nil:
+		return result, nil
+	case err != nil:
 		return nil, outcomeError{p.getFailureOutcome(), err}
-	} else if !isWon {
+	case !isWon:
 		return nil, nil
+	case len(b.outcomes) > 1:
+		c.sendFinalReceipt(b.receipt)
 	}
-	if len(batch.outcomes) > 1 {
-		c.sendFinalReceipt(batch)
-	}
-	return batch.findResult(c.id), nil
+	return b.findResult(c.id), nil
 }
 
-// proposeAlone is for a group that takes no receipt. Without one, no other writer could learn its outcome.
-func (c *patchCall) proposeAlone(current register.ReadResult) (*PatchResult, error) {
-	document, err := c.codec.OpenDocument(current)
+// sealBatch makes b the value of p, and tags it so that every writer can find out which patches it decides.
+func (c *patchCall) sealBatch(b *batch, p *proposal) error {
+	stored, err := b.document.Seal(p.slot)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	c.others = nil
-	return c.proposePatches(current, document, document.Apply(c.ownPatch), winnerLog{})
+	p.own = newWrite(p.slot, stored)
+	b.Version = p.own.Version
+	if len(b.outcomes) == 1 {
+		if c.isAnnounced {
+			p.tag = getTag(p.slot, c.id)
+		}
+		return nil
+	}
+	if isStored, err := c.storeProposedReceipt(b.receipt); err != nil || isStored {
+		p.tag = getTag(p.slot, batchID)
+		return err
+	}
+	// Without a receipt no other writer could learn its outcome, so the call goes on with its own patch alone.
+	alone, err := c.newBatch(b.base)
+	if err != nil {
+		return err
+	}
+	*b = *alone
+	return c.sealBatch(b, p)
 }
 
-// applyOthers applies each collected patch that is valid in slot, and that log proves to be undecided.
-func (c *patchCall) applyOthers(document Document, log winnerLog, slot wire.Version, outcomes []patchOutcome) []patchOutcome {
+// applyOthers applies each patch that is valid in slot, and that log proves to be undecided.
+func (c *patchCall) applyOthers(b *batch, others []announcement, log winnerLog, slot wire.Version) {
 	now, appliedIDs := c.env.Now(), map[uint64]bool{c.id: true}
-	for _, other := range c.others {
-		if len(outcomes) < wire.MaxBatchCount && !appliedIDs[other.ID] && other.isValidIn(slot, now) && c.isUndecided(other, log, slot) {
+	for _, other := range others {
+		if len(b.outcomes) == wire.MaxBatchCount {
+			return
+		}
+		if !appliedIDs[other.ID] && other.isValidIn(slot, now) && c.isUndecided(other, log, slot) {
 			appliedIDs[other.ID] = true
-			outcomes = append(outcomes, patchOutcome{other.ID, document.Apply(other.patch)})
+			b.outcomes = append(b.outcomes, patchOutcome{other.ID, b.document.Apply(other.patch)})
 		}
 	}
-	return outcomes
 }
 
 // isUndecided reports whether no winner before slot has applied or refused the patch. slot is in the patch's
@@ -73,7 +112,7 @@ func (c *patchCall) isUndecided(a announcement, log winnerLog, slot wire.Version
 	previous.Sequence = max(previous.Sequence-1, 1)
 	return len(log.listTagged(a.ID, previous, slot)) == 0 &&
 		!slices.ContainsFunc(log.listTagged(batchID, a.FirstSlot, slot), func(winner taggedWinner) bool {
-			batch, isKnown := c.receipts[winner]
-			return !isKnown || batch.findResult(a.ID) != nil
+			decided, isKnown := c.receipts[winner]
+			return !isKnown || decided.findResult(a.ID) != nil
 		})
 }

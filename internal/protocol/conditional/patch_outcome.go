@@ -21,19 +21,19 @@ const (
 func (c *patchCall) resolveRange(log winnerLog, end wire.Version) (*PatchResult, error) {
 	first := c.own.FirstSlot
 	for _, winner := range log.listTagged(batchID, first, minVersion(end, c.own.getEnd())) {
-		batch, err := c.fetchReceipt(winner)
+		r, err := c.fetchReceipt(winner)
 		if err != nil {
 			return nil, err
 		}
-		if result := batch.findResult(c.id); result != nil {
-			c.sendFinalReceipt(batch) // Its proposer has failed to, or the call has missed it.
+		if result := r.findResult(c.id); result != nil {
+			c.sendFinalReceipt(r) // Its proposer has failed to, or the call has missed it.
 			return result, nil
 		}
 	}
 	if first.Less(end) && !log.hasEntriesSince(first, c.anchor) {
 		return nil, errWinnerUnknown
 	}
-	if !end.Less(c.own.getEnd()) {
+	if c.own.hasEndedBefore(end) {
 		c.isAnnounced, c.patch = false, nil
 	}
 	return nil, nil
@@ -44,8 +44,8 @@ func (c *patchCall) fetchReceipt(winner taggedWinner) (receipt, error) {
 	thresholds := c.env.GetThresholds()
 	replyCount := thresholds.WriteQuorum
 	for attemptCount := 0; ; attemptCount++ {
-		if batch, isKnown := c.receipts[winner]; isKnown {
-			return batch, nil
+		if r, isKnown := c.receipts[winner]; isKnown {
+			return r, nil
 		}
 		if attemptCount == maxReceiptAttemptCount {
 			return receipt{}, ErrReceiptLost
@@ -62,13 +62,23 @@ func (c *patchCall) fetchReceipt(winner taggedWinner) (receipt, error) {
 	}
 }
 
-// resolveReplacedChain is resolveRange once the record is stable in another chain, of which slot is the next.
-// A slow proposer could still decide the old chain's next slot, and a concurrent read could return its value.
-// So the patch stays announced until a ballot above that chain is decided, which the call runs in its turn.
-func (c *patchCall) resolveReplacedChain(slot wire.Version) (*PatchResult, error) {
+// resolveEndedRange is resolveRange if the record, whose next slot is slot, has left the range behind.
+//
+// If it is in a later chain, a slow proposer could still decide the old chain's next slot, and a concurrent read could
+// return that value. So the patch stays announced until a ballot above the old chain is decided, in the call's turn.
+func (c *patchCall) resolveEndedRange(slot wire.Version) (*PatchResult, error) {
 	end := getChainEnd(c.own.FirstSlot)
-	if slot.Less(end) {
+	switch isInChain := isSameChain(slot, end); {
+	case !isInChain && slot.Less(end):
 		return nil, errPromiseLost
+	case !c.own.hasEndedBefore(slot):
+		return nil, nil
+	case isInChain:
+		_, log, err := c.readLog(slot)
+		if err != nil {
+			return nil, err
+		}
+		return c.resolveRange(log, slot)
 	}
 	accepted, log, err := c.readLog(end)
 	if err != nil {

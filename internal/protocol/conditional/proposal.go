@@ -35,6 +35,9 @@ type proposal struct {
 	baseReadAt time.Time  // when the read of base began
 	tag        proposalID // unless zero, it precedes the caller's entry in the log; see getTag
 
+	// prepare, unless nil, sets own and tag when they are first needed. Its log is final below slot.
+	prepare func(winnerLog) error
+
 	// These say how the proposal treats a competitor. With none set, it backs off until that has finished or stalled.
 	yields          bool // it loses at once if it has not proposed, so that its caller can join the queue
 	leads           bool // its caller is first in the queue, so it retries once without a backoff
@@ -125,6 +128,12 @@ func (p *proposal) runBallot(startedAt time.Time) (outcome, error) {
 		if result, err := p.checkExpiredBase(); err != nil || result != outcomeOpen {
 			return result, err
 		}
+		if prepare := p.prepare; prepare != nil {
+			p.prepare = nil
+			if err := prepare(log); err != nil {
+				return outcomeOpen, err
+			}
+		}
 		p.lowestIndex = min(p.lowestIndex, log.getLength())
 		log = log.extend(p.tag, p.own)
 	} else if log.slot != p.ballotSlot {
@@ -209,7 +218,7 @@ func (p *proposal) checkRecord() (outcome, error) {
 	switch {
 	case err != nil:
 		return outcomeOpen, err
-	case current.Version == p.own.Version:
+	case p.hasProposed && current.Version == p.own.Version:
 		return outcomeWon, nil
 	case getSlot(current.Version) == p.slot, current.Version != p.base && !p.hasProposed:
 		return outcomeLost, nil
