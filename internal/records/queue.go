@@ -2,6 +2,7 @@ package records
 
 import (
 	"context"
+	"time"
 
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/quorum"
@@ -40,6 +41,7 @@ type broadcast struct {
 }
 
 func (b *broadcast) Wait(replyCount int) ([]*wire.Reply, error) {
+	timeout := time.After(conditional.BroadcastTimeout)
 	for len(b.outcomes) > 0 || len(b.replies) < replyCount && b.openCount > 0 {
 		select {
 		case reply := <-b.outcomes:
@@ -47,6 +49,8 @@ func (b *broadcast) Wait(replyCount int) ([]*wire.Reply, error) {
 			if reply != nil && reply.Status == wire.StatusOK {
 				b.replies = append(b.replies, reply)
 			}
+		case <-timeout:
+			return b.replies, nil
 		case <-b.ctx.Done():
 			return b.replies, b.ctx.Err()
 		}

@@ -87,8 +87,8 @@ func init() {
 		},
 		{
 			Name: "patch-without-stored-receipt", File: messages,
-			Old: "return len(replies) >= quorumSize, err", New: "return len(replies) >= 0, err",
-			Test: "TestBatchNeedsItsReceiptAtAQuorum", IsBeyondSeeds: true,
+			Old: "return c.isAvailable(replies), err", New: "return len(replies) >= 0, err",
+			Test: "TestBatchNeedsAStoredReceipt", IsBeyondSeeds: true,
 		},
 		{
 			Name: "patch-proposed-again", File: batch,

@@ -18,9 +18,15 @@ import (
 
 const emptyList = `{"entries":[]}`
 
+// These select the default group of ten servers.
+var (
+	defaultGroup    = []string{"cluster.servers=10", "cluster.group_size=10"}
+	defaultWideArea = slices.Concat(defaultGroup, wideAreaLinks)
+)
+
 // newEntry returns a JSON object of entryBytes bytes.
 func newEntry(id, entryBytes int) string {
-	start := fmt.Sprintf(`{"id":%d,"text":"`, id)
+	start := fmt.Sprintf(`{"id":%d,"type":"a","text":"`, id)
 	return start + strings.Repeat("x", entryBytes-len(start)-len(`"}`)) + `"}`
 }
 
@@ -77,7 +83,7 @@ func patchConcurrently(ctx context.Context, clients []*maskstore.Client, key str
 
 func TestConcurrentPatchesWithLiarsLoseNoEntry(t *testing.T) {
 	const clientCount = 200
-	useClients(t, clientCount, byzantine.Forge, wideAreaLinks, func(clients []*maskstore.Client) error {
+	useClients(t, clientCount, byzantine.Forge, defaultWideArea, func(clients []*maskstore.Client) error {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
 		_, writeCount, err := patchConcurrently(ctx, clients, "allergies", 100)
@@ -94,7 +100,7 @@ func BenchmarkConcurrentPatches(b *testing.B) {
 		for _, behavior := range []byzantine.Behavior{byzantine.Forge, byzantine.Stale, byzantine.Silent} {
 			for _, entryBytes := range []int{100, 1000} {
 				b.Run(fmt.Sprintf("%d/%s/%dB", clientCount, behavior, entryBytes), func(b *testing.B) {
-					useClients(b, clientCount, behavior, wideAreaLinks, func(clients []*maskstore.Client) error {
+					useClients(b, clientCount, behavior, defaultWideArea, func(clients []*maskstore.Client) error {
 						return measurePatchBursts(b, clients, entryBytes)
 					})
 				})
@@ -132,7 +138,7 @@ func measureCall(durations *[]time.Duration, call func() error) error {
 
 // BenchmarkUncontendedPatch compares the median latencies of Patch and Update on a list of 200 entries.
 func BenchmarkUncontendedPatch(b *testing.B) {
-	for name, overrides := range map[string][]string{"local": nil, "wide-area": wideAreaLinks} {
+	for name, overrides := range map[string][]string{"local": defaultGroup, "wide-area": defaultWideArea} {
 		for _, entryBytes := range []int{100, 1000} {
 			b.Run(fmt.Sprintf("%s/%dB", name, entryBytes), func(b *testing.B) {
 				useClients(b, 1, byzantine.Forge, overrides, func(clients []*maskstore.Client) error {

@@ -259,7 +259,9 @@ func TestPatchIsNotAppliedToAnOlderImport(t *testing.T) {
 
 func TestPatchesFinishWhateverTheServersRelease(t *testing.T) {
 	for oldCount := range 10 {
-		s := newPatchScript(t)
+		s := newScript(t)
+		s.write()
+		s.interruptLink(dropMessage, link{to: s.servers[:1]}) // One server is silent besides.
 		s.queues.oldServers = getServerSet(s.servers[9-oldCount : 9]...)
 		var calls []*patchCall
 		for range 20 {
@@ -271,7 +273,7 @@ func TestPatchesFinishWhateverTheServersRelease(t *testing.T) {
 	}
 }
 
-func TestBatchNeedsItsReceiptAtAQuorum(t *testing.T) {
+func TestBatchNeedsAStoredReceipt(t *testing.T) {
 	s := newPatchScript(t)
 	waiter := s.newWaiter()
 	s.interruptLink(refuseMessage, link{kinds: []wire.Kind{wire.KindReceipt}})

@@ -117,14 +117,15 @@ func (b *broadcast) handleReply(reply *wire.Reply, _ error) {
 
 // Wait implements conditional.Broadcast.
 func (b *broadcast) Wait(replyCount int) ([]*wire.Reply, error) {
-	for {
+	h := b.call.host
+	for timeoutAt := h.Now() + conditional.BroadcastTimeout; ; {
 		if b.call.hasCrashed {
 			return nil, errCrashed
 		}
-		if err := b.call.Sleep(0); err != nil || len(b.replies) >= replyCount || b.openCount == 0 {
+		if err := b.call.Sleep(0); err != nil || len(b.replies) >= replyCount || b.openCount == 0 || h.Now() >= timeoutAt {
 			return b.replies, err
 		}
-		b.changed.Wait(b.call.deadline)
+		b.changed.Wait(min(timeoutAt, b.call.deadline))
 	}
 }
 

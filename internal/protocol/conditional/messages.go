@@ -67,7 +67,7 @@ func (c *patchCall) receiveCollection(collection Broadcast) (announcements []ann
 	if collection == nil {
 		return nil, nil
 	}
-	replies, err := collection.Wait(c.env.GetThresholds().WriteQuorum)
+	replies, err := collection.Wait(c.env.GetThresholds().Exclusion)
 	c.addReceipts(replies)
 	for _, message := range c.listVouched(replies, getPatches, getWholeMessage) {
 		if next, isValid := decodeAnnouncement(message); isValid {
@@ -87,16 +87,15 @@ func (c *patchCall) findFinalResult(replies []*wire.Reply) *PatchResult {
 	return nil
 }
 
-// storeProposedReceipt reports whether q members hold the receipt, so that any q include b+1 correct holders.
+// storeProposedReceipt reports whether x members hold the receipt, and so b+1 correct ones, who can vouch for it.
 func (c *patchCall) storeProposedReceipt(r receipt) (isStored bool, err error) {
 	r.Kind = kindProposedReceipt
 	sent, err := c.sendReceipt(r, nil)
 	if err != nil {
 		return false, err
 	}
-	quorumSize := c.env.GetThresholds().WriteQuorum
-	replies, err := sent.Wait(quorumSize)
-	return len(replies) >= quorumSize, err
+	replies, err := sent.Wait(c.env.GetThresholds().Exclusion)
+	return c.isAvailable(replies), err
 }
 
 // sendFinalReceipt ends the calls that a decided batch names. Without it, each finds its outcome in the log.

@@ -39,7 +39,7 @@ func (c *patchCall) resolveRange(log winnerLog, end wire.Version) (*PatchResult,
 	return nil, nil
 }
 
-// fetchReceipt first waits for q members, which suffice unless some have restarted, and then for all.
+// fetchReceipt first waits for q members, which nearly always suffice, and then for all.
 func (c *patchCall) fetchReceipt(winner taggedWinner) (receipt, error) {
 	thresholds := c.env.GetThresholds()
 	replyCount := thresholds.WriteQuorum

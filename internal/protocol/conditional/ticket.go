@@ -24,10 +24,13 @@ type QueueEnvironment interface {
 
 // Broadcast is one request to each member of a group.
 type Broadcast interface {
-	// Wait returns the replies with StatusOK, one for each member, once there are replyCount of them or no
-	// more can come. It returns an error if the call is canceled, or reaches its deadline, before that.
+	// Wait returns the replies with StatusOK, one for each member, once there are replyCount of them, no
+	// more can come, or BroadcastTimeout has passed. It returns an error if the call is canceled, or reaches its deadline, before that.
 	Wait(replyCount int) ([]*wire.Reply, error)
 }
+
+// BroadcastTimeout keeps a silent member from stopping the writers while other members keep no queue.
+const BroadcastTimeout = time.Second
 
 const (
 	// minPollStep keeps the writers on a local network from polling many times during one fsync.
@@ -172,11 +175,15 @@ func (t *ticket) waitForTurn(isDone func([]*wire.Reply) bool) error {
 	return nil
 }
 
-// waitForPoll waits for x replies, or for q if some have a receipt, which needs the votes of b+1.
+// waitForPoll waits for x replies, or for q if only some have a receipt, which needs the votes of b+1.
 func (t *ticket) waitForPoll(poll Broadcast) ([]*wire.Reply, error) {
 	thresholds := t.env.GetThresholds()
 	replies, err := poll.Wait(thresholds.Exclusion)
-	if err == nil && t.patch != nil && slices.ContainsFunc(replies, func(r *wire.Reply) bool { return len(r.Queue.Receipts) > 0 }) {
+	receiptCount := 0
+	for _, reply := range replies {
+		receiptCount += len(reply.Queue.Receipts)
+	}
+	if err == nil && t.patch != nil && receiptCount > 0 && receiptCount < len(replies) {
 		return poll.Wait(thresholds.WriteQuorum)
 	}
 	return replies, err
