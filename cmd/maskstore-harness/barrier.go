@@ -40,7 +40,7 @@ func newBarrierCommand() *cobra.Command {
 		}
 		return err
 	}
-	command.Flags().IntVar(&peerCount, "peers", 0, "listen, and wait for this many other machines; give it on one machine")
+	command.Flags().IntVar(&peerCount, "peers", 0, "on one machine only: listen, and wait for this many others")
 	command.Flags().DurationVar(&timeout, "timeout", 20*time.Minute, "how long to wait")
 	return command
 }

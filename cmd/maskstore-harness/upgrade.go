@@ -23,7 +23,7 @@ func newPreviousLoadCommand(
 	start := machine.GetClientStart(s)
 	duration := start.Start + start.Duration/2 - s.Warmup.Duration
 	if harnessPath == "" || s.Base == "" || duration <= 0 {
-		return nil, fmt.Errorf("scenario %s upgrades the clients, which needs --%s, a base, and a start after the warm-up",
+		return nil, fmt.Errorf("the upgrade in scenario %s needs --%s, a base, and a start after the warm-up",
 			s.Name, previousHarnessFlag)
 	}
 	arguments := []string{"load", filepath.Join(filepath.Dir(command.Flags().Arg(0)), s.Base)}

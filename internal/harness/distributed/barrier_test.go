@@ -11,12 +11,12 @@ import (
 )
 
 func TestBarrierReleasesAllMachinesOrNone(t *testing.T) {
-	for _, missingCount := range []int{0, 1} {
+	for missingCount, timeout := range []time.Duration{time.Minute, 200 * time.Millisecond} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), []time.Duration{time.Minute, 200 * time.Millisecond}[missingCount])
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		var peers errgroup.Group
 		var peerTimes [2]time.Time
@@ -29,7 +29,7 @@ func TestBarrierReleasesAllMachinesOrNone(t *testing.T) {
 		now, serveErr := ServeBarrier(ctx, listener, len(peerTimes)+missingCount)
 		err = errors.Join(serveErr, peers.Wait())
 		if (err != nil) != (missingCount > 0) || !peerTimes[0].Equal(now) || !peerTimes[1].Equal(now) {
-			t.Errorf("with %d missing, the peers got %v and the error is %v, expected %v", missingCount, peerTimes, err, now)
+			t.Errorf("with %d missing, peers got %v and error %v, expected %v", missingCount, peerTimes, err, now)
 		}
 	}
 }

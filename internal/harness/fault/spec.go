@@ -134,14 +134,17 @@ func (s *Spec) Normalize() error {
 	}
 	isCommand := s.Kind == AdminCommand || s.Kind == ServerCommand || s.Kind == AgentCommand
 	if isCommand != (s.Command != "") {
-		errs = append(errs, fmt.Errorf("kind %q has command %q, expected one exactly for the *-command kinds", s.Kind, s.Command))
+		errs = append(errs, fmt.Errorf("kind %q has command %q, expected one if and only if the kind ends in -command",
+			s.Kind, s.Command))
 	}
 	if s.Every.Duration > 0 {
 		errs = append(errs, load.CheckRange("duration (at most every)", s.Duration.Duration, time.Millisecond, s.Every.Duration))
 	}
+	needsTarget := s.Kind != WriterCrash && !slices.Contains(untargetedKinds, s.Kind)
 	if s.Target != "" {
-		errs = append(errs, load.CheckChoice("target", s.Target, targetAll, targetRandomServer, targetRandomSite, targetEachSite))
-	} else if len(s.Servers)+len(s.Sites)+len(s.HotMembers) == 0 && s.Kind != WriterCrash && !slices.Contains(untargetedKinds, s.Kind) {
+		targets := []string{targetAll, targetRandomServer, targetRandomSite, targetEachSite}
+		errs = append(errs, load.CheckChoice("target", s.Target, targets...))
+	} else if needsTarget && len(s.Servers)+len(s.Sites)+len(s.HotMembers) == 0 {
 		errs = append(errs, fmt.Errorf("kind %q has no target, expected servers, sites or target", s.Kind))
 	}
 	return errors.Join(errs...)

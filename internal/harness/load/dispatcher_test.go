@@ -70,6 +70,6 @@ func TestClientsHaveNoArrivalBeforeTheyStart(t *testing.T) {
 	// The ten clients run for 240, 220, ... 60 ms, each at 1,000 arrivals a second.
 	arrivalCount := countOperations(operations, func(o *history.Operation) bool { return o.Workload == 0 })
 	if earlyCount > 0 || arrivalCount < 1350 || arrivalCount > 1650 {
-		t.Fatalf("%d operations preceded their client's start and %d arrived, expected 0 and about 1500", earlyCount, arrivalCount)
+		t.Fatalf("%d operations were early and %d arrived, expected 0 and about 1500", earlyCount, arrivalCount)
 	}
 }

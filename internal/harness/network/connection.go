@@ -60,7 +60,8 @@ func (c *connection) Write(data []byte) (int, error) {
 	c.linkFreeAt = c.linkFreeAt.Add(condition.getTransferTime(len(data)))
 	offset := c.queues.requests.enqueue(len(data))
 	// Only a short wait is predicted here, because the rate may change. deliverSegment waits for the rest.
-	delay := c.roundTrip + condition.Delay + condition.drawSegmentDelay() + min(c.queues.requests.getWait(offset), maxBottleneckWait)
+	wait := min(c.queues.requests.getWait(offset), maxBottleneckWait)
+	delay := c.roundTrip + condition.Delay + condition.drawSegmentDelay() + wait
 	c.queue = append(c.queue, segment{data: bytes.Clone(data), dueAt: c.linkFreeAt.Add(delay), offset: offset})
 	c.queuedBytes += len(data)
 	if len(c.queue) == 1 {

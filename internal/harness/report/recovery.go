@@ -64,7 +64,8 @@ func (r *Report) GetSecondsUntilNormal() float64 {
 		recovery, normalCount := fault.Recoveries[0], 0
 		for second, p99 := range recovery.WindowP99s {
 			normalCount++
-			if p99 > recoveryFactor*recovery.EarlierP99 || fault.EndSeconds+float64(second) < r.Outage.LastFailureSeconds {
+			precedesFailure := fault.EndSeconds+float64(second) < r.Outage.LastFailureSeconds
+			if precedesFailure || p99 > recoveryFactor*recovery.EarlierP99 {
 				normalCount = 0
 			}
 			if normalCount == settledWindowCount {

@@ -68,7 +68,7 @@ func TestNormalLatencyNeedsConsecutiveSeconds(t *testing.T) {
 		input.ReferenceReadP99 = reference * time.Millisecond
 		r := Build(t.Context(), input)
 		if actual := r.GetSecondsUntilNormal(); actual != expected || r.WorstSecond != 1 || r.WorstSecondReadP99 != 500 {
-			t.Errorf("with a reference of %d ms: %s, expected normal after %g s and 500 ms", reference, r.FormatHeadline(), expected)
+			t.Errorf("%s, expected normal after %g s and 500 ms", r.FormatHeadline(), expected)
 		}
 	}
 }

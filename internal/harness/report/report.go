@@ -75,7 +75,7 @@ type Report struct {
 	Usage                       []usage.Group `json:"usage"`
 	CPUMicrosecondsPerOperation float64       `json:"cpu_us_per_operation"`
 
-	WorstSecond        int     `json:"worst_second"` // the index of the measured second in Series with the highest read p99
+	WorstSecond        int     `json:"worst_second"` // the measured second with the highest read p99
 	WorstSecondReadP99 float64 `json:"worst_second_read_p99_ms"`
 
 	Series []Second            `json:"series"`

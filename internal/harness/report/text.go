@@ -40,8 +40,9 @@ func (r *Report) FormatHeadline() string {
 	if len(r.Problems) > 0 {
 		status = "fail"
 	}
-	return fmt.Sprintf("RESULT scenario=%s ops_per_s=%.0f cpu_us_per_op=%.1f read_p50_ms=%.3f read_p99_ms=%.3f read_p999_ms=%.3f write_p99_ms=%.3f"+
-		" worst_second_read_p99_ms=%.1f normal_after_s=%g dials=%d failed=%d linearizable=%t status=%s",
+	return fmt.Sprintf("RESULT scenario=%s ops_per_s=%.0f cpu_us_per_op=%.1f read_p50_ms=%.3f read_p99_ms=%.3f"+
+		" read_p999_ms=%.3f write_p99_ms=%.3f worst_second_read_p99_ms=%.1f"+
+		" normal_after_s=%g dials=%d failed=%d linearizable=%t status=%s",
 		r.Name, r.OperationsPerSecond, r.CPUMicrosecondsPerOperation, r.Overall.Reads.P50, r.Overall.Reads.P99, r.Overall.Reads.P999,
 		r.Overall.Writes.P99, r.WorstSecondReadP99, r.GetSecondsUntilNormal(), r.DialCount,
 		r.TotalFailureCount, r.Check.IsLinearizable(), status)

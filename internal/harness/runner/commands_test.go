@@ -32,8 +32,9 @@ func TestKeyActivationUnderLoad(t *testing.T) {
 
 func TestCertificateRenewalUnderLoad(t *testing.T) {
 	t.Parallel()
+	const waitForReload = `until grep -q "certificate reloaded" $SERVER_IDS/server.log; do sleep 0.1; done`
 	requirePass(t, runReducedContract(t, "contract-renew", "duration=6s", "faults.0.at=500ms",
-		`faults.1={kind="server-command", sites=[3], command='until grep -q "certificate reloaded" $SERVER_IDS/server.log; do sleep 0.1; done'}`))
+		`faults.1={kind="server-command", sites=[3], command='`+waitForReload+`'}`))
 }
 
 func TestFailedAndUnfinishedCommandsFailTheRun(t *testing.T) {

@@ -98,13 +98,14 @@ func TestUpgradeOfClients(t *testing.T) {
 	options.ClientConfigPath = clustertest.Start(t, devcluster.Options{PartitionCount: 64}).ClientConfigPath()
 	const scenarioPath = "../../../scenarios/contract-upgrade.toml"
 	overrides := []string{"warmup=0s", "duration=3s", "keys=200", "preload=none", "preload_outstanding=8",
-		"workloads.0.clients=8", "workloads.0.rate=300", "workloads.1.clients=2", "faults.2.at=1s", "faults.2.duration=1s"}
+		"workloads.0.clients=8", "workloads.0.rate=300", "workloads.1.clients=2",
+		"faults.2.at=1s", "faults.2.duration=1s"}
 	loaded, err := scenario.Load(scenarioPath, overrides)
 	if err != nil {
 		t.Fatal(err)
 	}
 	options.ClientDirectory = t.TempDir()
-	if err := Enroll(t.Context(), loadScenario(t, "open-loop", "workloads.0.clients=8"), options, Machine{Count: 1}); err != nil {
+	if err := Enroll(t.Context(), loaded, options, Machine{Count: 1}); err != nil {
 		t.Fatal(err)
 	}
 	collect := CollectOptions{Listener: listen(t), Timeout: time.Minute}

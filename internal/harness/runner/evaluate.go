@@ -57,7 +57,7 @@ func addRevokedCounts(r *report.Report, input *report.Input) {
 			}
 		}
 	}
-	r.AddNote("revoked clients, checked but not measured: %d operations, of which %d failed", operationCount, failureCount)
+	r.AddNote("revoked clients, not measured: %d operations, of which %d failed", operationCount, failureCount)
 	if failureCount == 0 {
 		r.AddProblem("no operation of a revoked client failed, expected failures after the revocation")
 	}

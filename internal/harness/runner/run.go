@@ -180,7 +180,8 @@ func (e *experiment) prepareLoad(ctx context.Context, shard load.Shard, clients 
 }
 
 // applyLoad runs the workloads and the faults, and then reads the keys back.
-func (e *experiment) applyLoad(ctx context.Context, generator *load.Generator, clients clientSet, injector *fault.Injector,
+func (e *experiment) applyLoad(
+	ctx context.Context, generator *load.Generator, clients clientSet, injector *fault.Injector,
 	listProcesses usage.ListProcesses, crashesWriters bool,
 ) error {
 	injector.RestartClients, generator.IsRevoked = clients.restart, e.newRevocationFilter(e.schedule)

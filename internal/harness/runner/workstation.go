@@ -113,7 +113,9 @@ func (c *client) lockOpenStore(ctx context.Context) error {
 
 // start opens each client at its time. Nothing waits for a connection.
 func (s clientSet) start(ctx context.Context, runStart time.Time) error {
-	return s.applyInTurn(ctx, (*client).open, func(index int) time.Time { return runStart.Add(s[index].(*client).startAt) })
+	return s.applyInTurn(ctx, (*client).open, func(index int) time.Time {
+		return runStart.Add(s[index].(*client).startAt)
+	})
 }
 
 // applyInTurn calls apply for each client at the time that getTime returns for its index, and waits for all calls.

@@ -102,7 +102,7 @@ func (s *Scenario) normalize() error {
 			errs = append(errs, fmt.Errorf("faults.%d: %w", index, err))
 		}
 		if s.Faults[index].Kind == fault.Bandwidth && s.Network.LimitsClients {
-			errs = append(errs, fmt.Errorf("faults.%d: kind %q needs network.limit_clients = false", index, fault.Bandwidth))
+			errs = append(errs, fmt.Errorf("faults.%d: kind bandwidth needs network.limit_clients = false", index))
 		}
 	}
 	if start := s.FindClientStart(); start != nil {
