@@ -15,7 +15,10 @@ import (
 	"pickett.example/maskstore/internal/harness/scenario"
 )
 
-const processIndexFlag = "process-index"
+const (
+	processIndexFlag = "process-index"
+	profileFlag      = "cpu-profile"
+)
 
 // rendezvousFlags are given alike to every load process and injector of a run.
 type rendezvousFlags struct {
@@ -98,6 +101,8 @@ func newLoadCommand() *cobra.Command {
 		err = runner.StartLoadProcesses(command.Context(), loaded, flags.options, machine, child)
 		return errors.Join(err, releases.Wait())
 	})
+	command.Flags().StringVar(&flags.options.ProfileDirectory, profileFlag, "",
+		"write a CPU profile of the first load process to `DIRECTORY`")
 	command.Flags().StringVar(&previousHarness, previousHarnessFlag, "",
 		"the maskstore-harness `FILE` of the previous release, for a scenario that upgrades the clients")
 	rendezvous.bindRendezvous(command)

@@ -36,7 +36,7 @@ func newRunCommand() *cobra.Command {
 	flags.bindClientDirectory(command)
 	output.bindReport(command)
 	flags.bindLocalCluster(command)
-	command.Flags().StringVar(&flags.options.ProfileDirectory, "cpu-profile", "", "write CPU profiles of the load, one server and one agent to `DIRECTORY`")
+	command.Flags().StringVar(&flags.options.ProfileDirectory, profileFlag, "", "write CPU profiles of the load, one server and one agent to `DIRECTORY`")
 	command.MarkFlagsMutuallyExclusive("config", "dir")
 	return command
 }

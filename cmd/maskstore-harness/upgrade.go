@@ -34,7 +34,7 @@ func newPreviousLoadCommand(
 					arguments = append(arguments, "--set="+override)
 				}
 			}
-		} else if flag.Name != previousHarnessFlag {
+		} else if flag.Name != previousHarnessFlag && flag.Name != profileFlag {
 			arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String())
 		}
 	})

@@ -38,7 +38,6 @@ type Recording struct {
 	Operations   history.History
 	Usage        []usage.Group // over the measured window
 	Requests     RequestCounts // of Run, warm-up included
-	DialCount    int           // of the whole machine during Run; only one process of a machine reports it
 	ErrorSamples []string
 }
 
@@ -84,7 +83,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, listProcesses usag
 		defer tuneCollector(ctx, g.plan.GCPercent)()
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.plan.ProcessorCount)) // 0 changes nothing
-	earlier, earlierDialCount := g.countRequests(), usage.CountDials()
+	earlier := g.countRequests()
 	g.start = start
 	close(g.started)
 	var workers sync.WaitGroup
@@ -99,9 +98,12 @@ func (g *Generator) Run(ctx context.Context, start time.Time, listProcesses usag
 	workers.Wait()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.recording.Usage, g.recording.DialCount = measured, usage.CountDials()-earlierDialCount
+	g.recording.Usage = measured
 	total := g.countRequests()
-	g.recording.Requests = RequestCounts{Datagram: total.Datagram - earlier.Datagram, TLS: total.TLS - earlier.TLS, Retransmitted: total.Retransmitted - earlier.Retransmitted}
+	g.recording.Requests = RequestCounts{
+		Datagram: total.Datagram - earlier.Datagram, TLS: total.TLS - earlier.TLS,
+		Retransmitted: total.Retransmitted - earlier.Retransmitted, Dials: total.Dials - earlier.Dials,
+	}
 }
 
 // InjectWrite writes to key through a client outside the plan, during Run. The write is

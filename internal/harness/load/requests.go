@@ -1,10 +1,11 @@
 package load
 
-// RequestCounts counts the requests that clients sent to servers, by transport.
+// RequestCounts counts the requests that clients sent to servers, by transport, and their dials.
 type RequestCounts struct {
 	Datagram      uint64 `json:"datagram"`
 	TLS           uint64 `json:"tls"`
 	Retransmitted uint64 `json:"retransmitted"` // not included in Datagram
+	Dials         uint64 `json:"dials"`
 }
 
 // Add adds other to c.
@@ -12,6 +13,7 @@ func (c *RequestCounts) Add(other RequestCounts) {
 	c.Datagram += other.Datagram
 	c.TLS += other.TLS
 	c.Retransmitted += other.Retransmitted
+	c.Dials += other.Dials
 }
 
 // RequestCounter is a Client that counts its requests.

@@ -62,8 +62,7 @@ type Report struct {
 
 	ReadRounds        Rounds             `json:"read_rounds"`
 	HandshakeShare    float64            `json:"handshake_share"`
-	Requests          load.RequestCounts `json:"requests"`   // warm-up included
-	DialCount         int                `json:"dial_count"` // of the load's machines, warm-up included
+	Requests          load.RequestCounts `json:"requests"` // warm-up included
 	Writers           Fairness           `json:"writers"`
 	ConditionalCount  int                `json:"conditional_count"` // conditional writes that got an answer
 	ConflictCount     int                `json:"conflict_count"`
@@ -95,7 +94,6 @@ func Build(ctx context.Context, input Input) *Report {
 		FormatVersion: FormatVersion, Name: input.Name, ClientCount: plan.CountClients(), workloadCount: len(plan.Workloads),
 		WarmupSeconds: plan.Warmup.Seconds(), Seconds: plan.Duration.Seconds(), PeakOperationsPerSecond: plan.GetPeakRate(),
 		Usage: usage.Merge(input.Recording.Usage), ErrorSamples: input.Recording.ErrorSamples, Requests: input.Recording.Requests,
-		DialCount: input.Recording.DialCount,
 	}
 	ctx, cancel := context.WithTimeout(ctx, CheckTimeout)
 	defer cancel()

@@ -44,7 +44,7 @@ func (r *Report) FormatHeadline() string {
 		" read_p999_ms=%.3f write_p99_ms=%.3f worst_second_read_p99_ms=%.1f"+
 		" normal_after_s=%g dials=%d failed=%d linearizable=%t status=%s",
 		r.Name, r.OperationsPerSecond, r.CPUMicrosecondsPerOperation, r.Overall.Reads.P50, r.Overall.Reads.P99, r.Overall.Reads.P999,
-		r.Overall.Writes.P99, r.WorstSecondReadP99, r.GetSecondsUntilNormal(), r.DialCount,
+		r.Overall.Writes.P99, r.WorstSecondReadP99, r.GetSecondsUntilNormal(), r.Requests.Dials,
 		r.TotalFailureCount, r.Check.IsLinearizable(), status)
 }
 
@@ -120,7 +120,6 @@ func (r *Report) writeCounts(text *strings.Builder) {
 		fmt.Fprintf(text, "conditional writes: %d, of which %d conflicts\n", r.ConditionalCount, r.ConflictCount)
 	}
 	fmt.Fprintf(text, "highest read p99 of one second: %.1f ms, at %ds\n", r.WorstSecondReadP99, r.WorstSecond)
-	fmt.Fprintf(text, "dials by all processes of the load's machines: %d\n", r.DialCount)
 	fmt.Fprintf(text, "waited for a handshake: %.3f%% of operations\n", 100*r.HandshakeShare)
 	if total := float64(r.Requests.Datagram + r.Requests.TLS); total > 0 {
 		fmt.Fprintf(text, "requests: %.0f, of which %.3f%% as datagrams and %.3f%% over TLS; %d retransmissions\n",

@@ -50,12 +50,12 @@ func TestFailedAndUnfinishedCommandsFailTheRun(t *testing.T) {
 
 func TestWorkstationsStartWithAndWithoutCookies(t *testing.T) {
 	t.Parallel()
-	for name, waitsForHandshakes := range map[string]bool{"contract-start": false, "contract-start-no-cookies": true} {
+	for name, needsCookies := range map[string]bool{"contract-start": false, "contract-start-no-cookies": true} {
 		r := runReducedContract(t, name, "duration=3s", "faults.0.duration=1s")
 		requirePass(t, r)
-		if r.Series[0].Reads.Count > 0 || (r.HandshakeShare > 0.02) != waitsForHandshakes {
-			t.Errorf("%s: %d reads arrived before the start, and a share of %g waited for a handshake",
-				name, r.Series[0].Reads.Count, r.HandshakeShare)
+		if r.Series[0].Reads.Count > 0 || (r.Requests.Dials >= uint64(r.ClientCount)) != needsCookies {
+			t.Errorf("%s: %d reads arrived before the start, and %d clients dialed %d times",
+				name, r.Series[0].Reads.Count, r.ClientCount, r.Requests.Dials)
 		}
 	}
 }

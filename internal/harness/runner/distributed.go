@@ -78,7 +78,7 @@ func RunLoadProcess(ctx context.Context, s *scenario.Scenario, options Options, 
 		return err
 	}
 	if processIndex > 0 {
-		e.logger = slog.New(slog.DiscardHandler)
+		e.logger, options.ProfileDirectory = slog.New(slog.DiscardHandler), ""
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -88,14 +88,12 @@ func RunLoadProcess(ctx context.Context, s *scenario.Scenario, options Options, 
 	}
 	part := &distributed.Part{Shard: load.Shard{Index: processIndex*machine.Count + machine.Index, Count: processCount * machine.Count, RunID: rendezvous.getRunID()}}
 	part.Shard.IsSuccessor, e.ClientStart = s.IsUpgrade(), machine.GetClientStart(s)
-	err = e.recordShard(ctx, rendezvous, clock, part)
-	if processIndex > 0 {
-		part.DialCount = 0
-	}
-	return rendezvous.sendPart(ctx, part, err)
+	return rendezvous.sendPart(ctx, part, e.recordShard(ctx, rendezvous, clock, part, options.ProfileDirectory))
 }
 
-func (e *experiment) recordShard(ctx context.Context, rendezvous Rendezvous, clock *distributed.Clock, part *distributed.Part) (err error) {
+func (e *experiment) recordShard(
+	ctx context.Context, rendezvous Rendezvous, clock *distributed.Clock, part *distributed.Part, profileDirectory string,
+) (err error) {
 	if part.RoundTrips, err = e.measureRoundTrips(ctx); err != nil {
 		return err
 	}
@@ -114,11 +112,11 @@ func (e *experiment) recordShard(ctx context.Context, rendezvous Rendezvous, clo
 	if err != nil {
 		return err
 	}
-	injector := e.newInjector(start, target{}, false)
+	injector, profiling := e.newInjector(start, target{}, false), e.startProfiles(ctx, start, nil, profileDirectory)
 	err = e.applyLoad(ctx, generator, clients, injector, nil, part.Shard.Index == 0)
 	part.Recording, part.SharesCertificate = generator.GetRecording(), e.clientDirectory == ""
 	clock.ConvertHistory(part.Operations, start, rendezvous.Start)
-	return err
+	return errors.Join(err, profiling.Wait())
 }
 
 // RunInjector applies the scenario's lies, pauses and server commands to the servers in options.DaemonDirectory,
@@ -230,7 +228,6 @@ func (e *experiment) buildMergedReport(ctx context.Context, parts []*distributed
 	for _, part := range parts {
 		merged.Operations, merged.Usage = append(merged.Operations, part.Operations...), append(merged.Usage, part.Usage...)
 		merged.Requests.Add(part.Requests)
-		merged.DialCount += part.DialCount
 		if len(merged.ErrorSamples) < maxMessageCount {
 			merged.ErrorSamples = append(merged.ErrorSamples, part.ErrorSamples...)
 		}

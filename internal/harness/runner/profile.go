@@ -17,6 +17,17 @@ import (
 	"pickett.example/maskstore/internal/harness/timer"
 )
 
+// startProfiles runs writeProfiles in the returned group, unless directory is empty.
+func (e *experiment) startProfiles(
+	ctx context.Context, start time.Time, local *localCluster, directory string,
+) *errgroup.Group {
+	var profiling errgroup.Group
+	if directory != "" {
+		profiling.Go(func() error { return e.writeProfiles(ctx, start, local, directory) })
+	}
+	return &profiling
+}
+
 // writeProfiles profiles this process over the measured window, and in a local cluster
 // also the last server, which no shipped scenario makes faulty, and the first repair agent.
 func (e *experiment) writeProfiles(ctx context.Context, start time.Time, local *localCluster, directory string) error {

@@ -141,10 +141,7 @@ func (e *experiment) runAndReport(ctx context.Context, cluster target, profileDi
 	}
 	start := time.Now()
 	injector, stopWatching := e.newInjector(start, cluster, true), e.watchAgents(ctx, start)
-	var profiling errgroup.Group
-	if profileDirectory != "" {
-		profiling.Go(func() error { return e.writeProfiles(ctx, start, cluster.local, profileDirectory) })
-	}
+	profiling := e.startProfiles(ctx, start, cluster.local, profileDirectory)
 	runErr := e.applyLoad(ctx, generator, clients, injector, cluster.listProcesses, true)
 	found := stopWatching()
 	clients.close()

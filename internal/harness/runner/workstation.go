@@ -169,5 +169,7 @@ func (c *client) CountRequests() load.RequestCounts {
 
 func countRequests(store *maskstore.Client) load.RequestCounts {
 	stats := store.Stats()
-	return load.RequestCounts{Datagram: stats.DatagramRequests, TLS: stats.TLSRequests, Retransmitted: stats.Retransmissions}
+	return load.RequestCounts{
+		Datagram: stats.DatagramRequests, TLS: stats.TLSRequests, Retransmitted: stats.Retransmissions, Dials: stats.Dials,
+	}
 }

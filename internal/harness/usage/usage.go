@@ -111,17 +111,3 @@ func ReadArguments(processID int) ([]string, error) {
 	}
 	return process.CmdLine()
 }
-
-// CountDials returns the number of TCP connections that this machine has tried to open, or 0 without /proc.
-// The kernel's count needs no Dialer, which would change the client's behavior, and covers clients of any release.
-func CountDials() int {
-	process, err := procfs.Self()
-	if err != nil {
-		return 0
-	}
-	counters, err := process.Snmp()
-	if err != nil || counters.ActiveOpens == nil {
-		return 0
-	}
-	return int(*counters.ActiveOpens)
-}
