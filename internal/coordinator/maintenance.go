@@ -39,7 +39,6 @@ func (c *Coordinator) runMaintenance(ctx context.Context) {
 		sites := groupBySite(clusterMap)
 		site := sites[turn%len(sites)]
 		c.askSite(clusterMap, site[rand.N(len(site))], nil, func(error) {})
-		c.DisconnectRevokedServers()
 		c.transport.Maintain(listServers(clusterMap))
 		c.logSaveError(c.transport.SaveState())
 	}

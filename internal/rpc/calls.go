@@ -28,14 +28,13 @@ type call struct {
 	id       uint64
 	queuedAt time.Duration
 	// expiresAt ends the current state. It is a value of timeoutClock.
-	expiresAt        time.Duration
-	window           time.Duration
-	largeBytes       int32 // the size of the request's value, if that is large
-	replyLimit       int32
-	kind             wire.Kind
-	state            callState
-	followUpCount    uint8
-	awaitsConnection bool // the timeout starts again when the Link has connected
+	expiresAt     time.Duration
+	window        time.Duration
+	largeBytes    int32 // the size of the request's value, if that is large
+	replyLimit    int32
+	kind          wire.Kind
+	state         callState
+	followUpCount uint8
 }
 
 // isLookup reports whether a correct server answers at once, so that the call measures the round trip.

@@ -23,15 +23,16 @@ type fixture struct {
 	callback     func()
 	resetCount   int
 
-	state      LinkState
-	attempt    Attempt // the latest
-	abortCount int
-	events     []string
+	state          LinkState
+	attempt        Attempt // the latest
+	abortCount     int
+	malformedCount int
+	events         []string
 }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, now: time.Hour, state: LinkConnected}
-	f.peer = NewPeer(PeerOptions{Clock: f, NewLink: func(receiver Receiver) Link {
+	f.peer = NewPeer(PeerOptions{Clock: f, OnMalformed: func() { f.malformedCount++ }, NewLink: func(receiver Receiver) Link {
 		f.receiver = receiver
 		return f
 	}})

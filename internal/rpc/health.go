@@ -28,6 +28,7 @@ type Health struct {
 	// including those answered after their timeout. The first connection seeds them.
 	RoundTrip          time.Duration
 	RoundTripDeviation time.Duration
+	MinRoundTrip       time.Duration // the lowest RoundTrip so far
 	LastReplyAt        time.Duration
 	// WaitingSince is when the current silence began, or 0 if no request is unanswered.
 	// A request still counts as unanswered for some seconds after its timeout.
@@ -36,13 +37,13 @@ type Health struct {
 
 // GetTimeout returns the time after which a lookup without a reply may have been lost.
 func (h Health) GetTimeout() time.Duration {
-	return h.RoundTrip + max(2*h.RoundTripDeviation, minTimeoutMargin+h.RoundTrip/8)
+	return h.RoundTrip + max(4*h.RoundTripDeviation, minTimeoutMargin+h.RoundTrip/8)
 }
 
 // healthEstimator has one writer at a time. getHealth reads only its atomic fields.
 type healthEstimator struct {
-	roundTrip, roundTripDeviation atomic.Int64
-	lastReplyAt, waitingSince     atomic.Int64
+	roundTrip, roundTripDeviation, minRoundTrip atomic.Int64
+	lastReplyAt, waitingSince                   atomic.Int64
 
 	// baseRoundTrip is the round trip without queueing, and queueingDelay the excess of the sample at sampledAt.
 	baseRoundTrip, queueingDelay, sampledAt time.Duration
@@ -57,6 +58,7 @@ func (h *healthEstimator) getHealth(state LinkState) Health {
 		IsLossy:            state == LinkLossy,
 		RoundTrip:          time.Duration(h.roundTrip.Load()),
 		RoundTripDeviation: time.Duration(h.roundTripDeviation.Load()),
+		MinRoundTrip:       time.Duration(h.minRoundTrip.Load()),
 		LastReplyAt:        time.Duration(h.lastReplyAt.Load()),
 		WaitingSince:       time.Duration(h.waitingSince.Load()),
 	}
@@ -65,12 +67,15 @@ func (h *healthEstimator) getHealth(state LinkState) Health {
 func (h *healthEstimator) setRoundTrip(mean, deviation time.Duration) {
 	h.roundTrip.Store(int64(mean))
 	h.roundTripDeviation.Store(int64(deviation))
+	if lowest := h.minRoundTrip.Load(); lowest == 0 || int64(mean) < lowest {
+		h.minRoundTrip.Store(int64(mean))
+	}
 }
 
 // seedRoundTrip starts the averages, unless they have a value.
 func (h *healthEstimator) seedRoundTrip(sample time.Duration) {
 	if h.roundTrip.Load() == 0 {
-		h.setRoundTrip(sample, sample/2)
+		h.setRoundTrip(sample, sample/4)
 	}
 }
 

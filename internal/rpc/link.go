@@ -30,10 +30,9 @@ var (
 // LinkState says what a Link must do before it can transmit a request.
 type LinkState uint8
 
-// A Link leaves LinkConnecting within a bounded time, and then calls HandleConnect or HandleFailure.
+// The values of LinkState.
 const (
 	LinkDisconnected LinkState = iota // a request needs a handshake
-	LinkConnecting                    // requests wait, and do not time out
 	LinkConnected
 	LinkLossy // connected, but a request may be lost and need Repeat
 )
@@ -45,39 +44,43 @@ type Attempt struct {
 	ID       uint64
 	QueuedAt time.Duration
 	// Deadline is the time after which the Link and the server should drop the request.
-	// It does not apply to a request that has to wait for the Link to connect.
 	Deadline time.Duration
 	// QueueingDelay replaces Request.QueueingDelay.
 	QueueingDelay time.Duration
 }
 
-// Link carries requests to one server, and that server's authenticated replies to a Receiver.
-// It may lose, duplicate and reorder both. Only Close may block or call the Receiver before it returns.
-type Link interface {
-	// Send queues request, and connects if necessary. It neither modifies nor retains request.
-	// An error wraps ErrNotSent.
-	Send(request *wire.Request, attempt Attempt) error
+// Control is the part of a Link that its Peer's user calls directly.
+type Control interface {
 	// Flush transmits the queued requests, at once or when the Link has connected.
 	Flush()
-	// State takes no lock.
-	State() LinkState
-	// Repeat implements Peer.Repeat for one request, whose reply normally takes at most timeout.
-	Repeat(id uint64, timeout time.Duration, repetition Repetition) (nextAt time.Duration)
-	// Identity returns the identity in the server's certificate, if the Link has a connection.
-	Identity() (pki.Identity, bool)
 	// Connect prepares the Link in the background, so that a later request needs no handshake.
 	Connect()
 	// Abort ends the connections as if the network had failed with err. Only the next Send or Connect opens another.
 	Abort(err error)
+	// Identity returns the identity in the server's certificate, if the Link has a connection.
+	Identity() (pki.Identity, bool)
+}
+
+// Link carries requests to one server, and that server's authenticated replies to a Receiver.
+// It may lose, duplicate and reorder both. Only Close may block or call the Receiver before it returns.
+type Link interface {
+	Control
+	// Send queues request, and connects if necessary. It neither modifies nor retains request.
+	// An error wraps ErrNotSent.
+	Send(request *wire.Request, attempt Attempt) error
+	// Repeat implements Peer.Repeat for one request, whose reply normally takes at most timeout.
+	Repeat(id uint64, timeout time.Duration, repetition Repetition) (nextAt time.Duration)
+	// State takes no lock.
+	State() LinkState
 	// Close transmits what is queued until ctx ends, and returns after its last call of the Receiver.
 	Close(ctx context.Context)
 }
 
 // Receiver is the Peer as its Link sees it. The Link holds none of its locks during a call.
 type Receiver interface {
-	// HandleConnect precedes the change to LinkConnected. roundTrip is an estimate, or 0 if there is none.
+	// HandleConnect precedes the change from LinkDisconnected, with an estimate of the round trip.
 	HandleConnect(now, roundTrip time.Duration)
-	// HandleDelayedSend precedes the reply to a transmission that the Link made at sentAt, long after Send.
+	// HandleDelayedSend says that the round trip of a request starts at sentAt, and not at its Send.
 	HandleDelayedSend(id uint64, sentAt time.Duration)
 	// HandleReply does not retain reply. It returns false if reply is a duplicate or answers no recent request.
 	HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool)

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -40,19 +38,19 @@ type PeerOptions struct {
 	// OnBatchEnd, if set, is called after each batch of ReplyHandler calls,
 	// so that the requests which they queued can be flushed together.
 	OnBatchEnd func()
-	// OnMalformed, if set, is called whenever MalformedCount rises, even if no handler awaits a reply.
+	// OnMalformed, if set, is called for each failure with ErrMalformedReply, even if no handler awaits a reply.
 	OnMalformed func()
 }
 
 // Peer is a client's view of one server. It is safe for concurrent use.
 // An idle Peer has no timer and no call table.
 type Peer struct {
+	Control
 	clock          clock.Clock
 	link           Link
 	onBatchEnd     func()
 	onMalformed    func()
 	health         healthEstimator // written under mutex and read without it
-	malformedCount atomic.Uint64
 	timerCallbacks sync.WaitGroup
 
 	mutex         sync.Mutex // acquired before the Link's locks
@@ -71,14 +69,15 @@ type Peer struct {
 func NewPeer(options PeerOptions) *Peer {
 	p := &Peer{clock: options.Clock, onBatchEnd: options.OnBatchEnd, onMalformed: options.OnMalformed}
 	p.link = options.NewLink(receiver{p})
+	p.Control = p.link
 	return p
 }
 
 // Send queues request, which it neither modifies nor retains. handler is nil exactly for a Commit.
 // An error wraps ErrNotSent and means that handler will not be called.
 //
-// The request fails with ErrTimeout after timeout. That does not count the time in which the Link
-// connects or a large reply arrives, nor what this and earlier large values may need on a slow link.
+// The request fails with ErrTimeout after timeout. That does not count the time in which
+// a large reply arrives, nor what this and earlier large values may need on a slow link.
 func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, timeout time.Duration) error {
 	if (handler == nil) != (request.Kind == wire.KindCommit) {
 		return fmt.Errorf("%w: kind is %v, but handler must be nil exactly for Commit", ErrNotSent, request.Kind)
@@ -116,7 +115,7 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 	}
 	c.handler, c.tag, c.kind, c.state = handler, tag, request.Kind, callWaiting
 	c.queuedAt, c.expiresAt, c.largeBytes = now, p.timeouts.getTime(now)+timeout, int32(largeBytes)
-	c.awaitsConnection, c.replyLimit = p.link.State() == LinkConnecting, int32(request.GetReplyLimit())
+	c.replyLimit = int32(request.GetReplyLimit())
 	if request.Kind == wire.KindRead {
 		c.window = request.Window
 	}
@@ -130,23 +129,8 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 	return nil
 }
 
-// Flush transmits the queued requests without blocking.
-func (p *Peer) Flush() { p.link.Flush() }
-
-// Connect prepares the Link in the background, so that a later request needs no handshake.
-func (p *Peer) Connect() { p.link.Connect() }
-
-// Abort closes the connections, and fails their outstanding requests with err.
-func (p *Peer) Abort(err error) { p.link.Abort(err) }
-
-// Identity returns the identity in the server's certificate, if the Peer has a connection.
-func (p *Peer) Identity() (pki.Identity, bool) { return p.link.Identity() }
-
 // Health takes no lock.
 func (p *Peer) Health() Health { return p.health.getHealth(p.link.State()) }
-
-// MalformedCount returns the number of failures with ErrMalformedReply that the Link has reported.
-func (p *Peer) MalformedCount() uint64 { return p.malformedCount.Load() }
 
 // Close transmits what is queued until ctx ends, closes the Link, and returns after the last ReplyHandler call.
 func (p *Peer) Close(ctx context.Context) {

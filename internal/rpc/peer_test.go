@@ -24,8 +24,8 @@ func TestOnlyTheFirstMatchingReplyIsDelivered(t *testing.T) {
 	f.deliverReply(reply)
 	f.advanceClock(time.Minute)
 	f.expectEvents("Read")
-	if f.abortCount != 0 || f.peer.MalformedCount() != 0 {
-		t.Errorf("abortCount is %d and MalformedCount is %d, expected 0", f.abortCount, f.peer.MalformedCount())
+	if f.abortCount != 0 || f.malformedCount != 0 {
+		t.Errorf("abortCount is %d and MalformedCount is %d, expected 0", f.abortCount, f.malformedCount)
 	}
 }
 
@@ -56,21 +56,6 @@ func TestBusyPeerRarelySetsItsTimerAndIdlePeerHoldsNothing(t *testing.T) {
 	f.advanceClock(time.Second)
 	if f.resetCount > 20 || f.peer.timer != nil || f.peer.calls.slots != nil {
 		t.Errorf("resetCount is %d, timer is %v and slots are %v", f.resetCount, f.peer.timer != nil, f.peer.calls.slots)
-	}
-}
-
-func TestTimeoutStartsAfterTheHandshake(t *testing.T) {
-	f := newFixture(t)
-	f.state = LinkConnecting
-	f.sendRead(100 * time.Millisecond)
-	f.advanceClock(7 * time.Second)
-	f.receiver.HandleConnect(f.now, 0)
-	f.state = LinkConnected
-	f.advanceClock(99 * time.Millisecond)
-	f.expectEvents()
-	f.advanceClock(2 * time.Millisecond)
-	if f.expectEvents("timeout"); f.abortCount != 0 {
-		t.Error("the handshake counted as silence")
 	}
 }
 
@@ -154,7 +139,7 @@ func TestLinkFailureSparesTheNextConnectionsRequests(t *testing.T) {
 	f.deliverReply(first)
 	f.deliverReply(second)
 	f.peer.Close(t.Context())
-	if f.expectEvents("malformed reply", "Read", "connection closed"); f.peer.MalformedCount() != 1 || f.timerAt != 0 {
-		t.Errorf("MalformedCount is %d and timerAt is %v, expected 1 and 0", f.peer.MalformedCount(), f.timerAt)
+	if f.expectEvents("malformed reply", "Read", "connection closed"); f.malformedCount != 1 || f.timerAt != 0 {
+		t.Errorf("MalformedCount is %d and timerAt is %v, expected 1 and 0", f.malformedCount, f.timerAt)
 	}
 }

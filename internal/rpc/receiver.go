@@ -19,12 +19,6 @@ func (r receiver) HandleConnect(now, roundTrip time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.health.seedRoundTrip(roundTrip)
-	for index := range r.calls.slots {
-		if c := &r.calls.slots[index]; c.state == callWaiting && c.awaitsConnection {
-			c.queuedAt, c.expiresAt, c.awaitsConnection = now, c.expiresAt+now-c.queuedAt, false
-			r.scheduleCheckLocked(now, c.expiresAt-r.timeouts.getTime(now))
-		}
-	}
 	r.recordInputLocked(now)
 }
 
@@ -107,10 +101,8 @@ func (r receiver) recordInputLocked(now time.Duration) {
 }
 
 func (r receiver) HandleFailure(firstID, lastID uint64, err error) {
-	if errors.Is(err, ErrMalformedReply) && !errors.Is(err, ErrNotSent) {
-		if r.malformedCount.Add(1); r.onMalformed != nil {
-			r.onMalformed()
-		}
+	if errors.Is(err, ErrMalformedReply) && !errors.Is(err, ErrNotSent) && r.onMalformed != nil {
+		r.onMalformed()
 	}
 	var failed []call
 	now := r.clock.Now()

@@ -19,8 +19,6 @@ const (
 	// minCheckInterval plus checkIntervalPerSlot for each slot, which bounds their share of the CPU.
 	minCheckInterval     = time.Millisecond
 	checkIntervalPerSlot = time.Microsecond
-	// connectingCheckInterval separates the checks while the Link connects, when nothing times out.
-	connectingCheckInterval = 500 * time.Millisecond
 	// cleanupDelay lets one check free many calls for which no handler waits.
 	cleanupDelay = 100 * time.Millisecond
 )
@@ -78,8 +76,7 @@ func (p *Peer) checkTimeouts() {
 	now := p.clock.Now()
 	p.mutex.Lock()
 	p.timerAt = 0
-	if p.isClosed || p.link.State() == LinkConnecting {
-		p.scheduleCheckLocked(now, connectingCheckInterval)
+	if p.isClosed {
 		p.mutex.Unlock()
 		return
 	}

@@ -64,8 +64,6 @@ type Engine struct {
 	// accusationRounds limits the calls of sendAccusations.
 	accusationRounds *rpc.Budget
 	nextExchangeAt   atomic.Int64 // see exchangeMaps
-	// loggedEpoch keeps concurrent exchanges that bring one map from each logging it.
-	loggedEpoch atomic.Uint64
 
 	mutex        sync.Mutex // guards the fields below
 	servers      []*server  // in order of first use

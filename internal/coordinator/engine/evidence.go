@@ -49,7 +49,7 @@ func (e *Engine) Evidence() []Evidence {
 		evidence = append(evidence, Evidence{
 			ID: s.ID, Site: s.Site, Replies: s.replyCount.Load(), LaggingReplies: s.laggingCount.Load(),
 			DigestMismatches: s.forgeryCounts[wire.ForgeryDigestMismatch].Load(), FalseCommits: s.forgeryCounts[wire.ForgeryFalseCommit].Load(),
-			MalformedReplies: s.peer.MalformedCount(),
+			MalformedReplies: s.forgeryCounts[wire.ForgeryMalformedReply].Load(),
 		})
 	}
 	slices.SortFunc(evidence, func(a, b Evidence) int { return cmp.Compare(a.ID, b.ID) })

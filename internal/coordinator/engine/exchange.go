@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 )
@@ -96,26 +95,15 @@ func (e *Engine) exchangeForJob(s *server, j *job) {
 // install verifies and persists the signed documents in a reply.
 func (e *Engine) install(reply *wire.Reply, onInstall func()) error {
 	store := e.options.Store
-	previousEpoch := store.Map().Epoch
 	err := store.InstallUpdatesEarly(reply, func() {
-		e.DisconnectRevokedServers()
 		onInstall()
+		if len(reply.Control.SignedMap) > 0 {
+			e.options.Logger.Info("installed cluster map", "epoch", store.Map().Epoch)
+		}
 	})
-	if epoch := store.Map().Epoch; epoch != previousEpoch && e.loggedEpoch.Swap(epoch) != epoch {
-		e.options.Logger.Info("installed cluster map", "epoch", epoch)
-	}
 	if errors.Is(err, cluster.ErrNotPersisted) {
 		e.options.Logger.Warn("cluster state is in effect but not on disk", "error", err)
 		return nil
 	}
 	return err
-}
-
-// DisconnectRevokedServers closes the connections to servers whose certificate is revoked.
-func (e *Engine) DisconnectRevokedServers() {
-	for _, s := range e.listServers() {
-		if identity, isConnected := s.peer.Identity(); isConnected && e.options.Store.IsRevoked(identity) {
-			s.peer.Abort(pki.ErrRevoked)
-		}
-	}
 }

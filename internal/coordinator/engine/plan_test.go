@@ -33,7 +33,7 @@ func newPlanInput() *planInput {
 func (input *planInput) choosePlan(p *planner) register.Plan {
 	r := ranking{planBuffers: new(planBuffers), thresholds: thresholds}
 	for _, c := range input.health {
-		c.minRoundTrip = c.RoundTrip
+		c.MinRoundTrip = c.RoundTrip
 		r.addMember(planTime, c)
 	}
 	plan, _ := p.choosePlan(&r, input.planRequest)

@@ -63,7 +63,7 @@ func (r *ranking) addMember(now time.Duration, c condition) {
 		r.responsive.Add(member)
 	}
 	r.hasMisses = r.hasMisses || c.missScore > 0
-	r.estimates = append(r.estimates[:member], estimate{timeout, delay, c.RoundTrip, c.minRoundTrip, c.missScore})
+	r.estimates = append(r.estimates[:member], estimate{timeout, delay, c.RoundTrip, c.MinRoundTrip, c.missScore})
 	r.order = append(r.order[:member], uint8(member))
 	for index := member; index > 0 && delay < r.estimates[r.order[index-1]].delay; index-- {
 		r.order[index], r.order[index-1] = r.order[index-1], r.order[index]

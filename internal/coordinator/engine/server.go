@@ -19,7 +19,6 @@ type server struct {
 	missScore             atomic.Int32 // see recordMisses
 	unsentAccusationCount atomic.Int32
 	exclusionCount        atomic.Int32
-	minRoundTrip          atomic.Int64
 	excludedUntil         atomic.Int64 // set when the server is proven to have lied
 	nextExchangeAt        atomic.Int64
 	nextAuditAt           atomic.Int64
@@ -31,18 +30,12 @@ type server struct {
 // condition is what the planner knows of one server.
 type condition struct {
 	rpc.Health
-	minRoundTrip  time.Duration // the lowest average so far
 	excludedUntil time.Duration
 	missScore     int32
 }
 
 func (s *server) getCondition() condition {
-	c := condition{s.peer.Health(), time.Duration(s.minRoundTrip.Load()), time.Duration(s.excludedUntil.Load()), s.missScore.Load()}
-	if c.minRoundTrip == 0 || c.RoundTrip < c.minRoundTrip {
-		c.minRoundTrip = c.RoundTrip
-		s.minRoundTrip.Store(int64(c.RoundTrip))
-	}
-	return c
+	return condition{s.peer.Health(), time.Duration(s.excludedUntil.Load()), s.missScore.Load()}
 }
 
 // claimInterval reports whether the time in next has come, and if so moves it interval ahead.

@@ -60,7 +60,7 @@ type Client struct {
 	messages     map[datagram.MessageID]*message
 	dialer       dialer
 	checks       *rpc.Budget // see checkReachabilityLocked
-	largeLosses  *rpc.Budget // see handleLargeLossLocked
+	largeLosses  *rpc.Budget // see recordLossLocked
 	badPathCount int         // since the last answered probe
 	watched      []*route    // for the next tick
 	timer        clock.Timer // nil unless a tick is due

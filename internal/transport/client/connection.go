@@ -66,7 +66,7 @@ func (r *route) isBusyLocked(now time.Duration) bool {
 // retireIfIdleLocked closes a connection that datagrams can replace, or else sees to another call.
 func (r *route) retireIfIdleLocked(now time.Duration) {
 	s := r.established.Load()
-	if s == nil || !r.isUsable {
+	if s == nil || !r.isUsable.Load() {
 		return
 	}
 	if now >= s.openUntil && r.isBusyLocked(now) {
@@ -84,7 +84,6 @@ func (s *connection) retireLocked() {
 	s.Retire()
 	s.route.current, s.route.failureCount = nil, 0
 	s.route.established.Store(nil)
-	s.route.updateStateLocked()
 }
 
 func (s *connection) HandleConnect(server pki.Identity, revision wire.Revision, roundTrip time.Duration) {
@@ -94,11 +93,7 @@ func (s *connection) HandleConnect(server pki.Identity, revision wire.Revision, 
 	defer c.unlock()
 	s.identity, s.revision, s.connectedAt, s.openUntil = server, revision, now, now+idleTime
 	r.established.Store(s)
-	if s.reason == dialCheck {
-		r.placeAgainLocked(now, r.takeAllRequestsLocked())
-	}
-	r.releaseHeldRequestsLocked(now)
-	r.updateStateLocked()
+	r.placeAgainLocked(now, r.takeHeldRequestsLocked()...)
 	r.retireIfIdleLocked(now)
 	if r.isClosed {
 		s.Drain()
@@ -110,18 +105,21 @@ func (s *connection) HandleGrant(issued *control.Grant, keys datagram.Keys, addr
 	now := c.lock()
 	defer c.unlock()
 	s.isAccepted = true
-	isCheckUseful := r.isRejected || address != r.address
-	if s.reason == dialBackground || (s.reason == dialCheck && isCheckUseful) || (s.reason == dialRequired && now-s.dialedAt < slowDialTime) {
+	switch {
+	case s.reason == dialRejected:
+		r.nextReplacementAt = now + recheckInterval
+		s.returnTokenLocked(now)
+	case s.reason == dialBackground, s.reason == dialRequired && now-s.dialedAt < slowDialTime:
 		s.returnTokenLocked(now)
 	}
 	if issued == nil || !c.HasSocket || r.isClosed {
 		return
 	}
-	if s.reason == dialBackground || !r.isUsable {
+	if s.reason == dialBackground || !r.isUsable.Load() {
 		s.openUntil = 0 // Thousands of clients that obtain their cookies together must not keep the connections.
 	}
 	r.installGrantLocked(s, issued, keys, address)
-	if r.grant != nil && (s.reason == dialCheck || !r.isUsable) {
+	if r.grant != nil && (s.reason == dialCheck || !r.isUsable.Load()) {
 		r.sendProbeLocked(now, now-s.dialedAt)
 		r.checkedConnection = s
 	}
@@ -130,16 +128,16 @@ func (s *connection) HandleGrant(issued *control.Grant, keys datagram.Keys, addr
 
 func (s *connection) HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool) {
 	r, c := s.route, s.route.client
+	if c.IsRevoked(s.identity) {
+		s.Abort(pki.ErrRevoked)
+		return true
+	}
 	isExpected = r.receiver.HandleReply(now, reply)
 	if !isExpected || !c.HasSocket {
 		return isExpected
 	}
 	if len(reply.Value) > c.getValueLimit(now) {
 		r.demand.Store(busyDemand)
-		if s.reason == dialClaimed {
-			s.returnTokenLocked(c.lock())
-			c.unlock()
-		}
 	} else if r.demand.Load() < busyDemand {
 		r.demand.Add(1)
 	}
@@ -153,32 +151,29 @@ func (s *connection) HandleProgress(now time.Duration, partialBytes int) {
 func (s *connection) HandleBatchEnd() { s.route.receiver.HandleBatchEnd() }
 
 func (s *connection) HandleClose(closure Closure) {
-	defer close(s.closed)
 	r, c, err := s.route, s.route.client, closure.Err
 	now := c.lock()
 	r.connections = slices.DeleteFunc(r.connections, func(other *connection) bool { return other == s })
-	var awaiting []heldRequest
+	lastSentID := min(max(closure.LastSentID, r.lastDatagramID), closure.LastID)
+	r.failLocked(closure.FirstID, lastSentID, err)
+	r.failLocked(max(closure.FirstID, lastSentID+1), closure.LastID, fmt.Errorf("%w: %w", rpc.ErrNotSent, err))
 	if r.current == s {
-		r.current, awaiting = nil, r.awaiting.takeAll()
+		r.current = nil
 		r.established.Store(nil)
 		r.backOffLocked(now, s, err)
-		r.updateStateLocked()
+		for _, held := range r.takeHeldRequestsLocked() {
+			r.failLocked(held.attempt.ID, held.attempt.ID, r.explainLocked(held.attempt.ID, err))
+		}
 	}
 	if s.reason == dialBackground || (s.reason == dialRequired && closure.IsRefused) {
 		s.returnTokenLocked(now)
 	}
-	if s.reason == dialCheck && !s.isAccepted && !errors.Is(err, rpc.ErrMalformedReply) {
-		r.owesCheckToken = true
-		r.failMessagesLocked(fmt.Errorf("no reply to datagrams, and TLS failed: %w", err))
+	if (s.reason == dialCheck || s.reason == dialRejected) && !s.isAccepted && !errors.Is(err, rpc.ErrMalformedReply) {
+		r.owedTokens = c.dialer.budgets[s.reason]
+		for _, m := range r.listWaitingMessages() {
+			m.failLocked(fmt.Errorf("no reply to datagrams, and TLS failed: %w", err))
+		}
 	}
-	lastSentID := min(max(closure.LastSentID, r.lastDatagramID), closure.LastID)
+	c.callbacks = append(c.callbacks, func() { close(s.closed) })
 	c.unlock()
-
-	r.receiver.HandleFailure(closure.FirstID, lastSentID, err)
-	if lastSentID < closure.LastID {
-		r.receiver.HandleFailure(max(closure.FirstID, lastSentID+1), closure.LastID, heldRequest{}.explain(err))
-	}
-	for _, held := range awaiting {
-		r.receiver.HandleFailure(held.attempt.ID, held.attempt.ID, held.explain(err))
-	}
 }

@@ -227,13 +227,13 @@ func FuzzReplyPayload(f *testing.F) {
 		r.grant = &Grant{Cookie: make([]byte, 8), ClientSerial: clientCredentials.Identity().Serial, ExpiresAt: getWallTime() + time.Hour}
 		r.setUsableLocked(true)
 		mustSend(t, peer, newRead(1), results, 0)
-		m := r.queued.Load()
+		m := r.messages[0]
 		peer.Flush()
 		new(datagram.Sealer).SealMessage(m.ciphers.Ciphers, datagram.Envelope{Type: datagram.TypeReply, ID: m.id}, datagram.Header{Time: time.Duration(serverTime)},
 			payload[:min(len(payload), datagram.MaxMessageBytes)], func(data []byte) { peer.host.HandleDatagram(data, udp.Path{}) })
 		peer.close()
-		if len(results) != 1 || r.waitingCount != 0 || r.waitingBytes != 0 {
-			t.Errorf("the request had %d outcomes, and %d requests of %d bytes remain", len(results), r.waitingCount, r.waitingBytes)
+		if len(results) != 1 {
+			t.Errorf("the request had %d outcomes, expected 1", len(results))
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"strings"
@@ -120,14 +121,15 @@ func dropAll([]byte) []byte { return nil }
 // sendUnanswered returns the message of a request, which it has sent once.
 func (f *datagramFixture) sendUnanswered(request *wire.Request) *message {
 	mustSend(f.t, f.peer, request, make(resultQueue, 1), 0)
-	m := f.route.queued.Load()
+	var m *message
+	f.editRoute(func(r *route) { m = r.messages[len(r.messages)-1] })
 	f.peer.Flush()
 	return m
 }
 
 // findRepeatTime returns when the request of m is due again, if its normal timeout is an hour.
 func (f *datagramFixture) findRepeatTime(m *message) time.Duration {
-	return f.route.Repeat(m.requests[0].attempt.ID, time.Hour, rpc.Repetition{}) - time.Hour
+	return f.route.Repeat(m.attempt.ID, time.Hour, rpc.Repetition{}) - time.Hour
 }
 
 func (f *datagramFixture) measureTimeout(request *wire.Request) time.Duration {
@@ -145,12 +147,9 @@ func TestDelayFramePostponesRepetition(t *testing.T) {
 	}
 }
 
-func TestOneFlushSharesDatagramsAndTheWindowHoldsTheRest(t *testing.T) {
-	f, messageIDs := newDatagramFixture(t, respond), map[datagram.MessageID]bool{}
-	f.socket.setFilter(func(data []byte) []byte {
-		messageIDs[datagram.MessageID(data[1:])] = true
-		return nil
-	})
+func TestBurstBeyondTheWindowMovesToTLS(t *testing.T) {
+	f := newDatagramFixture(t, respond)
+	f.socket.setFilter(dropAll) // No reply frees the window during the burst.
 	const requestCount = maxWindowCount + 100
 	results := make(resultQueue, requestCount)
 	for range requestCount {
@@ -158,14 +157,29 @@ func TestOneFlushSharesDatagramsAndTheWindowHoldsTheRest(t *testing.T) {
 	}
 	f.peer.Flush()
 	f.socket.setFilter(nil)
-	if stats := f.client.Stats(); stats.DatagramRequestCount != maxWindowCount || stats.DialCount != 1 || len(messageIDs) != 1 {
-		t.Errorf("stats are %+v with %d messages, expected one window in one message, and no new dial", stats, len(messageIDs))
-	}
 	f.peer.flushAndRepeat(results)
 	for range requestCount {
-		if err := results.receive(t).err; err != nil {
-			t.Fatal(err)
-		}
+		must(0, results.receive(t).err)
+	}
+	if stats := f.client.Stats(); stats.DatagramRequestCount != maxWindowCount || stats.TLSRequestCount < 100 {
+		t.Errorf("stats are %+v, expected %d requests in datagrams and the rest over TLS", stats, maxWindowCount)
+	}
+	f.waitUntilIdle()
+}
+
+func TestFullWindowOfASilentServerRefusesAndOpensNoConnection(t *testing.T) {
+	f, results := newDatagramFixture(t, respond), make(resultQueue, 2*maxWindowCount)
+	f.socket.setFilter(dropAll)
+	must(0, f.peer.Send(newRead(10), results, 0, time.Millisecond))
+	waitUntil(t, "the message has expired", func() (hasExpired bool) {
+		f.editRoute(func(r *route) { hasExpired = r.lastExpiryAt != 0 })
+		return hasExpired
+	})
+	for range maxWindowCount {
+		mustSend(t, f.peer, newRead(10), results, 0)
+	}
+	if err := f.peer.Send(newRead(10), results, 0, testTimeout); !errors.Is(err, rpc.ErrQueueFull) || f.client.Stats().DialCount != 1 {
+		t.Errorf("error is %v and stats are %+v, expected a full queue and no further dial", err, f.client.Stats())
 	}
 }
 
@@ -173,11 +187,11 @@ func TestBusyRouteUsesTLSUntilItIsIdle(t *testing.T) {
 	f := newDatagramFixture(t, respond)
 	results := make(resultQueue, busyDemand)
 	waitUntil(t, "a request uses TLS", func() bool {
-		for range busyDemand {
+		for range maxWindowCount / 2 {
 			mustSend(t, f.peer, newRead(10), results, 0)
 		}
 		f.peer.flushAndRepeat(results)
-		for range busyDemand {
+		for range maxWindowCount / 2 {
 			must(0, results.receive(t).err)
 		}
 		return f.client.Stats().TLSRequestCount > 0

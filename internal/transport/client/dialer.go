@@ -2,7 +2,6 @@ package client
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -19,8 +18,8 @@ type dialReason uint8
 const (
 	dialNone       dialReason = iota
 	dialBackground            // a cookie is missing or due
-	dialClaimed               // the server says that a reply is too large for datagrams
-	dialCheck                 // an operation has stalled, and the server is silent or rejects its cookie
+	dialCheck                 // an operation has stalled, and the server answers no probe
+	dialRejected              // an operation has stalled, and the server rejects its cookie
 	dialRequired              // a request cannot use datagrams, or the client is busy
 	dialReasonCount
 )
@@ -28,8 +27,8 @@ const (
 const (
 	// requiredDialInterval frees a token of a stalled handshake, so that silent servers cannot hold them all.
 	requiredDialInterval = time.Second
-	// optionalDialInterval separates the useless dials that an outage or lying servers can cause, after the first b+1.
-	optionalDialInterval = 40 * time.Second
+	// checkDialInterval separates the useless dials that an outage or lying servers can cause, after the first b+1.
+	checkDialInterval = 40 * time.Second
 	// slowDialTime is the duration above which a dial shows that servers or the network are overloaded.
 	slowDialTime = tlsconn.HandshakeTimeout / 2
 	// unlimitedDialCount applies to agents and administrators, which are few and must see a server return at once.
@@ -44,8 +43,6 @@ const (
 	stableLifetime = time.Second
 )
 
-var errNoDialToken = fmt.Errorf("%w: too many other handshakes are in progress or have failed", rpc.ErrTimeout)
-
 // dialer opens every connection of a Client.
 type dialer struct {
 	budgets [dialReasonCount]*rpc.Budget
@@ -54,24 +51,24 @@ type dialer struct {
 
 // dialState is the dialer's part of a route.
 type dialState struct {
-	current        *connection   // dialing or established; nil if there is none
-	connections    []*connection // including retired ones
-	wantedDial     dialReason
-	wantedUntil    time.Duration
-	redialAt       time.Duration
-	dialErr        error // of the last connection
-	failureCount   int
-	owesCheckToken bool // a check has failed, so the server's next reply shows that it was down
+	current      *connection   // dialing or established; nil if there is none
+	connections  []*connection // including retired ones
+	wantedDial   dialReason
+	wantedUntil  time.Duration
+	redialAt     time.Duration
+	dialErr      error // of the last connection
+	failureCount int
+	owedTokens   *rpc.Budget // has paid for a failed dial, which the server's next reply excuses; may be nil
 }
 
 func newDialer(options Options) (d dialer) {
-	requiredCount, optionalCount := options.Thresholds.GroupSize, options.Thresholds.Vouch
+	requiredCount := options.Thresholds.GroupSize
 	if options.GetIdentity().Role != pki.RoleClient {
 		requiredCount = unlimitedDialCount
 	}
 	d.budgets[dialBackground] = rpc.NewBudget(1, tlsconn.HandshakeTimeout)
-	d.budgets[dialClaimed] = rpc.NewBudget(optionalCount, optionalDialInterval)
-	d.budgets[dialCheck] = rpc.NewBudget(optionalCount, optionalDialInterval)
+	d.budgets[dialCheck] = rpc.NewBudget(options.Thresholds.Vouch, checkDialInterval)
+	d.budgets[dialRejected] = rpc.NewBudget(options.Thresholds.Vouch, checkDialInterval)
 	d.budgets[dialRequired] = rpc.NewBudget(requiredCount, requiredDialInterval)
 	return d
 }
@@ -80,7 +77,8 @@ func newDialer(options Options) (d dialer) {
 func (r *route) Connect() {
 	now := r.client.lock()
 	defer r.client.unlock()
-	if r.checkGrantLocked(); !r.isUsable {
+	r.checkGrantLocked()
+	if !r.isUsable.Load() {
 		r.requestDialLocked(now, dialBackground)
 	}
 }
@@ -128,10 +126,9 @@ func (r *route) dialLocked(now time.Duration) {
 	s.Connection = r.client.environment.Dial(r.server, s)
 	r.current, r.connections, r.wantedDial = s, append(r.connections, s), dialNone
 	r.client.stats.DialCount++
-	if r.grant != nil && !r.isUsable { // If UDP works after all, the answer precedes the connection.
+	if r.grant != nil && !r.isUsable.Load() { // If UDP works after all, the answer precedes the connection.
 		r.sendProbeLocked(now, 0)
 	}
-	r.updateStateLocked()
 }
 
 // returnTokenLocked gives the token of s back, at most once.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -152,20 +153,23 @@ func newClientTLSConfig() *tls.Config {
 // testPeer is a Peer over the route of its own Host.
 type testPeer struct {
 	*rpc.Peer
-	host    *Host
-	route   *route
-	retries *rpc.Budget
-	close   func()
+	host           *Host
+	route          *route
+	retries        *rpc.Budget
+	close          func()
+	malformedCount atomic.Uint64
 }
+
+func (p *testPeer) MalformedCount() uint64 { return p.malformedCount.Load() }
 
 // openPeer fills in the options that are not set, for a group of one server.
 func openPeer(t testing.TB, server Server, options HostOptions) *testPeer {
-	options.Credentials, options.Thresholds = clientCredentials, quorum.Thresholds{GroupSize: 1, Vouch: 1}
+	options.Credentials, options.Thresholds = clientCredentials, quorum.Thresholds{GroupSize: 1, Faults: 1, Vouch: 1}
 	if options.IsRevoked == nil {
 		options.IsRevoked = func(pki.Identity) bool { return false }
 	}
 	peer := &testPeer{host: Open(options), retries: rpc.NewBudget(64, 100*time.Millisecond)}
-	peer.Peer = rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link {
+	peer.Peer = rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, OnMalformed: func() { peer.malformedCount.Add(1) }, NewLink: func(receiver rpc.Receiver) rpc.Link {
 		peer.route = peer.host.NewLink(server, receiver).(*route)
 		return zeroDelayLink{peer.route}
 	}})

@@ -16,33 +16,31 @@ import (
 const (
 	// minProbeTimeout is long, because a starved client or a long queue must not look like a firewall.
 	minProbeTimeout = time.Second
-	// A client checks n servers at once, and then one in each checkInterval. It checks one server once in recheckInterval.
+	// A client checks n servers at once, and then one in each checkInterval. It checks
+	// one server, or replaces its rejected cookie, once in recheckInterval.
 	checkInterval   = 2 * time.Second
 	recheckInterval = 5 * time.Second
 )
 
 // probeState is the part of a route that this file uses.
 type probeState struct {
-	address           netip.AddrPort // for datagrams
-	probeDueAt        time.Duration  // 0 unless a probe awaits its answer
-	checkedConnection *connection    // has succeeded just before that probe; may be nil
-	nextCheckAt       time.Duration
+	address                        netip.AddrPort // for datagrams
+	probeDueAt                     time.Duration  // 0 unless a probe awaits its answer
+	checkedConnection              *connection    // has succeeded just before that probe; may be nil
+	nextCheckAt, nextReplacementAt time.Duration
 }
 
 // checkReachabilityLocked follows a message that is overdue while its operation is stalled.
 func (r *route) checkReachabilityLocked(now time.Duration) {
 	switch {
-	case !r.isUsable || r.current != nil || now < r.nextCheckAt:
-		return
-	case r.isRejected:
-		r.requestDialLocked(now, dialCheck)
-	case r.client.checks.TryWithdraw(now):
+	case !r.isUsable.Load() || r.current != nil:
+	case r.isRejected && now >= r.nextReplacementAt:
+		r.requestDialLocked(now, dialRejected)
+	case !r.isRejected && now >= r.nextCheckAt && r.client.checks.TryWithdraw(now):
+		r.nextCheckAt = now + recheckInterval
 		r.lookUpLocked()
 		r.sendProbeLocked(now, 0)
-	default:
-		return
 	}
-	r.nextCheckAt = now + recheckInterval
 }
 
 // sendProbeLocked takes the duration of the handshake that the server has just answered, or 0.
@@ -51,20 +49,19 @@ func (r *route) sendProbeLocked(now, handshakeDuration time.Duration) {
 	m := r.newMessageLocked(now)
 	envelope := m.getEnvelope()
 	r.probeDueAt, r.checkedConnection = now+max(minProbeTimeout, 2*handshakeDuration), nil
-	m.isProbe, m.payload, m.expiresAt = true, control.NewProbeFrame(envelope.GetCapacity()), r.probeDueAt+lateReplyTime
+	m.payload, m.expiresAt = control.NewProbeFrame(envelope.GetCapacity()), r.probeDueAt+lateReplyTime
 	m.transmitLocked(now)
 }
 
 func (r *route) handleProbeReplyLocked(now time.Duration) {
 	c := r.client
 	r.probeDueAt, r.checkedConnection = 0, nil
-	if r.wantedDial == dialCheck || (!r.isUsable && r.wantedDial == dialBackground) {
+	if r.wantedDial == dialCheck || (!r.isUsable.Load() && r.wantedDial == dialBackground) {
 		r.wantedUntil, r.wantedDial = now, dialCheck // The next tick removes it from the dialer's queue.
 	}
-	if !r.isUsable && r.grant != nil {
+	if !r.isUsable.Load() && r.grant != nil {
 		r.setUsableLocked(true)
-		r.releaseHeldRequestsLocked(now)
-		c.callbacks = append(c.callbacks, func() { r.receiver.HandleConnect(now, 0) })
+		r.placeAgainLocked(now, r.takeHeldRequestsLocked()...)
 	}
 	r.retireIfIdleLocked(now)
 	wasBlocked := c.badPathCount > c.Thresholds.Faults
@@ -77,7 +74,7 @@ func (r *route) handleProbeReplyLocked(now time.Duration) {
 }
 
 func (r *route) needsProbeLocked() bool {
-	return r.receiver != nil && r.grant != nil && !r.isUsable && r.probeDueAt == 0 && !r.isClosed
+	return r.receiver != nil && r.grant != nil && !r.isUsable.Load() && r.probeDueAt == 0 && !r.isClosed
 }
 
 // expireProbeLocked takes a check to its next step.
@@ -88,7 +85,7 @@ func (r *route) expireProbeLocked(now time.Duration) {
 	c, checked := r.client, r.checkedConnection
 	r.probeDueAt, r.checkedConnection = 0, nil
 	switch {
-	case !r.isUsable:
+	case !r.isUsable.Load():
 	case checked == nil:
 		r.requestDialLocked(now, dialCheck)
 	case checked == r.current: // Otherwise the server may have stopped in between.
@@ -107,13 +104,15 @@ func (r *route) expireProbeLocked(now time.Duration) {
 
 func (r *route) stopDatagramsLocked(now time.Duration) {
 	r.setUsableLocked(false)
-	r.placeAgainLocked(now, append(r.takeAllRequestsLocked(), r.backlog.takeAll()...))
+	for _, m := range r.listWaitingMessages() {
+		m.moveLocked(now, false)
+	}
 }
 
 func (r *route) setUsableLocked(isUsable bool) {
-	r.client.isDirty = r.client.isDirty || r.isUsable != isUsable
-	r.isUsable = isUsable
-	r.updateStateLocked()
+	if r.isUsable.Swap(isUsable) != isUsable {
+		r.client.isDirty = true
+	}
 }
 
 // lookUpLocked follows the server's host name if it no longer has the address in use.
@@ -130,7 +129,7 @@ func (r *route) lookUpLocked() {
 		r.address, c.isDirty = addresses[max(index, 0)], true
 		c.checks.Deposit(1)
 		for _, m := range r.messages {
-			if (m.waitingCount > 0 || m.isProbe) && m.transmissionCount > 0 && m.transmissionCount < maxTransmissionCount {
+			if (m.isWaiting || m.isProbe()) && m.transmissionCount < maxTransmissionCount {
 				m.transmitLocked(now)
 			}
 		}

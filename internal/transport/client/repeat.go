@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/datagram"
 )
@@ -45,61 +46,51 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	now := r.client.lock()
 	defer r.client.unlock()
 	isStalled := repetition.StallsAt != 0 && now >= repetition.StallsAt
-	index := slices.IndexFunc(r.messages, func(m *message) bool {
-		request := m.findRequest(id)
-		return request != nil && !request.isAnswered && m.waitingCount > 0
-	})
+	index := slices.IndexFunc(r.messages, func(m *message) bool { return m.isWaiting && m.attempt.ID == id })
 	if index < 0 {
-		if isStalled && r.wantedDial == dialClaimed {
-			r.requestDialLocked(now, dialRequired)
-		}
-		if r.wantedDial == dialClaimed || len(r.backlog.requests) > 0 {
-			return now + rpc.StallTime
-		}
 		return 0
 	}
 
 	m := r.messages[index]
-	timeout += time.Duration(len(m.payload)+m.partialReplyBytes) * timePerByte
-	if len(m.storedRecords) > 0 {
+	timeout += time.Duration(len(m.payload)+m.replyFragmentBytes) * timePerByte
+	if m.kind == wire.KindStore {
 		timeout += cmp.Or(r.storeTime, initialStoreTime) * 3 / 2
 	}
-	if dueAt := m.repeatAfter + timeout; m.transmissionCount == 0 || now < dueAt {
-		return max(dueAt, now+timeout/8)
+	// Until a later message is answered, m may be in a queue behind those whose replies still arrive.
+	dueAt, isOvertaken := m.repeatAfter+timeout, r.lastAnsweredSentAt > m.repeatAfter
+	if !isOvertaken {
+		dueAt = max(dueAt, r.lastReplyAt+timeout)
 	}
-	if r.handleLargeLossLocked(now, m, isStalled) {
+	if now < dueAt && !m.isOversize {
+		return dueAt
+	}
+	if m.isOversize || r.established.Load() != nil || (isOvertaken && m.recordLossLocked(now, isStalled)) {
+		m.moveLocked(now, true)
 		return 0
 	}
 	if isStalled {
 		r.checkReachabilityLocked(now)
 	}
-	mayRepeat := now >= r.congestedUntil && r.repeatCount < maxRepeatCount && m.transmissionCount < maxTransmissionCount
-	if mayRepeat && repetition.Budget.TryWithdraw(now) {
+	mayRepeat := (isOvertaken || r.repeatCount < maxRepeatCount) && now >= r.congestedUntil
+	if mayRepeat && m.transmissionCount < maxTransmissionCount && repetition.Budget.TryWithdraw(now) {
 		r.repeatCount++
 		m.retries = repetition.Budget
 		m.transmitLocked(now)
 	}
-	return now + max(timeout, (now-m.createdAt)/2)
+	return now + max(timeout, min((now-m.sentAt[0])/2, rpc.StallTime))
 }
 
-// handleLargeLossLocked reports whether it has moved the requests of m, which is overdue, to a connection.
-// Only a server that answers otherwise shows that the size is the cause.
-func (r *route) handleLargeLossLocked(now time.Duration, m *message, isStalled bool) bool {
-	c := r.client
-	if max(len(m.payload), m.partialReplyBytes) <= smallMessageBytes {
+// recordLossLocked follows the proof that a transmission of m was lost: its server has answered a later one. A delay
+// never gives that proof. It reports whether m is too large for its path.
+func (m *message) recordLossLocked(now time.Duration, isStalled bool) bool {
+	r, c := m.route, m.route.client
+	if max(len(m.payload), m.replyFragmentBytes) <= smallMessageBytes {
 		return false
 	}
-	isAnswering, isNewLoss := m.createdAt-r.lastReplyAt < largeLossInterval, now-r.lastLargeLossAt > largeLossInterval
-	if isAnswering && (isStalled || (isNewLoss && !c.largeLosses.TryWithdraw(now))) {
+	if isStalled || (now-r.lastLargeLossAt > largeLossInterval && !c.largeLosses.TryWithdraw(now)) {
 		c.limitedUntil.Store(int64(now + limitTime))
 		c.isDirty = true
 	}
-	if isNewLoss {
-		r.lastLargeLossAt = now
-	}
-	if c.getSizeLimit(now) > smallMessageBytes {
-		return false
-	}
-	r.placeAgainLocked(now, m.takeRequestsLocked(dialRequired))
-	return true
+	r.lastLargeLossAt = now
+	return c.getSizeLimit(now) == smallMessageBytes
 }

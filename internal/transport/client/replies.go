@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	// maxReplyDatagramCount, plus an allowance for each request's follow-ups, exceeds twice the datagrams that a
-	// correct server sends for one transmission. Further ones are not decrypted.
-	maxReplyDatagramCount = 128
+	// maxReplyDatagramCount exceeds twice what a correct server sends for one transmission. Further ones are not decrypted.
+	maxReplyDatagramCount = 160
 	// minClockCorrection is the smallest error in a message's time for which the server's retry frame is obeyed.
 	minClockCorrection = 10 * time.Millisecond
 )
@@ -35,8 +34,7 @@ func (c *Client) HandleDatagram(data []byte, _ udp.Path) {
 		c.lock()
 		defer c.unlock()
 		if c.messages[m.id] == m {
-			m.route.failMessagesLocked(fmt.Errorf("%w: %w", rpc.ErrMalformedReply, err))
-			m.removeLocked()
+			m.failLocked(fmt.Errorf("%w: %w", rpc.ErrMalformedReply, err))
 		}
 	}
 }
@@ -56,7 +54,7 @@ func (c *Client) openReply(packet *datagram.Packet) (m *message, payload []byte,
 	now := c.lock()
 	defer c.unlock()
 	m = c.messages[packet.ID]
-	if m == nil || m.receivedCount >= int(m.transmissionCount)*(maxReplyDatagramCount+2*len(m.requests)*(wire.MaxFollowUpCount+2)) {
+	if m == nil || m.receivedCount >= int(m.transmissionCount)*maxReplyDatagramCount {
 		return nil, nil, 0
 	}
 	if packet.Type == datagram.TypeRejection {
@@ -68,14 +66,12 @@ func (c *Client) openReply(packet *datagram.Packet) (m *message, payload []byte,
 		return nil, nil, 0
 	}
 	if c.IsRevoked(m.grant.Server) {
-		m.route.failMessagesLocked(pki.ErrRevoked)
+		m.failLocked(pki.ErrRevoked)
 		return nil, nil, 0
 	}
 	m.recordFragmentLocked(now, &fragment)
-	payload, isComplete := m.reassembler.AddFragment(m.grant.Keys, m.id, fragment)
-	if m.partialReplyBytes = 0; !isComplete {
-		m.partialReplyBytes = int(fragment.Count) * datagram.MaxBytes
-	}
+	m.replyFragmentBytes = max(m.replyFragmentBytes, int(fragment.Count)*datagram.MaxBytes)
+	payload, _ = m.reassembler.AddFragment(m.grant.Keys, m.id, fragment)
 	return m, payload, fragment.Transmission
 }
 
@@ -84,9 +80,10 @@ func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fra
 	r, c := m.route, m.route.client
 	m.receivedCount++
 	r.lastReplyAt, r.storeTime, r.repeatCount, r.isRejected = now, min(fragment.StoreTime, maxStoreTime), 0, false
-	if r.owesCheckToken {
-		r.owesCheckToken = false
-		c.dialer.budgets[dialCheck].Deposit(1)
+	r.lastAnsweredSentAt = max(r.lastAnsweredSentAt, m.sentAt[fragment.Transmission])
+	if r.owedTokens != nil {
+		r.owedTokens.Deposit(1)
+		r.owedTokens = nil
 	}
 
 	// The server read its clock between the transmission and now.
@@ -109,56 +106,39 @@ func (c *Client) handleFrame(m *message, transmission uint8, body []byte) error 
 	if err := wire.DecodeReply(body, &c.reply); err != nil {
 		return err
 	}
-	if now, delayedSendAt, isAccepted := c.acceptReply(m, transmission); isAccepted {
-		c.setBatchReceiver(m.route.receiver)
-		if delayedSendAt != 0 {
-			m.route.receiver.HandleDelayedSend(c.reply.ID, delayedSendAt)
+	// The Peer ignores a duplicate, and a reply of the wrong kind.
+	if receiver := m.route.receiver; c.reply.ID == m.attempt.ID && !m.isProbe() {
+		c.setBatchReceiver(receiver)
+		if sentAt := c.finishMessage(m, transmission); sentAt != 0 && transmission > 0 {
+			receiver.HandleDelayedSend(c.reply.ID, sentAt)
 		}
-		m.route.receiver.HandleReply(now, &c.reply)
+		receiver.HandleReply(c.environment.Now(), &c.reply)
 	}
 	return nil
 }
 
-// acceptReply reports whether c.reply is a follow-up or the first reply to a request of m.
-func (c *Client) acceptReply(m *message, transmission uint8) (now, delayedSendAt time.Duration, isAccepted bool) {
-	now = c.lock()
+// finishMessage returns the time of the transmission that c.reply answers, or 0 if that is not the first reply to m.
+func (c *Client) finishMessage(m *message, transmission uint8) (sentAt time.Duration) {
+	now := c.lock()
 	defer c.unlock()
-	r, request := m.route, m.findRequest(c.reply.ID)
-	switch {
-	case request == nil || c.messages[m.id] != m:
-		return now, 0, false
-	case c.reply.Kind == wire.KindFollowUp:
-		return now, 0, true
-	case request.isAnswered:
-		return now, 0, false
+	if c.reply.Kind != m.kind || !m.isWaiting {
+		return 0
 	}
-	if sentAt := m.sentAt[transmission]; sentAt > request.attempt.QueuedAt+time.Millisecond {
-		delayedSendAt = sentAt
-	}
-	wasWaiting := m.waitingCount > 0
-	m.markAnsweredLocked(request)
-	if wasWaiting && m.waitingCount == 0 {
-		m.finishLocked(now, transmission)
-	}
-	r.demand.Add(1)
-	if r.isBusyLocked(now) {
-		r.requestDialLocked(now, dialRequired)
-	}
-	r.sendBacklogLocked(now)
-	return now, delayedSendAt, true
-}
-
-// finishLocked follows the last reply to m, which answered the given transmission.
-func (m *message) finishLocked(now time.Duration, transmission uint8) {
 	if transmission > 0 && m.retries != nil {
 		// The earlier transmission was lost and not merely late. Such repetitions
 		// pay for themselves as long as half of them succeed, which none do in an outage.
 		m.retries.Deposit(2)
+		m.recordLossLocked(now, false)
 	}
-	m.expiresAt = now + followUpTime
+	m.isWaiting, m.expiresAt = false, now+followUpTime
 	if !m.hasFollowUps {
 		m.removeLocked()
 	}
+	m.route.demand.Add(1)
+	if m.route.isBusyLocked(now) {
+		m.route.requestDialLocked(now, dialRequired)
+	}
+	return m.sentAt[transmission]
 }
 
 func (m *message) handleControlFrameLocked(now time.Duration, transmission uint8, body []byte) error {
@@ -167,15 +147,14 @@ func (m *message) handleControlFrameLocked(now time.Duration, transmission uint8
 		if m.replyBytes <= m.sizeLimit {
 			return fmt.Errorf("%w: replies of at most %d bytes are said to exceed %d", wire.ErrMalformed, m.replyBytes, m.sizeLimit)
 		}
-		if request := m.findRequest(id); request != nil && !request.isAnswered && m.waitingCount > 0 {
-			r.placeAgainLocked(now, []heldRequest{m.takeRequestLocked(request, dialClaimed)})
-		}
+		// A lie must not cost a handshake, so the request moves to a connection only if its operation repeats it.
+		m.isOversize = id == m.attempt.ID
 	} else if number, isMatch := control.ParseNumberFrame(body, control.KindDelay); isMatch {
 		delay := time.Duration(min(number, uint64(datagram.MaxMessageAge)))
 		m.repeatAfter = m.sentAt[transmission] + delay
 		// Reporting the server's own delay as queueing would cause further delays.
 		r.reportsMutedUntil = now + delay + 2*rpc.MaxReportAge
-	} else if body[0] == control.KindProbe && m.isProbe {
+	} else if body[0] == control.KindProbe && m.isProbe() {
 		m.removeLocked()
 		r.handleProbeReplyLocked(now)
 	} else if cookie := body[1:]; body[0] == control.KindRetry && len(cookie) <= datagram.MaxCookieBytes {
@@ -202,7 +181,7 @@ func (m *message) handleRetryLocked(now time.Duration, transmission uint8, cooki
 		}
 	}
 	isCorrected := len(cookie) > 0 || (m.createdUptime+r.clockOffset-m.sentTime).Abs() >= minClockCorrection
-	if isCorrected && (m.waitingCount > 0 || m.isProbe) && transmission+1 == m.transmissionCount && transmission < 2 {
+	if isCorrected && (m.isWaiting || m.isProbe()) && transmission+1 == m.transmissionCount && transmission < 2 {
 		m.transmitLocked(now)
 	}
 }

@@ -14,9 +14,23 @@ import (
 	"pickett.example/maskstore/internal/rpc"
 )
 
+const (
+	// Datagrams have no congestion control, so a route has a window of unanswered requests (RFC 8085, section 3.1).
+	maxWindowCount = 32
+	maxWindowBytes = 128 << 10
+	// congestedWindowCount applies for congestionMemory after a reply that queued for congestionDelay.
+	congestedWindowCount = 2
+	congestionDelay      = 100 * time.Millisecond
+	congestionMemory     = time.Second
+	// maxUnsentBytes bounds the requests that wait for a connection, and those that wait on one.
+	maxUnsentBytes = 40 << 20
+)
+
 var (
-	errLinkClosed  = fmt.Errorf("%w: %w", rpc.ErrNotSent, rpc.ErrClosed)
-	errUnsupported = fmt.Errorf("%w: the server runs an older release: %w", rpc.ErrNotSent, errors.ErrUnsupported)
+	errTooManyBytes = fmt.Errorf("%w: %w: %d bytes are unsent", rpc.ErrNotSent, rpc.ErrQueueFull, maxUnsentBytes)
+	errWindowFull   = fmt.Errorf("%w: %w: the server has not answered the earlier datagrams", rpc.ErrNotSent, rpc.ErrQueueFull)
+	errLinkClosed   = fmt.Errorf("%w: %w", rpc.ErrNotSent, rpc.ErrClosed)
+	errUnsupported  = fmt.Errorf("%w: the server runs an older release: %w", rpc.ErrNotSent, errors.ErrUnsupported)
 )
 
 // route implements rpc.Link. It sends each request on its connection if one is established, otherwise
@@ -29,9 +43,8 @@ type route struct {
 
 	// These are read without the client's mutex.
 	established     atomic.Pointer[connection]
-	queued          atomic.Pointer[message] // takes further requests until the next Flush
-	state           atomic.Uint32           // an rpc.LinkState
-	demand          atomic.Int32            // see isBusyLocked
+	isUsable        atomic.Bool  // there is a grant, and its path has answered a probe
+	demand          atomic.Int32 // see isBusyLocked
 	tlsRequestCount atomic.Uint64
 
 	grant       *Grant
@@ -39,22 +52,27 @@ type route struct {
 	clockOffset time.Duration // the server's wall clock minus the client's uptime
 	storeTime   time.Duration // see datagram.Header
 	messages    []*message
-	// backlog waits for room in the window, and awaiting for a connection.
-	backlog, awaiting heldQueue
+	held        []heldRequest // wait for a connection
+	heldBytes   int
 	dialState
 	probeState
 
-	lastDatagramID                 uint64 // the highest request ID that was put in a message
-	lastReplyAt, lastExpiryAt      time.Duration
-	demandSince, congestedUntil    time.Duration
-	lastLargeLossAt                time.Duration
-	reportsMutedUntil              time.Duration // see control.KindDelay
-	waitingCount, waitingBytes     int           // of the unanswered requests in messages
-	repeatCount                    int           // since the last reply
-	isUsable                       bool          // there is a grant, and its path has answered a probe
-	isRejected                     bool          // a rejection, which anyone can forge, is the latest answer
-	isOffsetLoaded, isAddressStale bool          // the saved clockOffset or address is not confirmed
-	isWatched, isClosed            bool
+	lastDatagramID                      uint64 // the highest request ID that was put in a message
+	lastReplyAt, lastExpiryAt           time.Duration
+	demandSince, congestedUntil         time.Duration
+	lastAnsweredSentAt, lastLargeLossAt time.Duration
+	reportsMutedUntil                   time.Duration // see control.KindDelay
+	repeatCount                         int           // since the last reply
+	isRejected                          bool          // a rejection, which anyone can forge, is the latest answer
+	isOffsetLoaded, isAddressStale      bool          // the saved clockOffset or address is not confirmed
+	isWatched, isClosed                 bool
+}
+
+// heldRequest is a request that is neither in a message nor on a connection.
+type heldRequest struct {
+	request         *wire.Request
+	attempt         rpc.Attempt
+	needsConnection bool // a datagram has not sufficed
 }
 
 func (r *route) Send(request *wire.Request, attempt rpc.Attempt) error {
@@ -65,7 +83,7 @@ func (r *route) Send(request *wire.Request, attempt rpc.Attempt) error {
 		}
 	}
 	now := r.client.lock()
-	defer r.client.unlock()
+	defer r.client.mutex.Unlock() // The first Flush sends the datagrams to all members, with one system call.
 	if r.isClosed {
 		return errLinkClosed
 	}
@@ -74,7 +92,6 @@ func (r *route) Send(request *wire.Request, attempt rpc.Attempt) error {
 
 // placeLocked queues a request on the connection or in a message, or holds a copy of it.
 func (r *route) placeLocked(now time.Duration, held heldRequest) error {
-	defer r.updateStateLocked()
 	request := held.request
 	if s := r.established.Load(); s != nil {
 		if err := s.send(request, held.attempt); !errors.Is(err, ErrRetired) {
@@ -84,24 +101,78 @@ func (r *route) placeLocked(now time.Duration, held heldRequest) error {
 	}
 	r.checkGrantLocked()
 	switch {
-	case r.isUsable && r.grant.Revision != 0 && r.grant.Revision < request.Kind.GetRevision():
+	case r.isUsable.Load() && r.grant.Revision != 0 && r.grant.Revision < request.Kind.GetRevision():
 		return errUnsupported
-	case held.reason != dialNone:
-		return r.awaitConnectionLocked(now, held, held.reason)
-	case !r.canUseDatagramLocked(now, request):
-		return r.awaitConnectionLocked(now, held, dialRequired)
-	case request.Kind == wire.KindCommit && len(r.awaiting.requests) > 0: // It must not overtake its Store.
-		return r.awaiting.add(held)
-	case len(r.backlog.requests) > 0 || (request.Kind != wire.KindCommit && r.isWindowFullLocked(now)):
-		r.watchLocked()
-		return r.backlog.add(held)
+	case held.needsConnection || !r.canUseDatagramLocked(now, request):
+		return r.holdLocked(now, held)
+	case request.Kind == wire.KindCommit && len(r.held) > 0: // It must not overtake its Store.
+		return r.holdLocked(now, held)
+	case request.Kind == wire.KindCommit || !r.isWindowFullLocked(now):
+		r.sendMessageLocked(now, request, held.attempt)
+		return nil
+	case now < r.congestedUntil || r.lastExpiryAt > r.lastReplyAt:
+		return errWindowFull
 	}
-	r.enqueueLocked(now, request, held.attempt)
+	return r.holdLocked(now, held) // A burst to a server that answers shows a busy client.
+}
+
+func (r *route) isWindowFullLocked(now time.Duration) bool {
+	requestCount, byteCount := 0, 0
+	for _, m := range r.messages {
+		if m.isWaiting {
+			requestCount++
+			byteCount += len(m.payload)
+		}
+	}
+	isCongested := now < r.congestedUntil && requestCount >= congestedWindowCount
+	return isCongested || requestCount >= maxWindowCount || byteCount >= maxWindowBytes
+}
+
+func (r *route) holdLocked(now time.Duration, held heldRequest) error {
+	if !r.requestDialLocked(now, dialRequired) {
+		return r.explainLocked(held.attempt.ID, r.dialErr)
+	}
+	if r.heldBytes >= maxUnsentBytes {
+		return errTooManyBytes
+	}
+	held.request = held.request.Clone()
+	r.held, r.heldBytes = append(r.held, held), r.heldBytes+len(held.request.Value)
 	return nil
 }
 
+// explainLocked returns the error of a request that no connection has sent. A datagram may have.
+func (r *route) explainLocked(id uint64, cause error) error {
+	if id <= r.lastDatagramID {
+		return cause
+	}
+	return fmt.Errorf("%w: %w", rpc.ErrNotSent, cause)
+}
+
+func (r *route) takeHeldRequestsLocked() (requests []heldRequest) {
+	requests, r.held, r.heldBytes = r.held, nil, 0
+	return requests
+}
+
+// placeAgainLocked places and flushes requests after the route has changed. The Peer reports those that have expired.
+func (r *route) placeAgainLocked(now time.Duration, requests ...heldRequest) {
+	c := r.client
+	for _, held := range requests {
+		id := held.attempt.ID
+		if now >= held.attempt.Deadline {
+			continue
+		} else if err := r.placeLocked(now, held); err != nil {
+			r.failLocked(id, id, err)
+		} else {
+			c.callbacks = append(c.callbacks, func() { r.receiver.HandleDelayedSend(id, now) })
+		}
+	}
+	if s := r.established.Load(); s != nil {
+		c.unflushed = append(c.unflushed, s)
+	}
+}
+
 func (r *route) canUseDatagramLocked(now time.Duration, request *wire.Request) bool {
-	if !r.isUsable || len(request.Value) > r.client.getValueLimit(now) || len(request.Versions) > wire.MaxFetchCount {
+	if !r.isUsable.Load() || len(request.Value) > r.client.getValueLimit(now) || len(request.Versions) > wire.MaxFetchCount {
 		return false
 	}
 	if request.Kind == wire.KindExchange {
@@ -111,48 +182,40 @@ func (r *route) canUseDatagramLocked(now time.Duration, request *wire.Request) b
 	return request.Kind.IsRecordRequest() && request.Kind.GetRevision() <= max(r.grant.Revision, wire.OldestRevision)
 }
 
-func (r *route) updateStateLocked() {
-	state := rpc.LinkDisconnected
-	switch {
-	case r.established.Load() != nil:
-		state = rpc.LinkConnected
-	case r.isUsable:
-		state = rpc.LinkLossy
-	case r.current != nil || len(r.awaiting.requests) > 0:
-		state = rpc.LinkConnecting
+func (r *route) State() rpc.LinkState {
+	if r.established.Load() != nil {
+		return rpc.LinkConnected
 	}
-	r.state.Store(uint32(state))
+	if r.isUsable.Load() {
+		return rpc.LinkLossy
+	}
+	return rpc.LinkDisconnected
 }
-
-func (r *route) State() rpc.LinkState { return rpc.LinkState(r.state.Load()) }
 
 func (r *route) Flush() {
-	if r.queued.Load() != nil {
-		r.flushQueuedLocked(r.client.lock())
-		r.client.unlock()
-	}
 	if s := r.established.Load(); s != nil {
 		s.Flush()
+		return
 	}
+	r.client.mutex.Lock()
+	r.client.unlock()
 }
 
-// Identity prefers a revoked certificate if the connections have different ones, so that the caller aborts them.
 func (r *route) Identity() (identity pki.Identity, isConnected bool) {
-	r.client.lock()
-	defer r.client.unlock()
-	for _, s := range r.connections {
-		if s.connectedAt != 0 && (!isConnected || r.client.IsRevoked(s.identity)) {
-			identity, isConnected = s.identity, true
-		}
+	if s := r.established.Load(); s != nil {
+		return s.identity, true
 	}
-	return identity, isConnected
+	return pki.Identity{}, false
 }
 
+// Abort leaves a dial alone, which has a timeout of its own.
 func (r *route) Abort(err error) {
 	r.client.lock()
 	defer r.client.unlock()
 	for _, s := range r.connections {
-		s.Abort(err)
+		if s.connectedAt != 0 || r.isClosed {
+			s.Abort(err)
+		}
 	}
 }
 
@@ -163,28 +226,26 @@ func (r *route) failLocked(firstID, lastID uint64, err error) {
 
 func (r *route) handleTickLocked(now time.Duration) {
 	r.expireMessagesLocked(now)
-	r.expireHeldRequestsLocked(now)
-	r.sendBacklogLocked(now)
 	r.expireProbeLocked(now)
 	r.retireIfIdleLocked(now)
-	r.updateStateLocked()
-	if len(r.messages)+len(r.backlog.requests)+len(r.awaiting.requests) > 0 || r.wantedDial != dialNone {
+	for len(r.held) > 0 && now >= r.held[0].attempt.Deadline { // The Peer reports the timeout.
+		r.heldBytes -= len(r.held[0].request.Value)
+		r.held[0], r.held = heldRequest{}, r.held[1:]
+	}
+	if len(r.messages) > 0 || len(r.held) > 0 || r.wantedDial != dialNone {
 		r.watchLocked()
 	}
 }
 
 // Close may return while the Client delivers a last reply or failure. Host.Close waits for those.
 func (r *route) Close(ctx context.Context) {
-	r.flushQueuedLocked(r.client.lock())
+	r.client.lock()
 	r.isClosed = true
-	for len(r.messages) > 0 {
-		r.messages[0].removeLocked()
-	}
 	connections := slices.Clone(r.connections)
 	for _, s := range connections {
 		if s.connectedAt != 0 {
 			s.Drain()
-		} else if len(r.awaiting.requests) == 0 { // Otherwise HandleConnect drains it.
+		} else if len(r.held) == 0 { // Otherwise HandleConnect drains it.
 			s.Abort(rpc.ErrClosed)
 		}
 	}
