@@ -30,7 +30,7 @@ func loadDirectory(t *testing.T, directory string) *memfs.FS {
 
 // The first start converts the data directory. It is interrupted at each file operation, and so is the second.
 func TestInterruptedConversionLosesNothing(t *testing.T) {
-	f, _ := unpackRelease(t)
+	f, _ := unpackRelease(t, firstRelease)
 	random := rand.New(rand.NewPCG(1, 2))
 	interruptions := map[string]func(*memfs.FS){
 		"kill":                           (*memfs.FS).Kill,
@@ -70,7 +70,7 @@ func TestInterruptedConversionLosesNothing(t *testing.T) {
 				_, _ = start(fileSystem, random.IntN(allowedCount+1))
 				interruptions[name](fileSystem)
 				status, err := start(fileSystem, math.MaxInt)
-				if err != nil || status.IncompleteCount > 0 || status.RecordCount != archiveRecordCount+1 {
+				if err != nil || status.IncompleteCount > 0 || int(status.RecordCount) != firstRelease.recordCount+1 {
 					t.Fatalf("%s, %s after %d operations: status is %+v and error is %v", server.ID, name, allowedCount, status, err)
 				}
 			}
@@ -80,7 +80,7 @@ func TestInterruptedConversionLosesNothing(t *testing.T) {
 
 // The servers that are not started stand for those of 0.1.0, with which no new host can talk.
 func TestUpgradeFinishesAfterEarlyRestartsAndAPowerLoss(t *testing.T) {
-	f, _ := unpackRelease(t)
+	f, _ := unpackRelease(t, firstRelease)
 	requireNoError(t, f.RepairAgents[0].Start())
 	for _, upgradedCount := range []int{3, 5} {
 		for _, server := range f.Servers[:upgradedCount] {

@@ -25,23 +25,43 @@ import (
 	"pickett.example/maskstore/internal/pki"
 )
 
-const (
-	// archivePath is the output of testdata/create-fixture.sh for the binary of release 0.1.0.
-	archivePath     = "testdata/release-0.1.0.zip"
-	archiveBasePort = 27480
-	// archiveRecordCount is the number of records on every server. Four have one more, which is pending.
-	archiveRecordCount = 22
+// archiveBasePort is the first port in every archive.
+const archiveBasePort = 27480
+
+// release names the output of testdata/create-NAME.sh.
+type release struct {
+	name string
+	// recordCount is the number of records on every server. Four have one more, which is pending.
+	recordCount int
+}
+
+var (
+	firstRelease  = release{"0.1.0", 22}
+	secondRelease = release{"0.2.0", 33}
 )
+
+func runForEachRelease(t *testing.T, test func(*testing.T, release)) {
+	t.Parallel()
+	for _, r := range []release{firstRelease, secondRelease} {
+		t.Run(r.name, func(t *testing.T) { test(t, r) })
+	}
+}
+
+// extractArchive returns the directory of the unchanged files, and their paths.
+func (r release) extractArchive(t *testing.T) (root string, paths []string) {
+	archive, err := zip.OpenReader("testdata/release-" + r.name + ".zip")
+	requireNoError(t, err)
+	defer archive.Close()
+	root = t.TempDir()
+	return root, copyFiles(t, archive, root)
+}
 
 var loopbackAddressPattern = regexp.MustCompile(`127\.0\.0\.1:\d+`)
 
 // unpackRelease extracts the archive and opens its cluster. Only what binds the files to a machine and a date
 // changes: the ports, for which it signs the next epoch of the map, and certificates that are about to expire.
-func unpackRelease(t *testing.T) (f *fixture, root string) {
+func unpackRelease(t *testing.T, r release) (f *fixture, root string) {
 	t.Parallel()
-	archive, err := zip.OpenReader(archivePath)
-	requireNoError(t, err)
-	defer archive.Close()
 	ports, err := devcluster.ReservePorts(16)
 	requireNoError(t, err)
 	t.Cleanup(ports.Release)
@@ -50,12 +70,11 @@ func unpackRelease(t *testing.T) (f *fixture, root string) {
 		return "127.0.0.1:" + strconv.Itoa(port-archiveBasePort+ports.First)
 	}
 
-	root = t.TempDir()
-	paths := copyFiles(t, archive, root)
+	root, paths := r.extractArchive(t)
 	directory := filepath.Join(root, "cluster")
 	authority, err := pki.LoadAuthority(filepath.Join(directory, "ca.crt"), filepath.Join(directory, "admin", "ca.key"))
 	requireNoError(t, err)
-	released, err := cluster.ParseMap(readFile(t, filepath.Join(directory, "cluster.map")), authority.PublicKey())
+	released, err := cluster.ParseMap(readFile(t, filepath.Join(directory, "admin", "state", "cluster.map")), authority.PublicKey())
 	requireNoError(t, err)
 	servers := slices.Clone(released.Servers)
 	for index := range servers {
@@ -113,9 +132,13 @@ func copyFiles(t *testing.T, source fs.FS, outputDirectory string) (paths []stri
 	return paths
 }
 
+// copyBundles does nothing for a release after the first, whose servers' bundles have no data directory.
 func (f *fixture) copyBundles(root string) {
 	for _, server := range f.Servers {
-		copyFiles(f.t, os.DirFS(filepath.Join(root, "bundles", server.ID, "data")), server.DataDirectory)
+		source := filepath.Join(root, "bundles", server.ID, "data")
+		if _, err := os.Stat(source); err == nil {
+			copyFiles(f.t, os.DirFS(source), server.DataDirectory)
+		}
 	}
 }
 
@@ -148,14 +171,16 @@ func (f *fixture) startServer(server *devcluster.Process) (recordCount, incomple
 	return gauges["maskstore_server_records"], gauges[`maskstore_server_partitions{state="incomplete"}`]
 }
 
-// requireReleasedRecords also covers the tombstone and the imported records.
+// requireReleasedRecords also covers the tombstones and the imported records.
 func (f *fixture) requireReleasedRecords(configPath string) {
 	f.t.Helper()
 	f.requireExpectedValues(configPath)
 	client := f.openClient(configPath)
 	defer client.Close()
-	if _, err := client.Get(f.ctx, "deleted"); !errors.Is(err, maskstore.ErrNotFound) {
-		f.t.Errorf("Get of the deleted record returned error %v, expected ErrNotFound", err)
+	for _, key := range []string{"deleted", "deleted-conditionally"} {
+		if _, err := client.Get(f.ctx, key); !errors.Is(err, maskstore.ErrNotFound) {
+			f.t.Errorf("Get(%q) returned error %v, expected ErrNotFound", key, err)
+		}
 	}
 	for patient, allergen := range map[string]string{"p1": "latex", "p2": "peanut"} {
 		record, err := client.Get(f.ctx, "Patient/"+patient+"/AllergyIntolerance")
@@ -165,13 +190,15 @@ func (f *fixture) requireReleasedRecords(configPath string) {
 	}
 }
 
-func TestReleasedClusterOpensWhole(t *testing.T) {
-	f, root := unpackRelease(t)
+func TestReleasedClusterOpensWhole(t *testing.T) { runForEachRelease(t, testClusterOpensWhole) }
+
+func testClusterOpensWhole(t *testing.T, r release) {
+	f, root := unpackRelease(t, r)
 	auditPath := filepath.Join(f.Directory, "gateway", "audit.log")
 	releasedAuditLog := readFile(t, auditPath)
 	requireWholeServers := func(pendingHolderCount int) {
 		for index, server := range f.Servers {
-			expectedCount := archiveRecordCount
+			expectedCount := r.recordCount
 			if index < pendingHolderCount {
 				expectedCount++
 			}
@@ -195,7 +222,7 @@ func TestReleasedClusterOpensWhole(t *testing.T) {
 	revoked := exec.CommandContext(f.ctx, clustertest.BuildBinary(t, "maskstore"),
 		"get", "gateway", "--timeout", "1s", "--config", filepath.Join(root, "bundles", "revoked", "client.toml"))
 	if revoked.Run() == nil {
-		t.Error("a client that 0.1.0 revoked can read")
+		t.Errorf("a client that %s revoked can read", r.name)
 	}
 
 	// Configuration management installs the old bundles again, on running servers and on stopped ones.
@@ -208,8 +235,10 @@ func TestReleasedClusterOpensWhole(t *testing.T) {
 	f.requireReleasedRecords(f.ClientConfigPath())
 }
 
-func TestReleasedBackupRestores(t *testing.T) {
-	released, root := unpackRelease(t)
+func TestReleasedBackupRestores(t *testing.T) { runForEachRelease(t, testBackupRestores) }
+
+func testBackupRestores(t *testing.T, r release) {
+	released, root := unpackRelease(t, r)
 	f := newFixture(t, devcluster.Options{Faults: new(0)})
 	requireNoError(t, f.Start(f.ctx))
 	restore := f.newCommand("restore", filepath.Join(root, "records.backup"), "--secrets", filepath.Join(released.Directory, "secrets.toml"))
@@ -223,7 +252,7 @@ func TestReleasedBackupRestores(t *testing.T) {
 }
 
 func TestOldBundlesOnEmptyDisksAreIncomplete(t *testing.T) {
-	f, root := unpackRelease(t)
+	f, root := unpackRelease(t, firstRelease)
 	for _, server := range f.Servers {
 		requireNoError(t, os.RemoveAll(server.DataDirectory))
 	}
@@ -237,12 +266,12 @@ func TestOldBundlesOnEmptyDisksAreIncomplete(t *testing.T) {
 
 // The copy replaces the only manifest. It also truncates the first segment, which only s1 still has.
 func TestOldBundlesCopiedBeforeUpgradeLeaveLaterSegments(t *testing.T) {
-	f, root := unpackRelease(t)
+	f, root := unpackRelease(t, firstRelease)
 	f.copyBundles(root)
 	for _, server := range f.Servers {
 		recordCount, incompleteCount := f.startServer(server)
-		if incompleteCount != f.Map().PartitionCount || server.ID != "s1" && recordCount < archiveRecordCount {
-			t.Errorf("%s has %d records and %d incomplete partitions, expected at least %d and all", server.ID, recordCount, incompleteCount, archiveRecordCount)
+		if incompleteCount != f.Map().PartitionCount || server.ID != "s1" && recordCount < firstRelease.recordCount {
+			t.Errorf("%s has %d records and %d incomplete partitions, expected at least %d and all", server.ID, recordCount, incompleteCount, firstRelease.recordCount)
 		}
 	}
 }

@@ -1,0 +1,59 @@
+package durability
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"pickett.example/maskstore"
+)
+
+func TestReleasedConditionalWritesContinue(t *testing.T) {
+	f, root := unpackRelease(t, secondRelease)
+	requireNoError(t, f.Start(f.ctx))
+	client := f.openClient(f.ClientConfigPath())
+	defer client.Close()
+	entries, err := os.ReadDir(filepath.Join(root, "versions"))
+	requireNoError(t, err)
+	if len(entries) != 6 {
+		t.Fatalf("the archive has the versions of %d records, expected 6", len(entries))
+	}
+	// putIf returns the value that the record has afterwards.
+	putIf := func(key string, version maskstore.Version, expectedErr error) maskstore.Record {
+		t.Helper()
+		if _, err := client.PutIf(f.ctx, key, version, []byte("next")); !errors.Is(err, expectedErr) {
+			t.Errorf("PutIf(%q, %v) returned %v, expected %v", key, version, err, expectedErr)
+		}
+		record, err := client.Get(f.ctx, key)
+		requireNoError(t, err)
+		return record
+	}
+	for _, entry := range entries {
+		key := entry.Name()
+		text := strings.TrimSpace(string(readFile(t, filepath.Join(root, "versions", key))))
+		version, err := maskstore.ParseVersion(text)
+		requireNoError(t, err)
+		if key != "blind" { // The release's text of a conditional write has no digest, so it matches no value.
+			record := putIf(key, version, maskstore.ErrConflict)
+			version = record.Version
+			if !strings.HasPrefix(version.String(), text+"-") || !bytes.Equal(record.Value, f.expected[key]) {
+				t.Fatalf("%s has version %v and value %.20q, expected %s and %.20q", key, version, record.Value, text, f.expected[key])
+			}
+		}
+		if key == "proposed" { // Its value is in the accepted register only, and the next proposer completes it.
+			record := putIf(key, version, maskstore.ErrConflict)
+			if proposal := readFile(t, filepath.Join(root, "proposals", key)); !bytes.Equal(record.Value, proposal) {
+				t.Fatalf("%s has value %.20q, expected the interrupted proposal %.20q", key, record.Value, proposal)
+			}
+			version = record.Version
+		}
+		record := putIf(key, version, nil)
+		if string(record.Value) != "next" || record.Version.Sequence != version.Sequence+1 {
+			t.Errorf("%s has version %v and value %.20q, expected the successor of %v", key, record.Version, record.Value, version)
+		}
+	}
+	putIf("deleted-conditionally", maskstore.Version{}, nil)
+}
