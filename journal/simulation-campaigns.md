@@ -17,6 +17,20 @@ At two violations in a million before, one clean campaign does not show that non
 | 10623865 | No progress | Simulator. Its link ignored `Abort`, with which the client ends a silent connection. | It fails the outstanding requests. |
 | 10940402 | Not linearizable | Checker. It dated a write of unknown outcome from the end of its Query. With the time of the call, the same history is linearizable. | It uses the time of the call. |
 
+## With the stricter administrator and history
+
+These ran after [the new rules of `settle`](settle-and-auxiliary-registers.md).
+
+| Code | Seeds | Violations |
+|---|---|---|
+| Before 4b60967 | 20,000 from 30,000,000 | 4. Three were faults of the new model of a settlement, and in one `settle` asked for a key that no simulated user had. See [the changed tests](changed-fault-tests.md). |
+| About 4b60967 | 60,000 from 30,020,000, and 100,000 from 30,100,000 | 0 |
+| 9d8c94e, with a forged register and conditional writes in every seed | 6,000 from 40,000,000, with 2,020 choices and 4,414 fences | 0 |
+| 2a48798 | 60,000 from 30,300,000 | 0 |
+
+At 2a48798 `mutate` caught all 149 mutations: 59 by a seed, the latest being 18,578, and 90 by their tests alone.
+Before that commit, a search of eight minutes found no seed for `index-confirms-no-batch`, which needs two unnoticed losses at once. A new fault zeroes the ends of n-q logs together, and seed 10,455 catches it.
+
 ## Left
 
 - A correct server that restarts during `recover` is still named as blocking, because a liar can claim a restart. Ignoring it can lose its copies.
