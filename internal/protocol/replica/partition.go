@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -47,7 +48,8 @@ func (p *partition) getRecordState(record wire.RecordID) wire.State {
 }
 
 func findPending(pending []pendingVersion, version wire.Version) (index int, found bool) {
-	return slices.BinarySearchFunc(pending, version, func(p pendingVersion, v wire.Version) int { return p.version.Compare(v) })
+	// slices.BinarySearchFunc would copy both versions twice in each step.
+	return sort.Find(len(pending), func(index int) int { return wire.CompareVersions(&version, &pending[index].version) })
 }
 
 func (p *partition) setPending(record wire.RecordID, pending []pendingVersion) {
@@ -146,16 +148,17 @@ func (p *partition) removeVersion(record wire.RecordID, stored storedVersion) {
 // getHighest returns the highest durable version and the number of durable pending versions.
 func (p *partition) getHighest(record wire.RecordID) (highest storedVersion, pendingCount int) {
 	pending := p.pending[record]
+	highestIndex := 0
 	for index := range pending {
 		if pending[index].isDurable {
-			highest = pending[index].storedVersion
+			highestIndex = index
 			pendingCount++
 		}
 	}
 	if pendingCount == 0 {
-		highest = p.committed.getVersion(record)
+		return p.committed.getVersion(record), 0
 	}
-	return highest, pendingCount
+	return pending[highestIndex].storedVersion, pendingCount
 }
 
 func (p *partition) appendPendingVersions(versions []wire.Version, record wire.RecordID) []wire.Version {

@@ -214,12 +214,14 @@ func (c *codec) codeAscendingVersions(versions *[]Version, lowerBound Version, m
 	if c.codeVersions(versions, maxCount); !c.isDecoding {
 		return
 	}
-	for index, version := range *versions {
-		if !lowerBound.Less(version) {
+	previous := &lowerBound
+	for index := range *versions {
+		version := &(*versions)[index]
+		if CompareVersions(previous, version) >= 0 {
 			c.fail("version at index %d is not above its predecessor", index)
 			return
 		}
-		lowerBound = version
+		previous = version
 	}
 }
 
