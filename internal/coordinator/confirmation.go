@@ -22,8 +22,9 @@ const (
 	// sites again. Servers that the administrator retired may have been breached since.
 	confirmationLifetime = 24 * time.Hour
 	// An expired confirmation asks all missing sites at once, at intervals that double up to maxRoundInterval.
-	minRoundInterval = 250 * time.Millisecond
-	maxRoundInterval = 8 * time.Second
+	minRoundInterval         = 250 * time.Millisecond
+	maxRoundInterval         = 8 * time.Second
+	confirmationPollInterval = 5 * time.Millisecond
 )
 
 // confirmation records which sites have shown that they have no newer map. Its times are values of clock.Now.
@@ -34,10 +35,9 @@ type confirmation struct {
 	clusterMap *cluster.Map
 	askedAt    map[string]time.Duration // by site: when its latest answered request under clusterMap was sent
 	lastErr    error
-
-	asking        chan struct{} // a semaphore that guards the fields below
-	nextRoundAt   time.Duration
-	roundInterval time.Duration
+	// These pace the rounds of an expired confirmation.
+	askedMap                   *cluster.Map
+	nextRoundAt, roundInterval time.Duration
 }
 
 func (f *confirmation) isValid() bool { return int64(clock.Now()) < f.expiresAt.Load() }
@@ -65,10 +65,9 @@ func groupBySite(clusterMap *cluster.Map) (sites [][]cluster.Server) {
 }
 
 // askSite exchanges maps with server, and counts its site if clusterMap is still the current map afterwards.
-func (c *Coordinator) askSite(clusterMap *cluster.Map, server cluster.Server, isNeeded func() bool, done func(error)) {
+func (c *Coordinator) askSite(clusterMap *cluster.Map, server cluster.Server, isNeeded func() bool) {
 	f, askedAt := &c.confirmation, clock.Now()
 	c.Engine.Exchange(server, isNeeded, func(_ *wire.Reply, err error) {
-		defer done(err)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		if err != nil {
@@ -92,7 +91,11 @@ func (c *Coordinator) countSiteLocked(clusterMap *cluster.Map, site string, aske
 	}
 	wasValid, age := f.isValid(), clock.Now()-slices.Sorted(maps.Values(f.askedAt))[len(f.askedAt)-majority]
 	confirmedAt := time.Now().Add(-age)
-	if f.extend(age) && (!wasValid || confirmedAt.Sub(c.options.Store.ConfirmedAt()) > time.Hour) {
+	isExtended := f.extend(age)
+	if isExtended {
+		f.nextRoundAt, f.roundInterval = 0, 0
+	}
+	if isExtended && (!wasValid || confirmedAt.Sub(c.options.Store.ConfirmedAt()) > time.Hour) {
 		c.StartTask(func(context.Context) {
 			if err := c.options.Store.MarkConfirmed(confirmedAt); err != nil {
 				c.options.Logger.Warn("cannot record the map's confirmation", "error", err)
@@ -101,14 +104,20 @@ func (c *Coordinator) countSiteLocked(clusterMap *cluster.Map, site string, aske
 	}
 }
 
-// listMissingSites returns the sites without a recent answer, and the latest failure.
-func (f *confirmation) listMissingSites(clusterMap *cluster.Map) (missing [][]cluster.Server, lastErr error) {
+// startRoundIfDue returns the sites that have no recent answer if it is time to ask them again.
+func (f *confirmation) startRoundIfDue(clusterMap *cluster.Map) (missing [][]cluster.Server) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return slices.DeleteFunc(groupBySite(clusterMap), func(site []cluster.Server) bool {
-		askedAt, isFound := f.askedAt[site[0].Site]
-		return isFound && f.clusterMap == clusterMap && clock.Now()-askedAt < confirmationLifetime/2
-	}), f.lastErr
+	if f.isValid() || (f.askedMap == clusterMap && clock.Now() < f.nextRoundAt) {
+		return nil
+	}
+	f.roundInterval = min(max(2*f.roundInterval, minRoundInterval), maxRoundInterval)
+	f.askedMap, f.nextRoundAt = clusterMap, clock.Now()+clock.AddJitter(f.roundInterval, rand.Uint64())
+	if f.clusterMap != clusterMap {
+		f.clusterMap, f.askedAt = clusterMap, map[string]time.Duration{}
+	}
+	maps.DeleteFunc(f.askedAt, func(_ string, askedAt time.Duration) bool { return clock.Now()-askedAt > confirmationLifetime/2 })
+	return slices.DeleteFunc(groupBySite(clusterMap), func(site []cluster.Server) bool { return f.askedAt[site[0].Site] != 0 })
 }
 
 // ensureMapConfirmed returns once the map's confirmation is valid.
@@ -120,45 +129,17 @@ func (c *Coordinator) ensureMapConfirmed(ctx context.Context) error {
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.background, cancel)()
-	select {
-	case f.asking <- struct{}{}:
-		c.askUntilConfirmed(ctx)
-		<-f.asking
-	case <-ctx.Done():
+	for ctx.Err() == nil {
+		clusterMap := c.Map()
+		for _, site := range f.startRoundIfDue(clusterMap) {
+			c.askSite(clusterMap, site[rand.N(len(site))], func() bool { return ctx.Err() == nil })
+		}
+		if clock.Sleep(ctx, confirmationPollInterval) && f.isValid() {
+			return nil
+		}
 	}
-	if f.isValid() {
-		return nil
-	}
-	missing, lastErr := f.listMissingSites(c.Map())
-	siteCount := len(c.Map().GetSites())
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	return fmt.Errorf("cluster map was last confirmed over %v ago, and only %d of %d sites answered: %w",
-		confirmationLifetime, siteCount-len(missing), siteCount, errors.Join(ctx.Err(), lastErr))
-}
-
-func (c *Coordinator) askUntilConfirmed(ctx context.Context) {
-	f, answers := &c.confirmation, make(chan struct{}, 1)
-	signal := func(error) {
-		select {
-		case answers <- struct{}{}:
-		default:
-		}
-	}
-	for askedMap := c.Map(); !f.isValid() && ctx.Err() == nil; {
-		if clusterMap := c.Map(); clusterMap != askedMap || clock.Now() >= f.nextRoundAt {
-			f.roundInterval = min(max(2*f.roundInterval, minRoundInterval), maxRoundInterval)
-			askedMap, f.nextRoundAt = clusterMap, clock.Now()+clock.AddJitter(f.roundInterval, rand.Uint64())
-			missing, _ := f.listMissingSites(clusterMap)
-			for _, site := range missing {
-				c.askSite(clusterMap, site[rand.N(len(site))], func() bool { return ctx.Err() == nil }, signal)
-			}
-		}
-		select {
-		case <-answers:
-		case <-time.After(min(f.nextRoundAt-clock.Now(), minRoundInterval)): // An earlier caller's request may be answered.
-		case <-ctx.Done():
-		}
-	}
-	if f.isValid() {
-		f.roundInterval, f.nextRoundAt = 0, 0
-	}
+		confirmationLifetime, len(f.askedAt), len(c.Map().GetSites()), errors.Join(ctx.Err(), f.lastErr))
 }

@@ -60,7 +60,7 @@ func Open(ctx context.Context, options Options) (*Coordinator, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	c := &Coordinator{options: options, confirmation: confirmation{asking: make(chan struct{}, 1)}}
+	c := &Coordinator{options: options}
 	c.transport = openTransport(ctx, options)
 	c.Engine = engine.New(engine.Options{
 		Store: options.Store, Clock: clock.System{}, Random: rand.Uint64, NewLink: c.newLink, Logger: options.Logger,

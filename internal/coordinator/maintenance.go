@@ -12,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 	transportclient "pickett.example/maskstore/internal/transport/client"
 )
 
@@ -38,7 +39,8 @@ func (c *Coordinator) runMaintenance(ctx context.Context) {
 		clusterMap := c.Map()
 		sites := groupBySite(clusterMap)
 		site := sites[turn%len(sites)]
-		c.askSite(clusterMap, site[rand.N(len(site))], nil, func(error) {})
+		endsAt := clock.Now() + rpc.StallTime // A silent server is no reason for a reachability check.
+		c.askSite(clusterMap, site[rand.N(len(site))], func() bool { return clock.Now() < endsAt })
 		c.transport.Maintain(listServers(clusterMap))
 		c.logSaveError(c.transport.SaveState())
 	}

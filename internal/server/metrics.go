@@ -46,7 +46,8 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), valueType, float64(value))
 	}
 	current := m.server.replica.Load()
-	status, stats := current.Status(), m.server.listener.Stats()
+	status, listener := current.Status(), m.server.listener
+	stats, admission := &listener.Counters, listener.Admission.Stats()
 	var storageFailed, diskFull uint64
 	if status.DiskFull {
 		diskFull = 1
@@ -65,29 +66,30 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	send(gauge, "disk_full", "1 while the server refuses new data for lack of disk space.", diskFull, nil)
 	send(gauge, "map_epoch", "Epoch of the server's cluster map.", current.Map().Epoch, nil)
 
-	for result, count := range map[string]uint64{"full": stats.FullHandshakeCount, "resumed": stats.ResumedHandshakeCount, "failed": stats.FailedHandshakeCount} {
+	for result, count := range map[string]uint64{
+		"full": stats.FullHandshakeCount.Load(), "resumed": stats.ResumedHandshakeCount.Load(), "failed": stats.FailedHandshakeCount.Load(),
+	} {
 		send(counter, "handshakes_total", "TLS handshakes, by result.", count, prometheus.Labels{"result": result})
 	}
-	send(gauge, "connections", "Established connections.", uint64(stats.ConnectionCount), nil)
-	datagrams := stats.Datagrams
-	for direction, count := range map[string]uint64{"received": datagrams.ReceivedCount, "sent": datagrams.SentCount} {
+	send(gauge, "connections", "Established connections.", uint64(listener.CountConnections()), nil)
+	for direction, count := range map[string]uint64{"received": stats.ReceivedCount.Load(), "sent": stats.SentCount.Load()} {
 		send(counter, "datagrams_total", "Datagrams, by direction.", count, prometheus.Labels{"direction": direction})
 	}
 	for reason, count := range map[string]uint64{
-		"invalid": datagrams.InvalidCount, "rejected": datagrams.RejectedCount, "replayed": datagrams.ReplayedCount,
-		"address": datagrams.WrongAddressCount, "time": datagrams.WrongTimeCount,
+		"invalid": stats.InvalidCount.Load(), "rejected": stats.RejectedCount.Load(), "replayed": stats.ReplayedCount.Load(),
+		"address": stats.WrongAddressCount.Load(), "time": stats.WrongTimeCount.Load(),
 	} {
 		send(counter, "refused_datagrams_total", "Datagrams that were received and not executed, by reason.", count, prometheus.Labels{"reason": reason})
 	}
-	send(counter, "evicted_connections_total", "Idle connections closed near the file descriptor limit.", stats.EvictedCount, nil)
-	send(counter, "malformed_requests_total", "Connections closed and messages dropped because of a malformed frame.", stats.MalformedCount, nil)
-	send(counter, "overloaded_requests_total", "Requests refused because of congestion or a full queue.", stats.OverloadedCount, nil)
-	for stage, count := range map[string]uint64{"request": stats.ExpiredRequestCount, "reply": stats.ExpiredReplyCount} {
+	send(counter, "evicted_connections_total", "Idle connections closed near the file descriptor limit.", stats.EvictedCount.Load(), nil)
+	send(counter, "malformed_requests_total", "Connections closed and messages dropped because of a malformed frame.", stats.MalformedCount.Load(), nil)
+	send(counter, "overloaded_requests_total", "Requests refused because of congestion or a full queue.", stats.OverloadedCount.Load(), nil)
+	for stage, count := range map[string]uint64{"request": stats.ExpiredRequestCount.Load(), "reply": stats.ExpiredReplyCount.Load()} {
 		send(counter, "expired_messages_total", "Requests not executed and replies not sent because their deadline had passed.", count, prometheus.Labels{"message": stage})
 	}
-	for action, count := range map[string]uint64{"shed": stats.Admission.ShedCount, "delayed": stats.Admission.DelayedCount, "refused": stats.Admission.RefusedCount} {
+	for action, count := range map[string]uint64{"shed": admission.ShedCount, "delayed": admission.DelayedCount, "refused": admission.RefusedCount} {
 		send(counter, "throttled_requests_total", "Requests restricted because of congestion, by action.", count, prometheus.Labels{"action": action})
 	}
-	send(counter, "requests_total", "Requests received.", stats.RequestCount, nil)
-	send(counter, "read_batches_total", "Reads from a connection that held at least one request.", stats.BatchCount, nil)
+	send(counter, "requests_total", "Requests received.", stats.RequestCount.Load(), nil)
+	send(counter, "read_batches_total", "Reads from a connection that held at least one request.", stats.BatchCount.Load(), nil)
 }

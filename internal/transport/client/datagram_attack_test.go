@@ -31,7 +31,7 @@ func TestReplayedRequestIsExecutedOnce(t *testing.T) {
 	for range 10 {
 		sendDatagram(t, "127.0.0.1", f.server, data)
 	}
-	waitUntil(t, "the replays are counted", func() bool { return f.server.Stats().Datagrams.ReplayedCount == 9 })
+	waitUntil(t, "the replays are counted", func() bool { return f.server.Counters.ReplayedCount.Load() == 9 })
 	f.requireExecutedCount(1)
 }
 

@@ -121,7 +121,7 @@ func (f *datagramFixture) restartClient(host string) {
 func (f *datagramFixture) waitUntilIdle() {
 	f.t.Helper()
 	waitUntil(f.t, "the client uses only datagrams", func() bool {
-		return f.route.State() == rpc.LinkLossy && f.server.Stats().ConnectionCount == 0
+		return f.route.State() == rpc.LinkLossy && f.server.CountConnections() == 0
 	})
 }
 
@@ -138,8 +138,8 @@ func (f *datagramFixture) getGrant() (current Grant) {
 }
 
 func (f *datagramFixture) countHandshakes() uint64 {
-	stats := f.server.Stats()
-	return stats.FullHandshakeCount + stats.ResumedHandshakeCount
+	stats := &f.server.Counters
+	return stats.FullHandshakeCount.Load() + stats.ResumedHandshakeCount.Load()
 }
 
 // requireValue writes and reads a value of valueBytes.

@@ -41,7 +41,7 @@ func TestRestartOfBothEndsNeedsNoHandshakeOrCorrection(t *testing.T) {
 	}
 	mustExchange(t, f.peer, &wire.Request{Kind: wire.KindQuery}) // As in a write, its reply confirms the saved clock offset.
 	f.requireValue(100)
-	if stats := f.server.Stats().Datagrams; f.countHandshakes()+stats.RejectedCount+stats.WrongAddressCount+stats.WrongTimeCount != 0 {
+	if stats := &f.server.Counters; f.countHandshakes()+stats.RejectedCount.Load()+stats.WrongAddressCount.Load()+stats.WrongTimeCount.Load() != 0 {
 		t.Errorf("there were %d handshakes, and the stats are %+v", f.countHandshakes(), stats)
 	}
 	if mode := must(os.Stat(f.client.options.StateFile)).Mode(); mode != 0o600 {
@@ -245,7 +245,7 @@ func TestWrongClockEstimateIsCorrected(t *testing.T) {
 		f.restartClient("127.0.0.1")
 		mustExchange(t, f.peer, newRead(10))
 	}
-	if stats := f.server.Stats().Datagrams; stats.WrongTimeCount < 2 || f.countHandshakes() != 1 {
+	if stats := &f.server.Counters; stats.WrongTimeCount.Load() < 2 || f.countHandshakes() != 1 {
 		t.Errorf("stats are %+v with %d handshakes, expected corrections without a further handshake", stats, f.countHandshakes())
 	}
 }

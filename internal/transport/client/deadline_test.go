@@ -51,7 +51,7 @@ func TestResumedServerDropsExpiredLookupsButExecutesWrites(t *testing.T) {
 	time.Sleep(10 * time.Millisecond) // The server's deadline allows for clock drift.
 	close(resume)
 	mustExchange(t, peer, newRead(0))
-	if stats := server.Stats(); counts[wire.KindFetch].Load() != 0 || counts[wire.KindStore].Load() != 1 || counts[wire.KindCommit].Load() != 1 || stats.ExpiredRequestCount != 1 {
+	if stats := &server.Counters; counts[wire.KindFetch].Load() != 0 || counts[wire.KindStore].Load() != 1 || counts[wire.KindCommit].Load() != 1 || stats.ExpiredRequestCount.Load() != 1 {
 		t.Errorf("stats are %+v, expected only the Fetch to be dropped", stats)
 	}
 }
@@ -74,7 +74,7 @@ func TestWrongClockEstimateCostsOneRequest(t *testing.T) {
 		return d.serverClock != wrong
 	})
 	mustExchange(t, peer, newRead(0))
-	if count := server.Stats().ExpiredRequestCount; count != 1 {
+	if count := server.Counters.ExpiredRequestCount.Load(); count != 1 {
 		t.Errorf("ExpiredRequestCount is %d, expected 1", count)
 	}
 }
@@ -92,8 +92,8 @@ func TestFramesThatExpireInAQueueAreNotSent(t *testing.T) {
 	results.receive(t)
 	must(0, peer.Send(&wire.Request{Kind: wire.KindQuery}, results, 0, 2*time.Second))
 	peer.Flush()
-	waitUntil(t, "the reply is dropped", func() bool { return server.Stats().ExpiredReplyCount == 1 })
-	if count := server.Stats().RequestCount; count != 2 {
+	waitUntil(t, "the reply is dropped", func() bool { return server.Counters.ExpiredReplyCount.Load() == 1 })
+	if count := server.Counters.RequestCount.Load(); count != 2 {
 		t.Errorf("RequestCount is %d, expected 2, without the request that expired before Flush", count)
 	}
 }
@@ -152,6 +152,6 @@ func TestListenerDelaysTheQueriesOfADominantRecord(t *testing.T) {
 				t.Fatalf("a Query returned reply %v and error %v", received.reply, received.err)
 			}
 		}
-		return server.Stats().Admission.DelayedCount > 0
+		return server.Admission.Stats().DelayedCount > 0
 	})
 }

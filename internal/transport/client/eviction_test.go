@@ -39,7 +39,7 @@ func TestConstantEviction(t *testing.T) {
 			})
 		}
 		clients.Wait()
-		if stats := server.Stats(); stats.ResumedHandshakeCount == 0 || stats.MalformedCount != 0 {
+		if stats := &server.Counters; stats.ResumedHandshakeCount.Load() == 0 || stats.MalformedCount.Load() != 0 {
 			t.Errorf("stats are %+v, expected resumed handshakes and no malformed request", stats)
 		}
 	})

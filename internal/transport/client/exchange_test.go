@@ -104,6 +104,6 @@ func TestCloseWritesQueuedCommits(t *testing.T) {
 		}
 		peer.Close(context.Background())
 		waitUntil(t, "every Commit is received", func() bool { return receivedCount.Load() == commitCount+1 })
-		waitUntil(t, "the server sees the end of the stream", func() bool { return server.Stats().ConnectionCount == 0 })
+		waitUntil(t, "the server sees the end of the stream", func() bool { return server.CountConnections() == 0 })
 	})
 }

@@ -72,7 +72,7 @@ func TestLongIdleConnectionIsNotReused(t *testing.T) {
 	peer.getConnection().lastSendAt -= tlsconn.MaxIdleTime
 	peer.getConnection().mutex.Unlock()
 	mustExchange(t, peer, newRead(0))
-	if stats := server.Stats(); stats.ResumedHandshakeCount != 1 {
+	if stats := &server.Counters; stats.ResumedHandshakeCount.Load() != 1 {
 		t.Errorf("stats are %+v, expected one resumed handshake", stats)
 	}
 }
@@ -249,7 +249,7 @@ func TestPeersReturnAfterARestartOnlyOnDemand(t *testing.T) {
 		waitUntil(t, "the peer has noticed the end", func() bool { return !peer.Health().Connected })
 	}
 	time.Sleep(2 * maxBackoff)
-	if stats := restarted.Stats(); stats.FullHandshakeCount+stats.ResumedHandshakeCount != 0 {
+	if stats := &restarted.Counters; stats.FullHandshakeCount.Load()+stats.ResumedHandshakeCount.Load() != 0 {
 		t.Errorf("stats are %+v, expected no handshake without a request", stats)
 	}
 	for _, peer := range peers {

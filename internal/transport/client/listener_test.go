@@ -26,13 +26,13 @@ func TestEvictionClosesLongestIdleAndPeerResumesOnDemand(t *testing.T) {
 	}
 	waitUntil(t, "peer 1 is evicted", func() bool { return !peers[1].Health().Connected })
 	time.Sleep(2500 * time.Millisecond)
-	if stats := server.Stats(); stats.EvictedCount != 1 || stats.ConnectionCount != 3 || peers[1].Health().Connected {
+	if stats := &server.Counters; stats.EvictedCount.Load() != 1 || server.CountConnections() != 3 || peers[1].Health().Connected {
 		t.Fatalf("stats are %+v, expected one eviction and no reconnect", stats)
 	}
 
 	mustExchange(t, peers[1], newRead(0))
 	waitUntil(t, "peer 2 is evicted", func() bool { return !peers[2].Health().Connected })
-	if stats := server.Stats(); stats.ResumedHandshakeCount != 1 || stats.FullHandshakeCount != 4 {
+	if stats := &server.Counters; stats.ResumedHandshakeCount.Load() != 1 || stats.FullHandshakeCount.Load() != 4 {
 		t.Errorf("stats are %+v, expected 4 full handshakes and 1 resumed one", stats)
 	}
 }
@@ -86,8 +86,8 @@ func TestInvalidRequestsCloseOnlyTheirConnection(t *testing.T) {
 	defer plain.Close()
 	must(plain.Write([]byte("GET / HTTP/1.1\r\n\r\n")))
 	waitUntil(t, "all are counted", func() bool {
-		stats := server.Stats()
-		return stats.MalformedCount == uint64(len(frames)) && stats.FailedHandshakeCount == 1
+		stats := &server.Counters
+		return stats.MalformedCount.Load() == uint64(len(frames)) && stats.FailedHandshakeCount.Load() == 1
 	})
 	mustExchange(t, peer, newRead(0))
 }
@@ -113,7 +113,7 @@ func TestHandshakeRequiresClientRoleAndProtocol(t *testing.T) {
 			conn.Close()
 		}
 	}
-	waitUntil(t, "every handshake has failed", func() bool { return server.Stats().FailedHandshakeCount == uint64(len(configs)) })
+	waitUntil(t, "every handshake has failed", func() bool { return server.Counters.FailedHandshakeCount.Load() == uint64(len(configs)) })
 }
 
 func TestRejectedIdentityLosesOpenAndResumedConnections(t *testing.T) {
@@ -130,7 +130,7 @@ func TestRejectedIdentityLosesOpenAndResumedConnections(t *testing.T) {
 		if _, err := exchange(t, peer, newRead(0)); err == nil {
 			t.Fatal("a revoked client got a reply")
 		}
-		return server.Stats().FailedHandshakeCount > 0
+		return server.Counters.FailedHandshakeCount.Load() > 0
 	})
 }
 
@@ -155,5 +155,5 @@ func testEndBehindData(t *testing.T, endStream func(*net.TCPConn) error) {
 	}
 	time.Sleep(50 * time.Millisecond)
 	close(resume)
-	waitUntil(t, "the connection is closed", func() bool { return server.Stats().ConnectionCount == 0 })
+	waitUntil(t, "the connection is closed", func() bool { return server.CountConnections() == 0 })
 }

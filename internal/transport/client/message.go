@@ -30,14 +30,14 @@ type message struct {
 	payload []byte
 
 	// These describe the request, and are zero in a probe.
-	attempt      rpc.Attempt
-	kind         wire.Kind
-	record       wire.RecordID
-	replyBytes   int // the most that a correct server sends
-	hasFollowUps bool
-	isWaiting    bool // neither answered nor expired
-	isOversize   bool // says the server
-	hasCommit    bool // follows the Store in payload
+	attempt         rpc.Attempt
+	kind            wire.Kind
+	record          wire.RecordID
+	replyBytes      int // the most that a correct server sends
+	hasFollowUps    bool
+	isWaiting       bool // neither answered nor expired
+	needsConnection bool // says the server, which has refused to answer in datagrams
+	hasCommit       bool // follows the Store in payload
 
 	sizeLimit          int // of the request and of the replies
 	reassembler        datagram.Reassembler

@@ -61,10 +61,10 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	if !isOvertaken {
 		dueAt = max(dueAt, r.lastReplyAt+timeout)
 	}
-	if now < dueAt && !m.isOversize {
+	if now < dueAt && !m.needsConnection {
 		return dueAt
 	}
-	if m.isOversize || r.established.Load() != nil || (isOvertaken && m.recordLossLocked(now, isStalled)) {
+	if m.needsConnection || r.established.Load() != nil || (isOvertaken && m.recordLossLocked(now, isStalled)) {
 		m.moveLocked(now, true)
 		return 0
 	}

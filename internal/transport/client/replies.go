@@ -106,6 +106,9 @@ func (c *Client) handleFrame(m *message, transmission uint8, body []byte) error 
 	if err := wire.DecodeReply(body, &c.reply); err != nil {
 		return err
 	}
+	if m.kind == wire.KindExchange && c.reply.Status == wire.StatusForbidden { // The server has revision 2.
+		return c.handleFrame(m, transmission, control.AppendNumberFrame(nil, control.KindOversize, c.reply.ID)[wire.HeaderBytes:])
+	}
 	// The Peer ignores a duplicate, and a reply of the wrong kind.
 	if receiver := m.route.receiver; c.reply.ID == m.attempt.ID && !m.isProbe() {
 		c.setBatchReceiver(receiver)
@@ -148,7 +151,7 @@ func (m *message) handleControlFrameLocked(now time.Duration, transmission uint8
 			return fmt.Errorf("%w: replies of at most %d bytes are said to exceed %d", wire.ErrMalformed, m.replyBytes, m.sizeLimit)
 		}
 		// A lie must not cost a handshake, so the request moves to a connection only if its operation repeats it.
-		m.isOversize = id == m.attempt.ID
+		m.needsConnection = id == m.attempt.ID
 	} else if number, isMatch := control.ParseNumberFrame(body, control.KindDelay); isMatch {
 		delay := time.Duration(min(number, uint64(datagram.MaxMessageAge)))
 		m.repeatAfter = m.sentAt[transmission] + delay

@@ -101,7 +101,7 @@ func (r *route) placeLocked(now time.Duration, held heldRequest) error {
 	}
 	r.checkGrantLocked()
 	switch {
-	case r.isUsable.Load() && r.grant.Revision != 0 && r.grant.Revision < request.Kind.GetRevision():
+	case r.isUsable.Load() && max(r.grant.Revision, wire.OldestRevision) < request.Kind.GetRevision():
 		return errUnsupported
 	case held.needsConnection || !r.canUseDatagramLocked(now, request):
 		return r.holdLocked(now, held)
@@ -172,14 +172,12 @@ func (r *route) placeAgainLocked(now time.Duration, requests ...heldRequest) {
 }
 
 func (r *route) canUseDatagramLocked(now time.Duration, request *wire.Request) bool {
-	if !r.isUsable.Load() || len(request.Value) > r.client.getValueLimit(now) || len(request.Versions) > wire.MaxFetchCount {
-		return false
-	}
+	byteCount := len(request.Value)
 	if request.Kind == wire.KindExchange {
-		return r.grant.Revision > wire.OldestRevision && len(wire.AppendRequest(nil, request)) <= r.client.getValueLimit(now)
+		byteCount = len(wire.AppendRequest(nil, request))
 	}
-	// A cookie that was saved before there were revisions has none.
-	return request.Kind.IsRecordRequest() && request.Kind.GetRevision() <= max(r.grant.Revision, wire.OldestRevision)
+	return r.isUsable.Load() && (request.Kind.IsRecordRequest() || request.Kind == wire.KindExchange) &&
+		byteCount <= r.client.getValueLimit(now) && len(request.Versions) <= wire.MaxFetchCount
 }
 
 func (r *route) State() rpc.LinkState {

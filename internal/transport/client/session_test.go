@@ -28,7 +28,7 @@ func TestRenewingASessionFailsNoRequest(t *testing.T) {
 		mustExchange(t, peer, newRead(0))
 		acknowledge()
 		server.FlushReplies()
-		if err, stats := results.receive(t).err, server.Stats(); err != nil || stats.FullHandshakeCount+stats.ResumedHandshakeCount != 2 {
+		if err, stats := results.receive(t).err, &server.Counters; err != nil || stats.FullHandshakeCount.Load()+stats.ResumedHandshakeCount.Load() != 2 {
 			t.Errorf("%s: the Store's error is %v and stats are %+v, expected none and two handshakes", name, err, stats)
 		}
 	}

@@ -59,7 +59,7 @@ type acceptedConnection struct {
 func (a *acceptedConnection) Respond(reply *wire.Reply) {
 	reply = reply.LimitToRevision(a.Session.Revision)
 	if reply.Status == wire.StatusOverloaded {
-		a.listener.counters.overloadedCount.Add(1)
+		a.listener.Counters.OverloadedCount.Add(1)
 	}
 	a.enqueue(reply.ID, func(queue []byte) []byte {
 		if extended := wire.AppendReply(queue, reply); len(extended)-len(queue) <= wire.MaxFrameBytes {

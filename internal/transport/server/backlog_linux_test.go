@@ -18,7 +18,7 @@ func TestConnectionThatWaitedInTheBacklogIsRefusedWithoutAHandshake(t *testing.T
 
 	// Connections are accepted in order, and a handshake would still be waiting for the first one's input.
 	requireReply(t, dialTLS(t, address))
-	if stats := listener.Stats(); stats.FailedHandshakeCount != 1 || stats.FullHandshakeCount != 1 {
+	if stats := &listener.Counters; stats.FailedHandshakeCount.Load() != 1 || stats.FullHandshakeCount.Load() != 1 {
 		t.Errorf("stats are %+v, expected 1 failed and 1 full handshake", stats)
 	}
 }

@@ -146,7 +146,7 @@ func runAttack(t *testing.T, steps []byte) *attackedNetwork {
 	const stepBytes, maxStepCount = 3, 32
 	for steps = steps[:min(len(steps), stepBytes*maxStepCount)]; len(steps) >= stepBytes; steps = steps[stepBytes:] {
 		n.runStep(steps[0], steps[1], steps[2])
-		if n.server.counters.malformedCount.Load() > 0 {
+		if n.server.Counters.MalformedCount.Load() > 0 {
 			t.Fatal("the server parsed a message that no client has sent")
 		}
 	}

@@ -67,7 +67,7 @@ func (s *DatagramServer) handleMessage(r *datagramResponder, payload []byte, age
 		case !request.Kind.IsRecordRequest() && request.Kind != wire.KindExchange:
 			r.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID, Status: wire.StatusForbidden})
 		case request.Deadline < r.receivedAt:
-			s.counters.expiredRequestCount.Add(1)
+			s.Counters.ExpiredRequestCount.Add(1)
 			hasExpired = true
 		default:
 			s.dispatchRequest(r, request, s.requests[index].byteCount)
@@ -87,7 +87,7 @@ func (s *DatagramServer) dispatchRequest(r *datagramResponder, request *wire.Req
 	switch delay, isAdmitted := s.admitRequest(r.receivedAt, r, uint32(r.session.number), request); {
 	case !isAdmitted:
 	case delay > 0:
-		s.admission.RecordUsage(r.receivedAt, uint32(r.session.number), request, requestBytes)
+		s.Admission.RecordUsage(r.receivedAt, uint32(r.session.number), request, requestBytes)
 		if delay > minReportedDelay {
 			r.WriteRaw(control.AppendNumberFrame(nil, control.KindDelay, uint64(delay)))
 		}
@@ -120,5 +120,5 @@ func (s *DatagramServer) executeRequest(r *datagramResponder, request *wire.Requ
 		s.readTime.Store(average + (int64(s.clock.Now()-startedAt)-average)/8)
 	}
 	replyBytes := int(r.replyBytes.Load() - previousBytes)
-	s.admission.RecordUsage(r.receivedAt, uint32(r.session.number), request, requestBytes+replyBytes)
+	s.Admission.RecordUsage(r.receivedAt, uint32(r.session.number), request, requestBytes+replyBytes)
 }

@@ -31,7 +31,7 @@ type datagramResponder struct {
 
 func (r *datagramResponder) Respond(reply *wire.Reply) {
 	if reply.Status == wire.StatusOverloaded {
-		r.server.counters.overloadedCount.Add(1)
+		r.server.Counters.OverloadedCount.Add(1)
 	} else if reply.Kind == wire.KindStore {
 		r.server.recordStoreTime(r.server.clock.Now() - r.receivedAt)
 	}
@@ -109,7 +109,7 @@ func (s *DatagramServer) FlushReplies() {
 }
 
 func (s *DatagramServer) send(output *datagram.Output) {
-	s.sentCount.Add(uint64(output.Len()))
+	s.Counters.SentCount.Add(uint64(output.Len()))
 	output.SendAndRelease(s.environment.Sender)
 }
 

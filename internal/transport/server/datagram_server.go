@@ -23,17 +23,6 @@ const (
 	reassemblyGenerationTime  = 2 * time.Second
 )
 
-// DatagramStats holds a DatagramServer's totals.
-type DatagramStats struct {
-	ReceivedCount, SentCount uint64
-	// These count the received datagrams that were not executed.
-	InvalidCount      uint64 // not a request
-	RejectedCount     uint64 // the cookie, the ciphertext or the certificate was not valid
-	WrongAddressCount uint64
-	WrongTimeCount    uint64
-	ReplayedCount     uint64
-}
-
 // cachedSession is an opened cookie.
 type cachedSession struct {
 	datagram.Session
@@ -81,9 +70,6 @@ type DatagramServer struct {
 	storeTime, readTime     atomic.Int64 // see recordStoreTime and slowReadTime
 	readCount, installCount atomic.Int32 // the goroutines of each purpose
 
-	receivedCount, sentCount, invalidCount, rejectedCount atomic.Uint64
-	wrongAddressCount, wrongTimeCount, replayedCount      atomic.Uint64
-
 	hasUnflushed atomic.Bool
 	mutex        sync.Mutex // guards unflushed and the replies of every datagramResponder
 	unflushed    []*datagramResponder
@@ -105,17 +91,6 @@ func newDatagramServer(d *dispatcher, environment Environment) *DatagramServer {
 		sessions:    make([]*cachedSession, environment.SessionCacheSize),
 		executed:    make([]executedMessage, environment.ReplayCacheSize),
 		reassembler: datagram.Reassembler{GenerationBytes: reassemblyGenerationBytes},
-	}
-}
-
-// Stats returns the totals.
-func (s *DatagramServer) Stats() DatagramStats {
-	if s == nil {
-		return DatagramStats{}
-	}
-	return DatagramStats{
-		s.receivedCount.Load(), s.sentCount.Load(), s.invalidCount.Load(), s.rejectedCount.Load(),
-		s.wrongAddressCount.Load(), s.wrongTimeCount.Load(), s.replayedCount.Load(),
 	}
 }
 
@@ -156,10 +131,10 @@ func (s *DatagramServer) findSession(now time.Time, sender netip.AddrPort, cooki
 
 // HandleDatagram authenticates data, and executes the message that it completes. It does not retain data.
 func (s *DatagramServer) HandleDatagram(data []byte, path udp.Path) {
-	s.receivedCount.Add(1)
+	s.Counters.ReceivedCount.Add(1)
 	packet, isValid := datagram.ParsePacket(data)
 	if !isValid || packet.Type != datagram.TypeRequest {
-		s.invalidCount.Add(1)
+		s.Counters.InvalidCount.Add(1)
 		return
 	}
 	now := s.environment.GetWallTime()
@@ -173,7 +148,7 @@ func (s *DatagramServer) HandleDatagram(data []byte, path udp.Path) {
 			return
 		}
 	}
-	s.rejectedCount.Add(1)
+	s.Counters.RejectedCount.Add(1)
 	output := datagram.GetOutput()
 	output.Add(datagram.NewRejection(packet.ID), path)
 	s.send(output)
@@ -182,25 +157,26 @@ func (s *DatagramServer) HandleDatagram(data []byte, path udp.Path) {
 func (s *DatagramServer) handleFragment(r *datagramResponder, fragment datagram.Fragment, age time.Duration) {
 	// Only the first fragment is answered, so an address that is not validated gets hardly more bytes than it has sent.
 	requestRetry := func(counter *atomic.Uint64, cookie []byte) {
-		if counter.Add(1); fragment.Index == 0 {
+		counter.Add(1)
+		if fragment.Index == 0 {
 			r.WriteRaw(control.AppendFrame(nil, control.KindRetry, cookie))
 		}
 	}
 	if moved := r.session.Session; moved.Address != r.path.Remote.Addr() {
 		// Only a client that has the keys and receives packets at the new address can read this cookie.
 		moved.Address = r.path.Remote.Addr()
-		requestRetry(&s.wrongAddressCount, r.session.cookieKey.SealCookie(moved))
+		requestRetry(&s.Counters.WrongAddressCount, r.session.cookieKey.SealCookie(moved))
 		return
 	}
 	if age > datagram.MaxMessageAge || age < -datagram.MaxMessageLead {
-		requestRetry(&s.wrongTimeCount, nil)
+		requestRetry(&s.Counters.WrongTimeCount, nil)
 		return
 	}
 	hash := xxh3.HashSeed(r.id[:], s.seed) ^ r.session.number
 	executed, fingerprint := &s.executed[hash%uint64(len(s.executed))], uint32(hash>>32)
 	isRepeated := executed.fingerprint == fingerprint
 	if isRepeated && uint16(fragment.Transmission) < executed.transmissionCount {
-		s.replayedCount.Add(1)
+		s.Counters.ReplayedCount.Add(1)
 		return
 	}
 	if r.receivedAt >= s.rotateAt {
@@ -213,7 +189,7 @@ func (s *DatagramServer) handleFragment(r *datagramResponder, fragment datagram.
 	}
 	*executed = executedMessage{fingerprint, uint16(fragment.Transmission) + 1}
 	if err := s.handleMessage(r, payload, age, isRepeated); err != nil {
-		s.counters.malformedCount.Add(1)
+		s.Counters.MalformedCount.Add(1)
 		s.warn("dropped a malformed message", "client", r.session.Client.ID, "error", err)
 	}
 }

@@ -42,7 +42,7 @@ func TestMalformedFrameKeepsEveryRequestOfItsMessageFromRunning(t *testing.T) {
 		m := f.newMessage(1, 1, query)
 		m.payload = append(m.payload, suffix...)
 		f.exchange(m)
-		if count := f.server.counters.malformedCount.Load(); count != 1 {
+		if count := f.server.Counters.MalformedCount.Load(); count != 1 {
 			t.Errorf("%s: %d messages count as malformed, expected 1", name, count)
 		}
 	}

@@ -18,15 +18,26 @@ import (
 // maxDelayedCount bounds the requests that a server delays. It refuses further ones.
 const maxDelayedCount = 1 << 14
 
+// Counters holds a server's totals.
+type Counters struct {
+	FullHandshakeCount, ResumedHandshakeCount, FailedHandshakeCount atomic.Uint64
+	EvictedCount, MalformedCount, OverloadedCount                   atomic.Uint64
+	ExpiredRequestCount, ExpiredReplyCount                          atomic.Uint64
+	RequestCount, BatchCount                                        atomic.Uint64
+	// These count datagrams. A rejected one had an invalid cookie, ciphertext or certificate.
+	ReceivedCount, SentCount, InvalidCount, RejectedCount atomic.Uint64
+	WrongAddressCount, WrongTimeCount, ReplayedCount      atomic.Uint64
+}
+
 // dispatcher passes the requests of connections and datagrams through one admission control.
 type dispatcher struct {
 	options      ListenerOptions
 	clock        clock.Clock
 	flushReplies func()
-	admission    *admission.Controller
+	Admission    *admission.Controller
 	delayedCount atomic.Int32 // requests that wait for their timers
 	goroutines   sync.WaitGroup
-	counters     listenerCounters
+	Counters     Counters
 	warnings     rate.Sometimes // remote hosts must not be able to fill the log
 }
 
@@ -36,7 +47,7 @@ func newDispatcher(options ListenerOptions, clock clock.Clock, random func() uin
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &dispatcher{
-		options: options, clock: clock, admission: admission.NewController(options.IsStoreBudgetLow, random),
+		options: options, clock: clock, Admission: admission.NewController(options.IsStoreBudgetLow, random),
 		warnings: rate.Sometimes{First: 10, Interval: 10 * time.Second},
 	}
 }
@@ -49,7 +60,7 @@ func (d *dispatcher) warn(message string, attributes ...any) {
 func (d *dispatcher) admitRequest(
 	now time.Duration, client Responder, clientNumber uint32, request *wire.Request,
 ) (delay time.Duration, isAdmitted bool) {
-	decision := d.admission.Admit(now, clientNumber, request)
+	decision := d.Admission.Admit(now, clientNumber, request)
 	if decision.IsRefused || (decision.Delay > 0 && d.delayedCount.Load() >= maxDelayedCount) {
 		client.Respond(&wire.Reply{Kind: request.Kind, ID: request.ID, Status: wire.StatusOverloaded})
 		return 0, false
@@ -68,8 +79,8 @@ func (d *dispatcher) finishRequests(requestCount *uint64) {
 	if *requestCount == 0 {
 		return
 	}
-	d.counters.requestCount.Add(*requestCount)
-	d.counters.batchCount.Add(1)
+	d.Counters.RequestCount.Add(*requestCount)
+	d.Counters.BatchCount.Add(1)
 	*requestCount = 0
 	if d.options.OnBatchEnd != nil {
 		d.options.OnBatchEnd()

@@ -28,7 +28,7 @@ func (a *acceptedConnection) closeAsIdle() {
 // evictAbove closes idle connections if there are more than maxCount.
 func (l *Listener) evictAbove(maxCount int) {
 	evicted := l.removeEvictedConnections(maxCount)
-	l.counters.evictedCount.Add(uint64(len(evicted)))
+	l.Counters.EvictedCount.Add(uint64(len(evicted)))
 	for _, candidate := range evicted {
 		candidate.connection.closeAsIdle()
 	}

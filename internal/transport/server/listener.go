@@ -17,7 +17,6 @@ import (
 	"syscall"
 	"time"
 
-	"pickett.example/maskstore/internal/admission"
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -57,30 +56,6 @@ type ListenerOptions struct {
 	// IsStoreBudgetLow, if set, reports whether Stores that await fsync fill most of their budget.
 	IsStoreBudgetLow func() bool
 	Logger           *slog.Logger
-}
-
-// ListenerStats holds a Listener's current connection count, and its totals.
-type ListenerStats struct {
-	ConnectionCount       int
-	FullHandshakeCount    uint64
-	ResumedHandshakeCount uint64
-	FailedHandshakeCount  uint64
-	EvictedCount          uint64
-	MalformedCount        uint64
-	OverloadedCount       uint64 // replies with wire.StatusOverloaded
-	RequestCount          uint64
-	BatchCount            uint64
-	ExpiredRequestCount   uint64 // not executed
-	ExpiredReplyCount     uint64 // not sent
-	Admission             admission.Stats
-	Datagrams             DatagramStats
-}
-
-type listenerCounters struct {
-	fullHandshakeCount, resumedHandshakeCount, failedHandshakeCount atomic.Uint64
-	evictedCount, malformedCount, overloadedCount                   atomic.Uint64
-	expiredRequestCount, expiredReplyCount                          atomic.Uint64
-	requestCount, batchCount                                        atomic.Uint64
 }
 
 // Listener is the server end of the transport.
@@ -179,10 +154,10 @@ func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
 	l.acceptedCount++
 	a := &acceptedConnection{listener: l, number: l.acceptedCount}
 	a.Initialize(a)
-	a.ExpiredCount = &l.counters.expiredReplyCount
+	a.ExpiredCount = &l.Counters.ExpiredReplyCount
 	a.SetConn(conn)
 	if a.GetInputAge() > maxBacklogTime {
-		l.counters.failedHandshakeCount.Add(1)
+		l.Counters.FailedHandshakeCount.Add(1)
 		l.warn("refused a connection that waited too long in the backlog", "max_backlog_time", maxBacklogTime)
 		a.Close()
 		return
@@ -211,12 +186,12 @@ func (l *Listener) establishSession(a *acceptedConnection, slot *handshake) erro
 	switch {
 	case err != nil:
 		err = a.Fail(err)
-		l.counters.failedHandshakeCount.Add(1)
+		l.Counters.FailedHandshakeCount.Add(1)
 		l.warn("TLS handshake failed", "address", a.NetConn.RemoteAddr(), "error", err)
 	case a.Session.GetState().DidResume:
-		l.counters.resumedHandshakeCount.Add(1)
+		l.Counters.ResumedHandshakeCount.Add(1)
 	default:
-		l.counters.fullHandshakeCount.Add(1)
+		l.Counters.FullHandshakeCount.Add(1)
 	}
 	return err
 }
@@ -234,7 +209,7 @@ func (l *Listener) addConnection(a *acceptedConnection) {
 
 func (l *Listener) removeConnection(a *acceptedConnection, err error) {
 	if errors.Is(err, wire.ErrMalformed) {
-		l.counters.malformedCount.Add(1)
+		l.Counters.MalformedCount.Add(1)
 		l.warn("closed a connection that sent a malformed frame", "client", a.Session.Identity.ID, "error", err)
 	}
 	l.mutex.Lock()
@@ -292,28 +267,10 @@ func (l *Listener) FlushReplies() {
 	}
 }
 
-// Stats returns the current counts.
-func (l *Listener) Stats() ListenerStats {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return ListenerStats{
-		ConnectionCount:       len(l.connections),
-		Datagrams:             l.datagrams.Stats(),
-		FullHandshakeCount:    l.counters.fullHandshakeCount.Load(),
-		ResumedHandshakeCount: l.counters.resumedHandshakeCount.Load(),
-		FailedHandshakeCount:  l.counters.failedHandshakeCount.Load(),
-		EvictedCount:          l.counters.evictedCount.Load(),
-		MalformedCount:        l.counters.malformedCount.Load(),
-		OverloadedCount:       l.counters.overloadedCount.Load(),
-		RequestCount:          l.counters.requestCount.Load(),
-		BatchCount:            l.counters.batchCount.Load(),
-		ExpiredRequestCount:   l.counters.expiredRequestCount.Load(),
-		ExpiredReplyCount:     l.counters.expiredReplyCount.Load(),
-		Admission:             l.admission.Stats(),
-	}
-}
+// CountConnections returns the number of established connections.
+func (l *Listener) CountConnections() int { return len(l.listConnections()) }
 
-// shutDown closes connections without an idle frame, so that their Links reconnect by themselves.
+// shutDown closes connections without an idle frame, so that their clients back off.
 func (l *Listener) shutDown() {
 	_ = l.netListener.Close()
 	l.mutex.Lock()

@@ -28,7 +28,7 @@ func TestCheckConnectionsClosesAbandonedConnections(t *testing.T) {
 		}
 		server.CheckConnections()
 		waitUntil(t, "the abandoned connection is closed", func() bool {
-			return server.Stats().ConnectionCount == expectedCount
+			return server.CountConnections() == expectedCount
 		})
 	}
 	advanceIdleTime(partialFrameTimeout, 1)
@@ -47,7 +47,7 @@ func TestStalledHandshakesDoNotStarveOthers(t *testing.T) {
 	}
 	// Without eviction, this handshake would reach its own timeout before a slot becomes free.
 	requireReply(t, dialTLS(t, server.address))
-	if stats := server.Stats(); stats.FailedHandshakeCount < 50 {
+	if stats := &server.Counters; stats.FailedHandshakeCount.Load() < 50 {
 		t.Errorf("stats are %+v, expected at least 50 closed handshakes", stats)
 	}
 }

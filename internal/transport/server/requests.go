@@ -23,7 +23,7 @@ func (a *acceptedConnection) admitRequest(request *wire.Request, requestBytes in
 		request.Deadline += a.deadlineExtension
 	}
 	if request.Deadline != 0 && now > request.Deadline {
-		l.counters.expiredRequestCount.Add(1)
+		l.Counters.ExpiredRequestCount.Add(1)
 		// The clock frame corrects a wrong estimate, and shows the client that the connection works.
 		a.nextClockAt = 0
 		return
@@ -40,7 +40,7 @@ func (a *acceptedConnection) admitRequest(request *wire.Request, requestBytes in
 	default:
 		l.options.Handler(a, request)
 	}
-	l.admission.RecordUsage(now, a.number, request, requestBytes+a.setReplyDeadline(request))
+	l.Admission.RecordUsage(now, a.number, request, requestBytes+a.setReplyDeadline(request))
 }
 
 // setReplyDeadline lets the reply to request expire in the queue, and returns its size.

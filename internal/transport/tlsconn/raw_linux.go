@@ -77,11 +77,9 @@ func (r *rawSocket) tryWrite(data []byte) (int, error) {
 // read passes input to c until an error occurs. It stays inside one RawConn.Read call, because
 // each call resets the poller's readiness flag and would need another system call that fails with EAGAIN.
 func (r *rawSocket) read(c *Conn) error {
-	workers.addConnections(1)
-	defer workers.addConnections(-1)
 	var err error
 	waitErr := r.conn.Read(func(descriptor uintptr) (isDone bool) {
-		err = workers.readAvailable(descriptor, c)
+		err = readAvailable(descriptor, c)
 		return err != nil
 	})
 	if err != nil {
