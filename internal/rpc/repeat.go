@@ -17,6 +17,8 @@ type Repetition struct {
 	Budget *Budget
 	// StallsAt is the time from which the operation counts as stalled, or 0 if it never does.
 	StallsAt time.Duration
+	// HasReplies says that some server has answered the operation.
+	HasReplies bool
 	// OnlyStores leaves the other requests alone.
 	OnlyStores bool
 }

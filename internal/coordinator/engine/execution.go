@@ -57,12 +57,12 @@ type executionProgress struct {
 	requestCount      int
 	retryRequestCount int
 
-	hedgeDelay time.Duration
-	repeatAt   time.Duration // 0 if no request can be lost
-	lossy      quorum.Set    // members whose requests can be lost
-	hasStores  bool
-	wrongMap   quorum.Set // members that have refused the map, and have not been asked for theirs
-	doubtsMap  bool
+	hedgeDelay            time.Duration
+	repeatAt              time.Duration // 0 if no request can be lost
+	lossy                 quorum.Set    // members whose requests can be lost
+	hasStores, hasReplies bool
+	wrongMap              quorum.Set // members that have refused the map, and have not been asked for theirs
+	doubtsMap             bool
 
 	connecting         quorum.Set // members that were asked while unconnected
 	waitedForHandshake bool
@@ -192,9 +192,9 @@ func (e *execution) tick(now time.Duration) {
 
 func (e *execution) repeatRequests(stallsAt time.Duration) {
 	e.repeatAt = 0
+	repetition := rpc.Repetition{Budget: e.engine.retries, StallsAt: stallsAt, HasReplies: e.hasReplies}
 	for member := range e.lossy.All {
-		nextAt := e.members[member].peer.Repeat(e.job.Load(), rpc.Repetition{Budget: e.engine.retries, StallsAt: stallsAt})
-		e.repeatAt = rpc.GetEarlierTime(e.repeatAt, nextAt)
+		e.repeatAt = rpc.GetEarlierTime(e.repeatAt, e.members[member].peer.Repeat(e.job.Load(), repetition))
 	}
 }
 
@@ -250,7 +250,7 @@ func (e *execution) handleOutcome(now time.Duration, tag uint64, reply *wire.Rep
 	if reply.Status == wire.StatusWrongMap {
 		e.wrongMap.Add(member)
 	}
-	e.waitedForHandshake = e.waitedForHandshake || e.connecting.Contains(member)
+	e.hasReplies, e.waitedForHandshake = true, e.waitedForHandshake || e.connecting.Contains(member)
 	e.operation.HandleReply(now, uint32(tag), reply)
 }
 

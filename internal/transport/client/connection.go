@@ -169,7 +169,6 @@ func (s *connection) HandleClose(closure Closure) {
 		s.returnTokenLocked(now)
 	}
 	if (s.reason == dialCheck || s.reason == dialRejected) && !s.isAccepted && !errors.Is(err, rpc.ErrMalformedReply) {
-		r.owedTokens = c.dialer.budgets[s.reason]
 		for _, m := range r.listWaitingMessages() {
 			m.failLocked(fmt.Errorf("no reply to datagrams, and TLS failed: %w", err))
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
@@ -27,8 +28,8 @@ const (
 const (
 	// requiredDialInterval frees a token of a stalled handshake, so that silent servers cannot hold them all.
 	requiredDialInterval = time.Second
-	// checkDialInterval separates the useless dials that an outage or lying servers can cause, after the first b+1.
-	checkDialInterval = 40 * time.Second
+	// checkDialInterval separates the useless dials of an outage, after the first b+1. See checkReachabilityLocked.
+	checkDialInterval = time.Minute
 	// slowDialTime is the duration above which a dial shows that servers or the network are overloaded.
 	slowDialTime = tlsconn.HandshakeTimeout / 2
 	// unlimitedDialCount applies to agents and administrators, which are few and must see a server return at once.
@@ -45,20 +46,21 @@ const (
 
 // dialer opens every connection of a Client.
 type dialer struct {
-	budgets [dialReasonCount]*rpc.Budget
-	queue   []*route // those whose wantedDial is not dialNone
+	budgets       [dialReasonCount]*rpc.Budget
+	queue         []*route      // those whose wantedDial is not dialNone, by uselessDialAt
+	nextDepositAt time.Duration // see checkReachabilityLocked
 }
 
 // dialState is the dialer's part of a route.
 type dialState struct {
-	current      *connection   // dialing or established; nil if there is none
-	connections  []*connection // including retired ones
-	wantedDial   dialReason
-	wantedUntil  time.Duration
-	redialAt     time.Duration
-	dialErr      error // of the last connection
-	failureCount int
-	owedTokens   *rpc.Budget // has paid for a failed dial, which the server's next reply excuses; may be nil
+	current       *connection   // dialing or established; nil if there is none
+	connections   []*connection // including retired ones
+	wantedDial    dialReason
+	wantedUntil   time.Duration
+	redialAt      time.Duration
+	dialErr       error // of the last connection
+	failureCount  int
+	uselessDialAt time.Duration // the time of the last dial, or 0 if that has proved worthwhile
 }
 
 func newDialer(options Options) (d dialer) {
@@ -93,7 +95,10 @@ func (r *route) requestDialLocked(now time.Duration, reason dialReason) bool {
 	}
 	d := &r.client.dialer
 	if r.wantedDial == dialNone {
-		d.queue = append(d.queue, r)
+		// Faulty servers take turns behind the others, so they cannot starve a correct one. Among
+		// the others the latest comes first, so that an overloaded client completes one operation's group.
+		index := sort.Search(len(d.queue), func(index int) bool { return d.queue[index].uselessDialAt >= r.uselessDialAt })
+		d.queue = slices.Insert(d.queue, index, r)
 	}
 	r.wantedUntil = now + tlsconn.HandshakeTimeout
 	if reason > r.wantedDial {
@@ -104,18 +109,15 @@ func (r *route) requestDialLocked(now time.Duration, reason dialReason) bool {
 	return true
 }
 
-// startDialsLocked spends the available tokens. Servers that have failed come last. Among the others
-// the latest request comes first, so that an overloaded client completes one operation's group.
+// startDialsLocked spends the available tokens.
 func (c *Client) startDialsLocked(now time.Duration) {
 	d := &c.dialer
-	for _, hasFailed := range []bool{false, true} {
-		for _, r := range slices.Backward(d.queue) {
-			if r.isClosed || (now >= r.wantedUntil && r.wantedDial > dialBackground) {
-				r.wantedDial = dialNone
-			}
-			if r.wantedDial != dialNone && (r.failureCount > 0) == hasFailed && d.budgets[r.wantedDial].TryWithdraw(now) {
-				r.dialLocked(now)
-			}
+	for _, r := range d.queue {
+		if r.isClosed || (now >= r.wantedUntil && r.wantedDial > dialBackground) {
+			r.wantedDial = dialNone
+		}
+		if r.wantedDial != dialNone && d.budgets[r.wantedDial].TryWithdraw(now) {
+			r.dialLocked(now)
 		}
 	}
 	d.queue = slices.DeleteFunc(d.queue, func(r *route) bool { return r.wantedDial == dialNone })
@@ -124,7 +126,7 @@ func (c *Client) startDialsLocked(now time.Duration) {
 func (r *route) dialLocked(now time.Duration) {
 	s := &connection{route: r, reason: r.wantedDial, dialedAt: now, closed: make(chan struct{})}
 	s.Connection = r.client.environment.Dial(r.server, s)
-	r.current, r.connections, r.wantedDial = s, append(r.connections, s), dialNone
+	r.current, r.connections, r.wantedDial, r.uselessDialAt = s, append(r.connections, s), dialNone, now
 	r.client.stats.DialCount++
 	if r.grant != nil && !r.isUsable.Load() { // If UDP works after all, the answer precedes the connection.
 		r.sendProbeLocked(now, 0)
@@ -135,6 +137,9 @@ func (r *route) dialLocked(now time.Duration) {
 func (s *connection) returnTokenLocked(now time.Duration) {
 	if c := s.route.client; !s.hasReturnedToken {
 		s.hasReturnedToken = true
+		if s.isAccepted {
+			s.route.uselessDialAt = 0
+		}
 		c.dialer.budgets[s.reason].Deposit(1)
 		c.startDialsLocked(now)
 	}

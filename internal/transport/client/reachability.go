@@ -31,7 +31,13 @@ type probeState struct {
 }
 
 // checkReachabilityLocked follows a message that is overdue while its operation is stalled.
-func (r *route) checkReachabilityLocked(now time.Duration) {
+// If other members have answered, this is no outage, and the dials that faulty ones waste must not delay it for long.
+func (r *route) checkReachabilityLocked(now time.Duration, hasReplies bool) {
+	if d := &r.client.dialer; hasReplies && now >= d.nextDepositAt {
+		d.nextDepositAt = now + checkInterval
+		d.budgets[dialCheck].Deposit(1)
+		d.budgets[dialRejected].Deposit(1)
+	}
 	switch {
 	case !r.isUsable.Load() || r.current != nil:
 	case r.isRejected && now >= r.nextReplacementAt:

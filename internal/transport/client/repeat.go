@@ -69,7 +69,7 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 		return 0
 	}
 	if isStalled {
-		r.checkReachabilityLocked(now)
+		r.checkReachabilityLocked(now, repetition.HasReplies)
 	}
 	mayRepeat := (isOvertaken || r.repeatCount < maxRepeatCount) && now >= r.congestedUntil
 	if mayRepeat && m.transmissionCount < maxTransmissionCount && repetition.Budget.TryWithdraw(now) {

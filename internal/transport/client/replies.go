@@ -81,10 +81,6 @@ func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fra
 	m.receivedCount++
 	r.lastReplyAt, r.storeTime, r.repeatCount, r.isRejected = now, min(fragment.StoreTime, maxStoreTime), 0, false
 	r.lastAnsweredSentAt = max(r.lastAnsweredSentAt, m.sentAt[fragment.Transmission])
-	if r.owedTokens != nil {
-		r.owedTokens.Deposit(1)
-		r.owedTokens = nil
-	}
 
 	// The server read its clock between the transmission and now.
 	earliest := fragment.Time - c.environment.GetUptime()
@@ -161,16 +157,16 @@ func (m *message) handleControlFrameLocked(now time.Duration, transmission uint8
 		m.removeLocked()
 		r.handleProbeReplyLocked(now)
 	} else if cookie := body[1:]; body[0] == control.KindRetry && len(cookie) <= datagram.MaxCookieBytes {
-		m.handleRetryLocked(now, transmission, cookie)
+		m.handleRetryLocked(now, cookie)
 	} else {
 		return fmt.Errorf("%w: unexpected control frame of kind %#x and %d bytes", wire.ErrMalformed, body[0], len(body))
 	}
 	return nil
 }
 
-// handleRetryLocked answers the server's correction of a message's cookie or time. An address and a
-// clock may both be wrong, and a lying server must gain no more, so only the first two transmissions count.
-func (m *message) handleRetryLocked(now time.Duration, transmission uint8, cookie []byte) {
+// handleRetryLocked answers the server's correction of a message's cookie or time. One frame
+// corrects both, and a lying server must gain no more, so later transmissions are left to Repeat.
+func (m *message) handleRetryLocked(now time.Duration, cookie []byte) {
 	r := m.route
 	if len(cookie) > 0 {
 		moved := *m.grant
@@ -184,7 +180,7 @@ func (m *message) handleRetryLocked(now time.Duration, transmission uint8, cooki
 		}
 	}
 	isCorrected := len(cookie) > 0 || (m.createdUptime+r.clockOffset-m.sentTime).Abs() >= minClockCorrection
-	if isCorrected && (m.isWaiting || m.isProbe()) && transmission+1 == m.transmissionCount && transmission < 2 {
+	if isCorrected && (m.isWaiting || m.isProbe()) && m.transmissionCount == 1 {
 		m.transmitLocked(now)
 	}
 }
