@@ -3,24 +3,17 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
-	"maps"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
 )
-
-// maxListedConflictCount limits the conflicts in the report. The file of --conflicts has all.
-const maxListedConflictCount = 20
 
 var sourcePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
 
@@ -31,6 +24,7 @@ type importFlags struct {
 	patientMapPath                 string
 	exportedAt                     time.Time
 	keepStoredPath, takeSourcePath string
+	maxRemovals                    int64
 }
 
 func newImportCommand() *cobra.Command {
@@ -41,22 +35,25 @@ func newImportCommand() *cobra.Command {
 		Long: `Import merges the resources of all files into one collection Bundle per key
 Patient/<id>/<resourceType>. A resource is identified by its source, type and id.
 
-It validates every line before it writes anything. It never undoes a client's edit or deletion,
-so it is safe to run again. Where both sides have changed a resource, it imports the rest, lists
-the conflict and exits with 6.`,
-		Example: "  maskstore import --source north --complete export/*.ndjson.gz\n" +
-			"  maskstore import --source north --deleted deleted.ndjson changes/*.ndjson\n" +
-			"  maskstore import --source south --patient-map south.csv export/*.ndjson",
+It validates every line before it writes anything, and refuses an export that looks partial. It never
+undoes a client's edit or deletion, so it is safe to run again. What it cannot decide stays as a
+conflict, and each import of that source exits with 6 until the conflict is resolved.`,
+		Example: "  maskstore import --source north --exported-at 2027-01-07T02:00:00Z --complete export/*.ndjson.gz\n" +
+			"  maskstore import --source north --exported-at 2027-01-08T02:00:00Z --deleted deleted.ndjson changes/*.ndjson\n" +
+			"  maskstore import --source south --patient-map south.csv --dry-run export/*.ndjson\n" +
+			"  maskstore import --source north --keep-stored keep.jsonl --take-source take.jsonl",
+		Args: cobra.ArbitraryArgs,
 		RunE: func(command *cobra.Command, paths []string) error {
 			if err := flags.prepareInput(command, paths); err != nil {
 				return err
 			}
-			if flags.isDryRun {
+			if _, err := getConfigPath(command); err != nil && flags.isDryRun {
 				return checkImport(command, flags)
 			}
 			return runImport(command, flags)
 		},
 	}
+	command.AddCommand(newImportConflictsCommand(), newImportUndoCommand())
 	flags.addCommonFlags(command, "client.toml")
 	set := command.Flags()
 	set.StringVar(&flags.input.Source, "source", "", "`NAME` of the system that made the export; always the same for one system (required)")
@@ -66,10 +63,12 @@ the conflict and exits with 6.`,
 	set.TimeVar(&flags.exportedAt, "exported-at", time.Time{}, []string{time.RFC3339}, "`TIME` of the export, its manifest's transactionTime, such as 2027-01-31T08:00:00Z")
 	set.StringVar(&flags.patientMapPath, "patient-map", "", "`CSV` file with the columns source_id and patient_id")
 	set.BoolVar(&flags.sharesPatientIDs, "shared-patient-ids", false, "declare that the source's patient IDs are the cluster's")
-	set.StringVar(&flags.conflictsPath, "conflicts", "", "list all conflicts in the new `FILE`, as JSON lines")
-	set.StringVar(&flags.keepStoredPath, "keep-stored", "", "resolve the conflicts in `FILE`, lines from --conflicts, in favor of the cluster")
-	set.StringVar(&flags.takeSourcePath, "take-source", "", "resolve the conflicts in `FILE`, lines from --conflicts, in favor of the export")
-	set.BoolVar(&flags.isDryRun, "dry-run", false, "validate and count the records, without a cluster")
+	set.StringVar(&flags.conflictsPath, "conflicts", "", "list the source's open conflicts in the new `FILE`, as JSON lines")
+	set.StringVar(&flags.keepStoredPath, "keep-stored", "", "resolve the conflicts in `FILE`, lines from import conflicts --json, in favor of the cluster")
+	set.StringVar(&flags.takeSourcePath, "take-source", "", "resolve the conflicts in `FILE`, lines from import conflicts --json, in favor of the export")
+	set.BoolVar(&flags.isDryRun, "dry-run", false, "list the entries that would be added, updated and removed, and write nothing")
+	set.Int64Var(&flags.maxRemovals, "max-removals", 0, fmt.Sprintf(
+		"remove up to `N` entries (default %d, and a tenth of a type with --complete or --empty-type)", bulk.DefaultMaxRemovals))
 	set.BoolVar(&flags.input.OmitOversized, "omit-oversized", false, "list and omit Bundles above 4 MiB instead of refusing the input")
 	set.StringVar(&flags.input.TemporaryDirectory, "temp-dir", "", "`DIRECTORY` for encrypted sort files as large as the uncompressed input (default the system's)")
 	command.MarkFlagsMutuallyExclusive("patient-map", "shared-patient-ids")
@@ -82,8 +81,11 @@ func (f *importFlags) prepareInput(command *cobra.Command, paths []string) error
 	if !sourcePattern.MatchString(f.input.Source) {
 		return newUsageError("--source is %q, expected the name of the exporting system: 1 to 64 letters, digits, '-', '.' or '_'", f.input.Source)
 	}
-	if len(paths)+len(f.input.DeletedPaths)+len(f.input.EmptyTypes) == 0 {
-		return newUsageError("expected at least one FILE, or --deleted")
+	if len(paths)+len(f.input.DeletedPaths)+len(f.input.EmptyTypes) == 0 && f.keepStoredPath+f.takeSourcePath == "" {
+		return newUsageError("expected at least one FILE, or --deleted, --keep-stored or --take-source")
+	}
+	if f.maxRemovals < 0 {
+		return newUsageError("--max-removals is %d, expected 0 or more", f.maxRemovals)
 	}
 	if command.Flags().Changed("patient-map") && f.patientMapPath == "" {
 		return newUsageError("--patient-map is empty, expected a CSV file")
@@ -109,6 +111,7 @@ func (f *importFlags) loadPlan(command *cobra.Command) (source *plan.Plan, err e
 	return plan.Load(command.Context(), options)
 }
 
+// checkImport is the dry run without a cluster.
 func checkImport(command *cobra.Command, flags importFlags) error {
 	source, err := flags.loadPlan(command)
 	if err != nil {
@@ -128,26 +131,10 @@ func checkImport(command *cobra.Command, flags importFlags) error {
 		if checksum != nil {
 			fmt.Fprintln(command.OutOrStdout(), "checksum", checksum)
 		}
-		_, err := fmt.Fprintln(command.OutOrStdout(), "dry run: nothing was written")
+		_, err := fmt.Fprintln(command.OutOrStdout(), "dry run: the files are valid; with --config it also lists the changes")
 		return err
 	})
 }
-
-type importReport struct {
-	plan.Summary
-	bulk.ImportResult
-	FirstConflicts []merge.Conflict `json:"firstConflicts,omitempty"`
-}
-
-// importConflictError is the number of an import's conflicts.
-type importConflictError int64
-
-func (e importConflictError) Error() string {
-	return fmt.Sprintf("%d conflicts were left unchanged, and the rest was imported; list them with --conflicts, "+
-		"and resolve them with --keep-stored or --take-source", int64(e))
-}
-
-func (importConflictError) Unwrap() error { return maskstore.ErrConflict }
 
 func runImport(command *cobra.Command, flags importFlags) error {
 	resolutions, err := bulk.LoadResolutions(flags.keepStoredPath, flags.takeSourcePath)
@@ -164,59 +151,21 @@ func runImport(command *cobra.Command, flags importFlags) error {
 		return err
 	}
 	defer source.Close()
-	report := importReport{Summary: source.Summary}
-	err = flags.runWithConflictsFile(func(addLine func(any) error) (err error) {
-		report.ImportResult, err = cluster.Import(command.Context(), source, bulk.ImportOptions{
-			Options: flags.options, ExportedAt: flags.exportedAt, Resolutions: resolutions,
-			HasPatientMap: flags.patientMapPath != "", SharesPatientIDs: flags.sharesPatientIDs,
-			OnConflict: func(conflict merge.Conflict) error {
-				if len(report.FirstConflicts) < maxListedConflictCount {
-					report.FirstConflicts = append(report.FirstConflicts, conflict)
-				}
-				return addLine(conflict)
-			},
+	options := bulk.ImportOptions{
+		Options: flags.options, ExportedAt: flags.exportedAt, Resolutions: resolutions, IsDryRun: flags.isDryRun,
+		HasPatientMap: flags.patientMapPath != "", SharesPatientIDs: flags.sharesPatientIDs,
+	}
+	if command.Flags().Changed("max-removals") {
+		options.MaxRemovals = &flags.maxRemovals
+	}
+	report := importReport{Summary: &source.Summary}
+	return runAndReport(command, report, options, func(options bulk.ImportOptions) (result bulk.ImportResult, err error) {
+		err = flags.runWithConflictsFile(func(addLine func(any) error) (err error) {
+			addToReport := options.OnConflict
+			options.OnConflict = func(conflict merge.Conflict) error { return errors.Join(addToReport(conflict), addLine(conflict)) }
+			result, err = cluster.Import(command.Context(), source, options)
+			return err
 		})
-		return err
+		return result, err
 	})
-	if err != nil {
-		return err
-	}
-	if report.ConflictCount > 0 {
-		err = importConflictError(report.ConflictCount)
-	}
-	return errors.Join(err, printReport(command, report, func() error {
-		printImportReport(command.OutOrStdout(), report)
-		return nil
-	}))
-}
-
-func printImportSummary(output io.Writer, summary plan.Summary) {
-	fmt.Fprintf(output, "%d resources in %d records, %d value bytes\n", summary.ResourceCount, summary.RecordCount, summary.ValueBytes)
-	printNonzeroCount(output, "%d duplicate lines were dropped\n", summary.DuplicateCount)
-	printNonzeroCount(output, "%d deletions\n", summary.DeletionCount)
-	printNonzeroCount(output, "%d Medication resources, for the lists that reference them\n", summary.MedicationCount)
-	printNonzeroCount(output, "not imported: %d log events\n", summary.LogEventCount)
-	printCountsByType(output, "not imported, no patient: %d %s\n", summary.WithoutPatient)
-	for _, key := range summary.OversizedKeys {
-		fmt.Fprintf(output, "not imported, above 4 MiB: %s\n", key)
-	}
-}
-
-func printImportReport(output io.Writer, report importReport) {
-	printImportSummary(output, report.Summary)
-	fmt.Fprintf(output, "entries: %d added, %d updated, %d removed\n", report.Entries.Added, report.Entries.Updated, report.Entries.Removed)
-	printNonzeroCount(output, "  %d resources keep a newer state from an earlier import\n", report.OutdatedCount)
-	printNonzeroCount(output, "  %d deletions name a resource that this source never imported\n", report.UnmatchedDeletionCount)
-	printCountsByType(output, "  %d %s stay, because the files have none of that type; --empty-type removes them\n", report.OtherTypes)
-	printCounts(output, report.Counts)
-	for _, conflict := range report.FirstConflicts {
-		fmt.Fprintln(output, strings.TrimSpace(fmt.Sprintf("conflict (%s): %s %s", conflict.Reason, conflict.Key, conflict.Resource)))
-	}
-	printNonzeroCount(output, "and %d more conflicts\n", report.ConflictCount-int64(len(report.FirstConflicts)))
-}
-
-func printCountsByType(output io.Writer, format string, counts map[string]int64) {
-	for _, resourceType := range slices.Sorted(maps.Keys(counts)) {
-		fmt.Fprintf(output, format, counts[resourceType], resourceType)
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/plan"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
@@ -22,7 +23,7 @@ import (
 // its ledger. A larger one is merged again, because the batch's memory estimate does not cover it.
 const maxRetainedBytes = 32 << 10
 
-// batch imports lists of one shard, with one write of each changed list and two writes of the shard.
+// batch imports lists of one shard, with one write of each changed list, one of the undo log and two of the shard.
 type batch struct {
 	*importRun
 	submit submitFunc
@@ -33,13 +34,15 @@ type batch struct {
 // listUpdate is the progress of one list of a batch.
 type listUpdate struct {
 	plan.List
-	changeBytes  int
-	startedAt    int64
-	ledger       merge.Ledger // that result was merged from
-	storedLedger merge.Ledger // that the shard is known to have
-	version      wire.Version // of the record that result was merged into
-	result       merge.Result // its Record is nil also if it was too large to retain
-	needsWrite   bool
+	changeBytes                 int
+	startedAt                   int64
+	oldConflicts                []merge.Conflict // that were open before this batch
+	undoSteps                   []merge.Step
+	ledger                      merge.Ledger // that result was merged from
+	storedLedger                merge.Ledger // that the shard is known to have
+	version                     wire.Version // of the record that result was merged into
+	result                      merge.Result // its Record is nil also if it was too large to retain
+	needsWrite, isUndecryptable bool
 }
 
 func newListUpdate(source string, list plan.List) *listUpdate {
@@ -51,38 +54,51 @@ func newListUpdate(source string, list plan.List) *listUpdate {
 }
 
 func (b *batch) run(ctx context.Context) error {
-	shard, _, err := readState[ledgerShard](ctx, b.importRun, formatShardKey(b.source.Name, b.shard))
+	shard, _, err := readState[ledgerShard](ctx, b.store, formatShardKey(b.source.Name, b.shard))
+	var undoSteps map[string][]merge.Step
+	if err == nil && b.source.IsUndo {
+		undoSteps, _, err = b.readSteps(ctx, b.shard, shard.UndoLogs)
+	}
 	if err != nil {
 		return err
 	}
 	for _, list := range b.lists {
-		list.ledger, list.startedAt = shard.Ledgers[list.Key], time.Now().UnixMicro()
+		list.ledger, list.undoSteps, list.startedAt = shard.Ledgers[list.Key], undoSteps[list.Key], time.Now().UnixMicro()
+		list.oldConflicts = list.ledger.Conflicts
 	}
 	if err := b.runForEach(ctx, b.lists, b.prepareList); err != nil {
 		return err
 	}
+	if !b.options.IsDryRun {
+		if err := b.storeResults(ctx); err != nil {
+			return err
+		}
+	}
+	for _, list := range b.lists {
+		if err := b.reportResult(list); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *batch) storeResults(ctx context.Context) error {
 	var writes []*listUpdate
+	var steps []merge.Step
 	ledgers := map[string]merge.Ledger{}
 	for _, list := range b.lists {
 		if list.needsWrite {
 			writes = append(writes, list)
 		}
-		if ledger := list.result.Ledger; list.needsWrite || len(ledger.Rows) > 0 && !reflect.DeepEqual(ledger, list.ledger) {
-			ledgers[list.Key], list.storedLedger = ledger, ledger
+		list.storedLedger = list.result.Ledger
+		if list.needsWrite || len(list.result.Ledger.Rows) > 0 && !reflect.DeepEqual(list.result.Ledger, list.ledger) {
+			ledgers[list.Key], steps = list.result.Ledger, append(steps, list.result.Steps...)
 		}
 	}
-	if err := b.storeLedgers(ctx, b.shard, ledgers); err != nil {
+	if err := b.storeLedgers(ctx, b.shard, ledgers, steps); err != nil {
 		return err
 	}
-	if err := b.writeLists(ctx, writes); err != nil {
-		return err
-	}
-	for _, list := range b.lists {
-		if err := b.reportResult(list.Key, list.result); err != nil {
-			return err
-		}
-	}
-	return nil
+	return b.writeLists(ctx, writes)
 }
 
 // writeLists requires that the lists' intents are stored.
@@ -102,7 +118,7 @@ func (b *batch) writeLists(ctx context.Context, lists []*listUpdate) error {
 			ledgers[list.Key] = list.result.Ledger.CommitIntent()
 		}
 	}
-	return b.storeLedgers(ctx, b.shard, ledgers)
+	return b.storeLedgers(ctx, b.shard, ledgers, nil)
 }
 
 // runForEach runs step for each list on the workers, and waits. An error of step cancels ctx.
@@ -133,12 +149,12 @@ func (b *batch) runForEach(ctx context.Context, lists []*listUpdate, step func(c
 func (b *batch) prepareList(ctx context.Context, list *listUpdate) error {
 	current, err := b.records.Read(ctx, list.Key)
 	b.listSize.addSample(len(current.Value))
-	if errors.Is(err, records.ErrUndecryptable) {
-		list.result = merge.Result{Conflicts: []merge.Conflict{{Key: list.Key, Reason: merge.ReasonUndecryptable}}}
-		return nil
-	}
-	if err == nil {
+	list.isUndecryptable = errors.Is(err, records.ErrUndecryptable)
+	if err == nil || list.isUndecryptable {
 		err = b.mergeList(ctx, list, current)
+	}
+	if list.needsWrite && b.options.IsDryRun && plan.IsStateKey(list.Key) {
+		b.dryRunMedications.Store(list.Key, list.result.Record.Value)
 	}
 	if list.needsWrite && len(list.result.Record.Value) > list.changeBytes+maxRetainedBytes {
 		list.result.Record = nil
@@ -157,16 +173,22 @@ func (b *batch) writeList(ctx context.Context, list *listUpdate) error {
 }
 
 func (b *batch) attemptWrite(ctx context.Context, list *listUpdate) error {
-	if list.result.Record != nil {
-		if _, err := b.records.Replace(ctx, list.version, *list.result.Record); !errors.Is(err, conditional.ErrConflict) {
+	// A recovery can give a version's slot to another value, so an older read is no base for a write.
+	if expiresAt := time.UnixMicro(list.startedAt).Add(quorum.EvidenceWindow); list.result.Record != nil && time.Now().Before(expiresAt) {
+		replaceCtx, cancel := context.WithDeadline(ctx, expiresAt)
+		_, err := b.records.Replace(replaceCtx, list.version, *list.result.Record)
+		cancel()
+		if !errors.Is(err, conditional.ErrConflict) && !errors.Is(err, register.ErrUnavailable) {
 			return err
 		}
 	}
 	_, err := b.records.Update(ctx, list.Key, func(current records.Record) (envelope.Plaintext, error) {
+		storedSteps := list.result.Steps
 		err := b.mergeList(ctx, list, current)
 		// The earlier attempts never take effect, so the new intent replaces theirs.
-		if err == nil && !reflect.DeepEqual(list.result.Ledger, list.storedLedger) {
-			err = b.storeLedgers(ctx, b.shard, map[string]merge.Ledger{list.Key: list.result.Ledger})
+		isStored := reflect.DeepEqual(list.result.Ledger, list.storedLedger) && reflect.DeepEqual(list.result.Steps, storedSteps)
+		if err == nil && !isStored {
+			err = b.storeLedgers(ctx, b.shard, map[string]merge.Ledger{list.Key: list.result.Ledger}, list.result.Steps)
 		}
 		if err != nil || !list.needsWrite {
 			return envelope.Plaintext{}, cmp.Or(err, errUnchanged)
@@ -181,14 +203,12 @@ func (b *batch) attemptWrite(ctx context.Context, list *listUpdate) error {
 func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records.Record) (lookupErr error) {
 	result := merge.ApplyChanges(merge.Input{
 		Source: b.source, Key: list.Key, Version: current.Version, Record: getPlaintext(current),
-		Ledger: list.ledger, Changes: list.Changes, CompleteAt: list.CompleteAt, Now: list.startedAt,
+		IsUndecryptable: list.isUndecryptable, Ledger: list.ledger, Changes: list.Changes, UndoSteps: list.undoSteps,
+		Complete: list.Complete, Now: list.startedAt,
 		FindMedication: func(name fhir.Name) *fhir.Entry {
-			record, err := b.records.Read(ctx, plan.FormatUnlistedKey(b.source.Name, name))
+			entry, err := b.findMedication(ctx, name)
 			lookupErr = cmp.Or(lookupErr, err)
-			if bundle := fhir.ParseBundle(record.Value); bundle != nil && len(bundle.Entries) > 0 {
-				return bundle.Entries[0]
-			}
-			return nil
+			return entry
 		},
 		GetOtherLedgers: sync.OnceValue(func() map[string]merge.Ledger {
 			ledgers, err := b.readOtherLedgers(ctx, list.Key)
@@ -201,6 +221,9 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 			return isUnused
 		},
 	})
+	if lookupErr == nil && result.IsAdopted {
+		lookupErr = b.requireLegacyScan(ctx)
+	}
 	if lookupErr != nil {
 		return lookupErr
 	}
@@ -217,4 +240,19 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 	}
 	list.version, list.result, list.needsWrite = current.Version, result, result.Record != nil
 	return nil
+}
+
+// findMedication returns nil if the source has no Medication called name.
+func (r *importRun) findMedication(ctx context.Context, name fhir.Name) (entry *fhir.Entry, err error) {
+	key := plan.FormatUnlistedKey(r.source.Name, name)
+	var record records.Record
+	if value, ok := r.dryRunMedications.Load(key); ok {
+		record.Value = value.([]byte)
+	} else {
+		record, err = r.records.Read(ctx, key)
+	}
+	if bundle := fhir.ParseBundle(record.Value); bundle != nil && len(bundle.Entries) > 0 {
+		entry = bundle.Entries[0]
+	}
+	return entry, err
 }

@@ -299,3 +299,31 @@ func TestConcurrentBlindWritesSurviveImports(t *testing.T) {
 		c.checkValue(patient, "edit")
 	}
 }
+
+func TestRestoreKeepsAnEditThatWasRetracted(t *testing.T) {
+	t.Parallel()
+	source, target := startCluster(t, 1), startCluster(t, 1)
+	source.editValue(0, "latex")
+	source.editValue(1, "")
+	source.checkConflicts(source.newImport("north", formatAllergy("a", 2, "soy")))
+	older := source.exportBackup()
+	for patient := range 3 {
+		source.editValue(patient, "penicillin")
+	}
+	newer := source.exportBackup()
+	target.checkRestore(older, RestoreOptions{}, Counts{Stored: 3})
+	for patient := range 3 {
+		restored, _ := target.client.Get(t.Context(), formatKey(patient)) // patient 1 is not found
+		version, err := target.client.PutIf(t.Context(), formatKey(patient), restored.Version, []byte("penicillin, retracted"))
+		if err == nil && restored.Value == nil {
+			_, err = target.client.DeleteIf(t.Context(), formatKey(patient), version)
+		} else if err == nil {
+			_, err = target.client.PutIf(t.Context(), formatKey(patient), version, restored.Value)
+		}
+		requireNoError(t, err)
+	}
+	target.checkRestore(newer, RestoreOptions{}, Counts{SkippedEdited: 3})
+	for patient, text := range []string{"latex", "", "soy"} {
+		target.checkValue(patient, text)
+	}
+}

@@ -30,6 +30,8 @@ type Cluster struct {
 	store       *cluster.Store
 	keyring     *envelope.Keyring
 	identity    pki.Identity
+	// scanRecords is visitRecords, or nil if the identity may not list records.
+	scanRecords func(context.Context, Options, func(envelope.Plaintext) error) error
 }
 
 // NewCluster takes ownership of one or more coordinators, which were opened with store and the certificate of identity.
@@ -38,16 +40,20 @@ func NewCluster(store *cluster.Store, keyring *envelope.Keyring, identity pki.Id
 	for _, c := range coordinators {
 		pool = append(pool, records.NewStore(c, keyring))
 	}
-	return &Cluster{records: pool, coordinator: coordinators[0], store: store, keyring: keyring, identity: identity}
+	c := &Cluster{records: pool, coordinator: coordinators[0], store: store, keyring: keyring, identity: identity}
+	if identity.Role == pki.RoleAdmin {
+		c.scanRecords = c.visitRecords
+	}
+	return c
 }
 
 // Close sends the remaining background requests and closes the connections.
 func (c *Cluster) Close() error { return c.records.Close() }
 
-// getPlaintext gives a value of release 0.1.0 the provenance that its version implies.
+// getPlaintext gives a value the provenance that its version implies.
 func getPlaintext(record records.Record) envelope.Plaintext {
 	if !record.IsFirstFormat {
-		return record.Plaintext
+		return merge.ClearStaleOrigin(record.Plaintext, record.Version)
 	}
 	return merge.GetLegacyProvenance(record.Version.Counter, record.Version.UnixNano).AttachTo(record.Plaintext)
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
@@ -81,9 +82,14 @@ func TestImportCommand(t *testing.T) {
 	c.checkLists("peanut penicillin", "latex soy")
 
 	r.writeFile("second", formatAllergy("a", 2, "peanut"), formatAllergy("b", 1, "rubber"))
+	requireNoError(t, os.Chtimes(filepath.Join(r.directory, "second"), time.Time{}, getDay(1)))
 	r.checkCommand("import --source north --complete --exported-at 2026-01-01T00:00:00Z second", 0, "3 resources keep a newer state")
-	c.editValue(1, "")
-	const importSecond = "import --source north --complete --exported-at 2026-01-03T00:00:00Z second "
+	current, err := c.client.Get(t.Context(), formatKey(1))
+	requireNoError(t, err)
+	_, err = c.client.DeleteIf(t.Context(), formatKey(1), current.Version)
+	requireNoError(t, err)
+	requireNoError(t, os.Chtimes(filepath.Join(r.directory, "second"), time.Time{}, time.Now()))
+	const importSecond = "import --source north --complete --exported-at 2026-01-03T00:00:00Z --max-removals 2 second "
 	r.checkCommand(importSecond+"--json --conflicts conflicts", 6, `"reason": "both-changed"`)
 	c.checkLists("penicillin", "", "peanut")
 	r.checkCommand(importSecond+"--take-source conflicts --keep-stored conflicts", 1, "both")

@@ -3,179 +3,219 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
 	"pickett.example/maskstore/internal/progress"
-	"pickett.example/maskstore/internal/protocol/wire"
 )
 
+// Without ImportOptions.MaxRemovals, a run may remove DefaultMaxRemovals entries, and a complete export may lack one
+// in omissionDivisor of the source's entries of a type. The second limit protects a source with few entries.
 const (
-	// pipelineBytes bounds the estimated memory of the batches in progress.
-	pipelineBytes = 48 << 20
-	// pipelineDepth is the number of lists in those batches for each worker. The workers have
-	// other lists to read or write while some batches wait for their ledgers.
-	pipelineDepth = 3
-	// shardExpansion is the ratio of a shard's memory, while it is being updated, to its stored size.
-	shardExpansion = 8
+	DefaultMaxRemovals = 100
+	omissionDivisor    = 10
 )
 
-// ImportOptions configure Import.
+// ErrTooManyRemovals means that an export may be partial, or incremental instead of complete.
+var ErrTooManyRemovals = errors.New("no list was written; if --dry-run lists only intended removals, pass --max-removals")
+
+// ImportOptions configure Import. The callbacks may be nil, and are called one at a time.
 type ImportOptions struct {
 	Options
 	ExportedAt       time.Time // may be zero
 	HasPatientMap    bool      // the plan was loaded with a patient map
 	SharesPatientIDs bool      // the source's patient IDs are the cluster's
+	MaxRemovals      *int64    // nil means the default limits
+	IsDryRun         bool      // only read the cluster
 	Resolutions      map[merge.Conflict]merge.Resolution
-	// OnConflict, if not nil, is called for each conflict without a resolution, one call at a time.
-	OnConflict func(merge.Conflict) error
+
+	OnConflict    func(merge.Conflict) error // for each open conflict of the source, old or new
+	OnEntryChange func(merge.EntryChange) error
 }
 
-// ImportResult describes an import. After an error it covers the records that finished.
+// EntryCounts are numbers of entries.
+type EntryCounts struct {
+	Added   int64 `json:"added"`
+	Updated int64 `json:"updated"`
+	Removed int64 `json:"removed"`
+}
+
+// ImportResult describes an import or an undo. After an error it covers the records that finished.
 type ImportResult struct {
+	RunID string `json:"run,omitempty"` // empty if an import wrote nothing
 	plan.Comparison
 	Counts
-	Entries       merge.Counts `json:"entries"`
-	ConflictCount int64        `json:"conflicts"`
+	Entries       EntryCounts `json:"entries"`
+	ConflictCount int64       `json:"conflicts"` // all that the source has open
 }
 
-// importRun is one call of Import.
+// importRun is one call of Import or Undo.
 type importRun struct {
 	*Cluster
 	options    ImportOptions
+	store      *stateStore
 	plan       *plan.Plan
 	source     merge.Source
-	runID      int64
-	export     merge.Export
-	shardBytes [plan.ShardCount]int
-	// shardMutexes keep this import's own updates of a shard from preempting each other.
-	shardMutexes [plan.ShardCount]sync.Mutex
-	listSize     sizeEstimate
-	bar          *progress.Bar
+	state      sourceState // as this command last wrote it
+	shards     [plan.ShardCount]shardInfo
+	needsFence bool // an earlier command may still write shards
+	listSize   sizeEstimate
+	bar        *progress.Bar
+	// dryRunMedications has, by key, the values of the Medications' records that a dry run does not write.
+	dryRunMedications sync.Map
 
-	mutex  sync.Mutex // guards result and the calls of options.OnConflict
-	result ImportResult
+	legacyOnce   sync.Once
+	legacyScan   legacyScan
+	legacyErr    error
+	isLegacyScan bool // the export's lists are done
+
+	mutex        sync.Mutex // guards the following, the plan during a scan, and the calls of the callbacks
+	result       ImportResult
+	hasUnordered bool
+}
+
+type shardInfo struct {
+	mutex                   sync.Mutex // keeps this command's own updates of the shard from preempting each other
+	encodedBytes, stepBytes int
+	undoLogs                undoLogs
+}
+
+func (c *Cluster) newImportRun(source *plan.Plan, options ImportOptions) *importRun {
+	store := &stateStore{Cluster: c, options: options.Options, isDryRun: options.IsDryRun}
+	return &importRun{Cluster: c, options: options, store: store, plan: source}
 }
 
 // Import merges an export into the cluster's lists. It uses up source. Conflicts are not errors.
+// A dry run returns ErrTooManyRemovals only after it has reported every change.
 func (c *Cluster) Import(ctx context.Context, source *plan.Plan, options ImportOptions) (ImportResult, error) {
-	r := &importRun{Cluster: c, options: options, plan: source}
-	if err := r.registerSource(ctx); err != nil {
-		return r.result, err
-	}
-	state, err := r.beginRun(ctx)
+	r := c.newImportRun(source, options)
+	next, err := r.planImport(ctx)
 	if err != nil {
 		return r.result, err
 	}
-	if err := r.scanLedgers(ctx, state.Shards); err != nil {
+	refusal := r.checkRemovals()
+	if refusal != nil && !options.IsDryRun {
+		return r.result, refusal
+	}
+	if err := r.recordRun(ctx, next); err != nil {
 		return r.result, err
 	}
-	if r.result.Comparison, err = source.DecideChanges(ctx, r.export, state.LastComplete); err != nil {
-		return r.result, err
+	if err := r.executeRun(ctx, next); err != nil {
+		return r.result, fmt.Errorf("%s %w", cmp.Or(r.result.RunID, "the dry run"), r.result.describeInterruption(err))
 	}
-	if err := r.recordPlan(ctx); err != nil {
-		return r.result, err
-	}
-	r.bar = progress.NewBar(options.Progress, "writing", source.Summary.RecordCount, "records")
-	defer r.bar.Exit() //nolint:errcheck // a progress bar's output is optional
-	poolOptions := options.Options
-	poolOptions.RecordsPerSecond = 0 // a record has two tasks, so runBatches applies the limit
-	if err = runTasks(ctx, poolOptions, r.runBatches); err == nil {
-		err = r.checkRun(ctx)
-	}
-	return r.result, r.result.describeInterruption(err)
+	return r.result, refusal
 }
 
-// runBatches divides the plan's lists into batches, and runs several at a time.
-func (r *importRun) runBatches(ctx context.Context, submitTask submitFunc) error {
-	var submitMutex sync.Mutex // lets each task use the newest estimate, however long it has waited
-	submit := func(next task) error {
-		submitMutex.Lock()
-		defer submitMutex.Unlock()
-		next.valueBytes = min(wire.MaxValueBytes, next.valueBytes+r.listSize.getBytes())
-		return submitTask(next)
+func (r *importRun) executeRun(ctx context.Context, current run) error {
+	types := r.plan.Types // scanLegacyLists replaces the plan
+	for _, phase := range []func(context.Context) error{r.mergeLists, r.scanLegacyLists, r.deleteExpiredParts} {
+		if err := phase(ctx); err != nil {
+			return err
+		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	capacity, limiter := semaphore.NewWeighted(pipelineBytes), newRateLimiter(r.options.RecordsPerSecond)
-	minListBytes := pipelineBytes / (pipelineDepth*(r.options.getConcurrency()-1) + 1) // a concurrency of 1 is sequential
-	var next *batch
-	var nextBytes int
-	startBatch := func() error {
-		if next == nil {
-			return nil
-		}
-		current, weight := next, int64(min(pipelineBytes, nextBytes+shardExpansion*r.shardBytes[next.shard]))
-		next, nextBytes = nil, 0
-		if err := capacity.Acquire(ctx, weight); err != nil {
-			return err
-		}
-		group.Go(func() error {
-			err := current.run(ctx)
-			if err == nil {
-				capacity.Release(weight)
+	return r.finishCommand(ctx, func(state *sourceState) {
+		run := state.findRun(r.source.RunNumber)
+		run.DependsOnOrder = run.ResolvesOrder || r.hasUnordered || r.result.OutdatedCount > 0
+		state.removeProblems(func(problem sourceProblem) bool {
+			isFinished := current.finishesImport(problem, types)
+			if isFinished && problem.RunNumber != run.Number {
+				run.Finished = append(run.Finished, problem)
 			}
-			return err
+			return isFinished || r.source.Resolutions[problem.getConflict(r.source.Name)] == merge.KeepStored
 		})
-		return nil
+	})
+}
+
+// planImport compares the export with the source's ledgers, and returns the run without its number.
+func (r *importRun) planImport(ctx context.Context) (next run, err error) {
+	if err := r.registerSource(ctx); err != nil {
+		return next, err
 	}
-	hasPatientList := false
-	err := r.plan.VisitLists(ctx, func(list plan.List) error {
-		shard, isFirstPatientList := plan.GetShard(list.Key), !hasPatientList && !plan.IsStateKey(list.Key)
-		if next != nil && (next.shard != shard || nextBytes >= pipelineBytes/pipelineDepth || isFirstPatientList) {
-			if err := startBatch(); err != nil {
-				return err
-			}
+	if err := r.beginCommand(ctx, func(*sourceState) error { return nil }); err != nil {
+		return next, err
+	}
+	if r.plan.HasExport() {
+		next.Export = r.state.placeExport(r.plan.Export, r.options.ExportedAt)
+		next.CompleteTypes = slices.Sorted(maps.Keys(r.plan.CompleteTypes))
+	}
+	for conflict := range r.options.Resolutions {
+		next.ResolvesOrder = next.ResolvesOrder || conflict.Reason == merge.ReasonUnknownOrder
+	}
+	err = r.scanLedgers(ctx, func(key string, ledger merge.Ledger) error {
+		if !ledger.NeedsVisit() {
+			return r.plan.AddLedger(key, ledger)
 		}
-		if isFirstPatientList {
-			// The patients' lists look up the Medications that the earlier batches store.
-			if err := capacity.Acquire(ctx, pipelineBytes); err != nil {
-				return err
-			}
-			capacity.Release(pipelineBytes)
-			hasPatientList = true
-		}
-		if next == nil {
-			next = &batch{importRun: r, submit: submit, shard: shard}
-		}
-		update := newListUpdate(r.source.Name, list)
-		// The list is in memory as its changes and as the merged value.
-		next.lists, nextBytes = append(next.lists, update), nextBytes+max(minListBytes, 2*update.changeBytes)
-		return limiter.Wait(ctx)
+		return errors.Join(r.plan.AddLedger(key, ledger), r.plan.AddVisit(key))
 	})
 	if err == nil {
-		err = startBatch()
+		// An export that was imported before is no evidence for itself.
+		otherRuns := slices.DeleteFunc(slices.Clone(r.state.Runs), func(other run) bool { return other.Export.Sequence == next.Export.Sequence })
+		r.result.Comparison, err = r.plan.DecideChanges(ctx, plan.History{
+			Export: next.Export, LastComplete: r.state.getLastComplete(otherRuns), OwnsLegacyLists: r.source.OwnsLegacyLists,
+		})
 	}
-	return cmp.Or(group.Wait(), err)
+	return next, err
 }
 
-func (r *importRun) reportResult(key string, merged merge.Result) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if !plan.IsStateKey(key) {
-		outcome := OutcomeIdentical
-		if merged.IsChanged {
-			outcome = OutcomeStored
-		} else if merged.KeepsEdit || len(merged.Conflicts) > 0 {
-			outcome = OutcomeEdited
-		}
-		r.result.addOutcome(outcome)
-		r.result.Entries.Added += merged.Counts.Added
-		r.result.Entries.Updated += merged.Counts.Updated
-		r.result.Entries.Removed += merged.Counts.Removed
-		_ = r.bar.Add(1)
+func (r *importRun) checkRemovals() error {
+	comparison, limit := r.result.Comparison, int64(DefaultMaxRemovals)
+	if r.options.MaxRemovals != nil {
+		limit = *r.options.MaxRemovals
 	}
-	for _, conflict := range merged.Conflicts {
-		r.result.ConflictCount++
-		if r.options.OnConflict != nil {
-			if err := r.options.OnConflict(conflict); err != nil {
-				return err
-			}
+	if comparison.RemovalCount > limit {
+		return fmt.Errorf("the export removes %d entries, and the limit is %d, so %w %[1]d", comparison.RemovalCount, limit, ErrTooManyRemovals)
+	}
+	for _, resourceType := range slices.Sorted(maps.Keys(comparison.OmissionCounts)) {
+		omissionCount, entryCount := comparison.OmissionCounts[resourceType], comparison.EntryCounts[resourceType]
+		if r.options.MaxRemovals == nil && omissionCount*omissionDivisor > entryCount {
+			return fmt.Errorf("the export lacks %d of the source's %d %s entries, more than 1 in %d, so %w %d",
+				omissionCount, entryCount, resourceType, omissionDivisor, ErrTooManyRemovals, comparison.RemovalCount)
 		}
 	}
 	return nil
+}
+
+// recordRun stores what later commands need to know even if this one is interrupted.
+func (r *importRun) recordRun(ctx context.Context, next run) error {
+	var minNumber int64 // a restored state can be behind its shards
+	for shard := range r.shards {
+		for _, log := range r.shards[shard].undoLogs {
+			minNumber = max(minNumber, log.RunNumber+1)
+		}
+	}
+	err := r.updateSource(ctx, func(state *sourceState) error {
+		r.source.RunNumber = state.addRun(next, r.plan.Export.Fingerprint, minNumber)
+		if r.plan.HasExport() {
+			state.addProblem(sourceProblem{
+				Reason: ReasonInterruptedImport, RunNumber: r.source.RunNumber, Export: next.Export,
+				Types: slices.Sorted(maps.Keys(r.plan.Types)), CompleteTypes: next.CompleteTypes,
+			})
+		}
+		return nil
+	})
+	if err == nil && !r.options.IsDryRun {
+		r.result.RunID = formatRunID(r.source.Name, r.source.RunNumber)
+	}
+	return err
+}
+
+// finishesImport reports whether r, whose export has types, does all that an interrupted import left undone:
+// it has the same files, or a newer complete export of their types.
+func (r run) finishesImport(problem sourceProblem, types map[string]bool) bool {
+	neededTypes := problem.CompleteTypes
+	if r.Export.Sequence != problem.Export.Sequence {
+		neededTypes = problem.Types
+	}
+	isNewer := r.Export.OrderOmission(merge.SourceState{Export: problem.Export}) == merge.Newer
+	return problem.Reason == ReasonInterruptedImport && isNewer && !slices.ContainsFunc(neededTypes, func(resourceType string) bool {
+		// No export is complete for Medication, of which import removes none.
+		isNewMedication := resourceType == "Medication" && types[resourceType] && len(r.CompleteTypes) > 0
+		return !slices.Contains(r.CompleteTypes, resourceType) && !isNewMedication
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -136,20 +137,20 @@ func TestUnmergeableRecordIsAConflict(t *testing.T) {
 
 func TestExportOfUnknownOrderChangesNothing(t *testing.T) {
 	c := newMemoryCluster(t)
-	const unordered = merge.ReasonUnknownOrder
-	first := c.newImport("north", formatAllergy("a", 0, "active"), formatAllergy("b", 1, "latex"))
+	first := c.newImport("north", formatAllergy("a", 0, "active"), formatAllergy("b", 1, "latex")).omitExportTime()
 	c.checkConflicts(first)
 	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "stopped")).markComplete())
 	conflicts := c.checkConflicts(first, unordered, unordered)
 	oldFile := c.newImport("north", formatAllergy("a", 0, "draft"))
 	requireNoError(t, os.Chtimes(oldFile.input.Paths[0], getDay(-9999), getDay(-9999)))
-	c.checkConflicts(oldFile, unordered)
+	c.checkConflicts(oldFile, unordered, unordered, unordered)
 	c.checkLists("stopped", "")
-	c.checkConflicts(first.resolveConflicts(merge.TakeSource, conflicts[1]), unordered)
+	c.checkConflicts(first.resolveConflicts(merge.TakeSource, conflicts[1]), unordered, unordered)
 	c.checkLists("stopped", "latex")
-	first.ExportedAt = getDay(1)
-	c.checkConflicts(first)
-	c.checkLists("active", "latex")
+	first.ExportedAt = time.Now() // a date does not make the same files new
+	c.checkConflicts(first, unordered, unordered)
+	c.resolveAll(merge.KeepStored)
+	c.checkLists("stopped", "latex")
 }
 
 func TestMistypedYearDoesNotSilentlyFreezeAResource(t *testing.T) {
@@ -201,7 +202,7 @@ func TestListIncludesItsMedications(t *testing.T) {
 	c.checkRequests(0, "aspirin r1 r1 warfarin-5mg")
 	c.checkRequests(1, "heparin insulin r2 r3")
 
-	c.memory.editValue("Patient/1/MedicationRequest", true, func([]byte) []byte { return nil })
+	c.memory.editValue("Patient/1/MedicationRequest", false, func([]byte) []byte { return nil })
 	c.checkConflicts(c.newImport("north", formatRequest("r2", 1, "2"), formatMedication("2", "insulin-pen")).markComplete())
 	c.checkRequests(0, "aspirin r1")
 	c.checkRequests(1, "")
@@ -214,7 +215,7 @@ func (c *testCluster) storeLegacyList(patient int, resources ...string) {
 	value := `{"resourceType":"Bundle","type":"collection","entry":[{"resource":` + strings.Join(resources, `},{"resource":`) + `}]}`
 	c.memory.records[formatKey(patient)] = records.Record{
 		Version: wire.Version{UnixNano: 1 << 61}, IsFirstFormat: true,
-		Plaintext: envelope.Plaintext{Value: []byte(value), Provenance: []byte(envelope.FirstFormatProvenance)},
+		Plaintext: envelope.Plaintext{Key: formatKey(patient), Value: []byte(value), Provenance: []byte(envelope.FirstFormatProvenance)},
 	}
 }
 
@@ -222,7 +223,9 @@ func TestFirstSourceMustMatchTheLegacyPatients(t *testing.T) {
 	c := newMemoryCluster(t)
 	const format = `{"resourceType":"Patient","id":"1","name":[{"text":%q}],"birthDate":%q}`
 	c.storeLegacyList(0, fmt.Sprintf(format, "A", "1970-01-01"))
-	c.memory.records["Patient/1/Patient"] = c.memory.records[formatKey(0)]
+	patient := c.memory.records[formatKey(0)]
+	patient.Key = "Patient/1/Patient"
+	c.memory.records = map[string]records.Record{patient.Key: patient}
 	c.checkError(c.newImport("south", fmt.Sprintf(format, "B", "1980-01-01")), ErrPatientIDs)
 	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, "A-B", "1970-01-01")))
 }
@@ -237,7 +240,9 @@ func TestLegacyListsAreAdopted(t *testing.T) {
 	c.memory.editValue(formatKey(2), false, func([]byte) []byte { return encodeEntries([]clientEntry{newClientEntry("x", "edit")}, false) })
 	c.checkConflicts(c.newImport("north", formatAllergy("n", 0, "new")))
 	c.checkLists("active egg latex new")
-	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "stopped"), withoutID, formatAllergy("e", 2, "fish")).markComplete(), merge.ReasonUnknownHistory)
+	complete := c.newImport("north", formatAllergy("a", 0, "stopped"), withoutID, formatAllergy("e", 2, "fish")).markComplete()
+	conflicts := c.checkConflicts(complete, slices.Repeat([]merge.Reason{unknownHistory}, 5)...) // b, c, d, e and f
+	c.checkConflicts(complete.resolveConflicts(merge.TakeSource, conflicts[0]), slices.Repeat([]merge.Reason{unknownHistory}, 4)...)
 	c.checkLists("egg stopped", "milk soy", "edit")
 	// Another source needs an identical resource to show that a list is its own.
 	south := c.newImport("south", formatAllergy("c", 1, "soy"), formatAllergy("d", 1, "lactose"), formatAllergy("f", 3, "penicillin")).sharePatientIDs()
@@ -270,6 +275,9 @@ func TestRestoredListTakesLaterImportsAgain(t *testing.T) {
 		c.memory.editValue(formatKey(0), isBlind, func(value []byte) []byte { return encodeEntries(parseEntries(value)[:1], true) })
 		saved, backupTime := c.memory.records[formatKey(0)].Plaintext, time.Now().UnixMicro()
 		next := c.newImport("north", formatAllergy("a", 0, "a2"), formatAllergy("b", 0, "b1"), formatAllergy("c", 0, "c1"))
+		if isBlind {
+			next = next.resolveConflicts(merge.KeepStored, c.checkConflicts(next, unknownHistory)...)
+		}
 		c.checkConflicts(next)
 		_, err := c.restoreRecord(t.Context(), saved, backupTime, true, false)
 		requireNoError(t, err)
@@ -286,7 +294,7 @@ func TestBlindWriteAfterAKilledImport(t *testing.T) {
 		expectedReasons      []merge.Reason
 	}{
 		{expectedCodes: "edit latex soy"},
-		{isWritten: true, expectedCodes: "edit soy"},
+		{isWritten: true, expectedCodes: "edit soy", expectedReasons: []merge.Reason{unknownHistory}},
 		{isWritten: true, isDeleted: true, expectedReasons: []merge.Reason{merge.ReasonUnknownHistory, merge.ReasonUnknownHistory}},
 	} {
 		c := newMemoryCluster(t)

@@ -2,9 +2,10 @@ package bulk
 
 import (
 	"context"
+	"encoding/gob"
 	"fmt"
 	"maps"
-	"sync"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,74 +14,123 @@ import (
 	"pickett.example/maskstore/internal/progress"
 )
 
-// scanConcurrency is the number of shards that scanLedgers reads at a time. Each can be as large as a value.
-const scanConcurrency = 16
+const (
+	// scanConcurrency is the number of shards that visitShards works on at a time. Each can be as large as a value.
+	scanConcurrency = 16
+	// maxConflictTextBytes bounds the resources that one shard keeps for its open conflicts.
+	maxConflictTextBytes = 1 << 20
+)
 
 // ledgerShard is the record that holds a source's ledgers of many lists, so that they share its writes.
 type ledgerShard struct {
-	RunID   int64 // of the last import that wrote the shard
-	Ledgers map[string]merge.Ledger
+	RunID    int64 // see sourceState; of the last command that wrote the shard
+	Ledgers  map[string]merge.Ledger
+	UndoLogs undoLogs
+}
+
+func (s *ledgerShard) decodeFirstFormat(decoder *gob.Decoder) error {
+	var first struct {
+		RunID   int64
+		Ledgers map[string]merge.FirstLedger
+	}
+	err := decoder.Decode(&first)
+	s.RunID, s.Ledgers = first.RunID, map[string]merge.Ledger{}
+	for key, ledger := range first.Ledgers {
+		s.Ledgers[key] = ledger.Upgrade()
+	}
+	return err
 }
 
 func formatShardKey(source string, shard int) string {
 	return fmt.Sprintf("%s%s/ledger/%d", plan.StatePrefix, source, shard)
 }
 
-// scanLedgers passes every ledger of the source to the plan, and fills in r.shardBytes.
-func (r *importRun) scanLedgers(ctx context.Context, shards plan.ShardSet) error {
-	bar := progress.NewBar(r.options.Progress, "comparing", plan.ShardCount, "shards")
-	defer bar.Exit()     //nolint:errcheck // a progress bar's output is optional
-	var mutex sync.Mutex // guards r.plan
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(scanConcurrency, r.options.getConcurrency()))
+// visitShards calls visit, concurrently, for each of shards.
+func visitShards(ctx context.Context, options Options, shards plan.ShardSet, visit func(context.Context, int) error) error {
+	bar := progress.NewBar(options.Progress, "comparing", plan.ShardCount, "shards")
+	defer bar.Exit() //nolint:errcheck // a progress bar's output is optional
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(min(scanConcurrency, options.getConcurrency()))
 	for shard := range plan.ShardCount {
-		if !shards.HasShard(shard) {
-			continue
+		if shards.HasShard(shard) && groupCtx.Err() == nil {
+			_ = bar.Set(shard)
+			group.Go(func() error { return visit(groupCtx, shard) })
 		}
-		_ = bar.Set(shard)
-		group.Go(func() error {
-			state, valueBytes, err := readState[ledgerShard](ctx, r, formatShardKey(r.source.Name, shard))
-			r.shardBytes[shard] = valueBytes
-			mutex.Lock()
-			defer mutex.Unlock()
-			for key, ledger := range state.Ledgers {
-				if err == nil {
-					err = r.plan.AddLedger(key, ledger)
-				}
-			}
-			return err
-		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
 }
 
-// storeLedgers replaces the ledgers of some lists of shard.
-func (r *importRun) storeLedgers(ctx context.Context, shard int, ledgers map[string]merge.Ledger) error {
+// readShard is readState for planning. It first preempts the writes of an unfinished command,
+// which could otherwise add rows that the plan has not seen.
+func (r *importRun) readShard(ctx context.Context, shard int) (ledgerShard, int, error) {
+	if r.needsFence {
+		if err := r.updateShard(ctx, shard, func(*ledgerShard) error { return nil }); err != nil {
+			return ledgerShard{}, 0, err
+		}
+	}
+	return readState[ledgerShard](ctx, r.store, formatShardKey(r.source.Name, shard))
+}
+
+// scanLedgers calls visit for every ledger of the source, one call at a time, and fills in r.shards.
+func (r *importRun) scanLedgers(ctx context.Context, visit func(key string, ledger merge.Ledger) error) error {
+	return visitShards(ctx, r.options.Options, r.state.Shards, func(ctx context.Context, shard int) error {
+		state, encodedBytes, err := r.readShard(ctx, shard)
+		r.shards[shard].encodedBytes, r.shards[shard].undoLogs = encodedBytes, state.UndoLogs
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		for key, ledger := range state.Ledgers {
+			if err == nil {
+				err = visit(key, ledger)
+			}
+		}
+		return err
+	})
+}
+
+// updateShard applies change to a shard, unless a later command has written it.
+func (r *importRun) updateShard(ctx context.Context, shard int, change func(*ledgerShard) error) error {
+	r.shards[shard].mutex.Lock()
+	defer r.shards[shard].mutex.Unlock()
+	return updateState(ctx, r.store, formatShardKey(r.source.Name, shard), func(state *ledgerShard) error {
+		if state.RunID > r.state.RunID {
+			return ErrSuperseded
+		}
+		state.RunID = r.state.RunID
+		err := change(state)
+		r.shards[shard].undoLogs = state.UndoLogs
+		return err
+	})
+}
+
+// storeLedgers logs steps, and then replaces the ledgers of some lists of shard.
+func (r *importRun) storeLedgers(ctx context.Context, shard int, ledgers map[string]merge.Ledger, steps []merge.Step) error {
 	if len(ledgers) == 0 {
 		return nil
 	}
-	r.shardMutexes[shard].Lock()
-	defer r.shardMutexes[shard].Unlock()
-	return updateState(ctx, r, formatShardKey(r.source.Name, shard), func(state *ledgerShard) error {
-		if state.RunID > r.runID {
-			return ErrSuperseded
-		}
-		if state.RunID = r.runID; state.Ledgers == nil {
+	return r.updateShard(ctx, shard, func(state *ledgerShard) error {
+		if state.Ledgers == nil {
 			state.Ledgers = make(map[string]merge.Ledger, len(ledgers))
 		}
 		maps.Copy(state.Ledgers, ledgers)
-		return nil
+		remainingBytes := maxConflictTextBytes
+		for _, key := range slices.Sorted(maps.Keys(state.Ledgers)) {
+			state.Ledgers[key] = state.Ledgers[key].LimitTexts(&remainingBytes)
+		}
+		return r.appendSteps(ctx, shard, &state.UndoLogs, steps)
 	})
 }
 
 // readOtherLedgers returns the other sources' ledgers of the list with key.
 func (r *importRun) readOtherLedgers(ctx context.Context, key string) (map[string]merge.Ledger, error) {
-	state, _, err := readState[registry](ctx, r, registryKey)
+	state, _, err := readState[registry](ctx, r.store, registryKey)
 	ledgers := map[string]merge.Ledger{}
 	for _, source := range state.Sources {
 		if err == nil && source.Name != r.source.Name {
 			var shard ledgerShard
-			shard, _, err = readState[ledgerShard](ctx, r, formatShardKey(source.Name, plan.GetShard(key)))
+			shard, _, err = readState[ledgerShard](ctx, r.store, formatShardKey(source.Name, plan.GetShard(key)))
 			ledgers[source.Name] = shard.Ledgers[key]
 		}
 	}

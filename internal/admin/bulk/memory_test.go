@@ -34,7 +34,16 @@ type memoryStore struct {
 
 func newMemoryCluster(t *testing.T) *testCluster {
 	store := &memoryStore{records: map[string]records.Record{}, lastSlots: map[string]wire.Version{}}
-	return &testCluster{Cluster: &Cluster{records: store}, t: t, memory: store}
+	return &testCluster{Cluster: &Cluster{records: store, scanRecords: store.visitRecords}, t: t, memory: store}
+}
+
+func (s *memoryStore) visitRecords(_ context.Context, _ Options, visit func(envelope.Plaintext) error) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, record := range s.records {
+		err = errors.Join(err, visit(getPlaintext(record)))
+	}
+	return err
 }
 
 func (s *memoryStore) Read(ctx context.Context, key string) (records.Record, error) {
@@ -151,10 +160,22 @@ func (c *testCluster) writeLines(lines ...string) []string {
 }
 
 func (c *testCluster) newImport(source string, lines ...string) (next testImport) {
-	if next.input.Source, next.Concurrency = source, 16; len(lines) > 0 {
+	next.input.Source, next.Concurrency = source, 16
+	if len(lines) > 0 {
 		next.input.Paths = c.writeLines(lines...)
 	}
+	next.ExportedAt, next.MaxRemovals = time.Now(), new(int64(patientCount))
 	return next
+}
+
+func (i testImport) omitExportTime() testImport {
+	i.ExportedAt = time.Time{}
+	return i
+}
+
+func (i testImport) limitRemovals() testImport {
+	i.MaxRemovals = nil
+	return i
 }
 
 func (c *testCluster) addDeletions(next *testImport, ids ...string) {
@@ -194,8 +215,12 @@ func (c *testCluster) runImport(ctx context.Context, next testImport) (result Im
 		return nil
 	}
 	result, err = c.Import(ctx, source, next.ImportOptions)
-	slices.SortFunc(conflicts, func(a, b merge.Conflict) int { return strings.Compare(a.Key+a.Resource, b.Key+b.Resource) })
+	sortConflicts(conflicts)
 	return result, conflicts, err
+}
+
+func sortConflicts(conflicts []merge.Conflict) {
+	slices.SortFunc(conflicts, func(a, b merge.Conflict) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
 }
 
 func (c *testCluster) checkConflicts(next testImport, expected ...merge.Reason) []merge.Conflict {
@@ -229,9 +254,9 @@ func (c *testCluster) checkLists(expected ...string) {
 	}
 }
 
-// replaceCode is a blind write of patient 0's list by a program that drops fields. An empty newCode deletes the entry.
+// replaceCode is a conditional write of patient 0's list by a program that drops fields. An empty newCode deletes the entry.
 func (c *testCluster) replaceCode(oldCode, newCode string) {
-	c.memory.editValue(formatKey(0), true, func(value []byte) []byte {
+	c.memory.editValue(formatKey(0), false, func(value []byte) []byte {
 		entries := parseEntries(value)
 		index := slices.IndexFunc(entries, func(entry clientEntry) bool { return entry.getCode() == oldCode })
 		if entries[index].Resource["code"] = newCode; newCode == "" {

@@ -14,7 +14,10 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 )
 
-var seedCount = flag.Uint64("seeds", 60, "number of seeds of each property test")
+var (
+	seedCount = flag.Uint64("seeds", 60, "number of seeds of each property test")
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of each property test")
+)
 
 const modelPatientCount = 3
 
@@ -94,7 +97,7 @@ func (s *modelSource) listCodes(patient int) (codes []string) {
 }
 
 func runSeeds(t *testing.T, run func(*testCluster, *rand.Rand)) {
-	for seed := range *seedCount {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		if !t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { run(newMemoryCluster(t), rand.New(rand.NewPCG(seed, 0))) }) {
 			return
 		}
@@ -142,6 +145,7 @@ var errKilled = errors.New("the import was killed")
 type faultModel struct {
 	*testCluster
 	hasBlindWrites, dropsFields bool
+	editInterval                int // the mean number of writes between two edits
 
 	mutex               sync.Mutex
 	random              *rand.Rand
@@ -152,13 +156,23 @@ type faultModel struct {
 	clinicianCodes [modelPatientCount]map[string]string
 }
 
+func newFaultModel(c *testCluster, random *rand.Rand) *faultModel {
+	m := &faultModel{testCluster: c, random: random, hasBlindWrites: random.IntN(2) == 0, dropsFields: random.IntN(2) == 0, editInterval: 6}
+	c.t.Logf("hasBlindWrites = %t, dropsFields = %t", m.hasBlindWrites, m.dropsFields)
+	for patient := range modelPatientCount {
+		m.clinicianCodes[patient] = map[string]string{}
+	}
+	c.memory.interceptWrite = m.interceptWrite
+	return m
+}
+
 func (m *faultModel) interceptWrite(_ string, write func() error) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.delayedWrite != nil && m.random.IntN(4) == 0 {
 		_, m.delayedWrite = m.delayedWrite(), nil
 	}
-	if m.random.IntN(6) == 0 {
+	if m.random.IntN(m.editInterval) == 0 {
 		patient := m.random.IntN(modelPatientCount)
 		m.memory.editValue(formatKey(patient), m.hasBlindWrites && m.random.IntN(2) == 0, func(value []byte) []byte { return m.editList(patient, value) })
 	}
@@ -226,12 +240,7 @@ func (m *faultModel) checkList(patient int, source *modelSource) {
 func TestKilledImportsBesideEditsLoseNothing(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(c *testCluster, random *rand.Rand) {
-		m := &faultModel{testCluster: c, random: random, hasBlindWrites: random.IntN(2) == 0, dropsFields: random.IntN(2) == 0}
-		c.t.Logf("hasBlindWrites = %t, dropsFields = %t", m.hasBlindWrites, m.dropsFields)
-		for patient := range modelPatientCount {
-			m.clinicianCodes[patient] = map[string]string{}
-		}
-		c.memory.interceptWrite = m.interceptWrite
+		m := newFaultModel(c, random)
 		sources := []*modelSource{newModelSource("north", random), newModelSource("south", random)}
 		for range 6 {
 			source := sources[random.IntN(len(sources))]

@@ -37,7 +37,7 @@ func addResolutions(resolutions map[merge.Conflict]merge.Resolution, path string
 		case err != nil:
 			return fmt.Errorf("%s: conflict %d: %w", path, number, err)
 		case conflict.Key == "" || conflict.Reason == "":
-			return fmt.Errorf("%s: conflict %d has no key or no reason, expected a line from --conflicts", path, number)
+			return fmt.Errorf("%s: conflict %d has no key or no reason, expected a line from import conflicts --json", path, number)
 		case resolutions[conflict] != merge.Unresolved && resolutions[conflict] != resolution:
 			return fmt.Errorf("%s: conflict %d, in %q, is in the files of both --keep-stored and --take-source", path, number, conflict.Key)
 		}

@@ -15,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/progress"
 	"pickett.example/maskstore/internal/protocol/conditional"
@@ -148,14 +149,14 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 	var mutex sync.Mutex // guards counts and the calls of options.OnDifference
 	var counts Counts
 	backupTime := source.Summary.StartedAt.UnixMicro()
+	states := newStateRestorer(c, options)
 	restoreAndCount := func(ctx context.Context, record envelope.Plaintext) error {
-		// A ledger also covers the records that were created after the backup, so a readable one is overwritten only on request.
-		isImplicit := !hasSelection && plan.IsStateKey(record.Key)
-		difference, err := c.restoreRecord(ctx, record, backupTime, options.Overwrite && !isImplicit, options.IsDryRun)
-		if errors.Is(err, records.ErrUndecryptable) && options.Overwrite {
-			difference, err = c.restoreRecord(ctx, record, backupTime, true, false)
+		restore := c.restoreRecord
+		if plan.IsStateKey(record.Key) {
+			restore = states.restoreRecord
 		}
-		if err != nil || isImplicit {
+		difference, err := restore(ctx, record, backupTime, options.Overwrite, options.IsDryRun)
+		if err != nil || plan.IsStateKey(record.Key) && !hasSelection {
 			return err
 		}
 		mutex.Lock()
@@ -193,7 +194,6 @@ func (d Difference) getOutcome() Outcome {
 func (c *Cluster) restoreRecord(ctx context.Context, record envelope.Plaintext, backupTime int64, overwrite, isDryRun bool) (Difference, error) {
 	provenance := merge.DecodeProvenance(record)
 	provenance.BackupTime, provenance.DefaultWriteID = backupTime, cmp.Or(provenance.DefaultWriteID, backupTime)
-	record = provenance.AttachTo(record)
 	for {
 		current, err := c.records.Read(ctx, record.Key)
 		difference := compareRecords(current, record, provenance.Origin, overwrite)
@@ -201,10 +201,11 @@ func (c *Cluster) restoreRecord(ctx context.Context, record envelope.Plaintext, 
 			difference, err = Difference{Key: record.Key, Reason: "undecryptable", IsReplaced: overwrite}, nil
 		}
 		if err == nil && difference.IsReplaced && !isDryRun {
-			_, err = c.records.Replace(ctx, current.Version, record)
+			_, err = c.records.Replace(ctx, current.Version, provenance.AttachToSuccessor(record, current.Version))
 		}
 		// A write with an unknown outcome can only replace that version, so comparing again is safe.
-		if !errors.Is(err, conditional.ErrConflict) && (!errors.Is(err, register.ErrOutcomeUnknown) || ctx.Err() != nil) {
+		isTemporary := errors.Is(err, register.ErrOutcomeUnknown) || errors.Is(err, register.ErrUnavailable)
+		if !errors.Is(err, conditional.ErrConflict) && (!isTemporary || !clock.Sleep(ctx, retryDelay)) {
 			return difference, describeRecordError(record.Key, err)
 		}
 	}

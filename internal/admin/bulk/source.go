@@ -11,24 +11,17 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records"
 )
 
-const (
-	registryKey = plan.StatePrefix + "sources"
-	// maxPastExportCount is the number of a source's exports that import recognizes.
-	maxPastExportCount = 100
-	// minExportTime keeps the time of an export positive when others are placed before it.
-	minExportTime = 1 << 20
-	// modificationTolerance is how much older than imported files the files of a newer export can be,
-	// as when several exports are copied together.
-	modificationTolerance = time.Hour
-)
+const registryKey = plan.StatePrefix + "sources"
 
 var (
 	// ErrPatientIDs means that an import would equate patient IDs that may belong to different people.
 	ErrPatientIDs = errors.New("equal patient IDs may belong to different people, so no record was written; pass --patient-map or --shared-patient-ids")
-	// ErrSuperseded means that a later import of the same source has started.
-	ErrSuperseded = errors.New("another import of this source has started; wait until it ends")
+	// ErrSuperseded means that a later import or undo of the same source has started.
+	ErrSuperseded = errors.New("another import or undo of this source has started; wait until it ends")
 )
 
 // registry lists the sources in the order of their first imports.
@@ -44,13 +37,18 @@ type registeredSource struct {
 	OwnsLegacyLists   bool // see merge.Source
 }
 
+// findSource returns -1 if no source is called name.
+func (r *registry) findSource(name string) int {
+	return slices.IndexFunc(r.Sources, func(source registeredSource) bool { return source.Name == name })
+}
+
 // registerSource is one conditional write, so of two first imports that race, one is the second.
 func (r *importRun) registerSource(ctx context.Context) error {
 	name, baseURL := r.plan.Options.Source, r.plan.Export.BaseURL
 	declaresPatientIDs := r.options.HasPatientMap || r.options.SharesPatientIDs
 	var refusal error
-	err := updateState(ctx, r, registryKey, func(state *registry) error {
-		index := slices.IndexFunc(state.Sources, func(source registeredSource) bool { return source.Name == name })
+	err := updateState(ctx, r.store, registryKey, func(state *registry) error {
+		index := state.findSource(name)
 		isNew := index < 0
 		if isNew {
 			index = len(state.Sources)
@@ -58,6 +56,8 @@ func (r *importRun) registerSource(ctx context.Context) error {
 		}
 		source := state.Sources[index]
 		switch {
+		case isNew && !r.plan.HasExport():
+			refusal = fmt.Errorf("the cluster has no source %q", name)
 		case declaresPatientIDs || !isNew && r.plan.Summary.ResourceCount == 0:
 		case index > 0:
 			refusal = fmt.Errorf("the source is %q, and the cluster's first source is %q: %w", name, state.Sources[0].Name, ErrPatientIDs)
@@ -102,86 +102,65 @@ func (r *importRun) compareLegacyPatients(ctx context.Context) error {
 	return nil
 }
 
-// sourceState is the record of one source.
-type sourceState struct {
-	// RunID is that of the last import to start. A lock would outlive a killed import, so instead each import supersedes the earlier ones.
-	RunID        int64
-	Shards       plan.ShardSet // those that may exist
-	LastTime     int64         // the highest merge.Export.Time
-	PastExports  []pastExport  // in the order of their first imports
-	LastComplete map[string]merge.Export
-}
-
-type pastExport struct {
-	Fingerprint uint64
-	ModifiedAt  int64
-	Time        int64
-}
-
-func (r *importRun) formatSourceKey() string { return plan.StatePrefix + r.source.Name + "/state" }
-
-// beginRun supersedes the source's earlier imports, and places the export among theirs.
-func (r *importRun) beginRun(ctx context.Context) (current sourceState, err error) {
-	err = updateState(ctx, r, r.formatSourceKey(), func(state *sourceState) error {
-		now := time.Now().UnixMicro()
-		state.RunID = max(state.RunID+1, now) // with the clock, it also exceeds the IDs in shards that a backup read later
-		r.runID, r.export = state.RunID, r.placeExport(state, now)
-		current = *state
-		return nil
-	})
-	return current, err
-}
-
-func (r *importRun) placeExport(state *sourceState, now int64) merge.Export {
-	files := r.plan.Export
-	export := merge.Export{Time: max(state.LastTime+1, files.LastUpdatedAt, minExportTime), Now: now}
-	index := slices.IndexFunc(state.PastExports, func(past pastExport) bool { return past.Fingerprint == files.Fingerprint })
-	if index >= 0 {
-		export.Time, export.IsReplay = state.PastExports[index].Time, index < len(state.PastExports)-1
-	} else {
-		// Old files only suggest an old export. The earlier Time makes each difference a conflict, unless meta.lastUpdated decides.
-		for _, past := range state.PastExports {
-			if files.ModifiedAt > 0 && files.ModifiedAt < past.ModifiedAt-modificationTolerance.Microseconds() {
-				export.Time = min(export.Time, past.Time-1)
-			}
+// beginCommand supersedes the source's earlier commands, unless check fails. Only r.state keeps what check changes.
+func (r *importRun) beginCommand(ctx context.Context, check func(*sourceState) error) error {
+	var refusal error
+	key := formatSourceKey(r.source.Name)
+	err := r.store.updateRecord(ctx, key, func(current records.Record) (next envelope.Plaintext, err error) {
+		if r.state, _, err = decodeState[sourceState](current.Plaintext); err != nil {
+			return next, err
 		}
-		index = len(state.PastExports)
-		state.PastExports = append(state.PastExports, pastExport{Fingerprint: files.Fingerprint, ModifiedAt: files.ModifiedAt})
-	}
-	export.MinTime = cmp.Or(files.LastUpdatedAt, export.Time)
-	if exportedAt := r.options.ExportedAt; !exportedAt.IsZero() {
-		export = merge.Export{Time: exportedAt.UnixMicro(), MinTime: exportedAt.UnixMicro(), IsExact: true, Now: now}
-	}
-	state.PastExports[index].Time, state.LastTime = export.Time, max(state.LastTime, export.Time)
-	state.PastExports = state.PastExports[max(0, len(state.PastExports)-maxPastExportCount):]
-	return export
+		// With the clock, the ID also exceeds those in shards that a backup read later than the state.
+		r.state.RunID, r.legacyScan = max(r.state.RunID+1, time.Now().UnixMicro()), r.state.LegacyScan
+		r.needsFence = r.state.IsUnfinished && !r.options.IsDryRun
+		next.Value, err = encodeState(&r.state)
+		if refusal = check(&r.state); refusal != nil {
+			return next, errUnchanged
+		}
+		return next, err
+	})
+	return cmp.Or(err, refusal)
 }
 
-// recordPlan stores what later imports need to know even if this one is interrupted.
-func (r *importRun) recordPlan(ctx context.Context) error {
-	return updateState(ctx, r, r.formatSourceKey(), func(state *sourceState) error {
-		if state.RunID != r.runID {
+// updateSource applies change to the source's state, and adds the shards that the plan will write.
+func (r *importRun) updateSource(ctx context.Context, change func(*sourceState) error) error {
+	if r.options.IsDryRun {
+		return change(&r.state)
+	}
+	return updateState(ctx, r.store, formatSourceKey(r.source.Name), func(state *sourceState) error {
+		if state.RunID != r.state.RunID {
 			return ErrSuperseded
 		}
 		for index, bits := range r.plan.Shards {
 			state.Shards[index] |= bits
 		}
-		if state.LastComplete == nil {
-			state.LastComplete = map[string]merge.Export{}
-		}
-		for resourceType := range r.plan.CompleteTypes {
-			last := state.LastComplete[resourceType]
-			state.LastComplete[resourceType] = merge.Export{Time: max(last.Time, r.export.Time), MinTime: max(last.MinTime, r.export.MinTime)}
-		}
-		return nil
+		state.IsUnfinished = true
+		err := change(state)
+		r.state = *state
+		return err
 	})
 }
 
-// checkRun returns ErrSuperseded if a later import has started. It is called between storing an intent and
-// writing its record. So a later import finds the intent of every write that can still take effect, and preempts it.
+// finishCommand applies change to the source's state, and reports the problems that remain.
+func (r *importRun) finishCommand(ctx context.Context, change func(*sourceState)) error {
+	err := r.updateSource(ctx, func(state *sourceState) error {
+		change(state)
+		state.IsUnfinished = false
+		return nil
+	})
+	for _, problem := range r.state.Problems {
+		if err == nil {
+			err = r.reportConflict(problem.getConflict(r.source.Name))
+		}
+	}
+	return err
+}
+
+// checkRun returns ErrSuperseded if a later command has started. It is called between storing an intent and
+// writing its record. So a later command finds the intent of every write that can still take effect, and preempts it.
 func (r *importRun) checkRun(ctx context.Context) error {
-	state, _, err := readState[struct{ RunID int64 }](ctx, r, r.formatSourceKey())
-	if err == nil && state.RunID != r.runID {
+	state, _, err := readState[struct{ RunID int64 }](ctx, r.store, formatSourceKey(r.source.Name))
+	if err == nil && state.RunID != r.state.RunID {
 		return ErrSuperseded
 	}
 	return err

@@ -7,57 +7,120 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/klauspost/compress/zstd"
+
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/records"
 )
 
-// stateFormat is the first byte of a record of import's own state. A gob stream follows.
-const stateFormat = 1
+// The first byte of a record of import's own state is its format. A gob stream follows, which format 2
+// compresses with zstd. A program that knows only format 1 refuses the record, and so cannot drop its conflicts.
+const (
+	firstStateFormat = 1
+	stateFormat      = 2
+)
+
+// maxStateBytes limits the decompressed size of a record of import's own state.
+const maxStateBytes = 64 << 20
+
+// Neither call can fail with these options.
+var (
+	stateCompressor, _ = zstd.NewWriter(nil,
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(1<<20))
+	stateDecompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxStateBytes))
+)
 
 // errUnchanged ends an update without a write.
 var errUnchanged = errors.New("the record needs no write")
 
-func decodeState[T any](record records.Record) (state T, err error) {
-	if !record.Exists() {
-		return state, nil
-	}
-	encoded, ok := bytes.CutPrefix(record.Value, []byte{stateFormat})
-	if !ok {
-		return state, fmt.Errorf("the value does not begin with the format version %d", stateFormat)
-	}
-	err = gob.NewDecoder(bytes.NewReader(encoded)).Decode(&state)
-	return state, err
+// upgradableState is a state whose type was different in format 1.
+type upgradableState interface {
+	decodeFirstFormat(*gob.Decoder) error
 }
 
-// readState returns the zero T if the record is absent, and the size of its value.
-func readState[T any](ctx context.Context, run *importRun, key string) (state T, valueBytes int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, run.options.getTimeout())
-	defer cancel()
-	record, err := run.records.Read(ctx, key)
-	if err == nil {
-		state, err = decodeState[T](record)
+// decodeState returns the zero T if the record is absent or deleted, and the size of its gob stream.
+func decodeState[T any](record envelope.Plaintext) (state T, encodedBytes int, err error) {
+	if record.Key == "" || record.Deleted {
+		return state, 0, nil
 	}
-	return state, len(record.Value), describeRecordError(key, err)
+	if len(record.Value) == 0 || record.Value[0] != firstStateFormat && record.Value[0] != stateFormat {
+		return state, 0, fmt.Errorf("the value does not begin with the format version %d or %d", firstStateFormat, stateFormat)
+	}
+	format, encoded := record.Value[0], record.Value[1:]
+	if format == stateFormat {
+		encoded, err = stateDecompressor.DecodeAll(encoded, nil)
+	}
+	if err != nil {
+		return state, 0, err
+	}
+	decoder := gob.NewDecoder(bytes.NewReader(encoded))
+	if upgradable, ok := any(&state).(upgradableState); ok && format == firstStateFormat {
+		err = upgradable.decodeFirstFormat(decoder)
+	} else {
+		err = decoder.Decode(&state)
+	}
+	return state, len(encoded), err
+}
+
+func encodeState(state any) ([]byte, error) {
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(state); err != nil {
+		return nil, err
+	}
+	if encoded.Len() > maxStateBytes {
+		return nil, fmt.Errorf("the state has %d bytes, expected at most %d", encoded.Len(), maxStateBytes)
+	}
+	return stateCompressor.EncodeAll(encoded.Bytes(), []byte{stateFormat}), nil
+}
+
+// stateStore reads and writes import's own records.
+type stateStore struct {
+	*Cluster
+	options  Options
+	isDryRun bool // an update changes only its copy of the state
+}
+
+// readState returns the results of decodeState.
+func readState[T any](ctx context.Context, store *stateStore, key string) (state T, encodedBytes int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, store.options.getTimeout())
+	defer cancel()
+	record, err := store.records.Read(ctx, key)
+	if err == nil {
+		state, encodedBytes, err = decodeState[T](record.Plaintext)
+	}
+	return state, encodedBytes, describeRecordError(key, err)
 }
 
 // updateState applies change to the record's current state, with a conditional write. change may return
 // errUnchanged. It must be idempotent, because a write with an unknown outcome is repeated.
-func updateState[T any](ctx context.Context, run *importRun, key string, change func(*T) error) error {
-	ctx, cancel := context.WithTimeout(ctx, run.options.getTimeout())
-	defer cancel()
-	changeRecord := func(current records.Record) (envelope.Plaintext, error) {
-		state, err := decodeState[T](current)
+func updateState[T any](ctx context.Context, store *stateStore, key string, change func(*T) error) error {
+	return store.updateRecord(ctx, key, func(current records.Record) (next envelope.Plaintext, err error) {
+		state, _, err := decodeState[T](current.Plaintext)
 		if err == nil {
 			err = change(&state)
 		}
-		encoded := bytes.NewBuffer([]byte{stateFormat})
 		if err == nil {
-			err = gob.NewEncoder(encoded).Encode(&state)
+			next.Value, err = encodeState(&state)
 		}
-		return envelope.Plaintext{Writer: run.identity.ID, Value: encoded.Bytes()}, err
+		return next, err
+	})
+}
+
+func (s *stateStore) updateRecord(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) error {
+	ctx, cancel := context.WithTimeout(ctx, s.options.getTimeout())
+	defer cancel()
+	changeRecord := func(current records.Record) (envelope.Plaintext, error) {
+		next, err := change(current)
+		if err == nil && s.isDryRun {
+			err = errUnchanged
+		}
+		next.Writer = s.identity.ID
+		return next, err
 	}
-	_, err := retryWhile(ctx, register.ErrOutcomeUnknown, func() (records.Record, error) { return run.records.Update(ctx, key, changeRecord) })
+	_, err := retryWhile(ctx, register.ErrOutcomeUnknown, func() (records.Record, error) {
+		return s.records.Update(ctx, key, changeRecord)
+	})
 	return describeRecordError(key, err)
 }
 

@@ -49,8 +49,9 @@ func (s storePool) ReadByID(ctx context.Context, id wire.RecordID) (records.Reco
 	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore().ReadByID(ctx, id) })
 }
 
+// Replace is not repeated, because the read of base is evidence for only a short time. The caller reads again.
 func (s storePool) Replace(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
-	return retryWhile(ctx, register.ErrUnavailable, func() (wire.Version, error) { return s.selectStore().Replace(ctx, base, plaintext) })
+	return s.selectStore().Replace(ctx, base, plaintext)
 }
 
 func (s storePool) Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {

@@ -43,7 +43,7 @@ func (c Checksum) MarshalText() ([]byte, error) { return []byte(c.String()), nil
 // ComputeChecksum returns the Checksum of a cluster into which only source was imported. It uses up source.
 // It returns nil if the lists include Medications, which an import looks up in the cluster.
 func ComputeChecksum(ctx context.Context, source *plan.Plan) (*Checksum, error) {
-	if _, err := source.DecideChanges(ctx, merge.Export{Time: 1, MinTime: 1}, nil); err != nil {
+	if _, err := source.DecideChanges(ctx, plan.History{Export: merge.Export{Sequence: 1}}); err != nil {
 		return nil, err
 	}
 	var checksum Checksum

@@ -17,6 +17,13 @@ func FormatFullURL(source string, name Name) string {
 	return sourceURLPrefix + source + "/" + string(name)
 }
 
+// A Patient whose id a patient map has replaced has the fullUrl SOURCE/mapped/SOURCE_ID/Patient/ID, because FHIR
+// requires a fullUrl to end in the id. A patient that the map lacks is SOURCE/unmapped/Patient/SOURCE_ID.
+const (
+	mappedSegment   = "mapped"
+	unmappedSegment = "unmapped"
+)
+
 // Bundle is a list. It preserves the members and entries that it does not interpret.
 type Bundle struct {
 	Entries []*Entry
@@ -81,16 +88,37 @@ type Entry struct {
 	description *Description // computed on first use
 }
 
-// GetFullURL returns "" if the entry has no fullUrl.
-func (e *Entry) GetFullURL() string { return e.members.getString("fullUrl") }
+// GetSourceURL returns FormatFullURL of the arguments of SetSource, or "" if the entry's fullUrl names no source.
+func (e *Entry) GetSourceURL() string {
+	fullURL := e.members.getString("fullUrl")
+	path, ok := strings.CutPrefix(fullURL, sourceURLPrefix)
+	if !ok {
+		return ""
+	}
+	source, path, _ := strings.Cut(path, "/")
+	if path, ok = strings.CutPrefix(path, mappedSegment+"/"); ok {
+		sourceID, _, _ := strings.Cut(path, "/")
+		return FormatFullURL(source, Name(patientType+"/"+sourceID))
+	}
+	return fullURL
+}
 
-// HasSource reports whether the entry's fullUrl comes from FormatFullURL.
-func (e *Entry) HasSource() bool { return strings.HasPrefix(e.GetFullURL(), sourceURLPrefix) }
+// HasSource reports whether the entry's fullUrl names a source.
+func (e *Entry) HasSource() bool { return e.GetSourceURL() != "" }
 
-// AddFullURL sets the fullUrl unless the entry has one, which other entries may reference.
-func (e *Entry) AddFullURL(fullURL string) {
+// SetSource makes the fullUrl name the resource that source calls name. It keeps a fullUrl that a
+// client gave the entry, which other entries may reference.
+func (e *Entry) SetSource(source string, name Name) {
+	if sourceID, ok := strings.CutPrefix(string(name), patientType+"/"); ok {
+		if id := splitObject(e.GetResource()).getString("id"); id != sourceID && id != "" {
+			name = Name(mappedSegment + "/" + sourceID + "/" + patientType + "/" + id)
+		}
+	}
+	fullURL := quoteString(FormatFullURL(source, name))
 	if e.members.findMember("fullUrl") < 0 {
-		e.members = slices.Insert(e.members, 0, member{"fullUrl", quoteString(fullURL)})
+		e.members = slices.Insert(e.members, 0, member{"fullUrl", fullURL})
+	} else if e.HasSource() {
+		e.members.setValue("fullUrl", fullURL)
 	}
 }
 
@@ -106,10 +134,7 @@ func (e *Entry) SetResource(text []byte, description Description) {
 // GetDescription returns the zero Description if the entry has no resource.
 func (e *Entry) GetDescription() Description {
 	if e.description == nil {
-		e.description = new(Description)
-		if members, digest, err := canonicalizeResource(e.GetResource()); err == nil {
-			*e.description = describeResource(members, digest)
-		}
+		e.description = new(ParseDescription(e.GetResource()))
 	}
 	return *e.description
 }

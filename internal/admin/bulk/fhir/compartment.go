@@ -1,10 +1,11 @@
 package fhir
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // subjectMembers name the patient that a resource is about. The first that a resource has counts.
@@ -80,7 +81,7 @@ func findPatients(resourceType string, members object) ([]reference, error) {
 	isRequired := slices.Contains(typesWithRequiredSubject, resourceType)
 	for _, name := range subjectMembers {
 		if texts := collectReferences(members, name); len(texts) > 0 {
-			return parseSubjects(name, texts, isRequired)
+			return parseSubjects(name, slices.DeleteFunc(texts, members.containsTarget), isRequired)
 		}
 	}
 	if isRequired {
@@ -95,6 +96,14 @@ func findPatients(resourceType string, members object) ([]reference, error) {
 		}
 	}
 	return patients, nil
+}
+
+// containsTarget reports whether a reference names a contained resource. That has no identity, and so no list.
+func (o object) containsTarget(text string) bool {
+	id, ok := strings.CutPrefix(text, "#")
+	return ok && slices.ContainsFunc(splitArray(o.getValue("contained")), func(contained jsontext.Value) bool {
+		return splitObject(contained).getString("id") == id
+	})
 }
 
 // parseSubjects returns the patients among texts, the references in the member called name.
@@ -123,19 +132,4 @@ func collectReferences(members object, path string) (texts []string) {
 		}
 	}
 	return texts
-}
-
-// AreOtherPatients reports whether two Patient resources have neither their name nor their birth date in common.
-func AreOtherPatients(first, second []byte) bool {
-	firstMembers, _, _ := canonicalizeResource(first)
-	secondMembers, _, _ := canonicalizeResource(second)
-	isComparable := false
-	for _, name := range []string{"name", "birthDate"} {
-		if a, b := firstMembers.getValue(name), secondMembers.getValue(name); a != nil && b != nil {
-			if isComparable = true; bytes.Equal(a, b) {
-				return false
-			}
-		}
-	}
-	return isComparable
 }

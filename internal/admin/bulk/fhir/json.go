@@ -2,8 +2,6 @@ package fhir
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/hex"
 	"slices"
 	"sync"
 
@@ -103,37 +101,28 @@ func quoteString(text string) jsontext.Value {
 	return quoted
 }
 
-// Digest identifies a resource's JSON value in the canonical form of RFC 8785, so that
-// whitespace, member order, escapes and the notation of numbers do not affect it.
-// The zero Digest means that there is no resource.
-type Digest struct {
-	Content [12]byte // of everything but the member meta
-	Meta    [4]byte  // zero if the resource has no meta
-}
-
-// IsZero reports whether d means that there is no resource.
-func (d Digest) IsZero() bool { return d == Digest{} }
-
-func (d Digest) String() string { return hex.EncodeToString(append(d.Content[:], d.Meta[:]...)) }
-
-// canonicalizeResource validates text as JSON, including UTF-8 and unique member names.
-// It returns the members in canonical form.
-func canonicalizeResource(text []byte) (object, Digest, error) {
-	canonical := jsontext.Value(bytes.Clone(text))
-	if err := canonical.Canonicalize(); err != nil {
-		return nil, Digest{}, err
-	}
-	var digest Digest
-	members, hash := splitObject(canonical), sha256.New()
-	for _, m := range members {
-		if m.name == "meta" {
-			sum := sha256.Sum256(m.value)
-			copy(digest.Meta[:], sum[:])
-		} else {
-			hash.Write(quoteString(m.name))
-			hash.Write(m.value)
+// replaceStrings returns text, which is valid JSON, with the result of replace in place of each
+// member called reference or id that is a string. All other bytes stay.
+func replaceStrings(text []byte, replace func(pointer jsontext.Pointer, value string) string) []byte {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(text))
+	rewritten, copiedBytes := make([]byte, 0, len(text)), 0
+	for {
+		token, err := decoder.ReadToken()
+		if err != nil { // the end of text
+			return append(rewritten, text[copiedBytes:]...)
+		}
+		if kind, length := decoder.StackIndex(decoder.StackDepth()); kind != '{' || length%2 == 0 {
+			continue // token is not a member name
+		}
+		if name := token.String(); name != "reference" && name != "id" || decoder.PeekKind() != '"' {
+			continue
+		}
+		value, _ := decoder.ReadValue()
+		original, _ := jsontext.AppendUnquote(nil, value)
+		replacement := replace(decoder.StackPointer(), string(original))
+		if end := int(decoder.InputOffset()); replacement != string(original) {
+			rewritten = append(append(rewritten, text[copiedBytes:end-len(value)]...), quoteString(replacement)...)
+			copiedBytes = end
 		}
 	}
-	copy(digest.Content[:], hash.Sum(nil))
-	return members, digest, nil
 }

@@ -1,9 +1,7 @@
 package fhir
 
 import (
-	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/admin/csvtable"
 )
@@ -19,27 +18,59 @@ import (
 // maxPatientMapBytes is enough for 1.8 million pairs of UUIDs.
 const maxPatientMapBytes = 128 << 20
 
+// SourcePatient is the hash of a source's patient ID, or UnmappedPatient. It is part of the stored format.
+type SourcePatient uint64
+
+// UnmappedPatient means that the source's patient ID is the one in the list's key.
+const UnmappedPatient SourcePatient = 1
+
+func hashPatientID(id string) SourcePatient { return SourcePatient(xxh3.HashString(id)) }
+
 // PatientMap gives the cluster's patient ID for each patient ID of a source. A nil PatientMap keeps every ID.
 // It has no pointer per patient, which halves its memory and spares the garbage collector from scanning it.
 type PatientMap struct {
-	ranges     map[sourceIDHash][2]uint32 // in patientIDs
+	ranges     map[SourcePatient][2]uint32 // in patientIDs
 	patientIDs []byte
+	duplicates map[SourcePatient]bool // the rows that have same_as
+	targets    []SourcePatient        // the sorted hashes of the patient IDs
 }
 
-type sourceIDHash [16]byte
-
-func hashSourceID(sourceID string) sourceIDHash {
-	sum := sha256.Sum256([]byte(sourceID))
-	return sourceIDHash(sum[:])
-}
-
-// getPatientID returns "" if the map lacks sourceID.
-func (m *PatientMap) getPatientID(sourceID string) string {
-	bounds := m.ranges[hashSourceID(sourceID)]
+// getPatientID returns "" if the map lacks the patient.
+func (m *PatientMap) getPatientID(patient SourcePatient) string {
+	bounds := m.ranges[patient]
 	return string(m.patientIDs[bounds[0]:bounds[1]])
 }
 
-// LoadPatientMap reads a CSV file with the columns source_id and patient_id.
+func (m *PatientMap) getSourcePatient(sourceID string) SourcePatient {
+	if m == nil {
+		return UnmappedPatient
+	}
+	return hashPatientID(sourceID)
+}
+
+func (m *PatientMap) isDuplicate(sourceID string) bool {
+	return m != nil && m.duplicates[hashPatientID(sourceID)]
+}
+
+// ContradictsKey reports whether a resource about patient no longer belongs in the list with key:
+// the map gives the patient another ID, or gives the list's ID to another patient.
+func (m *PatientMap) ContradictsKey(patient SourcePatient, key string) bool {
+	listID, _, _ := strings.Cut(strings.TrimPrefix(key, patientType+"/"), "/")
+	listPatient := hashPatientID(listID)
+	if patient == UnmappedPatient {
+		patient = listPatient
+	}
+	if patient == 0 || m == nil {
+		return patient != 0 && patient != listPatient
+	}
+	if id := m.getPatientID(patient); id != "" {
+		return id != listID
+	}
+	_, isTarget := slices.BinarySearch(m.targets, listPatient)
+	return isTarget
+}
+
+// LoadPatientMap reads a CSV file with the columns source_id, patient_id and, optionally, same_as.
 func LoadPatientMap(path string) (*PatientMap, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -53,31 +84,74 @@ func LoadPatientMap(path string) (*PatientMap, error) {
 	return patientMap, nil
 }
 
+// mapRow is a row of a patient map.
+type mapRow struct {
+	line                        int
+	sourceID, patientID, sameAs string
+}
+
 func parsePatientMap(input io.Reader) (*PatientMap, error) {
-	table, err := csvtable.Open(input, csvtable.Format{RequiredColumns: []string{"source_id", "patient_id"}, MaxBytes: maxPatientMapBytes})
+	table, err := csvtable.Open(input, csvtable.Format{
+		RequiredColumns: []string{"source_id", "patient_id"}, OptionalColumns: []string{"same_as"}, MaxBytes: maxPatientMapBytes,
+	})
 	if err != nil {
 		return nil, err
 	}
-	patientMap := &PatientMap{ranges: map[sourceIDHash][2]uint32{}}
+	m := &PatientMap{ranges: map[SourcePatient][2]uint32{}, duplicates: map[SourcePatient]bool{}}
+	targetLines := map[SourcePatient]uint32{}
+	var duplicateRows []mapRow
 	for {
-		row, line, err := table.ReadRow()
+		fields, line, err := table.ReadRow()
 		if errors.Is(err, io.EOF) {
-			return patientMap, nil
+			slices.Sort(m.targets)
+			return m, m.checkDuplicates(duplicateRows)
 		} else if err != nil {
 			return nil, err
 		}
-		getID := func(column string) string { return strings.TrimPrefix(table.GetField(row, column), patientType+"/") }
-		sourceID, patientID := getID("source_id"), getID("patient_id")
-		if err := cmp.Or(validateID("source_id", sourceID), validateID("patient_id", patientID)); err != nil {
+		getID := func(column string) string { return strings.TrimPrefix(table.GetField(fields, column), patientType+"/") }
+		row := mapRow{line, getID("source_id"), getID("patient_id"), getID("same_as")}
+		if err := m.addRow(row, targetLines); err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
-		if other := patientMap.getPatientID(sourceID); other != "" && other != patientID {
-			return nil, fmt.Errorf("line %d: source_id %q has the patient_id %q, and %q on an earlier line", line, sourceID, patientID, other)
+		if row.sameAs != "" {
+			duplicateRows = append(duplicateRows, row)
 		}
-		start := uint32(len(patientMap.patientIDs))
-		patientMap.patientIDs = append(patientMap.patientIDs, patientID...)
-		patientMap.ranges[hashSourceID(sourceID)] = [2]uint32{start, start + uint32(len(patientID))}
 	}
+}
+
+// addRow refuses a second patient with one patient_id, because a placeholder such as NULL would join their charts.
+func (m *PatientMap) addRow(row mapRow, targetLines map[SourcePatient]uint32) error {
+	if err := cmp.Or(validateID("source_id", row.sourceID), validateID("patient_id", row.patientID)); err != nil {
+		return err
+	}
+	patient, target := hashPatientID(row.sourceID), hashPatientID(row.patientID)
+	switch other := m.getPatientID(patient); {
+	case other == row.patientID:
+		return nil
+	case other != "":
+		return fmt.Errorf("source_id %q has the patient_id %q, and %q on an earlier line", row.sourceID, row.patientID, other)
+	case row.sameAs != "":
+		m.duplicates[patient] = true
+	case targetLines[target] != 0:
+		return fmt.Errorf("source_id %q has the patient_id %q, and so has another on line %d; "+
+			"if they are one person, put the other's source_id in the column same_as", row.sourceID, row.patientID, targetLines[target])
+	default:
+		targetLines[target], m.targets = uint32(row.line), append(m.targets, target)
+	}
+	start := uint32(len(m.patientIDs))
+	m.patientIDs = append(m.patientIDs, row.patientID...)
+	m.ranges[patient] = [2]uint32{start, start + uint32(len(row.patientID))}
+	return nil
+}
+
+func (m *PatientMap) checkDuplicates(rows []mapRow) error {
+	for _, row := range rows {
+		if m.getPatientID(hashPatientID(row.sameAs)) != row.patientID || m.isDuplicate(row.sameAs) {
+			return fmt.Errorf("line %d: same_as is %.64q, expected the source_id of a row with the patient_id %q and no same_as",
+				row.line, row.sameAs, row.patientID)
+		}
+	}
+	return nil
 }
 
 // formatKeys returns the sorted keys of the patients' lists of resourceType.
@@ -85,9 +159,10 @@ func (m *PatientMap) formatKeys(patients []reference, resourceType string) (keys
 	for _, patient := range patients {
 		id := patient.getID()
 		if m != nil {
-			if id = m.getPatientID(id); id == "" {
-				return nil, fmt.Errorf("the patient map has no source_id %q", patient.getID())
-			}
+			id = m.getPatientID(hashPatientID(id))
+		}
+		if id == "" {
+			return nil, fmt.Errorf("the patient map has no source_id %q", patient.getID())
 		}
 		keys = append(keys, patientType+"/"+id+"/"+resourceType)
 	}
@@ -96,46 +171,28 @@ func (m *PatientMap) formatKeys(patients []reference, resourceType string) (keys
 }
 
 // rewriteIDs returns text, which is valid JSON, with the cluster's IDs in its references to the
-// patients of the server at baseURL, and in its own id if isPatient. All other bytes stay.
+// patients of the server at baseURL, and in its own id if isPatient.
 func (m *PatientMap) rewriteIDs(text []byte, source, baseURL string, isPatient bool) []byte {
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(text))
-	rewritten, copiedBytes := make([]byte, 0, len(text)), 0
-	for {
-		token, err := decoder.ReadToken()
-		if err != nil { // the end of text
-			return append(rewritten, text[copiedBytes:]...)
+	return replaceStrings(text, func(pointer jsontext.Pointer, value string) string {
+		switch {
+		case pointer.LastToken() == "reference":
+			return m.rewriteReference(value, source, baseURL)
+		case pointer == "/id" && isPatient:
+			return m.getPatientID(hashPatientID(value))
 		}
-		depth := decoder.StackDepth()
-		if kind, length := decoder.StackIndex(depth); kind != '{' || length%2 == 0 {
-			continue // token is not a member name
-		}
-		name := token.String()
-		isOwnID := isPatient && depth == 1 && name == "id"
-		if name != "reference" && !isOwnID || decoder.PeekKind() != '"' {
-			continue
-		}
-		value, _ := decoder.ReadValue()
-		original, _ := jsontext.AppendUnquote(nil, value)
-		replacement := m.rewriteReference(string(original), source, baseURL)
-		if isOwnID {
-			replacement = m.getPatientID(string(original))
-		}
-		if end := int(decoder.InputOffset()); replacement != string(original) {
-			rewritten = append(append(rewritten, text[copiedBytes:end-len(value)]...), quoteString(replacement)...)
-			copiedBytes = end
-		}
-	}
+		return value
+	})
 }
 
-// rewriteReference makes a reference to an unmapped patient absolute, because
+// rewriteReference gives a reference to an unmapped patient another base URL, because
 // its ID may belong to another person in the cluster.
 func (m *PatientMap) rewriteReference(text, source, baseURL string) string {
 	target := parseReference(text)
 	if !target.isPatient() || target.baseURL != "" && target.baseURL != baseURL {
 		return text
 	}
-	if id := m.getPatientID(target.getID()); id != "" {
+	if id := m.getPatientID(hashPatientID(target.getID())); id != "" {
 		return patientType + "/" + id
 	}
-	return FormatFullURL(source, target.name)
+	return FormatFullURL(source, unmappedSegment+"/"+target.name)
 }

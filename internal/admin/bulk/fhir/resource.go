@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 const patientType = "Patient"
@@ -44,6 +46,12 @@ func (n Name) GetType() string {
 	return resourceType
 }
 
+// IsValid reports whether n is a name that an export could have.
+func (n Name) IsValid() bool {
+	resourceType, id, _ := strings.Cut(string(n), "/")
+	return IsValidType(resourceType) && validateID("id", id) == nil
+}
+
 // IsMedication reports whether n is a Medication, which belongs to the lists that reference it.
 func (n Name) IsMedication() bool { return n.GetType() == "Medication" }
 
@@ -54,6 +62,15 @@ type Description struct {
 	Medication Name // the target of medicationReference, or empty
 	// HasDrugName means that medicationReference has a display text, and so is usable without its target.
 	HasDrugName bool
+}
+
+// ParseDescription returns the zero Description if text is not JSON.
+func ParseDescription(text []byte) Description {
+	members, digest, err := canonicalizeResource(text)
+	if err != nil {
+		return Description{}
+	}
+	return describeResource(members, digest)
 }
 
 func describeResource(members object, digest Digest) Description {
@@ -75,6 +92,22 @@ func findMedication(members object) (target reference, display string) {
 	return parseReference(text), medication.getString("display")
 }
 
+// rewriteMedication makes the resource's medicationReference relative and unversioned. No other form
+// resolves to the fullUrl of the Medication in the list.
+func (r *Resource) rewriteMedication(members object) (isRewritten bool) {
+	target := string(r.Medication)
+	if target == "" || splitObject(members.getValue("medicationReference")).getString("reference") == target {
+		return false
+	}
+	r.Text = replaceStrings(r.Text, func(pointer jsontext.Pointer, text string) string {
+		if pointer == "/medicationReference/reference" {
+			return target
+		}
+		return text
+	})
+	return true
+}
+
 // Resource is one resource of an export, or the deletion of one.
 type Resource struct {
 	Description          // of a deletion, only the Name
@@ -82,6 +115,8 @@ type Resource struct {
 	Keys        []string // of the lists that the resource belongs to
 	UpdatedAt   int64    // meta.lastUpdated in Unix microseconds, or 0
 	Position    Position
+	// Patient is the source's patient that the resource is about, or 0 if there is not exactly one.
+	Patient SourcePatient
 
 	baseURLs []string // of the absolute references that import follows
 }
@@ -120,6 +155,9 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 		return Resource{}, err
 	}
 	resource := Resource{Description: describeResource(members, digest), Text: line}
+	if err := checkCompleteness(resourceType, members, len(patients) > 0 || resource.Name.IsMedication()); err != nil {
+		return Resource{}, err
+	}
 	if resource.UpdatedAt, err = parseLastUpdated(members); err != nil {
 		return Resource{}, err
 	}
@@ -132,8 +170,18 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 	if resource.Keys, err = options.PatientMap.formatKeys(patients, resourceType); err != nil {
 		return Resource{}, err
 	}
+	if resourceType == patientType && options.PatientMap.isDuplicate(id) {
+		resource.Keys = nil // the list has the Patient that same_as names
+	}
+	if len(patients) == 1 {
+		resource.Patient = options.PatientMap.getSourcePatient(patients[0].getID())
+	}
+	isRewritten := resource.rewriteMedication(members)
 	if options.PatientMap != nil && len(patients) > 0 {
-		resource.Text = options.PatientMap.rewriteIDs(line, options.Source, patients[0].baseURL, resourceType == patientType)
+		resource.Text = options.PatientMap.rewriteIDs(resource.Text, options.Source, patients[0].baseURL, resourceType == patientType)
+		isRewritten = true
+	}
+	if isRewritten {
 		_, resource.Digest, err = canonicalizeResource(resource.Text)
 	}
 	return resource, err
@@ -143,12 +191,20 @@ func parseLastUpdated(members object) (int64, error) {
 	return parseInstant("meta.lastUpdated", splitObject(members.getValue("meta")).getString("lastUpdated"))
 }
 
+// leapSecondPattern matches the second 60, which FHIR allows and the time package does not.
+var leapSecondPattern = regexp.MustCompile(`(T\d\d:\d\d):60(\.\d+)?`)
+
+// ParseTime parses a FHIR instant. A leap second counts as the last microsecond of its minute.
+func ParseTime(text string) (time.Time, error) {
+	return time.Parse(time.RFC3339, leapSecondPattern.ReplaceAllString(text, "$1:59.999999"))
+}
+
 // parseInstant returns Unix microseconds, or 0 if text is empty or is a placeholder from before 1970.
 func parseInstant(name, text string) (int64, error) {
 	if text == "" {
 		return 0, nil
 	}
-	instant, err := time.Parse(time.RFC3339, text)
+	instant, err := ParseTime(text)
 	if err != nil {
 		return 0, fmt.Errorf("%s is %.64q, expected a time with a zone, such as 2027-01-31T08:00:00Z", name, text)
 	}

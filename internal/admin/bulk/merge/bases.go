@@ -65,22 +65,28 @@ func (m *merger) readBasesFromEntries() map[fhir.Name]fhir.Digest {
 	for fullURL, entry := range m.entries.byFullURL {
 		if name, ok := strings.CutPrefix(fullURL, fhir.FormatFullURL(m.Name, "")); ok {
 			bases[fhir.Name(name)] = entry.GetDescription().Digest
-			m.addMissingRow(fhir.Name(name))
+			if _, hasRow := m.rows[fhir.Name(name)]; !hasRow {
+				bases[fhir.Name(name)] = m.addFoundRow(fhir.Name(name), entry)
+			}
 		}
 	}
 	return bases
 }
 
-// addMissingRow adds a resource of the source that is in the list, but neither in the Ledger nor in the export.
-func (m *merger) addMissingRow(name fhir.Name) {
-	if _, ok := m.rows[name]; ok {
-		return
+// addFoundRow records an entry of the source that the Ledger lacks, and returns its base. If a complete
+// export lacks it too, it becomes a conflict, because no limit on removals has counted it.
+func (m *merger) addFoundRow(name fhir.Name, entry *fhir.Entry) fhir.Digest {
+	digest := entry.GetDescription().Digest
+	m.rows[name] = Row{Statement: Statement{State: SourceState{Presence: Present, Digest: digest}}}
+	change, isStated := m.changes[name]
+	if !isStated && m.Complete != (Export{}) && !name.IsMedication() {
+		change = Change{Description: fhir.Description{Name: name}, State: SourceState{Presence: Omitted, Export: m.Complete}}
+		m.changes[name], isStated = change, true
 	}
-	state := SourceState{Presence: Present}
-	if m.CompleteAt != 0 && !name.IsMedication() {
-		state = SourceState{Presence: Omitted, ExportedAt: m.CompleteAt}
+	if isStated && change.State.Presence != NeverSeen && change.Digest.IsZero() {
+		return unknownBase
 	}
-	m.setState(name, state)
+	return digest
 }
 
 // showsWrite reports whether the list has a resource, or a version of one, that intent was the first to write.
@@ -99,25 +105,6 @@ func (m *merger) showsWrite(intent Intent, earlierIntents []Intent) bool {
 	})
 }
 
-// adoptLegacyEntries takes over a list that release 0.1.0 imported and no client has edited. Such a
-// list comes from one export, so one resource in common shows that all of it comes from this source.
-func (m *merger) adoptLegacyEntries() {
-	if !m.provenance.IsImported || !slices.ContainsFunc(m.entries.unmarked, func(entry *fhir.Entry) bool {
-		change, ok := m.changes[entry.GetDescription().Name]
-		return ok && (m.OwnsLegacyLists || change.Digest == entry.GetDescription().Digest)
-	}) {
-		return
-	}
-	entries := m.entries.unmarked
-	m.entries.unmarked = nil
-	for _, entry := range entries {
-		description := entry.GetDescription()
-		m.markEntry(entry, description.Name)
-		m.bases[description.Name] = description.Digest
-		m.addMissingRow(description.Name)
-	}
-}
-
 // hasUnrecordedImport reports whether a client has edited a list that may have held resources of
 // the source which the Ledger lacks. Release 0.1.0 kept no Ledger, and a backup may have read it before the record.
 func (m *merger) hasUnrecordedImport() bool {
@@ -128,7 +115,7 @@ func (m *merger) hasUnrecordedImport() bool {
 	if writeID > m.Ledger.LastWriteID && !slices.ContainsFunc(m.Ledger.Intents, func(intent Intent) bool { return intent.WriteID == writeID }) {
 		return true
 	}
-	for _, change := range m.Changes {
+	for _, change := range m.changes {
 		if m.bases[change.Name].IsZero() && !change.Digest.IsZero() && !m.isIncluded(change.Name) && m.findEntry(change) != nil {
 			return true
 		}

@@ -1,20 +1,36 @@
 package merge
 
+import (
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
+)
+
 // Reason is the kind of a Conflict.
 type Reason string
 
-// The values of Reason.
+// The values of Reason for a list. See docs/bulk-data.md.
 const (
 	ReasonBothChanged       Reason = "both-changed"       // the source and a client changed or deleted the resource
-	ReasonUnknownHistory    Reason = "unknown-history"    // the list differs from the source, and a client may be the cause
+	ReasonUnknownHistory    Reason = "unknown-history"    // the list differs from the source, and the cause is unknown
 	ReasonUnknownOrder      Reason = "unknown-order"      // the export may be older than the one that the list reflects
+	ReasonOutOfDate         Reason = "out-of-date"        // the list lacks a change of an earlier export
+	ReasonWrongPatient      Reason = "wrong-patient"      // the patient map no longer puts the resource in this list
+	ReasonPatientMerged     Reason = "patient-merged"     // the source has merged the patient with another
+	ReasonOtherPerson       Reason = "other-person"       // the list has Patient resources of two people
 	ReasonNotBundle         Reason = "not-a-bundle"       // the record's value is not a FHIR Bundle
 	ReasonMissingMedication Reason = "missing-medication" // an entry references a Medication that was never imported
 	ReasonTooLarge          Reason = "too-large"          // the merged Bundle would exceed the limit of a value
 	ReasonUndecryptable     Reason = "undecryptable"      // the secrets do not decrypt the record
 )
 
-// Conflict is a change that import did not make.
+// Conflict is something that import cannot get right by itself.
 type Conflict struct {
 	Key      string `json:"key"`
 	Resource string `json:"resource,omitempty"` // empty if the conflict concerns the whole record
@@ -33,12 +49,61 @@ const (
 	TakeSource
 )
 
-// resolveConflict returns the operator's decision, and reports the conflict if there is none.
-func (m *merger) resolveConflict(conflict Conflict) Resolution {
-	conflict.Key = m.Key
+func (m *merger) newConflict(change Change, stored fhir.Digest, reason Reason) Conflict {
+	return Conflict{Key: m.Key, Resource: string(change.Name), Reason: reason, Digests: stored.String() + "-" + change.Digest.String()}
+}
+
+// resolveConflict returns the operator's decision about change, and reports the conflict if there
+// is none. A version whose text neither the export nor the ledger has cannot be taken.
+func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
 	resolution := m.Resolutions[conflict]
-	if resolution == Unresolved {
-		m.result.Conflicts = append(m.result.Conflicts, conflict)
+	if resolution == Unresolved || resolution == TakeSource && change.Text == nil && !change.Digest.IsZero() {
+		m.result.Ledger.Conflicts = append(m.result.Ledger.Conflicts, conflict)
+		return Unresolved
 	}
 	return resolution
+}
+
+// reportCondition reports a conflict that no merge removes, unless an operator has accepted it.
+func (m *merger) reportCondition(conflict Conflict) {
+	conflict.Key = m.Key
+	if m.Resolutions[conflict] == KeepStored || slices.Contains(m.Ledger.Accepted, conflict) {
+		m.result.Ledger.Accepted = append(m.result.Ledger.Accepted, conflict)
+	} else {
+		m.result.Ledger.Conflicts = append(m.result.Ledger.Conflicts, conflict)
+	}
+}
+
+// newListConflict returns the conflict of a record that cannot take the source's resources.
+func (m *merger) newListConflict(reason Reason) Conflict {
+	hash := hashValue(m.Record)
+	for _, row := range m.rows {
+		hash += xxh3.HashString(row.State.Digest.String())
+		for _, statement := range row.Unordered {
+			hash += xxh3.HashString(statement.State.Digest.String())
+		}
+	}
+	return Conflict{Key: m.Key, Reason: reason, Digests: strconv.FormatUint(hash, 16)}
+}
+
+// checkPatients reports the source's Patient resources that show a split chart, or one of two people.
+func (m *merger) checkPatients() {
+	if path.Base(m.Key) != "Patient" {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.bases)) {
+		entry := m.findEntry(newRemoval(name))
+		if entry == nil || m.bases[name].IsZero() {
+			continue
+		}
+		if others := fhir.ListMergedPatients(entry.GetResource()); len(others) > 0 {
+			m.reportCondition(Conflict{Resource: string(name), Reason: ReasonPatientMerged, Digests: strings.Join(others, " ")})
+		}
+		for _, other := range m.bundle.Entries {
+			if !m.entries.removed[other] && fhir.AreOtherPatients(entry.GetResource(), other.GetResource()) {
+				change := Change{Description: fhir.Description{Name: name, Digest: entry.GetDescription().Digest}}
+				m.reportCondition(m.newConflict(change, other.GetDescription().Digest, ReasonOtherPerson))
+			}
+		}
+	}
 }

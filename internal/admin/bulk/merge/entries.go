@@ -18,7 +18,7 @@ type entryIndex struct {
 func newEntryIndex(bundle *fhir.Bundle) entryIndex {
 	index := entryIndex{byFullURL: map[string]*fhir.Entry{}, removed: map[*fhir.Entry]bool{}}
 	for _, entry := range bundle.Entries {
-		if fullURL := entry.GetFullURL(); entry.HasSource() && index.byFullURL[fullURL] == nil {
+		if fullURL := entry.GetSourceURL(); fullURL != "" && index.byFullURL[fullURL] == nil {
 			index.byFullURL[fullURL] = entry
 		} else {
 			index.unmarked = append(index.unmarked, entry)
@@ -28,10 +28,23 @@ func newEntryIndex(bundle *fhir.Bundle) entryIndex {
 }
 
 // isVersion reports whether stored is the given version of a resource, or both are zero.
-// Many programs drop meta when they save a resource, which is not an edit.
+// Many programs drop meta or reformat numbers when they save a resource, which is not an edit.
 func isVersion(stored, version fhir.Digest) bool {
-	return version != unknownBase && (stored == version || stored == fhir.Digest{Content: version.Content})
+	if stored.IsZero() || version.IsZero() {
+		return stored == version
+	}
+	return stored.Content == version.Content && (stored.Meta == version.Meta || stored.Meta == [4]byte{})
 }
+
+// getDigest returns zero if entry is nil.
+func getDigest(entry *fhir.Entry) fhir.Digest {
+	if entry == nil {
+		return fhir.Digest{}
+	}
+	return entry.GetDescription().Digest
+}
+
+func newRemoval(name fhir.Name) Change { return Change{Description: fhir.Description{Name: name}} }
 
 func findDigest(entries []*fhir.Entry, digest fhir.Digest) int {
 	if digest.IsZero() {
@@ -84,48 +97,87 @@ func (m *merger) findEntry(change Change) *fhir.Entry {
 	return candidates[index]
 }
 
-// listOtherClaims returns the bases of the other sources' resources that are also called name, and have no marked entry.
+// listOtherClaims returns the digests of the other sources' resources that are also called name, and have no marked entry.
 func (m *merger) listOtherClaims(name fhir.Name) (claims []fhir.Digest) {
 	ledgers := m.GetOtherLedgers()
 	for _, source := range slices.Sorted(maps.Keys(ledgers)) {
-		base := selectBases(ledgers[source], m.provenance, source)[name]
-		if !base.IsZero() && m.entries.byFullURL[fhir.FormatFullURL(source, name)] == nil {
-			claims = append(claims, base)
+		row, claim := ledgers[source].Rows[name], selectBases(ledgers[source], m.provenance, source)[name]
+		if row.Edit != nil && !row.Edit.IsZero() {
+			claim = *row.Edit
+		}
+		isGuess := claim == unknownBase && row.IsLegacy
+		if !claim.IsZero() && !isGuess && m.entries.byFullURL[fhir.FormatFullURL(source, name)] == nil {
+			claims = append(claims, claim)
 		}
 	}
 	return claims
 }
 
+// rewrite is what one merge has done to an entry.
+type rewrite struct {
+	originalText      []byte // nil if the list lacked the resource
+	original, current fhir.Digest
+}
+
 // applyChange makes the list agree with change. entry is nil if the list lacks the resource.
 func (m *merger) applyChange(entry *fhir.Entry, change Change) {
-	switch {
-	case change.Digest.IsZero() && entry == nil:
-		return
-	case change.Digest.IsZero():
-		m.entries.removed[entry] = true
-		m.result.Counts.Removed++
-	case entry == nil:
-		entry = new(fhir.Entry)
-		entry.SetResource(change.Text, change.Description)
-		m.bundle.Entries, m.written[change.Name] = append(m.bundle.Entries, entry), true
-		m.result.Counts.Added++
-	case entry.GetDescription().Digest != change.Digest:
-		m.written[change.Name] = entry.GetDescription().Digest.Content != change.Digest.Content
-		entry.SetResource(change.Text, change.Description)
-		m.result.Counts.Updated++
-	case entry.HasSource():
+	stored := getDigest(entry)
+	if stored == change.Digest || change.Text == nil && !change.Digest.IsZero() {
+		if entry != nil && !entry.HasSource() {
+			m.markEntry(entry, change.Name)
+		}
 		return
 	}
+	record, ok := m.rewrites[change.Name]
+	if !ok && entry != nil {
+		record = rewrite{originalText: entry.GetResource(), original: stored}
+	}
+	m.updateRow(change.Name, func(row *Row) { row.IsRetracted = false })
+	record.current = change.Digest
+	m.rewrites[change.Name] = record
+	switch {
+	case change.Digest.IsZero():
+		m.entries.removed[entry] = true
+	case entry == nil:
+		entry = new(fhir.Entry)
+		m.bundle.Entries = append(m.bundle.Entries, entry)
+		fallthrough
+	default:
+		entry.SetResource(change.Text, change.Description)
+	}
 	m.markEntry(entry, change.Name)
+}
+
+// isWritten reports whether this merge has put new content of the resource into the list.
+func (m *merger) isWritten(name fhir.Name) bool {
+	record := m.rewrites[name]
+	return !record.current.IsZero() && record.current.Content != record.original.Content
 }
 
 // markEntry makes entry the source's resource called name.
 func (m *merger) markEntry(entry *fhir.Entry, name fhir.Name) {
 	fullURL := fhir.FormatFullURL(m.Name, name)
-	entry.AddFullURL(fullURL)
+	entry.SetSource(m.Name, name)
 	m.entries.unmarked = slices.DeleteFunc(m.entries.unmarked, func(other *fhir.Entry) bool { return other == entry })
 	m.entries.byFullURL[fullURL], m.result.IsChanged = entry, true
 	if m.entries.removed[entry] {
 		delete(m.entries.byFullURL, fullURL)
 	}
+}
+
+// listEntryChanges returns the differences between the record's entries and the merged ones.
+func (m *merger) listEntryChanges() (changes []EntryChange) {
+	for _, name := range slices.Sorted(maps.Keys(m.rewrites)) {
+		change := EntryChange{Action: ActionUpdate, Key: m.Key, Resource: name}
+		switch record := m.rewrites[name]; {
+		case record.original == record.current:
+			continue
+		case record.original.IsZero():
+			change.Action = ActionAdd
+		case record.current.IsZero():
+			change.Action = ActionRemove
+		}
+		changes = append(changes, change)
+	}
+	return changes
 }

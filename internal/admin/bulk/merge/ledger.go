@@ -8,18 +8,36 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
 )
 
-// Ledger is what one source has merged into one list. It is stored outside the list's record,
-// so that it survives every write of a client. The zero Ledger is empty.
+// Ledger is what one source has said about one list, and what import has merged into it. It is stored
+// outside the list's record, so that it survives every write of a client. The zero Ledger is empty.
 type Ledger struct {
 	Rows        map[fhir.Name]Row
-	LastWriteID int64    // of the last write of the record that is known to have taken effect, or 0
-	Intents     []Intent // the later writes, which may have taken effect; oldest first
+	LastWriteID int64      // of the last write of the record that is known to have taken effect, or 0
+	Intents     []Intent   // the later writes, which may have taken effect; oldest first
+	Conflicts   []Conflict // that the last merge left open
+	Accepted    []Conflict // that still apply, and that an operator has resolved with KeepStored
 }
 
-// Row is one resource of a Ledger.
+// Row is one resource of a Ledger. While its base differs from State.Digest, it has an open conflict.
 type Row struct {
-	State   SourceState
-	History []Revision // of the base; oldest first
+	Statement             // the source's newest known state; it has a Text only until it is merged
+	Unordered []Statement // other states that may be newer; oldest first
+	RunNumber int64       // of the last run whose export stated the resource
+	History   []Revision  // of the base; oldest first
+	// Edit is the digest of a client's version that the last merge kept, or nil. It is zero after a deletion.
+	Edit *fhir.Digest
+	// IsRetracted means that the source removed the resource, but import not its entry. So if the list lacks
+	// the entry, a client has deleted it, and its return is a conflict.
+	IsRetracted bool
+	// IsLegacy means that the list had an entry with this name which release 0.1.0 may have imported from the source.
+	IsLegacy bool
+}
+
+// Statement is a state of a resource, with what is needed to merge it without its export.
+type Statement struct {
+	State      SourceState
+	Text       []byte // may be nil also for a present resource
+	IsRemapped bool   // the patient map implies the state, and no export has it
 }
 
 // Revision is a resource's base from one write of the record on.
@@ -48,12 +66,58 @@ type Base struct {
 	IsWritten bool // the write puts this resource into the list
 }
 
-// maxRevisionCount bounds a Row. Earlier revisions matter only after a restore.
-const maxRevisionCount = 8
+const (
+	// maxRevisionCount bounds a Row. Earlier revisions matter only after a restore.
+	maxRevisionCount = 8
+	// maxUnorderedCount bounds Row.Unordered. The conflicts of the later statements keep the resource under review.
+	maxUnorderedCount = 8
+)
 
 // unknownBase differs from the digest of every resource and from absence. So a list that
 // does not already agree with the source is in conflict with it.
 var unknownBase = fhir.Digest{Meta: [4]byte{1}}
+
+// GetBase returns the digest of the source's version that was last merged into the list.
+func (r Row) GetBase() fhir.Digest {
+	if len(r.History) == 0 {
+		return fhir.Digest{}
+	}
+	return r.History[len(r.History)-1].Base
+}
+
+// NeedsVisit reports whether every import must merge the list, whatever its export has.
+func (l Ledger) NeedsVisit() bool {
+	for name, row := range l.Rows {
+		if !name.IsMedication() && !row.GetBase().IsSameVersion(row.State.Digest) {
+			return true
+		}
+	}
+	return len(l.Intents)+len(l.Conflicts) > 0
+}
+
+// LimitTexts returns the Ledger without the texts that exceed *remainingBytes, from which it subtracts the others.
+func (l Ledger) LimitTexts(remainingBytes *int) Ledger {
+	limitText := func(statement *Statement) {
+		if len(statement.Text) > *remainingBytes {
+			statement.Text = nil
+		}
+		*remainingBytes -= len(statement.Text)
+	}
+	if len(l.Conflicts)+len(l.Accepted) == 0 {
+		return l
+	}
+	l.Rows = maps.Clone(l.Rows)
+	for _, name := range slices.Sorted(maps.Keys(l.Rows)) {
+		row := l.Rows[name]
+		limitText(&row.Statement)
+		row.Unordered = slices.Clone(row.Unordered)
+		for index := range row.Unordered {
+			limitText(&row.Unordered[index])
+		}
+		l.Rows[name] = row
+	}
+	return l
+}
 
 // getBases returns the bases that were in effect after the write with writeID.
 func (l Ledger) getBases(writeID int64) map[fhir.Name]fhir.Digest {
@@ -82,13 +146,17 @@ func (l Ledger) getIntendedBases(intent Intent) map[fhir.Name]fhir.Digest {
 // replaced the version that the earlier intents expected, so none of them can still take effect.
 func (l Ledger) CommitIntent() Ledger {
 	intent := l.Intents[len(l.Intents)-1]
-	committed := Ledger{Rows: maps.Clone(l.Rows), LastWriteID: intent.WriteID}
+	committed := l
+	committed.Rows, committed.LastWriteID, committed.Intents = maps.Clone(l.Rows), intent.WriteID, nil
 	for _, base := range intent.Bases {
 		row := committed.Rows[base.Name]
 		row.History = append(slices.Clone(row.History), Revision{intent.WriteID, base.Digest})
 		if len(row.History) > maxRevisionCount {
 			row.History[0].Base = unknownBase
 			row.History = slices.Delete(row.History, 1, 2)
+		}
+		if base.Digest == row.State.Digest {
+			row.Text = nil
 		}
 		committed.Rows[base.Name] = row
 	}

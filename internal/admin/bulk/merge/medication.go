@@ -22,18 +22,22 @@ func (m *merger) mergeMedications() {
 	if !m.hasMedications() {
 		return
 	}
-	isReferenced, ownPrefix := map[fhir.Name]bool{}, fhir.FormatFullURL(m.Name, "")
+	isReferenced, isMissing := map[fhir.Name]bool{}, map[fhir.Name]bool{}
+	ownPrefix := fhir.FormatFullURL(m.Name, "")
 	for _, entry := range m.bundle.Entries {
-		if !m.entries.removed[entry] && (!entry.HasSource() || strings.HasPrefix(entry.GetFullURL(), ownPrefix)) {
-			isReferenced[entry.GetDescription().Medication] = true
+		isOwn := strings.HasPrefix(entry.GetSourceURL(), ownPrefix)
+		if m.entries.removed[entry] || entry.HasSource() && !isOwn {
+			continue
 		}
-	}
-	isMissing := map[fhir.Name]bool{}
-	for _, change := range m.Changes {
-		name := change.Medication
-		if name != "" && isReferenced[name] && !m.requireMedication(change) && !change.HasDrugName && !isMissing[name] {
+		request := entry.GetDescription()
+		name := request.Medication
+		isReferenced[name] = true
+		if name == "" || m.bases[request.Name].IsZero() || m.requireMedication(request) || request.HasDrugName {
+			continue
+		}
+		if !isMissing[name] {
 			isMissing[name] = true
-			m.resolveConflict(Conflict{Resource: string(name), Reason: ReasonMissingMedication})
+			m.reportCondition(Conflict{Resource: string(name), Reason: ReasonMissingMedication})
 		}
 	}
 	// An import that changes nothing else leaves a Medication whose prescription a client has deleted.
@@ -42,11 +46,14 @@ func (m *merger) mergeMedications() {
 		if !name.IsMedication() {
 			continue
 		}
-		if change, ok := m.changes[name]; ok && isReferenced[name] {
-			m.mergeResource(change)
-		} else if !isReferenced[name] && removesUnreferenced && m.hasUneditedEntry(name) {
-			removal := Change{Description: fhir.Description{Name: name}}
-			m.applyChange(m.findEntry(removal), removal)
+		_, isStated := m.changes[name]
+		if isReferenced[name] && (isStated || !m.bases[name].IsZero()) {
+			m.mergeRow(name)
+			continue
+		}
+		m.updateRow(name, func(row *Row) { row.Text, row.Unordered = nil, nil })
+		if removesUnreferenced && m.hasUneditedEntry(name) {
+			m.applyChange(m.findEntry(newRemoval(name)), newRemoval(name))
 			delete(m.bases, name)
 		}
 	}
@@ -54,14 +61,16 @@ func (m *merger) mergeMedications() {
 
 // requireMedication adds a change for the Medication that request references, unless
 // the list has it already. It returns false if neither the list nor the source has it.
-func (m *merger) requireMedication(request Change) bool {
+func (m *merger) requireMedication(request fhir.Description) bool {
 	name := request.Medication
-	m.addMissingRow(name) // so that a later import of the Medication visits this list
-	if !m.written[request.Name] && !m.bases[name].IsZero() && m.bases[name] != unknownBase {
+	// With a row, a later import of the Medication visits this list.
+	m.updateRow(name, func(row *Row) { row.State.Presence = Present })
+	needsEntry := m.isWritten(request.Name) || m.bases[name].IsZero() || m.bases[name] == unknownBase
+	if !needsEntry && !m.IsUndo {
 		return true
 	}
-	isListed := m.findEntry(Change{Description: fhir.Description{Name: name}}) != nil
-	if !isListed {
+	isListed := m.findEntry(newRemoval(name)) != nil
+	if !isListed && needsEntry {
 		delete(m.bases, name) // a client deleted it together with an earlier prescription
 	}
 	if _, ok := m.changes[name]; ok {
@@ -69,7 +78,8 @@ func (m *merger) requireMedication(request Change) bool {
 	}
 	entry := m.FindMedication(name)
 	if entry != nil {
-		m.changes[name] = Change{Description: entry.GetDescription(), Text: entry.GetResource(), State: m.rows[name].State}
+		m.changes[name] = Change{Description: entry.GetDescription(), Text: entry.GetResource()}
+		m.updateRow(name, func(row *Row) { row.State.Digest, row.Text = entry.GetDescription().Digest, entry.GetResource() })
 	}
 	return entry != nil || isListed
 }

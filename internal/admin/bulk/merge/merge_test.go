@@ -53,8 +53,8 @@ func (l *testList) applyChanges(t *testing.T, source string, changes ...Change) 
 	if l.ledgers[source] = result.Ledger; result.Record != nil {
 		l.version, l.record, l.ledgers[source] = conditional.GetSuccessor(l.version), *result.Record, result.Ledger.CommitIntent()
 	}
-	if repeated := ApplyChanges(getInput()); repeated.Record != nil || !reflect.DeepEqual(repeated.Conflicts, result.Conflicts) {
-		t.Fatalf("a second merge returned %+v, expected no write and the conflicts %+v", repeated, result.Conflicts)
+	if repeated := ApplyChanges(getInput()); repeated.Record != nil || !reflect.DeepEqual(repeated.Ledger.Conflicts, result.Ledger.Conflicts) {
+		t.Fatalf("a second merge returned %+v, expected no write and the conflicts %+v", repeated, result.Ledger.Conflicts)
 	}
 	return result
 }
@@ -70,7 +70,7 @@ func TestEveryCombinationOfBaseListAndSource(t *testing.T) {
 		if stored != 0 {
 			value += `,{"resource":` + formatResource(1, stored) + "}"
 		}
-		list.version, list.record = wire.Version{Counter: 2}, envelope.Plaintext{Value: []byte(value + "]}")}
+		list.version, list.record = wire.Version{Counter: 2}, envelope.Plaintext{Value: []byte(value + "]}"), Provenance: list.record.Provenance}
 
 		result := list.applyChanges(t, "north", newChange(1, source))
 		expected, isConflict := stored, stored != base && source != base && source != stored
@@ -79,8 +79,8 @@ func TestEveryCombinationOfBaseListAndSource(t *testing.T) {
 		}
 		value = string(list.record.Value)
 		if !strings.HasPrefix(value, prefix) || strings.Count(value, "revision") != min(expected, 1) ||
-			expected != 0 && !strings.Contains(value, formatResource(1, expected)) || (len(result.Conflicts) > 0) != isConflict {
-			t.Errorf("base %d, stored %d, source %d: value %s with conflicts %+v, expected revision %d", base, stored, source, value, result.Conflicts, expected)
+			expected != 0 && !strings.Contains(value, formatResource(1, expected)) || (len(result.Ledger.Conflicts) > 0) != isConflict {
+			t.Errorf("base %d, stored %d, source %d: value %s with conflicts %+v, expected revision %d", base, stored, source, value, result.Ledger.Conflicts, expected)
 		}
 	}
 }
@@ -123,8 +123,8 @@ func TestRestoreBeyondTheHistoryIsAConflict(t *testing.T) {
 			list.applyChanges(t, "north", newChange(1, 2+index))
 		}
 		list.record = saved
-		if result := list.applyChanges(t, "north", newChange(1, 99)); (len(result.Conflicts) == 0) != (laterCount < maxRevisionCount) {
-			t.Errorf("after %d later revisions, the conflicts are %+v", laterCount, result.Conflicts)
+		if result := list.applyChanges(t, "north", newChange(1, 99)); (len(result.Ledger.Conflicts) == 0) != (laterCount < maxRevisionCount) {
+			t.Errorf("after %d later revisions, the conflicts are %+v", laterCount, result.Ledger.Conflicts)
 		}
 	}
 }
@@ -135,7 +135,7 @@ func TestProvenanceOfManySourcesFitsTheEnvelope(t *testing.T) {
 		list.applyChanges(t, fmt.Sprint(source), newChange(1, 1))
 	}
 	result := list.applyChanges(t, "0", newChange(1, 2))
-	if length := len(list.record.Provenance); length > envelope.MaxProvenanceBytes || result.Counts != (Counts{Updated: 1}) {
-		t.Errorf("the provenance has %d bytes and the counts are %+v, expected at most %d and one update", length, result.Counts, envelope.MaxProvenanceBytes)
+	if length := len(list.record.Provenance); length > envelope.MaxProvenanceBytes || len(result.EntryChanges) != 1 || result.EntryChanges[0].Action != ActionUpdate {
+		t.Errorf("the provenance has %d bytes and the changes are %+v, expected at most %d and one update", length, result.EntryChanges, envelope.MaxProvenanceBytes)
 	}
 }

@@ -1,6 +1,10 @@
 package merge
 
-import "time"
+import (
+	"time"
+
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
+)
 
 // Presence says whether a resource belongs in a list, and if not, why.
 type Presence uint8
@@ -14,32 +18,59 @@ const (
 	Present
 )
 
-// SourceState is the newest known state of a resource in its source. Times are Unix microseconds.
+// SourceState is what an export says about a resource in one list.
 type SourceState struct {
-	Presence   Presence
-	UpdatedAt  int64 // meta.lastUpdated, or 0; of a Deleted resource, a time at which it was gone
-	ExportedAt int64 // the Time of the last Export that showed this state
+	Presence  Presence
+	Digest    fhir.Digest        // zero unless Presence is Present
+	UpdatedAt int64              // meta.lastUpdated of the resource or of its deletion in Unix microseconds, or 0
+	Patient   fhir.SourcePatient // 0 if it is unknown
+	Export    Export             // zero if the resource was found in the list, and not in an export
 }
 
-// SelectNewerState combines the states of one resource in two lists. They differ if it has moved, or if an import was interrupted.
+// SelectNewerState combines the states of one resource in two lists.
+// They differ if it has moved, or if an import was interrupted.
 func SelectNewerState(a, b SourceState) SourceState {
-	if a.ExportedAt > b.ExportedAt || a.ExportedAt == b.ExportedAt && a.Presence > b.Presence {
-		return a
+	if a.Export.Sequence > b.Export.Sequence || a.Export.Sequence == b.Export.Sequence && a.Presence > b.Presence {
+		a, b = b, a
 	}
+	b.Export = b.Export.AddRival(a.Export)
 	return b
 }
 
-// Export places the files of one import in the history of their source.
+// Export is the evidence for the age of an export. Times are Unix microseconds, or 0 if they are unknown.
+// The source's clock gives Time and MinTime. The importing side gives the others, so one wrong clock cannot falsify both.
 type Export struct {
-	// Time orders the exports of a source. Unless IsExact, it is the order of their first imports.
-	Time int64
-	// MinTime is the earliest time at which the export can have been made: its highest
-	// meta.lastUpdated. It is Time if IsExact or if no resource has that member.
-	MinTime  int64
-	IsExact  bool  // the operator gave Time
-	IsReplay bool  // the same files were imported before, and other files since
-	Now      int64 // the importer's clock
+	Time       int64 // that the operator has stated
+	MinTime    int64 // the highest meta.lastUpdated
+	ModifiedAt int64 // of the files
+	Sequence   int64 // numbers a source's exports in the order of their first imports
+	// The rivals are the other exports that stated the same resource. One of them may be the newest, although
+	// the evidence did not show that. These are their highest ModifiedAt and date, if that exceeds this export's.
+	RivalModifiedAt, RivalDate int64
 }
+
+// AddRival returns e with other among its rivals.
+func (e Export) AddRival(other Export) Export {
+	if modifiedAt := max(other.ModifiedAt, other.RivalModifiedAt); modifiedAt > e.ModifiedAt {
+		e.RivalModifiedAt = max(e.RivalModifiedAt, modifiedAt)
+	}
+	date := other.RivalDate
+	if !other.IsMisdated() {
+		date = max(date, other.GetDate())
+	}
+	if date > e.GetDate() {
+		e.RivalDate = max(e.RivalDate, date)
+	}
+	return e
+}
+
+// IsMisdated reports whether the export's date is after its files were written, and so is certainly wrong.
+func (e Export) IsMisdated() bool {
+	return e.ModifiedAt != 0 && e.GetDate() > e.ModifiedAt+modificationTolerance.Microseconds()
+}
+
+// GetDate returns the latest time that the source's clock is known to have reached.
+func (e Export) GetDate() int64 { return max(e.Time, e.MinTime) }
 
 // Order is the result of comparing what an export says about a resource with its SourceState.
 type Order uint8
@@ -48,15 +79,68 @@ type Order uint8
 const (
 	Newer     Order = iota // or equal; the export's state applies
 	Older                  // the export's state is ignored
-	Unordered              // the export seems to be older, but that is not certain, so a difference is a conflict
+	Unordered              // the evidence is missing or contradicts itself, so a difference is a conflict
 )
 
-// maxPlausibleLead is how far ahead of the clock a time can be and still make other exports
-// Older. Beyond it they are Unordered, so that a mistyped year cannot silently freeze a resource.
-const maxPlausibleLead = 365 * 24 * time.Hour
+// modificationTolerance is how much older than imported files the files of a newer export can be,
+// as when several exports are copied together.
+const modificationTolerance = time.Hour
 
-func (e Export) orderOlder(isCertain bool, knownTime int64) Order {
-	if isCertain && knownTime <= e.Now+maxPlausibleLead.Microseconds() {
+// evidence compares an export with an earlier import.
+type evidence struct {
+	isSameExport               bool
+	isDatedNewer, isDatedOlder bool // by the source's clock
+	isSuspectedOlder           bool // by the importing side or a rival, which is enough to prevent a change
+	isObservedOlder            bool // by the importing side, which is needed to ignore a change
+}
+
+func (e Export) compareExports(known Export) evidence {
+	v := evidence{isSameExport: e.Sequence == known.Sequence}
+	isReplay := e.Sequence < known.Sequence
+	v.isSuspectedOlder, v.isObservedOlder = isReplay, isReplay
+	if modifiedAt := max(known.ModifiedAt, known.RivalModifiedAt); e.ModifiedAt != 0 && modifiedAt != 0 && e.ModifiedAt != modifiedAt {
+		v.isSuspectedOlder = isReplay || e.ModifiedAt < modifiedAt-modificationTolerance.Microseconds()
+		v.isObservedOlder = e.ModifiedAt < modifiedAt
+	}
+	v.isSuspectedOlder = v.isSuspectedOlder || e.GetDate() != 0 && e.GetDate() < known.RivalDate
+	switch {
+	case e.Time != 0 && known.Time != 0:
+		v.isDatedNewer, v.isDatedOlder = e.Time >= known.Time, e.Time < known.Time
+	case e.Time != 0: // the known export was made after its newest resource, and before its files
+		v.isDatedNewer, v.isDatedOlder = e.Time >= max(known.MinTime, known.ModifiedAt), e.Time < known.MinTime
+	case known.Time != 0:
+		v.isDatedNewer = e.MinTime > known.Time
+	}
+	return v
+}
+
+// addDates adds the comparison of two times of the source's clock, unless one of them is unknown.
+func (v *evidence) addDates(date, knownDate int64) {
+	if date != 0 && knownDate != 0 {
+		v.isDatedNewer, v.isDatedOlder = v.isDatedNewer || date > knownDate, v.isDatedOlder || date < knownDate
+	}
+}
+
+func (v evidence) hasSignOfOlder() bool {
+	return !v.isSameExport && (v.isDatedOlder || v.isSuspectedOlder)
+}
+
+// MayPrecede reports whether anything says that e is older than other.
+func (e Export) MayPrecede(other Export) bool {
+	v := e.compareExports(other)
+	if !v.isDatedNewer {
+		v.addDates(e.GetDate(), other.GetDate())
+	}
+	return v.hasSignOfOlder()
+}
+
+// getOrder is the one rule of order. needsDate is false if no export has stated the resource or its
+// absence, and for a deletion, which is final.
+func (v evidence) getOrder(needsDate bool) Order {
+	switch {
+	case v.isSameExport, !v.hasSignOfOlder() && (v.isDatedNewer || !needsDate):
+		return Newer
+	case v.isDatedOlder && !v.isDatedNewer && v.isObservedOlder:
 		return Older
 	}
 	return Unordered
@@ -65,53 +149,29 @@ func (e Export) orderOlder(isCertain bool, knownTime int64) Order {
 // OrderResource orders a resource of e that was updated at updatedAt, which may be 0.
 // lastComplete is the newest complete export of the resource's type, or zero.
 func (e Export) OrderResource(updatedAt int64, known SourceState, lastComplete Export) Order {
-	isDated := updatedAt != 0
-	switch {
-	case e.IsExact && known.Presence < Moved:
-	case isDated && updatedAt < known.UpdatedAt:
-		return e.orderOlder(true, known.UpdatedAt)
-	case isDated && updatedAt == known.UpdatedAt && known.Presence == Deleted:
-		return e.orderOlder(true, known.UpdatedAt) // a resource that is created again gets a new time
-	case known.UpdatedAt != 0 && updatedAt > known.UpdatedAt && known.Presence >= Moved:
-		return Newer
-	case known.Presence >= Moved:
-		return e.orderByTime(known.ExportedAt)
-	case isDated && e.MinTime < lastComplete.MinTime:
-		// A later export can consist of old resources, such as those of a patient who joined a group.
-		return e.orderOlder(e.IsReplay, lastComplete.MinTime)
-	case isDated && known.Presence == Omitted && e.MinTime < known.ExportedAt:
-		return Unordered
+	if known.Presence == NeverSeen {
+		known.Export = lastComplete.AddRival(known.Export)
 	}
-	return e.orderByTime(max(known.ExportedAt, lastComplete.Time))
+	v := e.compareExports(known.Export)
+	if known.Presence >= Moved {
+		v.addDates(updatedAt, known.UpdatedAt)
+	} else if !v.isDatedNewer {
+		// A newer export can have an old resource again, such as that of a patient who has joined a group.
+		v.addDates(e.GetDate(), known.Export.GetDate())
+	}
+	return v.getOrder(known.Export.Sequence != 0)
 }
 
 // OrderDeletion orders a deletion in e that happened at deletedAt, which may be 0.
 func (e Export) OrderDeletion(deletedAt int64, known SourceState) Order {
-	if deletedAt != 0 && deletedAt < known.UpdatedAt {
-		return e.orderOlder(true, known.UpdatedAt)
-	}
-	return e.orderRemoval(known)
+	v := e.compareExports(known.Export)
+	v.addDates(deletedAt, known.UpdatedAt)
+	return v.getOrder(false)
 }
 
 // OrderOmission orders the absence of a resource from e, which is complete.
 func (e Export) OrderOmission(known SourceState) Order {
-	if known.Presence >= Moved && e.MinTime < known.UpdatedAt {
-		// Either e is older than the resource, or the source has removed its newest resource.
-		return e.orderOlder(e.IsExact || e.IsReplay, known.UpdatedAt)
-	}
-	return e.orderRemoval(known)
-}
-
-func (e Export) orderRemoval(known SourceState) Order {
-	if !e.IsExact && known.UpdatedAt != 0 && known.UpdatedAt < e.MinTime {
-		return Newer // the resource was gone at a time after its last known update
-	}
-	return e.orderByTime(known.ExportedAt)
-}
-
-func (e Export) orderByTime(knownTime int64) Order {
-	if e.Time >= knownTime {
-		return Newer
-	}
-	return e.orderOlder(e.IsExact, knownTime)
+	v := e.compareExports(known.Export)
+	v.addDates(e.GetDate(), known.UpdatedAt)
+	return v.getOrder(known.Export.Sequence != 0)
 }

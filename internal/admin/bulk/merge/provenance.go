@@ -7,6 +7,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // Provenance is what import and restore keep in a record's envelope, where clients do not see it.
@@ -16,7 +18,9 @@ type Provenance struct {
 	// DefaultWriteID stands in for the mark of each source that has none, or is 0. Restore sets it
 	// to the backup's time: the value reflects no later import.
 	DefaultWriteID int64
-	marks          []mark // oldest first
+	// sequence is that of the record's version that Origin describes, or 0 in format 1.
+	sequence uint64
+	marks    []mark // oldest first
 }
 
 // Origin describes one value. Any edit resets it to zero.
@@ -32,7 +36,7 @@ type mark struct {
 	WriteID    int64
 }
 
-// The encoding is a big-endian provenanceHeader, and then the marks.
+// The encoding is a big-endian provenanceHeader, the sequence unless the format is 1, and then the marks.
 type provenanceHeader struct {
 	Format    uint8
 	ValueHash uint64 // of the value that Origin describes
@@ -41,9 +45,11 @@ type provenanceHeader struct {
 }
 
 const (
-	provenanceFormat = 1
-	markBytes        = 16
-	maxMarkCount     = envelope.MaxProvenanceBytes/markBytes - 2 // the header is shorter than two marks
+	firstProvenanceFormat = 1
+	provenanceFormat      = 2
+	sequenceBytes         = 8
+	markBytes             = 16
+	maxMarkCount          = envelope.MaxProvenanceBytes/markBytes - 3 // the rest is shorter than three marks
 )
 
 func hashValue(plaintext envelope.Plaintext) uint64 {
@@ -57,11 +63,14 @@ func hashValue(plaintext envelope.Plaintext) uint64 {
 func DecodeProvenance(plaintext envelope.Plaintext) Provenance {
 	var header provenanceHeader
 	headerBytes, err := binary.Decode(plaintext.Provenance, binary.BigEndian, &header)
-	if err != nil || header.Format != provenanceFormat {
+	p, encodedMarks := Provenance{DefaultWriteID: header.DefaultWriteID}, plaintext.Provenance[headerBytes:]
+	switch {
+	case err == nil && header.Format == provenanceFormat && len(encodedMarks) >= sequenceBytes:
+		p.sequence, encodedMarks = binary.BigEndian.Uint64(encodedMarks), encodedMarks[sequenceBytes:]
+	case err != nil || header.Format != firstProvenanceFormat:
 		return Provenance{Origin: Origin{IsLegacyEdit: string(plaintext.Provenance) == envelope.FirstFormatProvenance}}
 	}
-	encodedMarks := plaintext.Provenance[headerBytes:]
-	p := Provenance{DefaultWriteID: header.DefaultWriteID, marks: make([]mark, len(encodedMarks)/markBytes)}
+	p.marks = make([]mark, len(encodedMarks)/markBytes)
 	_, _ = binary.Decode(encodedMarks, binary.BigEndian, p.marks) // the length fits
 	if header.ValueHash == hashValue(plaintext) {
 		p.Origin = header.Origin
@@ -69,11 +78,32 @@ func DecodeProvenance(plaintext envelope.Plaintext) Provenance {
 	return p
 }
 
+// ClearStaleOrigin returns plaintext, which has the given version, without its Origin if a client has
+// written the record since. The hash of the value cannot show an edit that was retracted.
+func ClearStaleOrigin(plaintext envelope.Plaintext, version wire.Version) envelope.Plaintext {
+	p := DecodeProvenance(plaintext)
+	switch {
+	case p.sequence != 0 && p.sequence != version.Sequence && p.Origin != Origin{}:
+		p.Origin = Origin{}
+	case p.sequence == 0 && version.Sequence > 1 && p.BackupTime != 0:
+		p.BackupTime = 0 // format 1 shows that a value is as restored only if it is the record's first
+	default:
+		return plaintext
+	}
+	return p.AttachTo(plaintext)
+}
+
+// AttachToSuccessor returns plaintext with p as its provenance, for a write that replaces base.
+func (p Provenance) AttachToSuccessor(plaintext envelope.Plaintext, base wire.Version) envelope.Plaintext {
+	p.sequence = conditional.GetSuccessor(base).Sequence
+	return p.AttachTo(plaintext)
+}
+
 // AttachTo returns plaintext with p as its provenance.
 func (p Provenance) AttachTo(plaintext envelope.Plaintext) envelope.Plaintext {
 	header := provenanceHeader{provenanceFormat, hashValue(plaintext), p.Origin, p.DefaultWriteID}
 	encoded, _ := binary.Append(nil, binary.BigEndian, header) // both types have a fixed size
-	plaintext.Provenance, _ = binary.Append(encoded, binary.BigEndian, p.marks)
+	plaintext.Provenance, _ = binary.Append(binary.BigEndian.AppendUint64(encoded, p.sequence), binary.BigEndian, p.marks)
 	return plaintext
 }
 

@@ -11,42 +11,71 @@ import (
 
 type itemKind uint8
 
-// Items with equal sort keys are ordered by kind.
+// Items with equal sort keys are ordered by kind, and in a list the first one counts.
 const (
-	kindDecision  itemKind = iota // overrides the resources that follow it in one list
-	kindResource                  // a line of the export
-	kindLedgerRow                 // what earlier imports recorded for one list
+	kindDecision    itemKind = iota // the outcome of a comparison with the ledgers
+	kindResource                    // a line of the export
+	kindRemapped                    // a resource that the patient map no longer puts in its list
+	kindLedgerRow                   // what earlier imports recorded for one list
+	kindOpenState                   // a state of an earlier export whose order is an open conflict
+	kindLegacyEntry                 // an entry that release 0.1.0 may have imported
+	kindVisit                       // changes nothing, but makes VisitLists visit the list
+)
+
+type itemFlags uint8
+
+const (
+	flagDrugName itemFlags = 1 << iota // see fhir.Description
+	flagLegacy                         // see merge.Row
+	flagListed                         // a removal of this row's resource would remove an entry
 )
 
 // item is the value of a sorter's entry. The entry's key has the resource's name.
 type item struct {
-	itemHeader
+	kind       itemKind
+	order      merge.Order
+	flags      itemFlags
+	state      merge.SourceState
 	medication fhir.Name
 	keys       []string
 	text       []byte
 }
 
-type itemHeader struct {
-	Kind        itemKind
-	Order       merge.Order
-	State       merge.SourceState
-	Digest      fhir.Digest
-	HasDrugName bool
-}
+const itemHeaderBytes = 4 + 8*8 + 12 + 4 + 4
 
-// encode relies on keys and names having no whitespace.
+// encode orders the versions of a resource by time. It relies on keys and names having no whitespace.
 func (i item) encode() []byte {
-	names := string(i.medication) + "\n" + strings.Join(i.keys, " ") + "\n"
+	names, state := string(i.medication)+"\n"+strings.Join(i.keys, " ")+"\n", i.state
 	encoded := make([]byte, 0, itemHeaderBytes+len(names)+len(i.text))
-	encoded, _ = binary.Append(encoded, binary.BigEndian, &i.itemHeader) // the header has a fixed size
+	encoded = append(encoded, byte(i.kind), byte(i.order), byte(state.Presence))
+	for _, number := range [...]int64{
+		state.UpdatedAt, int64(state.Patient),
+		state.Export.Time, state.Export.MinTime, state.Export.ModifiedAt, state.Export.Sequence,
+		state.Export.RivalModifiedAt, state.Export.RivalDate,
+	} {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(number))
+	}
+	encoded = append(append(encoded, state.Digest.Content[:]...), state.Digest.Meta[:]...)
+	encoded = append(binary.BigEndian.AppendUint32(encoded, state.Digest.Notation), byte(i.flags))
 	return append(append(encoded, names...), i.text...)
 }
 
-var itemHeaderBytes = binary.Size(itemHeader{})
-
+// decodeItem needs no validation, because the temporary files are authenticated.
 func decodeItem(encoded []byte) (i item) {
-	_, _ = binary.Decode(encoded, binary.BigEndian, &i.itemHeader) // the temporary files are authenticated
-	medication, rest, _ := bytes.Cut(encoded[itemHeaderBytes:], []byte("\n"))
+	input := bytes.NewBuffer(encoded)
+	readNumber := func() int64 { return int64(binary.BigEndian.Uint64(input.Next(8))) }
+	prefix := input.Next(3)
+	i.kind, i.order, i.state.Presence = itemKind(prefix[0]), merge.Order(prefix[1]), merge.Presence(prefix[2])
+	i.state.UpdatedAt, i.state.Patient = readNumber(), fhir.SourcePatient(readNumber())
+	i.state.Export = merge.Export{
+		Time: readNumber(), MinTime: readNumber(), ModifiedAt: readNumber(), Sequence: readNumber(),
+		RivalModifiedAt: readNumber(), RivalDate: readNumber(),
+	}
+	i.state.Digest = fhir.Digest{
+		Content: [12]byte(input.Next(12)), Meta: [4]byte(input.Next(4)), Notation: binary.BigEndian.Uint32(input.Next(4)),
+	}
+	i.flags = itemFlags(input.Next(1)[0])
+	medication, rest, _ := bytes.Cut(input.Bytes(), []byte("\n"))
 	keys, text, _ := bytes.Cut(rest, []byte("\n"))
 	i.medication, i.keys, i.text = fhir.Name(medication), strings.Fields(string(keys)), text
 	return i

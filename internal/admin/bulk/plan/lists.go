@@ -11,9 +11,9 @@ import (
 
 // List is what an import has for one record. See merge.Input.
 type List struct {
-	Key        string
-	Changes    []merge.Change
-	CompleteAt int64
+	Key      string
+	Changes  []merge.Change
+	Complete merge.Export
 }
 
 // VisitLists calls visit for each list until it fails: first for the unlisted resources and then for the
@@ -24,8 +24,9 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 		if list.Key == "" {
 			return nil
 		}
-		if p.CompleteTypes[path.Base(list.Key)] {
-			list.CompleteAt = p.exportTime
+		// An oversized list takes nothing from the export, but may have open conflicts.
+		if _, isOversized := slices.BinarySearch(p.Summary.OversizedKeys, list.Key); !isOversized && p.CompleteTypes[path.Base(list.Key)] {
+			list.Complete = p.history.Export
 		}
 		return visit(list)
 	}
@@ -36,7 +37,7 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 			return err
 		}
 		key, name := parseListSortKey(entry.Key)
-		if _, isOversized := slices.BinarySearch(p.Summary.OversizedKeys, key); isOversized {
+		if _, isOversized := slices.BinarySearch(p.Summary.OversizedKeys, key); isOversized && name != "" {
 			continue
 		}
 		if key != list.Key {
@@ -53,17 +54,19 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 
 // addChange takes the change from the first item of a name, and its text from the first resource that has its digest.
 func (p *Plan) addChange(list *List, name fhir.Name, next item, isFirst bool) {
-	if isFirst && (next.Order == merge.Newer || next.Order == merge.Unordered && !p.isOutdated) {
-		if next.Kind == kindResource {
-			next.State.ExportedAt = p.exportTime
+	if isFirst && next.kind != kindVisit && next.order != merge.Older {
+		if next.kind == kindResource {
+			next.state.Export = p.history.Export
 		}
-		description := fhir.Description{Name: name, Digest: next.Digest}
-		list.Changes = append(list.Changes, merge.Change{Description: description, State: next.State, IsUnordered: next.Order == merge.Unordered})
+		list.Changes = append(list.Changes, merge.Change{
+			Description: fhir.Description{Name: name, Digest: next.state.Digest}, State: next.state,
+			IsUnordered: next.order == merge.Unordered, IsRemapped: next.kind == kindRemapped, IsLegacy: next.flags&flagLegacy != 0,
+		})
 	}
 	if len(list.Changes) == 0 || len(next.text) == 0 {
 		return
 	}
-	if change := &list.Changes[len(list.Changes)-1]; change.Name == name && change.Digest == next.Digest && change.Text == nil {
-		change.Text, change.Medication, change.HasDrugName = next.text, next.medication, next.HasDrugName
+	if change := &list.Changes[len(list.Changes)-1]; change.Name == name && change.Digest == next.state.Digest && change.Text == nil {
+		change.Text, change.Medication, change.HasDrugName = next.text, next.medication, next.flags&flagDrugName != 0
 	}
 }

@@ -56,21 +56,23 @@ type Plan struct {
 	Summary Summary
 	// CompleteTypes are the types of which the export has every resource.
 	CompleteTypes map[string]bool
+	// Types are those of which the export may change a resource.
+	Types map[string]bool
 	// Shards has the shard of every list that VisitLists visits.
 	Shards ShardSet
 	// SamplePatients has some Patient resources of the export, by key.
 	SamplePatients map[string][]byte
 
 	byName, byList *spill.Sorter
-	exportTime     int64
-	// isOutdated means that the export has an older version of some resource than an earlier import had.
-	isOutdated bool
+	history        History
+	comparison     Comparison
 }
 
-// Load reads and validates an export, or returns a *fhir.InputError. The caller must close the Plan.
-func Load(ctx context.Context, options Options) (*Plan, error) {
+// NewPlan returns a Plan without an export. The caller must close it.
+func NewPlan(options Options) *Plan {
 	bufferBytes := cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)
-	p := &Plan{
+	return &Plan{
+		Types:          map[string]bool{},
 		Options:        options,
 		Summary:        Summary{WithoutPatient: map[string]int64{}, OversizedKeys: []string{}},
 		SamplePatients: map[string][]byte{},
@@ -78,12 +80,17 @@ func Load(ctx context.Context, options Options) (*Plan, error) {
 		byName:         spill.NewSorter(options.TemporaryDirectory, bufferBytes/4),
 		byList:         spill.NewSorter(options.TemporaryDirectory, bufferBytes/4*3),
 	}
+}
+
+// Load reads and validates an export, or returns a *fhir.InputError. The caller must close the Plan.
+func Load(ctx context.Context, options Options) (*Plan, error) {
+	p := NewPlan(options)
 	for _, resourceType := range options.EmptyTypes {
-		p.CompleteTypes[resourceType] = true
+		p.CompleteTypes[resourceType], p.Types[resourceType] = true, true
 	}
 	var err error
 	if p.Export, err = fhir.ReadExport(ctx, options.Options, p.addResource); err == nil {
-		p.Summary.LogEventCount, p.Options.PatientMap = p.Export.LogEventCount, nil // the map can be large
+		p.Summary.LogEventCount = p.Export.LogEventCount
 		err = p.checkGroups(ctx)
 	}
 	if err != nil {
@@ -92,16 +99,23 @@ func Load(ctx context.Context, options Options) (*Plan, error) {
 	return p, nil
 }
 
+// HasExport is false if the plan has no files and no empty types, as when a run only resolves conflicts.
+func (p *Plan) HasExport() bool {
+	return len(p.Options.Paths)+len(p.Options.DeletedPaths)+len(p.Options.EmptyTypes) > 0
+}
+
 // Close deletes the temporary files.
 func (p *Plan) Close() error { return errors.Join(p.byName.Close(), p.byList.Close()) }
 
 func (p *Plan) addResource(resource fhir.Resource) error {
-	header := itemHeader{Kind: kindResource, Digest: resource.Digest, HasDrugName: resource.HasDrugName}
-	header.State = merge.SourceState{Presence: merge.Present, UpdatedAt: resource.UpdatedAt}
-	named := item{itemHeader: header, keys: resource.Keys}
+	state := merge.SourceState{Presence: merge.Present, Digest: resource.Digest, UpdatedAt: resource.UpdatedAt, Patient: resource.Patient}
+	named := item{kind: kindResource, state: state, keys: resource.Keys}
+	if resource.Text == nil || len(resource.Keys) > 0 || resource.Name.IsMedication() {
+		p.Types[resource.Name.GetType()] = true
+	}
 	switch {
 	case resource.Text == nil:
-		named.State.Presence = merge.Deleted
+		named.state.Presence = merge.Deleted
 		p.Summary.DeletionCount++
 	case resource.Name.IsMedication():
 		named.keys, named.text = []string{FormatUnlistedKey(p.Options.Source, resource.Name)}, resource.Text
@@ -118,7 +132,10 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		if len(p.SamplePatients) < maxSamplePatientCount && resource.Name.GetType() == "Patient" {
 			p.SamplePatients[key] = resource.Text
 		}
-		listed := item{itemHeader: header, medication: resource.Medication, text: resource.Text}
+		listed := item{kind: kindResource, state: state, medication: resource.Medication, text: resource.Text}
+		if resource.HasDrugName {
+			listed.flags = flagDrugName
+		}
 		if err := p.addToList(key, resource.Name, listed, resource.Position); err != nil {
 			return err
 		}

@@ -62,7 +62,7 @@ func loadContents(t *testing.T, options Options, contents ...string) (map[string
 		return nil, Summary{}, err
 	}
 	defer p.Close()
-	if _, err := p.DecideChanges(t.Context(), merge.Export{Time: 1, MinTime: 1}, nil); err != nil {
+	if _, err := p.DecideChanges(t.Context(), History{Export: merge.Export{Sequence: 1}}); err != nil {
 		t.Fatal(err)
 	}
 	records := map[string]string{}
@@ -265,8 +265,8 @@ func TestPatientMapReplacesIDsInKeysAndResources(t *testing.T) {
 	)
 	options := Options{Options: fhir.Options{PatientMap: patientMap}}
 	checkRecords(t, map[string]string{
-		"Patient/2/Patient":   strings.Replace(formatBundle(fmt.Sprintf(patient, "2")), "north/Patient/2", "north/Patient/1", 1),
-		"Patient/2/Condition": formatBundle(fmt.Sprintf(condition, "Patient/2", "Patient/3", "https://maskstore.invalid/north/Patient/9")),
+		"Patient/2/Patient":   strings.Replace(formatBundle(fmt.Sprintf(patient, "2")), "north/Patient/2", "north/mapped/1/Patient/2", 1),
+		"Patient/2/Condition": formatBundle(fmt.Sprintf(condition, "Patient/2", "Patient/3", "https://maskstore.invalid/north/unmapped/Patient/9")),
 	}, options, fmt.Sprintf(patient, "1"), fmt.Sprintf(condition, "https://a.example/Patient/1", "Patient/2/_history/1", "Patient/9"))
 
 	_, _, err = loadContents(t, options, formatAllergy("1", "Patient/9"))
@@ -275,10 +275,13 @@ func TestPatientMapReplacesIDsInKeysAndResources(t *testing.T) {
 
 func TestInvalidPatientMapNamesTheCause(t *testing.T) {
 	for content, expectedText := range map[string]string{
-		"1,2\n":                              "found no header",
-		"source_id,patient_id\n1,2\n1,3\n":   `line 3: source_id "1" has the patient_id "3", and "2"`,
-		"source_id,patient_id\n1\n":          `line 2: patient_id is ""`,
-		"source_id,patient_id\n1,1.23E+11\n": `line 2: patient_id is "1.23E+11"`,
+		"1,2\n":                                        "found no header",
+		"source_id,patient_id\n1,2\n1,3\n":             `line 3: source_id "1" has the patient_id "3", and "2"`,
+		"source_id,patient_id\n7,NULL\n8,NULL\n":       `line 3: source_id "8" has the patient_id "NULL", and so has another on line 2`,
+		"source_id,patient_id,same_as\n7,1,\n8,2,7\n":  `line 3: same_as is "7", expected`,
+		"source_id,patient_id,same_as\n7,1,8\n8,1,7\n": `line 2: same_as is "8", expected`,
+		"source_id,patient_id\n1\n":                    `line 2: patient_id is ""`,
+		"source_id,patient_id\n1,1.23E+11\n":           `line 2: patient_id is "1.23E+11"`,
 	} {
 		if _, err := loadPatientMap(t, content); err == nil || !strings.Contains(err.Error(), expectedText) {
 			t.Errorf("error = %v, expected it to contain %q", err, expectedText)

@@ -1,0 +1,97 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+)
+
+// The values of merge.Reason for a whole source. See docs/bulk-data.md.
+const (
+	ReasonInterruptedImport merge.Reason = "interrupted-import" // the lists may lack changes of a run
+	ReasonInterruptedUndo   merge.Reason = "interrupted-undo"   // the lists may still have changes of a run
+	ReasonRestoredLedger    merge.Reason = "restored-ledger"    // the ledger may lack the imports since a backup
+	ReasonLegacyLists       merge.Reason = "legacy-lists"       // the lists of release 0.1.0 have not been searched
+)
+
+// sourceProblem is an open conflict that concerns no one list.
+type sourceProblem struct {
+	Reason    merge.Reason
+	RunNumber int64        // may be 0
+	Export    merge.Export // of an interrupted import
+	// Types are those that an interrupted import changes, and CompleteTypes those of which it removes the rest.
+	Types, CompleteTypes []string
+}
+
+func (s *sourceState) addProblem(problem sourceProblem) {
+	s.removeProblems(func(other sourceProblem) bool {
+		return other.Reason == problem.Reason && other.RunNumber == problem.RunNumber
+	})
+	s.Problems = append(s.Problems, problem)
+}
+
+func (s *sourceState) removeProblems(isSolved func(sourceProblem) bool) {
+	s.Problems = slices.DeleteFunc(s.Problems, isSolved)
+}
+
+func (p sourceProblem) getConflict(source string) merge.Conflict {
+	conflict := merge.Conflict{Key: formatSourceKey(source), Reason: p.Reason}
+	if p.RunNumber != 0 {
+		conflict.Resource = formatRunID(source, p.RunNumber)
+	}
+	return conflict
+}
+
+// VisitConflicts calls visit, one call at a time, for each open conflict of a source, or of all if source is empty.
+func (c *Cluster) VisitConflicts(ctx context.Context, options Options, source string, visit func(string, merge.Conflict) error) error {
+	store := &stateStore{Cluster: c, options: options}
+	sources, err := store.readSources(ctx, source)
+	for _, registered := range sources {
+		if err == nil {
+			err = store.visitConflicts(ctx, registered.Name, func(conflict merge.Conflict) error { return visit(registered.Name, conflict) })
+		}
+	}
+	return err
+}
+
+// readSources returns the source called name, or all if name is empty.
+func (s *stateStore) readSources(ctx context.Context, name string) ([]registeredSource, error) {
+	state, _, err := readState[registry](ctx, s, registryKey)
+	if err != nil || name == "" {
+		return state.Sources, err
+	}
+	if index := state.findSource(name); index >= 0 {
+		return state.Sources[index : index+1], nil
+	}
+	return nil, fmt.Errorf("the cluster has no source %q", name)
+}
+
+func (s *stateStore) visitConflicts(ctx context.Context, source string, visit func(merge.Conflict) error) error {
+	state, _, err := readState[sourceState](ctx, s, formatSourceKey(source))
+	for _, problem := range state.Problems {
+		if err == nil {
+			err = visit(problem.getConflict(source))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex // guards the calls of visit
+	return visitShards(ctx, s.options, state.Shards, func(ctx context.Context, shard int) error {
+		stored, _, err := readState[ledgerShard](ctx, s, formatShardKey(source, shard))
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, key := range slices.Sorted(maps.Keys(stored.Ledgers)) {
+			for _, conflict := range stored.Ledgers[key].Conflicts {
+				if err == nil {
+					err = visit(conflict)
+				}
+			}
+		}
+		return err
+	})
+}

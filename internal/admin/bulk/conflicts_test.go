@@ -1,0 +1,308 @@
+package bulk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/admin/bulk/plan"
+)
+
+const (
+	partialOutcome = `{"resourceType":"OperationOutcome","issue":[{"severity":"error","code":"timeout"}]}`
+	unordered      = merge.ReasonUnknownOrder
+	unknownHistory = merge.ReasonUnknownHistory
+)
+
+// listOpenConflicts returns them sorted by key and resource.
+func (c *testCluster) listOpenConflicts(source string) (conflicts []merge.Conflict) {
+	store := &stateStore{Cluster: c.Cluster}
+	requireNoError(c.t, store.visitConflicts(c.t.Context(), source, func(conflict merge.Conflict) error {
+		conflicts = append(conflicts, conflict)
+		return nil
+	}))
+	sortConflicts(conflicts)
+	return conflicts
+}
+
+// resolveAll resolves the open conflicts of north without an export.
+func (c *testCluster) resolveAll(resolution merge.Resolution, expectedRemaining ...merge.Reason) {
+	c.t.Helper()
+	c.checkConflicts(c.newImport("north").resolveConflicts(resolution, c.listOpenConflicts("north")...), expectedRemaining...)
+}
+
+// checkRefusal expects an error that contains expectedText, and no write of a list.
+func (c *testCluster) checkRefusal(next testImport, expectedText string) {
+	c.t.Helper()
+	c.memory.interceptWrite = func(key string, write func() error) error {
+		if strings.HasPrefix(key, "Patient/") || strings.Contains(key, "/ledger/") {
+			c.t.Errorf("the refused import wrote %s", key)
+		}
+		return write()
+	}
+	if _, _, err := c.runImport(c.t.Context(), next); err == nil || !strings.Contains(err.Error(), expectedText) {
+		c.t.Fatalf("error = %v, expected it to contain %q", err, expectedText)
+	}
+	c.memory.interceptWrite = nil
+}
+
+func (c *testCluster) addPatientMap(next testImport, rows ...string) testImport {
+	patientMap, err := fhir.LoadPatientMap(c.writeLines(append([]string{"source_id,patient_id,same_as"}, rows...)...)[0])
+	requireNoError(c.t, err)
+	next.HasPatientMap, next.input.PatientMap = true, patientMap
+	return next
+}
+
+func TestPartialExportIsRefused(t *testing.T) {
+	c := newMemoryCluster(t)
+	latex := formatAllergy("a", 0, "latex")
+	c.checkConflicts(c.newImport("north", latex, formatAllergy("b", 1, "penicillin")).markComplete())
+	c.checkRefusal(c.newImport("north", latex, partialOutcome).markComplete(), "the export is partial")
+	c.checkRefusal(c.newImport("north", latex, partialOutcome), "the export is partial")
+	c.checkRefusal(c.newImport("north", latex, `{"resourceType":"OperationOutcome","issue":[{"severity":"warning","code":"incomplete"}]}`), "partial")
+	c.checkRefusal(c.newImport("north", `{"meta":{"tag":[{"code":"SUBSETTED"}]},`+formatAllergy("a", 0, "")[1:]), "SUBSETTED")
+	c.checkRefusal(c.newImport("north", `{"resourceType":"Medication","id":"m","meta":{"security":[{"code":"SUBSETTED"}]}}`), "SUBSETTED")
+	incremental := c.newImport("north", formatAllergy("c", 0, "peanut")).markComplete().limitRemovals()
+	c.checkRefusal(incremental, "lacks 2 of the source's 2 AllergyIntolerance entries")
+	c.checkRefusal(incremental.omitExportTime(), "--max-removals 2")
+	emptied := c.newImport("north").limitRemovals()
+	emptied.input.EmptyTypes = []string{"AllergyIntolerance"}
+	c.checkRefusal(emptied, "--max-removals 2")
+	incremental.MaxRemovals = new(int64(1))
+	c.checkRefusal(incremental, "removes 2 entries, and the limit is 1")
+	c.checkConflicts(c.newImport("north", latex, `{"resourceType":"OperationOutcome","issue":[{"severity":"information"}]}`))
+	c.checkLists("latex", "penicillin")
+}
+
+func TestDefaultLimitCoversOmissionsDeletionsAndMoves(t *testing.T) {
+	c := newMemoryCluster(t)
+	lines := formatAllergies("latex")
+	c.checkConflicts(c.newImport("north", lines...))
+	c.checkRefusal(c.newImport("north", lines[21:]...).markComplete().limitRemovals(), "lacks 21 of the source's 200")
+	c.checkConflicts(c.newImport("north", lines[20:]...).markComplete().limitRemovals())
+	var moves []string
+	for id := 20; id < 120; id++ {
+		moves = append(moves, formatAllergy(fmt.Sprint(id), 0, "latex"))
+	}
+	next := c.newImport("north", moves...).limitRemovals()
+	withDeletion := next
+	c.addDeletions(&withDeletion, "199")
+	c.checkRefusal(withDeletion, "removes 101 entries, and the limit is 100")
+	c.checkConflicts(next)
+}
+
+func TestDryRunListsEveryChangeAndWritesNothing(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy")))
+	next := c.newImport("north", formatAllergy("a", 0, "rubber"), formatRequest("r", 1, "m"), formatMedication("m", "warfarin"))
+	next = next.markComplete().limitRemovals()
+	var changes []string
+	next.IsDryRun, next.OnEntryChange = true, func(change merge.EntryChange) error {
+		changes = append(changes, fmt.Sprint(change.Action, " ", change.Resource))
+		return nil
+	}
+	c.memory.interceptWrite = func(key string, _ func() error) error { return fmt.Errorf("the dry run wrote %s", key) }
+	_, conflicts, err := c.runImport(t.Context(), next)
+	slices.Sort(changes)
+	expected := []string{"add Medication/m", "add MedicationRequest/r", "remove AllergyIntolerance/b", "update AllergyIntolerance/a"}
+	if !errors.Is(err, ErrTooManyRemovals) || len(conflicts) > 0 || !slices.Equal(changes, expected) {
+		t.Errorf("changes = %q, conflicts %v, error %v; expected %q and ErrTooManyRemovals", changes, conflicts, err, expected)
+	}
+}
+
+func TestConflictIsReportedByEveryLaterImport(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "active")))
+	c.replaceCode("active", "annotated")
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "stopped")), merge.ReasonBothChanged)
+	conflicts := c.checkConflicts(c.newImport("north", formatAllergy("b", 1, "soy")), merge.ReasonBothChanged)
+	if open := c.listOpenConflicts("north"); !slices.Equal(open, conflicts) {
+		t.Errorf("the open conflicts are %v, expected %v", open, conflicts)
+	}
+	c.checkConflicts(c.newImport("south", formatAllergy("a", 0, "egg")).sharePatientIDs())
+	c.resolveAll(merge.TakeSource)
+	c.checkLists("egg stopped", "soy")
+}
+
+func TestConflictsKeepABoundedAmountOfText(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "active")))
+	c.replaceCode("active", "annotated")
+	longCode := strings.Repeat("x", maxConflictTextBytes)
+	next := c.newImport("north", formatAllergy("a", 0, longCode))
+	conflicts := c.checkConflicts(next, merge.ReasonBothChanged)
+	c.resolveAll(merge.TakeSource, merge.ReasonBothChanged)
+	c.checkConflicts(next.resolveConflicts(merge.TakeSource, conflicts...))
+	c.checkLists(longCode)
+}
+
+func TestOnlyAgreeingEvidenceOrdersAnExport(t *testing.T) {
+	// Each number is a day, or 0 if that evidence is missing. The known export has the day 5 wherever the other has one.
+	for _, test := range []struct {
+		exportDay, updateDay, fileDay int
+		expected                      string
+	}{
+		{6, 6, 6, "second"}, {6, 0, 6, "second"}, {0, 6, 6, "second"}, {6, 5, 6, "second"},
+		{4, 4, 4, "first"}, {4, 0, 4, "first"}, {0, 4, 4, "first"},
+		{6, 4, 6, "conflict"}, {0, 4, 6, "conflict"}, {4, 0, 6, "conflict"}, {4, 4, 6, "conflict"}, {4, 6, 6, "conflict"},
+		{6, 6, 4, "conflict"}, {4, 6, 4, "conflict"}, {0, 0, 6, "conflict"}, {0, 0, 4, "conflict"}, {0, 5, 6, "conflict"},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			c := newMemoryCluster(t)
+			newExport := func(code string, exportDay, updateDay, fileDay int) testImport {
+				line := formatAllergy("a", 0, code)
+				if test.updateDay != 0 {
+					line = addLastUpdated(line, updateDay)
+				}
+				next := c.newImport("north", line).omitExportTime()
+				if test.exportDay != 0 {
+					next.ExportedAt = getDay(exportDay)
+				}
+				requireNoError(t, os.Chtimes(next.input.Paths[0], time.Time{}, getDay(fileDay)))
+				return next
+			}
+			first, second := newExport("first", 5, 5, 5), newExport("second", test.exportDay, test.updateDay, test.fileDay)
+			c.checkConflicts(first)
+			if test.expected != "conflict" {
+				c.checkConflicts(second)
+				c.checkLists(test.expected)
+				return
+			}
+			c.checkConflicts(second, unordered)
+			c.checkConflicts(first, unordered) // a repetition is no evidence
+			c.checkLists("first")
+			c.resolveAll(merge.TakeSource)
+			c.checkLists("second")
+		})
+	}
+}
+
+func TestUndatedExportAddsNothingThatACompleteOneLacked(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")).omitExportTime())
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy")).omitExportTime().markComplete())
+	late := c.newImport("north", formatAllergy("c", 0, "egg"))
+	c.checkConflicts(late.omitExportTime(), unordered)
+	c.checkLists("latex soy")
+	c.checkConflicts(late)
+	c.checkLists("egg latex soy")
+}
+
+func TestInterruptedImportIsAConflictUntilItIsFinished(t *testing.T) {
+	for _, isRepeated := range []bool{false, true} {
+		c := newMemoryCluster(t)
+		killed := c.newImport("north", formatAllergy("a", 0, "latex"))
+		c.runBeforeWrite(formatShardKey("north", plan.GetShard(formatKey(0))), func(func() error) error { return errKilled })
+		c.checkError(killed, errKilled)
+		c.checkConflicts(c.newImport("north", formatAllergy("b", 1, "soy")), ReasonInterruptedImport)
+		if !isRepeated {
+			killed = c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 1, "soy")).markComplete()
+		}
+		c.checkConflicts(killed)
+		c.checkLists("latex", "soy")
+	}
+}
+
+func TestBlindWriteOfAStaleListIsAConflict(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "active"), formatAllergy("b", 0, "withdrawn"), formatAllergy("d", 0, "egg")))
+	stale := c.memory.records[formatKey(0)].Value
+	lines := []string{formatAllergy("a", 0, "stopped"), formatAllergy("c", 0, "penicillin"), formatAllergy("d", 0, "egg")}
+	c.checkConflicts(c.newImport("north", lines...).markComplete())
+	c.memory.editValue(formatKey(0), true, func([]byte) []byte { return stale })
+	conflicts := c.checkConflicts(c.newImport("north", lines...).markComplete(), unknownHistory, unknownHistory, unknownHistory)
+	c.checkLists("active egg withdrawn")
+	c.checkConflicts(c.newImport("north").resolveConflicts(merge.KeepStored, conflicts[1]), unknownHistory, unknownHistory)
+	c.resolveAll(merge.TakeSource)
+	c.checkLists("egg penicillin stopped withdrawn")
+
+	// Neither an accepted difference nor the edit of an entry that has had one version is a conflict.
+	c.memory.editValue(formatKey(0), true, func(value []byte) []byte { return bytes.Replace(value, []byte("egg"), []byte("eggs"), 1) })
+	c.checkConflicts(c.newImport("north", lines...).markComplete())
+	c.checkLists("eggs penicillin stopped withdrawn")
+}
+
+func TestReturningResourceDoesNotUndoADeletion(t *testing.T) {
+	c := newMemoryCluster(t)
+	latex, soy := formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy")
+	c.checkConflicts(c.newImport("north", latex, soy))
+	c.replaceCode("latex", "")
+	c.checkConflicts(c.newImport("north", soy).markComplete())
+	c.checkConflicts(c.newImport("north", latex, soy).markComplete(), merge.ReasonBothChanged)
+	c.checkLists("soy")
+}
+
+func TestPatientMergeIsAConflictUntilItIsAccepted(t *testing.T) {
+	const format = `{"resourceType":"Patient","id":"%d","gender":%q,"link":[{"other":{"reference":"Patient/%d"},"type":%q}]}`
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, 0, "male", 1, "seealso"), formatAllergy("a", 0, "latex")))
+	const merged = merge.ReasonPatientMerged
+	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, 0, "male", 1, "replaced-by"), formatAllergy("a", 1, "latex")), merged)
+	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, 2, "male", 3, "replaces")), merged, merged)
+	c.resolveAll(merge.KeepStored)
+	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, 0, "other", 1, "replaced-by")))
+	c.checkLists("", "latex")
+
+	// With same_as, both patients have one chart.
+	south := c.newImport("south", fmt.Sprintf(format, 7, "male", 8, "replaced-by"), fmt.Sprintf(format, 8, "male", 7, "replaces"),
+		formatAllergy("a", 7, "egg"), formatAllergy("b", 8, "soy"))
+	c.checkConflicts(c.addPatientMap(south, "7,1,8", "8,1"))
+	c.checkLists("", "egg latex soy")
+}
+
+func TestCorrectedPatientMapIsAConflictUntilTheResourcesMove(t *testing.T) {
+	c := newMemoryCluster(t)
+	latex, peanut := formatAllergy("a", 7, "latex"), formatAllergy("b", 7, "peanut")
+	c.checkConflicts(c.addPatientMap(c.newImport("north", latex), "7,0"))
+	c.checkConflicts(c.addPatientMap(c.newImport("north", peanut), "7,1"), merge.ReasonWrongPatient)
+	c.checkLists("latex", "peanut")
+	c.checkConflicts(c.addPatientMap(c.newImport("north", latex, peanut).markComplete(), "7,1"))
+	c.checkLists("", "latex peanut")
+
+	// A later map gives the ID to another patient, and lacks the first.
+	other := c.addPatientMap(c.newImport("north", formatAllergy("c", 8, "egg")), "8,1")
+	conflicts := c.checkConflicts(other, merge.ReasonWrongPatient, merge.ReasonWrongPatient)
+	c.checkConflicts(other.resolveConflicts(merge.KeepStored, conflicts[0]), merge.ReasonWrongPatient)
+	c.resolveAll(merge.TakeSource)
+	c.checkConflicts(other)
+	c.checkLists("", "egg latex")
+}
+
+func TestTwoPeopleUnderOneIDAreAConflict(t *testing.T) {
+	const format = `{"resourceType":"Patient","id":"%d","name":[{"family":%q}],"birthDate":%q}`
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, 0, "A", "1950-01-01")))
+	c.checkConflicts(c.addPatientMap(c.newImport("east", fmt.Sprintf(format, 7, "A.", "1950-01-01")), "7,0"))
+	south := c.addPatientMap(c.newImport("south", fmt.Sprintf(format, 8, "B", "2015-05-05")), "8,0")
+	c.checkConflicts(south, merge.ReasonOtherPerson, merge.ReasonOtherPerson)
+}
+
+func TestEntryOfTheFirstReleaseIsReportedOnceItsResourceLeaves(t *testing.T) {
+	c := newMemoryCluster(t)
+	moved, later := formatAllergy("a", 1, "latex"), formatAllergy("b", 2, "soy")
+	c.storeLegacyList(0, formatAllergy("a", 0, "latex"))
+	c.storeLegacyList(1, moved)
+	c.storeLegacyList(2, later)
+	c.storeLegacyList(3, formatAllergy("c", 3, "egg"))
+	scanRecords := c.scanRecords
+	c.scanRecords = nil // a client's certificate
+	c.checkConflicts(c.newImport("north", moved), ReasonLegacyLists)
+	c.scanRecords = scanRecords
+	c.checkConflicts(c.newImport("north", moved), unknownHistory)
+	c.resolveAll(merge.TakeSource)
+	c.checkLists("", "latex", "soy", "egg")
+
+	c.scanRecords = nil
+	conflicts := c.checkConflicts(c.newImport("north", moved, formatAllergy("b", 1, "soy")).markComplete(), unknownHistory, unknownHistory)
+	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts[0]), unknownHistory)
+	c.resolveAll(merge.KeepStored)
+	c.checkConflicts(c.newImport("north", moved, formatAllergy("b", 1, "soy")).markComplete())
+	c.checkLists("", "latex soy", "", "egg")
+}

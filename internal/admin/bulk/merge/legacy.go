@@ -1,0 +1,106 @@
+package merge
+
+import (
+	"slices"
+
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
+	"pickett.example/maskstore/internal/envelope"
+)
+
+// ListLegacyNames returns the resources of a record that release 0.1.0 may have imported, and no source has adopted.
+func ListLegacyNames(record envelope.Plaintext) (names []fhir.Name) {
+	if provenance := DecodeProvenance(record); !provenance.IsImported && !provenance.IsLegacyEdit {
+		return nil
+	}
+	if bundle := fhir.ParseBundle(record.Value); bundle != nil {
+		for _, entry := range newEntryIndex(bundle).unmarked {
+			if name := entry.GetDescription().Name; name.IsValid() && !name.IsMedication() {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
+
+// adoptLegacyEntries takes over a list that release 0.1.0 imported and no client has edited. Such a
+// list comes from one export, so one resource in common shows that all of it comes from this source.
+func (m *merger) adoptLegacyEntries() {
+	if !m.provenance.IsImported || !slices.ContainsFunc(m.entries.unmarked, func(entry *fhir.Entry) bool {
+		change := m.changes[entry.GetDescription().Name]
+		return !change.Digest.IsZero() && (m.OwnsLegacyLists || change.Digest == entry.GetDescription().Digest)
+	}) {
+		return
+	}
+	m.result.IsAdopted = true
+	for _, entry := range slices.Clone(m.entries.unmarked) {
+		name := entry.GetDescription().Name
+		m.markEntry(entry, name)
+		switch state := m.rows[name].State; {
+		case state.Presence == NeverSeen:
+			m.bases[name] = m.addFoundRow(name, entry)
+		case state.Presence == Present && m.bases[name].IsZero():
+			m.bases[name] = entry.GetDescription().Digest
+		}
+	}
+}
+
+// checkLegacyEntries makes a conflict of each entry of release 0.1.0 whose resource the source does not
+// have in this list. That release recorded no source, so the entry may also be another source's or a client's.
+func (m *merger) checkLegacyEntries() {
+	for name, row := range m.rows {
+		isUnedited := m.provenance.IsImported
+		// A complete export also omits every entry that a client has added.
+		if !row.IsLegacy || row.State.Presence == NeverSeen || row.State.Presence == Omitted && !isUnedited {
+			continue
+		}
+		if row.State.Presence != Present && len(row.History) == 0 && m.findEntry(newRemoval(name)) != nil {
+			m.bases[name] = unknownBase
+		}
+	}
+}
+
+// firstRow is a Row in format 1.
+type firstRow struct {
+	State struct {
+		Presence              Presence
+		UpdatedAt, ExportedAt int64
+	}
+	History []Revision
+}
+
+// FirstLedger is a Ledger in format 1, which had neither the source's digests nor the conflicts.
+type FirstLedger struct {
+	Rows        map[fhir.Name]firstRow
+	LastWriteID int64
+	Intents     []Intent
+}
+
+// unknownVersion stands for a version of the source that a ledger of format 1 had not merged.
+var unknownVersion = fhir.Digest{Meta: [4]byte{2}}
+
+// Upgrade returns the Ledger in the current format. The time that ordered an export becomes its Sequence.
+func (f FirstLedger) Upgrade() Ledger {
+	ledger := Ledger{Rows: map[fhir.Name]Row{}, LastWriteID: f.LastWriteID, Intents: f.Intents}
+	for name, row := range f.Rows {
+		ledger.Rows[name] = Row{History: row.History}
+	}
+	bases := ledger.getLastBases()
+	if len(f.Intents) > 0 {
+		bases = ledger.getIntendedBases(f.Intents[len(f.Intents)-1])
+	}
+	for name, row := range f.Rows {
+		exportedAt := row.State.ExportedAt
+		state := SourceState{Presence: row.State.Presence, Export: Export{MinTime: exportedAt, Sequence: exportedAt}}
+		if state.Presence >= Moved {
+			state.UpdatedAt = row.State.UpdatedAt
+		}
+		if state.Presence == Present {
+			state.Digest = bases[name]
+		}
+		if state.Presence == Present && !name.IsMedication() && (state.Digest.IsZero() || state.Digest == unknownBase) {
+			state.Digest = unknownVersion
+		}
+		ledger.Rows[name] = Row{Statement: Statement{State: state}, History: row.History}
+	}
+	return ledger
+}

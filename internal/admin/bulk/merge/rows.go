@@ -1,0 +1,180 @@
+package merge
+
+import (
+	"slices"
+
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
+)
+
+func (m *merger) updateRow(name fhir.Name, change func(*Row)) {
+	row := m.rows[name]
+	change(&row)
+	m.rows[name] = row
+}
+
+// recordChanges puts what the export says into the rows.
+func (m *merger) recordChanges() {
+	for name, change := range m.changes {
+		row := m.rows[name]
+		row.IsLegacy = row.IsLegacy || change.IsLegacy
+		statement := Statement{State: change.State, Text: change.Text, IsRemapped: change.IsRemapped}
+		statement.State.Digest = change.Digest
+		isSameVersion := func(other Statement) bool { return other.State.Digest.IsSameVersion(change.Digest) }
+		switch {
+		case change.State.Presence == NeverSeen:
+			delete(m.changes, name)
+			m.rows[name] = row
+			continue
+		case !change.IsUnordered:
+			row.Statement, row.Unordered = statement, nil
+		case isSameVersion(row.Statement): // the order makes no difference
+			row.State.Digest, row.Text = change.Digest, change.Text
+		default:
+			delete(m.changes, name)
+			row.Unordered = append(slices.DeleteFunc(slices.Clone(row.Unordered), isSameVersion), statement)
+			row.Unordered = row.Unordered[max(0, len(row.Unordered)-maxUnorderedCount):]
+			m.result.HasUnordered = true
+		}
+		row.State.Export = row.State.Export.AddRival(m.rows[name].State.Export).AddRival(change.State.Export)
+		row.RunNumber = max(row.RunNumber, m.RunNumber)
+		m.rows[name] = row
+	}
+}
+
+// newStoredChange describes a version of the resource called name whose export is not at hand.
+func newStoredChange(name fhir.Name, digest fhir.Digest, text []byte) Change {
+	change := Change{Text: text}
+	if text != nil {
+		change.Description = fhir.ParseDescription(text)
+	}
+	change.Name, change.Digest = name, digest
+	return change
+}
+
+// mergeRow brings one entry to the source's state, or reports why it does not.
+func (m *merger) mergeRow(name fhir.Name) {
+	row := m.rows[name]
+	change, isStated := m.changes[name]
+	if !isStated {
+		change = newStoredChange(name, row.State.Digest, row.Text)
+	}
+	isMerged := m.bases[name] == change.Digest || !isStated && m.bases[name].IsSameVersion(change.Digest)
+	if !isMerged {
+		m.mergeResource(change, isStated)
+	}
+	// A text that only the ledger has must stay until the write has succeeded.
+	if isMerged || isStated && m.bases[name] == change.Digest {
+		m.updateRow(name, func(row *Row) { row.Text = nil })
+	}
+	if len(row.Unordered) > 0 {
+		m.mergeUnordered(name)
+	}
+}
+
+func (m *merger) mergeResource(change Change, isStated bool) {
+	base, target := m.bases[change.Name], change.Digest
+	entry := m.findEntry(change)
+	stored := getDigest(entry)
+	if entry == nil && base.IsZero() && m.mayHideDeletions && isStated && !m.isIncluded(change.Name) {
+		base, m.bases[change.Name] = unknownBase, unknownBase
+	}
+	resolution, isUnedited := TakeSource, isVersion(stored, base)
+	switch {
+	case isVersion(stored, target):
+		m.updateRow(change.Name, func(row *Row) { row.IsRetracted = entry == nil })
+	case entry == nil && base.IsZero() && m.rows[change.Name].IsRetracted:
+		resolution = m.resolveConflict(m.newConflict(change, stored, ReasonBothChanged), change)
+	case isUnedited:
+		conflict := m.newConflict(change, stored, ReasonOutOfDate)
+		if m.Resolutions[conflict] == KeepStored || !isStated && (!m.isReplaced || change.Text == nil) {
+			resolution = m.resolveConflict(conflict, change)
+		}
+	case !target.IsZero() && target.HasSameContent(base) && target != unknownVersion:
+		resolution = KeepStored // the source changed only meta
+	case base.IsZero() || base == unknownBase:
+		resolution = m.resolveConflict(m.newConflict(change, stored, ReasonUnknownHistory), change)
+		if resolution == TakeSource && entry != nil && !entry.HasSource() && base.IsZero() && !m.OwnsLegacyLists {
+			entry = nil // it may be another source's resource with the same id
+		}
+	default:
+		resolution = m.resolveConflict(m.newConflict(change, stored, ReasonBothChanged), change)
+	}
+	if resolution == TakeSource {
+		m.applyChange(entry, change)
+	}
+	if resolution == KeepStored {
+		m.provenance.IsImported = false // the entry no longer shows the base
+		m.updateRow(change.Name, func(row *Row) { row.IsRetracted = row.IsRetracted || target.IsZero() })
+	}
+	if resolution != Unresolved {
+		m.bases[change.Name] = target
+	}
+}
+
+// mergeUnordered reports each version that may be newer than the row's state. Taking one ends the others.
+func (m *merger) mergeUnordered(name fhir.Name) {
+	conflictCount := len(m.result.Ledger.Conflicts)
+	var remaining []Statement
+	for _, statement := range slices.Backward(m.rows[name].Unordered) {
+		change, reason := newStoredChange(name, statement.State.Digest, statement.Text), ReasonUnknownOrder
+		if statement.IsRemapped {
+			reason = ReasonWrongPatient
+		}
+		entry := m.findEntry(change)
+		switch m.resolveConflict(m.newConflict(change, getDigest(entry), reason), change) {
+		case Unresolved:
+			remaining = slices.Insert(remaining, 0, statement)
+			continue
+		case TakeSource:
+			m.applyChange(entry, change)
+			m.bases[name], m.result.Ledger.Conflicts = change.Digest, m.result.Ledger.Conflicts[:conflictCount]
+			m.updateRow(name, func(row *Row) {
+				statement.State.Export = statement.State.Export.AddRival(row.State.Export)
+				row.Statement, row.Unordered = Statement{State: statement.State, Text: statement.Text}, nil
+			})
+			return
+		}
+		if statement.IsRemapped {
+			m.updateRow(name, func(row *Row) { row.State.Patient = 0 }) // no map contradicts it any more
+		}
+	}
+	m.updateRow(name, func(row *Row) { row.Unordered = remaining })
+}
+
+// findEdit returns the digest of the list's version of a resource that was merged before, if that is not its base.
+func (m *merger) findEdit(name fhir.Name) (stored fhir.Digest, isEdited bool) {
+	base := m.bases[name]
+	if m.provenance.IsImported || base == unknownBase || base.IsZero() && len(m.rows[name].History) == 0 || m.hasUneditedEntry(name) {
+		return stored, false
+	}
+	stored = getDigest(m.findEntry(newRemoval(name)))
+	return stored, stored != base
+}
+
+// checkBlindWrite makes a conflict of each entry that a blind write has changed. Its writer may have read the
+// list before the source's last change, and so may have erased that change without seeing it.
+func (m *merger) checkBlindWrite() {
+	if m.provenance.getMark(m.Name) != 0 {
+		return
+	}
+	for name, row := range m.rows {
+		stored, isEdited := m.findEdit(name)
+		isKnownEdit := row.Edit != nil && isVersion(stored, *row.Edit)
+		// An entry can descend only from the base if the source has had no other version.
+		descendsFromBase := !stored.IsZero() && len(row.History) == 1 && row.History[0].Base == m.bases[name]
+		if isEdited && !isKnownEdit && !descendsFromBase {
+			m.bases[name] = unknownBase
+		}
+	}
+}
+
+func (m *merger) recordEdits() {
+	for name, row := range m.rows {
+		stored, isEdited := m.findEdit(name)
+		row.Edit = nil
+		if isEdited {
+			row.Edit, m.result.KeepsEdit = &stored, true
+		}
+		m.rows[name] = row
+	}
+}

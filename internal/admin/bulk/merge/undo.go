@@ -1,0 +1,89 @@
+package merge
+
+import (
+	"maps"
+	"slices"
+
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
+)
+
+// Step has a Row as it was before one merge, and what is needed to put its entry back.
+type Step struct {
+	Key       string
+	Name      fhir.Name
+	RunNumber int64
+	Row       *Row // without History and Edit; nil if the Ledger had none
+	// Base and NextBase are the bases before and after the merge. The write may not have taken effect.
+	Base, NextBase fhir.Digest
+	IsRewritten    bool
+	Text           []byte // of the entry before it was rewritten; nil if the list lacked it
+}
+
+// recordSteps logs each row that this merge has stated or changed.
+func (m *merger) recordSteps(previousRows map[fhir.Name]Row, previousBases map[fhir.Name]fhir.Digest) {
+	if m.IsUndo {
+		return
+	}
+	isSameState := func(a, b Statement) bool { return a.State == b.State }
+	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
+		row, rewritten := m.rows[name], m.rewrites[name]
+		previous, hadRow := previousRows[name]
+		step := Step{Key: m.Key, Name: name, RunNumber: m.RunNumber, Base: previousBases[name], NextBase: m.bases[name]}
+		if step.Base == step.NextBase && row.RunNumber == previous.RunNumber && row.State == previous.State &&
+			slices.EqualFunc(row.Unordered, previous.Unordered, isSameState) {
+			continue
+		}
+		if hadRow {
+			step.Row = &previous
+			previous.History, previous.Edit = nil, nil
+		}
+		step.IsRewritten, step.Text = rewritten.original != rewritten.current, rewritten.originalText
+		m.result.Steps = append(m.result.Steps, step)
+	}
+}
+
+// revertSteps restores each row that no later run has stated. An entry that a client has edited since stays, and
+// so differs from the restored state like any other conflict. Repeating a step has no further effect.
+func (m *merger) revertSteps() {
+	for _, step := range m.UndoSteps {
+		row, ok := m.rows[step.Name]
+		if !ok || row.RunNumber > step.RunNumber {
+			continue
+		}
+		var previous Row
+		if step.Row != nil {
+			previous = *step.Row
+		}
+		// A prescription of a later run may need the Medication. A list takes its version from the Medication's own record.
+		keepsEntry := step.Name.IsMedication() && (step.Base.IsZero() || m.isIncluded(step.Name))
+		if keepsEntry {
+			previous.State.Presence, previous.State.Digest, previous.Text = Present, row.State.Digest, row.Text
+		}
+		row.Statement, row.Unordered, row.RunNumber = previous.Statement, previous.Unordered, previous.RunNumber
+		if step.Text != nil && row.Text == nil && isVersion(fhir.ParseDescription(step.Text).Digest, row.State.Digest) {
+			row.Text = step.Text
+		}
+		m.rows[step.Name] = row
+		if m.bases != nil && !keepsEntry {
+			m.revertEntry(step)
+		}
+		m.updateRow(step.Name, func(row *Row) { row.IsRetracted = row.IsRetracted || previous.IsRetracted })
+	}
+}
+
+func (m *merger) revertEntry(step Step) {
+	if step.Base == step.NextBase || !m.bases[step.Name].IsSameVersion(step.NextBase) {
+		return
+	}
+	if step.IsRewritten {
+		change := newStoredChange(step.Name, fhir.ParseDescription(step.Text).Digest, step.Text)
+		entry := m.findEntry(change)
+		if !isVersion(getDigest(entry), step.NextBase) {
+			return
+		}
+		m.applyChange(entry, change)
+		// The text may be a client's, which the run replaced at an operator's request.
+		m.provenance.IsImported = m.provenance.IsImported && isVersion(change.Digest, step.Base)
+	}
+	m.bases[step.Name] = step.Base
+}

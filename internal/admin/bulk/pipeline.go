@@ -1,0 +1,149 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/admin/bulk/plan"
+	"pickett.example/maskstore/internal/progress"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	// pipelineBytes bounds the estimated memory of the batches in progress.
+	pipelineBytes = 48 << 20
+	// pipelineDepth is the number of lists in those batches for each worker. The workers have
+	// other lists to read or write while some batches wait for their ledgers.
+	pipelineDepth = 4
+	// shardExpansion is the ratio of a shard's memory, while it is being updated, to its encoded size.
+	shardExpansion = 8
+)
+
+// mergeLists merges every list of the plan.
+func (r *importRun) mergeLists(ctx context.Context) error {
+	r.bar = progress.NewBar(r.options.Progress, "merging", cmp.Or(r.plan.Summary.RecordCount, -1), "records")
+	defer r.bar.Exit() //nolint:errcheck // a progress bar's output is optional
+	poolOptions := r.options.Options
+	poolOptions.RecordsPerSecond = 0 // a record has two tasks, so runBatches applies the limit
+	return runTasks(ctx, poolOptions, r.runBatches)
+}
+
+// runBatches divides the plan's lists into batches, and runs several at a time.
+func (r *importRun) runBatches(ctx context.Context, submitTask submitFunc) error {
+	var submitMutex sync.Mutex // lets each task use the newest estimate, however long it has waited
+	submit := func(next task) error {
+		submitMutex.Lock()
+		defer submitMutex.Unlock()
+		next.valueBytes = min(wire.MaxValueBytes, next.valueBytes+r.listSize.getBytes())
+		return submitTask(next)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	capacity, limiter := semaphore.NewWeighted(pipelineBytes), newRateLimiter(r.options.RecordsPerSecond)
+	minListBytes := pipelineBytes / (pipelineDepth*(r.options.getConcurrency()-1) + 1) // a concurrency of 1 is sequential
+	var next *batch
+	var nextBytes int
+	startBatch := func() error {
+		if next == nil {
+			return nil
+		}
+		shardBytes := r.shards[next.shard].encodedBytes + r.shards[next.shard].stepBytes
+		current, weight := next, int64(min(pipelineBytes, nextBytes+shardExpansion*shardBytes))
+		next, nextBytes = nil, 0
+		if err := capacity.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		group.Go(func() error {
+			err := current.run(ctx)
+			if err == nil {
+				capacity.Release(weight)
+			}
+			return err
+		})
+		return nil
+	}
+	hasPatientList := false
+	err := r.plan.VisitLists(ctx, func(list plan.List) error {
+		shard, isFirstPatientList := plan.GetShard(list.Key), !hasPatientList && !plan.IsStateKey(list.Key)
+		if next != nil && (next.shard != shard || nextBytes >= pipelineBytes/pipelineDepth || isFirstPatientList) {
+			if err := startBatch(); err != nil {
+				return err
+			}
+		}
+		if isFirstPatientList {
+			// The patients' lists look up the Medications that the earlier batches store.
+			if err := capacity.Acquire(ctx, pipelineBytes); err != nil {
+				return err
+			}
+			capacity.Release(pipelineBytes)
+			hasPatientList = true
+		}
+		if next == nil {
+			next = &batch{importRun: r, submit: submit, shard: shard}
+		}
+		update := newListUpdate(r.source.Name, list)
+		// The list is in memory as its changes and as the merged value.
+		next.lists, nextBytes = append(next.lists, update), nextBytes+max(minListBytes, 2*update.changeBytes)
+		return limiter.Wait(ctx)
+	})
+	if err == nil {
+		err = startBatch()
+	}
+	return cmp.Or(group.Wait(), err)
+}
+
+func (r *importRun) reportResult(list *listUpdate) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	merged := list.result
+	r.hasUnordered = r.hasUnordered || merged.HasUnordered
+	for _, conflict := range merged.Ledger.Conflicts {
+		if r.isLegacyScan && slices.Contains(list.oldConflicts, conflict) {
+			continue // the export's lists have reported it
+		}
+		if err := r.reportConflict(conflict); err != nil {
+			return err
+		}
+	}
+	if plan.IsStateKey(list.Key) || r.isLegacyScan {
+		return nil
+	}
+	outcome := OutcomeIdentical
+	if merged.IsChanged {
+		outcome = OutcomeStored
+	} else if merged.KeepsEdit || len(merged.Ledger.Conflicts) > 0 {
+		outcome = OutcomeEdited
+	}
+	r.result.addOutcome(outcome)
+	_ = r.bar.Add(1)
+	for _, change := range merged.EntryChanges {
+		switch change.Action {
+		case merge.ActionAdd:
+			r.result.Entries.Added++
+		case merge.ActionUpdate:
+			r.result.Entries.Updated++
+		case merge.ActionRemove:
+			r.result.Entries.Removed++
+		}
+		if r.options.OnEntryChange == nil {
+			continue
+		}
+		if err := r.options.OnEntryChange(change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *importRun) reportConflict(conflict merge.Conflict) error {
+	r.result.ConflictCount++
+	if r.options.OnConflict == nil {
+		return nil
+	}
+	return r.options.OnConflict(conflict)
+}

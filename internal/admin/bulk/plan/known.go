@@ -1,0 +1,142 @@
+package plan
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/admin/bulk/spill"
+)
+
+// AddLedger adds what earlier imports of the source recorded for the list with key.
+func (p *Plan) AddLedger(key string, ledger merge.Ledger) error {
+	conflicting := map[string]bool{} // the resources whose removal would only repeat a conflict
+	for _, conflict := range ledger.Conflicts {
+		conflicting[conflict.Resource] = conflict.Reason != merge.ReasonOutOfDate
+	}
+	for name, row := range ledger.Rows {
+		recorded, isPresent := item{kind: kindLedgerRow, state: row.State, keys: []string{key}}, row.State.Presence == merge.Present
+		if isPresent || !row.GetBase().IsZero() && !conflicting[string(name)] {
+			recorded.flags |= flagListed
+		}
+		if row.IsLegacy {
+			recorded.flags |= flagLegacy
+		}
+		if err := p.byName.Add(spill.Entry{Key: string(name), Value: recorded.encode()}); err != nil {
+			return err
+		}
+		for _, statement := range row.Unordered {
+			open := item{kind: kindOpenState, state: statement.State}
+			if err := p.byName.Add(spill.Entry{Key: string(name), Value: open.encode()}); err != nil {
+				return err
+			}
+		}
+		// A run without resources needs no patient map, so the absence of one says nothing.
+		hasMap := p.Options.PatientMap != nil || p.Summary.ResourceCount > 0
+		if isPresent && hasMap && p.Options.PatientMap.ContradictsKey(row.State.Patient, key) {
+			row.State.Presence, row.State.Digest = merge.Moved, fhir.Digest{}
+			if err := p.addToList(key, name, item{kind: kindRemapped, order: merge.Unordered, state: row.State}, 0); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// AddLegacyEntries adds the entries of the list with key that release 0.1.0 may have imported from the source.
+func (p *Plan) AddLegacyEntries(key string, names []fhir.Name) error {
+	for _, name := range names {
+		entry := item{kind: kindLegacyEntry, keys: []string{key}}
+		if err := p.byName.Add(spill.Entry{Key: string(name), Value: entry.encode()}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AddVisit makes VisitLists visit the list with key, even without a change.
+func (p *Plan) AddVisit(key string) error { return p.addToList(key, "", item{kind: kindVisit}, 0) }
+
+// resourceGroup is what the export and the ledgers say about one resource.
+type resourceGroup struct {
+	name               fhir.Name
+	resource, deletion *item // the newest in the export, or nil
+	position           fhir.Position
+	duplicateCount     int64
+	known              merge.SourceState
+	openStates         []merge.SourceState // that may be newer than known
+	keys               []string            // of every list that has a ledger row or a line for the resource
+	listedKeys         []string            // of the rows with flagListed
+	legacyKeys         []string            // of the legacy entries that have no ledger row
+	hasLegacyRow       bool
+}
+
+func (g *resourceGroup) addItem(next *item, position fhir.Position, problems *fhir.InputError) {
+	if next.kind == kindLegacyEntry {
+		if !slices.Contains(g.keys, next.keys[0]) {
+			g.legacyKeys = append(g.legacyKeys, next.keys[0])
+		}
+		return
+	}
+	g.keys = append(g.keys, next.keys...)
+	switch current := g.resource; {
+	case next.kind == kindOpenState:
+		g.openStates = append(g.openStates, next.state)
+	case next.kind == kindLedgerRow:
+		g.known, g.hasLegacyRow = merge.SelectNewerState(g.known, next.state), g.hasLegacyRow || next.flags&flagLegacy != 0
+		if next.flags&flagListed != 0 {
+			g.listedKeys = append(g.listedKeys, next.keys...)
+		}
+	case next.state.Presence == merge.Deleted:
+		g.deletion = next
+	case current == nil:
+		g.resource, g.position = next, position
+	case len(current.keys)+len(next.keys) == 0:
+	case current.state.Digest == next.state.Digest:
+		g.duplicateCount++
+	case current.state.UpdatedAt != 0 && current.state.UpdatedAt < next.state.UpdatedAt: // the items are in that order
+		g.resource, g.position = next, position
+		g.duplicateCount++
+	default:
+		first := problems.FormatPosition(min(position, g.position))
+		problems.AddProblem(max(position, g.position), fmt.Errorf("%s also appears at %s, with different content", g.name, first))
+	}
+}
+
+// getOrder applies compare to the known state. To be Newer, the export must also follow each state that may be newer than that.
+func (g *resourceGroup) getOrder(compare func(merge.SourceState) merge.Order) merge.Order {
+	order := compare(g.known)
+	if order == merge.Newer && slices.ContainsFunc(g.openStates, func(open merge.SourceState) bool { return compare(open) != merge.Newer }) {
+		return merge.Unordered
+	}
+	return order
+}
+
+// hasDeletion reports whether the export deletes the resource, and does not create it again later.
+func (g *resourceGroup) hasDeletion() bool {
+	if g.deletion == nil || g.resource == nil {
+		return g.deletion != nil
+	}
+	return g.deletion.state.UpdatedAt == 0 || g.resource.state.UpdatedAt <= g.deletion.state.UpdatedAt
+}
+
+func (p *Plan) visitResources(ctx context.Context, problems *fhir.InputError, visit func(*resourceGroup) error) error {
+	var group resourceGroup
+	for entry, err := range p.byName.All(ctx) {
+		if err == nil && group.name != "" && entry.Key != string(group.name) {
+			err = visit(&group)
+			group = resourceGroup{}
+		}
+		if err != nil {
+			return err
+		}
+		group.name = fhir.Name(entry.Key)
+		group.addItem(new(decodeItem(entry.Value)), fhir.Position(entry.Origin), problems)
+	}
+	if group.name == "" {
+		return nil
+	}
+	return visit(&group)
+}

@@ -1,0 +1,100 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/admin/bulk/plan"
+)
+
+// ParseRunID returns the source and the number in an ImportResult.RunID.
+func ParseRunID(runID string) (source string, number int64, err error) {
+	index := strings.LastIndexByte(runID, '-')
+	number, err = strconv.ParseInt(runID[index+1:], 10, 64)
+	if index <= 0 || err != nil || number <= 0 {
+		return "", 0, fmt.Errorf("the run is %.80q, expected an ID that import printed, such as north-12", runID)
+	}
+	return strings.ToLower(runID[:index]), number, nil
+}
+
+// Undo reverts what one run did to each resource that no later run of its source has stated. It may be repeated.
+// Of options it uses Options, IsDryRun and the callbacks. temporaryDirectory may be empty.
+func (c *Cluster) Undo(ctx context.Context, runID, temporaryDirectory string, options ImportOptions) (ImportResult, error) {
+	source, number, err := ParseRunID(runID)
+	if err != nil {
+		return ImportResult{}, err
+	}
+	r := c.newImportRun(plan.NewPlan(plan.Options{Options: fhir.Options{Source: source}, TemporaryDirectory: temporaryDirectory}), options)
+	defer r.plan.Close()
+	sources, err := r.store.readSources(ctx, source)
+	if err != nil {
+		return r.result, err
+	}
+	r.source = merge.Source{Name: source, OwnsLegacyLists: sources[0].OwnsLegacyLists, IsUndo: true}
+	r.result.RunID = formatRunID(source, number)
+	markUndone := func(state *sourceState) error { return state.markUndone(source, number) }
+	// The state is marked only once the logs have been read, so that a missing part changes nothing.
+	if err := r.beginCommand(ctx, markUndone); err != nil {
+		return r.result, err
+	}
+	if err := r.planUndo(ctx); err != nil {
+		return r.result, err
+	}
+	if err := r.updateSource(ctx, markUndone); err != nil {
+		return r.result, err
+	}
+	if err = r.mergeLists(ctx); err == nil {
+		// An undo applies the logs of all undone runs, and so also finishes the interrupted undos.
+		err = r.finishCommand(ctx, func(state *sourceState) {
+			state.removeProblems(func(problem sourceProblem) bool {
+				run := state.findRun(problem.RunNumber)
+				return run != nil && run.isUndone()
+			})
+		})
+	}
+	return r.result, r.result.describeInterruption(err)
+}
+
+// planUndo visits each list that has a step, a conflict, or a Medication whose update is undone.
+func (r *importRun) planUndo(ctx context.Context) error {
+	medications := map[fhir.Name]bool{}
+	err := visitShards(ctx, r.options.Options, r.state.Shards, func(ctx context.Context, shard int) error {
+		state, _, err := r.readShard(ctx, shard)
+		if err != nil {
+			return err
+		}
+		stepsByKey, encodedBytes, err := r.readSteps(ctx, shard, state.UndoLogs)
+		r.shards[shard].stepBytes = encodedBytes
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		for key, steps := range stepsByKey {
+			for _, step := range steps {
+				if step.Name.IsMedication() && !step.Base.IsZero() && step.IsRewritten && plan.IsStateKey(key) {
+					medications[step.Name] = true
+				}
+			}
+			if err == nil {
+				err = r.plan.AddVisit(key)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	r.needsFence = false
+	return r.scanLedgers(ctx, func(key string, ledger merge.Ledger) error {
+		needsVisit := ledger.NeedsVisit()
+		for name := range ledger.Rows {
+			needsVisit = needsVisit || medications[name]
+		}
+		if !needsVisit {
+			return nil
+		}
+		return r.plan.AddVisit(key)
+	})
+}

@@ -1,0 +1,253 @@
+package bulk
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/admin/bulk/plan"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+func (c *testCluster) undoRun(runID string) (ImportResult, error) {
+	return c.Undo(c.t.Context(), runID, "", ImportOptions{Options: Options{Concurrency: 1}})
+}
+
+func (c *testCluster) checkUndo(runID string, expectedConflictCount int64) {
+	c.t.Helper()
+	if result, err := c.undoRun(runID); err != nil || result.ConflictCount != expectedConflictCount {
+		c.t.Fatalf("the undo left %d conflicts, error %v; expected %d", result.ConflictCount, err, expectedConflictCount)
+	}
+}
+
+func (c *testCluster) checkUndoRefusal(runID, expectedText string) {
+	c.t.Helper()
+	if _, err := c.undoRun(runID); err == nil || !strings.Contains(err.Error(), expectedText) {
+		c.t.Fatalf("error = %v, expected it to contain %q", err, expectedText)
+	}
+}
+
+// importByMistake returns north's second export, which is incremental, after it was imported as complete.
+func (c *testCluster) importByMistake() testImport {
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "penicillin"), formatAllergy("b", 1, "latex"), formatAllergy("c", 2, "active")))
+	incremental := c.newImport("north", formatAllergy("d", 0, "peanut"), formatAllergy("c", 2, "stopped"))
+	c.checkConflicts(incremental.markComplete())
+	c.checkLists("peanut", "", "stopped")
+	return incremental
+}
+
+func TestUndoKeepsLaterWritesAndIsNotReverted(t *testing.T) {
+	c := newMemoryCluster(t)
+	incremental := c.importByMistake()
+	c.checkConflicts(c.newImport("south", formatAllergy("a", 0, "egg")).sharePatientIDs())
+	c.checkConflicts(c.newImport("north", formatAllergy("e", 1, "fish")))
+	c.memory.editValue(formatKey(1), false, func(value []byte) []byte {
+		return encodeEntries(append(parseEntries(value), newClientEntry("x", "sulfa")), true)
+	})
+	for range 2 {
+		c.checkUndo("north-2", 0)
+		c.checkLists("egg penicillin", "fish latex sulfa", "active")
+	}
+	c.checkConflicts(incremental)
+	c.checkConflicts(c.newImport("north", formatAllergy("f", 1, "milk")))
+	c.checkLists("egg peanut penicillin", "fish latex milk sulfa", "stopped")
+}
+
+func TestUndoSurvivesAKillAtEveryWrite(t *testing.T) {
+	for killedIndex, isKilled := 0, true; isKilled; killedIndex++ {
+		for _, isWritten := range []bool{false, true} {
+			c := newMemoryCluster(t)
+			c.importByMistake()
+			remainingCount := killedIndex + 1
+			c.memory.interceptWrite = func(_ string, write func() error) error {
+				if remainingCount--; remainingCount > 0 {
+					return write()
+				} else if remainingCount == 0 && isWritten {
+					return errors.Join(errKilled, write())
+				}
+				return errKilled
+			}
+			_, err := c.undoRun("north-2")
+			isKilled, c.memory.interceptWrite = errors.Is(err, errKilled), nil
+			_, conflicts, err := c.runImport(t.Context(), c.newImport("north", formatAllergy("e", 3, "fish")))
+			requireNoError(t, err)
+			if lists := fmt.Sprint(c.listCodes(formatKey(0)), c.listCodes(formatKey(1)), c.listCodes(formatKey(2))); len(conflicts) == 0 &&
+				lists != "[peanut] [] [stopped]" && lists != "[penicillin] [latex] [active]" {
+				t.Fatalf("after a kill at write %d the lists are %s, expected a conflict", killedIndex, lists)
+			}
+			c.checkUndo("north-2", 0)
+			c.checkLists("penicillin", "latex", "active", "fish")
+		}
+	}
+}
+
+func TestUndoOfAnEditedEntryIsAConflict(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "a1"), formatAllergy("b", 0, "b1")))
+	c.replaceCode("b1", "b-edit")
+	next := c.newImport("north", formatAllergy("a", 0, "a2"), formatAllergy("b", 0, "b2"))
+	c.checkConflicts(next.resolveConflicts(merge.TakeSource, c.checkConflicts(next, merge.ReasonBothChanged)...))
+	c.replaceCode("a2", "a-edit")
+	c.checkUndo("north-2", 1)
+	c.checkLists("a-edit b-edit")
+	c.resolveAll(merge.TakeSource)
+	c.checkLists("a1 b-edit")
+}
+
+func TestUndoFreesASourceFromAWrongDate(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "a1")))
+	misdated := c.newImport("north", formatAllergy("a", 0, "a2")).markComplete()
+	misdated.ExportedAt = misdated.ExportedAt.AddDate(10, 0, 0)
+	c.checkConflicts(misdated)
+	next := c.newImport("north", formatAllergy("a", 0, "a3"))
+	c.checkConflicts(next, unordered)
+	c.checkUndoRefusal("north-2", "run north-3 was interrupted, or dealt with exports out of order")
+	c.checkUndoRefusal("north-4", "has no run north-4")
+	c.checkUndoRefusal("south-1", `no source "south"`)
+	c.checkUndo("north-3", 0)
+	c.checkUndo("north-2", 0)
+	c.checkLists("a1")
+	c.checkConflicts(next)
+	c.checkLists("a3")
+}
+
+func TestUndoRevertsAMedicationInTheListsOfLaterRuns(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatRequest("r1", 0, "1"), formatMedication("1", "warfarin")))
+	c.checkConflicts(c.newImport("north", formatMedication("1", "wrong"), formatRequest("r2", 0, "2"), formatMedication("2", "insulin")))
+	c.checkConflicts(c.newImport("north", formatRequest("r3", 1, "1"), formatRequest("r4", 1, "2")))
+	c.checkUndo("north-2", 0)
+	c.checkRequests(0, "r1 warfarin")
+	c.checkRequests(1, "insulin r3 r4 warfarin")
+}
+
+func TestUndoRestoresAListOfTheLargestSize(t *testing.T) {
+	c := newMemoryCluster(t)
+	longCode := strings.Repeat("x", wire.MaxValueBytes-1000)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, longCode)))
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "short")))
+	c.checkUndo("north-2", 0)
+	c.checkLists(longCode)
+}
+
+func TestUndoLogsAreBounded(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 1, "withdrawn")))
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 1, "latex")))
+	for index := range 3 * maxRunCount {
+		c.checkConflicts(c.newImport("north", formatAllergy("b", 0, fmt.Sprint("b", index))))
+	}
+	keyCount := 0
+	for key, record := range c.memory.records {
+		part, _, _ := decodeState[undoPart](record.Plaintext)
+		if strings.Contains(key, "/undo/") {
+			keyCount++
+		}
+		if bytes.Contains(part.Chunk, []byte("withdrawn")) {
+			t.Errorf("%s still has a resource that was replaced %d runs ago", key, 3*maxRunCount)
+		}
+	}
+	if keyCount != maxRunCount+2 {
+		t.Errorf("the undo logs have %d keys, expected %d and 2 tombstones", keyCount, maxRunCount)
+	}
+	c.checkUndoRefusal("north-22", "can no longer be undone")
+	for number := 23; number <= 32; number++ {
+		c.checkUndo(formatRunID("north", int64(number)), 0)
+	}
+	c.checkLists("b19", "latex")
+}
+
+func TestRestoredListKeepsWhatAnImportRemoved(t *testing.T) {
+	c := newMemoryCluster(t)
+	penicillin := formatAllergy("a", 0, "penicillin")
+	c.checkConflicts(c.newImport("north", penicillin).markComplete())
+	saved, backupTime := c.memory.records[formatKey(0)].Plaintext, time.Now().UnixMicro()
+	incremental := c.newImport("north", formatAllergy("b", 0, "peanut"))
+	c.checkConflicts(incremental.markComplete())
+	_, err := c.restoreRecord(t.Context(), saved, backupTime, true, false)
+	requireNoError(t, err)
+	c.checkConflicts(incremental, merge.ReasonOutOfDate)
+	c.checkConflicts(c.newImport("north", formatAllergy("c", 0, "fish")), merge.ReasonOutOfDate)
+	c.checkLists("fish peanut penicillin")
+	c.checkConflicts(c.newImport("north", penicillin))
+}
+
+func TestRestoreOverwritesALedgerOnlyWithACauseAndAConflict(t *testing.T) {
+	c := newMemoryCluster(t)
+	for _, source := range []string{"north", "south"} {
+		c.checkConflicts(c.newImport(source, formatAllergy("a", 0, source)).sharePatientIDs())
+	}
+	var saved []envelope.Plaintext
+	for key, record := range c.memory.records {
+		if plan.IsStateKey(key) {
+			saved = append(saved, record.Plaintext)
+		}
+	}
+	restorePrefix := func(prefix string) {
+		restorer := newStateRestorer(c.Cluster, RestoreOptions{Prefixes: []string{prefix}})
+		for _, record := range saved {
+			if strings.HasPrefix(record.Key, prefix) {
+				_, err := restorer.restoreRecord(t.Context(), record, 1, true, false)
+				requireNoError(t, err)
+			}
+		}
+	}
+	for _, source := range []string{"north", "south"} {
+		c.checkConflicts(c.newImport(source, formatAllergy("b", 0, source+"-later")).sharePatientIDs())
+	}
+	c.memory.editValue(formatShardKey("north", plan.GetShard(formatKey(0))), true, func([]byte) []byte { return []byte("junk") })
+	restorePrefix(plan.StatePrefix)
+	deletion := c.newImport("south")
+	c.addDeletions(&deletion, "b")
+	c.checkConflicts(deletion)
+	c.checkLists("north north-later south")
+	c.checkConflicts(c.newImport("north"), ReasonRestoredLedger)
+	c.resolveAll(merge.KeepStored)
+	restorePrefix(plan.StatePrefix + "south/")
+	c.checkConflicts(c.newImport("south"), ReasonRestoredLedger)
+}
+
+func TestUndoCommand(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	r := c.newCommandRunner().useConfig(c.processes.ClientConfigPath())
+	r.writeFile("complete", formatAllergy("a", 0, "penicillin"), formatAllergy("b", 1, "latex"))
+	r.writeFile("incremental", formatAllergy("c", 0, "peanut"))
+	r.checkCommand("import --source north --complete --exported-at 2026-01-01T00:00:00Z complete", 0, "run north-1")
+	const mistake = "import --source north --complete --exported-at 2026-01-02T00:00:00Z incremental "
+	r.checkCommand(mistake, 1, "--max-removals 2")
+	r.checkCommand(mistake+"--dry-run", 1, "would remove Patient/1/AllergyIntolerance AllergyIntolerance/b")
+	output, err := r.newCommand(mistake + "--dry-run --json --max-removals 2").Output()
+	var report struct{ Changes []merge.EntryChange }
+	if err := errors.Join(err, json.Unmarshal(output, &report)); err != nil || len(report.Changes) != 3 {
+		t.Errorf("the report is %s, error %v; expected 3 changes", output, err)
+	}
+	c.checkLists("penicillin", "latex")
+	r.checkCommand(mistake+"--max-removals 2 --json", 0, `"run": "north-2"`)
+	requireNoError(t, c.appendEntry(1, "sulfa"))
+	r.checkCommand("import undo north", 2, "such as north-12")
+	r.checkCommand("import undo --dry-run north-2", 0, "would add Patient/0/AllergyIntolerance AllergyIntolerance/a")
+	c.checkLists("peanut", "sulfa")
+	r.checkCommand("import undo north-2", 0, "2 added, 0 updated, 1 removed")
+	c.checkLists("penicillin", "latex sulfa")
+
+	r.checkCommand("import conflicts", 0, "no open conflicts")
+	r.writeFile("undated", formatAllergy("a", 0, "amoxicillin"))
+	r.checkCommand("import --source north undated", 6, "--exported-at")
+	r.checkCommand("import --source north --exported-at 2026-01-02T00:00:00Z incremental", 6, "1 added")
+	r.checkCommand("import conflicts --source nort", 1, `no source "nort"`)
+	r.checkCommand("import conflicts", 6, "north: conflict (unknown-order): Patient/0/AllergyIntolerance AllergyIntolerance/a")
+	output, _ = r.newCommand("import conflicts --source north --json").Output() // it exits with 6
+	requireNoError(t, os.WriteFile(filepath.Join(r.directory, "lines"), output, 0o600))
+	r.checkCommand("import --source north --take-source lines", 0, "1 updated")
+	c.checkLists("amoxicillin peanut", "latex sulfa")
+}

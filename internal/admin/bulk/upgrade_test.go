@@ -1,0 +1,67 @@
+package bulk
+
+import (
+	"bytes"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/bulk/backup"
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/admin/bulk/plan"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+// TestImportContinuesFromStateOfTheFirstFormat uses the records that testdata/format-1/create.sh describes:
+// byte for byte as in a cluster that is upgraded in place, and after a restore.
+func TestImportContinuesFromStateOfTheFirstFormat(t *testing.T) {
+	keyring, err := envelope.LoadKeyring("testdata/format-1/secrets.toml")
+	requireNoError(t, err)
+	source, err := OpenBackup(t.Context(), "testdata/format-1/records.backup", keyring, nil)
+	requireNoError(t, err)
+	defer source.Close()
+
+	c := newMemoryCluster(t)
+	_, err = source.visitRecords(func(record backup.Record) error {
+		if plan.IsStateKey(record.Key) && record.Value[0] != firstStateFormat && record.Value[0] != '{' {
+			t.Errorf("%s has the format %d, expected %d", record.Key, record.Value[0], firstStateFormat)
+		}
+		record.Value, record.Provenance = bytes.Clone(record.Value), bytes.Clone(record.Provenance)
+		c.memory.records[record.Key] = records.Record{Version: wire.Version{Counter: 1, Sequence: 2}, Plaintext: record.Plaintext}
+		return nil
+	})
+	requireNoError(t, err)
+	c.checkFirstFormatImports()
+
+	c = startCluster(t, 1)
+	c.checkRestore(source, RestoreOptions{}, Counts{Stored: 6})
+	c.checkFirstFormatImports()
+}
+
+func (c *testCluster) checkFirstFormatImports() {
+	const changed = merge.ReasonBothChanged
+	c.checkLists("latex nuts penicillin", "egg-edit", "soy-edit", "", "")
+	c.checkError(c.newImport("south", formatAllergy("a", 0, "penicillin")), ErrPatientIDs)
+
+	// The removal of d is still open, and the order of exports and the Medication are still known.
+	c.checkConflicts(c.newImport("north", formatRequest("r", 0, "1")), changed)
+	c.checkRequests(0, "r warfarin")
+	c.resolveAll(merge.KeepStored)
+	older := c.newImport("north", formatAllergy("a", 0, "peanut"), formatAllergy("f", 4, "fish"))
+	older.ExportedAt = getDay(2)
+	c.checkConflicts(older, unordered, unordered)
+	c.resolveAll(merge.KeepStored)
+
+	// Both edits stay, and an update, a move and their undo work.
+	next := c.newImport("north", formatAllergy("a", 0, "tree-nuts"), formatAllergy("b", 4, "latex"), formatAllergy("c", 1, "egg"),
+		formatAllergy("e", 3, "milk")).markComplete()
+	c.checkConflicts(next)
+	c.checkLists("penicillin tree-nuts", "egg-edit", "soy-edit", "", "latex")
+	c.checkUndo("north-5", 0)
+	c.checkLists("latex nuts penicillin", "egg-edit", "soy-edit", "", "")
+
+	c.checkConflicts(c.addPatientMap(c.newImport("south", `{"resourceType":"Patient","id":"7","code":"second"}`).markComplete(), "7,0"))
+	if codes := c.listCodes("Patient/0/Patient"); len(codes) != 1 || codes[0] != "second" {
+		c.t.Errorf("the Patient list has %q, expected only the second version", codes)
+	}
+}
