@@ -64,7 +64,10 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	if now < dueAt && !m.needsConnection {
 		return dueAt
 	}
-	if m.needsConnection || r.established.Load() != nil || (isOvertaken && m.recordLossLocked(now, isStalled)) {
+	if isOvertaken {
+		m.recordLossLocked(now, isStalled)
+	}
+	if m.needsConnection || r.established.Load() != nil || m.getSize() > r.client.getSizeLimit(now) {
 		m.moveLocked(now, true)
 		return 0
 	}
@@ -80,17 +83,18 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	return now + max(timeout, min((now-m.sentAt[0])/2, rpc.StallTime))
 }
 
-// recordLossLocked follows the proof that a transmission of m was lost: its server has answered a later one. A delay
-// never gives that proof. It reports whether m is too large for its path.
-func (m *message) recordLossLocked(now time.Duration, isStalled bool) bool {
+func (m *message) getSize() int { return max(len(m.payload), m.replyFragmentBytes) }
+
+// recordLossLocked follows the proof that a transmission of m was lost: its server has answered a later one.
+// A delay never gives that proof.
+func (m *message) recordLossLocked(now time.Duration, isStalled bool) {
 	r, c := m.route, m.route.client
-	if max(len(m.payload), m.replyFragmentBytes) <= smallMessageBytes {
-		return false
+	if m.getSize() <= smallMessageBytes {
+		return
 	}
 	if isStalled || (now-r.lastLargeLossAt > largeLossInterval && !c.largeLosses.TryWithdraw(now)) {
 		c.limitedUntil.Store(int64(now + limitTime))
 		c.isDirty = true
 	}
 	r.lastLargeLossAt = now
-	return c.getSizeLimit(now) == smallMessageBytes
 }

@@ -70,7 +70,7 @@ func (c *Client) openReply(packet *datagram.Packet) (m *message, payload []byte,
 		return nil, nil, 0
 	}
 	m.recordFragmentLocked(now, &fragment)
-	m.replyFragmentBytes = max(m.replyFragmentBytes, int(fragment.Count)*datagram.MaxBytes)
+	m.replyFragmentBytes = min(max(m.replyFragmentBytes, int(fragment.Count)*datagram.MaxBytes), m.sizeLimit)
 	payload, _ = m.reassembler.AddFragment(m.grant.Keys, m.id, fragment)
 	return m, payload, fragment.Transmission
 }
