@@ -145,3 +145,29 @@ One artifact: with 19,000 connections from one address to one port, the kernel's
 Ticket keys end with the process (see [tls-handshake.md](tls-handshake.md)), so every client needs a full handshake. Clients without a request redial at random
 intervals of up to 15 s, which bounds both the load on a dead server's address and the time to return.
 After an outage of 5 s, 15,000 idle clients were all back 12.4, 13.9 and 18.2 s after the start (loaded), for 1.1 to 1.3 ms of server CPU each.
+
+## Costs at release 0.1.0
+
+These figures were in the manual. Redials without demand and the coroutines [have since been deleted](client-redesign.md#deleted).
+
+Measured over loopback on a 32-core AMD EPYC virtual machine, with `GOMAXPROCS=4`. Each figure is the median of three runs.
+
+CPU time of one request and its reply, both ends together, at saturation (`go test ./internal/transport -run - -bench Exchange`):
+
+| Requests in a flush | 100 B value | 2 KiB value |
+|---|---|---|
+| 1 | 30 µs | 33 µs |
+| 8 | 5.2 µs | 7.4 µs |
+| 64 | 1.6 µs | 5.0 µs |
+
+One server process (`go test ./internal/server -run - -benchtime 1x -bench NAME`). Other work was running on the machine, so the times are approximate.
+
+| Name | Case | Server | Client |
+|---|---|---|---|
+| `IdleConnections` | Resident memory, empty | 19 MiB | |
+| | For each of 15,000 connections | 12.6 KiB | 19 KiB |
+| | The same, after 2 KiB values in both directions | 14.9 KiB | 24 KiB |
+| | CPU time of a full handshake and one exchange | 1.0 ms | 1.2 ms |
+| `Restart` | Time until 15,000 idle clients have reconnected | 14 s | |
+
+A server limits its heap's growth between garbage collections. Setting `GOGC` disables that, and at `GOGC=100` a connection takes about 19 KiB.
