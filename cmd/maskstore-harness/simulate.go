@@ -32,6 +32,9 @@ func newSimulateCommand() *cobra.Command {
 			if campaign.Mutation != "" && !slices.Contains(simulation.Mutations, campaign.Mutation) {
 				return fmt.Errorf("--mutation is %q, expected one of %v", campaign.Mutation, simulation.Mutations)
 			}
+			if !slices.Contains(simulation.Transports, campaign.Transport) {
+				return fmt.Errorf("--transport is %q, expected one of %v", campaign.Transport, simulation.Transports)
+			}
 			if printsTrace {
 				campaign.Trace, campaign.WorkerCount = command.OutOrStdout(), 1
 			}
@@ -45,6 +48,8 @@ func newSimulateCommand() *cobra.Command {
 	flags.IntVar(&campaign.WorkerCount, "workers", runtime.GOMAXPROCS(0), "seeds to run in parallel")
 	flags.IntVar(&campaign.MaxViolationCount, "max-violations", 10, "stop after this many violations; 0 for no limit")
 	flags.StringVar((*string)(&campaign.Mutation), "mutation", "", fmt.Sprintf("inject a flaw: one of %v", simulation.Mutations))
+	flags.StringVar((*string)(&campaign.Transport), "transport", string(simulation.TransportBySeed),
+		fmt.Sprintf("what the clients use: one of %v", simulation.Transports))
 	flags.BoolVar(&campaign.ChecksOnlyResults, "results-only", false, "check only what operations return, not the servers' states")
 	flags.BoolVar(&printsTrace, "trace", false, "print every message, fault and operation")
 	flags.BoolVar(&printsJSON, "json", false, "print the summary as JSON")

@@ -28,6 +28,9 @@ func (h *host) getEngine() *engine.Engine {
 		Go:    func(task func()) { s.scheduleOn(h, 0, task) },
 		Yield: func(resume func()) { s.scheduleOn(h, s.drawUniformDuration(time.Millisecond), resume) },
 		NewLink: func(to cluster.Server, receiver rpc.Receiver) rpc.Link {
+			if h.workstation != nil {
+				return h.workstation.newLink(to, receiver)
+			}
 			return &simulatedLink{host: h, server: s.serversByID[to.ID], receiver: receiver}
 		},
 	})

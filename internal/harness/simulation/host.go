@@ -36,18 +36,23 @@ type host struct {
 
 	agent        *repair.Agent
 	engine       *engine.Engine // see getEngine
+	workstation  *workstation   // nil unless the engine uses the production transport
 	isInCallback bool           // the engine is calling, and must not be called
 	crashing     *execution     // the operation whose crashAfter counts this host's requests
 }
 
 func (s *simulation) addHost(role pki.Role, store *cluster.Store) *host {
-	h := &host{
+	h := s.newHost(role, store)
+	s.hosts = append(s.hosts, h)
+	return h
+}
+
+func (s *simulation) newHost(role pki.Role, store *cluster.Store) *host {
+	return &host{
 		sim: s, name: fmt.Sprintf("%v%d", role, len(s.hosts)), index: len(s.hosts), role: role, store: store,
 		clockOffset: time.Second + s.drawUniformDuration(time.Hour),
 		clockRate:   nominalClockRate + drawElement(s.random, -s.clockDrift, 0, s.clockDrift),
 	}
-	s.hosts = append(s.hosts, h)
-	return h
 }
 
 // Now implements remote.Environment.

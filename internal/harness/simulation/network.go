@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 
 var (
@@ -24,6 +25,8 @@ type call struct {
 	// acceptsDuplicates passes every copy of a reply to done, which the engine must tolerate.
 	acceptsDuplicates bool
 	isFinished        bool
+	// responder is set instead of done if the production transport has carried the request.
+	responder transportserver.Responder
 }
 
 // message is a call's request, or one of its replies, in transit.
@@ -46,6 +49,8 @@ type linkRule struct {
 	action  linkAction
 	matches func(message) bool
 	held    []message
+	// heldPackets are those of the production transport.
+	heldPackets []*packet
 }
 
 func (s *simulation) addRule(action linkAction, matches func(message) bool) *linkRule {
@@ -57,10 +62,13 @@ func (s *simulation) addRule(action linkAction, matches func(message) bool) *lin
 // removeRule lets the held messages continue, subject to the other rules.
 func (s *simulation) removeRule(rule *linkRule) {
 	s.rules = slices.DeleteFunc(s.rules, func(other *linkRule) bool { return other == rule })
-	held := rule.held
-	rule.held = nil
+	held, heldPackets := rule.held, rule.heldPackets
+	rule.held, rule.heldPackets = nil, nil
 	for _, m := range held {
 		s.transmit(m)
+	}
+	for _, p := range heldPackets {
+		s.sendPacket(p)
 	}
 }
 
@@ -126,6 +134,8 @@ func (c *call) WriteRaw(frame []byte) {
 		reply.Value = slices.Clone(reply.Value)
 		s.countContendedReply(c.server, reply)
 		s.transmit(message{call: c, reply: reply})
+	case c.server.isByzantine && c.responder != nil:
+		c.server.endpoint.writeRaw(c.responder, frame)
 	case c.server.isByzantine:
 		c.fail(wire.ErrMalformed)
 	default:
@@ -139,6 +149,10 @@ func (c *call) WriteSlowly(frame []byte) {
 }
 
 func (c *call) fail(err error) {
+	if c.responder != nil {
+		c.responder.Close()
+		return
+	}
 	c.host.sim.scheduleOn(c.host, c.host.sim.drawLinkDelay(), func() { c.finish(nil, err) })
 }
 
@@ -167,6 +181,8 @@ func (s *simulation) transmit(m message) {
 		return
 	}
 	switch {
+	case m.responder != nil: // The random faults have hit its packets.
+		m.server.endpoint.deliver(m)
 	case s.drawBool(s.network.lossRate):
 		if s.drawBool(0.5) {
 			m.fail(errRefused)

@@ -29,6 +29,7 @@ type server struct {
 	replica      *replica.Replica // nil while the server is down
 	failed       *replica.Replica // the process's last replica, if its storage failed
 	snapshots    []*memfs.FS
+	endpoint     *endpoint // see getEndpoint
 
 	isSyncScheduled        bool
 	isMaintenanceScheduled bool
@@ -96,6 +97,7 @@ func (s *server) crash(losesPower bool) {
 	s.sim.tracef("%s crashes, power loss: %t", s.ID, losesPower)
 	s.replica, s.isSyncScheduled, s.isMaintenanceScheduled = nil, false, false
 	s.failed = nil
+	s.endpoint.closeConnections(losesPower)
 	if losesPower {
 		s.sim.counts[CountPowerLosses]++
 		s.disk.Crash(s.sim.random)

@@ -27,6 +27,8 @@ const maxEventCount = 5_000_000
 // Options apply to every seed.
 type Options struct {
 	Mutation Mutation
+	// Transport is TransportBySeed if it is empty.
+	Transport Transport
 	// ChecksOnlyResults turns off the check of the servers' states, so that only a wrong result is a violation.
 	ChecksOnlyResults bool
 	// HasPatches adds patches to the workload of every seed, and not only of every fourth.
@@ -84,6 +86,8 @@ type Result struct {
 type simulation struct {
 	scheduler
 	settings
+	transportState
+	transport         Transport
 	seed              uint64
 	mutation          Mutation
 	checksOnlyResults bool
@@ -128,6 +132,7 @@ type settings struct {
 	segmentBytes       int
 	retention          time.Duration
 	maxPendingCount    int
+	minValueBytes      int
 }
 
 // Run executes one seed.
@@ -139,6 +144,7 @@ func Run(seed uint64, options Options) Result {
 		run.checkLiveness()
 	})
 	s.close()
+	s.countTransportTotals()
 	s.counts[CountEvents] = s.eventCount
 	s.counts[CountSimulatedSeconds] = int(s.now.Round(time.Second) / time.Second)
 	return Result{Violation: s.violation, Counts: s.counts, Fingerprint: s.fingerprint.Sum64()}
@@ -152,6 +158,7 @@ func newSimulation(seed uint64, options Options) *simulation {
 		serversByID: map[string]*server{}, counts: Counts{}, fingerprint: xxh3.New(),
 	}
 	s.hasPatches = options.HasPatches || seed%patchSeedInterval == patchSeedInterval-1
+	s.transport, s.hostsByCertificate = options.Transport, map[string]*host{}
 	s.adversary = adversary{sim: s, period: time.Hour, isColluding: true}
 	s.adversary.random = rand.New(&s.adversary.source)
 	return s

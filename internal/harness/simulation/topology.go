@@ -26,7 +26,8 @@ type serverSet = quorum.Set
 type topology struct {
 	faults         int
 	groupSize      int
-	serverCount    int // at least groupSize, each at a site of its own
+	serverCount    int // at least groupSize
+	siteCount      int // 0 gives each server a site of its own
 	partitionCount int
 }
 
@@ -37,6 +38,9 @@ func (t topology) describeServer(index int) cluster.Server {
 	siteIndex := index
 	if index == t.serverCount {
 		siteIndex = t.serverCount - 1
+	}
+	if t.siteCount > 0 {
+		siteIndex %= t.siteCount
 	}
 	return cluster.Server{ID: fmt.Sprintf("s%d", index), Site: fmt.Sprintf("site%d", siteIndex), Address: fmt.Sprintf("s%d.invalid:1", index)}
 }
@@ -84,7 +88,7 @@ func (s *simulation) makeByzantine(server *server) {
 
 // addClient returns a client that has the first map, however old that is.
 func (s *simulation) addClient() *host {
-	return s.addHost(pki.RoleClient, cluster.NewMemoryStore(s.initialMap))
+	return s.startWorkstation(s.addHost(pki.RoleClient, cluster.NewMemoryStore(s.initialMap)))
 }
 
 func (s *simulation) startAgent(options repair.Options) *host {

@@ -77,14 +77,15 @@ func (r *run) scheduleOperation(client *host, w workload, remainingCount int) {
 	}
 	r.scheduleOn(client, thinkTime, func() {
 		if r.isFaulty && remainingCount > 0 {
-			r.startOperation(client, w, func() { r.scheduleOperation(client, w, remainingCount-1) })
+			process := r.drawProcess(client)
+			r.startOperation(process, w, func() { r.scheduleOperation(process, w, remainingCount-1) })
 		}
 	})
 }
 
 func (r *run) startOperation(client *host, w workload, onDone func()) {
 	record, timeout := drawElement(r.random, r.records...), drawElement(r.random, 0, 0, 300*time.Millisecond, 10*time.Second)
-	valueBytes := 0
+	valueBytes := r.minValueBytes
 	if r.drawBool(w.largeValueRate) {
 		valueBytes = wire.MaxSmallValueBytes + 1
 	}
