@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math/bits"
 	"net/netip"
 	"slices"
 	"time"
@@ -13,7 +14,7 @@ import (
 type Transport string
 
 const (
-	// TransportBySeed is TransportProduction for an odd seed, and TransportMessages for an even one.
+	// TransportBySeed lets each seed select one of the other two, with equal probability.
 	TransportBySeed Transport = "by-seed"
 	// TransportProduction is the production client and datagram server, with simulated connections.
 	TransportProduction Transport = "production"
@@ -62,7 +63,7 @@ var transportFaults = []timedFault{
 
 // drawTransport precedes the run's first client. With the message-level link it draws no random number.
 func (r *run) drawTransport() {
-	if r.transport == TransportMessages || r.transport != TransportProduction && r.seed%2 == 0 {
+	if r.transport == TransportMessages || r.transport != TransportProduction && bits.OnesCount64(r.seed)%2 == 0 {
 		r.counts[CountMessageSeeds]++
 		return
 	}

@@ -142,13 +142,14 @@ func (w *workstation) Send(batch *udp.Batch) {
 }
 
 func (w *workstation) newLink(to cluster.Server, receiver rpc.Receiver) rpc.Link {
-	return &checkedLink{w.client.NewLink(getRouteKey(to), receiver), w.host}
+	return &checkedLink{w.client.NewLink(getRouteKey(to), receiver), w.host, to.ID}
 }
 
 // checkedLink adds the crashes of callers and the check of Commits to a production link.
 type checkedLink struct {
 	rpc.Link
-	host *host
+	host     *host
+	serverID string
 }
 
 func (l *checkedLink) Send(request *wire.Request, attempt rpc.Attempt) error {
@@ -158,5 +159,9 @@ func (l *checkedLink) Send(request *wire.Request, attempt rpc.Attempt) error {
 	if request.Kind == wire.KindCommit {
 		l.host.sim.checkCommit(&call{request: request})
 	}
-	return l.Link.Send(request, attempt)
+	err := l.Link.Send(request, attempt)
+	if l.host.sim.trace != nil {
+		l.host.sim.tracef("  %s queues a %v for %s in state %d: %v", l.host.name, request.Kind, l.serverID, l.State(), err)
+	}
+	return err
 }
