@@ -197,7 +197,7 @@ func (s *server) scheduleSync() {
 }
 
 func (s *server) scheduleMaintenance(delay time.Duration) {
-	if s.isMaintenanceScheduled {
+	if s.isMaintenanceScheduled || s.sim.skipsMaintenance {
 		return
 	}
 	s.isMaintenanceScheduled = true

@@ -132,6 +132,7 @@ type settings struct {
 	segmentBytes       int
 	retention          time.Duration
 	maxPendingCount    int
+	skipsMaintenance   bool // of the servers, which would take most of the time of a long script
 	minValueBytes      int
 }
 
