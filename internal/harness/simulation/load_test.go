@@ -78,6 +78,7 @@ func (s *loadScript) startLiars(selected strategy, behavior byzantine.Behavior) 
 	s.adversary.behaviors = []byzantine.Behavior{behavior}
 	for _, liar := range s.liars {
 		s.makeByzantine(liar)
+		liar.liar = byzantine.NewLiar(behavior, byzantine.Options{Keyring: plainKeyring{}, LargeValueBytes: 200_000})
 	}
 }
 

@@ -55,7 +55,7 @@ type transportState struct {
 }
 
 var transportFaults = []timedFault{
-	{0.3, func(r *run) { r.addTimedFirewall(r.drawFaultDuration()) }},
+	{0.3, (*run).addTimedFirewall},
 	{0.2, (*run).evictConnections},
 	{0.1, (*run).changeAddress},
 	{0.1, (*run).stepWallClock},
@@ -78,7 +78,10 @@ func (r *run) drawTransport() {
 	}
 	r.tracef("production transport: %+v, values of %d bytes", r.transportState, r.minValueBytes)
 	if r.drawBool(0.15) {
-		r.addTimedFirewall(unlimitedTimeout)
+		r.addFirewall(getServerSet(drawSample(r.random, r.servers, 1+r.random.IntN(r.thresholds.GroupSize/2))...), unlimitedTimeout)
+	}
+	if r.drawBool(0.05) {
+		r.addFirewall(^serverSet(0), r.duration)
 	}
 	if r.drawBool(0.3) {
 		r.enableTransportLies()
@@ -132,9 +135,13 @@ func (r *run) enableTransportLies() {
 	}
 }
 
-// addTimedFirewall blocks the datagrams of all servers or of some, perhaps only in one direction or above a size.
-func (r *run) addTimedFirewall(duration time.Duration) {
+func (r *run) addTimedFirewall() {
 	servers := drawElement(r.random, ^serverSet(0), serverSet(r.random.Uint64()), getServerSet(r.drawServer()))
+	r.addFirewall(servers, r.drawFaultDuration())
+}
+
+// addFirewall blocks the datagrams of servers, perhaps only in one direction or above a size.
+func (r *run) addFirewall(servers serverSet, duration time.Duration) {
 	maxBytes := drawElement(r.random, 0, 0, datagram.MaxBytes-100)
 	blocksRequests := r.drawBool(0.7)
 	blocksReplies := !blocksRequests || r.drawBool(0.5)
