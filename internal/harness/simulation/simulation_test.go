@@ -29,6 +29,9 @@ func TestSeedsKeepThePromises(t *testing.T) {
 		CountCorruptions, CountDiskErrors, CountPauses, CountAgentCrashes, CountLinkFaults, CountActivations, CountUndecided,
 		CountSuspects, CountEpochs, CountLiveWithQuorum, CountLiveWithAll, CountSettled, CountRecoveries, CountConditionalWrites, CountConflicts,
 		CountPatches, CountRefusedPatches, CountCarriedPatches, CountMovedPatches,
+		CountProductionSeeds, CountMessageSeeds, CountDatagramRequests, CountTLSRequests, CountRetransmissions, CountDials,
+		CountQueueDrops, CountBlockedDatagrams, CountTransportLies, CountClientRestarts, CountEvictions,
+		CountAddressChanges, CountMaintenanceRounds,
 	} {
 		if summary.Counts[name] == 0 {
 			t.Errorf("no seed reached %q", name)

@@ -69,7 +69,9 @@ func (r *run) drawTransport() {
 	}
 	r.counts[CountProductionSeeds]++
 	r.usesProductionTransport = true
-	r.maxRoundTrip = drawElement(r.random, 0, 0, 30*time.Millisecond, 150*time.Millisecond)
+	if !r.hasFrozenWallClock { // That also stops the clock by which a conditional write fits its backoff to the round trip.
+		r.maxRoundTrip = drawElement(r.random, 0, 30*time.Millisecond, 150*time.Millisecond)
+	}
 	r.cookieRate, r.restartRate = drawElement(r.random, 0, 0.7, 1, 1), drawElement(r.random, 0, 0, 0.2)
 	r.minValueBytes = drawElement(r.random, 0, 0, 0, 0, 0, 0, 2000, 2000, 2000, 12_000)
 	if r.drawBool(0.4) {
