@@ -56,14 +56,16 @@ type connection struct {
 }
 
 // Dial implements transportclient.Environment.
-func (w *workstation) Dial(server transportclient.Server, handler transportclient.ConnectionHandler) transportclient.Connection {
+func (w *workstation) Dial(
+	server transportclient.Server, handler transportclient.ConnectionHandler,
+) transportclient.Connection {
 	s := w.sim
-	c := &connection{workstation: w, endpoint: s.serversByID[server.ID].getEndpoint(), handler: handler, lastSendAt: w.Now()}
+	e, dialedAt := s.serversByID[server.ID].getEndpoint(), w.Now()
+	c := &connection{workstation: w, endpoint: e, handler: handler, lastSendAt: dialedAt}
 	c.requests, c.replies = stream{connection: c}, stream{connection: c, isReply: true}
 	s.counts[CountDials]++
 	s.tracef("  %s dials %s", w.name, server.ID)
 	c.abortUnless(&c.isDialed)
-	dialedAt := w.Now()
 	c.requests.send(0, func() { c.accept(dialedAt) })
 	return c
 }
@@ -206,7 +208,7 @@ func (c *connection) finish(err error) {
 	w.Go(func() { c.handler.HandleClose(c.closure) })
 }
 
-// handleInput passes the complete frames to the handler. Like the transport, it closes the connection at a malformed one.
+// handleInput passes the complete frames to the handler, and closes the connection at a malformed one.
 func (c *connection) handleInput(data []byte) {
 	c.input = append(c.input, data...)
 	body, frameBytes, err := wire.SplitFrame(c.input)

@@ -174,7 +174,8 @@ func TestTroubleDoesNotMultiplyTheLoad(t *testing.T) {
 				t.Errorf("%.1f dials a minute, expected at most %d", dialCount, maxDialCount)
 			}
 			if healthy.failureCount > 0 || !trouble.allowsFailures && first.failureCount+later.failureCount > 0 {
-				t.Errorf("failures a minute are %v, %v and %v, expected 0", healthy.failureCount, first.failureCount, later.failureCount)
+				t.Errorf("failures a minute are %v, %v and %v, expected 0",
+					healthy.failureCount, first.failureCount, later.failureCount)
 			}
 		})
 	}

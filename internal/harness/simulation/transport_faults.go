@@ -69,7 +69,8 @@ func (r *run) drawTransport() {
 	}
 	r.counts[CountProductionSeeds]++
 	r.usesProductionTransport = true
-	if !r.hasFrozenWallClock { // That also stops the clock by which a conditional write fits its backoff to the round trip.
+	// A frozen clock also hides the durations by which a conditional write fits its backoff to a long round trip.
+	if !r.hasFrozenWallClock {
 		r.maxRoundTrip = drawElement(r.random, 0, 30*time.Millisecond, 150*time.Millisecond)
 	}
 	r.cookieRate, r.restartRate = drawElement(r.random, 0, 0.7, 1, 1), drawElement(r.random, 0, 0, 0.2)
@@ -80,7 +81,8 @@ func (r *run) drawTransport() {
 	}
 	r.tracef("production transport: %+v, values of %d bytes", r.transportState, r.minValueBytes)
 	if r.drawBool(0.15) {
-		r.addFirewall(getServerSet(drawSample(r.random, r.servers, 1+r.random.IntN(r.thresholds.GroupSize/2))...), unlimitedTimeout)
+		blocked := drawSample(r.random, r.servers, 1+r.random.IntN(r.thresholds.GroupSize/2))
+		r.addFirewall(getServerSet(blocked...), unlimitedTimeout)
 	}
 	if r.drawBool(0.05) {
 		r.addFirewall(^serverSet(0), r.duration)

@@ -58,7 +58,7 @@ func newIdentity(id string, role pki.Role, serial string) pki.Identity {
 	}
 }
 
-// loadCookies gives the workstation the routes that an earlier run would have saved. Each is due within maxRenewalDelay.
+// loadCookies supplies the routes that an earlier run would have saved. Each is due within maxRenewalDelay.
 func (w *workstation) loadCookies(maxRenewalDelay time.Duration) {
 	var routes []transportclient.SavedRoute
 	for _, description := range w.store.Map().Servers {
