@@ -199,6 +199,7 @@ type Fragment struct {
 	Header
 	Index, Count uint8
 	contentID    uint64
+	capacity     int // of its envelope, which determines the boundaries between the fragments
 	data         []byte
 }
 
@@ -208,7 +209,9 @@ func (p *Packet) Open(ciphers Ciphers, buffer *[MaxBytes]byte) (fragment Fragmen
 	if err != nil {
 		return Fragment{}, false
 	}
-	return parseFragment(p.Type, plaintext)
+	fragment, isValid = parseFragment(p.Type, plaintext)
+	fragment.capacity = p.GetCapacity()
+	return fragment, isValid
 }
 
 func parseFragment(packetType Type, plaintext []byte) (fragment Fragment, isValid bool) {

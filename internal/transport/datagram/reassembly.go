@@ -22,6 +22,10 @@ type partialKey struct {
 type partialMessage struct {
 	fragments                [][]byte
 	receivedCount, byteCount int
+	// These are of the first fragment that arrived. isMixed says that another one differs in either.
+	capacity     int
+	transmission uint8
+	isMixed      bool
 }
 
 // Reassembler joins fragments in bounded memory. It keeps two generations of partial
@@ -46,11 +50,12 @@ func (r *Reassembler) AddFragment(sender Keys, id MessageID, fragment Fragment) 
 		r.Rotate()
 	}
 	key := partialKey{sender, id, fragment.contentID, fragment.Count}
-	partial := r.getPartial(key)
+	partial := r.getPartial(key, &fragment)
 	if partial.fragments[fragment.Index] != nil || partial.byteCount+len(fragment.data) > MaxMessageBytes {
 		return nil, false
 	}
 	partial.fragments[fragment.Index] = bytes.Clone(fragment.data)
+	partial.isMixed = partial.isMixed || fragment.capacity != partial.capacity || fragment.Transmission != partial.transmission
 	partial.byteCount += len(fragment.data)
 	r.addedBytes += len(fragment.data)
 	if partial.receivedCount++; partial.receivedCount < len(partial.fragments) {
@@ -58,15 +63,16 @@ func (r *Reassembler) AddFragment(sender Keys, id MessageID, fragment Fragment) 
 	}
 	delete(r.current, key)
 	delete(r.previous, key)
-	// Authentic fragments need not fit together: a retransmission with a longer cookie has other boundaries.
+	// Each fragment authenticates the hash of the whole payload and its own position, but a retransmission with a longer
+	// cookie has other boundaries. Only the fragments of one transmission are known to fit without a check of that hash.
 	payload = slices.Concat(partial.fragments...)
-	if computeContentID(id, payload) != fragment.contentID {
+	if partial.isMixed && computeContentID(id, payload) != fragment.contentID {
 		return nil, false
 	}
 	return payload, true
 }
 
-func (r *Reassembler) getPartial(key partialKey) *partialMessage {
+func (r *Reassembler) getPartial(key partialKey, fragment *Fragment) *partialMessage {
 	if partial := r.current[key]; partial != nil {
 		return partial
 	}
@@ -76,7 +82,7 @@ func (r *Reassembler) getPartial(key partialKey) *partialMessage {
 	if r.current == nil {
 		r.current = map[partialKey]*partialMessage{}
 	}
-	partial := &partialMessage{fragments: make([][]byte, key.count)}
+	partial := &partialMessage{fragments: make([][]byte, key.count), capacity: fragment.capacity, transmission: fragment.Transmission}
 	r.current[key] = partial
 	r.addedBytes += partialOverheadBytes + int(key.count)*sliceHeaderBytes
 	return partial
