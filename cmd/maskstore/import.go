@@ -38,8 +38,8 @@ Patient/<id>/<resourceType>. A resource is identified by its source, type and id
 It validates every line before it writes anything, and refuses an export that looks partial. It never
 undoes a client's edit or deletion, so it is safe to run again. What it cannot decide stays as a
 conflict, and each import of that source exits with 6 until the conflict is resolved.`,
-		Example: "  maskstore import --source north --exported-at 2027-01-07T02:00:00Z --complete export/*.ndjson.gz\n" +
-			"  maskstore import --source north --exported-at 2027-01-08T02:00:00Z --deleted deleted.ndjson changes/*.ndjson\n" +
+		Example: "  maskstore import --source north --exported-at 2027-01-07T02:00:00Z --complete *.ndjson.gz\n" +
+			"  maskstore import --source north --exported-at 2027-01-08T02:00:00Z --deleted old new/*\n" +
 			"  maskstore import --source south --patient-map south.csv --dry-run export/*.ndjson\n" +
 			"  maskstore import --source north --keep-stored keep.jsonl --take-source take.jsonl",
 		Args: cobra.ArbitraryArgs,
@@ -63,12 +63,17 @@ conflict, and each import of that source exits with 6 until the conflict is reso
 	set.TimeVar(&flags.exportedAt, "exported-at", time.Time{}, []string{time.RFC3339}, "`TIME` of the export, its manifest's transactionTime, such as 2027-01-31T08:00:00Z")
 	set.StringVar(&flags.patientMapPath, "patient-map", "", "`CSV` file with the columns source_id and patient_id")
 	set.BoolVar(&flags.sharesPatientIDs, "shared-patient-ids", false, "declare that the source's patient IDs are the cluster's")
-	set.StringVar(&flags.conflictsPath, "conflicts", "", "list the source's open conflicts in the new `FILE`, as JSON lines")
-	set.StringVar(&flags.keepStoredPath, "keep-stored", "", "resolve the conflicts in `FILE`, lines from import conflicts --json, in favor of the cluster")
-	set.StringVar(&flags.takeSourcePath, "take-source", "", "resolve the conflicts in `FILE`, lines from import conflicts --json, in favor of the export")
-	set.BoolVar(&flags.isDryRun, "dry-run", false, "list the entries that would be added, updated and removed, and write nothing")
+	set.StringVar(&flags.conflictsPath, "conflicts", "",
+		"list the source's open conflicts in the new `FILE`, as JSON lines")
+	set.StringVar(&flags.keepStoredPath, "keep-stored", "",
+		"resolve the conflicts in `FILE`, lines from import conflicts --json, in favor of the cluster")
+	set.StringVar(&flags.takeSourcePath, "take-source", "",
+		"resolve the conflicts in `FILE`, lines from import conflicts --json, in favor of the export")
+	set.BoolVar(&flags.isDryRun, "dry-run", false,
+		"list the entries that would be added, updated and removed, and write nothing")
 	set.Int64Var(&flags.maxRemovals, "max-removals", 0, fmt.Sprintf(
-		"remove up to `N` entries (default %d, and a tenth of a type with --complete or --empty-type)", bulk.DefaultMaxRemovals))
+		"remove up to `N` entries (default %d, and a tenth of a type with --complete or --empty-type)",
+		bulk.DefaultMaxRemovals))
 	set.BoolVar(&flags.input.OmitOversized, "omit-oversized", false, "list and omit Bundles above 4 MiB instead of refusing the input")
 	set.StringVar(&flags.input.TemporaryDirectory, "temp-dir", "", "`DIRECTORY` for encrypted sort files as large as the uncompressed input (default the system's)")
 	command.MarkFlagsMutuallyExclusive("patient-map", "shared-patient-ids")
@@ -131,7 +136,8 @@ func checkImport(command *cobra.Command, flags importFlags) error {
 		if checksum != nil {
 			fmt.Fprintln(command.OutOrStdout(), "checksum", checksum)
 		}
-		_, err := fmt.Fprintln(command.OutOrStdout(), "dry run: the files are valid; with --config it also lists the changes")
+		_, err := fmt.Fprintln(command.OutOrStdout(),
+			"dry run: the files are valid; with --config it also lists the changes")
 		return err
 	})
 }
@@ -159,13 +165,16 @@ func runImport(command *cobra.Command, flags importFlags) error {
 		options.MaxRemovals = &flags.maxRemovals
 	}
 	report := importReport{Summary: &source.Summary}
-	return runAndReport(command, report, options, func(options bulk.ImportOptions) (result bulk.ImportResult, err error) {
+	run := func(options bulk.ImportOptions) (result bulk.ImportResult, err error) {
 		err = flags.runWithConflictsFile(func(addLine func(any) error) (err error) {
 			addToReport := options.OnConflict
-			options.OnConflict = func(conflict merge.Conflict) error { return errors.Join(addToReport(conflict), addLine(conflict)) }
+			options.OnConflict = func(conflict merge.Conflict) error {
+				return errors.Join(addToReport(conflict), addLine(conflict))
+			}
 			result, err = cluster.Import(command.Context(), source, options)
 			return err
 		})
 		return result, err
-	})
+	}
+	return runAndReport(command, report, options, run)
 }

@@ -49,7 +49,10 @@ type importReport struct {
 // runAndReport calls run with options that feed report, and prints it. A dry run prints each change
 // at once, because the changes of a large export do not fit in memory.
 func runAndReport(
-	command *cobra.Command, report importReport, options bulk.ImportOptions, run func(bulk.ImportOptions) (bulk.ImportResult, error),
+	command *cobra.Command,
+	report importReport,
+	options bulk.ImportOptions,
+	run func(bulk.ImportOptions) (bulk.ImportResult, error),
 ) error {
 	isJSON, _ := command.Flags().GetBool("json") // every caller has the flag
 	output, separator := bufio.NewWriter(command.OutOrStdout()), "\n"
@@ -96,7 +99,13 @@ func runAndReport(
 }
 
 func printImportSummary(output io.Writer, summary plan.Summary) {
-	fmt.Fprintf(output, "%d resources in %d records, %d value bytes\n", summary.ResourceCount, summary.RecordCount, summary.ValueBytes)
+	fmt.Fprintf(
+		output,
+		"%d resources in %d records, %d value bytes\n",
+		summary.ResourceCount,
+		summary.RecordCount,
+		summary.ValueBytes,
+	)
 	printNonzeroCount(output, "%d duplicate lines were dropped\n", summary.DuplicateCount)
 	printNonzeroCount(output, "%d deletions\n", summary.DeletionCount)
 	printNonzeroCount(output, "%d Medication resources, for the lists that reference them\n", summary.MedicationCount)
@@ -111,17 +120,38 @@ func printImportReport(output io.Writer, report importReport) {
 	if report.Summary != nil {
 		printImportSummary(output, *report.Summary)
 	}
-	fmt.Fprintf(output, "entries: %d added, %d updated, %d removed\n", report.Entries.Added, report.Entries.Updated, report.Entries.Removed)
+	fmt.Fprintf(
+		output,
+		"entries: %d added, %d updated, %d removed\n",
+		report.Entries.Added,
+		report.Entries.Updated,
+		report.Entries.Removed,
+	)
 	printNonzeroCount(output, "  %d resources keep a newer state from an earlier import\n", report.OutdatedCount)
-	printNonzeroCount(output, "  %d deletions name a resource that this source never imported\n", report.UnmatchedDeletionCount)
-	printCountsByType(output, "  %d %s stay, because the files have none of that type; --empty-type removes them\n", report.OtherTypes)
+	printNonzeroCount(
+		output,
+		"  %d deletions name a resource that this source never imported\n",
+		report.UnmatchedDeletionCount,
+	)
+	printCountsByType(
+		output,
+		"  %d %s stay, because the files have none of that type; --empty-type removes them\n",
+		report.OtherTypes,
+	)
 	printCounts(output, report.Counts)
 	for _, conflict := range report.FirstConflicts {
 		fmt.Fprintln(output, formatConflict(conflict))
 	}
 	printNonzeroCount(output, "and %d more conflicts\n", report.ConflictCount-int64(len(report.FirstConflicts)))
-	if slices.ContainsFunc(report.FirstConflicts, func(conflict merge.Conflict) bool { return conflict.Reason == merge.ReasonUnknownOrder }) {
-		fmt.Fprintln(output, "unknown-order: the dates do not show that an export is the newest; if --exported-at was omitted, import it with that")
+	if slices.ContainsFunc(
+		report.FirstConflicts,
+		func(conflict merge.Conflict) bool { return conflict.Reason == merge.ReasonUnknownOrder },
+	) {
+		fmt.Fprintln(
+			output,
+			"unknown-order: the dates do not show that an export is the newest; "+
+				"if --exported-at was omitted, import it with that",
+		)
 	}
 	switch {
 	case report.IsDryRun:

@@ -78,13 +78,20 @@ An entry that a client has edited since becomes a conflict. After an interruptio
 			}
 			defer cluster.Close()
 			options := bulk.ImportOptions{Options: flags.options, IsDryRun: isDryRun}
-			return runAndReport(command, importReport{}, options, func(options bulk.ImportOptions) (bulk.ImportResult, error) {
-				return cluster.Undo(command.Context(), arguments[0], temporaryDirectory, options)
-			})
+			return runAndReport(
+				command,
+				importReport{},
+				options,
+				func(options bulk.ImportOptions) (bulk.ImportResult, error) {
+					return cluster.Undo(command.Context(), arguments[0], temporaryDirectory, options)
+				},
+			)
 		},
 	}
 	flags.addCommonFlags(command, "client.toml")
-	command.Flags().BoolVar(&isDryRun, "dry-run", false, "list the entries that would be added, updated and removed, and write nothing")
-	command.Flags().StringVar(&temporaryDirectory, "temp-dir", "", "`DIRECTORY` for encrypted sort files (default the system's)")
+	command.Flags().BoolVar(&isDryRun, "dry-run", false,
+		"list the entries that would be added, updated and removed, and write nothing")
+	command.Flags().StringVar(&temporaryDirectory, "temp-dir", "",
+		"`DIRECTORY` for encrypted sort files (default the system's)")
 	return command
 }

@@ -63,8 +63,8 @@ func (b *batch) run(ctx context.Context) error {
 		return err
 	}
 	for _, list := range b.lists {
-		list.ledger, list.undoSteps, list.startedAt = shard.Ledgers[list.Key], undoSteps[list.Key], time.Now().UnixMicro()
-		list.oldConflicts = list.ledger.Conflicts
+		list.ledger, list.startedAt = shard.Ledgers[list.Key], time.Now().UnixMicro()
+		list.oldConflicts, list.undoSteps = list.ledger.Conflicts, undoSteps[list.Key]
 	}
 	if err := b.runForEach(ctx, b.lists, b.prepareList); err != nil {
 		return err
@@ -174,7 +174,8 @@ func (b *batch) writeList(ctx context.Context, list *listUpdate) error {
 
 func (b *batch) attemptWrite(ctx context.Context, list *listUpdate) error {
 	// A recovery can give a version's slot to another value, so an older read is no base for a write.
-	if expiresAt := time.UnixMicro(list.startedAt).Add(quorum.EvidenceWindow); list.result.Record != nil && time.Now().Before(expiresAt) {
+	expiresAt := time.UnixMicro(list.startedAt).Add(quorum.EvidenceWindow)
+	if list.result.Record != nil && time.Now().Before(expiresAt) {
 		replaceCtx, cancel := context.WithDeadline(ctx, expiresAt)
 		_, err := b.records.Replace(replaceCtx, list.version, *list.result.Record)
 		cancel()
@@ -186,7 +187,8 @@ func (b *batch) attemptWrite(ctx context.Context, list *listUpdate) error {
 		storedSteps := list.result.Steps
 		err := b.mergeList(ctx, list, current)
 		// The earlier attempts never take effect, so the new intent replaces theirs.
-		isStored := reflect.DeepEqual(list.result.Ledger, list.storedLedger) && reflect.DeepEqual(list.result.Steps, storedSteps)
+		isStored := reflect.DeepEqual(list.result.Ledger, list.storedLedger) &&
+			reflect.DeepEqual(list.result.Steps, storedSteps)
 		if err == nil && !isStored {
 			err = b.storeLedgers(ctx, b.shard, map[string]merge.Ledger{list.Key: list.result.Ledger}, list.result.Steps)
 		}

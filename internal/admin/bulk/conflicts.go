@@ -47,12 +47,21 @@ func (p sourceProblem) getConflict(source string) merge.Conflict {
 }
 
 // VisitConflicts calls visit, one call at a time, for each open conflict of a source, or of all if source is empty.
-func (c *Cluster) VisitConflicts(ctx context.Context, options Options, source string, visit func(string, merge.Conflict) error) error {
+func (c *Cluster) VisitConflicts(
+	ctx context.Context,
+	options Options,
+	source string,
+	visit func(string, merge.Conflict) error,
+) error {
 	store := &stateStore{Cluster: c, options: options}
 	sources, err := store.readSources(ctx, source)
 	for _, registered := range sources {
 		if err == nil {
-			err = store.visitConflicts(ctx, registered.Name, func(conflict merge.Conflict) error { return visit(registered.Name, conflict) })
+			err = store.visitConflicts(
+				ctx,
+				registered.Name,
+				func(conflict merge.Conflict) error { return visit(registered.Name, conflict) },
+			)
 		}
 	}
 	return err

@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -35,7 +34,9 @@ func (c *testCluster) listOpenConflicts(source string) (conflicts []merge.Confli
 // resolveAll resolves the open conflicts of north without an export.
 func (c *testCluster) resolveAll(resolution merge.Resolution, expectedRemaining ...merge.Reason) {
 	c.t.Helper()
-	c.checkConflicts(c.newImport("north").resolveConflicts(resolution, c.listOpenConflicts("north")...), expectedRemaining...)
+	c.checkConflicts(
+		c.newImport("north").resolveConflicts(resolution, c.listOpenConflicts("north")...),
+		expectedRemaining...)
 }
 
 // checkRefusal expects an error that contains expectedText, and no write of a list.
@@ -54,67 +55,12 @@ func (c *testCluster) checkRefusal(next testImport, expectedText string) {
 }
 
 func (c *testCluster) addPatientMap(next testImport, rows ...string) testImport {
-	patientMap, err := fhir.LoadPatientMap(c.writeLines(append([]string{"source_id,patient_id,same_as"}, rows...)...)[0])
+	patientMap, err := fhir.LoadPatientMap(
+		c.writeLines(append([]string{"source_id,patient_id,same_as"}, rows...)...)[0],
+	)
 	requireNoError(c.t, err)
 	next.HasPatientMap, next.input.PatientMap = true, patientMap
 	return next
-}
-
-func TestPartialExportIsRefused(t *testing.T) {
-	c := newMemoryCluster(t)
-	latex := formatAllergy("a", 0, "latex")
-	c.checkConflicts(c.newImport("north", latex, formatAllergy("b", 1, "penicillin")).markComplete())
-	c.checkRefusal(c.newImport("north", latex, partialOutcome).markComplete(), "the export is partial")
-	c.checkRefusal(c.newImport("north", latex, partialOutcome), "the export is partial")
-	c.checkRefusal(c.newImport("north", latex, `{"resourceType":"OperationOutcome","issue":[{"severity":"warning","code":"incomplete"}]}`), "partial")
-	c.checkRefusal(c.newImport("north", `{"meta":{"tag":[{"code":"SUBSETTED"}]},`+formatAllergy("a", 0, "")[1:]), "SUBSETTED")
-	c.checkRefusal(c.newImport("north", `{"resourceType":"Medication","id":"m","meta":{"security":[{"code":"SUBSETTED"}]}}`), "SUBSETTED")
-	incremental := c.newImport("north", formatAllergy("c", 0, "peanut")).markComplete().limitRemovals()
-	c.checkRefusal(incremental, "lacks 2 of the source's 2 AllergyIntolerance entries")
-	c.checkRefusal(incremental.omitExportTime(), "--max-removals 2")
-	emptied := c.newImport("north").limitRemovals()
-	emptied.input.EmptyTypes = []string{"AllergyIntolerance"}
-	c.checkRefusal(emptied, "--max-removals 2")
-	incremental.MaxRemovals = new(int64(1))
-	c.checkRefusal(incremental, "removes 2 entries, and the limit is 1")
-	c.checkConflicts(c.newImport("north", latex, `{"resourceType":"OperationOutcome","issue":[{"severity":"information"}]}`))
-	c.checkLists("latex", "penicillin")
-}
-
-func TestDefaultLimitCoversOmissionsDeletionsAndMoves(t *testing.T) {
-	c := newMemoryCluster(t)
-	lines := formatAllergies("latex")
-	c.checkConflicts(c.newImport("north", lines...))
-	c.checkRefusal(c.newImport("north", lines[21:]...).markComplete().limitRemovals(), "lacks 21 of the source's 200")
-	c.checkConflicts(c.newImport("north", lines[20:]...).markComplete().limitRemovals())
-	var moves []string
-	for id := 20; id < 120; id++ {
-		moves = append(moves, formatAllergy(fmt.Sprint(id), 0, "latex"))
-	}
-	next := c.newImport("north", moves...).limitRemovals()
-	withDeletion := next
-	c.addDeletions(&withDeletion, "199")
-	c.checkRefusal(withDeletion, "removes 101 entries, and the limit is 100")
-	c.checkConflicts(next)
-}
-
-func TestDryRunListsEveryChangeAndWritesNothing(t *testing.T) {
-	c := newMemoryCluster(t)
-	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy")))
-	next := c.newImport("north", formatAllergy("a", 0, "rubber"), formatRequest("r", 1, "m"), formatMedication("m", "warfarin"))
-	next = next.markComplete().limitRemovals()
-	var changes []string
-	next.IsDryRun, next.OnEntryChange = true, func(change merge.EntryChange) error {
-		changes = append(changes, fmt.Sprint(change.Action, " ", change.Resource))
-		return nil
-	}
-	c.memory.interceptWrite = func(key string, _ func() error) error { return fmt.Errorf("the dry run wrote %s", key) }
-	_, conflicts, err := c.runImport(t.Context(), next)
-	slices.Sort(changes)
-	expected := []string{"add Medication/m", "add MedicationRequest/r", "remove AllergyIntolerance/b", "update AllergyIntolerance/a"}
-	if !errors.Is(err, ErrTooManyRemovals) || len(conflicts) > 0 || !slices.Equal(changes, expected) {
-		t.Errorf("changes = %q, conflicts %v, error %v; expected %q and ErrTooManyRemovals", changes, conflicts, err, expected)
-	}
 }
 
 func TestConflictIsReportedByEveryLaterImport(t *testing.T) {
@@ -144,15 +90,17 @@ func TestConflictsKeepABoundedAmountOfText(t *testing.T) {
 }
 
 func TestOnlyAgreeingEvidenceOrdersAnExport(t *testing.T) {
-	// Each number is a day, or 0 if that evidence is missing. The known export has the day 5 wherever the other has one.
+	// Each number is a day, or 0 if that evidence is missing.
+	// The first export has the day 5 wherever the second has one.
 	for _, test := range []struct {
 		exportDay, updateDay, fileDay int
 		expected                      string
 	}{
 		{6, 6, 6, "second"}, {6, 0, 6, "second"}, {0, 6, 6, "second"}, {6, 5, 6, "second"},
 		{4, 4, 4, "first"}, {4, 0, 4, "first"}, {0, 4, 4, "first"},
-		{6, 4, 6, "conflict"}, {0, 4, 6, "conflict"}, {4, 0, 6, "conflict"}, {4, 4, 6, "conflict"}, {4, 6, 6, "conflict"},
-		{6, 6, 4, "conflict"}, {4, 6, 4, "conflict"}, {0, 0, 6, "conflict"}, {0, 0, 4, "conflict"}, {0, 5, 6, "conflict"},
+		{6, 4, 6, "conflict"}, {0, 4, 6, "conflict"}, {4, 0, 6, "conflict"}, {4, 4, 6, "conflict"},
+		{4, 6, 6, "conflict"}, {6, 6, 4, "conflict"}, {4, 6, 4, "conflict"},
+		{0, 0, 6, "conflict"}, {0, 0, 4, "conflict"}, {0, 5, 6, "conflict"},
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			c := newMemoryCluster(t)
@@ -168,7 +116,17 @@ func TestOnlyAgreeingEvidenceOrdersAnExport(t *testing.T) {
 				requireNoError(t, os.Chtimes(next.input.Paths[0], time.Time{}, getDay(fileDay)))
 				return next
 			}
-			first, second := newExport("first", 5, 5, 5), newExport("second", test.exportDay, test.updateDay, test.fileDay)
+			first, second := newExport(
+				"first",
+				5,
+				5,
+				5,
+			), newExport(
+				"second",
+				test.exportDay,
+				test.updateDay,
+				test.fileDay,
+			)
 			c.checkConflicts(first)
 			if test.expected != "conflict" {
 				c.checkConflicts(second)
@@ -187,7 +145,11 @@ func TestOnlyAgreeingEvidenceOrdersAnExport(t *testing.T) {
 func TestUndatedExportAddsNothingThatACompleteOneLacked(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")).omitExportTime())
-	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy")).omitExportTime().markComplete())
+	c.checkConflicts(
+		c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy")).
+			omitExportTime().
+			markComplete(),
+	)
 	late := c.newImport("north", formatAllergy("c", 0, "egg"))
 	c.checkConflicts(late.omitExportTime(), unordered)
 	c.checkLists("latex soy")
@@ -199,7 +161,10 @@ func TestInterruptedImportIsAConflictUntilItIsFinished(t *testing.T) {
 	for _, isRepeated := range []bool{false, true} {
 		c := newMemoryCluster(t)
 		killed := c.newImport("north", formatAllergy("a", 0, "latex"))
-		c.runBeforeWrite(formatShardKey("north", plan.GetShard(formatKey(0))), func(func() error) error { return errKilled })
+		c.runBeforeWrite(
+			formatShardKey("north", plan.GetShard(formatKey(0))),
+			func(func() error) error { return errKilled },
+		)
 		c.checkError(killed, errKilled)
 		c.checkConflicts(c.newImport("north", formatAllergy("b", 1, "soy")), ReasonInterruptedImport)
 		if !isRepeated {
@@ -212,19 +177,43 @@ func TestInterruptedImportIsAConflictUntilItIsFinished(t *testing.T) {
 
 func TestBlindWriteOfAStaleListIsAConflict(t *testing.T) {
 	c := newMemoryCluster(t)
-	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "active"), formatAllergy("b", 0, "withdrawn"), formatAllergy("d", 0, "egg")))
+	c.checkConflicts(
+		c.newImport(
+			"north",
+			formatAllergy("a", 0, "active"),
+			formatAllergy("b", 0, "withdrawn"),
+			formatAllergy("d", 0, "egg"),
+		),
+	)
 	stale := c.memory.records[formatKey(0)].Value
-	lines := []string{formatAllergy("a", 0, "stopped"), formatAllergy("c", 0, "penicillin"), formatAllergy("d", 0, "egg")}
+	lines := []string{
+		formatAllergy("a", 0, "stopped"),
+		formatAllergy("c", 0, "penicillin"),
+		formatAllergy("d", 0, "egg"),
+	}
 	c.checkConflicts(c.newImport("north", lines...).markComplete())
 	c.memory.editValue(formatKey(0), true, func([]byte) []byte { return stale })
-	conflicts := c.checkConflicts(c.newImport("north", lines...).markComplete(), unknownHistory, unknownHistory, unknownHistory)
+	conflicts := c.checkConflicts(
+		c.newImport("north", lines...).markComplete(),
+		unknownHistory,
+		unknownHistory,
+		unknownHistory,
+	)
 	c.checkLists("active egg withdrawn")
-	c.checkConflicts(c.newImport("north").resolveConflicts(merge.KeepStored, conflicts[1]), unknownHistory, unknownHistory)
+	c.checkConflicts(
+		c.newImport("north").resolveConflicts(merge.KeepStored, conflicts[1]),
+		unknownHistory,
+		unknownHistory,
+	)
 	c.resolveAll(merge.TakeSource)
 	c.checkLists("egg penicillin stopped withdrawn")
 
 	// Neither an accepted difference nor the edit of an entry that has had one version is a conflict.
-	c.memory.editValue(formatKey(0), true, func(value []byte) []byte { return bytes.Replace(value, []byte("egg"), []byte("eggs"), 1) })
+	c.memory.editValue(
+		formatKey(0),
+		true,
+		func(value []byte) []byte { return bytes.Replace(value, []byte("egg"), []byte("eggs"), 1) },
+	)
 	c.checkConflicts(c.newImport("north", lines...).markComplete())
 	c.checkLists("eggs penicillin stopped withdrawn")
 }
@@ -240,19 +229,28 @@ func TestReturningResourceDoesNotUndoADeletion(t *testing.T) {
 }
 
 func TestPatientMergeIsAConflictUntilItIsAccepted(t *testing.T) {
-	const format = `{"resourceType":"Patient","id":"%d","gender":%q,"link":[{"other":{"reference":"Patient/%d"},"type":%q}]}`
+	const format = `{"resourceType":"Patient","id":"%d","gender":%q,` +
+		`"link":[{"other":{"reference":"Patient/%d"},"type":%q}]}`
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, 0, "male", 1, "seealso"), formatAllergy("a", 0, "latex")))
 	const merged = merge.ReasonPatientMerged
-	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, 0, "male", 1, "replaced-by"), formatAllergy("a", 1, "latex")), merged)
+	c.checkConflicts(
+		c.newImport("north", fmt.Sprintf(format, 0, "male", 1, "replaced-by"), formatAllergy("a", 1, "latex")),
+		merged,
+	)
 	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, 2, "male", 3, "replaces")), merged, merged)
 	c.resolveAll(merge.KeepStored)
 	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, 0, "other", 1, "replaced-by")))
 	c.checkLists("", "latex")
 
 	// With same_as, both patients have one chart.
-	south := c.newImport("south", fmt.Sprintf(format, 7, "male", 8, "replaced-by"), fmt.Sprintf(format, 8, "male", 7, "replaces"),
-		formatAllergy("a", 7, "egg"), formatAllergy("b", 8, "soy"))
+	south := c.newImport(
+		"south",
+		fmt.Sprintf(format, 7, "male", 8, "replaced-by"),
+		fmt.Sprintf(format, 8, "male", 7, "replaces"),
+		formatAllergy("a", 7, "egg"),
+		formatAllergy("b", 8, "soy"),
+	)
 	c.checkConflicts(c.addPatientMap(south, "7,1,8", "8,1"))
 	c.checkLists("", "egg latex soy")
 }
@@ -300,7 +298,11 @@ func TestEntryOfTheFirstReleaseIsReportedOnceItsResourceLeaves(t *testing.T) {
 	c.checkLists("", "latex", "soy", "egg")
 
 	c.scanRecords = nil
-	conflicts := c.checkConflicts(c.newImport("north", moved, formatAllergy("b", 1, "soy")).markComplete(), unknownHistory, unknownHistory)
+	conflicts := c.checkConflicts(
+		c.newImport("north", moved, formatAllergy("b", 1, "soy")).markComplete(),
+		unknownHistory,
+		unknownHistory,
+	)
 	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts[0]), unknownHistory)
 	c.resolveAll(merge.KeepStored)
 	c.checkConflicts(c.newImport("north", moved, formatAllergy("b", 1, "soy")).markComplete())

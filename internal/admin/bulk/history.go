@@ -71,7 +71,12 @@ func (s *sourceState) decodeFirstFormat(decoder *gob.Decoder) error {
 		LastComplete map[string]struct{ Time, MinTime int64 }
 	}
 	err := decoder.Decode(&first)
-	*s = sourceState{RunID: first.RunID, Shards: first.Shards, LastSequence: first.LastTime, LegacyScan: legacyScanAdvised}
+	*s = sourceState{
+		RunID:        first.RunID,
+		Shards:       first.Shards,
+		LastSequence: first.LastTime,
+		LegacyScan:   legacyScanAdvised,
+	}
 	for _, past := range first.PastExports {
 		export := merge.Export{ModifiedAt: past.ModifiedAt, Sequence: past.Time}
 		s.PastExports = append(s.PastExports, pastExport{Fingerprint: past.Fingerprint, Export: export})
@@ -121,7 +126,13 @@ func (s *sourceState) addRun(next run, fingerprint uint64, minNumber int64) int6
 		}
 	}
 	next.Number, next.DependsOnOrder = max(s.LastRunNumber+1, minNumber), true
-	s.Runs, s.LastRunNumber, s.LastSequence = append(s.Runs, next), next.Number, max(s.LastSequence, next.Export.Sequence)
+	s.Runs, s.LastRunNumber, s.LastSequence = append(
+		s.Runs,
+		next,
+	), next.Number, max(
+		s.LastSequence,
+		next.Export.Sequence,
+	)
 	isKnown := slices.ContainsFunc(s.PastExports, func(past pastExport) bool { return past.Export == next.Export })
 	if !isKnown && next.Export.Sequence != 0 {
 		s.PastExports = append(s.PastExports, pastExport{fingerprint, next.Export, next.Number})
@@ -162,7 +173,11 @@ func (s *sourceState) markUndone(source string, number int64) error {
 	case number > s.LastRunNumber:
 		return fmt.Errorf("source %q has no run %s; its last is number %d", source, id, s.LastRunNumber)
 	case undone == nil:
-		return fmt.Errorf("run %s can no longer be undone, because a source keeps the undo logs of at most %d runs", id, maxRunCount)
+		return fmt.Errorf(
+			"run %s can no longer be undone, because a source keeps the undo logs of at most %d runs",
+			id,
+			maxRunCount,
+		)
 	}
 	isRepeated := false
 	for _, later := range slices.Backward(s.Runs) {
@@ -170,8 +185,12 @@ func (s *sourceState) markUndone(source string, number int64) error {
 			continue
 		}
 		if later.DependsOnOrder {
-			return fmt.Errorf("run %s was interrupted, or dealt with exports out of order, so it may depend on run %s; undo it first, "+
-				"and import its files again afterwards", formatRunID(source, later.Number), formatRunID(source, number))
+			return fmt.Errorf(
+				"run %s was interrupted, or dealt with exports out of order, so it may depend on run %s; "+
+					"undo it first, and import its files again afterwards",
+				formatRunID(source, later.Number),
+				formatRunID(source, number),
+			)
 		}
 		isRepeated = isRepeated || later.Export.Sequence == undone.Export.Sequence
 	}

@@ -23,7 +23,9 @@ const (
 )
 
 // ErrTooManyRemovals means that an export may be partial, or incremental instead of complete.
-var ErrTooManyRemovals = errors.New("no list was written; if --dry-run lists only intended removals, pass --max-removals")
+var ErrTooManyRemovals = errors.New(
+	"no list was written; if --dry-run lists only intended removals, pass --max-removals",
+)
 
 // ImportOptions configure Import. The callbacks may be nil, and are called one at a time.
 type ImportOptions struct {
@@ -155,9 +157,13 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 	})
 	if err == nil {
 		// An export that was imported before is no evidence for itself.
-		otherRuns := slices.DeleteFunc(slices.Clone(r.state.Runs), func(other run) bool { return other.Export.Sequence == next.Export.Sequence })
+		otherRuns := slices.DeleteFunc(
+			slices.Clone(r.state.Runs),
+			func(other run) bool { return other.Export.Sequence == next.Export.Sequence },
+		)
 		r.result.Comparison, err = r.plan.DecideChanges(ctx, plan.History{
-			Export: next.Export, LastComplete: r.state.getLastComplete(otherRuns), OwnsLegacyLists: r.source.OwnsLegacyLists,
+			Export: next.Export, LastComplete: r.state.getLastComplete(otherRuns),
+			OwnsLegacyLists: r.source.OwnsLegacyLists,
 		})
 	}
 	return next, err
@@ -169,7 +175,12 @@ func (r *importRun) checkRemovals() error {
 		limit = *r.options.MaxRemovals
 	}
 	if comparison.RemovalCount > limit {
-		return fmt.Errorf("the export removes %d entries, and the limit is %d, so %w %[1]d", comparison.RemovalCount, limit, ErrTooManyRemovals)
+		return fmt.Errorf(
+			"the export removes %d entries, and the limit is %d, so %w %[1]d",
+			comparison.RemovalCount,
+			limit,
+			ErrTooManyRemovals,
+		)
 	}
 	for _, resourceType := range slices.Sorted(maps.Keys(comparison.OmissionCounts)) {
 		omissionCount, entryCount := comparison.OmissionCounts[resourceType], comparison.EntryCounts[resourceType]
@@ -213,9 +224,10 @@ func (r run) finishesImport(problem sourceProblem, types map[string]bool) bool {
 		neededTypes = problem.Types
 	}
 	isNewer := r.Export.OrderOmission(merge.SourceState{Export: problem.Export}) == merge.Newer
-	return problem.Reason == ReasonInterruptedImport && isNewer && !slices.ContainsFunc(neededTypes, func(resourceType string) bool {
-		// No export is complete for Medication, of which import removes none.
-		isNewMedication := resourceType == "Medication" && types[resourceType] && len(r.CompleteTypes) > 0
-		return !slices.Contains(r.CompleteTypes, resourceType) && !isNewMedication
-	})
+	return problem.Reason == ReasonInterruptedImport && isNewer &&
+		!slices.ContainsFunc(neededTypes, func(resourceType string) bool {
+			// No export is complete for Medication, of which import removes none.
+			isNewMedication := resourceType == "Medication" && types[resourceType] && len(r.CompleteTypes) > 0
+			return !slices.Contains(r.CompleteTypes, resourceType) && !isNewMedication
+		})
 }

@@ -46,7 +46,12 @@ func formatShardKey(source string, shard int) string {
 }
 
 // visitShards calls visit, concurrently, for each of shards.
-func visitShards(ctx context.Context, options Options, shards plan.ShardSet, visit func(context.Context, int) error) error {
+func visitShards(
+	ctx context.Context,
+	options Options,
+	shards plan.ShardSet,
+	visit func(context.Context, int) error,
+) error {
 	bar := progress.NewBar(options.Progress, "comparing", plan.ShardCount, "shards")
 	defer bar.Exit() //nolint:errcheck // a progress bar's output is optional
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -106,7 +111,12 @@ func (r *importRun) updateShard(ctx context.Context, shard int, change func(*led
 }
 
 // storeLedgers logs steps, and then replaces the ledgers of some lists of shard.
-func (r *importRun) storeLedgers(ctx context.Context, shard int, ledgers map[string]merge.Ledger, steps []merge.Step) error {
+func (r *importRun) storeLedgers(
+	ctx context.Context,
+	shard int,
+	ledgers map[string]merge.Ledger,
+	steps []merge.Step,
+) error {
 	if len(ledgers) == 0 {
 		return nil
 	}

@@ -51,7 +51,10 @@ func (r *importRun) scanLegacyLists(ctx context.Context) error {
 	if err := r.plan.Close(); err != nil { // frees its buffers
 		return err
 	}
-	options := plan.Options{Options: fhir.Options{Source: r.source.Name}, TemporaryDirectory: r.plan.Options.TemporaryDirectory}
+	options := plan.Options{
+		Options:            fhir.Options{Source: r.source.Name},
+		TemporaryDirectory: r.plan.Options.TemporaryDirectory,
+	}
 	r.plan, r.isLegacyScan = plan.NewPlan(options), true
 	defer r.plan.Close()
 	r.needsFence = false
@@ -69,7 +72,10 @@ func (r *importRun) scanLegacyLists(ctx context.Context) error {
 		err = r.scanLedgers(ctx, r.plan.AddLedger)
 	}
 	if err == nil {
-		history := plan.History{LastComplete: r.state.getLastComplete(r.state.Runs), OwnsLegacyLists: r.source.OwnsLegacyLists}
+		history := plan.History{
+			LastComplete:    r.state.getLastComplete(r.state.Runs),
+			OwnsLegacyLists: r.source.OwnsLegacyLists,
+		}
 		_, err = r.plan.DecideChanges(ctx, history)
 	}
 	if err == nil {

@@ -254,7 +254,8 @@ func (c *testCluster) checkLists(expected ...string) {
 	}
 }
 
-// replaceCode is a conditional write of patient 0's list by a program that drops fields. An empty newCode deletes the entry.
+// replaceCode is a conditional write of patient 0's list by a program that drops fields.
+// An empty newCode deletes the entry.
 func (c *testCluster) replaceCode(oldCode, newCode string) {
 	c.memory.editValue(formatKey(0), false, func(value []byte) []byte {
 		entries := parseEntries(value)

@@ -40,7 +40,7 @@ type chartSource struct {
 	hasWrongClock, isDelayed bool
 	resources                map[string]chartVersion
 	exports                  []*chartExport
-	runs                     map[string]*chartExport // those not undone, by ID; nil for one that only resolves conflicts
+	runs                     map[string]*chartExport // not undone, by ID; nil if it only resolves conflicts
 	runIDs                   []string
 	idCount                  int
 	isClean                  bool // its last command would have exited with 0
@@ -120,7 +120,7 @@ func (m *chartModel) createExport(source *chartSource) *chartExport {
 	}
 	command := m.newImport(source.name, lines...).sharePatientIDs().omitExportTime()
 	m.addDeletions(&command, deletedIDs...)
-	command.input.IsComplete, command.Concurrency = export.isComplete, 1 // so that the seed determines the order of the writes
+	command.input.IsComplete, command.Concurrency = export.isComplete, 1 // so that the seed orders the writes
 	if m.random.Float64() < source.exportTimeShare {
 		command.ExportedAt = m.drawDate(source).Add(time.Hour)
 	}
@@ -145,7 +145,15 @@ func (m *chartModel) drawKill() {
 // recordOutcome checks that the conflicts of a finished command are the open ones.
 func (m *chartModel) recordOutcome(source *chartSource, action string, result ImportResult, err error) {
 	source.conflicts = m.listOpenConflicts(source.name)
-	m.t.Logf("%s: %s: run %s, entries %+v, error %v, conflicts %v", source.name, action, result.RunID, result.Entries, err, source.conflicts)
+	m.t.Logf(
+		"%s: %s: run %s, entries %+v, error %v, conflicts %v",
+		source.name,
+		action,
+		result.RunID,
+		result.Entries,
+		err,
+		source.conflicts,
+	)
 	source.isClean = err == nil && result.ConflictCount == 0
 	switch {
 	case errors.Is(err, errKilled):
@@ -161,7 +169,11 @@ func (m *chartModel) recordOutcome(source *chartSource, action string, result Im
 
 // readRunID returns the ID of the source's last run, which a killed command may not have printed.
 func (m *chartModel) readRunID(source *chartSource) string {
-	state, _, err := readState[sourceState](m.t.Context(), &stateStore{Cluster: m.Cluster}, formatSourceKey(source.name))
+	state, _, err := readState[sourceState](
+		m.t.Context(),
+		&stateStore{Cluster: m.Cluster},
+		formatSourceKey(source.name),
+	)
 	requireNoError(m.t, err)
 	return formatRunID(source.name, state.LastRunNumber)
 }
@@ -182,7 +194,13 @@ func (m *chartModel) importExport(source *chartSource, export *chartExport, comm
 	}
 	action := "resolution"
 	if export != nil {
-		action = fmt.Sprintf("import of day %d, complete %t, time %s: %v", export.day, export.isComplete, command.ExportedAt, export.versions)
+		action = fmt.Sprintf(
+			"import of day %d, complete %t, time %s: %v",
+			export.day,
+			export.isComplete,
+			command.ExportedAt,
+			export.versions,
+		)
 	}
 	m.recordOutcome(source, action, result, err)
 }
@@ -199,7 +217,8 @@ func (m *chartModel) importPartially(source *chartSource, export *chartExport) {
 func (m *chartModel) undoRun(source *chartSource, runID string) {
 	m.drawKill()
 	result, err := m.Undo(m.t.Context(), runID, "", ImportOptions{Options: Options{Concurrency: 1}})
-	if err != nil && (strings.Contains(err.Error(), "undo it first") || strings.Contains(err.Error(), "no longer be undone")) {
+	if err != nil &&
+		(strings.Contains(err.Error(), "undo it first") || strings.Contains(err.Error(), "no longer be undone")) {
 		m.counts["refused undos"]++
 		return
 	}
@@ -207,20 +226,28 @@ func (m *chartModel) undoRun(source *chartSource, runID string) {
 		_, m.delayedWrite = m.delayedWrite(), nil
 	}
 	m.recordOutcome(source, "undo "+runID, result, err)
-	hasStarted := slices.Contains(source.conflicts, merge.Conflict{Key: formatSourceKey(source.name), Resource: runID, Reason: ReasonInterruptedUndo})
+	hasStarted := slices.Contains(
+		source.conflicts,
+		merge.Conflict{Key: formatSourceKey(source.name), Resource: runID, Reason: ReasonInterruptedUndo},
+	)
 	if err == nil || hasStarted || m.isUndone(source, runID) {
 		delete(source.runs, runID)
 	}
 }
 
 func (m *chartModel) isUndone(source *chartSource, runID string) bool {
-	state, _, err := readState[sourceState](m.t.Context(), &stateStore{Cluster: m.Cluster}, formatSourceKey(source.name))
+	state, _, err := readState[sourceState](
+		m.t.Context(),
+		&stateStore{Cluster: m.Cluster},
+		formatSourceKey(source.name),
+	)
 	requireNoError(m.t, err)
 	_, number, _ := ParseRunID(runID)
 	return state.findRun(number) != nil && state.findRun(number).isUndone()
 }
 
-// resolveConflicts is an operator who finishes interrupted commands, keeps clinicians' edits, and asks the source for the rest.
+// resolveConflicts is an operator who finishes interrupted commands, keeps clinicians' edits,
+// and asks the source for the rest.
 func (m *chartModel) resolveConflicts(source *chartSource) {
 	command := m.newImport(source.name)
 	command.Concurrency, command.Resolutions = 1, map[merge.Conflict]merge.Resolution{}
@@ -306,7 +333,9 @@ func TestChartsEqualTheModelAfterEveryCleanRun(t *testing.T) {
 		for _, name := range []string{"east", "north", "south"}[:2+random.IntN(2)] {
 			source := &chartSource{
 				name: name, isDated: random.IntN(2) == 0, exportTimeShare: []float64{0, 0.7, 1, 1}[random.IntN(4)],
-				hasWrongClock: random.IntN(2) == 0, resources: map[string]chartVersion{}, runs: map[string]*chartExport{},
+				hasWrongClock: random.IntN(
+					2,
+				) == 0, resources: map[string]chartVersion{}, runs: map[string]*chartExport{},
 			}
 			// Without --exported-at, the newest meta.lastUpdated of a late export can exceed that of its successor.
 			source.isDelayed = !source.hasWrongClock && (source.exportTimeShare == 1 || !source.isDated)
@@ -318,7 +347,8 @@ func TestChartsEqualTheModelAfterEveryCleanRun(t *testing.T) {
 		}
 	})
 	t.Log(counts)
-	for _, name := range []string{"clean imports", "clean undos", "clean resolutions", "kills", "refusals", "refused undos"} {
+	names := []string{"clean imports", "clean undos", "clean resolutions", "kills", "refusals", "refused undos"}
+	for _, name := range names {
 		if counts[name] < int(*seedCount)/10 && !t.Failed() {
 			t.Errorf("%d seeds had %d %s, expected at least one in ten seeds", *seedCount, counts[name], name)
 		}

@@ -45,7 +45,8 @@ func (r *importRun) runBatches(ctx context.Context, submitTask submitFunc) error
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	capacity, limiter := semaphore.NewWeighted(pipelineBytes), newRateLimiter(r.options.RecordsPerSecond)
-	minListBytes := pipelineBytes / (pipelineDepth*(r.options.getConcurrency()-1) + 1) // a concurrency of 1 is sequential
+	// A concurrency of 1 is sequential.
+	minListBytes := pipelineBytes / (pipelineDepth*(r.options.getConcurrency()-1) + 1)
 	var next *batch
 	var nextBytes int
 	startBatch := func() error {

@@ -37,7 +37,12 @@ type modelSource struct {
 type modelResource struct{ patient, day int }
 
 func newModelSource(name string, random *rand.Rand) *modelSource {
-	return &modelSource{name: name, isDated: random.IntN(2) == 0, isExact: random.IntN(2) == 0, resources: map[string]modelResource{}}
+	return &modelSource{
+		name:      name,
+		isDated:   random.IntN(2) == 0,
+		isExact:   random.IntN(2) == 0,
+		resources: map[string]modelResource{},
+	}
 }
 
 func (s *modelSource) formatCode(id string) string {
@@ -98,7 +103,10 @@ func (s *modelSource) listCodes(patient int) (codes []string) {
 
 func runSeeds(t *testing.T, run func(*testCluster, *rand.Rand)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		if !t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { run(newMemoryCluster(t), rand.New(rand.NewPCG(seed, 0))) }) {
+		if !t.Run(
+			fmt.Sprint("seed=", seed),
+			func(t *testing.T) { run(newMemoryCluster(t), rand.New(rand.NewPCG(seed, 0))) },
+		) {
 			return
 		}
 	}
@@ -131,7 +139,13 @@ func TestOrderOfImportsMakesNoDifference(t *testing.T) {
 		}
 		for patient := range modelPatientCount {
 			isReported := func(code string) bool { return hasConflict[formatKey(patient)+getResourceName(code)] }
-			actual, expected := slices.DeleteFunc(c.listCodes(formatKey(patient)), isReported), slices.DeleteFunc(source.listCodes(patient), isReported)
+			actual, expected := slices.DeleteFunc(
+				c.listCodes(formatKey(patient)),
+				isReported,
+			), slices.DeleteFunc(
+				source.listCodes(patient),
+				isReported,
+			)
 			if !slices.Equal(actual, expected) {
 				c.t.Errorf("patient %d has %q, expected %q of %+v", patient, actual, expected, source)
 			}
@@ -157,7 +171,13 @@ type faultModel struct {
 }
 
 func newFaultModel(c *testCluster, random *rand.Rand) *faultModel {
-	m := &faultModel{testCluster: c, random: random, hasBlindWrites: random.IntN(2) == 0, dropsFields: random.IntN(2) == 0, editInterval: 6}
+	m := &faultModel{
+		testCluster:    c,
+		random:         random,
+		hasBlindWrites: random.IntN(2) == 0,
+		dropsFields:    random.IntN(2) == 0,
+		editInterval:   6,
+	}
 	c.t.Logf("hasBlindWrites = %t, dropsFields = %t", m.hasBlindWrites, m.dropsFields)
 	for patient := range modelPatientCount {
 		m.clinicianCodes[patient] = map[string]string{}
@@ -174,7 +194,11 @@ func (m *faultModel) interceptWrite(_ string, write func() error) error {
 	}
 	if m.random.IntN(m.editInterval) == 0 {
 		patient := m.random.IntN(modelPatientCount)
-		m.memory.editValue(formatKey(patient), m.hasBlindWrites && m.random.IntN(2) == 0, func(value []byte) []byte { return m.editList(patient, value) })
+		m.memory.editValue(
+			formatKey(patient),
+			m.hasBlindWrites && m.random.IntN(2) == 0,
+			func(value []byte) []byte { return m.editList(patient, value) },
+		)
 	}
 	if m.remainingWriteCount--; m.remainingWriteCount > 0 {
 		return write()

@@ -16,7 +16,10 @@ import (
 // LoadResolutions reads two files of conflicts in JSON. An empty path means no file.
 func LoadResolutions(keepStoredPath, takeSourcePath string) (map[merge.Conflict]merge.Resolution, error) {
 	resolutions := map[merge.Conflict]merge.Resolution{}
-	return resolutions, errors.Join(addResolutions(resolutions, keepStoredPath, merge.KeepStored), addResolutions(resolutions, takeSourcePath, merge.TakeSource))
+	return resolutions, errors.Join(
+		addResolutions(resolutions, keepStoredPath, merge.KeepStored),
+		addResolutions(resolutions, takeSourcePath, merge.TakeSource),
+	)
 }
 
 func addResolutions(resolutions map[merge.Conflict]merge.Resolution, path string, resolution merge.Resolution) error {
@@ -37,9 +40,18 @@ func addResolutions(resolutions map[merge.Conflict]merge.Resolution, path string
 		case err != nil:
 			return fmt.Errorf("%s: conflict %d: %w", path, number, err)
 		case conflict.Key == "" || conflict.Reason == "":
-			return fmt.Errorf("%s: conflict %d has no key or no reason, expected a line from import conflicts --json", path, number)
+			return fmt.Errorf(
+				"%s: conflict %d has no key or no reason, expected a line from import conflicts --json",
+				path,
+				number,
+			)
 		case resolutions[conflict] != merge.Unresolved && resolutions[conflict] != resolution:
-			return fmt.Errorf("%s: conflict %d, in %q, is in the files of both --keep-stored and --take-source", path, number, conflict.Key)
+			return fmt.Errorf(
+				"%s: conflict %d, in %q, is in the files of both --keep-stored and --take-source",
+				path,
+				number,
+				conflict.Key,
+			)
 		}
 		resolutions[conflict] = resolution
 	}

@@ -80,7 +80,11 @@ func isDecodable[T any](record envelope.Plaintext) bool {
 
 // addConflict stores the conflict of record's source, before record is restored so that an interruption cannot
 // lose it. If record is the source's state, it returns record with the conflict instead.
-func (s *stateRestorer) addConflict(ctx context.Context, source string, record envelope.Plaintext) (envelope.Plaintext, error) {
+func (s *stateRestorer) addConflict(
+	ctx context.Context,
+	source string,
+	record envelope.Plaintext,
+) (envelope.Plaintext, error) {
 	stateKey, problem := formatSourceKey(source), sourceProblem{Reason: ReasonRestoredLedger}
 	if record.Key == stateKey {
 		state, _, err := decodeState[sourceState](record)

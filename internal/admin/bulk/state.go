@@ -45,7 +45,11 @@ func decodeState[T any](record envelope.Plaintext) (state T, encodedBytes int, e
 		return state, 0, nil
 	}
 	if len(record.Value) == 0 || record.Value[0] != firstStateFormat && record.Value[0] != stateFormat {
-		return state, 0, fmt.Errorf("the value does not begin with the format version %d or %d", firstStateFormat, stateFormat)
+		return state, 0, fmt.Errorf(
+			"the value does not begin with the format version %d or %d",
+			firstStateFormat,
+			stateFormat,
+		)
 	}
 	format, encoded := record.Value[0], record.Value[1:]
 	if format == stateFormat {
@@ -107,7 +111,11 @@ func updateState[T any](ctx context.Context, store *stateStore, key string, chan
 	})
 }
 
-func (s *stateStore) updateRecord(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) error {
+func (s *stateStore) updateRecord(
+	ctx context.Context,
+	key string,
+	change func(records.Record) (envelope.Plaintext, error),
+) error {
 	ctx, cancel := context.WithTimeout(ctx, s.options.getTimeout())
 	defer cancel()
 	changeRecord := func(current records.Record) (envelope.Plaintext, error) {

@@ -23,12 +23,19 @@ func ParseRunID(runID string) (source string, number int64, err error) {
 
 // Undo reverts what one run did to each resource that no later run of its source has stated. It may be repeated.
 // Of options it uses Options, IsDryRun and the callbacks. temporaryDirectory may be empty.
-func (c *Cluster) Undo(ctx context.Context, runID, temporaryDirectory string, options ImportOptions) (ImportResult, error) {
+func (c *Cluster) Undo(
+	ctx context.Context,
+	runID, temporaryDirectory string,
+	options ImportOptions,
+) (ImportResult, error) {
 	source, number, err := ParseRunID(runID)
 	if err != nil {
 		return ImportResult{}, err
 	}
-	r := c.newImportRun(plan.NewPlan(plan.Options{Options: fhir.Options{Source: source}, TemporaryDirectory: temporaryDirectory}), options)
+	r := c.newImportRun(
+		plan.NewPlan(plan.Options{Options: fhir.Options{Source: source}, TemporaryDirectory: temporaryDirectory}),
+		options,
+	)
 	defer r.plan.Close()
 	sources, err := r.store.readSources(ctx, source)
 	if err != nil {

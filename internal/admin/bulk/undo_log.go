@@ -95,7 +95,11 @@ func (r *importRun) readSteps(ctx context.Context, shard int, logs undoLogs) (ma
 			key := r.formatPartKey(slot, shard, index)
 			part, _, err := readState[undoPart](ctx, r.store, key)
 			if err == nil && part.RunNumber != run.Number {
-				err = fmt.Errorf("record %q is not of run %d, as after a restore, so that run cannot be undone", key, run.Number)
+				err = fmt.Errorf(
+					"record %q is not of run %d, as after a restore, so that run cannot be undone",
+					key,
+					run.Number,
+				)
 			}
 			encoded.Write(part.Chunk)
 			totalBytes += len(part.Chunk)
@@ -129,7 +133,10 @@ func (r *importRun) deleteExpiredParts(ctx context.Context) error {
 	}
 	var shards plan.ShardSet
 	for shard := range r.shards {
-		if slices.ContainsFunc(r.shards[shard].undoLogs[:], func(log undoLog) bool { return countNeededParts(log) < log.StoredCount }) {
+		if slices.ContainsFunc(
+			r.shards[shard].undoLogs[:],
+			func(log undoLog) bool { return countNeededParts(log) < log.StoredCount },
+		) {
 			shards.AddShard(shard)
 		}
 	}

@@ -24,7 +24,12 @@ func (c *testCluster) undoRun(runID string) (ImportResult, error) {
 func (c *testCluster) checkUndo(runID string, expectedConflictCount int64) {
 	c.t.Helper()
 	if result, err := c.undoRun(runID); err != nil || result.ConflictCount != expectedConflictCount {
-		c.t.Fatalf("the undo left %d conflicts, error %v; expected %d", result.ConflictCount, err, expectedConflictCount)
+		c.t.Fatalf(
+			"the undo left %d conflicts, error %v; expected %d",
+			result.ConflictCount,
+			err,
+			expectedConflictCount,
+		)
 	}
 }
 
@@ -37,7 +42,14 @@ func (c *testCluster) checkUndoRefusal(runID, expectedText string) {
 
 // importByMistake returns north's second export, which is incremental, after it was imported as complete.
 func (c *testCluster) importByMistake() testImport {
-	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "penicillin"), formatAllergy("b", 1, "latex"), formatAllergy("c", 2, "active")))
+	c.checkConflicts(
+		c.newImport(
+			"north",
+			formatAllergy("a", 0, "penicillin"),
+			formatAllergy("b", 1, "latex"),
+			formatAllergy("c", 2, "active"),
+		),
+	)
 	incremental := c.newImport("north", formatAllergy("d", 0, "peanut"), formatAllergy("c", 2, "stopped"))
 	c.checkConflicts(incremental.markComplete())
 	c.checkLists("peanut", "", "stopped")
@@ -79,8 +91,9 @@ func TestUndoSurvivesAKillAtEveryWrite(t *testing.T) {
 			isKilled, c.memory.interceptWrite = errors.Is(err, errKilled), nil
 			_, conflicts, err := c.runImport(t.Context(), c.newImport("north", formatAllergy("e", 3, "fish")))
 			requireNoError(t, err)
-			if lists := fmt.Sprint(c.listCodes(formatKey(0)), c.listCodes(formatKey(1)), c.listCodes(formatKey(2))); len(conflicts) == 0 &&
-				lists != "[peanut] [] [stopped]" && lists != "[penicillin] [latex] [active]" {
+			lists := fmt.Sprint(c.listCodes(formatKey(0)), c.listCodes(formatKey(1)), c.listCodes(formatKey(2)))
+			if len(conflicts) == 0 && lists != "[peanut] [] [stopped]" &&
+				lists != "[penicillin] [latex] [active]" {
 				t.Fatalf("after a kill at write %d the lists are %s, expected a conflict", killedIndex, lists)
 			}
 			c.checkUndo("north-2", 0)
@@ -123,7 +136,14 @@ func TestUndoFreesASourceFromAWrongDate(t *testing.T) {
 func TestUndoRevertsAMedicationInTheListsOfLaterRuns(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.newImport("north", formatRequest("r1", 0, "1"), formatMedication("1", "warfarin")))
-	c.checkConflicts(c.newImport("north", formatMedication("1", "wrong"), formatRequest("r2", 0, "2"), formatMedication("2", "insulin")))
+	c.checkConflicts(
+		c.newImport(
+			"north",
+			formatMedication("1", "wrong"),
+			formatRequest("r2", 0, "2"),
+			formatMedication("2", "insulin"),
+		),
+	)
 	c.checkConflicts(c.newImport("north", formatRequest("r3", 1, "1"), formatRequest("r4", 1, "2")))
 	c.checkUndo("north-2", 0)
 	c.checkRequests(0, "r1 warfarin")
@@ -204,7 +224,11 @@ func TestRestoreOverwritesALedgerOnlyWithACauseAndAConflict(t *testing.T) {
 	for _, source := range []string{"north", "south"} {
 		c.checkConflicts(c.newImport(source, formatAllergy("b", 0, source+"-later")).sharePatientIDs())
 	}
-	c.memory.editValue(formatShardKey("north", plan.GetShard(formatKey(0))), true, func([]byte) []byte { return []byte("junk") })
+	c.memory.editValue(
+		formatShardKey("north", plan.GetShard(formatKey(0))),
+		true,
+		func([]byte) []byte { return []byte("junk") },
+	)
 	restorePrefix(plan.StatePrefix)
 	deletion := c.newImport("south")
 	c.addDeletions(&deletion, "b")
@@ -245,7 +269,11 @@ func TestUndoCommand(t *testing.T) {
 	r.checkCommand("import --source north undated", 6, "--exported-at")
 	r.checkCommand("import --source north --exported-at 2026-01-02T00:00:00Z incremental", 6, "1 added")
 	r.checkCommand("import conflicts --source nort", 1, `no source "nort"`)
-	r.checkCommand("import conflicts", 6, "north: conflict (unknown-order): Patient/0/AllergyIntolerance AllergyIntolerance/a")
+	r.checkCommand(
+		"import conflicts",
+		6,
+		"north: conflict (unknown-order): Patient/0/AllergyIntolerance AllergyIntolerance/a",
+	)
 	output, _ = r.newCommand("import conflicts --source north --json").Output() // it exits with 6
 	requireNoError(t, os.WriteFile(filepath.Join(r.directory, "lines"), output, 0o600))
 	r.checkCommand("import --source north --take-source lines", 0, "1 updated")

@@ -27,7 +27,10 @@ func TestImportContinuesFromStateOfTheFirstFormat(t *testing.T) {
 			t.Errorf("%s has the format %d, expected %d", record.Key, record.Value[0], firstStateFormat)
 		}
 		record.Value, record.Provenance = bytes.Clone(record.Value), bytes.Clone(record.Provenance)
-		c.memory.records[record.Key] = records.Record{Version: wire.Version{Counter: 1, Sequence: 2}, Plaintext: record.Plaintext}
+		c.memory.records[record.Key] = records.Record{
+			Version:   wire.Version{Counter: 1, Sequence: 2},
+			Plaintext: record.Plaintext,
+		}
 		return nil
 	})
 	requireNoError(t, err)
@@ -53,14 +56,20 @@ func (c *testCluster) checkFirstFormatImports() {
 	c.resolveAll(merge.KeepStored)
 
 	// Both edits stay, and an update, a move and their undo work.
-	next := c.newImport("north", formatAllergy("a", 0, "tree-nuts"), formatAllergy("b", 4, "latex"), formatAllergy("c", 1, "egg"),
-		formatAllergy("e", 3, "milk")).markComplete()
+	next := c.newImport("north", formatAllergy("a", 0, "tree-nuts"), formatAllergy("b", 4, "latex"),
+		formatAllergy("c", 1, "egg"), formatAllergy("e", 3, "milk")).
+		markComplete()
 	c.checkConflicts(next)
 	c.checkLists("penicillin tree-nuts", "egg-edit", "soy-edit", "", "latex")
 	c.checkUndo("north-5", 0)
 	c.checkLists("latex nuts penicillin", "egg-edit", "soy-edit", "", "")
 
-	c.checkConflicts(c.addPatientMap(c.newImport("south", `{"resourceType":"Patient","id":"7","code":"second"}`).markComplete(), "7,0"))
+	c.checkConflicts(
+		c.addPatientMap(
+			c.newImport("south", `{"resourceType":"Patient","id":"7","code":"second"}`).markComplete(),
+			"7,0",
+		),
+	)
 	if codes := c.listCodes("Patient/0/Patient"); len(codes) != 1 || codes[0] != "second" {
 		c.t.Errorf("the Patient list has %q, expected only the second version", codes)
 	}

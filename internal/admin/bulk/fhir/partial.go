@@ -6,7 +6,9 @@ import (
 	"fmt"
 )
 
-var errSubsetted = errors.New("the resource is tagged SUBSETTED, so it lacks elements; export it without _elements or _summary")
+var errSubsetted = errors.New(
+	"the resource is tagged SUBSETTED, so it lacks elements; export it without _elements or _summary",
+)
 
 // checkCompleteness refuses a line by which a server says that its export lacks resources or elements.
 // isStored means that the resource would be written to a list.
@@ -31,8 +33,13 @@ func checkIssues(outcome object) error {
 		severity, code := issue.getString("severity"), issue.getString("code")
 		if severity == "error" || severity == "fatal" || code == "incomplete" {
 			details := cmp.Or(issue.getString("diagnostics"), splitObject(issue.getValue("details")).getString("text"))
-			return fmt.Errorf("the export is partial: its OperationOutcome has the severity %.16q and the code %.32q: %.200q; "+
-				"export again, or import the other files without --complete", severity, code, details)
+			return fmt.Errorf(
+				"the export is partial: its OperationOutcome has the severity %.16q and the code %.32q: %.200q; "+
+					"export again, or import the other files without --complete",
+				severity,
+				code,
+				details,
+			)
 		}
 	}
 	return nil

@@ -92,7 +92,10 @@ type mapRow struct {
 
 func parsePatientMap(input io.Reader) (*PatientMap, error) {
 	table, err := csvtable.Open(input, csvtable.Format{
-		RequiredColumns: []string{"source_id", "patient_id"}, OptionalColumns: []string{"same_as"}, MaxBytes: maxPatientMapBytes,
+		RequiredColumns: []string{
+			"source_id",
+			"patient_id",
+		}, OptionalColumns: []string{"same_as"}, MaxBytes: maxPatientMapBytes,
 	})
 	if err != nil {
 		return nil, err
@@ -108,7 +111,9 @@ func parsePatientMap(input io.Reader) (*PatientMap, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		getID := func(column string) string { return strings.TrimPrefix(table.GetField(fields, column), patientType+"/") }
+		getID := func(column string) string {
+			return strings.TrimPrefix(table.GetField(fields, column), patientType+"/")
+		}
 		row := mapRow{line, getID("source_id"), getID("patient_id"), getID("same_as")}
 		if err := m.addRow(row, targetLines); err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)
@@ -129,12 +134,18 @@ func (m *PatientMap) addRow(row mapRow, targetLines map[SourcePatient]uint32) er
 	case other == row.patientID:
 		return nil
 	case other != "":
-		return fmt.Errorf("source_id %q has the patient_id %q, and %q on an earlier line", row.sourceID, row.patientID, other)
+		return fmt.Errorf(
+			"source_id %q has the patient_id %q, and %q on an earlier line",
+			row.sourceID,
+			row.patientID,
+			other,
+		)
 	case row.sameAs != "":
 		m.duplicates[patient] = true
 	case targetLines[target] != 0:
 		return fmt.Errorf("source_id %q has the patient_id %q, and so has another on line %d; "+
-			"if they are one person, put the other's source_id in the column same_as", row.sourceID, row.patientID, targetLines[target])
+			"if they are one person, put the other's source_id in the column same_as",
+			row.sourceID, row.patientID, targetLines[target])
 	default:
 		targetLines[target], m.targets = uint32(row.line), append(m.targets, target)
 	}
@@ -147,8 +158,12 @@ func (m *PatientMap) addRow(row mapRow, targetLines map[SourcePatient]uint32) er
 func (m *PatientMap) checkDuplicates(rows []mapRow) error {
 	for _, row := range rows {
 		if m.getPatientID(hashPatientID(row.sameAs)) != row.patientID || m.isDuplicate(row.sameAs) {
-			return fmt.Errorf("line %d: same_as is %.64q, expected the source_id of a row with the patient_id %q and no same_as",
-				row.line, row.sameAs, row.patientID)
+			return fmt.Errorf(
+				"line %d: same_as is %.64q, expected the source_id of a row with the patient_id %q and no same_as",
+				row.line,
+				row.sameAs,
+				row.patientID,
+			)
 		}
 	}
 	return nil

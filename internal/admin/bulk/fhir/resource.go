@@ -178,7 +178,8 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 	}
 	isRewritten := resource.rewriteMedication(members)
 	if options.PatientMap != nil && len(patients) > 0 {
-		resource.Text = options.PatientMap.rewriteIDs(resource.Text, options.Source, patients[0].baseURL, resourceType == patientType)
+		isPatient := resourceType == patientType
+		resource.Text = options.PatientMap.rewriteIDs(resource.Text, options.Source, patients[0].baseURL, isPatient)
 		isRewritten = true
 	}
 	if isRewritten {

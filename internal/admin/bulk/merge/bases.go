@@ -80,7 +80,8 @@ func (m *merger) addFoundRow(name fhir.Name, entry *fhir.Entry) fhir.Digest {
 	m.rows[name] = Row{Statement: Statement{State: SourceState{Presence: Present, Digest: digest}}}
 	change, isStated := m.changes[name]
 	if !isStated && m.Complete != (Export{}) && !name.IsMedication() {
-		change = Change{Description: fhir.Description{Name: name}, State: SourceState{Presence: Omitted, Export: m.Complete}}
+		change = newRemoval(name)
+		change.State = SourceState{Presence: Omitted, Export: m.Complete}
 		m.changes[name], isStated = change, true
 	}
 	if isStated && change.State.Presence != NeverSeen && change.Digest.IsZero() {

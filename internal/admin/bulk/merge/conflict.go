@@ -50,7 +50,12 @@ const (
 )
 
 func (m *merger) newConflict(change Change, stored fhir.Digest, reason Reason) Conflict {
-	return Conflict{Key: m.Key, Resource: string(change.Name), Reason: reason, Digests: stored.String() + "-" + change.Digest.String()}
+	return Conflict{
+		Key:      m.Key,
+		Resource: string(change.Name),
+		Reason:   reason,
+		Digests:  stored.String() + "-" + change.Digest.String(),
+	}
 }
 
 // resolveConflict returns the operator's decision about change, and reports the conflict if there
@@ -97,7 +102,9 @@ func (m *merger) checkPatients() {
 			continue
 		}
 		if others := fhir.ListMergedPatients(entry.GetResource()); len(others) > 0 {
-			m.reportCondition(Conflict{Resource: string(name), Reason: ReasonPatientMerged, Digests: strings.Join(others, " ")})
+			m.reportCondition(
+				Conflict{Resource: string(name), Reason: ReasonPatientMerged, Digests: strings.Join(others, " ")},
+			)
 		}
 		for _, other := range m.bundle.Entries {
 			if !m.entries.removed[other] && fhir.AreOtherPatients(entry.GetResource(), other.GetResource()) {

@@ -50,7 +50,10 @@ func findDigest(entries []*fhir.Entry, digest fhir.Digest) int {
 	if digest.IsZero() {
 		return -1
 	}
-	return slices.IndexFunc(entries, func(entry *fhir.Entry) bool { return isVersion(entry.GetDescription().Digest, digest) })
+	return slices.IndexFunc(
+		entries,
+		func(entry *fhir.Entry) bool { return isVersion(entry.GetDescription().Digest, digest) },
+	)
 }
 
 func (m *merger) getMarkedEntry(name fhir.Name) *fhir.Entry {
@@ -73,7 +76,8 @@ func (m *merger) findEntry(change Change) *fhir.Entry {
 	var candidates []*fhir.Entry
 	for _, entry := range m.entries.unmarked {
 		// The digest finds a Patient whose id the patient map has replaced.
-		if description := entry.GetDescription(); description.Name == change.Name || !base.IsZero() && isVersion(description.Digest, base) {
+		if description := entry.GetDescription(); description.Name == change.Name ||
+			!base.IsZero() && isVersion(description.Digest, base) {
 			candidates = append(candidates, entry)
 		}
 	}
@@ -97,7 +101,8 @@ func (m *merger) findEntry(change Change) *fhir.Entry {
 	return candidates[index]
 }
 
-// listOtherClaims returns the digests of the other sources' resources that are also called name, and have no marked entry.
+// listOtherClaims returns the digests of the other sources' resources that are also called name,
+// and have no marked entry.
 func (m *merger) listOtherClaims(name fhir.Name) (claims []fhir.Digest) {
 	ledgers := m.GetOtherLedgers()
 	for _, source := range slices.Sorted(maps.Keys(ledgers)) {

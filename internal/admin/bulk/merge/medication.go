@@ -79,7 +79,10 @@ func (m *merger) requireMedication(request fhir.Description) bool {
 	entry := m.FindMedication(name)
 	if entry != nil {
 		m.changes[name] = Change{Description: entry.GetDescription(), Text: entry.GetResource()}
-		m.updateRow(name, func(row *Row) { row.State.Digest, row.Text = entry.GetDescription().Digest, entry.GetResource() })
+		m.updateRow(
+			name,
+			func(row *Row) { row.State.Digest, row.Text = entry.GetDescription().Digest, entry.GetResource() },
+		)
 	}
 	return entry != nil || isListed
 }

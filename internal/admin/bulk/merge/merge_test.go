@@ -31,7 +31,10 @@ func formatResource(id, revision int) string {
 func newChange(id, revision int) Change {
 	entry := fhir.ParseBundle([]byte(`{"resourceType":"Bundle","entry":[{"resource":` + formatResource(id, revision) + `}]}`)).Entries[0]
 	if revision == 0 {
-		return Change{Description: fhir.Description{Name: entry.GetDescription().Name}, State: SourceState{Presence: Deleted}}
+		return Change{
+			Description: fhir.Description{Name: entry.GetDescription().Name},
+			State:       SourceState{Presence: Deleted},
+		}
 	}
 	return Change{Description: entry.GetDescription(), Text: entry.GetResource(), State: SourceState{Presence: Present}}
 }
@@ -41,7 +44,9 @@ func (l *testList) applyChanges(t *testing.T, source string, changes ...Change) 
 	t.Helper()
 	getInput := func() Input {
 		return Input{
-			Source: Source{Name: source}, Key: "Patient/1/Goal", Version: l.version, Record: l.record, Ledger: l.ledgers[source], Changes: changes,
+			Source: Source{
+				Name: source,
+			}, Key: "Patient/1/Goal", Version: l.version, Record: l.record, Ledger: l.ledgers[source], Changes: changes,
 			GetOtherLedgers: func() map[string]Ledger { return nil },
 		}
 	}
@@ -51,10 +56,17 @@ func (l *testList) applyChanges(t *testing.T, source string, changes ...Change) 
 		t.Fatal("the merge changed its input, or gave two results")
 	}
 	if l.ledgers[source] = result.Ledger; result.Record != nil {
-		l.version, l.record, l.ledgers[source] = conditional.GetSuccessor(l.version), *result.Record, result.Ledger.CommitIntent()
+		l.version, l.record, l.ledgers[source] = conditional.GetSuccessor(
+			l.version,
+		), *result.Record, result.Ledger.CommitIntent()
 	}
-	if repeated := ApplyChanges(getInput()); repeated.Record != nil || !reflect.DeepEqual(repeated.Ledger.Conflicts, result.Ledger.Conflicts) {
-		t.Fatalf("a second merge returned %+v, expected no write and the conflicts %+v", repeated, result.Ledger.Conflicts)
+	if repeated := ApplyChanges(getInput()); repeated.Record != nil ||
+		!reflect.DeepEqual(repeated.Ledger.Conflicts, result.Ledger.Conflicts) {
+		t.Fatalf(
+			"a second merge returned %+v, expected no write and the conflicts %+v",
+			repeated,
+			result.Ledger.Conflicts,
+		)
 	}
 	return result
 }
@@ -70,7 +82,12 @@ func TestEveryCombinationOfBaseListAndSource(t *testing.T) {
 		if stored != 0 {
 			value += `,{"resource":` + formatResource(1, stored) + "}"
 		}
-		list.version, list.record = wire.Version{Counter: 2}, envelope.Plaintext{Value: []byte(value + "]}"), Provenance: list.record.Provenance}
+		list.version, list.record = wire.Version{
+			Counter: 2,
+		}, envelope.Plaintext{
+			Value:      []byte(value + "]}"),
+			Provenance: list.record.Provenance,
+		}
 
 		result := list.applyChanges(t, "north", newChange(1, source))
 		expected, isConflict := stored, stored != base && source != base && source != stored
@@ -79,8 +96,20 @@ func TestEveryCombinationOfBaseListAndSource(t *testing.T) {
 		}
 		value = string(list.record.Value)
 		if !strings.HasPrefix(value, prefix) || strings.Count(value, "revision") != min(expected, 1) ||
-			expected != 0 && !strings.Contains(value, formatResource(1, expected)) || (len(result.Ledger.Conflicts) > 0) != isConflict {
-			t.Errorf("base %d, stored %d, source %d: value %s with conflicts %+v, expected revision %d", base, stored, source, value, result.Ledger.Conflicts, expected)
+			expected != 0 &&
+				!strings.Contains(
+					value,
+					formatResource(1, expected),
+				) || (len(result.Ledger.Conflicts) > 0) != isConflict {
+			t.Errorf(
+				"base %d, stored %d, source %d: value %s with conflicts %+v, expected revision %d",
+				base,
+				stored,
+				source,
+				value,
+				result.Ledger.Conflicts,
+				expected,
+			)
 		}
 	}
 }
@@ -108,7 +137,12 @@ func TestInterleavingOfSourcesMakesNoDifference(t *testing.T) {
 			}
 		}
 		if !bytes.Equal(lists[0].record.Value, lists[1].record.Value) {
-			t.Fatalf("seed %d: the values are %s and %s, expected equal ones", seed, lists[0].record.Value, lists[1].record.Value)
+			t.Fatalf(
+				"seed %d: the values are %s and %s, expected equal ones",
+				seed,
+				lists[0].record.Value,
+				lists[1].record.Value,
+			)
 		}
 	}
 }
@@ -135,7 +169,13 @@ func TestProvenanceOfManySourcesFitsTheEnvelope(t *testing.T) {
 		list.applyChanges(t, fmt.Sprint(source), newChange(1, 1))
 	}
 	result := list.applyChanges(t, "0", newChange(1, 2))
-	if length := len(list.record.Provenance); length > envelope.MaxProvenanceBytes || len(result.EntryChanges) != 1 || result.EntryChanges[0].Action != ActionUpdate {
-		t.Errorf("the provenance has %d bytes and the changes are %+v, expected at most %d and one update", length, result.EntryChanges, envelope.MaxProvenanceBytes)
+	if length := len(list.record.Provenance); length > envelope.MaxProvenanceBytes || len(result.EntryChanges) != 1 ||
+		result.EntryChanges[0].Action != ActionUpdate {
+		t.Errorf(
+			"the provenance has %d bytes and the changes are %+v, expected at most %d and one update",
+			length,
+			result.EntryChanges,
+			envelope.MaxProvenanceBytes,
+		)
 	}
 }

@@ -38,7 +38,8 @@ func SelectNewerState(a, b SourceState) SourceState {
 }
 
 // Export is the evidence for the age of an export. Times are Unix microseconds, or 0 if they are unknown.
-// The source's clock gives Time and MinTime. The importing side gives the others, so one wrong clock cannot falsify both.
+// The source's clock gives Time and MinTime. The importing side gives the others,
+// so one wrong clock cannot falsify both.
 type Export struct {
 	Time       int64 // that the operator has stated
 	MinTime    int64 // the highest meta.lastUpdated
@@ -98,7 +99,8 @@ func (e Export) compareExports(known Export) evidence {
 	v := evidence{isSameExport: e.Sequence == known.Sequence}
 	isReplay := e.Sequence < known.Sequence
 	v.isSuspectedOlder, v.isObservedOlder = isReplay, isReplay
-	if modifiedAt := max(known.ModifiedAt, known.RivalModifiedAt); e.ModifiedAt != 0 && modifiedAt != 0 && e.ModifiedAt != modifiedAt {
+	if modifiedAt := max(known.ModifiedAt, known.RivalModifiedAt); e.ModifiedAt != 0 && modifiedAt != 0 &&
+		e.ModifiedAt != modifiedAt {
 		v.isSuspectedOlder = isReplay || e.ModifiedAt < modifiedAt-modificationTolerance.Microseconds()
 		v.isObservedOlder = e.ModifiedAt < modifiedAt
 	}

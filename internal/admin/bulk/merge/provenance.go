@@ -103,7 +103,8 @@ func (p Provenance) AttachToSuccessor(plaintext envelope.Plaintext, base wire.Ve
 func (p Provenance) AttachTo(plaintext envelope.Plaintext) envelope.Plaintext {
 	header := provenanceHeader{provenanceFormat, hashValue(plaintext), p.Origin, p.DefaultWriteID}
 	encoded, _ := binary.Append(nil, binary.BigEndian, header) // both types have a fixed size
-	plaintext.Provenance, _ = binary.Append(binary.BigEndian.AppendUint64(encoded, p.sequence), binary.BigEndian, p.marks)
+	encoded = binary.BigEndian.AppendUint64(encoded, p.sequence)
+	plaintext.Provenance, _ = binary.Append(encoded, binary.BigEndian, p.marks)
 	return plaintext
 }
 

@@ -144,7 +144,8 @@ func (m *merger) mergeUnordered(name fhir.Name) {
 // findEdit returns the digest of the list's version of a resource that was merged before, if that is not its base.
 func (m *merger) findEdit(name fhir.Name) (stored fhir.Digest, isEdited bool) {
 	base := m.bases[name]
-	if m.provenance.IsImported || base == unknownBase || base.IsZero() && len(m.rows[name].History) == 0 || m.hasUneditedEntry(name) {
+	if m.provenance.IsImported || base == unknownBase || base.IsZero() && len(m.rows[name].History) == 0 ||
+		m.hasUneditedEntry(name) {
 		return stored, false
 	}
 	stored = getDigest(m.findEntry(newRemoval(name)))

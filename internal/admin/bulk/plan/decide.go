@@ -32,7 +32,11 @@ type Comparison struct {
 // DecideChanges compares each resource with the ledgers.
 func (p *Plan) DecideChanges(ctx context.Context, history History) (Comparison, error) {
 	p.history, p.Options.PatientMap = history, nil // the map can be large
-	p.comparison = Comparison{OtherTypes: map[string]int64{}, OmissionCounts: map[string]int64{}, EntryCounts: map[string]int64{}}
+	p.comparison = Comparison{
+		OtherTypes:     map[string]int64{},
+		OmissionCounts: map[string]int64{},
+		EntryCounts:    map[string]int64{},
+	}
 	if err := p.visitResources(ctx, fhir.NewInputError(p.Options.Options), p.decideResource); err != nil {
 		return p.comparison, err
 	}
@@ -109,7 +113,8 @@ func (p *Plan) addDecision(group *resourceGroup, decision item) error {
 		} else if !isOwn && !isMedication && listed.state.Presence == merge.Present {
 			listed.state.Presence, listed.state.Digest = merge.Moved, fhir.Digest{}
 		}
-		if listed.state.Presence != merge.Present && listed.order != merge.Older && slices.Contains(group.listedKeys, key) {
+		if listed.state.Presence != merge.Present && listed.order != merge.Older &&
+			slices.Contains(group.listedKeys, key) {
 			p.comparison.RemovalCount++
 			if listed.state.Presence == merge.Omitted {
 				p.comparison.OmissionCounts[group.name.GetType()]++

@@ -72,7 +72,9 @@ func decodeItem(encoded []byte) (i item) {
 		RivalModifiedAt: readNumber(), RivalDate: readNumber(),
 	}
 	i.state.Digest = fhir.Digest{
-		Content: [12]byte(input.Next(12)), Meta: [4]byte(input.Next(4)), Notation: binary.BigEndian.Uint32(input.Next(4)),
+		Content: [12]byte(
+			input.Next(12),
+		), Meta: [4]byte(input.Next(4)), Notation: binary.BigEndian.Uint32(input.Next(4)),
 	}
 	i.flags = itemFlags(input.Next(1)[0])
 	medication, rest, _ := bytes.Cut(input.Bytes(), []byte("\n"))

@@ -17,7 +17,11 @@ func (p *Plan) AddLedger(key string, ledger merge.Ledger) error {
 		conflicting[conflict.Resource] = conflict.Reason != merge.ReasonOutOfDate
 	}
 	for name, row := range ledger.Rows {
-		recorded, isPresent := item{kind: kindLedgerRow, state: row.State, keys: []string{key}}, row.State.Presence == merge.Present
+		recorded, isPresent := item{
+			kind:  kindLedgerRow,
+			state: row.State,
+			keys:  []string{key},
+		}, row.State.Presence == merge.Present
 		if isPresent || !row.GetBase().IsZero() && !conflicting[string(name)] {
 			recorded.flags |= flagListed
 		}
@@ -37,7 +41,8 @@ func (p *Plan) AddLedger(key string, ledger merge.Ledger) error {
 		hasMap := p.Options.PatientMap != nil || p.Summary.ResourceCount > 0
 		if isPresent && hasMap && p.Options.PatientMap.ContradictsKey(row.State.Patient, key) {
 			row.State.Presence, row.State.Digest = merge.Moved, fhir.Digest{}
-			if err := p.addToList(key, name, item{kind: kindRemapped, order: merge.Unordered, state: row.State}, 0); err != nil {
+			remapped := item{kind: kindRemapped, order: merge.Unordered, state: row.State}
+			if err := p.addToList(key, name, remapped, 0); err != nil {
 				return err
 			}
 		}
@@ -85,7 +90,11 @@ func (g *resourceGroup) addItem(next *item, position fhir.Position, problems *fh
 	case next.kind == kindOpenState:
 		g.openStates = append(g.openStates, next.state)
 	case next.kind == kindLedgerRow:
-		g.known, g.hasLegacyRow = merge.SelectNewerState(g.known, next.state), g.hasLegacyRow || next.flags&flagLegacy != 0
+		g.known, g.hasLegacyRow = merge.SelectNewerState(
+			g.known,
+			next.state,
+		), g.hasLegacyRow ||
+			next.flags&flagLegacy != 0
 		if next.flags&flagListed != 0 {
 			g.listedKeys = append(g.listedKeys, next.keys...)
 		}
@@ -101,14 +110,19 @@ func (g *resourceGroup) addItem(next *item, position fhir.Position, problems *fh
 		g.duplicateCount++
 	default:
 		first := problems.FormatPosition(min(position, g.position))
-		problems.AddProblem(max(position, g.position), fmt.Errorf("%s also appears at %s, with different content", g.name, first))
+		problems.AddProblem(
+			max(position, g.position),
+			fmt.Errorf("%s also appears at %s, with different content", g.name, first),
+		)
 	}
 }
 
-// getOrder applies compare to the known state. To be Newer, the export must also follow each state that may be newer than that.
+// getOrder applies compare to the known state.
+// To be Newer, the export must also follow each state that may be newer than that.
 func (g *resourceGroup) getOrder(compare func(merge.SourceState) merge.Order) merge.Order {
 	order := compare(g.known)
-	if order == merge.Newer && slices.ContainsFunc(g.openStates, func(open merge.SourceState) bool { return compare(open) != merge.Newer }) {
+	if order == merge.Newer &&
+		slices.ContainsFunc(g.openStates, func(open merge.SourceState) bool { return compare(open) != merge.Newer }) {
 		return merge.Unordered
 	}
 	return order

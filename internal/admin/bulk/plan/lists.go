@@ -25,7 +25,8 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 			return nil
 		}
 		// An oversized list takes nothing from the export, but may have open conflicts.
-		if _, isOversized := slices.BinarySearch(p.Summary.OversizedKeys, list.Key); !isOversized && p.CompleteTypes[path.Base(list.Key)] {
+		if _, isOversized := slices.BinarySearch(p.Summary.OversizedKeys, list.Key); !isOversized &&
+			p.CompleteTypes[path.Base(list.Key)] {
 			list.Complete = p.history.Export
 		}
 		return visit(list)
@@ -60,13 +61,15 @@ func (p *Plan) addChange(list *List, name fhir.Name, next item, isFirst bool) {
 		}
 		list.Changes = append(list.Changes, merge.Change{
 			Description: fhir.Description{Name: name, Digest: next.state.Digest}, State: next.state,
-			IsUnordered: next.order == merge.Unordered, IsRemapped: next.kind == kindRemapped, IsLegacy: next.flags&flagLegacy != 0,
+			IsUnordered: next.order == merge.Unordered, IsRemapped: next.kind == kindRemapped,
+			IsLegacy: next.flags&flagLegacy != 0,
 		})
 	}
 	if len(list.Changes) == 0 || len(next.text) == 0 {
 		return
 	}
-	if change := &list.Changes[len(list.Changes)-1]; change.Name == name && change.Digest == next.state.Digest && change.Text == nil {
+	if change := &list.Changes[len(list.Changes)-1]; change.Name == name && change.Digest == next.state.Digest &&
+		change.Text == nil {
 		change.Text, change.Medication, change.HasDrugName = next.text, next.medication, next.flags&flagDrugName != 0
 	}
 }

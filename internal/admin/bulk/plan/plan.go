@@ -108,7 +108,12 @@ func (p *Plan) HasExport() bool {
 func (p *Plan) Close() error { return errors.Join(p.byName.Close(), p.byList.Close()) }
 
 func (p *Plan) addResource(resource fhir.Resource) error {
-	state := merge.SourceState{Presence: merge.Present, Digest: resource.Digest, UpdatedAt: resource.UpdatedAt, Patient: resource.Patient}
+	state := merge.SourceState{
+		Presence:  merge.Present,
+		Digest:    resource.Digest,
+		UpdatedAt: resource.UpdatedAt,
+		Patient:   resource.Patient,
+	}
 	named := item{kind: kindResource, state: state, keys: resource.Keys}
 	if resource.Text == nil || len(resource.Keys) > 0 || resource.Name.IsMedication() {
 		p.Types[resource.Name.GetType()] = true
@@ -140,12 +145,16 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 			return err
 		}
 	}
-	return p.byName.Add(spill.Entry{Key: string(resource.Name), Value: named.encode(), Origin: uint64(resource.Position)})
+	return p.byName.Add(
+		spill.Entry{Key: string(resource.Name), Value: named.encode(), Origin: uint64(resource.Position)},
+	)
 }
 
 func (p *Plan) addToList(key string, name fhir.Name, listed item, position fhir.Position) error {
 	p.Shards.AddShard(GetShard(key))
-	return p.byList.Add(spill.Entry{Key: formatListSortKey(key, name), Value: listed.encode(), Origin: uint64(position)})
+	return p.byList.Add(
+		spill.Entry{Key: formatListSortKey(key, name), Value: listed.encode(), Origin: uint64(position)},
+	)
 }
 
 // checkGroups finds the problems that appear only after sorting, and completes p.Summary.
@@ -184,7 +193,11 @@ func (p *Plan) checkListSizes(ctx context.Context, problems *fhir.InputError) er
 		default:
 			problems.AddProblem(fhir.Position(previous.Origin), fmt.Errorf(
 				"the Bundle %s has %d bytes in %d resources, and the limit is %d bytes; --omit-oversized imports the other records",
-				key, valueBytes, resourceCount, wire.MaxValueBytes))
+				key,
+				valueBytes,
+				resourceCount,
+				wire.MaxValueBytes,
+			))
 		}
 	}
 	for entry, err := range p.byList.All(ctx) {
@@ -198,7 +211,11 @@ func (p *Plan) checkListSizes(ctx context.Context, problems *fhir.InputError) er
 		}
 		if entry.Key != previous.Key {
 			resourceCount++
-			valueBytes = fhir.AddEntryBytes(valueBytes, fhir.FormatFullURL(p.Options.Source, name), decodeItem(entry.Value).text)
+			valueBytes = fhir.AddEntryBytes(
+				valueBytes,
+				fhir.FormatFullURL(p.Options.Source, name),
+				decodeItem(entry.Value).text,
+			)
 		}
 		previous = entry
 	}
