@@ -1,6 +1,6 @@
 # Imports that merge by resource
 
-This replaces the scheme in import-precedence.md.
+This replaces the scheme in import-precedence.md. import-fails-closed.md replaces its order of exports, and its handling of blind writes and of lists that no export mentions.
 
 ## Problem
 

@@ -76,7 +76,8 @@ func (m *merger) revertEntry(step Step) {
 	if step.Base == step.NextBase || !m.bases[step.Name].IsSameVersion(step.NextBase) {
 		return
 	}
-	if step.IsRewritten {
+	// When a step is repeated, a client may have deleted the entry that it restored the first time.
+	if step.IsRewritten && (!m.rows[step.Name].IsRetracted || !step.NextBase.IsZero()) {
 		change := newStoredChange(step.Name, fhir.ParseDescription(step.Text).Digest, step.Text)
 		entry := m.findEntry(change)
 		if !isVersion(getDigest(entry), step.NextBase) {
