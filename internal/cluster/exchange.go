@@ -42,25 +42,29 @@ func (s *Store) InstallUpdates(reply *wire.Reply) error {
 	return errors.Join(mapErr, revocationsErr)
 }
 
-// InstallUpdatesEarly is like InstallUpdates, but if reply has a newer document, it puts that in effect and calls
-// onInstall before it writes to the disk. A client that loses a map in a crash is merely behind. A server must not use it.
-func (s *Store) InstallUpdatesEarly(reply *wire.Reply, onInstall func()) error {
+// InstallUpdatesInMemory is like InstallUpdates, but leaves the disk to a later Save, and reports whether anything
+// has changed. A client that loses a map in a crash is merely behind. A server must not use it.
+func (s *Store) InstallUpdatesInMemory(reply *wire.Reply) (hasChanged bool, err error) {
 	if len(reply.Control.SignedMap)+len(reply.Control.SignedRevocations) == 0 {
-		return nil
+		return false, nil
 	}
 	s.mutex.Lock()
-	previous, staged := s.state.Load(), s.CloneInMemory()
-	err := staged.InstallUpdates(reply)
-	next := staged.state.Load()
-	s.state.Store(next)
+	defer s.mutex.Unlock()
+	staged := s.CloneInMemory()
+	err = staged.InstallUpdates(reply)
+	hasChanged = s.state.Swap(staged.state.Load()) != staged.state.Load()
+	s.isUnsaved = s.isUnsaved || hasChanged
+	return hasChanged, err
+}
+
+// Save persists what InstallUpdatesInMemory has installed. It fails with ErrNotPersisted, or if the directory has a fork.
+func (s *Store) Save() error {
+	s.mutex.Lock()
+	isUnsaved := s.isUnsaved
+	s.isUnsaved = false
 	s.mutex.Unlock()
-	if next == previous {
-		return err
+	if !isUnsaved {
+		return nil
 	}
-	onInstall()
-	diskErr := s.updateState(false, func(*storeState) error { return nil })
-	if err != nil {
-		return err
-	}
-	return diskErr
+	return s.updateState(false, func(*storeState) error { return nil })
 }

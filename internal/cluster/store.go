@@ -29,8 +29,9 @@ type Store struct {
 	publicKey ed25519.PublicKey
 	directory string // empty for a store in memory
 
-	mutex sync.Mutex // serializes changes to state
-	state atomic.Pointer[storeState]
+	mutex     sync.Mutex // serializes changes to state
+	state     atomic.Pointer[storeState]
+	isUnsaved bool // see InstallUpdatesInMemory
 }
 
 // storeState is immutable once it is published.

@@ -5,9 +5,11 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/rpc"
 	transportclient "pickett.example/maskstore/internal/transport/client"
 )
 
@@ -94,6 +97,7 @@ func (c *Coordinator) Close() error {
 	}
 	closing.Wait()
 	c.logSaveError(c.transport.Close())
+	_ = c.saveStore()
 	return nil
 }
 
@@ -115,4 +119,62 @@ func applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFu
 		return context.WithCancel(ctx)
 	}
 	return context.WithTimeout(ctx, DefaultTimeout)
+}
+
+// cookieFileName is the transport's file in the state directory.
+const cookieFileName = "cookies"
+
+func openTransport(ctx context.Context, options Options) *transportclient.Host {
+	clientOptions := transportclient.HostOptions{
+		Credentials: options.Credentials, IsRevoked: options.Store.IsRevoked, Dialer: options.Dialer,
+		Thresholds: options.Store.Map().Thresholds(),
+	}
+	if options.StateDirectory != "" {
+		clientOptions.StateFile = filepath.Join(options.StateDirectory, cookieFileName)
+	}
+	if conn, err := listenPacket(ctx, options); err != nil {
+		options.Logger.Warn("cannot open a socket for datagrams, so every request uses TLS", "error", err)
+	} else {
+		clientOptions.PacketConn = conn
+	}
+	return transportclient.Open(clientOptions)
+}
+
+// listenPacket returns nil if the client must not send datagrams.
+func listenPacket(ctx context.Context, options Options) (conn net.PacketConn, err error) {
+	switch {
+	case options.Credentials.Identity().Role != pki.RoleClient: // A cookie grants no other role.
+	case options.ListenPacket != nil:
+		conn, err = options.ListenPacket(ctx)
+	case options.Dialer == nil: // Datagrams would bypass a Dialer's proxy.
+		conn, err = new(net.ListenConfig).ListenPacket(ctx, "udp", ":0")
+	}
+	return conn, err
+}
+
+func (c *Coordinator) newLink(description cluster.Server, receiver rpc.Receiver) rpc.Link {
+	return c.transport.NewLink(transportclient.Server{ID: description.ID, Address: description.Address}, receiver)
+}
+
+// GetTransportStats returns the transport's totals.
+func (c *Coordinator) GetTransportStats() transportclient.Stats { return c.transport.Stats() }
+
+// saveStore logs a failure. It returns the error only if the state directory has a fork of the map.
+// Operations leave this to the next poll, so that a new map does not make every workstation wait for its disk.
+func (c *Coordinator) saveStore() error {
+	err := c.options.Store.Save()
+	if err != nil {
+		c.options.Logger.Warn("cluster state is in effect but not on disk", "error", err)
+	}
+	if errors.Is(err, cluster.ErrNotPersisted) {
+		return nil
+	}
+	return err
+}
+
+// logSaveError does not warn, because a read-only state directory is a supported configuration.
+func (c *Coordinator) logSaveError(err error) {
+	if err != nil {
+		c.options.Logger.Debug("cannot save the cookies", "error", err)
+	}
 }

@@ -43,6 +43,7 @@ func (c *Coordinator) runMaintenance(ctx context.Context) {
 		c.askSite(clusterMap, site[rand.N(len(site))], func() bool { return clock.Now() < endsAt })
 		c.transport.Maintain(listServers(clusterMap))
 		c.logSaveError(c.transport.SaveState())
+		_ = c.saveStore()
 	}
 }
 

@@ -125,11 +125,15 @@ func (c *Coordinator) Call(ctx context.Context, description cluster.Server, requ
 	})
 }
 
-// Exchange is the blocking form of Engine.Exchange.
+// Exchange is the blocking form of Engine.Exchange. It also saves the store.
 func (c *Coordinator) Exchange(ctx context.Context, description cluster.Server) (*wire.Reply, error) {
-	return waitForReply(ctx, func(isNeeded func() bool, done func(*wire.Reply, error)) {
+	reply, err := waitForReply(ctx, func(isNeeded func() bool, done func(*wire.Reply, error)) {
 		c.Engine.Exchange(description, isNeeded, done)
 	})
+	if saveErr := c.saveStore(); saveErr != nil {
+		return nil, saveErr
+	}
+	return reply, err
 }
 
 func waitForReply(ctx context.Context, start func(isNeeded func() bool, done func(*wire.Reply, error))) (*wire.Reply, error) {

@@ -19,13 +19,8 @@ const (
 
 // Exchange brings whichever of this client and the server is behind up to the other's signed map and revocation
 // list. It calls done once, with an error or the server's last reply, whose Map and RevocationVersion are durable there.
-// isNeeded is that of Call.
+// The caller saves the store. isNeeded is that of Call.
 func (e *Engine) Exchange(description cluster.Server, isNeeded func() bool, done func(*wire.Reply, error)) {
-	e.exchange(description, isNeeded, func() {}, done)
-}
-
-// exchange calls onInstall once the server's documents are in effect, which is before they are on disk.
-func (e *Engine) exchange(description cluster.Server, isNeeded func() bool, onInstall func(), done func(*wire.Reply, error)) {
 	send := func(request *wire.Request, done func(*wire.Reply, error)) {
 		e.Call(description, request, isNeeded, func(reply *wire.Reply, err error) {
 			if err == nil && reply.Status != wire.StatusOK {
@@ -42,7 +37,7 @@ func (e *Engine) exchange(description cluster.Server, isNeeded func() bool, onIn
 			return
 		}
 		e.options.Go(func() {
-			if err := e.install(reply, onInstall); err != nil {
+			if err := e.install(reply); err != nil {
 				done(nil, err)
 			} else if updates, hasUpdates := e.options.Store.NewExchangeRequest(reply); hasUpdates {
 				send(updates, done)
@@ -80,7 +75,7 @@ func (x *execution) exchangeMaps(now time.Duration) (nextAt time.Duration) {
 func (e *Engine) exchangeForJob(s *server, j *job) {
 	previous := e.options.Store.Map()
 	isNeeded := func() bool { return e.options.Store.Map() == previous }
-	e.exchange(s.Server, isNeeded, j.handleTimer, func(_ *wire.Reply, err error) {
+	e.Exchange(s.Server, isNeeded, func(_ *wire.Reply, err error) {
 		interval := minExchangeInterval
 		if errors.Is(err, cluster.ErrInvalidUpdate) {
 			interval = invalidExchangeInterval
@@ -88,22 +83,16 @@ func (e *Engine) exchangeForJob(s *server, j *job) {
 		s.nextExchangeAt.Store(int64(e.options.Clock.Now() + interval))
 		if err != nil {
 			e.options.Logger.Debug("map exchange failed", "server", s.ID, "error", err)
+		} else {
+			j.handleTimer()
 		}
 	})
 }
 
-// install verifies and persists the signed documents in a reply.
-func (e *Engine) install(reply *wire.Reply, onInstall func()) error {
-	store := e.options.Store
-	err := store.InstallUpdatesEarly(reply, func() {
-		onInstall()
-		if len(reply.Control.SignedMap) > 0 {
-			e.options.Logger.Info("installed cluster map", "epoch", store.Map().Epoch)
-		}
-	})
-	if errors.Is(err, cluster.ErrNotPersisted) {
-		e.options.Logger.Warn("cluster state is in effect but not on disk", "error", err)
-		return nil
+func (e *Engine) install(reply *wire.Reply) error {
+	hasChanged, err := e.options.Store.InstallUpdatesInMemory(reply)
+	if hasChanged && len(reply.Control.SignedMap) > 0 {
+		e.options.Logger.Info("installed cluster map", "epoch", e.options.Store.Map().Epoch)
 	}
 	return err
 }
