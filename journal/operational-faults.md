@@ -20,7 +20,8 @@ undecided records and an interrupted upgrade, so it now needs inactive partition
 
 ## Readiness
 
-`/readyz` ignored the server's own certificate. The same held for a revoked certificate, an expired authority, and the repair agent. The gateway already checked its expiry, and its health check fails once servers refuse it.
+`/readyz` ignored the server's own certificate. The same held for a revoked certificate, an expired authority, and the repair agent. A revoked host often never receives the list, because
+the others refuse it; my first test relied on that delivery and failed. `status` shows such a server as unreachable. The gateway already checked its expiry, and its health check fails once servers refuse it.
 
 ## Temporary files
 

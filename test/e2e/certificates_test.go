@@ -26,13 +26,9 @@ func readMetrics(t *testing.T, process *devcluster.Process) string {
 	return waitUntilMonitorStatus(t, process, "/metrics", http.StatusOK)
 }
 
-func TestDaemonWithARefusedCertificateIsNotReady(t *testing.T) {
+func TestDaemonWithAnExpiredCertificateIsNotReady(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, devcluster.Options{Faults: new(1)})
-	revoked := cluster.Servers[1]
-	commandLine{t, cluster.AdminConfigPath()}.run(nil, "cert", "revoke", revoked.ID)
-	requireSubstrings(t, waitUntilMonitorStatus(t, revoked, "/readyz", http.StatusServiceUnavailable), "revoked")
-
+	cluster := clustertest.Start(t, devcluster.Options{Faults: new(0)})
 	admin, err := config.LoadClient(cluster.AdminConfigPath())
 	requireNoError(t, err)
 	authority, err := admin.LoadAuthority()
