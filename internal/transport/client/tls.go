@@ -73,9 +73,9 @@ func (t *tlsConnection) connect(ctx context.Context) {
 		return
 	}
 	t.SetConn(conn)
-	roundTrip, timer := clock.Now()-dialedAt, t.StartHandshakeTimer()
+	roundTrip := clock.Now() - dialedAt
 	err = t.Handshake(conn, tls.Client, t.host.getTLSConfig(t.server.ID))
-	if timer.Stop(); err != nil {
+	if err != nil {
 		t.finish(fmt.Errorf("TLS handshake: %w", t.Fail(err)), false)
 		return
 	}
@@ -227,8 +227,7 @@ func (t *tlsConnection) finish(err error, isRefused bool) {
 	if t.retirementTimer != nil {
 		t.retirementTimer.Stop()
 	}
-	_, lastSentID := t.GetProgress()
-	closure := Closure{Err: err, IsRefused: isRefused, FirstID: t.firstID, LastSentID: lastSentID, LastID: t.lastID}
+	closure := Closure{Err: err, IsRefused: isRefused, FirstID: t.firstID, LastSentID: t.GetLastSentID(), LastID: t.lastID}
 	t.mutex.Unlock()
 	t.handler.HandleClose(closure)
 }

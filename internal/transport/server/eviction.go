@@ -2,10 +2,10 @@ package server
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 )
@@ -25,34 +25,27 @@ func (a *acceptedConnection) closeAsIdle() {
 	}
 }
 
-// evictAbove closes idle connections if there are more than maxCount.
+// evictAbove closes the longest idle connections if there are more than maxCount.
 func (l *Listener) evictAbove(maxCount int) {
-	evicted := l.removeEvictedConnections(maxCount)
-	l.Counters.EvictedCount.Add(uint64(len(evicted)))
-	for _, candidate := range evicted {
-		candidate.connection.closeAsIdle()
+	for _, a := range l.removeEvictedConnections(maxCount) {
+		l.Counters.EvictedCount.Add(1)
+		a.closeAsIdle()
 	}
 }
 
-type evictionCandidate struct {
-	connection *acceptedConnection
-	idleTime   time.Duration
-}
-
-func (l *Listener) removeEvictedConnections(maxCount int) []evictionCandidate {
+func (l *Listener) removeEvictedConnections(maxCount int) []*acceptedConnection {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.connections) <= maxCount {
 		return nil
 	}
-	now, candidates := clock.Now(), make([]evictionCandidate, 0, len(l.connections))
-	for a := range l.connections {
-		candidates = append(candidates, evictionCandidate{a, a.getIdleTime(now)})
-	}
-	slices.SortFunc(candidates, func(a, b evictionCandidate) int { return cmp.Compare(b.idleTime, a.idleTime) })
+	// A connection that reads during the sort may be evicted all the same, as may one that reads just after it.
+	candidates := slices.SortedFunc(maps.Keys(l.connections), func(a, b *acceptedConnection) int {
+		return cmp.Compare(a.lastReadAt.Load(), b.lastReadAt.Load())
+	})
 	evicted := candidates[:max(len(candidates)/evictionDivisor, 1)]
-	for _, candidate := range evicted {
-		delete(l.connections, candidate.connection)
+	for _, a := range evicted {
+		delete(l.connections, a)
 	}
 	return evicted
 }

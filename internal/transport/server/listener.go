@@ -181,7 +181,6 @@ func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
 
 // establishSession performs the TLS handshake. After an error, the connection has failed.
 func (l *Listener) establishSession(a *acceptedConnection, slot *handshake) error {
-	defer a.StartHandshakeTimer().Stop()
 	err := a.Handshake(slot, tls.Server, l.options.TLSConfig)
 	switch {
 	case err != nil:

@@ -7,13 +7,10 @@ package tlsconn
 
 import (
 	"errors"
-	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"pickett.example/maskstore/internal/rpc"
 )
 
 const (
@@ -64,9 +61,8 @@ type Conn struct {
 	err              error        // the first reason to close
 	closeWhenDrained error        // if not nil, the reason to close once nothing is queued
 	queued           *writeBuffer // frames not yet moved to writing
-	enqueuedBytes    int64        // plaintext since the connection was created
-	encryptedBytes   int64        // the prefix of enqueuedBytes that has been dropped or may have been sent
-	maxEncryptedID   uint64       // of the frames that begin in that prefix
+	unsentBytes      atomic.Int64 // plaintext that has been neither dropped nor encrypted
+	maxEncryptedID   uint64       // of the frames that have left the queue, wholly or in part
 	hasRecords       bool         // session holds TLS records that carry no frame
 	isWriting        bool         // one goroutine is writing; also set until the handshake ends
 }
@@ -86,11 +82,6 @@ func (c *Conn) SetConn(conn net.Conn) {
 	if c.err != nil {
 		_ = conn.Close()
 	}
-}
-
-// StartHandshakeTimer closes the connection after HandshakeTimeout, unless the timer is stopped.
-func (c *Conn) StartHandshakeTimer() *time.Timer {
-	return time.AfterFunc(HandshakeTimeout, func() { _ = c.Fail(fmt.Errorf("%w after %v", rpc.ErrTimeout, HandshakeTimeout)) })
 }
 
 // HasFailed reports whether the connection has been closed.

@@ -16,7 +16,9 @@ const idleReadBytes = 2560
 func (c *Conn) Start() {
 	buffers := getReadBuffers()
 	defer putReadBuffers(buffers)
-	c.startWriting()
+	c.mutex.Lock()
+	c.isWriting, c.hasRecords = false, true
+	c.mutex.Unlock()
 	if err := c.processInput(c.Session.input, buffers); err != nil {
 		_ = c.Fail(err)
 	}

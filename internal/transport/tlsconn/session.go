@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 const (
@@ -23,6 +25,17 @@ const (
 	// so only the responses to a flood of TLS KeyUpdate messages can reach it.
 	maxOutputBytes = 4 * writeChunkBytes
 )
+
+// ErrProtocolMismatch means that the ends have no wire protocol in common.
+var ErrProtocolMismatch = fmt.Errorf("the other end does not speak wire protocol %s; upgrade the end that runs the older release",
+	strings.Join(wire.ListProtocols(), " or "))
+
+// ConfigureTLS makes config negotiate the wire format and not split records further, and returns it.
+func ConfigureTLS(config *tls.Config) *tls.Config {
+	config.NextProtos = wire.ListProtocols()
+	config.DynamicRecordSizingDisabled = true
+	return config
+}
 
 // wouldBlockError is temporary, so tls.Conn keeps a partial record and stays usable.
 type wouldBlockError struct{}
@@ -56,15 +69,21 @@ type Session struct {
 }
 
 // Handshake starts the session with blocking calls of conn, which is c.NetConn or a wrapper of it.
-// newTLSConn is tls.Client or tls.Server.
+// newTLSConn is tls.Client or tls.Server. It closes the connection after HandshakeTimeout.
 func (c *Conn) Handshake(conn io.ReadWriter, newTLSConn func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
 	s := &Session{Conn: c.NetConn, blockingConn: conn}
 	defer func() { s.blockingConn = nil }()
+	expire := func() { _ = c.Fail(fmt.Errorf("%w after %v", rpc.ErrTimeout, HandshakeTimeout)) }
+	defer time.AfterFunc(HandshakeTimeout, expire).Stop()
 	c.Session, s.tlsConn = s, newTLSConn(s, config)
 	err := s.tlsConn.Handshake()
 	if err != nil {
 		_ = s.writeOutput() // the alert that names the cause
-		return explainHandshakeError(err)
+		// crypto/tls exports no error for a failed ALPN negotiation, at either end.
+		if strings.Contains(err.Error(), "application protocol") {
+			return fmt.Errorf("%w (%w)", ErrProtocolMismatch, err)
+		}
+		return err
 	}
 	s.RenewAt = clock.Now() + MaxSessionAge - rand.N(MaxSessionAge/2)
 	state := s.tlsConn.ConnectionState()

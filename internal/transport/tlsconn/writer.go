@@ -28,7 +28,7 @@ func (c *Conn) Enqueue(id uint64, deadline time.Duration, appendFrame func([]byt
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.enqueueLocked(id, deadline, appendFrame)
-	return c.getUnsentBytesLocked()
+	return c.GetUnsentBytes()
 }
 
 func (c *Conn) enqueueLocked(id uint64, deadline time.Duration, appendFrame func([]byte) []byte) {
@@ -42,29 +42,14 @@ func (c *Conn) enqueueLocked(id uint64, deadline time.Duration, appendFrame func
 	c.queued.bytes = appendFrame(c.queued.bytes)
 	frameBytes := len(c.queued.bytes) - previousBytes
 	c.queued.frames = append(c.queued.frames, queuedFrame{frameBytes, id, deadline})
-	c.enqueuedBytes += int64(frameBytes)
+	c.unsentBytes.Add(int64(frameBytes))
 }
-
-func (c *Conn) getUnsentBytesLocked() int64 { return c.enqueuedBytes - c.encryptedBytes }
 
 // GetUnsentBytes returns the size of the queue.
-func (c *Conn) GetUnsentBytes() int64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.getUnsentBytesLocked()
-}
+func (c *Conn) GetUnsentBytes() int64 { return c.unsentBytes.Load() }
 
-// GetProgress reports whether any frame may have been sent, and the highest ID of those. It requires HasFailed.
-func (c *Conn) GetProgress() (hasSent bool, maxSentID uint64) {
-	return c.encryptedBytes > 0, c.maxEncryptedID
-}
-
-// startWriting lets Flush write, beginning with the handshake's last flight.
-func (c *Conn) startWriting() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isWriting, c.hasRecords = false, true
-}
+// GetLastSentID returns the highest ID of the frames that may have been sent. It requires HasFailed.
+func (c *Conn) GetLastSentID() uint64 { return c.maxEncryptedID }
 
 // Flush writes the queued frames without blocking. If another goroutine is writing, that one takes them.
 func (c *Conn) Flush() {
@@ -148,7 +133,7 @@ func (c *Conn) takePlaintext() (plaintext []byte, hasOutput bool) {
 		if plaintext, droppedCount = c.writing.takeBytes(writeChunkBytes); droppedCount > 0 && c.ExpiredCount != nil {
 			c.ExpiredCount.Add(droppedCount)
 		}
-		c.encryptedBytes += int64(c.writing.offset - previousOffset)
+		c.unsentBytes.Add(int64(previousOffset - c.writing.offset))
 		c.maxEncryptedID = max(c.maxEncryptedID, c.writing.maxID)
 		c.queueShrank.Broadcast()
 	}
@@ -179,7 +164,7 @@ func (c *Conn) WaitForQueue(maxBytes int64) {
 	c.Flush()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.err == nil && c.getUnsentBytesLocked() > maxBytes {
+	for c.err == nil && c.GetUnsentBytes() > maxBytes {
 		c.queueShrank.Wait()
 	}
 }
