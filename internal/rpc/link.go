@@ -15,8 +15,6 @@ import (
 )
 
 var (
-	// ErrNotSent is wrapped by a failure only if no byte of the request left this process.
-	ErrNotSent = errors.New("request not sent")
 	// ErrMalformedReply is wrapped when an authenticated server sent bytes that no correct server sends.
 	ErrMalformedReply = errors.New("malformed reply")
 	// ErrQueueFull is wrapped when there are too many unsent bytes or unanswered requests.
@@ -66,7 +64,6 @@ type Control interface {
 type Link interface {
 	Control
 	// Send queues request, and connects if necessary. It neither modifies nor retains request.
-	// An error wraps ErrNotSent.
 	Send(request *wire.Request, attempt Attempt) error
 	// Repeat implements Peer.Repeat for one request, whose reply normally takes at most timeout.
 	Repeat(id uint64, timeout time.Duration, repetition Repetition) (nextAt time.Duration)
@@ -88,7 +85,7 @@ type Receiver interface {
 	// partialBytes is how much of a large reply has arrived so far, or 0 if none is arriving.
 	HandleProgress(now time.Duration, partialBytes int)
 	// HandleFailure reports that the requests with IDs from firstID to lastID will get no reply.
-	// If err wraps ErrMalformedReply and not ErrNotSent, it counts as evidence against the server.
+	// If err wraps ErrMalformedReply, it counts as evidence against the server.
 	HandleFailure(firstID, lastID uint64, err error)
 	// HandleBatchEnd follows one or more calls of HandleReply.
 	HandleBatchEnd()

@@ -16,10 +16,7 @@ import (
 // that misses a write dissents on that record until it is repaired, which costs more than the write.
 const writeGracePeriod = 5 * time.Second
 
-var (
-	errPeerClosed      = fmt.Errorf("%w: %w", ErrNotSent, ErrClosed)
-	errTooManyRequests = fmt.Errorf("%w: %w: %d requests are unanswered", ErrNotSent, ErrQueueFull, maxCallCount)
-)
+var errTooManyRequests = fmt.Errorf("%w: %d requests are unanswered", ErrQueueFull, maxCallCount)
 
 // ReplyHandler receives one reply or one failure for each request that Send accepted. For a Read with a
 // Window it also receives up to wire.MaxFollowUpCount follow-ups, before or after the reply. No lock is
@@ -74,16 +71,16 @@ func NewPeer(options PeerOptions) *Peer {
 }
 
 // Send queues request, which it neither modifies nor retains. handler is nil exactly for a Commit.
-// An error wraps ErrNotSent and means that handler will not be called.
+// An error means that it is not sent, and that handler will not be called.
 //
 // The request fails with ErrTimeout after timeout. That does not count the time in which
 // a large reply arrives, nor what this and earlier large values may need on a slow link.
 func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, timeout time.Duration) error {
 	if (handler == nil) != (request.Kind == wire.KindCommit) {
-		return fmt.Errorf("%w: kind is %v, but handler must be nil exactly for Commit", ErrNotSent, request.Kind)
+		return fmt.Errorf("kind is %v, but handler must be nil exactly for Commit", request.Kind)
 	}
 	if timeout <= 0 && handler != nil {
-		return errExpiredBeforeSend
+		return ErrTimeout
 	}
 	largeBytes := 0
 	if len(request.Value) > MaxSmallBytes {
@@ -99,7 +96,7 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 	}
 	switch {
 	case p.isClosed:
-		return errPeerClosed
+		return ErrClosed
 	case handler == nil:
 		attempt.ID = p.calls.allocateID(0)
 		return p.link.Send(request, attempt)

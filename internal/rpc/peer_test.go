@@ -43,7 +43,7 @@ func TestEachRequestHasItsOwnTimeout(t *testing.T) {
 	}
 	f.deliverReply(long)
 	f.expectEvents("Read")
-	if err := f.peer.Send(&wire.Request{Kind: wire.KindRead}, f, 0, 0); !errors.Is(err, ErrNotSent) || !errors.Is(err, ErrTimeout) {
+	if err := f.peer.Send(&wire.Request{Kind: wire.KindRead}, f, 0, 0); !errors.Is(err, ErrTimeout) {
 		t.Errorf("Send with no time left returned %v", err)
 	}
 }

@@ -101,7 +101,7 @@ func (r receiver) recordInputLocked(now time.Duration) {
 }
 
 func (r receiver) HandleFailure(firstID, lastID uint64, err error) {
-	if errors.Is(err, ErrMalformedReply) && !errors.Is(err, ErrNotSent) && r.onMalformed != nil {
+	if errors.Is(err, ErrMalformedReply) && r.onMalformed != nil {
 		r.onMalformed()
 	}
 	var failed []call

@@ -24,9 +24,8 @@ const (
 )
 
 var (
-	errExpiredBeforeSend = fmt.Errorf("%w: %w", ErrNotSent, ErrTimeout)
-	errRequestTimeout    = fmt.Errorf("%w: no reply to the request", ErrTimeout)
-	errSilentConnection  = fmt.Errorf("%w: no reply for %v", ErrTimeout, silenceTimeout)
+	errRequestTimeout   = fmt.Errorf("%w: no reply to the request", ErrTimeout)
+	errSilentConnection = fmt.Errorf("%w: no reply for %v", ErrTimeout, silenceTimeout)
 )
 
 // GetTransferTime returns the time that byteCount bytes may take on the slowest supported link.

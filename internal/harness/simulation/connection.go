@@ -158,7 +158,7 @@ func (c *connection) Send(request *wire.Request, attempt rpc.Attempt) error {
 
 func (c *connection) Flush() {
 	if frames := c.unsent; len(frames) > 0 && c.closure.Err == nil {
-		c.unsent, c.closure.LastSentID = nil, c.closure.LastID
+		c.unsent = nil
 		c.sendToServer(len(frames), func() { serverEnd{c}.handleRequests(frames) })
 	}
 }

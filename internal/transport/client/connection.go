@@ -154,15 +154,13 @@ func (s *connection) HandleClose(closure Closure) {
 	r, c, err := s.route, s.route.client, closure.Err
 	now := c.lock()
 	r.connections = slices.DeleteFunc(r.connections, func(other *connection) bool { return other == s })
-	lastSentID := min(max(closure.LastSentID, r.lastDatagramID), closure.LastID)
-	r.failLocked(closure.FirstID, lastSentID, err)
-	r.failLocked(max(closure.FirstID, lastSentID+1), closure.LastID, fmt.Errorf("%w: %w", rpc.ErrNotSent, err))
+	r.failLocked(closure.FirstID, closure.LastID, err)
 	if r.current == s {
 		r.current = nil
 		r.established.Store(nil)
 		r.backOffLocked(now, s, err)
 		for _, held := range r.takeHeldRequestsLocked() {
-			r.failLocked(held.attempt.ID, held.attempt.ID, r.explainLocked(held.attempt.ID, err))
+			r.failLocked(held.attempt.ID, held.attempt.ID, err)
 		}
 	}
 	if s.reason == dialBackground || (s.reason == dialRequired && closure.IsRefused) {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"errors"
 	"net/netip"
 	"os"
 	"sync/atomic"
@@ -10,11 +9,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/datagram"
-	transportserver "pickett.example/maskstore/internal/transport/server"
 	"pickett.example/maskstore/internal/transport/udp"
 )
 
@@ -60,26 +56,6 @@ func TestStateFileOfAnotherPrivateKeyIsIgnored(t *testing.T) {
 		if count := len(f.client.readStateFile()); count != expectedCount {
 			t.Errorf("the file gave %d routes, expected %d", count, expectedCount)
 		}
-	}
-}
-
-func TestExecutedStoreIsNeverReportedAsNotSent(t *testing.T) {
-	f := newDatagramFixture(t, func(transportserver.Responder, *wire.Request) {})
-	results := make(resultQueue, 1)
-	f.socket.setFilter(func(data []byte) []byte {
-		if isReply(data) {
-			return nil
-		}
-		return data
-	})
-	mustSend(t, f.peer, newStore(10), results, 0)
-	f.peer.Flush()
-	waitUntil(t, "the Store is executed", func() bool { return f.executedCount.Load() > 0 })
-	f.server.stop()
-	mustSend(t, f.peer, &wire.Request{Kind: wire.KindStatus}, make(resultQueue, 1), 0)
-	f.peer.flushAndRepeat(results)
-	if err := results.receive(t).err; err == nil || errors.Is(err, rpc.ErrNotSent) {
-		t.Errorf("error is %v, expected one without ErrNotSent", err)
 	}
 }
 

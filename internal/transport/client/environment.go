@@ -38,7 +38,7 @@ var ErrRetired = errors.New("the connection is retired")
 
 // Connection is an authenticated, ordered connection to one server. No method blocks or calls its handler.
 type Connection interface {
-	// Send queues a request after HandleConnect. Its error is ErrRetired or wraps rpc.ErrNotSent.
+	// Send queues a request after HandleConnect. After an error, such as ErrRetired, it is not sent.
 	Send(request *wire.Request, attempt rpc.Attempt) error
 	Flush()
 	// Retire closes the connection once its requests are answered, and Drain once they are written.
@@ -65,6 +65,6 @@ type Closure struct {
 	Err error
 	// IsRefused means that the dial failed at once, and cost no handshake.
 	IsRefused bool
-	// The requests had IDs from FirstID to LastID. Those above LastSentID did not leave this process.
-	FirstID, LastSentID, LastID uint64
+	// The requests had IDs from FirstID to LastID.
+	FirstID, LastID uint64
 }

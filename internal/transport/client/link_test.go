@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -29,7 +30,7 @@ func TestInvalidRepliesCloseTheConnection(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			peer := newTestPeer(t, startServer(t, transportserver.ListenerOptions{Handler: handler}).address, nil)
 			_, err := exchange(t, peer, newRead(0))
-			if !errors.Is(err, rpc.ErrMalformedReply) || errors.Is(err, rpc.ErrNotSent) || peer.MalformedCount() == 0 {
+			if !errors.Is(err, rpc.ErrMalformedReply) || peer.MalformedCount() == 0 {
 				t.Errorf("error is %v and MalformedCount is %d, expected ErrMalformedReply", err, peer.MalformedCount())
 			}
 		})
@@ -94,7 +95,7 @@ func TestPausedServerFillsBoundedQueue(t *testing.T) {
 			err = peer.Send(newStore(wire.MaxStoredBytes), results, 0, testTimeout)
 			peer.Flush()
 		}
-		if !errors.Is(err, rpc.ErrQueueFull) || !errors.Is(err, rpc.ErrNotSent) {
+		if !errors.Is(err, rpc.ErrQueueFull) {
 			t.Fatalf("Send returned %v, expected ErrQueueFull", err)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
@@ -104,12 +105,10 @@ func TestPausedServerFillsBoundedQueue(t *testing.T) {
 		if count := len(results); count < 10 || count > 30 {
 			t.Fatalf("%d values of 4 MiB were accepted, expected 10 plus what the kernel buffers", count)
 		}
-		first, last := <-results, result{}
 		for len(results) > 0 {
-			last = <-results
-		}
-		if !errors.Is(first.err, rpc.ErrClosed) || errors.Is(first.err, rpc.ErrNotSent) || !errors.Is(last.err, rpc.ErrNotSent) {
-			t.Errorf("first error is %q and last is %q, expected only the last to wrap ErrNotSent", first.err, last.err)
+			if err := (<-results).err; !errors.Is(err, rpc.ErrClosed) {
+				t.Errorf("error is %v, expected ErrClosed", err)
+			}
 		}
 	})
 }
@@ -134,11 +133,10 @@ func TestOutstandingRequestsAreBounded(t *testing.T) {
 	if err := peer.Send(newRead(0), results, 0, testTimeout); !errors.Is(err, rpc.ErrQueueFull) {
 		t.Errorf("Send returned %v, expected ErrQueueFull", err)
 	}
-	peer.Abort(rpc.ErrClosed)
 	endQueueing()
 	for index := range maxOutstandingCount {
-		if received := results.receive(t); received.tag != uint64(index) || !errors.Is(received.err, rpc.ErrNotSent) {
-			t.Fatalf("result %d is %+v, expected ErrNotSent", index, received)
+		if received := results.receive(t); received.tag != uint64(index) || !errors.Is(received.err, context.DeadlineExceeded) {
+			t.Fatalf("result %d is %+v, expected the dial's timeout", index, received)
 		}
 	}
 }
@@ -217,8 +215,8 @@ func TestBackoffLimitsDials(t *testing.T) {
 	})
 	startedAt := time.Now()
 	for dialCount.Load() < 8 {
-		if _, err := exchange(t, peer, newRead(0)); !errors.Is(err, rpc.ErrNotSent) || !errors.Is(err, syscall.ECONNREFUSED) {
-			t.Fatalf("error is %v, expected ErrNotSent and its cause", err)
+		if _, err := exchange(t, peer, newRead(0)); !errors.Is(err, syscall.ECONNREFUSED) {
+			t.Fatalf("error is %v, expected ECONNREFUSED", err)
 		}
 		time.Sleep(time.Millisecond)
 	}
@@ -261,14 +259,14 @@ func TestServerMustProveItsIdentity(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, transportserver.ListenerOptions{})
 	peer := openPeer(t, Server{"server-2", server.address}, HostOptions{})
-	if _, err := exchange(t, peer, newRead(0)); !errors.Is(err, rpc.ErrNotSent) {
-		t.Errorf("error is %v, expected ErrNotSent", err)
+	if _, err := exchange(t, peer, newRead(0)); err == nil || !strings.Contains(err.Error(), `expected server "server-2"`) {
+		t.Errorf("error is %v, expected one that names the wrong identity", err)
 	}
 }
 
 func TestSendChecksHandlerAndClose(t *testing.T) {
 	peer := newTestPeer(t, "unused", nil)
-	if err := peer.Send(newRead(0), nil, 0, testTimeout); !errors.Is(err, rpc.ErrNotSent) {
+	if err := peer.Send(newRead(0), nil, 0, testTimeout); err == nil {
 		t.Errorf("Send without a handler returned %v", err)
 	}
 	peer.Close(t.Context())

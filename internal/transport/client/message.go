@@ -92,7 +92,6 @@ func (r *route) sendMessageLocked(now time.Duration, request *wire.Request, atte
 	m.attempt, m.kind, m.record, m.expiresAt = attempt, request.Kind, request.Record, now+numbered.Deadline
 	m.replyBytes, m.hasFollowUps, m.isWaiting = request.GetReplyLimit(), request.Window > 0, true
 	m.transmitLocked(now)
-	r.lastDatagramID = max(r.lastDatagramID, attempt.ID)
 	if request.Kind.IsRecordRequest() {
 		r.client.stats.DatagramRequestCount++
 	}

@@ -27,10 +27,9 @@ const (
 )
 
 var (
-	errTooManyBytes = fmt.Errorf("%w: %w: %d bytes are unsent", rpc.ErrNotSent, rpc.ErrQueueFull, maxUnsentBytes)
-	errWindowFull   = fmt.Errorf("%w: %w: the server has not answered the earlier datagrams", rpc.ErrNotSent, rpc.ErrQueueFull)
-	errLinkClosed   = fmt.Errorf("%w: %w", rpc.ErrNotSent, rpc.ErrClosed)
-	errUnsupported  = fmt.Errorf("%w: the server runs an older release: %w", rpc.ErrNotSent, errors.ErrUnsupported)
+	errTooManyBytes = fmt.Errorf("%w: %d bytes are unsent", rpc.ErrQueueFull, maxUnsentBytes)
+	errWindowFull   = fmt.Errorf("%w: the server has not answered the earlier datagrams", rpc.ErrQueueFull)
+	errUnsupported  = fmt.Errorf("the server runs an older release: %w", errors.ErrUnsupported)
 )
 
 // route implements rpc.Link. It sends each request on its connection if one is established, otherwise
@@ -57,7 +56,6 @@ type route struct {
 	dialState
 	probeState
 
-	lastDatagramID                      uint64 // the highest request ID that was put in a message
 	lastReplyAt, lastExpiryAt           time.Duration
 	demandSince, congestedUntil         time.Duration
 	lastAnsweredSentAt, lastLargeLossAt time.Duration
@@ -85,7 +83,7 @@ func (r *route) Send(request *wire.Request, attempt rpc.Attempt) error {
 	now := r.client.lock()
 	defer r.client.mutex.Unlock() // The first Flush sends the datagrams to all members, with one system call.
 	if r.isClosed {
-		return errLinkClosed
+		return rpc.ErrClosed
 	}
 	return r.placeLocked(now, heldRequest{request: request, attempt: attempt})
 }
@@ -130,7 +128,7 @@ func (r *route) isWindowFullLocked(now time.Duration) bool {
 
 func (r *route) holdLocked(now time.Duration, held heldRequest) error {
 	if !r.requestDialLocked(now, dialRequired) {
-		return r.explainLocked(held.attempt.ID, r.dialErr)
+		return r.dialErr
 	}
 	if r.heldBytes >= maxUnsentBytes {
 		return errTooManyBytes
@@ -138,14 +136,6 @@ func (r *route) holdLocked(now time.Duration, held heldRequest) error {
 	held.request = held.request.Clone()
 	r.held, r.heldBytes = append(r.held, held), r.heldBytes+len(held.request.Value)
 	return nil
-}
-
-// explainLocked returns the error of a request that no connection has sent. A datagram may have.
-func (r *route) explainLocked(id uint64, cause error) error {
-	if id <= r.lastDatagramID {
-		return cause
-	}
-	return fmt.Errorf("%w: %w", rpc.ErrNotSent, cause)
 }
 
 func (r *route) takeHeldRequestsLocked() (requests []heldRequest) {

@@ -227,7 +227,7 @@ func (t *tlsConnection) finish(err error, isRefused bool) {
 	if t.retirementTimer != nil {
 		t.retirementTimer.Stop()
 	}
-	closure := Closure{Err: err, IsRefused: isRefused, FirstID: t.firstID, LastSentID: t.GetLastSentID(), LastID: t.lastID}
+	closure := Closure{Err: err, IsRefused: isRefused, FirstID: t.firstID, LastID: t.lastID}
 	t.mutex.Unlock()
 	t.handler.HandleClose(closure)
 }

@@ -62,7 +62,6 @@ type Conn struct {
 	closeWhenDrained error        // if not nil, the reason to close once nothing is queued
 	queued           *writeBuffer // frames not yet moved to writing
 	unsentBytes      atomic.Int64 // plaintext that has been neither dropped nor encrypted
-	maxEncryptedID   uint64       // of the frames that have left the queue, wholly or in part
 	hasRecords       bool         // session holds TLS records that carry no frame
 	isWriting        bool         // one goroutine is writing; also set until the handshake ends
 }

@@ -31,7 +31,6 @@ type frameCursor struct {
 	offset     int          // of the first byte that has been neither taken nor dropped
 	frameIndex int          // of the first frame whose deadline has not been checked
 	frameStart int          // the offset of that frame
-	maxID      uint64       // of the frames before that one
 }
 
 // takeBytes returns the next run of at most maxBytes, and the number of expired frames that it dropped before
@@ -47,7 +46,7 @@ func (c *frameCursor) takeBytes(maxBytes int) (run []byte, droppedCount uint64) 
 			c.offset += frame.byteCount
 			droppedCount++
 		}
-		c.frameStart, c.maxID = c.frameStart+frame.byteCount, max(c.maxID, frame.id)
+		c.frameStart += frame.byteCount
 	}
 	run = c.buffer.bytes[c.offset:min(c.frameStart, c.offset+maxBytes)]
 	c.offset += len(run)

@@ -48,9 +48,6 @@ func (c *Conn) enqueueLocked(id uint64, deadline time.Duration, appendFrame func
 // GetUnsentBytes returns the size of the queue.
 func (c *Conn) GetUnsentBytes() int64 { return c.unsentBytes.Load() }
 
-// GetLastSentID returns the highest ID of the frames that may have been sent. It requires HasFailed.
-func (c *Conn) GetLastSentID() uint64 { return c.maxEncryptedID }
-
 // Flush writes the queued frames without blocking. If another goroutine is writing, that one takes them.
 func (c *Conn) Flush() {
 	c.mutex.Lock()
@@ -134,7 +131,6 @@ func (c *Conn) takePlaintext() (plaintext []byte, hasOutput bool) {
 			c.ExpiredCount.Add(droppedCount)
 		}
 		c.unsentBytes.Add(int64(previousOffset - c.writing.offset))
-		c.maxEncryptedID = max(c.maxEncryptedID, c.writing.maxID)
 		c.queueShrank.Broadcast()
 	}
 	hasOutput, c.hasRecords = c.writing.buffer != nil || c.hasRecords, false
