@@ -110,6 +110,11 @@ func (m *merger) listOtherClaims(name fhir.Name) (claims []fhir.Digest) {
 		if row.Edit != nil && !row.Edit.IsZero() {
 			claim = *row.Edit
 		}
+		// After an interrupted import and a blind write, only the entry itself shows that the write took effect.
+		isUncertain := claim == unknownBase || len(ledgers[source].Intents) > 0
+		if isUncertain && findDigest(m.entries.unmarked, row.State.Digest) >= 0 {
+			claim = row.State.Digest
+		}
 		isGuess := claim == unknownBase && row.IsLegacy
 		if !claim.IsZero() && !isGuess && m.entries.byFullURL[fhir.FormatFullURL(source, name)] == nil {
 			claims = append(claims, claim)
