@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
@@ -35,6 +36,7 @@ func (c *Coordinator) runMaintenance(ctx context.Context) {
 	for _, index := range rand.Perm(len(servers)) {
 		c.GetPeer(servers[index]).Connect()
 	}
+	cookieSaves := rate.Sometimes{Interval: time.Hour}
 	for turn := rand.N(1 << 20); clock.Sleep(ctx, clock.AddJitter(pollInterval, rand.Uint64())); turn++ {
 		clusterMap := c.Map()
 		sites := groupBySite(clusterMap)
@@ -42,7 +44,7 @@ func (c *Coordinator) runMaintenance(ctx context.Context) {
 		endsAt := clock.Now() + rpc.StallTime // A silent server is no reason for a reachability check.
 		c.askSite(clusterMap, site[rand.N(len(site))], func() bool { return clock.Now() < endsAt })
 		c.transport.Maintain(listServers(clusterMap))
-		c.logSaveError(c.transport.SaveState())
+		cookieSaves.Do(func() { c.logSaveError(c.transport.SaveState()) })
 		_ = c.saveStore()
 	}
 }
