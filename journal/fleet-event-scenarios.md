@@ -31,3 +31,19 @@ which a real sender would keep in its socket, so counting them would drop every 
 - `status --can-stop-site` rightly refuses to stop the site of the only repair agent, so an upgrade needs two agents.
 - The read-back used a fixed client for each worker, and could not finish on a revoked one. It now moves to the next client after a failure.
 - A load process of 333 clients needs about 21 s to get ready, because four clients at a time check all 240 servers.
+
+## First runs at one fifth of the contract
+
+Single runs with 8,000 workstations at 6,600 operations/s. Every history was linearizable. The workstations had cookies saved by the client of 0.2.0.
+
+| Event | Client | Failed | Worst second's read p99, ms | Dials |
+|---|---|---|---|---|
+| Two sites start to forge | Redesigned, with exchanges over TLS unless the cookie names the server's revision | 53 | 5,894 | 154,779 |
+| | Exchanges always in datagrams | 0 | 45 | 6,078 |
+| `key activate` | The first | 540 | 10,489 | 74,756 |
+| | The second | 0 | 633 | 6,322 |
+| `cluster quarantine`, which took 163 s | The first | 751 | 11,256 | 268,906 |
+| | The second | 0 | 2,027 | 82,889 |
+
+The runs of the first client differ in length and in other commits, so the dials show only the order of magnitude.
+The old cookies were an accident of the bed, but they are the state of every workstation after an upgrade.

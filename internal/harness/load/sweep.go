@@ -27,11 +27,11 @@ func (g *Generator) Preload(ctx context.Context) error {
 		return nil
 	}
 	startedAt := time.Now()
-	return g.sweepKeys(ctx, "preload", g.listShardKeys(), func(w *worker, client Client, key uint32) error {
+	return g.sweepKeys(ctx, "preload", g.listShardKeys(), func(w *worker, client int, key uint32) error {
 		if size := g.plan.Values.drawSize(w.random); len(w.buffer) == 0 {
 			w.buffer, _ = encodeValue(w.buffer, g.runID, preloadSequence, key, size)
 		}
-		_, err := client.Put(w.getContext(time.Since(startedAt)), g.plan.GetKeyName(key), w.buffer)
+		_, err := g.clients[client].Put(w.getContext(time.Since(startedAt)), g.plan.GetKeyName(key), w.buffer)
 		if err == nil {
 			w.buffer = w.buffer[:0] // a retry sends the same value, because the failed write may take effect
 		}
@@ -57,9 +57,10 @@ func (g *Generator) ReadBack(ctx context.Context) error {
 			keys = append(keys, uint32(key))
 		}
 	}
-	return g.sweepKeys(ctx, "read-back", keys, func(w *worker, client Client, key uint32) error {
+	return g.sweepKeys(ctx, "read-back", keys, func(w *worker, client int, key uint32) error {
 		operation := history.Operation{Scheduled: time.Since(g.start), Key: key, Kind: history.Read, Workload: ReadBackWorkload}
-		if w.execute(client, &operation); operation.Outcome != history.Succeeded && operation.Outcome != history.Corrupt {
+		operation.Client = uint32(client*g.shard.Count + g.shard.Index)
+		if w.execute(g.clients[client], &operation); operation.Outcome != history.Succeeded && operation.Outcome != history.Corrupt {
 			return fmt.Errorf("outcome is %s", operation.Outcome)
 		}
 		return nil
@@ -75,7 +76,8 @@ func (g *Generator) listShardKeys() []uint32 {
 }
 
 // sweepKeys calls visit concurrently for each key, until it succeeds or sweepRetryTimeout passes.
-func (g *Generator) sweepKeys(ctx context.Context, phase string, keys []uint32, visit func(*worker, Client, uint32) error) error {
+// It passes an index into g.clients.
+func (g *Generator) sweepKeys(ctx context.Context, phase string, keys []uint32, visit func(*worker, int, uint32) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var next atomic.Int64
 	for index := range max(g.plan.PreloadOutstanding/g.shard.Count, 1) {
@@ -85,7 +87,7 @@ func (g *Generator) sweepKeys(ctx context.Context, phase string, keys []uint32, 
 			for keyIndex := next.Add(1) - 1; keyIndex < int64(len(keys)); keyIndex = next.Add(1) - 1 {
 				deadline := time.Now().Add(sweepRetryTimeout)
 				key := keys[keyIndex]
-				for err := visit(w, g.clients[client], key); err != nil; err = visit(w, g.clients[client], key) {
+				for err := visit(w, client, key); err != nil; err = visit(w, client, key) {
 					client = (client + 1) % len(g.clients) // The client may have been revoked.
 					if time.Now().After(deadline) || timer.SleepUntil(ctx, time.Now().Add(sweepRetryDelay)) != nil {
 						return fmt.Errorf("%s of key %d: %w", phase, key, err)

@@ -50,7 +50,7 @@ func addRevokedCounts(r *report.Report, input *report.Input) {
 	}
 	var operationCount, failureCount int
 	for operation := range input.Recording.Operations.All {
-		if input.IsRevoked(operation) {
+		if operation.Workload != load.ReadBackWorkload && input.IsRevoked(operation) {
 			operationCount++
 			if operation.Outcome != history.Succeeded {
 				failureCount++
