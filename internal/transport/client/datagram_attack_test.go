@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
@@ -130,10 +131,16 @@ func TestForgedRepliesAreNeitherVotesNorEvidence(t *testing.T) {
 
 func TestServerCannotAnswerForAnother(t *testing.T) {
 	f := newDatagramFixture(t, respond)
-	other := openPeer(t, f.route.server, HostOptions{PacketConn: must(net.ListenPacket("udp", "127.0.0.1:0"))})
+	// The client holds the keys of both routes, so only the message's own route may select them.
+	otherServer := Server{serverID, startServer(t, transportserver.ListenerOptions{Keyring: f.server.keyring}).address}
+	other := rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link {
+		return f.client.NewLink(otherServer, receiver)
+	}})
+	defer other.Close(t.Context())
 	other.Connect()
-	waitUntil(t, "another route has its own keys", func() bool { return other.Health().IsLossy })
-	keys := other.host.ExportRoutes()[0].Grant.Keys
+	waitUntil(t, "the second route has its own keys", func() bool { return other.Health().IsLossy })
+	var keys datagram.Keys
+	f.editRoute(func(r *route) { keys = r.client.routesByKey[otherServer].grant.Keys })
 	ownKeys, hasForged := f.getGrant().Keys, false
 	f.socket.setFilter(func(data []byte) []byte {
 		packet, _ := datagram.ParsePacket(data)

@@ -106,3 +106,44 @@ func TestGrantExpiresAfterTheClockStepsBack(t *testing.T) {
 		t.Errorf("a grant is valid for %v, expected at most %v", stepped.ExpiresAt-getWallTime(), datagram.MaxCookieLifetime)
 	}
 }
+
+// A revoked server that withholds its replies must not keep receiving values on an open connection.
+func TestRevokedServerGetsNoRequestOnAnOpenConnection(t *testing.T) {
+	t.Parallel()
+	var isRevoked atomic.Bool
+	var storeCount atomic.Int64
+	handler := func(client transportserver.Responder, request *wire.Request) {
+		if request.Kind == wire.KindStore {
+			storeCount.Add(1)
+			return
+		}
+		respond(client, request)
+	}
+	server := startServer(t, transportserver.ListenerOptions{Handler: handler})
+	options := HostOptions{IsRevoked: func(pki.Identity) bool { return isRevoked.Load() }}
+	peer := openPeer(t, Server{serverID, server.address}, options)
+	mustExchange(t, peer, newRead(0))
+	isRevoked.Store(true)
+	if _, err := exchange(t, peer, newStore(10)); !errors.Is(err, pki.ErrRevoked) || !errors.Is(err, rpc.ErrNotSent) {
+		t.Errorf("error is %v, expected ErrRevoked and ErrNotSent", err)
+	}
+	waitUntil(t, "the connection is closed", func() bool { return server.CountConnections() == 0 })
+	if count := storeCount.Load(); count != 0 {
+		t.Errorf("the revoked server received %d Stores, expected 0", count)
+	}
+}
+
+func TestReplyOnAConnectionAfterRevocationIsNoVote(t *testing.T) {
+	t.Parallel()
+	var isRevoked atomic.Bool
+	handler := func(client transportserver.Responder, request *wire.Request) {
+		isRevoked.Store(true)
+		respond(client, request)
+	}
+	server := startServer(t, transportserver.ListenerOptions{Handler: handler})
+	options := HostOptions{IsRevoked: func(pki.Identity) bool { return isRevoked.Load() }}
+	peer := openPeer(t, Server{serverID, server.address}, options)
+	if _, err := exchange(t, peer, newRead(0)); !errors.Is(err, pki.ErrRevoked) {
+		t.Errorf("error is %v, expected ErrRevoked", err)
+	}
+}
