@@ -52,6 +52,9 @@ func openAuditFile(path string, creationFlag int) (*auditFile, error) {
 // syncFileName keeps a power loss from removing a new file together with its synced entries.
 func syncFileName(path string) error {
 	target, err := filepath.EvalSymlinks(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // A rotation has renamed the file since it was opened. An append checks the path, and opens the next one.
+	}
 	if err != nil {
 		return err
 	}

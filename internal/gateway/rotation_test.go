@@ -92,6 +92,11 @@ func TestRotationUnderTwoWritersLosesNoEntry(t *testing.T) {
 	}
 }
 
+// A rotation may rename the file between its opening and the sync of its name.
+func TestRenamedFileNeedsNoSyncOfItsName(t *testing.T) {
+	requireNoError(t, syncFileName(filepath.Join(t.TempDir(), "audit.log")))
+}
+
 func TestIdleLogNoticesATruncationAfterTheFileHasRegrown(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "audit.log")
 	idle, busy := openTestLog(t, path), openTestLog(t, path)
