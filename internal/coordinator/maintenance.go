@@ -38,15 +38,20 @@ func (c *Coordinator) runMaintenance(ctx context.Context) {
 	}
 	cookieSaves := rate.Sometimes{Interval: time.Hour}
 	for turn := rand.N(1 << 20); clock.Sleep(ctx, clock.AddJitter(pollInterval, rand.Uint64())); turn++ {
-		clusterMap := c.Map()
-		sites := groupBySite(clusterMap)
-		site := sites[turn%len(sites)]
-		endsAt := clock.Now() + rpc.StallTime // A silent server is no reason for a reachability check.
-		c.askSite(clusterMap, site[rand.N(len(site))], func() bool { return clock.Now() < endsAt })
-		c.transport.Maintain(listServers(clusterMap))
+		c.pollSite(turn)
+		c.transport.Maintain(listServers(c.Map()))
 		cookieSaves.Do(func() { c.logSaveError(c.transport.SaveState()) })
 		_ = c.saveStore()
 	}
+}
+
+// pollSite asks one server. Consecutive values of turn select consecutive sites.
+func (c *Coordinator) pollSite(turn int) {
+	clusterMap := c.Map()
+	sites := groupBySite(clusterMap)
+	site := sites[turn%len(sites)]
+	endsAt := clock.Now() + rpc.StallTime // A silent server is no reason for a reachability check.
+	c.askSite(clusterMap, site[rand.N(len(site))], func() bool { return clock.Now() < endsAt })
 }
 
 func listServers(clusterMap *cluster.Map) (servers []transportclient.Server) {
