@@ -87,7 +87,7 @@ func TestDelayedReplyCountsFromItsRequest(t *testing.T) {
 func TestAnswersUnderAnEarlierMapDoNotConfirmTheNext(t *testing.T) {
 	f := newFixture(t)
 	f.completePolls(0, majorityCount-1)
-	delayed, announcing, next := f.startPoll(4), f.startPoll(5), f.signNextMap()
+	delayed, announcing, next := f.startPoll(0), f.startPoll(5), f.signNextMap()
 	announcing.reply.Map, announcing.reply.Control.SignedMap = next.ID(), next.Signed()
 	announcing.answer()
 	if f.Map().ID() != next.ID() {
@@ -95,11 +95,12 @@ func TestAnswersUnderAnEarlierMapDoNotConfirmTheNext(t *testing.T) {
 	}
 	f.requireValid(false, "after a reply with a newer map")
 
-	f.completePolls(0, majorityCount-1)
+	f.completePolls(3, majorityCount-1)
+	f.requireValid(false, "after half of the sites have answered under each map")
 	delayed.reply.Map = next.ID()
 	delayed.answer()
 	f.requireValid(false, "after a late reply to a poll under the earlier map")
-	f.completePolls(3, 1)
+	f.completePolls(1, 1)
 	f.requireValid(true, "after a majority under the new map")
 }
 
