@@ -93,7 +93,7 @@ func (c *conditionalCall) run() {
 		s.counts[CountConflicts]++
 		r.endAccess(entry, wire.Version{})
 	case errors.Is(err, register.ErrUnavailable):
-		if !isInterruption(err) && !r.hasLostWrite && !r.hasFenceAbove(entry.version) {
+		if !isInterruption(err) && !r.hasLostWrite && !r.isChainClosed(entry.version) {
 			s.reportViolation(ViolationFailure, "a conditional write of %v by %s failed: %v", r, c.host.name, err)
 		}
 		entry.version = wire.Version{}
@@ -127,6 +127,15 @@ func (r *record) hasFenceAbove(proposed wire.Version) bool {
 	return slices.ContainsFunc(r.auxiliaries, func(auxiliary *record) bool {
 		return (auxiliary.id == promise || auxiliary.id == accepted) && proposed.Less(auxiliary.highestFence)
 	})
+}
+
+// isChainClosed reports whether settle has fenced the slot of a proposed version to move the record within its chain.
+// Any other fence follows a write of the record, which gives a call that has not proposed a conflict.
+func (r *record) isChainClosed(proposed wire.Version) bool {
+	isLaterSlot := func(choice wire.Version) bool {
+		return choice.Sequence > 0 && proposed.Less(choice) && !conditional.IsInLaterChain(choice, proposed)
+	}
+	return !proposed.IsZero() && r.hasFenceAbove(proposed) && slices.ContainsFunc(r.choices, isLaterSlot)
 }
 
 func isInterruption(err error) bool { return errors.Is(err, errTimeout) || errors.Is(err, errCrashed) }
