@@ -19,34 +19,36 @@ func (f storeFixture) expectEpoch(store *Store, expected uint64, situation strin
 	}
 }
 
-func TestEarlyMapIsInEffectBeforeItIsOnDisk(t *testing.T) {
+func (f storeFixture) installInMemory(store *Store, epoch uint64, expected bool) {
+	f.Helper()
+	hasChanged, err := store.InstallUpdatesInMemory(newExchangeReply(signMap(f.T, newSpec(epoch)).Signed(), nil))
+	if err != nil || hasChanged != expected {
+		f.Errorf("InstallUpdatesInMemory of epoch %d returned %t and %v, expected %t", epoch, hasChanged, err, expected)
+	}
+}
+
+func TestUnsavedMapIsInEffectBeforeItIsOnDisk(t *testing.T) {
 	f := newStoreFixture(t)
-	store, installCount := f.openStore(), 0
-	for _, epoch := range []uint64{3, 3, 2} {
-		f.check(store.InstallUpdatesEarly(newExchangeReply(signMap(t, newSpec(epoch)).Signed(), nil), func() {
-			installCount++
-			f.expectEpoch(store, 3, "in onInstall")
-			f.expectEpoch(f.openStore(), 1, "on disk in onInstall")
-		}))
-	}
-	f.expectEpoch(store, 3, "after an older map")
-	f.expectEpoch(f.openStore(), 3, "after a restart")
-	if installCount != 1 {
-		t.Errorf("onInstall was called %d times, expected once", installCount)
-	}
+	store := f.openStore()
+	f.installInMemory(store, 3, true)
+	f.installInMemory(store, 3, false)
+	f.installInMemory(store, 2, false)
+	f.expectEpoch(store, 3, "in memory")
+	f.expectEpoch(f.openStore(), 1, "on disk before Save")
+	f.check(store.Save())
+	f.expectEpoch(f.openStore(), 3, "on disk after Save")
 }
 
 // After a crash, a confirmation of the new map must not vouch for the old one.
-func TestConfirmationOfAnEarlyMapSavesThatMap(t *testing.T) {
+func TestConfirmationOfAnUnsavedMapSavesThatMap(t *testing.T) {
 	f := newStoreFixture(t)
 	store := f.openStore()
-	f.check(store.InstallUpdatesEarly(newExchangeReply(signMap(t, newSpec(2)).Signed(), nil), func() {
-		f.check(store.MarkConfirmed(time.Now()))
-		f.expectEpoch(f.openStore(), 2, "on disk after MarkConfirmed")
-	}))
+	f.installInMemory(store, 2, true)
+	f.check(store.MarkConfirmed(time.Now()))
+	f.expectEpoch(f.openStore(), 2, "on disk after MarkConfirmed")
 }
 
-func TestEarlyMapReplacesNoMapOfAnotherProcess(t *testing.T) {
+func TestSaveReplacesNoMapOfAnotherProcess(t *testing.T) {
 	forked := newSpec(2)
 	forked.CreatedAt = time.Now()
 	for _, spec := range []Map{forked, newSpec(3)} {
@@ -54,19 +56,21 @@ func TestEarlyMapReplacesNoMapOfAnotherProcess(t *testing.T) {
 		store, saved := f.openStore(), signMap(t, spec)
 		_, err := f.openStore().InstallMap(saved.Signed())
 		f.check(err)
-		err = store.InstallUpdatesEarly(newExchangeReply(signMap(t, newSpec(2)).Signed(), nil), func() {})
-		if actual := f.openStore().Map(); actual.ID() != saved.ID() || (err != nil) != (spec.Epoch == 2) {
-			t.Errorf("the saved map is %v and the error %v, expected %v and an error only for a fork", actual.ID(), err, saved.ID())
+		f.installInMemory(store, 2, true)
+		err = store.Save()
+		if actual := f.openStore().Map().ID(); actual != saved.ID() || errors.Is(err, ErrConflict) != (spec.Epoch == 2) {
+			t.Errorf("the saved map is %v and the error %v, expected %v and ErrConflict only for a fork", actual, err, saved.ID())
 		}
 	}
 }
 
-func TestInvalidListDoesNotDiscardAnEarlyMap(t *testing.T) {
+func TestInvalidListDoesNotDiscardAValidMap(t *testing.T) {
 	f := newStoreFixture(t)
 	store := f.openStore()
-	err := store.InstallUpdatesEarly(newExchangeReply(signMap(t, newSpec(2)).Signed(), []byte("forged")), func() {})
+	_, err := store.InstallUpdatesInMemory(newExchangeReply(signMap(t, newSpec(2)).Signed(), []byte("forged")))
 	if !errors.Is(err, ErrInvalidUpdate) || store.Revocations() != nil {
 		t.Errorf("error is %v and the list %v, expected ErrInvalidUpdate and no list", err, store.Revocations())
 	}
+	f.check(store.Save())
 	f.expectEpoch(f.openStore(), 2, "after a restart")
 }
