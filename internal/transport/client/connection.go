@@ -23,8 +23,6 @@ const (
 	idleTime = 2 * busyInterval
 )
 
-var errRevoked = fmt.Errorf("%w: %w", rpc.ErrNotSent, pki.ErrRevoked)
-
 // connection is one Connection of a route, and its ConnectionHandler.
 type connection struct {
 	Connection
@@ -46,7 +44,7 @@ func (s *connection) send(request *wire.Request, attempt rpc.Attempt) error {
 	// The check of each reply does not suffice: a server that withholds its replies would go on receiving values.
 	if r.client.IsRevoked(s.identity) {
 		s.Abort(pki.ErrRevoked)
-		return errRevoked
+		return pki.ErrRevoked
 	}
 	if request.Kind.GetRevision() > s.revision {
 		return errUnsupported

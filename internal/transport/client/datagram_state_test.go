@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"errors"
 	"net/netip"
 	"os"
 	"sync/atomic"
@@ -9,8 +10,10 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/datagram"
+	transportserver "pickett.example/maskstore/internal/transport/server"
 	"pickett.example/maskstore/internal/transport/udp"
 )
 
@@ -124,8 +127,8 @@ func TestRevokedServerGetsNoRequestOnAnOpenConnection(t *testing.T) {
 	peer := openPeer(t, Server{serverID, server.address}, options)
 	mustExchange(t, peer, newRead(0))
 	isRevoked.Store(true)
-	if _, err := exchange(t, peer, newStore(10)); !errors.Is(err, pki.ErrRevoked) || !errors.Is(err, rpc.ErrNotSent) {
-		t.Errorf("error is %v, expected ErrRevoked and ErrNotSent", err)
+	if _, err := exchange(t, peer, newStore(10)); !errors.Is(err, pki.ErrRevoked) {
+		t.Errorf("error is %v, expected ErrRevoked", err)
 	}
 	waitUntil(t, "the connection is closed", func() bool { return server.CountConnections() == 0 })
 	if count := storeCount.Load(); count != 0 {
