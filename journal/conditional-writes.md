@@ -75,7 +75,7 @@ on a 32-core virtual machine that ran nothing else. Its cores waited 7 to 33 s p
 
 **That misses the target:** the median throughput fell by 4.7% and the CPU time rose by 5.4%. The longer version was slower in four of five pairs,
 but the pairs range from 9% faster to 11% slower, so these runs cannot exclude a cost under 3%.
-Later, f6b89fa made a read's inner loops compare versions through pointers. That change was not timed by itself, so the remaining cost is unknown.
+Later, f6b89fa made a read's inner loops compare versions through pointers. That change was not timed by itself. [version-cost.md](version-cost.md) has a later, larger comparison.
 
 ## Checking
 
