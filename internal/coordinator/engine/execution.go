@@ -247,7 +247,7 @@ func (e *execution) handleOutcome(now time.Duration, tag uint64, reply *wire.Rep
 		e.operation.HandleFailure(now, uint32(tag), err)
 		return
 	}
-	if reply.Status == wire.StatusWrongMap {
+	if reply.Status == wire.StatusWrongMap && reply.Map != e.view.clusterMap.ID() { // It may refuse an earlier map.
 		e.wrongMap.Add(member)
 	}
 	e.hasReplies, e.waitedForHandshake = true, e.waitedForHandshake || e.connecting.Contains(member)

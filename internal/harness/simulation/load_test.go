@@ -37,13 +37,8 @@ func startOutage(action linkAction) func(*loadScript) func() {
 }
 
 func startQueueing(s *loadScript) (end func()) {
-	addDelay := func(delay time.Duration) {
-		for _, server := range s.servers {
-			server.endpoint.roundTrip += delay
-		}
-	}
-	addDelay(300 * time.Millisecond)
-	return func() { addDelay(-300 * time.Millisecond) }
+	s.addRoundTrip(300 * time.Millisecond)
+	return func() { s.addRoundTrip(-300 * time.Millisecond) }
 }
 
 // startRecovery restarts every server, which then refuses clients until it is activated.

@@ -1,0 +1,266 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/register"
+)
+
+// Each of these tests fails without some timer or threshold of the client. journal/client-load-simulation.md says which.
+
+var (
+	groupTopology = topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 16}
+	wideTopology  = topology{faults: 2, groupSize: 10, serverCount: 60, partitionCount: 256}
+)
+
+// runScripts calls run for several seeds, with a workstation that has cookies and has been healthy for a minute.
+func runScripts(t *testing.T, layout topology, run func(*loadScript)) {
+	const seedCount = 4
+	for seed := range uint64(seedCount) {
+		s := newLoadScript(t, seed, layout, layout.partitionCount/8)
+		s.replaceWorkstation().loadCookies(1000 * time.Hour)
+		s.runWorkload(1)
+		run(s)
+	}
+}
+
+func (s *loadScript) expectAtMost(name string, actual, limit float64) {
+	s.t.Helper()
+	s.t.Logf("seed %d: %s is %.2f", s.seed, name, actual)
+	if actual > limit {
+		s.t.Errorf("seed %d: %s is %.2f, expected at most %v", s.seed, name, actual, limit)
+	}
+}
+
+// measureSeconds runs e to its end. One that fails has taken operationTimeout.
+func (s *loadScript) measureSeconds(e *execution) float64 {
+	startedAt, duration := s.now, operationTimeout
+	e.onDone = func() {
+		if e.err == nil {
+			duration = s.now - startedAt
+		}
+	}
+	e.start(operationTimeout)
+	s.runUntil(operationTimeout, func() bool { return e.isDone })
+	return duration.Seconds()
+}
+
+func (s *loadScript) measureWrite(valueBytes int) float64 {
+	return s.measureSeconds(s.workstation.newWrite(drawElement(s.random, s.records...), valueBytes))
+}
+
+func (s *loadScript) measureRead() float64 {
+	return s.measureSeconds(s.workstation.newRead(drawElement(s.random, s.records...), register.ReadOptions{}))
+}
+
+// measureTraffic returns what the workstation sends during run.
+func (s *loadScript) measureTraffic(run func()) traffic {
+	packetCount, dialCount, failureCount := s.workstation.sentPacketCount, s.counts[CountDials], s.failureCount
+	run()
+	return traffic{
+		packetCount:  float64(s.workstation.sentPacketCount - packetCount),
+		dialCount:    float64(s.counts[CountDials] - dialCount),
+		failureCount: float64(s.failureCount - failureCount),
+	}
+}
+
+// runAtRate starts operations at even intervals.
+func (s *loadScript) runAtRate(perSecond int, duration time.Duration) traffic {
+	return s.measureTraffic(func() {
+		for deadline := s.now + duration; s.now < deadline; s.runFor(time.Second / time.Duration(perSecond)) {
+			s.startOperation()
+		}
+	})
+}
+
+func (s *loadScript) disconnectServers(action linkAction, servers ...*server) *linkRule {
+	return s.addRule(action, func(m message) bool { return slices.Contains(servers, m.server) })
+}
+
+func (s *loadScript) blockDatagrams(servers ...*server) {
+	s.firewalls = append(s.firewalls, &firewall{func(p *packet) bool { return slices.Contains(servers, p.endpoint.server) }})
+}
+
+func (s *loadScript) addRoundTrip(delay time.Duration) {
+	for _, server := range s.servers {
+		server.endpoint.roundTrip += delay
+	}
+}
+
+func (s *loadScript) limitLink(megabitsPerSecond, queueBytes int) {
+	link := bottleneck{timePerByte: 8 * time.Microsecond / time.Duration(megabitsPerSecond), queueBytes: queueBytes}
+	s.workstation.uplink, s.workstation.downlink = link, link
+}
+
+func (s *loadScript) countLaggingMembers(r *record) (count int) {
+	for _, member := range s.getMembers(s.initialMap, r.id) {
+		if state, _ := member.readState(r.id, pki.RoleClient); state.excludes(r.floor) {
+			count++
+		}
+	}
+	return count
+}
+
+func discardCookieKey(s *server) { s.endpoint.keyring = nil }
+
+func TestTransportChecksACorrectMemberAmongStoppedOnes(t *testing.T) {
+	for _, action := range []linkAction{dropMessage, refuseMessage} {
+		for _, isBlocked := range []bool{false, true} {
+			runScripts(t, groupTopology, func(s *loadScript) {
+				outage := s.disconnectServers(action, s.servers...) // It uses up the tokens.
+				s.runAtRate(1, 20*time.Second)
+				s.removeRule(outage)
+				members := drawSample(s.random, s.servers, 3)
+				s.disconnectServers(action, members[1:]...)
+				s.runFor(2 * operationTimeout)
+				if isBlocked {
+					s.blockDatagrams(members[0])
+				} else {
+					discardCookieKey(members[0])
+				}
+				s.expectAtMost("the write's duration", s.measureWrite(0), 8)
+			})
+		}
+	}
+}
+
+func TestTransportReplacesAllCookiesAfterAnOutage(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.disconnectServers(refuseMessage, s.servers...)
+		s.runAtRate(1, 10*time.Second)
+		s.removeAllRules()
+		for _, server := range s.servers {
+			discardCookieKey(server)
+		}
+		s.expectAtMost("the write's duration", s.measureWrite(0), 4)
+	})
+}
+
+func TestTransportChecksAServerWithAStaleEstimate(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.addRoundTrip(4 * time.Second)
+		s.runAtRate(1, 10*time.Second)
+		s.addRoundTrip(-4 * time.Second)
+		s.runFor(2 * time.Minute)
+		s.disconnectServers(dropMessage, s.servers[1:3]...)
+		discardCookieKey(s.servers[0])
+		s.expectAtMost("the write's duration", s.measureWrite(0), 3)
+	})
+}
+
+func TestTransportLeavesABlockedNetworkAndReturns(t *testing.T) {
+	runScripts(t, wideTopology, func(s *loadScript) {
+		s.workstation.startMaintenance(pollInterval)
+		s.blockDatagrams(s.servers...)
+		s.expectAtMost("the first read's duration", s.measureRead(), 3)
+		s.runFor(3 * time.Second)
+		for range 3 {
+			s.expectAtMost("another group's read duration", s.measureRead(), 0.5)
+		}
+		s.firewalls = nil
+		s.runFor(pollInterval + time.Second)
+		before := s.workstation.client.Stats()
+		s.runWorkload(1)
+		s.expectAtMost("the count of requests over TLS", float64(s.workstation.client.Stats().TLSRequestCount-before.TLSRequestCount), 0)
+	})
+}
+
+func TestTransportDetectsABlockedNetworkDespiteShortDeadlines(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.blockDatagrams(s.servers...)
+		for range 10 {
+			s.workstation.newRead(s.records[0], register.ReadOptions{}).start(200 * time.Millisecond)
+			s.runFor(time.Second)
+		}
+		s.expectAtMost("the read's duration", s.measureRead(), 0.2)
+	})
+}
+
+func TestTransportMovesLargeValuesOffAShortQueue(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.limitLink(10, 25_000)
+		s.expectAtMost("the first write's duration", s.measureWrite(20_000), 2.5)
+		s.expectAtMost("the second write's duration", s.measureWrite(20_000), 0.4)
+
+		// The next process does not have to find that out again.
+		s.runFor(10 * time.Second)
+		s.workstation = s.workstation.startSuccessor()
+		s.limitLink(10, 25_000)
+		s.expectAtMost("the next process's write duration", s.measureWrite(20_000), 0.5)
+	})
+}
+
+func TestTransportDoesNotRepeatWhatWaitsInItsOwnQueue(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.limitLink(100, 1_000_000)
+		before := s.workstation.client.Stats()
+		for range 5 {
+			s.measureWrite(60_000)
+			s.runFor(time.Second)
+		}
+		repeatedCount := s.workstation.client.Stats().RetransmissionCount - before.RetransmissionCount
+		s.expectAtMost("the count of repeated messages", float64(repeatedCount), 5)
+	})
+}
+
+func TestTransportCompletesWritesOnAllMembersDespiteLoss(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.network.lossRate = 0.05
+		laggingCount, slowestSeconds := 0, 0.0
+		for range 100 {
+			write := s.workstation.newWrite(s.records[0], recordValueBytes)
+			slowestSeconds = max(slowestSeconds, s.measureSeconds(write))
+			s.runFor(500 * time.Millisecond)
+			laggingCount += s.countLaggingMembers(s.records[0])
+		}
+		s.expectAtMost("the count of copies missing from 1,000", float64(laggingCount), 15)
+		s.expectAtMost("the slowest write's duration", slowestSeconds, 0.5)
+	})
+}
+
+func TestTransportBoundsTheDialsOfAClientWithoutCookies(t *testing.T) {
+	runScripts(t, wideTopology, func(s *loadScript) {
+		s.replaceWorkstation().startMaintenance(pollInterval)
+		background := s.measureTraffic(func() { s.runFor(backgroundDelay + 10*time.Millisecond) })
+		s.expectAtMost("the count of concurrent background dials", background.dialCount, 2)
+
+		s.replaceWorkstation()
+		outage := s.disconnectServers(dropMessage, s.servers...)
+		s.expectAtMost("the dial count in a silent outage", s.runWorkload(1).dialCount, 75)
+		s.runFor(2 * operationTimeout)
+		s.expectAtMost("the dial count without demand", s.measureTraffic(func() { s.runFor(time.Minute) }).dialCount, 0)
+		s.removeRule(outage)
+		s.expectAtMost("the read's duration afterwards", s.measureRead(), 0.5)
+
+		s.replaceWorkstation()
+		s.addRoundTrip(1500 * time.Millisecond)
+		s.expectAtMost("the dial count with slow handshakes", s.runAtRate(1, 15*time.Second).dialCount, 32)
+	})
+}
+
+func TestTransportFetchesANewMapOnce(t *testing.T) {
+	runScripts(t, wideTopology, func(s *loadScript) {
+		exchangeCount := 0
+		s.interceptMessage = func(m message) {
+			if m.reply == nil && m.request.Control != nil {
+				exchangeCount++
+			}
+		}
+		s.publishMap()
+		for range 5 {
+			s.startOperation()
+		}
+		s.runFor(operationTimeout)
+		s.expectAtMost("the exchange count", float64(exchangeCount), 1)
+
+		exchangeCount = 0
+		s.startLiars(useBehavior, byzantine.Honest)
+		startLie(s.liars, claimWrongMap)
+		s.runWorkload(1)
+		s.expectAtMost("the exchange count with liars", float64(exchangeCount), 0)
+	})
+}
