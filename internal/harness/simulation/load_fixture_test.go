@@ -116,8 +116,8 @@ func (s *loadScript) startOperation() {
 	e.start(operationTimeout)
 }
 
-// publishMap gives every server a new map with the same members, as key activate does.
-func (s *loadScript) publishMap() {
+// publishMap gives servers a new map with the same members, as key activate does.
+func (s *loadScript) publishMap(servers []*server) {
 	current := s.adminStore.Map()
 	next, err := cluster.SignMap(cluster.Map{
 		ClusterID: current.ClusterID, Epoch: current.Epoch + 1, Faults: current.Faults, GroupSize: current.GroupSize,
@@ -129,7 +129,7 @@ func (s *loadScript) publishMap() {
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	for _, server := range s.servers {
+	for _, server := range servers {
 		request := wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedMap: next.Signed()}}
 		if reply := server.callDirectly(pki.RoleAdmin, request); reply.Map != next.ID() {
 			s.t.Fatalf("%s has the map %v, expected %v", server.ID, reply.Map, next.ID())

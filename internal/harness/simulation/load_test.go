@@ -84,7 +84,7 @@ func listTroubles() []trouble {
 		{"refusals as recovering", startRecovery, true},
 		{"refusals as overloaded", func(s *loadScript) func() { return startLie(s.servers, claimOverload) }, true},
 		{"queueing", startQueueing, false},
-		{"new map", func(s *loadScript) func() { s.publishMap(); return func() {} }, false},
+		{"new map", func(s *loadScript) func() { s.publishMap(s.servers); return func() {} }, false},
 	}
 	for _, behavior := range byzantine.Behaviors[1:] {
 		troubles = append(troubles, trouble{name: string(behavior), start: func(s *loadScript) func() {

@@ -56,7 +56,7 @@ type transportState struct {
 
 var transportFaults = []timedFault{
 	{0.3, (*run).addTimedFirewall},
-	{0.2, (*run).evictConnections},
+	{0.2, func(r *run) { r.evictConnections(drawElement(r.random, r.servers, []*server{r.drawServer()})) }},
 	{0.1, (*run).changeAddress},
 	{0.1, (*run).stepWallClock},
 }
@@ -69,14 +69,13 @@ func (r *run) drawTransport() {
 	}
 	r.counts[CountProductionSeeds]++
 	r.usesProductionTransport = true
-	// A frozen clock also hides the durations by which a conditional write fits its backoff to a long round trip.
-	if !r.hasFrozenWallClock {
-		r.maxRoundTrip = drawElement(r.random, 0, 30*time.Millisecond, 150*time.Millisecond)
-	}
 	r.cookieRate, r.restartRate = drawElement(r.random, 0, 0.7, 1, 1), drawElement(r.random, 0, 0, 0.2)
 	r.minValueBytes = drawElement(r.random, 0, 0, 0, 0, 0, 0, 2000, 2000, 2000, 12_000)
-	if r.drawBool(0.4) {
-		r.bottleneck.timePerByte = drawElement[time.Duration](r.random, 80, 800, 800, 4000) // 100 to 2 Mbit/s
+	// Unlike a real one, the frozen clock also hides the durations by which a
+	// conditional write fits its backoff to a network that stays slow.
+	if !r.hasFrozenWallClock {
+		r.maxRoundTrip = drawElement(r.random, 0, 30*time.Millisecond, 150*time.Millisecond)
+		r.bottleneck.timePerByte = drawElement[time.Duration](r.random, 0, 0, 0, 80, 800, 800, 4000) // 100 to 2 Mbit/s
 		r.bottleneck.queueBytes = drawElement(r.random, 16_000, 25_000, 100_000)
 	}
 	r.tracef("production transport: %+v, values of %d bytes", r.transportState, r.minValueBytes)
@@ -161,11 +160,11 @@ func (r *run) addFirewall(servers serverSet, duration time.Duration) {
 	})
 }
 
-func (r *run) evictConnections() {
-	for _, server := range drawSample(r.random, r.servers, drawElement(r.random, 1, len(r.servers))) {
+func (s *simulation) evictConnections(servers []*server) {
+	for _, server := range servers {
 		for _, c := range server.getEndpoint().connections {
 			if c.isEstablished && !c.isServerClosed {
-				r.counts[CountEvictions]++
+				s.counts[CountEvictions]++
 				c.closeWith(tlsconn.ErrIdle)
 			}
 		}
