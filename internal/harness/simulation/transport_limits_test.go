@@ -70,12 +70,14 @@ func TestTransportReconnectsAtOnceAfterAnEviction(t *testing.T) {
 func TestTransportShrinksItsWindowBehindAFullLink(t *testing.T) {
 	runScripts(t, groupTopology, func(s *loadScript) {
 		s.limitLink(2, 1_000_000)
-		for range 300 { // 2.5 times the link's rate
+		writeCount, maxBacklog := s.counts[CountWrites], time.Duration(0)
+		for range 300 { // The link carries about 85 of them.
 			s.workstation.newWrite(drawElement(s.random, s.records...), recordValueBytes).start(operationTimeout)
 			s.runFor(time.Second / 30)
+			maxBacklog = max(maxBacklog, s.workstation.uplink.freeAt-s.now)
 		}
-		backlog := max(s.workstation.uplink.freeAt, s.workstation.downlink.freeAt) - s.now
-		s.expectAtMost("the link's backlog in seconds", backlog.Seconds(), 1)
+		s.expectAtMost("the link's longest backlog in seconds", maxBacklog.Seconds(), 1)
+		s.expectAtMost("the count of unfinished writes", float64(300-(s.counts[CountWrites]-writeCount)), 270)
 	})
 }
 
