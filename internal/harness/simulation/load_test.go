@@ -68,8 +68,8 @@ func revokeWorkstation(s *loadScript) (end func()) {
 	return nil
 }
 
-func (s *loadScript) startLiars(selected strategy, behavior byzantine.Behavior) {
-	s.adversary.selectStrategy = func(*call) strategy { return selected }
+func (s *loadScript) startLiars(behavior byzantine.Behavior) {
+	s.adversary.selectStrategy = func(*call) strategy { return useBehavior }
 	s.adversary.behaviors = []byzantine.Behavior{behavior}
 	for _, liar := range s.liars {
 		s.makeByzantine(liar)
@@ -88,13 +88,13 @@ func listTroubles() []trouble {
 	}
 	for _, behavior := range byzantine.Behaviors[1:] {
 		troubles = append(troubles, trouble{name: string(behavior), start: func(s *loadScript) func() {
-			s.startLiars(useBehavior, behavior)
+			s.startLiars(behavior)
 			return nil
 		}})
 	}
 	for _, lie := range transportLies {
 		troubles = append(troubles, trouble{name: string(lie), start: func(s *loadScript) func() {
-			s.startLiars(useBehavior, byzantine.Honest)
+			s.startLiars(byzantine.Honest)
 			startLie(s.liars, lie)
 			return nil
 		}})

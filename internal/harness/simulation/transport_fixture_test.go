@@ -103,4 +103,3 @@ func (s *loadScript) countLaggingMembers(r *record) (count int) {
 }
 
 func discardCookieKey(s *server) { s.endpoint.keyring = nil }
-

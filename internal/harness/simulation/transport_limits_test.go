@@ -36,7 +36,7 @@ func TestTransportKeepsAConnectionOnlyForLargeValues(t *testing.T) {
 
 func TestTransportRarelyDialsLiarsWhileItStalls(t *testing.T) {
 	runScripts(t, groupTopology, func(s *loadScript) {
-		s.startLiars(useBehavior, byzantine.Honest)
+		s.startLiars(byzantine.Honest)
 		correct := slices.DeleteFunc(slices.Clone(s.servers), func(server *server) bool { return server.isByzantine })
 		outage := s.disconnectServers(dropMessage, correct...)
 		s.adversary.selectStrategy = func(*call) strategy { return staySilent }
@@ -44,7 +44,7 @@ func TestTransportRarelyDialsLiarsWhileItStalls(t *testing.T) {
 		s.expectAtMost("the dial count with rejected cookies", s.runWorkload(1).dialCount, 30)
 
 		s.removeRule(outage)
-		s.startLiars(useBehavior, byzantine.Garbage)
+		s.startLiars(byzantine.Garbage)
 		startLie(s.liars, "")
 		s.blockDatagrams(s.servers...)
 		s.replaceWorkstation()

@@ -161,7 +161,7 @@ func TestTransportFetchesANewMapOnce(t *testing.T) {
 		s.expectAtMost("the exchange count", float64(exchangeCount), 1)
 
 		exchangeCount = 0
-		s.startLiars(useBehavior, byzantine.Honest)
+		s.startLiars(byzantine.Honest)
 		startLie(s.liars, claimWrongMap)
 		s.runWorkload(1)
 		s.expectAtMost("the exchange count with liars", float64(exchangeCount), 0)
