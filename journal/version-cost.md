@@ -35,7 +35,7 @@ Shares of the samples in the first series' profiles:
 |---|---|---|---|
 | Load | `protocol/register` | 17.3% | 18.3% |
 | Load | `protocol/wire` | 8.2% | 8.1% |
-| One server | `protocol/replica` and `storage` | 11.8% | 13.3% |
+| One server | `protocol/replica` and `storage` | 11.8% | 13.2% |
 
 The clients use about 55% of the CPU, so those differences add up to 1.2%. In the register's code most samples fall on the first load from a candidate or on the copy of a page:
 with 8,192 operations in flight each reply finds its operation out of the cache, and a longer version occupies more lines.
