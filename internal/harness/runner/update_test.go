@@ -23,17 +23,18 @@ var wideAreaLinks = []string{"network.min_round_trip=2ms", "network.max_round_tr
 func useClients(t testing.TB, clientCount int, behavior byzantine.Behavior, overrides []string, use func([]*maskstore.Client) error) {
 	s := loadScenario(t, "two-lying", append([]string{fmt.Sprint("workloads.0.clients=", clientCount)}, overrides...)...)
 	err := useLocalCluster(t.Context(), s, newOptions(t), func(e *experiment, cluster target) error {
-		for _, liar := range e.schedule[0].ServerIndexes {
-			if err := cluster.processes[liar].SetBehavior(behavior); err != nil {
-				return err
-			}
-		}
 		clients, err := e.openClients(t.Context(), load.Shard{})
 		if err != nil {
 			return err
 		}
 		defer clients.close()
 		e.connectClients(t.Context(), clients)
+		// The lies begin only now, because each client would wait for a silent server to answer.
+		for _, liar := range e.schedule[0].ServerIndexes {
+			if err := cluster.processes[liar].SetBehavior(behavior); err != nil {
+				return err
+			}
+		}
 		var stores []*maskstore.Client
 		for _, next := range clients {
 			stores = append(stores, next.(*client).store)
