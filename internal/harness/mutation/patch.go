@@ -137,8 +137,7 @@ func init() {
 		},
 		{
 			Name: "queue-first-backs-off", File: ticket,
-			Old:  "p.leads = t.order.IsZero(), t.isFirst\n\tp.isSlotContended = t.isFirst && t.order == p.slot",
-			New:  "p.leads = t.order.IsZero(), false",
+			Old: "p.outbids = t.isFirst && ", New: "p.outbids = false && ",
 			Test: "TestFirstInQueueOutbidsAnAbandonedRoundAtOnce", IsBeyondSeeds: true,
 		},
 		{

@@ -109,10 +109,10 @@ func TestAnnouncementIsIgnoredInAnEarlierChain(t *testing.T) {
 	s := newPatchScript(t)
 	leader := s.newLeader()
 	leader.runUntilBroadcast(wire.KindCollect)
-	s.write()
+	replacement := s.write()
 	waiter := s.newWaiter()
 	leader.requireResult(nil)
-	waiter.takeTurn(nil)
+	s.require(replacement.Less(waiter.takeTurn(nil)), "the patch was applied below %v, which its caller had read", replacement)
 }
 
 // TestWaiterFindsItsOutcomeInTheLog has the batch's proposer fail, and a client of release 0.2.0 complete its value.

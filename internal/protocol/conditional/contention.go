@@ -27,6 +27,8 @@ const (
 	minStepDuration = 100 * time.Microsecond
 	// maxBackoff keeps one step that was slow by accident from using up the call's deadline.
 	maxBackoff = time.Second
+	// watchInterval is about one turn on a wide-area network. A burst inflates a backoff to seconds.
+	watchInterval = 100 * time.Millisecond
 )
 
 // newBallot gives the earliest attempt of a round the highest priority. Later arrivals then yield

@@ -38,10 +38,10 @@ type proposal struct {
 	// prepare, unless nil, sets own and tag when they are first needed. Its log is final below slot.
 	prepare func(winnerLog) error
 
-	// These say how the proposal treats a competitor. With none set, it backs off until that has finished or stalled.
-	yields          bool // it loses at once if it has not proposed, so that its caller can join the queue
-	leads           bool // its caller is first in the queue, so it retries once without a backoff
-	isSlotContended bool // it reads the promise register before its first ballot, to outbid an abandoned one
+	// yields makes a preempted proposal lose at once if it has not proposed, so that its caller can ask the queue.
+	yields, hasYielded bool
+	// outbids makes the first ballot exceed the slot's current one, which the queue says is abandoned.
+	outbids bool
 
 	// hasProposed means that the caller's value may have reached a server. Any other proposer may
 	// then complete it, so a changed record no longer shows that it lost.
@@ -73,13 +73,13 @@ func newProposal(env Environment, record wire.RecordID, base wire.Version, store
 
 // run returns outcomeWon, outcomeLost or an error.
 func (p *proposal) run() (outcome, error) {
-	if p.isSlotContended {
+	if p.outbids {
 		promised, err := p.readPromise()
 		if err != nil {
 			return outcomeOpen, err
 		}
 		if getSlot(promised.Version) == p.slot {
-			p.highestRound = min(getBallot(promised.Version).getRound(), maxRound-1)
+			p.highestRound = max(p.highestRound, min(getBallot(promised.Version).getRound(), maxRound-1))
 		}
 	}
 	for p.highestRound < maxRound {
@@ -88,6 +88,7 @@ func (p *proposal) run() (outcome, error) {
 			return result, err
 		}
 		if p.yields && !p.hasProposed {
+			p.hasYielded = true
 			return outcomeLost, nil
 		}
 		if result, err := p.waitForCompetitors(p.env.Now().Sub(startedAt)); err != nil || result != outcomeOpen {
@@ -180,14 +181,11 @@ func (p *proposal) waitForCompetitors(ballotDuration time.Duration) (outcome, er
 	for {
 		backoff := getBallotBackoff(p.promiseDuration, ballotDuration, p.waitCount, p.slowBallotCount, p.env.Random())
 		isFirstWait := p.waitCount == 0
-		if isFirstWait && (p.hasProposed || p.leads) {
+		if isFirstWait && p.hasProposed {
 			backoff = 0 // A first ballot is rarely preempted unless it was slow, and then the competitor has finished.
 		}
-		if err := p.env.Sleep(backoff); err != nil {
-			return outcomeOpen, err
-		}
 		p.waitCount++
-		if result, err := p.checkRecord(); err != nil || result != outcomeOpen {
+		if result, err := p.watchRecord(backoff); err != nil || result != outcomeOpen {
 			return result, err
 		}
 		// Even if a blind write has replaced the record, a reader may have seen the proposed value
@@ -206,8 +204,27 @@ func (p *proposal) waitForCompetitors(ballotDuration time.Duration) (outcome, er
 		if result, err := p.checkMarker(); err != nil || result != outcomeOpen {
 			return result, err
 		}
-		if !isNewRound && (backoff > 0 || p.leads) {
+		if !isNewRound && backoff > 0 {
 			return outcomeOpen, nil
+		}
+	}
+}
+
+// watchRecord is checkRecord after a backoff. The competitor of a proposal that yields is a writer
+// from the queue, who finishes soon, so that proposal also looks during the backoff.
+func (p *proposal) watchRecord(backoff time.Duration) (outcome, error) {
+	for wasReplaced := p.isBaseReplaced; ; {
+		delay := backoff
+		if p.yields {
+			delay = min(backoff, watchInterval)
+		}
+		if err := p.env.Sleep(delay); err != nil {
+			return outcomeOpen, err
+		}
+		backoff -= delay
+		result, err := p.checkRecord()
+		if err != nil || result != outcomeOpen || backoff == 0 || p.isBaseReplaced != wasReplaced {
+			return result, err
 		}
 	}
 }

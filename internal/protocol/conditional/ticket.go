@@ -52,14 +52,16 @@ type ticket struct {
 	order wire.Version
 	patch []byte // the encrypted announcement, or nil
 
-	probe          Broadcast // asks for the queue's length beside the first read
-	hasTurn        bool
-	isFirst        bool // the members have confirmed the turn
-	isTurnRepeated bool // the call has lost once since the last poll
-	isPatchHeld    bool // the members have the patch, so a poll need not carry it
-	hasSeenQueue   bool // x members have answered a poll
-	turnCount      uint32
-	lossCount      int
+	probe        Broadcast // asks for the queue's length beside the first read
+	hasTurn      bool
+	isFirst      bool // the members have confirmed the turn
+	isPatchHeld  bool // the members have the patch, so a poll need not carry it
+	hasSeenQueue bool // x members have answered a poll
+	turnCount    uint32
+	lossCount    int
+
+	lostSlot  wire.Version // of the last proposal
+	hasOutbid bool         // in lostSlot
 
 	startedAt, readAt          time.Time
 	renewedAt                  time.Time // zero until the ticket is sent
@@ -124,17 +126,25 @@ func (t *ticket) readRecord(env Environment) (register.ReadResult, error) {
 // runProposal makes the call's attempt of one turn.
 func (t *ticket) runProposal(p *proposal) (isWon bool, err error) {
 	p.baseReadAt = t.readAt
-	p.yields, p.leads = t.order.IsZero(), t.isFirst
-	p.isSlotContended = t.isFirst && t.order == p.slot
+	if p.slot != t.lostSlot {
+		t.hasOutbid = false
+	}
+	// The competitor may have been first too, so the call asks again. After a second outbidding it backs off.
+	p.yields = t.order.IsZero() || t.isFirst && !t.hasOutbid
+	p.outbids = t.isFirst && p.slot == t.lostSlot
+	if t.isFirst {
+		p.highestRound = 1 // Its first ballot exceeds that of any writer who has not waited, whatever their clocks.
+	}
 	result, err := p.run()
 	if t.order.IsZero() && (result == outcomeLost || p.waitCount > 0) {
 		t.order = p.slot
 	}
 	if result == outcomeLost {
 		t.lossCount++
-		// The first in the queue has usually lost by completing an earlier writer's value, and is still first.
-		t.hasTurn = t.isFirst && !t.isTurnRepeated
-		t.isFirst, t.isTurnRepeated = t.hasTurn, t.hasTurn
+		t.lostSlot, t.hasOutbid = p.slot, t.hasOutbid || p.outbids
+		// A call that has outbid and lost has usually completed an abandoned value, and is still first.
+		t.hasTurn = p.outbids && !p.hasYielded
+		t.isFirst = t.hasTurn
 	}
 	return result == outcomeWon, err
 }
@@ -156,10 +166,11 @@ func (t *ticket) waitForTurn(isDone func([]*wire.Reply) bool) error {
 		t.turnCount = t.getTurnCount(replies)
 		t.isPatchHeld = !slices.ContainsFunc(replies, func(reply *wire.Reply) bool { return !reply.Queue.HasPatch })
 		isAvailable := t.isAvailable(replies)
+		// In a burst, the first poll overtakes earlier tickets, and dozens of calls would take the turn.
+		t.isFirst = isAvailable && t.turnCount == 0 && t.hasSeenQueue
 		if isAvailable {
 			t.answeredAt, t.hasSeenQueue = t.env.Now(), true
 		}
-		t.isFirst = isAvailable && t.turnCount == 0
 		t.hasTurn = t.isFirst || !isAvailable
 		switch {
 		case isDone(replies), t.isFirst:
