@@ -222,9 +222,13 @@ func selectVouched[T any](env QueueEnvironment, replies []*wire.Reply, get func(
 }
 
 // getPollInterval is under a third of the time that the earlier tickets need, since a turn takes six round trips.
+// The next Update polls without a pause, because the record is idle until it notices its turn. Patches are too many for that.
 func (t *ticket) getPollInterval() time.Duration {
-	stepCount := max(2*time.Duration(min(t.turnCount, math.MaxUint16))-1, 0)
-	return min(stepCount*max(t.stepDuration, minPollStep), maxPollInterval)
+	stepCount := 2 * (time.Duration(min(t.turnCount, math.MaxUint16)) - 1)
+	if t.patch != nil {
+		stepCount++
+	}
+	return min(max(stepCount*max(t.stepDuration, minPollStep), minPollStep/2), maxPollInterval)
 }
 
 func (t *ticket) getLease() time.Duration {
