@@ -113,6 +113,9 @@ func (c *connection) establish(roundTrip time.Duration) {
 			c.sendToClient(grantBytes, func() { c.handler.HandleGrant(nil, datagram.Keys{}, e.address) })
 		default:
 			issued, keys := e.issueGrant(w)
+			if lie == expireGrants {
+				issued.Lifetime = 0
+			}
 			c.sendToClient(grantBytes, func() { c.handler.HandleGrant(&issued, keys, e.address) })
 		}
 	})

@@ -24,12 +24,13 @@ const (
 	claimOverload   transportLie = "claim-overload"
 	stallHandshakes transportLie = "stall-handshakes" // and ignores datagrams
 	withholdGrants  transportLie = "withhold-grants"  // and rejects cookies
+	expireGrants    transportLie = "expire-grants"    // at once, and rejects cookies
 	evictClients    transportLie = "evict-clients"    // at each request, and ignores datagrams
 )
 
 var transportLies = []transportLie{
 	rejectCookies, ignoreDatagrams, claimOversize, claimDelay, requestRetry, replaceCookies,
-	claimWrongMap, claimOverload, stallHandshakes, withholdGrants, evictClients,
+	claimWrongMap, claimOverload, stallHandshakes, withholdGrants, expireGrants, evictClients,
 }
 
 func (e *endpoint) drawLie() transportLie {
@@ -42,7 +43,7 @@ func (e *endpoint) drawLie() transportLie {
 // lieAboutDatagram reports whether it has disposed of the datagram.
 func (e *endpoint) lieAboutDatagram(data []byte, source netip.AddrPort) bool {
 	switch e.drawLie() {
-	case rejectCookies, withholdGrants:
+	case rejectCookies, withholdGrants, expireGrants:
 		request, _ := datagram.ParsePacket(data)
 		e.sendDatagram(datagram.NewRejection(request.ID), source)
 	case ignoreDatagrams, stallHandshakes, evictClients:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -140,5 +141,50 @@ func TestTransportRarelyAsksForMapsThatDoNotExist(t *testing.T) {
 		}
 		s.runAtRate(200, time.Second)
 		s.expectAtMost("the exchange count", float64(exchangeCount), 10)
+	})
+}
+
+func TestTransportRenewsCookiesDailyAndNoMoreOften(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		startLie(s.servers[:1], expireGrants)
+		w := s.replaceWorkstation()
+		w.startMaintenance(pollInterval)
+		s.runFor(time.Minute)
+		s.servers[0].endpoint.selectLie = nil
+		s.expectAtMost("the dial count in half an hour", s.measureTraffic(func() { s.runFor(30 * time.Minute) }).dialCount, 1)
+		s.runFor(25 * time.Hour)
+		for _, route := range w.client.ExportRoutes() {
+			s.expectAtMost("the hours until a renewal", (route.Grant.RenewAt - w.GetWallTime()).Hours(), 24)
+		}
+	})
+}
+
+func TestTransportLetsAnAgentDialAllServersAtOnce(t *testing.T) {
+	runScripts(t, wideTopology, func(s *loadScript) {
+		agent := s.attachTransport(s.addHost(pki.RoleRepair, s.adminStore.CloneInMemory()))
+		s.disconnectServers(dropMessage, s.servers[20:]...)
+		missingCount := 20
+		for _, server := range drawSample(s.random, s.servers, len(s.servers)) {
+			agent.getEngine().Call(server.Server, &wire.Request{Kind: wire.KindStatus}, nil, func(_ *wire.Reply, err error) {
+				if err == nil {
+					missingCount--
+				}
+			})
+		}
+		s.runFor(time.Second)
+		s.expectAtMost("the count of running servers without a reply", float64(missingCount), 0)
+	})
+}
+
+func TestTransportMovesABurstOfLargeDatagramsToTLS(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		before := s.workstation.client.Stats()
+		for range 12 {
+			s.workstation.newWrite(s.records[0], 60_000).start(operationTimeout)
+		}
+		s.runFor(time.Second)
+		const queryCount = 12
+		datagramCount := float64(s.workstation.client.Stats().DatagramRequestCount - before.DatagramRequestCount)
+		s.expectAtMost("the count of Stores and Commits in datagrams for each member", datagramCount/10-queryCount, 6)
 	})
 }

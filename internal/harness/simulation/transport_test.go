@@ -86,7 +86,7 @@ func TestTransportDetectsABlockedNetworkDespiteShortDeadlines(t *testing.T) {
 func TestTransportMovesLargeValuesOffAShortQueue(t *testing.T) {
 	runScripts(t, groupTopology, func(s *loadScript) {
 		s.limitLink(10, 25_000)
-		s.expectAtMost("the first write's duration", s.measureWrite(20_000), 2.5)
+		s.expectAtMost("the first write's duration", s.measureWrite(20_000), 1)
 		s.expectAtMost("the second write's duration", s.measureWrite(20_000), 0.4)
 
 		// The next process does not have to find that out again.

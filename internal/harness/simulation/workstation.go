@@ -42,11 +42,11 @@ func (s *simulation) attachTransport(h *host) *workstation {
 	w := &workstation{
 		host: h, uplink: s.bottleneck, downlink: s.bottleneck, wallClockOffset: time.Duration(wallClockOrigin.UnixNano()),
 		address:  netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(h.index >> 8), byte(h.index)}), uint16(h.index)),
-		identity: newIdentity(h.name, pki.RoleClient, fmt.Sprintf("c%x", h.index)),
+		identity: newIdentity(h.name, h.role, fmt.Sprintf("c%x", h.index)),
 	}
 	w.client = transportclient.New(w, transportclient.Options{
 		GetIdentity: func() pki.Identity { return w.identity },
-		IsRevoked:   h.store.IsRevoked, Thresholds: s.thresholds, HasSocket: true,
+		IsRevoked:   h.store.IsRevoked, Thresholds: s.thresholds, HasSocket: h.role == pki.RoleClient,
 	})
 	h.workstation, s.hostsByCertificate[w.identity.ID] = w, h
 	return w
