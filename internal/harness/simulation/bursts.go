@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -57,7 +59,9 @@ func (r *run) scheduleBurst() {
 
 // startPartialWrites starts writes that each reach one of a few members, and then crash.
 func (r *run) startPartialWrites(record *record) (holders []*server) {
-	crasher, holders := r.addClient(), drawSample(r.random, r.getMembers(r.initialMap, record.id), drawElement(r.random, 1, 1, 2, 3))
+	// The transport's window and handshakes would stop most of these writes before their first Store.
+	crasher := r.addHost(pki.RoleClient, cluster.NewMemoryStore(r.initialMap))
+	holders = drawSample(r.random, r.getMembers(r.initialMap, record.id), drawElement(r.random, 1, 1, 2, 3))
 	r.addRule(dropMessage, func(m message) bool {
 		holderIndex := int(m.request.Version.Digest[0]) % len(holders)
 		return m.host == crasher && m.request.Kind == wire.KindStore && slices.Index(holders, m.server) != holderIndex

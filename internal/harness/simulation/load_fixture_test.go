@@ -46,6 +46,7 @@ func newLoadScript(t *testing.T, seed uint64, layout topology, recordCount int) 
 		}
 	})
 	s.segmentBytes, s.planSource, s.skipsMaintenance = 256<<10, productionPlans, true
+	s.operationCount = 4 * int(seed) // A minute has four writes or five, and the seeds must not agree on that.
 	s.createCluster(layout, 0)
 	s.servers = s.servers[:layout.serverCount]
 	for _, server := range s.servers {
