@@ -23,7 +23,7 @@ const (
 	// auditInterval limits the extra reads that test one server's claims.
 	auditInterval = 2 * time.Second
 	// A client tells a whole group about b liars at once, and then once in each accusationInterval.
-	accusationInterval = 10 * time.Second
+	accusationInterval = 30 * time.Second
 )
 
 // Evidence is what one client has observed of one server. A correct server can lag,
