@@ -75,36 +75,61 @@ func (s *simulation) checkHistories() {
 	}
 }
 
-// checkHistory first searches only the linearizations that have the writes in version order, because
-// the full search is exponential in the number of concurrent writes. Both use the same specification.
+// searchState is a record's version, and the number of its reads that the search has placed.
+type searchState struct {
+	version   wire.Version
+	readCount int
+}
+
+// checkHistory first searches only the linearizations that have the writes in version order, and the reads of each
+// version in the order of their calls. The full search is exponential in the number of concurrent operations.
+// Both use the same specification.
 func (r *record) checkHistory() porcupine.CheckResult {
 	operations, written := r.listOperations(), []wire.Version{{}}
+	reads := map[wire.Version][]*access{}
+	slices.SortStableFunc(operations, func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
 	for _, operation := range operations {
-		if a := operation.Input.(*access); a.kind != kindRead {
+		if a := operation.Input.(*access); a.kind == kindRead {
+			reads[a.version] = append(reads[a.version], a)
+		} else {
 			written = append(written, a.version)
 		}
 	}
 	slices.SortFunc(written, wire.Version.Compare)
-	isSuccessor := func(current, next wire.Version) bool {
+	advanceInOrder := func(current searchState, a *access, next wire.Version) (bool, searchState) {
+		remainingReads := reads[current.version][current.readCount:]
+		switch {
+		case a.kind == kindRead:
+			return len(remainingReads) > 0 && remainingReads[0] == a, searchState{next, current.readCount + 1}
+		case next == current.version:
+			return true, current
+		}
 		index, _ := slices.BinarySearchFunc(written, next, wire.Version.Compare)
-		return index > 0 && written[index-1] == current
+		return len(remainingReads) == 0 && index > 0 && written[index-1] == current.version, searchState{version: next}
 	}
-	if r.searchLinearization(operations, isSuccessor) == porcupine.Ok {
+	if r.searchLinearization(operations, advanceInOrder) == porcupine.Ok {
 		return porcupine.Ok
 	}
-	return r.searchLinearization(operations, func(_, _ wire.Version) bool { return true })
+	return r.searchLinearization(operations, func(_ searchState, _ *access, next wire.Version) (bool, searchState) {
+		return true, searchState{version: next}
+	})
 }
 
-// searchLinearization tries only the changes of version that allowsChange accepts. It returns Unknown after maxSearchStepCount steps.
-func (r *record) searchLinearization(operations []porcupine.Operation, allowsChange func(current, next wire.Version) bool) porcupine.CheckResult {
+// searchLinearization tries only the legal steps that advance allows. It returns Unknown after maxSearchStepCount steps.
+func (r *record) searchLinearization(
+	operations []porcupine.Operation, advance func(current searchState, a *access, next wire.Version) (bool, searchState),
+) porcupine.CheckResult {
 	stepCount := 0
 	model := porcupine.Model{
-		Init: func() any { return wire.Version{} },
+		Init: func() any { return searchState{} },
 		Step: func(state, input, _ any) (bool, any) {
 			stepCount++
-			current := state.(wire.Version)
-			isLegal, next := r.applyAccess(current, input.(*access))
-			return isLegal && (next == current || allowsChange(current, next)) && stepCount <= maxSearchStepCount, next
+			current, a := state.(searchState), input.(*access)
+			isLegal, next := r.applyAccess(current.version, a)
+			if !isLegal || stepCount > maxSearchStepCount {
+				return false, current
+			}
+			return advance(current, a, next)
 		},
 	}
 	switch {
