@@ -37,7 +37,11 @@ func (e *Engine) Exchange(description cluster.Server, isNeeded func() bool, done
 			return
 		}
 		e.options.Go(func() {
-			if err := e.install(reply); err != nil {
+			hasChanged, err := e.options.Store.InstallUpdatesInMemory(reply)
+			if hasChanged && len(reply.Control.SignedMap) > 0 {
+				e.options.Logger.Info("installed cluster map", "epoch", e.options.Store.Map().Epoch)
+			}
+			if err != nil {
 				done(nil, err)
 			} else if updates, hasUpdates := e.options.Store.NewExchangeRequest(reply); hasUpdates {
 				send(updates, done)
@@ -53,17 +57,16 @@ func (e *Engine) Exchange(description cluster.Server, isNeeded func() bool, done
 // after the first one's timeout. Up to b refusals may be lies, so they count only once the operation retries.
 func (x *execution) exchangeMaps(now time.Duration) (nextAt time.Duration) {
 	e, j := x.engine, x.job.Load()
-	x.doubtsMap = x.doubtsMap || x.wrongMap.Len() > x.view.clusterMap.Faults
-	if !x.doubtsMap {
+	if !x.hasRetried && !x.isMapRefused() {
 		return 0
 	}
 	for _, member := range x.buffers.order {
 		s := x.members[member]
-		if !x.wrongMap.Contains(int(member)) || int64(now) < s.nextExchangeAt.Load() {
+		if !(x.wrongMap &^ x.askedForMap).Contains(int(member)) || int64(now) < s.nextExchangeAt.Load() {
 			continue
 		}
 		if claimInterval(&e.nextExchangeAt, now, min(s.peer.Health().GetTimeout(), rpc.StallTime)) {
-			x.wrongMap.Remove(int(member))
+			x.askedForMap.Add(int(member))
 			s.nextExchangeAt.Store(int64(now + DefaultTimeout))
 			e.options.Go(func() { e.exchangeForJob(s, j) })
 		}
@@ -71,6 +74,9 @@ func (x *execution) exchangeMaps(now time.Duration) (nextAt time.Duration) {
 	}
 	return 0
 }
+
+// isMapRefused reports whether a correct member has another map.
+func (x *execution) isMapRefused() bool { return x.wrongMap.Len() > x.view.clusterMap.Faults }
 
 func (e *Engine) exchangeForJob(s *server, j *job) {
 	previous := e.options.Store.Map()
@@ -84,15 +90,7 @@ func (e *Engine) exchangeForJob(s *server, j *job) {
 		if err != nil {
 			e.options.Logger.Debug("map exchange failed", "server", s.ID, "error", err)
 		} else {
-			j.handleTimer()
+			j.handleExchange()
 		}
 	})
-}
-
-func (e *Engine) install(reply *wire.Reply) error {
-	hasChanged, err := e.options.Store.InstallUpdatesInMemory(reply)
-	if hasChanged && len(reply.Control.SignedMap) > 0 {
-		e.options.Logger.Info("installed cluster map", "epoch", e.options.Store.Map().Epoch)
-	}
-	return err
 }

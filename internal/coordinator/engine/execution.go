@@ -61,8 +61,9 @@ type executionProgress struct {
 	repeatAt              time.Duration // 0 if no request can be lost
 	lossy                 quorum.Set    // members whose requests can be lost
 	hasStores, hasReplies bool
-	wrongMap              quorum.Set // members that have refused the map, and have not been asked for theirs
-	doubtsMap             bool
+	hasRetried            bool
+	// These are the members that have refused the map, and those of them that have been asked for theirs.
+	wrongMap, askedForMap quorum.Set
 
 	connecting         quorum.Set // members that were asked while unconnected
 	waitedForHandshake bool
@@ -129,7 +130,7 @@ func (e *execution) setTimer(now, dueAt time.Duration) {
 func (e *execution) startInEpoch(now time.Duration, v *view) {
 	j, options := e.job.Load(), &e.engine.options
 	e.now, e.view = now, v
-	e.connecting, e.lossy, e.wrongMap, e.doubtsMap = 0, 0, 0, false
+	e.connecting, e.lossy, e.wrongMap, e.askedForMap = 0, 0, 0, 0
 	e.members = e.engine.appendMembers(e.members[:0], v, j.record)
 	group := register.Group{Map: v.clusterMap.ID(), Thresholds: v.clusterMap.Thresholds(), Sender: e, Seed: options.Random()}
 	r := ranking{planBuffers: &e.buffers, thresholds: group.Thresholds}
@@ -171,7 +172,9 @@ func (e *execution) tick(now time.Duration) {
 		return
 	}
 	isRetry := e.operation.IsRetryDue(now)
-	e.doubtsMap = e.doubtsMap || isRetry
+	if isRetry {
+		e.hasRetried, e.askedForMap = true, 0
+	}
 	// A repair agent bounds its own load, and a refused retry would leave a record undecided. A plan that
 	// is not narrow has asked the group already, so until its first retry a tick only starts the next round.
 	if e.job.Load().readOptions.CatchUp != nil || (!e.isNarrow && !isRetry) {

@@ -80,6 +80,20 @@ func (j *job) handleTimer() {
 	j.engine.scheduler.requestFlush()
 }
 
+// handleExchange restarts an operation whose map is newer than the group's. One member has just
+// installed it, so the others probably have too, and the operation's own retry may be far off.
+func (j *job) handleExchange() {
+	j.mutex.Lock()
+	e, now := j.execution, j.engine.options.Clock.Now()
+	if e != nil && e.view == j.engine.getView() && e.isMapRefused() && j.engine.retries.GetBalance(now) > 0 {
+		j.engine.retries.Overdraw(len(e.members))
+		e.startInEpoch(now, e.view)
+		j.checkProgress(now)
+	}
+	j.mutex.Unlock()
+	j.handleTimer()
+}
+
 // HandleReply implements rpc.ReplyHandler.
 func (j *job) HandleReply(tag uint64, reply *wire.Reply) { j.handleOutcome(tag, reply, nil) }
 
@@ -172,8 +186,6 @@ func (j *job) succeed(now time.Duration) {
 	if e.postponedUntil != 0 {
 		// Retries succeed again, as after an outage. Each success lets two more of the waiting jobs retry.
 		j.engine.retries.Deposit(2 * e.retryRequestCount)
-	} else if now-e.startedAt < slowJobTime && j.load == loadIdle && s.operationCount > 0 {
-		j.engine.retries.Deposit(len(e.members)) // An idle client's few jobs would earn a waiting one's retry too slowly.
 	}
 	s.endSharingLocked(j)
 	s.releaseSlotLocked(now, j)

@@ -163,7 +163,7 @@ func (s *connection) HandleClose(closure Closure) {
 	if r.current == s {
 		r.current = nil
 		r.established.Store(nil)
-		r.backOffLocked(now, s, err)
+		r.backOffLocked(now, err)
 		for _, held := range r.takeHeldRequestsLocked() {
 			r.failLocked(held.attempt.ID, held.attempt.ID, err)
 		}

@@ -40,8 +40,6 @@ const (
 	maxBackoff = 500 * time.Millisecond
 	// misbehaviorBackoff follows a flood or a malformed frame, so that a liar cannot keep a client computing handshakes.
 	misbehaviorBackoff = 2 * time.Second
-	// stableLifetime is the age at which a connection resets the backoff.
-	stableLifetime = time.Second
 )
 
 // dialer opens every connection of a Client.
@@ -145,15 +143,12 @@ func (s *connection) returnTokenLocked(now time.Duration) {
 	}
 }
 
-// backOffLocked follows the end of the route's current connection s.
-func (r *route) backOffLocked(now time.Duration, s *connection, err error) {
+// backOffLocked follows the end of the route's current connection.
+func (r *route) backOffLocked(now time.Duration, err error) {
 	r.dialErr = err
 	if errors.Is(err, tlsconn.ErrIdle) {
 		r.failureCount, r.redialAt = 0, 0
 		return
-	}
-	if s.connectedAt != 0 && now-s.connectedAt >= stableLifetime {
-		r.failureCount = 0
 	}
 	backoff := min(minBackoff<<min(r.failureCount, 10), maxBackoff)
 	if errors.Is(err, errFlooded) || errors.Is(err, rpc.ErrMalformedReply) {

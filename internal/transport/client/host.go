@@ -25,8 +25,6 @@ const (
 	socketBufferBytes = 2 << 20
 	// stateFilePurpose holds the file's version. A file of another version does not open.
 	stateFilePurpose = "maskstore cookies 1"
-	// minEstimateTime is how long a client must have run for its round-trip times alone to be worth saving.
-	minEstimateTime = 10 * time.Second
 )
 
 // HostOptions configures a Host. The first three fields are required.
@@ -49,7 +47,6 @@ type Host struct {
 	clock.System
 	options    HostOptions
 	socket     *udp.Socket // nil without a PacketConn
-	openedAt   time.Duration
 	goroutines sync.WaitGroup
 	tlsConfigs sync.Map // by server ID; each holds the ticket that resumes its server's session
 	lookups    context.Context
@@ -58,7 +55,7 @@ type Host struct {
 
 // Open returns a Host that has loaded its cookies and contacted no server.
 func Open(options HostOptions) *Host {
-	h := &Host{options: options, openedAt: clock.GetUptime()}
+	h := &Host{options: options}
 	h.lookups, h.endLookups = context.WithCancel(context.Background())
 	h.Client = New(h, Options{options.Credentials.Identity, options.IsRevoked, options.Thresholds, options.PacketConn != nil})
 	if h.HasSocket {
@@ -72,7 +69,7 @@ func Open(options HostOptions) *Host {
 // Close closes the socket and saves the state. The caller has closed the links.
 func (h *Host) Close() error {
 	h.mutex.Lock()
-	h.isClosed, h.isDirty = true, h.isDirty || clock.GetUptime()-h.openedAt > minEstimateTime
+	h.isClosed = true
 	h.mutex.Unlock()
 	h.endLookups()
 	if h.HasSocket {

@@ -47,7 +47,6 @@ type message struct {
 	createdUptime, expiresAt time.Duration
 	repeatAfter              time.Duration // the start of the current timeout
 	sentAt                   [maxTransmissionCount]time.Duration
-	sentTime                 time.Duration // the datagram.Header.Time of the last transmission
 	transmissionCount        uint8
 	retries                  *rpc.Budget // has paid for a transmission; nil if none has
 }
@@ -123,7 +122,7 @@ func (m *message) transmitLocked(now time.Duration) {
 	if m.transmissionCount > 0 {
 		c.stats.RetransmissionCount++
 	}
-	m.sentAt[m.transmissionCount], m.repeatAfter, m.sentTime = now, now, header.Time
+	m.sentAt[m.transmissionCount], m.repeatAfter = now, now
 	m.transmissionCount++
 }
 

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -13,9 +12,6 @@ import (
 const (
 	// maxRepeatCount bounds the repetitions to one server until it replies, so that a silent one cannot use up the budget.
 	maxRepeatCount = 2
-	// initialStoreTime applies until a server has reported its own, and maxStoreTime bounds that.
-	initialStoreTime = 20 * time.Millisecond
-	maxStoreTime     = time.Second
 	// timePerByte allows for a link of 16 Mbit/s.
 	timePerByte = 500 * time.Nanosecond
 
@@ -54,7 +50,7 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	m := r.messages[index]
 	timeout += time.Duration(len(m.payload)+m.replyFragmentBytes) * timePerByte
 	if m.kind == wire.KindStore {
-		timeout += cmp.Or(r.storeTime, initialStoreTime) * 3 / 2
+		timeout += min(r.storeTime*3/2, time.Second)
 	}
 	// Until a later message is answered, m may be in a queue behind those whose replies still arrive.
 	dueAt, isOvertaken := m.repeatAfter+timeout, r.lastAnsweredSentAt > m.repeatAfter

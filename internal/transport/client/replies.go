@@ -13,12 +13,8 @@ import (
 	"pickett.example/maskstore/internal/transport/udp"
 )
 
-const (
-	// maxReplyDatagramCount exceeds twice what a correct server sends for one transmission. Further ones are not decrypted.
-	maxReplyDatagramCount = 160
-	// minClockCorrection is the smallest error in a message's time for which the server's retry frame is obeyed.
-	minClockCorrection = 10 * time.Millisecond
-)
+// maxReplyDatagramCount exceeds twice what a correct server sends for one transmission. Further ones are not decrypted.
+const maxReplyDatagramCount = 160
 
 // HandleDatagram processes one datagram. Calls of it and of EndBatch must not overlap. The source address
 // is irrelevant: a reply counts for the server whose key opens it, and only while its message is outstanding.
@@ -79,7 +75,7 @@ func (c *Client) openReply(packet *datagram.Packet) (m *message, payload []byte,
 func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fragment) {
 	r, c := m.route, m.route.client
 	m.receivedCount++
-	r.lastReplyAt, r.storeTime, r.repeatCount, r.isRejected = now, min(fragment.StoreTime, maxStoreTime), 0, false
+	r.lastReplyAt, r.storeTime, r.repeatCount, r.isRejected = now, fragment.StoreTime, 0, false
 	r.lastAnsweredSentAt = max(r.lastAnsweredSentAt, m.sentAt[fragment.Transmission])
 
 	// The server read its clock between the transmission and now.
@@ -179,8 +175,7 @@ func (m *message) handleRetryLocked(now time.Duration, cookie []byte) {
 			r.grant, r.client.isDirty = &moved, true
 		}
 	}
-	isCorrected := len(cookie) > 0 || (m.createdUptime+r.clockOffset-m.sentTime).Abs() >= minClockCorrection
-	if isCorrected && (m.isWaiting || m.isProbe()) && m.transmissionCount == 1 {
+	if (m.isWaiting || m.isProbe()) && m.transmissionCount == 1 {
 		m.transmitLocked(now)
 	}
 }
