@@ -86,11 +86,36 @@ These failures were all faults of the first implementation:
 | 3, 550 | An export newer than the known state, but older than a conflicting one, moved a resource to a list that had no conflict. | A state remembers the latest times of its rivals. |
 | 332, 735, 1270 | The same, while the conflict was open; and a resumed complete export was evidence for itself. | A change must also follow each open state. |
 | 58, 176 | A clinician's deletion was undone when the source removed the resource and then had it again. | Its return is a conflict. |
-| 225 | Without `fullUrl`, one source removed another's entry that an operator had kept. | A kept edit is a claim. |
+| 1631 | A repeated undo forgot such a deletion. | It restores no entry that a client has deleted. |
+| 225, 3878 | Without `fullUrl`, one source took another's entry for its own: one that an operator had kept, or one from a killed write. | Both count as claims. |
 | 1504 | An undo removed the export on which an operator's decision about order rested. | Such a decision blocks it. |
 | 16 | A killed run's write of a shard took effect after the next run had read it. | After an unfinished command, the next one rewrites each shard before it reads it. |
 
-CAMPAIGN
+The final code passed 3,430 seeds, about the first 570 from each of 0, 1200, 2400, 3600, 4800 and 6000. They had about 47,000 imports and 9,900 undos that
+exited with 0, and 9,700 kills. The last two faults took about a thousand seeds each to find, so a longer campaign may find another.
+`go test ./internal/admin/bulk -run Model -seeds N -first-seed S` runs one; CI runs 60 seeds.
+
+### Changed tests
+
+The older tests now pass an export time and a limit on removals by default, and their helper for a client's edit writes conditionally. Those that expected a blind deletion
+or the omission of an entry of release 0.1.0 to pass silently now expect a conflict. `TestExportOfUnknownOrderChangesNothing` no longer lets a date make repeated files new.
+
+## Speed
+
+The import step of `scripts/measure-bulk`, a million records, in three alternated pairs on one idle virtual machine with 32 cores. d79393d also has
+that day's changes to the transport and the storage, so this shows that the target holds, and not what this change alone costs.
+
+| | 10a8415 | d79393d |
+|---|---|---|
+| Records/s | 6,413; 8,484; 8,290 | 8,771; 8,990; 9,648 |
+| Peak memory, MiB | 408 | 404 to 407 |
+| Importer's CPU, s | 1,081; 1,054; 1,061 | 1,137; 1,144; 1,140 |
+| Data directories, MiB | 65,400 to 65,700 | 61,500 |
+| Host wait, s | 797; 34; 37 | 92; 15; 4 |
+
+The host disturbed the first run of 10a8415. By itself, the change adds about 1 CPU-second per 100,000 records to an offline dry run (9.8 to 10.9 s).
+I raised the pipeline's depth from 3 to 4, because a batch has one more write in sequence; I did not measure that apart.
+With 20,000 dated resources, two to a list, the compressed ledger had 49 bytes per resource and the undo log 60.
 
 ## Further cases of the same kinds
 
@@ -114,4 +139,5 @@ CAMPAIGN
   A refusal would let one mistyped birth date block a whole hospital.
 - A client's change of only a number's digits is taken for reformatting, and is lost when the source next changes that resource.
 - Format 1 did not record the source's version of a conflicting update, or which patient a resource was about. Both appear with the next export of the resource.
+- A dry run holds the export's new Medications in memory.
 - A mapped `Patient` that 10a8415 imported keeps its old `fullUrl` until the source changes it.
