@@ -58,7 +58,7 @@ A new test that was loosened before its first commit is visible only if its auth
 | `TestFloodingLiarsDoNotProlongPaging` | Fails after 6,000 messages | dd1847f | Stricter. Under `shared-cursor` it had run for minutes. |
 | The mutation `settle-fences-one-register` | Only its script must catch it | 495613b | **Weaker. Restored**, and then [deleted with its rule](settle-and-auxiliary-registers.md#the-rule-that-both-registers-are-fenced). |
 
-These changes came with [the new rules of `settle`](settle-and-auxiliary-registers.md), and are listed by their author.
+These changes came with [the new rules of `settle`](settle-and-auxiliary-registers.md), and are listed by their author. [The verdicts](#changes-since-release-020) follow.
 
 | Test or checker | Change | Why |
 |---|---|---|
@@ -74,6 +74,56 @@ These changes came with [the new rules of `settle`](settle-and-auxiliary-registe
 | `TestReconcileEndsAFork` | Expects epoch 5, not 4 | The suspended map takes one epoch. |
 | `mutate` | Searches past violations that are not wrong answers | As strict: it still needs a wrong answer within the same seeds. With the new schedules, `skip-fsync` and `next-counter` stall or fail first. |
 | The mutation `rewrite-skips-the-wait` | Deleted with the wait | `rewrite-begins-a-chain` and `rewrite-without-a-promise` check what replaces it. |
+
+## Changes since release 0.2.0
+
+Another model instance, which had written none of the code, read the changed and deleted tests, checkers, scenarios and mutations from 10a8415 to d79393d, except those of import and `Patch`.
+Of the test names of 10a8415, 13 were gone before `ErrNotSent` was deleted, and two mutations. No existing scenario file changed. [Its review of the code](second-reading-0.3.md) is separate.
+
+### The simulator and `settle`
+
+| Test or checker | Verdict |
+|---|---|
+| `ErrUnavailable` behind a fence | **An exception, and too wide. Narrowed.** Any fence on the pair excused it, even for a call whose first read had failed. It now needs a fence of the call's own chain, for a choice that `settle` drew. Every other fence follows a write of the record, and must give a conflict. |
+| `ErrOutcomeUnknown` only if explained | Stricter. The three explanations are the documented ones. |
+| `settle`'s vote as a read | Sound, and no exception. The command writes that version back, as a read does, and an added read only constrains the history. |
+| Either of two concurrent choices may win | An exception, accepted. It covers only a version that the administrator chose after the command began. A client's write on top of that is not covered. 10a8415 let every choice replace anything. |
+| A choice may replace a candidate; a blind write if the record is in doubt | Stricter than 10a8415, but the seeds cannot tell whether the right candidates were offered, because their administrator draws any. Only the scripts in `fence_test.go` check that. |
+| The probes that give the administrator a key | No oracle: it is the key of an operation that stalls or is refused, and a refusal without a fence or a lost write is itself a violation. The added read of the removal race's record did follow a failing seed, and **progress is weaker than in 10a8415**, where `settle --delete` ended any ID. That was the fault G5, and the runbook states the remaining case. Accepted. |
+| `mutate` searches past stalls | As strict: the same seeds must give a wrong answer, and each skipped seed must pass without the mutation. `equal-ballots` may no longer stall, which is stricter. |
+| `rewrite-skips-the-wait`, `settle-fences-one-register` | Deleted with their rules |
+| The two tests of a write in flight | Their successor covers both cases, also the absent record. |
+| `TestSettleFencesUndecidedAuxiliaryRegisters`, `TestSettleEndsAnInterruptedCreation`, `TestReconcileEndsAFork` | Follow the new behavior, with exact expectations |
+| Seeds with a frozen wall clock draw no slow network | A narrower workload, accepted. The simulated clock also freezes durations, which a real process takes from the monotonic clock. Two proposers with ballots of 1 s then back off for 30 ms, and preempt each other for a minute. No seed covers a frozen clock on a slow link. |
+
+### The client and the server
+
+| Test | Verdict |
+|---|---|
+| `TestServerCannotAnswerForAnother` | **Weaker. Restored.** The other keys belonged to a second client, so a client that tried all of its keys would have passed. |
+| Closing the connections to a revoked server | It had no test, and **its deletion was a leak**. Two tests now cover requests and replies on an open connection. |
+| `TestServersThatLieOnlyToClientsAreNamed` | Stricter. An ordinary client again reports the liars unprompted, which ends the entry for 8710f9b above. |
+| `TestProvenLiarIsNoLongerAsked`, `TestInvalidMapsAreFetchedRarely` | Follow the new accusations and exchanges, with exact counts |
+| `TestBudgetBoundsRetransmissions`, `TestConcurrentRetriesLeaveOnlyOneJobsDebt` | As strict, in `rpc/budget_test.go` |
+| `TestCongestionOpensFewConnections`, `TestRedialAfterATimeoutNeedsASlot`, `TestAttachedPeersReturnAfterRestart`, `BenchmarkRestart` | Deleted with their mechanisms. Their successors require no dial for a full window or without demand, and `TestTroubleDoesNotMultiplyTheLoad` bounds the dials. |
+| `TestTimeoutStartsAfterTheHandshake` | Deleted with the connecting state. A handshake now counts toward a request's timeout. |
+| `TestOneFlushSharesDatagramsAndSaturationMovesToTLS` | Deleted with the batching of requests. Its successor checks the window exactly. |
+| `TestForgedRejectionsCauseFewHandshakes` | Stricter: the same limit, with the reachability checks on |
+| `TestDelayFramePostponesRepetition`, `TestStoreTimeoutIncludesTheServersDiskTime`, `TestProbeAfterASlowHandshakeWaitsLonger`, `TestBlockedPathFallsBackToTLSAndReturns` | As strict |
+| `FuzzReplyPayload` | No longer checks two deleted counters. It still requires exactly one outcome. |
+| The assertions on `ErrNotSent`, and `TestExecutedStoreIsNeverReportedAsNotSent` | Deleted with that error. No code read it, so no outcome of a write depended on it. |
+| `TestCookieGrantsNoAdministrativeRequest`; the tests of cookie keys | Exchange is allowed, and a renewal keeps the cookies, as designed. Expiry, revocation and a new private key are each tested. |
+| The readiness of a revoked server | Accepted. The first version, never released, relied on a delivery that the product does not promise. The manual says so. |
+| The tests that moved to `tlsconn` and `server`; `TestFramesThatExpireInAQueueAreNotSent` | Every moved test has a successor of the same name. The last one lost a wait, and no assertion. |
+
+### The harness and the fixtures
+
+| Test or checker | Verdict |
+|---|---|
+| `TestRepeatedKillWaitsForThePreviousRecovery` | Deleted with the wait that db49126 had added. Stricter. |
+| Operations of revoked workstations are not measured | An exception, accepted. It covers only operations that end after their site's revocation began. They stay in the history, and at least one must fail. |
+| `normal_within` | New. It needs five normal seconds in a row and no later failure, but ignores a later slow second. Only the limit on the worst second covers that. |
+| The upgrade tests | Stricter: the same assertions, for both releases |
 
 ## What the simulator still allows
 
