@@ -47,6 +47,10 @@ func (r *run) restoreQuorum() (restored, silent serverSet) {
 		server.disk.SetFault(nil)
 		server.disk.SetAvailableBytes(-1)
 		server.start()
+		// Only maintenance measures the free space. A real server always runs it, but a simulated one only after a write.
+		if server.hasDiskFault && server.isRunning() {
+			server.scheduleMaintenance(time.Second)
+		}
 	}
 	correct := r.selectServers(func(s *server) bool { return !s.isByzantine })
 	byzantineCount := len(r.selectServers(func(s *server) bool { return s.isByzantine }))
