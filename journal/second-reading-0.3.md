@@ -9,7 +9,7 @@ Its [verdicts on the changed fault tests](changed-fault-tests.md#changes-since-r
 |---|---|---|
 | A revoked server kept receiving Stores on an open TLS connection as long as it withheld its replies. 0.2.0 closed the connection; the redesign checked only replies. | `TestRevokedServerGetsNoRequestOnAnOpenConnection` failed. | Each request is checked too. |
 | The gateway refused an operation if a rotation renamed the audit log between its opening and the sync of its name. No entry was lost. | `TestRotationUnderTwoWritersLosesNoEntry` failed once in 364 runs. The test was right. | The rename is accepted. 0 of 1,190 runs failed. |
-| After an exchange of maps, a job recorded its timer as inactive, so the timer outlived it and fired for the next user of the pooled execution. A real client only gets an early tick, but in a campaign that user is another seed. | One panic in 12,000 seeds that its seed did not reproduce; then 9 data races and a hang under the race detector | With a job that advances without touching its timer, there was no race in 30 s. |
+| After an exchange of maps, a job recorded its timer as inactive, so the timer outlived it and fired for the next user of the pooled execution. A real client only gets an early tick, but in a campaign that user is another seed. | One panic in 12,000 seeds that its seed did not reproduce; then 9 data races and a hang under the race detector | The job now advances without touching its timer. 150 of those seeds then had no race. |
 | A simulated server never noticed that its disk had space again, because it ran maintenance only after a write. A real one runs it all the time. | One stall in 10,000 seeds, in which a server refused `settle`'s Store 60 s after the faults | The simulator runs maintenance when it returns the space. Nobody else has checked that change. |
 
 ## Writers of 0.2.0 against the new fences

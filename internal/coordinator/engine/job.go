@@ -90,8 +90,12 @@ func (j *job) handleExchange() {
 		e.startInEpoch(now, e.view)
 		j.checkProgress(now)
 	}
+	// handleTimer would record the timer as inactive, and it would then fire for the execution's next job.
+	if j.execution != nil {
+		j.advance(now)
+	}
 	j.mutex.Unlock()
-	j.handleTimer()
+	j.engine.scheduler.requestFlush()
 }
 
 // HandleReply implements rpc.ReplyHandler.
