@@ -108,7 +108,7 @@ Each row was disabled alone, with `go build -overlay`. Figures are from the firs
 | `Maintain` looks up a silent server. | `TestMaintenanceFollowsTheHostNameOfASilentServer` | |
 | `renewalInterval` | `RenewsCookiesDailyAndNoMoreOften` | |
 | `minCookieLifetime` | The same | A liar's lifetime of 0 divides by zero. |
-| `maxUnpaidCost` | The tests of `internal/transport/client` do not end. | |
+| `maxUnpaidCost` | `TestFloodClosesTheConnectionAfterBoundedWork` | |
 | `maxUnsentBytes` | `TestPausedServerFillsBoundedQueue` does not end. | |
 | `maxWindowCount` | `TestBurstBeyondTheWindowMovesToTLS` | |
 | `maxWindowBytes` | `MovesABurstOfLargeDatagramsToTLS` | 3 messages for each member, 17 |
