@@ -24,7 +24,7 @@ func init() {
 		},
 		{
 			Name: "flipped-value-bit-is-not-corrected", File: storageDirectory + "correction.go", Test: "TestFlippedBitAtEveryOffsetIsCorrected",
-			Old: "return flipBitIfValid(value, bitIndex, hasDigest)", New: "return false", IsBeyondSeeds: true,
+			Old: "return flipBitIfValid(value, bitIndex, hasDigest)", New: "return bitIndex < 0", IsBeyondSeeds: true,
 		},
 		{
 			Name: "flipped-header-bit-is-not-corrected", File: storageDirectory + "scan.go", Test: "TestFlippedBitAtEveryOffsetIsCorrected",
