@@ -53,19 +53,19 @@ The liars are 48 servers, and the workstation uses only records whose group has 
 
 | Trouble | Packets in the first minute, relative to healthy | Dials | Packets later | Dials a minute |
 |---|---|---|---|---|
-| Silent outage of 60 s | 1.24 | 3.0 | 1.09 | 1.1 |
-| Outage with refused connections | 1.20 | 3.0 | 1.13 | 0.9 |
-| 60 s of `Recovering` | 1.15 | 0.4 | 1.17 | 0.5 |
-| 60 s of `Overloaded` | 1.16 | 0.6 | 1.05 | 0.6 |
-| 300 ms of queueing | 1.26 | 0.5 | 1.01 | 0.2 |
-| New map | 1.01 | 0.4 | 0.99 | 0.6 |
-| Its own revocation | 1.15 | 3.0 | 1.04 | 1.0 |
-| `forge`, `forge-to-clients`, `inflate`, `false-commit` | 1.37 to 1.44 | at most 0.6 | at most 1.20 | at most 0.5 |
-| `false-follow-ups` | 1.35 | 0.6 | 1.18 | 0.5 |
-| `equivocate` | 1.23 | 0.4 | 1.16 | 0.7 |
+| Silent outage of 60 s | 1.24 | 3.0 | 1.16 | 1.1 |
+| Outage with refused connections | 1.19 | 3.0 | 1.15 | 0.9 |
+| 60 s of `Recovering` | 1.14 | 0.4 | 1.17 | 0.5 |
+| 60 s of `Overloaded` | 1.13 | 0.8 | 1.11 | 0.8 |
+| 300 ms of queueing | 1.26 | 0.5 | 1.01 | 0.5 |
+| New map | 1.01 | 0.5 | 0.99 | 0.6 |
+| Its own revocation | 1.18 | 3.1 | 1.05 | 1.0 |
+| `forge`, `forge-to-clients`, `inflate`, `false-commit` | 1.39 to 1.42 | at most 0.8 | at most 1.21 | at most 0.5 |
+| `false-follow-ups` | 1.35 | 0.8 | 1.18 | 0.8 |
+| `equivocate` | 1.20 | 0.4 | 1.16 | 0.6 |
 | The other 22 behaviors | at most 1.06 | at most 0.9 | at most 1.10 | at most 0.7 |
-| Retry frames with a moving clock | 1.37 | 0.5 | 1.36 | 0.5 |
-| Retry frames with invalid cookies | 1.17 | 1.1 | 1.08 | 1.1 |
+| Retry frames with a moving clock | 1.38 | 0.1 | 1.38 | 0.6 |
+| Retry frames with invalid cookies | 1.16 | 0.9 | 1.08 | 1.0 |
 | Rejections, also with no cookie or an expired one | at most 1.06 | 1.0 | 1.04 | at most 1.0 |
 | False oversize and delay frames, `WrongMap` and `Overloaded`; ignored datagrams, stalled handshakes, evictions | at most 1.05 | at most 0.9 | at most 1.03 | at most 0.7 |
 
@@ -140,6 +140,7 @@ No test fails without the following. The last column is from reading the code, u
 | Timer, threshold or rule | What it does |
 |---|---|
 | `maxRepeatCount` | With b silent liars, 1.05 times the healthy packets instead of 1.32 |
+| An idle client's deposit for a waiting retry | Of the operations that wait when an outage ends, 0.6 to 0.9 fail instead of 1.9 to 4.8. Three seeds had hidden that, and it was deleted for a while. |
 | No renewal while checks fail | 3.0 dials in an outage's first minute instead of 4.0 |
 | `maxTransmissionCount`, `maxReplyDatagramCount`, `retirementTime`, the limit of 1 s on a server's Store time | They bound the memory, CPU time or waiting that a liar can cause. |
 | `followUpTime` | Without it, a tick that falls just after a reply discards the follow-ups. |
@@ -149,4 +150,4 @@ No test fails without the following. The last column is from reading the code, u
 | Faulty servers take turns in the dialer's queue. | 6,000 seeds had no stall without it. |
 | `recheckInterval` for probes | No figure changed. It lets several silent members share the tokens for checks. |
 
-`minClockCorrection`, `initialStoreTime`, `stableLifetime`, `minEstimateTime` and an idle client's deposit for a waiting retry failed no test either, and were deleted.
+`minClockCorrection`, `initialStoreTime`, `stableLifetime` and `minEstimateTime` failed no test either, and were deleted.

@@ -190,6 +190,8 @@ func (j *job) succeed(now time.Duration) {
 	if e.postponedUntil != 0 {
 		// Retries succeed again, as after an outage. Each success lets two more of the waiting jobs retry.
 		j.engine.retries.Deposit(2 * e.retryRequestCount)
+	} else if now-e.startedAt < slowJobTime && j.load == loadIdle && s.operationCount > 0 {
+		j.engine.retries.Deposit(len(e.members)) // An idle client's few jobs would earn a waiting one's retry too slowly.
 	}
 	s.endSharingLocked(j)
 	s.releaseSlotLocked(now, j)
