@@ -105,7 +105,7 @@ func (p *placement) getGroup(partition uint32) []uint16 {
 // computeGroup fills group in descending order of score.
 func (p *placement) computeGroup(partition uint32, group []uint16) {
 	var scores [quorum.MaxGroupSize]uint64
-	rankBits := uint(bits.Len(uint(p.partitionCount - 1)))
+	rankBits := p.getRankBits()
 	memberCount, lowestScore := 0, uint64(0)
 	for index := range p.candidates {
 		server := &p.candidates[index]
@@ -130,16 +130,27 @@ func (p *placement) computeGroup(partition uint32, group []uint16) {
 	}
 }
 
+// getPartitionsOf computes a group only if the server is the best of its site. A server calls it for each
+// new map, and its groups cannot answer while their members differ in the map. See journal/placement.md.
 func (p *placement) getPartitionsOf(serverID string) []uint32 {
 	index, ok := p.indexByID[serverID]
 	if !ok {
 		return nil
 	}
+	server, rankBits := &p.candidates[index], p.getRankBits()
+	site := slices.DeleteFunc(slices.Clone(p.candidates), func(other candidate) bool { return other.siteIndex != server.siteIndex })
+	isBestOfSite := func(partition uint64) bool {
+		score := server.getScore(partition, rankBits)
+		return !slices.ContainsFunc(site, func(other candidate) bool { return other.getScore(partition, rankBits) > score })
+	}
 	var partitions []uint32
 	for partition := range uint32(p.partitionCount) {
-		if slices.Contains(p.getGroup(partition), uint16(index)) {
+		isComputed := p.isComputed[partition/64].Load()&(1<<(partition%64)) != 0
+		if (isComputed || isBestOfSite(uint64(partition))) && slices.Contains(p.getGroup(partition), uint16(index)) {
 			partitions = append(partitions, partition)
 		}
 	}
 	return partitions
 }
+
+func (p *placement) getRankBits() uint { return uint(bits.Len(uint(p.partitionCount - 1))) }
