@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/coordinator"
+	"pickett.example/maskstore/internal/coordinator/engine"
 )
 
 // Trace describes how one successful operation ran: its Rounds, and whether it WaitedForHandshake.
-type Trace = coordinator.Trace
+type Trace = engine.Trace
 
 // WithTrace returns a context that makes one call of a Client fill in trace before it returns.
 func WithTrace(ctx context.Context, trace *Trace) context.Context {
@@ -17,7 +18,7 @@ func WithTrace(ctx context.Context, trace *Trace) context.Context {
 
 // ServerStats counts one server's replies: Replies and LaggingReplies, and the DigestMismatches,
 // FalseCommits and MalformedReplies that no correct server causes.
-type ServerStats = coordinator.Evidence
+type ServerStats = engine.Evidence
 
 // Stats is a snapshot of a client's state.
 type Stats struct {

@@ -4,6 +4,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -18,12 +19,8 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/rpc"
 	transportclient "pickett.example/maskstore/internal/transport/client"
 )
-
-// DefaultTimeout applies to a call whose context has no deadline.
-const DefaultTimeout = engine.DefaultTimeout
 
 // closeTimeout bounds how long Close waits for queued requests to be written.
 const closeTimeout = time.Second
@@ -60,13 +57,11 @@ func Open(ctx context.Context, options Options) (*Coordinator, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	c := &Coordinator{options: options}
 	c.transport = openTransport(ctx, options)
 	c.Engine = engine.New(engine.Options{
-		Store: options.Store, Clock: clock.System{}, Random: rand.Uint64, NewLink: c.newLink, Logger: options.Logger,
+		Store: options.Store, Clock: clock.System{}, Random: rand.Uint64, NewLink: c.transport.NewLink, Logger: options.Logger,
 		Go: func(task func()) { c.StartTask(func(context.Context) { task() }) },
 		Yield: func(resume func()) {
 			runtime.Gosched()
@@ -118,7 +113,7 @@ func applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFu
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
 		return context.WithCancel(ctx)
 	}
-	return context.WithTimeout(ctx, DefaultTimeout)
+	return context.WithTimeout(ctx, engine.DefaultTimeout)
 }
 
 // cookieFileName is the transport's file in the state directory.
@@ -150,10 +145,6 @@ func listenPacket(ctx context.Context, options Options) (conn net.PacketConn, er
 		conn, err = new(net.ListenConfig).ListenPacket(ctx, "udp", ":0")
 	}
 	return conn, err
-}
-
-func (c *Coordinator) newLink(description cluster.Server, receiver rpc.Receiver) rpc.Link {
-	return c.transport.NewLink(transportclient.Server{ID: description.ID, Address: description.Address}, receiver)
 }
 
 // GetTransportStats returns the transport's totals.

@@ -11,10 +11,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
-	transportclient "pickett.example/maskstore/internal/transport/client"
 )
 
 const (
@@ -39,7 +37,7 @@ func (c *Coordinator) runMaintenance(ctx context.Context) {
 	cookieSaves := rate.Sometimes{Interval: time.Hour}
 	for turn := rand.N(1 << 20); clock.Sleep(ctx, clock.AddJitter(pollInterval, rand.Uint64())); turn++ {
 		c.pollSite(turn)
-		c.transport.Maintain(listServers(c.Map()))
+		c.transport.Maintain(c.Map().Servers)
 		cookieSaves.Do(func() { c.logSaveError(c.transport.SaveState()) })
 		_ = c.saveStore()
 	}
@@ -52,13 +50,6 @@ func (c *Coordinator) pollSite(turn int) {
 	site := sites[turn%len(sites)]
 	endsAt := clock.Now() + rpc.StallTime // A silent server is no reason for a reachability check.
 	c.askSite(clusterMap, site[rand.N(len(site))], func() bool { return clock.Now() < endsAt })
-}
-
-func listServers(clusterMap *cluster.Map) (servers []transportclient.Server) {
-	for _, s := range clusterMap.Servers {
-		servers = append(servers, transportclient.Server{ID: s.ID, Address: s.Address})
-	}
-	return servers
 }
 
 // WaitUntilConnected completes one round trip with every server, and returns the failures.

@@ -10,29 +10,21 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator/engine"
-	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/sentinel"
 )
 
-type (
-	// Trace receives details of the operation whose context carries it.
-	Trace = engine.Trace
-	// Evidence is what one client has observed of one server.
-	Evidence = engine.Evidence
-)
-
 type traceKey struct{}
 
 // WithTrace returns a context that makes an operation fill in trace before it returns.
-func WithTrace(ctx context.Context, trace *Trace) context.Context {
+func WithTrace(ctx context.Context, trace *engine.Trace) context.Context {
 	return context.WithValue(ctx, traceKey{}, trace)
 }
 
 // GetTrace returns the trace that ctx carries, or nil.
-func GetTrace(ctx context.Context) *Trace {
-	trace, _ := ctx.Value(traceKey{}).(*Trace)
+func GetTrace(ctx context.Context) *engine.Trace {
+	trace, _ := ctx.Value(traceKey{}).(*engine.Trace)
 	return trace
 }
 
@@ -88,7 +80,7 @@ func (b *blockingOperation) release() {
 
 // run returns once b is done.
 func (c *Coordinator) run(ctx context.Context, b *blockingOperation) {
-	timeout := DefaultTimeout
+	timeout := engine.DefaultTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(time.Until(deadline), maxTimeout)
 	}
@@ -112,14 +104,9 @@ func (c *Coordinator) run(ctx context.Context, b *blockingOperation) {
 // maxTimeout keeps a distant deadline from overflowing.
 const maxTimeout = 10 * 365 * 24 * time.Hour
 
-// Call sends one request to any server and returns its reply, or nil for a Commit.
+// Call sends one request, other than a Commit, to any server and returns its reply.
 // It does not retry after a refusal. The caller sets request.Map and checks the reply's status.
 func (c *Coordinator) Call(ctx context.Context, description cluster.Server, request *wire.Request) (*wire.Reply, error) {
-	if request.Kind == wire.KindCommit {
-		peer, err := c.Enqueue(description, request, nil)
-		peer.Flush()
-		return nil, sentinel.Mask(err)
-	}
 	return waitForReply(ctx, func(isNeeded func() bool, done func(*wire.Reply, error)) {
 		c.Engine.Call(description, request, isNeeded, done)
 	})
@@ -151,9 +138,4 @@ func waitForReply(ctx context.Context, start func(isNeeded func() bool, done fun
 	case <-ctx.Done():
 		return nil, fmt.Errorf("no reply: %w", ctx.Err())
 	}
-}
-
-// GetServerIdentity returns the identity in a server's certificate, if the server is connected.
-func (c *Coordinator) GetServerIdentity(description cluster.Server) (pki.Identity, bool) {
-	return c.GetPeer(description).Identity()
 }

@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/coordinator"
+	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -21,8 +22,8 @@ type environment struct {
 	store *Store
 	ctx   context.Context
 	// callTrace, unless nil, receives the sum of the traces that the steps leave in stepTrace.
-	callTrace *coordinator.Trace
-	stepTrace coordinator.Trace
+	callTrace *engine.Trace
+	stepTrace engine.Trace
 
 	broadcastCount atomic.Uint64
 }
@@ -31,11 +32,11 @@ type environment struct {
 func (s *Store) newEnvironment(ctx context.Context) (*environment, context.CancelFunc) {
 	cancel := func() {}
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		ctx, cancel = context.WithTimeout(ctx, coordinator.DefaultTimeout)
+		ctx, cancel = context.WithTimeout(ctx, engine.DefaultTimeout)
 	}
 	e := &environment{store: s, ctx: ctx, callTrace: coordinator.GetTrace(ctx)}
 	if e.callTrace != nil {
-		*e.callTrace = coordinator.Trace{}
+		*e.callTrace = engine.Trace{}
 		e.ctx = coordinator.WithTrace(ctx, &e.stepTrace)
 	}
 	return e, cancel
@@ -55,7 +56,7 @@ func (e *environment) addStepTrace() {
 	if e.callTrace != nil {
 		e.callTrace.Rounds += e.stepTrace.Rounds
 		e.callTrace.WaitedForHandshake = e.callTrace.WaitedForHandshake || e.stepTrace.WaitedForHandshake
-		e.stepTrace = coordinator.Trace{}
+		e.stepTrace = engine.Trace{}
 	}
 }
 

@@ -82,6 +82,3 @@ func (t *callTable) freeCall(c *call) {
 	t.freeSlots = append(t.freeSlots, uint16(c.id%maxCallCount))
 	*c = call{}
 }
-
-// releaseMemory keeps an idle Peer small. The table must be empty.
-func (t *callTable) releaseMemory() { t.slots, t.freeSlots = nil, nil }

@@ -47,8 +47,9 @@ type Attempt struct {
 	QueueingDelay time.Duration
 }
 
-// Control is the part of a Link that its Peer's user calls directly.
-type Control interface {
+// Link carries requests to one server, and that server's authenticated replies to a Receiver.
+// It may lose, duplicate and reorder both. Only Close may block or call the Receiver before it returns.
+type Link interface {
 	// Flush transmits the queued requests, at once or when the Link has connected.
 	Flush()
 	// Connect prepares the Link in the background, so that a later request needs no handshake.
@@ -57,12 +58,6 @@ type Control interface {
 	Abort(err error)
 	// Identity returns the identity in the server's certificate, if the Link has a connection.
 	Identity() (pki.Identity, bool)
-}
-
-// Link carries requests to one server, and that server's authenticated replies to a Receiver.
-// It may lose, duplicate and reorder both. Only Close may block or call the Receiver before it returns.
-type Link interface {
-	Control
 	// Send queues request, and connects if necessary. It neither modifies nor retains request.
 	Send(request *wire.Request, attempt Attempt) error
 	// Repeat implements Peer.Repeat for one request, whose reply normally takes at most timeout.

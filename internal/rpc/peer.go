@@ -42,9 +42,8 @@ type PeerOptions struct {
 // Peer is a client's view of one server. It is safe for concurrent use.
 // An idle Peer has no timer and no call table.
 type Peer struct {
-	Control
+	Link           // its Flush, Connect, Abort and Identity are the Peer's
 	clock          clock.Clock
-	link           Link
 	onBatchEnd     func()
 	onMalformed    func()
 	health         healthEstimator // written under mutex and read without it
@@ -65,21 +64,17 @@ type Peer struct {
 // NewPeer returns a Peer over the Link that options.NewLink returns.
 func NewPeer(options PeerOptions) *Peer {
 	p := &Peer{clock: options.Clock, onBatchEnd: options.OnBatchEnd, onMalformed: options.OnMalformed}
-	p.link = options.NewLink(receiver{p})
-	p.Control = p.link
+	p.Link = options.NewLink(receiver{p})
 	return p
 }
 
-// Send queues request, which it neither modifies nor retains. handler is nil exactly for a Commit.
+// Send queues request, which it neither modifies nor retains. A Commit has no reply, and ignores handler.
 // An error means that it is not sent, and that handler will not be called.
 //
 // The request fails with ErrTimeout after timeout. That does not count the time in which
 // a large reply arrives, nor what this and earlier large values may need on a slow link.
 func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, timeout time.Duration) error {
-	if (handler == nil) != (request.Kind == wire.KindCommit) {
-		return fmt.Errorf("kind is %v, but handler must be nil exactly for Commit", request.Kind)
-	}
-	if timeout <= 0 && handler != nil {
+	if timeout <= 0 && request.Kind != wire.KindCommit {
 		return ErrTimeout
 	}
 	largeBytes := 0
@@ -97,16 +92,16 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 	switch {
 	case p.isClosed:
 		return ErrClosed
-	case handler == nil:
+	case request.Kind == wire.KindCommit:
 		attempt.ID = p.calls.allocateID(0)
-		return p.link.Send(request, attempt)
+		return p.Link.Send(request, attempt)
 	case p.calls.getCount() == maxCallCount:
 		return errTooManyRequests
 	}
 
 	c := p.calls.allocateCall()
 	attempt.ID = c.id
-	if err := p.link.Send(request, attempt); err != nil {
+	if err := p.Link.Send(request, attempt); err != nil {
 		p.calls.freeCall(c)
 		return err
 	}
@@ -127,7 +122,7 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 }
 
 // Health takes no lock.
-func (p *Peer) Health() Health { return p.health.getHealth(p.link.State()) }
+func (p *Peer) Health() Health { return p.health.getHealth(p.Link.State()) }
 
 // Close transmits what is queued until ctx ends, closes the Link, and returns after the last ReplyHandler call.
 func (p *Peer) Close(ctx context.Context) {
@@ -137,7 +132,7 @@ func (p *Peer) Close(ctx context.Context) {
 		p.timer.Stop()
 	}
 	p.mutex.Unlock()
-	p.link.Close(ctx)
+	p.Link.Close(ctx)
 	receiver{p}.HandleFailure(0, math.MaxUint64, ErrClosed)
 	p.timerCallbacks.Wait()
 }

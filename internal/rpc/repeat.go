@@ -35,7 +35,7 @@ func (p *Peer) Repeat(handler ReplyHandler, repetition Repetition) (nextAt time.
 	for index := range p.calls.slots {
 		c := &p.calls.slots[index]
 		if c.state == callWaiting && c.handler == handler && (c.kind == wire.KindStore || !repetition.OnlyStores) {
-			nextAt = GetEarlierTime(nextAt, p.link.Repeat(c.id, timeout, repetition))
+			nextAt = GetEarlierTime(nextAt, p.Link.Repeat(c.id, timeout, repetition))
 		}
 	}
 	return nextAt

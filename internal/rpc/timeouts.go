@@ -88,14 +88,13 @@ func (p *Peer) checkTimeouts() {
 			delay = min(delay, silenceEnd-now)
 		} else {
 			p.silentSince = 0
-			p.link.Abort(errSilentConnection)
+			p.Link.Abort(errSilentConnection)
 		}
 	}
 	if p.calls.getCount() > 0 || p.silentSince != 0 {
 		p.scheduleCheckLocked(now, delay)
 	} else {
-		p.calls.releaseMemory()
-		p.timer = nil
+		p.calls.slots, p.calls.freeSlots, p.timer = nil, nil, nil // An idle Peer stays small.
 	}
 	p.mutex.Unlock()
 	p.reportFailures(failed, errRequestTimeout)

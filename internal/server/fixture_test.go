@@ -116,7 +116,7 @@ func (f *fixture) openClient(options transportclient.HostOptions) (peer *rpc.Pee
 	options.IsRevoked, options.Thresholds = func(pki.Identity) bool { return false }, f.clusterMap.Thresholds()
 	host = transportclient.Open(options)
 	peer = rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link {
-		return host.NewLink(transportclient.Server{ID: f.process.ID, Address: f.process.Address}, receiver)
+		return host.NewLink(cluster.Server{ID: f.process.ID, Address: f.process.Address}, receiver)
 	}})
 	closeClient = sync.OnceFunc(func() {
 		peer.Close(f.Context())

@@ -98,7 +98,7 @@ func newReport(clusterMap *cluster.Map, servers []Server, findings repair.Report
 func askServer(ctx context.Context, c *coordinator.Coordinator, server cluster.Server) Server {
 	result := Server{ID: server.ID, Site: server.Site, Address: server.Address}
 	reply, err := fetchStatus(ctx, c, server)
-	if identity, ok := c.GetServerIdentity(server); ok {
+	if identity, ok := c.GetPeer(server).Identity(); ok {
 		result.CertificateExpiry = identity.NotAfter
 	}
 	if err != nil {

@@ -17,9 +17,6 @@ func (h *callbackHandler) HandleFailure(_ uint64, err error)       { h.callback(
 // connection's goroutine, which callback must not block.
 func (e *Engine) Enqueue(description cluster.Server, request *wire.Request, callback func(*wire.Reply, error)) (*rpc.Peer, error) {
 	peer := e.GetPeer(description)
-	if request.Kind == wire.KindCommit {
-		return peer, peer.Send(request, nil, 0, DefaultTimeout)
-	}
 	return peer, peer.Send(request, &callbackHandler{callback}, 0, DefaultTimeout)
 }
 

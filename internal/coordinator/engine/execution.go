@@ -227,11 +227,7 @@ func (e *execution) Send(member int, tag uint32, request *wire.Request) (err err
 		timeout += rpc.GetTransferTime((len(e.members) - 1) * len(request.Value))
 	}
 	timeout = min(timeout, j.lastDeadline-e.now)
-	if request.Kind == wire.KindCommit {
-		err = s.peer.Send(request, nil, 0, timeout)
-	} else {
-		err = s.peer.Send(request, j, e.phase<<phaseShift|uint64(member)<<memberShift|uint64(tag), timeout)
-	}
+	err = s.peer.Send(request, j, e.phase<<phaseShift|uint64(member)<<memberShift|uint64(tag), timeout)
 	if err == nil {
 		e.requestCount++
 		e.engine.scheduler.markUnflushed(s)

@@ -80,19 +80,12 @@ func (j *job) handleTimer() {
 	j.engine.scheduler.requestFlush()
 }
 
-// handleExchange restarts an operation whose map is newer than the group's. One member has just
-// installed it, so the others probably have too, and the operation's own retry may be far off.
+// handleExchange restarts the operation if the client has a new map. Unlike handleTimer it leaves
+// timerAt alone, or else the timer would stay active and fire for the execution's next job.
 func (j *job) handleExchange() {
 	j.mutex.Lock()
-	e, now := j.execution, j.engine.options.Clock.Now()
-	if e != nil && e.view == j.engine.getView() && e.isMapRefused() && j.engine.retries.GetBalance(now) > 0 {
-		j.engine.retries.Overdraw(len(e.members))
-		e.startInEpoch(now, e.view)
-		j.checkProgress(now)
-	}
-	// handleTimer would record the timer as inactive, and it would then fire for the execution's next job.
 	if j.execution != nil {
-		j.advance(now)
+		j.advance(j.engine.options.Clock.Now())
 	}
 	j.mutex.Unlock()
 	j.engine.scheduler.requestFlush()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/quorum"
-	"pickett.example/maskstore/internal/rpc"
 )
 
 const (
@@ -48,7 +47,10 @@ type ranking struct {
 func (r *ranking) addMember(now time.Duration, c condition) {
 	member := r.memberCount
 	r.memberCount++
-	timeout := estimateTimeout(c.Health)
+	timeout := c.RoundTrip + 2*c.RoundTripDeviation
+	if !c.Connected {
+		timeout += handshakeDelay
+	}
 	delay := timeout
 	if !c.Connected && c.RoundTrip != 0 {
 		r.disconnected.Add(member)
@@ -68,14 +70,6 @@ func (r *ranking) addMember(now time.Duration, c condition) {
 	for index := member; index > 0 && delay < r.estimates[r.order[index-1]].delay; index-- {
 		r.order[index], r.order[index-1] = r.order[index-1], r.order[index]
 	}
-}
-
-func estimateTimeout(health rpc.Health) time.Duration {
-	timeout := health.RoundTrip + 2*health.RoundTripDeviation
-	if health.Connected {
-		return timeout
-	}
-	return handshakeDelay + timeout
 }
 
 // findSuspects returns the members with the highest miss scores, as many as can be Byzantine besides the

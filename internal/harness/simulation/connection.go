@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -39,8 +40,8 @@ type connection struct {
 	requests, replies stream
 
 	// The client's end.
-	closure         transportclient.Closure // Err is nil while the connection is open
-	isDialed        bool                    // TCP has connected
+	closure         closure // Err is nil while the connection is open
+	isDialed        bool    // TCP has connected
 	isEstablished   bool
 	isRetired       bool
 	isAborted       bool // nothing is retransmitted
@@ -57,7 +58,7 @@ type connection struct {
 
 // Dial implements transportclient.Environment.
 func (w *workstation) Dial(
-	server transportclient.Server, handler transportclient.ConnectionHandler,
+	server cluster.Server, handler transportclient.ConnectionHandler,
 ) transportclient.Connection {
 	s := w.sim
 	e, dialedAt := s.serversByID[server.ID].getEndpoint(), w.Now()
@@ -208,7 +209,7 @@ func (c *connection) finish(err error) {
 	if c.isDialed && !c.isServerClosed {
 		c.requests.send(0, func() { c.isServerClosed = true })
 	}
-	w.Go(func() { c.handler.HandleClose(c.closure) })
+	w.Go(func() { c.handler.HandleClose(c.closure.Err, c.closure.IsRefused, c.closure.FirstID, c.closure.LastID) })
 }
 
 // handleInput passes the complete frames to the handler, and closes the connection at a malformed one.
@@ -289,4 +290,11 @@ func (c *connection) closeWith(err error) {
 		c.closure.IsRefused = !c.isDialed
 		c.Abort(err)
 	})
+}
+
+// closure holds the arguments of HandleClose.
+type closure struct {
+	Err             error
+	IsRefused       bool
+	FirstID, LastID uint64
 }

@@ -69,7 +69,8 @@ func (e *endpoint) getDatagramServer() *transportserver.DatagramServer {
 		options := transportserver.ListenerOptions{Handler: e.handleRequest, Keyring: e.keyring, IsRejected: e.isRejected}
 		e.process = e.server.replica
 		e.datagrams = transportserver.NewDatagramServer(options, e.clock, transportserver.Environment{
-			GetWallTime: e.getWallTime, Random: e.clock.Random, Sender: e, SessionCacheSize: sessionCacheSize,
+			StartGoroutine: func(run func()) { run() },
+			GetWallTime:    e.getWallTime, Random: e.clock.Random, Sender: e, SessionCacheSize: sessionCacheSize,
 			ReplayCacheSize: 1, // Message IDs are random, so their collisions in a larger cache would not be reproducible.
 		})
 	}

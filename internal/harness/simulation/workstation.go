@@ -65,7 +65,7 @@ func (w *workstation) loadCookies(maxRenewalDelay time.Duration) {
 		e := w.sim.serversByID[description.ID].getEndpoint()
 		issued, keys := e.issueGrant(w)
 		routes = append(routes, transportclient.SavedRoute{
-			Server: getRouteKey(description), IsUsable: true,
+			Server: description, IsUsable: true,
 			ClockOffset: issued.ServerTime - w.GetWallTime(), RoundTrip: e.roundTrip + 2*time.Millisecond,
 			Grant: &transportclient.Grant{
 				Keys: keys, Cookie: issued.Cookie, Server: e.identity, Revision: wire.NewestRevision, Address: e.address,
@@ -101,19 +101,11 @@ func (w *workstation) startMaintenance(firstDelay time.Duration) {
 	var maintain func()
 	maintain = func() {
 		s.counts[CountMaintenanceRounds]++
-		var keys []transportclient.Server
-		for _, description := range w.store.Map().Servers {
-			keys = append(keys, getRouteKey(description))
-		}
 		w.getEngine().Exchange(drawElement(s.random, w.store.Map().Servers...), nil, func(*wire.Reply, error) {})
-		w.client.Maintain(keys)
+		w.client.Maintain(w.store.Map().Servers)
 		w.scheduleAt(w.Now()+clock.AddJitter(pollInterval, w.Random()), maintain)
 	}
 	w.scheduleAt(w.Now()+backgroundDelay+firstDelay, maintain)
-}
-
-func getRouteKey(description cluster.Server) transportclient.Server {
-	return transportclient.Server{ID: description.ID, Address: description.Address}
 }
 
 func (w *workstation) GetUptime() time.Duration   { return w.Now() }
@@ -142,7 +134,7 @@ func (w *workstation) Send(batch *udp.Batch) {
 }
 
 func (w *workstation) newLink(to cluster.Server, receiver rpc.Receiver) rpc.Link {
-	return &checkedLink{w.client.NewLink(getRouteKey(to), receiver), w.host, to.ID}
+	return &checkedLink{w.client.NewLink(to, receiver), w.host, to.ID}
 }
 
 // checkedLink adds the crashes of callers and the check of Commits to a production link.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -45,18 +46,19 @@ type Stats struct {
 // Client holds what the routes of one client share. It is safe for concurrent use.
 type Client struct {
 	Options
-	environment  Environment
-	limitedUntil atomic.Int64 // see getSizeLimit
+	environment     Environment
+	limitedUntil    atomic.Int64 // see getSizeLimit
+	tlsRequestCount atomic.Uint64
 
 	// Owned by the caller of HandleDatagram.
 	plaintext     [datagram.MaxBytes]byte
 	reply         wire.Reply
-	batchReceiver rpc.Receiver // has had a reply since its last HandleBatchEnd
+	batchReceiver rpc.Receiver // of the latest reply since EndBatch
 
 	// mutex also guards every route, message and connection. It is acquired after a Peer's mutex.
 	mutex        sync.Mutex
 	routes       []*route
-	routesByKey  map[Server]*route
+	routesByKey  map[[2]string]*route // see getKey
 	messages     map[datagram.MessageID]*message
 	dialer       dialer
 	checks       *rpc.Budget // see checkReachabilityLocked
@@ -77,14 +79,14 @@ type Client struct {
 func New(environment Environment, options Options) *Client {
 	return &Client{
 		Options: options, environment: environment, dialer: newDialer(options),
-		routesByKey: map[Server]*route{}, messages: map[datagram.MessageID]*message{},
+		routesByKey: map[[2]string]*route{}, messages: map[datagram.MessageID]*message{},
 		checks:      rpc.NewBudget(options.Thresholds.GroupSize, checkInterval),
 		largeLosses: rpc.NewBudget(options.Thresholds.Faults, largeLossInterval),
 	}
 }
 
 // NewLink returns the only link to server. With a saved cookie, it is connected at once.
-func (c *Client) NewLink(server Server, receiver rpc.Receiver) rpc.Link {
+func (c *Client) NewLink(server cluster.Server, receiver rpc.Receiver) rpc.Link {
 	c.mutex.Lock()
 	r := c.getRouteLocked(server)
 	r.receiver = receiver
@@ -95,11 +97,14 @@ func (c *Client) NewLink(server Server, receiver rpc.Receiver) rpc.Link {
 	return r
 }
 
-func (c *Client) getRouteLocked(server Server) *route {
-	r := c.routesByKey[server]
+// getKey omits the site, which the state file of 0.2.0 does not have.
+func getKey(server cluster.Server) [2]string { return [2]string{server.ID, server.Address} }
+
+func (c *Client) getRouteLocked(server cluster.Server) *route {
+	r := c.routesByKey[getKey(server)]
 	if r == nil {
 		r = &route{client: c, server: server}
-		c.routes, c.routesByKey[server] = append(c.routes, r), r
+		c.routes, c.routesByKey[getKey(server)] = append(c.routes, r), r
 	}
 	return r
 }
@@ -109,9 +114,7 @@ func (c *Client) Stats() Stats {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	stats := c.stats
-	for _, r := range c.routes {
-		stats.TLSRequestCount += r.tlsRequestCount.Load()
-	}
+	stats.TLSRequestCount = c.tlsRequestCount.Load()
 	return stats
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -34,7 +35,7 @@ func BenchmarkNewClient(b *testing.B) {
 	}
 	writer := openClient()
 	for index := range serverCount {
-		writer.getRouteLocked(Server{fmt.Sprint("server-", index), "127.0.0.1:1"}).grant = &Grant{
+		writer.getRouteLocked(cluster.Server{ID: fmt.Sprint("server-", index), Address: "127.0.0.1:1"}).grant = &Grant{
 			Cookie: make([]byte, 120), ClientSerial: clientCredentials.Identity().Serial, Server: serverCredentials.Identity(), ExpiresAt: getWallTime() + time.Hour,
 		}
 	}

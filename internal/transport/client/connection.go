@@ -26,9 +26,10 @@ const (
 // connection is one Connection of a route, and its ConnectionHandler.
 type connection struct {
 	Connection
-	route  *route
-	reason dialReason
-	closed chan struct{}
+	rpc.Receiver // the route's
+	route        *route
+	reason       dialReason
+	closed       chan struct{}
 
 	// HandleConnect sets these.
 	identity pki.Identity
@@ -51,7 +52,7 @@ func (s *connection) send(request *wire.Request, attempt rpc.Attempt) error {
 	}
 	err := s.Send(request, attempt)
 	if err == nil && request.Kind.IsRecordRequest() {
-		r.tlsRequestCount.Add(1)
+		r.client.tlsRequestCount.Add(1)
 	}
 	if len(request.Value) > r.client.getValueLimit(attempt.QueuedAt) {
 		r.demand.Store(busyDemand)
@@ -149,17 +150,11 @@ func (s *connection) HandleReply(now time.Duration, reply *wire.Reply) (isExpect
 	return true
 }
 
-func (s *connection) HandleProgress(now time.Duration, partialBytes int) {
-	s.route.receiver.HandleProgress(now, partialBytes)
-}
-
-func (s *connection) HandleBatchEnd() { s.route.receiver.HandleBatchEnd() }
-
-func (s *connection) HandleClose(closure Closure) {
-	r, c, err := s.route, s.route.client, closure.Err
+func (s *connection) HandleClose(err error, isRefused bool, firstID, lastID uint64) {
+	r, c := s.route, s.route.client
 	now := c.lock()
 	r.connections = slices.DeleteFunc(r.connections, func(other *connection) bool { return other == s })
-	r.failLocked(closure.FirstID, closure.LastID, err)
+	r.failLocked(firstID, lastID, err)
 	if r.current == s {
 		r.current = nil
 		r.established.Store(nil)
@@ -168,7 +163,7 @@ func (s *connection) HandleClose(closure Closure) {
 			r.failLocked(held.attempt.ID, held.attempt.ID, err)
 		}
 	}
-	if s.reason == dialBackground || (s.reason == dialRequired && closure.IsRefused) {
+	if s.reason == dialBackground || (s.reason == dialRequired && isRefused) {
 		s.returnTokenLocked(now)
 	}
 	if (s.reason == dialCheck || s.reason == dialRejected) && !s.isAccepted && !errors.Is(err, rpc.ErrMalformedReply) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
@@ -132,7 +133,7 @@ func TestForgedRepliesAreNeitherVotesNorEvidence(t *testing.T) {
 func TestServerCannotAnswerForAnother(t *testing.T) {
 	f := newDatagramFixture(t, respond)
 	// The client holds the keys of both routes, so only the message's own route may select them.
-	otherServer := Server{serverID, startServer(t, transportserver.ListenerOptions{Keyring: f.server.keyring}).address}
+	otherServer := cluster.Server{ID: serverID, Address: startServer(t, transportserver.ListenerOptions{Keyring: f.server.keyring}).address}
 	other := rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, NewLink: func(receiver rpc.Receiver) rpc.Link {
 		return f.client.NewLink(otherServer, receiver)
 	}})
@@ -140,7 +141,7 @@ func TestServerCannotAnswerForAnother(t *testing.T) {
 	other.Connect()
 	waitUntil(t, "the second route has its own keys", func() bool { return other.Health().IsLossy })
 	var keys datagram.Keys
-	f.editRoute(func(r *route) { keys = r.client.routesByKey[otherServer].grant.Keys })
+	f.editRoute(func(r *route) { keys = r.client.routesByKey[getKey(otherServer)].grant.Keys })
 	ownKeys, hasForged := f.getGrant().Keys, false
 	f.socket.setFilter(func(data []byte) []byte {
 		packet, _ := datagram.ParsePacket(data)
@@ -226,7 +227,7 @@ func FuzzReplyPayload(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, serverTime int64, payload []byte) {
 		socket := &filteredSocket{PacketConn: must(net.ListenPacket("udp", "127.0.0.1:0")), filter: func([]byte) []byte { return nil }}
-		peer := openPeer(t, Server{}, HostOptions{
+		peer := openPeer(t, cluster.Server{}, HostOptions{
 			PacketConn: socket,
 			Dialer:     func(context.Context, string, string) (net.Conn, error) { return nil, errors.ErrUnsupported },
 		})
@@ -236,7 +237,7 @@ func FuzzReplyPayload(f *testing.F) {
 		mustSend(t, peer, newRead(1), results, 0)
 		m := r.messages[0]
 		peer.Flush()
-		new(datagram.Sealer).SealMessage(m.ciphers.Ciphers, datagram.Envelope{Type: datagram.TypeReply, ID: m.id}, datagram.Header{Time: time.Duration(serverTime)},
+		new(datagram.Sealer).SealMessage(m.ciphers, datagram.Envelope{Type: datagram.TypeReply, ID: m.id}, datagram.Header{Time: time.Duration(serverTime)},
 			payload[:min(len(payload), datagram.MaxMessageBytes)], func(data []byte) { peer.host.HandleDatagram(data, udp.Path{}) })
 		peer.close()
 		if len(results) != 1 {

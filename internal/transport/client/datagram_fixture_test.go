@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
@@ -111,7 +112,7 @@ func rotateKeyring(keyring *datagram.Keyring, publicKey string) error {
 func (f *datagramFixture) restartClient(host string) {
 	f.closeClient()
 	f.socket = &filteredSocket{PacketConn: must(net.ListenPacket("udp", host+":0"))}
-	f.peer = openPeer(f.t, Server{serverID, f.server.address}, HostOptions{
+	f.peer = openPeer(f.t, cluster.Server{ID: serverID, Address: f.server.address}, HostOptions{
 		PacketConn: f.socket, StateFile: filepath.Join(f.directory, "cookies"),
 		IsRevoked: func(pki.Identity) bool { return f.isServerRevoked.Load() },
 	})

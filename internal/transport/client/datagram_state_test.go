@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/control"
@@ -124,7 +125,7 @@ func TestRevokedServerGetsNoRequestOnAnOpenConnection(t *testing.T) {
 	}
 	server := startServer(t, transportserver.ListenerOptions{Handler: handler})
 	options := HostOptions{IsRevoked: func(pki.Identity) bool { return isRevoked.Load() }}
-	peer := openPeer(t, Server{serverID, server.address}, options)
+	peer := openPeer(t, cluster.Server{ID: serverID, Address: server.address}, options)
 	mustExchange(t, peer, newRead(0))
 	isRevoked.Store(true)
 	if _, err := exchange(t, peer, newStore(10)); !errors.Is(err, pki.ErrRevoked) {
@@ -145,7 +146,7 @@ func TestReplyOnAConnectionAfterRevocationIsNoVote(t *testing.T) {
 	}
 	server := startServer(t, transportserver.ListenerOptions{Handler: handler})
 	options := HostOptions{IsRevoked: func(pki.Identity) bool { return isRevoked.Load() }}
-	peer := openPeer(t, Server{serverID, server.address}, options)
+	peer := openPeer(t, cluster.Server{ID: serverID, Address: server.address}, options)
 	if _, err := exchange(t, peer, newRead(0)); !errors.Is(err, pki.ErrRevoked) {
 		t.Errorf("error is %v, expected ErrRevoked", err)
 	}

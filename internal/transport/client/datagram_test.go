@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/control"
@@ -255,7 +256,7 @@ func TestCookieIsRenewedWhenDueAndNotUsedAfterExpiry(t *testing.T) {
 	due := f.getGrant()
 	due.RenewAt = 0
 	f.editRoute(func(r *route) { r.grant = &due })
-	f.client.Maintain([]Server{f.route.server})
+	f.client.Maintain([]cluster.Server{f.route.server})
 	waitUntil(t, "the cookie is renewed", func() bool { return f.getGrant().RenewAt != 0 })
 	f.waitUntilIdle()
 	expired := f.getGrant()

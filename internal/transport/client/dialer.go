@@ -122,7 +122,7 @@ func (c *Client) startDialsLocked(now time.Duration) {
 }
 
 func (r *route) dialLocked(now time.Duration) {
-	s := &connection{route: r, reason: r.wantedDial, dialedAt: now, closed: make(chan struct{})}
+	s := &connection{Receiver: r.receiver, route: r, reason: r.wantedDial, dialedAt: now, closed: make(chan struct{})}
 	s.Connection = r.client.environment.Dial(r.server, s)
 	r.current, r.connections, r.wantedDial, r.uselessDialAt = s, append(r.connections, s), dialNone, now
 	r.client.stats.DialCount++

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
@@ -13,9 +14,6 @@ import (
 	"pickett.example/maskstore/internal/transport/datagram"
 	"pickett.example/maskstore/internal/transport/udp"
 )
-
-// Server names a server as the cluster map does.
-type Server struct{ ID, Address string }
 
 // Environment supplies a Client's time, randomness and network. No method blocks or calls the Client.
 type Environment interface {
@@ -28,7 +26,7 @@ type Environment interface {
 	Go(task func())
 	udp.Sender
 	// Dial starts a connection, which ends with one call of handler.HandleClose.
-	Dial(server Server, handler ConnectionHandler) Connection
+	Dial(server cluster.Server, handler ConnectionHandler) Connection
 	// LookUp later passes the current addresses of a host name and port to done, unless that fails.
 	LookUp(address string, done func([]netip.AddrPort))
 }
@@ -57,14 +55,7 @@ type ConnectionHandler interface {
 	HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool)
 	HandleProgress(now time.Duration, partialBytes int)
 	HandleBatchEnd()
-	HandleClose(Closure)
-}
-
-// Closure describes the end of a Connection.
-type Closure struct {
-	Err error
-	// IsRefused means that the dial failed at once, and cost no handshake.
-	IsRefused bool
-	// The requests had IDs from FirstID to LastID.
-	FirstID, LastID uint64
+	// HandleClose takes the range of the IDs of the connection's requests.
+	// isRefused means that the dial failed at once, and cost no handshake.
+	HandleClose(err error, isRefused bool, firstID, lastID uint64)
 }

@@ -12,6 +12,7 @@ import (
 	"go.uber.org/goleak"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -163,7 +164,7 @@ type testPeer struct {
 func (p *testPeer) MalformedCount() uint64 { return p.malformedCount.Load() }
 
 // openPeer fills in the options that are not set, for a group of one server.
-func openPeer(t testing.TB, server Server, options HostOptions) *testPeer {
+func openPeer(t testing.TB, server cluster.Server, options HostOptions) *testPeer {
 	options.Credentials, options.Thresholds = clientCredentials, quorum.Thresholds{GroupSize: 1, Faults: 1, Vouch: 1}
 	if options.IsRevoked == nil {
 		options.IsRevoked = func(pki.Identity) bool { return false }
@@ -193,7 +194,7 @@ func (l zeroDelayLink) Send(request *wire.Request, attempt rpc.Attempt) error {
 
 // newTestPeer returns a peer that uses only TLS.
 func newTestPeer(t testing.TB, address string, dialer dialFunction) *testPeer {
-	return openPeer(t, Server{serverID, address}, HostOptions{Dialer: dialer})
+	return openPeer(t, cluster.Server{ID: serverID, Address: address}, HostOptions{Dialer: dialer})
 }
 
 func (p *testPeer) getConnection() *tlsConnection {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/control"
@@ -62,7 +63,7 @@ func (c *Client) isGrantValid(g *Grant) bool {
 
 // Maintain does a bounded amount of the work that no request waits for. Call it about once a minute.
 // It renews one cookie, and for up to n servers it probes a bad path or looks up a silent one's address.
-func (c *Client) Maintain(servers []Server) {
+func (c *Client) Maintain(servers []cluster.Server) {
 	now := c.lock()
 	defer c.unlock()
 	// While checks fail, the cluster or this client is in trouble, and a renewal would fail too.
@@ -70,7 +71,7 @@ func (c *Client) Maintain(servers []Server) {
 	mayRenew := c.HasSocket && balance >= c.Thresholds.Vouch
 	remainingCount, start := c.Thresholds.GroupSize, c.environment.Random()%uint64(len(servers))
 	for _, server := range slices.Concat(servers[start:], servers[:start]) {
-		r := c.routesByKey[server]
+		r := c.routesByKey[getKey(server)]
 		if r == nil || r.receiver == nil {
 			continue
 		}
@@ -91,7 +92,7 @@ func (c *Client) Maintain(servers []Server) {
 
 // SavedRoute is what a Client keeps of a route between runs.
 type SavedRoute struct {
-	Server      Server
+	Server      cluster.Server
 	Grant       *Grant
 	ClockOffset time.Duration // the server's wall clock minus the client's
 	RoundTrip   time.Duration

@@ -132,7 +132,7 @@ func (h *Host) SaveState() error {
 	}
 	routes := h.ExportRoutes()
 	for _, saved := range h.readStateFile() {
-		isKnown := slices.ContainsFunc(routes, func(own SavedRoute) bool { return own.Server == saved.Server })
+		isKnown := slices.ContainsFunc(routes, func(own SavedRoute) bool { return getKey(own.Server) == getKey(saved.Server) })
 		if !isKnown && saved.Grant != nil && h.isGrantValid(saved.Grant) {
 			routes = append(routes, saved)
 		}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 	transportserver "pickett.example/maskstore/internal/transport/server"
@@ -258,7 +259,7 @@ func TestPeersReturnAfterARestartOnlyOnDemand(t *testing.T) {
 func TestServerMustProveItsIdentity(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, transportserver.ListenerOptions{})
-	peer := openPeer(t, Server{"server-2", server.address}, HostOptions{})
+	peer := openPeer(t, cluster.Server{ID: "server-2", Address: server.address}, HostOptions{})
 	if _, err := exchange(t, peer, newRead(0)); err == nil || !strings.Contains(err.Error(), `expected server "server-2"`) {
 		t.Errorf("error is %v, expected one that names the wrong identity", err)
 	}

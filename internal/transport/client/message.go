@@ -3,7 +3,6 @@ package client
 import (
 	"slices"
 	"time"
-	"weak"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
@@ -26,7 +25,7 @@ type message struct {
 	route   *route
 	id      datagram.MessageID
 	grant   *Grant
-	ciphers *keyedCiphers
+	ciphers datagram.Ciphers
 	payload []byte
 
 	// These describe the request, and are zero in a probe.
@@ -51,23 +50,13 @@ type message struct {
 	retries                  *rpc.Budget // has paid for a transmission; nil if none has
 }
 
-type keyedCiphers struct {
-	datagram.Ciphers
-	keys datagram.Keys
-}
-
 func (r *route) newMessageLocked(now time.Duration) *message {
-	// The weak pointer lets a busy route reuse its ciphers, and an idle one free them.
-	ciphers := r.ciphers.Value()
-	if ciphers == nil || ciphers.keys != r.grant.Keys {
-		ciphers = &keyedCiphers{datagram.NewCiphers(r.grant.Keys), r.grant.Keys}
-		r.ciphers = weak.Make(ciphers)
-	}
 	if r.isAddressStale {
 		r.lookUpLocked()
 	}
 	m := &message{
-		route: r, id: datagram.NewMessageID(), grant: r.grant, ciphers: ciphers, sizeLimit: r.client.getSizeLimit(now),
+		route: r, id: datagram.NewMessageID(), grant: r.grant, ciphers: datagram.NewCiphers(r.grant.Keys),
+		sizeLimit:     r.client.getSizeLimit(now),
 		createdUptime: r.client.environment.GetUptime(), reassembler: datagram.Reassembler{GenerationBytes: datagram.MaxMessageBytes},
 	}
 	r.messages, r.client.messages[m.id] = append(r.messages, m), m
@@ -118,7 +107,7 @@ func (m *message) transmitLocked(now time.Duration) {
 	if c.output == nil {
 		c.output = datagram.GetOutput()
 	}
-	c.output.AddMessage(udp.Path{Remote: r.address}, m.ciphers.Ciphers, m.getEnvelope(), header, m.payload)
+	c.output.AddMessage(udp.Path{Remote: r.address}, m.ciphers, m.getEnvelope(), header, m.payload)
 	if m.transmissionCount > 0 {
 		c.stats.RetransmissionCount++
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/transport/datagram"
 )
 
@@ -48,7 +49,7 @@ func TestMaintenanceFollowsTheHostNameOfASilentServer(t *testing.T) {
 	must(0, f.peer.Send(newRead(10), results, 0, time.Millisecond))
 	f.peer.Flush()
 	waitUntil(t, "the route has the server's address again", func() (isEqual bool) {
-		f.client.Maintain([]Server{server})
+		f.client.Maintain([]cluster.Server{server})
 		f.editRoute(func(r *route) { isEqual = r.address == address })
 		return isEqual
 	})

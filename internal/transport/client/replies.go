@@ -35,14 +35,12 @@ func (c *Client) HandleDatagram(data []byte, _ udp.Path) {
 	}
 }
 
-// EndBatch follows one or more calls of HandleDatagram.
-func (c *Client) EndBatch() { c.setBatchReceiver(nil) }
-
-func (c *Client) setBatchReceiver(receiver rpc.Receiver) {
-	if c.batchReceiver != nil && c.batchReceiver != receiver {
+// EndBatch follows one or more calls of HandleDatagram. It tells only one receiver, whose flush serves the whole client.
+func (c *Client) EndBatch() {
+	if c.batchReceiver != nil {
 		c.batchReceiver.HandleBatchEnd()
+		c.batchReceiver = nil
 	}
-	c.batchReceiver = receiver
 }
 
 // openReply returns the payload that packet completes, if any, and the transmission that it answers.
@@ -57,7 +55,7 @@ func (c *Client) openReply(packet *datagram.Packet) (m *message, payload []byte,
 		m.route.isRejected = m.route.isRejected || m.grant == m.route.grant
 		return nil, nil, 0
 	}
-	fragment, isValid := packet.Open(m.ciphers.Ciphers, &c.plaintext)
+	fragment, isValid := packet.Open(m.ciphers, &c.plaintext)
 	if !isValid || fragment.Transmission >= m.transmissionCount {
 		return nil, nil, 0
 	}
@@ -103,7 +101,7 @@ func (c *Client) handleFrame(m *message, transmission uint8, body []byte) error 
 	}
 	// The Peer ignores a duplicate, and a reply of the wrong kind.
 	if receiver := m.route.receiver; c.reply.ID == m.attempt.ID && !m.isProbe() {
-		c.setBatchReceiver(receiver)
+		c.batchReceiver = receiver
 		if sentAt := c.finishMessage(m, transmission); sentAt != 0 && transmission > 0 {
 			receiver.HandleDelayedSend(c.reply.ID, sentAt)
 		}

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-	"weak"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
@@ -36,18 +36,16 @@ var (
 // in a datagram if it can, and otherwise holds it. An idle route has no goroutine, timer, cipher or connection.
 type route struct {
 	client         *Client
-	server         Server
+	server         cluster.Server
 	receiver       rpc.Receiver // nil until Client.NewLink
 	savedRoundTrip time.Duration
 
 	// These are read without the client's mutex.
-	established     atomic.Pointer[connection]
-	isUsable        atomic.Bool  // there is a grant, and its path has answered a probe
-	demand          atomic.Int32 // see isBusyLocked
-	tlsRequestCount atomic.Uint64
+	established atomic.Pointer[connection]
+	isUsable    atomic.Bool  // there is a grant, and its path has answered a probe
+	demand      atomic.Int32 // see isBusyLocked
 
 	grant       *Grant
-	ciphers     weak.Pointer[keyedCiphers]
 	clockOffset time.Duration // the server's wall clock minus the client's uptime
 	storeTime   time.Duration // see datagram.Header
 	messages    []*message

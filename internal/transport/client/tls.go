@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
@@ -29,7 +30,7 @@ const retirementTime = 2 * time.Minute
 type tlsConnection struct {
 	tlsconn.Conn
 	host       *Host
-	server     Server
+	server     cluster.Server
 	handler    ConnectionHandler
 	cancelDial context.CancelFunc
 
@@ -52,7 +53,7 @@ type tlsConnection struct {
 }
 
 // Dial implements Environment.
-func (h *Host) Dial(server Server, handler ConnectionHandler) Connection {
+func (h *Host) Dial(server cluster.Server, handler ConnectionHandler) Connection {
 	ctx, cancel := context.WithTimeout(context.Background(), tlsconn.HandshakeTimeout)
 	t := &tlsConnection{host: h, server: server, handler: handler, cancelDial: cancel, lastSendAt: clock.Now()}
 	t.Initialize(t)
@@ -227,7 +228,7 @@ func (t *tlsConnection) finish(err error, isRefused bool) {
 	if t.retirementTimer != nil {
 		t.retirementTimer.Stop()
 	}
-	closure := Closure{Err: err, IsRefused: isRefused, FirstID: t.firstID, LastID: t.lastID}
+	firstID, lastID := t.firstID, t.lastID
 	t.mutex.Unlock()
-	t.handler.HandleClose(closure)
+	t.handler.HandleClose(err, isRefused, firstID, lastID)
 }

@@ -45,7 +45,7 @@ type Environment struct {
 	GetWallTime func() time.Time
 	Random      func() uint64
 	Sender      udp.Sender
-	// StartGoroutine runs a request that may wait for the disk. If it is nil, the caller of HandleDatagram does.
+	// StartGoroutine runs a request that may wait for the disk.
 	StartGoroutine func(func())
 	// The cache sizes count entries, and must be positive.
 	SessionCacheSize, ReplayCacheSize int
@@ -83,9 +83,6 @@ func NewDatagramServer(options ListenerOptions, clock clock.Clock, environment E
 }
 
 func newDatagramServer(d *dispatcher, environment Environment) *DatagramServer {
-	if environment.StartGoroutine == nil {
-		environment.StartGoroutine = func(run func()) { run() }
-	}
 	return &DatagramServer{
 		dispatcher: d, environment: environment, seed: environment.Random(),
 		sessions:    make([]*cachedSession, environment.SessionCacheSize),

@@ -3,8 +3,11 @@ package server
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/tlsconn"
@@ -48,4 +51,14 @@ func (l *Listener) removeEvictedConnections(maxCount int) []*acceptedConnection 
 		delete(l.connections, a)
 	}
 	return evicted
+}
+
+// getDescriptorLimit returns the soft limit. Without procfs, connections are evicted only once accept reports EMFILE.
+func getDescriptorLimit() int {
+	process, _ := procfs.Self()
+	limits, err := process.Limits()
+	if err != nil {
+		return math.MaxInt32
+	}
+	return int(min(limits.OpenFiles, math.MaxInt32))
 }

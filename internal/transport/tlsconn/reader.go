@@ -1,6 +1,7 @@
 package tlsconn
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -9,8 +10,8 @@ import (
 	"pickett.example/maskstore/internal/rpc"
 )
 
-// idleReadBytes is the buffer that a connection without a rawSocket holds while it waits for input.
-const idleReadBytes = 2560
+// blockingReadBytes is the buffer that a connection without a rawSocket holds while it waits for input.
+const blockingReadBytes = 16 << 10
 
 // Start dispatches the frames that the handshake has read, and writes its last flight together with the queued frames.
 func (c *Conn) Start() {
@@ -37,29 +38,19 @@ func (c *Conn) ReadFrames() error {
 	return c.Fail(err)
 }
 
-// readBlocking reads with net.Conn.Read. It uses the large buffer only after a read has filled the small one.
+// readBlocking reads with net.Conn.Read.
 func (c *Conn) readBlocking() error {
-	idleBuffer := make([]byte, idleReadBytes)
-	var buffers *readBuffers
-	for input := idleBuffer; ; {
+	input := make([]byte, blockingReadBytes)
+	for {
 		byteCount, readErr := c.NetConn.Read(input)
-		if buffers == nil {
-			buffers = getReadBuffers()
+		if errors.Is(readErr, io.EOF) {
+			readErr = io.ErrUnexpectedEOF
 		}
-		err := c.processInput(input[:byteCount], buffers)
-		if err == nil && readErr == nil && byteCount == len(input) {
-			input = buffers.ciphertext[:]
-			continue
-		}
+		buffers := getReadBuffers()
+		err := cmp.Or(c.processInput(input[:byteCount], buffers), readErr)
 		putReadBuffers(buffers)
-		buffers, input = nil, idleBuffer
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case errors.Is(readErr, io.EOF):
-			return io.ErrUnexpectedEOF
-		case readErr != nil:
-			return readErr
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
@@ -37,14 +38,8 @@ func ConfigureTLS(config *tls.Config) *tls.Config {
 	return config
 }
 
-// wouldBlockError is temporary, so tls.Conn keeps a partial record and stays usable.
-type wouldBlockError struct{}
-
-func (wouldBlockError) Error() string   { return "no buffered input" }
-func (wouldBlockError) Timeout() bool   { return false }
-func (wouldBlockError) Temporary() bool { return true }
-
-var errWouldBlock error = wouldBlockError{}
+// errWouldBlock is a temporary net.Error, so tls.Conn keeps a partial record and stays usable.
+var errWouldBlock error = syscall.EAGAIN
 
 // Session is a TLS session and the net.Conn under it. Outside Handshake it performs no I/O: Read
 // returns the ciphertext in input, and Write collects ciphertext for takeOutput.
