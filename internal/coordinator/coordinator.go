@@ -116,16 +116,13 @@ func applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFu
 	return context.WithTimeout(ctx, engine.DefaultTimeout)
 }
 
-// cookieFileName is the transport's file in the state directory.
-const cookieFileName = "cookies"
-
 func openTransport(ctx context.Context, options Options) *transportclient.Host {
 	clientOptions := transportclient.HostOptions{
 		Credentials: options.Credentials, IsRevoked: options.Store.IsRevoked, Dialer: options.Dialer,
 		Thresholds: options.Store.Map().Thresholds(),
 	}
 	if options.StateDirectory != "" {
-		clientOptions.StateFile = filepath.Join(options.StateDirectory, cookieFileName)
+		clientOptions.StateFile = filepath.Join(options.StateDirectory, "cookies")
 	}
 	if conn, err := listenPacket(ctx, options); err != nil {
 		options.Logger.Warn("cannot open a socket for datagrams, so every request uses TLS", "error", err)

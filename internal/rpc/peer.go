@@ -74,7 +74,11 @@ func NewPeer(options PeerOptions) *Peer {
 // The request fails with ErrTimeout after timeout. That does not count the time in which
 // a large reply arrives, nor what this and earlier large values may need on a slow link.
 func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, timeout time.Duration) error {
-	if timeout <= 0 && request.Kind != wire.KindCommit {
+	switch {
+	case request.Kind == wire.KindCommit:
+	case handler == nil:
+		return fmt.Errorf("kind is %v, but handler is nil", request.Kind)
+	case timeout <= 0:
 		return ErrTimeout
 	}
 	largeBytes := 0
