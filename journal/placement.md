@@ -42,3 +42,18 @@ Measured on a 32-core AMD EPYC virtual machine at a load average near 75, so the
 
 Groups are computed on first use, so a one-shot command computes one instead of spending 150 ms on the table. Clients in one process that
 parse the same bytes share one map and its 295 KB table.
+
+## A server's own partitions
+
+A server computed every group for each new membership, to find its own partitions. A group cannot answer while its members differ in the map, and a quarantine
+leaves it no spare member. On the one-fifth bed, with 20 servers on each machine of 6 cores, the installations were spread over 850 ms, and the read p99 of that second was 441 ms.
+`key activate` keeps the placement, and had 51 to 64 ms.
+
+A server now skips a partition once another server of its site has a higher score. `BenchmarkPartitionsOfAServerInANewMap`, 240 servers, one run each on a busy machine:
+
+| Sites | Before, ms | After, ms |
+|---|---|---|
+| 12 | 65 | 4.7 |
+| 60 | 54 | 17 |
+
+The first guess was that refused operations wait too long for their retry. Restarting them after each map exchange changed 439 ms to 441, and was removed.
