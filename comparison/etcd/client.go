@@ -5,6 +5,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"pickett.example/maskstore/internal/harness/load"
 )
@@ -13,7 +14,7 @@ import (
 type etcdClient struct{ client *clientv3.Client }
 
 // connectClient returns a connected client. Consecutive indexes use consecutive members.
-func (c *etcdCluster) connectClient(ctx context.Context, index int) (etcdClient, error) {
+func (c *etcdCluster) connectClient(ctx context.Context, index int, options ...grpc.DialOption) (etcdClient, error) {
 	tlsConfig, err := c.certificate.ClientConfig()
 	if err != nil {
 		return etcdClient{}, err
@@ -24,6 +25,7 @@ func (c *etcdCluster) connectClient(ctx context.Context, index int) (etcdClient,
 		TLS:                tlsConfig,
 		DialTimeout:        startTimeout,
 		MaxCallSendMsgSize: maxRequestBytes,
+		DialOptions:        options,
 		Logger:             zap.NewNop(),
 	})
 	return etcdClient{client}, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -18,9 +19,17 @@ import (
 
 const (
 	memberCount     = 5       // tolerates two failures, like maskstore's default
-	portsPerMember  = 4       // gRPC, peer, HTTP and metrics
 	maxRequestBytes = 5 << 20 // fits maskstore's largest value
 	startTimeout    = time.Minute
+)
+
+const (
+	clientPortOffset = iota
+	peerPortOffset
+	httpPortOffset
+	metricsPortOffset
+	proxyPortOffset
+	portsPerMember
 )
 
 // tuningFlags are the only flags that differ from etcd's defaults, besides addresses and TLS.
@@ -44,6 +53,9 @@ type etcdCluster struct {
 	members     []*devcluster.Process
 	ports       *devcluster.PortRange
 	certificate transport.TLSInfo
+
+	hasDelayedPeers bool
+	proxies         []net.Listener
 }
 
 // start starts a new cluster in directory. The caller must close it, also after an error.
@@ -58,13 +70,18 @@ func (c *etcdCluster) start(ctx context.Context, directory string, extraFlags []
 	if c.ports, err = devcluster.ReservePorts(memberCount * portsPerMember); err != nil {
 		return err
 	}
+	if c.hasDelayedPeers {
+		if err := c.startPeerProxies(); err != nil {
+			return err
+		}
+	}
 	for index := range memberCount {
 		memberDirectory := filepath.Join(directory, formatMemberName(index))
 		if err := os.Mkdir(memberDirectory, 0o700); err != nil {
 			return err
 		}
 		member := &devcluster.Process{
-			ID: formatMemberName(index), Address: c.formatAddress(index, 0), MonitorAddress: c.formatAddress(index, 3),
+			ID: formatMemberName(index), Address: c.formatAddress(index, clientPortOffset), MonitorAddress: c.formatAddress(index, metricsPortOffset),
 			DataDirectory: filepath.Join(memberDirectory, "data"), LogPath: filepath.Join(memberDirectory, "log"),
 		}
 		c.members = append(c.members, member)
@@ -88,7 +105,20 @@ func (c *etcdCluster) formatAddress(index, portOffset int) string {
 	return fmt.Sprint("127.0.0.1:", c.ports.First+index*portsPerMember+portOffset)
 }
 
-func (c *etcdCluster) formatPeerURL(index int) string { return "https://" + c.formatAddress(index, 1) }
+func (c *etcdCluster) listAddresses(portOffset int) (addresses []string) {
+	for index := range memberCount {
+		addresses = append(addresses, c.formatAddress(index, portOffset))
+	}
+	return addresses
+}
+
+// formatPeerURL returns the URL at which the other members reach a member.
+func (c *etcdCluster) formatPeerURL(index int) string {
+	if c.hasDelayedPeers {
+		return "https://" + c.formatAddress(index, proxyPortOffset)
+	}
+	return "https://" + c.formatAddress(index, peerPortOffset)
+}
 
 func (c *etcdCluster) listMemberArguments(index int) []string {
 	var peers []string
@@ -101,12 +131,12 @@ func (c *etcdCluster) listMemberArguments(index int) []string {
 		"--name=" + member.ID,
 		"--data-dir=" + member.DataDirectory,
 		"--initial-cluster=" + strings.Join(peers, ","),
-		"--listen-peer-urls=" + c.formatPeerURL(index),
+		"--listen-peer-urls=https://" + c.formatAddress(index, peerPortOffset),
 		"--initial-advertise-peer-urls=" + c.formatPeerURL(index),
 		"--listen-client-urls=https://" + member.Address,
 		"--advertise-client-urls=https://" + member.Address,
 		// With HTTP on its own port, gRPC uses its own HTTP/2 server instead of the slower one of net/http.
-		"--listen-client-http-urls=https://" + c.formatAddress(index, 2),
+		"--listen-client-http-urls=https://" + c.formatAddress(index, httpPortOffset),
 		"--listen-metrics-urls=http://" + member.MonitorAddress,
 		"--tls-min-version=TLS1.3",
 	}
@@ -139,6 +169,9 @@ func (c *etcdCluster) close() error {
 	var err error
 	for _, member := range c.members {
 		err = errors.Join(err, member.Kill())
+	}
+	for _, proxy := range c.proxies {
+		err = errors.Join(err, proxy.Close())
 	}
 	c.ports.Release()
 	return err

@@ -35,6 +35,8 @@ type comparison struct {
 	repository      string
 	dataDirectory   string
 	reportDirectory string
+
+	benchmarkEnvironment []string // this process's variables before etcd's are added
 }
 
 // runResult is one run of one system.

@@ -5,14 +5,17 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
+	"strconv"
 	"syscall"
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
+	"pickett.example/maskstore/internal/harness/load"
 	"pickett.example/maskstore/internal/harness/scenario"
 )
 
@@ -50,10 +53,10 @@ func newRootCommand() *cobra.Command {
 			return c.runRounds(command.Context(), command.OutOrStdout())
 		},
 	}
-	root.Flags().IntVar(&c.roundCount, "rounds", 3, "runs of each system in each case")
+	root.PersistentFlags().IntVar(&c.roundCount, "rounds", 3, "runs of each system in each case")
 	root.Flags().StringSliceVar(&c.caseNames, "cases", []string{peakCase, openLoopCase, hotRecordCase}, "`NAMES` of files in scenarios/, without .toml")
 	root.Flags().StringSliceVar(&c.systems, "systems", []string{maskstoreSystem, etcdSystem}, "`NAMES` of the systems to run")
-	root.Flags().StringVar(&c.repository, "repository", "../..", "`DIRECTORY` of the maskstore repository")
+	root.PersistentFlags().StringVar(&c.repository, "repository", "../..", "`DIRECTORY` of the maskstore repository")
 	root.Flags().StringVar(&c.reportDirectory, "reports", "", "also write each run's JSON report to `DIRECTORY`")
 	root.PersistentFlags().StringVar(&c.dataDirectory, "dir", "", "`DIRECTORY` on the disk under test (default the system's temporary directory)")
 	root.PersistentFlags().StringArrayVar(&c.overrides, "set", nil, "override a scenario setting for both systems, as `PATH=VALUE`")
@@ -68,11 +71,8 @@ func newRootCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			// The members inherit these. This process's runtime has already read its own.
-			for name, value := range c.etcdEnvironment {
-				if err := os.Setenv(name, value); err != nil {
-					return err
-				}
+			if err := c.setEtcdEnvironment(); err != nil {
+				return err
 			}
 			result, err := measureEtcd(command.Context(), loaded, c.dataDirectory, c.etcdFlags)
 			if err != nil {
@@ -81,5 +81,35 @@ func newRootCommand() *cobra.Command {
 			return json.NewEncoder(command.OutOrStdout()).Encode(result)
 		},
 	})
+	root.AddCommand(newEditsCommand(&c))
 	return root
+}
+
+func newEditsCommand(c *comparison) *cobra.Command {
+	var options editOptions
+	command := &cobra.Command{
+		Use:   "edits",
+		Short: "Compare Patch with a compare-and-swap loop, when every client adds an entry to one list",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := errors.Join(load.CheckRange("--rounds", c.roundCount, 1, maxRoundCount),
+				load.CheckChoice("--entry-bytes", strconv.Itoa(options.entryBytes), "100", "1000")); err != nil {
+				return err
+			}
+			return c.compareEdits(command.Context(), options, command.OutOrStdout())
+		},
+	}
+	command.Flags().IntVar(&options.entryBytes, "entry-bytes", 100, "the size of an entry: 100 or 1000")
+	command.Flags().BoolVar(&options.hasLocalPeers, "local-peers", false, "give etcd's members no delay to each other")
+	return command
+}
+
+// setEtcdEnvironment sets the variables that the members inherit. This process's runtime has already read its own.
+func (c *comparison) setEtcdEnvironment() error {
+	for name, value := range c.etcdEnvironment {
+		if err := os.Setenv(name, value); err != nil {
+			return err
+		}
+	}
+	return nil
 }
