@@ -60,7 +60,7 @@ func Update(env Environment, record wire.RecordID, change Change) (wire.Version,
 			return version, err
 		}
 		if err := env.Sleep(getUpdateBackoff(readDuration, lossCount, env.Random())); err != nil {
-			return wire.Version{}, outcomeError{register.ErrUnavailable, err}
+			return wire.Version{}, outcomeError{register.ErrUnavailable, blameWriters(err)}
 		}
 	}
 }

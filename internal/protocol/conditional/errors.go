@@ -1,6 +1,7 @@
 package conditional
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,6 +20,14 @@ var (
 	errSlotClosed    = errors.New("the record's version admits no further conditional write; " +
 		`an administrator's "maskstore settle --key KEY" or an unconditional write ends that`)
 )
+
+// blameWriters replaces the text of a timeout that other writers have caused. It returns any other error as it is.
+func blameWriters(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("timed out behind other writers of the record: %w", context.DeadlineExceeded)
+	}
+	return err
+}
 
 // outcomeError gives the failure of one step the outcome of the whole call. The two often differ:
 // a promise that times out leaves the record unchanged, and a read that times out after the value

@@ -219,7 +219,7 @@ func (p *proposal) watchRecord(backoff time.Duration) (outcome, error) {
 			delay = min(backoff, watchInterval)
 		}
 		if err := p.env.Sleep(delay); err != nil {
-			return outcomeOpen, err
+			return outcomeOpen, blameWriters(err)
 		}
 		backoff -= delay
 		result, err := p.checkRecord()

@@ -2,9 +2,6 @@ package conditional
 
 import (
 	"cmp"
-	"context"
-	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -276,8 +273,8 @@ func (e renewingEnvironment) Write(id wire.RecordID, options register.WriteOptio
 func (t *ticket) explainError(outcome, cause error) error {
 	now := t.env.Now()
 	isGroupResponsive := now.Sub(t.answeredAt) <= now.Sub(t.startedAt)/2
-	if !t.order.IsZero() && isGroupResponsive && errors.Is(cause, context.DeadlineExceeded) {
-		cause = fmt.Errorf("timed out behind other writers of the record: %w", context.DeadlineExceeded)
+	if !t.order.IsZero() && isGroupResponsive {
+		cause = blameWriters(cause)
 	}
 	return outcomeError{outcome, cause}
 }
