@@ -57,11 +57,12 @@ type ticket struct {
 	turnCount    uint32
 	lossCount    int
 
+	proposed  wire.Version // by an Update, whose turn can end before its write of the record has
 	lostSlot  wire.Version // of the last proposal
 	hasOutbid bool         // in lostSlot
 
 	startedAt, readAt          time.Time
-	renewedAt                  time.Time // zero until the ticket is sent
+	renewedAt                  time.Time // zero unless the members may have the ticket
 	answeredAt                 time.Time // the end of the last step that succeeded
 	readDuration, stepDuration time.Duration
 }
@@ -87,6 +88,7 @@ func UpdateInTurn(env QueueEnvironment, record wire.RecordID, change Change) (wi
 				return wire.Version{}, err
 			}
 			p := newProposal(t.wrapEnvironment(env), record, current.Version, stored)
+			t.proposed = p.own.Version
 			if isWon, err := t.runProposal(p); err != nil {
 				return wire.Version{}, t.explainError(p.getFailureOutcome(), err)
 			} else if isWon {
@@ -243,6 +245,7 @@ func (t *ticket) sendAnnounce(order wire.Version, lease time.Duration, patch []b
 func (t *ticket) release() {
 	if !t.renewedAt.IsZero() {
 		t.sendAnnounce(t.order, 0, nil)
+		t.renewedAt = time.Time{}
 	}
 }
 
@@ -256,7 +259,12 @@ func (t *ticket) wrapEnvironment(env Environment) Environment { return renewingE
 
 func (e renewingEnvironment) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
 	t, now := e.ticket, e.Now()
-	if t.isFirst && now.Sub(t.renewedAt) > t.getLease()/3 {
+	switch {
+	case !t.isFirst:
+	case options.Version == t.proposed && t.stepDuration < 2*t.readDuration:
+		// An fsync is shorter than a round trip, so the next writer's read will find this write of the record.
+		t.release()
+	case now.Sub(t.renewedAt) > t.getLease()/3:
 		t.renewedAt = now
 		t.sendAnnounce(t.order, t.getLease(), nil)
 	}
