@@ -128,7 +128,7 @@ func init() {
 		{
 			Name: "queue-ignored-by-newcomers", File: ticket,
 			Old: "if t.turnCount > 0 {", New: "if false {",
-			Test: "TestContendersShareTheUpdatesWhateverTheirClocks", IsBeyondSeeds: true,
+			Test: "TestNewcomerDoesNotOvertakeTheQueue", IsBeyondSeeds: true,
 		},
 		{
 			Name: "queue-length-from-liars", File: ticket,

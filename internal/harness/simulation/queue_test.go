@@ -104,3 +104,13 @@ func TestFirstInQueueOutbidsAnAbandonedRoundAtOnce(t *testing.T) {
 	s.waitForResult(c.start(0).progress)
 	s.require(promiseCount == 2, "the call sent %d promises, expected one before it joined the queue and one in its turn", promiseCount)
 }
+
+func TestNewcomerDoesNotOvertakeTheQueue(t *testing.T) {
+	s := newPatchScript(t)
+	waiter := s.newWaiter()
+	newcomer := s.addClient().newQueuedUpdate(s.record).start(0).progress
+	s.runFor(time.Second)
+	s.require(!newcomer.isDone, "the newcomer has finished before the waiting writer")
+	waiter.takeTurn(nil)
+	s.waitForResult(newcomer)
+}
