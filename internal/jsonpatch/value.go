@@ -1,8 +1,9 @@
 package jsonpatch
 
 import (
-	"math/big"
+	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tailscale/hujson"
@@ -60,17 +61,20 @@ func isEqual(a, b hujson.ValueTrimmed) bool {
 }
 
 func areObjectsEqual(a, b *hujson.Object) bool {
+	if len(a.Members) != len(b.Members) {
+		return false
+	}
 	values := make(map[string]hujson.ValueTrimmed, len(a.Members))
 	for _, member := range a.Members {
 		values[member.Name.Value.(hujson.Literal).String()] = member.Value.Value
 	}
-	return len(a.Members) == len(b.Members) && !slices.ContainsFunc(b.Members, func(member hujson.ObjectMember) bool {
+	return !slices.ContainsFunc(b.Members, func(member hujson.ObjectMember) bool {
 		value, isFound := values[member.Name.Value.(hujson.Literal).String()]
 		return !isFound || !isEqual(value, member.Value.Value)
 	})
 }
 
-// normalizeNumber returns one text for all equal numbers. It does not evaluate the exponent, which may be huge.
+// normalizeNumber returns one text for all equal numbers. One whose exponent exceeds 62 bits equals only its own text.
 func normalizeNumber(text string) string {
 	mantissa, exponentText, _ := strings.Cut(strings.ToLower(text), "e")
 	magnitude, isNegative := strings.CutPrefix(mantissa, "-")
@@ -79,12 +83,13 @@ func normalizeNumber(text string) string {
 	if digits == "" {
 		return "0"
 	}
-	exponent := big.NewInt(int64(len(digits) - len(fraction)))
-	if written, isValid := new(big.Int).SetString(exponentText, 10); isValid {
-		exponent.Add(exponent, written)
+	exponent, err := strconv.ParseInt(cmp.Or(exponentText, "0"), 10, 62)
+	if err != nil {
+		return "unnormalized " + text
 	}
+	exponent += int64(len(digits) - len(fraction))
 	if isNegative {
 		digits = "-" + digits
 	}
-	return strings.TrimRight(digits, "0") + "e" + exponent.String()
+	return strings.TrimRight(digits, "0") + "e" + strconv.FormatInt(exponent, 10)
 }

@@ -62,6 +62,10 @@ type batchDocument struct {
 }
 
 func (d batchDocument) Apply(encoded []byte) uint16 {
+	// Another client has encoded it, and its defect must not crash every proposer.
+	if len(encoded) == 0 || len(encoded) <= int(encoded[0]) {
+		return uint16(jsonpatch.NewRefusal(jsonpatch.Malformed, 0))
+	}
 	patchOffset := 1 + int(encoded[0])
 	patch, err := jsonpatch.Parse(encoded[patchOffset:])
 	if err != nil {

@@ -1,0 +1,16 @@
+package records
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/jsonpatch"
+)
+
+func TestTruncatedAnnouncementIsRefused(t *testing.T) {
+	document := batchDocument{document: NewDocument(Record{})}
+	for _, encoded := range []string{"", "\x01", "\x05ward", "\x04ward"} {
+		if reason := jsonpatch.Refusal(document.Apply([]byte(encoded))).GetReason(); reason != jsonpatch.Malformed {
+			t.Errorf("%q is refused for reason %d, expected %d", encoded, reason, jsonpatch.Malformed)
+		}
+	}
+}
