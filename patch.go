@@ -26,7 +26,8 @@ const MaxPatchOperations = jsonpatch.MaxOperationCount
 //	ErrInvalidPatch   the patch is malformed, or lacks a test
 //	ErrValueTooLarge  the patch, or the value after one of its operations, exceeds MaxValueBytes
 //
-// After ErrOutcomeUnknown it may or may not take effect. Read the record before you repeat it.
+// After ErrOutcomeUnknown it may take effect, even after a read that does not show it. Repeat only a
+// patch that is harmless to apply twice, such as one that adds an object member named by the entry's ID.
 func (c *Client) Patch(ctx context.Context, key string, patch []byte) (Version, error) {
 	if err := ValidateKey(key); err != nil {
 		return Version{}, err

@@ -20,7 +20,7 @@ if [ "$status" != 204 ] && [ "$status" != 412 ]; then
 fi
 
 # Appends a JSON value to the list, and keeps whatever other writers add at the same time.
-# After status 504 the patch may still take effect, so read the list before you repeat it.
+# After status 504 the patch may still take effect, so repeating it can add the value twice.
 add_allergy() {
 	call_gateway --fail-with-body --request PATCH --header 'Content-Type: application/json-patch+json' \
 		--data '[{"op":"add","path":"/allergies/-","value":'"$1"'}]' "$record_url"

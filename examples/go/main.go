@@ -56,7 +56,7 @@ func runExample(ctx context.Context, configPath string) error {
 	return err
 }
 
-// addAllergy loses no concurrent edit. After ErrOutcomeUnknown, read the list before you repeat it.
+// addAllergy loses no concurrent edit. After ErrOutcomeUnknown, repeating it can add the allergy twice.
 func addAllergy(ctx context.Context, client *maskstore.Client, key, allergy string) error {
 	patch, err := json.Marshal([]map[string]any{{"op": "add", "path": "/allergies/-", "value": allergy}})
 	if err != nil {

@@ -86,6 +86,11 @@ func init() {
 			Test: "TestProposedBatchIsNoOutcome", IsBeyondSeeds: true,
 		},
 		{
+			Name: "patch-unvouched-receipt-kind", File: messages,
+			Old: "byte(kindProposedReceipt)}", New: "message[0]}",
+			Test: "TestLiarCannotVoidAReceiptByItsKind", IsBeyondSeeds: true,
+		},
+		{
 			Name: "patch-without-stored-receipt", File: messages,
 			Old: "return c.isAvailable(replies), err", New: "return len(replies) >= 0, err",
 			Test: "TestBatchNeedsAStoredReceipt", IsBeyondSeeds: true,

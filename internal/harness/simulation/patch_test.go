@@ -280,3 +280,21 @@ func TestBatchNeedsAStoredReceipt(t *testing.T) {
 	s.requireAlone()
 	waiter.takeTurn(nil)
 }
+
+func TestLiarCannotVoidAReceiptByItsKind(t *testing.T) {
+	s := newScript(t)
+	s.write()
+	waiter := s.newWaiter()
+	s.newLeader().runUntilStep(stepAccept).runUntilStep(stepReadPromise).host.stop()
+	s.newProposer(s.record.floor).requireResult(conditional.ErrConflict)
+	alterReply, replyCounts := waiter.call.alterReply, map[*wire.Request]int{}
+	waiter.call.alterReply = func(request *wire.Request, reply *wire.Reply) {
+		alterReply(request, reply)
+		replyCounts[request]++
+		if replyCounts[request] == s.thresholds.Vouch && len(reply.Queue.Receipts) > 0 {
+			reply.Queue.Receipts[0][0] = 0xff // This reply casts the deciding vote.
+		}
+	}
+	completed := s.record.floor
+	s.requireVersion(waiter.takeTurn(nil), completed)
+}

@@ -55,6 +55,8 @@ func (c *patchCall) sendCollect(lowest wire.Version) Broadcast {
 // addReceipts keeps the receipts that the replies to a Collect vouch for.
 func (c *patchCall) addReceipts(replies []*wire.Reply) {
 	for _, message := range c.listVouched(replies, getReceipts, getContent) {
+		// Nobody has vouched for the kind, and this copy may be a liar's.
+		message = append([]byte{byte(kindProposedReceipt)}, message[1:]...)
 		if r, isValid := decodeReceipt(message); isValid {
 			c.receipts[taggedWinner{getSlot(r.Version), getProposalID(r.Version)}] = r
 		}
