@@ -1,0 +1,77 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// In these scripts the administrator's commands erase the log entry of a batch whose value stays.
+
+func TestPatchThatSettleKeepsIsNotAppliedAgain(t *testing.T) {
+	for name, writeMore := range map[string]func(*script){
+		"no later write":            func(*script) {},
+		"a later conditional write": func(s *script) { s.extendChain(1) },
+		"a blind write":             func(s *script) { s.write() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.writeToAll()
+			waiter := s.newWaiter()
+			leader := s.newLeader().runUntilStep(stepAccept)
+			s.interruptLink(dropMessage, link{from: leader.host, to: slices.Concat(s.lagging, s.liars, s.holders[2:])})
+			leader.resume("")
+			s.runFor(time.Second)
+			leader.host.stop()
+			s.restartWithoutTwoServers(leader.progress.record)
+			proposed, isChosen := s.record.batches[0], false
+			s.require(slices.Contains(proposed.calls, waiter.call), "the batch lacks the waiting patch")
+			s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
+				for _, candidate := range dispute.Candidates {
+					if candidate.Version == proposed.version {
+						isChosen = true
+						return bytes.Clone(candidate.Value)
+					}
+				}
+				return nil
+			}, leader.progress.record.id))
+			s.require(isChosen, "settle did not offer %v", proposed.version)
+			writeMore(s)
+			waiter.takeTurn(register.ErrOutcomeUnknown)
+			s.replayAnnouncement(waiter)
+			s.requireAlone()
+		})
+	}
+}
+
+// The patch is safe only because recover waits for longer than the default deadline, and than any lease.
+func TestPatchWithTheDefaultDeadlineDoesNotOutlastARecovery(t *testing.T) {
+	const defaultTimeout = 10 * time.Second
+	s := newConditionalScript(t)
+	s.writeToAll()
+	waiter := s.newWaiter()
+	waiter.deadline = waiter.host.Now() + defaultTimeout
+	_, accepted := conditional.GetPairIDs(s.record.id, s.record.floor)
+	s.addRule(dropMessage, func(m message) bool {
+		return slices.Contains(s.lagging, m.server) && (m.request.Record == accepted || m.request.Kind == wire.KindReceipt)
+	})
+	decided := s.newLeader().requireResult(nil)
+	s.runFor(100 * time.Millisecond)
+
+	wipeDisks(s.holders...)
+	s.startLying(imitateNewest, imitateNewest)
+	s.removeAllRules()
+	s.forgetLostWrites()
+	_, err := s.runRecover(repair.RecoverOptions{})
+	s.require(err == nil && s.record.hasLostWrite, "recover returned %v, expected it to succeed and lose the log", err)
+	s.requireRead(decided)
+	s.requireAlone()
+	waiter.takeTurn(register.ErrOutcomeUnknown)
+	s.require(s.countDecisions(waiter) == 1, "%d writes decided the patch, expected 1", s.countDecisions(waiter))
+}
