@@ -57,7 +57,7 @@ Except where a test is named, these were checked by reading.
 
 - `checkPatches` is skipped for a record that has lost a write, as its history is. That is why no seed shows finding 6.
 - It does not count a batch whose value `settle` stores again. The new script covers that case.
-- It excuses `ErrReceiptLost` always, and any error after a fence. That hid finding 5. It cannot hide a wrong result, because the patch's effects are still counted.
+- It excuses `ErrReceiptLost` always, and any error after a fence. So no seed could report finding 5. It cannot hide a wrong result, because the patch's effects are still counted.
 - The soak on real processes excuses only the failures of callers that it crashes.
 - The chain fence's test in `hasEntriesSince` and the rules of `internal/jsonpatch` had no mutation. `internal/harness/mutation/patch_limits.go` adds five, and each is caught.
   The two checks for a record or a log in an unexpected chain, in `resolveEndedRange` and `announcePatch`, still have none.
