@@ -124,6 +124,10 @@ Of the test names of 10a8415, 13 were gone before `ErrNotSent` was deleted, and 
 | Operations of revoked workstations are not measured | An exception, accepted. It covers only operations that end after their site's revocation began. They stay in the history, and at least one must fail. |
 | `normal_within` | New. It needs five normal seconds in a row and no later failure, but ignores a later slow second. Only the limit on the worst second covers that. |
 | The upgrade tests | Stricter: the same assertions, for both releases |
+| A simulated server runs maintenance once its disk has space again (7bc462a) | Accepted. A real server's loop runs it whether or not anything was written, so the simulator was wrong. |
+| The first search for a linearization orders each version's reads (2dfe2c5) | Accepted. It only removes paths: each step must still pass the same specification, and the full search follows a failure. |
+| A burst's crashing writers use the message-level link (fd3c102) | Accepted. They are the fault, and more of their Stores now arrive. |
+| A firewall in front of all servers ends with the faults | A narrower fault. With it and b+1 stopped servers, a client can take a minute to find TLS, which [targets.md](targets.md) lists. |
 
 ## What the simulator still allows
 
