@@ -38,7 +38,7 @@ imports share one slot, so no range includes it; a blind write does not stop a s
 
 ## The library
 
-`evanphx/json-patch` parses and encodes the document for each patch, and drops its whitespace. I read but did not time it. `tailscale/hujson` edits one tree and keeps the text, but
+The interface of `evanphx/json-patch` takes and returns the whole text for each patch. I did not try it. `tailscale/hujson` edits one tree and keeps the text, but
 it compares numbers as floats, fails a test of null, appends at an index past the end, and leaves a trailing comma after some removals. The fuzz test's seeds found the last. The wrapper corrects them.
 
 ## What each change gained
@@ -73,6 +73,7 @@ The last two rows are single runs on a busy machine. So 200 callers of `Update` 
 | Check | Result |
 |---|---|
 | 50,000 seeds with patches | 138,275 applied and 178,477 refused patches, 35,470 decided by another caller's write, 23,225 announced twice; no wrong answer |
+| 20,000 further seeds, after the last change to the protocol | No violation and no stall |
 | Stalls | One of those seeds, and one of an earlier 15,723, stalled in the campaign but passed alone. Both builds had the engine's stale timer, which reaches another run through the pool of executions. I did not prove that it was the cause. |
 | Porcupine's step limit | Nine of the 15,723 exceeded it, with about 15 concurrent reads. They pass now that the first search orders the reads of one version. |
 | Five minutes on real processes, 82 faults | 62,182 patches beside 6,813 conditional writes of release 0.2.0 and 3,533 crashing callers; no violation, and no failure of another caller |
