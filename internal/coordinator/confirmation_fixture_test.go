@@ -30,6 +30,8 @@ type fixture struct {
 	*Coordinator
 	t     *testing.T
 	polls chan poll
+	// handleRepeat, if set, replaces every link's Repeat.
+	handleRepeat func(rpc.Repetition) (nextAt time.Duration)
 }
 
 // poll is an Exchange that a mock server has received.
@@ -44,20 +46,27 @@ type mockLink struct {
 	rpc.Link
 	server   cluster.Server
 	receiver rpc.Receiver
-	polls    chan<- poll
+	fixture  *fixture
 }
 
 func (l *mockLink) Send(request *wire.Request, attempt rpc.Attempt) error {
 	reply := wire.Reply{Kind: request.Kind, ID: attempt.ID, Map: request.Map, Control: &wire.ControlReply{}}
-	l.polls <- poll{l.server, l.receiver, reply}
+	l.fixture.polls <- poll{l.server, l.receiver, reply}
 	return nil
 }
 
-func (*mockLink) Repeat(uint64, time.Duration, rpc.Repetition) time.Duration { return 0 }
-func (*mockLink) State() rpc.LinkState                                       { return rpc.LinkLossy }
-func (*mockLink) Flush()                                                     {}
-func (*mockLink) Abort(error)                                                {}
-func (*mockLink) Close(context.Context)                                      {}
+func (l *mockLink) Repeat(_ uint64, _ time.Duration, repetition rpc.Repetition) (nextAt time.Duration) {
+	if l.fixture.handleRepeat == nil {
+		return 0
+	}
+	return l.fixture.handleRepeat(repetition)
+}
+
+func (*mockLink) Connect()              {}
+func (*mockLink) State() rpc.LinkState  { return rpc.LinkLossy }
+func (*mockLink) Flush()                {}
+func (*mockLink) Abort(error)           {}
+func (*mockLink) Close(context.Context) {}
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, polls: make(chan poll, 1000)}
@@ -75,7 +84,7 @@ func newFixture(t *testing.T) *fixture {
 		Store: store, Clock: clock.System{}, Random: rand.Uint64, Logger: logger,
 		Go: func(task func()) { task() }, Yield: func(resume func()) { resume() },
 		NewLink: func(server cluster.Server, receiver rpc.Receiver) rpc.Link {
-			return &mockLink{server: server, receiver: receiver, polls: f.polls}
+			return &mockLink{server: server, receiver: receiver, fixture: f}
 		},
 	})
 	t.Cleanup(func() {

@@ -57,3 +57,21 @@ func TestDuplicateAndVeryLateRepliesAreNoFlood(t *testing.T) {
 		mustExchange(t, peer, newRead(2*maxUnpaidCost))
 	}
 }
+
+func TestReplyInReadsOfOneByteCausesBoundedWork(t *testing.T) {
+	var budget inputBudget
+	for readCount := 1; readCount <= 10_000; readCount++ {
+		if budget.addInput(1, 0); budget.settleBatch(readCount) {
+			return
+		}
+	}
+	t.Error("the budget is not exhausted after 10,000 reads of one byte")
+}
+
+func TestManySmallRepliesAreNoFlood(t *testing.T) {
+	t.Parallel()
+	peer := newTestPeer(t, startServer(t, transportserver.ListenerOptions{}).address, nil)
+	for range 500 {
+		mustExchange(t, peer, newRead(0))
+	}
+}
