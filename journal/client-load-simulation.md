@@ -76,78 +76,4 @@ cookies while all others are down (27 a minute). At 3.5 times the rate of a 2 Mb
 
 ## Each timer and threshold
 
-Each row was disabled alone, with `go build -overlay`. Figures are from the first seed that fails. `TestTransport` is omitted from the names of the simulator's scripts.
-
-| Timer, threshold or rule | Fails without it | With, and without |
-|---|---|---|
-| `tickInterval` | `TestBlockedPathFallsBackToTLSAndReturns` | |
-| `busyDemand`, `busyInterval` | `TestBusyRouteUsesTLSUntilItIsIdle` | |
-| `idleTime` | `TestBlockedPathFallsBackToTLSAndReturns`, `KeepsAConnectionOnlyForLargeValues` | |
-| A large value counts as busy. | `KeepsAConnectionOnlyForLargeValues` | 10 dials, 30 |
-| A connection closes once it has brought a cookie. | The same | 2 open, 39 |
-| One background dial | `BoundsTheDialsOfAClientWithoutCookies` | 1 at once, 60 |
-| n required dials | The same | 68 in an outage, 329 |
-| `requiredDialInterval` | The same | A read after the outage takes 0.05 s, or fails. |
-| `slowDialTime` | The same | 28 dials, 61 |
-| `wantedUntil` | The same, and `ChecksACorrectMemberAmongStoppedOnes` | |
-| `unlimitedDialCount` | `LetsAnAgentDialAllServersAtOnce` | 0 of 20 running servers unheard after 1 s, 15 |
-| `checkDialInterval` | `TestRevokedClientRarelyDials` | |
-| A budget of its own for rejected cookies | `ReplacesAllCookiesAfterAnOutage` | The write takes 0.3 s, or fails. |
-| Tokens for an operation that has replies | `ChecksACorrectMemberAmongStoppedOnes` | At most 5 s, or it fails. |
-| `recheckInterval` for rejected cookies | `RarelyDialsLiarsWhileItStalls` | 27 dials, 43 |
-| `misbehaviorBackoff` | The same | 36 dials, 131 |
-| `minBackoff`, `maxBackoff` | `TestBackoffLimitsDials` | |
-| An eviction causes no backoff. | `ReconnectsAtOnceAfterAnEviction` | 0.05 s, 2.8 |
-| A failed check fails the waiting requests. | `TestStoppedServerIsNamedAndNotTakenForAFirewall` | |
-| A probe accompanies a dial. | `TestRejectedProbesEndWithoutRequests` | |
-| `checkInterval` | `TestTroubleDoesNotMultiplyTheLoad` | 1.22 times in an outage, 2.00 |
-| `minProbeTimeout` | `DoesNotCheckAClusterThatIsOnlySlow` | 0 dials, 3 |
-| A probe waits twice as long as its handshake. | `TestProbeAfterASlowHandshakeWaitsLonger` | |
-| b+1 bad paths move all routes to TLS. | `LeavesABlockedNetworkAndReturns` | Another group's read takes 0.04 s, or 1.6. |
-| One answered probe tests all routes; `Maintain` probes | The same | 0 requests over TLS; 145; 4 |
-| `Maintain` looks up a silent server. | `TestMaintenanceFollowsTheHostNameOfASilentServer` | |
-| `renewalInterval` | `RenewsCookiesDailyAndNoMoreOften` | |
-| `minCookieLifetime` | The same | A liar's lifetime of 0 divides by zero. |
-| `maxUnpaidCost` | `TestFloodClosesTheConnectionAfterBoundedWork` | |
-| `maxUnsentBytes` | `TestPausedServerFillsBoundedQueue` does not end. | |
-| `maxWindowCount` | `TestBurstBeyondTheWindowMovesToTLS` | |
-| `maxWindowBytes` | `MovesABurstOfLargeDatagramsToTLS` | 3 messages for each member, 17 |
-| `congestionDelay`, `congestedWindowCount` | `ShrinksItsWindowBehindAFullLink` | A backlog of 0.3 s, 2.2 |
-| `limitTime`, `smallMessageBytes` | `MovesLargeValuesOffAShortQueue` | A write of 20 KB takes 0.65 s, or 6.1. |
-| That limit is saved. | The same | 0.20 s in the next process, 0.65 |
-| `timePerByte` | `DoesNotRepeatWhatWaitsInItsOwnQueue` | 2 repetitions, 33 |
-| Arriving replies postpone a repetition. | The same | 2 repetitions, 7 |
-| A delay frame postpones a repetition. | `TestDelayFramePostponesRepetition` | |
-| A repeated Store brings its Commit. | `TestCommitIsRepeatedAfterItsLostStore` | |
-| A successful repetition earns two. | `CompletesWritesOnAllMembersDespiteLoss` | At 5% loss the slowest write takes 0.1 s, or 2.2. |
-| A finished write repeats its Stores. | The same | 0 of 1,000 copies missing, 82 |
-| `StallTime` | `MovesLargeValuesOffAShortQueue`, `FetchesANewMapOnce` | |
-| `maxRepeatTimeout` | `ChecksAServerWithAStaleEstimate` | The write takes 1.4 s, or fails. |
-| An expiring operation starts a check. | `DetectsABlockedNetworkDespiteShortDeadlines` | 0.02 s, 2.8 |
-| `retryCapacity`, `retryCapacityPerOperation`, `retryRefillInterval`, `budgetPollInterval` | `TestRetriesAreBudgetedAndResumeAfterAnOutage` | |
-| `retryRefillPause` | `TestTroubleDoesNotMultiplyTheLoad` | 1.22 times in an outage, 1.99 |
-| A successful retry earns two. | `RetriesAWaitingOperationSoonAfterAnOutage` | 20 writes finish in 1 s, or 20. |
-| An overdraft forgives the last one. | `TestConcurrentOverdraftsLeaveOnlyOneDebt` | |
-| One exchange at a time | `FetchesANewMapOnce` | 1 exchange, 13 |
-| Up to b refusals of the map are ignored. | The same | 0 exchanges with liars, 41 |
-| They count from the first retry. | `FetchesAMapThatFewMembersHave` | |
-| `minExchangeInterval` | `RarelyAsksForMapsThatDoNotExist` | 7 exchanges, 17 |
-| `invalidExchangeInterval` | `TestInvalidMapsAreFetchedRarely` | |
-| `accusationInterval` | `TestTroubleDoesNotMultiplyTheLoad` | 1.38 times with forgers, 1.65 |
-
-No test fails without the following. The last column is from reading the code, unless it has a figure.
-
-| Timer, threshold or rule | What it does |
-|---|---|
-| `maxRepeatCount` | With b silent liars, 1.05 times the healthy packets instead of 1.32 |
-| An idle client's deposit for a waiting retry | Of the operations that wait when an outage ends, 0.6 to 0.9 fail instead of 1.9 to 4.8. Three seeds had hidden that, and it was deleted for a while. |
-| No renewal while checks fail | 3.0 dials in an outage's first minute instead of 4.0 |
-| `maxTransmissionCount`, `maxReplyDatagramCount`, `retirementTime`, the limit of 1 s on a server's Store time | They bound the memory, CPU time or waiting that a liar can cause. |
-| `followUpTime` | Without it, a tick that falls just after a reply discards the follow-ups. |
-| `lateReplyTime` | It matters only behind a queue of over 1 s. |
-| The reports of queueing are muted after a delay frame. | It matters only under admission control. |
-| `largeLossInterval`, and the limit at a stalled operation's first large loss | Each suffices without the other. |
-| Faulty servers take turns in the dialer's queue. | 6,000 seeds had no stall without it. |
-| `recheckInterval` for probes | No figure changed. It lets several silent members share the tokens for checks. |
-
-`minClockCorrection`, `initialStoreTime`, `stableLifetime` and `minEstimateTime` failed no test either, and were deleted.
+[client-thresholds.md](client-thresholds.md) lists them, with the test or measurement that fails without each.

@@ -66,10 +66,11 @@ func (f *fixture) loadCookies(isUsable bool) {
 	var routes []transportclient.SavedRoute
 	for index, server := range f.Map().Servers {
 		expiresAt := f.transport.GetWallTime() + time.Duration(1+index)*time.Minute
-		routes = append(routes, transportclient.SavedRoute{Server: server, IsUsable: isUsable, Grant: &transportclient.Grant{
+		grant := &transportclient.Grant{
 			ClientSerial: f.options.Credentials.Identity().Serial, Revision: wire.OldestRevision,
 			RenewAt: expiresAt, ExpiresAt: expiresAt,
-		}})
+		}
+		routes = append(routes, transportclient.SavedRoute{Server: server, IsUsable: isUsable, Grant: grant})
 	}
 	f.transport.LoadRoutes(routes)
 	for _, server := range f.Map().Servers {

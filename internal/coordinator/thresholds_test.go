@@ -158,15 +158,15 @@ func TestWaitUntilConnectedDialsEveryServerOfALargeCluster(t *testing.T) {
 	runWithSimulatedTime(t, func(f *fixture) {
 		var servers []cluster.Server
 		for index := range serverCount {
-			id := fmt.Sprint("s", index)
-			servers = append(servers, cluster.Server{ID: id, Site: fmt.Sprint("site", index%siteCount), Address: id + ":1"})
+			id, site := fmt.Sprint("s", index), fmt.Sprint("site", index%siteCount)
+			servers = append(servers, cluster.Server{ID: id, Site: site, Address: id + ":1"})
 		}
 		f.options.Store = cluster.NewMemoryStore(f.signMap(f.Map().NewSuccessor(servers, nil)))
 		f.options.Dialer = newRefusingDialer(400 * time.Millisecond)
 		c := f.openCoordinator()
 		defer c.Close()
-		report := fmt.Sprint(c.WaitUntilConnected(f.t.Context()))
-		expectBetween(f.t, "the count of dialed servers", strings.Count(report, errRefused.Error()), serverCount, serverCount)
+		dialedCount := strings.Count(fmt.Sprint(c.WaitUntilConnected(f.t.Context())), errRefused.Error())
+		expectBetween(f.t, "the count of dialed servers", dialedCount, serverCount, serverCount)
 	})
 }
 

@@ -109,7 +109,8 @@ func TestSomeReadsCommitASupersededVersion(t *testing.T) {
 		}
 	}
 	f.readAtIntervals(readCount, time.Second)
-	expectBetween(t, "the count of each member's Commits", f.requestCounts[wire.KindCommit]/len(f.links), 5, readCount/4)
+	commitCount := f.requestCounts[wire.KindCommit] / len(f.links)
+	expectBetween(t, "the count of each member's Commits", commitCount, 5, readCount/4)
 }
 
 func TestSuspectStaysOneThroughAPauseAndThroughABurst(t *testing.T) {
@@ -228,7 +229,9 @@ func TestReadsThatWouldExpireAreNotSentAlthoughNoneSucceeds(t *testing.T) {
 }
 
 func TestShortDeadlineSufficesAgainAfterASlowPeriod(t *testing.T) {
-	expireRead := func(f *fixture) { requireErrors(t, f.waitFor(f.startRead(time.Millisecond)), context.DeadlineExceeded) }
+	expireRead := func(f *fixture) {
+		requireErrors(t, f.waitFor(f.startRead(time.Millisecond)), context.DeadlineExceeded)
+	}
 	for _, isBusy := range []bool{false, true} {
 		f := newFixture(t, DefaultLimits)
 		f.alterAllLinks(func(*wire.Request, *wire.Reply) time.Duration { return 40 * time.Millisecond })

@@ -8,7 +8,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/register"
 )
 
-// Each of these tests fails without some timer or threshold of the client. journal/client-load-simulation.md says which.
+// Each of these tests fails without some timer or threshold of the client. journal/client-thresholds.md says which.
 
 func TestTransportChecksACorrectMemberAmongStoppedOnes(t *testing.T) {
 	for _, action := range []linkAction{dropMessage, refuseMessage} {

@@ -66,7 +66,9 @@ func newScriptedFixture(t *testing.T) *scriptedFixture {
 			ClientSerial: clientCredentials.Identity().Serial, RenewAt: f.now, ExpiresAt: f.now + time.Hour,
 		}
 		f.servers = append(f.servers, s)
-		routes = append(routes, SavedRoute{Server: s.description, Grant: grant, RoundTrip: scriptedRoundTrip, IsUsable: true})
+		routes = append(routes, SavedRoute{
+			Server: s.description, Grant: grant, RoundTrip: scriptedRoundTrip, IsUsable: true,
+		})
 	}
 	f.client.LoadRoutes(routes)
 	for _, s := range f.servers {

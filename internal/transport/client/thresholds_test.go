@@ -121,9 +121,9 @@ func TestAnnouncedDelayIsNotReportedAsQueueing(t *testing.T) {
 
 func TestLargeLossesMoveLargeValuesToTLS(t *testing.T) {
 	for name, test := range map[string]struct {
-		serverCount       int
-		stallTime         time.Duration
-		expectedDialCount int
+		serverCount int
+		stallTime   time.Duration
+		dialCount   int
 	}{
 		"b servers":           {1, noStall, 0},
 		"b+1 servers":         {2, noStall, 1},
@@ -139,7 +139,7 @@ func TestLargeLossesMoveLargeValuesToTLS(t *testing.T) {
 		f.runFor(100 * time.Millisecond)
 		other := f.servers[5]
 		other.startRequest(newStore(20_000), time.Second, noStall)
-		f.expectBetween("the dial count after losses for "+name, other.dialCount, test.expectedDialCount, test.expectedDialCount)
+		f.expectBetween("the dial count after losses for "+name, other.dialCount, test.dialCount, test.dialCount)
 	}
 }
 
@@ -207,7 +207,8 @@ func TestRetiredConnectionClosesAlthoughAReplyIsWithheld(t *testing.T) {
 		wasClosed := retired.HasFailed()
 		time.Sleep(5 * time.Minute)
 		if wasClosed || !retired.HasFailed() {
-			t.Errorf("HasFailed is %t after 30 s and %t after 5 minutes, expected false and true", wasClosed, retired.HasFailed())
+			t.Errorf("HasFailed is %t after 30 s and %t after 5 minutes, expected false and true",
+				wasClosed, retired.HasFailed())
 		}
 	})
 }
