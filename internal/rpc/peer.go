@@ -126,7 +126,7 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 }
 
 // Health takes no lock.
-func (p *Peer) Health() Health { return p.health.getHealth(p.Link.State()) }
+func (p *Peer) Health() Health { return p.health.getHealth(p.State()) }
 
 // Close transmits what is queued until ctx ends, closes the Link, and returns after the last ReplyHandler call.
 func (p *Peer) Close(ctx context.Context) {

@@ -88,7 +88,7 @@ func (p *Peer) checkTimeouts() {
 			delay = min(delay, silenceEnd-now)
 		} else {
 			p.silentSince = 0
-			p.Link.Abort(errSilentConnection)
+			p.Abort(errSilentConnection)
 		}
 	}
 	if p.calls.getCount() > 0 || p.silentSince != 0 {
