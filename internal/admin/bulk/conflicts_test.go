@@ -308,3 +308,25 @@ func TestEntryOfTheFirstReleaseIsReportedOnceItsResourceLeaves(t *testing.T) {
 	c.checkConflicts(c.newImport("north", moved, formatAllergy("b", 1, "soy")).markComplete())
 	c.checkLists("", "latex soy", "", "egg")
 }
+
+func TestResumedMoveDoesNotRevertALaterDeletion(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+	deletion := c.newImport("north") // the newest export, although its date precedes that of the move
+	move := c.newImport("north", formatAllergy("a", 1, "latex"))
+	c.addDeletions(&deletion, "a")
+	move.Concurrency = 1
+	newShard := fmt.Sprint("/ledger/", plan.GetShard(formatKey(1)))
+	c.memory.interceptWrite = func(key string, write func() error) error {
+		if strings.HasSuffix(key, newShard) {
+			return errKilled
+		}
+		return write()
+	}
+	c.checkError(move, errKilled)
+	c.memory.interceptWrite = nil
+	c.checkLists("", "")
+	c.checkConflicts(deletion, ReasonInterruptedImport)
+	c.checkConflicts(move, unordered)
+	c.checkLists("", "")
+}

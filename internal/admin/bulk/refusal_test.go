@@ -15,14 +15,10 @@ func TestPartialExportIsRefused(t *testing.T) {
 	c.checkConflicts(c.newImport("north", latex, formatAllergy("b", 1, "penicillin")).markComplete())
 	c.checkRefusal(c.newImport("north", latex, partialOutcome).markComplete(), "the export is partial")
 	c.checkRefusal(c.newImport("north", latex, partialOutcome), "the export is partial")
-	c.checkRefusal(
-		c.newImport(
-			"north",
-			latex,
-			`{"resourceType":"OperationOutcome","issue":[{"severity":"warning","code":"incomplete"}]}`,
-		),
-		"partial",
-	)
+	for _, code := range []string{"incomplete", "timeout", "too-costly", "throttled", "suppressed"} {
+		warning := fmt.Sprintf(`{"resourceType":"OperationOutcome","issue":[{"severity":"warning","code":%q}]}`, code)
+		c.checkRefusal(c.newImport("north", latex, warning), "the export is partial")
+	}
 	c.checkRefusal(
 		c.newImport("north", `{"meta":{"tag":[{"code":"SUBSETTED"}]},`+formatAllergy("a", 0, "")[1:]),
 		"SUBSETTED",

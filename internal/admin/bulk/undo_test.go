@@ -279,3 +279,24 @@ func TestUndoCommand(t *testing.T) {
 	r.checkCommand("import --source north --take-source lines", 0, "1 updated")
 	c.checkLists("amoxicillin peanut", "latex sulfa")
 }
+
+func TestEntryOfTheFirstReleaseIsReportedAgainAfterAnUndo(t *testing.T) {
+	for _, isResolved := range []bool{false, true} {
+		c := newMemoryCluster(t)
+		moved := formatAllergy("a", 1, "latex")
+		c.storeLegacyList(0, formatAllergy("a", 0, "latex"))
+		c.storeLegacyList(1, moved)
+		c.storeLegacyList(2, formatAllergy("b", 2, "soy")) // the source has removed b
+		adoption := c.newImport("north", moved).markComplete()
+		c.checkConflicts(adoption, unknownHistory, unknownHistory)
+		if isResolved {
+			c.resolveAll(merge.TakeSource)
+			c.checkUndo("north-2", 2)
+		}
+		c.checkUndo("north-1", 0)
+		c.checkLists("latex", "latex", "soy")
+		c.checkConflicts(adoption, unknownHistory, unknownHistory)
+		c.resolveAll(merge.TakeSource)
+		c.checkLists("", "latex", "")
+	}
+}

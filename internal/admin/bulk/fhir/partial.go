@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 var errSubsetted = errors.New(
 	"the resource is tagged SUBSETTED, so it lacks elements; export it without _elements or _summary",
 )
+
+// partialIssueCodes are the codes of R4's IssueType which mean, at any severity, that results may be missing.
+var partialIssueCodes = []string{"incomplete", "timeout", "too-costly", "throttled", "suppressed"}
 
 // checkCompleteness refuses a line by which a server says that its export lacks resources or elements.
 // isStored means that the resource would be written to a list.
@@ -31,7 +35,7 @@ func checkIssues(outcome object) error {
 	for _, element := range splitArray(outcome.getValue("issue")) {
 		issue := splitObject(element)
 		severity, code := issue.getString("severity"), issue.getString("code")
-		if severity == "error" || severity == "fatal" || code == "incomplete" {
+		if severity == "error" || severity == "fatal" || slices.Contains(partialIssueCodes, code) {
 			details := cmp.Or(issue.getString("diagnostics"), splitObject(issue.getValue("details")).getString("text"))
 			return fmt.Errorf(
 				"the export is partial: its OperationOutcome has the severity %.16q and the code %.32q: %.200q; "+

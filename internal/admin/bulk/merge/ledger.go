@@ -150,6 +150,9 @@ func (l Ledger) CommitIntent() Ledger {
 	committed.Rows, committed.LastWriteID, committed.Intents = maps.Clone(l.Rows), intent.WriteID, nil
 	for _, base := range intent.Bases {
 		row := committed.Rows[base.Name]
+		if len(row.History) == 0 && base.Digest.IsZero() { // an undo has cleared the History
+			continue
+		}
 		row.History = append(slices.Clone(row.History), Revision{intent.WriteID, base.Digest})
 		if len(row.History) > maxRevisionCount {
 			row.History[0].Base = unknownBase

@@ -48,9 +48,9 @@ func (m *merger) adoptLegacyEntries() {
 // have in this list. That release recorded no source, so the entry may also be another source's or a client's.
 func (m *merger) checkLegacyEntries() {
 	for name, row := range m.rows {
-		isUnedited := m.provenance.IsImported
 		// A complete export also omits every entry that a client has added.
-		if !row.IsLegacy || row.State.Presence == NeverSeen || row.State.Presence == Omitted && !isUnedited {
+		mayBelongToClient := !m.provenance.IsImported && m.getMarkedEntry(name) == nil
+		if !row.IsLegacy || row.State.Presence == NeverSeen || row.State.Presence == Omitted && mayBelongToClient {
 			continue
 		}
 		if row.State.Presence != Present && len(row.History) == 0 && m.findEntry(newRemoval(name)) != nil {

@@ -46,8 +46,9 @@ type Export struct {
 	ModifiedAt int64 // of the files
 	Sequence   int64 // numbers a source's exports in the order of their first imports
 	// The rivals are the other exports that stated the same resource. One of them may be the newest, although
-	// the evidence did not show that. These are their highest ModifiedAt and date, if that exceeds this export's.
-	RivalModifiedAt, RivalDate int64
+	// the evidence did not show that. These are their highest ModifiedAt, date and Sequence,
+	// if that exceeds this export's.
+	RivalModifiedAt, RivalDate, RivalSequence int64
 }
 
 // AddRival returns e with other among its rivals.
@@ -61,6 +62,9 @@ func (e Export) AddRival(other Export) Export {
 	}
 	if date > e.GetDate() {
 		e.RivalDate = max(e.RivalDate, date)
+	}
+	if sequence := max(other.Sequence, other.RivalSequence); sequence > e.Sequence {
+		e.RivalSequence = max(e.RivalSequence, sequence)
 	}
 	return e
 }
@@ -95,16 +99,26 @@ type evidence struct {
 	isObservedOlder            bool // by the importing side, which is needed to ignore a change
 }
 
+// isModifiedBefore reports whether e.ModifiedAt is known, and precedes modifiedAt by more than modificationTolerance.
+func (e Export) isModifiedBefore(modifiedAt int64) bool {
+	return e.ModifiedAt != 0 && modifiedAt != 0 && e.ModifiedAt < modifiedAt-modificationTolerance.Microseconds()
+}
+
 func (e Export) compareExports(known Export) evidence {
-	v := evidence{isSameExport: e.Sequence == known.Sequence}
+	precedesRival := e.Sequence < known.RivalSequence || e.GetDate() != 0 && e.GetDate() < known.RivalDate ||
+		e.isModifiedBefore(known.RivalModifiedAt)
 	isReplay := e.Sequence < known.Sequence
-	v.isSuspectedOlder, v.isObservedOlder = isReplay, isReplay
-	if modifiedAt := max(known.ModifiedAt, known.RivalModifiedAt); e.ModifiedAt != 0 && modifiedAt != 0 &&
-		e.ModifiedAt != modifiedAt {
-		v.isSuspectedOlder = isReplay || e.ModifiedAt < modifiedAt-modificationTolerance.Microseconds()
+	v := evidence{
+		// A repeated export is no evidence for itself against a rival that may be newer.
+		isSameExport:     e.Sequence == known.Sequence && !precedesRival,
+		isSuspectedOlder: isReplay || precedesRival || e.isModifiedBefore(known.ModifiedAt),
+		isObservedOlder:  isReplay,
+	}
+	// A later modification time contradicts a replay, also if e is itself the rival that has that time.
+	modifiedAt := max(known.ModifiedAt, known.RivalModifiedAt)
+	if e.ModifiedAt != 0 && modifiedAt != 0 && (e.ModifiedAt != modifiedAt || e.ModifiedAt != known.ModifiedAt) {
 		v.isObservedOlder = e.ModifiedAt < modifiedAt
 	}
-	v.isSuspectedOlder = v.isSuspectedOlder || e.GetDate() != 0 && e.GetDate() < known.RivalDate
 	switch {
 	case e.Time != 0 && known.Time != 0:
 		v.isDatedNewer, v.isDatedOlder = e.Time >= known.Time, e.Time < known.Time

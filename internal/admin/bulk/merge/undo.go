@@ -88,4 +88,8 @@ func (m *merger) revertEntry(step Step) {
 		m.provenance.IsImported = m.provenance.IsImported && isVersion(change.Digest, step.Base)
 	}
 	m.bases[step.Name] = step.Base
+	if m.rows[step.Name].IsLegacy && step.Base.IsZero() && step.NextBase == unknownBase {
+		// checkLegacyEntries reports only a row without History, and must report this one again.
+		m.updateRow(step.Name, func(row *Row) { row.History = nil })
+	}
 }

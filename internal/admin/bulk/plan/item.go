@@ -41,7 +41,7 @@ type item struct {
 	text       []byte
 }
 
-const itemHeaderBytes = 4 + 8*8 + 12 + 4 + 4
+const itemHeaderBytes = 4 + 9*8 + 12 + 4 + 4
 
 // encode orders the versions of a resource by time. It relies on keys and names having no whitespace.
 func (i item) encode() []byte {
@@ -51,7 +51,7 @@ func (i item) encode() []byte {
 	for _, number := range [...]int64{
 		state.UpdatedAt, int64(state.Patient),
 		state.Export.Time, state.Export.MinTime, state.Export.ModifiedAt, state.Export.Sequence,
-		state.Export.RivalModifiedAt, state.Export.RivalDate,
+		state.Export.RivalModifiedAt, state.Export.RivalDate, state.Export.RivalSequence,
 	} {
 		encoded = binary.BigEndian.AppendUint64(encoded, uint64(number))
 	}
@@ -69,12 +69,12 @@ func decodeItem(encoded []byte) (i item) {
 	i.state.UpdatedAt, i.state.Patient = readNumber(), fhir.SourcePatient(readNumber())
 	i.state.Export = merge.Export{
 		Time: readNumber(), MinTime: readNumber(), ModifiedAt: readNumber(), Sequence: readNumber(),
-		RivalModifiedAt: readNumber(), RivalDate: readNumber(),
+		RivalModifiedAt: readNumber(), RivalDate: readNumber(), RivalSequence: readNumber(),
 	}
 	i.state.Digest = fhir.Digest{
-		Content: [12]byte(
-			input.Next(12),
-		), Meta: [4]byte(input.Next(4)), Notation: binary.BigEndian.Uint32(input.Next(4)),
+		Content:  [12]byte(input.Next(12)),
+		Meta:     [4]byte(input.Next(4)),
+		Notation: binary.BigEndian.Uint32(input.Next(4)),
 	}
 	i.flags = itemFlags(input.Next(1)[0])
 	medication, rest, _ := bytes.Cut(input.Bytes(), []byte("\n"))
