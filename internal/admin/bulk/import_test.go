@@ -316,3 +316,19 @@ func TestBlindWriteAfterAKilledImport(t *testing.T) {
 		c.checkLists(test.expectedCodes)
 	}
 }
+
+func TestEntryWithAnUnknownBaseIsNotClaimedByAnotherSource(t *testing.T) {
+	c := newMemoryCluster(t)
+	south := c.newImport("south", formatAllergy("a", 0, "soy")).sharePatientIDs()
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "active")))
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "refuted")))
+	c.checkConflicts(south)
+	// The blind write drops south's entry and each fullUrl, and reverts north's update.
+	c.memory.editValue(formatKey(0), true, func([]byte) []byte {
+		return []byte(`{"resourceType":"Bundle","entry":[{"resource":` + formatAllergy("a", 0, "active") + "}]}")
+	})
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "refuted")), unknownHistory)
+	c.checkConflicts(south, unknownHistory)
+	c.resolveAll(merge.TakeSource)
+	c.checkLists("refuted")
+}

@@ -115,6 +115,12 @@ func (m *merger) listOtherClaims(name fhir.Name) (claims []fhir.Digest) {
 		if isUncertain && findDigest(m.entries.unmarked, row.State.Digest) >= 0 {
 			claim = row.State.Digest
 		}
+		// If the base is unknown, the entry may also be any version that was merged before.
+		for _, revision := range slices.Backward(row.History) {
+			if claim == unknownBase && findDigest(m.entries.unmarked, revision.Base) >= 0 {
+				claim = revision.Base
+			}
+		}
 		isGuess := claim == unknownBase && row.IsLegacy
 		if !claim.IsZero() && !isGuess && m.entries.byFullURL[fhir.FormatFullURL(source, name)] == nil {
 			claims = append(claims, claim)
