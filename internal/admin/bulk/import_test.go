@@ -118,9 +118,9 @@ func TestConflictStaysUntilItIsResolved(t *testing.T) {
 
 func TestNewMetaAloneIsNoConflict(t *testing.T) {
 	c := newMemoryCluster(t)
-	c.checkConflicts(c.newImport("north", addLastUpdated(formatAllergy("a", 0, "latex"), 1)))
+	c.checkConflicts(c.newDatedImport(formatAllergy("a", 0, "latex"), 1))
 	c.replaceCode("latex", "edit")
-	c.checkConflicts(c.newImport("north", addLastUpdated(formatAllergy("a", 0, "latex"), 2)))
+	c.checkConflicts(c.newDatedImport(formatAllergy("a", 0, "latex"), 2))
 	c.checkLists("edit")
 }
 
@@ -155,10 +155,10 @@ func TestExportOfUnknownOrderChangesNothing(t *testing.T) {
 
 func TestMistypedYearDoesNotSilentlyFreezeAResource(t *testing.T) {
 	c := newMemoryCluster(t)
-	c.checkConflicts(c.newImport("north", addLastUpdated(formatAllergy("a", 0, "active"), 365_000)))
-	next := c.newImport("north", addLastUpdated(formatAllergy("a", 0, "stopped"), 1))
+	c.checkConflicts(c.newDatedImport(formatAllergy("a", 0, "active"), 365_000))
+	next := c.newDatedImport(formatAllergy("a", 0, "stopped"), 1)
 	c.checkConflicts(next.resolveConflicts(merge.TakeSource, c.checkConflicts(next, merge.ReasonUnknownOrder)...))
-	c.checkConflicts(c.newImport("north", addLastUpdated(formatAllergy("a", 0, "resumed"), 2)))
+	c.checkConflicts(c.newDatedImport(formatAllergy("a", 0, "resumed"), 2))
 	c.checkLists("resumed")
 }
 

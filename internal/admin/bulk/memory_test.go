@@ -168,6 +168,11 @@ func (c *testCluster) newImport(source string, lines ...string) (next testImport
 	return next
 }
 
+// newDatedImport returns an import of north whose only date is the meta.lastUpdated of its one resource.
+func (c *testCluster) newDatedImport(resource string, day int) testImport {
+	return c.newImport("north", addLastUpdated(resource, day)).omitExportTime()
+}
+
 func (i testImport) omitExportTime() testImport {
 	i.ExportedAt = time.Time{}
 	return i

@@ -87,6 +87,8 @@ func (s *modelSource) exportResources(c *testCluster, isComplete bool) testImpor
 	}
 	if s.isExact {
 		next.ExportedAt = getDay(s.day)
+	} else if s.isDated {
+		next = next.omitExportTime()
 	}
 	return next
 }

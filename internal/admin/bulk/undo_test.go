@@ -300,3 +300,17 @@ func TestEntryOfTheFirstReleaseIsReportedAgainAfterAnUndo(t *testing.T) {
 		c.checkLists("", "latex", "")
 	}
 }
+
+func TestUndoRefusesAfterARepetitionOfAnOlderEqualVersion(t *testing.T) {
+	c := newMemoryCluster(t)
+	latex, soy := formatAllergy("a", 0, "latex"), formatAllergy("b", 1, "soy")
+	first := c.newImport("north", latex).omitExportTime()
+	c.checkConflicts(first)
+	c.checkConflicts(c.newImport("north", soy).markComplete())
+	c.checkConflicts(c.newImport("north", latex, soy).markComplete())
+	c.checkConflicts(first)
+	c.checkUndoRefusal("north-3", "undo it first")
+	c.checkUndo("north-4", 0)
+	c.checkUndo("north-3", 0)
+	c.checkLists("", "soy")
+}

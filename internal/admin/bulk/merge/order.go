@@ -171,6 +171,10 @@ func (e Export) OrderResource(updatedAt int64, known SourceState, lastComplete E
 	v := e.compareExports(known.Export)
 	if known.Presence >= Moved {
 		v.addDates(updatedAt, known.UpdatedAt)
+		// An export with later dates that repeats the known version finishes an interrupted move.
+		if updatedAt != 0 && updatedAt == known.UpdatedAt && e.GetDate() > known.Export.GetDate() {
+			v.isDatedNewer = true
+		}
 	} else if !v.isDatedNewer {
 		// A newer export can have an old resource again, such as that of a patient who has joined a group.
 		v.addDates(e.GetDate(), known.Export.GetDate())

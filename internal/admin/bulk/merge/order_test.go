@@ -37,3 +37,12 @@ func TestResumedExportIsNotSkippedAsItsOwnRival(t *testing.T) {
 		}
 	}
 }
+
+func TestExportWithLaterResourcesIsNewerForAnUnchangedOne(t *testing.T) {
+	known := SourceState{Presence: Present, UpdatedAt: 2, Export: Export{Sequence: 1, MinTime: 3}}
+	for minTime, expected := range map[int64]Order{2: Unordered, 3: Unordered, 4: Newer} {
+		if order := (Export{Sequence: 2, MinTime: minTime}).OrderResource(2, known, Export{}); order != expected {
+			t.Errorf("with MinTime %d, the order is %d, expected %d", minTime, order, expected)
+		}
+	}
+}

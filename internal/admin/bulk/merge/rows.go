@@ -33,8 +33,9 @@ func (m *merger) recordChanges() {
 			delete(m.changes, name)
 			row.Unordered = append(slices.DeleteFunc(slices.Clone(row.Unordered), isSameVersion), statement)
 			row.Unordered = row.Unordered[max(0, len(row.Unordered)-maxUnorderedCount):]
-			m.result.HasUnordered = true
 		}
+		// Even an equal version depends on the order once an undo brings back an earlier state.
+		m.result.HasUnordered = m.result.HasUnordered || change.IsUnordered
 		row.State.Export = row.State.Export.AddRival(m.rows[name].State.Export).AddRival(change.State.Export)
 		row.RunNumber = max(row.RunNumber, m.RunNumber)
 		m.rows[name] = row
