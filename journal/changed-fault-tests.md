@@ -116,6 +116,20 @@ Of the test names of 10a8415, 13 were gone before `ErrNotSent` was deleted, and 
 | The readiness of a revoked server | Accepted. The first version, never released, relied on a delivery that the product does not promise. The manual says so. |
 | The tests that moved to `tlsconn` and `server`; `TestFramesThatExpireInAQueueAreNotSent` | Every moved test has a successor of the same name. The last one lost a wait, and no assertion. |
 
+### The deletion of `ErrNotSent`
+
+Another model instance, which had written none of the code, checked these changes by reading them. Verdict: accepted.
+
+| Claim or change | Verdict |
+|---|---|
+| No production code read the error | Not quite. `receiver.HandleFailure` read it, so that an unsent request did not count a malformed reply again. One malformed frame can now count once for each held request, but only against the server that sent it. No outcome of a write depended on the error. |
+| A write whose Store was queued reports `ErrOutcomeUnknown` | True. `execution.explain` asks `Write.MayTakeEffect`, which is true from the choice of the version on, before any Store is queued. A new epoch keeps that version, and only reads move to another execution. `TestCanceledWriteHasAnUnknownOutcomeOnlyIfItSentAStore` tests it. |
+| `TestExecutedStoreIsNeverReportedAsNotSent` | Its property cannot fail any more, because no error of the transport says that a request was unsent. |
+| The assertions of `link_test.go` | Each keeps its cause, and three are stricter: every failure after `Close`, the dial's timeout, and the wrong identity. `TestSendChecksHandlerAndClose` accepts any error for a missing handler, which now has no sentinel. |
+| `TestTimeoutStartsAfterTheHandshake` | It asserted a behavior that bfd7265 removed on purpose. That can cost time, but no answer. No test of `rpc` replaces its second assertion, that a slow handshake does not abort the connection. |
+| `BenchmarkRestart` | A measurement of reconnection, which no longer exists without demand. It checked no promise. |
+| `Faults: 1` in `openPeer` | It came with bfd7265. The budget for large losses has b tokens, and is empty with 0. It also raises the number of bad paths that means a blocked network from one to two. No assertion changed with it. |
+
 ### The harness and the fixtures
 
 | Test or checker | Verdict |

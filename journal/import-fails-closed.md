@@ -91,8 +91,8 @@ These failures were all faults of the first implementation:
 | 1504 | An undo removed the export on which an operator's decision about order rested. | Such a decision blocks it. |
 | 16 | A killed run's write of a shard took effect after the next run had read it. | After an unfinished command, the next one rewrites each shard before it reads it. |
 
-The final code passed 3,430 seeds, about the first 570 from each of 0, 1200, 2400, 3600, 4800 and 6000. They had about 47,000 imports and 9,900 undos that
-exited with 0, and 9,700 kills. The last two faults took about a thousand seeds each to find, so a longer campaign may find another.
+That code passed 3,430 seeds, about the first 570 from each of 0, 1200, 2400, 3600, 4800 and 6000. They had about 47,000 imports and 9,900 undos that
+exited with 0, and 9,700 kills. The last two faults took about a thousand seeds each to find, and [a longer campaign](import-review.md) found more.
 `go test ./internal/admin/bulk -run Model -seeds N -first-seed S` runs one; CI runs 60 seeds.
 
 ### Changed tests

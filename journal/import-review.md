@@ -1,0 +1,81 @@
+# An independent review of import
+
+A model instance that had written none of the code checked the import of [import-fails-closed.md](import-fails-closed.md): as an operator with
+real processes and the manual, by reading the code and the changed tests, and with new seeds of the property test.
+
+## The known faults, on real processes
+
+| Input | Without the new flags | With `--exported-at` and `--max-removals` |
+|---|---|---|
+| An error `OperationOutcome`; `SUBSETTED`; a map that joins two people | Refused | The same |
+| An incremental export with `--complete` | Refused; the dry run lists the removals | Removed as requested |
+| A restore of the lists after that | Nothing to restore | The allergies stay, as `out-of-date` conflicts |
+| A restore of `maskstore/import/` | The other source is unaffected | |
+| A stopped order with wrong or missing dates, or beside an edit | A conflict that stays open | The same |
+| A patient merge; a corrected map | A conflict | `patient-merged`; `wrong-patient` |
+| A blind write that erases an import | A conflict, but the second allergy was never added | `unknown-history` |
+| An allergy that moved under release 0.1.0 | Reported; the next complete export is refused for its removals | Reported; `--take-source` removes it |
+| 0.010, an absolute `medicationReference`, a mapped `fullUrl`, a contained subject, a leap second | | As R4 says |
+| A restore over a retracted edit or deletion | Skipped | |
+| Two edits at once; two hospitals; equal patient IDs; Medications; the compartment; restore by key | As expected | |
+| An undated incremental export after an undated full one | The union. If the first had `--complete`, a conflict. | The union |
+| An undated export that moves an allergy | **A conflict; the allergy stays with the old patient** | Moved. In the reverse order, skipped, or a conflict if the old file is the newer download. |
+| A file of deletions; one `id` for two patients | Removed; refused | |
+
+**Undated exports stay conflicts.** An undated newer export and an undated older one that was downloaded late are the same input, so no rule can apply the
+first and not the second. That also holds for an addition after a complete export, which may bring back an active order that the source has removed.
+Every manifest has a `transactionTime`, so the price is one flag.
+
+**The moved allergy of release 0.1.0 is reported, not removed.** That release recorded no source, so the entry may be another source's. The conflict stays open.
+
+## Faults found
+
+Each gave exit code 0. Each has a test.
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Seed 7010226 | A move was killed, a misdated deletion followed, and the repeated move brought the allergy back. | A state also remembers its rivals' sequence numbers. |
+| Seed 8006761 | A repeated export counted as evidence for itself against a rival with a later date. | It does so only without a rival that may be newer. |
+| Seed 8010025 | A resumed export was skipped as older, because its own modification time, recorded as a rival's, cancelled that evidence. An allergy was missing. | The time is compared with the known export's too. |
+| Seed 8003620 | Without `fullUrl`, a source claimed another's entry whose base was unknown. Two versions stayed. | Each version that was merged counts as a claim. |
+| Seed 9006952 | An undo kept a resource because a later run had repeated an older, equal version. | Such a run blocks the undo. |
+| Seed 11003876 | An undo applied the step of a failed attempt to a blind deletion, and a later export added the entry again. | That step is skipped. |
+| An undo of the adoption, and the same import again | The moved allergy of release 0.1.0 stayed with the wrong patient, and was never reported again. | Undo clears that row's history. |
+| Reading | A warning with the code `timeout`, `too-costly`, `throttled` or `suppressed` did not count as a partial export. | Refused |
+
+Seeds 9006952 and 11003876 appeared once in about 10,000 and 7,000 seeds, so a longer campaign may find another fault.
+
+## The property test
+
+Its model of a chart is ten lines, and shares nothing with the merge. It covers partial, repeated, reordered and wrongly dated exports, kills, undos and
+edits, and compares each chart after every command, for each source whose last command would have exited with 0. Its limits:
+
+- The store is in memory, and a kill is a failed write that may land later.
+- The operator who resolves conflicts knows the true state. Run IDs, and whether a killed undo began, are read from the source's state.
+- It requires some clean runs, but allows any conflict. The two older property tests forbid needless ones.
+- It has no patient map, restore, Medication, list of release 0.1.0 or reused `id`, and no source with both a wrong clock and late downloads.
+
+## The changed tests
+
+| Change since 10a8415 | Verdict |
+|---|---|
+| Test imports have an export time by default | Required for undated resources. **But it removed all ordering by `meta.lastUpdated` alone** from `TestOrderOfImportsMakesNoDifference`, `TestKilledImportsBesideEditsLoseNothing`, `TestMistypedYearDoesNotSilentlyFreezeAResource` and `TestNewMetaAloneIsNoConflict`. Restored. Seed 97 of the second then showed a needless conflict after a killed move, which is fixed. |
+| Test imports have a high limit on removals | Required. The defaults have their own tests, and the property test draws them. |
+| `replaceCode` writes conditionally | Required: a blind deletion is now a conflict. With a blind write, only the two tests that delete an entry fail. Two property tests still edit blindly. |
+| `TestBlindWriteAfterAKilledImport` | Required, and stricter: the same lists, and a conflict for the erased entry |
+| `TestRestoredListTakesLaterImportsAgain` | Required. It asserts the blind deletion's conflict, and then the same lists. |
+| `TestLegacyListsAreAdopted` | Required: an entry that the ledger lacks is reported instead of removed. The same lists follow one resolution. |
+| `TestExportOfUnknownOrderChangesNothing` | Required. Conflicts accumulate, and a date no longer makes repeated files new, because a date can be wrong. |
+| `TestListIncludesItsMedications` | Required: its deletion is conditional. The assertions are the same. |
+| `TestImportCommand` | Required: skipping needs an older file too, the deletion is conditional, and the removals need a limit. The assertions are the same. |
+| `TestEveryCombinationOfBaseListAndSource` | Required: the edit keeps the provenance, as a conditional write does. The expected results are the same. |
+
+## Left as it is, and now in the manual
+
+- A deletion needs no date, and overrides an undated resource of the same run. That removes a live resource only if the source reuses an `id`.
+- What a client adds to an entry outside its resource is removed with the entry, also by an undo.
+- Undo does not bring back a value that was not a Bundle, and that `--take-source` replaced.
+- A download that keeps the server's modification time makes both kinds of evidence come from one clock.
+
+The undo log is written through the same encrypting store as any record, and no data file of a cluster had an allergy's text. It is bounded by ten runs,
+not by bytes or by age.
