@@ -18,7 +18,10 @@ type candidateRequests struct {
 // handleHoldings records the usable reply to a Store or Fetch.
 func (o *operation) handleHoldings(request *sentRequest, reply *wire.Reply) {
 	if request.target != nil {
-		request.target.holders.Remove(request.member)
+		// A member that has committed a higher version would not keep the value, so sending it again is useless.
+		if reply.Committed.Less(request.target.version) {
+			request.target.holders.Remove(request.member)
+		}
 		if !o.countsTowardQuorum(request.member, reply.State) {
 			o.recordFailure(request.member, refusalError(wire.StatusRecovering))
 		}
@@ -30,11 +33,10 @@ func (o *operation) handleHoldings(request *sentRequest, reply *wire.Reply) {
 	}
 }
 
-// stabilize stores c on the members that lack it. Once a write quorum holds it, but some
-// acknowledgements have expired, it renews them with a Fetch: resending a large value over a
-// slow link would outlast the acknowledgement window again.
+// stabilize stores c on the members that lack it, and renews expired acknowledgements with a Fetch: resending
+// a large value over a slow link would outlast the acknowledgement window again. It renews them even without
+// a write quorum of holders, because only the holders may know of a newer map.
 func (o *operation) stabilize(c *candidate) {
-	needsRenewal := c.holders.Len() >= o.thresholds.WriteQuorum
 	for member := range o.iterateReadyMembers {
 		switch {
 		case c.requested.outstanding.Contains(member) || c.recentHolders.Contains(member):
@@ -42,11 +44,11 @@ func (o *operation) stabilize(c *candidate) {
 		case !c.holders.Contains(member):
 			request := o.prepareRequest(wire.KindStore)
 			request.Version, request.Value, request.IsWriteBack = c.version, c.value, o.isWriteBack(c)
-		case needsRenewal:
+		case !isBelow(&o.claims[member], &c.version): // Its claim counts toward the write quorum.
+			continue
+		default:
 			request := o.prepareRequest(wire.KindFetch)
 			request.Versions = append(request.Versions, c.version)
-		default:
-			continue
 		}
 		if o.send(sentRequest{member: member, target: c}) {
 			c.requested.outstanding.Add(member)

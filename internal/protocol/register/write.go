@@ -42,7 +42,7 @@ type Write struct {
 	options WriteOptions
 	result  WriteResult
 
-	queried    quorum.Set // members with an outstanding or answered Query
+	queried    quorum.Set // members with a Query that is outstanding, or was answered since the last retry
 	answered   quorum.Set
 	counters   []uint64
 	overloaded quorum.Set // members that reported more than pruningThreshold pending versions
@@ -97,7 +97,11 @@ func (w *Write) HandleFailure(now time.Duration, tag uint32, err error) {
 
 // Tick implements Operation.
 func (w *Write) Tick(now time.Duration) {
-	if isDue, _ := w.advanceTimer(now); isDue {
+	isDue, isRetry := w.advanceTimer(now)
+	if isRetry {
+		w.queried = w.findUnanswered() // Only the members that have answered may know of a newer map.
+	}
+	if isDue {
 		w.advance()
 	}
 }
@@ -108,8 +112,10 @@ func (w *Write) handleOutcome(now time.Duration, tag uint32, reply *wire.Reply, 
 	case request == nil:
 		return
 	case request.kind == wire.KindQuery && isUsable:
-		w.answered.Add(request.member)
-		w.counters = append(w.counters, reply.Counter)
+		if !w.answered.Contains(request.member) {
+			w.answered.Add(request.member)
+			w.counters = append(w.counters, reply.Counter)
+		}
 		if reply.PendingCount > pruningThreshold {
 			w.overloaded.Add(request.member)
 		}

@@ -85,6 +85,40 @@ func TestExpiredAcknowledgementsAreRenewedWithoutValue(t *testing.T) {
 	f.checkDone(true)
 }
 
+func TestValueIsNotResentToAMemberWithAHigherCommit(t *testing.T) {
+	f := startStoring(t)
+	f.answer(wire.KindStore, wire.Reply{}, 0, 1, 2, 3, 4, 5)
+	f.now += quorum.AckWindow
+	f.answer(wire.KindStore, wire.Reply{}, 6)
+	f.now += quorum.AckWindow // On a slow link, the replies expire too.
+	f.answer(wire.KindFetch, makeReport(3), 0, 1, 2)
+	f.checkUnanswered(wire.KindStore, 7, 8)
+	f.answer(wire.KindFetch, makeReport(3), 0, 1)
+	f.checkUnanswered(wire.KindFetch, 2, 3, 4, 5, 6)
+	f.answer(wire.KindFetch, makeReport(3), 2)
+	f.checkDone(true)
+}
+
+func TestStalledStoreAsksItsHoldersAgain(t *testing.T) {
+	f := startStoring(t)
+	f.answer(wire.KindStore, wire.Reply{}, 0, 1, 2, 3, 4, 5)
+	f.now += quorum.AckWindow
+	f.answer(wire.KindStore, wire.Reply{Status: wire.StatusRecovering}, 6, 7, 8)
+	f.checkUnanswered(wire.KindFetch, 0, 1, 2, 3, 4, 5)
+}
+
+func TestStalledQueryAsksEveryMemberAgainAndCountsEachOnce(t *testing.T) {
+	f := startFixture(t, newWrite(t, 2, WriteOptions{}), 9, 0)
+	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 0, 1, 2)
+	f.tick()
+	f.tick()
+	f.checkUnanswered(wire.KindQuery, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 0, 1, 2, 3)
+	f.checkUnanswered(wire.KindStore)
+	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 4)
+	f.checkUnanswered(wire.KindStore, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+}
+
 func TestEpochChangeDiscardsRepliesAndKeepsVersion(t *testing.T) {
 	f := startStoring(t)
 	f.answer(wire.KindStore, wire.Reply{}, 0, 1, 2, 3, 4, 5)

@@ -16,8 +16,8 @@ import (
 const (
 	// minProbeTimeout is long, because a starved client or a long queue must not look like a firewall.
 	minProbeTimeout = time.Second
-	// A client checks n servers at once, and then one in each checkInterval. It checks
-	// one server, or replaces its rejected cookie, once in recheckInterval.
+	// In an outage, a client checks n servers at once, and then one in each checkInterval. It
+	// checks one server, or replaces its rejected cookie, once in recheckInterval.
 	checkInterval   = 2 * time.Second
 	recheckInterval = 5 * time.Second
 )
@@ -31,7 +31,7 @@ type probeState struct {
 }
 
 // checkReachabilityLocked follows a message that is overdue while its operation is stalled.
-// If other members have answered, this is no outage, and the dials that faulty ones waste must not delay it for long.
+// If other members have answered, this is no outage, and the checks and dials that faulty ones waste must not delay it.
 func (r *route) checkReachabilityLocked(now time.Duration, hasReplies bool) {
 	if d := &r.client.dialer; hasReplies && now >= d.nextDepositAt {
 		d.nextDepositAt = now + checkInterval
@@ -42,7 +42,7 @@ func (r *route) checkReachabilityLocked(now time.Duration, hasReplies bool) {
 	case !r.isUsable.Load() || r.current != nil:
 	case r.isRejected && now >= r.nextReplacementAt:
 		r.requestDialLocked(now, dialRejected)
-	case !r.isRejected && now >= r.nextCheckAt && r.client.checks.TryWithdraw(now):
+	case !r.isRejected && now >= r.nextCheckAt && (hasReplies || r.client.checks.TryWithdraw(now)):
 		r.nextCheckAt = now + recheckInterval
 		r.lookUpLocked()
 		r.sendProbeLocked(now, 0)
