@@ -27,6 +27,8 @@ const (
 	minStepDuration = 100 * time.Microsecond
 	// maxBackoff keeps one step that was slow by accident from using up the call's deadline.
 	maxBackoff = time.Second
+	// maxUnwatchedBackoff is the longest backoff unless ballots are slow. A longer one may outlast the competitor by far.
+	maxUnwatchedBackoff = 6 * maxBackoff
 	// watchInterval is about one turn on a wide-area network. A burst inflates a backoff to seconds.
 	watchInterval = 100 * time.Millisecond
 )
@@ -54,7 +56,7 @@ func (b ballot) isBelow(other ballot) bool { return bytes.Compare(b[:], other[:]
 // An outage makes one ballot slow, and a slow link every one.
 func getBallotBackoff(promiseDuration, ballotDuration time.Duration, waitCount, slowBallotCount int, random uint64) time.Duration {
 	limit := max(min(12*max(promiseDuration, minStepDuration), maxBackoff), 3*min(ballotDuration, maxBackoff)) << min(waitCount, 5)
-	limit = min(limit, 6*maxBackoff<<min(slowBallotCount, 4))
+	limit = min(limit, maxUnwatchedBackoff<<min(slowBallotCount, 4))
 	return limit/3 + time.Duration(random%uint64(2*limit/3))
 }
 

@@ -211,10 +211,10 @@ func (p *proposal) waitForCompetitors(ballotDuration time.Duration) (outcome, er
 }
 
 // watchRecord is checkRecord after a backoff. The competitor of a proposal that yields is a writer
-// from the queue, who finishes soon, so that proposal also looks during the backoff.
+// from the queue, who finishes soon, so that proposal also looks during the backoff, as all do in a long one.
 func (p *proposal) watchRecord(backoff time.Duration) (outcome, error) {
 	for wasReplaced := p.isBaseReplaced; ; {
-		delay := backoff
+		delay := min(backoff, maxUnwatchedBackoff)
 		if p.yields {
 			delay = min(backoff, watchInterval)
 		}
