@@ -46,7 +46,9 @@ type connection struct {
 	isRetired       bool
 	isAborted       bool // nothing is retransmitted
 	lastSendAt      time.Duration
+	requestCount    uint64
 	unansweredCount int
+	inputBudget     transportclient.InputBudget
 	replyLimit      int
 	unsent, input   []byte
 
@@ -151,6 +153,7 @@ func (c *connection) Send(request *wire.Request, attempt rpc.Attempt) error {
 	c.closure.FirstID = min(cmp.Or(c.closure.FirstID, attempt.ID), attempt.ID)
 	c.closure.LastID = max(c.closure.LastID, attempt.ID)
 	if request.Kind != wire.KindCommit {
+		c.requestCount++
 		c.unansweredCount++
 		c.replyLimit = max(c.replyLimit, request.GetReplyLimit())
 	}
@@ -212,9 +215,10 @@ func (c *connection) finish(err error) {
 	w.Go(func() { c.handler.HandleClose(c.closure.Err, c.closure.IsRefused, c.closure.FirstID, c.closure.LastID) })
 }
 
-// handleInput passes the complete frames to the handler, and closes the connection at a malformed one.
+// handleInput passes the complete frames to the handler, and closes the connection at a malformed one or a flood.
 func (c *connection) handleInput(data []byte) {
 	c.input = append(c.input, data...)
+	c.inputBudget.AddInput(len(data), 1+len(data)/tlsconn.MaxRecordBytes)
 	body, frameBytes, err := wire.SplitFrame(c.input)
 	for ; err == nil && body != nil && c.closure.Err == nil; body, frameBytes, err = wire.SplitFrame(c.input) {
 		var reply wire.Reply
@@ -225,12 +229,16 @@ func (c *connection) handleInput(data []byte) {
 			c.unansweredCount--
 		}
 		c.input = c.input[frameBytes:]
-		c.handler.HandleReply(c.workstation.Now(), &reply)
+		isExpected := c.handler.HandleReply(c.workstation.Now(), &reply)
+		c.inputBudget.AddFrame(len(body), isExpected, reply.Kind == wire.KindFollowUp, c.requestCount)
 	}
 	c.handler.HandleBatchEnd()
+	isFlooded := c.inputBudget.SettleBatch(len(c.input))
 	switch {
 	case err != nil:
 		c.Abort(fmt.Errorf("%w: %w", rpc.ErrMalformedReply, err))
+	case isFlooded:
+		c.Abort(transportclient.ErrFlooded)
 	case frameBytes > max(rpc.MaxSmallBytes, c.replyLimit):
 		c.Abort(fmt.Errorf("%w: frame has %d bytes, expected at most %d", rpc.ErrMalformedReply, frameBytes, c.replyLimit))
 	case frameBytes > rpc.MaxSmallBytes:

@@ -27,6 +27,7 @@ func (r *run) checkLiveness() {
 		r.change.host.stop()
 	}
 	r.network, r.maxSyncDuration = networkProfile{hasFastLiars: r.network.hasFastLiars}, time.Millisecond
+	r.restoreBandwidth()
 	r.removeAllRules()
 	for _, h := range r.hosts {
 		h.pausedUntil = min(h.pausedUntil, r.now+r.drawUniformDuration(time.Second))

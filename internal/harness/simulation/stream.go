@@ -8,6 +8,8 @@ const (
 	synTimeout             = time.Second
 	segmentTimeout         = 200 * time.Millisecond
 	maxRetransmissionCount = 8
+	// receiveWindowBytes bounds the replies that a server has transmitted and its client has not yet read.
+	receiveWindowBytes = 64 << 10
 )
 
 // stream is one direction of a TCP connection. It delivers its segments in order, or not at all.
@@ -15,7 +17,9 @@ type stream struct {
 	connection  *connection
 	isReply     bool
 	undelivered []*segment
-	hasStarted  bool
+	// The first transmittedCount of undelivered have left the sender, and have transmittedBytes in all.
+	transmittedCount, transmittedBytes int
+	hasStarted                         bool
 }
 
 // segment stands for as many packets as its size needs.
@@ -26,12 +30,24 @@ type segment struct {
 }
 
 func (s *stream) send(byteCount int, deliver func()) {
-	next, timeout := &segment{byteCount: byteCount, deliver: deliver}, segmentTimeout
-	if !s.hasStarted {
-		s.hasStarted, timeout = true, synTimeout
+	s.undelivered = append(s.undelivered, &segment{byteCount: byteCount, deliver: deliver})
+	s.fillWindow()
+}
+
+// fillWindow transmits the segments that wait at the sender. A client that has closed its end accepts no further one.
+func (s *stream) fillWindow() {
+	for s.transmittedCount < len(s.undelivered) {
+		if s.isReply && (s.transmittedBytes >= receiveWindowBytes || s.connection.closure.Err != nil) {
+			return
+		}
+		next, timeout := s.undelivered[s.transmittedCount], segmentTimeout
+		if !s.hasStarted {
+			s.hasStarted, timeout = true, synTimeout
+		}
+		s.transmittedCount++
+		s.transmittedBytes += next.byteCount
+		s.transmit(next, timeout, maxRetransmissionCount)
 	}
-	s.undelivered = append(s.undelivered, next)
-	s.transmit(next, timeout, maxRetransmissionCount)
 }
 
 func (s *stream) transmit(next *segment, timeout time.Duration, remainingCount int) {
@@ -68,6 +84,9 @@ func (s *stream) deliverInOrder() {
 	for len(s.undelivered) > 0 && s.undelivered[0].hasArrived {
 		next := s.undelivered[0]
 		s.undelivered = s.undelivered[1:]
+		s.transmittedCount--
+		s.transmittedBytes -= next.byteCount
 		next.deliver()
 	}
+	s.fillWindow()
 }

@@ -47,6 +47,7 @@ const (
 type transportState struct {
 	usesProductionTransport bool
 	bottleneck              bottleneck // of each new workstation, in each direction
+	hasLargeValues          bool       // see restoreBandwidth
 	maxRoundTrip            time.Duration
 	cookieRate              float64 // of the clients, which start with cookies
 	restartRate             float64 // of the operations, which start in a new process
@@ -94,6 +95,23 @@ func (r *run) drawTransport() {
 			for range drawElement(r.random, 1, 1, 2, 4) {
 				r.scheduleFault(r.drawUniformDuration(r.duration), func() { fault.inject(r) })
 			}
+		}
+	}
+}
+
+// restoreBandwidth gives every link at least 10 Mbit/s if the run has written a large value. At 2 Mbit/s, the
+// two copies of 128 KiB that a conditional write sends to each of 14 members take 15 s. Five such calls
+// exceed progressTimeout by their transfers alone, so the check could not tell them from a stall.
+func (r *run) restoreBandwidth() {
+	const maxTimePerByte = 800 * time.Nanosecond
+	if !r.hasLargeValues || r.bottleneck.timePerByte <= maxTimePerByte {
+		return
+	}
+	r.tracef("the workstations' links get 10 Mbit/s")
+	r.bottleneck.timePerByte = maxTimePerByte
+	for _, h := range r.hosts {
+		if w := h.workstation; w != nil {
+			w.uplink.timePerByte, w.downlink.timePerByte = maxTimePerByte, maxTimePerByte
 		}
 	}
 }

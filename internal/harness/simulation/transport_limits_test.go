@@ -188,3 +188,17 @@ func TestTransportMovesABurstOfLargeDatagramsToTLS(t *testing.T) {
 		s.expectAtMost("the count of Stores and Commits in datagrams for each member", datagramCount/10-queryCount, 6)
 	})
 }
+
+func TestTransportEndsAFloodOfLargeRepliesOnASlowLink(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.measureSeconds(s.workstation.newWrite(s.records[0], wire.MaxSmallValueBytes+1))
+		s.startLiars(byzantine.FloodUnsolicited)
+		s.limitLink(2, 16_000)
+		slowestSeconds := 0.0
+		for range 10 { // All 33 copies of one reply would occupy the link for 17 s.
+			read := s.workstation.newRead(s.records[0], register.ReadOptions{})
+			slowestSeconds = max(slowestSeconds, s.measureSeconds(read))
+		}
+		s.expectAtMost("the slowest read's duration", slowestSeconds, 8)
+	})
+}

@@ -151,7 +151,7 @@ func (r *route) backOffLocked(now time.Duration, err error) {
 		return
 	}
 	backoff := min(minBackoff<<min(r.failureCount, 10), maxBackoff)
-	if errors.Is(err, errFlooded) || errors.Is(err, rpc.ErrMalformedReply) {
+	if errors.Is(err, ErrFlooded) || errors.Is(err, rpc.ErrMalformedReply) {
 		backoff = misbehaviorBackoff
 	}
 	r.failureCount++

@@ -6,32 +6,32 @@ import "errors"
 const (
 	recordCost = 512
 	readCost   = 64
-	// A solicited frame pays for frameCreditFactor times its size, plus frameCredit. That covers
-	// its records and reads on any network.
+	// A solicited frame pays frameCreditFactor times its size plus frameCredit, which covers its cost on any network.
 	frameCredit       = 1536
 	frameCreditFactor = 2
 	maxUnpaidCost     = 128 << 10
 )
 
-var errFlooded = errors.New("the server sent far more than the requests asked for")
+// ErrFlooded closes a connection whose InputBudget is exhausted.
+var ErrFlooded = errors.New("the server sent far more than the requests asked for")
 
-// inputBudget bounds the work that a server can cause a client, in proportion to the client's requests.
+// InputBudget bounds the work that a server can cause a client, in proportion to the client's requests.
 // All input costs, TLS KeyUpdate messages and empty records too, and only solicited frames pay.
-//
 // An exhausted budget is no evidence against the server, because a proxy can split its input into tiny reads.
-type inputBudget struct {
+type InputBudget struct {
 	unpaidCost     int
 	answeredCount  uint64
 	lastFrameBytes int // of the latest solicited frame, whose duplicate may arrive in a later batch
 }
 
-func (b *inputBudget) addInput(byteCount, recordCount int) {
+// AddInput charges for one read.
+func (b *InputBudget) AddInput(byteCount, recordCount int) {
 	b.unpaidCost += byteCount + recordCount*recordCost + readCost
 }
 
-// addFrame credits a frame on a connection that has carried requestCount requests.
+// AddFrame credits a frame on a connection that has carried requestCount requests.
 // One that is not expected may still be a very late reply, so each unanswered request pays for one.
-func (b *inputBudget) addFrame(frameBytes int, isExpected, isFollowUp bool, requestCount uint64) {
+func (b *InputBudget) AddFrame(frameBytes int, isExpected, isFollowUp bool, requestCount uint64) {
 	isAnswer := !isFollowUp && b.answeredCount < requestCount
 	if isAnswer {
 		b.answeredCount++
@@ -45,8 +45,8 @@ func (b *inputBudget) addFrame(frameBytes int, isExpected, isFollowUp bool, requ
 	}
 }
 
-// settleBatch discards unused credit. A frame of which partialBytes have arrived counts as solicited until it is complete.
-func (b *inputBudget) settleBatch(partialBytes int) (isExhausted bool) {
+// SettleBatch discards unused credit. A frame of which partialBytes have arrived counts as solicited until it is complete.
+func (b *InputBudget) SettleBatch(partialBytes int) (isExhausted bool) {
 	b.unpaidCost = max(b.unpaidCost, 0)
 	return b.unpaidCost > maxUnpaidCost+frameCreditFactor*partialBytes
 }

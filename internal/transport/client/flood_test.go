@@ -31,8 +31,8 @@ func TestFloodClosesTheConnectionAfterBoundedWork(t *testing.T) {
 		},
 	} {
 		peer := newTestPeer(t, startServer(t, transportserver.ListenerOptions{Handler: handler}).address, nil)
-		if _, err := exchange(t, peer, newRead(2*count)); !errors.Is(err, errFlooded) || peer.MalformedCount() != 0 {
-			t.Errorf("%s: error is %v and MalformedCount is %d, expected errFlooded and 0", name, err, peer.MalformedCount())
+		if _, err := exchange(t, peer, newRead(2*count)); !errors.Is(err, ErrFlooded) || peer.MalformedCount() != 0 {
+			t.Errorf("%s: error is %v and MalformedCount is %d, expected ErrFlooded and 0", name, err, peer.MalformedCount())
 		}
 	}
 }
@@ -59,9 +59,9 @@ func TestDuplicateAndVeryLateRepliesAreNoFlood(t *testing.T) {
 }
 
 func TestReplyInReadsOfOneByteCausesBoundedWork(t *testing.T) {
-	var budget inputBudget
+	var budget InputBudget
 	for readCount := 1; readCount <= 10_000; readCount++ {
-		if budget.addInput(1, 0); budget.settleBatch(readCount) {
+		if budget.AddInput(1, 0); budget.SettleBatch(readCount) {
 			return
 		}
 	}

@@ -38,7 +38,7 @@ type tlsConnection struct {
 	batchTime  time.Duration // when the current read returned
 	hasReplies bool          // in the current batch
 	hasGrant   bool
-	input      inputBudget
+	input      InputBudget
 
 	requestCount    atomic.Uint64
 	replyLimit      atomic.Int32 // the highest of the requests since all were last answered
@@ -143,9 +143,9 @@ func (t *tlsConnection) BeginBatch() { t.batchTime, t.hasReplies = clock.Now(), 
 
 func (t *tlsConnection) EndBatch(ciphertextBytes, recordCount int) {
 	partialFrame := t.GetPartialFrame()
-	t.input.addInput(ciphertextBytes, recordCount)
-	if t.input.settleBatch(len(partialFrame)) {
-		t.Abort(errFlooded)
+	t.input.AddInput(ciphertextBytes, recordCount)
+	if t.input.SettleBatch(len(partialFrame)) {
+		t.Abort(ErrFlooded)
 	}
 	if t.hasReplies {
 		t.handler.HandleBatchEnd()
@@ -173,7 +173,7 @@ func (t *tlsConnection) HandleFrame(body []byte, messages *tlsconn.Messages) err
 		t.mutex.Lock()
 		t.serverClock.AddTimestamp(t.batchTime, time.Duration(serverTime))
 		t.mutex.Unlock()
-		t.input.addFrame(len(body), false, false, t.requestCount.Load())
+		t.input.AddFrame(len(body), false, false, t.requestCount.Load())
 		t.handler.HandleProgress(t.batchTime, 0)
 		return nil
 	}
@@ -186,13 +186,13 @@ func (t *tlsConnection) HandleFrame(body []byte, messages *tlsconn.Messages) err
 		t.unansweredCount.Add(-1)
 	}
 	isExpected := t.handler.HandleReply(t.batchTime, &messages.Reply)
-	t.input.addFrame(len(body), isExpected, isFollowUp, t.requestCount.Load())
+	t.input.AddFrame(len(body), isExpected, isFollowUp, t.requestCount.Load())
 	return nil
 }
 
 func (t *tlsConnection) handleGrantFrame(fields []byte) error {
 	t.hasGrant = true
-	t.input.addFrame(len(fields), true, false, t.requestCount.Load())
+	t.input.AddFrame(len(fields), true, false, t.requestCount.Load())
 	if len(fields) == 0 || !t.host.HasSocket {
 		t.handler.HandleGrant(nil, datagram.Keys{}, netip.AddrPort{})
 		return nil
