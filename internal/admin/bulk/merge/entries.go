@@ -84,10 +84,14 @@ func (m *merger) findEntry(change Change) *fhir.Entry {
 	if len(candidates) == 0 {
 		return nil
 	}
+	// After an interrupted first write, only the source's own version shows that the list ever had the resource.
+	row := m.rows[change.Name]
+	isUnproven := base == unknownBase && !row.IsLegacy && findDigest(candidates, change.Digest) < 0 &&
+		!slices.ContainsFunc(row.History, func(revision Revision) bool { return revision.Base != unknownBase })
 	for _, claim := range m.listOtherClaims(change.Name) {
 		if index := findDigest(candidates, claim); index >= 0 {
 			candidates = slices.Delete(candidates, index, index+1)
-		} else if base.IsZero() && len(candidates) > 0 {
+		} else if (base.IsZero() || isUnproven) && len(candidates) > 0 {
 			candidates = candidates[1:] // a client has edited the other source's resource
 		}
 	}

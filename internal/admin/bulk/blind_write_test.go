@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"errors"
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/bulk/merge"
@@ -23,4 +24,19 @@ func TestUndoRemembersABlindDeletionAfterTwoAttemptsOfOneRun(t *testing.T) {
 	c.checkUndo("north-1", 0)
 	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "rubber")), merge.ReasonBothChanged)
 	c.checkLists("sulfa")
+}
+
+func TestInterruptedFirstWriteClaimsNoEditedEntryOfAnotherSource(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("south", formatAllergy("a", 0, "soy")))
+	north := c.newImport("north", formatAllergy("a", 0, "latex")).sharePatientIDs()
+	c.runBeforeWrite(formatKey(0), func(write func() error) error { return errors.Join(errKilled, write()) })
+	c.checkError(north, errKilled)
+	// The blind write drops north's entry and each fullUrl, and edits south's.
+	c.memory.editValue(formatKey(0), true, func([]byte) []byte {
+		return encodeEntries([]clientEntry{newClientEntry("a", "soy-edit")}, true)
+	})
+	c.checkConflicts(north, unknownHistory)
+	c.resolveAll(merge.TakeSource)
+	c.checkLists("latex soy-edit")
 }
