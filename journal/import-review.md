@@ -40,6 +40,7 @@ Each gave exit code 0. Each has a test.
 | Seed 8003620 | Without `fullUrl`, a source claimed another's entry whose base was unknown. Two versions stayed. | Each version that was merged counts as a claim. |
 | Seed 9006952 | An undo kept a resource because a later run had repeated an older, equal version. | Such a run blocks the undo. |
 | Seed 11003876 | An undo applied the step of a failed attempt to a blind deletion, and a later export added the entry again. | That step is skipped. |
+| Seeds 11009384, 11013086, 11013531 | Without `fullUrl`, `--take-source` on an `unknown-history` conflict replaced or removed a client's edit of another source's resource with the same `id`. | Such an entry stays. A first fix, for an interrupted first write only, passed one of the three seeds. |
 | An undo of the adoption, and the same import again | The moved allergy of release 0.1.0 stayed with the wrong patient, and was never reported again. | Undo clears that row's history. |
 | Reading | A warning with the code `timeout`, `too-costly`, `throttled` or `suppressed` did not count as a partial export. | Refused |
 

@@ -84,14 +84,10 @@ func (m *merger) findEntry(change Change) *fhir.Entry {
 	if len(candidates) == 0 {
 		return nil
 	}
-	// After an interrupted first write, only the source's own version shows that the list ever had the resource.
-	row := m.rows[change.Name]
-	isUnproven := base == unknownBase && !row.IsLegacy && findDigest(candidates, change.Digest) < 0 &&
-		!slices.ContainsFunc(row.History, func(revision Revision) bool { return revision.Base != unknownBase })
 	for _, claim := range m.listOtherClaims(change.Name) {
 		if index := findDigest(candidates, claim); index >= 0 {
 			candidates = slices.Delete(candidates, index, index+1)
-		} else if (base.IsZero() || isUnproven) && len(candidates) > 0 {
+		} else if base.IsZero() && len(candidates) > 0 {
 			candidates = candidates[1:] // a client has edited the other source's resource
 		}
 	}
@@ -131,6 +127,22 @@ func (m *merger) listOtherClaims(name fhir.Name) (claims []fhir.Digest) {
 		}
 	}
 	return claims
+}
+
+// mayBelongToOtherSource reports whether the unmarked entry with the digest stored may be a client's edit of another
+// source's resource that is also called name.
+func (m *merger) mayBelongToOtherSource(name fhir.Name, stored fhir.Digest) bool {
+	isStored := func(revision Revision) bool { return isVersion(stored, revision.Base) }
+	if slices.ContainsFunc(m.rows[name].History, isStored) {
+		return false
+	}
+	for source, ledger := range m.GetOtherLedgers() {
+		row := ledger.Rows[name]
+		if len(row.History) > 0 && !row.IsLegacy && m.entries.byFullURL[fhir.FormatFullURL(source, name)] == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // rewrite is what one merge has done to an entry.

@@ -94,7 +94,8 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 		resolution = KeepStored // the source changed only meta
 	case base.IsZero() || base == unknownBase:
 		resolution = m.resolveConflict(m.newConflict(change, stored, ReasonUnknownHistory), change)
-		if resolution == TakeSource && entry != nil && !entry.HasSource() && base.IsZero() && !m.OwnsLegacyLists {
+		if resolution == TakeSource && entry != nil && !entry.HasSource() &&
+			(base.IsZero() && !m.OwnsLegacyLists || m.mayBelongToOtherSource(change.Name, stored)) {
 			entry = nil // it may be another source's resource with the same id
 		}
 	default:
