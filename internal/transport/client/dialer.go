@@ -107,11 +107,11 @@ func (r *route) requestDialLocked(now time.Duration, reason dialReason) bool {
 	return true
 }
 
-// startDialsLocked spends the available tokens.
+// startDialsLocked spends the available tokens. A route stays queued while it holds requests, which need its dial.
 func (c *Client) startDialsLocked(now time.Duration) {
 	d := &c.dialer
 	for _, r := range d.queue {
-		if r.isClosed || (now >= r.wantedUntil && r.wantedDial > dialBackground) {
+		if r.isClosed || (now >= r.wantedUntil && r.wantedDial > dialBackground && len(r.held) == 0) {
 			r.wantedDial = dialNone
 		}
 		if r.wantedDial != dialNone && d.budgets[r.wantedDial].TryWithdraw(now) {

@@ -1,0 +1,34 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/transport/tlsconn"
+)
+
+// A request can have a longer timeout than a dial, so its route must stay in the dialer's queue while it holds one.
+func TestTransportDialsForEveryHeldRequest(t *testing.T) {
+	runScripts(t, wideTopology, func(s *loadScript) {
+		replyCount := 0
+		requestStatus := func(servers []*server) { // A Status needs a connection.
+			for _, server := range servers {
+				request := &wire.Request{Kind: wire.KindStatus}
+				s.workstation.getEngine().Call(server.Server, request, nil, func(_ *wire.Reply, err error) {
+					if err == nil {
+						replyCount++
+					}
+				})
+			}
+		}
+		// The latest request is dialed first. The silent servers thus take every token for over HandshakeTimeout.
+		silent := s.servers[1:18]
+		s.disconnectServers(dropMessage, silent...)
+		requestStatus(silent[:10])
+		requestStatus(s.servers[:1])
+		requestStatus(silent[10:])
+		s.runFor(tlsconn.HandshakeTimeout + 4*time.Second)
+		s.expectAtMost("the count of running servers without a reply", float64(1-replyCount), 0)
+	})
+}
