@@ -37,6 +37,7 @@ A row shows that a mechanism is needed, not that its value is the best one. Most
 | A failed check fails the waiting requests. | `TestStoppedServerIsNamedAndNotTakenForAFirewall` | |
 | A probe accompanies a dial. | `TestRejectedProbesEndWithoutRequests` | |
 | `checkInterval` | `TestTroubleDoesNotMultiplyTheLoad` | 1.22 times in an outage, 2.00 |
+| That limit does not apply while members answer. | `TestTransportChecksEverySilentMemberWhileOthersAnswer` | A stalled write ends within 6 s, or not in 60. |
 | `minProbeTimeout` | `TestTransportDoesNotCheckAClusterThatIsOnlySlow` | 0 dials, 3 |
 | A probe waits twice as long as its handshake. | `TestProbeAfterASlowHandshakeWaitsLonger` | |
 | b+1 bad paths move all routes to TLS. | `TestTransportLeavesABlockedNetworkAndReturns` | Another group's read takes 0.04 s, or 1.6. |

@@ -32,3 +32,19 @@ func TestTransportDialsForEveryHeldRequest(t *testing.T) {
 		s.expectAtMost("the count of running servers without a reply", float64(1-replyCount), 0)
 	})
 }
+
+// Four stopped servers ask for checks faster than an outage allows them, and the correct one asks last.
+func TestTransportChecksEverySilentMemberWhileOthersAnswer(t *testing.T) {
+	runScripts(t, topology{faults: 3, groupSize: 15, serverCount: 15, partitionCount: 8}, func(s *loadScript) {
+		members := s.getMembers(s.initialMap, s.records[0].id)
+		s.disconnectServers(refuseMessage, members[:4]...)
+		outage := s.disconnectServers(refuseMessage, members[14])
+		write := s.workstation.newWrite(s.records[0], 0).start(0)
+		s.runFor(time.Minute) // The write stalls, and uses up the tokens.
+		s.removeRule(outage)
+		s.blockDatagrams(members[14])
+		returnedAt := s.now
+		s.runUntil(time.Minute, func() bool { return write.isDone })
+		s.expectAtMost("the write's remaining duration", (s.now - returnedAt).Seconds(), 20)
+	})
+}
