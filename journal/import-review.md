@@ -44,7 +44,8 @@ Each gave exit code 0. Each has a test.
 | An undo of the adoption, and the same import again | The moved allergy of release 0.1.0 stayed with the wrong patient, and was never reported again. | Undo clears that row's history. |
 | Reading | A warning with the code `timeout`, `too-costly`, `throttled` or `suppressed` did not count as a partial export. | Refused |
 
-Seeds 9006952 and 11003876 appeared once in about 10,000 and 7,000 seeds, so a longer campaign may find another fault.
+About 37,000 new seeds ran while the code changed, and 9 failed, about one in 4,000. All 9 pass now.
+The final code passed 8,050 further seeds, so a longer campaign may well find another fault.
 
 ## The property test
 
