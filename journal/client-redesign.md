@@ -68,6 +68,6 @@ still arrive. 10a8415 had 245 to 373 ms in the same runs.
 | Mechanism | Cost of deleting it |
 |---|---|
 | Redials on a timer, pings, the retransmission timer and budget, two round-trip estimators | An idle client that uses only TLS reconnects with its next request. |
-| `rpc.ErrNotSent` | None. No production code read it: a write whose Store was queued has always reported an unknown outcome. |
+| `rpc.ErrNotSent` | No outcome depended on it: a write whose Store was queued has always reported an unknown outcome. One malformed frame can now count more than once against its sender. |
 | A route's cache of its ciphers | One key schedule for each message. A workstation asks one server about twice a minute, and a busy client uses TLS. |
 | Handling frames on pooled coroutines | A server's connection takes 33 KiB instead of 23 after 16 values (`BenchmarkIdleConnections`, 4,000 clients, one run each). Workstations no longer hold connections. |

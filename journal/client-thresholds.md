@@ -124,7 +124,7 @@ A row shows that a mechanism is needed, not that its value is the best one. Most
 | Timer, threshold or rule | Fails without it | With, and without |
 |---|---|---|
 | `StallTime` | `TestTransportMovesLargeValuesOffAShortQueue`, `TestTransportFetchesANewMapOnce` | |
-| `maxRepeatTimeout` | `TestTransportChecksAServerWithAStaleEstimate` | The write takes 1.4 s, or fails. |
+| An unanswered request voids the estimates of its server. | `TestTransportChecksAServerWithAStaleEstimate` | The write takes 1.4 s, or fails. |
 | An expiring operation starts a check. | `TestTransportDetectsABlockedNetworkDespiteShortDeadlines` | 0.02 s, 2.8 |
 | `retryCapacity`, `retryCapacityPerOperation`, `retryRefillInterval`, `budgetPollInterval` | `TestRetriesAreBudgetedAndResumeAfterAnOutage` | |
 | `retryRefillPause` | `TestTroubleDoesNotMultiplyTheLoad` | 1.22 times in an outage, 1.99 |

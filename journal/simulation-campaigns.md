@@ -31,6 +31,25 @@ These ran after [the new rules of `settle`](settle-and-auxiliary-registers.md).
 At 2a48798 `mutate` caught all 149 mutations: 59 by a seed, the latest being 18,578, and 90 by their tests alone.
 Before that commit, a search of eight minutes found no seed for `index-confirms-no-batch`, which needs two unnoticed losses at once. A new fault zeroes the ends of n-q logs together, and seed 10,455 catches it.
 
+## With the production transport and patches
+
+At e80b62b, three campaigns of 1,000,000 seeds ran from 30,000,000: one by default, one with `--transport production`, and one with `--patches`.
+They found no wrong answer, and **nine stalls**. All nine used the production transport.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 30582039, 31090752, 31383944 | Product. Four silent members took every token for checks, so a correct one behind a firewall, or with a lost cookie key, was never dialed. | The limit applies only while no member answers. |
+| 30650676 | Product. A route left the dialer's queue after 5 s although it held a large Store, which then waited out its 33 s. | It stays while it holds a request. |
+| 31654707 | Product. A write had acknowledgements from every correct member that knew the new map, and retried only a liar and a retired server. | A stalled write asks the members that have answered again. |
+| 32617716 | Product. On a slow link the renewal of its acknowledgements expired too, and the write sent 128 KiB again to members that had committed a higher version. | It renews those without the value. |
+| 31537821 | Product. After slow ballots a proposer slept 18.6 s, although its competitor had finished after 0.2 s. | It reads the record every 6 s. |
+| 31931447 | Simulator. A liar put 4.3 MB into a link of 2 Mbit/s at once. | The connection has a receive window, and the client's limit on floods. |
+| 31090818 | Simulator. The link could not carry the workload in the 60 s. | Such runs get 10 Mbit/s. See [the changed tests](changed-fault-tests.md). |
+
+
+
+Before these campaigns, a pooled execution's timer could fire in another seed. Two stalls of that time, 103709 and 130883 with `--patches`, did not reproduce, and that is their probable cause.
+
 ## Left
 
 - A correct server that restarts during `recover` is still named as blocking, because a liar can claim a restart. Ignoring it can lose its copies.

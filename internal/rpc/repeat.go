@@ -11,9 +11,6 @@ import (
 // No healthy operation takes that long, so b faulty members cannot cause that work.
 const StallTime = 250 * time.Millisecond
 
-// maxRepeatTimeout keeps an estimate from a past delay from outlasting every request, which would hide a blocked path.
-const maxRepeatTimeout = time.Second
-
 // Repetition says why and how an unanswered request may be sent again. A Link never does that by itself.
 type Repetition struct {
 	// Budget pays for each transmission.
@@ -31,7 +28,7 @@ type Repetition struct {
 func (p *Peer) Repeat(handler ReplyHandler, repetition Repetition) (nextAt time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	timeout := min(p.Health().GetTimeout(), maxRepeatTimeout)
+	timeout := p.Health().GetTimeout()
 	for index := range p.calls.slots {
 		c := &p.calls.slots[index]
 		if c.state == callWaiting && c.handler == handler && (c.kind == wire.KindStore || !repetition.OnlyStores) {

@@ -52,6 +52,9 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	if m.kind == wire.KindStore {
 		timeout += min(r.storeTime*3/2, time.Second)
 	}
+	if r.lastExpiryAt > r.lastReplyAt { // Estimates from a past delay could outlast every request, and hide a blocked path.
+		timeout = min(timeout, rpc.StallTime)
+	}
 	// Until a later message is answered, m may be in a queue behind those whose replies still arrive.
 	dueAt, isOvertaken := m.repeatAfter+timeout, r.lastAnsweredSentAt > m.repeatAfter
 	if !isOvertaken {
