@@ -47,6 +47,13 @@ Each gave exit code 0. Each has a test.
 About 37,000 new seeds ran while the code changed, and 9 failed, about one in 4,000. All 9 pass now.
 The final code passed 8,050 further seeds, so a longer campaign may well find another fault.
 
+A later campaign of 50,000 seeds found two, each with exit code 0. The model is unchanged.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 20044943 | An undo took the unknown base of a later blind deletion for the one that its own step had recorded, and reverted it. The next import added the entry again. | An undo keeps every unknown base, except that of a listed entry of release 0.1.0. This replaces the special case for seed 11003876. |
+| 20002668 | After `--keep-stored`, an undated export no longer counted against a dated one that was older but downloaded later, which brought back a deleted resource. | A state remembers the download time of its unordered rivals without `--exported-at`. A change with an earlier `--exported-at` is a conflict. The stored field is additive. |
+
 ## The property test
 
 Its model of a chart is ten lines, and shares nothing with the merge. It covers partial, repeated, reordered and wrongly dated exports, kills, undos and

@@ -40,3 +40,19 @@ func TestInterruptedFirstWriteClaimsNoEditedEntryOfAnotherSource(t *testing.T) {
 	c.resolveAll(merge.TakeSource)
 	c.checkLists("latex soy-edit")
 }
+
+func TestUndoRemembersABlindDeletionAfterAResolution(t *testing.T) {
+	c := newMemoryCluster(t)
+	deleteBlindly := func() {
+		c.memory.editValue(formatKey(0), true, func([]byte) []byte { return encodeEntries(nil, true) })
+	}
+	deleteBlindly()
+	next := c.newImport("north", formatAllergy("a", 0, "latex"))
+	c.checkConflicts(next, unknownHistory)
+	c.resolveAll(merge.TakeSource)
+	c.checkLists("latex")
+	deleteBlindly()
+	c.checkUndo("north-1", 0)
+	c.checkConflicts(next, merge.ReasonBothChanged)
+	c.checkLists("")
+}

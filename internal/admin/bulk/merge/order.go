@@ -49,6 +49,24 @@ type Export struct {
 	// the evidence did not show that. These are their highest ModifiedAt, date and Sequence,
 	// if that exceeds this export's.
 	RivalModifiedAt, RivalDate, RivalSequence int64
+	// UndatedRivalModifiedAt is the highest ModifiedAt of the rivals that had no Time and were Unordered.
+	// Such a rival may have been made at any time before its files.
+	UndatedRivalModifiedAt int64
+}
+
+// addUnorderedRival is AddRival for an export that was Unordered.
+func (e Export) addUnorderedRival(other Export) Export {
+	if other.Time == 0 {
+		other.UndatedRivalModifiedAt = max(other.UndatedRivalModifiedAt, other.ModifiedAt)
+	}
+	return e.AddRival(other)
+}
+
+// mayPrecedeUndatedRival reports whether e.Time fails to show that e follows the undated rivals of known.
+// It is false if e is that rival, which an operator imports again with its Time.
+func (e Export) mayPrecedeUndatedRival(known Export) bool {
+	isRival := e.ModifiedAt == known.UndatedRivalModifiedAt && e.Sequence == max(known.Sequence, known.RivalSequence)
+	return e.Time < known.UndatedRivalModifiedAt && !isRival
 }
 
 // AddRival returns e with other among its rivals.
@@ -65,6 +83,9 @@ func (e Export) AddRival(other Export) Export {
 	}
 	if sequence := max(other.Sequence, other.RivalSequence); sequence > e.Sequence {
 		e.RivalSequence = max(e.RivalSequence, sequence)
+	}
+	if e.mayPrecedeUndatedRival(other) {
+		e.UndatedRivalModifiedAt = max(e.UndatedRivalModifiedAt, other.UndatedRivalModifiedAt)
 	}
 	return e
 }
@@ -106,7 +127,7 @@ func (e Export) isModifiedBefore(modifiedAt int64) bool {
 
 func (e Export) compareExports(known Export) evidence {
 	precedesRival := e.Sequence < known.RivalSequence || e.GetDate() != 0 && e.GetDate() < known.RivalDate ||
-		e.isModifiedBefore(known.RivalModifiedAt)
+		e.isModifiedBefore(known.RivalModifiedAt) || e.Time != 0 && e.mayPrecedeUndatedRival(known)
 	isReplay := e.Sequence < known.Sequence
 	v := evidence{
 		// A repeated export is no evidence for itself against a rival that may be newer.

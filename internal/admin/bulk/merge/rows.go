@@ -37,6 +37,9 @@ func (m *merger) recordChanges() {
 		// Even an equal version depends on the order once an undo brings back an earlier state.
 		m.result.HasUnordered = m.result.HasUnordered || change.IsUnordered
 		row.State.Export = row.State.Export.AddRival(m.rows[name].State.Export).AddRival(change.State.Export)
+		if change.IsUnordered {
+			row.State.Export = row.State.Export.addUnorderedRival(change.State.Export)
+		}
 		row.RunNumber = max(row.RunNumber, m.RunNumber)
 		m.rows[name] = row
 	}

@@ -19,12 +19,6 @@ type Step struct {
 	Text           []byte // of the entry before it was rewritten; nil if the list lacked it
 }
 
-// hasTakenEffect reports whether the step wrote a version of the resource that row records as merged.
-func (s Step) hasTakenEffect(row Row) bool {
-	return s.IsRewritten && !s.NextBase.IsZero() &&
-		slices.ContainsFunc(row.History, func(revision Revision) bool { return revision.Base == s.NextBase })
-}
-
 // recordSteps logs each row that this merge has stated or changed.
 func (m *merger) recordSteps(previousRows map[fhir.Name]Row, previousBases map[fhir.Name]fhir.Digest) {
 	if m.IsUndo {
@@ -51,7 +45,6 @@ func (m *merger) recordSteps(previousRows map[fhir.Name]Row, previousBases map[f
 // revertSteps restores each row that no later run has stated. An entry that a client has edited since stays, and
 // so differs from the restored state like any other conflict. Repeating a step has no further effect.
 func (m *merger) revertSteps() {
-	hiddenRuns := map[fhir.Name]int64{} // by resource, the run whose write a blind write has hidden
 	for _, step := range m.UndoSteps {
 		row, ok := m.rows[step.Name]
 		if !ok || row.RunNumber > step.RunNumber {
@@ -72,12 +65,7 @@ func (m *merger) revertSteps() {
 			row.Text = step.Text
 		}
 		m.rows[step.Name] = row
-		// An earlier attempt of that run may also have ended in unknownBase, but its step did not cause this one.
-		if m.bases[step.Name] == unknownBase && step.hasTakenEffect(row) && step.Base != unknownBase {
-			hiddenRuns[step.Name] = step.RunNumber
-		}
-		if hiddenRun, isHidden := hiddenRuns[step.Name]; m.bases != nil && !keepsEntry &&
-			(!isHidden || hiddenRun != step.RunNumber) {
+		if m.bases != nil && !keepsEntry {
 			m.revertEntry(step)
 		}
 		m.updateRow(step.Name, func(row *Row) { row.IsRetracted = row.IsRetracted || previous.IsRetracted })
@@ -86,6 +74,11 @@ func (m *merger) revertSteps() {
 
 func (m *merger) revertEntry(step Step) {
 	if step.Base == step.NextBase || !m.bases[step.Name].IsSameVersion(step.NextBase) {
+		return
+	}
+	// The current unknownBase may come from a later blind write, and not from this step. Reverting it would forget a
+	// client's change, so it stays, except for an entry of release 0.1.0 that the next import reports again.
+	if step.NextBase == unknownBase && (!m.rows[step.Name].IsLegacy || m.findEntry(newRemoval(step.Name)) == nil) {
 		return
 	}
 	// When a step is repeated, a client may have deleted the entry that it restored the first time.

@@ -41,7 +41,7 @@ type item struct {
 	text       []byte
 }
 
-const itemHeaderBytes = 4 + 9*8 + 12 + 4 + 4
+const itemHeaderBytes = 4 + 10*8 + 12 + 4 + 4
 
 // encode orders the versions of a resource by time. It relies on keys and names having no whitespace.
 func (i item) encode() []byte {
@@ -52,6 +52,7 @@ func (i item) encode() []byte {
 		state.UpdatedAt, int64(state.Patient),
 		state.Export.Time, state.Export.MinTime, state.Export.ModifiedAt, state.Export.Sequence,
 		state.Export.RivalModifiedAt, state.Export.RivalDate, state.Export.RivalSequence,
+		state.Export.UndatedRivalModifiedAt,
 	} {
 		encoded = binary.BigEndian.AppendUint64(encoded, uint64(number))
 	}
@@ -70,6 +71,7 @@ func decodeItem(encoded []byte) (i item) {
 	i.state.Export = merge.Export{
 		Time: readNumber(), MinTime: readNumber(), ModifiedAt: readNumber(), Sequence: readNumber(),
 		RivalModifiedAt: readNumber(), RivalDate: readNumber(), RivalSequence: readNumber(),
+		UndatedRivalModifiedAt: readNumber(),
 	}
 	i.state.Digest = fhir.Digest{
 		Content:  [12]byte(input.Next(12)),
