@@ -96,6 +96,8 @@ func (r *route) placeLocked(now time.Duration, held heldRequest) error {
 		s.retireLocked()
 	}
 	r.checkGrantLocked()
+	// Congestion stops a write at its Query. A Store that reached only a few members could leave the record undecided.
+	isCongested := now < r.congestedUntil && request.Kind != wire.KindStore
 	switch {
 	case r.isUsable.Load() && max(r.grant.Revision, wire.OldestRevision) < request.Kind.GetRevision():
 		return errUnsupported
@@ -103,16 +105,16 @@ func (r *route) placeLocked(now time.Duration, held heldRequest) error {
 		return r.holdLocked(now, held)
 	case request.Kind == wire.KindCommit && len(r.held) > 0: // It must not overtake its Store.
 		return r.holdLocked(now, held)
-	case request.Kind == wire.KindCommit || !r.isWindowFullLocked(now):
+	case request.Kind == wire.KindCommit || !r.isWindowFullLocked(isCongested):
 		r.sendMessageLocked(now, request, held.attempt)
 		return nil
-	case now < r.congestedUntil || r.lastExpiryAt > r.lastReplyAt:
+	case isCongested || r.lastExpiryAt > r.lastReplyAt:
 		return errWindowFull
 	}
 	return r.holdLocked(now, held) // A burst to a server that answers shows a busy client.
 }
 
-func (r *route) isWindowFullLocked(now time.Duration) bool {
+func (r *route) isWindowFullLocked(isCongested bool) bool {
 	requestCount, byteCount := 0, 0
 	for _, m := range r.messages {
 		if m.isWaiting {
@@ -120,8 +122,7 @@ func (r *route) isWindowFullLocked(now time.Duration) bool {
 			byteCount += len(m.payload)
 		}
 	}
-	isCongested := now < r.congestedUntil && requestCount >= congestedWindowCount
-	return isCongested || requestCount >= maxWindowCount || byteCount >= maxWindowBytes
+	return (isCongested && requestCount >= congestedWindowCount) || requestCount >= maxWindowCount || byteCount >= maxWindowBytes
 }
 
 func (r *route) holdLocked(now time.Duration, held heldRequest) error {

@@ -212,3 +212,24 @@ func TestRetiredConnectionClosesAlthoughAReplyIsWithheld(t *testing.T) {
 		}
 	})
 }
+
+func TestCongestionRefusesLookupsButNoStore(t *testing.T) {
+	f := newScriptedFixture(t)
+	s := f.servers[0]
+	for _, roundTrip := range []time.Duration{time.Millisecond, 2 * congestionDelay} {
+		s.startRequest(newRead(0), time.Second, noStall)
+		received := s.getLatest()
+		f.runFor(roundTrip)
+		received.answer()
+	}
+	previousCount := len(s.received)
+	for range 5 {
+		s.startRequest(newRead(0), time.Second, noStall)
+	}
+	f.expectBetween("the count of lookups", len(s.received)-previousCount, congestedWindowCount, congestedWindowCount)
+	previousCount = len(s.received)
+	for range 5 {
+		s.startRequest(newStore(10), time.Second, noStall)
+	}
+	f.expectBetween("the count of Stores", len(s.received)-previousCount, 5, 5)
+}
