@@ -116,7 +116,10 @@ func (s *settlement) settleRecord() (wire.Version, error) {
 	version := current.Version
 	promise, accepted := conditional.GetPairIDs(s.record, version)
 	isInPair := func(id wire.RecordID) bool { return id == promise || id == accepted }
-	promised := s.findHighestVouched(getCopies(earlierPages, promise))
+	// A recovery from lost disks can keep a later slot on either register of the pair, and drop it on the other.
+	isAhead := func(id wire.RecordID) bool {
+		return conditional.IsAheadOf(s.findHighestVouched(getCopies(earlierPages, id)), version)
+	}
 	isOutOfReach := func(id wire.RecordID) bool {
 		return conditional.IsInLaterChain(s.findHighestVouched(getCopies(earlierPages, id)), version)
 	}
@@ -124,7 +127,7 @@ func (s *settlement) settleRecord() (wire.Version, error) {
 	case err != nil && !errors.Is(err, errUndecided):
 	case err != nil, isOutOfReach(promise), isOutOfReach(accepted), slices.ContainsFunc(undecided, isOutOfReach):
 		version, err = s.writeChoice()
-	case slices.ContainsFunc(undecided, isInPair), conditional.IsAheadOf(promised, version):
+	case slices.ContainsFunc(undecided, isInPair), isAhead(promise), isAhead(accepted):
 		version, err = s.continueChain(current)
 		undecided = slices.DeleteFunc(undecided, isInPair)
 	}

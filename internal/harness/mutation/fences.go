@@ -52,7 +52,7 @@ func init() {
 		},
 		{
 			Name: "settle-ignores-a-closed-slot", File: settle,
-			Old: "conditional.IsAheadOf(promised, version)", New: "promised == wire.MaxVersion",
+			Old: "isAhead(promise), isAhead(accepted)", New: "isAhead(promise) && version == wire.MaxVersion",
 			Test: "TestSettleExceedsTheSlotOfAnInterruptedRun", IsBeyondSeeds: true,
 		},
 		{

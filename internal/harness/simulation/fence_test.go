@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
@@ -212,4 +213,17 @@ func TestSettleWaitsForACommitThatItsFetchOvertakes(t *testing.T) {
 		s.schedule(100*time.Millisecond, func() { s.removeRule(delay) })
 		return chooseLowest(dispute)
 	}, s.record.id))
+}
+
+// A recovery from lost disks can keep a slot on the accepted register that the record and the promise register lose.
+func TestSettleExceedsASlotThatOnlyTheAcceptedRegisterHas(t *testing.T) {
+	s := newScript(t)
+	current := s.writeToAll()
+	_, accepted := conditional.GetPairIDs(s.record.id, current)
+	slot := conditional.GetSuccessor(conditional.GetSuccessor(current))
+	marker := conditional.NewChainFence(s.record.id, accepted, slot, register.WriteOptions{})
+	s.storeVersion(s.record.getRegister(accepted), marker)
+	s.requireSuccess(s.startSettleWithKeys(chooseLowest, nil, []wire.RecordID{s.record.id}))
+	s.require(slot.Less(s.record.floor), "settle reported %v, expected a slot above %v", s.record.floor, slot)
+	s.extendChain(1)
 }
