@@ -54,6 +54,14 @@ A later campaign of 50,000 seeds found two, each with exit code 0. The model is 
 | 20044943 | An undo took the unknown base of a later blind deletion for the one that its own step had recorded, and reverted it. The next import added the entry again. | An undo keeps every unknown base, except that of a listed entry of release 0.1.0. This replaces the special case for seed 11003876. |
 | 20002668 | After `--keep-stored`, an undated export no longer counted against a dated one that was older but downloaded later, which brought back a deleted resource. | A state remembers the download time of its unordered rivals without `--exported-at`. A change with an earlier `--exported-at` is a conflict. The stored field is additive. |
 
+Another 50,000 seeds found four, with three causes. Each gave exit code 0, and also failed before the two fixes above. The model is unchanged.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 21017694, 21035193 | After a blind write without `fullUrl`, a source with an unknown base took another source's edited entry with the same `id` for its own. `--take-source` spared that entry and closed the conflict, so the source's own entry stayed. | An entry that equals any merged version of the source takes precedence over an edited one. |
+| 21005306 | `--take-source` on an `unknown-order` conflict lacked the guard of `unknown-history`, and removed a client's edit of another source's entry. | Both use one guard. |
+| 21001069 | Only rows remembered undated rivals. A resource that was never seen has no row, so an older dated export added one that a newer undated complete export lacked. | The last complete export remembers its undated rivals too, so the addition is a conflict. |
+
 ## The property test
 
 Its model of a chart is ten lines, and shares nothing with the merge. It covers partial, repeated, reordered and wrongly dated exports, kills, undos and

@@ -56,3 +56,45 @@ func TestUndoRemembersABlindDeletionAfterAResolution(t *testing.T) {
 	c.checkConflicts(next, merge.ReasonBothChanged)
 	c.checkLists("")
 }
+
+func TestTakeSourceRemovesItsOwnEntryBesideAnotherSourcesEdit(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("south", formatAllergy("a", 0, "soy")))
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")).sharePatientIDs())
+	var staleEntries []clientEntry
+	c.memory.editValue(formatKey(0), false, func(value []byte) []byte {
+		staleEntries = parseEntries(value)
+		return value
+	})
+	move := c.newImport("north", formatAllergy("a", 1, "latex")).sharePatientIDs()
+	c.checkConflicts(move)
+	// The blind write brings back north's entry, after an edit of south's, and drops each fullUrl.
+	c.memory.editValue(formatKey(0), true, func([]byte) []byte {
+		return encodeEntries([]clientEntry{newClientEntry("a", "soy-edit"), staleEntries[0]}, true)
+	})
+	c.checkConflicts(move, unknownHistory)
+	c.resolveAll(merge.TakeSource)
+	c.checkLists("soy-edit", "latex")
+}
+
+func TestTakeSourceOfUnknownOrderKeepsAnotherSourcesEdit(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("south", formatAllergy("a", 0, "soy")))
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")).sharePatientIDs())
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "rubber")).sharePatientIDs())
+	c.memory.editValue(formatKey(0), true, func([]byte) []byte {
+		return encodeEntries([]clientEntry{newClientEntry("a", "soy-edit")}, true)
+	})
+	undated := c.newImport("north", formatAllergy("a", 0, "nickel")).sharePatientIDs().omitExportTime()
+	_, conflicts, err := c.runImport(t.Context(), undated)
+	requireNoError(t, err)
+	resolution := c.newImport("north")
+	resolution.Resolutions = map[merge.Conflict]merge.Resolution{}
+	for _, conflict := range conflicts {
+		if conflict.Reason == merge.ReasonUnknownOrder {
+			resolution.Resolutions[conflict] = merge.TakeSource
+		}
+	}
+	c.checkConflicts(resolution, unknownHistory) // that conflict was not among the resolutions
+	c.checkLists("nickel soy-edit")
+}

@@ -157,9 +157,10 @@ func (s *sourceState) getLastComplete(runs []run) map[string]merge.Export {
 			last := lastComplete[resourceType]
 			// A date in the future must not make every later export look old.
 			isMisdated := last.IsMisdated() && r.Export.ModifiedAt > last.ModifiedAt
-			lastComplete[resourceType] = last.AddRival(r.Export)
+			// No row records the absence of a resource that was never seen, so an undated export must remain a rival here.
+			lastComplete[resourceType] = last.AddUnorderedRival(r.Export)
 			if isMisdated || !r.Export.MayPrecede(last) {
-				lastComplete[resourceType] = r.Export.AddRival(last)
+				lastComplete[resourceType] = r.Export.AddUnorderedRival(last)
 			}
 		}
 	}

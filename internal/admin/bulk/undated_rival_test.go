@@ -26,3 +26,22 @@ func TestRejectedUndatedExportStillOrdersLaterImports(t *testing.T) {
 	c.checkConflicts(createExport("newest", getDay(5), 5))
 	c.checkLists("newest")
 }
+
+func TestUndatedCompleteExportOrdersAResourceThatWasNeverSeen(t *testing.T) {
+	c := newMemoryCluster(t)
+	createExport := func(exportedAt time.Time, downloadDay int, lines ...string) testImport {
+		next := c.newImport("north", lines...)
+		next.ExportedAt, next.input.IsComplete = exportedAt, true
+		for _, path := range next.input.Paths {
+			requireNoError(t, os.Chtimes(path, time.Time{}, getDay(downloadDay)))
+		}
+		return next
+	}
+	latex := formatAllergy("a", 0, "latex")
+	c.checkConflicts(createExport(getDay(1), 5, latex))
+	c.checkConflicts(createExport(time.Time{}, 3, latex, formatAllergy("b", 0, "soy")), merge.ReasonUnknownOrder)
+	c.resolveAll(merge.KeepStored)
+	late := createExport(getDay(2), 6, latex, formatAllergy("c", 0, "nickel"))
+	c.checkConflicts(late, merge.ReasonUnknownOrder)
+	c.checkLists("latex")
+}

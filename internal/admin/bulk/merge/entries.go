@@ -94,11 +94,30 @@ func (m *merger) findEntry(change Change) *fhir.Entry {
 	if len(candidates) == 0 {
 		return nil
 	}
-	index := findDigest(candidates, base)
-	if index < 0 {
-		index = max(findDigest(candidates, change.Digest), 0)
+	// An entry that equals a version of this source takes precedence over an edited one, which may be another source's.
+	versions := []fhir.Digest{base, change.Digest}
+	for _, revision := range slices.Backward(m.rows[change.Name].History) {
+		versions = append(versions, revision.Base)
 	}
-	return candidates[index]
+	for _, version := range versions {
+		if index := findDigest(candidates, version); index >= 0 {
+			return candidates[index]
+		}
+	}
+	return candidates[0]
+}
+
+// excludeForeignEntry returns the entry that TakeSource may replace with change. That is nil if the resource has no
+// known base, and entry may be another source's resource with the same id.
+func (m *merger) excludeForeignEntry(entry *fhir.Entry, change Change) *fhir.Entry {
+	base, stored := m.bases[change.Name], getDigest(entry)
+	if entry == nil || entry.HasSource() || isVersion(stored, change.Digest) || !base.IsZero() && base != unknownBase {
+		return entry
+	}
+	if base.IsZero() && !m.OwnsLegacyLists || m.mayBelongToOtherSource(change.Name, stored) {
+		return nil
+	}
+	return entry
 }
 
 // listOtherClaims returns the digests of the other sources' resources that are also called name,

@@ -54,8 +54,8 @@ type Export struct {
 	UndatedRivalModifiedAt int64
 }
 
-// addUnorderedRival is AddRival for an export that was Unordered.
-func (e Export) addUnorderedRival(other Export) Export {
+// AddUnorderedRival is AddRival for an export that the evidence does not show to be older than e.
+func (e Export) AddUnorderedRival(other Export) Export {
 	if other.Time == 0 {
 		other.UndatedRivalModifiedAt = max(other.UndatedRivalModifiedAt, other.ModifiedAt)
 	}

@@ -38,7 +38,7 @@ func (m *merger) recordChanges() {
 		m.result.HasUnordered = m.result.HasUnordered || change.IsUnordered
 		row.State.Export = row.State.Export.AddRival(m.rows[name].State.Export).AddRival(change.State.Export)
 		if change.IsUnordered {
-			row.State.Export = row.State.Export.addUnorderedRival(change.State.Export)
+			row.State.Export = row.State.Export.AddUnorderedRival(change.State.Export)
 		}
 		row.RunNumber = max(row.RunNumber, m.RunNumber)
 		m.rows[name] = row
@@ -97,10 +97,7 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 		resolution = KeepStored // the source changed only meta
 	case base.IsZero() || base == unknownBase:
 		resolution = m.resolveConflict(m.newConflict(change, stored, ReasonUnknownHistory), change)
-		if resolution == TakeSource && entry != nil && !entry.HasSource() &&
-			(base.IsZero() && !m.OwnsLegacyLists || m.mayBelongToOtherSource(change.Name, stored)) {
-			entry = nil // it may be another source's resource with the same id
-		}
+		entry = m.excludeForeignEntry(entry, change)
 	default:
 		resolution = m.resolveConflict(m.newConflict(change, stored, ReasonBothChanged), change)
 	}
@@ -131,7 +128,7 @@ func (m *merger) mergeUnordered(name fhir.Name) {
 			remaining = slices.Insert(remaining, 0, statement)
 			continue
 		case TakeSource:
-			m.applyChange(entry, change)
+			m.applyChange(m.excludeForeignEntry(entry, change), change)
 			m.bases[name], m.result.Ledger.Conflicts = change.Digest, m.result.Ledger.Conflicts[:conflictCount]
 			m.updateRow(name, func(row *Row) {
 				statement.State.Export = statement.State.Export.AddRival(row.State.Export)
