@@ -1,6 +1,6 @@
 # Handshake storms with 40,000 workstations
 
-Datagrams remove the connections, but each fallback to TLS can bring them back. Four runs on [the contract's machines](../docs/scale.md#the-contract), with servers of 126e18e and clients of 8710f9b:
+Datagrams remove the connections, but each fallback to TLS can bring them back. Four runs on [the contract's machines](figures-0.2.0-scale.md), with servers of 126e18e and clients of 8710f9b:
 
 | Run | Failed | Requests over TLS | Most descriptors in a load process |
 |---|---|---|---|
