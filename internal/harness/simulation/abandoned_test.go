@@ -141,8 +141,10 @@ func (s *script) startStalledWrite() (*execution, *linkRule) {
 func TestSlowWriterCountsNoMarkedCopy(t *testing.T) {
 	s := newScript(t)
 	write, stores := s.startStalledWrite()
-	removes := s.interruptLink(holdMessage, link{from: s.startRemovingAgent(), kinds: []wire.Kind{wire.KindRemove}})
+	agent := s.startRemovingAgent()
+	removes := s.interruptLink(holdMessage, link{from: agent, kinds: []wire.Kind{wire.KindRemove}})
 	s.waitUntil("the agent has sent a Remove", func() bool { return len(removes.held) > 0 })
+	s.interruptLink(refuseMessage, link{from: agent, kinds: []wire.Kind{wire.KindStore}}) // Its repair would clear the marks.
 	s.removeRule(stores)
 	version := s.waitForResult(write)
 	s.removeRule(removes)
