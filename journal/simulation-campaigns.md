@@ -46,7 +46,16 @@ They found no wrong answer, and **nine stalls**. All nine used the production tr
 | 31931447 | Simulator. A liar put 4.3 MB into a link of 2 Mbit/s at once. | The connection has a receive window, and the client's limit on floods. |
 | 31090818 | Simulator. The link could not carry the workload in the 60 s. | Such runs get 10 Mbit/s. See [the changed tests](changed-fault-tests.md). |
 
+The same three campaigns then ran with new seeds after each round of fixes. None found a wrong answer.
 
+| Code | From | Violations |
+|---|---|---|
+| f440af6 | 50,000,000 | 50539104, a stall. A past round trip plus a past disk time exceeded a request's timeout, so its server was never checked. An unanswered request now voids those estimates. |
+| 5c901fa | 60,000,000 | 60632560, a stall: `settle` ignored a slot that only the accepted register had. Fixed. **62894778, with `--patches`: an agent accuses a correct new member after a `recover`. Open.** |
+| 2b28a0a | 70,000,000 | **70429355: a membership change blames a correct new member during a `recover`. Open.** |
+
+Each campaign still finds about one new fault in a million seeds. At 2b28a0a `mutate` caught 181 of 182 mutations, 70 by a seed and 111 by their tests alone.
+In the script of `marked-version-counts-in-a-fetch`, an agent's repair had come to hide the flaw. The script now refuses that repair, and catches it.
 
 Before these campaigns, a pooled execution's timer could fire in another seed. Two stalls of that time, 103709 and 130883 with `--patches`, did not reproduce, and that is their probable cause.
 

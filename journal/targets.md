@@ -8,7 +8,7 @@ The current figure of each line under "Done when", by issue. Misses are bold. Th
 | Line | Figure |
 |---|---|
 | 1 | Every example is a test: [release-faults.md](release-faults.md). |
-| 2 | SEEDS9 |
+| 2 | Of 3,000,000 seeds at 2b28a0a, none gave a wrong answer or a stall, but **seed 70429355 of the default campaign fails** with a false accusation (see below). `mutate` caught 181 of 182; the last one's script was then made stricter, and catches it. |
 | 3 | `restarts-two-silent` passes at full size, and in CI with the schedule that db49126 had loosened. |
 | 4 | `four-wiped` passes at full size, and 12 of 12 times on starved cores. The flipped bits are a test. |
 | 5 | The fixtures of 4429eea open whole. |
@@ -22,11 +22,11 @@ On one busy machine, `wide-area-pause-3s` took **8 s** to recover, against 3. Li
 
 | Line | Figure |
 |---|---|
-| 1 | SEEDS11 The soak checked 15.4 million operations with no violation. **It reports a failure:** four writes to hot records timed out, at a load average near 60. It was not repeated on an idle machine. |
-| 2 | 200 clients: at most 1.9 s, against 5. Sixteen at 2 to 30 ms: at most 3.3 s, against 10. Both precede the writers' queue. |
+| 1 | All histories of 3,000,000 seeds are linearizable, and 1,500,905 of them have conditional writes. Each mutation is caught. The soak checked 15.4 million operations with no violation. **It reports a failure:** four writes to hot records timed out, at a load average near 60. It was not repeated on an idle machine. |
+| 2 | 200 clients: at most 2.2 s, against 5. Sixteen at 2 to 30 ms: at most 2.6 s, against 10. Each is the worst of 15 bursts. |
 | 3 | `PutIf` takes 2.97 to 3.15 times a `Put`, against 3.5. The longer version costs 2.4% ± 1.4% in 34 pairs, so the estimate is under 3% and its interval is not. |
 | 4 | Every row gives its result. E3, and E2 after a complete export, need `--exported-at` if no resource has a date, because H4 is the same input. |
-| 5 | IMPORTSPEED |
+| 5 | 9,046 to 9,391 records/s in three runs at 5c901fa, against 8,000, in at most 402 MiB, against 512. |
 
 ## 12: the whole contract
 
@@ -48,8 +48,8 @@ Neither is begun, except for the parts of the manual and the package that other 
 | Line | Figure |
 |---|---|
 | 1 | G1 to G7 and H1 to H8 are tests. H7's stray entry is reported, not removed. |
-| 2 | SEEDS17 |
-| 3 | PROPERTY |
+| 2 | **One of the default campaign's 1,000,000 seeds fails**, as in issue 9. Scripts or seeds catch the reversal of G4 to G6. |
+| 3 | **Seed 22044623 fails at 48b67d8, and is not diagnosed:** a chart differs from the model's after an exit with 0. It is the only one of about 48,000. Two earlier campaigns of 50,000 had 2 and 4 failures, which are fixed: [import-review.md](import-review.md). |
 | 4 | The fixtures of 10a8415 open whole, and writers of both releases are linearizable on one record. |
 | 5 | As line 5 of issue 11 |
 
@@ -57,11 +57,11 @@ Neither is begun, except for the parts of the manual and the package that other 
 
 | Line | Figure |
 |---|---|
-| 1 | At most 1.42 times the healthy packets, against 1.5, and 3.1 dials a minute, against 4. SEEDS18 |
+| 1 | At most 1.42 times the healthy packets, against 1.5, and 3.1 dials a minute, against 4. 1,000,000 seeds pass with the production transport. |
 | 2 | No failure. The worst second has 33 to 118 ms at one fifth, and 38 to 141 at full size, against 250. |
 | 3 | No failure after 13 days, nor within five minutes without cookies. All at once: **not normal within 190 s**, against 180, because the load machines are saturated. With twice their cores it takes 53 s. See [fleet-events.md](fleet-events.md). |
 | 4 | No failure, in one run of an early build |
-| 5 | Two sites forge: read p99 30.8 and write p99 60.5, against 36.9 and 73. The hottest record: 41.6 and **46.2** in two runs, against 41.9, with writes at 74 and **87**, against 76. LOSS18 Blocked UDP: **about 40 after 27 s**, against 36, and a write p99 of **212** with the first 5 s, against 136. The hot scenario is not known to be the baseline's, and 10a8415 was not run beside it. I1: the median equals that of TLS, but **the write that discovers a short queue takes 1.8 to 7.7 times as long**, against 2. I2 to I8 are tests. |
+| 5 | Two sites forge: read p99 30.8 and write p99 60.5, against 36.9 and 73. The hottest record: 41.6 and **46.2** in two runs, against 41.9, with writes at 74 and **87**, against 76. Loss: 41.5 and 124, against 46 and 149. Blocked UDP: **about 40 after 27 s**, against 36, and a write p99 of **212** with the first 5 s, against 136. The hot scenario is not known to be the baseline's, and 10a8415 was not run beside it. I1: the median equals that of TLS, but **the write that discovers a short queue takes 1.8 to 7.7 times as long**, against 2. I2 to I8 are tests. |
 | 6 | 8,188 lines, against 8,190; without comments and imports, 5,806 against 5,860. `internal/cluster` gained 27 lines for the deferred save. [All 165 thresholds](client-thresholds.md) have a test or a measurement. |
 
 ## 19: 200 clinicians
@@ -72,7 +72,7 @@ Neither is begun, except for the parts of the manual and the package that other 
 | 2 | 10.5 and 11.1 times etcd, against 4. A third run on a starved host gave no ratio, and 1.6 in another placement. | 6.1 to 6.4 |
 | 3 | p99 of 459 to 469 ms, against 750. The record's reads take 1.06 times their limit, and others' 1.00. | 625 to 747 ms; 3.0 and 1.07 |
 | 4 | 1.00 to 1.02 times an `Update`. Each of ten contenders gets 8.9 to 10.3%. | |
-| 5 | SEEDS19 Five minutes on real processes, with 83 faults and beside 10a8415, pass. [The review](patch-review.md) found seven faults, of which two remain below. | |
+| 5 | 1,000,000 seeds pass with `--patches` at 2b28a0a, and each mutation is caught. Five minutes on real processes, with 83 faults and beside 10a8415, pass. [The review](patch-review.md) found seven faults, of which two remain below. | |
 
 ## Noticed and left
 
@@ -80,6 +80,7 @@ Beyond the fault model:
 
 - **A `Patch` or `Update` with a deadline over 11 s can apply twice if it lasts through a whole `recover`.** The default deadline is safe. No seed can show it. See [patch-review.md](patch-review.md).
 - **An agent can accuse a correct server after a `recover` during a membership change** (seed 62894778 with `--patches`, at 5c901fa). The new member reports a committed version that the recovery dropped, probably from its copy ahead.
+- **A membership change can blame a correct new member during a `recover`** (seed 70429355 at 2b28a0a). The probable cause is that `waitForNewMembers` takes records that the recovery left undecided for a failed catch-up.
 - `recover` can leave a record's conditional writes refused without listing it as undecided (seed 60632560). `settle --key` ends that.
 
 Speed and availability:
