@@ -49,7 +49,7 @@ Neither is begun, except for the parts of the manual and the package that other 
 |---|---|
 | 1 | G1 to G7 and H1 to H8 are tests. H7's stray entry is reported, not removed. |
 | 2 | **One of the default campaign's 1,000,000 seeds fails**, as in issue 9. Scripts or seeds catch the reversal of G4 to G6. |
-| 3 | **Seed 22044623 fails at 48b67d8, and is not diagnosed:** a chart differs from the model's after an exit with 0. It is the only one of about 48,000. Two earlier campaigns of 50,000 had 2 and 4 failures, which are fixed: [import-review.md](import-review.md). |
+| 3 | **Seed 22044623 fails at 48b67d8, and is not diagnosed:** after a blind write that drops fields, a list has both the old and the new version of an entry, and import exits with 0. It is the only one of about 48,000. Two earlier campaigns of 50,000 had 2 and 4 failures, which are fixed: [import-review.md](import-review.md). |
 | 4 | The fixtures of 10a8415 open whole, and writers of both releases are linearizable on one record. |
 | 5 | As line 5 of issue 11 |
 
