@@ -87,15 +87,19 @@ func (c *candidate) getScore(partition uint64, rankBits uint) uint64 {
 	return bits.RotateLeft64((high^low)&^mask|rank, -int(rankBits))
 }
 
+// hasGroup reports whether the group of partition has been computed.
+func (p *placement) hasGroup(partition uint32) bool {
+	return p.isComputed[partition/64].Load()&(1<<(partition%64)) != 0
+}
+
 func (p *placement) getGroup(partition uint32) []uint16 {
 	start := int(partition) * p.groupSize
 	group := p.groups[start : start+p.groupSize : start+p.groupSize]
-	word, bit := &p.isComputed[partition/64], uint64(1)<<(partition%64)
-	if word.Load()&bit == 0 {
+	if !p.hasGroup(partition) {
 		p.mutex.Lock()
-		if word.Load()&bit == 0 {
+		if !p.hasGroup(partition) {
 			p.computeGroup(partition, group)
-			word.Or(bit)
+			p.isComputed[partition/64].Or(1 << (partition % 64))
 		}
 		p.mutex.Unlock()
 	}
@@ -145,8 +149,7 @@ func (p *placement) getPartitionsOf(serverID string) []uint32 {
 	}
 	var partitions []uint32
 	for partition := range uint32(p.partitionCount) {
-		isComputed := p.isComputed[partition/64].Load()&(1<<(partition%64)) != 0
-		if (isComputed || isBestOfSite(uint64(partition))) && slices.Contains(p.getGroup(partition), uint16(index)) {
+		if (p.hasGroup(partition) || isBestOfSite(uint64(partition))) && slices.Contains(p.getGroup(partition), uint16(index)) {
 			partitions = append(partitions, partition)
 		}
 	}
