@@ -144,6 +144,7 @@ Another model instance, which had written none of the code, checked these change
 | The simulated connection has a receive window and the client's limit on floods (807895d) | Accepted. It gains two limits that every real connection has. |
 | A run with a value of 128 KiB gets 10 Mbit/s instead of 2 in its progress checks (807895d) | **Easier**, and changed after seed 31090818 failed. Accepted: at 2 Mbit/s, the transfers of two contending conditional writes alone fill the 60 s. It would have hidden seed 32617716, whose fix has a test of its own. |
 | `TestSlowWriterCountsNoMarkedCopy` refuses the agent's Stores | Stricter: it fails again with its mutation. No second reader. |
+| `useClients` starts the liars after the clients have connected | **Narrower**: the liar tests that use it no longer cover a lie during the connection. Made to shorten a benchmark's setup. Not accepted; those tests should get their earlier order back. |
 | A firewall in front of all servers ends with the faults | A narrower fault. With it and b+1 stopped servers, a client can take a minute to find TLS, which [targets.md](targets.md) lists. |
 
 ## What the simulator still allows

@@ -22,9 +22,9 @@ On one busy machine, `wide-area-pause-3s` took **8 s** to recover, against 3. Li
 
 | Line | Figure |
 |---|---|
-| 1 | All histories of 3,000,000 seeds are linearizable, and 1,500,905 of them have conditional writes. Each mutation is caught. The soak checked 15.4 million operations with no violation. **It reports a failure:** four writes to hot records timed out, at a load average near 60. It was not repeated on an idle machine. |
+| 1 | All histories of 3,000,000 seeds are linearizable, and 1,500,905 of them have conditional writes. Each mutation is caught. The soak checked 15.4 million operations with no violation. **It reports a failure:** four writes to hot records timed out, at a load average near 60. It ran before the last changes to writes, and **has yet to pass on an idle machine.** |
 | 2 | 200 clients: at most 2.2 s, against 5. Sixteen at 2 to 30 ms: at most 2.6 s, against 10. Each is the worst of 15 bursts. |
-| 3 | `PutIf` takes 2.97 to 3.15 times a `Put`, against 3.5. The longer version costs 2.4% ± 1.4% in 34 pairs, so the estimate is under 3% and its interval is not. |
+| 3 | At 83e3550, `PutIf` takes 2.97 to 3.15 times a `Put`, against 3.5. The longer version costs 2.4% ± 1.4% in 34 pairs, so the estimate is under 3% and its interval is not. |
 | 4 | Every row gives its result. E3, and E2 after a complete export, need `--exported-at` if no resource has a date, because H4 is the same input. |
 | 5 | 9,046 to 9,391 records/s in three runs at 5c901fa, against 8,000, in at most 402 MiB, against 512. |
 
@@ -72,14 +72,14 @@ Neither is begun, except for the parts of the manual and the package that other 
 | 2 | 10.5 and 11.1 times etcd, against 4. A third run on a starved host gave no ratio, and 1.6 in another placement. | 6.1 to 6.4 |
 | 3 | p99 of 459 to 469 ms, against 750. The record's reads take 1.06 times their limit, and others' 1.00. | 625 to 747 ms; 3.0 and 1.07 |
 | 4 | 1.00 to 1.02 times an `Update`. Each of ten contenders gets 8.9 to 10.3%. | |
-| 5 | 1,000,000 seeds pass with `--patches` at 2b28a0a, and each mutation is caught. Five minutes on real processes, with 83 faults and beside 10a8415, pass. [The review](patch-review.md) found seven faults, of which two remain below. | |
+| 5 | **Not met: seed 62894778 with `--patches` still fails**, with a false accusation. Another 1,000,000 pass at 2b28a0a, under [an eased progress check](changed-fault-tests.md). Each mutation is caught. Five minutes on real processes, with 83 faults and beside 10a8415, pass. [The review](patch-review.md) found seven faults, of which two remain below. | |
 
 ## Noticed and left
 
 Beyond the fault model:
 
 - **A `Patch` or `Update` with a deadline over 11 s can apply twice if it lasts through a whole `recover`.** The default deadline is safe. No seed can show it. See [patch-review.md](patch-review.md).
-- **An agent can accuse a correct server after a `recover` during a membership change** (seed 62894778 with `--patches`, at 5c901fa). The new member reports a committed version that the recovery dropped, probably from its copy ahead.
+- **An agent can accuse a correct server after a `recover` during a membership change** (seed 62894778 with `--patches`, also at 751ed8b). The new member reports a committed version that the recovery dropped, probably from its copy ahead.
 - **A membership change can blame a correct new member during a `recover`** (seed 70429355 at 2b28a0a). The probable cause is that `waitForNewMembers` takes records that the recovery left undecided for a failed catch-up.
 - `recover` can leave a record's conditional writes refused without listing it as undecided (seed 60632560). `settle --key` ends that.
 
@@ -92,4 +92,5 @@ Speed and availability:
 - A workstation without cookies dials 68 times a minute in a silent outage.
 - From reading: the timeout for a silent connection allows for one copy of a large value, although n copies share the link. A revocation list too large for datagrams may reach a slow client only with the daily confirmation.
 - Watching the credential files takes 10% of a load process's CPU time.
+- The simulator's `closure` repeats the arguments of `HandleClose`, and its connection repeats part of `tlsConnection`. The fixtures of `transport/client` and `transport/server` each build the same credentials.
 - `simulate` ignores SIGTERM while a seed hangs. The client's Windows code has never run on Windows.
