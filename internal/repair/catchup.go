@@ -62,18 +62,28 @@ func (c *catchUp) run() {
 	}
 }
 
-// CatchUpServers makes one attempt at an agent's catch-up of each of servers. It returns those that
+// CatchUpServers runs an agent's catch-up of each of servers. It returns those that
 // were not held back by their groups: if one of these stays inactive, the fault is its own.
+//
+// A correct server can need two attempts. The first one's Activate has no effect if an agent has meanwhile
+// activated the partition with undecided records, or if the server had to discard its copy ahead.
 func CatchUpServers(env remote.Environment, servers []cluster.Server) (supplied []cluster.Server) {
 	agent := NewAgent(env, Options{})
-	_ = task.RunEach(task.NewSemaphore(env, len(servers)), servers, func(server cluster.Server) error { // It fails only when env stops.
-		err := agent.catchUpOnce(server)
+	return agent.attemptCatchUps(agent.attemptCatchUps(servers))
+}
+
+func (a *Agent) attemptCatchUps(servers []cluster.Server) (supplied []cluster.Server) {
+	if len(servers) == 0 {
+		return nil
+	}
+	_ = task.RunEach(task.NewSemaphore(a.env, len(servers)), servers, func(server cluster.Server) error { // It fails only when env stops.
+		err := a.catchUpOnce(server)
 		if !errors.Is(err, errUnfenced) && !errors.Is(err, errTooFewSources) && !errors.Is(err, errUndecided) {
 			supplied = append(supplied, server)
 		}
 		return nil
 	})
-	task.Sleep(env, remote.CallTimeout) // for the activations that the passes have queued
+	task.Sleep(a.env, remote.CallTimeout) // for the activations that the passes have queued
 	return supplied
 }
 

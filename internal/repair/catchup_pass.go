@@ -23,7 +23,10 @@ const (
 	maxUndecidedCount = wire.MaxListEntryCount
 )
 
-var errUndecided = errors.New("the record is undecided")
+var (
+	errUndecided      = errors.New("the record is undecided")
+	errDroppedVersion = errors.New("the new member has committed a version that a recovery has dropped")
+)
 
 // catchUpPass is one attempt of a catchUp.
 type catchUpPass struct {
@@ -73,6 +76,7 @@ func (p *catchUpPass) compareSummaries(partition uint32, row summaryRow, isFallb
 		// Waiting for the fallback is cheaper than a scan, in which active liars would cause a read of every record.
 	case rule.isEnough(replied):
 		scan := p.newScan(p.clusterMap, partition, &p.target)
+		rule.checksCopyAhead = scan.target == findJoiningMember(p.clusterMap, partition)
 		// A target with few records has a short listing, or lacks a part of most buckets.
 		scan.rule, scan.comparesBuckets = rule, int(own.RecordCount) >= p.pageSize/8
 		p.waitingScans[partition] = scan
@@ -112,7 +116,7 @@ func (p *catchUpPass) runScan(scan *scan) {
 
 // catchUpPartition brings each record of one partition up to date, or names it as undecided, and activates the partition.
 func (p *catchUpPass) catchUpPartition(scan *scan) error {
-	var activation wire.ControlRequest
+	var unresolved unresolvedRecords
 	wasActive := false
 	if scan.comparesBuckets {
 		scan.shared.skipCurrentBuckets(scan)
@@ -127,22 +131,30 @@ func (p *catchUpPass) catchUpPartition(scan *scan) error {
 		}
 		// In an active partition, which another agent may just have activated, only undecided records remain.
 		wasActive = wasActive || page.targetState == wire.StateActive
-		if err := p.catchUpPage(scan, page, &activation); err != nil {
+		if err := p.catchUpPage(scan, page, &unresolved); err != nil {
 			return err
 		}
 	}
-	if wasActive {
+	switch {
+	case unresolved.dropped != nil && len(unresolved.undecided) == 0: // Otherwise Settle may need the member's copies first.
+		return p.discardCopyAhead(*unresolved.dropped)
+	case unresolved.dropped != nil || wasActive:
 		return nil
-	}
-	if len(activation.Undecided) == 0 {
+	case len(unresolved.undecided) == 0:
 		p.queueActivation(scan.partition)
 		return nil
 	}
-	return p.activate(wire.ControlRequest{Partitions: []uint32{scan.partition}, Undecided: activation.Undecided})
+	return p.activate(wire.ControlRequest{Partitions: []uint32{scan.partition}, Undecided: unresolved.undecided})
 }
 
-// catchUpPage adds the undecided records of page to activation. In an active partition, it activates each other record at once.
-func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, activation *wire.ControlRequest) error {
+// unresolvedRecords are those of one partition that a pass could not bring up to date.
+type unresolvedRecords struct {
+	undecided []wire.RecordID
+	dropped   *difference // any one that failed with errDroppedVersion
+}
+
+// catchUpPage adds to unresolved. In an active partition, it activates each other record at once.
+func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, unresolved *unresolvedRecords) error {
 	for _, record := range page.decided {
 		p.queueRecordActivation(record)
 	}
@@ -151,11 +163,14 @@ func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, activation *wire
 		if p.catchUp.isCanceled {
 			return errCanceled
 		}
-		err := p.catchUpRecord(scan, page, found, p.getReadTimeout(page, len(activation.Undecided)))
+		err := p.catchUpRecord(scan, page, found, p.getReadTimeout(page, len(unresolved.undecided)))
 		switch {
-		case errors.Is(err, errUndecided) && len(activation.Undecided) < maxUndecidedCount:
-			activation.Undecided = append(activation.Undecided, found.record)
+		case errors.Is(err, errUndecided) && len(unresolved.undecided) < maxUndecidedCount:
+			unresolved.undecided = append(unresolved.undecided, found.record)
 			p.recordFailure(fmt.Errorf("record %s: %w", found.record, err))
+			return nil
+		case errors.Is(err, errDroppedVersion):
+			unresolved.dropped = &found
 			return nil
 		case err == nil && page.targetState == wire.StateActive:
 			p.queueRecordActivation(found.record)
@@ -179,7 +194,7 @@ func (p *catchUpPass) catchUpRecord(scan *scan, page *comparison, found differen
 	rule := newCatchUpRule(p.clusterMap, scan.partition, scan.target)
 	if triesActiveSources {
 		if result, err := scan.shared.readRecord(p.copier, found.record, rule, activeSourceTimeout); err == nil {
-			return p.commitResult(found.record, result)
+			return p.commitResult(found, result)
 		}
 	}
 	rule.RecoveringSources = true
@@ -192,15 +207,30 @@ func (p *catchUpPass) catchUpRecord(scan *scan, page *comparison, found differen
 	if err := p.storeVouchedVersions(found, result.Version); err != nil {
 		return err
 	}
-	return p.commitResult(found.record, result)
+	return p.commitResult(found, result)
 }
 
 // commitResult returns once the target has committed the result of a read.
-func (p *catchUpPass) commitResult(record wire.RecordID, result register.ReadResult) error {
-	if err := p.storeResult(record, result); err != nil || result.Version.IsZero() {
+func (p *catchUpPass) commitResult(found difference, result register.ReadResult) error {
+	if result.Version.Less(found.unconfirmed) {
+		return errDroppedVersion
+	}
+	if err := p.storeResult(found.record, result); err != nil || result.Version.IsZero() {
 		return err
 	}
-	return p.confirmCommit(p.clusterMap, p.target, record, result.Version)
+	return p.confirmCommit(p.clusterMap, p.target, found.record, result.Version)
+}
+
+// discardCopyAhead empties the partition of a new member whose committed version a later read did not return. The member
+// would otherwise acknowledge lower versions without storing them, and look like a forger. It gets a new boot ID.
+func (p *catchUpPass) discardCopyAhead(found difference) error {
+	request := &wire.Request{
+		Kind: wire.KindRemove, Map: p.clusterMap.ID(), Record: found.record, Versions: []wire.Version{found.unconfirmed}, Control: &wire.ControlRequest{},
+	}
+	if _, err := p.Call(p.target, request); err != nil {
+		return fmt.Errorf("%w: %w", errTargetFailed, err)
+	}
+	return fmt.Errorf("record %s: %w, so the partition is copied again", found.record, errDroppedVersion)
 }
 
 // queueActivation activates partition in the background, together with others.

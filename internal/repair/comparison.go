@@ -29,6 +29,7 @@ type difference struct {
 	record      wire.RecordID
 	targetState wire.State
 	vouched     []wire.Version // versions that b+1 members list and the target lacks
+	unconfirmed wire.Version   // what a new member has committed, if at most b other members hold that
 }
 
 // makesProgress is false if Byzantine listings alone could have set the end of the page.
@@ -131,11 +132,14 @@ func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 		targetEntry = entries[target]
 	}
 	var sources tally
-	listerCount := 0
+	listerCount, holderCount := 0, 0
 	for member, listing := range listings[:rule.GroupSize] {
 		if entry := entries[member]; entry != nil {
 			listerCount++
 			sources.add(max(listing.State, entry.State), covers(targetEntry, entry))
+			if member != target && holdsVersion(entry.Committed, entry.Pending, targetEntry.Committed) {
+				holderCount++
+			}
 		} else if listing != nil && getListingEnd(listing).Compare(record) >= 0 {
 			sources.add(listing.State, true)
 		}
@@ -144,6 +148,9 @@ func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 	targetState := max(c.targetState, targetEntry.State)
 	found := difference{record: record, targetState: targetState}
 	isCurrent, isMissed := rule.isEnough(sources), sources.differingCount > rule.Faults
+	if rule.checksCopyAhead && targetState == wire.StateIncomplete && !targetEntry.Committed.IsZero() && holderCount < rule.Vouch {
+		found.unconfirmed, isCurrent = targetEntry.Committed, false
+	}
 	if !isCurrent || isMissed {
 		found.vouched = slices.DeleteFunc(findVouchedVersions(entries[:rule.GroupSize], rule.Vouch), func(version wire.Version) bool {
 			return holdsVersion(targetEntry.Committed, targetEntry.Pending, version)

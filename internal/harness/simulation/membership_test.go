@@ -3,10 +3,12 @@ package simulation
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
 )
 
 // In a group of five, two members without data and one restart would leave too few sources for good.
@@ -40,4 +42,70 @@ func TestAbandonedNewMemberIsNotJoinedByASecond(t *testing.T) {
 	s.removeAllRules()
 	s.require(s.runUntil(3*observationTime, func() bool { return second.isDone }), "the change did not finish")
 	s.requireRecovery(version)
+}
+
+// copyAheadAndLoseAWrite returns once a recovery has dropped a write that only the joining server's copy ahead still has.
+func (s *script) copyAheadAndLoseAWrite() (kept wire.Version) {
+	s.t.Helper()
+	kept = s.writeToAll()
+	for _, liar := range s.liars {
+		liar.takeSnapshot()
+	}
+	s.writeToExactQuorum()
+	s.joining.provision(false)
+	s.requireSuccess(s.startCommand(func(admin *host) error {
+		repair.NewReplicator(admin).CopyAhead(s.initialMap, []repair.Join{{Server: s.joining.Server, Partitions: []uint32{0}}}, func() {})
+		return nil
+	}))
+	s.runFor(2 * maintenancePeriod)
+	wipeDisks(s.holders...)
+	for _, liar := range s.liars {
+		liar.restoreLastSnapshot()
+	}
+	s.removeAllRules()
+	s.forgetLostWrites()
+	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictMayBeStale, kept)
+	return kept
+}
+
+func TestNewMemberDiscardsAVersionThatARecoveryDropped(t *testing.T) {
+	for name, hasAgent := range map[string]bool{"with an agent": true, "without an agent": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			kept := s.copyAheadAndLoseAWrite()
+			change := s.startChange(s.getReplacedMembership())
+			hosts := []*host{change.host}
+			if hasAgent {
+				hosts = append(hosts, s.startDefaultAgent())
+			}
+			s.require(s.runUntil(3*observationTime, func() bool { return change.isDone }), "the change did not finish")
+			s.require(change.faultyMembersErr == nil, "the change returned %v", change.faultyMembersErr)
+			s.runFor(time.Second) // for the audits
+			for _, h := range hosts {
+				h.checkEvidence()
+			}
+			for range 2 { // The log must not bring the version back.
+				state, _ := s.joining.readState(s.record.id, pki.RoleRepair)
+				s.require(state.committed == kept, "the new member has committed %v, expected %v", state.committed, kept)
+				s.runFor(2 * maintenancePeriod)
+				s.joining.crash(true)
+				s.joining.start()
+			}
+		})
+	}
+}
+
+// The command's Activate has no effect on a partition that an agent has just activated with an undecided record.
+func TestChangeDoesNotBlameAMemberThatAnAgentActivatedFirst(t *testing.T) {
+	s := newScript(t)
+	s.writeToAll()
+	change := s.startChange(s.getReplacedMembership())
+	s.interceptMessage = func(m message) {
+		if m.host == change.host && m.reply == nil && m.request.Kind == wire.KindActivate && len(m.request.Control.Partitions) > 0 {
+			control := &wire.ControlRequest{BootID: m.request.Control.BootID, Partitions: []uint32{0}, Undecided: []wire.RecordID{s.record.id}}
+			s.joining.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindActivate, Control: control})
+		}
+	}
+	s.require(s.runUntil(3*observationTime, func() bool { return change.isDone }), "the change did not finish")
+	s.require(change.faultyMembersErr == nil, "the change returned %v", change.faultyMembersErr)
 }

@@ -18,6 +18,7 @@ type Observations struct {
 	Dissenting quorum.Set
 	// Unconfirmed members claimed a committed version above the result, with at most b such
 	// claims in all. The claim is false if a read that starts later returns a lower version.
+	// An incomplete member is exempt, because its copy may be older than a recovery.
 	Unconfirmed quorum.Set
 	// IsContended means that a correct member had a pending version, or that correct members disagreed.
 	IsContended bool
@@ -42,7 +43,7 @@ func (r *Read) Observations() Observations {
 		if isBelow(first.getHighest(), &r.result.Version) {
 			observations.Lagging.Add(member)
 		}
-		if claim := &r.claims[member]; isBelow(&r.result.Version, claim) && r.findClaimants(*claim).Len() < r.thresholds.Vouch {
+		if claim := &r.claims[member]; first.state != wire.StateIncomplete && isBelow(&r.result.Version, claim) && r.findClaimants(*claim).Len() < r.thresholds.Vouch {
 			observations.Unconfirmed.Add(member)
 		}
 	}

@@ -116,9 +116,7 @@ func (r *Replica) installMap(next *cluster.Map) error {
 		return err
 	}
 	for _, p := range deleted {
-		for _, stored := range p.listVersions() {
-			r.log.Release(stored.location)
-		}
+		r.releaseRecords(p)
 	}
 	r.options.Logger.Info("installed a cluster map", "epoch", next.Epoch, "previous_epoch", current.Epoch, "deleted_partitions", len(deleted))
 	return nil
@@ -129,4 +127,37 @@ func (p *partition) detachRecords() *partition {
 	detached := &partition{committed: p.committed, pending: p.pending}
 	p.committed, p.pending, p.hash, p.storedBytes = recordTable{}, nil, xxh3.Uint128{}, 0
 	return detached
+}
+
+// releaseRecords frees the values of a detached partition. Its deletion must be in the metadata.
+func (r *Replica) releaseRecords(detached *partition) {
+	for _, stored := range detached.listVersions() {
+		r.log.Release(stored.location)
+	}
+}
+
+// discardCopyAhead executes a Remove without a mark. It empties the partition if the record is
+// incomplete and has committed one of request.Versions, so a duplicate has no effect. The caller holds controlMutex.
+//
+// To the protocol this is a lost disk. The log cannot remove one committed version, because it
+// ignores lower ones, but it drops a partition's entries of earlier epochs, which the copy ahead has.
+func (r *Replica) discardCopyAhead(request *wire.Request) wire.Status {
+	clusterMap, p := r.Map(), r.getPartition(request.Record)
+	p.mutex.Lock()
+	if p.getRecordState(request.Record) != wire.StateIncomplete || !slices.Contains(request.Versions, p.committed.getVersion(request.Record).version) {
+		p.mutex.Unlock()
+		return wire.StatusOK
+	}
+	r.bootID.Store(r.options.Random())
+	p.state, p.undecided = wire.StateIncomplete, nil
+	detached := p.detachRecords()
+	p.mutex.Unlock()
+	index := clusterMap.GetPartition(request.Record)
+	r.deletedAt[index] = clusterMap.Epoch
+	if r.saveMetadata(clusterMap, r.Revocations()) != nil {
+		return wire.StatusStorageError
+	}
+	r.releaseRecords(detached)
+	r.options.Logger.Warn("discarded a partition's copy, which had a version that a recovery has dropped", "partition", index)
+	return wire.StatusOK
 }

@@ -25,6 +25,8 @@ func (r *Replica) handleRepairRequest(request *wire.Request, reply *wire.Reply) 
 	switch {
 	case request.Kind == wire.KindActivate:
 		return r.activatePartitions(control)
+	case request.Kind == wire.KindRemove && control.MarkNumber == 0:
+		return r.discardCopyAhead(request)
 	case request.Kind == wire.KindMark || request.Kind == wire.KindRemove:
 		return r.handleRemovalStep(request, reply)
 	case request.Kind == wire.KindSummarize && control.IsByBucket && len(control.Partitions) == 1:

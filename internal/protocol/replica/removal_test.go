@@ -95,3 +95,22 @@ func TestRemovalsAndLaterStoresSurviveCompaction(t *testing.T) {
 		}
 	}
 }
+
+func TestRemoveWithoutAMarkEmptiesOnlyAnIncompletePartition(t *testing.T) {
+	f, dropped, kept := startFixture(t, newOptions(t)), newWrite(0, 5), newWrite(0, 2)
+	discard := wire.Request{Kind: wire.KindRemove, Record: dropped.record, Versions: []wire.Version{dropped.version}, Control: &wire.ControlRequest{}}
+	f.storeAndCommit(dropped)
+	f.call(discard)
+	f.requireRecord(dropped.record, dropped)
+
+	f.sendMap(signMap(t, 2, withoutServer, withServer))
+	f.sendMap(signMap(t, 3, withServer, withoutServer))
+	bootID := f.getBootID()
+	f.call(discard)
+	requireEqual(t, "summary", f.getSummaries()[0], wire.Summary{State: wire.StateIncomplete})
+	requireEqual(t, "equality of the boot IDs", f.getBootID() == bootID, false)
+
+	f.storeAndCommit(kept)
+	f.call(discard)
+	f.requireRecord(kept.record, kept)
+}

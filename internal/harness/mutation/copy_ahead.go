@@ -1,0 +1,35 @@
+package mutation
+
+// These mutations make a correct new member look faulty. Fewer than one seed in a million has such a schedule.
+func init() {
+	const discardTest = "TestNewMemberDiscardsAVersionThatARecoveryDropped"
+	addMutations([]Mutation{
+		{
+			Name: "copy-ahead-is-trusted", File: "internal/repair/catchup_pass.go", Test: discardTest, IsBeyondSeeds: true,
+			Old: "result.Version.Less(found.unconfirmed)", New: "false",
+		},
+		{
+			Name: "discarded-copy-stays-in-the-log", File: "internal/protocol/replica/membership.go", Test: discardTest, IsBeyondSeeds: true,
+			Old: "r.deletedAt[index] = clusterMap.Epoch", New: "",
+		},
+		{
+			Name: "incomplete-member-is-audited", File: "internal/protocol/register/observations.go", Test: discardTest, IsBeyondSeeds: true,
+			Old: "first.state != wire.StateIncomplete && ", New: "first.state <= wire.StateIncomplete && ",
+		},
+		{
+			Name: "change-blames-after-one-attempt", File: "internal/repair/catchup.go", IsBeyondSeeds: true,
+			Test: "TestChangeDoesNotBlameAMemberThatAnAgentActivatedFirst",
+			Old:  "agent.attemptCatchUps(agent.attemptCatchUps(servers))", New: "agent.attemptCatchUps(servers)",
+		},
+		{
+			Name: "discard-keeps-the-boot-id", File: "internal/protocol/replica/membership.go", IsBeyondSeeds: true,
+			Test: "TestRemoveWithoutAMarkEmptiesOnlyAnIncompletePartition", TestPackage: "./internal/protocol/replica",
+			Old: "r.bootID.Store(r.options.Random())\n\tp.state", New: "p.state",
+		},
+		{
+			Name: "active-member-discards", File: "internal/protocol/replica/membership.go", IsBeyondSeeds: true,
+			Test: "TestRemoveWithoutAMarkEmptiesOnlyAnIncompletePartition", TestPackage: "./internal/protocol/replica",
+			Old: "p.getRecordState(request.Record) != wire.StateIncomplete || ", New: "",
+		},
+	})
+}
