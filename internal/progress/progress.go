@@ -31,6 +31,8 @@ func NewBar(output io.Writer, description string, total int64, unit string) *Bar
 	}
 	return progressbar.NewOptions64(total,
 		progressbar.OptionSetWriter(output),
+		progressbar.OptionSetVisibility(output != io.Discard),
+		progressbar.OptionSetSpinnerChangeInterval(0), // any other interval starts a goroutine that Exit does not end
 		progressbar.OptionSetDescription(description),
 		progressbar.OptionSetItsString(unit),
 		progressbar.OptionShowCount(),
