@@ -126,13 +126,8 @@ func (s *sourceState) addRun(next run, fingerprint uint64, minNumber int64) int6
 		}
 	}
 	next.Number, next.DependsOnOrder = max(s.LastRunNumber+1, minNumber), true
-	s.Runs, s.LastRunNumber, s.LastSequence = append(
-		s.Runs,
-		next,
-	), next.Number, max(
-		s.LastSequence,
-		next.Export.Sequence,
-	)
+	s.Runs, s.LastRunNumber = append(s.Runs, next), next.Number
+	s.LastSequence = max(s.LastSequence, next.Export.Sequence)
 	isKnown := slices.ContainsFunc(s.PastExports, func(past pastExport) bool { return past.Export == next.Export })
 	if !isKnown && next.Export.Sequence != 0 {
 		s.PastExports = append(s.PastExports, pastExport{fingerprint, next.Export, next.Number})
@@ -150,10 +145,10 @@ func (s *sourceState) getLastComplete(runs []run) map[string]merge.Export {
 	lastComplete := map[string]merge.Export{}
 	maps.Copy(lastComplete, s.LastComplete)
 	for _, r := range runs {
+		if r.isUndone() {
+			continue
+		}
 		for _, resourceType := range r.CompleteTypes {
-			if r.isUndone() {
-				break
-			}
 			last := lastComplete[resourceType]
 			// A date in the future must not make every later export look old.
 			isMisdated := last.IsMisdated() && r.Export.ModifiedAt > last.ModifiedAt

@@ -150,10 +150,10 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 		next.ResolvesOrder = next.ResolvesOrder || conflict.Reason == merge.ReasonUnknownOrder
 	}
 	err = r.scanLedgers(ctx, func(key string, ledger merge.Ledger) error {
-		if !ledger.NeedsVisit() {
-			return r.plan.AddLedger(key, ledger)
+		if err := r.plan.AddLedger(key, ledger); err != nil || !ledger.NeedsVisit() {
+			return err
 		}
-		return errors.Join(r.plan.AddLedger(key, ledger), r.plan.AddVisit(key))
+		return r.plan.AddVisit(key)
 	})
 	if err == nil {
 		// An export that was imported before is no evidence for itself.

@@ -123,7 +123,7 @@ func (r *importRun) readSteps(ctx context.Context, shard int, logs undoLogs) (ma
 // deleteExpiredParts deletes the parts of the runs that can no longer be undone, which may hold removed resources.
 func (r *importRun) deleteExpiredParts(ctx context.Context) error {
 	countNeededParts := func(log undoLog) int {
-		if log.PartCount == 0 || r.state.findRun(log.RunNumber) == nil {
+		if r.state.findRun(log.RunNumber) == nil {
 			return 0
 		}
 		return log.PartCount

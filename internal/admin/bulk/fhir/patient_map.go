@@ -92,10 +92,9 @@ type mapRow struct {
 
 func parsePatientMap(input io.Reader) (*PatientMap, error) {
 	table, err := csvtable.Open(input, csvtable.Format{
-		RequiredColumns: []string{
-			"source_id",
-			"patient_id",
-		}, OptionalColumns: []string{"same_as"}, MaxBytes: maxPatientMapBytes,
+		RequiredColumns: []string{"source_id", "patient_id"},
+		OptionalColumns: []string{"same_as"},
+		MaxBytes:        maxPatientMapBytes,
 	})
 	if err != nil {
 		return nil, err

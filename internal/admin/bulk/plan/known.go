@@ -17,11 +17,8 @@ func (p *Plan) AddLedger(key string, ledger merge.Ledger) error {
 		conflicting[conflict.Resource] = conflict.Reason != merge.ReasonOutOfDate
 	}
 	for name, row := range ledger.Rows {
-		recorded, isPresent := item{
-			kind:  kindLedgerRow,
-			state: row.State,
-			keys:  []string{key},
-		}, row.State.Presence == merge.Present
+		recorded := item{kind: kindLedgerRow, state: row.State, keys: []string{key}}
+		isPresent := row.State.Presence == merge.Present
 		if isPresent || !row.GetBase().IsZero() && !conflicting[string(name)] {
 			recorded.flags |= flagListed
 		}
@@ -90,11 +87,8 @@ func (g *resourceGroup) addItem(next *item, position fhir.Position, problems *fh
 	case next.kind == kindOpenState:
 		g.openStates = append(g.openStates, next.state)
 	case next.kind == kindLedgerRow:
-		g.known, g.hasLegacyRow = merge.SelectNewerState(
-			g.known,
-			next.state,
-		), g.hasLegacyRow ||
-			next.flags&flagLegacy != 0
+		g.known = merge.SelectNewerState(g.known, next.state)
+		g.hasLegacyRow = g.hasLegacyRow || next.flags&flagLegacy != 0
 		if next.flags&flagListed != 0 {
 			g.listedKeys = append(g.listedKeys, next.keys...)
 		}
