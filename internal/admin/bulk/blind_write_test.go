@@ -2,8 +2,10 @@ package bulk
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 )
 
@@ -36,6 +38,10 @@ func TestInterruptedFirstWriteClaimsNoEditedEntryOfAnotherSource(t *testing.T) {
 	c.memory.editValue(formatKey(0), true, func([]byte) []byte {
 		return encodeEntries([]clientEntry{newClientEntry("a", "soy-edit")}, true)
 	})
+	c.checkConflicts(north, unknownHistory)
+	c.resolveAll(merge.TakeSource, unknownHistory)
+	c.checkLists("soy-edit")
+	c.restoreFullURL("soy-edit", "south")
 	c.checkConflicts(north, unknownHistory)
 	c.resolveAll(merge.TakeSource)
 	c.checkLists("latex soy-edit")
@@ -86,15 +92,72 @@ func TestTakeSourceOfUnknownOrderKeepsAnotherSourcesEdit(t *testing.T) {
 		return encodeEntries([]clientEntry{newClientEntry("a", "soy-edit")}, true)
 	})
 	undated := c.newImport("north", formatAllergy("a", 0, "nickel")).sharePatientIDs().omitExportTime()
-	_, conflicts, err := c.runImport(t.Context(), undated)
-	requireNoError(t, err)
+	conflicts := c.checkConflicts(undated, unknownHistory, merge.ReasonUnknownOrder)
 	resolution := c.newImport("north")
-	resolution.Resolutions = map[merge.Conflict]merge.Resolution{}
-	for _, conflict := range conflicts {
-		if conflict.Reason == merge.ReasonUnknownOrder {
-			resolution.Resolutions[conflict] = merge.TakeSource
-		}
-	}
-	c.checkConflicts(resolution, unknownHistory) // that conflict was not among the resolutions
+	c.checkConflicts(resolution.resolveConflicts(merge.TakeSource, conflicts[1]), unknownHistory, merge.ReasonUnknownOrder)
+	c.checkLists("soy-edit")
+	c.restoreFullURL("soy-edit", "south")
+	conflicts = c.checkConflicts(resolution, unknownHistory, merge.ReasonUnknownOrder)
+	// The other conflict is not among the resolutions.
+	c.checkConflicts(resolution.resolveConflicts(merge.TakeSource, conflicts[1]), unknownHistory)
 	c.checkLists("nickel soy-edit")
+}
+
+// restoreFullURL gives the entry with code in patient 0's list the fullUrl of the resource a of source.
+func (c *testCluster) restoreFullURL(code, source string) {
+	c.memory.editValue(formatKey(0), false, func(value []byte) []byte {
+		entries := parseEntries(value)
+		index := slices.IndexFunc(entries, func(entry clientEntry) bool { return entry.getCode() == code })
+		entries[index].FullURL = fhir.FormatFullURL(source, "AllergyIntolerance/a")
+		return encodeEntries(entries, false)
+	})
+}
+
+func TestTakeSourceKeepsAConflictWhoseEntryMayBeAnotherSources(t *testing.T) {
+	for owner, expected := range map[string]string{"north": "rubber", "south": "edited rubber"} {
+		t.Run(owner, func(t *testing.T) {
+			c := newMemoryCluster(t)
+			c.checkConflicts(c.newImport("south", formatAllergy("a", 0, "soy")))
+			c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")).sharePatientIDs())
+			c.replaceCode("latex", "")
+			c.replaceCode("soy", "edited")
+			next := c.newImport("north", formatAllergy("a", 0, "rubber")).sharePatientIDs()
+			c.checkConflicts(next, merge.ReasonBothChanged)
+			c.resolveAll(merge.TakeSource, merge.ReasonBothChanged)
+			c.checkLists("edited")
+			c.restoreFullURL("edited", owner)
+			c.checkConflicts(next, merge.ReasonBothChanged)
+			c.resolveAll(merge.TakeSource)
+			c.checkLists(expected)
+		})
+	}
+}
+
+func TestEntryOfAnInterruptedWriteIsNotAnotherSourcesEdit(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("south", formatAllergy("a", 0, "soy")))
+	c.runBeforeWrite(formatKey(0), func(write func() error) error { return errors.Join(errKilled, write()) })
+	c.checkError(c.newImport("north", formatAllergy("a", 0, "latex")).sharePatientIDs(), errKilled)
+	next := c.newImport("north", formatAllergy("a", 0, "rubber")).sharePatientIDs().markComplete()
+	c.runBeforeWrite(formatKey(0), func(func() error) error { return errKilled })
+	c.checkError(next, errKilled)
+	c.memory.editValue(formatKey(0), true, func(value []byte) []byte { return encodeEntries(parseEntries(value), true) })
+	c.checkConflicts(c.newImport("south", formatAllergy("a", 1, "soy")))
+	c.checkConflicts(next, unknownHistory)
+	c.resolveAll(merge.TakeSource)
+	c.checkLists("rubber", "soy")
+}
+
+func TestBlindWriteThatRevertsToAnInterruptedWriteIsAConflict(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.runBeforeWrite(formatKey(0), func(write func() error) error { return errors.Join(errKilled, write()) })
+	c.checkError(c.newImport("north", formatAllergy("a", 0, "latex")), errKilled)
+	stale, err := c.records.Read(t.Context(), formatKey(0))
+	requireNoError(t, err)
+	next := c.newImport("north", formatAllergy("a", 0, "rubber")).markComplete()
+	c.checkConflicts(next)
+	c.memory.editValue(formatKey(0), true, func([]byte) []byte { return stale.Value })
+	c.checkConflicts(next, unknownHistory)
+	c.resolveAll(merge.TakeSource)
+	c.checkLists("rubber")
 }

@@ -14,10 +14,8 @@ import (
 // the Ledger's revisions after an interrupted import, and behind them after a restore.
 func selectBases(ledger Ledger, provenance Provenance, source string) map[fhir.Name]fhir.Digest {
 	writeID := provenance.getMark(source)
-	for _, intent := range ledger.Intents {
-		if intent.WriteID == writeID {
-			return ledger.getIntendedBases(intent)
-		}
+	if index := ledger.findIntent(writeID); index >= 0 {
+		return ledger.getIntendedBases(ledger.Intents[index])
 	}
 	return ledger.getBases(cmp.Or(writeID, provenance.DefaultWriteID, math.MaxInt64))
 }
@@ -100,9 +98,9 @@ func (m *merger) showsWrite(intent Intent, earlierIntents []Intent) bool {
 		if !base.IsWritten || slices.Contains(earlierBases, base) {
 			return false
 		}
-		isNew := len(m.Ledger.Rows[base.Name].History) == 0 && !slices.ContainsFunc(earlierBases, func(other Base) bool { return other.Name == base.Name })
+		isNew := len(m.Ledger.Rows[base.Name].History) == 0 && findBase(earlierBases, base.Name) < 0
 		entry := m.findEntry(Change{Description: fhir.Description{Name: base.Name, Digest: base.Digest}})
-		return entry != nil && (isNew && entry.HasSource() || isVersion(entry.GetDescription().Digest, base.Digest))
+		return entry != nil && (isNew && entry.HasSource() || hasVersion(entry, base.Digest))
 	})
 }
 
@@ -113,7 +111,7 @@ func (m *merger) hasUnrecordedImport() bool {
 		return false
 	}
 	writeID := m.provenance.getMark(m.Name)
-	if writeID > m.Ledger.LastWriteID && !slices.ContainsFunc(m.Ledger.Intents, func(intent Intent) bool { return intent.WriteID == writeID }) {
+	if writeID > m.Ledger.LastWriteID && m.Ledger.findIntent(writeID) < 0 {
 		return true
 	}
 	for _, change := range m.changes {

@@ -58,15 +58,20 @@ func (m *merger) newConflict(change Change, stored fhir.Digest, reason Reason) C
 	}
 }
 
-// resolveConflict returns the operator's decision about change, and reports the conflict if there
-// is none. A version whose text neither the export nor the ledger has cannot be taken.
+// resolveConflict applies and returns the operator's decision about change, and reports the conflict if there is none.
+// TakeSource is no decision if neither the export nor the ledger has the text, or if the entry is ambiguous.
 func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
-	resolution := m.Resolutions[conflict]
-	if resolution == Unresolved || resolution == TakeSource && change.Text == nil && !change.Digest.IsZero() {
-		m.result.Ledger.Conflicts = append(m.result.Ledger.Conflicts, conflict)
-		return Unresolved
+	switch resolution := m.Resolutions[conflict]; {
+	case resolution == KeepStored:
+		return KeepStored
+	case resolution == TakeSource && (change.Text != nil || change.Digest.IsZero()):
+		if entry, isAmbiguous := m.findReplaceableEntry(change); !isAmbiguous {
+			m.applyChange(entry, change)
+			return TakeSource
+		}
 	}
-	return resolution
+	m.result.Ledger.Conflicts = append(m.result.Ledger.Conflicts, conflict)
+	return Unresolved
 }
 
 // reportCondition reports a conflict that no merge removes, unless an operator has accepted it.

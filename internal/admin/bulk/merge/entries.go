@@ -27,13 +27,15 @@ func newEntryIndex(bundle *fhir.Bundle) entryIndex {
 	return index
 }
 
-// isVersion reports whether stored is the given version of a resource, or both are zero.
+// isVersion reports whether stored is one of the given versions of a resource. Zero matches only zero.
 // Many programs drop meta or reformat numbers when they save a resource, which is not an edit.
-func isVersion(stored, version fhir.Digest) bool {
-	if stored.IsZero() || version.IsZero() {
-		return stored == version
-	}
-	return stored.Content == version.Content && (stored.Meta == version.Meta || stored.Meta == [4]byte{})
+func isVersion(stored fhir.Digest, versions ...fhir.Digest) bool {
+	return slices.ContainsFunc(versions, func(version fhir.Digest) bool {
+		if stored.IsZero() || version.IsZero() {
+			return stored == version
+		}
+		return stored.Content == version.Content && (stored.Meta == version.Meta || stored.Meta == [4]byte{})
+	})
 }
 
 // getDigest returns zero if entry is nil.
@@ -44,16 +46,17 @@ func getDigest(entry *fhir.Entry) fhir.Digest {
 	return entry.GetDescription().Digest
 }
 
+func hasVersion(entry *fhir.Entry, versions ...fhir.Digest) bool {
+	return isVersion(getDigest(entry), versions...)
+}
+
 func newRemoval(name fhir.Name) Change { return Change{Description: fhir.Description{Name: name}} }
 
 func findDigest(entries []*fhir.Entry, digest fhir.Digest) int {
 	if digest.IsZero() {
 		return -1
 	}
-	return slices.IndexFunc(
-		entries,
-		func(entry *fhir.Entry) bool { return isVersion(entry.GetDescription().Digest, digest) },
-	)
+	return slices.IndexFunc(entries, func(entry *fhir.Entry) bool { return hasVersion(entry, digest) })
 }
 
 func (m *merger) getMarkedEntry(name fhir.Name) *fhir.Entry {
@@ -62,106 +65,9 @@ func (m *merger) getMarkedEntry(name fhir.Name) *fhir.Entry {
 
 func (m *merger) hasUneditedEntry(name fhir.Name) bool {
 	if entry := m.getMarkedEntry(name); entry != nil {
-		return isVersion(entry.GetDescription().Digest, m.bases[name])
+		return hasVersion(entry, m.bases[name])
 	}
 	return findDigest(m.entries.unmarked, m.bases[name]) >= 0
-}
-
-// findEntry returns the entry that holds some version of the changed resource, or nil.
-func (m *merger) findEntry(change Change) *fhir.Entry {
-	if entry := m.getMarkedEntry(change.Name); entry != nil {
-		return entry
-	}
-	base := m.bases[change.Name]
-	var candidates []*fhir.Entry
-	for _, entry := range m.entries.unmarked {
-		// The digest finds a Patient whose id the patient map has replaced.
-		if description := entry.GetDescription(); description.Name == change.Name ||
-			!base.IsZero() && isVersion(description.Digest, base) {
-			candidates = append(candidates, entry)
-		}
-	}
-	if len(candidates) == 0 {
-		return nil
-	}
-	for _, claim := range m.listOtherClaims(change.Name) {
-		if index := findDigest(candidates, claim); index >= 0 {
-			candidates = slices.Delete(candidates, index, index+1)
-		} else if base.IsZero() && len(candidates) > 0 {
-			candidates = candidates[1:] // a client has edited the other source's resource
-		}
-	}
-	if len(candidates) == 0 {
-		return nil
-	}
-	// An entry that equals a version of this source takes precedence over an edited one, which may be another source's.
-	versions := []fhir.Digest{base, change.Digest}
-	for _, revision := range slices.Backward(m.rows[change.Name].History) {
-		versions = append(versions, revision.Base)
-	}
-	for _, version := range versions {
-		if index := findDigest(candidates, version); index >= 0 {
-			return candidates[index]
-		}
-	}
-	return candidates[0]
-}
-
-// excludeForeignEntry returns the entry that TakeSource may replace with change. That is nil if the resource has no
-// known base, and entry may be another source's resource with the same id.
-func (m *merger) excludeForeignEntry(entry *fhir.Entry, change Change) *fhir.Entry {
-	base, stored := m.bases[change.Name], getDigest(entry)
-	if entry == nil || entry.HasSource() || isVersion(stored, change.Digest) || !base.IsZero() && base != unknownBase {
-		return entry
-	}
-	if base.IsZero() && !m.OwnsLegacyLists || m.mayBelongToOtherSource(change.Name, stored) {
-		return nil
-	}
-	return entry
-}
-
-// listOtherClaims returns the digests of the other sources' resources that are also called name,
-// and have no marked entry.
-func (m *merger) listOtherClaims(name fhir.Name) (claims []fhir.Digest) {
-	ledgers := m.GetOtherLedgers()
-	for _, source := range slices.Sorted(maps.Keys(ledgers)) {
-		row, claim := ledgers[source].Rows[name], selectBases(ledgers[source], m.provenance, source)[name]
-		if row.Edit != nil && !row.Edit.IsZero() {
-			claim = *row.Edit
-		}
-		// After an interrupted import and a blind write, only the entry itself shows that the write took effect.
-		isUncertain := claim == unknownBase || len(ledgers[source].Intents) > 0
-		if isUncertain && findDigest(m.entries.unmarked, row.State.Digest) >= 0 {
-			claim = row.State.Digest
-		}
-		// If the base is unknown, the entry may also be any version that was merged before.
-		for _, revision := range slices.Backward(row.History) {
-			if claim == unknownBase && findDigest(m.entries.unmarked, revision.Base) >= 0 {
-				claim = revision.Base
-			}
-		}
-		isGuess := claim == unknownBase && row.IsLegacy
-		if !claim.IsZero() && !isGuess && m.entries.byFullURL[fhir.FormatFullURL(source, name)] == nil {
-			claims = append(claims, claim)
-		}
-	}
-	return claims
-}
-
-// mayBelongToOtherSource reports whether the unmarked entry with the digest stored may be a client's edit of another
-// source's resource that is also called name.
-func (m *merger) mayBelongToOtherSource(name fhir.Name, stored fhir.Digest) bool {
-	isStored := func(revision Revision) bool { return isVersion(stored, revision.Base) }
-	if slices.ContainsFunc(m.rows[name].History, isStored) {
-		return false
-	}
-	for source, ledger := range m.GetOtherLedgers() {
-		row := ledger.Rows[name]
-		if len(row.History) > 0 && !row.IsLegacy && m.entries.byFullURL[fhir.FormatFullURL(source, name)] == nil {
-			return true
-		}
-	}
-	return false
 }
 
 // rewrite is what one merge has done to an entry.

@@ -23,7 +23,7 @@ type Row struct {
 	Statement             // the source's newest known state; it has a Text only until it is merged
 	Unordered []Statement // other states that may be newer; oldest first
 	RunNumber int64       // of the last run whose export stated the resource
-	History   []Revision  // of the base; oldest first
+	History   []Revision  // of the base, with the versions of interrupted writes; oldest first
 	// Edit is the digest of a client's version that the last merge kept, or nil. It is zero after a deletion.
 	Edit *fhir.Digest
 	// IsRetracted means that the source removed the resource, but import not its entry. So if the list lacks
@@ -67,7 +67,7 @@ type Base struct {
 }
 
 const (
-	// maxRevisionCount bounds a Row. Earlier revisions matter only after a restore.
+	// maxRevisionCount bounds a Row. Earlier revisions matter only after a restore or a blind write.
 	maxRevisionCount = 8
 	// maxUnorderedCount bounds Row.Unordered. The conflicts of the later statements keep the resource under review.
 	maxUnorderedCount = 8
@@ -142,26 +142,69 @@ func (l Ledger) getIntendedBases(intent Intent) map[fhir.Name]fhir.Digest {
 	return bases
 }
 
+// appendVersion appends digest if it is that of a resource.
+func appendVersion(versions []fhir.Digest, digest fhir.Digest) []fhir.Digest {
+	if digest.IsZero() || digest == unknownBase {
+		return versions
+	}
+	return append(versions, digest)
+}
+
+// listVersions returns the versions of a resource that import may have written to the list, newest first.
+func (l Ledger) listVersions(name fhir.Name) (versions []fhir.Digest) {
+	for _, intent := range slices.Backward(l.Intents) {
+		if index := findBase(intent.Bases, name); index >= 0 {
+			versions = appendVersion(versions, intent.Bases[index].Digest)
+		}
+	}
+	for _, revision := range slices.Backward(l.Rows[name].History) {
+		versions = appendVersion(versions, revision.Base)
+	}
+	return versions
+}
+
+func (l Ledger) findIntent(writeID int64) int {
+	return slices.IndexFunc(l.Intents, func(intent Intent) bool { return intent.WriteID == writeID })
+}
+
+func findBase(bases []Base, name fhir.Name) int {
+	return slices.IndexFunc(bases, func(base Base) bool { return base.Name == name })
+}
+
 // CommitIntent returns the Ledger after the write of its last Intent has succeeded. That write
 // replaced the version that the earlier intents expected, so none of them can still take effect.
+// But one may have taken effect before, so History keeps the versions that they wrote, which a client may still have.
 func (l Ledger) CommitIntent() Ledger {
-	intent := l.Intents[len(l.Intents)-1]
+	last := l.Intents[len(l.Intents)-1]
 	committed := l
-	committed.Rows, committed.LastWriteID, committed.Intents = maps.Clone(l.Rows), intent.WriteID, nil
-	for _, base := range intent.Bases {
-		row := committed.Rows[base.Name]
-		if len(row.History) == 0 && base.Digest.IsZero() { // an undo has cleared the History
-			continue
+	committed.Rows, committed.LastWriteID, committed.Intents = maps.Clone(l.Rows), last.WriteID, nil
+	for _, intent := range l.Intents {
+		for _, base := range intent.Bases {
+			if base.IsWritten {
+				committed.Rows[base.Name] = committed.Rows[base.Name].addRevision(Revision{last.WriteID, base.Digest})
+			}
 		}
-		row.History = append(slices.Clone(row.History), Revision{intent.WriteID, base.Digest})
-		if len(row.History) > maxRevisionCount {
-			row.History[0].Base = unknownBase
-			row.History = slices.Delete(row.History, 1, 2)
-		}
-		if base.Digest == row.State.Digest {
+	}
+	bases := l.getIntendedBases(last)
+	for name, row := range committed.Rows {
+		row = row.addRevision(Revision{last.WriteID, bases[name]})
+		if bases[name] == row.State.Digest {
 			row.Text = nil
 		}
-		committed.Rows[base.Name] = row
+		committed.Rows[name] = row
 	}
 	return committed
+}
+
+// addRevision returns r with revision at the end of its History, unless r has that base already.
+func (r Row) addRevision(revision Revision) Row {
+	if revision.Base == r.GetBase() {
+		return r
+	}
+	r.History = append(slices.Clone(r.History), revision)
+	if len(r.History) > maxRevisionCount {
+		r.History[0].Base = unknownBase
+		r.History = slices.Delete(r.History, 1, 2)
+	}
+	return r
 }

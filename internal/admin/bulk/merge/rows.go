@@ -82,27 +82,29 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	if entry == nil && base.IsZero() && m.mayHideDeletions && isStated && !m.isIncluded(change.Name) {
 		base, m.bases[change.Name] = unknownBase, unknownBase
 	}
-	resolution, isUnedited := TakeSource, isVersion(stored, base)
+	resolve := func(reason Reason) Resolution {
+		return m.resolveConflict(m.newConflict(change, stored, reason), change)
+	}
+	resolution := TakeSource
 	switch {
 	case isVersion(stored, target):
 		m.updateRow(change.Name, func(row *Row) { row.IsRetracted = entry == nil })
+		m.applyChange(entry, change)
 	case entry == nil && base.IsZero() && m.rows[change.Name].IsRetracted:
-		resolution = m.resolveConflict(m.newConflict(change, stored, ReasonBothChanged), change)
-	case isUnedited:
-		conflict := m.newConflict(change, stored, ReasonOutOfDate)
-		if m.Resolutions[conflict] == KeepStored || !isStated && (!m.isReplaced || change.Text == nil) {
-			resolution = m.resolveConflict(conflict, change)
+		resolution = resolve(ReasonBothChanged)
+	case isVersion(stored, base):
+		isKept := m.Resolutions[m.newConflict(change, stored, ReasonOutOfDate)] == KeepStored
+		if isKept || !isStated && (!m.isReplaced || change.Text == nil) {
+			resolution = resolve(ReasonOutOfDate)
+		} else {
+			m.applyChange(entry, change)
 		}
 	case !target.IsZero() && target.HasSameContent(base) && target != unknownVersion:
 		resolution = KeepStored // the source changed only meta
 	case base.IsZero() || base == unknownBase:
-		resolution = m.resolveConflict(m.newConflict(change, stored, ReasonUnknownHistory), change)
-		entry = m.excludeForeignEntry(entry, change)
+		resolution = resolve(ReasonUnknownHistory)
 	default:
-		resolution = m.resolveConflict(m.newConflict(change, stored, ReasonBothChanged), change)
-	}
-	if resolution == TakeSource {
-		m.applyChange(entry, change)
+		resolution = resolve(ReasonBothChanged)
 	}
 	if resolution == KeepStored {
 		m.provenance.IsImported = false // the entry no longer shows the base
@@ -122,13 +124,11 @@ func (m *merger) mergeUnordered(name fhir.Name) {
 		if statement.IsRemapped {
 			reason = ReasonWrongPatient
 		}
-		entry := m.findEntry(change)
-		switch m.resolveConflict(m.newConflict(change, getDigest(entry), reason), change) {
+		switch m.resolveConflict(m.newConflict(change, getDigest(m.findEntry(change)), reason), change) {
 		case Unresolved:
 			remaining = slices.Insert(remaining, 0, statement)
 			continue
 		case TakeSource:
-			m.applyChange(m.excludeForeignEntry(entry, change), change)
 			m.bases[name], m.result.Ledger.Conflicts = change.Digest, m.result.Ledger.Conflicts[:conflictCount]
 			m.updateRow(name, func(row *Row) {
 				statement.State.Export = statement.State.Export.AddRival(row.State.Export)

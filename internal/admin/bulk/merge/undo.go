@@ -85,7 +85,7 @@ func (m *merger) revertEntry(step Step) {
 	if step.IsRewritten && (!m.rows[step.Name].IsRetracted || !step.NextBase.IsZero()) {
 		change := newStoredChange(step.Name, fhir.ParseDescription(step.Text).Digest, step.Text)
 		entry := m.findEntry(change)
-		if !isVersion(getDigest(entry), step.NextBase) {
+		if !hasVersion(entry, step.NextBase) {
 			return
 		}
 		m.applyChange(entry, change)
