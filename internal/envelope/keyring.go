@@ -20,11 +20,11 @@ import (
 
 // Keyring holds a cluster's secrets in usable form. It is safe for concurrent use.
 type Keyring struct {
-	path           string // empty for a keyring in memory
 	recordIDSecret secret
 	scratchPool    sync.Pool
 
 	reloadMutex sync.Mutex
+	file        reload.File // its Path is empty for a keyring in memory
 	valueKeys   atomic.Pointer[valueKeySet]
 }
 
@@ -56,7 +56,7 @@ func LoadKeyring(path string) (*Keyring, error) {
 	if err != nil {
 		return nil, err
 	}
-	keyring := &Keyring{path: path, recordIDSecret: secrets.RecordIDSecret}
+	keyring := &Keyring{file: reload.File{Path: path}, recordIDSecret: secrets.RecordIDSecret}
 	return keyring, keyring.installValueKeys(secrets)
 }
 
@@ -82,22 +82,26 @@ func (k *Keyring) ActiveKeyID() KeyID { return k.valueKeys.Load().activeID }
 // Reload reads the secrets file again and reports whether the value keys changed.
 // After an error the previous keys stay in use.
 func (k *Keyring) Reload() (bool, error) {
-	if k.path == "" {
+	if k.file.Path == "" {
 		return false, nil
 	}
 	k.reloadMutex.Lock()
 	defer k.reloadMutex.Unlock()
-	secrets, err := LoadSecrets(k.path)
+	return k.file.LoadIfChanged(k.loadValueKeys)
+}
+
+func (k *Keyring) loadValueKeys(content []byte) (changed bool, err error) {
+	secrets, err := parseSecrets(k.file.Path, content)
 	if err != nil {
 		return false, err
 	}
 	if secrets.RecordIDSecret != k.recordIDSecret {
-		return false, fmt.Errorf("%s: record_id_secret changed, so the file belongs to another cluster", k.path)
+		return false, fmt.Errorf("%s: record_id_secret changed, so the file belongs to another cluster", k.file.Path)
 	}
 	previous := k.valueKeys.Load()
 	for id := range previous.byID {
 		if !secrets.hasValueKey(id) {
-			return false, fmt.Errorf("%s: value key %s was removed, which would make its values unreadable", k.path, id)
+			return false, fmt.Errorf("%s: value key %s was removed, which would make its values unreadable", k.file.Path, id)
 		}
 	}
 	if secrets.ActiveValueKey == previous.activeID && len(secrets.ValueKeys) == len(previous.byID) {

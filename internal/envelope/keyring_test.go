@@ -12,7 +12,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-func writeSecrets(t *testing.T, path string, secrets *Secrets, replacements ...string) {
+func writeSecrets(t testing.TB, path string, secrets *Secrets, replacements ...string) {
 	t.Helper()
 	text, err := secrets.Encode()
 	if err == nil {
@@ -23,7 +23,7 @@ func writeSecrets(t *testing.T, path string, secrets *Secrets, replacements ...s
 	}
 }
 
-func loadNewKeyring(t *testing.T, secrets *Secrets) *Keyring {
+func loadNewKeyring(t testing.TB, secrets *Secrets) *Keyring {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "secrets.toml")
 	writeSecrets(t, path, secrets)
@@ -41,7 +41,7 @@ func TestRotationKeepsEveryValueReadable(t *testing.T) {
 	oldVersion, oldStored := writer.Seal(record, 1, 1, examplePlaintext)
 	reloadWriter := func(expectedID KeyID) {
 		t.Helper()
-		writeSecrets(t, writer.path, secrets)
+		writeSecrets(t, writer.file.Path, secrets)
 		if changed, err := writer.Reload(); !changed || err != nil || writer.ActiveKeyID() != expectedID {
 			t.Fatalf("Reload returned %t and %v with key %s active, expected true and %s", changed, err, writer.ActiveKeyID(), expectedID)
 		}
@@ -57,7 +57,7 @@ func TestRotationKeepsEveryValueReadable(t *testing.T) {
 	if _, err := reader.Open(record, newVersion, newStored); !errors.Is(err, ErrUnknownKey) {
 		t.Errorf("Open without the new key returned %v, expected ErrUnknownKey", err)
 	}
-	writeSecrets(t, reader.path, secrets) // Open finds the new file without a call of Reload.
+	writeSecrets(t, reader.file.Path, secrets) // Open finds the new file without a call of Reload.
 	for version, stored := range map[wire.Version][]byte{oldVersion: oldStored, newVersion: newStored} {
 		if plaintext, err := reader.Open(record, version, stored); err != nil || !bytes.Equal(plaintext.Value, examplePlaintext.Value) {
 			t.Errorf("Open of version %s returned %q and %v", version, plaintext.Value, err)
@@ -80,13 +80,27 @@ func TestReloadRejectsDamagedFilesWithoutQuotingSecrets(t *testing.T) {
 		"format is 2":           {"format = 1", "format = 2"},
 		"secrets.toml:":         {valueSecret + "'", valueSecret},
 	} {
-		writeSecrets(t, keyring.path, secrets, replacements...)
+		writeSecrets(t, keyring.file.Path, secrets, replacements...)
 		_, err := keyring.Reload()
 		if err == nil || !strings.Contains(err.Error(), expectedText) || strings.Contains(err.Error(), valueSecret[:16]) {
 			t.Errorf("error is %v, expected %q and no secret", err, expectedText)
 		}
 		if keyring.ActiveKeyID() != secrets.ActiveValueKey {
 			t.Fatalf("active key is %s, expected %s", keyring.ActiveKeyID(), secrets.ActiveValueKey)
+		}
+	}
+}
+
+func BenchmarkReloadOfAnUnchangedFile(b *testing.B) {
+	secrets := GenerateSecrets()
+	for range 16 {
+		secrets.AddValueKey()
+	}
+	keyring := loadNewKeyring(b, secrets)
+	b.ReportAllocs()
+	for b.Loop() {
+		if changed, err := keyring.Reload(); changed || err != nil {
+			b.Fatalf("Reload returned %v and %v, expected no change", changed, err)
 		}
 	}
 }

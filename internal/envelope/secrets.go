@@ -1,11 +1,13 @@
 package envelope
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -78,8 +80,16 @@ func GenerateSecrets() *Secrets {
 
 // LoadSecrets reads and validates a secrets file.
 func LoadSecrets(path string) (*Secrets, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseSecrets(path, content)
+}
+
+func parseSecrets(path string, content []byte) (*Secrets, error) {
 	secrets := &Secrets{}
-	if err := tomlfile.Load(path, secrets); err != nil {
+	if err := tomlfile.Decode(path, bytes.NewReader(content), secrets); err != nil {
 		return nil, err
 	}
 	if err := secrets.validate(); err != nil {

@@ -22,10 +22,10 @@ type Credentials struct {
 	authority *x509.Certificate
 	roots     *x509.CertPool
 
-	certificateFile, keyFile string // empty for credentials in memory
-
-	reloadMutex sync.Mutex
-	current     atomic.Pointer[keyPair]
+	reloadMutex     sync.Mutex
+	certificateFile reload.File // its Path is empty for credentials in memory
+	keyFile         string
+	current         atomic.Pointer[keyPair]
 }
 
 // keyPair is immutable. TLS sessions belong to one keyPair, so none outlives a reload.
@@ -48,7 +48,7 @@ func LoadCredentials(caFile, certificateFile, keyFile string) (*Credentials, err
 		return nil, err
 	}
 	credentials := newCredentials(authority)
-	credentials.certificateFile, credentials.keyFile = certificateFile, keyFile
+	credentials.certificateFile.Path, credentials.keyFile = certificateFile, keyFile
 	if _, err := credentials.Reload(); err != nil {
 		return nil, err
 	}
@@ -87,14 +87,18 @@ func (c *Credentials) AuthorityKey() ed25519.PublicKey {
 // Reload reads the certificate and key files again and reports whether the certificate changed.
 // Later handshakes use the new certificate. After an error the previous one stays in use.
 func (c *Credentials) Reload() (bool, error) {
-	if c.certificateFile == "" {
+	if c.certificateFile.Path == "" {
 		return false, nil
 	}
 	c.reloadMutex.Lock()
 	defer c.reloadMutex.Unlock()
-	certificate, err := loadFile(c.certificateFile, parseCertificate)
+	return c.certificateFile.LoadIfChanged(c.loadKeyPair)
+}
+
+func (c *Credentials) loadKeyPair(certificatePEM []byte) (changed bool, err error) {
+	certificate, err := parseCertificate(certificatePEM)
 	if err != nil {
-		return false, err
+		return false, fmt.Errorf("%s: %w", c.certificateFile.Path, err)
 	}
 	if previous := c.current.Load(); previous != nil && previous.certificate.Leaf.Equal(certificate) {
 		return false, nil
@@ -104,7 +108,7 @@ func (c *Credentials) Reload() (bool, error) {
 		return false, err
 	}
 	if err := c.installKeyPair(certificate, key); err != nil {
-		return false, fmt.Errorf("%s: %w", c.certificateFile, err)
+		return false, fmt.Errorf("%s: %w", c.certificateFile.Path, err)
 	}
 	return true, nil
 }

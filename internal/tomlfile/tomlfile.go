@@ -23,7 +23,12 @@ func Load(path string, target any) error {
 		return err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileBytes+1))
+	return Decode(path, file, target)
+}
+
+// Decode is Load for the content of the file at path.
+func Decode(path string, content io.Reader, target any) error {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(content, unicode.BOMOverride(transform.Nop)), maxFileBytes+1))
 	if err != nil {
 		return err
 	}
