@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // Each of these tests fails without some timer or threshold of the client. journal/client-thresholds.md says which.
@@ -86,14 +88,46 @@ func TestTransportDetectsABlockedNetworkDespiteShortDeadlines(t *testing.T) {
 func TestTransportMovesLargeValuesOffAShortQueue(t *testing.T) {
 	runScripts(t, groupTopology, func(s *loadScript) {
 		s.limitLink(10, 25_000)
-		s.expectAtMost("the first write's duration", s.measureWrite(20_000), 1)
+		s.expectAtMost("the first write's duration", s.measureWrite(20_000), 0.4)
 		s.expectAtMost("the second write's duration", s.measureWrite(20_000), 0.4)
 
-		// The next process does not have to find that out again.
 		s.runFor(10 * time.Second)
 		s.workstation = s.workstation.startSuccessor()
 		s.limitLink(10, 25_000)
 		s.expectAtMost("the next process's write duration", s.measureWrite(20_000), 0.5)
+	})
+}
+
+func TestTransportDiscoversAShortQueueWithinTwiceTheTimeOfTLS(t *testing.T) {
+	for _, test := range []struct{ megabitsPerSecond, queueBytes, valueBytes int }{
+		{100, 62_500, 64_000}, {10, 25_000, 30_000}, {10, 25_000, 64_000},
+	} {
+		runScripts(t, groupTopology, func(s *loadScript) {
+			for _, server := range s.servers {
+				server.endpoint.roundTrip = 8 * time.Millisecond
+			}
+			s.runWorkload(1)
+			s.limitLink(test.megabitsPerSecond, test.queueBytes)
+			firstSeconds := s.measureWrite(test.valueBytes)
+			s.runFor(time.Second)
+			s.measureWrite(test.valueBytes) // It connects to the remaining members.
+			s.runFor(time.Second)
+			s.expectAtMost("the first write's duration over that on open connections", firstSeconds/s.measureWrite(test.valueBytes), 2)
+		})
+	}
+}
+
+func TestTransportKeepsLargeValuesInDatagramsBehindADeepQueueOrLiars(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.limitLink(10, 1_000_000)
+		s.addRule(dropMessage, func(m message) bool { return m.request.Kind == wire.KindStore && slices.Contains(s.liars, m.server) })
+		writes := s.measureTraffic(func() {
+			for range 5 {
+				s.measureWrite(10_000)
+				s.runFor(2 * time.Second)
+			}
+		})
+		s.expectAtMost("the dial count", writes.dialCount, 0)
 	})
 }
 

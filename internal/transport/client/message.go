@@ -47,6 +47,7 @@ type message struct {
 	repeatAfter              time.Duration // the start of the current timeout
 	sentAt                   [maxTransmissionCount]time.Duration
 	transmissionCount        uint8
+	probe                    *message    // has followed this large Store; nil if none has
 	retries                  *rpc.Budget // has paid for a transmission; nil if none has
 }
 

@@ -52,11 +52,16 @@ func (r *route) checkReachabilityLocked(now time.Duration, hasReplies bool) {
 // sendProbeLocked takes the duration of the handshake that the server has just answered, or 0.
 // A slow one shows a queue, in which the probe will wait too.
 func (r *route) sendProbeLocked(now, handshakeDuration time.Duration) {
+	r.probeDueAt, r.checkedConnection = now+max(minProbeTimeout, 2*handshakeDuration), nil
+	r.transmitProbeLocked(now, r.probeDueAt+lateReplyTime)
+}
+
+func (r *route) transmitProbeLocked(now, expiresAt time.Duration) *message {
 	m := r.newMessageLocked(now)
 	envelope := m.getEnvelope()
-	r.probeDueAt, r.checkedConnection = now+max(minProbeTimeout, 2*handshakeDuration), nil
-	m.payload, m.expiresAt = control.NewProbeFrame(envelope.GetCapacity()), r.probeDueAt+lateReplyTime
+	m.payload, m.expiresAt = control.NewProbeFrame(envelope.GetCapacity()), expiresAt
 	m.transmitLocked(now)
+	return m
 }
 
 func (r *route) handleProbeReplyLocked(now time.Duration) {

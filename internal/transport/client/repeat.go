@@ -48,7 +48,8 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	}
 
 	m := r.messages[index]
-	timeout += time.Duration(len(m.payload)+m.replyFragmentBytes) * timePerByte
+	transferTime := time.Duration(len(m.payload)+m.replyFragmentBytes) * timePerByte
+	timeout += transferTime
 	if m.kind == wire.KindStore {
 		timeout += min(r.storeTime*3/2, time.Second)
 	}
@@ -59,6 +60,13 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	dueAt, isOvertaken := m.repeatAfter+timeout, r.lastAnsweredSentAt > m.repeatAfter
 	if !isOvertaken {
 		dueAt = max(dueAt, r.lastReplyAt+timeout)
+	}
+	if len(m.payload) > smallMessageBytes && m.kind == wire.KindStore && m.probe == nil && repetition.StallsAt != 0 && r.isUsable.Load() {
+		// A probe queues behind m, so it waits only for the disk and the margin. It precedes the repetitions that refill the queue.
+		if probeAt := dueAt - transferTime - r.receiver.Health().RoundTrip; now < probeAt {
+			return probeAt
+		}
+		m.probe = r.transmitProbeLocked(now, m.expiresAt)
 	}
 	if now < dueAt && !m.needsConnection {
 		return dueAt
@@ -85,15 +93,15 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 func (m *message) getSize() int { return max(len(m.payload), m.replyFragmentBytes) }
 
 // recordLossLocked follows the proof that a transmission of m was lost: its server has answered a later one.
-// A delay never gives that proof.
-func (m *message) recordLossLocked(now time.Duration, isStalled bool) {
+// A delay in the network never gives that proof.
+func (m *message) recordLossLocked(now time.Duration, isStalled bool) (exceedsLimit bool) {
 	r, c := m.route, m.route.client
 	if m.getSize() <= smallMessageBytes {
-		return
+		return false
 	}
 	if isStalled || (now-r.lastLargeLossAt > largeLossInterval && !c.largeLosses.TryWithdraw(now)) {
 		c.limitedUntil.Store(int64(now + limitTime))
-		c.isDirty = true
 	}
 	r.lastLargeLossAt = now
+	return m.getSize() > c.getSizeLimit(now)
 }

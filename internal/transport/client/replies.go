@@ -136,6 +136,7 @@ func (c *Client) finishMessage(m *message, transmission uint8) (sentAt time.Dura
 
 func (m *message) handleControlFrameLocked(now time.Duration, transmission uint8, body []byte) error {
 	r := m.route
+	m.probe = nil // m has arrived, so a probe that overtakes it proves no loss.
 	if id, isMatch := control.ParseNumberFrame(body, control.KindOversize); isMatch {
 		if m.replyBytes <= m.sizeLimit {
 			return fmt.Errorf("%w: replies of at most %d bytes are said to exceed %d", wire.ErrMalformed, m.replyBytes, m.sizeLimit)
@@ -150,6 +151,11 @@ func (m *message) handleControlFrameLocked(now time.Duration, transmission uint8
 	} else if body[0] == control.KindProbe && m.isProbe() {
 		m.removeLocked()
 		r.handleProbeReplyLocked(now)
+		for _, store := range r.listWaitingMessages() {
+			if store.probe == m && store.recordLossLocked(now, false) {
+				store.moveLocked(now, true)
+			}
+		}
 	} else if cookie := body[1:]; body[0] == control.KindRetry && len(cookie) <= datagram.MaxCookieBytes {
 		m.handleRetryLocked(now, cookie)
 	} else {

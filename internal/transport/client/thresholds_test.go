@@ -143,6 +143,23 @@ func TestLargeLossesMoveLargeValuesToTLS(t *testing.T) {
 	}
 }
 
+func TestProbeProvesTheLossOfALargeStoreUnlessItsServerDelaysIt(t *testing.T) {
+	for isDelayed, expectedDialCount := range map[bool]int{false: 1, true: 0} {
+		f := newScriptedFixture(t)
+		for _, s := range f.servers[:2] {
+			s.startRequest(newStore(20_000), time.Second, noStall)
+			store := s.getLatest()
+			f.runFor(25 * time.Millisecond)
+			f.expectBetween("the count of the Store and its probe", len(s.received), 2, 2)
+			if isDelayed {
+				store.answerWith(control.AppendNumberFrame(nil, control.KindDelay, uint64(time.Second)), 0)
+			}
+			s.getLatest().answerWith(control.AppendFrame(nil, control.KindProbe, nil), 0)
+		}
+		f.expectBetween("the dial count", f.servers[1].dialCount, expectedDialCount, expectedDialCount)
+	}
+}
+
 func TestOnlyALargeClockCorrectionIsSaved(t *testing.T) {
 	for offset, expected := range map[time.Duration]bool{20 * time.Millisecond: false, 5 * time.Second: true} {
 		f := newScriptedFixture(t)

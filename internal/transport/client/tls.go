@@ -86,11 +86,8 @@ func (t *tlsConnection) connect(ctx context.Context) {
 }
 
 func (h *Host) getTLSConfig(serverID string) *tls.Config {
-	config, isFound := h.tlsConfigs.Load(serverID)
-	if !isFound {
-		config = tlsconn.ConfigureTLS(h.options.Credentials.NewClientTLSConfig(serverID, pki.RoleServer, h.IsRevoked))
-		h.tlsConfigs.Store(serverID, config)
-	}
+	newConfig := tlsconn.ConfigureTLS(h.options.Credentials.NewClientTLSConfig(serverID, pki.RoleServer, h.IsRevoked))
+	config, _ := h.tlsConfigs.LoadOrStore(serverID, newConfig)
 	return config.(*tls.Config)
 }
 
@@ -132,7 +129,7 @@ func (t *tlsConnection) Retire() {
 	}
 }
 
-func (t *tlsConnection) Drain() { t.DrainAndClose(rpc.ErrClosed, nil) }
+func (t *tlsConnection) Drain() { t.DrainAndClose(rpc.ErrClosed) }
 
 func (t *tlsConnection) Abort(err error) {
 	_ = t.Fail(err)

@@ -22,7 +22,8 @@ const (
 
 // closeAsIdle tells the client why the connection ends, so that it does not reconnect without demand.
 func (a *acceptedConnection) closeAsIdle() {
-	a.DrainAndClose(tlsconn.ErrIdle, control.AppendFrame(nil, control.KindIdle, nil))
+	a.WriteRaw(control.AppendFrame(nil, control.KindIdle, nil))
+	a.DrainAndClose(tlsconn.ErrIdle)
 	if !a.IsClosed() {
 		time.AfterFunc(idleCloseTimeout, a.Close)
 	}

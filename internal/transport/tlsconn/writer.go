@@ -27,13 +27,8 @@ const (
 func (c *Conn) Enqueue(id uint64, deadline time.Duration, appendFrame func([]byte) []byte) (unsentBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.enqueueLocked(id, deadline, appendFrame)
-	return c.GetUnsentBytes()
-}
-
-func (c *Conn) enqueueLocked(id uint64, deadline time.Duration, appendFrame func([]byte) []byte) {
 	if c.err != nil || c.closeWhenDrained != nil {
-		return
+		return c.GetUnsentBytes()
 	}
 	if c.queued == nil {
 		c.queued = getWriteBuffer()
@@ -42,7 +37,7 @@ func (c *Conn) enqueueLocked(id uint64, deadline time.Duration, appendFrame func
 	c.queued.bytes = appendFrame(c.queued.bytes)
 	frameBytes := len(c.queued.bytes) - previousBytes
 	c.queued.frames = append(c.queued.frames, queuedFrame{frameBytes, id, deadline})
-	c.unsentBytes.Add(int64(frameBytes))
+	return c.unsentBytes.Add(int64(frameBytes))
 }
 
 // GetUnsentBytes returns the size of the queue.
@@ -143,13 +138,9 @@ func (c *Conn) takePlaintext() (plaintext []byte, hasOutput bool) {
 	return plaintext, hasOutput
 }
 
-// DrainAndClose closes the connection with reason once the queue and then lastFrame, which may be nil, have
-// been written. It does not block.
-func (c *Conn) DrainAndClose(reason error, lastFrame []byte) {
+// DrainAndClose closes the connection with reason once the queue has been written. It does not block.
+func (c *Conn) DrainAndClose(reason error) {
 	c.mutex.Lock()
-	if lastFrame != nil {
-		c.enqueueLocked(0, 0, func(queue []byte) []byte { return append(queue, lastFrame...) })
-	}
 	c.closeWhenDrained, c.hasRecords = reason, true
 	c.mutex.Unlock()
 	c.Flush()
