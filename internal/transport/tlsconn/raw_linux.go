@@ -1,6 +1,7 @@
 package tlsconn
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"os"
@@ -82,10 +83,7 @@ func (r *rawSocket) read(c *Conn) error {
 		err = readAvailable(descriptor, c)
 		return err != nil
 	})
-	if err != nil {
-		return err
-	}
-	return waitErr
+	return cmp.Or(err, waitErr)
 }
 
 // readAvailable passes input to c until the kernel reports EAGAIN. Stopping after a short read would
