@@ -224,8 +224,8 @@ func (s *simulation) traceMessage(m message) {
 		control.SignedMap = nil
 		s.tracef("  %s <- %s %v %v %v epoch=%d %v", m.host.name, m.server.ID, reply.Kind, reply.Status, reply.State, reply.Map.Epoch, control)
 	default:
-		s.tracef("  %s <- %s %v %v %v record=%x counter=%d committed=%v %v value=%v", m.host.name, m.server.ID,
-			reply.Kind, reply.Status, reply.State, request.Record[:1], reply.Counter, reply.Committed, reply.Versions, reply.ValueVersion)
+		s.tracef("  %s <- %s %v %v %v record=%x counter=%d committed=%v %v value=%v bytes=%d", m.host.name, m.server.ID,
+			reply.Kind, reply.Status, reply.State, request.Record[:1], reply.Counter, reply.Committed, reply.Versions, reply.ValueVersion, len(reply.Value))
 	}
 }
 

@@ -153,7 +153,7 @@ func (l *checkedLink) Send(request *wire.Request, attempt rpc.Attempt) error {
 	}
 	err := l.Link.Send(request, attempt)
 	if l.host.sim.trace != nil {
-		l.host.sim.tracef("  %s queues a %v for %s in state %d: %v", l.host.name, request.Kind, l.serverID, l.State(), err)
+		l.host.sim.tracef("  %s queues a %v of %d bytes for %s in state %d: %v", l.host.name, request.Kind, len(request.Value), l.serverID, l.State(), err)
 	}
 	return err
 }
