@@ -112,9 +112,7 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 	c.handler, c.tag, c.kind, c.state = handler, tag, request.Kind, callWaiting
 	c.queuedAt, c.expiresAt, c.largeBytes = now, p.timeouts.getTime(now)+timeout, int32(largeBytes)
 	c.replyLimit = int32(request.GetReplyLimit())
-	if request.Kind == wire.KindRead {
-		c.window = request.Window
-	}
+	c.window = request.Window
 	p.waitingCount++
 	p.largeBytes += largeBytes
 	p.silentSince = cmp.Or(p.silentSince, now)

@@ -81,9 +81,9 @@ func (p *Peer) checkTimeouts() {
 	}
 	p.timerCallbacks.Add(1)
 	defer p.timerCallbacks.Done()
-	failed, delay, largestBytes := p.expireCallsLocked(now)
+	failed, delay, maxSilence := p.expireCallsLocked(now)
 	if p.silentSince != 0 {
-		silenceEnd := max(p.silentSince, p.timeouts.stoppedUntil) + silenceTimeout + GetTransferTime(largestBytes)
+		silenceEnd := max(p.silentSince, p.timeouts.stoppedUntil) + maxSilence
 		if now < silenceEnd {
 			delay = min(delay, silenceEnd-now)
 		} else {
@@ -100,16 +100,18 @@ func (p *Peer) checkTimeouts() {
 	p.reportFailures(failed, errRequestTimeout)
 }
 
-// expireCallsLocked returns copies of the calls that have just timed out, the time until
-// the next check is due, and the size of the largest value that may still be in transit.
-func (p *Peer) expireCallsLocked(now time.Duration) (failed []call, delay time.Duration, largestBytes int) {
-	timeoutTime, delay := p.timeouts.getTime(now), silenceTimeout
+// expireCallsLocked returns copies of the calls that have just timed out, the time until the next check, and how long the
+// connection may be silent. A large value shares the link with its other copies, so it may take half of its timeout.
+func (p *Peer) expireCallsLocked(now time.Duration) (failed []call, delay, maxSilence time.Duration) {
+	timeoutTime, delay, maxSilence := p.timeouts.getTime(now), silenceTimeout, silenceTimeout
 	for index := range p.calls.slots {
 		c := &p.calls.slots[index]
 		switch remaining := c.expiresAt - timeoutTime; {
 		case c.state == callFree:
 		case c.state == callWaiting && remaining > 0:
-			delay, largestBytes = min(delay, remaining), max(largestBytes, int(c.largeBytes))
+			if delay = min(delay, remaining); c.largeBytes > 0 {
+				maxSilence = max(maxSilence, silenceTimeout+GetTransferTime(int(c.largeBytes)), (now-c.queuedAt+remaining)/2)
+			}
 		case c.state == callWaiting:
 			failed = append(failed, *c)
 			p.setStateLocked(c, callTimedOut)
@@ -120,5 +122,5 @@ func (p *Peer) expireCallsLocked(now time.Duration) (failed []call, delay time.D
 			p.setStateLocked(c, callFree)
 		}
 	}
-	return failed, delay, largestBytes
+	return failed, delay, maxSilence
 }

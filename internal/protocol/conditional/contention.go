@@ -29,6 +29,8 @@ const (
 	maxBackoff = time.Second
 	// maxUnwatchedBackoff is the longest backoff unless ballots are slow. A longer one may outlast the competitor by far.
 	maxUnwatchedBackoff = 6 * maxBackoff
+	// maxTransferTimePerByte is what a value needs for its copies to 16 members over a link of 2 Mbit/s.
+	maxTransferTimePerByte = 16 * 4 * time.Microsecond
 	// watchInterval is about one turn on a wide-area network. A burst inflates a backoff to seconds.
 	watchInterval = 100 * time.Millisecond
 )
@@ -58,6 +60,12 @@ func getBallotBackoff(promiseDuration, ballotDuration time.Duration, waitCount, 
 	limit := max(min(12*max(promiseDuration, minStepDuration), maxBackoff), 3*min(ballotDuration, maxBackoff)) << min(waitCount, 5)
 	limit = min(limit, maxUnwatchedBackoff<<min(slowBallotCount, 4))
 	return limit/3 + time.Duration(random%uint64(2*limit/3))
+}
+
+// getTransferBackoff replaces getBallotBackoff if the link needs transferDuration for the copies of a value. The
+// competitor sends them twice, to the accepted register and to the record, and a preemption would waste the first.
+func getTransferBackoff(transferDuration time.Duration, random uint64) time.Duration {
+	return 2*transferDuration + time.Duration(random%uint64(maxBackoff))
 }
 
 // getUpdateBackoff returns how long a writer that lost a slot waits before it reads the record

@@ -60,6 +60,9 @@ type proposal struct {
 	slowBallotCount int
 	isBaseReplaced  bool // the record no longer has the version base
 
+	// transferDuration is that of the last write of the accepted register, as far as the value's size explains it.
+	transferDuration time.Duration
+
 	finalLog winnerLog // the log that gave the outcome, if one did
 }
 
@@ -140,7 +143,9 @@ func (p *proposal) runBallot(startedAt time.Time) (outcome, error) {
 	} else if log.slot != p.ballotSlot {
 		log.stored = nil // The proposer of ballotSlot has read a later version of the record.
 	}
+	acceptStartedAt := p.env.Now()
 	_, err = p.writeRegister(p.acceptedRegister, log.encode())
+	p.transferDuration = min(p.env.Now().Sub(acceptStartedAt), time.Duration(len(log.stored))*maxTransferTimePerByte)
 	p.hasProposed = p.hasProposed || isExtended && !errors.Is(err, register.ErrUnavailable)
 	if err != nil {
 		return outcomeOpen, err
@@ -178,11 +183,17 @@ func (p *proposal) waitForCompetitors(ballotDuration time.Duration) (outcome, er
 	if ballotDuration > maxBackoff {
 		p.slowBallotCount++
 	}
+	isSlowTransfer, firstWaitCount := p.transferDuration > maxBackoff, 0
+	if isSlowTransfer {
+		firstWaitCount = p.waitCount // The round that has preempted this ballot may be old by now.
+	}
 	for {
 		backoff := getBallotBackoff(p.promiseDuration, ballotDuration, p.waitCount, p.slowBallotCount, p.env.Random())
-		isFirstWait := p.waitCount == 0
-		if isFirstWait && p.hasProposed {
+		isFirstWait := p.waitCount == firstWaitCount
+		if isFirstWait && (p.hasProposed || isSlowTransfer) {
 			backoff = 0 // A first ballot is rarely preempted unless it was slow, and then the competitor has finished.
+		} else if isSlowTransfer {
+			backoff = getTransferBackoff(p.transferDuration, p.env.Random())
 		}
 		p.waitCount++
 		if result, err := p.watchRecord(backoff); err != nil || result != outcomeOpen {

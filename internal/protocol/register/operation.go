@@ -181,6 +181,9 @@ func (o *operation) acceptOutcome(now time.Duration, tag uint32, reply *wire.Rep
 		request.target.requested.outstanding.Remove(request.member)
 	}
 	if err == nil {
+		if request.kind == wire.KindStore {
+			o.recordDelivery(request)
+		}
 		err = o.checkReply(request, reply)
 	}
 	if err != nil {

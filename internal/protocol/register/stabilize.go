@@ -2,9 +2,17 @@ package register
 
 import (
 	"errors"
+	"time"
 
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	// largeValueBytes is the size above which the copies of a value may occupy a slow link for seconds.
+	largeValueBytes = 32 << 10
+	// slowestTimePerByte is that of the slowest supported link, which carries 64 KiB/s.
+	slowestTimePerByte = time.Second / (64 << 10)
 )
 
 // candidateRequests records the requests that were made about one version. It is not evidence.
@@ -13,6 +21,18 @@ type candidateRequests struct {
 	smallValue      quorum.Set // members asked for the value since the last retry
 	anyValue        quorum.Set // members asked for the value whatever its size
 	hasFetchedVotes bool       // named in a Fetch to the group since the last retry
+
+	// These are set only for a large value.
+	delivered     quorum.Set    // members that have answered a Store, perhaps with a refusal
+	nextCopyDueAt time.Duration // by which another member answers, if the copies are still in transit
+}
+
+// recordDelivery follows any reply to a Store. Each member counts once, so that a liar cannot prolong a transfer.
+func (o *operation) recordDelivery(request *sentRequest) {
+	if c := request.target; len(c.value) > largeValueBytes && !c.requested.delivered.Contains(request.member) {
+		c.requested.delivered.Add(request.member)
+		c.requested.nextCopyDueAt = o.now + min(2*(o.now-request.sentAt), time.Duration(len(c.value))*slowestTimePerByte)
+	}
 }
 
 // handleHoldings records the usable reply to a Store or Fetch.
@@ -37,6 +57,9 @@ func (o *operation) handleHoldings(request *sentRequest, reply *wire.Reply) {
 // a large value over a slow link would outlast the acknowledgement window again. It renews them even without
 // a write quorum of holders, because only the holders may know of a newer map.
 func (o *operation) stabilize(c *candidate) {
+	if o.isTransferring(c) {
+		return
+	}
 	for member := range o.iterateReadyMembers {
 		switch {
 		case c.requested.outstanding.Contains(member) || c.recentHolders.Contains(member):
@@ -54,6 +77,12 @@ func (o *operation) stabilize(c *candidate) {
 			c.requested.outstanding.Add(member)
 		}
 	}
+}
+
+// isTransferring reports whether the first copies of a large value are still arriving. Behind them a renewal
+// would be dropped or expire, and a second copy, which any liar can ask for, would keep the link full.
+func (o *operation) isTransferring(c *candidate) bool {
+	return o.now < c.requested.nextCopyDueAt && c.requested.outstanding&^(c.vouchers|c.requested.delivered) != 0
 }
 
 // isWriteBack reports whether c may exceed the limit on pending lists, which keeps abandoned writes from

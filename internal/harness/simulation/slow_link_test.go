@@ -1,0 +1,58 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+var slowLinkTopology = topology{faults: 3, groupSize: 14, serverCount: 14, partitionCount: 8}
+
+// measureSlowWrite writes valueBytes over a link of 2 Mbit/s. It returns the duration in units of the time
+// that one copy for each member needs, and how many copies the correct members have received.
+func (s *loadScript) measureSlowWrite(valueBytes int) (durationRatio float64, copyCount int) {
+	s.limitLink(2, 16_000)
+	s.interceptMessage = func(m message) {
+		if m.reply == nil && len(m.request.Value) == valueBytes && m.host == s.workstation.host && !m.server.isByzantine {
+			copyCount++
+		}
+	}
+	startedAt, write := s.now, s.workstation.newWrite(s.records[0], valueBytes).start(0)
+	s.runUntil(2*time.Minute, func() bool { return write.isDone })
+	return float64(s.now-startedAt) / float64(time.Duration(s.thresholds.GroupSize*valueBytes)*s.workstation.uplink.timePerByte), copyCount
+}
+
+func TestLargeWriteOnASlowLinkSendsOneCopyToEachMember(t *testing.T) {
+	for _, valueBytes := range []int{wire.MaxSmallValueBytes + 1, 1 << 20} {
+		for _, lie := range []transportLie{"", claimOverload} {
+			runScripts(t, slowLinkTopology, func(s *loadScript) {
+				s.startLiars(byzantine.Honest)
+				startLie(s.liars, lie)
+				durationRatio, copyCount := s.measureSlowWrite(valueBytes)
+				s.expectAtMost("the count of copies for correct members", float64(copyCount), 11)
+				s.expectAtMost("the duration relative to that of 14 copies", durationRatio, 1.2)
+			})
+		}
+	}
+}
+
+// The copies of one value take 7.3 s. The second call preempts the first, stores the value twice, and then the first does.
+func TestProposersOnSlowLinksPreemptEachOtherOnce(t *testing.T) {
+	runScripts(t, slowLinkTopology, func(s *loadScript) {
+		startUpdate := func() *execution {
+			s.workstation = nil // The previous one goes on running.
+			s.replaceWorkstation().loadCookies(time.Hour)
+			s.limitLink(2, 16_000)
+			call := s.workstation.newConditionalCall(s.records[0], nil)
+			call.valueBytes = wire.MaxSmallValueBytes + 1
+			return call.start(0).progress
+		}
+		startedAt, first := s.now, startUpdate()
+		s.runFor(3 * time.Second)
+		second := startUpdate()
+		s.runUntil(5*time.Minute, func() bool { return first.isDone && second.isDone })
+		s.expectAtMost("the duration of both calls", (s.now - startedAt).Seconds(), 40)
+	})
+}
