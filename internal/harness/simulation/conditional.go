@@ -180,7 +180,7 @@ func (c *conditionalCall) Sleep(duration time.Duration) error {
 // Now implements conditional.Environment. The hosts' clocks are up to an hour apart, or all stand still.
 func (c *conditionalCall) Now() time.Time {
 	if c.host.sim.hasFrozenWallClock {
-		return time.Unix(0, 1)
+		return c.host.getFrozenTime()
 	}
 	return time.Unix(0, int64(c.host.Now()))
 }

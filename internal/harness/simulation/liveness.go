@@ -27,7 +27,6 @@ func (r *run) checkLiveness() {
 		r.change.host.stop()
 	}
 	r.network, r.maxSyncDuration = networkProfile{hasFastLiars: r.network.hasFastLiars}, time.Millisecond
-	r.restoreBandwidth()
 	r.removeAllRules()
 	for _, h := range r.hosts {
 		h.pausedUntil = min(h.pausedUntil, r.now+r.drawUniformDuration(time.Second))

@@ -47,7 +47,6 @@ const (
 type transportState struct {
 	usesProductionTransport bool
 	bottleneck              bottleneck // of each new workstation, in each direction
-	hasLargeValues          bool       // see restoreBandwidth
 	maxRoundTrip            time.Duration
 	cookieRate              float64 // of the clients, which start with cookies
 	restartRate             float64 // of the operations, which start in a new process
@@ -72,13 +71,9 @@ func (r *run) drawTransport() {
 	r.usesProductionTransport = true
 	r.cookieRate, r.restartRate = drawElement(r.random, 0, 0.7, 1, 1), drawElement(r.random, 0, 0, 0.2)
 	r.minValueBytes = drawElement(r.random, 0, 0, 0, 0, 0, 0, 2000, 2000, 2000, 12_000)
-	// Unlike a real one, the frozen clock also hides the durations by which a
-	// conditional write fits its backoff to a network that stays slow.
-	if !r.hasFrozenWallClock {
-		r.maxRoundTrip = drawElement(r.random, 0, 30*time.Millisecond, 150*time.Millisecond)
-		r.bottleneck.timePerByte = drawElement[time.Duration](r.random, 0, 0, 0, 80, 800, 800, 4000) // 100 to 2 Mbit/s
-		r.bottleneck.queueBytes = drawElement(r.random, 16_000, 25_000, 100_000)
-	}
+	r.maxRoundTrip = drawElement(r.random, 0, 30*time.Millisecond, 150*time.Millisecond)
+	r.bottleneck.timePerByte = drawElement[time.Duration](r.random, 0, 0, 0, 80, 800, 800, 4000) // 100 to 2 Mbit/s
+	r.bottleneck.queueBytes = drawElement(r.random, 16_000, 25_000, 100_000)
 	r.tracef("production transport: %+v, values of %d bytes", r.transportState, r.minValueBytes)
 	if r.drawBool(0.15) {
 		blocked := drawSample(r.random, r.servers, 1+r.random.IntN(r.thresholds.GroupSize/2))
@@ -95,23 +90,6 @@ func (r *run) drawTransport() {
 			for range drawElement(r.random, 1, 1, 2, 4) {
 				r.scheduleFault(r.drawUniformDuration(r.duration), func() { fault.inject(r) })
 			}
-		}
-	}
-}
-
-// restoreBandwidth gives every link at least 10 Mbit/s if the run has written a large value. At 2 Mbit/s, the
-// two copies of 128 KiB that a conditional write sends to each of 14 members take 15 s. Five such calls
-// exceed progressTimeout by their transfers alone, so the check could not tell them from a stall.
-func (r *run) restoreBandwidth() {
-	const maxTimePerByte = 800 * time.Nanosecond
-	if !r.hasLargeValues || r.bottleneck.timePerByte <= maxTimePerByte {
-		return
-	}
-	r.tracef("the workstations' links get 10 Mbit/s")
-	r.bottleneck.timePerByte = maxTimePerByte
-	for _, h := range r.hosts {
-		if w := h.workstation; w != nil {
-			w.uplink.timePerByte, w.downlink.timePerByte = maxTimePerByte, maxTimePerByte
 		}
 	}
 }

@@ -87,7 +87,7 @@ func (r *run) startOperation(client *host, w workload, onDone func()) {
 	record, timeout := drawElement(r.random, r.records...), drawElement(r.random, 0, 0, 300*time.Millisecond, 10*time.Second)
 	valueBytes := r.minValueBytes
 	if r.drawBool(w.largeValueRate) {
-		valueBytes, r.hasLargeValues = wire.MaxSmallValueBytes+1, true
+		valueBytes = wire.MaxSmallValueBytes + 1
 	}
 	var e *execution
 	switch {
