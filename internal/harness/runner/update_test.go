@@ -28,12 +28,18 @@ func useClients(t testing.TB, clientCount int, behavior byzantine.Behavior, over
 			return err
 		}
 		defer clients.close()
-		e.connectClients(t.Context(), clients)
-		// The lies begin only now, because each client would wait for a silent server to answer.
+		// A benchmark's clients connect before the lies, because each would wait for a silent server. A test's connect during them.
+		_, isBenchmark := t.(*testing.B)
+		if isBenchmark {
+			e.connectClients(t.Context(), clients)
+		}
 		for _, liar := range e.schedule[0].ServerIndexes {
 			if err := cluster.processes[liar].SetBehavior(behavior); err != nil {
 				return err
 			}
+		}
+		if !isBenchmark {
+			e.connectClients(t.Context(), clients)
 		}
 		var stores []*maskstore.Client
 		for _, next := range clients {
