@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/harness/byzantine"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -54,5 +55,21 @@ func TestProposersOnSlowLinksPreemptEachOtherOnce(t *testing.T) {
 		second := startUpdate()
 		s.runUntil(5*time.Minute, func() bool { return first.isDone && second.isDone })
 		s.expectAtMost("the duration of both calls", (s.now - startedAt).Seconds(), 40)
+	})
+}
+
+func TestLiarsThatRefuseALargeValueDoNotFillASlowLink(t *testing.T) {
+	runScripts(t, slowLinkTopology, func(s *loadScript) {
+		const valueBytes = wire.MaxSmallValueBytes + 1
+		s.startLiars(byzantine.Honest)
+		startLie(s.liars, claimOverload)
+		s.limitLink(2, 16_000)
+		correct := s.selectServers(func(server *server) bool { return !server.isByzantine })
+		s.addRule(refuseMessage, func(m message) bool { return m.server == correct[0] })
+		version, value := s.createVersion(s.records[0], s.records[0].floor.Counter+1, valueBytes)
+		s.workstation.newStore(s.records[0], register.WriteOptions{Version: version, Value: value}).start(0)
+		s.runFor(10 * time.Second)
+		sent := s.measureTraffic(func() { s.runFor(30 * time.Second) }) // The link could carry 57 copies.
+		s.expectAtMost("the traffic in copies of the value", sent.packetCount*maxSegmentBytes/valueBytes, 25)
 	})
 }

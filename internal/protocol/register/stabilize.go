@@ -25,14 +25,32 @@ type candidateRequests struct {
 	// These are set only for a large value.
 	delivered     quorum.Set    // members that have answered a Store, perhaps with a refusal
 	nextCopyDueAt time.Duration // by which another member answers, if the copies are still in transit
+	// A member in delivered gets at most one more copy in each resendInterval, which is the time that the first copies took.
+	resent                      quorum.Set
+	resendInterval, resendDueAt time.Duration
 }
 
 // recordDelivery follows any reply to a Store. Each member counts once, so that a liar cannot prolong a transfer.
 func (o *operation) recordDelivery(request *sentRequest) {
 	if c := request.target; len(c.value) > largeValueBytes && !c.requested.delivered.Contains(request.member) {
 		c.requested.delivered.Add(request.member)
-		c.requested.nextCopyDueAt = o.now + min(2*(o.now-request.sentAt), time.Duration(len(c.value))*slowestTimePerByte)
+		duration, slowestCopyTime := o.now-request.sentAt, time.Duration(len(c.value))*slowestTimePerByte
+		c.requested.nextCopyDueAt = o.now + min(2*duration, slowestCopyTime)
+		c.requested.resendInterval = max(c.requested.resendInterval, min(duration, time.Duration(o.thresholds.Vouch)*slowestCopyTime))
 	}
+}
+
+// claimCopy reports whether member may get the value now. Liars that deny having it would otherwise keep a slow link full.
+func (r *candidateRequests) claimCopy(now time.Duration, member int) bool {
+	if !r.delivered.Contains(member) {
+		return true
+	}
+	if now >= r.resendDueAt {
+		r.resent, r.resendDueAt = 0, now+r.resendInterval
+	}
+	isAllowed := !r.resent.Contains(member)
+	r.resent.Add(member)
+	return isAllowed
 }
 
 // handleHoldings records the usable reply to a Store or Fetch.
@@ -65,6 +83,9 @@ func (o *operation) stabilize(c *candidate) {
 		case c.requested.outstanding.Contains(member) || c.recentHolders.Contains(member):
 			continue
 		case !c.holders.Contains(member):
+			if !c.requested.claimCopy(o.now, member) {
+				continue
+			}
 			request := o.prepareRequest(wire.KindStore)
 			request.Version, request.Value, request.IsWriteBack = c.version, c.value, o.isWriteBack(c)
 		case !isBelow(&o.claims[member], &c.version): // Its claim counts toward the write quorum.
