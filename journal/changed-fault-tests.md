@@ -94,7 +94,7 @@ Of the test names of 10a8415, 13 were gone before `ErrNotSent` was deleted, and 
 | `rewrite-skips-the-wait`, `settle-fences-one-register` | Deleted with their rules |
 | The two tests of a write in flight | Their successor covers both cases, also the absent record. |
 | `TestSettleFencesUndecidedAuxiliaryRegisters`, `TestSettleEndsAnInterruptedCreation`, `TestReconcileEndsAFork` | Follow the new behavior, with exact expectations |
-| Seeds with a frozen wall clock draw no slow network | A narrower workload, accepted. The simulated clock also freezes durations, which a real process takes from the monotonic clock. Two proposers with ballots of 1 s then back off for 30 ms, and preempt each other for a minute. No seed covers a frozen clock on a slow link. |
+| Seeds with a frozen wall clock draw no slow network (081a012, and earlier for round trips) | **Narrower. Restored** (86eb30b). The simulated clock also froze durations, which a real process takes from the monotonic clock, so that proposers backed off for 30 ms after ballots of 1 s. On a slow path the monotonic reading now advances. Elsewhere it still stands still. 5,000 seeds with that clock and conditional writes pass. The new clock has had no second reader. |
 
 ### The client and the server
 
@@ -142,10 +142,10 @@ Another model instance, which had written none of the code, checked these change
 | The first search for a linearization orders each version's reads (2dfe2c5) | Accepted. It only removes paths: each step must still pass the same specification, and the full search follows a failure. |
 | A burst's crashing writers use the message-level link (fd3c102) | Accepted. They are the fault, and more of their Stores now arrive. |
 | The simulated connection has a receive window and the client's limit on floods (807895d) | Accepted. It gains two limits that every real connection has. |
-| A run with a value of 128 KiB gets 10 Mbit/s instead of 2 in its progress checks (807895d) | **Easier**, and changed after seed 31090818 failed. Accepted: at 2 Mbit/s, the transfers of two contending conditional writes alone fill the 60 s. It would have hidden seed 32617716, whose fix has a test of its own. |
-| `TestSlowWriterCountsNoMarkedCopy` refuses the agent's Stores | Stricter: it fails again with its mutation. No second reader. |
-| `useClients` starts the liars after the clients have connected | **Narrower**: the liar tests that use it no longer cover a lie during the connection. Made to shorten a benchmark's setup. Not accepted; those tests should get their earlier order back. |
-| A firewall in front of all servers ends with the faults | A narrower fault. With it and b+1 stopped servers, a client can take a minute to find TLS, which [targets.md](targets.md) lists. |
+| A run with a value of 128 KiB gets 10 Mbit/s instead of 2 in its progress checks (807895d) | **Easier, and changed after seed 31090818 failed. Restored** (86eb30b). That seed needs 29 of the 60 s, so the test was right, and [the client is fixed](large-values-on-slow-links.md). |
+| `TestSlowWriterCountsNoMarkedCopy` refuses the agent's Stores (0888408) | Stricter, and accepted by a second reader. No assertion changed. The agent's Store canceled the marks that the writer must cancel itself. With its mutation the test fails, and passes again without the added line. |
+| `useClients` starts the liars after the clients have connected (93b3c69) | **Narrower. Restored** (6fcb828) for the tests. Only benchmarks connect first. |
+| A firewall in front of all servers ends with the faults (133cd86) | **Narrower, and left.** To a client, blocked UDP and n-q silent members look like an outage until its (n-q+1)th dial, and it may have spent its first b+1 during the faults. Up to five dials within the 60 s exceed the four a minute that `TestTroubleDoesNotMultiplyTheLoad` allows in an outage. With a lasting firewall in every seed, 28 of 6,000 stall. A `checkDialInterval` of 30 s leaves 1 of 6,000, and takes exactly 4.0 dials. With 15 s it takes 6.0, and that test fails. One of the stalls also lost its tokens to handshakes that succeeded, but whose replies came after their timeouts. |
 
 ## What the simulator still allows
 

@@ -33,7 +33,7 @@ The simulated connection leaves out the limit on floods, the clock frames and ad
 Two failures were the simulator's own:
 
 - Its frozen wall clock also hides durations, which a real monotonic clock does not. Conditional writes then back off for at most 38 ms, and
-  livelock on a path of 150 ms or 2 Mbit/s. Seeds with that clock draw neither.
+  livelock on a path of 150 ms or 2 Mbit/s. On such paths only its wall clock reading now stands still.
 - A stalled client leaves many concurrent reads, whose subsets exhausted Porcupine's steps on a linearizable history. The first search now also
   fixes the order of one version's reads. It only restricts the search, and the full one still follows if it fails.
 

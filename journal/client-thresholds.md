@@ -110,6 +110,7 @@ A row shows that a mechanism is needed, not that its value is the best one. Most
 | `minBytesPerSecond` | `TestLargeReplyExtendsTimeoutsOnlyWhileItProgresses` | |
 | `maxTransferGap` | The same | |
 | `silenceTimeout` | `TestOnlyASilentConnectionIsReplaced` | |
+| A large Store allows silence for half of its timeout. | `TestLargeWriteOnASlowLinkSendsOneCopyToEachMember` | See [large values on slow links](large-values-on-slow-links.md), also for the writer's other rules. |
 | `minCheckInterval` | `TestCallTableIsScannedRarely` | At most 20 scans for 100 timeouts, 101 |
 | `checkIntervalPerSlot` | The same | At most 20 for 20,000 timeouts, 202 |
 | `cleanupDelay` | The same | At most 20 for 1,000 reads with windows, 934 |

@@ -44,7 +44,7 @@ They found no wrong answer, and **nine stalls**. All nine used the production tr
 | 32617716 | Product. On a slow link the renewal of its acknowledgements expired too, and the write sent 128 KiB again to members that had committed a higher version. | It renews those without the value. |
 | 31537821 | Product. After slow ballots a proposer slept 18.6 s, although its competitor had finished after 0.2 s. | It reads the record every 6 s. |
 | 31931447 | Simulator. A liar put 4.3 MB into a link of 2 Mbit/s at once. | The connection has a receive window, and the client's limit on floods. |
-| 31090818 | Simulator. The link could not carry the workload in the 60 s. | Such runs get 10 Mbit/s. See [the changed tests](changed-fault-tests.md). |
+| 31090818 | Product, and at first blamed on the simulator. Transfers that need 29 s at 2 Mbit/s did not end in 60. | See [large values on slow links](large-values-on-slow-links.md). |
 
 The same three campaigns then ran with new seeds after each round of fixes. None found a wrong answer.
 

@@ -1,0 +1,40 @@
+# Large values on slow links
+
+Seed 31090818 stalled: one client had two conditional writes of 128 KiB, 14 members and 2 Mbit/s. 807895d gave such runs 10 Mbit/s, on the guess that the link could not carry them in 60 s.
+
+The guess was wrong. One copy for each member takes 14 × 131 KB ÷ 250 KB/s = 7.3 s, and a conditional write needs that twice. The two calls need **29.4 s**, or 36.7 s with one preempted ballot.
+The client needed 8 to 20 s for each set of copies, and had begun only its fifth set at the 60th second. With the changes below, its last call ends after 46 s.
+
+## Method
+
+A temporary build drew 2 Mbit/s, large values, conditional writes and b of 2 or 3 in every seed. About one ordinary seed of the production transport in 280 is of that kind.
+The **excess** is the sum of the seconds above 25 that the check with q servers took, over the slow ones of 3,000 such seeds. Each row includes the earlier ones. It also counts waits for `settle`, which no row changes.
+
+| Change | Cause | Excess | Its test, before and after |
+|---|---|---|---|
+| None | | 1,846 | |
+| No renewal or second copy while first copies arrive, until q members hold the value | Renewals expired behind the copies, and each liar's denial cost another copy. | 1,767 | |
+| A connection with a large Store may be silent for half of the Store's timeout | It was closed after the time of one copy, although n share the link. | 1,685, with the whole timeout | A write of 1 MiB sent 14 to 18 copies to 11 correct members; now 11. |
+| After a slow write of the accepted register, a preempted call waits twice that time | The backoff counted at most 1 s of a ballot, so proposers preempted each other's transfers. | 1,367 | Two calls: 42 to 48 s; now 36.4. |
+| The pause lasts until the last first copy, also with q holders | The full queue dropped the renewals and both repetitions, which then waited 5 s. | 1,250 | A write took 1.4 to 3.1 times the time of its 14 copies; now at most 1.15. |
+| That call reads the promise before it waits | It took the round that had preempted it for a new one, and waited twice. | 1,023, with a factor of 1.75 | |
+| A refusal counts as an arrived copy | Members with full pending lists were sent the value again during the first pass. | 5% less, on a longer list | |
+| A member that has answered gets one more copy in each period of the first pass's length | Three liars kept the link full, so that renewals expired. | 4% less, on a third list | A stalled write sent 62 copies in 30 s; now 17. |
+
+None of these adds a request, so they cost 40,000 clients nothing. The tests are in `slow_link_test.go`.
+
+Tried and dropped:
+
+- Factors of 1.25 and 2.25 for the wait gave 1,097 and 1,052.
+- Silence for the whole timeout fails `TestLargeWriteIsResentOnceItsConnectionsAreSilent`: a dead connection is replaced too late.
+- One more backoff if the reads during it were slow, for two calls on one link: 3,037 against 3,012.
+
+## Result, and what is left
+
+Of the same 6,000 new seeds of that build, 10 stalled before and 1 after. Of another 6,000, **3 stall after**. That is, by estimate, one in two million ordinary seeds of the production transport.
+In those that were read, the client was still transferring values at the 60th second:
+
+- A call that loses a slot often sends the winner's value twice before its own. Several losses, or two calls on one link, make up to eight sets of copies.
+- The longer wait is lost time, about 16 s, if the competitor has crashed or timed out.
+- A read expects 100 Mbit/s of its first provider, and so downloads up to 24 copies at 2 Mbit/s.
+- A copy that an agent has marked, or that a full pending list has refused, must be sent again. The simulator's limits of 1 ms and one version make that common.
