@@ -94,7 +94,7 @@ Of the test names of 10a8415, 13 were gone before `ErrNotSent` was deleted, and 
 | `rewrite-skips-the-wait`, `settle-fences-one-register` | Deleted with their rules |
 | The two tests of a write in flight | Their successor covers both cases, also the absent record. |
 | `TestSettleFencesUndecidedAuxiliaryRegisters`, `TestSettleEndsAnInterruptedCreation`, `TestReconcileEndsAFork` | Follow the new behavior, with exact expectations |
-| Seeds with a frozen wall clock draw no slow network (081a012, and earlier for round trips) | **Narrower. Restored** (86eb30b). The simulated clock also froze durations, which a real process takes from the monotonic clock, so that proposers backed off for 30 ms after ballots of 1 s. On a slow path the monotonic reading now advances. Elsewhere it still stands still. 5,000 seeds with that clock and conditional writes pass. The new clock has had no second reader. |
+| Seeds with a frozen wall clock draw no slow network (081a012, and earlier for round trips) | **Narrower. Restored** (86eb30b). The simulated clock also froze durations, which a real process takes from the monotonic clock, so that proposers backed off for 30 ms after ballots of 1 s. On a slow path the monotonic reading now advances. Elsewhere it still stands still. 5,000 seeds with that clock and conditional writes pass. A second reader accepted the new clock. It depends on the layout of `time.Time`, which its test checks. |
 
 ### The client and the server
 

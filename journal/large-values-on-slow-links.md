@@ -29,12 +29,20 @@ Tried and dropped:
 - Silence for the whole timeout fails `TestLargeWriteIsResentOnceItsConnectionsAreSilent`: a dead connection is replaced too late.
 - One more backoff if the reads during it were slow, for two calls on one link: 3,037 against 3,012.
 
+- Reading the record before an adopted value is sent, in case its proposer has finished: no fewer slow seeds, and 5 stalls against 1 among 191.
+
+## Reads
+
+A read expected 100 Mbit/s of its first provider, and asked another member after each doubling of that time. At 2 Mbit/s it downloaded 6 or 7 copies of 128 KiB, and more than 20 beside other transfers.
+Once b+1 members owe it the value, one of them is correct, so it now waits as long as the slowest supported link needs. That gives 4 copies at b=3, and costs nothing against silent liars.
+Among 191 slow seeds the stalls fell from 4 to 1, and the excess from 3,195 to 2,943; the seeds were chosen for being slow before, so part of that is chance.
+A value of 1 MiB takes 5 to 8 copies instead of 7 to 11, because requests that wait behind another copy still time out.
+
 ## Result, and what is left
 
-Of the same 6,000 new seeds of that build, 10 stalled before and 1 after. Of another 6,000, **3 stall after**. That is, by estimate, one in two million ordinary seeds of the production transport.
+Without the change to reads, of the same 6,000 new seeds of that build, 10 stalled before and 1 after. Of another 6,000, **3 stall after**. That is, by estimate, one in two million ordinary seeds of the production transport.
 In those that were read, the client was still transferring values at the 60th second:
 
 - A call that loses a slot often sends the winner's value twice before its own. Several losses, or two calls on one link, make up to eight sets of copies.
 - The longer wait is lost time, about 16 s, if the competitor has crashed or timed out.
-- A read expects 100 Mbit/s of its first provider, and so downloads up to 24 copies at 2 Mbit/s.
 - A copy that an agent has marked, or that a full pending list has refused, must be sent again. The simulator's limits of 1 ms and one version make that common.

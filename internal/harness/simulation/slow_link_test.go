@@ -73,3 +73,23 @@ func TestLiarsThatRefuseALargeValueDoNotFillASlowLink(t *testing.T) {
 		s.expectAtMost("the traffic in copies of the value", sent.packetCount*maxSegmentBytes/valueBytes, 25)
 	})
 }
+
+func TestLargeReadOnASlowLinkAsksFewMembersForTheValue(t *testing.T) {
+	runScripts(t, slowLinkTopology, func(s *loadScript) {
+		const valueBytes = wire.MaxSmallValueBytes + 1
+		write := s.workstation.newWrite(s.records[0], valueBytes).start(0)
+		s.runUntil(time.Minute, func() bool { return write.isDone })
+		s.limitLink(2, 16_000)
+		copyCount := 0
+		s.interceptMessage = func(m message) {
+			if m.reply != nil && len(m.reply.Value) == valueBytes && m.host == s.workstation.host {
+				copyCount++
+			}
+		}
+		read := s.workstation.newRead(s.records[0], register.ReadOptions{}).start(0)
+		if !s.runUntil(time.Minute, read.hasSucceeded) {
+			t.Errorf("the read of %d bytes did not succeed: %v", valueBytes, read.err)
+		}
+		s.expectAtMost("the count of copies", float64(copyCount), float64(s.thresholds.Vouch))
+	})
+}

@@ -31,10 +31,11 @@ const (
 
 var maxValueBytes = [...]int{pendingValue: wire.MaxPendingValueBytes, smallValue: wire.MaxSmallValueBytes, anyValue: wire.MaxStoredBytes}
 
-// largeValueTransfer is the latest request for a value of any size.
+// largeValueTransfer has the requests for a value of any size.
 type largeValueTransfer struct {
-	outstanding  quorum.Set // its member, until it has answered
-	sentAt       time.Duration
+	outstanding  quorum.Set // members that have not answered
+	latestMember int
+	sentAt       time.Duration // to latestMember
 	timeoutCount int
 }
 
@@ -74,7 +75,8 @@ func (r *Read) sendWithValue(member int, value valueRequest) bool {
 		return false
 	}
 	if value == anyValue {
-		r.largeValue.outstanding, r.largeValue.sentAt = 1<<member, r.now
+		r.largeValue.outstanding.Add(member)
+		r.largeValue.latestMember, r.largeValue.sentAt = member, r.now
 	}
 	return true
 }
@@ -93,7 +95,7 @@ func (r *Read) chooseValueTarget(lowest *candidate) *candidate {
 func (r *Read) fetchValue(c *candidate) {
 	request := r.prepareRequest(wire.KindFetch)
 	request.Versions = append(request.Versions, c.version)
-	isTransferring := r.largeValue.outstanding != 0
+	isTransferring := r.largeValue.outstanding.Contains(r.largeValue.latestMember) || r.hasCorrectProvider()
 	if r.options.SmallValueOnly {
 		// The stated sizes are those of the highest versions, which c may not be among.
 		if r.getStatedValueBytes() > wire.MaxSmallValueBytes || r.isRetried {
@@ -126,9 +128,15 @@ func (r *Read) fetchValue(c *candidate) {
 
 // getTransferTimeout returns how long one member may take to send a value before another is asked.
 func (r *Read) getTransferTimeout() time.Duration {
-	transferTime := time.Duration(max(r.getStatedValueBytes(), wire.MaxSmallValueBytes)) * transferTimePerByte
-	return (r.group.Plan.HedgeDelay + transferTime) << min(r.largeValue.timeoutCount, maxTimeoutDoublings)
+	valueBytes := time.Duration(max(r.getStatedValueBytes(), wire.MaxSmallValueBytes))
+	if r.hasCorrectProvider() { // The link is slow, and a further copy would only share it.
+		return valueBytes * slowestTimePerByte
+	}
+	return (r.group.Plan.HedgeDelay + valueBytes*transferTimePerByte) << min(r.largeValue.timeoutCount, maxTimeoutDoublings)
 }
+
+// hasCorrectProvider reports whether more than b members have yet to answer a request for a large value.
+func (r *Read) hasCorrectProvider() bool { return r.largeValue.outstanding.Len() >= r.thresholds.Vouch }
 
 // getStatedValueBytes returns the (b+1)th highest of the sizes that the members stated, which Byzantine ones cannot inflate.
 func (r *Read) getStatedValueBytes() uint32 {
