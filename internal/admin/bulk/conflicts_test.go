@@ -330,3 +330,18 @@ func TestResumedMoveDoesNotRevertALaterDeletion(t *testing.T) {
 	c.checkConflicts(move, unordered)
 	c.checkLists("", "")
 }
+
+func TestCompleteExportFinishesAnInterruptedUndatedDeletion(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newDatedImport(formatAllergy("a", 0, "latex"), 1))
+	c.checkConflicts(c.newDatedImport(formatAllergy("a", 1, "latex"), 2))
+	deletion := c.newDatedImport(formatAllergy("b", 0, "soy"), 3)
+	c.addDeletions(&deletion, "a")
+	deletion.Concurrency = 1 // so that only the ledger of patient 0 records the deletion
+	c.runBeforeWrite(formatKey(0), func(func() error) error { return errKilled })
+	c.checkError(deletion, errKilled)
+	c.checkLists("", "latex")
+	// Without an export time, the interrupted run itself stays a conflict.
+	c.checkConflicts(c.newDatedImport(formatAllergy("b", 0, "soy"), 4).markComplete(), ReasonInterruptedImport)
+	c.checkLists("soy", "")
+}

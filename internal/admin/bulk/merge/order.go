@@ -214,5 +214,9 @@ func (e Export) OrderDeletion(deletedAt int64, known SourceState) Order {
 func (e Export) OrderOmission(known SourceState) Order {
 	v := e.compareExports(known.Export)
 	v.addDates(e.GetDate(), known.UpdatedAt)
+	// An export with later dates that repeats the known absence finishes an interrupted removal.
+	if (known.Presence == Omitted || known.Presence == Deleted) && known.UpdatedAt == 0 {
+		v.isDatedNewer = v.isDatedNewer || known.Export.GetDate() != 0 && e.GetDate() > known.Export.GetDate()
+	}
 	return v.getOrder(known.Export.Sequence != 0)
 }
