@@ -82,7 +82,7 @@ type Receiver interface {
 	// HandleFailure reports that the requests with IDs from firstID to lastID will get no reply.
 	// If err wraps ErrMalformedReply, it counts as evidence against the server.
 	HandleFailure(firstID, lastID uint64, err error)
-	// HandleBatchEnd follows one or more calls of HandleReply.
+	// HandleBatchEnd follows each read, and so each run of calls of HandleReply.
 	HandleBatchEnd()
 	// Health takes no lock, so the Link may hold its own.
 	Health() Health

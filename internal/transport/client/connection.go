@@ -111,11 +111,12 @@ func (s *connection) HandleGrant(issued *control.Grant, keys datagram.Keys, addr
 	now := c.lock()
 	defer c.unlock()
 	s.isAccepted = true
+	c.dialer.slowDialTime = min(c.dialer.slowDialTime, now-s.dialedAt+slowDialMargin)
 	switch {
 	case s.reason == dialRejected:
 		r.nextReplacementAt = now + recheckInterval
 		s.returnTokenLocked(now)
-	case s.reason == dialBackground, s.reason == dialRequired && now-s.dialedAt < slowDialTime:
+	case s.reason == dialBackground, s.reason == dialRequired && now-s.dialedAt < c.dialer.slowDialTime:
 		s.returnTokenLocked(now)
 	}
 	if issued == nil || !c.HasSocket || r.isClosed {

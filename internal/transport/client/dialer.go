@@ -30,8 +30,8 @@ const (
 	requiredDialInterval = time.Second
 	// checkDialInterval separates the useless dials of an outage, after the first b+1. See checkReachabilityLocked.
 	checkDialInterval = time.Minute
-	// slowDialTime is the duration above which a dial shows that servers or the network are overloaded.
-	slowDialTime = tlsconn.HandshakeTimeout / 2
+	// A dial that takes slowDialMargin longer than the fastest, or half its timeout, shows that either end or the network is overloaded.
+	slowDialMargin = 500 * time.Millisecond
 	// unlimitedDialCount applies to agents and administrators, which are few and must see a server return at once.
 	unlimitedDialCount = 1 << 20
 
@@ -45,8 +45,9 @@ const (
 // dialer opens every connection of a Client.
 type dialer struct {
 	budgets       [dialReasonCount]*rpc.Budget
-	queue         []*route      // those whose wantedDial is not dialNone, by uselessDialAt
-	nextDepositAt time.Duration // see checkReachabilityLocked
+	queues        [dialReasonCount][]*route // by wantedDial, each in the order of uselessDialAt
+	slowDialTime  time.Duration             // see slowDialMargin
+	nextDepositAt time.Duration             // see checkReachabilityLocked
 }
 
 // dialState is the dialer's part of a route.
@@ -66,6 +67,7 @@ func newDialer(options Options) (d dialer) {
 	if options.GetIdentity().Role != pki.RoleClient {
 		requiredCount = unlimitedDialCount
 	}
+	d.slowDialTime = tlsconn.HandshakeTimeout / 2
 	d.budgets[dialBackground] = rpc.NewBudget(1, tlsconn.HandshakeTimeout)
 	d.budgets[dialCheck] = rpc.NewBudget(options.Thresholds.Vouch, checkDialInterval)
 	d.budgets[dialRejected] = rpc.NewBudget(options.Thresholds.Vouch, checkDialInterval)
@@ -91,40 +93,47 @@ func (r *route) requestDialLocked(now time.Duration, reason dialReason) bool {
 	if now < r.redialAt {
 		return false
 	}
-	d := &r.client.dialer
-	if r.wantedDial == dialNone {
+	r.wantedUntil = now + tlsconn.HandshakeTimeout
+	if d := &r.client.dialer; reason > r.wantedDial {
+		r.dequeueLocked()
 		// Faulty servers take turns behind the others, so they cannot starve a correct one. Among
 		// the others the latest comes first, so that an overloaded client completes one operation's group.
-		index := sort.Search(len(d.queue), func(index int) bool { return d.queue[index].uselessDialAt >= r.uselessDialAt })
-		d.queue = slices.Insert(d.queue, index, r)
-	}
-	r.wantedUntil = now + tlsconn.HandshakeTimeout
-	if reason > r.wantedDial {
-		r.wantedDial = reason
-		r.watchLocked()
+		queue := d.queues[reason]
+		index := sort.Search(len(queue), func(index int) bool { return queue[index].uselessDialAt >= r.uselessDialAt })
+		r.wantedDial, d.queues[reason] = reason, slices.Insert(queue, index, r)
 		r.client.startDialsLocked(now)
 	}
 	return true
 }
 
+func (r *route) dequeueLocked() {
+	queue := &r.client.dialer.queues[r.wantedDial]
+	*queue, r.wantedDial = slices.DeleteFunc(*queue, func(other *route) bool { return other == r }), dialNone
+}
+
 // startDialsLocked spends the available tokens. A route stays queued while it holds requests, which need its dial.
+// No background dial starts while a required one waits for a token.
 func (c *Client) startDialsLocked(now time.Duration) {
 	d := &c.dialer
-	for _, r := range d.queue {
-		if r.isClosed || (now >= r.wantedUntil && r.wantedDial > dialBackground && len(r.held) == 0) {
-			r.wantedDial = dialNone
-		}
-		if r.wantedDial != dialNone && d.budgets[r.wantedDial].TryWithdraw(now) {
-			r.dialLocked(now)
+	for reason := dialRequired; reason > dialBackground || (reason == dialBackground && len(d.queues[dialRequired]) == 0); reason-- {
+		for len(d.queues[reason]) > 0 {
+			if r := d.queues[reason][0]; r.isClosed || (now >= r.wantedUntil && reason > dialBackground && len(r.held) == 0) {
+				r.dequeueLocked()
+			} else if d.budgets[reason].TryWithdraw(now) {
+				r.dialLocked(now)
+			} else {
+				r.watchLocked()
+				break
+			}
 		}
 	}
-	d.queue = slices.DeleteFunc(d.queue, func(r *route) bool { return r.wantedDial == dialNone })
 }
 
 func (r *route) dialLocked(now time.Duration) {
 	s := &connection{Receiver: r.receiver, route: r, reason: r.wantedDial, dialedAt: now, closed: make(chan struct{})}
 	s.Connection = r.client.environment.Dial(r.server, s)
-	r.current, r.connections, r.wantedDial, r.uselessDialAt = s, append(r.connections, s), dialNone, now
+	r.dequeueLocked()
+	r.current, r.connections, r.uselessDialAt = s, append(r.connections, s), now
 	r.client.stats.DialCount++
 	if r.grant != nil && !r.isUsable.Load() { // If UDP works after all, the answer precedes the connection.
 		r.sendProbeLocked(now, 0)

@@ -68,7 +68,7 @@ func (r *route) handleProbeReplyLocked(now time.Duration) {
 	c := r.client
 	r.probeDueAt, r.checkedConnection = 0, nil
 	if r.wantedDial == dialCheck || (!r.isUsable.Load() && r.wantedDial == dialBackground) {
-		r.wantedUntil, r.wantedDial = now, dialCheck // The next tick removes it from the dialer's queue.
+		r.dequeueLocked()
 	}
 	if !r.isUsable.Load() && r.grant != nil {
 		r.setUsableLocked(true)

@@ -219,7 +219,7 @@ func (r *route) handleTickLocked(now time.Duration) {
 		r.heldBytes -= len(r.held[0].request.Value)
 		r.held[0], r.held = heldRequest{}, r.held[1:]
 	}
-	if len(r.messages) > 0 || len(r.held) > 0 || r.wantedDial != dialNone {
+	if len(r.messages) > 0 || len(r.held) > 0 {
 		r.watchLocked()
 	}
 }

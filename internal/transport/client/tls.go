@@ -35,10 +35,9 @@ type tlsConnection struct {
 	cancelDial context.CancelFunc
 
 	// Owned by the reading goroutine.
-	batchTime  time.Duration // when the current read returned
-	hasReplies bool          // in the current batch
-	hasGrant   bool
-	input      InputBudget
+	batchTime time.Duration // when the current read returned
+	hasGrant  bool
+	input     InputBudget
 
 	requestCount    atomic.Uint64
 	replyLimit      atomic.Int32 // the highest of the requests since all were last answered
@@ -136,7 +135,7 @@ func (t *tlsConnection) Abort(err error) {
 	t.cancelDial()
 }
 
-func (t *tlsConnection) BeginBatch() { t.batchTime, t.hasReplies = clock.Now(), false }
+func (t *tlsConnection) BeginBatch() { t.batchTime = clock.Now() }
 
 func (t *tlsConnection) EndBatch(ciphertextBytes, recordCount int) {
 	partialFrame := t.GetPartialFrame()
@@ -144,9 +143,7 @@ func (t *tlsConnection) EndBatch(ciphertextBytes, recordCount int) {
 	if t.input.SettleBatch(len(partialFrame)) {
 		t.Abort(ErrFlooded)
 	}
-	if t.hasReplies {
-		t.handler.HandleBatchEnd()
-	}
+	t.handler.HandleBatchEnd()
 	if _, frameBytes, _ := wire.SplitFrame(partialFrame); frameBytes > rpc.MaxSmallBytes {
 		// The header suffices to refuse a frame, before its megabytes delay the other servers' replies.
 		if limit := int(t.replyLimit.Load()); frameBytes > limit {
@@ -177,7 +174,6 @@ func (t *tlsConnection) HandleFrame(body []byte, messages *tlsconn.Messages) err
 	if err := wire.DecodeReply(body, &messages.Reply); err != nil {
 		return err
 	}
-	t.hasReplies = true
 	isFollowUp := messages.Reply.Kind == wire.KindFollowUp
 	if !isFollowUp {
 		t.unansweredCount.Add(-1)

@@ -71,19 +71,12 @@ func ExportKeys(state tls.ConnectionState, context []byte) (Keys, error) {
 	return Keys(material), nil
 }
 
-// Ciphers holds the expanded form of Keys, which takes about 2 KiB. It is safe for concurrent use.
-type Ciphers struct{ request, reply cipher.AEAD }
+// Ciphers holds the expanded form of Keys by Type, which takes about 2 KiB. It is safe for concurrent use.
+type Ciphers [TypeReply + 1]cipher.AEAD
 
 // NewCiphers expands keys.
 func NewCiphers(keys Keys) Ciphers {
-	return Ciphers{newAEAD(keys[:keyBytes]), newAEAD(keys[keyBytes:])}
-}
-
-func (c Ciphers) getAEAD(packetType Type) cipher.AEAD {
-	if packetType == TypeRequest {
-		return c.request
-	}
-	return c.reply
+	return Ciphers{TypeRequest: newAEAD(keys[:keyBytes]), TypeReply: newAEAD(keys[keyBytes:])}
 }
 
 // newAEAD uses random nonces, because a counter would repeat when keys are loaded from a disk.
@@ -155,7 +148,7 @@ func (s *Sealer) SealMessage(ciphers Ciphers, envelope Envelope, header Header, 
 	for index := range count {
 		prefix[sealedHeaderBytes-2], prefix[sealedHeaderBytes-1] = byte(index), byte(count)
 		data := payload[index*capacity : min((index+1)*capacity, len(payload))]
-		emit(ciphers.getAEAD(envelope.Type).Seal(output, nil, append(prefix, data...), associatedData))
+		emit(ciphers[envelope.Type].Seal(output, nil, append(prefix, data...), associatedData))
 	}
 }
 
@@ -205,7 +198,7 @@ type Fragment struct {
 
 // Open authenticates and decrypts p. The fragment aliases buffer.
 func (p *Packet) Open(ciphers Ciphers, buffer *[MaxBytes]byte) (fragment Fragment, isValid bool) {
-	plaintext, err := ciphers.getAEAD(p.Type).Open(buffer[:0], nil, p.ciphertext, p.associatedData)
+	plaintext, err := ciphers[min(p.Type, TypeReply)].Open(buffer[:0], nil, p.ciphertext, p.associatedData)
 	if err != nil {
 		return Fragment{}, false
 	}

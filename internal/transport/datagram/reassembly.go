@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 )
 
@@ -73,10 +74,7 @@ func (r *Reassembler) AddFragment(sender Keys, id MessageID, fragment Fragment) 
 }
 
 func (r *Reassembler) getPartial(key partialKey, fragment *Fragment) *partialMessage {
-	if partial := r.current[key]; partial != nil {
-		return partial
-	}
-	if partial := r.previous[key]; partial != nil {
+	if partial := cmp.Or(r.current[key], r.previous[key]); partial != nil {
 		return partial
 	}
 	if r.current == nil {
