@@ -48,3 +48,22 @@ func TestTransportChecksEverySilentMemberWhileOthersAnswer(t *testing.T) {
 		s.expectAtMost("the write's remaining duration", (s.now - returnedAt).Seconds(), 20)
 	})
 }
+
+func TestTransportSendsFewDialsOnceHandshakesQueue(t *testing.T) {
+	runScripts(t, wideTopology, func(s *loadScript) {
+		s.replaceWorkstation()
+		s.measureRead()
+		s.addRoundTrip(250 * time.Millisecond)
+		s.workstation.startMaintenance(pollInterval)
+		s.expectAtMost("the dial count", s.runAtRate(2, 10*time.Second).dialCount, 26)
+	})
+}
+
+func TestTransportKeepsDialingOverALinkThatIsAlwaysSlow(t *testing.T) {
+	runScripts(t, wideTopology, func(s *loadScript) {
+		s.addRoundTrip(400 * time.Millisecond)
+		s.replaceWorkstation()
+		reads := s.runAtRate(1, 30*time.Second)
+		s.expectAtMost("the count of failed operations", reads.failureCount, 0)
+	})
+}
