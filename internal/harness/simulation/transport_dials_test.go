@@ -67,3 +67,16 @@ func TestTransportKeepsDialingOverALinkThatIsAlwaysSlow(t *testing.T) {
 		s.expectAtMost("the count of failed operations", reads.failureCount, 0)
 	})
 }
+
+func TestTransportConnectsInTheBackgroundOnceItsNetworkIsBlocked(t *testing.T) {
+	runScripts(t, wideTopology, func(s *loadScript) {
+		s.workstation.startMaintenance(pollInterval)
+		s.blockDatagrams(s.servers...)
+		detection := s.measureTraffic(func() {
+			s.measureRead()
+			s.runFor(10 * time.Second)
+		})
+		s.expectAtMost("the dial count", detection.dialCount, float64(len(s.servers)))
+		s.expectAtMost("the dial count of later operations", s.runAtRate(1, 20*time.Second).dialCount, 0)
+	})
+}

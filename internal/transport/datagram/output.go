@@ -24,8 +24,6 @@ func (o *Output) AddMessage(path udp.Path, ciphers Ciphers, envelope Envelope, h
 
 // SendAndRelease transmits the datagrams. The caller must not use o afterwards.
 func (o *Output) SendAndRelease(sender udp.Sender) {
-	if o.Len() > 0 {
-		sender.Send(&o.Batch)
-	}
+	sender.Send(&o.Batch)
 	outputPool.Put(o)
 }
