@@ -49,11 +49,11 @@ func TestTransportChecksEverySilentMemberWhileOthersAnswer(t *testing.T) {
 	})
 }
 
-func TestTransportSendsFewDialsOnceHandshakesQueue(t *testing.T) {
+func TestTransportDialsRarelyOnceHandshakesQueue(t *testing.T) {
 	runScripts(t, wideTopology, func(s *loadScript) {
 		s.replaceWorkstation()
 		s.measureRead()
-		s.addRoundTrip(250 * time.Millisecond)
+		s.addRoundTrip(375 * time.Millisecond)
 		s.workstation.startMaintenance(pollInterval)
 		s.expectAtMost("the dial count", s.runAtRate(2, 10*time.Second).dialCount, 26)
 	})

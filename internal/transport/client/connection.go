@@ -111,12 +111,13 @@ func (s *connection) HandleGrant(issued *control.Grant, keys datagram.Keys, addr
 	now := c.lock()
 	defer c.unlock()
 	s.isAccepted = true
-	c.dialer.slowDialTime = min(c.dialer.slowDialTime, now-s.dialedAt+slowDialMargin)
+	dialTime := s.connectedAt - s.dialedAt // The grant itself may have queued behind the client's own large values.
+	c.dialer.slowDialTime = min(c.dialer.slowDialTime, dialTime+slowDialMargin)
 	switch {
 	case s.reason == dialRejected:
 		r.nextReplacementAt = now + recheckInterval
 		s.returnTokenLocked(now)
-	case s.reason == dialBackground, s.reason == dialRequired && now-s.dialedAt < c.dialer.slowDialTime:
+	case s.reason == dialBackground, s.reason == dialRequired && dialTime < c.dialer.slowDialTime:
 		s.returnTokenLocked(now)
 	}
 	if issued == nil || !c.HasSocket || r.isClosed {
