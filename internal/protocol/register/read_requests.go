@@ -49,7 +49,7 @@ func (r *Read) sendReads(askCount, valueCount int) {
 // requestEvidence asks for what the fresh candidates lack.
 func (r *Read) requestEvidence() {
 	if r.writeBack != nil {
-		r.stabilize(r.writeBack)
+		r.sendWriteBack()
 		return
 	}
 	var verified, unverified *candidate // the lowest of each: the most widely held
@@ -82,7 +82,7 @@ func (r *Read) requestEvidence() {
 	case verified != nil:
 		if hasQuorum && !r.awaitsFollowUps() {
 			r.writeBack = verified
-			r.stabilize(verified)
+			r.sendWriteBack()
 		}
 	case unverified != nil:
 		if hasQuorum || isNewRound {
@@ -104,6 +104,18 @@ func (r *Read) requestEvidence() {
 	case isNewRound:
 		r.fetchVotes(r.getCandidate(&r.bound))
 	}
+}
+
+// sendWriteBack asks a member that is silent, or has failed, for a page before it sends the value.
+// Otherwise the stalled reads of a hot record would fill that member's link with copies.
+func (r *Read) sendWriteBack() {
+	skipped := ^r.reported
+	if !r.isRetried {
+		skipped &= r.group.Plan.Silent
+	}
+	r.asked |= r.reported
+	r.sendReads(r.thresholds.GroupSize, 0)
+	r.stabilize(r.writeBack, skipped)
 }
 
 // awaitsFollowUps reports whether follow-ups may still save the write-back. A member with a truncated page sends none.

@@ -71,6 +71,25 @@ func TestPartialWriteIsWrittenBackBeforeItIsReturned(t *testing.T) {
 	f.checkUnanswered(wire.KindCommit, 0, 1, 2, 3, 4, 5, 6, 7, 8)
 }
 
+func TestWriteBackSendsNoValueToASilentMember(t *testing.T) {
+	read := newRead()
+	f := startFixture(t, read, 9, 3)
+	read.group.Plan.Silent = 1<<7 | 1<<8
+	f.answer(wire.KindRead, attachValue(makeReport(1, 2), 2), 0, 1, 2, 3, 4, 5)
+	f.tick()
+	f.checkUnanswered(wire.KindStore, 6)
+
+	f.answer(wire.KindStore, wire.Reply{Status: wire.StatusOverloaded}, 6)
+	f.answer(wire.KindRead, wire.Reply{Status: wire.StatusOverloaded}, 6, 7)
+	f.tick()
+	f.checkUnanswered(wire.KindStore)
+	f.checkUnanswered(wire.KindRead, 6, 7, 8)
+
+	f.answer(wire.KindRead, makeReport(1), 8)
+	f.answer(wire.KindStore, wire.Reply{}, 8)
+	f.checkRead(2, 2)
+}
+
 func TestSupersededVersionIsFetched(t *testing.T) {
 	f := startFixture(t, newRead(), 9, 3)
 	for member, committed := range []uint64{1, 2, 3, 4, 5, 6, 7} {

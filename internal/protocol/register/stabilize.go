@@ -74,13 +74,14 @@ func (o *operation) handleHoldings(request *sentRequest, reply *wire.Reply) {
 // stabilize stores c on the members that lack it, and renews expired acknowledgements with a Fetch: resending
 // a large value over a slow link would outlast the acknowledgement window again. It renews them even without
 // a write quorum of holders, because only the holders may know of a newer map.
-func (o *operation) stabilize(c *candidate) {
+// The members in skipped get no request.
+func (o *operation) stabilize(c *candidate, skipped quorum.Set) {
 	if o.isTransferring(c) {
 		return
 	}
 	for member := range o.iterateReadyMembers {
 		switch {
-		case c.requested.outstanding.Contains(member) || c.recentHolders.Contains(member):
+		case (skipped | c.requested.outstanding | c.recentHolders).Contains(member):
 			continue
 		case !c.holders.Contains(member):
 			if !c.requested.claimCopy(o.now, member) {

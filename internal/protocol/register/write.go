@@ -141,7 +141,7 @@ func (w *Write) advance() {
 		w.target.value = w.value
 	}
 	if w.discardExpiredClaims(); !w.isStable(w.target) {
-		w.stabilize(w.target)
+		w.stabilize(w.target, 0)
 		return
 	}
 	w.result.Rounds = w.round
