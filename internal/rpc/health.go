@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
@@ -29,6 +30,7 @@ type Health struct {
 	RoundTrip          time.Duration
 	RoundTripDeviation time.Duration
 	MinRoundTrip       time.Duration // the lowest RoundTrip so far
+	BaseRoundTrip      time.Duration // the lowest sample, which slowly follows a longer route
 	LastReplyAt        time.Duration
 	// WaitingSince is when the current silence began, or 0 if no request is unanswered.
 	// A request still counts as unanswered for some seconds after its timeout.
@@ -43,10 +45,10 @@ func (h Health) GetTimeout() time.Duration {
 // healthEstimator has one writer at a time. getHealth reads only its atomic fields.
 type healthEstimator struct {
 	roundTrip, roundTripDeviation, minRoundTrip atomic.Int64
-	lastReplyAt, waitingSince                   atomic.Int64
+	baseRoundTrip, lastReplyAt, waitingSince    atomic.Int64
 
-	// baseRoundTrip is the round trip without queueing, and queueingDelay the excess of the sample at sampledAt.
-	baseRoundTrip, queueingDelay, sampledAt time.Duration
+	// queueingDelay is the excess over baseRoundTrip of the sample at sampledAt.
+	queueingDelay, sampledAt time.Duration
 	// These describe the current run of samples far below the averages.
 	lowSampleCount int
 	lowSince       time.Duration
@@ -59,6 +61,7 @@ func (h *healthEstimator) getHealth(state LinkState) Health {
 		RoundTrip:          time.Duration(h.roundTrip.Load()),
 		RoundTripDeviation: time.Duration(h.roundTripDeviation.Load()),
 		MinRoundTrip:       time.Duration(h.minRoundTrip.Load()),
+		BaseRoundTrip:      time.Duration(cmp.Or(h.baseRoundTrip.Load(), h.roundTrip.Load())),
 		LastReplyAt:        time.Duration(h.lastReplyAt.Load()),
 		WaitingSince:       time.Duration(h.waitingSince.Load()),
 	}
@@ -109,12 +112,12 @@ func (h *healthEstimator) recordRoundTrip(now, sample time.Duration) {
 }
 
 func (h *healthEstimator) recordQueueingDelay(now, sample time.Duration) {
-	if h.baseRoundTrip == 0 {
-		h.baseRoundTrip = sample // One sample says nothing about queueing.
+	if base := time.Duration(h.baseRoundTrip.Load()); base == 0 {
+		h.baseRoundTrip.Store(int64(sample)) // One sample says nothing about queueing.
 	} else {
-		h.queueingDelay = max(sample-h.baseRoundTrip, time.Microsecond)
+		h.queueingDelay = max(sample-base, time.Microsecond)
 		gain := min(float64(now-h.sampledAt)/float64(baseRoundTripRiseTime), 0.25)
-		h.baseRoundTrip = min(sample, h.baseRoundTrip+time.Duration(gain*float64(h.queueingDelay)))
+		h.baseRoundTrip.Store(int64(min(sample, base+time.Duration(gain*float64(h.queueingDelay)))))
 	}
 	h.sampledAt = now
 }

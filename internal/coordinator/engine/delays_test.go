@@ -60,6 +60,27 @@ func TestFollowUpsAfterAnFsyncSaveTheWriteBack(t *testing.T) {
 	requireEqual(t, "number of Stores", f.requestCounts[wire.KindStore], 0)
 }
 
+func TestWindowsFollowTheRouteAndNotAPastCongestion(t *testing.T) {
+	f := newFixture(t, DefaultLimits)
+	var queueingDelay, window time.Duration
+	f.links[1].alter = func(request *wire.Request, _ *wire.Reply) time.Duration {
+		window = request.Window
+		return queueingDelay
+	}
+	f.readAtIntervals(1, time.Second)
+	normalWindow := window
+
+	queueingDelay = 300 * time.Millisecond
+	f.readAtIntervals(3, time.Second)
+	queueingDelay = 0
+	f.readAtIntervals(2, time.Second)
+	expectBetween(t, "the window after a congestion", window, normalWindow, normalWindow+followUpMargin)
+
+	f.links[1].roundTrip += 10 * time.Millisecond
+	f.readAtIntervals(600, time.Second)
+	expectBetween(t, "the window on a longer route", window, normalWindow-11*time.Millisecond, normalWindow-9*time.Millisecond)
+}
+
 func TestSaturatedClientAddsLittleToTheQueueingDelay(t *testing.T) {
 	for queueingDelay, highestAddition := range map[time.Duration]time.Duration{
 		time.Millisecond: 0, 40 * time.Millisecond: 10 * time.Millisecond,

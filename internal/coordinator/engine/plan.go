@@ -24,7 +24,7 @@ const (
 	// collectionDelay is the least time for which an audit or catch-up read waits for every member.
 	collectionDelay = 100 * time.Millisecond
 
-	// followUpMargin extends each window by the time that a Store needs to become durable, and by jitter.
+	// followUpMargin allows for a Store's fsync and for jitter, in each window and again in the wait for its follow-ups.
 	followUpMargin = 5 * time.Millisecond
 	// Below minFollowUpRoundTrip a second round costs less than the follow-ups that would save it.
 	minFollowUpRoundTrip = 2 * time.Millisecond
@@ -117,7 +117,7 @@ func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Pla
 			plan.Silent.Add(member)
 		}
 	}
-	if !isNarrow && request.load != loadSaturated && !request.isCollecting && !request.isRegular {
+	if !isNarrow && request.load != loadSaturated && !request.isCollecting && !request.isRegular && !r.isLocal() {
 		r.addWindows(&plan)
 	}
 	return plan, isNarrow
@@ -151,17 +151,15 @@ func (r *ranking) isLocal() bool {
 }
 
 // addWindows asks each member for follow-ups until the reply of the farthest member of the nearest write quorum is due.
+// It ignores queueing, because an idle client's averages reflect a congestion for seconds after its end.
 func (r *ranking) addWindows(plan *register.Plan) {
-	var roundTrip, minRoundTrip time.Duration
+	var windowEnd time.Duration
 	for _, member := range r.order[:r.thresholds.WriteQuorum] {
-		roundTrip, minRoundTrip = max(roundTrip, r.estimates[member].roundTrip), max(minRoundTrip, r.estimates[member].minRoundTrip)
+		windowEnd = max(windowEnd, r.estimates[member].baseRoundTrip+followUpMargin)
 	}
-	if minRoundTrip < minFollowUpRoundTrip {
-		return
-	}
-	plan.FollowUpDelay, r.windows = min(roundTrip+followUpMargin, minRoundTrip+wire.MaxWindow), r.windows[:0]
+	plan.FollowUpDelay, r.windows = windowEnd+followUpMargin, r.windows[:0]
 	for member := range r.estimates {
-		r.windows = append(r.windows, min(max(plan.FollowUpDelay-r.estimates[member].roundTrip, 0), wire.MaxWindow))
+		r.windows = append(r.windows, min(max(windowEnd-r.estimates[member].baseRoundTrip, 0), wire.MaxWindow))
 	}
 	plan.Windows = r.windows
 }

@@ -33,7 +33,7 @@ func newPlanInput() *planInput {
 func (input *planInput) choosePlan(p *planner) register.Plan {
 	r := ranking{planBuffers: new(planBuffers), thresholds: thresholds}
 	for _, c := range input.health {
-		c.MinRoundTrip = c.RoundTrip
+		c.MinRoundTrip, c.BaseRoundTrip = c.RoundTrip, c.RoundTrip
 		r.addMember(planTime, c)
 	}
 	plan, _ := p.choosePlan(&r, input.planRequest)
@@ -94,7 +94,7 @@ func TestWindowsEndWhenTheWriteQuorumsLastReplyIsDue(t *testing.T) {
 	input := newPlanInput()
 	input.load = loadIdle
 	plan := input.choosePlan(new(planner))
-	requireEqual(t, "FollowUpDelay", plan.FollowUpDelay, 16*time.Millisecond+followUpMargin)
+	requireEqual(t, "FollowUpDelay", plan.FollowUpDelay, 16*time.Millisecond+2*followUpMargin)
 	requireEqual(t, "window of the nearest member", plan.Windows[8], 6*time.Millisecond+followUpMargin)
 	input.load, input.isProbe = loadSaturated, true
 	requireEqual(t, "number of windows of a saturated client", len(input.choosePlan(new(planner)).Windows), 0)

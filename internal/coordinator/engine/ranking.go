@@ -29,9 +29,9 @@ type estimate struct {
 	// a server which delays some of its replies on purpose ranks below a slower but steady one.
 	timeout time.Duration
 	// delay orders the members. It exceeds timeout for a member that is silent or excluded.
-	delay                   time.Duration
-	roundTrip, minRoundTrip time.Duration
-	missScore               int32
+	delay                                  time.Duration
+	roundTrip, minRoundTrip, baseRoundTrip time.Duration
+	missScore                              int32
 }
 
 // ranking orders a group's members by their expected delay.
@@ -65,7 +65,7 @@ func (r *ranking) addMember(now time.Duration, c condition) {
 		r.responsive.Add(member)
 	}
 	r.hasMisses = r.hasMisses || c.missScore > 0
-	r.estimates = append(r.estimates[:member], estimate{timeout, delay, c.RoundTrip, c.MinRoundTrip, c.missScore})
+	r.estimates = append(r.estimates[:member], estimate{timeout, delay, c.RoundTrip, c.MinRoundTrip, c.BaseRoundTrip, c.missScore})
 	r.order = append(r.order[:member], uint8(member))
 	for index := member; index > 0 && delay < r.estimates[r.order[index-1]].delay; index-- {
 		r.order[index], r.order[index-1] = r.order[index-1], r.order[index]
