@@ -80,6 +80,9 @@ func (e *Engine) recordObservations(now time.Duration, x *execution) {
 	for member := range observations.Mismatched.All {
 		e.recordForgery(x.members[member], j.record, wire.ForgeryDigestMismatch)
 	}
+	if observations.IsContended && now-x.startedAt > slowJobTime {
+		return // Correct members commit newer versions meanwhile, and auditing those would double the reads in a congestion.
+	}
 	for member := range observations.Unconfirmed.All {
 		if s, claim := x.members[member], x.read.GetClaim(member); claimInterval(&s.nextAuditAt, now, auditInterval) {
 			expiresAt := x.startedAt + quorum.EvidenceWindow

@@ -99,6 +99,27 @@ func TestProvenLiarIsNoLongerAsked(t *testing.T) {
 	requireEqual(t, "number of accusations to the polled member", accusationCounts[1], 2)
 }
 
+func TestSlowReadOfAContendedRecordCausesNoAudit(t *testing.T) {
+	for queueingDelay, expectedCount := range map[time.Duration]int{0: 18, slowJobTime: 9} {
+		f := newFixture(t, DefaultLimits)
+		newer := f.version
+		newer.Counter++
+		for member, link := range f.links {
+			link.alter = func(_ *wire.Request, reply *wire.Reply) time.Duration {
+				if member == 0 && f.requestCounts[wire.KindRead] == 1 {
+					reply.Committed = newer
+				} else if member == 1 || member == 2 {
+					reply.Versions = []wire.Version{{Counter: newer.Counter + uint64(member)}}
+				}
+				return queueingDelay
+			}
+		}
+		f.requireValue(f.startRead(time.Second), "old")
+		f.runFor(time.Second)
+		requireEqual(t, "number of Reads", f.requestCounts[wire.KindRead], expectedCount)
+	}
+}
+
 func TestInvalidMapsAreFetchedRarely(t *testing.T) {
 	f := newFixture(t, DefaultLimits)
 	f.links[0].alter = func(request *wire.Request, reply *wire.Reply) time.Duration {
