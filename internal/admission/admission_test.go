@@ -140,6 +140,29 @@ func TestLimitKeepsALinkFullAndItsQueueShort(t *testing.T) {
 	}
 }
 
+func TestLimitEndsSoonAfterTheQueue(t *testing.T) {
+	f := newFixture()
+	submitRequests := func(duration, queueingDelay time.Duration) (refusedCount int) {
+		for endsAt := f.now + duration; f.now < endsAt; f.now += time.Millisecond / 4 {
+			from := source{record: 1}
+			if f.now%(2*time.Millisecond) == 0 {
+				from = source{queueingDelay: queueingDelay}
+			}
+			if decision, _ := f.submitRequest(from, wire.KindRead); decision.IsRefused {
+				refusedCount++
+			}
+		}
+		return refusedCount
+	}
+	if submitRequests(10*time.Second, 4*refusalThreshold) == 0 {
+		t.Fatal("no request was refused during the congestion")
+	}
+	submitRequests(time.Second, 5*time.Millisecond)
+	if refusedCount := submitRequests(5*time.Second, 5*time.Millisecond); refusedCount > 0 {
+		t.Errorf("%d requests were refused over 1 s after the congestion, expected 0", refusedCount)
+	}
+}
+
 func TestRestOfTheStoreBudgetIsReservedForOtherFlows(t *testing.T) {
 	for _, dominant := range []source{{record: 1}, {client: 1}} {
 		f := newFixture()

@@ -11,8 +11,10 @@ import (
 const (
 	// medianReportCount is the number of recent reports whose median is taken as the queueing delay.
 	medianReportCount = 15
-	// In adaptationTime the allowance grows by a factor of e if there is no queue. It shrinks up to twice as fast.
-	adaptationTime = 500 * time.Millisecond
+	// In adaptationTime the allowance grows by a factor of e if the delay is half of refusalThreshold, and shrinks
+	// by that factor if it is twice as long. minGrowthRate and maxGrowthRate bound the exponent.
+	adaptationTime               = 500 * time.Millisecond
+	minGrowthRate, maxGrowthRate = -2, 3
 	// limitLifetime is how long a limit outlasts the last report that justified it.
 	limitLifetime = time.Second
 	// maxBurstTime is how much unused rate a dominant flow may save up.
@@ -52,8 +54,9 @@ func (l *limiter) addReport(now, queueingDelay, weight time.Duration, traffic *u
 
 	switch {
 	case now < l.activeUntil:
-		headroom := max(1-float64(l.queueingDelay)/float64(refusalThreshold), -2)
-		l.allowanceBytes *= math.Exp(headroom * float64(weight) / float64(adaptationTime))
+		headroom := float64(refusalThreshold-l.queueingDelay) / float64(min(refusalThreshold, l.queueingDelay))
+		growthRate := min(max(headroom, minGrowthRate), maxGrowthRate)
+		l.allowanceBytes *= math.Exp(growthRate * float64(weight) / float64(adaptationTime))
 		l.extendBlocking(now, delayIncrease)
 	case l.queueingDelay > refusalThreshold:
 		l.allowanceBytes = traffic.getBytesPerSecond(now) * l.getPeriod().Seconds()
