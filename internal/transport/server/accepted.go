@@ -134,8 +134,9 @@ func (a *acceptedConnection) issueGrant() error {
 }
 
 func (a *acceptedConnection) EndBatch(_, _ int) {
-	if a.requestCount > 0 {
-		a.enqueueClockIfDue()
+	if a.requestCount > 0 && a.batchTime >= a.nextClockAt { // The frame usually shares a packet with replies.
+		a.nextClockAt = a.batchTime + clockInterval
+		a.WriteRaw(control.AppendNumberFrame(nil, control.KindClock, uint64(clock.Now())))
 	}
 	a.isInBatch.Store(false)
 	a.listener.finishRequests(&a.requestCount)
@@ -149,10 +150,6 @@ func (a *acceptedConnection) getIdleTime(now time.Duration) time.Duration {
 
 // clockInterval separates the clock frames of a connection on which no request expires.
 const clockInterval = 10 * time.Second
-
-func appendClockFrame(queue []byte) []byte {
-	return control.AppendNumberFrame(queue, control.KindClock, uint64(clock.Now()))
-}
 
 // admitRequest drops, refuses, delays or executes a request whose frame has requestBytes.
 func (a *acceptedConnection) admitRequest(request *wire.Request, requestBytes int) {
@@ -193,12 +190,4 @@ func (a *acceptedConnection) setReplyDeadline(request *wire.Request) (replyBytes
 		}
 	}
 	return replyBytes
-}
-
-// enqueueClockIfDue runs after a batch of requests, so the frame usually shares a packet with replies.
-func (a *acceptedConnection) enqueueClockIfDue() {
-	if a.batchTime >= a.nextClockAt {
-		a.nextClockAt = a.batchTime + clockInterval
-		a.enqueue(0, appendClockFrame)
-	}
 }

@@ -19,6 +19,10 @@ const (
 	// maxBacklogTime is the wait in that backlog after which a connection is refused. Its client would time out
 	// during the handshake, and a server that computes such handshakes completes none and never catches up.
 	maxBacklogTime = 2 * time.Second
+	// An idle server finds a connection that has waited for pauseTime only after a pause. Thousands of clients
+	// are then checking it, and need no handshake. So for maxBacklogTime it refuses all but idleHandshakeCount at once.
+	pauseTime          = 500 * time.Millisecond
+	idleHandshakeCount = 4
 	// stalledHandshakeTime is how long a handshake may wait for its client, in total, while others wait for its slot.
 	stalledHandshakeTime = time.Second
 )
@@ -27,8 +31,9 @@ var errHandshakeStalled = fmt.Errorf("%w: the client stalled for %v while all %d
 
 // handshakeLimiter bounds the memory and the CPU share of a Listener's handshakes.
 type handshakeLimiter struct {
-	slots     chan struct{} // one element for each handshake in progress
-	cpuTokens chan struct{} // one element for each handshake that is computing rather than waiting for its client
+	slots        chan struct{} // one element for each handshake in progress
+	cpuTokens    chan struct{} // one element for each handshake that is computing rather than waiting for its client
+	limitedUntil time.Duration // see pauseTime
 
 	mutex      sync.Mutex
 	handshakes map[*handshake]struct{}
@@ -51,8 +56,15 @@ func newHandshakeLimiter() *handshakeLimiter {
 	}
 }
 
-// acquireSlot waits for a slot, and closes stalled handshakes to obtain one. It returns nil if ctx ends.
-func (l *handshakeLimiter) acquireSlot(ctx context.Context, c *tlsconn.Conn) *handshake {
+// acquireSlot waits for a slot, and closes stalled handshakes to obtain one. One goroutine calls it.
+func (l *handshakeLimiter) acquireSlot(ctx context.Context, c *tlsconn.Conn) (*handshake, error) {
+	now, backlogTime, isIdle := clock.Now(), c.GetInputAge(), len(l.slots) < idleHandshakeCount
+	if isIdle && backlogTime > pauseTime {
+		l.limitedUntil = now + maxBacklogTime
+	}
+	if backlogTime > maxBacklogTime || (!isIdle && now < l.limitedUntil) {
+		return nil, fmt.Errorf("the server is overloaded or was paused: backlog time %v, %d handshakes", backlogTime, len(l.slots))
+	}
 	for {
 		if len(l.slots) == cap(l.slots) {
 			l.closeHandshakes(stalledHandshakeTime, errHandshakeStalled)
@@ -63,10 +75,10 @@ func (l *handshakeLimiter) acquireSlot(ctx context.Context, c *tlsconn.Conn) *ha
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
 			l.handshakes[h] = struct{}{}
-			return h
+			return h, nil
 		case <-time.After(stalledHandshakeTime / 10):
 		case <-ctx.Done():
-			return nil
+			return nil, ctx.Err()
 		}
 	}
 }

@@ -156,14 +156,10 @@ func (l *Listener) startHandshake(ctx context.Context, conn net.Conn) {
 	a.Initialize(a)
 	a.ExpiredCount = &l.Counters.ExpiredReplyCount
 	a.SetConn(conn)
-	if a.GetInputAge() > maxBacklogTime {
+	slot, err := l.handshakes.acquireSlot(ctx, &a.Conn)
+	if err != nil {
 		l.Counters.FailedHandshakeCount.Add(1)
-		l.warn("refused a connection that waited too long in the backlog", "max_backlog_time", maxBacklogTime)
-		a.Close()
-		return
-	}
-	slot := l.handshakes.acquireSlot(ctx, &a.Conn)
-	if slot == nil {
+		l.warn("refused a connection", "error", err)
 		a.Close()
 		return
 	}
