@@ -62,6 +62,48 @@ Another 50,000 seeds found four, with three causes. Each gave exit code 0, and a
 | 21005306 | `--take-source` on an `unknown-order` conflict lacked the guard of `unknown-history`, and removed a client's edit of another source's entry. | Both use one guard. |
 | 21001069 | Only rows remembered undated rivals. A resource that was never seen has no row, so an older dated export added one that a newer undated complete export lacked. | The last complete export remembers its undated rivals too, so the addition is a conflict. |
 
+## Entries without a `fullUrl`
+
+A campaign of about 48,000 seeds failed on 22044623. A killed import wrote a version of a resource, a second killed import announced the next, and a blind write
+dropped each `fullUrl`. Another source with the same `id` recorded the first version as a client's edit of its own resource. `--take-source` then found no entry
+to replace, added the second version beside the first, and exited with 0.
+
+Seven of the seeds above were of this kind too, and each had got its own special case. The kind has two causes: the ledger forgot what an interrupted write
+may have put into the list, and `--take-source` acted on a guess of whose entry it was.
+
+| Option | Verdict |
+|---|---|
+| One more case for the claims of other sources | The next commit of the ledger would still forget the version. Rejected. |
+| A conflict for every change while two sources share an `id` and an entry lacks its `fullUrl` | Most such entries equal a known version, and the older property test forbids needless conflicts. Rejected. |
+| The two rules below, in `merge/attribution.go` | Chosen. They replace the special cases. |
+
+1. **An entry that equals a version which a source may have written is that source's.** A row's history now keeps the versions of interrupted writes. The stored format is the same.
+2. **`--take-source` leaves a conflict open while an edited entry may be this source's or another's.** Before, it added the source's version beside the entry, which could leave
+   both, or replaced the entry, which could erase a clinician's edit of another source's allergy. The operator restores the `fullUrl` first.
+
+The first rule also fixes a fault that no seed can find, because the model's blind writes read the current value: a blind write that brought back the version of a killed
+import counted as an edit, and silently reverted the next import.
+
+Two scripted tests expected the addition beside an ambiguous entry: `TestInterruptedFirstWriteClaimsNoEditedEntryOfAnotherSource` and
+`TestTakeSourceOfUnknownOrderKeepsAnotherSourcesEdit`. They now expect the open conflict, restore the `fullUrl`, and then expect the same lists as before.
+The model is unchanged, and the new conflicts hardly reduce what it checks: 1,000 seeds had 21,013 commands that exited with 0 before, and 20,996 after.
+
+Seed 22008735 of `TestKilledImportsBesideEditsLoseNothing` had a needless conflict, with and without these rules. After an interrupted deletion without a date,
+a later complete export without `--exported-at` was unordered, although both said that the resource was gone. Now the exports' dates order them, as for an interrupted move.
+
+| Test | Seeds | Failures before | At 843b705, with the rules | With import as of 831ba93 |
+|---|---|---|---|---|
+| `TestChartsEqualTheModelAfterEveryCleanRun` | 22,000,000 to 22,049,999 | 1 of about 48,000 | 0 | 0 |
+| The same with `editInterval` 8 instead of 25, and always with blind writes and dropped fields | 23,000,000 to 23,015,999 | 4, of which 2 lost a clinician's edit | 0 | 0 |
+| The two older property tests | 22,000,000 to 22,009,999 | Only 22008735 was run, and failed | 1 | 0 |
+
+A million new records took 89.5 s (11,173 a second) and 404 MiB at 329a0a4, in one run of the import step of `scripts/measure-bulk` on an idle 32-core virtual machine.
+
+A seed took 0.39 CPU-seconds in a process of 40 seeds. Each progress bar of unknown total left a goroutine that kept drawing, so the cost grew with the number of seeds.
+Without those goroutines, and with `GOMAXPROCS=1`, `GOGC=800` and a `TMPDIR` in memory, a seed takes 0.12 s; I did not measure these apart. Half of that is `encoding/gob`.
+
+A second reading of all of import found no other wrong result and no dead code.
+
 ## The property test
 
 Its model of a chart is ten lines, and shares nothing with the merge. It covers partial, repeated, reordered and wrongly dated exports, kills, undos and
