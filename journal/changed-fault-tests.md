@@ -147,6 +147,12 @@ Another model instance, which had written none of the code, checked these change
 | `useClients` starts the liars after the clients have connected (93b3c69) | **Narrower. Restored** (6fcb828) for the tests. Only benchmarks connect first. |
 | A firewall in front of all servers ends with the faults (133cd86) | **Narrower, and left.** To a client, blocked UDP and n-q silent members look like an outage until its (n-q+1)th dial, and it may have spent its first b+1 during the faults. Up to five dials within the 60 s exceed the four a minute that `TestTroubleDoesNotMultiplyTheLoad` allows in an outage. With a lasting firewall in every seed, 28 of 6,000 stall. A `checkDialInterval` of 30 s leaves 1 of 6,000, and takes exactly 4.0 dials. With 15 s it takes 6.0, and that test fails. One of the stalls also lost its tokens to handshakes that succeeded, but whose replies came after their timeouts. |
 
+### Import
+
+| Test | Verdict of a second reader |
+|---|---|
+| `TestInterruptedFirstWriteClaimsNoEditedEntryOfAnotherSource`, `TestTakeSourceOfUnknownOrderKeepsAnotherSourcesEdit` (843b705) | Accepted. `--take-source` now leaves an ambiguous conflict open. Both tests require that, and that the list is unchanged, and then the same final lists as before. The property test's model is unchanged. |
+
 ## What the simulator still allows
 
 No seed ends in an excused stall, and `settle` and `recover` get nothing from the checker: the administrator takes the IDs that `status` prints, and draws any candidate. The checker's knowledge only forbids commands. These allowances remain:
