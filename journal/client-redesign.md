@@ -24,19 +24,36 @@ the same. Fourteen paths opened a connection, five loops sent a request again un
 
 ## Finite queues
 
-`scenarios/finite-queue.toml`, one run of 10 s each on a busy machine. At 10a8415 every Put failed. Write latency in ms:
+At 10a8415 every Put of `scenarios/finite-queue.toml` failed. Row I1 expects a value that is at least as large as the queue to take at most twice the time of TLS.
+The first redesign met that in the median, but the write that discovered the queue, once a minute, waited for a stall and a check. A probe now follows each large Store that is
+20 ms and the disk's time old. It queues behind the Store, so its reply proves a loss in the network, and a deep queue gives no such proof.
 
-| Value | Link, queue | p50 | The first write | p50 over TLS only |
-|---|---|---|---|---|
-| 8 KB | 100 Mbit/s, 5 ms | 28 | 106 | 28 |
-| 30 KB | | 43 | 331 | 43 |
-| 60 KB | | 60 | 401 | 60 |
-| 8 KB | 10 Mbit/s, 20 ms | 78 | 282 | 78 |
-| 30 KB | | 236 | 615 | 238 |
-| 60 KB | | 468 | 853 | 469 |
+Write latency in ms, with real processes and a round trip of 10 ms. Three alternated runs of 1.5 s each; the first write is taken to be the slowest.
 
-Reads took the same time on both transports. The write that discovers the queue, once a minute, is 1.8 to 7.7 times as slow as one on an open connection.
-Remembering the limit for an hour was rejected: a disk that stalls on three members looks the same, and would cost an hour of handshakes.
+| Value | Link, queue | First write at 604dc65 | With the probe (1f9569f) | First write over TLS only | p50 of all three |
+|---|---|---|---|---|---|
+| 8 KB | 100 Mbit/s, 62.5 KB | 70 to 71 | **87** | 34 to 38 | 27 |
+| 30 KB | | 206 to 555 | 102 to 104 | 48 to 51 | 40 |
+| 60 KB | | 527 to 535 | 124 to 126 | 69 to 72 | 59 |
+| 8 KB | 10 Mbit/s, 25 KB | 139 to 182 | 126 to 141 | 81 to 101 | 75 |
+| 30 KB | | 639 to 729 | 265 to 274 | 243 to 245 | 242 |
+| 60 KB | | 853 to 866 | 470 | 470 | 460 to 473 |
+
+The row's own cases, 60 KB at 100 Mbit/s and 30 or 60 KB at 10, take 1.0 to 1.8 times the first write over TLS, and up to 2.1 times its median. Smaller values at 100 Mbit/s take 2.1 to 2.4 times the first.
+Their ten copies overflow the queue, although one does not. The limit of this design is the time of TLS plus the margin, the probe's round trip and the handshake's two: 50 ms, which exceeds 27 or 40.
+The emulation also favors TLS, whose connections are open and whose bytes it never drops.
+
+| Option | Result, in the simulator |
+|---|---|
+| The probe at the Store's timeout | 10 ms later: 122 ms for 60 KB, against 59 on open connections |
+| **The probe one round trip earlier** | 113. A healthy client sends it to the members that are over 20 ms away, in about a tenth of its writes. |
+| Stores above 20 KiB always use TLS | Not built. It would cost ten handshakes on every network, and leave 15 KB at 10 Mbit/s at 544 ms against 117. |
+| Saving the limit for the next process | Deleted, because finding it again takes 50 ms and no longer 450. |
+| Remembering the limit for an hour | Rejected: a disk that stalls on three members looks the same, and would cost an hour of handshakes. |
+| A read moves to TLS once its reply stops between fragments | No gain: 174 against 210 ms for 30 KB, and 96 against 88 for 15 KB. Removed. |
+
+**Reads remain slower until the limit is found.** In the simulator at 10 Mbit/s, the first read of 30 KB takes 210 ms against 57 over TLS, and one 10 s later 505, which the first's delay in the round-trip estimates probably causes.
+Forty reads in a row take 79 on average. At 100 Mbit/s, reads of 60 KB take 60 ms against 18, and never move to TLS.
 
 ## Congestion
 

@@ -24,8 +24,11 @@ A row shows that a mechanism is needed, not that its value is the best one. Most
 | One background dial | `TestTransportBoundsTheDialsOfAClientWithoutCookies` | 1 at once, 60 |
 | n required dials | The same | 68 in an outage, 329 |
 | `requiredDialInterval` | The same | A read after the outage takes 0.05 s, or fails. |
-| `slowDialTime` | The same | 28 dials, 61 |
-| `wantedUntil` | The same, and `TestTransportChecksACorrectMemberAmongStoppedOnes` | |
+| The limit of 2.5 s on `slowDialTime` | The same | 28 dials, 61 |
+| `slowDialMargin` | `TestTransportDialsRarelyOnceHandshakesQueue` | 20 dials in 10 s, 50 |
+| Background dials wait behind required ones. | The same | 20, 25 to 28 |
+| That margin counts from the fastest handshake. | `TestTransportKeepsDialingOverALinkThatIsAlwaysSlow` | At a round trip of 400 ms, 0 of 30 operations fail, or 14. |
+| `wantedUntil` | `TestTransportBoundsTheDialsOfAClientWithoutCookies` and `TestTransportChecksACorrectMemberAmongStoppedOnes` | |
 | `unlimitedDialCount` | `TestTransportLetsAnAgentDialAllServersAtOnce` | 0 of 20 running servers unheard after 1 s, 15 |
 | `checkDialInterval` | `TestRevokedClientRarelyDials` | |
 | A budget of its own for rejected cookies | `TestTransportReplacesAllCookiesAfterAnOutage` | The write takes 0.3 s, or fails. |
@@ -41,7 +44,8 @@ A row shows that a mechanism is needed, not that its value is the best one. Most
 | `minProbeTimeout` | `TestTransportDoesNotCheckAClusterThatIsOnlySlow` | 0 dials, 3 |
 | A probe waits twice as long as its handshake. | `TestProbeAfterASlowHandshakeWaitsLonger` | |
 | b+1 bad paths move all routes to TLS. | `TestTransportLeavesABlockedNetworkAndReturns` | Another group's read takes 0.04 s, or 1.6. |
-| One answered probe tests all routes; `Maintain` probes | The same | 0 requests over TLS; 145; 4 |
+| The client then connects in the background. | `TestTransportConnectsInTheBackgroundOnceItsNetworkIsBlocked` | 10 s later no operation dials. |
+| One answered probe tests all routes; `Maintain` probes | `TestTransportLeavesABlockedNetworkAndReturns` | 0 requests over TLS; 145; 4 |
 | `Maintain` looks up a silent server. | `TestMaintenanceFollowsTheHostNameOfASilentServer` | |
 | `renewalInterval` | `TestTransportRenewsCookiesDailyAndNoMoreOften` | |
 | `minCookieLifetime` | The same | A liar's lifetime of 0 divides by zero. |
@@ -50,8 +54,9 @@ A row shows that a mechanism is needed, not that its value is the best one. Most
 | `maxWindowCount` | `TestBurstBeyondTheWindowMovesToTLS` | |
 | `maxWindowBytes` | `TestTransportMovesABurstOfLargeDatagramsToTLS` | 3 messages for each member, 17 |
 | `congestionDelay`, `congestedWindowCount` | `TestTransportShrinksItsWindowBehindAFullLink` | A backlog of 0.3 s, 2.2 |
-| `limitTime`, `smallMessageBytes` | `TestTransportMovesLargeValuesOffAShortQueue` | A write of 20 KB takes 0.65 s, or 6.1. |
-| That limit is saved. | The same | 0.20 s in the next process, 0.65 |
+| `limitTime`, `smallMessageBytes` | `TestTransportMovesLargeValuesOffAShortQueue` | A write of 20 KB takes 0.23 s, or 6.1. |
+| A probe follows an overdue large Store. | `TestTransportDiscoversAShortQueueWithinTwiceTheTimeOfTLS` | The first write of 60 KB at 100 Mbit/s takes 113 ms, or 520. |
+| A control frame voids that probe. | `TestProbeProvesTheLossOfALargeStoreUnlessItsServerDelaysIt` | Two delayed Stores cause no dial. |
 | `timePerByte` | `TestTransportDoesNotRepeatWhatWaitsInItsOwnQueue` | 2 repetitions, 33 |
 | Arriving replies postpone a repetition. | The same | 2 repetitions, 7 |
 | A delay frame postpones a repetition. | `TestDelayFramePostponesRepetition` | |
