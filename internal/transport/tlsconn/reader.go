@@ -29,13 +29,10 @@ func (c *Conn) Start() {
 // ReadFrames dispatches frames until the connection fails, and returns the reason.
 // It should run on a new goroutine, because the handshake has grown its own stack.
 func (c *Conn) ReadFrames() error {
-	var err error
 	if c.raw != nil {
-		err = c.raw.read(c)
-	} else {
-		err = c.readBlocking()
+		return c.Fail(c.raw.read(c))
 	}
-	return c.Fail(err)
+	return c.Fail(c.readBlocking())
 }
 
 // readBlocking reads with net.Conn.Read.
