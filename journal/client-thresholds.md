@@ -44,7 +44,7 @@ A row shows that a mechanism is needed, not that its value is the best one. Most
 | `minProbeTimeout` | `TestTransportDoesNotCheckAClusterThatIsOnlySlow` | 0 dials, 3 |
 | A probe waits twice as long as its handshake. | `TestProbeAfterASlowHandshakeWaitsLonger` | |
 | b+1 bad paths move all routes to TLS. | `TestTransportLeavesABlockedNetworkAndReturns` | Another group's read takes 0.04 s, or 1.6. |
-| The client then connects in the background. | `TestTransportConnectsInTheBackgroundOnceItsNetworkIsBlocked` | 10 s later no operation dials. |
+| An operation asks every member that has not lost a connection. | `TestTransportDialsAWholeGroupAtOnceOnABlockedNetwork` | A write after a read dials no member, or 2. |
 | One answered probe tests all routes; `Maintain` probes | `TestTransportLeavesABlockedNetworkAndReturns` | 0 requests over TLS; 145; 4 |
 | `Maintain` looks up a silent server. | `TestMaintenanceFollowsTheHostNameOfASilentServer` | |
 | `renewalInterval` | `TestTransportRenewsCookiesDailyAndNoMoreOften` | |

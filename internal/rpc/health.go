@@ -25,6 +25,7 @@ const (
 type Health struct {
 	Connected bool
 	IsLossy   bool // see LinkLossy
+	IsUntried bool // see LinkUntried
 	// RoundTrip and RoundTripDeviation are moving averages over the lookups (Read, Query and Fetch),
 	// including those answered after their timeout. The first connection seeds them.
 	RoundTrip          time.Duration
@@ -58,6 +59,7 @@ func (h *healthEstimator) getHealth(state LinkState) Health {
 	return Health{
 		Connected:          state >= LinkConnected,
 		IsLossy:            state == LinkLossy,
+		IsUntried:          state == LinkUntried,
 		RoundTrip:          time.Duration(h.roundTrip.Load()),
 		RoundTripDeviation: time.Duration(h.roundTripDeviation.Load()),
 		MinRoundTrip:       time.Duration(h.minRoundTrip.Load()),

@@ -31,6 +31,7 @@ type LinkState uint8
 // The values of LinkState.
 const (
 	LinkDisconnected LinkState = iota // a request needs a handshake
+	LinkUntried                       // likewise, but no connection has failed or been evicted
 	LinkConnected
 	LinkLossy // connected, but a request may be lost and need Repeat
 )
@@ -70,7 +71,7 @@ type Link interface {
 
 // Receiver is the Peer as its Link sees it. The Link holds none of its locks during a call.
 type Receiver interface {
-	// HandleConnect precedes the change from LinkDisconnected, with an estimate of the round trip.
+	// HandleConnect precedes the change to a connected state, with an estimate of the round trip.
 	HandleConnect(now, roundTrip time.Duration)
 	// HandleDelayedSend says that the round trip of a request starts at sentAt, and not at its Send.
 	HandleDelayedSend(id uint64, sentAt time.Duration)

@@ -62,6 +62,7 @@ func TestPlanFollowsMemberHealth(t *testing.T) {
 		{"suspect of a saturated client", func(i *planInput) { i.health[8].missScore, i.load = 1, loadSaturated }, fastestSixth, 5, 1, 17, []int{0, 1, 2}},
 		{"erratic", func(i *planInput) { i.health[8].RoundTripDeviation *= 10 }, fastestLast, 5, 1, 17, []int{0, 1, 2, 8}},
 		{"silent", func(i *planInput) { i.health[8].WaitingSince = planTime - time.Second }, fastestLast, 5, 1, 17, []int{0, 1, 2, 8}},
+		{"untried", func(i *planInput) { i.health[8].Connected, i.health[8].IsUntried, i.isProbe = false, true, true }, fastestLast, 9, 3, 19, []int{0, 8}},
 		{"disconnected", func(i *planInput) { i.health[8].Connected, i.isProbe = false, true }, fastestLast, 8, 3, 19, []int{0, 8}},
 	} {
 		t.Run(test.name, func(t *testing.T) {

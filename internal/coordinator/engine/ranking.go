@@ -52,7 +52,7 @@ func (r *ranking) addMember(now time.Duration, c condition) {
 		timeout += handshakeDelay
 	}
 	delay := timeout
-	if !c.Connected && c.RoundTrip != 0 {
+	if !c.Connected && c.RoundTrip != 0 && !c.IsUntried {
 		r.disconnected.Add(member)
 	}
 	if c.WaitingSince != 0 {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 )
@@ -68,15 +69,17 @@ func TestTransportKeepsDialingOverALinkThatIsAlwaysSlow(t *testing.T) {
 	})
 }
 
-func TestTransportConnectsInTheBackgroundOnceItsNetworkIsBlocked(t *testing.T) {
+func TestTransportDialsAWholeGroupAtOnceOnABlockedNetwork(t *testing.T) {
 	runScripts(t, wideTopology, func(s *loadScript) {
-		s.workstation.startMaintenance(pollInterval)
 		s.blockDatagrams(s.servers...)
-		detection := s.measureTraffic(func() {
-			s.measureRead()
-			s.runFor(10 * time.Second)
-		})
-		s.expectAtMost("the dial count", detection.dialCount, float64(len(s.servers)))
-		s.expectAtMost("the dial count of later operations", s.runAtRate(1, 20*time.Second).dialCount, 0)
+		s.measureRead()
+		s.runFor(5 * time.Second)
+		for range 3 {
+			r := drawElement(s.random, s.records...)
+			s.measureSeconds(s.workstation.newRead(r, register.ReadOptions{}))
+			s.runFor(time.Second)
+			write := s.measureTraffic(func() { s.measureSeconds(s.workstation.newWrite(r, recordValueBytes)) })
+			s.expectAtMost("the dial count of a write after a read of its record", write.dialCount, 0)
+		}
 	})
 }

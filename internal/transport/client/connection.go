@@ -113,11 +113,10 @@ func (s *connection) HandleGrant(issued *control.Grant, keys datagram.Keys, addr
 	s.isAccepted = true
 	dialTime := s.connectedAt - s.dialedAt // The grant itself may have queued behind the client's own large values.
 	c.dialer.slowDialTime = min(c.dialer.slowDialTime, dialTime+slowDialMargin)
-	switch {
-	case s.reason == dialRejected:
+	if s.reason == dialRejected {
 		r.nextReplacementAt = now + recheckInterval
-		s.returnTokenLocked(now)
-	case s.reason == dialBackground, s.reason == dialRequired && dialTime < c.dialer.slowDialTime:
+	}
+	if s.reason != dialCheck && (s.reason != dialRequired || dialTime < c.dialer.slowDialTime) {
 		s.returnTokenLocked(now)
 	}
 	if issued == nil || !c.HasSocket || r.isClosed {

@@ -155,6 +155,7 @@ func (s *connection) returnTokenLocked(now time.Duration) {
 // backOffLocked follows the end of the route's current connection.
 func (r *route) backOffLocked(now time.Duration, err error) {
 	r.dialErr = err
+	r.hasLostConnection.Store(true)
 	if errors.Is(err, tlsconn.ErrIdle) {
 		r.failureCount, r.redialAt = 0, 0
 		return

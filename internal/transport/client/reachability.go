@@ -108,9 +108,6 @@ func (r *route) expireProbeLocked(now time.Duration) {
 		for _, other := range c.routes {
 			if c.badPathCount > c.Thresholds.Faults && other.lastReplyAt < checked.dialedAt {
 				other.stopDatagramsLocked(now)
-				if other.receiver != nil { // On demand alone, the operations of the next minute would wait for handshakes.
-					other.requestDialLocked(now, dialBackground)
-				}
 			}
 		}
 	}

@@ -41,9 +41,10 @@ type route struct {
 	savedRoundTrip time.Duration
 
 	// These are read without the client's mutex.
-	established atomic.Pointer[connection]
-	isUsable    atomic.Bool  // there is a grant, and its path has answered a probe
-	demand      atomic.Int32 // see isBusyLocked
+	established       atomic.Pointer[connection]
+	isUsable          atomic.Bool // there is a grant, and its path has answered a probe
+	hasLostConnection atomic.Bool
+	demand            atomic.Int32 // see isBusyLocked
 
 	grant       *Grant
 	clockOffset time.Duration // the server's wall clock minus the client's uptime
@@ -170,13 +171,15 @@ func (r *route) canUseDatagramLocked(now time.Duration, request *wire.Request) b
 }
 
 func (r *route) State() rpc.LinkState {
-	if r.established.Load() != nil {
+	switch {
+	case r.established.Load() != nil:
 		return rpc.LinkConnected
-	}
-	if r.isUsable.Load() {
+	case r.isUsable.Load():
 		return rpc.LinkLossy
+	case r.hasLostConnection.Load():
+		return rpc.LinkDisconnected
 	}
-	return rpc.LinkDisconnected
+	return rpc.LinkUntried
 }
 
 func (r *route) Flush() {
