@@ -55,6 +55,19 @@ The emulation also favors TLS, whose connections are open and whose bytes it nev
 **Reads remain slower until the limit is found.** In the simulator at 10 Mbit/s, the first read of 30 KB takes 210 ms against 57 over TLS, and one 10 s later 505, which the first's delay in the round-trip estimates probably causes.
 Forty reads in a row take 79 on average. At 100 Mbit/s, reads of 60 KB take 60 ms against 18, and never move to TLS.
 
+So **a workstation that only reads misses row I1**. These are medians of 120 simulated reads in ms, at a round trip of about 10 ms, with the pause between two reads in parentheses:
+
+| Link, queue | Value | TLS, on open connections | Datagrams (none) | (1 s) | (10 s) |
+|---|---|---|---|---|---|
+| 100 Mbit/s, 62.5 KB | 30 KB | 13 | 16 | 16 | 16 |
+| | 64 KB | 19 | **60** | **60** | **60** |
+| 10 Mbit/s, 25 KB | 30 KB | 57 | 58 | 91 | **217** |
+| | 60 KB | 115 to 133 | 132 | 170 | **369** |
+
+Three members send the value at once and each loses its tail. The client then waits 20 ms and the value's time at 16 Mbit/s, and the repetition sends the whole value again.
+Counting a reply that stops between fragments as a loss changed no median of these rows by more than 25 ms, because an idle client then pays a handshake for each read.
+Not tried: a repetition that names the first missing fragment and follows the last one that arrived, and pacing by the server.
+
 ## Congestion
 
 `congestion.toml` is close to its links' capacity even without its pause. The first version failed it. Single runs on a machine with a load average of 40 to 60;
