@@ -177,6 +177,8 @@ A row shows that a mechanism is needed, not that its value is the best one. Most
 | `decayInterval` | The same | At most 19 ms after a burst, 135 |
 | `minExclusionTime` | `TestProvenLiarIsNoLongerAsked` | 2 requests to the liar, 15 |
 | `maxExclusionDoublings` | `TestPersistentLiarIsAskedRarelyButWithinTwoHours` | 1 to 6 Reads in two hours. It is 120 without doubling, and 0 without the limit. |
+| No audit follows a contended read of over `slowJobTime`. | `TestSlowReadOfAContendedRecordCausesNoAudit` | 9 Reads, 18 |
+| Windows ignore queueing. | `TestWindowsFollowTheRouteAndNotAPastCongestion` | A window of 23 ms after a congestion, or 0 |
 | `auditInterval` | `TestProvenLiarIsNoLongerAsked` | 1 audit, 2 |
 
 ## Batches and overload

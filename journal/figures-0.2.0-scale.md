@@ -39,3 +39,18 @@ No operation succeeded for 15 s. The median read took 36 ms about 7 s after the 
 Load processes were then saturated, with up to 18,864 open file descriptors each. Whether separate workstations would fall back to TLS in the same way is not known.
 
 ![Latency over time around a power loss](images/power-loss-0.2.0.svg)
+
+## Hot records and congestion
+
+These single runs of 0.2.0 are [the wide-area scenarios](../docs/harness.md#the-wide-area-scenarios), shortened to about 25 s: twelve servers with links of 100 Mbit/s, and n=9.
+
+| Scenario | Target | 2 cores per server | 6 cores |
+|---|---|---|---|
+| `pause-3s`: until the read p99 is within 1.25x of its earlier value | 3 s | **6 to 7 s** | 3 s |
+| `pause-30s` | 3 s | **10 s** | **4 s** |
+| `bandwidth`; its reference included the fault's first second | 3 s | **4 s** | 2 s |
+| `crashed-writers`; later seconds exceeded 1.25x again | 3 s | 1 s | 1 s |
+| The hot record's read p99 over the network limit, in several runs | 1.25x | **2.7 to 4.1x** | **1.7 to 2.4x** |
+| `surge`: other records' read p99 during the burst, over that without it | 1.5x | 1.39x | 1.12x |
+
+No operation failed in `pause-3s` or `surge`. [wide-area-tuning.md](wide-area-tuning.md) has the alternatives and the network's own tail.

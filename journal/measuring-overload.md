@@ -73,3 +73,15 @@ In the first run the references alone varied from 32 to 117 ms, so only `large-v
 | `TestEveryMutationIsCaught` | The search skips every violation that is not a wrong answer, not only outages. It still needs a wrong answer within the same seeds. | More behaviors shifted the draws, and the first violation of `skip-fsync` became a corrupt segment, which that flaw does cause. | "Search past a mutant's storage errors for its wrong answer" |
 | Open loops above 32,768/s that do not set `outstanding` | The default limit is one second of arrivals. | The limit belongs to the generator. At 170,000/s it turned a stall of 0.2 s into failures of 10 s each. | "Let an open loop outlast a stall of one second" |
 | The simulator, `soak` and `TestEveryBehaviorIsMasked` | They draw from 28 behaviors instead of 12, so a seed gives another run. | New behaviors | "Add liars that aim at latency and resources", "Add liars that flood pages and follow-ups, and document the wide-area runs" |
+
+## The comparison of all behaviors
+
+At ef39347, one full run and three partial ones on a nearly idle machine: [Performance](../docs/performance.md#lying-servers). The partial ones repeated the behaviors that had looked worst.
+
+- The first reference of every run has a p99 of 43 to 54 ms for idle clients at 64 KB, and the later ones about 30. That flatters the first five behaviors in this column.
+  Against the later reference alone, the second run of `stale` has 1.6 there, and the first 0.98.
+- At cc23a35, three comparisons shared one machine and used 19 cores. Their reports overwrote each other, but what remained had ratios of 1.29 to 1.90 for
+  `inflate`, `not-found`, `wrong-record`, `silent`, `delay-gradually`, `stale`, `flood-key-updates`, `flood-maps` and `flood-duplicates`, mostly in that column.
+  Each was then run at least twice alone. Only `flood-maps` exceeded 1.25, once in four runs.
+
+An earlier run of `overload-open` with 0.2.0, of 2 s, gave 11% of the peak for an unknown reason. None of the twelve runs at cc23a35 is below 84%.

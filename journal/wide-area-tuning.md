@@ -1,7 +1,7 @@
 # Tuning hot reads on separate machines
 
 Twelve servers in four regions, n=9, 100 Mbit/s. All figures are single runs of about 25 s, on hosts that took 5 to 37% of the CPU time.
-A 2-core server machine was 75 to 85% busy, mostly with its tunnel. [Scale](../docs/scale.md#hot-records-and-congestion) has the results.
+A 2-core server machine was 75 to 85% busy, mostly with its tunnel. [The figures of 0.2.0](figures-0.2.0-scale.md#hot-records-and-congestion) have the results.
 
 Pages alone, over TLS at 3b44f82, ended the collapse after a pause of 3 s: nothing failed, and latency was normal after 3 to 4 s. The hot record's read p99 was 73 to 89 ms.
 
