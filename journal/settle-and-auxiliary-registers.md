@@ -67,6 +67,7 @@ The seeds now fence single registers. The current pair needs both, for other rea
 | A second run after a killed one, whose write only silent servers hold | The clock puts its slot higher. |
 | Two runs at once | The later fence comes before the later read, so only the other run's choice can be replaced. |
 | `recover` and a listed ballot that names no register | Ignored |
+| Every copy of a record is lost, but one server has a promise in a later slot (seed 72440153 with `--patches`) | `recover` left the record undecided, and `settle` then activated it as absent, without a write. Its versions began again below that promise. It now asks for the key, and writes above the slot. Rewriting for one server's claim on an undecided register would also have ended it, but lets one liar cause a blind write. |
 
 ## Left
 

@@ -82,13 +82,8 @@ func (s *settlement) selectVersion() (wire.Version, error) {
 	for _, c := range s.iterateRelatedCopies {
 		for index, entry := range c {
 			for _, version := range listVersions(entry, math.MaxInt) {
-				counters, highestCounters[index] = append(
-					counters,
-					version.Counter,
-				), max(
-					highestCounters[index],
-					version.Counter,
-				)
+				counters = append(counters, version.Counter)
+				highestCounters[index] = max(highestCounters[index], version.Counter)
 			}
 		}
 	}

@@ -101,17 +101,27 @@ func (s *settlement) rejectForgeries() error {
 			forgerIDs = mergeIDs(forgerIDs, candidate.HolderIDs)
 		}
 	}
+	holderIDs = mergeIDs(holderIDs, s.listLaterSlotHolders())
 	holderIDs = slices.DeleteFunc(holderIDs, func(id string) bool { return slices.Contains(forgerIDs, id) })
 	if ids := mergeIDs(holderIDs, dispute.SilentIDs); len(ids) > 0 {
-		return fmt.Errorf(
-			"%w, and %s may hold a client's write; pass the key with --key",
-			ErrUnidentified,
-			strings.Join(ids, ", "),
-		)
+		return fmt.Errorf("%w, and %s may hold a client's write; pass the key with --key", ErrUnidentified, strings.Join(ids, ", "))
 	}
 	dispute.IsForged = true
 	if _, err := s.options.Choose(dispute, wire.Version{}); err != nil {
 		return err
 	}
 	return s.storeAndActivate(s.record, wire.Version{}, nil)
+}
+
+// listLaterSlotHolders returns the servers whose auxiliary registers show that s.record had a version. Only a write
+// above those slots settles it: as an absent record it would start again below them.
+func (s *settlement) listLaterSlotHolders() (holderIDs []string) {
+	for _, id := range conditional.ListRelatedIDs(s.record) {
+		c := getCopies(s.pages, id)
+		isAhead := func(version wire.Version) bool {
+			return conditional.GetRecordID(id, version) == s.record && conditional.IsAheadOf(version, wire.Version{})
+		}
+		holderIDs = mergeIDs(holderIDs, s.selectIDs(func(index int) bool { return slices.ContainsFunc(listVersions(c[index], 1), isAhead) }))
+	}
+	return holderIDs
 }

@@ -16,6 +16,11 @@ func init() {
 			Test: "TestSettleOfAForgeryLeavesTheRecordAlone", IsBeyondSeeds: true,
 		},
 		{
+			Name: "settle-forgets-a-lost-record", File: owner,
+			Old: "mergeIDs(holderIDs, s.listLaterSlotHolders())", New: "mergeIDs(holderIDs, nil)",
+			Test: "TestLostRecordWithALaterSlotIsNotSettledAsAbsent", IsBeyondSeeds: true,
+		},
+		{
 			Name: "settle-ignores-the-owner", File: settle,
 			Old: "s.record = owner", New: "_ = owner",
 			Test: "TestSettleOfAForgeryLeavesTheRecordAlone",

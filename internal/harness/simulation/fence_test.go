@@ -189,7 +189,8 @@ func TestSettleExceedsTheSlotOfAnInterruptedRun(t *testing.T) {
 	)
 }
 
-func TestFenceIsAboveTheSlotOfALostVersion(t *testing.T) {
+// newLostRecordScript returns after a recovery from which only one server's promise shows that the record existed.
+func newLostRecordScript(t *testing.T) *script {
 	s := newScript(t)
 	s.addRule(dropMessage, func(m message) bool { return m.request.Record == s.record.id && m.server == s.lagging[0] })
 	s.write()
@@ -199,10 +200,22 @@ func TestFenceIsAboveTheSlotOfALostVersion(t *testing.T) {
 	s.removeAllRules()
 	wipeDisks(slices.Concat(s.lagging[1:], s.liars, s.holders)...)
 	s.requireSuccess(s.startRecover(0))
+	return s
+}
+
+func TestFenceIsAboveTheSlotOfALostVersion(t *testing.T) {
+	s := newLostRecordScript(t)
 	s.requireSuccess(s.startSettleWithKeys(s.drawCandidate, nil, []wire.RecordID{s.record.id}))
 	s.require(s.areAllServersActive(), "a register is still undecided")
 	s.write()
 	s.extendChain(1)
+}
+
+func TestLostRecordWithALaterSlotIsNotSettledAsAbsent(t *testing.T) {
+	s := newLostRecordScript(t)
+	err := s.waitForCommand(s.startSettle(s.drawCandidate, s.record.id))
+	s.require(errors.Is(err, repair.ErrUnidentified), "settle returned %v, expected %v", err, repair.ErrUnidentified)
+	s.require(s.holders[0].isUndecided(s.record), "the record is in service without a write")
 }
 
 func TestSettleWaitsForACommitThatItsFetchOvertakes(t *testing.T) {
