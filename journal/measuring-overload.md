@@ -15,6 +15,8 @@ All figures are from a shared 32-core machine at a load average of 30 to 115. Th
 | Repeat `writer-crash`, which cuts a new client's links at the first large TLS record | Not built. 1,000 writers would take 12,000 handshakes, which would be the fault instead. |
 | **Query, seal and Store over one shared set of connections** | 1,000 of 1,000 left a write of unknown outcome. The holders are chosen exactly, down to one server. |
 
+The writers' client later gained datagrams. On starved cores, its window of two then refused their Queries, and as few as 124 of 300 writes were injected, so it uses only TLS again.
+
 ## Shared bandwidth
 
 Each direction of a server's link is a byte counter that drains at the current rate. The bytes stay with their connections, so a

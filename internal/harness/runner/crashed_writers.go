@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,7 +31,9 @@ var errWriterCrashed = errors.New("the writer crashed")
 // crashWriters performs the writes of a CrashedWriters event over one set of connections.
 // It fails if no server acknowledged any of them, because the run would then test nothing.
 func (e *experiment) crashWriters(ctx context.Context, generator *load.Generator, event fault.Event, random *rand.Rand) error {
-	connections, err := e.openCoordinator(ctx)
+	// A Dialer selects TLS. With datagrams, a congested client would refuse most of the concurrent Queries.
+	options := coordinator.Options{Credentials: e.credentials, Store: e.store, Dialer: new(net.Dialer).DialContext}
+	connections, err := coordinator.Open(ctx, options)
 	if err != nil {
 		return err
 	}
@@ -62,10 +65,6 @@ func (e *experiment) crashWriters(ctx context.Context, generator *load.Generator
 		return fmt.Errorf("fault %q: no server acknowledged any of %d writes", event.Label, event.WriteCount)
 	}
 	return nil
-}
-
-func (e *experiment) openCoordinator(ctx context.Context) (*coordinator.Coordinator, error) {
-	return coordinator.Open(ctx, coordinator.Options{Credentials: e.credentials, Store: e.store})
 }
 
 // drawHolders returns the members of group that one write of event reaches.

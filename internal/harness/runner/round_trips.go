@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/harness/distributed"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -18,7 +19,7 @@ const (
 // measureRoundTrips returns the time of the fastest Query to each server, or 0 if it answered none.
 // The minimum leaves out handshakes and queues, so it never flatters a ratio to the network limit.
 func (e *experiment) measureRoundTrips(ctx context.Context) ([]time.Duration, error) {
-	connections, err := e.openCoordinator(ctx)
+	connections, err := coordinator.Open(ctx, coordinator.Options{Credentials: e.credentials, Store: e.store})
 	if err != nil {
 		return nil, err
 	}
