@@ -112,7 +112,7 @@ A row shows that a mechanism is needed, not that its value is the best one. Most
 | `MaxReportAge` | `TestRequestReportsOnlyARecentQueueingDelay` | |
 | `baseRoundTripRiseTime` | The same | |
 | `MaxSmallBytes` | `TestLargeStoreExtendsTheDeadlinesBehindIt` | A read behind 640 KiB gets 11 s, or 1. |
-| `minBytesPerSecond` | `TestLargeReplyExtendsTimeoutsOnlyWhileItProgresses` | |
+| `wire.SlowestTimePerByte` | `TestLargeReplyExtendsTimeoutsOnlyWhileItProgresses` | |
 | `maxTransferGap` | The same | |
 | `silenceTimeout` | `TestOnlyASilentConnectionIsReplaced` | |
 | A large Store allows silence for half of its timeout. | `TestLargeWriteOnASlowLinkSendsOneCopyToEachMember` | See [large values on slow links](large-values-on-slow-links.md), also for the writer's other rules. |

@@ -143,3 +143,5 @@ func TestLinkFailureSparesTheNextConnectionsRequests(t *testing.T) {
 		t.Errorf("MalformedCount is %d and timerAt is %v, expected 1 and 0", f.malformedCount, f.timerAt)
 	}
 }
+
+const minBytesPerSecond = int(time.Second / wire.SlowestTimePerByte)

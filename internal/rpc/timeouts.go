@@ -3,6 +3,8 @@ package rpc
 import (
 	"fmt"
 	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (
@@ -10,8 +12,6 @@ const (
 	MaxSmallBytes = 32 << 10
 	// silenceTimeout is how long a connection may deliver nothing after a request before it is replaced.
 	silenceTimeout = 5 * time.Second
-	// minBytesPerSecond is the slowest link on which large values do not time out.
-	minBytesPerSecond = 64 << 10
 	// maxTransferGap is the longest interruption of a large reply that still counts as progress.
 	maxTransferGap = time.Second
 
@@ -30,10 +30,10 @@ var (
 
 // GetTransferTime returns the time that byteCount bytes may take on the slowest supported link.
 func GetTransferTime(byteCount int) time.Duration {
-	return time.Duration(byteCount) * (time.Second / minBytesPerSecond)
+	return time.Duration(byteCount) * wire.SlowestTimePerByte
 }
 
-// timeoutClock is the Peer's clock, except that it stops while a large reply arrives at minBytesPerSecond
+// timeoutClock is the Peer's clock, except that it stops while a large reply arrives at wire.SlowestTimePerByte
 // or faster. That extends the timeout of the reply's own request and of all those behind it.
 type timeoutClock struct {
 	stoppedTime             time.Duration // during the finished transfers

@@ -63,9 +63,9 @@ func getBallotBackoff(promiseDuration, ballotDuration time.Duration, waitCount, 
 }
 
 // getTransferBackoff replaces getBallotBackoff if the link needs transferDuration for the copies of a value. The
-// competitor sends them twice, to the accepted register and to the record, and a preemption would waste the first.
+// competitor sends them to the accepted register and then to the record, and gets this long for each.
 func getTransferBackoff(transferDuration time.Duration, random uint64) time.Duration {
-	return 2*transferDuration + time.Duration(random%uint64(maxBackoff))
+	return transferDuration + time.Duration(random%uint64(maxBackoff))
 }
 
 // getUpdateBackoff returns how long a writer that lost a slot waits before it reads the record

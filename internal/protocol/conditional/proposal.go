@@ -62,6 +62,7 @@ type proposal struct {
 
 	// transferDuration is that of the last write of the accepted register, as far as the value's size explains it.
 	transferDuration time.Duration
+	lastAccepted     wire.Version // of that write, or a higher one that was seen while waiting
 
 	finalLog winnerLog // the log that gave the outcome, if one did
 }
@@ -144,7 +145,8 @@ func (p *proposal) runBallot(startedAt time.Time) (outcome, error) {
 		log.stored = nil // The proposer of ballotSlot has read a later version of the record.
 	}
 	acceptStartedAt := p.env.Now()
-	_, err = p.writeRegister(p.acceptedRegister, log.encode())
+	written, err := p.writeRegister(p.acceptedRegister, log.encode())
+	p.lastAccepted = written.Version
 	p.transferDuration = min(p.env.Now().Sub(acceptStartedAt), time.Duration(len(log.stored))*maxTransferTimePerByte)
 	p.hasProposed = p.hasProposed || isExtended && !errors.Is(err, register.ErrUnavailable)
 	if err != nil {
@@ -209,15 +211,25 @@ func (p *proposal) waitForCompetitors(ballotDuration time.Duration) (outcome, er
 		// A round that is seen for the first time may have been abandoned long ago.
 		isNewRound := round > p.highestRound && !isFirstWait
 		p.ballotSlot, p.highestRound = getSlot(promised.Version), round
+		checkRegisters := p.checkMarker
 		if p.ballotSlot != p.slot {
-			return p.checkLaterSlot()
+			checkRegisters = p.checkLaterSlot
 		}
-		if result, err := p.checkMarker(); err != nil || result != outcomeOpen {
+		if result, err := checkRegisters(); err != nil || result != outcomeOpen || p.ballotSlot != p.slot && !isSlowTransfer {
 			return result, err
 		}
-		if !isNewRound && backoff > 0 {
+		if isNewRound || backoff == 0 {
+			continue
+		}
+		if !isSlowTransfer {
 			return outcomeOpen, nil
 		}
+		// A competitor whose value has meanwhile reached the accepted register now sends it to the record.
+		accepted, _, err := p.readAccepted()
+		if err != nil || !p.lastAccepted.Less(accepted) {
+			return outcomeOpen, err
+		}
+		p.lastAccepted = accepted
 	}
 }
 

@@ -130,7 +130,7 @@ func (r *Read) fetchValue(c *candidate) {
 func (r *Read) getTransferTimeout() time.Duration {
 	valueBytes := time.Duration(max(r.getStatedValueBytes(), wire.MaxSmallValueBytes))
 	if r.hasCorrectProvider() { // The link is slow, and a further copy would only share it.
-		return valueBytes * slowestTimePerByte
+		return valueBytes * wire.SlowestTimePerByte
 	}
 	return (r.group.Plan.HedgeDelay + valueBytes*transferTimePerByte) << min(r.largeValue.timeoutCount, maxTimeoutDoublings)
 }

@@ -8,12 +8,8 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-const (
-	// largeValueBytes is the size above which the copies of a value may occupy a slow link for seconds.
-	largeValueBytes = 32 << 10
-	// slowestTimePerByte is that of the slowest supported link, which carries 64 KiB/s.
-	slowestTimePerByte = time.Second / (64 << 10)
-)
+// largeValueBytes is the size above which the copies of a value may occupy a slow link for seconds.
+const largeValueBytes = 32 << 10
 
 // candidateRequests records the requests that were made about one version. It is not evidence.
 type candidateRequests struct {
@@ -34,7 +30,7 @@ type candidateRequests struct {
 func (o *operation) recordDelivery(request *sentRequest) {
 	if c := request.target; len(c.value) > largeValueBytes && !c.requested.delivered.Contains(request.member) {
 		c.requested.delivered.Add(request.member)
-		duration, slowestCopyTime := o.now-request.sentAt, time.Duration(len(c.value))*slowestTimePerByte
+		duration, slowestCopyTime := o.now-request.sentAt, time.Duration(len(c.value))*wire.SlowestTimePerByte
 		c.requested.nextCopyDueAt = o.now + min(2*duration, slowestCopyTime)
 		c.requested.resendInterval = max(c.requested.resendInterval, min(duration, time.Duration(o.thresholds.Vouch)*slowestCopyTime))
 	}

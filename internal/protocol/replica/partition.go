@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,9 +22,10 @@ type storedVersion struct {
 
 type pendingVersion struct {
 	storedVersion
-	isDurable       bool   // until then no reply shows the version
-	commitRequested bool   // a Commit arrived before isDurable
-	markNumber      uint64 // of the first Mark since the last Store, or 0
+	isDurable       bool          // until then no reply shows the version
+	commitRequested bool          // a Commit arrived before isDurable
+	markNumber      uint64        // of the first Mark since the last Store, or 0
+	receivedAt      time.Duration // 0 if that was before the start
 }
 
 // partition is the index and the recovery state of one partition.

@@ -12,7 +12,7 @@ import (
 
 // handleRepairRequest executes a Summarize, List, Activate, Mark or Remove. It holds
 // controlMutex, so the states in the reply belong to the reply's boot ID.
-func (r *Replica) handleRepairRequest(request *wire.Request, reply *wire.Reply) wire.Status {
+func (r *Replica) handleRepairRequest(now time.Duration, request *wire.Request, reply *wire.Reply) wire.Status {
 	r.controlMutex.Lock()
 	defer r.controlMutex.Unlock()
 	if status := r.checkMap(request.Map); status != wire.StatusOK {
@@ -28,7 +28,7 @@ func (r *Replica) handleRepairRequest(request *wire.Request, reply *wire.Reply) 
 	case request.Kind == wire.KindRemove && control.MarkNumber == 0:
 		return r.discardCopyAhead(request)
 	case request.Kind == wire.KindMark || request.Kind == wire.KindRemove:
-		return r.handleRemovalStep(request, reply)
+		return r.handleRemovalStep(now, request, reply)
 	case request.Kind == wire.KindSummarize && control.IsByBucket && len(control.Partitions) == 1:
 		reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), Summaries: r.partitions[control.Partitions[0]].summarizeBuckets()}
 	case request.Kind == wire.KindSummarize && !control.IsByBucket:

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
@@ -16,7 +17,7 @@ import (
 //
 // Only an active record takes part. It gets a new boot ID when it leaves that state, so
 // no Remove can delete a version on which a catch-up has relied.
-func (r *Replica) handleRemovalStep(request *wire.Request, reply *wire.Reply) wire.Status {
+func (r *Replica) handleRemovalStep(now time.Duration, request *wire.Request, reply *wire.Reply) wire.Status {
 	p := r.getPartition(request.Record)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -24,7 +25,7 @@ func (r *Replica) handleRemovalStep(request *wire.Request, reply *wire.Reply) wi
 	case p.getRecordState(request.Record) != wire.StateActive:
 		return wire.StatusRecovering
 	case request.Kind == wire.KindMark:
-		reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), MarkNumber: r.markVersions(p, request)}
+		reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), MarkNumber: r.markVersions(now, p, request)}
 		return wire.StatusOK
 	case request.Control.BootID != r.bootID.Load():
 		return wire.StatusStaleBootID
@@ -34,17 +35,24 @@ func (r *Replica) handleRemovalStep(request *wire.Request, reply *wire.Reply) wi
 
 // markVersions returns the number of this Mark, or 0 if none of request.Versions is pending.
 // A version keeps an earlier mark, so that agents do not cancel each other's removals.
-func (r *Replica) markVersions(p *partition, request *wire.Request) (markNumber uint64) {
+func (r *Replica) markVersions(now time.Duration, p *partition, request *wire.Request) (markNumber uint64) {
 	r.markCount++
 	pending := p.pending[request.Record]
 	for _, version := range request.Versions {
-		if index, found := findPending(pending, version); found && pending[index].isDurable {
+		if index, found := findPending(pending, version); found && pending[index].isDurable && !r.mayBeInTransit(now, &pending[index]) {
 			if markNumber = r.markCount; pending[index].markNumber == 0 {
 				pending[index].markNumber = markNumber
 			}
 		}
 	}
 	return markNumber
+}
+
+// mayBeInTransit reports whether the writer of a large value may still be sending it to the other members.
+// Agents would otherwise remove each copy before enough further ones arrive, and the write would never finish.
+func (r *Replica) mayBeInTransit(now time.Duration, pending *pendingVersion) bool {
+	valueBytes := int(pending.location.ValueBytes)
+	return valueBytes > wire.MaxSmallValueBytes && now-pending.receivedAt < time.Duration(r.Map().GroupSize*valueBytes)*wire.SlowestTimePerByte
 }
 
 // removeMarkedVersions removes those of request.Versions that have been marked ever since the Mark that request names.

@@ -114,3 +114,15 @@ func TestRemoveWithoutAMarkEmptiesOnlyAnIncompletePartition(t *testing.T) {
 	f.call(discard)
 	f.requireRecord(kept.record, kept)
 }
+
+func TestLargeValueIsNotMarkedWhileItsOtherCopiesMayBeInTransit(t *testing.T) {
+	options := newOptions(t)
+	options.MaxUnsyncedBytes = wire.MaxStoredBytes
+	f, w := startFixture(t, options), newWriteWithValue(0, 1, make([]byte, 2*wire.MaxSmallValueBytes))
+	f.store(w)
+	f.now += time.Duration(f.Map().GroupSize*len(w.value))*wire.SlowestTimePerByte - time.Second
+	requireEqual(t, "mark number during the transfer", f.markVersion(w).Control.MarkNumber, 0)
+	f.now += 2 * time.Second
+	f.call(f.markVersion(w))
+	f.requireRecord(w.record, write{})
+}

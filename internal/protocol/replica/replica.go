@@ -154,7 +154,7 @@ func (r *Replica) executeRequest(now time.Duration, role pki.Role, request *wire
 		r.accusations.add(now, r.Map(), request.Control.Accusations)
 		return r.handleExchange(request, &s.reply)
 	}
-	return r.handleRepairRequest(request, &s.reply)
+	return r.handleRepairRequest(now, request, &s.reply)
 }
 
 func (r *Replica) sendReply(responder Responder, reply *wire.Reply, status wire.Status) {

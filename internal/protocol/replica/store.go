@@ -59,7 +59,7 @@ func (r *Replica) handleStore(now time.Duration, role pki.Role, request *wire.Re
 			return status
 		}
 		stored.location = r.appendEntry(storage.KindValue, record, version, request.Value)
-		p.setPending(record, slices.Insert(pending, index, pendingVersion{storedVersion: stored}))
+		p.setPending(record, slices.Insert(pending, index, pendingVersion{storedVersion: stored, receivedAt: now}))
 	}
 	// The waiter follows the append, so a Sync that finds the waiter also covers the entry.
 	r.addWaiter(waiter{recordVersion{record, stored}, responder, request.Map, request.ID, role})

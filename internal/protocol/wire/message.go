@@ -22,6 +22,9 @@ const (
 	MaxFrameBytes        = 8 << 20               // fits MaxStoredBytes, or the summaries of all partitions
 )
 
+// SlowestTimePerByte is that of the slowest link on which large values do not time out. It carries 64 KiB/s.
+const SlowestTimePerByte = time.Second / (64 << 10)
+
 // Kind is the type of a request and of its reply.
 type Kind uint8
 
