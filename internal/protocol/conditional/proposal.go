@@ -91,7 +91,8 @@ func (p *proposal) run() (outcome, error) {
 		if result, err := p.runBallot(startedAt); err != nil || result != outcomeOpen {
 			return result, err
 		}
-		if p.yields && !p.hasProposed {
+		// After a slow transfer it waits here, because its caller's next proposal would preempt the competitor's transfer.
+		if p.yields && !p.hasProposed && p.transferDuration <= maxBackoff {
 			p.hasYielded = true
 			return outcomeLost, nil
 		}
