@@ -147,6 +147,15 @@ Another model instance, which had written none of the code, checked these change
 | `useClients` starts the liars after the clients have connected (93b3c69) | **Narrower. Restored** (6fcb828) for the tests. Only benchmarks connect first. |
 | A firewall in front of all servers ends with the faults (133cd86) | **Narrower, and left.** To a client, blocked UDP and n-q silent members look like an outage until its (n-q+1)th dial, and it may have spent its first b+1 during the faults. Up to five dials within the 60 s exceed the four a minute that `TestTroubleDoesNotMultiplyTheLoad` allows in an outage. With a lasting firewall in every seed, 28 of 6,000 stall. A `checkDialInterval` of 30 s leaves 1 of 6,000, and takes exactly 4.0 dials. With 15 s it takes 6.0, and that test fails. One of the stalls also lost its tokens to handshakes that succeeded, but whose replies came after their timeouts. |
 
+### Hot records and the start of a fleet
+
+| Test | Verdict of a second reader |
+|---|---|
+| The harness's crashing writers use TLS | Accepted. They are the fault, and a congested client had refused most of their Queries. The test's assertions are unchanged. |
+| The test of windows expects a `FollowUpDelay` that is 5 ms longer | Accepted. It follows the new rule, with an exact value. |
+| `TestServiceReturnsAfterCongestion` also loses bandwidth and crashes writers | Stricter |
+| `TestTransportMovesLargeValuesOffAShortQueue` allows the first write 0.4 s instead of 1 | Stricter |
+
 ### Import
 
 | Test | Verdict of a second reader |

@@ -46,3 +46,19 @@ In those that were read, the client was still transferring values at the 60th se
 - A call that loses a slot often sends the winner's value twice before its own. Several losses, or two calls on one link, make up to eight sets of copies.
 - The longer wait is lost time, about 16 s, if the competitor has crashed or timed out.
 - A copy that an agent has marked, or that a full pending list has refused, must be sent again. The simulator's limits of 1 ms and one version make that common.
+
+## What the campaign found
+
+At d6d6c17, five of two million seeds with the production transport stalled, which is five times the estimate above. All had b=3.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 70645614 | Two calls ran ballots in a later slot, which had no wait, and preempted each other for good. | After a slow transfer, that case waits too. |
+| 70931655 | Agents marked and removed each copy 2.2 s after it arrived, so that never more than five members held the value. With the real age of a minute, 4 MiB at 3 Mbit/s would do the same. | A server marks a large value only after the time of n copies on the slowest link. |
+| 70582374, 71110457 | A call waited twice the transfer time. In the first seed its competitor had timed out. | It waits once, and again only if the accepted register has changed. The second seed passes since, but was not traced again. |
+| 71980679 | Seven proposers adopted one large value. Those that yield to the queue came back without knowing the transfer time. | After a slow transfer, a proposal waits instead of yielding. |
+
+Rejected for the agents: no removal while further members gain the version, because b liars could then keep an abandoned write for ever.
+
+With these changes, 2 of 6,000 forced seeds stall, and so does seed 71866281 of the production range. There three calls contend, and one of them sends five sets of copies.
+The remaining cost is structural: every ballot, also one that only adopts a value, sends it to all members, and the winner sends it again to the record.

@@ -51,13 +51,28 @@ The same three campaigns then ran with new seeds after each round of fixes. None
 | Code | From | Violations |
 |---|---|---|
 | f440af6 | 50,000,000 | 50539104, a stall. A past round trip plus a past disk time exceeded a request's timeout, so its server was never checked. An unanswered request now voids those estimates. |
-| 5c901fa | 60,000,000 | 60632560, a stall: `settle` ignored a slot that only the accepted register had. Fixed. **62894778, with `--patches`: an agent accuses a correct new member after a `recover`. Open.** |
-| 2b28a0a | 70,000,000 | **70429355: a membership change blames a correct new member during a `recover`. Open.** |
+| 5c901fa | 60,000,000 | 60632560, a stall: `settle` ignored a slot that only the accepted register had. Fixed. **62894778, with `--patches`: an agent accuses a correct new member after a `recover`.** |
+| 2b28a0a | 70,000,000 | **70429355: a membership change blames a correct new member during a `recover`.** |
 
 Each campaign still finds about one new fault in a million seeds. At 2b28a0a `mutate` caught 181 of 182 mutations, 70 by a seed and 111 by their tests alone.
 In the script of `marked-version-counts-in-a-fetch`, an agent's repair had come to hide the flaw. The script now refuses that repair, and catches it.
 
 Before these campaigns, a pooled execution's timer could fire in another seed. Two stalls of that time, 103709 and 130883 with `--patches`, did not reproduce, and that is their probable cause.
+
+## The same seeds, with the restored progress check
+
+Both false accusations [are fixed](copy-ahead-after-recovery.md), and links keep their 2 Mbit/s. From here on the ranges stayed the same: 70,000,000 by default,
+71,000,000 with `--transport production`, and 72,000,000 with `--patches`. None of these campaigns found a wrong answer.
+
+| Code | Seeds | Violations |
+|---|---|---|
+| 6fcb828, then 441b048 | 972,000 of all three | 0 |
+| 8249a12 | 1,054,000 by default and with patches | 72440153: after `recover`, `settle` [activated a lost record as absent](settle-and-auxiliary-registers.md#further-cases), and later fenced a register below a stable promise. Fixed. |
+| d6d6c17 | 2,985,000 of all three | Five stalls, each with [large values at 2 Mbit/s](large-values-on-slow-links.md#what-the-campaign-found). Fixed. |
+| f74c9fb | 1,000,000 by default, and 1,000,000 with patches | 0 |
+| f74c9fb | Of the production range, only the seeds with large values at 2 Mbit/s | **71866281, a stall of that kind. Open.** |
+
+At f74c9fb `mutate` caught 188 of 189 mutations. The other one's pattern no longer matched the code; with that corrected it is caught, and so is one more that came with it.
 
 ## Left
 

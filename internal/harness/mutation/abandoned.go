@@ -10,6 +10,11 @@ func init() {
 			Test: "TestWriteThatAReaderCompletedSurvivesDelayedRemoves",
 		},
 		{
+			Name: "mark-during-a-transfer", File: serverFile, IsBeyondSeeds: true,
+			Old: " && !r.mayBeInTransit(now, &pending[index])", New: "",
+			Test: "TestLargeValueIsNotMarkedWhileItsOtherCopiesMayBeInTransit", TestPackage: replicaPackage,
+		},
+		{
 			Name: "marked-version-counts-in-a-fetch", File: "internal/protocol/replica/lookup.go",
 			Old: "findMarks(pending, reply.Versions)", New: "0",
 			Test: "TestSlowWriterCountsNoMarkedCopy",

@@ -14,7 +14,7 @@ func init() {
 		},
 		{
 			Name: "conflict-on-closed-slot", File: proposal,
-			Old: "return p.checkLaterSlot()", New: "return outcomeLost, nil",
+			Old: "checkRegisters = p.checkLaterSlot", New: "return outcomeLost, nil",
 			Test: "TestProposerLearnsThatAnotherCompletedItsValue",
 		},
 		{
