@@ -155,6 +155,7 @@ Another model instance, which had written none of the code, checked these change
 | The test of windows expects a `FollowUpDelay` that is 5 ms longer | Accepted. It follows the new rule, with an exact value. |
 | `TestServiceReturnsAfterCongestion` also loses bandwidth and crashes writers | Stricter |
 | `TestTransportMovesLargeValuesOffAShortQueue` allows the first write 0.4 s instead of 1 | Stricter |
+| `TestLargeReadOnASlowLinkAsksFewMembersForTheValue` | Reported by its author, with no second reader. Its first draft also required at most 5 copies of 1 MiB, and failed with up to 8. That case was dropped before the first commit, and [remains a miss](large-values-on-slow-links.md#reads). |
 
 ### Import
 

@@ -8,7 +8,7 @@ The current figure of each line under "Done when", by issue. Misses are bold. Th
 | Line | Figure |
 |---|---|
 | 1 | Every example is a test: [release-faults.md](release-faults.md). |
-| 2 | 1,000,000 seeds from 70,000,000 pass at f74c9fb, over all nine sizes and with the progress check at 2 Mbit/s again. All 190 mutations are caught: 71 by a seed, the others by their tests alone. |
+| 2 | 1,000,000 seeds from 70,000,000 pass at f74c9fb, over all nine sizes and with the progress check at 2 Mbit/s again. All 193 mutations are caught: 71 by a seed, the others by their tests alone. |
 | 3 | `restarts-two-silent` passes at full size, and in CI with the schedule that db49126 had loosened. |
 | 4 | `four-wiped` passes at full size, and 12 of 12 times on starved cores. The flipped bits are a test. |
 | 5 | The fixtures of 4429eea open whole. |
@@ -99,6 +99,7 @@ Speed and availability:
 - If UDP is blocked to every member and the first b+1 checks meet stopped servers, the next check is a minute later. An interval of 30 s would leave 1 stall in 6,000 forced seeds instead of 28, at exactly the 4 dials a minute that issue 18 allows.
 - A workstation without cookies dials 68 times a minute in a silent outage.
 - During a burst of 200 writers, the hot record's own read p99 is 1.2 to 1.4 s.
+- `waitForCompetitors` interleaves two policies, for small values and for slow transfers. Separating them must keep the order of the random draws, or the campaigns must run again.
 - A read of 1 MiB at 2 Mbit/s fetches 5 to 8 copies.
 - `TestQuarantineFailsOnlyTheSitesWorkstations` failed once at a load average of 150, and was not diagnosed.
 - From reading: a revocation list too large for datagrams may reach a slow client only with the daily confirmation.

@@ -93,3 +93,13 @@ func TestLargeReadOnASlowLinkAsksFewMembersForTheValue(t *testing.T) {
 		s.expectAtMost("the count of copies", float64(copyCount), float64(s.thresholds.Vouch))
 	})
 }
+
+// Each of these seeds stalls without one rule of contention on slow links. If a change
+// of the schedules ends that, the rule's mutation is no longer caught.
+func TestContendingLargeValuesFinishOnSlowLinks(t *testing.T) {
+	for _, seed := range []uint64{70582374, 70645614, 71980679} {
+		if violation := Run(seed, Options{Transport: TransportProduction}).Violation; violation != nil {
+			t.Error(violation)
+		}
+	}
+}
