@@ -71,6 +71,7 @@ Both false accusations [are fixed](copy-ahead-after-recovery.md), and links keep
 | d6d6c17 | 2,985,000 of all three | Five stalls, each with [large values at 2 Mbit/s](large-values-on-slow-links.md#what-the-campaign-found). Fixed. |
 | f74c9fb | 1,000,000 by default, and 1,000,000 with patches | 0 |
 | f74c9fb | Of the production range, only the seeds with large values at 2 Mbit/s | **71866281, a stall of that kind. Open.** |
+| f74c9fb | 392,000 from 73,000,000 with `--patches --transport messages`, a new range without the narrowed firewall fault | **73354086, a stall at n=5. Open, and not diagnosed.** |
 
 At f74c9fb `mutate` caught 188 of 189 mutations. The other one's pattern no longer matched the code; with that corrected it is caught, and so is one more that came with it.
 

@@ -8,7 +8,7 @@ The current figure of each line under "Done when", by issue. Misses are bold. Th
 | Line | Figure |
 |---|---|
 | 1 | Every example is a test: [release-faults.md](release-faults.md). |
-| 2 | 1,000,000 seeds from 70,000,000 pass at f74c9fb, over all nine sizes and with the progress check at 2 Mbit/s again. All 193 mutations are caught: 71 by a seed, the others by their tests alone. |
+| 2 | 1,000,000 seeds from 70,000,000 pass at f74c9fb, over all nine sizes and with the progress check at 2 Mbit/s again. All 193 mutations are caught: 71 by a seed, the others by their tests alone. **But seed 73354086 with `--patches --transport messages` stalls, and is not diagnosed.** The half of the seeds with the production transport also runs under [a narrowed firewall fault](changed-fault-tests.md). |
 | 3 | `restarts-two-silent` passes at full size, and in CI with the schedule that db49126 had loosened. |
 | 4 | `four-wiped` passes at full size, and 12 of 12 times on starved cores. The flipped bits are a test. |
 | 5 | The fixtures of 4429eea open whole. |
@@ -82,7 +82,7 @@ Lines 1, 3 and 4 were run once more at f74c9fb with entries of 100 B, and the ra
 | 2 | 11.2, 13.9 and 12.0 times etcd in three alternated runs at 0e2bef8, against 4 | 6.1 to 6.4 |
 | 3 | p99 of 448 to 469 ms, against 750. The record's reads take 1.06 times their limit, and others' 1.00. | 625 to 747 ms; 3.0 and 1.07 |
 | 4 | 0.99 to 1.02 times an `Update`, and up to 1.30 without network delay. Each of ten contenders gets 8.9 to 10.5%. | |
-| 5 | 1,000,000 seeds from 72,000,000 pass at f74c9fb, and so does 62894778, which had failed. Each mutation is caught. Five minutes on real processes, with 83 faults and beside 10a8415, pass at that commit. [The review](patch-review.md) found seven faults, of which two remain below. | |
+| 5 | **Not met: seed 73354086 stalls**, as in issue 9. 1,000,000 seeds from 72,000,000 pass at f74c9fb, and so does 62894778, which had failed. Each mutation is caught. Five minutes on real processes, with 83 faults and beside 10a8415, pass at that commit. [The review](patch-review.md) found seven faults, of which two remain below. | |
 
 ## Noticed and left
 
