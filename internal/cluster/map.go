@@ -52,6 +52,8 @@ type Map struct {
 	// ValueKeyID names the only key with which clients may encrypt. If it is empty, as in format 1,
 	// they use the active key of their secrets file.
 	ValueKeyID []byte `json:"value_key_id,omitempty"`
+	// ReplacedValueKeyIDs names the earlier keys, with which records may still be encrypted.
+	ReplacedValueKeyIDs [][]byte `json:"-"`
 	// CreatedAt, if set, is a time at which no later epoch existed.
 	CreatedAt time.Time `json:"created_at,omitzero"`
 	Servers   []Server  `json:"servers"`
@@ -82,6 +84,7 @@ func SignMap(spec Map, key ed25519.PrivateKey) (*Map, error) {
 	for index, servers := range m.ForkedMemberships {
 		m.ForkedMemberships[index] = slices.Clone(servers)
 	}
+	m.encodeValueKeyIDs()
 	signed, err := signDocument(mapHeader, m, key)
 	if err == nil {
 		err = m.initialize(signed, key.Public().(ed25519.PublicKey))
@@ -121,6 +124,7 @@ func ParseMap(signed []byte, key ed25519.PublicKey) (*Map, error) {
 
 // initialize validates the exported fields and sets all the others.
 func (m *Map) initialize(signed []byte, publicKey ed25519.PublicKey) (err error) {
+	m.decodeValueKeyIDs()
 	if m.ClusterID == "" {
 		return errors.New("cluster ID is empty")
 	}

@@ -80,8 +80,12 @@ func (c *change) revertFork(selectKey func(keyIDs ...[]byte) ([]byte, error)) (w
 		keyIDs = append(keyIDs, forked.ValueKeyID)
 	}
 	spec := own.NewRevertingSuccessor(forks)
-	if spec.ValueKeyID, err = selectKey(keyIDs...); err != nil {
+	keyID, err := selectKey(keyIDs...)
+	if err != nil {
 		return true, err
+	}
+	for _, forked := range maps {
+		spec.SetValueKey(keyID, forked.ListValueKeyIDs()...)
 	}
 	next, err := cluster.SignMap(spec, c.SigningKey)
 	if err != nil {

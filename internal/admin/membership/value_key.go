@@ -11,10 +11,11 @@ import (
 
 // PublishValueKey returns once a write quorum of every group has a map that names keyID. From then on
 // no operation under an older map completes. check may refuse the change, given the latest map.
+// earlierIDs are recorded as replaced too, because a map of release 0.3.0 names only its active key.
 //
 // It takes no lock and keeps the membership of the current epoch, so it does not wait for a
 // running change. Apply continues under the new epoch.
-func PublishValueKey(env remote.Environment, signingKey ed25519.PrivateKey, keyID []byte, check func(*cluster.Map) error) error {
+func PublishValueKey(env remote.Environment, signingKey ed25519.PrivateKey, keyID []byte, check func(*cluster.Map) error, earlierIDs ...[]byte) error {
 	c := newChange(env, Options{SigningKey: signingKey})
 	for {
 		if err := errors.Join(env.Store().Reload(), c.confirmCurrentMap()); err != nil {
@@ -30,7 +31,7 @@ func PublishValueKey(env remote.Environment, signingKey ed25519.PrivateKey, keyI
 			return err
 		}
 		spec := c.current.NewSuccessor(c.current.Servers, c.current.PreviousServers)
-		spec.ValueKeyID = keyID
+		spec.SetValueKey(keyID, earlierIDs...)
 		if err := c.signAndSend(spec); err != nil && !errors.Is(err, cluster.ErrConflict) { // Apply may have signed this epoch first.
 			return err
 		}
