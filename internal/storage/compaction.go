@@ -47,7 +47,7 @@ func (l *Log) planMaintenance() (plan maintenancePlan) {
 			continue
 		}
 		totalBytes, liveBytes = totalBytes+diskBytes, liveBytes+live
-		if !s.isSealed || live > max(freeBytes, 0) {
+		if !s.isSealed || s.lengthWithTail != 0 || live > max(freeBytes, 0) {
 			continue
 		}
 		if liveShare := float64(live+s.copiedCommitBytes.Load()) / float64(max(diskBytes, live+s.releasedBytes.Load(), 1)); liveShare < lowestLiveShare {

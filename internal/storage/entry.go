@@ -11,6 +11,12 @@ import (
 // ErrCorrupt marks stored data that fails its checksum or is missing.
 var ErrCorrupt = errors.New("stored data is corrupt")
 
+// ErrUnreadable marks stored data that returns a read error, and may be intact.
+var ErrUnreadable = errors.New("stored data is unreadable")
+
+// ErrReadableAgain is the failure that asks for a reopening, which restores data that was unreadable.
+var ErrReadableAgain = errors.New("stored data that was unreadable can be read again")
+
 // Kind is the type of an Entry.
 type Kind uint8
 
@@ -35,6 +41,11 @@ type Location struct {
 // IsZero reports whether l addresses nothing.
 func (l Location) IsZero() bool { return l == Location{} }
 
+// IsBefore reports whether l precedes other in the log.
+func (l Location) IsBefore(other Location) bool {
+	return l.Segment < other.Segment || l.Segment == other.Segment && l.Offset < other.Offset
+}
+
 // GetCost returns the disk space of the value, with its header and that of its commit entry, in the segment and in the index file.
 func (l Location) GetCost() int64 {
 	if l.IsZero() {
@@ -56,4 +67,6 @@ type Entry struct {
 type Damage struct {
 	Values []Entry // replayed entries whose values fail their checksums
 	Loss   error   // non-nil if entries of unknown records are lost
+	// Unreadable is like Loss, but caused by read errors. The log keeps those entries until DiscardUnreadableTails.
+	Unreadable error
 }

@@ -75,6 +75,25 @@ func (l *Log) Append(entry Entry, value []byte) Location {
 	return entry.Location
 }
 
+// GetEnd returns a Location that every replayed or appended entry precedes, and no later one. It may be called before Start.
+func (l *Log) GetEnd() (end Location) {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	if l.head != nil {
+		return Location{Segment: l.head.number, Offset: l.batchOffset + uint32(len(l.batch))}
+	}
+	if segments := *l.segments.Load(); len(segments) > 0 {
+		last := segments[len(segments)-1]
+		end = Location{Segment: last.number, Offset: max(last.length.Load(), last.lengthWithTail)}
+	}
+	return end
+}
+
+// HasEntriesBefore reports false once compaction has deleted every entry that precedes end.
+func (l *Log) HasEntriesBefore(end Location) bool {
+	return (*l.segments.Load())[0].number <= end.Segment
+}
+
 // beginBatch reserves the batch header. The caller holds appendMutex.
 func (l *Log) beginBatch() {
 	if len(l.batch) == 0 {

@@ -93,6 +93,9 @@ func (l *Log) readManifests(isCorrected bool) (copies []manifest, err error) {
 // loadManifest selects the newest valid copy. It leaves l.manifest zero if there is none.
 func (l *Log) loadManifest() error {
 	copies, err := l.readManifests(false)
+	if err == nil && len(copies) == 0 {
+		err = l.checkDiskReadable()
+	}
 	if err == nil && len(copies) == 0 { // A correction can be wrong, so it never competes with an intact copy.
 		copies, err = l.readManifests(true)
 	}
@@ -140,7 +143,7 @@ func (l *Log) saveSegments(segments []*segment) error {
 	for index, s := range segments {
 		next.segments[index] = manifestEntry{s.number, unknownLength}
 		if s.isSealed {
-			next.segments[index].length = s.length.Load()
+			next.segments[index].length = cmp.Or(s.lengthWithTail, s.length.Load())
 		}
 	}
 	if err := l.writeManifest(encodeManifest(next)); err != nil {

@@ -70,7 +70,11 @@ func (l *Log) Replay(apply func(Entry)) (damage Damage, err error) {
 			return damage, err
 		}
 		damage.Values = append(damage.Values, contents.damagedValues...)
-		r.loss = cmp.Or(r.loss, contents.loss)
+		if contents.hasUnreadableTail() {
+			damage.Unreadable = fmt.Errorf("%w: %s from offset %d", ErrUnreadable, formatFileName(listed.number, segmentSuffix), contents.length)
+		} else {
+			r.loss = cmp.Or(r.loss, contents.loss)
+		}
 		if contents.length > emptyBatchBytes {
 			r.loss = cmp.Or(r.loss, tornErr) // A later batch proves that the torn one was synced.
 		}
@@ -146,7 +150,9 @@ func (l *Log) replaySegment(listed manifestEntry, buffer *[]byte, apply func(Ent
 		}
 		apply(entry)
 	}
-	if contents.wasScanned {
+	if contents.hasUnreadableTail() { // Start must change neither of its files.
+		s.lengthWithTail = listed.length
+	} else if contents.wasScanned {
 		l.recovery.scans = append(l.recovery.scans, scannedSegment{s, contents, listed.length != unknownLength})
 	}
 	return contents, nil
@@ -204,7 +210,7 @@ func (l *Log) startHead(metadata []byte) (err error) {
 	if l.manifest.formatVersion != formatVersion {
 		l.manifest.directoryID, isIntact = l.options.NewDirectoryID, false
 	}
-	if !isIntact {
+	if !isIntact || segments[len(segments)-1].lengthWithTail != 0 {
 		l.head, l.indexFile, err = l.addSegment()
 		return err
 	}
@@ -253,6 +259,10 @@ func (l *Log) addSegment() (s *segment, indexFile File, err error) {
 	s = &segment{number: 1}
 	if len(segments) > 0 {
 		s.number = segments[len(segments)-1].number + 1
+	}
+	// A missing last segment is listed but not open. A new file of that name would hide its loss after a crash.
+	if listed := l.manifest.segments; len(listed) > 0 {
+		s.number = max(s.number, listed[len(listed)-1].number+1)
 	}
 	batch := finishBatch(make([]byte, batchHeaderBytes), s.number, 0)
 	index := appendBatchToIndex(nil, batch, 0)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -25,6 +26,8 @@ type segment struct {
 	// Log.manifestMutex guards these.
 	isSealed  bool // its length is final
 	isDrained bool // DrainSegment has returned its entries
+	// lengthWithTail is the length that the manifest keeps while read errors hide what follows length, or else 0.
+	lengthWithTail uint32
 }
 
 func (s *segment) getDiskBytes() int64 { return int64(s.length.Load()) + s.indexBytes.Load() }
@@ -78,7 +81,11 @@ func (s *segment) readValue(buffer *[]byte, location Location, version *wire.Ver
 		[32]byte(data[digestOffset:]) == version.Digest {
 		return value, true, nil
 	}
-	damage = fmt.Errorf("%w: %s at offset %d: %w", ErrCorrupt, formatFileName(s.number, segmentSuffix), location.Offset, cmp.Or(err, errChecksum))
+	damage = ErrCorrupt
+	if !isValid && !errors.Is(err, io.EOF) {
+		damage = ErrUnreadable
+	}
+	damage = fmt.Errorf("%w: %s at offset %d: %w", damage, formatFileName(s.number, segmentSuffix), location.Offset, cmp.Or(err, errChecksum))
 	return value, isValid && correctValue(value, getValueChecksum(data), version.Digest), damage
 }
 

@@ -23,6 +23,9 @@ func (l *Log) VerifyFiles() error {
 	if err := cmp.Or(l.getFailure(), l.head.verifyLink()); err != nil {
 		return l.recordFailure(err)
 	}
+	if err := l.checkUnreadableTails(); err != nil {
+		return err
+	}
 	if !l.indexFile.IsLinked() {
 		l.markDamaged(l.head, fmt.Errorf("%w: its index file was removed or replaced", ErrCorrupt))
 	}
@@ -61,7 +64,7 @@ func (l *Log) GetPosition() Position {
 	position := Position{directoryID: l.manifest.directoryID, generation: l.manifest.generation}
 	if segments := *l.segments.Load(); len(segments) > 0 {
 		last := segments[len(segments)-1]
-		position.segment, position.length = last.number, last.length.Load()
+		position.segment, position.length = last.number, cmp.Or(last.lengthWithTail, last.length.Load())
 	}
 	return position
 }

@@ -9,7 +9,8 @@ func init() {
 			Old: "result.Version.Less(found.unconfirmed)", New: "false",
 		},
 		{
-			Name: "discarded-copy-stays-in-the-log", File: "internal/protocol/replica/membership.go", Test: discardTest, IsBeyondSeeds: true,
+			Name: "discarded-copy-stays-in-the-log", File: "internal/protocol/replica/membership.go", IsBeyondSeeds: true,
+			Test: "TestDiscardedCopyAheadDoesNotReturnBeforeTheActivation", TestPackage: "./internal/protocol/replica",
 			Old: "r.deletedAt[index] = clusterMap.Epoch", New: "",
 		},
 		{
@@ -24,7 +25,7 @@ func init() {
 		{
 			Name: "discard-keeps-the-boot-id", File: "internal/protocol/replica/membership.go", IsBeyondSeeds: true,
 			Test: "TestRemoveWithoutAMarkEmptiesOnlyAnIncompletePartition", TestPackage: "./internal/protocol/replica",
-			Old: "r.bootID.Store(r.options.Random())\n\tp.state", New: "p.state",
+			Old: "r.bootID.Store(r.options.Random())\n\tp.markIncomplete()", New: "p.markIncomplete()",
 		},
 		{
 			Name: "active-member-discards", File: "internal/protocol/replica/membership.go", IsBeyondSeeds: true,

@@ -15,8 +15,8 @@ func init() {
 			Old: "scan.applyIndex(index, expectedLength)", New: "",
 		},
 		{
-			Name: "damaged-value-leaves-partition-complete", File: "internal/protocol/replica/recovery.go", Test: "TestEveryBlockFaultIsDetectedConfinedAndRepaired",
-			Old: "p.state = wire.StateIncomplete\n\tp.removeVersion", New: "p.removeVersion",
+			Name: "damaged-value-leaves-partition-complete", File: "internal/protocol/replica/discard.go", Test: "TestEveryBlockFaultIsDetectedConfinedAndRepaired",
+			Old: "p.markIncomplete()\n\t\tunused", New: "unused",
 		},
 		{
 			Name: "empty-segment-is-valid", File: storageDirectory + "open.go", Test: "TestLossOfAnyTwoFilesOrOfAllIsReported",

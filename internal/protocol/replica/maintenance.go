@@ -22,6 +22,7 @@ type maintenance struct {
 	observedSyncCount uint64
 	compactionQueue   []storage.Entry
 	nextFileCheckAt   time.Duration
+	nextReadRetryAt   time.Duration
 
 	scrubQueue         []recordVersion
 	nextScrubPartition int
@@ -49,6 +50,9 @@ func (r *Replica) Maintain(now time.Duration) error {
 		if err := r.recordFailure(r.log.VerifyFiles()); err != nil {
 			return err
 		}
+	}
+	if now >= m.nextReadRetryAt && r.retryUnreadableValue() {
+		m.nextReadRetryAt = now + readRetryInterval
 	}
 	if r.log.GetPressure() == storage.PressureHigh {
 		// One superseded value keeps a whole compacted segment on the disk.
@@ -123,10 +127,10 @@ func (r *Replica) copyValue(entry storage.Entry) (move, bool) {
 	p := r.getPartition(entry.Record)
 	p.mutex.Lock()
 	location, isCommitted, found := p.findVersion(entry.Record, entry.Version)
-	p.mutex.Unlock()
 	if found && isCommitted && entry.Kind != storage.KindValue && location.Segment != entry.Location.Segment {
 		r.log.CopyCommit(entry)
 	}
+	p.mutex.Unlock()
 	if !found || location != entry.Location {
 		return move{}, false
 	}

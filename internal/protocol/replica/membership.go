@@ -93,7 +93,8 @@ func (r *Replica) installMap(next *cluster.Map) error {
 		p := &r.partitions[index]
 		if _, isUninterrupted := slices.BinarySearch(uninterrupted, uint32(index)); !p.isMember || !isUninterrupted {
 			_, p.isMember = slices.BinarySearch(members, uint32(index))
-			p.state, p.undecided = wire.StateIncomplete, nil
+			p.markIncomplete()
+			p.undecided = nil
 			entersRecovery = entersRecovery || p.isMember
 		} else if skipsEpoch {
 			p.state, entersRecovery = max(p.state, wire.StateRecovering), true
@@ -139,8 +140,8 @@ func (r *Replica) releaseRecords(detached *partition) {
 // discardCopyAhead executes a Remove without a mark. It empties the partition if the record is
 // incomplete and has committed one of request.Versions, so a duplicate has no effect. The caller holds controlMutex.
 //
-// To the protocol this is a lost disk. The log cannot remove one committed version, because it
-// ignores lower ones, but it drops a partition's entries of earlier epochs, which the copy ahead has.
+// To the protocol this is a lost disk. The partition's entries of earlier epochs are void at once.
+// The discards cover those that compaction has copied in this epoch.
 func (r *Replica) discardCopyAhead(request *wire.Request) wire.Status {
 	clusterMap, p := r.Map(), r.getPartition(request.Record)
 	p.mutex.Lock()
@@ -149,7 +150,11 @@ func (r *Replica) discardCopyAhead(request *wire.Request) wire.Status {
 		return wire.StatusOK
 	}
 	r.bootID.Store(r.options.Random())
-	p.state, p.undecided = wire.StateIncomplete, nil
+	p.markIncomplete()
+	p.undecided = nil
+	for _, stored := range p.listVersions() {
+		r.discards.provisional = append(r.discards.provisional, r.newDiscard(p, stored))
+	}
 	detached := p.detachRecords()
 	p.mutex.Unlock()
 	index := clusterMap.GetPartition(request.Record)

@@ -10,7 +10,8 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-const metadataFormatVersion = 1
+// Version 2 adds Discarded, which a reader must not ignore. Metadata without it is written as version 1.
+const metadataFormatVersion = 2
 
 // metadata is the durable state besides the records. The log replaces it atomically.
 type metadata struct {
@@ -23,6 +24,11 @@ type metadata struct {
 	Undecided []undecidedRecord `json:",omitempty"`
 	// DeletedAt holds the epoch in which a partition was last deleted. Its entries from earlier epochs are void.
 	DeletedAt map[uint32]uint64 `json:",omitempty"`
+	// Unreadable lists, in ascending order, the partitions that are complete if all of their data can be read.
+	Unreadable []uint32 `json:",omitempty"`
+	// Discarded lists the versions without which a partition was activated, until compaction has deleted their entries.
+	// A log entry could not say this, because compaction reorders entries.
+	Discarded []discardedVersion `json:",omitempty"`
 }
 
 type undecidedRecord struct {
@@ -39,8 +45,8 @@ func decodeMetadata(encoded []byte, serverID string) (metadata, error) {
 	if err := json.Unmarshal(encoded, &decoded); err != nil {
 		return decoded, fmt.Errorf("decode metadata: %w", err)
 	}
-	if decoded.FormatVersion != metadataFormatVersion {
-		return decoded, fmt.Errorf("metadata format version is %d, expected %d", decoded.FormatVersion, metadataFormatVersion)
+	if decoded.FormatVersion < 1 || decoded.FormatVersion > metadataFormatVersion {
+		return decoded, fmt.Errorf("metadata format version is %d, expected 1 to %d", decoded.FormatVersion, metadataFormatVersion)
 	}
 	if decoded.ServerID != serverID {
 		return decoded, fmt.Errorf("the data belongs to server %q, expected %q", decoded.ServerID, serverID)
@@ -52,19 +58,26 @@ func decodeMetadata(encoded []byte, serverID string) (metadata, error) {
 // a new one must be durable before it is visible. The caller holds controlMutex.
 func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.Revocations) []byte {
 	state := metadata{
-		FormatVersion:     metadataFormatVersion,
+		FormatVersion:     1,
 		ServerID:          r.options.ServerID,
 		SignedMap:         clusterMap.Signed(),
 		SignedRevocations: revocations.Signed(),
 		Complete:          make([]byte, (len(r.partitions)+7)/8),
 		DeletedAt:         r.deletedAt,
 	}
+	if len(r.discards.final) > 0 {
+		state.FormatVersion, state.Discarded = metadataFormatVersion, r.discards.final
+	}
 	for index := range r.partitions {
 		p := &r.partitions[index]
-		if p.state == wire.StateIncomplete {
+		switch {
+		case p.isOnlyUnreadable:
+			state.Unreadable = append(state.Unreadable, uint32(index))
+		case p.state == wire.StateIncomplete:
 			continue
+		default:
+			state.Complete[index/8] |= 1 << (index % 8)
 		}
-		state.Complete[index/8] |= 1 << (index % 8)
 		if len(p.undecided) > 0 {
 			for _, record := range slices.SortedFunc(maps.Keys(p.undecided), wire.RecordID.Compare) {
 				state.Undecided = append(state.Undecided, undecidedRecord{record[:], p.undecided[record]})

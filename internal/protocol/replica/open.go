@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -92,7 +93,9 @@ func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
 		if isNewCluster || stored.isComplete(int(index)) {
 			p.state = wire.StateRecovering
 		}
+		_, p.isOnlyUnreadable = slices.BinarySearch(stored.Unreadable, index)
 	}
+	r.discards.final = stored.Discarded
 	for _, undecided := range stored.Undecided {
 		record := wire.RecordID(undecided.Record)
 		p := r.getPartition(record)

@@ -32,10 +32,12 @@ type pendingVersion struct {
 type partition struct {
 	mutex sync.Mutex
 
-	// Changing these three also requires Replica.controlMutex, so either lock permits reading them.
+	// Changing these four also requires Replica.controlMutex, so either lock permits reading them.
 	isMember  bool
 	state     wire.State // StateIncomplete unless isMember
 	undecided map[wire.RecordID]wire.State
+	// isOnlyUnreadable says that read errors alone make the partition incomplete, so that an opening without any restores it.
+	isOnlyUnreadable bool
 
 	// committed has every record with a durable version, even if its committed version is zero.
 	committed recordTable

@@ -127,12 +127,15 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 		}
 		undecided[p][record] = p.getRecordState(record)
 	}
+	if len(control.Partitions) > 0 && r.discardUnreadableTails() != nil {
+		return wire.StatusStorageError
+	}
 	hasDurableChange := false
 	for _, index := range control.Partitions {
 		if p := &r.partitions[index]; p.state != wire.StateActive {
 			hasDurableChange = hasDurableChange || p.state == wire.StateIncomplete || !maps.Equal(p.undecided, undecided[p])
 			p.mutex.Lock()
-			p.state, p.undecided = wire.StateActive, undecided[p]
+			p.state, p.undecided, p.isOnlyUnreadable = wire.StateActive, undecided[p], false
 			p.mutex.Unlock()
 		}
 	}
@@ -144,39 +147,10 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 			p.mutex.Unlock()
 		}
 	}
-	if hasDurableChange && r.saveMetadata(r.Map(), r.Revocations()) != nil {
+	if hasDurableChange && r.saveActivation() != nil {
 		return wire.StatusStorageError
 	}
 	return wire.StatusOK
-}
-
-// discardCorruptValue removes a version whose value is unreadable, so that a repair agent's
-// Store replaces it, and marks its partition incomplete. It reports false, and
-// does nothing, if the index no longer refers to that value or storage has failed.
-func (r *Replica) discardCorruptValue(corrupt recordVersion, cause error) bool {
-	r.controlMutex.Lock()
-	defer r.controlMutex.Unlock()
-	p := r.getPartition(corrupt.record)
-	p.mutex.Lock()
-	isHeld := r.Err() == nil && p.holdsValue(corrupt.record, corrupt.storedVersion)
-	if isHeld {
-		r.bootID.Store(r.options.Random())
-		r.removeCorruptVersion(corrupt, cause)
-	}
-	p.mutex.Unlock()
-	// Compaction may erase the evidence once it is released, so the mark must be durable first.
-	if isHeld && r.saveMetadata(r.Map(), r.Revocations()) == nil {
-		r.log.Release(corrupt.location)
-	}
-	return isHeld
-}
-
-func (r *Replica) removeCorruptVersion(corrupt recordVersion, cause error) {
-	p := r.getPartition(corrupt.record)
-	p.state = wire.StateIncomplete
-	p.removeVersion(corrupt.record, corrupt.storedVersion)
-	r.options.Logger.Error("discarded a corrupt value; its partition is incomplete until it is repaired",
-		"partition", r.Map().GetPartition(corrupt.record), "error", cause)
 }
 
 func (r *Replica) handleStatus(now time.Duration, reply *wire.Reply) wire.Status {

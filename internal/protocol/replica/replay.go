@@ -11,7 +11,17 @@ import (
 // entries, so all partitions share one small map of pending lists until the end.
 func (r *Replica) replayLog() error {
 	pendingLists := map[wire.RecordID][]pendingVersion{}
+	discarded := map[wire.RecordID][]discardedVersion{}
+	for _, discard := range r.discards.final {
+		discarded[discard.Record] = append(discarded[discard.Record], discard)
+	}
 	damage, err := r.log.Replay(func(entry storage.Entry) {
+		if slices.ContainsFunc(discarded[entry.Record], func(discard discardedVersion) bool { return discard.voidsEntry(&entry) }) {
+			if entry.Kind.HasValue() {
+				r.log.Release(entry.Location)
+			}
+			return
+		}
 		if pending := r.replayEntry(entry, pendingLists[entry.Record]); len(pending) > 0 {
 			pendingLists[entry.Record] = pending
 		} else {
@@ -23,6 +33,12 @@ func (r *Replica) replayLog() error {
 	}
 	for record, pending := range pendingLists {
 		r.getPartition(record).setPending(record, pending)
+	}
+	// The log may have lost its end, and the entries that take that place are not void.
+	for index, discard := range r.discards.final {
+		if end := r.log.GetEnd(); end.IsBefore(discard.End) {
+			r.discards.final[index].End = end
+		}
 	}
 	r.verifyIndex(damage)
 	return nil
@@ -86,24 +102,37 @@ func (r *Replica) verifyIndex(damage storage.Damage) {
 	if damage.Loss != nil {
 		r.options.Logger.Error("stored entries are lost; every partition is incomplete until it is repaired", "error", damage.Loss)
 	}
+	if damage.Unreadable != nil {
+		r.discards.hasUnreadableTail = true
+		r.options.Logger.Error("stored entries are unreadable; every partition is incomplete until they are read or it is repaired", "error", damage.Unreadable)
+	}
 	for _, entry := range damage.Values {
 		if p := r.getPartition(entry.Record); p.holdsValue(entry.Record, storedVersion{entry.Version, entry.Location}) {
-			p.state = wire.StateIncomplete
+			p.markUnreadable() // The loop below reads the value again, and tells corruption from a read error.
 		}
 	}
 	var buffer []byte
 	for index := range r.partitions {
 		p := &r.partitions[index]
-		if lacksValue := p.buildSummary(); lacksValue || damage.Loss != nil {
-			p.state = wire.StateIncomplete
+		if lacksValue := p.buildSummary(); lacksValue && damage.Unreadable == nil || damage.Loss != nil {
+			p.markIncomplete()
 		}
-		if p.state != wire.StateIncomplete || p.committed.count == 0 {
+		if damage.Unreadable != nil {
+			p.markUnreadable()
+		}
+		if p.state != wire.StateIncomplete {
 			continue
 		}
+		if p.isOnlyUnreadable && damage.Unreadable == nil {
+			p.state, p.isOnlyUnreadable = wire.StateRecovering, false // unless one of its values fails again
+		}
 		for _, stored := range p.listVersions() {
-			if _, err := r.log.ReadValue(&buffer, stored.location, stored.version); err != nil {
-				r.removeCorruptVersion(stored, err)
-				r.log.Release(stored.location)
+			_, err := r.log.ReadValue(&buffer, stored.location, stored.version)
+			if stored.location.IsZero() && damage.Unreadable != nil {
+				err = damage.Unreadable // The value may be among the unreadable entries.
+			}
+			if err != nil {
+				r.log.Release(r.removeCorruptVersion(stored, err))
 			}
 		}
 	}

@@ -89,6 +89,7 @@ type Replica struct {
 	bootID       atomic.Uint64
 	deletedAt    map[uint32]uint64 // see metadata.DeletedAt
 	markCount    uint64
+	discards     discards
 
 	waiterMutex   sync.Mutex
 	waiters       []waiter

@@ -1,0 +1,218 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/storage/memfs"
+)
+
+// sealSegment fills the head with a live value of another record, so that compaction leaves the segment alone.
+func (f *fixture) sealSegment(recordNumber int) {
+	f.storeAndCommit(newWriteWithValue(recordNumber, 1, bytes.Repeat([]byte{byte(recordNumber)}, 4*f.options.SegmentBytes)))
+	f.maintainUntilIdle()
+}
+
+// runFor maintains the replica, and reopens it after a failure, as a server does.
+func (f *fixture) runFor(duration time.Duration) {
+	for end := f.now + duration; f.now < end; f.now += 100 * time.Millisecond {
+		if f.Maintain(f.now) == nil {
+			continue
+		}
+		_ = f.Close()
+		if reopened, err := f.Reopen(f.options); err == nil {
+			f.Replica = reopened
+		}
+	}
+}
+
+func TestLowerVersionAfterADiscardedOneSurvivesRestarts(t *testing.T) {
+	for _, isCommitApart := range []bool{false, true} {
+		for _, detection := range []string{"read", "read and compaction", "read and restart"} {
+			t.Run(fmt.Sprintf("%s, commit in another segment: %t", detection, isCommitApart), func(t *testing.T) {
+				f, damaged, later := startFixture(t, newOptions(t)), newWrite(0, 4), newWrite(0, 1)
+				f.storeAndCommit(newWrite(0, 3))
+				f.sealSegment(1)
+				f.store(damaged)
+				if isCommitApart {
+					f.sealSegment(2)
+				}
+				f.commit(damaged)
+				f.sealSegment(3)
+				f.corruptValue(damaged)
+				f.sendRead(pki.RoleClient, damaged.record)
+				switch detection {
+				case "read and compaction":
+					f.maintainUntilIdle()
+				case "read and restart":
+					f.reopen()
+				}
+				f.activateAll() // as a recovery that finds no version does
+				f.storeAndCommit(later)
+				for range 2 {
+					f.reopen()
+					f.requireRecord(later.record, later)
+					f.requireAllStates(wire.StateRecovering)
+					f.maintainUntilIdle()
+				}
+			})
+		}
+	}
+}
+
+func TestWriteAfterAPowerLossIsNotTakenForADiscardedVersion(t *testing.T) {
+	f, damaged, other, later := startFixture(t, newOptions(t)), newWrite(0, 4), newWrite(1, 1), newWrite(0, 1)
+	f.storeAndCommit(damaged)
+	f.sealSegment(2)
+	snapshot := f.getFS().Clone()
+	f.storeAndCommit(other) // The commit entry stays buffered.
+	f.corruptValue(damaged)
+	f.sendRead(pki.RoleClient, damaged.record)
+	f.activateAll()
+	for _, lostNames := range [][]string{nil, {"000000000002.segment", "000000000002.index"}} {
+		restarted := f.openCrashedCopy(func(disk *memfs.FS) { copyFiles(snapshot, disk, true, lostNames...) })
+		restarted.storeAndCommit(later)
+		restarted.reopen()
+		restarted.requireRecord(later.record, later)
+	}
+}
+
+func TestDiscardedCopyAheadDoesNotReturnWithTheCurrentEpoch(t *testing.T) {
+	f, dropped, later := openFixture(t, newOptions(t)), newWrite(0, 4), newWrite(0, 1)
+	f.storeAndCommit(dropped) // Compaction gives an older entry the current epoch too.
+	f.call(wire.Request{Kind: wire.KindRemove, Record: dropped.record, Versions: []wire.Version{dropped.version}, Control: &wire.ControlRequest{}})
+	f.activateAll()
+	f.storeAndCommit(later)
+	f.reopen()
+	f.requireRecord(later.record, later)
+}
+
+func TestDiscardedCopyAheadDoesNotReturnBeforeTheActivation(t *testing.T) {
+	f, dropped := openFixture(t, newOptions(t)), newWrite(0, 4)
+	f.storeAndCommit(dropped)
+	f.sendMap(signMap(t, 2, withServer, nil))
+	f.call(wire.Request{Kind: wire.KindRemove, Record: dropped.record, Versions: []wire.Version{dropped.version}, Control: &wire.ControlRequest{}})
+	f.reopen()
+	f.requireRecord(dropped.record, write{})
+}
+
+func TestMissingLastSegmentIsReportedAfterACrashAtEveryStepOfTheStart(t *testing.T) {
+	h := newDiskHistory(t)
+	requireNoError(t, h.Close())
+	h.getFS().ReplaceFile(h.getHeadName(), nil, false)
+	var snapshots []*memfs.FS
+	h.getFS().SetFault(func(memfs.Operation, string) error {
+		snapshots = append(snapshots, h.getFS().Clone())
+		return nil
+	})
+	h.reopen()
+	h.getFS().SetFault(nil)
+	for _, snapshot := range snapshots {
+		options := h.options
+		options.FS = snapshot
+		openFixture(t, options).requireAllStates(wire.StateIncomplete)
+	}
+}
+
+// failReads makes every read of a file whose name contains one of nameParts fail.
+func (f *fixture) failReads(nameParts ...string) {
+	f.getFS().SetFault(func(operation memfs.Operation, name string) error {
+		if operation == memfs.OperationRead && slices.ContainsFunc(nameParts, func(part string) bool { return strings.Contains(name, part) }) {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+func TestTransientReadErrorsLoseNothing(t *testing.T) {
+	for _, nameParts := range [][]string{{".segment"}, {".segment", ".index"}, {".segment", ".index", "MANIFEST"}} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%v, restart: %t", nameParts, restarts), func(t *testing.T) {
+				h := newDiskHistory(t)
+				h.failReads(nameParts...)
+				h.sendRead(pki.RoleClient, h.writes[5].record)
+				h.now += 2 * time.Hour // The scrub visits every value.
+				h.runFor(5 * time.Second)
+				if restarts {
+					_ = h.Close()
+					if restarted, err := Open(h.options); err == nil {
+						h.Replica = restarted
+					}
+					h.runFor(5 * time.Second)
+				}
+				h.getFS().SetFault(nil)
+				h.runFor(2 * time.Second)
+				h.requireAllStates(wire.StateRecovering)
+				requireEqual(t, "lost write count", h.requireNoSilentLoss("read errors", h.writes), 0)
+			})
+		}
+	}
+}
+
+func TestEndOfReadErrorsDoesNotHideACorruptValue(t *testing.T) {
+	for _, isCorruptionFirst := range []bool{false, true} {
+		f, corrupt, unreadable := startFixture(t, newOptions(t)), newWrite(0, 1), newWrite(testPartitionCount, 1)
+		f.storeAndCommit(unreadable)
+		f.sealSegment(1)
+		f.storeAndCommit(corrupt)
+		f.sealSegment(2)
+		f.corruptValue(corrupt)
+		f.failReads(firstSegmentName)
+		order := []write{unreadable, corrupt}
+		if isCorruptionFirst {
+			slices.Reverse(order)
+		}
+		for _, w := range order {
+			f.sendRead(pki.RoleRepair, w.record)
+		}
+		f.runFor(5 * time.Second)
+		f.getFS().SetFault(nil)
+		f.runFor(5 * time.Second)
+		f.requireRecord(unreadable.record, unreadable)
+		requireEqual(t, "state", f.getStates()[0], wire.StateIncomplete)
+	}
+}
+
+func TestOldRemovalIsNotCopiedBehindAnUnreadableValue(t *testing.T) {
+	f, w, filler := startFixture(t, newOptions(t)), newWrite(0, 1), newWrite(3, 1)
+	f.store(w)
+	f.sealSegment(1)
+	f.call(f.markVersion(w))
+	f.storeAndCommit(filler)
+	f.sealSegment(2)
+	f.store(w)
+	f.sealSegment(5)
+	f.failReads("000000000003.segment")
+	f.sendRead(pki.RoleClient, w.record)
+	f.corruptValue(filler) // The segment with the removal is compacted.
+	f.sendRead(pki.RoleClient, filler.record)
+	f.runFor(2 * time.Second)
+	f.getFS().SetFault(nil)
+	f.reopen()
+	f.requireRecord(w.record, write{}, w)
+}
+
+func TestUnreadableVersionDoesNotReturnAfterARecoveryWithoutIt(t *testing.T) {
+	for _, nameParts := range [][]string{{firstSegmentName}, {firstSegmentName, "000000000001.index"}} {
+		f, later := startFixture(t, newOptions(t)), newWrite(0, 1)
+		f.storeAndCommit(newWrite(0, 4))
+		f.store(newWrite(0, 5))
+		f.sealSegment(1)
+		f.failReads(nameParts...)
+		f.sendRead(pki.RoleClient, later.record)
+		f.runFor(5 * time.Second)
+		f.activateAll()
+		f.storeAndCommit(later)
+		f.getFS().SetFault(nil)
+		f.reopen()
+		f.requireRecord(later.record, later)
+		f.requireAllStates(wire.StateRecovering)
+	}
+}
