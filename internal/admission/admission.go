@@ -7,6 +7,7 @@
 package admission
 
 import (
+	"cmp"
 	"encoding/binary"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,8 @@ type isolator struct {
 	usage   usage
 	delay   pressure
 	limiter limiter
+
+	dominantReports, otherReports latestReports
 	// queriesDueAt is when the dominant flows' Queries would end at one in undelayedQueryInterval.
 	queriesDueAt atomic.Int64
 }
@@ -75,15 +78,17 @@ func (c *Controller) Admit(now time.Duration, client uint32, request *wire.Reque
 	}
 	c.shedding.addReport(now, request.QueueingDelay, shedThreshold)
 	var decision Decision
+	received := report{receivedAt: now, queueingDelay: request.QueueingDelay, client: client}
 	isShed := request.QueueingDelay > shedThreshold
 	for _, flow := range [...]struct {
 		*isolator
 		number uint32
 	}{{&c.records, getRecordFlow(request)}, {&c.clients, client}} {
 		if !flow.usage.isDominant(flow.number) {
-			flow.addReport(now, request.QueueingDelay)
+			flow.addReport(received)
 			continue
 		}
+		flow.dominantReports.addReport(received)
 		c.restrainRequest(now, flow.isolator, request.Kind, &decision)
 		isShed = isShed || flow.limiter.isRefusing(now)
 	}
@@ -144,7 +149,20 @@ func (c *Controller) Stats() Stats {
 }
 
 // addReport takes the report of a flow that is not dominant.
-func (i *isolator) addReport(now, queueingDelay time.Duration) {
+//
+// A queue at the server delays all its clients, and one on a client's own link delays only that client. So the report counts
+// only as far as a second client confirms it: one of a dominant flow or, if those have no measurement, any other.
+func (i *isolator) addReport(received report) {
+	if !i.otherReports.addReport(received) {
+		return
+	}
+	now := received.receivedAt
+	confirmedDelay := cmp.Or(
+		i.dominantReports.getOtherClientsDelay(now, received.client),
+		i.otherReports.getOtherClientsDelay(now, received.client),
+		noQueueingDelay,
+	)
+	queueingDelay := min(received.queueingDelay, confirmedDelay)
 	if weight := i.delay.addReport(now, queueingDelay, delayThreshold); weight > 0 {
 		i.limiter.addReport(now, queueingDelay, weight, &i.usage)
 	}

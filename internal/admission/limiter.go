@@ -19,6 +19,8 @@ const (
 	limitLifetime = time.Second
 	// maxBurstTime is how much unused rate a dominant flow may save up.
 	maxBurstTime = 10 * time.Millisecond
+	// A delay that does not fall during ineffectiveLimitTime at the lowest allowance has another cause than the dominant flows.
+	ineffectiveLimitTime = 3 * time.Second
 )
 
 // limiter finds the byte rate of the dominant flows at which the others' queueing delay is refusalThreshold.
@@ -34,28 +36,35 @@ type limiter struct {
 	refusedAt    atomic.Int64
 
 	mutex          sync.Mutex
-	reports        [medianReportCount]time.Duration // a ring
+	reports        [medianReportCount]report // a ring
 	reportCount    uint64
-	queueingDelay  time.Duration
+	queueingDelay  time.Duration // the median report, less unrelatedDelay
 	allowanceBytes float64
 	activeUntil    time.Duration
+
+	// unrelatedDelay is the part of the reports that a limit has failed to remove, such as that of a longer route.
+	unrelatedDelay time.Duration
+	// atLowestAllowance has the time and the median report at which the allowance reached its minimum, or is zero.
+	atLowestAllowance report
 }
 
 // addReport takes a report that stands for the time weight. traffic gives the rate at which a new limit starts.
 func (l *limiter) addReport(now, queueingDelay, weight time.Duration, traffic *usage) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.reports[l.reportCount%medianReportCount] = queueingDelay
-	l.reportCount++
-	sorted := l.reports
-	slices.Sort(sorted[:])
-	delayIncrease := sorted[medianReportCount/2] - l.queueingDelay
+	elapsed := now - l.reports[l.reportCount%medianReportCount].receivedAt
+	median := l.updateMedian(report{receivedAt: now, queueingDelay: queueingDelay})
+	l.updateUnrelatedDelay(now, median)
+	delayIncrease := median - l.unrelatedDelay - l.queueingDelay
 	l.queueingDelay += delayIncrease
 
 	switch {
 	case now < l.activeUntil:
 		headroom := float64(refusalThreshold-l.queueingDelay) / float64(min(refusalThreshold, l.queueingDelay))
 		growthRate := min(max(headroom, minGrowthRate), maxGrowthRate)
+		if growthRate > 0 { // Rare reports must not prolong a limit.
+			weight = max(weight, elapsed)
+		}
 		l.allowanceBytes *= math.Exp(growthRate * float64(weight) / float64(adaptationTime))
 		l.extendBlocking(now, delayIncrease)
 	case l.queueingDelay > refusalThreshold:
@@ -66,6 +75,34 @@ func (l *limiter) addReport(now, queueingDelay, weight time.Duration, traffic *u
 	l.allowanceBytes = max(l.allowanceBytes, bytesPerSample)
 	if l.queueingDelay > refusalThreshold || l.isRefusing(now) {
 		l.activeUntil = now + limitLifetime
+	}
+}
+
+// updateMedian adds a report to the ring. One that is no longer recent counts for at most as much as the new one.
+func (l *limiter) updateMedian(added report) time.Duration {
+	l.reportCount++
+	l.reports[l.reportCount%medianReportCount] = added
+	var delays [medianReportCount]time.Duration
+	for index, earlier := range l.reports {
+		delays[index] = earlier.queueingDelay
+		if !earlier.isRecent(added.receivedAt) {
+			delays[index] = min(earlier.queueingDelay, added.queueingDelay)
+		}
+	}
+	slices.Sort(delays[:])
+	return delays[medianReportCount/2]
+}
+
+// updateUnrelatedDelay takes the median report.
+func (l *limiter) updateUnrelatedDelay(now, median time.Duration) {
+	l.unrelatedDelay = min(l.unrelatedDelay, median)
+	switch start := l.atLowestAllowance; {
+	case now >= l.activeUntil || l.allowanceBytes > bytesPerSample:
+		l.atLowestAllowance = report{}
+	case start == report{} || median < start.queueingDelay-refusalThreshold:
+		l.atLowestAllowance = report{receivedAt: now, queueingDelay: median}
+	case now-start.receivedAt >= ineffectiveLimitTime:
+		l.unrelatedDelay = median
 	}
 }
 

@@ -1,0 +1,23 @@
+package mutation
+
+// These mutations let an overload control outlast its cause.
+func init() {
+	const admission, limiter = "./internal/admission", "internal/admission/limiter.go"
+	addMutations([]Mutation{
+		{
+			Name: "one-clients-report-restrains-others", File: "internal/admission/admission.go", IsBeyondSeeds: true,
+			Test: "TestDelayOnOtherClientsLinksRestrainsNoFlow", TestPackage: admission,
+			Old: "min(received.queueingDelay, confirmedDelay)", New: "max(received.queueingDelay, confirmedDelay)",
+		},
+		{
+			Name: "old-reports-prolong-a-limit", File: limiter, IsBeyondSeeds: true,
+			Test: "TestLimitEndsSoonAlthoughReportsAreRare", TestPackage: admission,
+			Old: "!earlier.isRecent(added.receivedAt)", New: "false",
+		},
+		{
+			Name: "ineffective-limit-lasts", File: limiter, IsBeyondSeeds: true,
+			Test: "TestLimitThatDoesNotShortenTheDelayEnds", TestPackage: admission,
+			Old: "l.unrelatedDelay = median", New: "",
+		},
+	})
+}
