@@ -73,7 +73,6 @@ func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 func (h *handler) route(response http.ResponseWriter, request *http.Request) *problem {
 	client, ok := h.tokens.authenticate(request.Header.Get("Authorization"))
 	if !ok {
-		response.Header().Set("WWW-Authenticate", `Bearer realm="maskstore"`)
 		return problemUnauthorized.withDetail("expected the header Authorization: Bearer TOKEN, with a token from the gateway's token file")
 	}
 	if request.URL.RawQuery != "" || request.URL.ForceQuery {

@@ -27,9 +27,9 @@ type getFunc func(ctx context.Context, key string) (maskstore.Record, error)
 
 // runOperation calls operation, which reads records with get. The size of a value is unknown until it is
 // read, so unless reserve is nil, get refuses a large one. The operation then runs again after reserve.
-func (h *handler) runOperation(reserve func() *problem, operation func(ctx context.Context, get getFunc) error) *problem {
+func (h *handler) runOperation(c *call, reserve func() *problem, operation func(ctx context.Context, get getFunc) error) *problem {
 	if reserve != nil {
-		err := h.runAttempt(func(ctx context.Context) error { return operation(ctx, h.getSmallRecord) })
+		err := h.runAttempt(c, func(ctx context.Context) error { return operation(ctx, h.getSmallRecord) })
 		if !errors.Is(err, coordinator.ErrLargeValue) {
 			return convertError(err)
 		}
@@ -37,12 +37,12 @@ func (h *handler) runOperation(reserve func() *problem, operation func(ctx conte
 			return refusal
 		}
 	}
-	return convertError(h.runAttempt(func(ctx context.Context) error { return operation(ctx, h.store.Get) }))
+	return convertError(h.runAttempt(c, func(ctx context.Context) error { return operation(ctx, h.store.Get) }))
 }
 
 // runAttempt calls attempt as one of maxConcurrentOperations. It does not use the request's context,
 // which also ends when a caller closes only its sending half and still awaits the response.
-func (h *handler) runAttempt(attempt func(context.Context) error) error {
+func (h *handler) runAttempt(c *call, attempt func(context.Context) error) error {
 	if !h.operations.TryAcquire(1) {
 		ctx, cancel := context.WithTimeout(context.Background(), admissionTimeout)
 		defer cancel()
@@ -51,6 +51,10 @@ func (h *handler) runAttempt(attempt func(context.Context) error) error {
 		}
 	}
 	defer h.operations.Release(1)
+	// The caller can delay the body, or the results of a batch, until after the token's revocation.
+	if _, ok := h.tokens.authenticate(c.request.Header.Get("Authorization")); !ok {
+		return problemUnauthorized.withDetail("the token was revoked during the request")
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), h.timeout)
 	defer cancel()
 	return attempt(ctx)
@@ -60,7 +64,7 @@ func (h *handler) runAttempt(attempt func(context.Context) error) error {
 // not even absence, unless the audit entry was written. runOperation describes reserve.
 func (h *handler) readRecord(c *call, key string, reserve func() *problem) (record maskstore.Record, failure *problem) {
 	startedAt := time.Now()
-	failure = h.runOperation(reserve, func(ctx context.Context, get getFunc) (err error) {
+	failure = h.runOperation(c, reserve, func(ctx context.Context, get getFunc) (err error) {
 		record, err = get(ctx, key)
 		return err
 	})

@@ -80,6 +80,9 @@ func convertError(err error) *problem {
 }
 
 func writeProblem(response http.ResponseWriter, p *problem) {
+	if p.Status == http.StatusUnauthorized {
+		response.Header().Set("WWW-Authenticate", `Bearer realm="maskstore"`)
+	}
 	response.Header().Set("Content-Type", "application/problem+json")
 	if p.Status == http.StatusServiceUnavailable {
 		response.Header().Set("Retry-After", "1")

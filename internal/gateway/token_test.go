@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -36,5 +38,31 @@ func TestTokenFile(t *testing.T) {
 	requireClient("Bearer "+first, "")
 	if _, err := loadTokens(path); err == nil {
 		t.Error("an empty file is accepted at start")
+	}
+}
+
+// revokingReader revokes every token when the handler reads the request's body.
+type revokingReader struct {
+	io.Reader
+	tokens *tokenSet
+}
+
+func (r revokingReader) Read(buffer []byte) (int, error) {
+	r.tokens.tokens.Store(&[]token{})
+	return r.Reader.Read(buffer)
+}
+
+func TestTokenRevokedBeforeTheBodyArrivesReadsAndWritesNothing(t *testing.T) {
+	for _, test := range []struct{ method, target, body, contentType string }{
+		{http.MethodPut, recordsPrefix + "key", "[2]", "application/json"},
+		{http.MethodPatch, recordsPrefix + "key", `[{"op":"add","path":"/-","value":2}]`, "application/json-patch+json"},
+		{http.MethodPost, batchReadPath, `{"keys":["key"]}`, "application/json"},
+	} {
+		f := newFixture(t)
+		f.putRecord("key", "[1]")
+		response := f.send(test.method, test.target, revokingReader{strings.NewReader(test.body), f.handler.tokens}, "Content-Type", test.contentType)
+		if body := response.Body.String(); !strings.Contains(body, problemUnauthorized.Code) || string(f.store.records["key"].Value) != "[1]" {
+			t.Errorf("%s returned %d %q and the value is %s, expected a refusal and [1]", test.method, response.Code, body, f.store.records["key"].Value)
+		}
 	}
 }

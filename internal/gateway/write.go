@@ -51,7 +51,7 @@ func (h *handler) executeWrite(c *call, w write) (version maskstore.Version, fai
 		}
 		reserve = nil
 	}
-	failure = h.runOperation(reserve, func(ctx context.Context, get getFunc) (err error) {
+	failure = h.runOperation(c, reserve, func(ctx context.Context, get getFunc) (err error) {
 		switch {
 		case !c.conditions.isEmpty():
 			version, err = h.writeConditionally(ctx, get, c.conditions, w)
