@@ -90,7 +90,7 @@ func (c *Client) updateRecord(ctx context.Context, key string, update updateFunc
 	}
 	return update(ctx, key, func(current records.Record) (envelope.Plaintext, error) {
 		next, err := change(current)
-		next.Writer, next.Provenance = c.credentials.Identity().ID, current.Provenance
+		next.Writer, next.Provenance = c.credentials.Identity().ID, records.InheritProvenance(ctx, current)
 		return next, err
 	})
 }

@@ -36,6 +36,9 @@ const MaxProvenanceBytes = 2048
 // FirstFormatProvenance is the provenance that conditional writes inherit from a value of release 0.1.0.
 const FirstFormatProvenance = "\x00"
 
+// ErasedProvenance replaces the provenance in a conditional write whose author has not seen the replaced value.
+const ErasedProvenance = "\xff"
+
 const (
 	firstFormat   = 1
 	currentFormat = 2

@@ -53,6 +53,11 @@ func parseEntityTags(header http.Header, name string) ([]string, *problem) {
 
 func (c conditions) isEmpty() bool { return c.ifMatch == nil && c.ifNoneMatch == nil }
 
+// namesVersion reports whether the caller has seen the version that satisfies c. If-None-Match: * names absence.
+func (c conditions) namesVersion() bool {
+	return c.ifMatch != nil && c.ifMatch[0] != anyEntityTag || slices.Contains(c.ifNoneMatch, anyEntityTag)
+}
+
 // satisfiesIfMatch uses the strong comparison. current is zero if the record is absent or deleted.
 func (c conditions) satisfiesIfMatch(current maskstore.Version) bool {
 	return c.ifMatch == nil || !current.IsZero() && (c.ifMatch[0] == anyEntityTag || slices.Contains(c.ifMatch, formatETag(current)))

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/jsonpatch"
+	"pickett.example/maskstore/internal/records"
 )
 
 // writeCopyCount is how often the client may hold a value that it writes to a group of
@@ -16,6 +18,14 @@ const writeCopyCount = 11
 type write struct {
 	operation, key string
 	value          []byte
+}
+
+func (w write) overwritesEntries() bool {
+	if w.operation != operationPatch {
+		return true
+	}
+	patch, err := jsonpatch.Parse(w.value)
+	return err == nil && records.OverwritesEntries(patch)
 }
 
 // writeRecord executes w only after an audit entry has recorded the attempt.
@@ -68,6 +78,9 @@ func (h *handler) executeWrite(c *call, w write) (version maskstore.Version, fai
 // writeConditionally replaces exactly the version that satisfied the conditions. After a
 // conflict it evaluates them again, because * or a list may hold for the next version too.
 func (h *handler) writeConditionally(ctx context.Context, get getFunc, required conditions, w write) (version maskstore.Version, err error) {
+	if !required.namesVersion() && w.overwritesEntries() {
+		ctx = records.MarkUnversioned(ctx)
+	}
 	var conflict error
 	var refusedVersion maskstore.Version
 	for {

@@ -74,6 +74,9 @@ func (d batchDocument) Apply(encoded []byte) uint16 {
 	refusal := d.document.Apply(patch)
 	if refusal == 0 {
 		d.document.record.Writer = string(encoded[1:patchOffset])
+		if OverwritesEntries(patch) {
+			d.document.record.Provenance = eraseProvenance(d.document.record.Provenance)
+		}
 	}
 	return uint16(refusal)
 }

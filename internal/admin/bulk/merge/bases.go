@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
+	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -53,8 +54,14 @@ func (m *merger) mayHaveLostMark(intent Intent) bool {
 		return backupTime >= intent.WriteID // the version of a restored value says nothing about its history
 	}
 	slot := intent.Slot
-	return m.Version.Counter > slot.Counter &&
+	isErasedLater := m.isProvenanceErased() && m.Version.Counter == slot.Counter && m.Version.Sequence > slot.Sequence
+	return isErasedLater || m.Version.Counter > slot.Counter &&
 		!m.IsSlotUnused(wire.Version{Counter: slot.Counter, UnixNano: slot.UnixNano, Origin: slot.Origin, Sequence: slot.Sequence})
+}
+
+// isProvenanceErased reports whether a conditional write that named no version has acted as a blind one.
+func (m *merger) isProvenanceErased() bool {
+	return string(m.Record.Provenance) == envelope.ErasedProvenance
 }
 
 // readBasesFromEntries requires a list that no client has edited, whose entries are therefore the bases.
@@ -121,7 +128,8 @@ func (m *merger) hasUnrecordedImport() bool {
 	}
 	// A blind write leaves no trace of release 0.1.0, but it suggests a deletion if it leaves no entry.
 	hasOnlyConditionalWrites := m.Version.Counter == 1 && m.Version.Sequence > 0 && m.Version.UnixNano == 0 && m.provenance.DefaultWriteID == 0
-	mayBeLegacy := m.provenance.IsLegacyEdit || len(m.bundle.Entries) == 0 && !hasOnlyConditionalWrites
+	mayBeLegacy := m.provenance.IsLegacyEdit ||
+		len(m.bundle.Entries) == 0 && (!hasOnlyConditionalWrites || m.isProvenanceErased())
 	if !mayBeLegacy || m.reflectsImport(m.Name, m.Ledger) {
 		return false
 	}

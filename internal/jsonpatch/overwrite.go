@@ -1,0 +1,11 @@
+package jsonpatch
+
+// OverwritesUntested reports whether p sets or removes the whole value at pointer without a test of that value before.
+func (p Patch) OverwritesUntested(pointer string) bool {
+	for _, next := range p {
+		if isWithin(pointer, *next.Path) {
+			return next.Op != "test"
+		}
+	}
+	return false
+}
