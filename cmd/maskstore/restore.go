@@ -100,6 +100,7 @@ func runRestore(command *cobra.Command, source *bulk.Backup, flags bulkFlags, op
 		IsDryRun    bool              `json:"dryRun"`
 		Differences []bulk.Difference `json:"differences,omitempty"`
 	}{BackupSummary: source.Summary, IsDryRun: options.IsDryRun}
+	var historyErr error // follows the report
 	err = flags.runWithConflictsFile(func(addLine func(any) error) (err error) {
 		options.OnDifference = func(difference bulk.Difference) error {
 			// Without a selection, absent records are only counted: in a new cluster that is all of them.
@@ -112,13 +113,16 @@ func runRestore(command *cobra.Command, source *bulk.Backup, flags bulkFlags, op
 			return addLine(difference)
 		}
 		report.Counts, err = cluster.Restore(command.Context(), source, options)
+		if errors.Is(err, bulk.ErrUnknownHistory) {
+			historyErr, err = err, nil
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	slices.SortFunc(report.Differences, func(a, b bulk.Difference) int { return cmp.Compare(a.Key, b.Key) })
-	return printReport(command, report, func() error {
+	return errors.Join(historyErr, printReport(command, report, func() error {
 		output := command.OutOrStdout()
 		printBackupSummary(output, "verified", source.Summary)
 		for _, difference := range report.Differences {
@@ -136,5 +140,5 @@ func runRestore(command *cobra.Command, source *bulk.Backup, flags bulkFlags, op
 			fmt.Fprintln(output, "dry run: nothing was written")
 		}
 		return nil
-	})
+	}))
 }

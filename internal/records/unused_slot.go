@@ -13,3 +13,10 @@ func (s *Store) IsSlotUnused(ctx context.Context, key string, slot wire.Version)
 	defer cancel()
 	return conditional.IsSlotUnused(env, s.keyring.GetRecordID(key), slot)
 }
+
+// IsSlotPromised reports whether a conditional write may have proposed a value for slot. See conditional.IsSlotPromised.
+func (s *Store) IsSlotPromised(ctx context.Context, key string, slot wire.Version) (bool, error) {
+	env, cancel := s.newEnvironment(ctx)
+	defer cancel()
+	return conditional.IsSlotPromised(env, s.keyring.GetRecordID(key), slot)
+}

@@ -20,6 +20,7 @@ type recordStore interface {
 	Replace(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error)
 	Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error)
 	IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error)
+	IsSlotPromised(ctx context.Context, key string, slot wire.Version) (bool, error)
 	Close() error
 }
 
@@ -30,6 +31,7 @@ type Cluster struct {
 	store       *cluster.Store
 	keyring     *envelope.Keyring
 	identity    pki.Identity
+	clusterID   string
 	// scanRecords is visitRecords, or nil if the identity may not list records.
 	scanRecords func(context.Context, Options, func(envelope.Plaintext) error) error
 }
@@ -40,7 +42,7 @@ func NewCluster(store *cluster.Store, keyring *envelope.Keyring, identity pki.Id
 	for _, c := range coordinators {
 		pool = append(pool, records.NewStore(c, keyring))
 	}
-	c := &Cluster{records: pool, coordinator: coordinators[0], store: store, keyring: keyring, identity: identity}
+	c := &Cluster{records: pool, coordinator: coordinators[0], store: store, keyring: keyring, identity: identity, clusterID: store.Map().ClusterID}
 	if identity.Role == pki.RoleAdmin {
 		c.scanRecords = c.visitRecords
 	}

@@ -43,11 +43,15 @@ type ExportResult struct {
 // A record that cannot be read is omitted, and both the result and the backup list it.
 func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options) (ExportResult, error) {
 	var result ExportResult
-	result.Header = backup.Header{ClusterID: c.coordinator.Map().ClusterID, StartedAt: time.Now().UTC()}
+	startedAt := time.Now().UTC()
 	if c.identity.Role != pki.RoleAdmin {
 		return result, fmt.Errorf("the certificate's role is %s, and only %s may list records; use admin.toml", c.identity.Role, pki.RoleAdmin)
 	}
-	writer, err := backup.NewWriter(output, c.keyring, result.Header)
+	// A coordinator that has just started learns the current map only from these reads.
+	sourceVersions := c.readSourceVersions(ctx, options)
+	clusterMap := c.coordinator.Map()
+	result.Header = backup.Header{ClusterID: clusterMap.ClusterID, StartedAt: startedAt, Epoch: clusterMap.Epoch}
+	writer, err := backup.NewWriter(output, c.keyring, clusterMap.ValueKeyID, result.Header)
 	if err != nil {
 		return result, err
 	}
@@ -82,7 +86,47 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options)
 		return result, err
 	}
 	slices.Sort(result.OmittedRecordIDs)
-	return result, writer.Finish()
+	return result, c.finishBackup(ctx, options, writer, sourceVersions)
+}
+
+// readSourceVersions returns, by source, the version of each state that is readable and has no unfinished command.
+func (c *Cluster) readSourceVersions(ctx context.Context, options Options) map[string]wire.Version {
+	ctx, cancel := context.WithTimeout(ctx, options.getTimeout())
+	defer cancel()
+	versions := map[string]wire.Version{}
+	store := &stateStore{Cluster: c, options: options}
+	sources, _ := store.readSources(ctx, "") // the export reports an unreadable record when it reaches it
+	for _, source := range sources {
+		record, readErr := c.records.Read(ctx, formatSourceKey(source.Name))
+		state, _, err := decodeState[sourceState](record.Plaintext)
+		if readErr == nil && err == nil && !state.IsUnfinished {
+			versions[source.Name] = record.Version
+		}
+	}
+	return versions
+}
+
+// finishBackup ends the backup with the sources that still have their initialVersions. Every import
+// first writes its source's state, so the backup's ledgers of these sources agree with its lists.
+func (c *Cluster) finishBackup(ctx context.Context, options Options, writer *backup.Writer, initialVersions map[string]wire.Version) error {
+	for source, version := range c.readSourceVersions(ctx, options) {
+		if version != initialVersions[source] {
+			continue
+		}
+		if err := writer.WriteIdleSource(source); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(context.Cause(ctx), writer.Finish())
+}
+
+func newBackupRecord(record records.Record) backup.Record {
+	return backup.Record{Plaintext: getPlaintext(record), Slot: getSlot(record.Version)}
+}
+
+// getSlot returns version in the form of backup.Record.Slot.
+func getSlot(version wire.Version) wire.Version {
+	return wire.Version{Counter: version.Counter, UnixNano: version.UnixNano, Origin: version.GetOrigin(), Sequence: version.Sequence}
 }
 
 // readRegisters returns the record among ids, of which the others are its auxiliary registers. Each
@@ -98,7 +142,7 @@ func (c *Cluster) readRegisters(ctx context.Context, ids []wire.RecordID, timeou
 		cancel()
 		if err == nil && (record.Exists() || record.Key != "") {
 			if c.keyring.GetRecordID(record.Key) == id {
-				return backup.Record{Plaintext: getPlaintext(record), Counter: record.Version.Counter, UnixNano: record.Version.UnixNano}, nil
+				return newBackupRecord(record), nil
 			}
 			err = fmt.Errorf("%w: it was written under another key", records.ErrUndecryptable)
 		}

@@ -124,6 +124,7 @@ func (r *importRun) executeRun(ctx context.Context, current run) error {
 	return r.finishCommand(ctx, func(state *sourceState) {
 		run := state.findRun(r.source.RunNumber)
 		run.DependsOnOrder = run.ResolvesOrder || r.hasUnordered || r.result.OutdatedCount > 0
+		state.removeProblems(isRestoredLists) // planImport has added every list
 		state.removeProblems(func(problem sourceProblem) bool {
 			isFinished := current.finishesImport(problem, types)
 			if isFinished && problem.RunNumber != run.Number {
@@ -149,8 +150,9 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 	for conflict := range r.options.Resolutions {
 		next.ResolvesOrder = next.ResolvesOrder || conflict.Reason == merge.ReasonUnknownOrder
 	}
+	hasRestoredLists := slices.ContainsFunc(r.state.Problems, isRestoredLists)
 	err = r.scanLedgers(ctx, func(key string, ledger merge.Ledger) error {
-		if err := r.plan.AddLedger(key, ledger); err != nil || !ledger.NeedsVisit() {
+		if err := r.plan.AddLedger(key, ledger); err != nil || !ledger.NeedsVisit() && !hasRestoredLists {
 			return err
 		}
 		return r.plan.AddVisit(key)

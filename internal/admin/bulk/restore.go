@@ -1,8 +1,6 @@
 package bulk
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,20 +13,18 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/progress"
-	"pickett.example/maskstore/internal/protocol/conditional"
-	"pickett.example/maskstore/internal/protocol/register"
-	"pickett.example/maskstore/internal/records"
 )
 
 // Backup is a backup file that has been verified from start to end.
 type Backup struct {
 	Summary BackupSummary
 
-	file    *os.File
-	keyring *envelope.Keyring
+	file         *os.File
+	keyring      *envelope.Keyring
+	sourceStates map[string]backup.Record // by source
+	idleSources  []string                 // see backup.Reader
 }
 
 // OpenBackup verifies the backup at path with the secrets of the cluster that wrote it.
@@ -40,42 +36,46 @@ func OpenBackup(ctx context.Context, path string, keyring *envelope.Keyring, pro
 	}
 	bar := progress.NewBar(progressOutput, "verifying", -1, "records")
 	defer bar.Exit() //nolint:errcheck // a progress bar's output is optional
-	b := &Backup{file: file, keyring: keyring}
-	b.Summary.Header, err = b.visitRecords(func(record backup.Record) error {
+	b := &Backup{file: file, keyring: keyring, sourceStates: map[string]backup.Record{}}
+	reader, err := b.visitRecords(func(record backup.Record) error {
 		b.Summary.addRecord(record)
+		if source, path := parseStateKey(record.Key); path == sourceStatePath {
+			b.sourceStates[source] = record
+		}
 		_ = bar.Add(1)
 		return ctx.Err()
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), b.Close())
 	}
+	b.Summary.Header, b.idleSources = reader.Header, reader.IdleSources
 	return b, nil
 }
 
 // Close closes the file.
 func (b *Backup) Close() error { return b.file.Close() }
 
-func (b *Backup) visitRecords(visit func(backup.Record) error) (backup.Header, error) {
+func (b *Backup) visitRecords(visit func(backup.Record) error) (*backup.Reader, error) {
 	if _, err := b.file.Seek(0, io.SeekStart); err != nil {
-		return backup.Header{}, err
+		return nil, err
 	}
 	reader, err := backup.NewReader(b.file, b.keyring)
 	if err != nil {
-		return backup.Header{}, err
+		return nil, err
 	}
 	for {
 		record, err := reader.ReadRecord()
 		if errors.Is(err, io.EOF) {
-			return reader.Header, nil
+			return reader, nil
 		}
-		if reader.IsFirstFormat {
-			record.Plaintext = merge.GetLegacyProvenance(record.Counter, record.UnixNano).AttachTo(record.Plaintext)
+		if reader.FormatVersion == 1 {
+			record.Plaintext = merge.GetLegacyProvenance(record.Slot.Counter, record.Slot.UnixNano).AttachTo(record.Plaintext)
 		}
 		if err == nil {
 			err = visit(record)
 		}
 		if err != nil {
-			return reader.Header, err
+			return nil, err
 		}
 	}
 }
@@ -94,22 +94,32 @@ type RestoreOptions struct {
 // Difference is a record whose value in the cluster is not the backup's.
 type Difference struct {
 	Key string `json:"key"`
-	// Reason is the origin of the cluster's value: absent, edited, imported, restored or undecryptable.
+	// Reason is the origin of the cluster's value: absent, edited, imported, restored, unknown-history or
+	// undecryptable. In a dry run, pending means an identical value that an interrupted write may replace.
 	Reason     string `json:"reason"`
 	Writer     string `json:"writer,omitempty"` // of the cluster's value
 	IsDeleted  bool   `json:"deleted,omitempty"`
 	IsReplaced bool   `json:"replaced"`
 }
 
-// ReasonAbsent is the Reason of a record that was never written in the cluster.
-const ReasonAbsent = "absent"
+// Values of Difference.Reason.
+const (
+	ReasonAbsent         = "absent"          // the record was never written in the cluster
+	ReasonUnknownHistory = "unknown-history" // see ErrUnknownHistory
+)
 
-// getSelector returns a function that reports whether a key matches o.Keys or o.Prefixes.
+// ErrUnknownHistory means that a restore has finished, except for records that may hold either an edit or an older backup's value.
+var ErrUnknownHistory = errors.New("release 0.2.0 restored them from an older backup, and a client may have changed them and changed them back; " +
+	"--dry-run lists them as unknown-history, and --overwrite replaces them")
+
+func (o RestoreOptions) hasSelection() bool { return len(o.Keys)+len(o.Prefixes) > 0 }
+
+// getSelector returns a function that reports whether o selects a key.
 func (o RestoreOptions) getSelector() func(key string) bool {
 	keys := slices.Sorted(slices.Values(o.Keys))
 	return func(key string) bool {
 		_, isListed := slices.BinarySearch(keys, key)
-		return isListed || slices.ContainsFunc(o.Prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+		return !o.hasSelection() || isListed || slices.ContainsFunc(o.Prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 	}
 }
 
@@ -137,8 +147,8 @@ func (b *Backup) checkSelection(ctx context.Context, options RestoreOptions) err
 // Restore writes the values and tombstones of source under this cluster's secrets.
 // After an error the Counts cover the records that finished.
 func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOptions) (Counts, error) {
-	hasSelection, isSelected, recordCount := len(options.Keys)+len(options.Prefixes) > 0, options.getSelector(), source.Summary.RecordCount
-	if hasSelection {
+	isSelected, recordCount := options.getSelector(), source.Summary.RecordCount
+	if options.hasSelection() {
 		if err := source.checkSelection(ctx, options); err != nil {
 			return Counts{}, err
 		}
@@ -146,37 +156,55 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 	}
 	bar := progress.NewBar(options.Progress, "restoring", recordCount, "records")
 	defer bar.Exit()     //nolint:errcheck // a progress bar's output is optional
-	var mutex sync.Mutex // guards counts and the calls of options.OnDifference
+	var mutex sync.Mutex // guards the counts and the calls of options.OnDifference
 	var counts Counts
-	backupTime := source.Summary.StartedAt.UnixMicro()
-	states := newStateRestorer(c, options)
-	restoreAndCount := func(ctx context.Context, record envelope.Plaintext) error {
-		restore := c.restoreRecord
-		if plan.IsStateKey(record.Key) {
-			restore = states.restoreRecord
-		}
-		difference, err := restore(ctx, record, backupTime, options.Overwrite, options.IsDryRun)
-		if err != nil || plan.IsStateKey(record.Key) && !hasSelection {
-			return err
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		counts.addOutcome(difference.getOutcome())
-		_ = bar.Add(1)
-		if options.OnDifference == nil || difference.getOutcome() == OutcomeIdentical {
-			return nil
-		}
-		return options.OnDifference(difference)
-	}
-	err := runTasks(ctx, options.Options, func(ctx context.Context, submit submitFunc) error {
-		_, err := source.visitRecords(func(record backup.Record) error {
-			if record.IsOmitted || hasSelection && !isSelected(record.Key) {
-				return ctx.Err()
+	unknownCount := 0
+	restorer := newStateRestorer(c, source, options)
+	newTask := func(record backup.Record) task {
+		return task{len(record.Value), func(ctx context.Context) error {
+			difference, err := restorer.restoreRecord(ctx, record)
+			if err != nil || plan.IsStateKey(record.Key) && !options.hasSelection() {
+				return err
 			}
-			return submit(task{len(record.Value), func(ctx context.Context) error { return restoreAndCount(ctx, record.Plaintext) }})
-		})
+			mutex.Lock()
+			defer mutex.Unlock()
+			counts.addOutcome(difference.getOutcome())
+			if difference.Reason == ReasonUnknownHistory && !difference.IsReplaced {
+				unknownCount++
+			}
+			_ = bar.Add(1)
+			if options.OnDifference == nil || difference.getOutcome() == OutcomeIdentical {
+				return nil
+			}
+			return options.OnDifference(difference)
+		}}
+	}
+	// The sources' states come first, because they hold the conflicts that the other writes cause.
+	err := runTasks(ctx, options.Options, func(_ context.Context, submit submitFunc) (err error) {
+		for _, record := range source.sourceStates {
+			if err == nil && isSelected(record.Key) {
+				err = submit(newTask(record))
+			}
+		}
 		return err
 	})
+	if err == nil {
+		err = runTasks(ctx, options.Options, func(ctx context.Context, submit submitFunc) error {
+			_, err := source.visitRecords(func(record backup.Record) error {
+				if _, path := parseStateKey(record.Key); record.IsOmitted || path == sourceStatePath || !isSelected(record.Key) {
+					return ctx.Err()
+				}
+				return submit(newTask(record))
+			})
+			return err
+		})
+	}
+	if err == nil {
+		err = restorer.finishRestore(ctx)
+	}
+	if err == nil && unknownCount > 0 {
+		return counts, fmt.Errorf("%d records keep their values: %w", unknownCount, ErrUnknownHistory)
+	}
 	return counts, counts.describeInterruption(err)
 }
 
@@ -188,42 +216,4 @@ func (d Difference) getOutcome() Outcome {
 		return outcome
 	}
 	return OutcomeEdited
-}
-
-// restoreRecord replaces exactly the version that it compared with record.
-func (c *Cluster) restoreRecord(ctx context.Context, record envelope.Plaintext, backupTime int64, overwrite, isDryRun bool) (Difference, error) {
-	provenance := merge.DecodeProvenance(record)
-	provenance.BackupTime, provenance.DefaultWriteID = backupTime, cmp.Or(provenance.DefaultWriteID, backupTime)
-	for {
-		current, err := c.records.Read(ctx, record.Key)
-		difference := compareRecords(current, record, provenance.Origin, overwrite)
-		if errors.Is(err, records.ErrUndecryptable) && (overwrite || isDryRun) {
-			difference, err = Difference{Key: record.Key, Reason: "undecryptable", IsReplaced: overwrite}, nil
-		}
-		if err == nil && difference.IsReplaced && !isDryRun {
-			_, err = c.records.Replace(ctx, current.Version, provenance.AttachToSuccessor(record, current.Version))
-		}
-		// A write with an unknown outcome can only replace that version, so comparing again is safe.
-		isTemporary := errors.Is(err, register.ErrOutcomeUnknown) || errors.Is(err, register.ErrUnavailable)
-		if !errors.Is(err, conditional.ErrConflict) && (!isTemporary || !clock.Sleep(ctx, retryDelay)) {
-			return difference, describeRecordError(record.Key, err)
-		}
-	}
-}
-
-// compareRecords applies the order of precedence: imports, then restored edits by the time of their backup, then edits.
-func compareRecords(current records.Record, restored envelope.Plaintext, restoredOrigin merge.Origin, overwrite bool) Difference {
-	difference := Difference{Key: restored.Key, Reason: string(OutcomeEdited), Writer: current.Writer, IsDeleted: current.Deleted, IsReplaced: overwrite}
-	switch origin := merge.DecodeProvenance(getPlaintext(current)).Origin; {
-	case current.Version.IsZero():
-		difference.Reason, difference.IsReplaced = ReasonAbsent, true
-	case current.Deleted == restored.Deleted && bytes.Equal(current.Value, restored.Value):
-		difference.Reason, difference.IsReplaced = string(OutcomeIdentical), false
-	case origin.BackupTime != 0 && origin.BackupTime < restoredOrigin.BackupTime:
-		difference.Reason, difference.IsReplaced = "restored", true
-	case origin.IsImported:
-		difference.Reason = string(OutcomeImported)
-		difference.IsReplaced = overwrite || origin.BackupTime == 0 && !restoredOrigin.IsImported
-	}
-	return difference
 }

@@ -3,74 +3,111 @@ package bulk
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
 
+	"pickett.example/maskstore/internal/admin/bulk/backup"
+	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/records"
 )
 
-// stateRestorer restores import's own records. A ledger also covers the imports since the backup, and without
-// them a source cannot remove what they added. So overwriting one needs a cause, and opens a conflict of its source.
+// ReasonRestoredLists means that a restore may have returned lists of the source to a state before its last imports.
+const ReasonRestoredLists merge.Reason = "restored-lists"
+
+func isRestoredLists(problem sourceProblem) bool { return problem.Reason == ReasonRestoredLists }
+
+// sourceStatePath is the path that parseStateKey returns for the key of a sourceState.
+const sourceStatePath = "state"
+
+// parseStateKey returns the source that key belongs to, and the rest of key. path is empty if there is no such source.
+func parseStateKey(key string) (source, path string) {
+	if rest, isStateKey := strings.CutPrefix(key, plan.StatePrefix); isStateKey {
+		source, path, _ = strings.Cut(rest, "/")
+	}
+	return source, path
+}
+
+// stateRestorer opens a conflict of a source before each write that may make its ledger disagree with the lists.
+// Only a copied source loses the conflict again: one whose ledger and lists all come from a consistent backup.
 type stateRestorer struct {
-	store      *stateStore
-	selections []string // the keys and prefixes
+	restorer recordRestorer
+	store    *stateStore
+	source   *Backup
+	options  RestoreOptions
 
 	mutex     sync.Mutex
-	isFlagged map[string]bool // by source
+	isCopied  map[string]bool // by source
+	isFlagged map[restoredPart]bool
 }
 
-func newStateRestorer(c *Cluster, options RestoreOptions) *stateRestorer {
-	return &stateRestorer{
-		store: &stateStore{Cluster: c, options: options.Options}, isFlagged: map[string]bool{},
-		selections: slices.Concat(options.Keys, options.Prefixes),
+// restoredPart is a set of records whose writes cause the same conflicts.
+type restoredPart struct {
+	source     string // of a ledger; empty for the lists
+	isOutdated bool   // of the lists; see comparison
+}
+
+func newStateRestorer(c *Cluster, source *Backup, options RestoreOptions) *stateRestorer {
+	s := &stateRestorer{
+		store: &stateStore{Cluster: c, options: options.Options, isDryRun: options.IsDryRun}, source: source, options: options,
+		isCopied: map[string]bool{}, isFlagged: map[restoredPart]bool{},
 	}
+	s.restorer = recordRestorer{Cluster: c, header: source.Summary.Header, isDryRun: options.IsDryRun, prepareWrite: s.prepareWrite}
+	return s
 }
 
-// restoreRecord is Cluster.restoreRecord. It overwrites only a damaged record, or one whose source the selection names.
-func (s *stateRestorer) restoreRecord(
-	ctx context.Context, record envelope.Plaintext, backupTime int64, overwrite, isDryRun bool,
-) (Difference, error) {
-	source, path, hasSource := strings.Cut(strings.TrimPrefix(record.Key, plan.StatePrefix), "/")
-	if overwrite {
-		isNamed := slices.ContainsFunc(s.selections, func(selection string) bool {
+// restoreRecord overwrites one of import's own records only if it is damaged, or if the selection names its source.
+// A ledger also covers the imports since the backup, and without them a source cannot remove what they added.
+func (s *stateRestorer) restoreRecord(ctx context.Context, record backup.Record) (Difference, error) {
+	source, path := parseStateKey(record.Key)
+	overwrite := s.options.Overwrite
+	if overwrite && plan.IsStateKey(record.Key) {
+		isNamed := slices.ContainsFunc(slices.Concat(s.options.Keys, s.options.Prefixes), func(selection string) bool {
 			return selection == record.Key || strings.HasPrefix(selection, plan.StatePrefix+source+"/")
 		})
-		isDamaged, err := s.checkDamage(ctx, record.Key, path)
+		_, isDamaged, err := s.readStateRecord(ctx, record.Key)
 		if err != nil {
 			return Difference{}, err
 		}
 		overwrite = isNamed || isDamaged
 	}
-	if !overwrite || isDryRun || !hasSource {
-		return s.store.restoreRecord(ctx, record, backupTime, overwrite, isDryRun)
-	}
-	difference, err := s.store.restoreRecord(ctx, record, backupTime, true, true)
-	if err != nil || !difference.IsReplaced {
+	difference, err := s.restorer.restoreRecord(ctx, record, overwrite)
+	if err != nil || path != sourceStatePath || s.options.hasSelection() || s.restorer.isOwnBackup() {
 		return difference, err
 	}
-	if record, err = s.addConflict(ctx, source, record); err != nil {
-		return difference, err
+	current, _, err := s.readStateRecord(ctx, record.Key)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isFromBackup(current) {
+		s.isCopied[source] = true
 	}
-	return s.store.restoreRecord(ctx, record, backupTime, true, false)
+	return difference, err
 }
 
-// checkDamage reports whether import can no longer read the record. path is its key within its source.
-func (s *stateRestorer) checkDamage(ctx context.Context, key, path string) (bool, error) {
-	current, err := s.store.records.Read(ctx, key)
-	switch {
+// isFromBackup reports whether state was restored from this backup, and no import has written it since.
+func (s *stateRestorer) isFromBackup(state records.Record) bool {
+	return merge.DecodeProvenance(getPlaintext(state)).BackupTime == s.source.Summary.StartedAt.UnixMicro()
+}
+
+// readStateRecord returns one of import's own records, and whether import can no longer read it.
+func (s *stateRestorer) readStateRecord(ctx context.Context, key string) (current records.Record, isDamaged bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, s.options.getTimeout())
+	defer cancel()
+	current, err = s.store.records.Read(ctx, key)
+	switch _, path := parseStateKey(key); {
 	case errors.Is(err, records.ErrUndecryptable):
-		return true, nil
+		return current, true, nil
 	case err != nil:
-		return false, describeRecordError(key, err)
+		return current, false, describeRecordError(key, err)
 	case strings.HasPrefix(path, "undo/"), strings.HasPrefix(path, "unlisted/"):
-		return false, nil // import replaces the first, and reports a conflict for the second
+		return current, false, nil // import replaces the first, and reports a conflict for the second
 	case key == registryKey:
-		return current.Deleted || !isDecodable[registry](current.Plaintext), nil
+		return current, current.Deleted || !isDecodable[registry](current.Plaintext), nil
 	}
-	return current.Deleted || !isDecodable[struct{ RunID int64 }](current.Plaintext), nil
+	return current, current.Deleted || !isDecodable[struct{ RunID int64 }](current.Plaintext), nil
 }
 
 func isDecodable[T any](record envelope.Plaintext) bool {
@@ -78,37 +115,145 @@ func isDecodable[T any](record envelope.Plaintext) bool {
 	return err == nil
 }
 
-// addConflict stores the conflict of record's source, before record is restored so that an interruption cannot
-// lose it. If record is the source's state, it returns record with the conflict instead.
-func (s *stateRestorer) addConflict(
-	ctx context.Context,
-	source string,
-	record envelope.Plaintext,
-) (envelope.Plaintext, error) {
-	stateKey, problem := formatSourceKey(source), sourceProblem{Reason: ReasonRestoredLedger}
-	if record.Key == stateKey {
-		state, _, err := decodeState[sourceState](record)
-		for shard := range plan.ShardCount {
-			state.Shards.AddShard(shard) // those that the backup lacks keep their rows
+// prepareWrite stores the conflicts that record causes before record itself, so that an interruption cannot
+// lose them. If record is a source's state, it returns its value with the conflict instead.
+func (s *stateRestorer) prepareWrite(ctx context.Context, record envelope.Plaintext, result comparison) ([]byte, error) {
+	source, path := parseStateKey(record.Key)
+	switch {
+	case path == sourceStatePath && (record.Deleted || !isDecodable[sourceState](record)):
+	case path == sourceStatePath:
+		state, _, _ := decodeState[sourceState](record)
+		state.addProblem(sourceProblem{Reason: ReasonRestoredLedger}) // until finishRestore
+		if s.options.hasSelection() || s.restorer.isOwnBackup() || !result.isOutdated || !s.isConsistent(source) {
+			state.addRestoreProblem(ReasonRestoredLedger)
 		}
-		state.addProblem(problem)
-		if err == nil {
-			record.Value, err = encodeState(&state)
-		}
-		return record, describeRecordError(stateKey, err)
+		return encodeState(&state)
+	case !result.IsReplaced:
+	case path != "":
+		return record.Value, s.flagPartOnce(ctx, restoredPart{source: source})
+	case strings.HasPrefix(record.Key, "Patient/"):
+		return record.Value, s.flagPartOnce(ctx, restoredPart{isOutdated: result.isOutdated})
 	}
+	return record.Value, nil
+}
+
+// isConsistent reports whether the backup's ledger of source is known to agree with the backup's lists.
+func (s *stateRestorer) isConsistent(source string) bool {
+	return slices.Contains(s.source.idleSources, source) && len(s.source.Summary.OmittedRecordIDs) == 0
+}
+
+// addRestoreProblem also supersedes the source's running command, which would close the problem after an incomplete check.
+func (s *sourceState) addRestoreProblem(reason merge.Reason) {
+	s.RunID++
+	s.addProblem(sourceProblem{Reason: reason})
+	if reason == ReasonRestoredLedger {
+		for shard := range plan.ShardCount {
+			s.Shards.AddShard(shard) // the state may be older than some shards
+		}
+	}
+}
+
+func (s *stateRestorer) flagPartOnce(ctx context.Context, part restoredPart) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isFlagged[source] {
-		return record, nil
+	if s.isFlagged[part] {
+		return nil
 	}
-	isDamaged, err := s.checkDamage(ctx, stateKey, "state")
-	if err == nil && !isDamaged { // a damaged state gets the conflict when it is restored
-		err = updateState(ctx, s.store, stateKey, func(state *sourceState) error {
-			state.addProblem(problem)
+	if err := s.flagPart(ctx, part); err != nil {
+		return err
+	}
+	s.isFlagged[part] = true
+	return nil
+}
+
+// flagPart opens the conflicts that a write of part causes.
+func (s *stateRestorer) flagPart(ctx context.Context, part restoredPart) (err error) {
+	sources := []string{part.source}
+	if part.source == "" {
+		sources, err = s.listSources(ctx)
+	}
+	for _, source := range sources {
+		if err != nil || s.isCopied[source] {
+			continue
+		}
+		err = s.updateSource(ctx, source, func(current records.Record, state *sourceState, saved sourceState) error {
+			switch {
+			case part.source == "" && current.Version.IsZero():
+				return errUnchanged
+			case part.source != "" || state.RunID < saved.RunID:
+				state.addRestoreProblem(ReasonRestoredLedger)
+			case state.RunID > saved.RunID || part.isOutdated || !s.isConsistent(source):
+				state.addRestoreProblem(ReasonRestoredLists)
+			default:
+				return errUnchanged // the source has had no import since the backup
+			}
 			return nil
 		})
 	}
-	s.isFlagged[source] = err == nil
-	return record, err
+	return err
+}
+
+// listSources returns the sources of the cluster and of the backup.
+func (s *stateRestorer) listSources(ctx context.Context) ([]string, error) {
+	record, _, err := s.readStateRecord(ctx, registryKey)
+	registered, _, _ := decodeState[registry](record.Plaintext) // a damaged registry names no source
+	sources := slices.Collect(maps.Keys(s.source.sourceStates))
+	for _, source := range registered.Sources {
+		sources = append(sources, source.Name)
+	}
+	slices.Sort(sources)
+	return slices.Compact(sources), err
+}
+
+// finishRestore opens the conflicts again that an import has closed meanwhile, and closes those of the copied sources.
+func (s *stateRestorer) finishRestore(ctx context.Context) error {
+	for part := range s.isFlagged {
+		if err := s.flagPart(ctx, part); err != nil {
+			return err
+		}
+	}
+	for source := range s.isCopied {
+		err := s.updateSource(ctx, source, func(current records.Record, state *sourceState, saved sourceState) error {
+			switch {
+			case !s.isFromBackup(current):
+				state.addRestoreProblem(ReasonRestoredLedger)
+			case state.RunID == saved.RunID && len(state.Problems) > len(saved.Problems):
+				state.Problems = saved.Problems // addRestoreProblem has not run
+			default:
+				return errUnchanged
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// updateSource applies change to the state of source, which a newer backup can then still replace. saved is
+// the backup's state. It skips a damaged state, which gets its conflict when it is restored.
+func (s *stateRestorer) updateSource(
+	ctx context.Context, source string, change func(current records.Record, state *sourceState, saved sourceState) error,
+) error {
+	key := formatSourceKey(source)
+	if _, isDamaged, err := s.readStateRecord(ctx, key); err != nil || isDamaged {
+		return err
+	}
+	saved, _, _ := decodeState[sourceState](s.source.sourceStates[source].Plaintext) // a damaged one counts as absent
+	return s.store.updateRecord(ctx, key, func(current records.Record) (envelope.Plaintext, error) {
+		state, _, err := decodeState[sourceState](current.Plaintext)
+		if err == nil {
+			err = change(current, &state, saved)
+		}
+		if err != nil {
+			return envelope.Plaintext{}, err
+		}
+		value, err := encodeState(&state)
+		if current.Version.IsZero() {
+			oldest := merge.Provenance{Origin: merge.Origin{BackupTime: 1}}
+			return oldest.AttachToSuccessor(envelope.Plaintext{Value: value}, current.Version), err
+		}
+		return newSuccessorWithOrigin(current, value), err
+	})
 }

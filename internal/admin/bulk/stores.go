@@ -61,3 +61,7 @@ func (s storePool) Update(ctx context.Context, key string, change func(records.R
 func (s storePool) IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error) {
 	return retryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore().IsSlotUnused(ctx, key, slot) })
 }
+
+func (s storePool) IsSlotPromised(ctx context.Context, key string, slot wire.Version) (bool, error) {
+	return retryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore().IsSlotPromised(ctx, key, slot) })
+}

@@ -13,7 +13,6 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -206,20 +205,9 @@ func TestRestoreOverwritesALedgerOnlyWithACauseAndAConflict(t *testing.T) {
 	for _, source := range []string{"north", "south"} {
 		c.checkConflicts(c.newImport(source, formatAllergy("a", 0, source)).sharePatientIDs())
 	}
-	var saved []envelope.Plaintext
-	for key, record := range c.memory.records {
-		if plan.IsStateKey(key) {
-			saved = append(saved, record.Plaintext)
-		}
-	}
+	saved := c.beginBackup().finish()
 	restorePrefix := func(prefix string) {
-		restorer := newStateRestorer(c.Cluster, RestoreOptions{Prefixes: []string{prefix}})
-		for _, record := range saved {
-			if strings.HasPrefix(record.Key, prefix) {
-				_, err := restorer.restoreRecord(t.Context(), record, 1, true, false)
-				requireNoError(t, err)
-			}
-		}
+		c.restoreBackups(RestoreOptions{Overwrite: true, Prefixes: []string{prefix}}, saved)
 	}
 	for _, source := range []string{"north", "south"} {
 		c.checkConflicts(c.newImport(source, formatAllergy("b", 0, source+"-later")).sharePatientIDs())

@@ -38,6 +38,11 @@ func TestImportContinuesFromStateOfTheFirstFormat(t *testing.T) {
 
 	c = startCluster(t, 1)
 	c.checkRestore(source, RestoreOptions{}, Counts{Stored: 6})
+	for _, name := range []string{"north", "south"} { // the format does not show that no import ran during the export
+		conflict := sourceProblem{Reason: ReasonRestoredLedger}.getConflict(name)
+		_, _, err := c.runImport(t.Context(), c.newImport(name).resolveConflicts(merge.KeepStored, conflict))
+		requireNoError(t, err)
+	}
 	c.checkFirstFormatImports()
 }
 
@@ -61,7 +66,9 @@ func (c *testCluster) checkFirstFormatImports() {
 		markComplete()
 	c.checkConflicts(next)
 	c.checkLists("penicillin tree-nuts", "egg-edit", "soy-edit", "", "latex")
-	c.checkUndo("north-5", 0)
+	state, _, err := readState[sourceState](c.t.Context(), &stateStore{Cluster: c.Cluster}, formatSourceKey("north"))
+	requireNoError(c.t, err)
+	c.checkUndo(formatRunID("north", state.LastRunNumber), 0)
 	c.checkLists("latex nuts penicillin", "egg-edit", "soy-edit", "", "")
 
 	c.checkConflicts(

@@ -12,3 +12,11 @@ func IsSlotUnused(env Environment, record wire.RecordID, slot wire.Version) (boo
 	accepted, err := env.Read(acceptedRegister.getID(record), register.ReadOptions{IsRegular: true})
 	return err == nil && getSlot(accepted.Version).Less(slot), err
 }
+
+// IsSlotPromised returns false only if slot is closed, or no value was proposed for it before the call.
+// A complete promise precedes every proposal, whereas a read of the accepted register can miss an incomplete write.
+func IsSlotPromised(env Environment, record wire.RecordID, slot wire.Version) (bool, error) {
+	promiseRegister, _ := getPair(slot)
+	promised, err := env.Read(promiseRegister.getID(record), register.ReadOptions{IsRegular: true})
+	return err == nil && getSlot(promised.Version) == slot, err
+}

@@ -15,7 +15,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-var testHeader = Header{ClusterID: "cluster", StartedAt: time.Unix(1_800_000_000, 5).UTC()}
+var testHeader = Header{ClusterID: "cluster", StartedAt: time.Unix(1_800_000_000, 5).UTC(), Epoch: 9}
 
 func newKeyring(t *testing.T) *envelope.Keyring {
 	t.Helper()
@@ -31,17 +31,17 @@ func generateRecords(valueBytes int) []Record {
 	value := make([]byte, valueBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	return []Record{
-		{envelope.Plaintext{Key: "Patient/1/AllergyIntolerance", Writer: "clinic", Value: value, Provenance: []byte("marks")}, 7, 11, false},
-		{envelope.Plaintext{Key: strings.Repeat("é", wire.MaxKeyBytes/2), Value: []byte{}, Provenance: []byte{}}, 0, 1 << 62, false},
-		{envelope.Plaintext{Key: "deleted\n", Writer: "ward", Deleted: true, Value: []byte{}, Provenance: []byte{1}}, 2, 13, false},
-		{envelope.Plaintext{Key: "0a1b", Value: []byte{}, Provenance: []byte{}}, 0, 0, true},
+		{envelope.Plaintext{Key: "Patient/1/AllergyIntolerance", Writer: "clinic", Value: value, Provenance: []byte("marks")}, wire.Version{Counter: 7, UnixNano: 11, Origin: 3, Sequence: 4}, false},
+		{envelope.Plaintext{Key: strings.Repeat("é", wire.MaxKeyBytes/2), Value: []byte{}, Provenance: []byte{}}, wire.Version{UnixNano: 1 << 62}, false},
+		{envelope.Plaintext{Key: "deleted\n", Writer: "ward", Deleted: true, Value: []byte{}, Provenance: []byte{1}}, wire.Version{Counter: 2, UnixNano: 13}, false},
+		{envelope.Plaintext{Key: "0a1b", Value: []byte{}, Provenance: []byte{}}, wire.Version{}, true},
 	}
 }
 
 func encodeBackup(t *testing.T, keyring *envelope.Keyring, records []Record) []byte {
 	t.Helper()
 	var output bytes.Buffer
-	writer, err := NewWriter(&output, keyring, testHeader)
+	writer, err := NewWriter(&output, keyring, nil, testHeader)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -125,8 +125,8 @@ func TestUnreadableHeaderNamesTheCause(t *testing.T) {
 	if _, _, err := decodeBackup(content, newKeyring(t)); !errors.Is(err, ErrWrongSecrets) {
 		t.Errorf("with other secrets, error = %v, expected ErrWrongSecrets", err)
 	}
-	laterFormat := bytes.Replace(content, []byte(stanzaType+" 2"), []byte(stanzaType+" 3"), 1)
+	laterFormat := bytes.Replace(content, []byte(stanzaType+" 3"), []byte(stanzaType+" 4"), 1)
 	if _, _, err := decodeBackup(laterFormat, keyring); err == nil || !strings.Contains(err.Error(), "format version") {
-		t.Errorf("with format version 3, error = %v, expected it to name the format version", err)
+		t.Errorf("with format version 4, error = %v, expected it to name the format version", err)
 	}
 }

@@ -7,17 +7,19 @@
 //
 // with the file key, sealed in a record envelope, as the body. The plaintext is a zstd stream:
 //
-//	start time int64 | cluster ID length uint16 | cluster ID
-//	entryHeader | provenance length uint16 | key | writer | provenance | value   once per entry, in any order
-//	entryHeader                                                                  with kindEnd and the entry count in Counter
+//	start time int64 | cluster ID length uint16 | cluster ID | epoch uint64
+//	entryHeader | entryExtension | key | writer | provenance | value   once per entry, in any order
+//	entryHeader                                                        with kindEnd and the entry count in Counter
 //
-// Integers are big-endian. Version 1 has neither the provenance, nor its length, nor kindOmitted.
+// Integers are big-endian. Version 2 has no epoch and no kindIdleSource, and of entryExtension only
+// ProvenanceBytes. Version 1 lacks that too, and kindOmitted.
 package backup
 
 import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"filippo.io/age"
@@ -27,9 +29,9 @@ import (
 )
 
 const (
-	stanzaType         = "maskstore-backup"
-	formatVersion      = "2"
-	firstFormatVersion = "1"
+	stanzaType = "maskstore-backup"
+	// FormatVersion is the version that Writer writes.
+	FormatVersion = 3
 	// fileKeyName is the record key under which the file key is sealed. It is not valid
 	// UTF-8, so no stored record can serve as a stanza with a known file key.
 	fileKeyName = "\xffbackup file key"
@@ -38,14 +40,16 @@ const (
 // Header describes a backup.
 type Header struct {
 	ClusterID string    `json:"clusterId"`
-	StartedAt time.Time `json:"startedAt"` // the backup has every write acknowledged before this time
+	StartedAt time.Time `json:"startedAt"`       // the backup has every write acknowledged before this time
+	Epoch     uint64    `json:"epoch,omitempty"` // of the cluster map at that time; 0 before version 3
 }
 
-// Record is one value or tombstone, with the counter and time of its version in the source cluster.
+// Record is one value or tombstone.
 type Record struct {
 	envelope.Plaintext
-	Counter  uint64
-	UnixNano int64
+	// Slot is the record's version in the source cluster, with its Origin and without its Digest.
+	// Before format version 3 it has only Counter and UnixNano.
+	Slot wire.Version
 	// IsOmitted means that the export could not read the record. Key is then its ID.
 	IsOmitted bool
 }
@@ -62,6 +66,7 @@ const (
 	kindValue
 	kindTombstone
 	kindOmitted
+	kindIdleSource // the key is the name of a source that no import changed during the export
 )
 
 type entryHeader struct {
@@ -73,15 +78,25 @@ type entryHeader struct {
 	ValueBytes  uint32
 }
 
+type entryExtension struct {
+	ProvenanceBytes  uint16
+	Origin, Sequence uint64
+}
+
 // keyringRecipient is an age.Recipient and age.Identity that protects the file key with a cluster's secrets.
 type keyringRecipient struct {
 	keyring       *envelope.Keyring
-	isFirstFormat bool // set by Unwrap
+	valueKeyID    []byte // for Wrap; see envelope.Keyring.SealVersion
+	formatVersion int    // set by Unwrap
 }
 
 func (r *keyringRecipient) Wrap(fileKey []byte) ([]*age.Stanza, error) {
-	_, sealed := r.keyring.Seal(r.keyring.GetRecordID(fileKeyName), 0, 0, envelope.Plaintext{Key: fileKeyName, Value: fileKey})
-	return []*age.Stanza{{Type: stanzaType, Args: []string{formatVersion}, Body: sealed}}, nil
+	plaintext := envelope.Plaintext{Key: fileKeyName, Value: fileKey}
+	_, sealed, err := r.keyring.SealVersion(r.valueKeyID, r.keyring.GetRecordID(fileKeyName), wire.Version{}, plaintext)
+	if err != nil {
+		return nil, fmt.Errorf("cannot encrypt under the cluster's active key: %w", err)
+	}
+	return []*age.Stanza{{Type: stanzaType, Args: []string{strconv.Itoa(FormatVersion)}, Body: sealed}}, nil
 }
 
 // ErrWrongSecrets means that the keyring does not open the backup's file key.
@@ -92,9 +107,13 @@ func (r *keyringRecipient) Unwrap(stanzas []*age.Stanza) ([]byte, error) {
 		return nil, fmt.Errorf("the header has no %s stanza", stanzaType)
 	}
 	stanza := stanzas[0]
-	r.isFirstFormat = slices.Equal(stanza.Args, []string{firstFormatVersion})
-	if !r.isFirstFormat && !slices.Equal(stanza.Args, []string{formatVersion}) {
-		return nil, fmt.Errorf("the format version is %q, expected %q or %q", stanza.Args, firstFormatVersion, formatVersion)
+	for version := 1; version <= FormatVersion; version++ {
+		if slices.Equal(stanza.Args, []string{strconv.Itoa(version)}) {
+			r.formatVersion = version
+		}
+	}
+	if r.formatVersion == 0 {
+		return nil, fmt.Errorf("the format version is %q, expected 1 to %d", stanza.Args, FormatVersion)
 	}
 	sealed, err := r.keyring.Open(r.keyring.GetRecordID(fileKeyName), wire.Version{}, stanza.Body)
 	if err != nil {

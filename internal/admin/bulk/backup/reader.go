@@ -21,7 +21,9 @@ var ErrDamaged = errors.New("the backup is truncated or damaged")
 // io.EOF from ReadRecord shows that the backup is complete.
 type Reader struct {
 	Header        Header
-	IsFirstFormat bool // release 0.1.0 wrote the backup, so no record has a provenance
+	FormatVersion int
+	// IdleSources has the arguments of Writer.WriteIdleSource, once ReadRecord has returned io.EOF.
+	IdleSources []string
 
 	plaintext   io.Reader
 	recordCount uint64
@@ -41,7 +43,7 @@ func NewReader(input io.Reader, keyring *envelope.Keyring) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{IsFirstFormat: recipient.isFirstFormat, plaintext: plaintext}
+	r := &Reader{FormatVersion: recipient.formatVersion, plaintext: plaintext}
 	var header fileHeader
 	if err := binary.Read(plaintext, binary.BigEndian, &header); err != nil {
 		return nil, r.newDamageError(err)
@@ -51,30 +53,52 @@ func NewReader(input io.Reader, keyring *envelope.Keyring) (*Reader, error) {
 		return nil, r.newDamageError(err)
 	}
 	r.Header = Header{ClusterID: string(clusterID), StartedAt: time.Unix(0, header.StartedAtUnixNano).UTC()}
+	if r.FormatVersion >= 3 {
+		if err := binary.Read(plaintext, binary.BigEndian, &r.Header.Epoch); err != nil {
+			return nil, r.newDamageError(err)
+		}
+	}
 	return r, nil
 }
 
 // ReadRecord returns the next record, or io.EOF at the intact end of the backup.
 func (r *Reader) ReadRecord() (Record, error) {
-	var header entryHeader
-	if err := binary.Read(r.plaintext, binary.BigEndian, &header); err != nil {
-		return Record{}, r.newDamageError(err)
-	}
-	if header.Kind == kindEnd {
-		return Record{}, r.checkEnd(header.Counter)
-	}
-	var provenanceBytes uint16
-	if !r.IsFirstFormat {
-		if err := binary.Read(r.plaintext, binary.BigEndian, &provenanceBytes); err != nil {
+	for {
+		var header entryHeader
+		if err := binary.Read(r.plaintext, binary.BigEndian, &header); err != nil {
 			return Record{}, r.newDamageError(err)
 		}
+		if header.Kind == kindEnd {
+			return Record{}, r.checkEnd(header.Counter)
+		}
+		record, err := r.readEntry(header)
+		if err != nil || header.Kind != kindIdleSource {
+			return record, err
+		}
+		r.IdleSources = append(r.IdleSources, record.Key)
 	}
-	if header.Kind > kindOmitted || provenanceBytes > envelope.MaxProvenanceBytes || header.KeyBytes > wire.MaxKeyBytes || header.ValueBytes > wire.MaxValueBytes {
+}
+
+// readEntry reads the fields that follow header.
+func (r *Reader) readEntry(header entryHeader) (Record, error) {
+	var extension entryExtension
+	var err error
+	switch {
+	case r.FormatVersion == 2:
+		err = binary.Read(r.plaintext, binary.BigEndian, &extension.ProvenanceBytes)
+	case r.FormatVersion > 2:
+		err = binary.Read(r.plaintext, binary.BigEndian, &extension)
+	}
+	if err != nil {
+		return Record{}, r.newDamageError(err)
+	}
+	if header.Kind > kindIdleSource || extension.ProvenanceBytes > envelope.MaxProvenanceBytes ||
+		header.KeyBytes > wire.MaxKeyBytes || header.ValueBytes > wire.MaxValueBytes {
 		return Record{}, r.newDamageError(fmt.Errorf("invalid entry header %+v", header))
 	}
 	keyEnd := int(header.KeyBytes)
 	writerEnd := keyEnd + int(header.WriterBytes)
-	provenanceEnd := writerEnd + int(provenanceBytes)
+	provenanceEnd := writerEnd + int(extension.ProvenanceBytes)
 	fields := make([]byte, provenanceEnd+int(header.ValueBytes))
 	if _, err := io.ReadFull(r.plaintext, fields); err != nil {
 		return Record{}, r.newDamageError(err)
@@ -88,8 +112,7 @@ func (r *Reader) ReadRecord() (Record, error) {
 			Value:      fields[provenanceEnd:],
 			Provenance: fields[writerEnd:provenanceEnd],
 		},
-		Counter:   header.Counter,
-		UnixNano:  header.UnixNano,
+		Slot:      wire.Version{Counter: header.Counter, UnixNano: header.UnixNano, Origin: extension.Origin, Sequence: extension.Sequence},
 		IsOmitted: header.Kind == kindOmitted,
 	}, nil
 }

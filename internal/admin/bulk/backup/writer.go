@@ -17,9 +17,9 @@ type Writer struct {
 	recordCount uint64
 }
 
-// NewWriter starts a backup on output that keyring's secrets can read.
-func NewWriter(output io.Writer, keyring *envelope.Keyring, header Header) (*Writer, error) {
-	encrypter, err := age.Encrypt(output, &keyringRecipient{keyring: keyring})
+// NewWriter starts a backup on output under the value key that valueKeyID names or, if that is empty, keyring's active one.
+func NewWriter(output io.Writer, keyring *envelope.Keyring, valueKeyID []byte, header Header) (*Writer, error) {
+	encrypter, err := age.Encrypt(output, &keyringRecipient{keyring: keyring, valueKeyID: valueKeyID})
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +28,8 @@ func NewWriter(output io.Writer, keyring *envelope.Keyring, header Header) (*Wri
 		return nil, err
 	}
 	w := &Writer{encrypter: encrypter, compressor: compressor}
-	return w, w.writeFields(fileHeader{header.StartedAt.UnixNano(), uint16(len(header.ClusterID))}, []byte(header.ClusterID))
+	epoch := binary.BigEndian.AppendUint64(nil, header.Epoch)
+	return w, w.writeFields(fileHeader{header.StartedAt.UnixNano(), uint16(len(header.ClusterID))}, []byte(header.ClusterID), epoch)
 }
 
 // WriteRecord appends record.
@@ -39,10 +40,23 @@ func (w *Writer) WriteRecord(record Record) error {
 	} else if record.IsOmitted {
 		kind = kindOmitted
 	}
+	return w.writeEntry(kind, record)
+}
+
+// WriteIdleSource records that no import of source ran during the export.
+func (w *Writer) WriteIdleSource(source string) error {
+	return w.writeEntry(kindIdleSource, Record{Plaintext: envelope.Plaintext{Key: source}})
+}
+
+func (w *Writer) writeEntry(kind entryKind, record Record) error {
 	w.recordCount++
-	header := entryHeader{kind, record.Counter, record.UnixNano, uint16(len(record.Key)), uint16(len(record.Writer)), uint32(len(record.Value))}
-	provenanceLength := binary.BigEndian.AppendUint16(nil, uint16(len(record.Provenance)))
-	return w.writeFields(header, provenanceLength, []byte(record.Key), []byte(record.Writer), record.Provenance, record.Value)
+	slot := record.Slot
+	header := entryHeader{kind, slot.Counter, slot.UnixNano, uint16(len(record.Key)), uint16(len(record.Writer)), uint32(len(record.Value))}
+	extension := entryExtension{uint16(len(record.Provenance)), slot.Origin, slot.Sequence}
+	if err := w.writeFields(header); err != nil {
+		return err
+	}
+	return w.writeFields(extension, []byte(record.Key), []byte(record.Writer), record.Provenance, record.Value)
 }
 
 // Finish ends the backup. Without it, readers reject the output as truncated.

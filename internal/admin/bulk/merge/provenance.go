@@ -18,6 +18,8 @@ type Provenance struct {
 	// DefaultWriteID stands in for the mark of each source that has none, or is 0. Restore sets it
 	// to the backup's time: the value reflects no later import.
 	DefaultWriteID int64
+	// BackupPosition applies only while BackupTime is not 0.
+	BackupPosition BackupPosition
 	// sequence is that of the record's version that Origin describes, or 0 in format 1.
 	sequence uint64
 	marks    []mark // oldest first
@@ -75,6 +77,7 @@ func DecodeProvenance(plaintext envelope.Plaintext) Provenance {
 	if header.ValueHash == hashValue(plaintext) {
 		p.Origin = header.Origin
 	}
+	p.extractPosition()
 	return p
 }
 
@@ -85,13 +88,22 @@ func ClearStaleOrigin(plaintext envelope.Plaintext, version wire.Version) envelo
 	switch {
 	case p.sequence != 0 && p.sequence != version.Sequence && p.Origin != Origin{}:
 		p.Origin = Origin{}
-	case p.sequence == 0 && version.Sequence > 1 && p.BackupTime != 0:
-		p.BackupTime = 0 // format 1 shows that a value is as restored only if it is the record's first
+	case p.MayHideEdit(version):
+		p.BackupTime = 0
 	default:
 		return plaintext
 	}
 	return p.AttachTo(plaintext)
 }
+
+// MayHideEdit reports whether a client may have edited a restored value, which has the given version, and
+// retracted the edit. Format 1 shows that a value is as restored only if it is the record's first.
+func (p Provenance) MayHideEdit(version wire.Version) bool {
+	return p.sequence == 0 && version.Sequence > 1 && p.BackupTime != 0
+}
+
+// GetSequence returns the sequence of the last version that an import or a restore wrote, or 0 if that is unknown.
+func (p Provenance) GetSequence() uint64 { return p.sequence }
 
 // AttachToSuccessor returns plaintext with p as its provenance, for a write that replaces base.
 func (p Provenance) AttachToSuccessor(plaintext envelope.Plaintext, base wire.Version) envelope.Plaintext {
@@ -104,7 +116,7 @@ func (p Provenance) AttachTo(plaintext envelope.Plaintext) envelope.Plaintext {
 	header := provenanceHeader{provenanceFormat, hashValue(plaintext), p.Origin, p.DefaultWriteID}
 	encoded, _ := binary.Append(nil, binary.BigEndian, header) // both types have a fixed size
 	encoded = binary.BigEndian.AppendUint64(encoded, p.sequence)
-	plaintext.Provenance, _ = binary.Append(encoded, binary.BigEndian, p.marks)
+	plaintext.Provenance, _ = binary.Append(encoded, binary.BigEndian, p.listEncodedMarks())
 	return plaintext
 }
 

@@ -1,0 +1,44 @@
+package mutation
+
+// These mutations break export and restore, which the simulator does not run.
+func init() {
+	const directory = "internal/admin/bulk/"
+	mutations := []Mutation{
+		{
+			Name: "restore-leaves-a-proposal", File: directory + "restore_record.go", Test: "TestRestoreLeavesNoEarlierProposalPending",
+			Old: "mayBePending := true", New: "mayBePending := false",
+		},
+		{
+			Name: "restore-reverts-its-own-cluster", File: directory + "restore_record.go", Test: "TestOwnBackupKeepsAListThatReplacedAnInvalidValue",
+			Old: "r.isOwnBackup() && !r.precedesRecord(current.Version, record)", New: "false",
+		},
+		{
+			Name: "restore-keeps-an-older-provenance", File: directory + "restore_record.go", Test: "TestLatestBackupWinsInEveryOrder",
+			Old: "result.needsWrite = isOutdated || ", New: "result.needsWrite = ",
+		},
+		{
+			Name: "restore-orders-by-the-clock", File: directory + "merge/backup_position.go", Test: "TestLatestBackupWinsInEveryOrder",
+			Old: "a.clusterHash != b.clusterHash", New: "true",
+		},
+		{
+			Name: "restore-ignores-the-epoch", File: directory + "merge/backup_position.go", Test: "TestLatestBackupWinsInEveryOrder",
+			Old: "cmp.Compare(a.epoch, b.epoch), ", New: "",
+		},
+		{
+			Name: "export-misses-an-import", File: directory + "export.go", Test: "TestBackupThatOverlappedAnImportRestoresWithAConflict",
+			Old: "version != initialVersions[source]", New: "version.IsZero()",
+		},
+		{
+			Name: "import-skips-restored-lists", File: directory + "restore_state.go", Test: "TestNextImportChecksEveryRestoredList",
+			Old: "state.addRestoreProblem(ReasonRestoredLists)", New: "",
+		},
+		{
+			Name: "restore-flags-only-once", File: directory + "restore_state.go", Test: "TestImportDuringARestoreDoesNotCloseItsConflict",
+			Old: "range s.isFlagged", New: "range map[restoredPart]bool{}",
+		},
+	}
+	for index := range mutations {
+		mutations[index].TestPackage, mutations[index].IsBeyondSeeds = "./"+directory, true
+	}
+	addMutations(mutations)
+}
