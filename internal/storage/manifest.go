@@ -37,6 +37,11 @@ type manifestEntry struct{ number, length uint32 }
 func encodeManifest(m manifest) []byte {
 	data := byteOrder.AppendUint32(make([]byte, 0, 28+8*len(m.segments)+len(m.metadata)), formatVersion)
 	data = byteOrder.AppendUint64(byteOrder.AppendUint64(data, m.directoryID), m.generation)
+	return appendManifestBody(data, m)
+}
+
+// appendManifestBody appends the fields that every format has, from the segment count on.
+func appendManifestBody(data []byte, m manifest) []byte {
 	data = byteOrder.AppendUint32(data, uint32(len(m.segments)))
 	for _, entry := range m.segments {
 		data = byteOrder.AppendUint32(byteOrder.AppendUint32(data, entry.number), entry.length)
@@ -51,7 +56,8 @@ func decodeManifest(data []byte) (decoded manifest, err error) {
 		return decoded, ErrCorrupt
 	}
 	switch decoded.formatVersion, body = byteOrder.Uint32(body), body[4:]; {
-	case decoded.formatVersion == 1:
+	case decoded.formatVersion == 1 || decoded.formatVersion == migratingFormatVersion:
+		decoded.formatVersion = 1
 	case decoded.formatVersion != formatVersion:
 		return decoded, fmt.Errorf("format version is %d, expected 1 to %d", decoded.formatVersion, formatVersion)
 	case len(body) < 20:

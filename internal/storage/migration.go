@@ -5,6 +5,10 @@ import (
 	"slices"
 )
 
+// migratingFormatVersion replaces the version of a manifest of format 1 before the first file is renamed. Release 0.1.0
+// then refuses the directory, in which it would take the renamed segments for lost and drop them from the manifest.
+const migratingFormatVersion = 1001
+
 // migrateDirectory renames the files of format 1, whose numbers have 10 digits. Their contents are valid in format 2,
 // except that an index file lacks the batch headers, so Replay scans each segment once.
 //
@@ -18,6 +22,9 @@ func (l *Log) migrateDirectory() error {
 		return err
 	} else if isFromBundle {
 		l.recovery.loss = fmt.Errorf("%w: %s has format 1 and lists no data, so it may be a copy from the server's bundle", ErrCorrupt, manifestNames[0])
+	}
+	if err := l.writeManifest(encodeMigratingManifest(l.manifest)); err != nil {
+		return err
 	}
 	names, err := l.fileSystem.List()
 	if err != nil {
@@ -33,6 +40,11 @@ func (l *Log) migrateDirectory() error {
 		}
 	}
 	return l.fileSystem.SyncDirectory()
+}
+
+// encodeMigratingManifest returns m in format 1, with migratingFormatVersion.
+func encodeMigratingManifest(m manifest) []byte {
+	return appendManifestBody(byteOrder.AppendUint32(nil, migratingFormatVersion), m)
 }
 
 // isBundleManifest reports whether l.manifest may be the one in a server bundle of format 1.

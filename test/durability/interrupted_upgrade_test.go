@@ -2,6 +2,7 @@ package durability
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"math"
@@ -26,6 +27,22 @@ func loadDirectory(t *testing.T, directory string) *memfs.FS {
 		fileSystem.ReplaceFile(entry.Name(), readFile(t, filepath.Join(directory, entry.Name())), false)
 	}
 	return fileSystem
+}
+
+// requireNoPartialFirstFormat fails if fileSystem has a converted segment beside a manifest that release 0.1.0 accepts.
+func requireNoPartialFirstFormat(t *testing.T, fileSystem *memfs.FS) {
+	t.Helper()
+	manifest, err := fileSystem.Open("MANIFEST")
+	requireNoError(t, err)
+	var formatVersion [4]byte
+	_, err = manifest.ReadAt(formatVersion[:], 0)
+	requireNoError(t, errors.Join(err, manifest.Close()))
+	names, err := fileSystem.List()
+	requireNoError(t, err)
+	isConverted := func(name string) bool { return len(name) == len("000000000001.segment") }
+	if binary.LittleEndian.Uint32(formatVersion[:]) == 1 && slices.ContainsFunc(names, isConverted) {
+		t.Fatalf("MANIFEST has format 1 beside the files %q", names)
+	}
 }
 
 // The first start converts the data directory. It is interrupted at each file operation, and so is the second.
@@ -67,6 +84,7 @@ func TestInterruptedConversionLosesNothing(t *testing.T) {
 				_, err := start(fileSystem, allowedCount)
 				isFinished = err == nil
 				interruptions[name](fileSystem)
+				requireNoPartialFirstFormat(t, fileSystem)
 				_, _ = start(fileSystem, random.IntN(allowedCount+1))
 				interruptions[name](fileSystem)
 				status, err := start(fileSystem, math.MaxInt)
