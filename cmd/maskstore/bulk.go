@@ -61,7 +61,8 @@ func (f *bulkFlags) runWithConflictsFile(run func(addLine func(any) error) error
 		return fmt.Errorf("--conflicts: %s exists, expected the name of a new file", f.conflictsPath)
 	}
 	// The file appears only at the end, so that an interrupted command can be run again.
-	return atomicfile.WriteStream(f.conflictsPath, 0o600, func(output io.Writer) error { return run(json.NewEncoder(output).Encode) })
+	destination := &atomicfile.Destination{Path: f.conflictsPath}
+	return atomicfile.WriteToDestination(destination, 0o600, func(output io.Writer) error { return run(json.NewEncoder(output).Encode) })
 }
 
 func connectBulkCluster(command *cobra.Command, options bulk.Options) (*bulk.Cluster, error) {

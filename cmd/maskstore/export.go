@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -31,18 +31,22 @@ If some records cannot be read, export saves the others as FILE.incomplete and e
 			if info, err := os.Lstat(arguments[0]); arguments[0] == "-" || err == nil && !info.Mode().IsRegular() {
 				return newUsageError("FILE is %q, expected the path of a regular file", arguments[0])
 			} else if err == nil && !replaceFile {
-				return newUsageError("%s exists; choose another name or add --force", arguments[0])
+				return newFileExistsError(arguments[0])
 			}
-			return runExport(command, arguments[0], flags.options, omitUndecryptable)
+			return runExport(command, atomicfile.Destination{Path: arguments[0], MayReplace: replaceFile}, flags.options, omitUndecryptable)
 		},
 	}
 	flags.addCommonFlags(command, "admin.toml")
-	command.Flags().BoolVar(&replaceFile, "force", false, "replace FILE if it exists")
+	command.Flags().BoolVar(&replaceFile, "force", false, "replace FILE, or FILE.incomplete, if it exists")
 	command.Flags().BoolVar(&omitUndecryptable, "omit-undecryptable", false, "accept a backup that lacks only the records that do not decrypt")
 	return command
 }
 
-func runExport(command *cobra.Command, path string, options bulk.Options, omitUndecryptable bool) error {
+func newFileExistsError(path string) error {
+	return newUsageError("%s exists; choose another name or add --force", path)
+}
+
+func runExport(command *cobra.Command, destination atomicfile.Destination, options bulk.Options, omitUndecryptable bool) error {
 	cluster, err := connectBulkCluster(command, options)
 	if err != nil {
 		return err
@@ -55,24 +59,27 @@ func runExport(command *cobra.Command, path string, options bulk.Options, omitUn
 		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
 		defer stop()
 	}
-	// An incomplete backup must not replace a complete one, or be mistaken for one.
-	incompletePath := path + ".incomplete"
 	var result bulk.ExportResult
-	err = atomicfile.WriteStream(incompletePath, 0o600, func(output io.Writer) (err error) {
+	var cause error // of an incomplete backup
+	err = atomicfile.WriteToDestination(&destination, 0o600, func(output io.Writer) (err error) {
 		result, err = cluster.Export(ctx, output, options)
+		cause = result.UnavailableErr
+		if cause == nil && result.UndecryptableErr != nil && !omitUndecryptable {
+			cause = fmt.Errorf("%w\nIf the secrets file is current, --omit-undecryptable accepts this", result.UndecryptableErr)
+		}
+		if cause != nil {
+			destination.Path += ".incomplete" // It must not replace a complete backup, or be mistaken for one.
+		}
 		return err
 	})
+	if errors.Is(err, fs.ErrExist) {
+		return errors.Join(newFileExistsError(destination.Path), cause)
+	}
 	if err != nil {
 		return err
 	}
-	cause := result.UnavailableErr
-	if cause == nil && result.UndecryptableErr != nil && !omitUndecryptable {
-		cause = fmt.Errorf("%w\nIf the secrets file is current, --omit-undecryptable accepts this", result.UndecryptableErr)
-	}
 	if cause != nil {
-		cause = fmt.Errorf("%d records could not be read, so the others were saved as %s: %w", len(result.OmittedRecordIDs), incompletePath, cause)
-	} else if err := errors.Join(os.Rename(incompletePath, path), atomicfile.SyncDirectory(filepath.Dir(path))); err != nil {
-		return err
+		cause = fmt.Errorf("%d records could not be read, so the others were saved as %s: %w", len(result.OmittedRecordIDs), destination.Path, cause)
 	}
 	return errors.Join(cause, printReport(command, result, func() error {
 		printBackupSummary(command.OutOrStdout(), "exported", result.BackupSummary)

@@ -2,7 +2,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"syscall"
@@ -14,12 +17,29 @@ import (
 
 func main() { os.Exit(runRootCommand()) }
 
+// checkedWriter keeps the first error of output, so that a command need not check each line that it prints.
+type checkedWriter struct {
+	output   io.Writer
+	firstErr error
+}
+
+func (w *checkedWriter) Write(data []byte) (int, error) {
+	count, err := w.output.Write(data)
+	w.firstErr = cmp.Or(w.firstErr, err)
+	return count, err
+}
+
 // runRootCommand returns the exit code.
 func runRootCommand() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	command, err := newRootCommand().ExecuteContextC(ctx)
+	root, output := newRootCommand(), &checkedWriter{output: os.Stdout}
+	root.SetOut(output)
+	command, err := root.ExecuteContextC(ctx)
 	defer flushDaemonLog(command)
+	if err == nil && output.firstErr != nil {
+		err = runError{fmt.Errorf("the command finished, but its output is incomplete: %w", output.firstErr)}
+	}
 	if err == nil {
 		return 0
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +9,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/backup"
+	"pickett.example/maskstore/internal/admin/bulk/spill"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
 )
@@ -94,18 +94,16 @@ func runRestore(command *cobra.Command, source *bulk.Backup, flags bulkFlags, op
 		return err
 	}
 	defer cluster.Close()
-	report := struct {
-		bulk.BackupSummary
-		bulk.Counts
-		IsDryRun    bool              `json:"dryRun"`
-		Differences []bulk.Difference `json:"differences,omitempty"`
-	}{BackupSummary: source.Summary, IsDryRun: options.IsDryRun}
+	report := restoreReport{BackupSummary: source.Summary, IsDryRun: options.IsDryRun, differences: spill.NewSorter("", maxDifferenceBytes)}
+	defer report.differences.Close()
 	var historyErr error // follows the report
 	err = flags.runWithConflictsFile(func(addLine func(any) error) (err error) {
 		options.OnDifference = func(difference bulk.Difference) error {
 			// Without a selection, absent records are only counted: in a new cluster that is all of them.
 			if options.IsDryRun && (difference.Reason != bulk.ReasonAbsent || len(options.Keys)+len(options.Prefixes) > 0) {
-				report.Differences = append(report.Differences, difference)
+				if err := report.addDifference(difference); err != nil {
+					return err
+				}
 			}
 			if difference.IsReplaced {
 				return nil
@@ -121,24 +119,5 @@ func runRestore(command *cobra.Command, source *bulk.Backup, flags bulkFlags, op
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(report.Differences, func(a, b bulk.Difference) int { return cmp.Compare(a.Key, b.Key) })
-	return errors.Join(historyErr, printReport(command, report, func() error {
-		output := command.OutOrStdout()
-		printBackupSummary(output, "verified", source.Summary)
-		for _, difference := range report.Differences {
-			action, reason := "keep", difference.Reason
-			if difference.IsReplaced {
-				action = "replace"
-			}
-			if difference.IsDeleted {
-				reason = "deleted"
-			}
-			fmt.Fprintf(output, "would %s %q: %s, writer %q\n", action, difference.Key, reason, difference.Writer)
-		}
-		printCounts(output, report.Counts)
-		if options.IsDryRun {
-			fmt.Fprintln(output, "dry run: nothing was written")
-		}
-		return nil
-	}))
+	return errors.Join(historyErr, report.printReport(command))
 }

@@ -46,6 +46,18 @@ func Write(path string, data []byte, mode fs.FileMode) error {
 
 // WriteStream is like Write for the content that writeContent produces. If that fails, path is unchanged.
 func WriteStream(path string, mode fs.FileMode, writeContent func(io.Writer) error) error {
+	return WriteToDestination(&Destination{Path: path, MayReplace: true}, mode, writeContent)
+}
+
+// Destination is the name that a file gets once it is complete.
+type Destination struct {
+	Path       string
+	MayReplace bool // if false, a file that has Path by then stays, and the error wraps fs.ErrExist
+}
+
+// WriteToDestination is like WriteStream. writeContent may change destination within its directory.
+func WriteToDestination(destination *Destination, mode fs.FileMode, writeContent func(io.Writer) error) error {
+	path := destination.Path
 	temporaryPath := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"."+rand.Text()[:10])
 	// A file without a name disappears however the process ends.
 	file, link := createUnnamedFile(temporaryPath)
@@ -60,12 +72,31 @@ func WriteStream(path string, mode fs.FileMode, writeContent func(io.Writer) err
 		err = link() // It precedes the sync, which then covers the link count.
 	}
 	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
-		err = retryWhileInUse(func() error { return os.Rename(temporaryPath, path) }, isInUseError)
+		err = destination.publishFile(temporaryPath)
 	}
 	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
+		return fmt.Errorf("write %s: %w", destination.Path, err)
 	}
 	return SyncDirectory(filepath.Dir(path))
+}
+
+// publishFile gives the file at temporaryPath the name d.Path. The caller removes temporaryPath.
+func (d *Destination) publishFile(temporaryPath string) error {
+	renameFile := func() error { return os.Rename(temporaryPath, d.Path) }
+	if d.MayReplace {
+		return retryWhileInUse(renameFile, isInUseError)
+	}
+	if err := os.Link(temporaryPath, d.Path); err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// The file system has no hard links, so an empty file reserves the name.
+	if err := Create(d.Path, nil, 0o600); err != nil {
+		return err
+	}
+	if err := retryWhileInUse(renameFile, isInUseError); err != nil {
+		return errors.Join(err, os.Remove(d.Path))
+	}
+	return nil
 }
 
 // isInUseError reports whether Windows may have refused a rename because either file is open,

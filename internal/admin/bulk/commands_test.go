@@ -214,6 +214,11 @@ func TestUnreadableRecordGivesAMarkedBackup(t *testing.T) {
 
 	omission := "omitted unreadable record " + id.String()
 	r.checkCommand("export --force backup", 1, "saved as backup.incomplete")
+	r.writeFile("other.incomplete", "earlier")
+	r.checkCommand("export other", 2, "other.incomplete exists")
+	if r.readFile("other.incomplete") != "earlier" {
+		t.Error("an export without --force replaced other.incomplete")
+	}
 	r.checkCommand("restore --verify backup", 0, "verified 2 records")
 	r.checkCommand("restore --verify backup.incomplete", 1, omission)
 	r.checkCommand("restore backup.incomplete", 1, "--allow-incomplete")

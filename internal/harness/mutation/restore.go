@@ -36,6 +36,10 @@ func init() {
 			Name: "restore-flags-only-once", File: directory + "restore_state.go", Test: "TestImportDuringARestoreDoesNotCloseItsConflict",
 			Old: "range s.isFlagged", New: "range map[restoredPart]bool{}",
 		},
+		{
+			Name: "export-ignores-the-active-key", File: directory + "backup/writer.go", Test: "TestWriterRefusesAnUnknownValueKey",
+			Old: ", valueKeyID: valueKeyID", New: "",
+		},
 	}
 	for index := range mutations {
 		mutations[index].TestPackage, mutations[index].IsBeyondSeeds = "./"+directory, true
