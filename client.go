@@ -63,13 +63,17 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 func (c *Client) Close() error { return c.records.Close() }
 
 // Get returns the record's current value: that of the last write acknowledged before the call, or a newer one.
+// Beside ErrNotFound it returns only a Version, which names this absence for PutIf.
 func (c *Client) Get(ctx context.Context, key string) (Record, error) {
 	if err := ValidateKey(key); err != nil {
 		return Record{}, err
 	}
 	record, err := c.records.Read(ctx, key)
-	if err != nil || !record.Exists() {
-		return Record{}, cmp.Or(err, ErrNotFound)
+	if err != nil {
+		return Record{}, err
+	}
+	if !record.Exists() {
+		return Record{Version: cmp.Or(record.Version, neverWritten)}, ErrNotFound
 	}
 	return newRecord(record), nil
 }

@@ -61,6 +61,8 @@ func TestClient(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, maskstore.Config){
 		"Lifecycle":                        testLifecycle,
 		"ConditionalLifecycle":             testConditionalLifecycle,
+		"RepeatedCreationAppliesOnce":      testRepeatedCreationAppliesOnce,
+		"RepeatedCreationWithZeroVersion":  testRepeatedCreationWithZeroVersionAppliesOnce,
 		"PatchLifecycle":                   testPatchLifecycle,
 		"RefusedPatchFailsAlone":           testRefusedPatchFailsAlone,
 		"InventedVersionBlocksNothing":     testInventedVersionBlocksNothing,

@@ -1,6 +1,7 @@
 package maskstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -11,7 +12,8 @@ import (
 )
 
 // PutIf replaces the record's value if its version is expected, and otherwise returns ErrConflict.
-// A zero expected means that the record must be absent or deleted. It does not retain value.
+// A zero expected means that the record must be absent or deleted, which holds again after a deletion. To create
+// a record at most once, pass the version that Get returned with ErrNotFound. It does not retain value.
 func (c *Client) PutIf(ctx context.Context, key string, expected Version, value []byte) (Version, error) {
 	next := envelope.Plaintext{Value: value}
 	if err := records.CheckSize(next); err != nil {
@@ -62,7 +64,7 @@ func maskChangeError(err error, exists bool) error {
 
 func (c *Client) writeIf(ctx context.Context, key string, expected Version, change changeFunc) (Version, error) {
 	record, err := c.updateRecord(ctx, key, c.records.Update, func(current records.Record) (envelope.Plaintext, error) {
-		if !conditional.IsExpected(expected, current.Version, current.Exists()) {
+		if !conditional.IsExpected(expected, cmp.Or(current.Version, neverWritten), current.Exists()) {
 			return envelope.Plaintext{}, fmt.Errorf("%w: record is %s, expected it to be %s", ErrConflict,
 				describeVersion(current.Version, current.Exists()), describeVersion(expected, !expected.IsZero()))
 		}

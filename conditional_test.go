@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/knownbug"
 )
 
 func testConditionalLifecycle(t *testing.T, config maskstore.Config) {
@@ -97,4 +98,30 @@ func TestParseVersionAcceptsOnlyCanonicalText(t *testing.T) {
 	} {
 		checkError(t, getError(maskstore.ParseVersion(text)), maskstore.ErrInvalidVersion)
 	}
+}
+
+// createAndDelete is an attempt that has taken effect, and another client's deletion of its value.
+func createAndDelete(t *testing.T, client *maskstore.Client, expected maskstore.Version) {
+	must(client.DeleteIf(t.Context(), t.Name(), must(client.PutIf(t.Context(), t.Name(), expected, []byte("warfarin")))))
+}
+
+func testRepeatedCreationAppliesOnce(t *testing.T, config maskstore.Config) {
+	client := openClient(t, config)
+	for range 2 { // The record is first never written, and then deleted.
+		absent, err := client.Get(t.Context(), t.Name())
+		checkError(t, err, maskstore.ErrNotFound)
+		expected := must(maskstore.ParseVersion(absent.Version.String()))
+		createAndDelete(t, client, expected)
+		checkError(t, getError(client.PutIf(t.Context(), t.Name(), expected, []byte("warfarin"))), maskstore.ErrConflict)
+	}
+}
+
+func testRepeatedCreationWithZeroVersionAppliesOnce(t *testing.T, config maskstore.Config) {
+	knownbug.ExpectFailure(t, "edits-3", "the repetition has revived the record", func(t *testing.T) {
+		client := openClient(t, config)
+		createAndDelete(t, client, maskstore.Version{})
+		if _, err := client.PutIf(t.Context(), t.Name(), maskstore.Version{}, []byte("warfarin")); err == nil {
+			t.Error("the repetition has revived the record")
+		}
+	})
 }

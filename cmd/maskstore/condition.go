@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/gateway"
 )
 
 // conditionFlags holds --if-version and --if-absent. It is also the flag value of the former.
@@ -28,7 +29,7 @@ func (f *conditionFlags) String() string {
 // Set also accepts an ETag, and the line ending of a version file.
 func (f *conditionFlags) Set(text string) (err error) {
 	f.hasVersion = true
-	f.expected, err = maskstore.ParseVersion(strings.Trim(strings.TrimSpace(text), `"`))
+	f.expected, err = maskstore.ParseVersion(strings.TrimPrefix(strings.Trim(strings.TrimSpace(text), `"`), gateway.AbsencePrefix))
 	return err
 }
 

@@ -49,7 +49,7 @@ type auditEntry struct {
 
 func (e auditEntry) withResult(version maskstore.Version, failure *problem) auditEntry {
 	e.Outcome = getOutcome(failure)
-	if !version.IsZero() {
+	if !version.IsZero() && e.Outcome != problemNotFound.Code {
 		e.Version = version.String()
 	}
 	return e

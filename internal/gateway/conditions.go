@@ -12,6 +12,8 @@ import (
 const (
 	anyEntityTag = "*"
 	weakPrefix   = "W/"
+	// AbsencePrefix precedes the version in the ETag of a 404, so that the ETag of a DELETE does not match it.
+	AbsencePrefix = "absent-"
 	// entityTagSyntax is that of RFC 9110, section 8.8.3. A tag may contain commas.
 	entityTagSyntax = `(?:W/)?"[^\x00-\x20"\x7f]*"`
 )
@@ -58,27 +60,34 @@ func (c conditions) namesVersion() bool {
 	return c.ifMatch != nil && c.ifMatch[0] != anyEntityTag || slices.Contains(c.ifNoneMatch, anyEntityTag)
 }
 
-// satisfiesIfMatch uses the strong comparison. current is zero if the record is absent or deleted.
-func (c conditions) satisfiesIfMatch(current maskstore.Version) bool {
-	return c.ifMatch == nil || !current.IsZero() && (c.ifMatch[0] == anyEntityTag || slices.Contains(c.ifMatch, formatETag(current)))
+// satisfiesIfMatch uses the strong comparison.
+func (c conditions) satisfiesIfMatch(current maskstore.Version, exists bool) bool {
+	if !exists {
+		return c.ifMatch == nil || slices.Contains(c.ifMatch, formatAbsenceETag(current))
+	}
+	return c.ifMatch == nil || c.ifMatch[0] == anyEntityTag || slices.Contains(c.ifMatch, formatETag(current))
 }
 
 // satisfiesIfNoneMatch uses the weak comparison.
-func (c conditions) satisfiesIfNoneMatch(current maskstore.Version) bool {
-	return current.IsZero() || !slices.ContainsFunc(c.ifNoneMatch, func(tag string) bool {
+func (c conditions) satisfiesIfNoneMatch(current maskstore.Version, exists bool) bool {
+	return !exists || !slices.ContainsFunc(c.ifNoneMatch, func(tag string) bool {
 		return tag == anyEntityTag || strings.TrimPrefix(tag, weakPrefix) == formatETag(current)
 	})
 }
 
 // evaluate applies RFC 9110, section 13.2.2. noneMatchFailure is the method's result for a false If-None-Match.
-func (c conditions) evaluate(current maskstore.Version, noneMatchFailure problem) *problem {
+func (c conditions) evaluate(current maskstore.Version, exists bool, noneMatchFailure problem) *problem {
 	switch {
-	case !c.satisfiesIfMatch(current):
+	case !c.satisfiesIfMatch(current, exists):
 		return problemPreconditionFailed.withDetail("the record is absent, or its ETag is not in If-Match")
-	case !c.satisfiesIfNoneMatch(current):
+	case !c.satisfiesIfNoneMatch(current, exists):
 		return noneMatchFailure.withDetail("the record matches If-None-Match")
 	}
 	return nil
 }
 
 func formatETag(version maskstore.Version) string { return `"` + version.String() + `"` }
+
+func formatAbsenceETag(version maskstore.Version) string {
+	return `"` + AbsencePrefix + version.String() + `"`
+}

@@ -21,7 +21,7 @@ paths:
         example: Patient/1042/AllergyIntolerance
       - name: If-Match
         in: header
-        description: Proceed only if the record exists and has one of these ETags, or any for *. See RFC 9110.
+        description: Proceed only if the record has one of these ETags, which may be that of a 404, or exists for *. See RFC 9110.
         schema: {type: string, minLength: 1}
       - name: If-None-Match
         in: header
@@ -169,7 +169,9 @@ components:
       headers:
         ETag: {$ref: "#/components/headers/ETag"}
     NotFound:
-      description: The vote says that the record is absent or deleted.
+      description: The vote says that the record is absent or deleted. After a read, the ETag names this absence for If-Match.
+      headers:
+        ETag: {schema: {type: string}}
       content: &problem
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}

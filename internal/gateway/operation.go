@@ -69,7 +69,7 @@ func (h *handler) readRecord(c *call, key string, reserve func() *problem) (reco
 		return err
 	})
 	if failure == nil { // A 404 takes precedence over conditions; see RFC 9110, section 13.2.1.
-		if failure = c.conditions.evaluate(record.Version, problemNotModified); failure != nil {
+		if failure = c.conditions.evaluate(record.Version, true, problemNotModified); failure != nil {
 			record.Value = nil
 		}
 	}

@@ -35,6 +35,9 @@ func (h *handler) serveGet(c *call, key string) *problem {
 	case failure.Status == http.StatusNotModified:
 		header.Set("ETag", formatETag(record.Version))
 		c.response.WriteHeader(http.StatusNotModified)
+	case failure.Status == http.StatusNotFound:
+		header.Set("ETag", formatAbsenceETag(record.Version))
+		writeProblem(c.response, failure)
 	default:
 		writeProblem(c.response, failure)
 	}

@@ -88,7 +88,7 @@ func (h *handler) writeConditionally(ctx context.Context, get getFunc, required 
 		if err != nil && !errors.Is(err, maskstore.ErrNotFound) {
 			return maskstore.Version{}, err
 		}
-		if failure := required.evaluate(current.Version, problemPreconditionFailed); failure != nil {
+		if failure := required.evaluate(current.Version, err == nil, problemPreconditionFailed); failure != nil {
 			return maskstore.Version{}, failure
 		}
 		if conflict != nil && w.operation == operationPatch && current.Version == refusedVersion {

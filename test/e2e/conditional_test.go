@@ -58,6 +58,12 @@ func checkConditionalCommands(t *testing.T, cli commandLine, cluster *devcluster
 	cli.requireExit(0, "delete", key, "--if-version", eTag)
 	requirePut(6, "lost", "--if-version", eTag)
 	requireGatewayStatus(t, cluster, http.StatusPreconditionFailed, http.MethodPut, key, "lost", "If-Match", "*")
+	requirePut(6, "lost", "--if-version", absent)
+	absenceTag := callGateway(t, cluster, http.MethodGet, key, "").eTag
+	requireGatewayStatus(t, cluster, http.StatusNoContent, http.MethodPut, key, "revived", "If-Match", absenceTag)
+	cli.requireExit(0, "delete", key)
+	requireGatewayStatus(t, cluster, http.StatusPreconditionFailed, http.MethodPut, key, "revived", "If-Match", absenceTag)
+	cli.requireExit(0, "delete", key, "--if-version", callGateway(t, cluster, http.MethodGet, key, "").eTag)
 	requirePut(0, "third", "--if-absent")
 	requireGatewayStatus(t, cluster, http.StatusNoContent, http.MethodDelete, key, "", "If-Match", "*")
 	requireGatewayStatus(t, cluster, http.StatusNoContent, http.MethodPut, key, "fourth", "If-None-Match", "*")
