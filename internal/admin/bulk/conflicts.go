@@ -38,6 +38,17 @@ func (s *sourceState) removeProblems(isSolved func(sourceProblem) bool) {
 	s.Problems = slices.DeleteFunc(s.Problems, isSolved)
 }
 
+// mayDismissProblem reports whether KeepStored closes problem in the run current. An interrupted run that can no longer
+// be undone may have no other remedy, and a complete export at least checks the lists.
+func (s *sourceState) mayDismissProblem(problem sourceProblem, current run) bool {
+	isExpired := problem.RunNumber != 0 && s.findRun(problem.RunNumber) == nil
+	return problem.Reason == ReasonRestoredLedger || isExpired && len(current.CompleteTypes) > 0
+}
+
+func (p sourceProblem) isInterruptedResolution() bool {
+	return p.Reason == ReasonInterruptedImport && p.Export.Sequence == 0
+}
+
 func (p sourceProblem) getConflict(source string) merge.Conflict {
 	conflict := merge.Conflict{Key: formatSourceKey(source), Reason: p.Reason}
 	if p.RunNumber != 0 {

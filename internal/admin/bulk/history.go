@@ -43,9 +43,10 @@ type pastExport struct {
 
 // run is one import, together with its immediate repetitions.
 type run struct {
-	Number        int64
-	Export        merge.Export
-	CompleteTypes []string // sorted
+	Number         int64
+	Export         merge.Export
+	CompleteTypes  []string // sorted
+	ResolutionHash uint64   // of the resolutions, if the run has no export
 	// DependsOnOrder means that the run may have ignored or deferred a change because of an earlier run's export.
 	DependsOnOrder bool
 	ResolvesOrder  bool            // an operator has decided the order of exports, which implies DependsOnOrder
@@ -120,7 +121,8 @@ func (s *sourceState) placeExport(files fhir.Export, exportedAt time.Time) merge
 func (s *sourceState) addRun(next run, fingerprint uint64, minNumber int64) int64 {
 	if len(s.Runs) > 0 {
 		last := &s.Runs[len(s.Runs)-1]
-		if !last.isUndone() && last.Export == next.Export && slices.Equal(last.CompleteTypes, next.CompleteTypes) {
+		hasSameInput := last.Export == next.Export && last.ResolutionHash == next.ResolutionHash
+		if !last.isUndone() && hasSameInput && slices.Equal(last.CompleteTypes, next.CompleteTypes) {
 			last.DependsOnOrder, last.ResolvesOrder = true, last.ResolvesOrder || next.ResolvesOrder
 			return last.Number
 		}

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
 	"pickett.example/maskstore/internal/progress"
@@ -71,6 +73,7 @@ type importRun struct {
 	bar        *progress.Bar
 	// dryRunMedications has, by key, the values of the Medications' records that a dry run does not write.
 	dryRunMedications sync.Map
+	disputedPatients sync.Map // has Patient/<id> as a key; see merge.Input
 
 	legacyOnce   sync.Once
 	legacyScan   legacyScan
@@ -130,7 +133,8 @@ func (r *importRun) executeRun(ctx context.Context, current run) error {
 			if isFinished && problem.RunNumber != run.Number {
 				run.Finished = append(run.Finished, problem)
 			}
-			return isFinished || r.source.Resolutions[problem.getConflict(r.source.Name)] == merge.KeepStored
+			isKept := r.source.Resolutions[problem.getConflict(r.source.Name)] == merge.KeepStored
+			return isFinished || isKept && state.mayDismissProblem(problem, current)
 		})
 	})
 }
@@ -147,12 +151,17 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 		next.Export = r.state.placeExport(r.plan.Export, r.options.ExportedAt)
 		next.CompleteTypes = slices.Sorted(maps.Keys(r.plan.CompleteTypes))
 	}
-	for conflict := range r.options.Resolutions {
+	isResolved := map[string]bool{} // by key; a restore may have brought back a conflict that the ledger has closed
+	for conflict, resolution := range r.options.Resolutions {
+		isResolved[conflict.Key] = true
+		if !r.plan.HasExport() {
+			next.ResolutionHash += xxh3.HashString(fmt.Sprint(conflict, resolution))
+		}
 		next.ResolvesOrder = next.ResolvesOrder || conflict.Reason == merge.ReasonUnknownOrder
 	}
 	hasRestoredLists := slices.ContainsFunc(r.state.Problems, isRestoredLists)
 	err = r.scanLedgers(ctx, func(key string, ledger merge.Ledger) error {
-		if err := r.plan.AddLedger(key, ledger); err != nil || !ledger.NeedsVisit() && !hasRestoredLists {
+		if err := r.plan.AddLedger(key, ledger); err != nil || !ledger.NeedsVisit() && !hasRestoredLists && !isResolved[key] {
 			return err
 		}
 		return r.plan.AddVisit(key)
@@ -204,12 +213,10 @@ func (r *importRun) recordRun(ctx context.Context, next run) error {
 	}
 	err := r.updateSource(ctx, func(state *sourceState) error {
 		r.source.RunNumber = state.addRun(next, r.plan.Export.Fingerprint, minNumber)
-		if r.plan.HasExport() {
-			state.addProblem(sourceProblem{
-				Reason: ReasonInterruptedImport, RunNumber: r.source.RunNumber, Export: next.Export,
-				Types: slices.Sorted(maps.Keys(r.plan.Types)), CompleteTypes: next.CompleteTypes,
-			})
-		}
+		state.addProblem(sourceProblem{
+			Reason: ReasonInterruptedImport, RunNumber: r.source.RunNumber, Export: next.Export,
+			Types: slices.Sorted(maps.Keys(r.plan.Types)), CompleteTypes: next.CompleteTypes,
+		})
 		return nil
 	})
 	if err == nil && !r.options.IsDryRun {
@@ -226,7 +233,7 @@ func (r run) finishesImport(problem sourceProblem, types map[string]bool) bool {
 		neededTypes = problem.Types
 	}
 	isNewer := r.Export.OrderOmission(merge.SourceState{Export: problem.Export}) == merge.Newer
-	return problem.Reason == ReasonInterruptedImport && isNewer &&
+	return problem.Reason == ReasonInterruptedImport && !problem.isInterruptedResolution() && isNewer &&
 		!slices.ContainsFunc(neededTypes, func(resourceType string) bool {
 			// No export is complete for Medication, of which import removes none.
 			isNewMedication := resourceType == "Medication" && types[resourceType] && len(r.CompleteTypes) > 0

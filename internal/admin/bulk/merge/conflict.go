@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"maps"
 	"path"
 	"slices"
@@ -37,6 +38,8 @@ type Conflict struct {
 	Reason   Reason `json:"reason"`
 	// Digests identifies both sides, so that a Resolution does not apply once either has changed again.
 	Digests string `json:"digests,omitempty"`
+	// Alternatives identifies the source's other versions that may be its newest. TakeSource discards them.
+	Alternatives string `json:"alternatives,omitempty"`
 }
 
 // Resolution is an operator's decision about a Conflict.
@@ -58,10 +61,34 @@ func (m *merger) newConflict(change Change, stored fhir.Digest, reason Reason) C
 	}
 }
 
+func (m *merger) listClosedConflicts() (closed []Conflict) {
+	isListed := map[Conflict]bool{}
+	for _, conflict := range m.result.Ledger.Conflicts {
+		isListed[conflict] = true
+	}
+	for _, conflict := range slices.Concat(m.Ledger.Closed, m.Ledger.Conflicts) {
+		if !isListed[conflict] {
+			closed, isListed[conflict] = append(closed, conflict), true
+		}
+	}
+	return closed
+}
+
+// getResolution also returns the TakeSource of an interrupted run, whose conflict may have had another reason.
+func (m *merger) getResolution(conflict Conflict) Resolution {
+	for _, closed := range m.Ledger.Closed {
+		isSame := closed.Resource == conflict.Resource && closed.Digests == conflict.Digests
+		if isSame && m.Resolutions[closed] == TakeSource && len(m.rows[fhir.Name(conflict.Resource)].Unordered) == 0 {
+			return cmp.Or(m.Resolutions[conflict], TakeSource)
+		}
+	}
+	return m.Resolutions[conflict]
+}
+
 // resolveConflict applies and returns the operator's decision about change, and reports the conflict if there is none.
 // TakeSource is no decision if neither the export nor the ledger has the text, or if the entry is ambiguous.
 func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
-	switch resolution := m.Resolutions[conflict]; {
+	switch resolution := m.getResolution(conflict); {
 	case resolution == KeepStored:
 		return KeepStored
 	case resolution == TakeSource && (change.Text != nil || change.Digest.IsZero()):
@@ -77,11 +104,21 @@ func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
 // reportCondition reports a conflict that no merge removes, unless an operator has accepted it.
 func (m *merger) reportCondition(conflict Conflict) {
 	conflict.Key = m.Key
-	if m.Resolutions[conflict] == KeepStored || slices.Contains(m.Ledger.Accepted, conflict) {
-		m.result.Ledger.Accepted = append(m.result.Ledger.Accepted, conflict)
-	} else {
-		m.result.Ledger.Conflicts = append(m.result.Ledger.Conflicts, conflict)
+	runNumber, ledger := m.Ledger.AcceptingRuns[conflict], &m.result.Ledger
+	isUndone := slices.ContainsFunc(m.UndoSteps, func(step Step) bool { return step.RunNumber == runNumber })
+	switch {
+	case slices.Contains(m.Ledger.Accepted, conflict) && !isUndone:
+	case m.Resolutions[conflict] == KeepStored:
+		runNumber = m.RunNumber
+		m.result.Steps = append(m.result.Steps, Step{Key: m.Key, RunNumber: runNumber})
+	default:
+		ledger.Conflicts = append(ledger.Conflicts, conflict)
+		return
 	}
+	if ledger.AcceptingRuns == nil {
+		ledger.AcceptingRuns = map[Conflict]int64{}
+	}
+	ledger.Accepted, ledger.AcceptingRuns[conflict] = append(ledger.Accepted, conflict), runNumber
 }
 
 // newListConflict returns the conflict of a record that cannot take the source's resources.

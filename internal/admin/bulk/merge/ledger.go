@@ -16,6 +16,9 @@ type Ledger struct {
 	Intents     []Intent   // the later writes, which may have taken effect; oldest first
 	Conflicts   []Conflict // that the last merge left open
 	Accepted    []Conflict // that still apply, and that an operator has resolved with KeepStored
+	// AcceptingRuns has the number of the run that resolved each of Accepted, if that is known.
+	AcceptingRuns map[Conflict]int64
+	Closed        []Conflict // that the writes of Intents close
 }
 
 // Row is one resource of a Ledger. While its base differs from State.Digest, it has an open conflict.
@@ -24,6 +27,8 @@ type Row struct {
 	Unordered []Statement // other states that may be newer; oldest first
 	RunNumber int64       // of the last run whose export stated the resource
 	History   []Revision  // of the base, with the versions of interrupted writes; oldest first
+	// ChangeRunNumber is that of the last run that changed the row without stating the resource, as a resolution does.
+	ChangeRunNumber int64
 	// Edit is the digest of a client's version that the last merge kept, or nil. It is zero after a deletion.
 	Edit *fhir.Digest
 	// IsRetracted means that the source removed the resource, but import not its entry. So if the list lacks
@@ -38,6 +43,8 @@ type Statement struct {
 	State      SourceState
 	Text       []byte // may be nil also for a present resource
 	IsRemapped bool   // the patient map implies the state, and no export has it
+	// IsContradicted means that an export which arrived after this unordered statement had the row's state again.
+	IsContradicted bool
 }
 
 // Revision is a resource's base from one write of the record on.
@@ -178,6 +185,7 @@ func (l Ledger) CommitIntent() Ledger {
 	last := l.Intents[len(l.Intents)-1]
 	committed := l
 	committed.Rows, committed.LastWriteID, committed.Intents = maps.Clone(l.Rows), last.WriteID, nil
+	committed.Closed = nil
 	for _, intent := range l.Intents {
 		for _, base := range intent.Bases {
 			if base.IsWritten {

@@ -221,6 +221,7 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	m.provenance.BackupTime = 0
 	m.result.Record = new(m.provenance.AttachToSuccessor(record, m.Version))
 	m.result.Ledger.Intents = append(slices.Clone(m.Ledger.Intents), intent)
+	m.result.Ledger.Closed = m.listClosedConflicts()
 }
 
 // encodeBundle sorts a list that no client has edited, so that its bytes do not depend on the order of imports.

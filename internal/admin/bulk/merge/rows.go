@@ -1,8 +1,6 @@
 package merge
 
 import (
-	"slices"
-
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
 )
 
@@ -19,7 +17,6 @@ func (m *merger) recordChanges() {
 		row.IsLegacy = row.IsLegacy || change.IsLegacy
 		statement := Statement{State: change.State, Text: change.Text, IsRemapped: change.IsRemapped}
 		statement.State.Digest = change.Digest
-		isSameVersion := func(other Statement) bool { return other.State.Digest.IsSameVersion(change.Digest) }
 		switch {
 		case change.State.Presence == NeverSeen:
 			delete(m.changes, name)
@@ -27,12 +24,12 @@ func (m *merger) recordChanges() {
 			continue
 		case !change.IsUnordered:
 			row.Statement, row.Unordered = statement, nil
-		case isSameVersion(row.Statement): // the order makes no difference
+		case row.State.Digest.IsSameVersion(change.Digest): // the order makes no difference
 			row.State.Digest, row.Text = change.Digest, change.Text
+			row.Unordered = contradictStatements(row, change.State.Export)
 		default:
 			delete(m.changes, name)
-			row.Unordered = append(slices.DeleteFunc(slices.Clone(row.Unordered), isSameVersion), statement)
-			row.Unordered = row.Unordered[max(0, len(row.Unordered)-maxUnorderedCount):]
+			row.Unordered = addStatement(row.Unordered, statement)
 		}
 		// Even an equal version depends on the order once an undo brings back an earlier state.
 		m.result.HasUnordered = m.result.HasUnordered || change.IsUnordered
@@ -113,34 +110,6 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	if resolution != Unresolved {
 		m.bases[change.Name] = target
 	}
-}
-
-// mergeUnordered reports each version that may be newer than the row's state. Taking one ends the others.
-func (m *merger) mergeUnordered(name fhir.Name) {
-	conflictCount := len(m.result.Ledger.Conflicts)
-	var remaining []Statement
-	for _, statement := range slices.Backward(m.rows[name].Unordered) {
-		change, reason := newStoredChange(name, statement.State.Digest, statement.Text), ReasonUnknownOrder
-		if statement.IsRemapped {
-			reason = ReasonWrongPatient
-		}
-		switch m.resolveConflict(m.newConflict(change, getDigest(m.findEntry(change)), reason), change) {
-		case Unresolved:
-			remaining = slices.Insert(remaining, 0, statement)
-			continue
-		case TakeSource:
-			m.bases[name], m.result.Ledger.Conflicts = change.Digest, m.result.Ledger.Conflicts[:conflictCount]
-			m.updateRow(name, func(row *Row) {
-				statement.State.Export = statement.State.Export.AddRival(row.State.Export)
-				row.Statement, row.Unordered = Statement{State: statement.State, Text: statement.Text}, nil
-			})
-			return
-		}
-		if statement.IsRemapped {
-			m.updateRow(name, func(row *Row) { row.State.Patient = 0 }) // no map contradicts it any more
-		}
-	}
-	m.updateRow(name, func(row *Row) { row.Unordered = remaining })
 }
 
 // findEdit returns the digest of the list's version of a resource that was merged before, if that is not its base.

@@ -8,6 +8,7 @@ import (
 )
 
 // Step has a Row as it was before one merge, and what is needed to put its entry back.
+// A Step without a Name only makes an undo visit the list, in which the run has accepted a conflict.
 type Step struct {
 	Key       string
 	Name      fhir.Name
@@ -33,6 +34,9 @@ func (m *merger) recordSteps(previousRows map[fhir.Name]Row, previousBases map[f
 			slices.EqualFunc(row.Unordered, previous.Unordered, isSameState) {
 			continue
 		}
+		if row.RunNumber < m.RunNumber {
+			m.updateRow(name, func(row *Row) { row.ChangeRunNumber = m.RunNumber })
+		}
 		if hadRow {
 			step.Row = &previous
 			previous.History, previous.Edit = nil, nil
@@ -47,7 +51,9 @@ func (m *merger) recordSteps(previousRows map[fhir.Name]Row, previousBases map[f
 func (m *merger) revertSteps() {
 	for _, step := range m.UndoSteps {
 		row, ok := m.rows[step.Name]
-		if !ok || row.RunNumber > step.RunNumber {
+		// A later resolution does not protect the statement that it was about.
+		isChangedLater := row.RunNumber != step.RunNumber && max(row.RunNumber, row.ChangeRunNumber) > step.RunNumber
+		if !ok || isChangedLater {
 			continue
 		}
 		var previous Row
@@ -61,6 +67,7 @@ func (m *merger) revertSteps() {
 			previous.State.Presence, previous.State.Digest, previous.Text = Present, row.State.Digest, row.Text
 		}
 		row.Statement, row.Unordered, row.RunNumber = previous.Statement, previous.Unordered, previous.RunNumber
+		row.ChangeRunNumber = previous.ChangeRunNumber
 		if step.Text != nil && row.Text == nil && isVersion(fhir.ParseDescription(step.Text).Digest, row.State.Digest) {
 			row.Text = step.Text
 		}
