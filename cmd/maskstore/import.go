@@ -62,6 +62,8 @@ conflict, and each import of that source exits with 6 until the conflict is reso
 	set.StringArrayVar(&flags.input.DeletedPaths, "deleted", nil, "remove the resources in `FILE`, a bulk export's Bundles of DELETE requests; repeatable")
 	set.TimeVar(&flags.exportedAt, "exported-at", time.Time{}, []string{time.RFC3339}, "`TIME` of the export, its manifest's transactionTime, such as 2027-01-31T08:00:00Z")
 	set.StringVar(&flags.patientMapPath, "patient-map", "", "`CSV` file with the columns source_id and patient_id")
+	set.StringVar(&flags.input.BaseURL, "base-url", "",
+		"base `URL` of the exporting server; required if the export has both relative and absolute references")
 	set.BoolVar(&flags.sharesPatientIDs, "shared-patient-ids", false, "declare that the source's patient IDs are the cluster's")
 	set.StringVar(&flags.conflictsPath, "conflicts", "",
 		"list the source's open conflicts in the new `FILE`, as JSON lines")
@@ -88,6 +90,10 @@ func (f *importFlags) prepareInput(command *cobra.Command, paths []string) error
 	}
 	if len(paths)+len(f.input.DeletedPaths)+len(f.input.EmptyTypes) == 0 && f.keepStoredPath+f.takeSourcePath == "" {
 		return newUsageError("expected at least one FILE, or --deleted, --keep-stored or --take-source")
+	}
+	f.input.BaseURL = strings.TrimRight(f.input.BaseURL, "/")
+	if command.Flags().Changed("base-url") && !fhir.IsBaseURL(f.input.BaseURL) {
+		return newUsageError("--base-url is %q, expected a URL such as https://ehr.example/fhir", f.input.BaseURL)
 	}
 	if f.maxRemovals < 0 {
 		return newUsageError("--max-removals is %d, expected 0 or more", f.maxRemovals)

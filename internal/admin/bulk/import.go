@@ -73,7 +73,7 @@ type importRun struct {
 	bar        *progress.Bar
 	// dryRunMedications has, by key, the values of the Medications' records that a dry run does not write.
 	dryRunMedications sync.Map
-	disputedPatients sync.Map // has Patient/<id> as a key; see merge.Input
+	disputedPatients  sync.Map // has Patient/<id> as a key; see merge.Input
 
 	legacyOnce   sync.Once
 	legacyScan   legacyScan
@@ -151,9 +151,11 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 		next.Export = r.state.placeExport(r.plan.Export, r.options.ExportedAt)
 		next.CompleteTypes = slices.Sorted(maps.Keys(r.plan.CompleteTypes))
 	}
+	takenKeys := map[string]bool{}
 	isResolved := map[string]bool{} // by key; a restore may have brought back a conflict that the ledger has closed
 	for conflict, resolution := range r.options.Resolutions {
 		isResolved[conflict.Key] = true
+		takenKeys[conflict.Key] = takenKeys[conflict.Key] || resolution == merge.TakeSource
 		if !r.plan.HasExport() {
 			next.ResolutionHash += xxh3.HashString(fmt.Sprint(conflict, resolution))
 		}
@@ -174,7 +176,7 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 		)
 		r.result.Comparison, err = r.plan.DecideChanges(ctx, plan.History{
 			Export: next.Export, LastComplete: r.state.getLastComplete(otherRuns),
-			OwnsLegacyLists: r.source.OwnsLegacyLists,
+			OwnsLegacyLists: r.source.OwnsLegacyLists, TakenKeys: takenKeys,
 		})
 	}
 	return next, err

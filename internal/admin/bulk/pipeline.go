@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"path"
 	"slices"
 	"sync"
 
@@ -68,21 +69,20 @@ func (r *importRun) runBatches(ctx context.Context, submitTask submitFunc) error
 		})
 		return nil
 	}
-	hasPatientList := false
+	var phase byte
 	err := r.plan.VisitLists(ctx, func(list plan.List) error {
-		shard, isFirstPatientList := plan.GetShard(list.Key), !hasPatientList && !plan.IsStateKey(list.Key)
-		if next != nil && (next.shard != shard || nextBytes >= pipelineBytes/pipelineDepth || isFirstPatientList) {
+		shard, isNextPhase := plan.GetShard(list.Key), plan.GetPhase(list.Key) != phase
+		if next != nil && (next.shard != shard || nextBytes >= pipelineBytes/pipelineDepth || isNextPhase) {
 			if err := startBatch(); err != nil {
 				return err
 			}
 		}
-		if isFirstPatientList {
-			// The patients' lists look up the Medications that the earlier batches store.
+		if isNextPhase {
 			if err := capacity.Acquire(ctx, pipelineBytes); err != nil {
 				return err
 			}
 			capacity.Release(pipelineBytes)
-			hasPatientList = true
+			phase = plan.GetPhase(list.Key)
 		}
 		if next == nil {
 			next = &batch{importRun: r, submit: submit, shard: shard}
@@ -104,6 +104,9 @@ func (r *importRun) reportResult(list *listUpdate) error {
 	merged := list.result
 	r.hasUnordered = r.hasUnordered || merged.HasUnordered
 	for _, conflict := range merged.Ledger.Conflicts {
+		if conflict.DisputesIdentity() {
+			r.disputedPatients.Store(path.Dir(list.Key), true)
+		}
 		if r.isLegacyScan && slices.Contains(list.oldConflicts, conflict) {
 			continue // the export's lists have reported it
 		}

@@ -58,15 +58,16 @@ func (r *importRun) registerSource(ctx context.Context) error {
 		switch {
 		case isNew && !r.plan.HasExport():
 			refusal = fmt.Errorf("the cluster has no source %q", name)
-		case declaresPatientIDs || !isNew && r.plan.Summary.ResourceCount == 0:
-		case index > 0:
-			refusal = fmt.Errorf("the source is %q, and the cluster's first source is %q: %w", name, state.Sources[0].Name, ErrPatientIDs)
-		case isNew:
-			refusal = r.compareLegacyPatients(ctx)
-		case !source.DefinesPatientIDs:
-			refusal = fmt.Errorf("source %q was imported with a patient map before: %w", name, ErrPatientIDs)
+		case declaresPatientIDs:
 		case baseURL != "" && source.BaseURL != "" && baseURL != source.BaseURL:
 			refusal = fmt.Errorf("the export's base URL is %.128q, and that of source %q is %.128q: %w", baseURL, name, source.BaseURL, ErrPatientIDs)
+		case !isNew && r.plan.Summary.ResourceCount == 0:
+		case index > 0:
+			refusal = fmt.Errorf("the source is %q, and the cluster's first source is %q: %w", name, state.Sources[0].Name, ErrPatientIDs)
+		case !source.DefinesPatientIDs:
+			refusal = fmt.Errorf("source %q was imported with a patient map before: %w", name, ErrPatientIDs)
+		default:
+			refusal = r.comparePatients(ctx, isNew)
 		}
 		source.BaseURL, source.DefinesPatientIDs = cmp.Or(baseURL, source.BaseURL), source.DefinesPatientIDs && !r.options.HasPatientMap
 		r.source = merge.Source{Name: name, OwnsLegacyLists: source.OwnsLegacyLists, Resolutions: r.options.Resolutions}
@@ -79,24 +80,25 @@ func (r *importRun) registerSource(ctx context.Context) error {
 	return cmp.Or(err, refusal)
 }
 
-// compareLegacyPatients refuses a first source if most of its patients that the cluster
-// already has are other people. Release 0.1.0 registered no source, so nothing else shows that.
-func (r *importRun) compareLegacyPatients(ctx context.Context) error {
+// comparePatients refuses the first source if most of its patients that the cluster already has are other people.
+// A known source may have corrected one patient's identity, which the merge reports.
+func (r *importRun) comparePatients(ctx context.Context, isNewSource bool) error {
 	var differentKeys []string
 	storedCount := 0
 	for key, patient := range r.plan.SamplePatients {
 		readCtx, cancel := context.WithTimeout(ctx, r.options.getTimeout())
 		record, err := r.records.Read(readCtx, key)
-		if cancel(); err != nil {
+		if cancel(); err != nil && !errors.Is(err, records.ErrUndecryptable) { // the merge reports that
 			return describeRecordError(key, err)
 		}
 		if bundle := fhir.ParseBundle(record.Value); bundle != nil && len(bundle.Entries) > 0 {
-			if storedCount++; fhir.AreOtherPatients(bundle.Entries[0].GetResource(), patient) {
+			isSame := func(entry *fhir.Entry) bool { return !fhir.AreOtherPatients(entry.GetResource(), patient) }
+			if storedCount++; !slices.ContainsFunc(bundle.Entries, isSame) {
 				differentKeys = append(differentKeys, key)
 			}
 		}
 	}
-	if 2*len(differentKeys) > storedCount {
+	if 2*len(differentKeys) > storedCount && (isNewSource || len(differentKeys) > 1) {
 		return fmt.Errorf("%s has another name and birth date in the cluster: %w", slices.Min(differentKeys), ErrPatientIDs)
 	}
 	return nil

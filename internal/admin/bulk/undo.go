@@ -80,7 +80,7 @@ func (r *importRun) planUndo(ctx context.Context) error {
 		defer r.mutex.Unlock()
 		for key, steps := range stepsByKey {
 			for _, step := range steps {
-				if step.Name.IsMedication() && !step.Base.IsZero() && step.IsRewritten && plan.IsStateKey(key) {
+				if step.Name.IsMedication() && step.IsRewritten && plan.IsStateKey(key) {
 					medications[step.Name] = true
 				}
 			}

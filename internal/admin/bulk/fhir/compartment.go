@@ -51,9 +51,19 @@ type reference struct {
 
 func (r reference) isPatient() bool { return r.name.GetType() == patientType }
 
+// isExternal reports whether r names another server than that at baseURL, which is empty if it is unknown.
+func (r reference) isExternal(baseURL string) bool {
+	return baseURL != "" && r.baseURL != "" && r.baseURL != baseURL
+}
+
 func (r reference) getID() string {
 	_, id := cutLastSegment(string(r.name))
 	return id
+}
+
+// IsBaseURL reports whether text can be the base of an absolute reference.
+func IsBaseURL(text string) bool {
+	return strings.HasPrefix(text, "https://") || strings.HasPrefix(text, "http://")
 }
 
 // parseReference parses [base URL/]Type/id[/_history/version].
@@ -61,7 +71,7 @@ func parseReference(text string) reference {
 	path, _, _ := strings.Cut(text, "/_history/")
 	path, id := cutLastSegment(path)
 	baseURL, targetType := cutLastSegment(path)
-	isBaseValid := baseURL == "" || strings.HasPrefix(baseURL, "https://") || strings.HasPrefix(baseURL, "http://")
+	isBaseValid := baseURL == "" || IsBaseURL(baseURL)
 	if !isBaseValid || !IsValidType(targetType) || strings.ContainsAny(text, "?#") || validateID("id", id) != nil {
 		return reference{}
 	}
@@ -74,14 +84,14 @@ func cutLastSegment(path string) (prefix, segment string) {
 }
 
 // findPatients returns the patients whose lists include the resource. One may appear twice.
-func findPatients(resourceType string, members object) ([]reference, error) {
+func findPatients(resourceType string, members object, baseURL string) ([]reference, error) {
 	if resourceType == patientType {
 		return []reference{{name: Name(patientType + "/" + members.getString("id"))}}, nil
 	}
 	isRequired := slices.Contains(typesWithRequiredSubject, resourceType)
 	for _, name := range subjectMembers {
 		if texts := collectReferences(members, name); len(texts) > 0 {
-			return parseSubjects(name, slices.DeleteFunc(texts, members.containsTarget), isRequired)
+			return parseSubjects(name, slices.DeleteFunc(texts, members.containsTarget), isRequired, baseURL)
 		}
 	}
 	if isRequired {
@@ -90,7 +100,7 @@ func findPatients(resourceType string, members object) ([]reference, error) {
 	var patients []reference
 	for _, path := range participantPaths[resourceType] {
 		for _, text := range collectReferences(members, path) {
-			if target := parseReference(text); target.isPatient() {
+			if target := parseReference(text); target.isPatient() && !target.isExternal(baseURL) {
 				patients = append(patients, target)
 			}
 		}
@@ -107,10 +117,12 @@ func (o object) containsTarget(text string) bool {
 }
 
 // parseSubjects returns the patients among texts, the references in the member called name.
-func parseSubjects(name string, texts []string, isRequired bool) (patients []reference, err error) {
+func parseSubjects(name string, texts []string, isRequired bool, baseURL string) (patients []reference, err error) {
 	allowsOtherTypes := name == "subject" || name == "for"
 	for _, text := range texts {
 		switch target := parseReference(text); {
+		case target.isPatient() && target.isExternal(baseURL):
+			return nil, fmt.Errorf("%s.reference is %.128q, a patient of another server than %.128q", name, text, baseURL)
 		case target.isPatient():
 			patients = append(patients, target)
 		case target.name != "" && allowsOtherTypes, text == "" && !isRequired:

@@ -52,10 +52,23 @@ func (m *PatientMap) isDuplicate(sourceID string) bool {
 	return m != nil && m.duplicates[hashPatientID(sourceID)]
 }
 
+func getListPatientID(key string) string {
+	id, _, _ := strings.Cut(strings.TrimPrefix(key, patientType+"/"), "/")
+	return id
+}
+
+// HasPatient reports whether the map gives an ID to patient, who has a resource in the list with key.
+func (m *PatientMap) HasPatient(patient SourcePatient, key string) bool {
+	if patient == UnmappedPatient {
+		patient = hashPatientID(getListPatientID(key))
+	}
+	return m == nil || m.getPatientID(patient) != ""
+}
+
 // ContradictsKey reports whether a resource about patient no longer belongs in the list with key:
 // the map gives the patient another ID, or gives the list's ID to another patient.
 func (m *PatientMap) ContradictsKey(patient SourcePatient, key string) bool {
-	listID, _, _ := strings.Cut(strings.TrimPrefix(key, patientType+"/"), "/")
+	listID := getListPatientID(key)
 	listPatient := hashPatientID(listID)
 	if patient == UnmappedPatient {
 		patient = listPatient
@@ -168,20 +181,22 @@ func (m *PatientMap) checkDuplicates(rows []mapRow) error {
 	return nil
 }
 
-// formatKeys returns the sorted keys of the patients' lists of resourceType.
-func (m *PatientMap) formatKeys(patients []reference, resourceType string) (keys []string, err error) {
+// formatKeys returns the sorted keys of the patients' lists of resourceType, and the patient of each.
+func (m *PatientMap) formatKeys(patients []reference, resourceType string) (keys []string, owners []SourcePatient, err error) {
 	for _, patient := range patients {
 		id := patient.getID()
 		if m != nil {
 			id = m.getPatientID(hashPatientID(id))
 		}
 		if id == "" {
-			return nil, fmt.Errorf("the patient map has no source_id %q", patient.getID())
+			return nil, nil, fmt.Errorf("the patient map has no source_id %q", patient.getID())
 		}
-		keys = append(keys, patientType+"/"+id+"/"+resourceType)
+		key := patientType + "/" + id + "/" + resourceType
+		if index, isRepeated := slices.BinarySearch(keys, key); !isRepeated {
+			keys, owners = slices.Insert(keys, index, key), slices.Insert(owners, index, m.getSourcePatient(patient.getID()))
+		}
 	}
-	slices.Sort(keys)
-	return slices.Compact(keys), nil
+	return keys, owners, nil
 }
 
 // rewriteIDs returns text, which is valid JSON, with the cluster's IDs in its references to the

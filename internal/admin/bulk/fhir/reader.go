@@ -29,6 +29,7 @@ type Options struct {
 	Paths        []string    // files of resources
 	DeletedPaths []string    // files of deletions
 	PatientMap   *PatientMap // may be nil
+	BaseURL      string      // of the exporting server; if it is empty, the references must show it
 	Progress     io.Writer   // receives a progress bar; may be nil
 }
 
@@ -51,6 +52,8 @@ type reader struct {
 	export   Export
 	problems *InputError
 	baseURLs map[string]Position // the first use of each
+	// A deletion is always of the server's own resource, so these two cover only the references in resources.
+	hasRelativeReference, hasAbsoluteReference bool
 }
 
 // ReadExport validates every line, and calls visit for each resource and deletion, one call at a
@@ -188,6 +191,11 @@ func (r *reader) addResources(resources []Resource) error {
 	defer r.mutex.Unlock()
 	for _, resource := range resources {
 		for _, baseURL := range resource.baseURLs {
+			if baseURL == "" {
+				r.hasRelativeReference = true
+				continue
+			}
+			r.hasAbsoluteReference = r.hasAbsoluteReference || resource.Text != nil
 			if first, ok := r.baseURLs[baseURL]; resource.Position < first || !ok && len(r.baseURLs) <= maxListedProblemCount {
 				r.baseURLs[baseURL] = resource.Position
 			}
@@ -218,5 +226,12 @@ func (r *reader) checkBaseURLs() {
 				baseURL, firstURL, r.problems.FormatPosition(r.baseURLs[firstURL])))
 		}
 	}
-	r.export.BaseURL = firstURL
+	r.export.BaseURL = cmp.Or(r.options.BaseURL, firstURL)
+	switch {
+	case firstURL != "" && firstURL != r.export.BaseURL:
+		r.problems.AddProblem(r.baseURLs[firstURL], fmt.Errorf("a deletion's base URL is %.128q, expected that of --base-url", firstURL))
+	case r.options.BaseURL == "" && r.hasRelativeReference && r.hasAbsoluteReference:
+		r.problems.AddProblem(r.baseURLs[firstURL], fmt.Errorf("a reference's base URL is %.128q, and others are relative, "+
+			"so it may name another server; pass the exporting server's with --base-url", firstURL))
+	}
 }

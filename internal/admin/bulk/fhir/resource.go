@@ -1,14 +1,13 @@
 package fhir
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"regexp"
 	"strings"
 	"time"
-
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 const patientType = "Patient"
@@ -57,11 +56,8 @@ func (n Name) IsMedication() bool { return n.GetType() == "Medication" }
 
 // Description is what a merge needs to know about a resource.
 type Description struct {
-	Name       Name
-	Digest     Digest
-	Medication Name // the target of medicationReference, or empty
-	// HasDrugName means that medicationReference has a display text, and so is usable without its target.
-	HasDrugName bool
+	Name   Name
+	Digest Digest
 }
 
 // ParseDescription returns the zero Description if text is not JSON.
@@ -78,34 +74,7 @@ func describeResource(members object, digest Digest) Description {
 	if id == "" {
 		id = hex.EncodeToString(digest.Content[:])
 	}
-	description := Description{Name: Name(members.getString("resourceType") + "/" + id), Digest: digest}
-	if target, display := findMedication(members); target.name.IsMedication() {
-		description.Medication, description.HasDrugName = target.name, display != ""
-	}
-	return description
-}
-
-func findMedication(members object) (target reference, display string) {
-	medication := splitObject(members.getValue("medicationReference"))
-	// An export that was converted from Bundles can reference a Medication by its id in this form.
-	text := strings.Replace(medication.getString("reference"), "urn:uuid:", "Medication/", 1)
-	return parseReference(text), medication.getString("display")
-}
-
-// rewriteMedication makes the resource's medicationReference relative and unversioned. No other form
-// resolves to the fullUrl of the Medication in the list.
-func (r *Resource) rewriteMedication(members object) (isRewritten bool) {
-	target := string(r.Medication)
-	if target == "" || splitObject(members.getValue("medicationReference")).getString("reference") == target {
-		return false
-	}
-	r.Text = replaceStrings(r.Text, func(pointer jsontext.Pointer, text string) string {
-		if pointer == "/medicationReference/reference" {
-			return target
-		}
-		return text
-	})
-	return true
+	return Description{Name: Name(members.getString("resourceType") + "/" + id), Digest: digest}
 }
 
 // Resource is one resource of an export, or the deletion of one.
@@ -115,10 +84,9 @@ type Resource struct {
 	Keys        []string // of the lists that the resource belongs to
 	UpdatedAt   int64    // meta.lastUpdated in Unix microseconds, or 0
 	Position    Position
-	// Patient is the source's patient that the resource is about, or 0 if there is not exactly one.
-	Patient SourcePatient
+	Patients    []SourcePatient // for each of Keys, the source's patient that puts the resource there
 
-	baseURLs []string // of the absolute references that import follows
+	baseURLs []string // of the references that import follows; empty for a relative one
 }
 
 // parseObject validates one line of a file.
@@ -150,7 +118,7 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 	if resourceType == "Bundle" && members.getString("type") != "document" && members.getString("type") != "message" {
 		return Resource{}, errors.New("the line is a Bundle, expected one resource per line; pass a file of deletions with --deleted")
 	}
-	patients, err := findPatients(resourceType, members)
+	patients, err := findPatients(resourceType, members, options.BaseURL)
 	if err != nil {
 		return Resource{}, err
 	}
@@ -161,25 +129,22 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 	if resource.UpdatedAt, err = parseLastUpdated(members); err != nil {
 		return Resource{}, err
 	}
-	medication, _ := findMedication(members)
+	medication := findMedication(members, options.BaseURL)
 	for _, target := range append(patients, medication) {
-		if target.baseURL != "" {
+		if target.name != "" && resourceType != patientType {
 			resource.baseURLs = append(resource.baseURLs, target.baseURL)
 		}
 	}
-	if resource.Keys, err = options.PatientMap.formatKeys(patients, resourceType); err != nil {
+	if resource.Keys, resource.Patients, err = options.PatientMap.formatKeys(patients, resourceType); err != nil {
 		return Resource{}, err
 	}
 	if resourceType == patientType && options.PatientMap.isDuplicate(id) {
 		resource.Keys = nil // the list has the Patient that same_as names
 	}
-	if len(patients) == 1 {
-		resource.Patient = options.PatientMap.getSourcePatient(patients[0].getID())
-	}
-	isRewritten := resource.rewriteMedication(members)
+	isRewritten := resource.rewriteMedication(members, medication.name)
 	if options.PatientMap != nil && len(patients) > 0 {
 		isPatient := resourceType == patientType
-		resource.Text = options.PatientMap.rewriteIDs(resource.Text, options.Source, patients[0].baseURL, isPatient)
+		resource.Text = options.PatientMap.rewriteIDs(resource.Text, options.Source, cmp.Or(options.BaseURL, patients[0].baseURL), isPatient)
 		isRewritten = true
 	}
 	if isRewritten {

@@ -2,11 +2,8 @@ package merge
 
 import (
 	"cmp"
-	"maps"
-	"path"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -25,6 +22,8 @@ const (
 	ReasonWrongPatient      Reason = "wrong-patient"      // the patient map no longer puts the resource in this list
 	ReasonPatientMerged     Reason = "patient-merged"     // the source has merged the patient with another
 	ReasonOtherPerson       Reason = "other-person"       // the list has Patient resources of two people
+	ReasonPatientReplaced   Reason = "patient-replaced"   // the source's Patient is another person than the one it replaces
+	ReasonWithheld          Reason = "withheld"           // the resource waits for a conflict about the patient's identity
 	ReasonNotBundle         Reason = "not-a-bundle"       // the record's value is not a FHIR Bundle
 	ReasonMissingMedication Reason = "missing-medication" // an entry references a Medication that was never imported
 	ReasonTooLarge          Reason = "too-large"          // the merged Bundle would exceed the limit of a value
@@ -89,7 +88,7 @@ func (m *merger) getResolution(conflict Conflict) Resolution {
 // TakeSource is no decision if neither the export nor the ledger has the text, or if the entry is ambiguous.
 func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
 	switch resolution := m.getResolution(conflict); {
-	case resolution == KeepStored:
+	case resolution == KeepStored && conflict.Reason != ReasonPatientReplaced: // that would admit the withheld resources
 		return KeepStored
 	case resolution == TakeSource && (change.Text != nil || change.Digest.IsZero()):
 		if entry, isAmbiguous := m.findReplaceableEntry(change); !isAmbiguous {
@@ -131,28 +130,4 @@ func (m *merger) newListConflict(reason Reason) Conflict {
 		}
 	}
 	return Conflict{Key: m.Key, Reason: reason, Digests: strconv.FormatUint(hash, 16)}
-}
-
-// checkPatients reports the source's Patient resources that show a split chart, or one of two people.
-func (m *merger) checkPatients() {
-	if path.Base(m.Key) != "Patient" {
-		return
-	}
-	for _, name := range slices.Sorted(maps.Keys(m.bases)) {
-		entry := m.findEntry(newRemoval(name))
-		if entry == nil || m.bases[name].IsZero() {
-			continue
-		}
-		if others := fhir.ListMergedPatients(entry.GetResource()); len(others) > 0 {
-			m.reportCondition(
-				Conflict{Resource: string(name), Reason: ReasonPatientMerged, Digests: strings.Join(others, " ")},
-			)
-		}
-		for _, other := range m.bundle.Entries {
-			if !m.entries.removed[other] && fhir.AreOtherPatients(entry.GetResource(), other.GetResource()) {
-				change := Change{Description: fhir.Description{Name: name, Digest: entry.GetDescription().Digest}}
-				m.reportCondition(m.newConflict(change, other.GetDescription().Digest, ReasonOtherPerson))
-			}
-		}
-	}
 }

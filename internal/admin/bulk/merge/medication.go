@@ -2,17 +2,16 @@ package merge
 
 import (
 	"maps"
-	"path"
 	"slices"
 	"strings"
 
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
 )
 
-// hasMedications reports whether the list's type has a medicationReference, as MedicationRequest does.
-func (m *merger) hasMedications() bool {
-	return strings.HasPrefix(m.Key, "Patient/") && strings.HasPrefix(path.Base(m.Key), "Medication")
-}
+// A Medication's own record decides its version, and has its unknown-order conflicts. A patient's list has a copy.
+
+// hasMedications reports whether the list is a patient's, and so includes the Medications that it references.
+func (m *merger) hasMedications() bool { return strings.HasPrefix(m.Key, "Patient/") }
 
 // isIncluded reports whether name is in the list only for as long as another entry references it.
 func (m *merger) isIncluded(name fhir.Name) bool { return name.IsMedication() && m.hasMedications() }
@@ -22,67 +21,133 @@ func (m *merger) mergeMedications() {
 	if !m.hasMedications() {
 		return
 	}
-	isReferenced, isMissing := map[fhir.Name]bool{}, map[fhir.Name]bool{}
-	ownPrefix := fhir.FormatFullURL(m.Name, "")
-	for _, entry := range m.bundle.Entries {
-		isOwn := strings.HasPrefix(entry.GetSourceURL(), ownPrefix)
-		if m.entries.removed[entry] || entry.HasSource() && !isOwn {
-			continue
-		}
-		request := entry.GetDescription()
-		name := request.Medication
-		isReferenced[name] = true
-		if name == "" || m.bases[request.Name].IsZero() || m.requireMedication(request) || request.HasDrugName {
-			continue
-		}
-		if !isMissing[name] {
-			isMissing[name] = true
-			m.reportCondition(Conflict{Resource: string(name), Reason: ReasonMissingMedication})
-		}
+	for _, name := range m.StaleMedications {
+		m.recordMedication(name, m.FindMedication(name))
+	}
+	for _, name := range m.TakenMedications {
+		m.changes[name] = m.recordMedication(name, m.FindMedication(name))
+	}
+	search := &referenceSearch{merger: m, isReferenced: map[fhir.Name]bool{}, isMerged: map[fhir.Name]bool{}}
+	search.includeReferences(slices.DeleteFunc(slices.Clone(m.bundle.Entries), func(entry *fhir.Entry) bool {
+		name := m.getEntryName(entry)
+		return m.entries.removed[entry] || name == "" || name.IsMedication()
+	}))
+	slices.Sort(search.missing)
+	for _, target := range slices.Compact(search.missing) {
+		m.reportCondition(Conflict{Resource: target, Reason: ReasonMissingMedication})
 	}
 	// An import that changes nothing else leaves a Medication whose prescription a client has deleted.
 	removesUnreferenced := m.result.IsChanged
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
-		if !name.IsMedication() {
+		if !name.IsMedication() || search.isMerged[name] {
 			continue
 		}
 		_, isStated := m.changes[name]
-		if isReferenced[name] && (isStated || !m.bases[name].IsZero()) {
-			m.mergeRow(name)
-			continue
-		}
-		m.updateRow(name, func(row *Row) { row.Text, row.Unordered = nil, nil })
-		if removesUnreferenced && m.hasUneditedEntry(name) {
+		isReferenced := search.isReferenced[name]
+		if !isReferenced && removesUnreferenced && m.hasUneditedEntry(name) {
 			m.applyChange(m.findEntry(newRemoval(name)), newRemoval(name))
 			delete(m.bases, name)
+		}
+		if isReferenced && isStated || !m.bases[name].IsZero() && (isReferenced || m.findEntry(newRemoval(name)) != nil) {
+			m.mergeMedication(name)
+		} else {
+			m.updateRow(name, func(row *Row) { row.Text, row.Unordered = nil, nil })
 		}
 	}
 }
 
-// requireMedication adds a change for the Medication that request references, unless
-// the list has it already. It returns false if neither the list nor the source has it.
-func (m *merger) requireMedication(request fhir.Description) bool {
-	name := request.Medication
-	// With a row, a later import of the Medication visits this list.
-	m.updateRow(name, func(row *Row) { row.State.Presence = Present })
-	needsEntry := m.isWritten(request.Name) || m.bases[name].IsZero() || m.bases[name] == unknownBase
-	if !needsEntry && !m.IsUndo {
-		return true
+// getEntryName returns the name that the source would have for entry, or "" if that is another source's.
+func (m *merger) getEntryName(entry *fhir.Entry) fhir.Name {
+	fullURL := entry.GetSourceURL()
+	if fullURL == "" {
+		return entry.GetDescription().Name
 	}
-	isListed := m.findEntry(newRemoval(name)) != nil
-	if !isListed && needsEntry {
+	if name, isOwn := strings.CutPrefix(fullURL, fhir.FormatFullURL(m.Name, "")); isOwn {
+		return fhir.Name(name)
+	}
+	return ""
+}
+
+// referenceSearch follows the references to Medications in one list.
+type referenceSearch struct {
+	*merger
+	isReferenced map[fhir.Name]bool // by a client's entry
+	isMerged     map[fhir.Name]bool
+	missing      []string // the required targets that the list cannot have
+}
+
+// includeReferences merges the Medications that the source's resources among entries reference, and then their ingredients.
+func (s *referenceSearch) includeReferences(entries []*fhir.Entry) {
+	hasNewReference, isRequired := map[fhir.Name]bool{}, map[fhir.Name]bool{}
+	for _, entry := range entries {
+		owner := s.getEntryName(entry)
+		for _, reference := range fhir.ListMedicationReferences(entry.GetResource()) {
+			name := reference.Target
+			switch {
+			case s.bases[owner].IsZero():
+				s.isReferenced[name] = true
+			case reference.IsLocal || name.IsMedication() && s.rows[owner].RunNumber == 0 && !s.isWritten(owner):
+				// The releases that numbered no runs stored absolute references to the source's own Medications.
+				hasNewReference[name] = hasNewReference[name] || s.isWritten(owner)
+				isRequired[name] = isRequired[name] || reference.IsRequired
+			case reference.IsRequired:
+				s.missing = append(s.missing, reference.Text)
+			}
+		}
+	}
+	var included []*fhir.Entry
+	for _, name := range slices.Sorted(maps.Keys(hasNewReference)) {
+		isNew := !s.isMerged[name]
+		if s.isMerged[name] = true; isNew {
+			s.includeMedication(name, hasNewReference[name])
+		}
+		switch entry := s.findEntry(newRemoval(name)); {
+		case entry != nil && isNew:
+			included = append(included, entry)
+		case entry == nil && isRequired[name] && s.rows[name].State.Digest.IsZero():
+			s.missing = append(s.missing, string(name))
+		}
+	}
+	if len(included) > 0 {
+		s.includeReferences(included)
+	}
+}
+
+// includeMedication merges a Medication that an entry of the source references. hasNewReference
+// means that this merge has written such an entry.
+func (m *merger) includeMedication(name fhir.Name, hasNewReference bool) {
+	if m.rows[name].State.Presence == NeverSeen {
+		// With a row, a later import of the Medication visits this list.
+		m.updateRow(name, func(row *Row) { row.State.Presence = Present })
+	}
+	needsEntry := hasNewReference || m.bases[name].IsZero() || m.bases[name] == unknownBase
+	if needsEntry && m.findEntry(newRemoval(name)) == nil {
 		delete(m.bases, name) // a client deleted it together with an earlier prescription
 	}
-	if _, ok := m.changes[name]; ok {
-		return true
+	_, isStated := m.changes[name]
+	if !isStated && (needsEntry || m.IsUndo) {
+		if entry := m.FindMedication(name); entry != nil {
+			m.changes[name], isStated = m.recordMedication(name, entry), true
+		}
 	}
-	entry := m.FindMedication(name)
+	if isStated || !m.bases[name].IsZero() {
+		m.mergeMedication(name)
+	} else {
+		m.recordMedication(name, nil)
+	}
+}
+
+// recordMedication puts entry, which is that of the Medication's own record or nil, into the row.
+func (m *merger) recordMedication(name fhir.Name, entry *fhir.Entry) Change {
+	change := newRemoval(name)
 	if entry != nil {
-		m.changes[name] = Change{Description: entry.GetDescription(), Text: entry.GetResource()}
-		m.updateRow(
-			name,
-			func(row *Row) { row.State.Digest, row.Text = entry.GetDescription().Digest, entry.GetResource() },
-		)
+		change.Digest, change.Text = getDigest(entry), entry.GetResource()
 	}
-	return entry != nil || isListed
+	m.updateRow(name, func(row *Row) { row.State.Digest, row.Text, row.Unordered = change.Digest, change.Text, nil })
+	return change
+}
+
+func (m *merger) mergeMedication(name fhir.Name) {
+	m.updateRow(name, func(row *Row) { row.Unordered = nil }) // release 0.3.0 kept them in each list too
+	m.mergeRow(name)
 }

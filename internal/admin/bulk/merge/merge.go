@@ -31,6 +31,14 @@ type Change struct {
 	IsUnordered      bool
 	IsRemapped       bool // see Statement; it implies IsUnordered
 	IsLegacy         bool // see Row; State may then be zero
+	isStored         bool // the Ledger has the only copy of Text
+}
+
+// Checks has what a comparison of the ledgers shows about a list, apart from the changes.
+type Checks struct {
+	ConfirmedNames []fhir.Name // of the remapped rows that the patient map puts in the list again
+	// TakenMedications have a TakeSource in their own records. StaleMedications differ from those for another cause.
+	TakenMedications, StaleMedications []fhir.Name
 }
 
 // Source is the part of Input that is the same for every list of a run.
@@ -56,6 +64,9 @@ type Input struct {
 	// Complete is the export if Changes has every resource that the source has for the list, and otherwise zero.
 	Complete Export
 	Now      int64 // Unix microseconds
+	Checks
+	// IsIdentityDisputed means that the source has a conflict in this patient's chart for which DisputesIdentity holds.
+	IsIdentityDisputed bool
 
 	// Few merges need the following, so the caller supplies them on demand.
 	FindMedication  func(fhir.Name) *fhir.Entry  // the source's newest version, or nil
@@ -151,6 +162,7 @@ func ApplyChanges(input Input) Result {
 	m.recordChanges()
 	m.checkLegacyEntries()
 	m.revertSteps()
+	m.restateWithheldChanges()
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
 		if !m.isIncluded(name) {
 			m.mergeRow(name)

@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"slices"
+
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
 )
 
@@ -12,6 +14,11 @@ func (m *merger) updateRow(name fhir.Name, change func(*Row)) {
 
 // recordChanges puts what the export says into the rows.
 func (m *merger) recordChanges() {
+	for _, name := range m.ConfirmedNames {
+		m.updateRow(name, func(row *Row) {
+			row.Unordered = slices.DeleteFunc(slices.Clone(row.Unordered), func(open Statement) bool { return open.IsRemapped })
+		})
+	}
 	for name, change := range m.changes {
 		row := m.rows[name]
 		row.IsLegacy = row.IsLegacy || change.IsLegacy
@@ -44,7 +51,7 @@ func (m *merger) recordChanges() {
 
 // newStoredChange describes a version of the resource called name whose export is not at hand.
 func newStoredChange(name fhir.Name, digest fhir.Digest, text []byte) Change {
-	change := Change{Text: text}
+	change := Change{Text: text, isStored: true}
 	if text != nil {
 		change.Description = fhir.ParseDescription(text)
 	}
@@ -64,7 +71,7 @@ func (m *merger) mergeRow(name fhir.Name) {
 		m.mergeResource(change, isStated)
 	}
 	// A text that only the ledger has must stay until the write has succeeded.
-	if isMerged || isStated && m.bases[name] == change.Digest {
+	if isMerged || !change.isStored && m.bases[name] == change.Digest {
 		m.updateRow(name, func(row *Row) { row.Text = nil })
 	}
 	if len(row.Unordered) > 0 {
@@ -89,8 +96,14 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 		m.applyChange(entry, change)
 	case entry == nil && base.IsZero() && m.rows[change.Name].IsRetracted:
 		resolution = resolve(ReasonBothChanged)
+	case m.replacesPatient(entry, change):
+		resolution = m.resolveConflict(m.newConflict(change, stored, ReasonPatientReplaced), change)
 	case isVersion(stored, base):
 		isKept := m.Resolutions[m.newConflict(change, stored, ReasonOutOfDate)] == KeepStored
+		if m.IsIdentityDisputed && !target.IsZero() && !m.isIncluded(change.Name) {
+			m.result.Ledger.Conflicts = append(m.result.Ledger.Conflicts, m.newConflict(change, stored, ReasonWithheld))
+			return
+		}
 		if isKept || !isStated && (!m.isReplaced || change.Text == nil) {
 			resolution = resolve(ReasonOutOfDate)
 		} else {

@@ -60,9 +60,8 @@ func (m *merger) revertSteps() {
 		if step.Row != nil {
 			previous = *step.Row
 		}
-		// A prescription of a later run may need the Medication.
-		// A list takes its version from the Medication's own record.
-		keepsEntry := step.Name.IsMedication() && (step.Base.IsZero() || m.isIncluded(step.Name))
+		// A prescription of a later run may need the Medication, whose version the list takes from its own record.
+		keepsEntry := m.isIncluded(step.Name)
 		if keepsEntry {
 			previous.State.Presence, previous.State.Digest, previous.Text = Present, row.State.Digest, row.Text
 		}

@@ -15,6 +15,9 @@ func addStatement(statements []Statement, next Statement) []Statement {
 	index := slices.IndexFunc(statements, func(other Statement) bool { return other.State.Digest.IsSameVersion(next.State.Digest) })
 	if index >= 0 {
 		known := statements[index]
+		if next.IsRemapped && !known.IsRemapped {
+			return statements // a later map must not withdraw the removal of an export
+		}
 		next.IsContradicted = known.IsContradicted && next.State.Export.Sequence <= known.State.Export.Sequence
 		statements = slices.Delete(statements, index, index+1)
 	}

@@ -13,6 +13,7 @@ type History struct {
 	Export          merge.Export
 	LastComplete    map[string]merge.Export // the source's newest complete export of each type
 	OwnsLegacyLists bool                    // see merge.Source
+	TakenKeys       map[string]bool         // true for the records in which the run has a merge.TakeSource
 }
 
 // Comparison is what the ledgers show about an export, before any list is read.
@@ -52,21 +53,25 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 	p.comparison.EntryCounts[resourceType] += int64(len(group.listedKeys))
 	isSuspected := len(group.openStates) > 0 || group.hasLegacyRow && p.history.OwnsLegacyLists // of being the source's
 	switch isMedication := group.name.IsMedication(); {
-	case group.hasDeletion() && !isMedication:
+	case group.hasDeletion():
 		decision = *group.deletion
 		decision.order = group.getOrder(func(other merge.SourceState) merge.Order {
 			return export.OrderDeletion(decision.state.UpdatedAt, other)
 		})
 		if len(group.keys) == 0 {
-			group.keys = []string{FormatUnlistedKey(p.Options.Source, group.name)}
 			p.comparison.UnmatchedDeletionCount++
+		}
+		if len(group.keys) == 0 || isMedication {
+			group.keys = append(group.keys, FormatUnlistedKey(p.Options.Source, group.name))
 		}
 	case group.resource != nil && len(group.keys) > 0:
 		decision = *group.resource
 		decision.order = group.getOrder(func(other merge.SourceState) merge.Order {
 			return export.OrderResource(decision.state.UpdatedAt, other, p.history.LastComplete[resourceType])
 		})
-	case isMedication || known.Presence == merge.NeverSeen && !isSuspected:
+	case isMedication:
+		return p.checkMedicationCopies(group)
+	case known.Presence == merge.NeverSeen && !isSuspected:
 		return nil
 	case !p.CompleteTypes[resourceType]:
 		if p.Options.IsComplete && known.Presence == merge.Present {
@@ -79,7 +84,37 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 	if decision.order == merge.Older {
 		p.comparison.OutdatedCount++
 	}
+	if decision.order != merge.Newer && group.name.IsMedication() {
+		if err := p.checkMedicationCopies(group); err != nil {
+			return err
+		}
+		group.keys = []string{FormatUnlistedKey(p.Options.Source, group.name)}
+	}
 	return p.addDecision(group, decision)
+}
+
+// checkMedicationCopies visits each list whose copy of a Medication differs from its own record, or will after this run.
+func (p *Plan) checkMedicationCopies(group *resourceGroup) error {
+	ownKey := FormatUnlistedKey(p.Options.Source, group.name)
+	index := slices.IndexFunc(group.medicationRows, func(row *item) bool { return row.keys[0] == ownKey })
+	if index < 0 {
+		return nil
+	}
+	own := group.medicationRows[index].state
+	for _, row := range slices.Delete(group.medicationRows, index, index+1) {
+		var err error
+		switch {
+		case own.Presence == merge.NeverSeen && len(group.openStates) == 0: // an undo leaves the copies that are referenced
+		case p.history.TakenKeys[ownKey]:
+			err = p.addToList(row.keys[0], group.name, item{kind: kindTakenMedication}, 0)
+		case !row.state.Digest.IsSameVersion(own.Digest):
+			err = p.addToList(row.keys[0], group.name, item{kind: kindStaleMedication}, 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // decideLegacyEntries tells each list with a new legacy entry what the source has said about that resource so far.

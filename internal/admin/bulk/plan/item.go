@@ -20,32 +20,34 @@ const (
 	kindOpenState                   // a state of an earlier export whose order is an open conflict
 	kindLegacyEntry                 // an entry that release 0.1.0 may have imported
 	kindVisit                       // changes nothing, but makes VisitLists visit the list
+	// See merge.Checks for the following.
+	kindConfirmed
+	kindTakenMedication
+	kindStaleMedication
 )
 
 type itemFlags uint8
 
 const (
-	flagDrugName itemFlags = 1 << iota // see fhir.Description
-	flagLegacy                         // see merge.Row
-	flagListed                         // a removal of this row's resource would remove an entry
+	flagLegacy itemFlags = 1 << iota // see merge.Row
+	flagListed                       // a removal of this row's resource would remove an entry
 )
 
 // item is the value of a sorter's entry. The entry's key has the resource's name.
 type item struct {
-	kind       itemKind
-	order      merge.Order
-	flags      itemFlags
-	state      merge.SourceState
-	medication fhir.Name
-	keys       []string
-	text       []byte
+	kind  itemKind
+	order merge.Order
+	flags itemFlags
+	state merge.SourceState
+	keys  []string
+	text  []byte
 }
 
 const itemHeaderBytes = 4 + 10*8 + 12 + 4 + 4
 
 // encode orders the versions of a resource by time. It relies on keys and names having no whitespace.
 func (i item) encode() []byte {
-	names, state := string(i.medication)+"\n"+strings.Join(i.keys, " ")+"\n", i.state
+	names, state := strings.Join(i.keys, " ")+"\n", i.state
 	encoded := make([]byte, 0, itemHeaderBytes+len(names)+len(i.text))
 	encoded = append(encoded, byte(i.kind), byte(i.order), byte(state.Presence))
 	for _, number := range [...]int64{
@@ -79,8 +81,7 @@ func decodeItem(encoded []byte) (i item) {
 		Notation: binary.BigEndian.Uint32(input.Next(4)),
 	}
 	i.flags = itemFlags(input.Next(1)[0])
-	medication, rest, _ := bytes.Cut(input.Bytes(), []byte("\n"))
-	keys, text, _ := bytes.Cut(rest, []byte("\n"))
-	i.medication, i.keys, i.text = fhir.Name(medication), strings.Fields(string(keys)), text
+	keys, text, _ := bytes.Cut(input.Bytes(), []byte("\n"))
+	i.keys, i.text = strings.Fields(string(keys)), text
 	return i
 }

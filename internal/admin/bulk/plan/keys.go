@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
+	"pickett.example/maskstore/internal/admin/bulk/merge"
 )
 
 // StatePrefix begins the key of every record that import keeps for itself.
@@ -42,12 +43,21 @@ const (
 	listPrefixBytes  = 3
 )
 
-// formatListSortKey orders the unlisted resources before the patients' lists, and each kind by shard.
-func formatListSortKey(key string, name fhir.Name) string {
-	prefix := []byte{1}
-	if IsStateKey(key) {
-		prefix[0] = 0
+// GetPhase orders the lists. A merge needs the results of the earlier phases: the Medications, which are
+// unlisted resources, and then the conflicts of the Patient resources.
+func GetPhase(key string) byte {
+	switch {
+	case IsStateKey(key):
+		return 0
+	case merge.IsPatientKey(key):
+		return 1
 	}
+	return 2
+}
+
+// formatListSortKey orders the lists by phase, and then by shard.
+func formatListSortKey(key string, name fhir.Name) string {
+	prefix := []byte{GetPhase(key)}
 	return string(binary.BigEndian.AppendUint16(prefix, uint16(GetShard(key)))) + key + sortKeySeparator + string(name)
 }
 

@@ -19,6 +19,9 @@ func (p *Plan) AddLedger(key string, ledger merge.Ledger) error {
 	for name, row := range ledger.Rows {
 		recorded := item{kind: kindLedgerRow, state: row.State, keys: []string{key}}
 		isPresent := row.State.Presence == merge.Present
+		if name.IsMedication() { // its row stays without an entry
+			isPresent = isPresent && !row.GetBase().IsZero()
+		}
 		if isPresent || !row.GetBase().IsZero() && !conflicting[string(name)] {
 			recorded.flags |= flagListed
 		}
@@ -34,15 +37,26 @@ func (p *Plan) AddLedger(key string, ledger merge.Ledger) error {
 				return err
 			}
 		}
-		// A run without resources needs no patient map, so the absence of one says nothing.
-		hasMap := p.Options.PatientMap != nil || p.Summary.ResourceCount > 0
-		if isPresent && hasMap && p.Options.PatientMap.ContradictsKey(row.State.Patient, key) {
-			row.State.Presence, row.State.Digest = merge.Moved, fhir.Digest{}
-			remapped := item{kind: kindRemapped, order: merge.Unordered, state: row.State}
-			if err := p.addToList(key, name, remapped, 0); err != nil {
-				return err
-			}
+		if err := p.checkPatientMap(key, name, row); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// checkPatientMap opens or closes the wrong-patient conflict of a row of the list with key.
+func (p *Plan) checkPatientMap(key string, name fhir.Name, row merge.Row) error {
+	patientMap, state := p.Options.PatientMap, row.State
+	// A run without resources needs no patient map, so the absence of one says nothing.
+	if state.Presence != merge.Present || patientMap == nil && p.Summary.ResourceCount == 0 {
+		return nil
+	}
+	if patientMap.ContradictsKey(state.Patient, key) {
+		state.Presence, state.Digest = merge.Moved, fhir.Digest{}
+		return p.addToList(key, name, item{kind: kindRemapped, order: merge.Unordered, state: state}, 0)
+	}
+	if len(row.Unordered) > 0 && patientMap.HasPatient(state.Patient, key) {
+		return p.addToList(key, name, item{kind: kindConfirmed}, 0)
 	}
 	return nil
 }
@@ -73,6 +87,7 @@ type resourceGroup struct {
 	listedKeys         []string            // of the rows with flagListed
 	legacyKeys         []string            // of the legacy entries that have no ledger row
 	hasLegacyRow       bool
+	medicationRows     []*item // the ledger rows, if the resource is a Medication
 }
 
 func (g *resourceGroup) addItem(next *item, position fhir.Position, problems *fhir.InputError) {
@@ -89,6 +104,9 @@ func (g *resourceGroup) addItem(next *item, position fhir.Position, problems *fh
 	case next.kind == kindLedgerRow:
 		g.known = merge.SelectNewerState(g.known, next.state)
 		g.hasLegacyRow = g.hasLegacyRow || next.flags&flagLegacy != 0
+		if g.name.IsMedication() {
+			g.medicationRows = append(g.medicationRows, next)
+		}
 		if next.flags&flagListed != 0 {
 			g.listedKeys = append(g.listedKeys, next.keys...)
 		}

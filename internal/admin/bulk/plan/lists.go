@@ -14,10 +14,11 @@ type List struct {
 	Key      string
 	Changes  []merge.Change
 	Complete merge.Export
+	Checks   merge.Checks
 }
 
-// VisitLists calls visit for each list until it fails: first for the unlisted resources and then for the
-// patients, each in the order of their shards. The lists do not depend on the order of the files or of their lines.
+// VisitLists calls visit for each list until it fails: in the order of GetPhase,
+// and then of their shards. The lists do not depend on the order of the files or of their lines.
 func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 	var list List
 	finishList := func() error {
@@ -47,15 +48,24 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 			}
 			list = List{Key: key}
 		}
-		p.addChange(&list, name, decodeItem(entry.Value), entry.Key != previousSortKey)
+		p.addItem(&list, name, decodeItem(entry.Value), entry.Key != previousSortKey)
 		previousSortKey = entry.Key
 	}
 	return finishList()
 }
 
-// addChange takes the change from the first item of a name, and its text from the first resource that has its digest.
-func (p *Plan) addChange(list *List, name fhir.Name, next item, isFirst bool) {
-	if isFirst && next.kind != kindVisit && next.order != merge.Older {
+// addItem takes the change from the first item of a name, and its text from the first resource that has its digest.
+// A remapping also counts after an item that is outdated.
+func (p *Plan) addItem(list *List, name fhir.Name, next item, isFirst bool) {
+	hasChange := len(list.Changes) > 0 && list.Changes[len(list.Changes)-1].Name == name
+	switch checks := &list.Checks; {
+	case next.kind == kindConfirmed:
+		checks.ConfirmedNames = append(checks.ConfirmedNames, name)
+	case next.kind == kindTakenMedication:
+		checks.TakenMedications = append(checks.TakenMedications, name)
+	case next.kind == kindStaleMedication:
+		checks.StaleMedications = append(checks.StaleMedications, name)
+	case isFirst && next.kind != kindVisit && next.order != merge.Older, next.kind == kindRemapped && !hasChange:
 		if next.kind == kindResource {
 			next.state.Export = p.history.Export
 		}
@@ -64,12 +74,12 @@ func (p *Plan) addChange(list *List, name fhir.Name, next item, isFirst bool) {
 			IsUnordered: next.order == merge.Unordered, IsRemapped: next.kind == kindRemapped,
 			IsLegacy: next.flags&flagLegacy != 0,
 		})
+		hasChange = true
 	}
-	if len(list.Changes) == 0 || len(next.text) == 0 {
+	if !hasChange || len(next.text) == 0 {
 		return
 	}
-	if change := &list.Changes[len(list.Changes)-1]; change.Name == name && change.Digest == next.state.Digest &&
-		change.Text == nil {
-		change.Text, change.Medication, change.HasDrugName = next.text, next.medication, next.flags&flagDrugName != 0
+	if change := &list.Changes[len(list.Changes)-1]; change.Digest == next.state.Digest && change.Text == nil {
+		change.Text, change.State.Patient = next.text, next.state.Patient
 	}
 }

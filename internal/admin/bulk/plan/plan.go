@@ -112,7 +112,6 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		Presence:  merge.Present,
 		Digest:    resource.Digest,
 		UpdatedAt: resource.UpdatedAt,
-		Patient:   resource.Patient,
 	}
 	named := item{kind: kindResource, state: state, keys: resource.Keys}
 	if resource.Text == nil || len(resource.Keys) > 0 || resource.Name.IsMedication() {
@@ -133,14 +132,12 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 			p.CompleteTypes[resource.Name.GetType()] = true
 		}
 	}
-	for _, key := range resource.Keys {
+	for index, key := range resource.Keys {
 		if len(p.SamplePatients) < maxSamplePatientCount && resource.Name.GetType() == "Patient" {
 			p.SamplePatients[key] = resource.Text
 		}
-		listed := item{kind: kindResource, state: state, medication: resource.Medication, text: resource.Text}
-		if resource.HasDrugName {
-			listed.flags = flagDrugName
-		}
+		listed := item{kind: kindResource, state: state, text: resource.Text}
+		listed.state.Patient = resource.Patients[index]
 		if err := p.addToList(key, resource.Name, listed, resource.Position); err != nil {
 			return err
 		}

@@ -197,13 +197,13 @@ func TestBadLineIsReportedByFileAndLine(t *testing.T) {
 		`{"resourceType":"Condition","subject":{"reference":"patient/p"}}`:        "expected Patient/<id>",
 		`{"resourceType":"Bundle","type":"transaction"}`:                          "--deleted",
 		`{"resourceType":"Patient","id":"p","meta":{"lastUpdated":"2026-05-01"}}`: "meta.lastUpdated is",
-		formatAllergy("1", "Patient/q"):                                           "0.ndjson:1, with different content",
+		formatAllergy("1", "https://a.example/Patient/q"):                         "0.ndjson:1, with different content",
 		formatAllergy("2", "Group/1"):                                             "expected Patient/<id>",
 		formatAllergy("2", "Patient/"):                                            "expected Patient/<id>",
 		formatAllergy("2", "urn:uuid:1"):                                          "expected Patient/<id>",
 		formatAllergy("2", "https://a.example/Patient?link=/Patient/p"):           "expected Patient/<id>",
 		formatAllergy("2", "https://b.example/Patient/p"):                         "two servers",
-		formatAllergy("1", "Patient/p"):                                           "0.ndjson:1, with different content",
+		formatAllergy("1", "https://a.example/Patient/p/_history/2"):              "0.ndjson:1, with different content",
 		strings.Repeat(" ", wire.MaxValueBytes) + valid:                           "exceeds the record limit",
 	} {
 		_, _, err := loadContents(t, Options{}, valid, "\r\n\n"+line+"\n")

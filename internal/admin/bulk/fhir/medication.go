@@ -1,0 +1,83 @@
+package fhir
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+const medicationMember = "medicationReference"
+
+// drugMembers are the references that say which drug was ordered, is an ingredient, or is suspected of harm.
+var drugMembers = []string{medicationMember, "itemReference", "instance"}
+
+// MedicationReference is a reference in a stored resource.
+type MedicationReference struct {
+	Text    string
+	Target  Name // empty unless the reference is literal
+	IsLocal bool // the reference is literal and relative
+	// IsRequired means that the resource names no drug without the target.
+	IsRequired bool
+}
+
+// ListMedicationReferences returns those at any depth of resource, which is valid JSON or empty.
+func ListMedicationReferences(resource []byte) []MedicationReference {
+	return appendMedicationReferences(nil, "", resource)
+}
+
+// appendMedicationReferences searches value, which is that of the member called name.
+func appendMedicationReferences(references []MedicationReference, name string, value jsontext.Value) []MedicationReference {
+	if name != medicationMember && !bytes.Contains(value, []byte("edication")) { // of the type, or of medicationMember
+		return references
+	}
+	for _, element := range splitArray(value) {
+		members := splitObject(element)
+		text := members.getString("reference")
+		target, isRequired := parseReference(text), slices.Contains(drugMembers, name) && members.getString("display") == ""
+		if name == medicationMember {
+			target = parseMedicationReference(text)
+		}
+		isLocal := target.name.IsMedication() && target.baseURL == ""
+		if isLocal || name == medicationMember && text != "" && !strings.HasPrefix(text, "#") {
+			references = append(references, MedicationReference{text, target.name, isLocal, isRequired})
+		}
+		for _, child := range members {
+			references = appendMedicationReferences(references, child.name, child.value)
+		}
+	}
+	return references
+}
+
+// parseMedicationReference also accepts urn:uuid:<id>, which an export that was converted from Bundles can have.
+func parseMedicationReference(text string) reference {
+	return parseReference(strings.Replace(text, "urn:uuid:", "Medication/", 1))
+}
+
+func getMedicationText(members object) string {
+	return splitObject(members.getValue(medicationMember)).getString("reference")
+}
+
+// findMedication returns the target of medicationReference if that is a Medication of the server at baseURL.
+func findMedication(members object, baseURL string) reference {
+	if target := parseMedicationReference(getMedicationText(members)); target.name.IsMedication() && !target.isExternal(baseURL) {
+		return target
+	}
+	return reference{}
+}
+
+// rewriteMedication makes the resource's medicationReference target, unless that is empty. Only a relative
+// and unversioned reference resolves to the fullUrl of the Medication in the list.
+func (r *Resource) rewriteMedication(members object, target Name) (isRewritten bool) {
+	if target == "" || getMedicationText(members) == string(target) {
+		return false
+	}
+	r.Text = replaceStrings(r.Text, func(pointer jsontext.Pointer, text string) string {
+		if pointer == "/medicationReference/reference" {
+			return string(target)
+		}
+		return text
+	})
+	return true
+}

@@ -1,0 +1,124 @@
+package bulk
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+)
+
+const wrongPatient = merge.ReasonWrongPatient
+
+func (c *testCluster) checkCodes(key string, expected ...string) {
+	c.t.Helper()
+	if actual := c.listCodes(key); !slices.Equal(actual, expected) {
+		c.t.Fatalf("%s has %q, expected %q", key, actual, expected)
+	}
+}
+
+func TestFirstSourceCannotRenumberItsPatients(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940), formatPatient(1, "B", 1941)))
+	c.checkError(c.newImport("north", formatPatient(0, "C", 1990), formatPatient(1, "D", 1991)), ErrPatientIDs)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "A-C", 1940), formatPatient(1, "B", 1942)))
+}
+
+func TestReplacedPatientIsAConflictThatWithholdsTheChart(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940), formatAllergy("a", 0, "latex")))
+	next := c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("b", 0, "soy"), formatAllergy("c", 1, "egg"))
+	c.checkConflicts(next, merge.ReasonWithheld, merge.ReasonPatientReplaced)
+	c.resolveAll(merge.KeepStored, merge.ReasonWithheld, merge.ReasonPatientReplaced)
+	c.checkLists("latex", "egg")
+	c.checkCodes("Patient/0/Patient", "A")
+	c.resolveAll(merge.TakeSource)
+	c.checkLists("latex soy", "egg")
+	c.checkCodes("Patient/0/Patient", "B")
+	c.checkUndo("north-4", 2)
+	c.checkUndo("north-2", 0)
+	c.checkLists("latex", "")
+}
+
+func TestOtherPersonsResourcesAreWithheld(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("south", formatPatient(0, "A", 1940)))
+	next := c.addPatientMap(c.newImport("north", formatPatient(7, "B", 1990), formatAllergy("a", 7, "latex")), "7,0")
+	_, conflicts, err := c.runImport(t.Context(), next)
+	requireNoError(t, err)
+	c.checkLists("")
+	acceptance := c.newImport("north").resolveConflicts(merge.KeepStored, conflicts[1])
+	c.killBeforeWrite(acceptance, formatKey(0))
+	c.checkConflicts(acceptance)
+	c.checkLists("latex")
+	c.checkUndo("north-2", 2)
+	c.checkConflicts(c.addPatientMap(next, "7,1"))
+	c.checkLists("", "latex")
+}
+
+func TestDeletionsFromAnotherBaseURLAreRefused(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", strings.Replace(formatAllergy("a", 0, "latex"), "Patient/", "https://a.example/Patient/", 1)))
+	deletion := c.newImport("north")
+	deletion.input.DeletedPaths = c.writeLines(
+		`{"resourceType":"Bundle","entry":[{"request":{"method":"DELETE","url":"https://b.example/AllergyIntolerance/a"}}]}`)
+	c.checkError(deletion, ErrPatientIDs)
+	c.checkLists("latex")
+}
+
+func TestReferenceToAnotherServerIsNotFollowed(t *testing.T) {
+	c := newMemoryCluster(t)
+	const url = "https://formulary.example/Medication/5"
+	next := c.newImport("north", strings.Replace(formatRequest("r", 0, "5"), "Medication/5", url, 1), formatMedication("5", "warfarin"))
+	c.checkRefusal(next, "--base-url")
+	next.input.BaseURL = "https://north.example"
+	if conflicts := c.checkConflicts(next, merge.ReasonMissingMedication); conflicts[0].Resource != url {
+		t.Errorf("the missing Medication is %s, expected %s", conflicts[0].Resource, url)
+	}
+	c.checkRequests(0, "r")
+	next.input.Paths = c.writeLines(strings.Replace(formatAllergy("a", 0, "latex"), "Patient/", "https://b.example/Patient/", 1))
+	c.checkRefusal(next, "another server")
+}
+
+func TestCorrectedMapReportsAResourceWhoseLineIsOutdated(t *testing.T) {
+	c := newMemoryCluster(t)
+	complete := c.newImport("north", formatAllergy("a", 7, "mild"), formatAllergy("b", 7, "soy")).markComplete()
+	c.checkConflicts(c.addPatientMap(complete, "7,0"))
+	incremental := c.newImport("north", formatAllergy("a", 7, "severe"))
+	c.checkConflicts(c.addPatientMap(incremental, "7,0"))
+	c.checkConflicts(c.addPatientMap(complete, "7,1"), wrongPatient)
+	c.checkConflicts(c.addPatientMap(incremental, "7,1"))
+	c.checkLists("", "severe soy")
+}
+
+func TestWrongPatientClosesOnceTheMapAgrees(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.addPatientMap(c.newImport("north", formatAllergy("a", 7, "penicillin")), "7,0"))
+	other := c.newImport("north", formatAllergy("b", 8, "dust"))
+	outdated := c.checkConflicts(c.addPatientMap(other, "7,1", "8,2"), wrongPatient)
+	c.checkConflicts(c.addPatientMap(other, "8,2"), wrongPatient) // this map says nothing about the patient
+	c.checkConflicts(c.addPatientMap(other, "7,0", "8,2"))
+	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, outdated...))
+	c.checkLists("penicillin")
+
+	// A map closes no removal that an export has stated.
+	undated := c.newImport("north", formatAllergy("b", 8, "dust")).markComplete().omitExportTime()
+	c.checkConflicts(c.addPatientMap(undated, "7,0", "8,2"), unordered)
+	c.checkConflicts(c.addPatientMap(other, "7,1", "8,2"), unordered)
+	c.checkConflicts(c.addPatientMap(other, "7,0", "8,2"), unordered)
+}
+
+func TestCorrectedMapReportsAResourceOfSeveralPatients(t *testing.T) {
+	const format = `{"resourceType":"Appointment","id":"p","participant":` +
+		`[{"actor":{"reference":"Patient/%d"}},{"actor":{"reference":"Patient/7"}}]}`
+	for _, first := range []int{7, 8} {
+		c := newMemoryCluster(t)
+		line := fmt.Sprintf(format, first)
+		c.checkConflicts(c.addPatientMap(c.newImport("north", line, line), "7,0", "8,2"))
+		next := c.addPatientMap(c.newImport("north", formatAllergy("a", 7, "latex")), "7,1", "8,2")
+		if key := c.checkConflicts(next, wrongPatient)[0].Key; key != "Patient/0/Appointment" {
+			t.Errorf("the conflict is in %s, expected patient 0", key)
+		}
+	}
+}

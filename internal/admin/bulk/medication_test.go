@@ -1,0 +1,108 @@
+package bulk
+
+import (
+	"strings"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/admin/bulk/plan"
+)
+
+const (
+	missingMedication = merge.ReasonMissingMedication
+	requestKey        = "Patient/0/MedicationRequest"
+)
+
+func (c *testCluster) openMedicationConflict() []merge.Conflict {
+	c.checkConflicts(c.newImport("north", formatMedication("m", "10mg"), formatRequest("r1", 0, "m")))
+	next := c.newImport("north", formatMedication("m", "2mg"), formatRequest("r2", 1, "m")).omitExportTime()
+	_, conflicts, err := c.runImport(c.t.Context(), next)
+	requireNoError(c.t, err)
+	return conflicts
+}
+
+func TestResolutionOfAMedicationReachesEveryList(t *testing.T) {
+	c := newMemoryCluster(t)
+	resolution := c.newImport("north").resolveConflicts(merge.TakeSource, c.openMedicationConflict()...)
+	c.killBeforeWrite(resolution, requestKey)
+	c.checkConflicts(resolution)
+	c.checkRequests(0, "2mg r1")
+	c.checkRequests(1, "2mg r2")
+	c.checkUndo("north-3", 1)
+	c.checkRequests(1, "10mg r2")
+}
+
+func TestListThatDiffersFromItsMedicationIsAConflict(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "10mg"), formatRequest("r1", 0, "m")))
+	conflicts := c.checkConflicts(c.newImport("north", formatMedication("m", "2mg")).omitExportTime(), unordered)
+	c.memory.interceptWrite = func(key string, write func() error) error {
+		if key == getLedgerKey(requestKey) {
+			return errKilled
+		}
+		return write()
+	}
+	c.checkError(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts...), errKilled)
+	c.memory.interceptWrite = nil
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")), merge.ReasonOutOfDate)
+	c.resolveAll(merge.TakeSource)
+	c.checkRequests(0, "2mg r1")
+}
+
+func TestUndoneMedicationEntersNoLaterList(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "fentanyl")))
+	c.checkUndo("north-1", 0)
+	c.checkConflicts(c.newImport("north", formatRequest("r", 0, "m")), missingMedication)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "insulin")))
+	c.checkRequests(0, "insulin r")
+}
+
+func TestUnreferencedMedicationIsUpdated(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "10mg"), formatRequest("r", 0, "m")))
+	c.memory.editValue(requestKey, false, func(value []byte) []byte { return encodeEntries(parseEntries(value)[1:], false) })
+	c.checkConflicts(c.newImport("north", formatMedication("m", "2mg")))
+	c.checkRequests(0, "2mg")
+}
+
+func TestDeletedMedicationLeavesItsLists(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "fentanyl"), formatRequest("r", 0, "m")))
+	deletion := c.newImport("north")
+	deletion.input.DeletedPaths = c.writeLines(`{"resourceType":"Bundle","entry":[{"request":{"method":"DELETE","url":"Medication/m"}}]}`)
+	c.checkConflicts(deletion, missingMedication)
+	c.checkConflicts(c.newImport("north", formatRequest("s", 1, "m")), missingMedication, missingMedication)
+	c.checkRequests(0, "r")
+	c.checkUndo("north-2", 0)
+	c.checkRequests(0, "fentanyl r")
+	c.checkRequests(1, "fentanyl s")
+}
+
+func TestIndirectlyReferencedMedicationsAreIncluded(t *testing.T) {
+	c := newMemoryCluster(t)
+	const compound = `{"resourceType":"Medication","id":"c","code":"compound","ingredient":` +
+		`[{"itemReference":{"reference":"Medication/m"}},{"itemReference":{"reference":"Medication/c"}}]}`
+	const event = `{"resourceType":"AdverseEvent","id":"e","code":"event","subject":{"reference":"Patient/0"},` +
+		`"suspectEntity":[{"instance":{"reference":"Medication/m"}}]}`
+	c.checkConflicts(c.newImport("north", compound, event, formatRequest("r", 0, "c")), missingMedication, missingMedication)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "morphine")))
+	c.checkRequests(0, "compound morphine r")
+	c.checkCodes("Patient/0/AdverseEvent", "event", "morphine")
+	c.checkConflicts(c.newImport("north", formatRequest("r", 1, "c")))
+	c.checkRequests(0, "")
+	c.checkRequests(1, "compound morphine r")
+}
+
+func TestPrescriptionWithoutADrugStaysAConflict(t *testing.T) {
+	request := formatRequest("r", 7, "m")
+	for _, line := range []string{
+		strings.Replace(request, `"id":"r",`, "", 1), strings.Replace(request, "Medication/m", "Medication?code=1", 1),
+	} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.addPatientMap(c.newImport("north", line), "7,0"), missingMedication)
+		c.checkConflicts(c.addPatientMap(c.newImport("north", formatAllergy("a", 7, "latex")), "7,0"), missingMedication)
+	}
+}
+
+func getLedgerKey(key string) string { return formatShardKey("north", plan.GetShard(key)) }
