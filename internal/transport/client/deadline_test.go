@@ -137,7 +137,9 @@ func TestListenerDelaysTheQueriesOfADominantRecord(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, transportserver.ListenerOptions{})
 	peer, other := newTestPeer(t, server.address, nil), dialTLS(t, server.address)
-	report := wire.AppendRequest(nil, &wire.Request{Kind: wire.KindCommit, Record: wire.RecordID{7: 1}, QueueingDelay: 15 * time.Millisecond})
+	const queueingDelay = 15 * time.Millisecond // A queue at the server delays both clients.
+	peer.Link = fixedDelayLink{peer.route, queueingDelay}
+	report := wire.AppendRequest(nil, &wire.Request{Kind: wire.KindCommit, Record: wire.RecordID{7: 1}, QueueingDelay: queueingDelay})
 	waitUntil(t, "a Query is delayed and then answered", func() bool {
 		must(other.Write(report))
 		mustExchange(t, peer, newRead(rpc.MaxSmallBytes))

@@ -172,7 +172,7 @@ func openPeer(t testing.TB, server cluster.Server, options HostOptions) *testPee
 	peer := &testPeer{host: Open(options), retries: rpc.NewBudget(64, 100*time.Millisecond)}
 	peer.Peer = rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, OnMalformed: func() { peer.malformedCount.Add(1) }, NewLink: func(receiver rpc.Receiver) rpc.Link {
 		peer.route = peer.host.NewLink(server, receiver).(*route)
-		return zeroDelayLink{peer.route}
+		return fixedDelayLink{Link: peer.route}
 	}})
 	peer.close = sync.OnceFunc(func() {
 		peer.Close(t.Context())
@@ -184,11 +184,14 @@ func openPeer(t testing.TB, server cluster.Server, options HostOptions) *testPee
 	return peer
 }
 
-// zeroDelayLink reports no queueing delay, so that a slow machine does not make the server refuse requests as overloaded.
-type zeroDelayLink struct{ rpc.Link }
+// fixedDelayLink reports a constant queueing delay, so that a slow machine does not make the server refuse requests as overloaded.
+type fixedDelayLink struct {
+	rpc.Link
+	queueingDelay time.Duration
+}
 
-func (l zeroDelayLink) Send(request *wire.Request, attempt rpc.Attempt) error {
-	attempt.QueueingDelay = 0
+func (l fixedDelayLink) Send(request *wire.Request, attempt rpc.Attempt) error {
+	attempt.QueueingDelay = l.queueingDelay
 	return l.Link.Send(request, attempt)
 }
 
