@@ -23,8 +23,10 @@ func (l *Log) migrateDirectory() error {
 	} else if isFromBundle {
 		l.recovery.loss = fmt.Errorf("%w: %s has format 1 and lists no data, so it may be a copy from the server's bundle", ErrCorrupt, manifestNames[0])
 	}
-	if err := l.writeManifest(encodeMigratingManifest(l.manifest)); err != nil {
-		return err
+	if l.manifest.formatVersion == 1 { // A new directory has no manifest to convert.
+		if err := l.writeManifest(encodeMigratingManifest(l.manifest)); err != nil {
+			return err
+		}
 	}
 	names, err := l.fileSystem.List()
 	if err != nil {

@@ -274,3 +274,18 @@ func TestDiskFullAtEveryFileOperation(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstStartCanBeInterruptedAtEveryFileOperation(t *testing.T) {
+	options, disk := newOptions(t), memfs.New()
+	var snapshots []*memfs.FS
+	disk.SetFault(func(memfs.Operation, string) error {
+		snapshots = append(snapshots, disk.Clone())
+		return nil
+	})
+	options.FS = disk
+	openFixture(t, options)
+	for _, snapshot := range snapshots {
+		options.FS = snapshot
+		openFixture(t, options).requireAllStates(wire.StateIncomplete)
+	}
+}
