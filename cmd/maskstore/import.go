@@ -158,6 +158,10 @@ func runImport(command *cobra.Command, flags importFlags) error {
 		return err
 	}
 	defer cluster.Close()
+	start, err := cluster.ReadCommandStart(command.Context(), flags.options, flags.input.Source)
+	if err != nil {
+		return err
+	}
 	source, err := flags.loadPlan(command)
 	if err != nil {
 		return err
@@ -165,7 +169,7 @@ func runImport(command *cobra.Command, flags importFlags) error {
 	defer source.Close()
 	options := bulk.ImportOptions{
 		Options: flags.options, ExportedAt: flags.exportedAt, Resolutions: resolutions, IsDryRun: flags.isDryRun,
-		HasPatientMap: flags.patientMapPath != "", SharesPatientIDs: flags.sharesPatientIDs,
+		HasPatientMap: flags.patientMapPath != "", SharesPatientIDs: flags.sharesPatientIDs, Start: start,
 	}
 	if command.Flags().Changed("max-removals") {
 		options.MaxRemovals = &flags.maxRemovals

@@ -74,7 +74,11 @@ func runAndReport(
 		}
 	case options.IsDryRun:
 		options.OnEntryChange = func(change merge.EntryChange) error {
-			_, err := fmt.Fprintf(output, "would %s %s %s\n", change.Action, change.Key, change.Resource)
+			var condition string
+			if change.IsPending {
+				condition = " if an interrupted run has proposed that"
+			}
+			_, err := fmt.Fprintf(output, "would %s %s %s%s\n", change.Action, change.Key, change.Resource, condition)
 			return err
 		}
 	}

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"path"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,19 +41,38 @@ type listUpdate struct {
 	startedAt                   int64
 	oldConflicts                []merge.Conflict // that were open before this batch
 	undoSteps                   []merge.Step
-	ledger                      merge.Ledger // that result was merged from
-	storedLedger                merge.Ledger // that the shard is known to have
-	version                     wire.Version // of the record that result was merged into
-	result                      merge.Result // its Record is nil also if it was too large to retain
+	ledger                      merge.Ledger                  // that result was merged from
+	storedLedger                merge.Ledger                  // that the shard is known to have
+	version                     wire.Version                  // of the record that result was merged into
+	result                      merge.Result                  // its Record is nil also if it was too large to retain
+	pendingChanges              map[int64][]merge.EntryChange // of every attempt's result
 	needsWrite, isUndecryptable bool
 }
 
 func newListUpdate(source string, list plan.List) *listUpdate {
-	update := &listUpdate{List: list}
+	update := &listUpdate{List: list, pendingChanges: map[int64][]merge.EntryChange{}}
 	for _, change := range list.Changes {
 		update.changeBytes = fhir.AddEntryBytes(update.changeBytes, fhir.FormatFullURL(source, change.Name), change.Text)
 	}
 	return update
+}
+
+// listEntryChanges adds the changes of interrupted writes to the result's: those that a
+// dry run may complete, or those that an import has completed.
+func (l *listUpdate) listEntryChanges(isDryRun bool) []merge.EntryChange {
+	changes, isListed := l.result.EntryChanges, map[merge.EntryChange]bool{}
+	for _, writeID := range slices.Sorted(maps.Keys(l.pendingChanges)) {
+		for _, change := range changes {
+			isListed[change] = true
+		}
+		for _, change := range l.pendingChanges[writeID] {
+			if !isListed[change] && (isDryRun || writeID == l.result.PreviousWriteID) {
+				change.IsPending = true
+				changes = append(changes, change)
+			}
+		}
+	}
+	return changes
 }
 
 func (b *batch) run(ctx context.Context) error {
@@ -188,15 +209,17 @@ func (b *batch) attemptWrite(ctx context.Context, list *listUpdate) error {
 		storedSteps := list.result.Steps
 		err := b.mergeList(ctx, list, current)
 		// The earlier attempts never take effect, so the new intent replaces theirs.
-		isStored := reflect.DeepEqual(list.result.Ledger, list.storedLedger) &&
-			reflect.DeepEqual(list.result.Steps, storedSteps)
-		if err == nil && !isStored {
+		isStored := reflect.DeepEqual(list.result.Ledger, list.storedLedger) ||
+			list.needsWrite && list.result.Ledger.HasSameIntent(list.storedLedger)
+		if err == nil && (!isStored || !reflect.DeepEqual(list.result.Steps, storedSteps)) {
 			err = b.storeLedgers(ctx, b.shard, map[string]merge.Ledger{list.Key: list.result.Ledger}, list.result.Steps)
+			if err == nil {
+				list.storedLedger = list.result.Ledger
+			}
 		}
 		if err != nil || !list.needsWrite {
 			return envelope.Plaintext{}, cmp.Or(err, errUnchanged)
 		}
-		list.storedLedger = list.result.Ledger
 		return *list.result.Record, b.checkRun(ctx)
 	})
 	return err
@@ -242,6 +265,7 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 			record.Writer = b.identity.ID
 		}
 	}
+	maps.Copy(list.pendingChanges, result.PendingChanges)
 	list.version, list.result, list.needsWrite = current.Version, result, result.Record != nil
 	return nil
 }

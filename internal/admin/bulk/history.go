@@ -3,7 +3,6 @@ package bulk
 import (
 	"encoding/gob"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -24,6 +23,7 @@ type sourceState struct {
 	// RunID is that of the last command to start. A lock would outlive a killed
 	// command, so instead each one supersedes the earlier ones.
 	RunID         int64
+	StartedAt     int64         // of the command with RunID, before it read its input; Unix microseconds
 	IsUnfinished  bool          // the last command that wrote shards has not finished
 	Shards        plan.ShardSet // those that may exist
 	LastSequence  int64         // of merge.Export
@@ -51,7 +51,9 @@ type run struct {
 	DependsOnOrder bool
 	ResolvesOrder  bool            // an operator has decided the order of exports, which implies DependsOnOrder
 	Finished       []sourceProblem // the interrupted imports that the run has finished
-	UndoneAfter    int64           // the source's LastRunNumber at the undo, or 0
+	// FollowsLostRun means that a restored ledger already had changes of an export that the state lacks.
+	FollowsLostRun bool
+	UndoneAfter    int64 // the source's LastRunNumber at the undo, or 0
 }
 
 func (r run) isUndone() bool { return r.UndoneAfter != 0 }
@@ -104,14 +106,27 @@ func (s *sourceState) placeExport(files fhir.Export, exportedAt time.Time) merge
 		export.Time = exportedAt.UnixMicro()
 	}
 	for _, past := range slices.Backward(s.PastExports) {
-		// A pipe has no modification time, so only its stated time tells a new export with the same content.
-		isOtherPipe := files.ModifiedAt == 0 && export.Time != 0 && export.Time != past.Export.Time
+		// Without regular files, only its stated time tells a new export with the same content.
+		isOtherPipe := files.ModifiedAt == 0 && export.Time != past.Export.Time
 		if past.Fingerprint == files.Fingerprint && !isOtherPipe {
 			export.Sequence = past.Export.Sequence
 			if export.Time == 0 {
 				export.Time = past.Export.Time
 			}
 			break
+		}
+	}
+	return export
+}
+
+// addModificationTime returns export with the time of its files if it is of format 1, which kept that only in PastExports.
+func (s *sourceState) addModificationTime(export merge.Export) merge.Export {
+	if export.ModifiedAt != 0 || export.Sequence == 0 || export.MinTime != export.Sequence {
+		return export
+	}
+	for _, past := range s.PastExports {
+		if past.Export.Sequence == export.Sequence {
+			export.ModifiedAt = max(export.ModifiedAt, past.Export.ModifiedAt)
 		}
 	}
 	return export
@@ -145,7 +160,9 @@ func (s *sourceState) addRun(next run, fingerprint uint64, minNumber int64) int6
 // getLastComplete returns s.LastComplete after runs.
 func (s *sourceState) getLastComplete(runs []run) map[string]merge.Export {
 	lastComplete := map[string]merge.Export{}
-	maps.Copy(lastComplete, s.LastComplete)
+	for resourceType, export := range s.LastComplete {
+		lastComplete[resourceType] = s.addModificationTime(export)
+	}
 	for _, r := range runs {
 		if r.isUndone() {
 			continue
@@ -176,6 +193,9 @@ func (s *sourceState) markUndone(source string, number int64) error {
 			id,
 			maxRunCount,
 		)
+	case undone.FollowsLostRun:
+		return fmt.Errorf("run %s cannot be undone, because the restored backup may have had some of its changes "+
+			"without their earlier states; import a new complete export instead", id)
 	}
 	isRepeated := false
 	for _, later := range slices.Backward(s.Runs) {

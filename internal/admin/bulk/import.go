@@ -32,11 +32,12 @@ var ErrTooManyRemovals = errors.New(
 // ImportOptions configure Import. The callbacks may be nil, and are called one at a time.
 type ImportOptions struct {
 	Options
-	ExportedAt       time.Time // may be zero
-	HasPatientMap    bool      // the plan was loaded with a patient map
-	SharesPatientIDs bool      // the source's patient IDs are the cluster's
-	MaxRemovals      *int64    // nil means the default limits
-	IsDryRun         bool      // only read the cluster
+	Start            CommandStart // zero means the call of Import
+	ExportedAt       time.Time    // may be zero
+	HasPatientMap    bool         // the plan was loaded with a patient map
+	SharesPatientIDs bool         // the source's patient IDs are the cluster's
+	MaxRemovals      *int64       // nil means the default limits
+	IsDryRun         bool         // only read the cluster
 	Resolutions      map[merge.Conflict]merge.Resolution
 
 	OnConflict    func(merge.Conflict) error // for each open conflict of the source, old or new
@@ -163,6 +164,11 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 	}
 	hasRestoredLists := slices.ContainsFunc(r.state.Problems, isRestoredLists)
 	err = r.scanLedgers(ctx, func(key string, ledger merge.Ledger) error {
+		for name, row := range ledger.Rows {
+			next.FollowsLostRun = next.FollowsLostRun || r.plan.HasExport() && row.State.Export.Sequence > r.state.LastSequence
+			row.State.Export = r.state.addModificationTime(row.State.Export)
+			ledger.Rows[name] = row
+		}
 		if err := r.plan.AddLedger(key, ledger); err != nil || !ledger.NeedsVisit() && !hasRestoredLists && !isResolved[key] {
 			return err
 		}
@@ -174,6 +180,9 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 			slices.Clone(r.state.Runs),
 			func(other run) bool { return other.Export.Sequence == next.Export.Sequence },
 		)
+		if r.legacyScan == legacyScanUnneeded && len(r.state.Problems) == 0 {
+			r.source.TypesWithoutLegacy = slices.Sorted(maps.Keys(r.state.getLastComplete(otherRuns)))
+		}
 		r.result.Comparison, err = r.plan.DecideChanges(ctx, plan.History{
 			Export: next.Export, LastComplete: r.state.getLastComplete(otherRuns),
 			OwnsLegacyLists: r.source.OwnsLegacyLists, TakenKeys: takenKeys,

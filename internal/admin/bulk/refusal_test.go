@@ -92,3 +92,10 @@ func TestDryRunListsEveryChangeAndWritesNothing(t *testing.T) {
 		)
 	}
 }
+
+func TestInvalidDateAndResearchSubjectAreRefused(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkRefusal(c.newImport("north", `{"meta":{"lastUpdated":1700000000},`+formatAllergy("a", 0, "")[1:]), "meta.lastUpdated")
+	c.checkRefusal(c.newImport("north", `{"resourceType":"ResearchSubject","individual":{"reference":"urn:uuid:1"}}`), "Patient/<id>")
+	c.checkRefusal(c.newImport("north", `{"resourceType":"ResearchSubject"}`), "Patient/<id>")
+}

@@ -104,6 +104,19 @@ func (r *importRun) comparePatients(ctx context.Context, isNewSource bool) error
 	return nil
 }
 
+// CommandStart is the moment before an import reads its input, which can take long.
+type CommandStart struct {
+	time  int64 // Unix microseconds
+	runID int64 // of the source's state at that time
+}
+
+// ReadCommandStart returns ImportOptions.Start for an import of source.
+func (c *Cluster) ReadCommandStart(ctx context.Context, options Options, source string) (CommandStart, error) {
+	startedAt := time.Now().UnixMicro()
+	state, _, err := readState[struct{ RunID int64 }](ctx, &stateStore{Cluster: c, options: options}, formatSourceKey(source))
+	return CommandStart{startedAt, state.RunID}, err
+}
+
 // beginCommand supersedes the source's earlier commands, unless check fails. Only r.state keeps what check changes.
 func (r *importRun) beginCommand(ctx context.Context, check func(*sourceState) error) error {
 	var refusal error
@@ -112,6 +125,10 @@ func (r *importRun) beginCommand(ctx context.Context, check func(*sourceState) e
 		if r.state, _, err = decodeState[sourceState](current.Plaintext); err != nil {
 			return next, err
 		}
+		if start := r.options.Start; start.time != 0 && r.state.RunID != start.runID && r.state.StartedAt > start.time && !r.options.IsDryRun {
+			return next, ErrSuperseded
+		}
+		r.state.StartedAt = cmp.Or(r.options.Start.time, time.Now().UnixMicro())
 		// With the clock, the ID also exceeds those in shards that a backup read later than the state.
 		r.state.RunID, r.legacyScan = max(r.state.RunID+1, time.Now().UnixMicro()), r.state.LegacyScan
 		r.needsFence = r.state.IsUnfinished && !r.options.IsDryRun

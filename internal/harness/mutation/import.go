@@ -119,5 +119,100 @@ func init() {
 			Old: "s.missing = append(s.missing, reference.Text)", New: "",
 			Test: "TestPrescriptionWithoutADrugStaysAConflict", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
+		{
+			Name: "foreign-entry-is-replaced", File: directory + "merge/attribution.go",
+			Old: "entry != nil && entry.HasForeignURL()", New: "false",
+			Test: "TestEntryWithAnotherFullURLIsNotTheSources", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "moved-entry-gets-no-row", File: directory + "merge/merge.go",
+			Old: "m.checkFoundEntries()", New: "",
+			Test: "TestEntryThatAClientMovedIsAConflictOnceItsSourceChanges", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "found-entry-counts-as-unedited", File: directory + "merge/bases.go",
+			Old: "row.IsFound = true", New: "",
+			Test: "TestEntryThatARestoredLedgerLacksFollowsItsSource", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "unknown-mark-hides-blind-write", File: directory + "merge/rows.go",
+			Old: " != 0 && !m.isAheadOfLedger()", New: " != 0",
+			Test: "TestConflictThatARestoredLedgerLacksIsFoundAgain", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-ignores-lost-run", File: directory + "history.go",
+			Old: "case undone.FollowsLostRun:", New: "case false:",
+			Test: "TestUndoOfARunThatABackupOverlappedLeavesNothingUnreported", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "file-time-is-ignored", File: directory + "plan/decide.go",
+			Old: "decision.order = merge.Unordered", New: "",
+			Test: "TestLeftoverFileRevivesNoResource", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "resource-without-patient-gets-no-row", File: directory + "plan/decide.go",
+			Old: " || fhir.MayHavePatient(resourceType)", New: "",
+			Test: "TestOlderExportAddsNoResourceThatLeftItsPatient", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "skipped-removal-is-no-conflict", File: directory + "merge/skip.go",
+			Old: " || !row.GetBase().IsZero()", New: "",
+			Test: "TestRemovalFromAValueThatIsNotABundleIsAConflict", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undated-run-inherits-a-date", File: directory + "history.go",
+			Old: "files.ModifiedAt == 0 &&", New: "files.ModifiedAt == 0 && export.Time != 0 &&",
+			Test: "TestUndatedEmptyTypeRepeatsNoDatedOne", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "upgraded-row-lacks-file-time", File: directory + "import.go",
+			Old: "row.State.Export = r.state.addModificationTime(row.State.Export)", New: "",
+			Test: "TestRowOfTheFirstFormatKeepsItsFilesTime", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "every-edit-needs-a-new-intent", File: directory + "merge/ledger.go",
+			Old: "a.Edit, b.Edit = nil, nil", New: "",
+			Test: "TestClientThatKeepsEditingDoesNotStarveAnImport", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "unmerged-rows-are-unbounded", File: directory + "merge/skip.go",
+			Old: "m.limitNewRows()", New: "",
+			Test: "TestLedgerOfATooLargeListIsBounded", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "pending-changes-are-not-listed", File: directory + "merge/merge.go",
+			Old: "m.result.PendingChanges = m.listPendingChanges()", New: "",
+			Test: "TestDryRunListsThePendingWriteOfAKilledImport", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "numeric-date-is-accepted", File: directory + "fhir/resource.go",
+			Old: "!meta.isOptionalString(\"lastUpdated\")", New: "false",
+			Test: "TestInvalidDateAndResearchSubjectAreRefused", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "added-precision-is-no-edit", File: directory + "merge/entries.go",
+			Old: "fhir.HasPaddedNumber(entry.GetResource())", New: "false",
+			Test: "TestAddedPrecisionIsAnEdit", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "other-members-are-removed", File: directory + "merge/entries.go",
+			Old: "entry.EncodeOtherMembers() != nil", New: "false",
+			Test: "TestMemberBesideAResourcePreventsASilentRemoval", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-drops-replaced-value", File: directory + "merge/undo.go",
+			Old: "return step.ReplacedValue", New: "return nil",
+			Test: "TestUndoRestoresAValueThatWasNotABundle", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "older-deletion-overrides-resource", File: directory + "plan/plan.go",
+			Old: "resource.mayReuseID()", New: "false",
+			Test: "TestDeletionInAnOlderFileOverridesNoResource", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "every-empty-list-may-be-legacy", File: directory + "import.go",
+			Old: "r.legacyScan == legacyScanUnneeded", New: "false",
+			Test: "TestEmptyListTakesANewResourceAfterACompleteImport", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
 	})
 }

@@ -106,6 +106,27 @@ func (e *Entry) GetSourceURL() string {
 // HasSource reports whether the entry's fullUrl names a source.
 func (e *Entry) HasSource() bool { return e.GetSourceURL() != "" }
 
+// HasForeignURL reports whether the entry has a fullUrl that a client has chosen.
+func (e *Entry) HasForeignURL() bool { return e.members.getString("fullUrl") != "" && !e.HasSource() }
+
+// EncodeOtherMembers returns what a client has put beside fullUrl and resource, as a JSON object, or nil.
+func (e *Entry) EncodeOtherMembers() []byte {
+	others := slices.DeleteFunc(slices.Clone(e.members), func(m member) bool {
+		return m.name == "fullUrl" || m.name == "resource" || m.value.Kind() == 'n'
+	})
+	if len(others) == 0 {
+		return nil
+	}
+	return append(others.appendMembers([]byte{'{'}), '}')
+}
+
+// SetOtherMembers adds a result of EncodeOtherMembers.
+func (e *Entry) SetOtherMembers(text []byte) {
+	for _, m := range splitObject(text) {
+		e.members.setValue(m.name, m.value)
+	}
+}
+
 // SetSource makes the fullUrl name the resource that source calls name. It keeps a fullUrl that a
 // client gave the entry, which other entries may reference.
 func (e *Entry) SetSource(source string, name Name) {

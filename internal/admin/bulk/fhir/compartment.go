@@ -27,7 +27,6 @@ var participantPaths = map[string][]string{
 	"Invoice":              {"recipient"},
 	"Person":               {"link.target"},
 	"Provenance":           {"target"},
-	"ResearchSubject":      {"individual"},
 	"Schedule":             {"actor"},
 	"SupplyRequest":        {"deliverTo"},
 }
@@ -41,6 +40,20 @@ var typesWithRequiredSubject = []string{
 	"Goal", "ImagingStudy", "Immunization", "ImmunizationEvaluation", "ImmunizationRecommendation",
 	"MedicationAdministration", "MedicationRequest", "MedicationStatement", "NutritionOrder", "Procedure",
 	"RelatedPerson", "RiskAssessment", "ServiceRequest", "VisionPrescription",
+}
+
+// otherPatientTypes are the remaining types of R4 that can have a patient.
+var otherPatientTypes = []string{
+	"Account", "Basic", "CareTeam", "Composition", "Consent", "Contract", "DetectedIssue", "Device", "DiagnosticReport",
+	"DocumentManifest", "DocumentReference", "Encounter", "GuidanceResponse", "List", "MeasureReport", "Media",
+	"MedicationDispense", "MolecularSequence", "Observation", "Patient", "QuestionnaireResponse", "RequestGroup",
+	"ResearchSubject", "Specimen", "SupplyDelivery", "Task",
+}
+
+// MayHavePatient reports whether another version of a resource without a patient can be in a patient's list.
+func MayHavePatient(resourceType string) bool {
+	return participantPaths[resourceType] != nil || slices.Contains(typesWithRequiredSubject, resourceType) ||
+		slices.Contains(otherPatientTypes, resourceType)
 }
 
 // reference is a literal reference. The zero reference means that a text is not one.
@@ -87,6 +100,10 @@ func cutLastSegment(path string) (prefix, segment string) {
 func findPatients(resourceType string, members object, baseURL string) ([]reference, error) {
 	if resourceType == patientType {
 		return []reference{{name: Name(patientType + "/" + members.getString("id"))}}, nil
+	}
+	if resourceType == "ResearchSubject" {
+		texts := []string{splitObject(members.getValue("individual")).getString("reference")}
+		return parseSubjects("individual", slices.DeleteFunc(texts, members.containsTarget), true, baseURL)
 	}
 	isRequired := slices.Contains(typesWithRequiredSubject, resourceType)
 	for _, name := range subjectMembers {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"regexp"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/zeebo/xxh3"
@@ -83,3 +84,9 @@ func hashNotation(text []byte) (notation uint32) {
 		}
 	}
 }
+
+// paddedNumberPattern matches a decimal with a trailing zero that no program adds when it reformats a number, as in 0.50.
+var paddedNumberPattern = regexp.MustCompile(`[:,\[]\s*-?\d+\.\d+0\s*[,\]}]`)
+
+// HasPaddedNumber reports whether the writer of resource has evidently chosen the precision of its numbers.
+func HasPaddedNumber(resource []byte) bool { return paddedNumberPattern.Match(resource) }

@@ -75,6 +75,12 @@ func (o object) getString(name string) string {
 	return string(text)
 }
 
+// isOptionalString reports whether the member is a string, null or absent.
+func (o object) isOptionalString(name string) bool {
+	kind := o.getValue(name).Kind()
+	return kind == 0 || kind == '"' || kind == 'n'
+}
+
 // setValue replaces a member, or appends it.
 func (o *object) setValue(name string, value jsontext.Value) {
 	if index := o.findMember(name); index >= 0 {

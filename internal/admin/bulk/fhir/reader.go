@@ -45,8 +45,9 @@ type Export struct {
 }
 
 type reader struct {
-	options Options
-	visit   func(Resource) error
+	options   Options
+	visit     func(Resource) error
+	fileTimes []int64 // Resource.ModifiedAt of each file
 
 	mutex    sync.Mutex // guards the following, and the calls of visit
 	export   Export
@@ -84,7 +85,8 @@ func ReadExport(ctx context.Context, options Options, visit func(Resource) error
 }
 
 func (r *reader) inspectFiles() (totalBytes int64, err error) {
-	for _, path := range r.problems.paths {
+	r.fileTimes = make([]int64, len(r.problems.paths))
+	for index, path := range r.problems.paths {
 		info, err := os.Stat(path)
 		if err != nil {
 			return 0, err
@@ -95,7 +97,8 @@ func (r *reader) inspectFiles() (totalBytes int64, err error) {
 		totalBytes += info.Size()
 		if info.Mode().IsRegular() {
 			r.export.Fingerprint += uint64(info.ModTime().UnixNano())
-			r.export.ModifiedAt = max(r.export.ModifiedAt, info.ModTime().UnixMicro())
+			r.fileTimes[index] = info.ModTime().UnixMicro()
+			r.export.ModifiedAt = max(r.export.ModifiedAt, r.fileTimes[index])
 		}
 	}
 	return totalBytes, nil
@@ -162,7 +165,7 @@ func (r *reader) parseBatch(batch []line) error {
 			continue
 		}
 		for _, resource := range parsed {
-			resource.Position = input.position
+			resource.Position, resource.ModifiedAt = input.position, r.fileTimes[input.position.getFileIndex()]
 			resources = append(resources, resource)
 		}
 	}

@@ -83,6 +83,7 @@ type Resource struct {
 	Text        []byte   // nil for a deletion
 	Keys        []string // of the lists that the resource belongs to
 	UpdatedAt   int64    // meta.lastUpdated in Unix microseconds, or 0
+	ModifiedAt  int64    // of its file; see Export
 	Position    Position
 	Patients    []SourcePatient // for each of Keys, the source's patient that puts the resource there
 
@@ -107,7 +108,7 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 	if !IsValidType(resourceType) {
 		return Resource{}, fmt.Errorf("resourceType is %.64q, expected a FHIR type such as AllergyIntolerance", resourceType)
 	}
-	if kind := members.getValue("id").Kind(); kind != 0 && kind != '"' && kind != 'n' {
+	if !members.isOptionalString("id") {
 		return Resource{}, errors.New("id is not a JSON string")
 	}
 	if id != "" || resourceType == patientType {
@@ -154,7 +155,11 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 }
 
 func parseLastUpdated(members object) (int64, error) {
-	return parseInstant("meta.lastUpdated", splitObject(members.getValue("meta")).getString("lastUpdated"))
+	meta := splitObject(members.getValue("meta"))
+	if !meta.isOptionalString("lastUpdated") {
+		return 0, errors.New("meta.lastUpdated is not a JSON string")
+	}
+	return parseInstant("meta.lastUpdated", meta.getString("lastUpdated"))
 }
 
 // leapSecondPattern matches the second 60, which FHIR allows and the time package does not.

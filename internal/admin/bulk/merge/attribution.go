@@ -47,6 +47,9 @@ func (m *merger) findEntry(change Change) *fhir.Entry {
 	base, versions := m.bases[change.Name], m.listOwnVersions(change.Name)
 	// The digest finds a Patient whose id the patient map has replaced.
 	candidates := slices.DeleteFunc(slices.Clone(m.entries.unmarked), func(entry *fhir.Entry) bool {
+		if entry.HasForeignURL() && len(versions) == 0 {
+			return change.Digest.IsZero() || !hasVersion(entry, change.Digest)
+		}
 		return entry.GetDescription().Name != change.Name && !hasVersion(entry, versions...)
 	})
 	if len(candidates) == 0 {
@@ -86,6 +89,9 @@ func (m *merger) findReplaceableEntry(change Change) (entry *fhir.Entry, isAmbig
 	entry, versions := m.findEntry(change), m.listOwnVersions(change.Name)
 	if entry != nil && (entry.HasSource() || hasVersion(entry, change.Digest) || hasVersion(entry, versions...)) {
 		return entry, false
+	}
+	if entry != nil && entry.HasForeignURL() {
+		return nil, false // in FHIR, that is another resource
 	}
 	if len(versions) == 0 && (entry == nil || m.bases[change.Name].IsZero() && !m.OwnsLegacyLists) {
 		return nil, false // the source has never had an entry

@@ -3,6 +3,7 @@ package merge
 import (
 	"cmp"
 	"math"
+	"path"
 	"slices"
 	"strings"
 
@@ -78,6 +79,30 @@ func (m *merger) readBasesFromEntries() map[fhir.Name]fhir.Digest {
 	return bases
 }
 
+// checkFoundEntries tracks each entry with the source's fullUrl that the Ledger does not know in an edited list: a client
+// has moved it there, or a restore has lost its row. It may have an edit, so a change of the source is a conflict.
+func (m *merger) checkFoundEntries() {
+	if m.provenance.IsImported {
+		return
+	}
+	for _, entry := range m.entries.byFullURL {
+		name := m.getEntryName(entry)
+		if !name.IsValid() {
+			continue
+		}
+		if _, hasRow := m.rows[name]; !hasRow {
+			m.bases[name] = m.addFoundRow(name, entry)
+			m.updateRow(name, func(row *Row) { row.IsFound = true })
+		}
+		row := m.rows[name]
+		_, isStated := m.changes[name]
+		isFirstStatement := isStated && row.IsFound && row.State.Export.Sequence == 0
+		if isFirstStatement || m.bases[name].IsZero() && len(row.History) == 0 && len(m.Ledger.Intents) == 0 {
+			m.bases[name] = unknownBase
+		}
+	}
+}
+
 // addFoundRow records an entry of the source that the Ledger lacks, and returns its base. If a complete
 // export lacks it too, it becomes a conflict, because no limit on removals has counted it.
 func (m *merger) addFoundRow(name fhir.Name, entry *fhir.Entry) fhir.Digest {
@@ -111,14 +136,19 @@ func (m *merger) showsWrite(intent Intent, earlierIntents []Intent) bool {
 	})
 }
 
+// isAheadOfLedger reports whether the record reflects a write that the Ledger lacks, as after a restore.
+func (m *merger) isAheadOfLedger() bool {
+	writeID := m.provenance.getMark(m.Name)
+	return writeID > m.Ledger.LastWriteID && m.Ledger.findIntent(writeID) < 0
+}
+
 // hasUnrecordedImport reports whether a client has edited a list that may have held resources of
 // the source which the Ledger lacks. Release 0.1.0 kept no Ledger, and a backup may have read it before the record.
 func (m *merger) hasUnrecordedImport() bool {
 	if m.provenance.IsImported {
 		return false
 	}
-	writeID := m.provenance.getMark(m.Name)
-	if writeID > m.Ledger.LastWriteID && m.Ledger.findIntent(writeID) < 0 {
+	if m.isAheadOfLedger() {
 		return true
 	}
 	for _, change := range m.changes {
@@ -128,7 +158,7 @@ func (m *merger) hasUnrecordedImport() bool {
 	}
 	// A blind write leaves no trace of release 0.1.0, but it suggests a deletion if it leaves no entry.
 	hasOnlyConditionalWrites := m.Version.Counter == 1 && m.Version.Sequence > 0 && m.Version.UnixNano == 0 && m.provenance.DefaultWriteID == 0
-	mayBeLegacy := m.provenance.IsLegacyEdit ||
+	mayBeLegacy := m.provenance.IsLegacyEdit || !slices.Contains(m.TypesWithoutLegacy, path.Base(m.Key)) &&
 		len(m.bundle.Entries) == 0 && (!hasOnlyConditionalWrites || m.isProvenanceErased())
 	if !mayBeLegacy || m.reflectsImport(m.Name, m.Ledger) {
 		return false

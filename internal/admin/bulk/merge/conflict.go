@@ -122,7 +122,7 @@ func (m *merger) reportCondition(conflict Conflict) {
 
 // newListConflict returns the conflict of a record that cannot take the source's resources.
 func (m *merger) newListConflict(reason Reason) Conflict {
-	hash := hashValue(m.Record)
+	hash := hashValue(m.Record) + uint64(m.result.Ledger.Truncated.Sequence)
 	for _, row := range m.rows {
 		hash += xxh3.HashString(row.State.Digest.String())
 		for _, statement := range row.Unordered {

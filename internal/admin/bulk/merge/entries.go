@@ -38,6 +38,12 @@ func isVersion(stored fhir.Digest, versions ...fhir.Digest) bool {
 	})
 }
 
+// hasOtherEdit reports whether a change of entry from base to target would lose an edit that isVersion ignores.
+func hasOtherEdit(entry *fhir.Entry, base, target fhir.Digest) bool {
+	return entry != nil && (target.IsZero() && entry.EncodeOtherMembers() != nil ||
+		!getDigest(entry).HasSameContent(base) && fhir.HasPaddedNumber(entry.GetResource()))
+}
+
 // getDigest returns zero if entry is nil.
 func getDigest(entry *fhir.Entry) fhir.Digest {
 	if entry == nil {
@@ -73,6 +79,7 @@ func (m *merger) hasUneditedEntry(name fhir.Name) bool {
 // rewrite is what one merge has done to an entry.
 type rewrite struct {
 	originalText      []byte // nil if the list lacked the resource
+	removedMembers    []byte // see Step
 	original, current fhir.Digest
 }
 
@@ -91,6 +98,9 @@ func (m *merger) applyChange(entry *fhir.Entry, change Change) {
 	}
 	m.updateRow(change.Name, func(row *Row) { row.IsRetracted = false })
 	record.current = change.Digest
+	if change.Digest.IsZero() {
+		record.removedMembers = entry.EncodeOtherMembers()
+	}
 	m.rewrites[change.Name] = record
 	switch {
 	case change.Digest.IsZero():
@@ -125,16 +135,37 @@ func (m *merger) markEntry(entry *fhir.Entry, name fhir.Name) {
 // listEntryChanges returns the differences between the record's entries and the merged ones.
 func (m *merger) listEntryChanges() (changes []EntryChange) {
 	for _, name := range slices.Sorted(maps.Keys(m.rewrites)) {
-		change := EntryChange{Action: ActionUpdate, Key: m.Key, Resource: name}
-		switch record := m.rewrites[name]; {
-		case record.original == record.current:
+		changes = m.appendEntryChange(changes, name, m.rewrites[name].original, m.rewrites[name].current)
+	}
+	return changes
+}
+
+func (m *merger) appendEntryChange(changes []EntryChange, name fhir.Name, original, current fhir.Digest) []EntryChange {
+	change := EntryChange{Action: ActionUpdate, Key: m.Key, Resource: name}
+	switch {
+	case original == current:
+		return changes
+	case original.IsZero():
+		change.Action = ActionAdd
+	case current.IsZero():
+		change.Action = ActionRemove
+	}
+	return append(changes, change)
+}
+
+// listPendingChanges returns Result.PendingChanges. It requires the record's own entries and bases.
+func (m *merger) listPendingChanges() map[int64][]EntryChange {
+	changes := map[int64][]EntryChange{}
+	for _, intent := range m.Ledger.Intents {
+		if intent.WriteID <= m.provenance.getMark(m.Name) {
 			continue
-		case record.original.IsZero():
-			change.Action = ActionAdd
-		case record.current.IsZero():
-			change.Action = ActionRemove
 		}
-		changes = append(changes, change)
+		for _, base := range intent.Bases {
+			stored := getDigest(m.findEntry(newRemoval(base.Name)))
+			if base.Digest != unknownBase && base.Digest != m.bases[base.Name] {
+				changes[intent.WriteID] = m.appendEntryChange(changes[intent.WriteID], base.Name, stored, base.Digest)
+			}
+		}
 	}
 	return changes
 }

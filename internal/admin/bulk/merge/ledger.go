@@ -3,6 +3,7 @@ package merge
 import (
 	"maps"
 	"math"
+	"reflect"
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
@@ -18,7 +19,9 @@ type Ledger struct {
 	Accepted    []Conflict // that still apply, and that an operator has resolved with KeepStored
 	// AcceptingRuns has the number of the run that resolved each of Accepted, if that is known.
 	AcceptingRuns map[Conflict]int64
-	Closed        []Conflict // that the writes of Intents close
+	// Truncated is the last export whose new resources a list could not take, and Rows had no room for.
+	Truncated Export
+	Closed    []Conflict // that the writes of Intents close
 }
 
 // Row is one resource of a Ledger. While its base differs from State.Digest, it has an open conflict.
@@ -34,6 +37,8 @@ type Row struct {
 	// IsRetracted means that the source removed the resource, but import not its entry. So if the list lacks
 	// the entry, a client has deleted it, and its return is a conflict.
 	IsRetracted bool
+	// IsFound means that the row was made from an entry in an edited list, which may be a client's version.
+	IsFound bool
 	// IsLegacy means that the list had an entry with this name which release 0.1.0 may have imported from the source.
 	IsLegacy bool
 }
@@ -76,6 +81,8 @@ type Base struct {
 const (
 	// maxRevisionCount bounds a Row. Earlier revisions matter only after a restore or a blind write.
 	maxRevisionCount = 8
+	// maxUnmergedRowCount bounds the rows of the resources that a list could not take. A record holds about 70,000 rows.
+	maxUnmergedRowCount = 5000
 	// maxUnorderedCount bounds Row.Unordered. The conflicts of the later statements keep the resource under review.
 	maxUnorderedCount = 8
 )
@@ -100,6 +107,14 @@ func (l Ledger) NeedsVisit() bool {
 		}
 	}
 	return len(l.Intents)+len(l.Conflicts) > 0
+}
+
+// HasSameIntent reports whether other differs at most in the clients' versions, which every merge finds again.
+func (l Ledger) HasSameIntent(other Ledger) bool {
+	return reflect.DeepEqual(l.Intents, other.Intents) && maps.EqualFunc(l.Rows, other.Rows, func(a, b Row) bool {
+		a.Edit, b.Edit = nil, nil
+		return reflect.DeepEqual(a, b)
+	})
 }
 
 // LimitTexts returns the Ledger without the texts that exceed *remainingBytes, from which it subtracts the others.

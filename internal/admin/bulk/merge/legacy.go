@@ -38,7 +38,7 @@ func (m *merger) adoptLegacyEntries() {
 		switch state := m.rows[name].State; {
 		case state.Presence == NeverSeen:
 			m.bases[name] = m.addFoundRow(name, entry)
-		case state.Presence == Present && m.bases[name].IsZero():
+		case m.bases[name].IsZero() && (state.Presence == Present || hasVersion(entry, m.Ledger.listVersions(name)...)):
 			m.bases[name] = entry.GetDescription().Digest
 		}
 	}
@@ -48,6 +48,10 @@ func (m *merger) adoptLegacyEntries() {
 // have in this list. That release recorded no source, so the entry may also be another source's or a client's.
 func (m *merger) checkLegacyEntries() {
 	for name, row := range m.rows {
+		if m.provenance.IsImported && m.bases[name].IsZero() && len(row.History) > 0 && row.State.Presence != NeverSeen &&
+			m.findEntry(newRemoval(name)) != nil {
+			m.bases[name] = unknownBase // a restore has brought the entry back
+		}
 		// A complete export also omits every entry that a client has added.
 		mayBelongToClient := !m.provenance.IsImported && m.getMarkedEntry(name) == nil
 		if !row.IsLegacy || row.State.Presence == NeverSeen || row.State.Presence == Omitted && mayBelongToClient {

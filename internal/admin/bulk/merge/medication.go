@@ -44,7 +44,8 @@ func (m *merger) mergeMedications() {
 		}
 		_, isStated := m.changes[name]
 		isReferenced := search.isReferenced[name]
-		if !isReferenced && removesUnreferenced && m.hasUneditedEntry(name) {
+		if !isReferenced && removesUnreferenced && m.hasUneditedEntry(name) &&
+			!hasOtherEdit(m.findEntry(newRemoval(name)), m.bases[name], fhir.Digest{}) {
 			m.applyChange(m.findEntry(newRemoval(name)), newRemoval(name))
 			delete(m.bases, name)
 		}

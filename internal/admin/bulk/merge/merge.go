@@ -46,9 +46,11 @@ type Source struct {
 	Name string
 	// OwnsLegacyLists means that the lists which release 0.1.0 imported are presumed to come from this source.
 	OwnsLegacyLists bool
-	Resolutions     map[Conflict]Resolution
-	RunNumber       int64
-	IsUndo          bool
+	// TypesWithoutLegacy are those of which a finished import of a complete export has found no list of that release.
+	TypesWithoutLegacy []string
+	Resolutions        map[Conflict]Resolution
+	RunNumber          int64
+	IsUndo             bool
 }
 
 // Input is the argument of ApplyChanges, which does not modify it.
@@ -86,9 +88,10 @@ const (
 
 // EntryChange is the change of one entry.
 type EntryChange struct {
-	Action   Action    `json:"action"`
-	Key      string    `json:"key"`
-	Resource fhir.Name `json:"resource"`
+	Action    Action    `json:"action"`
+	Key       string    `json:"key"`
+	Resource  fhir.Name `json:"resource"`
+	IsPending bool      `json:"pending,omitempty"` // see Result.PendingChanges
 }
 
 // Result is the outcome of ApplyChanges.
@@ -98,21 +101,26 @@ type Result struct {
 	Ledger       Ledger
 	Record       *envelope.Plaintext // without Key and Writer; nil if the record needs no write
 	EntryChanges []EntryChange
-	IsChanged    bool // Record has a new value, and not only a new provenance
-	KeepsEdit    bool // a client's edit or deletion of a resource of the source stays
-	IsAdopted    bool // the list had entries of release 0.1.0, which are now the source's
-	HasUnordered bool // the outcome of a Change depends on the order of exports
+	// PendingChanges has, by WriteID, those of the interrupted writes that the record does not reflect.
+	// Writing Record first completes such a write, if it was proposed.
+	PendingChanges  map[int64][]EntryChange
+	PreviousWriteID int64 // that the record reflects, or 0
+	IsChanged       bool  // Record has a new value, and not only a new provenance
+	KeepsEdit       bool  // a client's edit or deletion of a resource of the source stays
+	IsAdopted       bool  // the list had entries of release 0.1.0, which are now the source's
+	HasUnordered    bool  // the outcome of a Change depends on the order of exports
 }
 
 type merger struct {
 	Input
-	provenance Provenance
-	bundle     *fhir.Bundle
-	entries    entryIndex
-	rows       map[fhir.Name]Row
-	changes    map[fhir.Name]Change // after recordChanges, only those that state the source's newest version
-	bases      map[fhir.Name]fhir.Digest
-	rewrites   map[fhir.Name]rewrite
+	provenance    Provenance
+	bundle        *fhir.Bundle
+	entries       entryIndex
+	rows          map[fhir.Name]Row
+	changes       map[fhir.Name]Change // after recordChanges, only those that state the source's newest version
+	bases         map[fhir.Name]fhir.Digest
+	rewrites      map[fhir.Name]rewrite
+	isRevertedRun map[int64]bool // by number; this undo has changed an entry back
 	// mayHideDeletions means that a client may have removed resources of the source that have no base.
 	mayHideDeletions bool
 	isReplaced       bool // an operator has discarded a value that is not a Bundle
@@ -123,9 +131,11 @@ func newMerger(input Input) *merger {
 	m := &merger{
 		Input: input, provenance: DecodeProvenance(input.Record), bundle: fhir.NewBundle(),
 		rows: map[fhir.Name]Row{}, changes: map[fhir.Name]Change{}, rewrites: map[fhir.Name]rewrite{},
+		isRevertedRun: map[int64]bool{},
 	}
 	maps.Copy(m.rows, input.Ledger.Rows)
 	m.result.Ledger = Ledger{Rows: m.rows, LastWriteID: input.Ledger.LastWriteID, Intents: input.Ledger.Intents}
+	m.result.Ledger.Truncated, m.result.PreviousWriteID = input.Ledger.Truncated, m.provenance.getMark(m.Name)
 	for _, change := range input.Changes {
 		m.changes[change.Name] = change
 	}
@@ -154,7 +164,9 @@ func ApplyChanges(input Input) Result {
 	m.entries = newEntryIndex(m.bundle)
 	m.bases = m.recoverBases()
 	recoveredBases := maps.Clone(m.bases)
+	m.result.PendingChanges = m.listPendingChanges()
 	m.adoptLegacyEntries()
+	m.checkFoundEntries()
 	m.checkBlindWrite()
 	m.mayHideDeletions = m.hasUnrecordedImport()
 
@@ -170,6 +182,7 @@ func ApplyChanges(input Input) Result {
 	}
 	m.mergeMedications()
 	m.checkPatients()
+	m.checkTruncation()
 	m.recordEdits()
 	m.recordSteps(previousRows, previousBases)
 	m.prepareWrite(recoveredBases)
@@ -177,28 +190,6 @@ func ApplyChanges(input Input) Result {
 		return skipList(input, ReasonTooLarge)
 	}
 	m.result.EntryChanges = m.listEntryChanges()
-	return m.result
-}
-
-// skipList records the source's state for a record that cannot take it.
-func skipList(input Input, reason Reason) Result {
-	m := newMerger(input)
-	m.recordChanges()
-	m.revertSteps()
-	m.recordSteps(input.Ledger.Rows, nil)
-	needsList := len(input.Ledger.Intents) > 0
-	for _, row := range m.rows {
-		needsList = needsList || !row.State.Digest.IsZero() || len(row.Unordered) > 0 ||
-			reason != ReasonNotBundle && !row.GetBase().IsZero()
-	}
-	if needsList {
-		m.reportCondition(m.newListConflict(reason))
-	} else {
-		for name := range m.rows {
-			m.updateRow(name, func(row *Row) { row.Text = nil })
-		}
-	}
-	m.result.KeepsEdit = true
 	return m.result
 }
 
@@ -227,6 +218,10 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	record := envelope.Plaintext{Value: m.Record.Value, Deleted: m.Record.Deleted || m.Version.IsZero()}
 	if m.result.IsChanged {
 		record = envelope.Plaintext{Value: m.encodeBundle()}
+		if value := m.findReplacedValue(); value != nil {
+			record.Value = value
+			m.reportRestoredValue(record)
+		}
 		m.result.IsChanged = !bytes.Equal(record.Value, m.Record.Value)
 	}
 	m.provenance.setMark(m.Name, intent.WriteID)

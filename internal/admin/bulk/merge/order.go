@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
@@ -120,19 +121,19 @@ type evidence struct {
 	isObservedOlder            bool // by the importing side, which is needed to ignore a change
 }
 
-// isModifiedBefore reports whether e.ModifiedAt is known, and precedes modifiedAt by more than modificationTolerance.
-func (e Export) isModifiedBefore(modifiedAt int64) bool {
+// IsModifiedBefore reports whether e.ModifiedAt is known, and precedes modifiedAt by more than modificationTolerance.
+func (e Export) IsModifiedBefore(modifiedAt int64) bool {
 	return e.ModifiedAt != 0 && modifiedAt != 0 && e.ModifiedAt < modifiedAt-modificationTolerance.Microseconds()
 }
 
 func (e Export) compareExports(known Export) evidence {
 	precedesRival := e.Sequence < known.RivalSequence || e.GetDate() != 0 && e.GetDate() < known.RivalDate ||
-		e.isModifiedBefore(known.RivalModifiedAt) || e.Time != 0 && e.mayPrecedeUndatedRival(known)
+		e.IsModifiedBefore(known.RivalModifiedAt) || e.Time != 0 && e.mayPrecedeUndatedRival(known)
 	isReplay := e.Sequence < known.Sequence
 	v := evidence{
 		// A repeated export is no evidence for itself against a rival that may be newer.
 		isSameExport:     e.Sequence == known.Sequence && !precedesRival,
-		isSuspectedOlder: isReplay || precedesRival || e.isModifiedBefore(known.ModifiedAt),
+		isSuspectedOlder: isReplay || precedesRival || e.IsModifiedBefore(known.ModifiedAt),
 		isObservedOlder:  isReplay,
 	}
 	// A later modification time contradicts a replay, also if e is itself the rival that has that time.
@@ -199,6 +200,10 @@ func (e Export) OrderResource(updatedAt int64, known SourceState, lastComplete E
 	} else if !v.isDatedNewer {
 		// A newer export can have an old resource again, such as that of a patient who has joined a group.
 		v.addDates(e.GetDate(), known.Export.GetDate())
+	}
+	// A resource that was created again was updated after its deletion.
+	if known.Presence == Deleted && updatedAt != 0 && updatedAt < cmp.Or(known.UpdatedAt, known.Export.Time) {
+		v.isSuspectedOlder = true
 	}
 	return v.getOrder(known.Export.Sequence != 0)
 }

@@ -98,7 +98,7 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 		resolution = resolve(ReasonBothChanged)
 	case m.replacesPatient(entry, change):
 		resolution = m.resolveConflict(m.newConflict(change, stored, ReasonPatientReplaced), change)
-	case isVersion(stored, base):
+	case isVersion(stored, base) && !hasOtherEdit(entry, base, target):
 		isKept := m.Resolutions[m.newConflict(change, stored, ReasonOutOfDate)] == KeepStored
 		if m.IsIdentityDisputed && !target.IsZero() && !m.isIncluded(change.Name) {
 			m.result.Ledger.Conflicts = append(m.result.Ledger.Conflicts, m.newConflict(change, stored, ReasonWithheld))
@@ -138,8 +138,9 @@ func (m *merger) findEdit(name fhir.Name) (stored fhir.Digest, isEdited bool) {
 
 // checkBlindWrite makes a conflict of each entry that a blind write has changed. Its writer may have read the
 // list before the source's last change, and so may have erased that change without seeing it.
+// A write that the Ledger lacks may hide such a write, or a change of the source.
 func (m *merger) checkBlindWrite() {
-	if m.provenance.getMark(m.Name) != 0 {
+	if m.provenance.getMark(m.Name) != 0 && !m.isAheadOfLedger() {
 		return
 	}
 	for name, row := range m.rows {

@@ -5,10 +5,11 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
+	"pickett.example/maskstore/internal/envelope"
 )
 
 // Step has a Row as it was before one merge, and what is needed to put its entry back.
-// A Step without a Name only makes an undo visit the list, in which the run has accepted a conflict.
+// A Step without a Name makes an undo visit the list, in which the run has accepted a conflict or replaced the value.
 type Step struct {
 	Key       string
 	Name      fhir.Name
@@ -18,12 +19,17 @@ type Step struct {
 	Base, NextBase fhir.Digest
 	IsRewritten    bool
 	Text           []byte // of the entry before it was rewritten; nil if the list lacked it
+	RemovedMembers []byte // that a client had put beside the resource of a removed entry
+	ReplacedValue  []byte // of a record that was not a Bundle
 }
 
 // recordSteps logs each row that this merge has stated or changed.
 func (m *merger) recordSteps(previousRows map[fhir.Name]Row, previousBases map[fhir.Name]fhir.Digest) {
 	if m.IsUndo {
 		return
+	}
+	if m.isReplaced {
+		m.result.Steps = append(m.result.Steps, Step{Key: m.Key, RunNumber: m.RunNumber, ReplacedValue: m.Record.Value})
 	}
 	isSameState := func(a, b Statement) bool { return a.State == b.State }
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
@@ -37,11 +43,14 @@ func (m *merger) recordSteps(previousRows map[fhir.Name]Row, previousBases map[f
 		if row.RunNumber < m.RunNumber {
 			m.updateRow(name, func(row *Row) { row.ChangeRunNumber = m.RunNumber })
 		}
-		if hadRow {
+		// An entry that only the list shows may be from this run's export, whose first import a restore has lost.
+		_, isInLedger := m.Ledger.Rows[name]
+		if hadRow && (isInLedger || !m.isAheadOfLedger() || row.RunNumber != m.RunNumber) {
 			step.Row = &previous
 			previous.History, previous.Edit = nil, nil
 		}
 		step.IsRewritten, step.Text = rewritten.original != rewritten.current, rewritten.originalText
+		step.RemovedMembers = rewritten.removedMembers
 		m.result.Steps = append(m.result.Steps, step)
 	}
 }
@@ -91,10 +100,15 @@ func (m *merger) revertEntry(step Step) {
 	if step.IsRewritten && (!m.rows[step.Name].IsRetracted || !step.NextBase.IsZero()) {
 		change := newStoredChange(step.Name, fhir.ParseDescription(step.Text).Digest, step.Text)
 		entry := m.findEntry(change)
-		if !hasVersion(entry, step.NextBase) {
+		if !hasVersion(entry, step.NextBase) || hasOtherEdit(entry, step.NextBase, change.Digest) {
 			return
 		}
 		m.applyChange(entry, change)
+		m.isRevertedRun[step.RunNumber] = true
+		if step.RemovedMembers != nil {
+			m.getMarkedEntry(step.Name).SetOtherMembers(step.RemovedMembers)
+			m.provenance.IsImported = false
+		}
 		// The text may be a client's, which the run replaced at an operator's request.
 		m.provenance.IsImported = m.provenance.IsImported && isVersion(change.Digest, step.Base)
 	}
@@ -102,5 +116,26 @@ func (m *merger) revertEntry(step Step) {
 	if m.rows[step.Name].IsLegacy && step.Base.IsZero() && step.NextBase == unknownBase {
 		// checkLegacyEntries reports only a row without History, and must report this one again.
 		m.updateRow(step.Name, func(row *Row) { row.History = nil })
+	}
+}
+
+// findReplacedValue returns the value that an undone run has replaced, if this undo has left the list empty.
+func (m *merger) findReplacedValue() []byte {
+	hasEntry := slices.ContainsFunc(m.bundle.Entries, func(entry *fhir.Entry) bool { return !m.entries.removed[entry] })
+	for _, step := range m.UndoSteps {
+		if step.ReplacedValue != nil && !hasEntry && m.isRevertedRun[step.RunNumber] {
+			return step.ReplacedValue
+		}
+	}
+	return nil
+}
+
+// reportRestoredValue replaces the conflicts of the entries with that of record, which is not a Bundle.
+func (m *merger) reportRestoredValue(record envelope.Plaintext) {
+	m.provenance.IsImported = false
+	if len(m.result.Ledger.Conflicts) > 0 {
+		restored := *m
+		restored.Record = record
+		m.result.Ledger.Conflicts = []Conflict{restored.newListConflict(ReasonNotBundle)}
 	}
 }

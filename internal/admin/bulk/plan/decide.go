@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -64,7 +65,10 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 		if len(group.keys) == 0 || isMedication {
 			group.keys = append(group.keys, FormatUnlistedKey(p.Options.Source, group.name))
 		}
-	case group.resource != nil && len(group.keys) > 0:
+	case group.resource != nil && (len(group.keys) > 0 || fhir.MayHavePatient(resourceType)):
+		if len(group.keys) == 0 { // an older export may give it a patient
+			group.keys = []string{FormatUnlistedKey(p.Options.Source, group.name)}
+		}
 		decision = *group.resource
 		decision.order = group.getOrder(func(other merge.SourceState) merge.Order {
 			return export.OrderResource(decision.state.UpdatedAt, other, p.history.LastComplete[resourceType])
@@ -80,6 +84,11 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 		return nil
 	default: // also if the resource is known to be absent, because a restore may have brought it back
 		decision.state.Presence, decision.order = merge.Omitted, group.getOrder(export.OrderOmission)
+	}
+	// A file that is older than the rest of its export may be left over from an earlier one.
+	if file := decision.state.Export; decision.order == merge.Newer && export.Sequence != known.Export.Sequence &&
+		file.IsModifiedBefore(cmp.Or(known.Export.ModifiedAt, p.history.LastComplete[resourceType].ModifiedAt)) {
+		decision.order = merge.Unordered
 	}
 	if decision.order == merge.Older {
 		p.comparison.OutdatedCount++

@@ -17,7 +17,7 @@ const StatePrefix = "maskstore/import/"
 func IsStateKey(key string) bool { return strings.HasPrefix(key, StatePrefix) }
 
 // FormatUnlistedKey returns the key of the list for one resource that has no patient. It holds
-// a Medication for later prescriptions, and its ledger remembers a deletion that preceded its resource.
+// a Medication for later prescriptions, and its ledger remembers a state that an older export must not replace.
 func FormatUnlistedKey(source string, name fhir.Name) string {
 	return StatePrefix + source + "/unlisted/" + string(name)
 }

@@ -116,6 +116,7 @@ func (g *resourceGroup) addItem(next *item, position fhir.Position, problems *fh
 		g.resource, g.position = next, position
 	case len(current.keys)+len(next.keys) == 0:
 	case current.state.Digest == next.state.Digest:
+		current.state.Export.ModifiedAt = max(current.state.Export.ModifiedAt, next.state.Export.ModifiedAt)
 		g.duplicateCount++
 	case current.state.UpdatedAt != 0 && current.state.UpdatedAt < next.state.UpdatedAt: // the items are in that order
 		g.resource, g.position = next, position
@@ -146,6 +147,12 @@ func (g *resourceGroup) hasDeletion() bool {
 		return g.deletion != nil
 	}
 	return g.deletion.state.UpdatedAt == 0 || g.resource.state.UpdatedAt <= g.deletion.state.UpdatedAt
+}
+
+// mayReuseID reports whether only the times of their files order a resource and its deletion, and put the resource last.
+func (g *resourceGroup) mayReuseID() bool {
+	return g.resource != nil && g.deletion != nil && min(g.resource.state.UpdatedAt, g.deletion.state.UpdatedAt) == 0 &&
+		g.deletion.state.Export.IsModifiedBefore(g.resource.state.Export.ModifiedAt)
 }
 
 func (p *Plan) visitResources(ctx context.Context, problems *fhir.InputError, visit func(*resourceGroup) error) error {

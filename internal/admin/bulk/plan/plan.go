@@ -114,6 +114,7 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		UpdatedAt: resource.UpdatedAt,
 	}
 	named := item{kind: kindResource, state: state, keys: resource.Keys}
+	named.state.Export.ModifiedAt = resource.ModifiedAt
 	if resource.Text == nil || len(resource.Keys) > 0 || resource.Name.IsMedication() {
 		p.Types[resource.Name.GetType()] = true
 	}
@@ -161,6 +162,10 @@ func (p *Plan) checkGroups(ctx context.Context) error {
 	group.Go(func() error {
 		return p.visitResources(ctx, nameProblems, func(resource *resourceGroup) error {
 			p.Summary.DuplicateCount += resource.duplicateCount
+			if resource.mayReuseID() {
+				nameProblems.AddProblem(resource.position, fmt.Errorf(
+					"%s is also in an older file of deletions, so its id may be reused; import each export separately", resource.name))
+			}
 			return nil
 		})
 	})

@@ -1,0 +1,94 @@
+package bulk
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+)
+
+// setDay makes next an export of day, which was downloaded at once.
+func (c *testCluster) setDay(next testImport, day int) testImport {
+	for _, paths := range [][]string{next.input.Paths, next.input.DeletedPaths} {
+		for _, path := range paths {
+			requireNoError(c.t, os.Chtimes(path, time.Time{}, getDay(day)))
+		}
+	}
+	next.ExportedAt = getDay(day)
+	return next
+}
+
+func (c *testCluster) newDeletion(id string, day int) testImport {
+	next := c.newImport("north")
+	c.addDeletions(&next, id)
+	return c.setDay(next, day)
+}
+
+func TestLeftoverFileRevivesNoResource(t *testing.T) {
+	for _, isCopied := range []bool{false, true} {
+		c := newMemoryCluster(t)
+		line := formatAllergy("a", 0, "latex")
+		if isCopied { // only the line's date shows its age
+			line = addLastUpdated(line, 1)
+		}
+		leftover := c.setDay(c.newImport("north", line), 1)
+		c.checkConflicts(leftover)
+		c.checkConflicts(c.newDeletion("a", 2))
+		if isCopied {
+			c.setDay(leftover, 3)
+		}
+		next := c.setDay(c.newImport("north", formatAllergy("b", 1, "soy")), 3)
+		next.input.Paths = append(next.input.Paths, leftover.input.Paths...)
+		c.checkConflicts(next, unordered)
+		c.checkLists("", "soy")
+	}
+}
+
+func TestDeletionInAnOlderFileOverridesNoResource(t *testing.T) {
+	c := newMemoryCluster(t)
+	next := c.setDay(c.newImport("north", formatAllergy("a", 0, "latex")), 2)
+	next.input.DeletedPaths = c.newDeletion("a", 1).input.DeletedPaths
+	c.checkRefusal(next, "import each export separately")
+}
+
+func TestOlderExportAddsNoResourceThatLeftItsPatient(t *testing.T) {
+	const line = `{"resourceType":"Observation","id":"o","code":"MRSA","subject":{"reference":"Patient/0"}}`
+	for _, corrected := range []string{strings.Replace(line, "Patient", "Location", 1), strings.Replace(line, "subject", "device", 1)} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.setDay(c.newImport("north", corrected), 3))
+		c.checkConflicts(c.setDay(c.newImport("north", line), 2))
+		c.checkCodes("Patient/0/Observation")
+		c.checkConflicts(c.setDay(c.newImport("north", line), 4))
+		c.checkCodes("Patient/0/Observation", "MRSA")
+	}
+}
+
+func TestUndatedEmptyTypeRepeatsNoDatedOne(t *testing.T) {
+	c := newMemoryCluster(t)
+	emptied := c.setDay(c.newImport("north"), 1)
+	emptied.input.EmptyTypes = []string{"AllergyIntolerance"}
+	c.checkConflicts(emptied)
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "latex")), 2))
+	c.checkConflicts(emptied.omitExportTime(), unordered)
+	c.checkConflicts(c.setDay(emptied, 3))
+	c.checkLists("")
+}
+
+func TestRowOfTheFirstFormatKeepsItsFilesTime(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "stopped")), 2).omitExportTime())
+	store := &stateStore{Cluster: c.Cluster}
+	requireNoError(t, updateState(t.Context(), store, getLedgerKey(formatKey(0)), func(shard *ledgerShard) error {
+		rows := shard.Ledgers[formatKey(0)].Rows
+		for name, row := range rows {
+			row.State.Export = merge.Export{MinTime: 1, Sequence: 1} // as merge.FirstLedger.Upgrade returns it
+			rows[name] = row
+		}
+		return nil
+	}))
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "active")), 1), unordered)
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "resumed")), 3))
+	c.checkLists("resumed")
+}

@@ -1,0 +1,192 @@
+package bulk
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+)
+
+// addEntries is a client's conditional write.
+func (c *testCluster) addEntries(patient int, entries ...clientEntry) {
+	c.memory.editValue(formatKey(patient), false, func(value []byte) []byte {
+		return encodeEntries(append(parseEntries(value), entries...), false)
+	})
+}
+
+// replaceText is a client's conditional write of patient 0's list, which keeps all other bytes.
+func (c *testCluster) replaceText(oldText, newText string) {
+	c.memory.editValue(formatKey(0), false, func(value []byte) []byte {
+		return bytes.Replace(value, []byte(oldText), []byte(newText), 1)
+	})
+}
+
+func TestEntryWithAnotherFullURLIsNotTheSources(t *testing.T) {
+	c := newMemoryCluster(t)
+	entry := newClientEntry("17", "latex")
+	entry.FullURL = "https://clinic.example/AllergyIntolerance/17"
+	c.addEntries(0, entry)
+	c.checkConflicts(c.newImport("north", formatAllergy("17", 0, "penicillin"), formatAllergy("18", 0, "peanut")))
+	c.checkLists("latex peanut penicillin")
+	c.memory.editValue(formatKey(0), false, func([]byte) []byte { return encodeEntries([]clientEntry{entry}, false) })
+	c.checkConflicts(c.newImport("north", formatAllergy("17", 0, "amoxicillin")), bothChanged)
+	c.resolveAll(merge.TakeSource)
+	c.checkLists("amoxicillin latex")
+}
+
+func TestEntryThatAClientMovedIsAConflictOnceItsSourceChanges(t *testing.T) {
+	for _, isFoundEarlier := range []bool{false, true} {
+		for line, expected := range map[string]string{"": "soy", formatAllergy("a", 1, "rubber"): "rubber soy"} {
+			c := newMemoryCluster(t)
+			c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+			c.replaceText("latex", "edit")
+			c.addEntries(1, parseEntries(c.memory.records[formatKey(0)].Value)...)
+			c.replaceCode("edit", "")
+			soy := formatAllergy("b", 1, "soy")
+			if isFoundEarlier {
+				c.checkConflicts(c.newImport("north", soy))
+			}
+			c.checkConflicts(c.newImport("north", soy, line).markComplete(), unknownHistory)
+			c.checkLists("", "edit soy")
+			c.resolveAll(merge.TakeSource)
+			c.checkLists("", expected)
+		}
+	}
+}
+
+// restoreIntoNewCluster returns the cluster.
+func (e *memoryExport) restoreIntoNewCluster() *testCluster {
+	target := newNamedCluster(e.cluster.t, "new")
+	target.restoreBackups(RestoreOptions{}, e.finish())
+	return target
+}
+
+func TestEntryThatARestoredLedgerLacksFollowsItsSource(t *testing.T) {
+	c := newNamedCluster(t, "old")
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "pollen"), formatAllergy("b", 1, "pollen")))
+	c.addEntries(0, newClientEntry("x", "latex"))
+	misfiled, moved := c.newImport("north", formatAllergy("c", 0, "soy")), c.newImport("north", formatAllergy("c", 1, "soy"))
+	export := c.beginBackup()
+	export.addRecords(getLedgerKey(formatKey(0)))
+	c.checkConflicts(misfiled)
+	export.addRecords(formatKey(0))
+	c.checkConflicts(moved)
+	c = export.restoreIntoNewCluster()
+	c.checkConflicts(misfiled, ReasonRestoredLedger)
+	c.checkConflicts(moved, unknownHistory, ReasonRestoredLedger)
+	c.resolveAll(merge.TakeSource, ReasonRestoredLedger)
+	c.checkLists("latex pollen", "pollen soy")
+}
+
+func TestConflictThatARestoredLedgerLacksIsFoundAgain(t *testing.T) {
+	c := newNamedCluster(t, "old")
+	line := formatAllergy("a", 0, "penicillin")
+	c.checkConflicts(c.newImport("north", line))
+	c.putText(`{"resourceType":"Bundle"}`)
+	export, next := c.beginBackup(), c.newImport("north", line)
+	export.addRecords(getLedgerKey(formatKey(0)))
+	c.checkConflicts(next, unknownHistory)
+	export.restoreIntoNewCluster().checkConflicts(next, unknownHistory, ReasonRestoredLedger)
+}
+
+func TestUndoOfARunThatABackupOverlappedLeavesNothingUnreported(t *testing.T) {
+	for _, hasOldLedger := range []bool{false, true} {
+		c := newNamedCluster(t, "old")
+		c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "correct")))
+		export, wrong := c.beginBackup(), c.newImport("north", formatAllergy("a", 0, "wrong"), formatAllergy("b", 0, "added"))
+		export.addRecords(formatSourceKey("north"))
+		if hasOldLedger {
+			export.addRecords(getLedgerKey(formatKey(0)))
+		}
+		c.checkConflicts(wrong)
+		c = export.restoreIntoNewCluster()
+		result, _, err := c.runImport(t.Context(), wrong)
+		requireNoError(t, err)
+		if hasOldLedger {
+			c.checkUndo(result.RunID, 3)
+		} else {
+			c.checkUndoRefusal(result.RunID, "backup")
+		}
+	}
+}
+
+func TestRestoredListOfTheFirstReleaseRevivesNoEntrySilently(t *testing.T) {
+	c := newMemoryCluster(t)
+	lines := []string{formatAllergy("a", 0, "kept"), formatAllergy("b", 0, "deleted"), formatAllergy("c", 0, "moved")}
+	c.storeLegacyList(0, lines...)
+	saved, backupTime := getPlaintext(c.memory.records[formatKey(0)]), time.Now().UnixMicro()
+	c.checkConflicts(c.newImport("north", lines...))
+	next := c.newImport("north", formatAllergy("c", 1, "moved"))
+	c.addDeletions(&next, "b")
+	c.checkConflicts(next)
+	_, err := c.restoreRecord(t.Context(), saved, backupTime, true, false)
+	requireNoError(t, err)
+	c.checkConflicts(c.newImport("north", lines[0]), merge.ReasonOutOfDate, merge.ReasonOutOfDate)
+	c.checkConflicts(next)
+	c.checkLists("kept", "moved")
+
+	// Without a resource in common, the list is not adopted again.
+	_, err = c.restoreRecord(t.Context(), saved, backupTime, true, false)
+	requireNoError(t, err)
+	c.checkConflicts(next, unknownHistory, unknownHistory)
+}
+
+func TestAddedPrecisionIsAnEdit(t *testing.T) {
+	for dose, expected := range map[string][]merge.Reason{"1.00": {bothChanged}, "1": nil, "1e0": nil} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+		c.replaceText("1.0", dose)
+		c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "rubber")), expected...)
+	}
+}
+
+func TestMemberBesideAResourcePreventsASilentRemoval(t *testing.T) {
+	c := newMemoryCluster(t)
+	const member = `"extension":[{"url":"note"}],`
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+	c.replaceText(`"fullUrl"`, member+`"fullUrl"`)
+	deletion := c.newImport("north")
+	c.addDeletions(&deletion, "a")
+	c.checkConflicts(deletion, bothChanged)
+	c.resolveAll(merge.TakeSource)
+	c.checkLists("")
+	c.checkUndo("north-3", 1)
+	c.checkUndo("north-2", 0)
+	c.checkUndo("north-1", 1)
+	if value := string(c.memory.records[formatKey(0)].Value); !strings.Contains(value, strings.TrimSuffix(member, ",")) {
+		t.Errorf("the list is %s, expected it to contain %s", value, member)
+	}
+}
+
+func TestUndoRestoresAValueThatWasNotABundle(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.putText("allergic to latex")
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "soy")), merge.ReasonNotBundle)
+	c.resolveAll(merge.TakeSource)
+	c.checkUndo("north-2", 1)
+	c.checkText("allergic to latex")
+	c.resolveAll(merge.TakeSource)
+	c.checkUndo("north-2", 0)
+	c.checkLists("soy")
+}
+
+func TestRemovalFromAValueThatIsNotABundleIsAConflict(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+	c.replaceText("{", "\ufeff{")
+	move := c.newImport("north", formatAllergy("a", 1, "latex"))
+	c.checkConflicts(move, merge.ReasonNotBundle)
+	c.replaceText("\ufeff", "")
+	c.checkConflicts(move)
+	c.checkLists("", "latex")
+}
+
+func TestEmptyListTakesANewResourceAfterACompleteImport(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 1, "latex")).markComplete())
+	c.putText(`{"resourceType":"Bundle"}`)
+	c.checkConflicts(c.newImport("north", formatAllergy("b", 0, "soy")))
+	c.checkLists("soy", "latex")
+}

@@ -1,0 +1,64 @@
+package merge
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+)
+
+// skipList records the source's state for a record that cannot take it.
+func skipList(input Input, reason Reason) Result {
+	m := newMerger(input)
+	m.limitNewRows()
+	m.recordChanges()
+	m.revertSteps()
+	m.recordSteps(input.Ledger.Rows, nil)
+	m.reportSkippedList(reason)
+	return m.result
+}
+
+// reportSkippedList reports a conflict unless the source neither has nor had an entry in the list.
+func (m *merger) reportSkippedList(reason Reason) {
+	needsList := len(m.Ledger.Intents) > 0 || m.result.Ledger.Truncated.Sequence != 0
+	for _, row := range m.rows {
+		needsList = needsList || !row.State.Digest.IsZero() || len(row.Unordered) > 0 || !row.GetBase().IsZero()
+	}
+	if needsList {
+		m.reportCondition(m.newListConflict(reason))
+	} else {
+		for name := range m.rows {
+			m.updateRow(name, func(row *Row) { row.Text = nil })
+		}
+	}
+	m.result.KeepsEdit = true
+}
+
+// limitNewRows drops the new resources beyond maxUnmergedRowCount, so that the Ledger fits in its record.
+func (m *merger) limitNewRows() {
+	rowCount := 0
+	for _, row := range m.rows {
+		if len(row.History) == 0 {
+			rowCount++
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.changes)) {
+		if _, hasRow := m.rows[name]; hasRow || m.changes[name].Digest.IsZero() {
+			continue
+		}
+		if rowCount++; rowCount > maxUnmergedRowCount {
+			m.result.Ledger.Truncated = m.changes[name].State.Export.AddRival(m.Ledger.Truncated)
+			delete(m.changes, name)
+		}
+	}
+}
+
+// checkTruncation keeps a conflict open until a complete export has the resources that limitNewRows has dropped.
+func (m *merger) checkTruncation() {
+	switch truncated := m.Ledger.Truncated; {
+	case truncated.Sequence == 0:
+	case m.Complete.Sequence != 0 && m.Complete.OrderOmission(SourceState{Export: truncated}) == Newer:
+		m.result.Ledger.Truncated = Export{}
+	default:
+		m.reportCondition(Conflict{Reason: ReasonTooLarge, Digests: strconv.FormatInt(truncated.Sequence, 16)})
+	}
+}
