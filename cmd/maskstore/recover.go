@@ -4,9 +4,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/repair"
 )
@@ -41,6 +45,14 @@ func runRecover(a *administration, options repair.RecoverOptions, isJSON bool) e
 	if err != nil {
 		return err
 	}
+	if !options.IsDryRun {
+		publish, unlock, err := a.lockRecovery()
+		if err != nil {
+			return err
+		}
+		defer unlock()
+		options.Publish = publish
+	}
 	printLine := func(report any, text string) (err error) {
 		if isJSON {
 			return json.NewEncoder(a.command.OutOrStdout()).Encode(report)
@@ -62,7 +74,26 @@ func runRecover(a *administration, options repair.RecoverOptions, isJSON bool) e
 	case len(summary.BlockingIDs) > 0:
 		return fmt.Errorf("%w\nstart or repair these servers, or give up their copies with --ignore: %v", err, summary.BlockingIDs)
 	case len(summary.FailedIDs) > 0:
-		return fmt.Errorf("%w\nrepair these servers, keep their data, and run the command again: %v", err, summary.FailedIDs)
+		return fmt.Errorf("%w\nkeep the data of these servers, repair them unless they only restarted, and run the command again: %v", err, summary.FailedIDs)
 	}
 	return err
+}
+
+// lockRecovery loads the key with which settle and recover sign their epochs. It waits
+// for the other runs of this directory, because each new epoch would make them fail.
+func (a *administration) lockRecovery() (publish repair.Publisher, unlock func(), err error) {
+	authority, err := a.configuration.LoadAuthority()
+	if err != nil {
+		return nil, nil, err
+	}
+	lock := flock.New(filepath.Join(a.configuration.StateDirectory, "recovery.lock"))
+	isLocked, err := lock.TryLock()
+	if err == nil && !isLocked {
+		a.command.PrintErrf("Waiting for another run of settle or recover, which holds %s.\n", lock.Path())
+		_, err = lock.TryLockContext(a.command.Context(), 100*time.Millisecond)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("lock %s: %w", lock.Path(), err)
+	}
+	return membership.NewPublisher(a, authority.Key()), func() { lock.Close() }, nil
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 
@@ -23,6 +22,7 @@ func newSettleCommand() *cobra.Command {
 A record is undecided when a few servers hold a version that may be an acknowledged write or a
 forgery. Without --choose or --delete, this command shows the candidates with their writers and
 holders, and exits with 1. With one of them, it stores your choice as a new write.
+The record is suspended meanwhile, and stays so after an interruption until you run the command again.
 A record that a vote can decide needs no choice, and keeps its value.
 
 An ID may also belong to the state of a record's conditional writes. If no copy proves which record
@@ -53,18 +53,21 @@ func runSettle(a *administration, arguments, keys []string, choice recovery.Choi
 	}
 	records := make([]wire.RecordID, len(arguments))
 	for index, argument := range arguments {
-		decoded, err := hex.DecodeString(argument)
-		if err != nil || len(decoded) != len(wire.RecordID{}) {
+		if records[index].UnmarshalText([]byte(argument)) != nil {
 			return newUsageError("RECORD_ID is %q, expected %d hexadecimal digits", argument, 2*len(wire.RecordID{}))
 		}
-		records[index] = wire.RecordID(decoded)
 	}
 	keyring, err := a.configuration.LoadKeyring(a.Store().Map())
 	if err != nil {
 		return err
 	}
+	publish, unlock, err := a.lockRecovery()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	choice.Writer = a.Credentials.Identity().ID
-	settlements, err := recovery.Settle(a, keyring, records, keys, choice)
+	settlements, err := recovery.Settle(a, publish, keyring, records, keys, choice)
 	if !showValues {
 		for _, settlement := range settlements {
 			settlement.RemoveValues()

@@ -33,7 +33,9 @@ func (m *Map) NewRevertingSuccessor(forks []*Map) Map {
 	next.Epoch++
 	next.History = append(next.History, Change{Epoch: next.Epoch})
 	next.ForkedMemberships = nil
+	next.Recovery.MinGeneration = next.Epoch // The forked epoch does not show which generation a call has read.
 	for _, forked := range append([]*Map{m}, forks...) {
+		next.Recovery.mergeFork(&forked.Recovery)
 		for _, servers := range append([][]Server{forked.Servers}, forked.ForkedMemberships...) {
 			isSame := func(other []Server) bool { return slices.Equal(other, servers) }
 			if !isSame(next.Servers) && !slices.ContainsFunc(next.ForkedMemberships, isSame) {

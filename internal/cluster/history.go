@@ -2,7 +2,7 @@ package cluster
 
 import "slices"
 
-// maxHistoryLength is the number of epochs that a server can skip and still tell which groups it stayed in.
+// maxHistoryLength bounds History, from which a server that has skipped epochs tells which groups it stayed in.
 const maxHistoryLength = 64
 
 // Change is how the servers of an epoch differ from those of the epoch before it.
@@ -30,8 +30,21 @@ func (m *Map) NewSuccessor(servers, previousServers []Server) Map {
 	}
 	next := *m
 	next.Epoch, next.ParentHash, next.Servers, next.PreviousServers = change.Epoch, m.id.Hash, servers, previousServers
-	next.History = append(slices.Clone(m.History[max(0, len(m.History)-maxHistoryLength+1):]), change)
+	next.History = append(trimHistory(m.History), change)
 	return next
+}
+
+func (c Change) isEmpty() bool { return len(c.Added)+len(c.Removed) == 0 }
+
+// trimHistory returns a copy of history with room for one entry. The first entry shows how far a history reaches,
+// so empty entries after it are dropped first. The newer half has no gaps, at which release 0.3.0 would stop.
+func trimHistory(history []Change) []Change {
+	history = slices.Clone(history)
+	for len(history) >= maxHistoryLength {
+		index := 1 + slices.IndexFunc(history[1:maxHistoryLength/2], Change.isEmpty)
+		history = slices.Delete(history, index, index+1)
+	}
+	return history
 }
 
 // IsDerivedFrom reports whether m directly follows parent, and not another map of parent's epoch.
@@ -42,7 +55,7 @@ func (m *Map) IsDerivedFrom(parent *Map) bool {
 // HasChangedServersSince reports whether History shows that an epoch above sinceEpoch added or removed a server.
 func (m *Map) HasChangedServersSince(sinceEpoch uint64) bool {
 	return slices.ContainsFunc(m.History, func(change Change) bool {
-		return change.Epoch > sinceEpoch && len(change.Added)+len(change.Removed) > 0
+		return change.Epoch > sinceEpoch && !change.isEmpty()
 	})
 }
 
@@ -51,11 +64,14 @@ func (m *Map) HasChangedServersSince(sinceEpoch uint64) bool {
 func (m *Map) GetUninterruptedPartitions(serverID string, sinceEpoch uint64) []uint32 {
 	partitions, servers, history := m.GetPartitionsOf(serverID), m.Servers, m.History
 	for epoch := m.Epoch; epoch > sinceEpoch+1 && len(partitions) > 0; epoch-- {
-		if len(history) == 0 || history[len(history)-1].Epoch != epoch {
+		if len(history) == 0 {
 			return nil
 		}
 		change := history[len(history)-1]
-		if history = history[:len(history)-1]; len(change.Added)+len(change.Removed) == 0 {
+		if change.Epoch != epoch {
+			continue // trimHistory has dropped an empty entry.
+		}
+		if history = history[:len(history)-1]; change.isEmpty() {
 			continue
 		}
 		// Undoing the change gives the servers of epoch-1.

@@ -12,7 +12,7 @@ import (
 
 // A server that skips epochs must compute what it would have seen by installing each of them.
 func TestUninterruptedPartitionsMatchEveryEpoch(t *testing.T) {
-	const lastEpoch, historyLength = 80, 64
+	const lastEpoch, historyLength = 120, 64
 	key, random := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), rand.New(rand.NewPCG(1, 2))
 	drawServers := func() (servers []cluster.Server) {
 		for index := range 12 {
@@ -39,7 +39,8 @@ func TestUninterruptedPartitionsMatchEveryEpoch(t *testing.T) {
 	for _, server := range maps[lastEpoch].Servers {
 		expected := maps[lastEpoch].GetPartitionsOf(server.ID)
 		for sinceEpoch := lastEpoch - 1; sinceEpoch > 0; sinceEpoch-- {
-			if skippedCount := lastEpoch - 1 - sinceEpoch; skippedCount > historyLength {
+			skippedCount, isBeforeHistory := lastEpoch-1-sinceEpoch, uint64(sinceEpoch)+2 < maps[lastEpoch].History[0].Epoch
+			if skippedCount > historyLength && isBeforeHistory {
 				expected = nil
 			}
 			if actual := maps[lastEpoch].GetUninterruptedPartitions(server.ID, uint64(sinceEpoch)); !slices.Equal(actual, expected) {
@@ -48,5 +49,20 @@ func TestUninterruptedPartitionsMatchEveryEpoch(t *testing.T) {
 			held := maps[sinceEpoch].GetPartitionsOf(server.ID)
 			expected = slices.DeleteFunc(expected, func(partition uint32) bool { return !slices.Contains(held, partition) })
 		}
+	}
+}
+
+func TestEpochsWithoutAChangeInterruptNoPartition(t *testing.T) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	spec := cluster.Map{ClusterID: "test", Epoch: 1, GroupSize: 1, PartitionCount: 4, Servers: []cluster.Server{{ID: "s1", Site: "a", Address: "host:1"}}}
+	for range 200 {
+		signed, err := cluster.SignMap(spec, key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if partitions := signed.GetUninterruptedPartitions("s1", 1); len(partitions) != 4 || len(signed.History) > 64 {
+			t.Fatalf("epoch %d has partitions %v and %d changes, expected all 4 and at most 64", signed.Epoch, partitions, len(signed.History))
+		}
+		spec = signed.NewSuccessor(signed.Servers, nil)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -64,8 +65,10 @@ type Map struct {
 	ForkedMemberships [][]Server `json:"forked_memberships,omitempty"`
 	// ParentHash is the hash in the ID of the map from which this one was derived. Format 1 has none.
 	ParentHash uint64 `json:"parent_hash,omitempty,string"`
-	// History holds the changes of the latest epochs, the oldest first.
+	// History holds the changes of the latest epochs, the oldest first. An epoch between two entries changed no server.
 	History []Change `json:"history,omitempty"`
+	// Recovery is the document's extension line.
+	Recovery Recovery `json:"-"`
 
 	signed            []byte
 	publicKey         ed25519.PublicKey
@@ -75,17 +78,29 @@ type Map struct {
 	previousPlacement *placement // nil outside a change
 }
 
+// mapExtension is the extension line of a signed map.
+type mapExtension struct {
+	Format int `json:"format"`
+	*Recovery
+}
+
+const mapExtensionFormat = 1
+
 // SignMap validates the exported fields of spec and returns a signed map that aliases none of them.
 func SignMap(spec Map, key ed25519.PrivateKey) (*Map, error) {
 	m := &spec
 	m.RecordIDCheck, m.Servers, m.PreviousServers = slices.Clone(m.RecordIDCheck), slices.Clone(m.Servers), slices.Clone(m.PreviousServers)
 	m.History, m.ValueKeyID = slices.Clone(m.History), slices.Clone(m.ValueKeyID)
-	m.ForkedMemberships = slices.Clone(m.ForkedMemberships)
+	m.ForkedMemberships, m.Recovery = slices.Clone(m.ForkedMemberships), m.Recovery.clone()
 	for index, servers := range m.ForkedMemberships {
 		m.ForkedMemberships[index] = slices.Clone(servers)
 	}
 	m.encodeValueKeyIDs()
-	signed, err := signDocument(mapHeader, m, key)
+	var extensions []any
+	if !reflect.ValueOf(m.Recovery).IsZero() {
+		extensions = append(extensions, mapExtension{mapExtensionFormat, &m.Recovery})
+	}
+	signed, err := signDocument(mapHeader, m, key, extensions...)
 	if err == nil {
 		err = m.initialize(signed, key.Public().(ed25519.PublicKey))
 	}
@@ -111,7 +126,11 @@ func ParseMap(signed []byte, key ed25519.PublicKey) (*Map, error) {
 	if bytes.HasPrefix(signed, []byte(version1MapHeader)) {
 		header = version1MapHeader
 	}
-	err := parseDocument(header, signed, key, m)
+	extension := mapExtension{mapExtensionFormat, &m.Recovery}
+	err := parseDocument(header, signed, key, m, &extension)
+	if err == nil && extension.Format != mapExtensionFormat {
+		err = fmt.Errorf("extension has format %d, expected %d", extension.Format, mapExtensionFormat)
+	}
 	if err == nil {
 		err = m.initialize(slices.Clone(signed), slices.Clone(key))
 	}
@@ -141,6 +160,9 @@ func (m *Map) initialize(signed []byte, publicKey ed25519.PublicKey) (err error)
 		if err := ValidateServers(servers, m.GroupSize); err != nil {
 			return fmt.Errorf("forked membership: %w", err)
 		}
+	}
+	if err := m.Recovery.validate(); err != nil {
+		return err
 	}
 	m.previousPlacement = nil
 	if len(m.PreviousServers) > 0 {

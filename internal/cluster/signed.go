@@ -9,11 +9,12 @@ import (
 	"fmt"
 )
 
-// A signed document is three lines of text:
+// A signed document is text:
 //
 //	maskstore-map/2     the type and format version
 //	{...}               the contents, as JSON
-//	base64              the Ed25519 signature of the first two lines
+//	{...}               optionally an extension, which release 0.3.0 verifies, preserves and does not decode
+//	base64              the Ed25519 signature of the lines above
 //
 // The first line separates the document types from each other and from certificates, which the same key signs.
 const (
@@ -31,22 +32,24 @@ var ErrSignature = errors.New("signature is not from this cluster's authority")
 
 var signatureEncoding = base64.StdEncoding.Strict()
 
-func signDocument(header string, contents any, key ed25519.PrivateKey) ([]byte, error) {
-	encoded, err := json.Marshal(contents)
-	if err != nil {
-		return nil, err
+func signDocument(header string, contents any, key ed25519.PrivateKey, extensions ...any) ([]byte, error) {
+	signed := []byte(header)
+	for _, line := range append([]any{contents}, extensions...) {
+		encoded, err := json.Marshal(line)
+		if err != nil {
+			return nil, err
+		}
+		signed = append(append(signed, encoded...), '\n')
 	}
-	size := len(header) + len(encoded) + 1 + signatureLineBytes
-	if size > MaxDocumentBytes {
+	if size := len(signed) + signatureLineBytes; size > MaxDocumentBytes {
 		return nil, fmt.Errorf("document has %d bytes, expected at most %d", size, MaxDocumentBytes)
 	}
-	signed := append(append(append(make([]byte, 0, size), header...), encoded...), '\n')
 	return append(signatureEncoding.AppendEncode(signed, ed25519.Sign(key, signed)), '\n'), nil
 }
 
 // parseDocument verifies the signature before it decodes anything. No two byte strings carry the
 // same signature, so a document cannot be given a second hash without the key.
-func parseDocument(header string, signed []byte, key ed25519.PublicKey, contents any) error {
+func parseDocument(header string, signed []byte, key ed25519.PublicKey, contents any, extensions ...any) error {
 	if len(key) != ed25519.PublicKeySize {
 		return fmt.Errorf("public key has %d bytes, expected %d", len(key), ed25519.PublicKeySize)
 	}
@@ -63,5 +66,11 @@ func parseDocument(header string, signed []byte, key ed25519.PublicKey, contents
 	}
 	decoder := json.NewDecoder(bytes.NewReader(message[len(header):]))
 	decoder.DisallowUnknownFields()
-	return decoder.Decode(contents)
+	err = decoder.Decode(contents)
+	for _, extension := range extensions {
+		if err == nil && decoder.More() {
+			err = decoder.Decode(extension)
+		}
+	}
+	return err
 }

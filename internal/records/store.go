@@ -149,7 +149,18 @@ func (s *Store) Replace(ctx context.Context, base wire.Version, plaintext envelo
 	if err != nil {
 		return wire.Version{}, err
 	}
-	return conditional.Replace(env, id, base, stored)
+	if s.coordinator.Map().Recovery.GetGeneration(id) == 0 {
+		if version, err := conditional.Replace(env, id, base, stored); !conditional.CanRestart(err) {
+			return version, err
+		}
+	}
+	// The caller may have read base in an earlier generation, so the record is read again.
+	return conditional.Update(env, id, func(current register.ReadResult, _ wire.Version) ([]byte, error) {
+		if current.Version != base {
+			return nil, conditional.ErrConflict
+		}
+		return stored, nil
+	})
 }
 
 // CheckSize returns an error that wraps ErrValueTooLarge if plaintext does not fit in an envelope.

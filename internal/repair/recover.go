@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
@@ -40,6 +41,7 @@ const (
 
 // RecoverOptions are the arguments of Recover.
 type RecoverOptions struct {
+	Publish  Publisher // unused in a dry run
 	IsDryRun bool
 	// IgnoredIDs are servers whose copies the administrator gives up. Every other server of a group must answer.
 	IgnoredIDs []string
@@ -73,7 +75,7 @@ type RecoverySummary struct {
 	MayBeStaleCount int `json:"may_be_stale_records"`
 	UndecidedCount  int `json:"undecided_records"`
 
-	// FailedIDs are the servers that did not answer or refused a request.
+	// FailedIDs are the servers that did not answer, refused a request or restarted.
 	FailedIDs []string `json:"failed_servers"`
 	// BlockingIDs are those of them that failed a partition, because they supplied no usable listing.
 	// Ignoring any other server would give up its copies and recover nothing more.
@@ -90,7 +92,9 @@ type recovery struct {
 	activations []*wire.ControlRequest // of the current batch, by index into the map's servers
 	err         error                  // of the first partition that failed
 
-	mayLoseWrites     bool          // too few sources prove that some partition or record is current
+	// deferred are the groups in which too few sources prove the partition or a record current. They get a second pass.
+	deferred          []*groupSurvey
+	hasGeneration     bool          // the second pass has begun
 	evidenceExpiresAt time.Duration // from then on no client uses a reply from before the servers' boot IDs
 }
 
@@ -102,31 +106,52 @@ type recovery struct {
 // write only if no correct server that takes part holds it.
 func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, error) {
 	r := &recovery{survey: startSurvey(env, options.IgnoredIDs), options: options, summary: RecoverySummary{FailedIDs: []string{}}}
-	r.pageSize = cmp.Or(options.PageSize, defaultPageSize)
 	r.copySlots = task.NewVariableSemaphore(env, func() int { return min(maxCopyCountPerTarget, r.values.getCopyLimit()) })
 	for _, id := range options.IgnoredIDs {
 		if _, isKnown := findServer(r.clusterMap, id); !isKnown {
 			return r.summary, fmt.Errorf("ignored server %q is not in the cluster map", id)
 		}
 	}
-	r.evidenceExpiresAt = env.Now() + evidenceExpiryDelay
 	partitions := r.findAffectedPartitions()
 	if len(partitions) > 0 && !options.IsDryRun {
-		r.waitForEarlierWrites(partitions)
+		// From now on, the epoch of a data directory shows whether it takes part.
+		if err := options.Publish(func(*cluster.Map) error { return nil }); err != nil {
+			return r.summary, err
+		}
+		r.restartSurvey()
 	}
-	for batch := range slices.Chunk(partitions, recoveryBatchSize) {
-		r.recoverBatch(batch)
+	if r.recoverPartitions(partitions); len(r.deferred) > 0 {
+		if err := r.recoverInNewGeneration(r.deferred); err != nil {
+			return r.summary, err
+		}
 	}
 	if r.err != nil {
 		r.err = fmt.Errorf("%d of %d partitions cannot be recovered: %w", r.summary.FailedPartitionCount, len(partitions), r.err)
 	} else if len(r.summary.FailedIDs) > 0 {
-		r.err = fmt.Errorf("these servers failed and were not activated: %s", strings.Join(r.summary.FailedIDs, ", "))
+		r.err = fmt.Errorf("these servers failed or restarted, and were not activated: %s", strings.Join(r.summary.FailedIDs, ", "))
 	}
 	if err := r.checkInterruption(); err != nil {
 		// Correct servers fail too then, and an administrator who ignored one could lose the last copy of a write.
 		r.summary.FailedIDs, r.summary.BlockingIDs, r.err = []string{}, nil, err
 	}
 	return r.summary, r.err
+}
+
+// restartSurvey follows a new epoch.
+func (r *recovery) restartSurvey() {
+	r.survey = startSurvey(r.env, r.options.IgnoredIDs)
+	r.evidenceExpiresAt = r.env.Now() + evidenceExpiryDelay
+}
+
+// recoverPartitions is one pass.
+func (r *recovery) recoverPartitions(partitions []uint32) {
+	r.pageSize = cmp.Or(r.options.PageSize, defaultPageSize)
+	if len(partitions) > 0 && !r.options.IsDryRun {
+		r.waitForEarlierWrites(partitions)
+	}
+	for batch := range slices.Chunk(partitions, recoveryBatchSize) {
+		r.recoverBatch(batch)
+	}
 }
 
 // checkInterruption returns an error if requests may have failed through no fault of their servers.
@@ -164,13 +189,19 @@ func (r *recovery) findAffectedPartitions() (affected []uint32) {
 func (r *recovery) recoverBatch(partitions []uint32) {
 	r.activations = make([]*wire.ControlRequest, len(r.clusterMap.Servers))
 	_ = task.RunEach(task.NewSemaphore(r.env, recoveryBatchSize), partitions, func(partition uint32) error { // It fails only when env stops.
-		if err := r.recoverPartition(partition); err != nil {
+		group, err := r.getGroup(partition)
+		if err == nil {
+			err = r.recoverPartition(group)
+		}
+		if errors.Is(err, errNeedsGeneration) {
+			r.deferred = append(r.deferred, group)
+		} else if err != nil {
 			r.summary.FailedPartitionCount++
 			r.err = cmp.Or(r.err, fmt.Errorf("partition %d: %w", partition, err))
 		}
 		return nil
 	})
-	if !r.options.IsDryRun && r.mayLoseWrites {
+	if r.hasGeneration {
 		task.Sleep(r.env, r.evidenceExpiresAt-r.env.Now())
 	}
 	if !r.options.IsDryRun && r.env.Err() == nil {
@@ -194,13 +225,9 @@ func mergeIDs(ids, addedIDs []string) []string {
 	return slices.Compact(ids)
 }
 
-func (r *recovery) recoverPartition(partition uint32) error {
-	group, err := r.getGroup(partition)
-	if err != nil {
-		return err
-	}
+func (r *recovery) recoverPartition(group *groupSurvey) (err error) {
 	p := &partitionRecovery{groupSurvey: group, recovery: r}
-	for cursor, end := r.clusterMap.GetFirstRecordID(partition), (wire.RecordID{}); end != lastRecordID; cursor = getNextRecordID(end) {
+	for cursor, end := r.clusterMap.GetFirstRecordID(group.partition), (wire.RecordID{}); end != lastRecordID; cursor = getNextRecordID(end) {
 		if end, err = p.recoverPage(cursor); err != nil {
 			return err
 		}

@@ -5,12 +5,17 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/task"
 )
+
+// restartTimeout is how long a server may be silent before a recovery names it.
+const restartTimeout = 5 * time.Second
 
 // partitionRecovery is the recovery of one partition.
 type partitionRecovery struct {
@@ -35,7 +40,7 @@ type recordOutcome struct {
 
 // recoverPage recovers the records from cursor to end, which is as far as every server's page reaches.
 func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID, err error) {
-	pages := p.listPages(cursor, p.pageSize, nil)
+	pages := p.listAllPages(cursor)
 	if err := p.checkPages(pages); err != nil {
 		return end, err
 	}
@@ -58,6 +63,14 @@ func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID
 			return end, fmt.Errorf("%d pages from %s had no record that %d servers hold", p.unvouchedPageCount, strings.Join(ids, ", "), p.Vouch)
 		}
 	}
+	mayBeStale := func(outcome *recordOutcome) bool {
+		return outcome.inactive != 0 && outcome.verdict == VerdictMayBeStale
+	}
+	if p.isUnproven || slices.ContainsFunc(outcomes, mayBeStale) {
+		if err := p.requireGeneration(); err != nil {
+			return end, err
+		}
+	}
 	p.outcomes = append(p.outcomes, outcomes...)
 	return end, task.RunEach(p.recovery.copySlots, outcomes, func(outcome *recordOutcome) error {
 		if outcome.inactive == 0 {
@@ -67,13 +80,39 @@ func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID
 	})
 }
 
+// listAllPages asks the silent servers again, unless they have already failed a partition.
+// One that is merely restarting must not be named, because an administrator may then give up its copies.
+func (p *partitionRecovery) listAllPages(cursor wire.RecordID) []*wire.Reply {
+	isUnnamed := func(id string) bool { return !slices.Contains(p.recovery.summary.BlockingIDs, id) }
+	for deadline := p.env.Now() + restartTimeout; ; p.admitLateServers() {
+		pages := p.listPages(cursor, p.pageSize, nil)
+		if !slices.ContainsFunc(p.findSilentIDs(pages), isUnnamed) || p.env.Now() >= deadline || p.env.Err() != nil || p.env.Store().Map() != p.clusterMap {
+			return pages
+		}
+		task.Sleep(p.env, remote.SilenceTimeout)
+	}
+}
+
+// admitLateServers sends the map to the group again, and lets the servers list their copies that missed the survey's start.
+func (p *partitionRecovery) admitLateServers() {
+	for index, reply := range p.ExchangeMaps(p.servers) {
+		id := p.servers[index].ID
+		if _, takesPart := p.bootIDs[id]; reply != nil && !takesPart && !slices.Contains(p.recovery.options.IgnoredIDs, id) {
+			p.hasRestarted[id] = true
+		}
+	}
+}
+
+func (p *partitionRecovery) findSilentIDs(pages []*wire.Reply) []string {
+	return p.selectIDs(func(index int) bool {
+		return pages[index] == nil && !slices.Contains(p.recovery.options.IgnoredIDs, p.servers[index].ID)
+	})
+}
+
 // checkPages returns an error unless the servers that answered allow a recovery.
 func (p *partitionRecovery) checkPages(pages []*wire.Reply) error {
 	options := p.recovery.options
-	silentIDs := p.selectIDs(func(index int) bool {
-		return pages[index] == nil && !slices.Contains(options.IgnoredIDs, p.servers[index].ID)
-	})
-	if len(silentIDs) > 0 {
+	if silentIDs := p.findSilentIDs(pages); len(silentIDs) > 0 {
 		p.recovery.addBlockingServers(silentIDs)
 		return fmt.Errorf("no answer from %s, whose copies may be the newest", strings.Join(silentIDs, ", "))
 	}
@@ -86,6 +125,9 @@ func (p *partitionRecovery) checkPages(pages []*wire.Reply) error {
 		memberCount++
 		if survivors.add(page.State, true); page.State != wire.StateActive {
 			p.inactive.Add(member)
+		}
+		if !p.isParticipant(member) {
+			p.failed.Add(member)
 		}
 	}
 	if memberCount < p.WriteQuorum {
@@ -148,14 +190,10 @@ func (p *partitionRecovery) recoverRecord(outcome *recordOutcome, c copies) erro
 // markLostConditionalWrites leaves each record undecided whose auxiliary registers show that it had a higher
 // version. It is stale, and its next conditional write would meet a slot that is already closed.
 //
-// Where the partition has too few sources, the claim of one server suffices, as it does on the record itself.
+// Unless enough sources prove the record current, the claim of one server suffices, as it does on the record itself.
 func (p *partitionRecovery) markLostConditionalWrites() error {
 	for _, auxiliary := range slices.Clone(p.outcomes) {
-		versions := []wire.Version{auxiliary.version}
-		if p.isUnproven {
-			versions = append(versions, auxiliary.claims...)
-		}
-		for _, version := range versions {
+		for _, version := range append([]wire.Version{auxiliary.version}, auxiliary.claims...) {
 			if err := p.markOwner(auxiliary.record, version); err != nil {
 				return err
 			}
@@ -176,6 +214,8 @@ func (p *partitionRecovery) markOwner(id wire.RecordID, version wire.Version) er
 	owner := &recordOutcome{record: record, inactive: p.inactive}
 	if isListed {
 		owner = p.outcomes[index]
+	} else if !p.isUnproven {
+		owner.verdict = VerdictCurrent
 	}
 	if owner.verdict == VerdictUndecided || owner.verdict == VerdictCurrent || !conditional.IsAheadOf(version, owner.version) {
 		return nil
@@ -194,9 +234,6 @@ func (p *partitionRecovery) addActivations() error {
 		if outcome.inactive != 0 && (outcome.verdict == VerdictUndecided || !conditional.IsAuxiliary(outcome.version)) {
 			counts[outcome.verdict]++
 		}
-		if outcome.inactive != 0 && outcome.verdict == VerdictMayBeStale {
-			p.recovery.mayLoseWrites = true
-		}
 	}
 	if counts[VerdictUndecided] > maxUndecidedCount {
 		return fmt.Errorf("%d records are undecided, expected at most %d", counts[VerdictUndecided], maxUndecidedCount)
@@ -206,7 +243,6 @@ func (p *partitionRecovery) addActivations() error {
 	summary.UndecidedCount += counts[VerdictUndecided]
 	if summary.RecoveredPartitionCount++; p.isUnproven {
 		summary.UnprovenPartitionCount++
-		p.recovery.mayLoseWrites = true
 	}
 	p.recovery.addFailedServers(p.selectIDs(p.failed.Contains))
 	for member, server := range p.clusterMap.GetGroup(p.partition) {

@@ -13,15 +13,11 @@ import (
 	"pickett.example/maskstore/internal/repair/task"
 )
 
-const (
-	maxConcurrentSettleCount = 16
-	// relatedIDCount consecutive, aligned IDs include a record's and those of its auxiliary registers.
-	// IDs are hashes, so they include no second record.
-	relatedIDCount = 16
-)
+const maxConcurrentSettleCount = 16
 
-// SettleOptions are the arguments of Settle. The functions do not block.
+// SettleOptions are the arguments of Settle. Of the functions, only Publish blocks.
 type SettleOptions struct {
+	Publish Publisher
 	// KeyedIDs are the IDs of the keys that the administrator has named. They are settled too.
 	KeyedIDs []wire.RecordID
 	// NamesRecord reports whether stored decrypts to a key whose ID is id. False without an error
@@ -29,6 +25,7 @@ type SettleOptions struct {
 	NamesRecord func(id wire.RecordID, version wire.Version, stored []byte) (bool, error)
 	// Choose returns the value that the administrator picks, encrypted for version, which has no digest yet.
 	// It may be called again for one record, and only the last result is stored. An error ends the record's settlement.
+	// With the zero version it only checks the choice, and its value is not used.
 	Choose func(dispute Dispute, version wire.Version) (stored []byte, err error)
 	// ReportVersion receives each record that was settled or that a vote decided, with its version.
 	ReportVersion func(wire.RecordID, wire.Version)
@@ -40,48 +37,71 @@ type SettleOptions struct {
 // Where a vote decides, Settle only brings the abstaining members up to date. Otherwise it stores
 // the administrator's choice as a new write. It never stores a candidate under that candidate's own version.
 func Settle(env remote.Environment, ids []wire.RecordID, options SettleOptions) error {
-	s := startSurvey(env, nil)
 	ids = slices.Concat(ids, options.KeyedIDs)
-	var partitions []uint32
-	var sequences [][]wire.RecordID // IDs that may belong to one record are settled one after another
+	var sequences [][]wire.RecordID
 	for _, id := range slices.Compact(slices.SortedFunc(slices.Values(ids), wire.RecordID.Compare)) {
-		if last := len(sequences) - 1; last >= 0 && getFirstRelatedID(sequences[last][0]) == getFirstRelatedID(id) {
+		if last := len(sequences) - 1; last >= 0 && sequences[last][0].GetFirstRelatedID() == id.GetFirstRelatedID() {
 			sequences[last] = append(sequences[last], id)
 		} else {
-			partitions, sequences = append(partitions, s.clusterMap.GetPartition(id)), append(sequences, []wire.RecordID{id})
+			sequences = append(sequences, []wire.RecordID{id})
 		}
+	}
+	var suspensions []*suspension
+	err := runSettlements(env, sequences, options, func(s *settlement) error {
+		err := s.run()
+		if errors.Is(err, errNeedsSuspension) {
+			suspensions = append(suspensions, &suspension{record: s.record, vouched: s.findHighestVouched(getCopies(s.pages, s.record))})
+		}
+		return err
+	})
+	for batch := range slices.Chunk(suspensions, suspensionBatchSize) {
+		err = errors.Join(err, settleBatch(env, batch, options))
+	}
+	return err
+}
+
+// runSettlements calls settle for each ID, in one survey. The IDs of a sequence
+// may belong to one record, so they take turns, and an error ends the sequence.
+func runSettlements(env remote.Environment, sequences [][]wire.RecordID, options SettleOptions, settle func(*settlement) error) error {
+	s := startSurvey(env, nil)
+	var partitions []uint32
+	for _, sequence := range sequences {
+		partitions = append(partitions, s.clusterMap.GetPartition(sequence[0]))
 	}
 	s.waitForEarlierWrites(partitions)
 	var failures []error
-	err := task.RunEach(task.NewSemaphore(env, maxConcurrentSettleCount), sequences, func(sequence []wire.RecordID) error {
+	settleSequence := func(sequence []wire.RecordID) {
 		for _, id := range sequence {
 			group, err := s.getGroup(s.clusterMap.GetPartition(id))
 			if err == nil {
-				err = (&settlement{groupSurvey: group, options: options, record: id}).run()
+				err = settle(&settlement{groupSurvey: group, options: options, record: id})
+			}
+			if errors.Is(err, errNeedsSuspension) {
+				return
 			}
 			if err != nil {
 				failures = append(failures, fmt.Errorf("record %s is not settled: %w", id, err))
-				break
+				return
 			}
 		}
+	}
+	err := task.RunEach(task.NewSemaphore(env, maxConcurrentSettleCount), sequences, func(sequence []wire.RecordID) error {
+		settleSequence(sequence)
 		return nil
 	})
 	return errors.Join(append(failures, err)...)
 }
 
-func getFirstRelatedID(id wire.RecordID) wire.RecordID {
-	id[len(id)-1] &^= relatedIDCount - 1
-	return id
-}
-
 // settlement is the settling of one record and its auxiliary registers.
 type settlement struct {
 	*groupSurvey
-	options SettleOptions
-	record  wire.RecordID
-	pages   []*wire.Reply // cover the record and its auxiliary registers
+	options    SettleOptions
+	record     wire.RecordID
+	pages      []*wire.Reply // cover the record and its auxiliary registers
+	suspension *suspension   // nil until this run has suspended the record
 }
 
+// run returns errNeedsSuspension if the record has to be written.
 func (s *settlement) run() error {
 	if err := s.listRelatedIDs(); err != nil {
 		return err
@@ -95,9 +115,6 @@ func (s *settlement) run() error {
 		return err
 	}
 	version, err := s.settleRecord()
-	for errors.Is(err, errChainReplaced) {
-		version, err = s.settleRecord()
-	}
 	if err == nil {
 		s.options.ReportVersion(s.record, version)
 	}
@@ -125,8 +142,10 @@ func (s *settlement) settleRecord() (wire.Version, error) {
 	}
 	switch {
 	case err != nil && !errors.Is(err, errUndecided):
+	case err == nil && s.wasInterrupted():
+		version, err = s.rewriteRecord(current)
 	case err != nil, isOutOfReach(promise), isOutOfReach(accepted), slices.ContainsFunc(undecided, isOutOfReach):
-		version, err = s.writeChoice()
+		version, err = s.writeChoice(s.newDispute(s.fetchCandidates(s.record)))
 	case slices.ContainsFunc(undecided, isInPair), isAhead(promise), isAhead(accepted):
 		version, err = s.continueChain(current)
 		undecided = slices.DeleteFunc(undecided, isInPair)
@@ -138,7 +157,7 @@ func (s *settlement) settleRecord() (wire.Version, error) {
 }
 
 func (s *settlement) listRelatedIDs() error {
-	s.pages = s.listPages(getFirstRelatedID(s.record), relatedIDCount, nil)
+	s.pages = s.listPages(s.record.GetFirstRelatedID(), wire.RelatedIDCount, nil)
 	c := getCopies(s.pages, s.record)
 	if memberIDs := s.selectIDs(func(index int) bool { return index < s.GroupSize && c[index] != nil }); len(memberIDs) < s.WriteQuorum {
 		return fmt.Errorf("%w: %d members answered, expected at least %d", errNoWriteQuorum, len(memberIDs), s.WriteQuorum)
@@ -148,8 +167,8 @@ func (s *settlement) listRelatedIDs() error {
 
 // iterateRelatedCopies iterates over the IDs that may be the record's or its auxiliary registers'.
 func (s *settlement) iterateRelatedCopies(yield func(wire.RecordID, copies) bool) {
-	id := getFirstRelatedID(s.record)
-	for range relatedIDCount {
+	id := s.record.GetFirstRelatedID()
+	for range wire.RelatedIDCount {
 		if !yield(id, getCopies(s.pages, id)) {
 			return
 		}

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/task"
 )
@@ -13,10 +15,11 @@ import (
 // This file has the administrator's choice for a record that no vote decides.
 
 const (
-	// maxCounterLead is how far above the (b+1)th highest counter a reported one may be and still be
-	// exceeded. Without a limit, one Byzantine member could use up a record's counters.
-	maxCounterLead = 1 << 32
-	// counterMargin also exceeds the writes that only silent members still hold.
+	// A settlement's counter or sequence is at least firstSettledNumber + generation*generationStep. That exceeds
+	// the numbers of clients, of earlier settlements, and of release 0.3.0, which took them from the wall clock.
+	firstSettledNumber = 1 << 62
+	generationStep     = 1 << 34
+	// counterMargin exceeds the writes that only silent members still hold.
 	counterMargin = 1 << 20
 	// maxPendingCandidateCount of each server's pending versions become candidates, the highest first.
 	maxPendingCandidateCount = 4
@@ -41,6 +44,10 @@ type Dispute struct {
 	// are then among its Current version and the values that an interrupted conditional write proposed.
 	IsValueKnown bool
 	Current      wire.Version
+	// HasChanged means that the vouched candidate may have been acknowledged during this run. No other may be chosen.
+	HasChanged bool
+	// KeepsValue means that there is nothing to choose: Choose returns the value of Current, or a deletion if that is zero.
+	KeepsValue bool
 	// IsForged means that every candidate is a proven forgery, and that Record may be no record at all.
 	// Choose then only consents to their rejection, and its result is not stored.
 	IsForged  bool
@@ -48,15 +55,24 @@ type Dispute struct {
 }
 
 // writeChoice stores the administrator's choice as a blind write.
-func (s *settlement) writeChoice() (wire.Version, error) {
-	version, err := s.selectVersion()
-	if err != nil {
-		return version, err
-	}
+func (s *settlement) writeChoice(dispute Dispute) (wire.Version, error) {
+	version := s.selectVersion()
 	if version.Counter == math.MaxUint64 {
 		return version, errors.New("its version counter is exhausted")
 	}
-	return s.storeChoice(s.newDispute(s.fetchCandidates(s.record)), version)
+	if err := s.requireSuspension(dispute, version); err != nil {
+		return version, err
+	}
+	return s.storeChoice(dispute, version)
+}
+
+// rewriteRecord follows an interrupted run, and replaces current although a vote has decided it.
+// That run's choice may be on silent members, and would otherwise replace the next writes of clients.
+func (s *settlement) rewriteRecord(current register.ReadResult) (wire.Version, error) {
+	_, accepted := conditional.GetPairIDs(s.record, current.Version)
+	dispute := s.newChainDispute(current, s.fetchCandidates(accepted))
+	dispute.KeepsValue = !slices.ContainsFunc(dispute.Candidates, func(c Candidate) bool { return c.Version != current.Version })
+	return s.writeChoice(dispute)
 }
 
 func (s *settlement) storeChoice(dispute Dispute, version wire.Version) (wire.Version, error) {
@@ -70,35 +86,23 @@ func (s *settlement) storeChoice(dispute Dispute, version wire.Version) (wire.Ve
 
 // selectVersion returns a version above every one that a correct member may hold of the record or its
 // auxiliary registers. Otherwise a rejected version could later replace the choice and the writes after it.
-//
-// A Byzantine member can raise the result to the limit, and so put it just beyond the limit of a later settlement
-// that hears it from too few members. The limit therefore also rises with the wall clock.
-func (s *settlement) selectVersion() (wire.Version, error) {
-	if err := s.listRelatedIDs(); err != nil {
-		return wire.Version{}, err
-	}
-	var counters []uint64
-	highestCounters := make([]uint64, len(s.servers))
+func (s *settlement) selectVersion() wire.Version {
+	highestCounters := make([]uint64, s.GroupSize)
 	for _, c := range s.iterateRelatedCopies {
-		for index, entry := range c {
-			for _, version := range listVersions(entry, math.MaxInt) {
-				counters = append(counters, version.Counter)
-				highestCounters[index] = max(highestCounters[index], version.Counter)
+		for member, entry := range c[:s.GroupSize] {
+			for _, version := range listVersions(entry, 1) {
+				highestCounters[member] = max(highestCounters[member], version.Counter)
 			}
 		}
 	}
-	highestCounters = slices.Sorted(slices.Values(highestCounters[:s.GroupSize]))
-	unixNano, highest := max(s.options.GetWallTime().UnixNano(), 1), highestCounters[s.GroupSize-s.Vouch]
-	limit := max(addSaturated(highest, maxCounterLead), uint64(unixNano))
-	for _, counter := range counters {
-		if counter <= limit {
-			highest = max(highest, counter)
-		}
-	}
-	if s.judgeVersion(getCopies(s.pages, s.record), wire.MaxVersion) != VerdictCurrent {
-		highest = limit // With too few sources, even an earlier settlement may have gone unreported.
-	}
-	return wire.Version{Counter: addSaturated(highest, counterMargin), UnixNano: unixNano}, nil
+	slices.Sort(highestCounters)
+	counter := max(s.getGenerationNumber(), addSaturated(highestCounters[s.GroupSize-s.Vouch], counterMargin))
+	return wire.Version{Counter: counter, UnixNano: max(s.options.GetWallTime().UnixNano(), 1)}
+}
+
+// getGenerationNumber returns the lowest counter or sequence for a write in the record's generation.
+func (s *settlement) getGenerationNumber() uint64 {
+	return firstSettledNumber + s.clusterMap.Recovery.GetGeneration(s.record)*generationStep
 }
 
 func addSaturated(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }

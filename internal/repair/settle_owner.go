@@ -20,6 +20,9 @@ var ErrUnidentified = errors.New("no copy proves to which key it belongs")
 // findOwner returns the record among the related IDs. A key proves that, because its hash is the
 // record's ID, and so does a vouched version. Anyone can list a version, with or without a ballot.
 func (s *settlement) findOwner() (owner wire.RecordID, isIdentified bool) {
+	if entry, isSuspended := s.clusterMap.Recovery.FindSuspension(s.record); isSuspended {
+		return entry.Record, true
+	}
 	var listedIDs []wire.RecordID
 	for id, c := range s.iterateRelatedCopies {
 		if slices.Contains(s.options.KeyedIDs, id) {

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"pickett.example/maskstore/internal/protocol/conditional"
@@ -10,12 +9,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// This file returns the auxiliary registers of a record to service. Clients may write the record meanwhile.
-
-// sequenceMargin exceeds the conditional writes that can complete between a vote and the following fence.
-const sequenceMargin = 1 << 20
-
-var errChainReplaced = errors.New("a blind write has replaced the record")
+// This file returns the auxiliary registers of a record to service.
 
 func (s *settlement) findUndecidedRegisters() (undecided []wire.RecordID, err error) {
 	for _, id := range conditional.ListRelatedIDs(s.record) {
@@ -52,21 +46,16 @@ func (s *settlement) storeFence(id wire.RecordID, fence register.WriteOptions) e
 func (s *settlement) continueChain(current register.ReadResult) (wire.Version, error) {
 	promise, accepted := conditional.GetPairIDs(s.record, current.Version)
 	slot := conditional.GetSuccessor(current.Version)
-	// The clock puts the slot above that of an interrupted settlement, which only silent members may hold.
-	slot.Sequence = max(addSaturated(slot.Sequence, sequenceMargin), uint64(max(s.options.GetWallTime().UnixNano(), 0)))
-
-	// A run that only shows the candidates must close nothing.
-	if _, err := s.options.Choose(s.newChainDispute(current, s.fetchCandidates(accepted)), slot); err != nil {
+	// The generation puts the slot above that of an earlier settlement, which only silent members may hold.
+	slot.Sequence = max(addSaturated(slot.Sequence, counterMargin), s.getGenerationNumber())
+	if err := s.requireSuspension(s.newChainDispute(current, s.fetchCandidates(accepted)), slot); err != nil {
 		return slot, err
 	}
 	err := s.storeFence(promise, conditional.NewChainFence(s.record, promise, slot, register.WriteOptions{}))
-	if err == nil {
-		slot, err = s.writeSlot(accepted, slot)
-	}
 	if err != nil {
-		err = fmt.Errorf("%w; its conditional writes may be refused until this command succeeds", err)
+		return slot, err
 	}
-	return slot, err
+	return s.writeSlot(accepted, slot)
 }
 
 // writeSlot writes the record in slot, which is fenced on the promise register.
@@ -86,7 +75,7 @@ func (s *settlement) writeSlot(accepted wire.RecordID, slot wire.Version) (wire.
 		return slot, err
 	}
 	if !current.Version.Less(slot) {
-		return slot, errChainReplaced
+		return s.rewriteRecord(current) // An agent has completed a blind write.
 	}
 	dispute := s.newChainDispute(current, logs)
 	var proposal register.WriteOptions // The fence keeps it, in case this run ends before the record's write.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/quorum"
@@ -20,23 +21,35 @@ var (
 	errUnfenced      = errors.New("a write quorum of the previous group has not confirmed the cluster map")
 )
 
-// survey is one run of Settle or Recover, under one map and one boot ID of each server.
+// Publisher signs the successor of the current map as edit has changed it, makes it durable, and sends it to the servers.
+// It calls edit again if another process has signed that epoch first.
+type Publisher func(edit func(next *cluster.Map) error) error
+
+// survey is one pass of Settle or Recover, under one map and one boot ID of each server.
 type survey struct {
 	*Replicator
 	clusterMap *cluster.Map
 	bootIDs    map[string]uint64 // of the servers that take part; never iterated
-	unfenced   []uint32
+	// hasRestarted holds the servers that have shown another boot ID since. Their copies still count, but they
+	// are not activated and count toward no write quorum, because they may have returned to an older map.
+	hasRestarted map[string]bool
+	unfenced     []uint32
+	// suspendingIDs are the servers that have confirmed that they enforce the map's suspensions.
+	suspendingIDs []string
 }
 
 // startSurvey installs the latest map. The servers that answer take part, except those in ignoredIDs.
 func startSurvey(env remote.Environment, ignoredIDs []string) *survey {
-	s := &survey{Replicator: NewReplicator(env)}
+	s := &survey{Replicator: NewReplicator(env), hasRestarted: map[string]bool{}}
 	for s.clusterMap != env.Store().Map() {
-		s.clusterMap, s.bootIDs = env.Store().Map(), map[string]uint64{}
+		s.clusterMap, s.bootIDs, s.suspendingIDs = env.Store().Map(), map[string]uint64{}, nil
 		servers := remote.GetServers(s.clusterMap)
 		for index, reply := range s.ExchangeMaps(servers) {
 			if id := servers[index].ID; reply != nil && reply.Map == s.clusterMap.ID() && !slices.Contains(ignoredIDs, id) {
 				s.bootIDs[id] = reply.Control.BootID
+				if reply.State != wire.StateActive {
+					s.suspendingIDs = append(s.suspendingIDs, id)
+				}
 			}
 		}
 	}
@@ -98,27 +111,44 @@ func (s *survey) getGroup(partition uint32) (*groupSurvey, error) {
 	return g, nil
 }
 
-// listPages returns each server's page of at most limit records from cursor, or nil. A server that has restarted
-// during the survey counts as silent, because it may have returned to an older map. isComplete may end the wait.
+// checkSuspension returns an error unless too few members still answer clients for a read or a write.
+func (g *groupSurvey) checkSuspension() error {
+	ids := g.selectIDs(func(index int) bool {
+		return index < g.GroupSize && !slices.Contains(g.suspendingIDs, g.servers[index].ID)
+	})
+	if len(ids) > g.GroupSize-g.WriteQuorum {
+		return fmt.Errorf("%w: %s did not confirm the suspension of epoch %d; start these servers, or upgrade them from release 0.3.0",
+			errNoWriteQuorum, strings.Join(ids, ", "), g.clusterMap.Epoch)
+	}
+	return nil
+}
+
+// listPages returns each server's page of at most limit records from cursor, or nil. isComplete may end the wait.
 func (g *groupSurvey) listPages(cursor wire.RecordID, limit int, isComplete func(pages []*wire.Reply) bool) []*wire.Reply {
 	pages, request := make([]*wire.Reply, len(g.servers)), newListRequest(g.clusterMap, g.partition, cursor, limit)
 	g.RunFanOut(remote.FanOut{
 		Servers: g.servers,
 		GetRequest: func(index int) *wire.Request {
-			if _, takesPart := g.bootIDs[g.servers[index].ID]; !takesPart {
+			if _, takesPart := g.bootIDs[g.servers[index].ID]; !takesPart && !g.hasRestarted[g.servers[index].ID] {
 				return nil
 			}
 			return new(*request)
 		},
 		HandleReply: func(index int, reply *wire.Reply) {
-			if reply != nil && isValidPage(g.clusterMap, request, reply.Control) && reply.Control.BootID == g.bootIDs[g.servers[index].ID] {
+			if reply != nil && isValidPage(g.clusterMap, request, reply.Control) {
 				pages[index] = reply
+				if id := g.servers[index].ID; reply.Control.BootID != g.bootIDs[id] {
+					g.hasRestarted[id] = true
+				}
 			}
 		},
 		IsComplete: func() bool { return isComplete != nil && isComplete(pages) },
 	})
 	return pages
 }
+
+// isParticipant reports whether a server that has listed its copies counts toward a write quorum.
+func (g *groupSurvey) isParticipant(index int) bool { return !g.hasRestarted[g.servers[index].ID] }
 
 // selectIDs returns the IDs of the servers whose index isSelected accepts.
 func (g *groupSurvey) selectIDs(isSelected func(index int) bool) []string {
@@ -241,9 +271,11 @@ func (g *groupSurvey) storeOnGroup(c copies, record wire.RecordID, version wire.
 	g.RunFanOut(remote.FanOut{
 		Servers: members,
 		GetRequest: func(member int) *wire.Request {
-			if c.holdsUnmarked(member, version) {
+			switch {
+			case c[member] == nil || !g.isParticipant(member):
+			case c.holdsUnmarked(member, version):
 				holders.Add(member)
-			} else if c[member] != nil {
+			default:
 				return remote.NewStoreRequest(g.clusterMap, record, version, value)
 			}
 			return nil
@@ -280,7 +312,9 @@ func (g *groupSurvey) commitOnGroup(c copies, record wire.RecordID, version wire
 func (g *groupSurvey) confirmWriteQuorum(record wire.RecordID, version wire.Version) bool {
 	isAtQuorum := func(pages []*wire.Reply) bool {
 		c := getCopies(pages, record)
-		return len(g.selectIDs(func(index int) bool { return index < g.GroupSize && c.holdsUnmarked(index, version) })) >= g.WriteQuorum
+		return len(g.selectIDs(func(index int) bool {
+			return index < g.GroupSize && g.isParticipant(index) && c.holdsUnmarked(index, version)
+		})) >= g.WriteQuorum
 	}
 	expiresAt := g.env.Now() + quorum.AckWindow
 	return isAtQuorum(g.listPages(record, 1, isAtQuorum)) && g.env.Now() < expiresAt

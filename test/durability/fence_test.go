@@ -113,7 +113,7 @@ func TestSettleMovesARecordUnderWritersOfTwoReleases(t *testing.T) {
 	t.Logf("%d attempts gave %d entries and %d unknown outcomes", len(log.outcomes), len(entries), unknownCount)
 }
 
-// fencePromiseRegister leaves what a settle of sharedKey does that is killed after its first write.
+// fencePromiseRegister leaves what release 0.3.0 does when its settle of sharedKey is killed after its first write.
 func (f *fixture) fencePromiseRegister() {
 	admin, err := config.LoadClient(f.AdminConfigPath())
 	requireNoError(f.t, err)
@@ -130,7 +130,7 @@ func (f *fixture) fencePromiseRegister() {
 	requireNoError(f.t, err)
 	promise, _ := conditional.GetPairIDs(record, current.Version)
 	slot := conditional.GetSuccessor(current.Version)
-	slot.Sequence = uint64(time.Now().UnixNano())
+	slot.Sequence = max(slot.Sequence+1<<20, uint64(time.Now().UnixNano()))
 	_, err = connection.Write(f.ctx, promise, conditional.NewChainFence(record, promise, slot, register.WriteOptions{}))
 	requireNoError(f.t, err)
 }

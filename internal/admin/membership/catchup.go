@@ -58,6 +58,9 @@ func listJoiningServers(joins []repair.Join) (servers []cluster.Server) {
 
 // addFaultyMembers records the servers that are still inactive after their groups have supplied their data.
 func (c *change) addFaultyMembers(supplied, inactive []cluster.Server) {
+	if c.replicator.ExchangeMaps(supplied); c.env.Store().Map() != c.current {
+		return // Another command has signed an epoch, so correct servers have refused requests too.
+	}
 	for _, server := range subtractServers(supplied, c.faulty) {
 		if slices.Contains(inactive, server) {
 			c.faulty = append(c.faulty, server)

@@ -23,6 +23,7 @@ const candidateIDBytes = 16
 
 var (
 	errNoChoice = errors.New("run the command again with --choose CANDIDATE or --delete")
+	errChanged  = errors.New("a client may have written it while the command ran; check the candidates, and choose again")
 	errOtherKey = errors.New("the value names another record's key")
 	errNoKey    = errors.New("the value is a deletion without a key")
 )
@@ -32,6 +33,18 @@ type Choice struct {
 	CandidateIDs []string // at most one for each record
 	IsDeletion   bool
 	Writer       string // the administrator's ID
+}
+
+// resolveFor returns the choice that applies to dispute.
+func (c Choice) resolveFor(dispute repair.Dispute) Choice {
+	if dispute.KeepsValue {
+		c.CandidateIDs, c.IsDeletion = []string{getCandidateID(dispute.Current)}, dispute.Current.IsZero()
+	}
+	return c
+}
+
+func (c Choice) namesVouched(candidate Candidate) bool {
+	return candidate.IsVouched && slices.Contains(c.CandidateIDs, candidate.ID)
 }
 
 // Settlement is the outcome for one record.
@@ -68,7 +81,7 @@ type Candidate struct {
 // Settle runs repair.Settle for ids and keys.
 // It returns the outcome of every record that it could examine, even with an error.
 func Settle(
-	env remote.Environment, keyring *envelope.Keyring, ids []wire.RecordID, keys []string, choice Choice,
+	env remote.Environment, publish repair.Publisher, keyring *envelope.Keyring, ids []wire.RecordID, keys []string, choice Choice,
 ) ([]*Settlement, error) {
 	settlements := []*Settlement{}
 	byRecord := map[wire.RecordID]*Settlement{}
@@ -85,6 +98,7 @@ func Settle(
 		keyedIDs, getSettlement(id).Key = append(keyedIDs, id), key
 	}
 	err := repair.Settle(env, ids, repair.SettleOptions{
+		Publish:     publish,
 		KeyedIDs:    keyedIDs,
 		GetWallTime: time.Now,
 		NamesRecord: func(id wire.RecordID, version wire.Version, stored []byte) (bool, error) {
@@ -93,8 +107,11 @@ func Settle(
 		Choose: func(dispute repair.Dispute, version wire.Version) ([]byte, error) {
 			settlement := getSettlement(dispute.Record)
 			settlement.setDispute(keyring, dispute)
-			plaintext, err := settlement.applyChoice(choice)
-			if err != nil || dispute.IsForged {
+			plaintext, err := settlement.applyChoice(choice.resolveFor(dispute))
+			if dispute.HasChanged && !slices.ContainsFunc(settlement.Candidates, choice.namesVouched) {
+				return nil, errChanged
+			}
+			if err != nil || version.IsZero() {
 				return nil, err
 			}
 			_, stored, err := keyring.SealVersion(env.Store().Map().ValueKeyID, dispute.Record, version, plaintext)

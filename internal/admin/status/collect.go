@@ -89,6 +89,7 @@ func newReport(clusterMap *cluster.Map, servers []Server, findings repair.Report
 		Forked:             clusterMap.IsSuspended() || slices.ContainsFunc(servers, hasForkedMap),
 		Servers:            servers,
 		Report:             findings,
+		SuspendedRecords:   clusterMap.Recovery.ListSuspendedRecords(),
 		clusterMap:         clusterMap,
 	}
 	report.Tolerance = computeTolerance(clusterMap, report.findHealthyServers(), func([]uint16) bool { return true })
@@ -106,6 +107,9 @@ func askServer(ctx context.Context, c *coordinator.Coordinator, server cluster.S
 		return result
 	}
 	result.setStatus(reply, c.Map().ID())
+	if reply.Map.Epoch < c.Map().Recovery.MinEpochs[server.ID] {
+		result.Detail = cluster.ErrMissedRecovery.Error()
+	}
 	if reply.Map != c.Map().ID() {
 		// A request that names epoch 0 makes the server send its map. Without that proof, it is only not active.
 		proof, _ := c.Call(ctx, server, &wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{}})

@@ -30,6 +30,8 @@ type Report struct {
 	MembershipChanging bool   `json:"membership_changing"`
 	// Forked means that a server has shown another signed map of Epoch, or that reconcile has not finished.
 	Forked bool `json:"forked"`
+	// SuspendedRecords are those that a run of settle has not finished.
+	SuspendedRecords []wire.RecordID `json:"suspended_records,omitempty"`
 
 	Servers      []Server `json:"servers"` // parallel to the map's servers
 	RepairAgents []Agent  `json:"repair_agents"`
@@ -93,8 +95,10 @@ func (r *Report) Err() error {
 		return nil
 	case r.StopCheck != nil:
 		return errors.New("the stop is not safe: " + r.StopCheck.Reason)
+	case len(r.SuspendedRecords) > 0:
+		return fmt.Errorf(`%d records are suspended; unless "maskstore settle" is still running, run it again on each`, len(r.SuspendedRecords))
 	case len(r.Undecided) > 0:
-		return fmt.Errorf(`%d records are undecided; start every server, and run "maskstore settle" on those that remain`, len(r.Undecided))
+		return fmt.Errorf(`%s records are undecided; start every server, and run "maskstore settle" on those that remain`, r.formatUndecidedCount())
 	case slices.ContainsFunc(r.Servers, func(server Server) bool { return server.isDiskFull }):
 		return fmt.Errorf("%d of %d servers are not active; free or add space on those whose disk is full", inactiveCount, len(r.Servers))
 	case inactiveCount > 0:

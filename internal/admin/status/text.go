@@ -6,6 +6,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const maxListedRecordCount = 20
@@ -92,7 +94,27 @@ func (r *Report) writeFindings(output io.Writer) {
 	for _, record := range r.Undecided[:min(len(r.Undecided), maxListedRecordCount)] {
 		fmt.Fprintf(output, "Undecided record or auxiliary register: %s on %s.\n", record.Record, strings.Join(record.Servers, ", "))
 	}
-	if len(r.Undecided) > maxListedRecordCount {
+	if r.getHighestUndecidedCount() > wire.MaxListEntryCount {
+		fmt.Fprintf(output, "The servers report %s undecided records; --json lists %d, and others once those are settled.\n", r.formatUndecidedCount(), len(r.Undecided))
+	} else if len(r.Undecided) > maxListedRecordCount {
 		fmt.Fprintf(output, "%d records are undecided; --json lists them all.\n", len(r.Undecided))
 	}
+	for _, record := range r.SuspendedRecords {
+		fmt.Fprintf(output, "Suspended record: %s.\n", record)
+	}
+}
+
+// getHighestUndecidedCount returns that of any one server, which lists only wire.MaxListEntryCount of them.
+func (r *Report) getHighestUndecidedCount() (count int) {
+	for _, server := range r.Servers {
+		count = max(count, int(server.UndecidedCount))
+	}
+	return count
+}
+
+func (r *Report) formatUndecidedCount() string {
+	if count := r.getHighestUndecidedCount(); count > wire.MaxListEntryCount {
+		return fmt.Sprint("at least ", max(count, len(r.Undecided)))
+	}
+	return fmt.Sprint(len(r.Undecided))
 }

@@ -124,6 +124,8 @@ func (j *job) advance(now time.Duration) {
 		j.fail(now, ErrClosed)
 	case j.readOptions.Map != wire.MapID{} && j.readOptions.Map != current.clusterMap.ID():
 		j.fail(now, ErrMapChanged)
+	case j.hasGenerationChanged(current):
+		j.fail(now, register.ErrGenerationChanged)
 	case e.view == nil || e.view.clusterMap.Epoch < current.clusterMap.Epoch:
 		e.startInEpoch(now, current)
 		j.checkProgress(now)
@@ -133,6 +135,19 @@ func (j *job) advance(now time.Duration) {
 		e.tick(now)
 		j.checkProgress(now)
 	}
+}
+
+// hasGenerationChanged reports whether the job writes a version that was selected before the record's current generation.
+func (j *job) hasGenerationChanged(current *view) bool {
+	e := j.execution
+	if j.writeOptions == nil || e.view == current {
+		return false
+	}
+	epoch := j.writeOptions.Epoch
+	if e.view != nil && e.operation == &e.write && e.write.MayTakeEffect() && j.writeOptions.Version.IsZero() {
+		epoch = e.view.clusterMap.Epoch
+	}
+	return epoch != 0 && current.clusterMap.Recovery.GetGeneration(j.record) > epoch
 }
 
 // yieldToOthers keeps a stalled job from holding up the others, and reports whether it still has operations.
@@ -196,6 +211,7 @@ func (j *job) succeed(now time.Duration) {
 		} else if o.ReadResult = e.read.Result(); index < len(operations)-1 {
 			o.ReadResult.Value = bytes.Clone(o.ReadResult.Value)
 		}
+		o.ReadResult.Epoch, o.ReadResult.Generation = e.view.clusterMap.Epoch, e.view.clusterMap.Recovery.GetGeneration(j.record)
 		o.Trace = Trace{Rounds: o.ReadResult.Rounds + o.WriteResult.Rounds, WaitedForHandshake: e.waitedForHandshake}
 		o.OnDone()
 	}

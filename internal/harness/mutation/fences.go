@@ -58,7 +58,7 @@ func init() {
 		{
 			Name: "settle-ignores-a-closed-slot", File: settle,
 			Old: "isAhead(promise), isAhead(accepted)", New: "isAhead(promise) && version == wire.MaxVersion",
-			Test: "TestSettleExceedsTheSlotOfAnInterruptedRun", IsBeyondSeeds: true,
+			Test: "TestSettleExceedsTheChainFenceOfAnEarlierRelease", IsBeyondSeeds: true,
 		},
 		{
 			Name: "settle-ignores-a-later-chain", File: settle,
@@ -67,13 +67,13 @@ func init() {
 		},
 		{
 			Name: "rewrite-begins-a-chain", File: registers,
-			Old: "// The clock puts", New: "slot.Counter += 4 //",
+			Old: "// The generation puts", New: "slot.Counter += 4 //",
 			Test: "TestSettleKeepsABlindWriteThatIsInFlight", IsBeyondSeeds: true,
 		},
 		{
-			Name: "rewrite-ignores-the-clock", File: registers,
-			Old: "s.options.GetWallTime().UnixNano()", New: "0",
-			Test: "TestSettleExceedsTheSlotOfAnInterruptedRun", IsBeyondSeeds: true,
+			Name: "rewrite-ignores-the-generation", File: registers,
+			Old: "s.getGenerationNumber()", New: "0",
+			Test: "TestSettleExceedsTheChainFenceOfAnEarlierRelease", IsBeyondSeeds: true,
 		},
 		{
 			Name: "rewrite-without-a-promise", File: registers,
@@ -115,7 +115,7 @@ func init() {
 		},
 		{
 			Name: "fence-below-a-lost-slot", File: "internal/repair/recover_partition.go",
-			Old: "if p.isUnproven {", New: "if false {",
+			Old: "auxiliary.claims...", New: "auxiliary.claims[:0]...",
 			Test: "TestFenceIsAboveTheSlotOfALostVersion", IsBeyondSeeds: true,
 		},
 	})

@@ -4,28 +4,13 @@ package mutation
 func init() {
 	addMutations([]Mutation{
 		{
-			Name: "settle-ignores-reported-counters", File: "internal/repair/settle_choice.go",
-			Old: "if counter <= limit {", New: "if false {",
-			Test: "TestRejectedVersionNeverReplacesTheChoice", IsBeyondSeeds: true,
-		},
-		{
 			Name: "settle-exceeds-every-counter", File: "internal/repair/settle_choice.go",
-			Old: "if counter <= limit {", New: "if true {",
+			Old: "highestCounters[s.GroupSize-s.Vouch]", New: "highestCounters[s.GroupSize-1]",
 			Test: "TestSettleIgnoresAnExhaustedCounter", IsBeyondSeeds: true,
 		},
 		{
-			Name: "settle-has-no-margin", File: "internal/repair/settle_choice.go",
-			Old: "counterMargin = 1 << 20", New: "counterMargin = 1",
-			Test: "TestRejectedVersionNeverReplacesTheChoice", IsBeyondSeeds: true,
-		},
-		{
-			Name: "settle-limit-ignores-the-clock", File: "internal/repair/settle_choice.go",
-			Old: "uint64(unixNano))", New: "0)",
-			Test: "TestRejectedVersionNeverReplacesTheChoice", IsBeyondSeeds: true,
-		},
-		{
-			Name: "settle-trusts-too-few-sources", File: "internal/repair/settle_choice.go",
-			Old: "highest = limit //", New: "//",
+			Name: "settle-trusts-the-listed-counters", File: "internal/repair/settle_choice.go",
+			Old: "max(s.getGenerationNumber(), ", New: "max(0, ",
 			Test: "TestRejectedVersionNeverReplacesTheChoice", IsBeyondSeeds: true,
 		},
 		{
@@ -40,7 +25,7 @@ func init() {
 		},
 		{
 			Name: "restarted-server-takes-part", File: "internal/repair/survey.go",
-			Old: " && reply.Control.BootID == g.bootIDs[g.servers[index].ID]", New: "",
+			Old: "return !g.hasRestarted[g.servers[index].ID]", New: "return true",
 			Test: "TestSettleCountsNoServerThatRestartedMeanwhile", IsBeyondSeeds: true,
 		},
 		{

@@ -5,9 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/pki"
-	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/storage/memfs"
 )
 
 // This file and settle.go run the production recover and settle commands. The simulated administrator sees
@@ -15,6 +16,9 @@ import (
 
 // maxRecoveryAttemptCount allows for two failures of each liar, and for one refusal.
 const maxRecoveryAttemptCount = 10
+
+// One in lostGroupSeedInterval seeds runs scheduleLostGroup.
+const lostGroupSeedInterval = 25
 
 // startOfRun is the wall time at which every run begins, on the administrator's clock.
 var startOfRun = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -27,7 +31,7 @@ type command struct {
 }
 
 func (s *simulation) startCommand(run func(admin *host) error) *command {
-	c := &command{host: s.addHost(pki.RoleAdmin, s.adminStore.CloneInMemory())}
+	c := &command{host: s.addHost(pki.RoleAdmin, s.adminStore)}
 	c.host.Go(func() {
 		c.err = run(c.host)
 		c.isDone = true
@@ -36,20 +40,34 @@ func (s *simulation) startCommand(run func(admin *host) error) *command {
 	return c
 }
 
+// runRecover runs the command once.
+func (h *host) runRecover(options repair.RecoverOptions) (repair.RecoverySummary, error) {
+	options.Publish = membership.NewPublisher(h, signingKey)
+	return repair.Recover(h, options)
+}
+
 func newRecoverOptions(pageSize int) repair.RecoverOptions {
 	return repair.RecoverOptions{PageSize: pageSize, ReportRecord: func(repair.RecoveredRecord) error { return nil }}
 }
 
 // startRecover repeats recover until it succeeds, and follows the advice in its errors: it gives
 // up a server that has failed twice, and accepts missing records.
-func (s *simulation) startRecover(pageSize int) *command {
+func (s *simulation) startRecover(pageSize int, ignoredIDs ...string) *command {
 	options := newRecoverOptions(pageSize)
+	options.IgnoredIDs = slices.Clone(ignoredIDs)
 	return s.startCommand(func(admin *host) (err error) {
 		var failedIDs []string
 		for range maxRecoveryAttemptCount {
+			if s.hasSilentServers {
+				ignoredIDs = options.IgnoredIDs
+			}
+			for _, id := range ignoredIDs {
+				s.ignoredServers.Add(s.serversByID[id].index)
+			}
+			admin.acceptsLostWrites = true
 			s.forgetLostWrites()
 			var summary repair.RecoverySummary
-			if summary, err = repair.Recover(admin, options); err == nil || admin.err != nil {
+			if summary, err = admin.runRecover(options); err == nil || admin.err != nil {
 				break
 			}
 			s.tracef("%s repeats recover: %v", admin.name, err)
@@ -65,57 +83,56 @@ func (s *simulation) startRecover(pageSize int) *command {
 	})
 }
 
-// forgetLostWrites stops the checker from requiring a version that no correct server of its group holds any more.
-// Every other version must survive a recovery.
-func (s *simulation) forgetLostWrites() {
-	for _, r := range s.listRegisters() {
-		var survivor wire.Version
-		states := s.listSurvivingStates(r)
-		for _, state := range states {
-			survivor = slices.MaxFunc([]wire.Version{survivor, state.committed}, wire.Version.Compare)
+// hasMissedRecovery reports whether the server refuses the latest map, unless it has no record.
+func (s *server) hasMissedRecovery() bool {
+	return s.isRunning() && s.replica.Map().Epoch < s.sim.adminStore.Map().Recovery.MinEpochs[s.ID]
+}
+
+// emptyRefusingServer follows the advice of a server that has refused a map.
+func (r *run) emptyRefusingServer(s *server) {
+	r.schedule(time.Second, func() {
+		if !s.hasMissedRecovery() {
+			return
 		}
-		for _, w := range r.writes {
-			if !r.stable.Less(w.version) && !slices.ContainsFunc(states, func(state recordState) bool { return !state.excludes(w.version) }) {
-				s.counts[CountLostWrites]++
-				s.tracef("no correct server holds %v of %v", w.version, r)
-				if r.survivors == nil {
-					r.survivors = map[wire.Version]wire.Version{}
-				}
-				r.survivors[w.version], s.getOwner(r.id).hasLostWrite = survivor, true
+		r.counts[CountMissedRecoveries]++
+		r.tracef("%s has missed a recovery, and is emptied", s.ID)
+		r.lostDisks.Add(s.index)
+		r.ignoredServers.Remove(s.index)
+		s.replaceDisk(memfs.New())
+		s.start()
+	})
+}
+
+// scheduleLostGroup loses most disks of the first record's group while some clients are paused. The administrator
+// recovers it, perhaps in two attempts, and perhaps without a server that returns later with its data.
+func (r *run) scheduleLostGroup() {
+	r.duration, r.maxLostDiskCount, r.hasSilentServers = 45*time.Second, len(r.servers), true
+	correct := slices.DeleteFunc(r.getMembers(r.initialMap, r.records[0].id), func(s *server) bool { return s.isByzantine })
+	correct = drawSample(r.random, correct, len(correct))
+	r.scheduleFault(r.drawDuration(time.Second, 15*time.Second), func() {
+		for _, client := range r.clients {
+			client.pausedUntil = r.now + drawElement(r.random, 0, 15*time.Second+r.drawUniformDuration(15*time.Second))
+		}
+		var ignoredIDs []string
+		if absent := correct[0]; r.drawBool(0.3) {
+			ignoredIDs, correct = []string{absent.ID}, correct[1:]
+			r.addTimedRule(refuseMessage, 20*time.Second, func(m message) bool { return m.server == absent })
+		}
+		sparesLagging := r.drawBool(0.5)
+		for _, server := range correct[r.random.IntN(2):] {
+			if !sparesLagging || !r.lagging.Contains(server.index) {
+				r.wipeDisk(server)
+				server.start()
 			}
 		}
-		r.floor, r.stable = r.getSurvivor(r.floor), r.getSurvivor(r.stable)
-	}
-}
-
-// getSurvivor returns version or, if that is lost, the highest version that a correct server had still committed.
-func (r *record) getSurvivor(version wire.Version) wire.Version {
-	if survivor, isLost := r.survivors[version]; isLost {
-		return survivor
-	}
-	return version
-}
-
-// listSurvivingStates returns the readable versions of the correct members, the departing one included.
-func (s *simulation) listSurvivingStates(r *record) (states []recordState) {
-	latest := s.adminStore.Map()
-	partition, servers := latest.GetPartition(r.id), s.getMembers(latest, r.id)
-	if _, leavingIDs := latest.GetChange(partition); len(leavingIDs) > 0 {
-		servers = append(servers, s.serversByID[leavingIDs[0]])
-	}
-	for _, server := range servers {
-		if server.isByzantine || !server.isRunning() {
-			continue
+		first := r.startRecover(r.agentOptions.PageSize, ignoredIDs...)
+		if r.drawBool(0.3) {
+			r.scheduleFault(r.drawDuration(time.Millisecond, 16*time.Second), func() {
+				first.host.stop()
+				r.startRecover(r.agentOptions.PageSize, ignoredIDs...)
+			})
 		}
-		for _, w := range r.writes { // A server discards a corrupt value when it reads it.
-			server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindFetch, Record: r.id, Versions: []wire.Version{w.version}, ValueChoice: wire.ValueHighest})
-		}
-		list := wire.Request{Kind: wire.KindList, Record: r.id, Control: &wire.ControlRequest{Partitions: []uint32{partition}, Limit: 1}}
-		if page := server.callDirectly(pki.RoleRepair, list).Control; page != nil && len(page.Entries) > 0 && page.Entries[0].Record == r.id {
-			states = append(states, recordState{committed: page.Entries[0].Committed, pending: page.Entries[0].Pending})
-		}
-	}
-	return states
+	})
 }
 
 // runNeedlessCommand runs settle or recover in the middle of other faults, without options. Neither may
@@ -132,7 +149,7 @@ func (r *run) runNeedlessCommand() {
 		c = r.startSettle(r.drawCandidate, id)
 	} else {
 		c = r.startCommand(func(admin *host) error {
-			_, err := repair.Recover(admin, newRecoverOptions(r.agentOptions.PageSize))
+			_, err := admin.runRecover(newRecoverOptions(r.agentOptions.PageSize))
 			return err
 		})
 	}

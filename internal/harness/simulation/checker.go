@@ -30,10 +30,10 @@ type record struct {
 	deleteRate   float64 // the share of new values that are tombstones
 	valueCount   uint32
 
-	// Past the fault model, survivors maps each write that no correct server holds any more to the version that
-	// remains. hasLostWrite is set if that happened to the record or to one of its auxiliary registers.
-	survivors    map[wire.Version]wire.Version
-	hasLostWrite bool
+	// Past the fault model, unheldVersions are the writes that no correct server held at some recovery,
+	// and losses are those of them that were stable.
+	unheldVersions []wire.Version
+	losses         map[wire.Version]*loss
 
 	choices  []wire.Version // what the administrator chose, whether or not settle went on to store it
 	patches  []*patchCall
@@ -149,7 +149,10 @@ func (s *simulation) addGivenVersion(r *record, options register.WriteOptions) {
 		return
 	}
 	for _, w := range r.writes {
-		if w.version.Digest = options.Version.Digest; w.version == options.Version && !conditional.IsAuxiliary(w.version) && !s.checksOnlyResults && !r.hasLostWrite {
+		if slices.Contains(r.unheldVersions, w.version) {
+			continue // Its slot is open again.
+		}
+		if w.version.Digest = options.Version.Digest; w.version == options.Version && !conditional.IsAuxiliary(w.version) && !s.checksOnlyResults {
 			s.reportViolation(ViolationTwoWinners, "two values of %v are written as %v", r, options.Version)
 		}
 	}

@@ -44,8 +44,9 @@ type conditionalCall struct {
 	// beforeStep, if set, runs in the call's task. It may pause the call, or make the step crash.
 	beforeStep func(step, *execution)
 	// progress stands for the whole call in the liveness check. Its record is that of the current step.
-	progress *execution
-	deadline time.Duration // on the host's clock
+	progress   *execution
+	deadline   time.Duration // on the host's clock
+	firstEpoch uint64        // of the call's first read
 }
 
 func (h *host) newConditionalCall(r *record, expected *wire.Version) *conditionalCall {
@@ -93,13 +94,13 @@ func (c *conditionalCall) run() {
 		s.counts[CountConflicts]++
 		r.endAccess(entry, wire.Version{})
 	case errors.Is(err, register.ErrUnavailable):
-		if !isInterruption(err) && !r.hasLostWrite && !r.isChainClosed(entry.version) {
+		if !isInterruption(err) && !c.isStoppedByGeneration(err) && !r.isChainClosed(entry.version) {
 			s.reportViolation(ViolationFailure, "a conditional write of %v by %s failed: %v", r, c.host.name, err)
 		}
 		entry.version = wire.Version{}
 	case !isInterruption(err):
 		s.counts[CountWinnerUnknown]++
-		if !r.hasLostWrite && !r.hasFenceAbove(entry.version) && r.countWinnersAbove(entry.version) < maxLoggedWinnerCount {
+		if !c.isStoppedByGeneration(err) && !r.hasFenceAbove(entry.version) && r.countWinnersAbove(entry.version) < maxLoggedWinnerCount {
 			s.reportViolation(ViolationFailure, "a conditional write of %v by %s has an unexplained outcome: %v", r, c.host.name, err)
 		}
 	}
@@ -145,6 +146,10 @@ func (c *conditionalCall) Read(id wire.RecordID, options register.ReadOptions) (
 	e := c.host.newRead(c.record.getRegister(id), options)
 	if err := c.runStep(c.selectStep(id, stepReadRecord, stepReadPromise, stepReadAccepted), e, func() {}); err != nil {
 		return register.ReadResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, err)
+	}
+	c.firstEpoch = cmp.Or(c.firstEpoch, e.ReadResult.Epoch)
+	if c.host.sim.hasOldClients {
+		e.ReadResult.Epoch, e.ReadResult.Generation = 0, 0
 	}
 	return e.ReadResult, nil
 }

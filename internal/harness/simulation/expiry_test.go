@@ -85,6 +85,7 @@ func TestAuditAcrossARecoveryAccusesNobody(t *testing.T) {
 
 func TestProposerStopsWhenARecoveryHasLostItsPromise(t *testing.T) {
 	s := newScript(t)
+	s.hasOldClients = true
 	preempted := s.newProposer(wire.Version{}).runUntilStep(stepReadPromise)
 	s.newProposer(wire.Version{}).runUntilStep(stepAccept)
 	preempted.runUntilStep(stepReadRecord)
@@ -95,6 +96,7 @@ func TestProposerStopsWhenARecoveryHasLostItsPromise(t *testing.T) {
 
 func TestProposerStopsAtAnAcceptedSlotWithoutAPromise(t *testing.T) {
 	s := newScript(t)
+	s.hasOldClients = true
 	interrupted := s.newProposer(s.write()).runUntilStep(stepAccept)
 	s.recoverWithoutData()
 	interrupted.requireResult(register.ErrOutcomeUnknown)

@@ -42,6 +42,9 @@ func (r *run) injectFaults() {
 	if r.drawBool(0.04) {
 		r.scheduleUndecidedRegister()
 	}
+	if r.seed%lostGroupSeedInterval == 0 {
+		r.scheduleLostGroup()
+	}
 	r.startClients()
 	if r.drawBool(0.15) {
 		r.scheduleRemovalRace()

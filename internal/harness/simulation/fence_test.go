@@ -63,10 +63,11 @@ func TestSettleKeepsABlindWriteThatIsInFlight(t *testing.T) {
 			}
 			settle := s.startSettle(chooseLowest, s.leaveSlotUndecided().id)
 			delay := s.holdStores(settle, s.record.id)
-			concurrent := s.storeVersion(s.record, writes[1])
+			concurrent := s.addClient().newStore(s.record, writes[1]).start(0)
+			s.runFor(time.Second)
 			s.removeRule(delay)
 			s.requireSuccess(settle)
-			s.requireRead(concurrent)
+			s.requireRead(s.waitForResult(concurrent))
 		})
 	}
 }
@@ -121,12 +122,13 @@ func TestSettleKeepsADecidedValueWhoseWriterIsPaused(t *testing.T) {
 	for name, isInterrupted := range map[string]bool{"in one run": false, "after an interrupted run": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t)
+			s.hasOldClients = true
 			winner := s.pauseBesideUndecidedPromise(stepPublish)
 			if isInterrupted {
 				first := s.startSettle(chooseLowest, s.record.id)
 				s.holdStores(first, s.record.id)
 				first.host.stop()
-				s.newProposer(s.record.floor).requireResult(register.ErrUnavailable)
+				s.requireNever("a server answers for the suspended record", s.isServing(s.holders...))
 			}
 			s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
 			s.requireValue(winner.requireResult(nil))
@@ -135,24 +137,25 @@ func TestSettleKeepsADecidedValueWhoseWriterIsPaused(t *testing.T) {
 	}
 }
 
-// The proposer's log reaches the accepted register after settle has read that register.
+// The proposer sends its log after settle has read the accepted register.
 func TestProposalThatSettleOmitsDoesNotSucceed(t *testing.T) {
-	for name, waitsForSettle := range map[string]bool{"while settle runs": false, "after a later update": true} {
+	for name, updateCount := range map[string]int{"directly after settle": 0, "after a later update": 1} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t)
+			s.hasOldClients = true
 			late := s.pauseBesideUndecidedPromise(stepAccept)
 			settle := s.startSettle(chooseLowest, s.record.id)
 			delay := s.addRule(holdMessage, func(m message) bool {
 				isStore := m.host == settle.host && m.reply == nil && m.request.Kind == wire.KindStore
 				return isStore && m.request.Record != s.getRelatedID(3)
 			})
-			s.waitUntil("settle has read the accepted register", func() bool { return len(delay.held) > 0 })
-			if late.runUntilStep(stepReadPromise); !waitsForSettle {
-				late.requireResult(register.ErrOutcomeUnknown)
-			}
+			s.require(s.runUntil(3*observationTime, func() bool { return len(delay.held) > 0 }), "timeout until settle has read the accepted register")
+			late.resume(stepReadPromise)
+			s.runFor(time.Second)
+			s.require(!late.isPaused, "the log reached a write quorum during the suspension")
 			s.removeRule(delay)
 			s.requireSuccess(settle)
-			s.extendChain(1)
+			s.extendChain(updateCount)
 			late.requireResult(register.ErrOutcomeUnknown)
 		})
 	}
@@ -182,7 +185,7 @@ func TestSettleExceedsTheSlotOfAnInterruptedRun(t *testing.T) {
 	interrupted := s.record.choices[len(s.record.choices)-1]
 	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
 	s.require(
-		interrupted.Sequence < s.record.floor.Sequence,
+		interrupted.Less(s.record.floor),
 		"the second run wrote %v, expected a slot above %v",
 		s.record.floor,
 		interrupted,
@@ -238,5 +241,17 @@ func TestSettleExceedsASlotThatOnlyTheAcceptedRegisterHas(t *testing.T) {
 	s.storeVersion(s.record.getRegister(accepted), marker)
 	s.requireSuccess(s.startSettleWithKeys(chooseLowest, nil, []wire.RecordID{s.record.id}))
 	s.require(slot.Less(s.record.floor), "settle reported %v, expected a slot above %v", s.record.floor, slot)
+	s.extendChain(1)
+}
+
+// Release 0.3.0 took the slot from the wall clock, and left no suspension when it was killed.
+func TestSettleExceedsTheChainFenceOfAnEarlierRelease(t *testing.T) {
+	s := newScript(t)
+	current := s.writeToAll()
+	promise, _ := conditional.GetPairIDs(s.record.id, current)
+	slot := conditional.GetSuccessor(current)
+	slot.Sequence = uint64(startOfRun.UnixNano())
+	s.storeVersion(s.record.getRegister(promise), conditional.NewChainFence(s.record.id, promise, slot, register.WriteOptions{}))
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
 	s.extendChain(1)
 }

@@ -34,11 +34,12 @@ type host struct {
 	uplinkFreeAt time.Duration
 	err          error
 
-	agent        *repair.Agent
-	engine       *engine.Engine // see getEngine
-	workstation  *workstation   // nil unless the engine uses the production transport
-	isInCallback bool           // the engine is calling, and must not be called
-	crashing     *execution     // the operation whose crashAfter counts this host's requests
+	agent             *repair.Agent
+	acceptsLostWrites bool           // it recovers a group that is past the fault model
+	engine            *engine.Engine // see getEngine
+	workstation       *workstation   // nil unless the engine uses the production transport
+	isInCallback      bool           // the engine is calling, and must not be called
+	crashing          *execution     // the operation whose crashAfter counts this host's requests
 }
 
 func (s *simulation) addHost(role pki.Role, store *cluster.Store) *host {

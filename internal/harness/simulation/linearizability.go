@@ -62,10 +62,8 @@ func (e *execution) startRecorded(timeout time.Duration) *execution {
 // of single operations, it does not assume that the order of versions is correct.
 func (s *simulation) checkHistories() {
 	for _, r := range s.records {
-		if !r.hasLostWrite {
-			s.checkPatches(r)
-		}
-		if result := r.checkHistory(); result != porcupine.Ok && !r.hasLostWrite {
+		s.checkPatches(r)
+		if result := r.checkHistory(); result != porcupine.Ok {
 			var details strings.Builder
 			for _, a := range r.history {
 				fmt.Fprintf(&details, "\n  [%d, %d] %s of %v (exists: %t), expecting %v", a.startedAt, a.endedAt, a.kind, a.version, r.existsAt(a.version), a.expected)
@@ -126,6 +124,11 @@ func (r *record) searchLinearization(
 			stepCount++
 			current, a := state.(searchState), input.(*access)
 			isLegal, next := r.applyAccess(current.version, a)
+			for _, fallback := range r.listFallbacks(current.version, a) {
+				if !isLegal {
+					isLegal, next = r.applyAccess(fallback, a)
+				}
+			}
 			if !isLegal || stepCount > maxSearchStepCount {
 				return false, current
 			}

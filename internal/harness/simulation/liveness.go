@@ -29,6 +29,9 @@ func (r *run) checkLiveness() {
 	r.network, r.maxSyncDuration = networkProfile{hasFastLiars: r.network.hasFastLiars}, time.Millisecond
 	r.removeAllRules()
 	for _, h := range r.hosts {
+		if h.acceptsLostWrites {
+			h.stop() // Two runs of recover would end each other, so the administrator's lock admits only one.
+		}
 		h.pausedUntil = min(h.pausedUntil, r.now+r.drawUniformDuration(time.Second))
 	}
 	if isComplete := r.checkQuorumProgress(); !isComplete || r.change != nil || r.countSpareSources(0) < 0 || r.drawBool(0.1) {
@@ -174,8 +177,8 @@ func (r *run) runWithAdministrator(timeout time.Duration, intervene func() *comm
 	const maxCommandCount = 3
 	epoch, commandCount := r.adminStore.Map().Epoch, 0
 	for deadline := r.now + timeout; !r.runUntil(interventionDelay, isDone); {
-		if latest := r.adminStore.Map().Epoch; latest != epoch {
-			epoch, deadline = latest, r.now+timeout
+		if latest := r.adminStore.Map(); latest.HasChangedServersSince(epoch) {
+			epoch, deadline = latest.Epoch, r.now+timeout
 		}
 		if r.now >= deadline || r.violation != nil {
 			return false
@@ -192,13 +195,14 @@ func (r *run) runWithAdministrator(timeout time.Duration, intervene func() *comm
 	return true
 }
 
-// settleRecords settles the IDs that status shows as undecided, and the keys whose conditional writes users
+// settleRecords settles the IDs that status shows as undecided or suspended, and the keys whose conditional writes users
 // report as refused. It adds the keys of the users' stalled operations if the last command asked for a key.
 // The checker only forbids the IDs for which the run's faults cannot explain the need.
 func (r *run) settleRecords(servers, silent serverSet) *command {
 	ids := slices.DeleteFunc(r.listReportedIDs(), func(id wire.RecordID) bool {
 		return !r.hasPartialState(r.getRecord(id), servers) || r.countSpareSources(silent) >= r.thresholds.Faults
 	})
+	ids = append(ids, r.adminStore.Map().Recovery.ListSuspendedRecords()...)
 	keyedIDs := r.refusedIDs
 	if r.lastSettle != nil && errors.Is(r.lastSettle.err, repair.ErrUnidentified) && len(ids) > 0 {
 		for _, e := range r.operations {

@@ -32,8 +32,8 @@ const (
 	refusalFailedTest
 )
 
-// announcementKind is the first byte of an announcement.
-const announcementKind = 1
+// isAnnouncement reads the kind of a message.
+func isAnnouncement(message []byte) bool { return message[0] == 1 || message[0] == 4 }
 
 // patchCall is one Patch, and its conditional.Codec. The patch is its index in the record's patches.
 type patchCall struct {
@@ -41,7 +41,8 @@ type patchCall struct {
 	// isRefused is the patch's test, on a hash of everything that the record then contains.
 	isRefused func(state uint64) bool
 
-	firstBase         wire.Version // the first version that the call read
+	bases             []wire.Version // the versions that the call has read
+	calledAt          time.Duration  // in simulated time
 	announcementCount int
 	lastRefusal       uint16 // of the last document to which the caller itself applied the patch
 	// startedAt and endedAt count the history's events. endedAt is 0 unless the call has a result.
@@ -78,7 +79,7 @@ func (c *patchCall) run() {
 	index := len(r.patches)
 	s.tracef("%s starts patch %d of %v", c.host.name, index, r)
 	r.historyClock++
-	r.patches, c.startedAt = append(r.patches, c), r.historyClock
+	r.patches, c.startedAt, c.calledAt = append(r.patches, c), r.historyClock, s.now
 	result, err := conditional.Patch(c, r.id, binary.BigEndian.AppendUint32(nil, uint32(index)), c)
 	if c.host.err != nil {
 		return
@@ -91,9 +92,9 @@ func (c *patchCall) run() {
 		c.result, c.endedAt = result, r.historyClock
 		s.counts[map[bool]string{true: CountPatches, false: CountRefusedPatches}[result.Refusal == 0]]++
 	case isInterruption(err):
-	case errors.Is(err, conditional.ErrReceiptLost):
+	case errors.Is(err, conditional.ErrReceiptLost) && c.mayMissReceipt():
 		s.counts[CountReceiptFailures]++
-	case r.hasLostWrite || r.hasFence() || r.countWinnersAbove(c.firstBase) >= maxLoggedWinnerCount/2:
+	case c.isStoppedByGeneration(err), errors.Is(err, register.ErrOutcomeUnknown) && c.mayLackLogEntry():
 		s.counts[CountUnknownPatches]++
 	default:
 		s.reportViolation(ViolationFailure, "patch %d of %v by %s has an unexplained outcome: %v", index, r, c.host.name, err)
@@ -104,21 +105,32 @@ func (c *patchCall) run() {
 	}
 }
 
-func (r *record) hasFence() bool {
-	return slices.ContainsFunc(r.auxiliaries, func(auxiliary *record) bool { return !auxiliary.highestFence.IsZero() })
+// mayLackLogEntry reports whether a fence, or later winners, may have erased a slot that follows one of the call's reads.
+func (c *patchCall) mayLackLogEntry() bool {
+	return slices.ContainsFunc(c.bases, func(base wire.Version) bool {
+		return c.record.hasFenceAbove(conditional.GetSuccessor(base)) || c.record.countWinnersAbove(base) >= maxLoggedWinnerCount/2
+	})
+}
+
+// mayMissReceipt reports whether a correct member that had a receipt may have lost it or not delivered it:
+// it has restarted or left during the call, or it has not answered the call's last Collect.
+func (c *patchCall) mayMissReceipt() bool {
+	s, clusterMap := c.host.sim, c.host.store.Map()
+	return clusterMap.HasChangedServersSince(c.firstEpoch) || slices.ContainsFunc(s.getMembers(clusterMap, c.record.id), func(member *server) bool {
+		keepsQueue := !member.isByzantine && !s.queues.oldServers.Contains(member.index)
+		return keepsQueue && (member.startedAt >= c.calledAt || !c.lastCollect.answered.Contains(member.index))
+	})
 }
 
 // OpenDocument implements conditional.Codec.
 func (c *patchCall) OpenDocument(current register.ReadResult) (conditional.Document, error) {
-	if c.firstBase.IsZero() {
-		c.firstBase = current.Version
-	}
+	c.bases = append(c.bases, current.Version)
 	return &batch{proposer: c, base: current.Version, exists: c.record.existsAt(current.Version), state: xxh3.Hash(current.Value)}, nil
 }
 
 // SealMessage implements conditional.Codec.
 func (c *patchCall) SealMessage(message []byte) ([]byte, error) {
-	if message[0] == announcementKind {
+	if isAnnouncement(message) {
 		c.announcementCount++
 	}
 	c.record.messages = append(c.record.messages, message)

@@ -22,6 +22,7 @@ func TestPatchThatSettleKeepsIsNotAppliedAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t)
+			s.hasOldClients = true
 			s.writeToAll()
 			waiter := s.newWaiter()
 			leader := s.newLeader().runUntilStep(stepAccept)
@@ -50,10 +51,11 @@ func TestPatchThatSettleKeepsIsNotAppliedAgain(t *testing.T) {
 	}
 }
 
-// The patch is safe only because recover waits for longer than the default deadline, and than any lease.
+// A patch of release 0.3.0 is safe only because recover waits for longer than the default deadline, and than any lease.
 func TestPatchWithTheDefaultDeadlineDoesNotOutlastARecovery(t *testing.T) {
 	const defaultTimeout = 10 * time.Second
 	s := newConditionalScript(t)
+	s.hasOldClients = true
 	s.writeToAll()
 	waiter := s.newWaiter()
 	waiter.deadline = waiter.host.Now() + defaultTimeout
@@ -69,7 +71,7 @@ func TestPatchWithTheDefaultDeadlineDoesNotOutlastARecovery(t *testing.T) {
 	s.removeAllRules()
 	s.forgetLostWrites()
 	_, err := s.runRecover(repair.RecoverOptions{})
-	s.require(err == nil && s.record.hasLostWrite, "recover returned %v, expected it to succeed and lose the log", err)
+	s.require(err == nil && len(s.record.getRegister(accepted).losses) > 0, "recover returned %v, expected it to succeed and lose the log", err)
 	s.requireRead(decided)
 	s.requireAlone()
 	waiter.takeTurn(register.ErrOutcomeUnknown)

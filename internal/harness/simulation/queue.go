@@ -28,6 +28,7 @@ type queuedCall struct {
 	// alterReply, if set, lets a script decide what the members answer.
 	alterReply    func(*wire.Request, *wire.Reply)
 	hasCrashed    bool
+	lastCollect   *broadcast
 	lastBroadcast *broadcast // only its lost requests are repeated
 }
 
@@ -85,12 +86,16 @@ func (c *queuedCall) Broadcast(request *wire.Request) conditional.Broadcast {
 		return b
 	}
 	c.hasCrashed = sendCount != noCrash
-	c.lastBroadcast = b
+	if c.lastBroadcast = b; request.Kind == wire.KindCollect {
+		c.lastCollect = b
+	}
 	request.Map = h.store.Map().ID()
 	for index, member := range h.sim.getMembers(h.store.Map(), request.Record) {
 		if index < sendCount && !h.sim.queues.oldServers.Contains(member.index) {
 			b.openCount++
-			h.getEngine().Call(member.Server, request, func() bool { return c.lastBroadcast == b && !c.progress.isDone }, b.handleReply)
+			h.getEngine().Call(member.Server, request, func() bool { return c.lastBroadcast == b && !c.progress.isDone }, func(reply *wire.Reply, _ error) {
+				b.handleReply(member, reply)
+			})
 		}
 	}
 	return b
@@ -102,14 +107,16 @@ type broadcast struct {
 	changed   task.Signal
 	openCount int
 	replies   []*wire.Reply
+	answered  serverSet
 }
 
-func (b *broadcast) handleReply(reply *wire.Reply, _ error) {
+func (b *broadcast) handleReply(member *server, reply *wire.Reply) {
 	b.openCount--
 	if reply != nil && reply.Status == wire.StatusOK {
 		if b.call.alterReply != nil {
 			b.call.alterReply(b.request, reply)
 		}
+		b.answered.Add(member.index)
 		b.replies = append(b.replies, reply)
 	}
 	b.changed.Notify()
@@ -157,7 +164,7 @@ func (a *adversary) alterMessage(message []byte) []byte {
 	const finalReceiptKind, outcomeBytes = 3, 10
 	message = slices.Clone(message)
 	switch {
-	case message[0] == announcementKind:
+	case isAnnouncement(message):
 		message[1]++
 	case a.random.IntN(2) == 0:
 		message[0] = finalReceiptKind

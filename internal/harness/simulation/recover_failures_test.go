@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
@@ -34,7 +35,11 @@ func TestRecoverNamesNoServerAfterAMapChange(t *testing.T) {
 			}
 			summary, err := s.runRecoverForSummary()
 			s.require(len(summary.FailedIDs)+len(summary.BlockingIDs) == 0, "recover named servers that only have a newer map: %+v", summary)
-			s.require(errors.Is(err, repair.ErrRecoveryMapChanged), "recover returned %v, expected %v", err, repair.ErrRecoveryMapChanged)
+			expected := repair.ErrRecoveryMapChanged
+			if kind == wire.KindSummarize {
+				expected = nil // The summaries precede the run's own epoch.
+			}
+			s.require(errors.Is(err, expected), "recover returned %v, expected %v", err, expected)
 			s.requireSuccess(s.startRecover(0))
 			s.require(s.holders[1].isUndecided(s.record), "a wiped server does not abstain on the survivor's record")
 		})
@@ -62,8 +67,45 @@ func TestRecoverNamesAServerAsBlockingOnlyWithoutItsListing(t *testing.T) {
 func (s *script) runRecoverForSummary() (summary repair.RecoverySummary, err error) {
 	s.t.Helper()
 	err = s.waitForCommand(s.startCommand(func(admin *host) (err error) {
-		summary, err = repair.Recover(admin, newRecoverOptions(0))
+		summary, err = admin.runRecover(newRecoverOptions(0))
 		return err
 	}))
 	return summary, err
+}
+
+func TestRecoverCountsTheCopiesOfAServerThatRestarts(t *testing.T) {
+	for name, c := range map[string]struct{ stopsAt, startsAt time.Duration }{
+		"during the wait":         {time.Second, time.Second},
+		"down during the listing": {time.Second, 4 * time.Second},
+		"in the second pass":      {3 * time.Second, 3 * time.Second},
+		"down from the start":     {0, 5 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScriptWithOneSurvivor(t)
+			s.schedule(c.stopsAt, func() { s.holders[0].crash(false) })
+			s.schedule(c.startsAt+1, s.holders[0].start)
+			summary, _ := s.runRecoverForSummary()
+			s.require(len(summary.BlockingIDs) == 0 && summary.UndecidedCount == 1, "summary is %+v, expected an undecided record and no blocking server", summary)
+		})
+	}
+}
+
+func TestRepeatedRecoverKeepsAStaleRecordUndecided(t *testing.T) {
+	s := newScript(t)
+	v1 := s.writeToAll()
+	// The lagging servers get only the promises, and the third survivor gets nothing.
+	s.addRule(dropMessage, func(m message) bool {
+		return m.request.Record != s.getRelatedID(3) && slices.Contains(s.lagging, m.server)
+	})
+	s.liars[0].takeSnapshot()
+	s.extendChain(2)
+	s.runFor(time.Second)
+	s.removeAllRules()
+	s.liars[0].restoreLastSnapshot()
+	wipeDisks(slices.Concat(s.liars[1:], s.holders)...)
+	s.forgetLostWrites()
+	for range 2 {
+		s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, v1)
+		s.require(!s.isServing(s.holders...)(), "a wiped server answers with the stale version")
+	}
 }

@@ -23,7 +23,7 @@ func (s *script) runRecover(options repair.RecoverOptions) (reported repair.Reco
 		return nil
 	}
 	err = s.waitForCommand(s.startCommand(func(admin *host) error {
-		_, err := repair.Recover(admin, options)
+		_, err := admin.runRecover(options)
 		return err
 	}))
 	return reported, err

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"time"
 
@@ -33,6 +34,7 @@ type server struct {
 
 	isSyncScheduled        bool
 	isMaintenanceScheduled bool
+	startedAt              time.Duration
 	lastWriteAt            time.Duration
 
 	isByzantine  bool // for the whole run, even while it is not lying
@@ -78,6 +80,7 @@ func (s *server) start() {
 	if s.failed != nil {
 		open = s.failed.Reopen
 	}
+	s.startedAt = s.sim.now
 	s.replica, err = open(s.getOptions())
 	s.sim.tracef("%s starts: %v", s.ID, err)
 	if s.handleError(err); err == nil && s.sim.mutation == SkipCatchUp {
@@ -133,6 +136,9 @@ func (s *server) handleCall(c *call) {
 	if c.request.Kind == wire.KindStore {
 		s.sim.checkStore(c)
 	}
+	if c.request.Kind == wire.KindActivate && c.host.acceptsLostWrites {
+		s.sim.forgetLostWrites() // Further disks may have been lost since the command began.
+	}
 	switch {
 	case !s.isRunning():
 		if s.sim.drawBool(0.8) {
@@ -170,6 +176,9 @@ func (s *server) execute(role pki.Role, request *wire.Request, responder replica
 			s.sim.counts[CountBucketSummaries]++
 		}
 	case wire.KindExchange:
+		if s.sim.handleRefusedMap != nil && s.hasMissedRecovery() && bytes.Equal(request.Control.SignedMap, s.sim.adminStore.Map().Signed()) {
+			s.sim.handleRefusedMap(s)
+		}
 		s.sim.checkAllExclusions()
 	}
 	s.handleError(current.Err())

@@ -3,9 +3,11 @@ package simulation
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/conditional"
@@ -23,7 +25,20 @@ const (
 
 // drawCandidate returns the value of any candidate, or nil to delete the record.
 func (s *simulation) drawCandidate(dispute repair.Dispute) []byte {
+	if dispute.HasChanged {
+		return chooseLowest(dispute)
+	}
 	return drawElement(s.random, append(dispute.Candidates, repair.Candidate{})...).Value
+}
+
+var errRecordChanged = errors.New("the record has changed since the choice")
+
+// chooseLowest returns the value of the vouched candidate, if there is one.
+func chooseLowest(dispute repair.Dispute) []byte {
+	if len(dispute.Candidates) == 0 {
+		return nil
+	}
+	return dispute.Candidates[len(dispute.Candidates)-1].Value
 }
 
 // startSettle settles ids with the value that choose returns.
@@ -47,9 +62,10 @@ func (s *simulation) startSettleWithKeys(choose func(repair.Dispute) []byte, ids
 	}
 	return s.startCommand(func(admin *host) error {
 		return repair.Settle(admin, ids, repair.SettleOptions{
+			Publish:     membership.NewPublisher(admin, signingKey),
 			KeyedIDs:    keyedIDs,
 			NamesRecord: namesRecord,
-			GetWallTime: func() time.Time { return startOfRun.Add(s.now) },
+			GetWallTime: func() time.Time { return startOfRun.Add(s.now + s.adminClockOffset) },
 			Choose: func(dispute repair.Dispute, version wire.Version) ([]byte, error) {
 				r, chosen := s.getOwner(dispute.Record), choose(dispute)
 				if dispute.IsForged {
@@ -63,6 +79,12 @@ func (s *simulation) startSettleWithKeys(choose func(repair.Dispute) []byte, ids
 						admin.name,
 						dispute.Record,
 					)
+				}
+				if dispute.HasChanged && !bytes.Equal(chosen, chooseLowest(dispute)) {
+					return nil, errRecordChanged
+				}
+				if version.IsZero() {
+					return nil, nil
 				}
 				value := append(s.createValue(r, 0), chosen...)
 				version.Digest = sha256.Sum256(value)

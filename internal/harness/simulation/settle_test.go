@@ -63,13 +63,6 @@ func (s *script) requireSuccess(c *command) {
 	s.require(err == nil, "the command failed: %v", err)
 }
 
-func chooseLowest(dispute repair.Dispute) []byte {
-	if len(dispute.Candidates) == 0 {
-		return nil
-	}
-	return dispute.Candidates[len(dispute.Candidates)-1].Value
-}
-
 func (s *script) getLastWrite() wire.Version { return s.record.writes[len(s.record.writes)-1].version }
 
 func TestRejectedVersionNeverReplacesTheChoice(t *testing.T) {

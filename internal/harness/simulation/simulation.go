@@ -106,6 +106,10 @@ type simulation struct {
 	// inventedRecords are outside the workload: that of a removal race.
 	inventedRecords []*record
 	adversary       adversary
+	ignoredServers  serverSet // the administrator has given up their copies
+	// hasSilentServers means that recover runs during faults, so that it may rightly advise giving up a correct server.
+	hasSilentServers bool
+	handleRefusedMap func(*server) // nil in a script
 
 	rules []*linkRule
 	// interceptMessage sees each message before the rules do.
@@ -134,6 +138,8 @@ type settings struct {
 	maxPendingCount    int
 	skipsMaintenance   bool // of the servers, which would take most of the time of a long script
 	minValueBytes      int
+	adminClockOffset   time.Duration
+	hasOldClients      bool // their conditional writes ignore generations, as in release 0.3.0
 }
 
 // Run executes one seed.

@@ -45,7 +45,7 @@ type run struct {
 
 func (s *simulation) drawRun() *run {
 	r := &run{simulation: s, duration: s.drawDuration(200*time.Millisecond, 12*time.Second), isFaulty: true}
-	s.settings = s.drawSettings()
+	s.settings, s.handleRefusedMap = s.drawSettings(), r.emptyRefusingServer
 	s.createCluster(s.drawTopology(), drawElement(s.random, 1, 1, 1, 2, 3))
 	s.drawAdversary()
 	r.drawTransport()

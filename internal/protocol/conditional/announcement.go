@@ -24,15 +24,18 @@ const (
 type messageKind uint8
 
 const (
-	kindAnnouncement    messageKind = iota + 1
-	kindProposedReceipt             // its version may never be decided
-	kindFinalReceipt                // its version is decided, and the record is stable at or above it
+	kindAnnouncement      messageKind = iota + 1
+	kindProposedReceipt               // its version may never be decided
+	kindFinalReceipt                  // its version is decided, and the record is stable at or above it
+	kindLaterAnnouncement             // of a generation above 0
 )
 
-// announcement lets any writer apply a patch. Its encoding is announcementHeader, big-endian, and the patch.
+// announcement lets any writer apply a patch. Its encoding is announcementHeader, big-endian,
+// the record's generation unless that is 0, and the patch.
 type announcement struct {
 	announcementHeader
-	patch []byte
+	generation uint64
+	patch      []byte
 }
 
 type announcementHeader struct {
@@ -65,9 +68,22 @@ func encodeMessage(header, body any) []byte {
 	return encoded
 }
 
+func (a announcement) encode() []byte {
+	if a.generation == 0 {
+		return encodeMessage(a.announcementHeader, a.patch)
+	}
+	a.Kind = kindLaterAnnouncement
+	return append(encodeMessage(a.announcementHeader, a.generation), a.patch...)
+}
+
 func decodeAnnouncement(encoded []byte) (a announcement, isValid bool) {
 	headerBytes, err := binary.Decode(encoded, binary.BigEndian, &a.announcementHeader)
 	a.patch = encoded[headerBytes:]
+	if err == nil && a.Kind == kindLaterAnnouncement {
+		generationBytes, err := binary.Decode(a.patch, binary.BigEndian, &a.generation)
+		a.patch = a.patch[generationBytes:]
+		return a, err == nil
+	}
 	return a, err == nil && a.Kind == kindAnnouncement
 }
 

@@ -46,6 +46,7 @@ type Change func(current register.ReadResult, successor wire.Version) (stored []
 // the last result of change may take effect, and register.ErrUnavailable otherwise.
 func Update(env Environment, record wire.RecordID, change Change) (wire.Version, error) {
 	for lossCount := 0; ; lossCount++ {
+		env := &generationEnvironment{Environment: env}
 		startedAt := env.Now()
 		current, err := env.Read(record, register.ReadOptions{})
 		if err != nil {
@@ -56,7 +57,7 @@ func Update(env Environment, record wire.RecordID, change Change) (wire.Version,
 		if err != nil {
 			return wire.Version{}, err
 		}
-		if version, err := replace(env, record, current.Version, stored, startedAt); !errors.Is(err, ErrConflict) {
+		if version, err := replace(env, record, current.Version, stored, startedAt); !errors.Is(err, ErrConflict) && !CanRestart(err) {
 			return version, err
 		}
 		if err := env.Sleep(getUpdateBackoff(readDuration, lossCount, env.Random())); err != nil {
@@ -68,8 +69,10 @@ func Update(env Environment, record wire.RecordID, change Change) (wire.Version,
 // Replace is one attempt of Update: it stores the bytes stored as the successor of base, or returns
 // ErrConflict. base must be the result of a read of record, which counts as the start of the call.
 // An invented base would block the record's later conditional writes.
+//
+// The epoch of that read is unknown, so Replace fails unless the record has generation 0.
 func Replace(env Environment, record wire.RecordID, base wire.Version, stored []byte) (wire.Version, error) {
-	return replace(env, record, base, stored, env.Now())
+	return replace(&generationEnvironment{env, firstEpoch}, record, base, stored, env.Now())
 }
 
 func replace(env Environment, record wire.RecordID, base wire.Version, stored []byte, readAt time.Time) (wire.Version, error) {

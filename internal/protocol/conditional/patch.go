@@ -53,7 +53,7 @@ type patchCall struct {
 // An error of OpenDocument is returned as it is, unless the patch may take effect. Every other error is one of Update's.
 func Patch(env QueueEnvironment, record wire.RecordID, patch []byte, codec Codec) (PatchResult, error) {
 	c := &patchCall{ticket: newTicket(env, record), codec: codec, ownPatch: patch, receipts: map[taggedWinner]receipt{}}
-	c.registers = retryingEnvironment{c.wrapEnvironment(env), &c.isAnnounced}
+	c.registers = retryingEnvironment{c.wrapEnvironment(&generationEnvironment{Environment: env}), &c.isAnnounced}
 	defer c.release()
 	for {
 		result, err := c.runRound()
@@ -111,7 +111,7 @@ func (c *patchCall) runRound() (*PatchResult, error) {
 	if c.isAnnounced || c.hasTurn {
 		return nil, nil
 	}
-	return nil, c.announcePatch(current.Version)
+	return nil, c.announcePatch(current.Version, current.Generation)
 }
 
 func (c *patchCall) readLog(slot wire.Version) (wire.Version, winnerLog, error) {
@@ -120,7 +120,7 @@ func (c *patchCall) readLog(slot wire.Version) (wire.Version, winnerLog, error) 
 
 // announcePatch opens a range above base, which the call has read. It does nothing if the patch is
 // too large, or too few members keep a queue. The call then waits for a turn of its own.
-func (c *patchCall) announcePatch(base wire.Version) error {
+func (c *patchCall) announcePatch(base wire.Version, generation uint64) error {
 	if len(c.ownPatch) > maxAnnouncedPatchBytes {
 		return nil
 	}
@@ -139,8 +139,8 @@ func (c *patchCall) announcePatch(base wire.Version) error {
 	}
 	// A value that is already proposed cannot include the patch, and its receipt may be gone.
 	first = maxVersion(first, addSlots(log.slot, 1))
-	c.own = announcement{announcementHeader{kindAnnouncement, c.id, c.env.Now().UnixNano(), first}, c.ownPatch}
-	c.patch, err = c.codec.SealMessage(encodeMessage(c.own.announcementHeader, c.own.patch))
+	c.own = announcement{announcementHeader{kindAnnouncement, c.id, c.env.Now().UnixNano(), first}, generation, c.ownPatch}
+	c.patch, err = c.codec.SealMessage(c.own.encode())
 	if err != nil {
 		return newStepError(err)
 	}

@@ -98,7 +98,7 @@ func (c *patchCall) applyOthers(b *batch, others []announcement, log winnerLog, 
 		if len(b.outcomes) == wire.MaxBatchCount {
 			return
 		}
-		if !appliedIDs[other.ID] && other.isValidIn(slot, now) && c.isUndecided(other, log, slot) {
+		if other.generation == b.base.Generation && !appliedIDs[other.ID] && other.isValidIn(slot, now) && c.isUndecided(other, log, slot) {
 			appliedIDs[other.ID] = true
 			b.outcomes = append(b.outcomes, patchOutcome{other.ID, b.document.Apply(other.patch)})
 		}

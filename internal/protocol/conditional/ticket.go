@@ -78,6 +78,7 @@ func UpdateInTurn(env QueueEnvironment, record wire.RecordID, change Change) (wi
 	t := newTicket(env, record)
 	defer t.release()
 	for {
+		env := &generationEnvironment{Environment: env}
 		current, err := t.readRecord(env)
 		if err != nil {
 			return wire.Version{}, t.explainError(register.ErrUnavailable, err)
@@ -90,7 +91,9 @@ func UpdateInTurn(env QueueEnvironment, record wire.RecordID, change Change) (wi
 			p := newProposal(t.wrapEnvironment(env), record, current.Version, stored)
 			t.proposed = p.own.Version
 			if isWon, err := t.runProposal(p); err != nil {
-				return wire.Version{}, t.explainError(p.getFailureOutcome(), err)
+				if err = t.explainError(p.getFailureOutcome(), err); !CanRestart(err) {
+					return wire.Version{}, err
+				}
 			} else if isWon {
 				return p.own.Version, nil
 			}

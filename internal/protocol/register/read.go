@@ -31,6 +31,8 @@ type ReadResult struct {
 	Rounds  int
 	// NeedsLargeValue, after a read with SmallValueOnly, means that there is no result.
 	NeedsLargeValue bool
+	// Epoch is that of the map under which the read finished, and Generation is the record's in it. The driver sets both.
+	Epoch, Generation uint64
 }
 
 // Read is the state of one read. It passes replies to the evidence, asks decision.go for

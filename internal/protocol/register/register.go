@@ -11,6 +11,7 @@
 package register
 
 import (
+	"errors"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/quorum"
@@ -25,6 +26,8 @@ var (
 	ErrOutcomeUnknown = sentinel.New("outcome unknown")
 	// ErrOverloaded accompanies ErrUnavailable if the client itself refused an operation, and sent no request for it.
 	ErrOverloaded = sentinel.New("client is overloaded")
+	// ErrGenerationChanged accompanies either outcome if a write has stopped at a new generation; see cluster.Recovery.
+	ErrGenerationChanged = errors.New("an administrator began to settle or recover the record during the call")
 )
 
 // Operation is a Read or a Write.

@@ -19,6 +19,8 @@ type WriteOptions struct {
 	// Version, unless zero, replaces the Query and Seal: the write stores Value with that version.
 	Version wire.Version
 	Value   []byte
+	// Epoch, unless 0, is that of the read from which Version derives. The driver fails the write in a later generation.
+	Epoch uint64
 	// IsPruned says that a read has just completed, so the write never ends with NeedsPruning.
 	IsPruned bool
 }

@@ -14,6 +14,9 @@ func (r *Replica) admitRequest(p *partition, role pki.Role, kind wire.Kind, mapI
 	if status := r.checkMap(mapID); status != wire.StatusOK {
 		return status, state
 	}
+	if _, isSuspended := r.Map().Recovery.FindSuspension(record); isSuspended && role != pki.RoleRepair {
+		state = max(state, wire.StateRecovering)
+	}
 	// A repair agent copies data to a server before a map makes it a member, and a recovery copies from a departing one.
 	isCopy := canRepair(role) && (kind == wire.KindStore || kind == wire.KindCommit || kind == wire.KindFetch)
 	switch {

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -15,13 +17,16 @@ func (r *Replica) handleExchange(request *wire.Request, reply *wire.Reply) wire.
 	if r.Err() != nil {
 		return wire.StatusStorageError
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, cluster.ErrMissedRecovery) { // The reply then shows the map that the server keeps.
 		return wire.StatusInvalid
 	}
 	// The boot ID changes before the map does, so it is never older than the map in the reply.
 	clusterMap, revocations := r.Map(), r.Revocations()
 	reply.Map = clusterMap.ID()
 	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: revocations.GetVersion()}
+	if clusterMap.Recovery.HasSuspension() {
+		reply.State = wire.StateRecovering // Release 0.3.0 stores the map without enforcing that.
+	}
 	if clusterMap.Epoch > request.Map.Epoch {
 		reply.Control.SignedMap = clusterMap.Signed()
 	}
@@ -89,6 +94,10 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	entersRecovery := false
 	var deleted []*partition
 	r.lockPartitions()
+	if err := r.checkMinEpoch(next); err != nil {
+		r.unlockPartitions()
+		return err
+	}
 	for index := range r.partitions {
 		p := &r.partitions[index]
 		if _, isUninterrupted := slices.BinarySearch(uninterrupted, uint32(index)); !p.isMember || !isUninterrupted {
@@ -121,6 +130,32 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	}
 	r.options.Logger.Info("installed a cluster map", "epoch", next.Epoch, "previous_epoch", current.Epoch, "deleted_partitions", len(deleted))
 	return nil
+}
+
+// checkMinEpoch refuses next if the data directory has missed a recovery, which may have dropped some of its
+// versions. The server would acknowledge lower versions without storing them, and help to bring the dropped ones back.
+// It deletes nothing, because after a mistaken recovery these are the last copies. The caller holds every lock.
+func (r *Replica) checkMinEpoch(next *cluster.Map) error {
+	epoch, minEpoch := r.Map().Epoch, max(r.refusedMinEpoch, next.Recovery.MinEpochs[r.options.ServerID])
+	if epoch >= minEpoch || !r.hasRecords() {
+		return nil
+	}
+	err := fmt.Errorf("%w: it has epoch %d, expected at least %d", cluster.ErrMissedRecovery, epoch, minEpoch)
+	if r.refusedMinEpoch != minEpoch {
+		r.refusedMinEpoch = minEpoch
+		r.options.Logger.Error("refused a cluster map", "epoch", next.Epoch, "error", err)
+	}
+	return err
+}
+
+// hasRecords requires the lock of every partition.
+func (r *Replica) hasRecords() bool {
+	for index := range r.partitions {
+		if p := &r.partitions[index]; p.committed.count+len(p.pending) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // detachRecords empties p and returns a partition that has its records.

@@ -90,6 +90,8 @@ type Replica struct {
 	deletedAt    map[uint32]uint64 // see metadata.DeletedAt
 	markCount    uint64
 	discards     discards
+	// refusedMinEpoch keeps a directory that has missed a recovery from qualifying through an earlier map.
+	refusedMinEpoch uint64
 
 	waiterMutex   sync.Mutex
 	waiters       []waiter

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"encoding/hex"
+	"fmt"
 )
 
 // RecordID is the truncated HMAC of a record's key. Servers never see the key.
@@ -12,6 +13,29 @@ type RecordID [16]byte
 func (r RecordID) Compare(other RecordID) int { return bytes.Compare(r[:], other[:]) }
 
 func (r RecordID) String() string { return hex.EncodeToString(r[:]) }
+
+// MarshalText returns the result of String.
+func (r RecordID) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText parses the result of String.
+func (r *RecordID) UnmarshalText(text []byte) error {
+	decoded, err := hex.DecodeString(string(text))
+	if err != nil || len(decoded) != len(r) {
+		return fmt.Errorf("record ID is %q, expected %d hexadecimal digits", text, 2*len(r))
+	}
+	*r = RecordID(decoded)
+	return nil
+}
+
+// RelatedIDCount consecutive, aligned IDs include a record's and those of its auxiliary registers.
+// IDs are hashes, so they include no second record.
+const RelatedIDCount = 16
+
+// GetFirstRelatedID returns the lowest of the RelatedIDCount IDs that include r.
+func (r RecordID) GetFirstRelatedID() RecordID {
+	r[len(r)-1] &^= RelatedIDCount - 1
+	return r
+}
 
 // MapID names a cluster map by its epoch and the first 8 bytes of its SHA-256.
 // The administrator's signature authenticates a map; Hash only detects two maps in one epoch.

@@ -1,0 +1,131 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	// MaxSuspendedRecordCount and maxSettledRecordCount bound the size of a map.
+	MaxSuspendedRecordCount = 256
+	maxSettledRecordCount   = 16
+)
+
+// ErrMissedRecovery is why a server refuses a map whose entry in Recovery.MinEpochs is above its own epoch.
+var ErrMissedRecovery = errors.New(`the data directory has missed a "maskstore recover"; stop the server, move the directory away, and start the server again`)
+
+// Recovery is what settle and recover record in a map (docs/recovery.md, "Generations").
+// Its methods replace the slices and maps that they change, because a successor shares them with its parent.
+//
+// A record's generation is the last epoch in which a command began to replace or drop its versions, or 0.
+// No call of a client combines steps from before that epoch with later ones.
+type Recovery struct {
+	// MinGeneration applies to every record.
+	MinGeneration uint64 `json:"min_generation,omitempty"`
+	// Records ascend by ID. Each applies to all related IDs.
+	Records []RecordGeneration `json:"records,omitempty"`
+	// MinEpochs holds, by server ID, the lowest epoch of a data directory that has missed no recovery.
+	MinEpochs map[string]uint64 `json:"min_epochs,omitempty"`
+}
+
+// RecordGeneration is the latest settlement of one record.
+type RecordGeneration struct {
+	Record     wire.RecordID `json:"id"`
+	Generation uint64        `json:"generation"`
+	// IsSuspended makes servers refuse clients, until the settlement has finished.
+	IsSuspended bool `json:"suspended,omitempty"`
+}
+
+// findRecord returns the index in Records of the entry that applies to id, or at which it would be.
+func (r *Recovery) findRecord(id wire.RecordID) (index int, isFound bool) {
+	return slices.BinarySearchFunc(r.Records, id.GetFirstRelatedID(), func(entry RecordGeneration, first wire.RecordID) int {
+		return entry.Record.GetFirstRelatedID().Compare(first)
+	})
+}
+
+// GetGeneration returns the generation of a record or an auxiliary register.
+func (r *Recovery) GetGeneration(id wire.RecordID) uint64 {
+	if index, isFound := r.findRecord(id); isFound {
+		return max(r.MinGeneration, r.Records[index].Generation)
+	}
+	return r.MinGeneration
+}
+
+// FindSuspension returns the entry of the suspended record to which id is related.
+func (r *Recovery) FindSuspension(id wire.RecordID) (entry RecordGeneration, isSuspended bool) {
+	if index, isFound := r.findRecord(id); isFound && r.Records[index].IsSuspended {
+		return r.Records[index], true
+	}
+	return entry, false
+}
+
+// ListSuspendedRecords returns them in ascending order.
+func (r *Recovery) ListSuspendedRecords() (records []wire.RecordID) {
+	for _, entry := range r.Records {
+		if entry.IsSuspended {
+			records = append(records, entry.Record)
+		}
+	}
+	return records
+}
+
+// HasSuspension reports whether servers refuse clients for any record.
+func (r *Recovery) HasSuspension() bool { return len(r.ListSuspendedRecords()) > 0 }
+
+// SetRecord adds or replaces an entry. Beyond maxSettledRecordCount entries
+// that are not suspended, it replaces the oldest one with MinGeneration.
+func (r *Recovery) SetRecord(entry RecordGeneration) {
+	r.Records = slices.Clone(r.Records)
+	if index, isFound := r.findRecord(entry.Record); isFound {
+		r.Records[index] = entry
+	} else {
+		r.Records = slices.Insert(r.Records, index, entry)
+	}
+	settled := slices.DeleteFunc(slices.Clone(r.Records), func(other RecordGeneration) bool { return other.IsSuspended })
+	if len(settled) > maxSettledRecordCount {
+		oldest := slices.MinFunc(settled, func(a, b RecordGeneration) int { return cmp.Compare(a.Generation, b.Generation) })
+		r.MinGeneration = max(r.MinGeneration, oldest.Generation)
+		r.Records = slices.DeleteFunc(r.Records, func(other RecordGeneration) bool { return other == oldest })
+	}
+}
+
+// RaiseMinEpochs sets each server's entry in MinEpochs to at least that in minEpochs.
+func (r *Recovery) RaiseMinEpochs(minEpochs map[string]uint64) {
+	raised := map[string]uint64{}
+	maps.Copy(raised, r.MinEpochs)
+	for serverID, epoch := range minEpochs {
+		raised[serverID] = max(raised[serverID], epoch)
+	}
+	r.MinEpochs = raised
+}
+
+// mergeFork adds the restrictions of another map of the same epoch.
+func (r *Recovery) mergeFork(fork *Recovery) {
+	for _, entry := range fork.Records {
+		if entry.IsSuspended {
+			r.SetRecord(entry)
+		}
+	}
+	r.RaiseMinEpochs(fork.MinEpochs)
+}
+
+func (r *Recovery) clone() Recovery {
+	cloned := *r
+	cloned.Records, cloned.MinEpochs = slices.Clone(r.Records), maps.Clone(r.MinEpochs)
+	return cloned
+}
+
+func (r *Recovery) validate() error {
+	for index := 1; index < len(r.Records); index++ {
+		previous, record := r.Records[index-1].Record, r.Records[index].Record
+		if previous.GetFirstRelatedID().Compare(record.GetFirstRelatedID()) >= 0 {
+			return fmt.Errorf("record %s follows %s, expected unrelated IDs in ascending order", record, previous)
+		}
+	}
+	return nil
+}

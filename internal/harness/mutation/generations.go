@@ -1,0 +1,109 @@
+package mutation
+
+// These mutations break the generations, suspensions and minimum epochs that settle and recover sign.
+func init() {
+	const (
+		suspension = "internal/repair/settle_suspension.go"
+		generation = "internal/repair/recover_generation.go"
+		partition  = "internal/repair/recover_partition.go"
+		server     = "internal/protocol/replica/membership.go"
+		client     = "internal/protocol/conditional/generation.go"
+	)
+	addMutations([]Mutation{
+		{
+			Name: "rerun-trusts-the-vote", File: "internal/repair/settle.go",
+			Old: "err == nil && s.wasInterrupted()", New: "s.wasInterrupted() && s.suspension == nil:\n\t\terr = errNeedsSuspension\n\tcase false",
+			Test: "TestWritesOfAFailedSettleDoNotReturnAfterTheRerun", IsBeyondSeeds: true,
+		},
+		{
+			Name: "failed-settle-resumes", File: suspension,
+			Old: " && !s.hasWritten", New: "",
+			Test: "TestWritesOfAFailedSettleDoNotReturnAfterTheRerun", IsBeyondSeeds: true,
+		},
+		{
+			Name: "server-ignores-a-suspension", File: "internal/protocol/replica/lookup.go",
+			Old: "isSuspended && role != pki.RoleRepair", New: "isSuspended && role == pki.RoleClient",
+			Test: "TestNoWriteIsAcknowledgedWhileSettleStoresItsChoice", IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-ignores-a-new-write", File: suspension,
+			Old: "dispute.HasChanged = ", New: "_ = ",
+			Test: "TestSettleKeepsAWriteFromJustBeforeItsSuspension", IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-trusts-old-servers", File: suspension,
+			Old: "s.checkSuspension()", New: "s.env.Err()",
+			Test: "TestSettleWritesNothingUnlessAWriteQuorumEnforcesTheSuspension", IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-ends-any-suspension", File: suspension,
+			Old: "entry.Generation != s.generation", New: "entry.Generation == 0",
+			Test: "TestSettleEndsOnlyItsOwnSuspension", IsBeyondSeeds: true,
+		},
+		{
+			Name: "choice-ignores-the-generation", File: "internal/repair/settle_choice.go",
+			Old: ")*generationStep", New: ")*0",
+			Test: "TestSettleExceedsAnEarlierChoiceAfterTheClockIsSetBack", IsBeyondSeeds: true,
+		},
+		{
+			Name: "generation-stops-every-record", File: suspension,
+			Old: "s.generation = next.Epoch", New: "s.generation, next.Recovery.MinGeneration = next.Epoch, next.Epoch",
+			Test: "TestSettleStopsNoWriterOfAnotherRecord", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recover-keeps-the-generation", File: generation,
+			Old: "next.Recovery.MinGeneration = next.Epoch", New: "",
+			Test: "TestPatchPausedAcrossARecoveryAppliesOnce", IsBeyondSeeds: true,
+		},
+		{
+			Name: "read-ignores-the-generation", File: client,
+			Old: "result.Generation > e.epoch", New: "false",
+			Test: "TestWriteThatTookEffectReportsNoConflictAfterARecovery", IsBeyondSeeds: true,
+		},
+		{
+			Name: "store-ignores-the-generation", File: "internal/coordinator/engine/job.go",
+			Old: "epoch := j.writeOptions.Epoch", New: "epoch := uint64(0)",
+			Test: "TestConditionalWritePausedAcrossARecoveryReplacesNoLaterEdit", IsBeyondSeeds: true,
+		},
+		{
+			Name: "blind-write-ignores-the-generation", File: "internal/coordinator/engine/job.go",
+			Old: "epoch = e.view.clusterMap.Epoch", New: "epoch = 0",
+			Test: "TestBlindWritePausedAcrossARecoveryReplacesNoLaterEdit", IsBeyondSeeds: true,
+		},
+		{
+			Name: "batch-ignores-the-generation", File: "internal/protocol/conditional/patch_batch.go",
+			Old: "other.generation == b.base.Generation && ", New: "",
+			Test: "TestPatchPausedAcrossARecoveryAppliesOnce", IsBeyondSeeds: true,
+		},
+		{
+			Name: "ignored-server-returns", File: generation,
+			Old: "minEpochs[id] = next.Epoch", New: "",
+			Test: "TestDirectoryThatMissedARecoveryStaysOutOfService", IsBeyondSeeds: true,
+		},
+		{
+			Name: "old-disk-returns", File: generation,
+			Old: "minEpochs[id] = r.clusterMap.Epoch", New: "minEpochs[id] = r.clusterMap.Epoch - 1",
+			Test: "TestDirectoryThatMissedARecoveryStaysOutOfService", IsBeyondSeeds: true,
+		},
+		{
+			Name: "server-forgets-its-refusal", File: server,
+			Old: "max(r.refusedMinEpoch, ", New: "max(0, ",
+			Test: "TestDirectoryThatMissedARecoveryStaysOutOfService", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recover-names-a-restarting-server", File: partition,
+			Old: "restartTimeout = 5 * time.Second", New: "restartTimeout = 0 * time.Second",
+			Test: "TestRecoverCountsTheCopiesOfAServerThatRestarts", IsBeyondSeeds: true,
+		},
+		{
+			Name: "restarted-server-is-silent", File: "internal/repair/survey.go",
+			Old: "g.hasRestarted[id] = true", New: "pages[index] = nil",
+			Test: "TestRecoverCountsTheCopiesOfAServerThatRestarts", IsBeyondSeeds: true,
+		},
+		{
+			Name: "second-recover-ignores-claims", File: partition,
+			Old: "auxiliary.claims...) {", New: "auxiliary.claims...) {\n\t\t\tif !p.isUnproven {\n\t\t\t\tcontinue\n\t\t\t}",
+			Test: "TestRepeatedRecoverKeepsAStaleRecordUndecided", IsBeyondSeeds: true,
+		},
+	})
+}

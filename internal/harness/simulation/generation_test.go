@@ -1,0 +1,133 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// In these scripts a call without a deadline, or a data directory, outlasts a recovery that loses writes.
+
+// loseAcceptedRegister calls decide, and then recovers from a loss that leaves the record's version but not its log.
+func (s *script) loseAcceptedRegister(decide func()) {
+	s.t.Helper()
+	_, accepted := conditional.GetPairIDs(s.record.id, s.record.floor)
+	s.startLying(imitateOldest, imitateOldest)
+	s.addRule(dropMessage, func(m message) bool {
+		return slices.Contains(s.lagging, m.server) && (m.request.Record == accepted || m.request.Kind == wire.KindReceipt)
+	})
+	decide()
+	s.runFor(100 * time.Millisecond)
+	wipeDisks(s.holders...)
+	s.startLying(imitateNewest, imitateNewest)
+	s.removeAllRules()
+	s.requireSuccess(s.startRecover(0))
+	s.require(len(s.record.getRegister(accepted).losses) > 0, "the recovery has kept the log")
+}
+
+func TestPatchPausedAcrossARecoveryAppliesOnce(t *testing.T) {
+	s := newScript(t)
+	s.writeToAll()
+	waiter := s.newWaiter()
+	s.loseAcceptedRegister(func() { s.newLeader().requireResult(nil) })
+	s.replayAnnouncement(waiter)
+	s.requireAlone()
+	waiter.takeTurn(register.ErrOutcomeUnknown)
+	s.require(s.countDecisions(waiter) == 1, "%d writes decided the patch, expected 1", s.countDecisions(waiter))
+
+	later := s.newWaiter()
+	decided := s.newLeader().requireResult(nil)
+	s.requireVersion(later.requireResult(nil), decided)
+}
+
+func TestWriteThatTookEffectReportsNoConflictAfterARecovery(t *testing.T) {
+	s := newScript(t)
+	base := s.writeToAll()
+	paused := s.newProposer(base)
+	s.loseAcceptedRegister(func() {
+		paused.runUntilStep(stepReadPromise)
+		s.newProposer(base).requireResult(conditional.ErrConflict)
+	})
+	s.extendChain(2)
+	paused.requireResult(register.ErrOutcomeUnknown)
+}
+
+func TestConditionalWritePausedAcrossARecoveryReplacesNoLaterEdit(t *testing.T) {
+	for next, expected := range map[step]error{
+		stepPromise: conditional.ErrConflict, stepReadAccepted: conditional.ErrConflict,
+		stepAccept: register.ErrOutcomeUnknown, stepReadPromise: register.ErrOutcomeUnknown, stepPublish: register.ErrOutcomeUnknown,
+	} {
+		t.Run(string(next), func(t *testing.T) {
+			s := newScript(t)
+			paused := s.newProposer(s.writeToAll()).runUntilStep(next)
+			s.recoverWithoutData()
+			s.extendChain(1)
+			edit := s.record.floor
+			paused.requireResult(expected)
+			s.requireRead(edit)
+			s.extendChain(1)
+		})
+	}
+}
+
+func TestBlindWritePausedAcrossARecoveryReplacesNoLaterEdit(t *testing.T) {
+	s := newScript(t)
+	s.writeToAll()
+	writer := s.addClient()
+	delay := s.interruptLink(holdMessage, link{from: writer, kinds: []wire.Kind{wire.KindStore}})
+	write := s.startWrite(writer)
+	s.runFor(time.Second)
+	s.recoverWithoutData()
+	edit := s.write()
+	s.removeRule(delay)
+	s.waitUntil("the write ends", func() bool { return write.isDone })
+	s.require(errors.Is(write.err, register.ErrOutcomeUnknown), "the write returned %v, expected %v", write.err, register.ErrOutcomeUnknown)
+	s.requireRead(edit)
+}
+
+func TestDirectoryThatMissedARecoveryStaysOutOfService(t *testing.T) {
+	for name, isIgnored := range map[string]bool{"an ignored server": true, "a disk that is installed again": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.write()
+			s.writeToAll()
+			absent, options := s.servers[0], repair.RecoverOptions{AllowsMissingRecords: true}
+			absent.takeSnapshot()
+			if isIgnored {
+				options.IgnoredIDs = []string{absent.ID}
+			} else {
+				wipeDisks(absent)
+			}
+			s.ignoredServers.Add(absent.index)
+			wipeDisks(s.servers[1:9]...)
+			s.forgetLostWrites()
+			var firstMap *cluster.Map
+			s.interceptMessage = func(message) {
+				if latest := s.adminStore.Map(); latest.Epoch == s.initialMap.Epoch+1 {
+					firstMap = latest
+				}
+			}
+			_, err := s.runRecover(options)
+			s.require(err == nil, "recover failed: %v", err)
+
+			if !isIgnored {
+				absent.restoreLastSnapshot()
+			}
+			s.startDefaultAgent()
+			hasLatestMap := func() bool { return absent.replica.Map().Epoch == s.adminStore.Map().Epoch }
+			s.requireNever("the directory with the dropped version took the latest map", hasLatestMap)
+			installMap(firstMap, absent)
+			s.requireNever("the directory qualified through an earlier map", hasLatestMap)
+			s.require(absent.replica.Status().RecordCount == 1, "the server has deleted its copy")
+			wipeDisks(absent)
+			s.requireRecovery(s.write())
+		})
+	}
+}

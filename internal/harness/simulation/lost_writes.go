@@ -1,0 +1,103 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file is the checker's knowledge of the writes that a recovery may lose. Every check applies to their records too.
+
+// loss is a write that no correct server held when a recovery ran.
+type loss struct {
+	survivor     wire.Version // the highest version that a correct server had still committed
+	historyClock int64
+	writeCount   int // of the record until then
+}
+
+// forgetLostWrites stops the checker from requiring a version that no correct server of its group holds any more.
+// Every other version must survive a recovery.
+func (s *simulation) forgetLostWrites() {
+	for _, r := range s.listRegisters() {
+		states := s.listSurvivingStates(r)
+		for _, w := range r.writes {
+			if !slices.ContainsFunc(states, func(state recordState) bool { return !state.excludes(w.version) }) {
+				s.addLoss(r, w.version, states)
+			}
+		}
+		r.floor, r.stable = r.getSurvivor(r.floor), r.getSurvivor(r.stable)
+	}
+}
+
+func (s *simulation) addLoss(r *record, version wire.Version, states []recordState) {
+	if r.losses == nil {
+		r.losses = map[wire.Version]*loss{}
+	}
+	r.unheldVersions = append(r.unheldVersions, version)
+	if r.losses[version] != nil || r.stable.Less(version) {
+		return // No operation has seen a version above the stable one, and it may still complete.
+	}
+	s.counts[CountLostWrites]++
+	s.tracef("no correct server holds %v of %v", version, r)
+	lost := &loss{historyClock: r.historyClock, writeCount: len(r.writes)}
+	r.losses[version] = lost
+	for _, state := range states {
+		lost.survivor = slices.MaxFunc([]wire.Version{lost.survivor, state.committed}, wire.Version.Compare)
+	}
+}
+
+// getSurvivor returns version or, if that is lost, the highest version that a correct server had still committed.
+func (r *record) getSurvivor(version wire.Version) wire.Version {
+	if lost := r.losses[version]; lost != nil {
+		return r.getSurvivor(lost.survivor)
+	}
+	return version
+}
+
+// listFallbacks returns the versions to which a recovery may have returned the record from current, before a ended.
+func (r *record) listFallbacks(current wire.Version, a *access) (fallbacks []wire.Version) {
+	if lost := r.losses[current]; lost == nil || a.endedAt != 0 && a.endedAt <= lost.historyClock {
+		return nil
+	}
+	survivor := r.getSurvivor(current)
+	for _, w := range r.writes[:r.losses[current].writeCount] {
+		if survivor.Less(w.version) && w.version.Less(current) {
+			fallbacks = append(fallbacks, w.version)
+		}
+	}
+	return append(fallbacks, survivor)
+}
+
+// isStoppedByGeneration reports whether err is that of a call that began before the record's latest generation.
+func (c *conditionalCall) isStoppedByGeneration(err error) bool {
+	generation := c.host.store.Map().Recovery.GetGeneration(c.record.id)
+	if c.host.sim.hasOldClients {
+		return generation > 0 // Only scripts have old clients, and they name the errors that they expect.
+	}
+	return errors.Is(err, register.ErrGenerationChanged) && c.firstEpoch != 0 && c.firstEpoch < generation
+}
+
+// listSurvivingStates returns the readable versions of the correct members, the departing one included.
+func (s *simulation) listSurvivingStates(r *record) (states []recordState) {
+	latest := s.adminStore.Map()
+	partition, servers := latest.GetPartition(r.id), s.getMembers(latest, r.id)
+	if _, leavingIDs := latest.GetChange(partition); len(leavingIDs) > 0 {
+		servers = append(servers, s.serversByID[leavingIDs[0]])
+	}
+	for _, server := range servers {
+		if server.isByzantine || !server.isRunning() || s.ignoredServers.Contains(server.index) || server.hasMissedRecovery() {
+			continue
+		}
+		for _, w := range r.writes { // A server discards a corrupt value when it reads it.
+			server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindFetch, Record: r.id, Versions: []wire.Version{w.version}, ValueChoice: wire.ValueHighest})
+		}
+		list := wire.Request{Kind: wire.KindList, Record: r.id, Control: &wire.ControlRequest{Partitions: []uint32{partition}, Limit: 1}}
+		if page := server.callDirectly(pki.RoleRepair, list).Control; page != nil && len(page.Entries) > 0 && page.Entries[0].Record == r.id {
+			states = append(states, recordState{committed: page.Entries[0].Committed, pending: page.Entries[0].Pending})
+		}
+	}
+	return states
+}
