@@ -35,7 +35,7 @@ func (f *bulkFlags) addCommonFlags(command *cobra.Command, configName string) {
 	command.Flag("timeout").Usage += ", for each record"
 	addJSONFlag(command)
 	command.Flags().Float64Var(&f.options.RecordsPerSecond, "rate", 0, "process at most `N` records per second (default no limit)")
-	command.Flags().IntVar(&f.options.Concurrency, "concurrency", bulk.DefaultConcurrency, "number of records in flight")
+	command.Flags().IntVar(&f.options.Concurrency, "concurrency", bulk.DefaultConcurrency, "maximum number of records in flight")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		if rate := f.options.RecordsPerSecond; !(rate >= 0) { // also NaN
 			return newUsageError("--rate is %v, expected a positive number of records per second", rate)

@@ -30,7 +30,7 @@ const maxInFlightBytes = 8 << 20
 // Options are common to Import, Export and Restore.
 type Options struct {
 	RecordsPerSecond float64       // 0 means no limit
-	Concurrency      int           // records in flight; 0 means DefaultConcurrency
+	Concurrency      int           // the most records in flight; 0 means DefaultConcurrency
 	Timeout          time.Duration // for each record; 0 means DefaultTimeout
 	Progress         io.Writer     // receives progress bars; may be nil
 }
@@ -61,6 +61,7 @@ type submitFunc func(task) error
 // runTasks runs the tasks that produce submits, within the limits of options, and returns the first error.
 func runTasks(parent context.Context, options Options, produce func(context.Context, submitFunc) error) error {
 	group, ctx := errgroup.WithContext(parent)
+	ctx, window := withTaskWindow(ctx, options.getConcurrency())
 	tasks := make(chan task)
 	inFlightBytes := semaphore.NewWeighted(maxInFlightBytes)
 	for range options.getConcurrency() {
@@ -72,6 +73,7 @@ func runTasks(parent context.Context, options Options, produce func(context.Cont
 				if err != nil {
 					return err
 				}
+				window.releaseSlot()
 				inFlightBytes.Release(int64(next.valueBytes))
 			}
 			return nil
@@ -85,6 +87,9 @@ func runTasks(parent context.Context, options Options, produce func(context.Cont
 				return err
 			}
 			if err := inFlightBytes.Acquire(ctx, int64(next.valueBytes)); err != nil {
+				return err
+			}
+			if err := window.acquireSlot(ctx); err != nil {
 				return err
 			}
 			select {

@@ -20,7 +20,10 @@ const retryDelay = 200 * time.Millisecond
 // that should not end a command that runs for an hour.
 type storePool []recordStore
 
-func (s storePool) selectStore() recordStore { return s[rand.IntN(len(s))] }
+// selectStore uses only as many stores as the tasks in flight need.
+func (s storePool) selectStore(ctx context.Context) recordStore {
+	return s[rand.IntN(min(len(s), 1+(getWindowSize(ctx)-1)/ConcurrencyPerCoordinator))]
+}
 
 func (s storePool) Close() (err error) {
 	for _, store := range s {
@@ -42,26 +45,28 @@ func retryWhile[T any](ctx context.Context, cause error, attempt func() (T, erro
 }
 
 func (s storePool) Read(ctx context.Context, key string) (records.Record, error) {
-	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore().Read(ctx, key) })
+	defer recordReadLatency(ctx, time.Now())
+	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).Read(ctx, key) })
 }
 
 func (s storePool) ReadByID(ctx context.Context, id wire.RecordID) (records.Record, error) {
-	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore().ReadByID(ctx, id) })
+	defer recordReadLatency(ctx, time.Now())
+	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).ReadByID(ctx, id) })
 }
 
 // Replace is not repeated, because the read of base is evidence for only a short time. The caller reads again.
 func (s storePool) Replace(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
-	return s.selectStore().Replace(ctx, base, plaintext)
+	return s.selectStore(ctx).Replace(ctx, base, plaintext)
 }
 
 func (s storePool) Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
-	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore().Update(ctx, key, change) })
+	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).Update(ctx, key, change) })
 }
 
 func (s storePool) IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error) {
-	return retryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore().IsSlotUnused(ctx, key, slot) })
+	return retryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore(ctx).IsSlotUnused(ctx, key, slot) })
 }
 
 func (s storePool) IsSlotPromised(ctx context.Context, key string, slot wire.Version) (bool, error) {
-	return retryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore().IsSlotPromised(ctx, key, slot) })
+	return retryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore(ctx).IsSlotPromised(ctx, key, slot) })
 }

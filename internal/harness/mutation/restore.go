@@ -40,6 +40,10 @@ func init() {
 			Name: "export-ignores-the-active-key", File: directory + "backup/writer.go", Test: "TestWriterRefusesAnUnknownValueKey",
 			Old: ", valueKeyID: valueKeyID", New: "",
 		},
+		{
+			Name: "window-ignores-slow-reads", File: directory + "window.go", Test: "TestConcurrencyAdaptsToTheLink",
+			Old: "case latency > maxLatency:", New: "case false:",
+		},
 	}
 	for index := range mutations {
 		mutations[index].TestPackage, mutations[index].IsBeyondSeeds = "./"+directory, true
