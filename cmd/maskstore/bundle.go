@@ -34,7 +34,7 @@ A new server stores nothing until "cluster apply" adds it to the map.`,
 				}
 				bundle.Listen = provision.DefaultGatewayListen
 			}
-			issuer, err := openIssuer(command)
+			issuer, err := openBundleIssuer(command, bundle.Kind)
 			if err == nil && requestPath != "" {
 				bundle.RequestPEM, err = os.ReadFile(requestPath)
 			}
@@ -66,6 +66,22 @@ A new server stores nothing until "cluster apply" adds it to the map.`,
 	requireFlags(command, "id", "site", "dir")
 	command.AddCommand(newBundleInstallCommand())
 	return command
+}
+
+// openBundleIssuer requires the current map for a bundle with the secrets, unless the cluster is not activated yet.
+func openBundleIssuer(command *cobra.Command, kind provision.Kind) (*provision.Issuer, error) {
+	issuer, err := openIssuer(command)
+	if err != nil {
+		return nil, err
+	}
+	needsCurrentMap := func() bool { return kind.HasSecrets() && issuer.Map().IsActivated() }
+	if !needsCurrentMap() {
+		err = issuer.RefreshState(command.Context())
+	}
+	if err == nil && needsCurrentMap() { // The refresh may have shown the activation.
+		err = issuer.ConfirmState(command.Context())
+	}
+	return issuer, err
 }
 
 func newBundleInstallCommand() *cobra.Command {

@@ -63,7 +63,7 @@ func newCertIssueCommand() *cobra.Command {
 		Example: "  maskstore cert issue ward-7.csr --id ward-7 --role client --site north",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			issuer, err := openIssuer(command)
+			issuer, err := openRefreshedIssuer(command)
 			if err != nil {
 				return err
 			}
@@ -105,7 +105,7 @@ Copy each result over the host's certificate_file. A running process uses it wit
 			if outputPath != "" && len(ids) != 1 {
 				return newUsageError("--output needs exactly one ID; use --dir for several")
 			}
-			issuer, err := openIssuer(command)
+			issuer, err := openRefreshedIssuer(command)
 			if err != nil {
 				return err
 			}
@@ -308,6 +308,14 @@ func openIssuer(command *cobra.Command) (*provision.Issuer, error) {
 		return nil, err
 	}
 	return provision.OpenIssuer(admin)
+}
+
+func openRefreshedIssuer(command *cobra.Command) (*provision.Issuer, error) {
+	issuer, err := openIssuer(command)
+	if err != nil {
+		return nil, err
+	}
+	return issuer, issuer.RefreshState(command.Context())
 }
 
 func addIdentityFlags(command *cobra.Command, identity *pki.Identity) {

@@ -32,10 +32,17 @@ func newClusterInventoryCommand() *cobra.Command {
 		Example: "  maskstore cluster inventory --config admin.toml > inventory.csv",
 		Args:    cobra.NoArgs,
 	}, func(a *administration, _ []string) error {
-		a.refreshMap()
+		issuer, err := provision.OpenIssuer(a.configuration)
+		if err != nil {
+			return err
+		}
+		// Applying the inventory of an old map would remove the servers that were added since.
+		if err := issuer.ConfirmState(a.command.Context()); err != nil {
+			return err
+		}
 		writer := csv.NewWriter(a.command.OutOrStdout())
 		rows := [][]string{{"id", "site", "address"}}
-		for _, server := range a.Store().Map().Servers {
+		for _, server := range issuer.Map().Servers {
 			rows = append(rows, []string{server.ID, server.Site, server.Address})
 		}
 		return writer.WriteAll(rows)
@@ -81,7 +88,7 @@ After an interruption, run the command again.`,
 		if err != nil {
 			return err
 		}
-		return a.applyChange(func() []cluster.Server { return target })
+		return a.applyChange(func() ([]cluster.Server, error) { return target, nil })
 	})
 	addInventoryFlag(command, true)
 	return command
@@ -125,16 +132,25 @@ func runQuarantine(a *administration, arguments []string) error {
 	if err := printRevocationReport(a.command.OutOrStdout(), report); err != nil {
 		return err
 	}
-	err = a.applyChange(func() []cluster.Server {
+	err = a.applyChange(func() ([]cluster.Server, error) {
 		if servers == nil {
+			// The servers of an old map would undo the changes since.
+			if err := membership.ConfirmMap(a); err != nil {
+				return nil, err
+			}
 			servers = a.Store().Map().Servers
 		}
 		return slices.DeleteFunc(slices.Clone(servers), func(server cluster.Server) bool {
 			return cluster.GetSiteKey(server.Site) == cluster.GetSiteKey(site)
-		})
+		}), nil
 	})
 	if err != nil {
-		return fmt.Errorf("site %q is revoked, but its records are not re-replicated yet: %w", site, err)
+		return fmt.Errorf("the revocation of site %q is signed, but its records are not re-replicated yet: %w", site, err)
+	}
+	ctx, cancel = newTimeoutContext(a.command)
+	defer cancel()
+	if err := issuer.ConfirmRevocations(ctx); err != nil {
+		return fmt.Errorf("too few servers have the revocation of site %q; run the command again: %w", site, err)
 	}
 	return checkSiteCoverage(report)
 }
@@ -197,7 +213,7 @@ func (a *administration) lockChanges() (authority *pki.Authority, unlock func() 
 }
 
 // applyChange calls getTarget under the lock, with the latest map installed.
-func (a *administration) applyChange(getTarget func() []cluster.Server) error {
+func (a *administration) applyChange(getTarget func() ([]cluster.Server, error)) error {
 	authority, unlock, err := a.lockChanges()
 	if err != nil {
 		return err
@@ -207,7 +223,10 @@ func (a *administration) applyChange(getTarget func() []cluster.Server) error {
 		return err
 	}
 	a.refreshMap()
-	target, output := getTarget(), a.command.OutOrStdout()
+	target, err := getTarget()
+	if err != nil {
+		return err
+	}
 	plan, err := membership.MakePlan(a.Store(), target)
 	if err != nil {
 		return err
@@ -219,7 +238,7 @@ func (a *administration) applyChange(getTarget func() []cluster.Server) error {
 	if err := issuer.CheckInventory(target); err != nil {
 		return err
 	}
-	if err := plan.WriteText(output); err != nil {
+	if err := plan.WriteText(a.command.OutOrStdout()); err != nil {
 		return err
 	}
 	printer := membership.ProgressPrinter{Output: a.command.ErrOrStderr()}

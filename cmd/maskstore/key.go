@@ -36,7 +36,9 @@ func newKeyAddCommand() *cobra.Command {
 		Short: "Add a value key, for decryption only",
 		Args:  cobra.NoArgs,
 	}, func(a *administration, _ []string) error {
-		a.refreshMap() // The latest map shows whether the secrets file is an old copy.
+		if err := membership.ConfirmMap(a); err != nil {
+			return fmt.Errorf("no key was added, because only the current map shows whether the secrets file has every key: %w", err)
+		}
 		var id envelope.KeyID
 		err := updateSecrets(a.command, func(secrets *envelope.Secrets) error {
 			id = secrets.AddValueKey()
@@ -80,12 +82,8 @@ func runKeyActivate(a *administration, arguments []string) error {
 		return err
 	}
 	err = membership.PublishValueKey(a, authority.Key(), id[:], func(current *cluster.Map) error {
-		newest, err := provision.SelectNewestKey(secrets, current.ValueKeyID, id[:])
-		if err == nil && newest != id {
-			return fmt.Errorf("value key %s was replaced by %s and may be stolen; add a new key instead", id, newest)
-		}
-		return err
-	})
+		return provision.CheckActivation(secrets, current, id)
+	}, provision.ListEarlierKeys(secrets, id)...)
 	if err != nil {
 		return err
 	}

@@ -1,24 +1,36 @@
 package cluster
 
 import (
-	"crypto/ed25519"
-	"errors"
+	"encoding/hex"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"pickett.example/maskstore/internal/pki"
 )
 
+// The prefixes of the elements of Revocations.Serials that are not serial numbers.
+const (
+	keyEntryPrefix = "key/"
+	idEntryPrefix  = "id/"
+)
+
 // Revocations is a signed list of revoked certificates. It is versioned apart from the map, so that
-// a revocation never waits for a migration. A list that SignRevocations or ParseRevocations
+// a revocation never waits for a migration. A list that SignRevocations, ParseRevocations or Merge
 // returned is immutable. A nil *Revocations is the empty list, with version 0.
 type Revocations struct {
-	Version uint64           `json:"version"` // starts at 1
+	Version uint64 `json:"version"` // at least 1; see computeVersion
+	// Serials holds serial numbers, and the results of NewKeyEntry and NewIDEntry. Release 0.3.0
+	// refuses a list with an unknown field, but keeps and forwards such entries.
 	Serials []string         `json:"serials,omitempty"`
 	Sites   []SiteRevocation `json:"sites,omitempty"`
 
-	signed []byte
+	signed     []byte
+	documents  []*Revocations // the signed documents whose union this list is, in the order of signed
+	keyHashes  map[pki.KeyHash]bool
+	cutoffByID map[string]time.Time
 }
 
 // SiteRevocation revokes every certificate of Site that was issued at or before IssuedBefore.
@@ -27,32 +39,32 @@ type SiteRevocation struct {
 	IssuedBefore time.Time `json:"issued_before"`
 }
 
-// SignRevocations returns a signed list that aliases no field of spec.
-func SignRevocations(spec Revocations, key ed25519.PrivateKey) (*Revocations, error) {
-	spec.Serials = slices.Compact(slices.Sorted(slices.Values(spec.Serials)))
-	signed, err := signDocument(revocationsHeader, spec, key)
-	if err != nil {
-		return nil, fmt.Errorf("revocation list: %w", err)
-	}
-	return ParseRevocations(signed, key.Public().(ed25519.PublicKey))
+// NewKeyEntry returns the entry that revokes every certificate of a public key, later ones included.
+func NewKeyEntry(hash pki.KeyHash) string { return keyEntryPrefix + hex.EncodeToString(hash[:]) }
+
+// NewIDEntry returns the entry that revokes every certificate of id that was issued at or before issuedBefore.
+func NewIDEntry(id string, issuedBefore time.Time) string {
+	return fmt.Sprintf("%s%s/%d", idEntryPrefix, id, issuedBefore.Unix())
 }
 
-// ParseRevocations verifies and decodes a signed list. The result does not alias signed.
-func ParseRevocations(signed []byte, key ed25519.PublicKey) (*Revocations, error) {
-	r := &Revocations{}
-	err := parseDocument(revocationsHeader, signed, key, r)
-	if err == nil && r.Version == 0 {
-		err = errors.New("version is 0, expected at least 1")
+// indexEntries decodes the key and ID entries.
+func (r *Revocations) indexEntries() {
+	r.keyHashes, r.cutoffByID = map[pki.KeyHash]bool{}, map[string]time.Time{}
+	for _, entry := range r.Serials {
+		if text, isKeyEntry := strings.CutPrefix(entry, keyEntryPrefix); isKeyEntry {
+			if hash, err := hex.DecodeString(text); err == nil && len(hash) == len(pki.KeyHash{}) {
+				r.keyHashes[pki.KeyHash(hash)] = true
+			}
+		} else if text, isIDEntry := strings.CutPrefix(entry, idEntryPrefix); isIDEntry {
+			id, secondsText, _ := strings.Cut(text, "/")
+			if seconds, err := strconv.ParseInt(secondsText, 10, 64); err == nil && seconds > r.cutoffByID[id].Unix() {
+				r.cutoffByID[id] = time.Unix(seconds, 0).UTC()
+			}
+		}
 	}
-	if err != nil {
-		return nil, fmt.Errorf("revocation list: %w", err)
-	}
-	slices.Sort(r.Serials)
-	r.signed = slices.Clone(signed)
-	return r, nil
 }
 
-// Signed returns the signed document, or nil for a nil list. The caller must not modify it.
+// Signed returns the signed documents, or nil for a nil list. The caller must not modify the result.
 func (r *Revocations) Signed() []byte {
 	if r == nil {
 		return nil
@@ -73,22 +85,37 @@ func (r *Revocations) IsRevoked(identity pki.Identity) bool {
 	if r == nil {
 		return false
 	}
-	_, isListed := slices.BinarySearch(r.Serials, identity.Serial)
-	return isListed || r.coversSite(identity.Site, identity.IssuedAt())
+	cutoff, hasCutoff := r.cutoffByID[identity.ID]
+	return r.hasEntry(identity.Serial) || r.IsKeyRevoked(identity.KeyHash) ||
+		hasCutoff && !identity.IssuedAt().After(cutoff) || r.coversSite(identity.Site, identity.IssuedAt())
 }
 
-// Subtract returns the entries of r that other lacks.
-func (r *Revocations) Subtract(other *Revocations) (serials []string, sites []SiteRevocation) {
+// IsKeyRevoked reports whether the list revokes every certificate of the public key.
+func (r *Revocations) IsKeyRevoked(hash pki.KeyHash) bool { return r != nil && r.keyHashes[hash] }
+
+// GetCutoff returns the latest time of issuance that the list revokes for the ID or the site of identity, or the zero time.
+func (r *Revocations) GetCutoff(identity pki.Identity) time.Time {
 	if r == nil {
-		return nil, nil
+		return time.Time{}
 	}
-	serials = slices.DeleteFunc(slices.Clone(r.Serials), func(serial string) bool { return other.IsRevoked(pki.Identity{Serial: serial}) })
-	sites = slices.DeleteFunc(slices.Clone(r.Sites), func(entry SiteRevocation) bool { return other.coversSite(entry.Site, entry.IssuedBefore) })
-	return serials, sites
+	cutoff := r.cutoffByID[identity.ID]
+	for _, entry := range r.Sites {
+		if entry.coversSite(identity.Site, cutoff) {
+			cutoff = entry.IssuedBefore
+		}
+	}
+	return cutoff
+}
+
+func (r *Revocations) hasEntry(entry string) bool {
+	_, isListed := slices.BinarySearch(r.Serials, entry)
+	return isListed
 }
 
 func (r *Revocations) coversSite(site string, issuedAt time.Time) bool {
-	return r != nil && site != "" && slices.ContainsFunc(r.Sites, func(entry SiteRevocation) bool {
-		return !issuedAt.After(entry.IssuedBefore) && GetSiteKey(entry.Site) == GetSiteKey(site)
-	})
+	return slices.ContainsFunc(r.Sites, func(entry SiteRevocation) bool { return entry.coversSite(site, issuedAt) })
+}
+
+func (s SiteRevocation) coversSite(site string, issuedAt time.Time) bool {
+	return site != "" && !issuedAt.After(s.IssuedBefore) && GetSiteKey(s.Site) == GetSiteKey(site)
 }

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -69,4 +71,66 @@ func FuzzParseRevocations(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestIDAndKeyEntriesCoverUnknownCertificates(t *testing.T) {
+	ward := pki.Identity{ID: "ward", NotBefore: time.Unix(1e9, 0)}
+	later := ward.NotBefore.Add(time.Second)
+	revocations := signRevocations(t, Revocations{Version: 1, Serials: []string{NewIDEntry(ward.ID, ward.IssuedAt()), NewKeyEntry(pki.KeyHash{1})}})
+	for identity, expected := range map[pki.Identity]bool{
+		ward: true, {ID: "ward", NotBefore: later}: false, {ID: "other"}: false, {ID: "other", NotBefore: later, KeyHash: pki.KeyHash{1}}: true,
+	} {
+		if actual := revocations.IsRevoked(identity); actual != expected {
+			t.Errorf("IsRevoked(%+v) is %t", identity, actual)
+		}
+	}
+}
+
+// Each store signs entries without knowing the others', as copies of the administrator's directory do.
+func TestExchangesConvergeOnTheUnionOfForkedLists(t *testing.T) {
+	const storeCount, entryCount = 4, 12
+	clusterMap := signMap(t, newSpec(1))
+	exchangeLists := func(a, b *Store) {
+		if a.Revocations().GetVersion() < b.Revocations().GetVersion() {
+			a, b = b, a
+		}
+		if previous := b.Revocations(); a.Revocations().GetVersion() > previous.GetVersion() {
+			if _, err := b.InstallRevocations(a.Revocations().Signed()); err != nil || previous.CountMissing(b.Revocations()) > 0 {
+				t.Fatalf("the list changed from %s to %s with error %v, expected it to keep its entries", previous.Signed(), b.Revocations().Signed(), err)
+			}
+		}
+	}
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var stores [storeCount]*Store
+		for index := range stores {
+			stores[index] = NewMemoryStore(clusterMap)
+		}
+		for serial := range entryCount {
+			if _, err := stores[random.IntN(storeCount)].PublishRevocations([]string{fmt.Sprint(serial)}, nil, testKey); err != nil {
+				t.Fatal(err)
+			}
+			exchangeLists(stores[random.IntN(storeCount)], stores[random.IntN(storeCount)])
+		}
+		for turn := range 2 * storeCount { // The first store polls the others, as a repair agent does.
+			exchangeLists(stores[0], stores[turn%storeCount]) // the request
+			exchangeLists(stores[0], stores[turn%storeCount]) // the reply
+		}
+		for index, store := range stores {
+			if serials := store.Revocations().Serials; len(serials) != entryCount {
+				t.Fatalf("seed %d: store %d has the entries %v, expected %d", seed, index, serials, entryCount)
+			}
+		}
+	}
+}
+
+func TestStoreSavesTheUnionOfForkedLists(t *testing.T) {
+	f := newStoreFixture(t)
+	for index, store := range []*Store{f.openStore(), f.openStore()} {
+		_, err := store.InstallRevocations(signRevocations(t, Revocations{Version: 1, Serials: []string{fmt.Sprint(index)}}).Signed())
+		f.check(err)
+	}
+	if serials := f.openStore().Revocations().Serials; len(serials) != 2 {
+		t.Errorf("the saved serials are %v, expected 0 and 1", serials)
+	}
 }

@@ -93,21 +93,21 @@ func (s *Store) InstallMap(signed []byte) (changed bool, err error) {
 	return s.Map().ID() != previous.ID(), err
 }
 
-// InstallRevocations is like InstallMap for a revocation list.
+// InstallRevocations is like InstallMap, but adds the entries of a revocation list of any version.
 func (s *Store) InstallRevocations(signed []byte) (changed bool, err error) {
 	next, err := ParseRevocations(signed, s.publicKey)
 	if err != nil {
 		return false, err
 	}
-	previousVersion := s.Revocations().GetVersion()
-	if next.Version <= previousVersion {
+	previous := s.Revocations()
+	if previous.Merge(next) == previous {
 		return false, nil
 	}
 	err = s.updateState(false, func(state *storeState) error {
 		state.mergeRevocations(next)
 		return nil
 	})
-	return s.Revocations().GetVersion() != previousVersion, err
+	return s.Revocations() != previous, err
 }
 
 // PublishMap installs a map that this process signed. It fails with ErrConflict unless next is
@@ -125,18 +125,13 @@ func (s *Store) PublishMap(next *Map) error {
 	})
 }
 
-// PublishRevocations signs and durably installs the next version of the list, with the given entries added.
+// PublishRevocations signs and durably installs the list as one document, with the given entries added.
 func (s *Store) PublishRevocations(serials []string, sites []SiteRevocation, key ed25519.PrivateKey) (next *Revocations, err error) {
 	if !s.publicKey.Equal(key.Public()) {
 		return nil, ErrSignature
 	}
 	err = s.updateState(true, func(state *storeState) error {
-		spec := Revocations{Version: state.revocations.GetVersion() + 1}
-		if current := state.revocations; current != nil {
-			spec.Serials, spec.Sites = append(spec.Serials, current.Serials...), append(spec.Sites, current.Sites...)
-		}
-		spec.Serials, spec.Sites = append(spec.Serials, serials...), append(spec.Sites, sites...)
-		next, err = SignRevocations(spec, key)
+		next, err = state.revocations.signUnion(serials, sites, key)
 		state.revocations = next
 		return err
 	})
@@ -189,7 +184,5 @@ func (s *storeState) mergeMap(next *Map) error {
 }
 
 func (s *storeState) mergeRevocations(next *Revocations) {
-	if next.GetVersion() > s.revocations.GetVersion() {
-		s.revocations = next
-	}
+	s.revocations = s.revocations.Merge(next)
 }

@@ -117,8 +117,8 @@ func (s *Store) writeDirectory(persisted, next storeState) error {
 			return err
 		}
 	}
-	if persisted.revocations.GetVersion() < next.revocations.GetVersion() {
-		if err := s.writeFile(RevocationsFileName, next.revocations.signed); err != nil {
+	if merged := persisted.revocations.Merge(next.revocations); merged != persisted.revocations {
+		if err := s.writeFile(RevocationsFileName, merged.signed); err != nil {
 			return err
 		}
 	}

@@ -117,7 +117,7 @@ func TestConcurrentPublishersShareOneHistory(t *testing.T) {
 		})
 	}
 	publishers.Wait()
-	if revocations := f.openStore().Revocations(); publishedCount.Load() != 1 || revocations.Version != publisherCount || len(revocations.Serials) != publisherCount {
+	if revocations := f.openStore().Revocations(); publishedCount.Load() != 1 || !revocations.IsSingleDocument() || len(revocations.Serials) != publisherCount {
 		t.Errorf("%d maps were published and the list is %s, expected 1 map and %d serials", publishedCount.Load(), revocations.Signed(), publisherCount)
 	}
 }

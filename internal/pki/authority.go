@@ -15,6 +15,9 @@ const (
 	DefaultValidity = 2 * 365 * 24 * time.Hour
 	// authorityValidityYears is long because the authority's key is the cluster's identity.
 	authorityValidityYears = 50
+	// SerialBytes is the length of a serial number.
+	SerialBytes          = 12
+	serialIncrementBytes = 8
 )
 
 // extendedKeyUsages keeps a server's certificate from authenticating a TLS client.
@@ -84,19 +87,47 @@ func (a *Authority) CertificatePEM() []byte {
 
 // Issue returns a PEM certificate for the ID, site and role of identity that expires validity after now.
 func (a *Authority) Issue(identity Identity, publicKey ed25519.PublicKey, now time.Time, validity time.Duration) ([]byte, error) {
+	serial := make([]byte, SerialBytes)
+	rand.Read(serial)
+	serial[0] = serial[0]&0x3f | 0x40 // A constant length in DER and in hexadecimal.
+	return a.signCertificate(identity, publicKey, new(big.Int).SetBytes(serial), now, now, validity)
+}
+
+// Renew is like Issue, but keeps the time of issuance of previous, so that the revocation of an ID
+// or a site covers both certificates or neither. The later one has the higher serial number.
+func (a *Authority) Renew(previous Identity, publicKey ed25519.PublicKey, now time.Time, validity time.Duration) ([]byte, error) {
+	serial, isHexadecimal := new(big.Int).SetString(previous.Serial, 16)
+	if !isHexadecimal {
+		return nil, fmt.Errorf("serial number is %q, expected hexadecimal digits", previous.Serial)
+	}
+	increment := make([]byte, serialIncrementBytes)
+	rand.Read(increment)
+	return a.signCertificate(previous, publicKey, serial.Add(serial, new(big.Int).SetBytes(increment)), previous.IssuedAt(), now, validity)
+}
+
+// CheckSignature returns an error unless this authority signed the PEM certificate, which may have expired.
+func (a *Authority) CheckSignature(certificatePEM []byte) error {
+	certificate, err := parseCertificate(certificatePEM)
+	if err != nil {
+		return err
+	}
+	if err := certificate.CheckSignatureFrom(a.certificate); err != nil {
+		return fmt.Errorf("the authority of cluster %q did not issue this certificate: %w", a.ClusterID(), err)
+	}
+	return nil
+}
+
+func (a *Authority) signCertificate(identity Identity, publicKey ed25519.PublicKey, serial *big.Int, issuedAt, now time.Time, validity time.Duration) ([]byte, error) {
 	if err := identity.Validate(); err != nil {
 		return nil, err
 	}
 	if limit := a.certificate.NotAfter; validity <= 0 || now.Add(validity).After(limit) {
 		return nil, fmt.Errorf("validity is %s, expected a positive duration that ends before %s", validity, limit.Format(time.DateOnly))
 	}
-	serial := make([]byte, 12)
-	rand.Read(serial)
-	serial[0] = serial[0]&0x3f | 0x40 // A constant length in DER and in hexadecimal.
 	template := &x509.Certificate{
-		SerialNumber: new(big.Int).SetBytes(serial),
+		SerialNumber: serial,
 		Subject:      identity.getSubject(),
-		NotBefore:    now.Add(-clockSkewAllowance),
+		NotBefore:    issuedAt.Add(-clockSkewAllowance),
 		NotAfter:     now.Add(validity),
 		ExtKeyUsage:  extendedKeyUsages[identity.Role],
 	}

@@ -24,7 +24,7 @@ type Credentials struct {
 
 	reloadMutex     sync.Mutex
 	certificateFile reload.File // its Path is empty for credentials in memory
-	keyFile         string
+	keyFile         reload.File
 	current         atomic.Pointer[keyPair]
 }
 
@@ -48,7 +48,7 @@ func LoadCredentials(caFile, certificateFile, keyFile string) (*Credentials, err
 		return nil, err
 	}
 	credentials := newCredentials(authority)
-	credentials.certificateFile.Path, credentials.keyFile = certificateFile, keyFile
+	credentials.certificateFile.Path, credentials.keyFile.Path = certificateFile, keyFile
 	if _, err := credentials.Reload(); err != nil {
 		return nil, err
 	}
@@ -92,7 +92,27 @@ func (c *Credentials) Reload() (bool, error) {
 	}
 	c.reloadMutex.Lock()
 	defer c.reloadMutex.Unlock()
-	return c.certificateFile.LoadIfChanged(c.loadKeyPair)
+	changed, err := c.certificateFile.LoadIfChanged(c.loadKeyPair)
+	if err == nil {
+		_, err = c.keyFile.LoadIfChanged(c.checkKey)
+	}
+	return changed, err
+}
+
+// checkKey returns an error if the next start would fail with keyPEM and the current certificate.
+func (c *Credentials) checkKey(keyPEM []byte) (changed bool, err error) {
+	key, err := parseKey(keyPEM)
+	if err != nil {
+		return false, fmt.Errorf("%s: %w", c.keyFile.Path, err)
+	}
+	return false, c.checkKeyMatch(c.current.Load().certificate.Leaf, key)
+}
+
+func (c *Credentials) checkKeyMatch(certificate *x509.Certificate, key ed25519.PrivateKey) error {
+	if !key.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
+		return errors.New("certificate does not match the private key " + c.keyFile.Path)
+	}
+	return nil
 }
 
 func (c *Credentials) loadKeyPair(certificatePEM []byte) (changed bool, err error) {
@@ -103,7 +123,7 @@ func (c *Credentials) loadKeyPair(certificatePEM []byte) (changed bool, err erro
 	if previous := c.current.Load(); previous != nil && previous.certificate.Leaf.Equal(certificate) {
 		return false, nil
 	}
-	key, err := LoadKey(c.keyFile)
+	key, err := LoadKey(c.keyFile.Path)
 	if err != nil {
 		return false, err
 	}
@@ -124,8 +144,8 @@ func (c *Credentials) installKeyPair(certificate *x509.Certificate, key ed25519.
 	if err := c.verifyChain(certificate, x509.ExtKeyUsageAny); err != nil {
 		return err
 	}
-	if !key.Public().(ed25519.PublicKey).Equal(certificate.PublicKey) {
-		return errors.New("certificate does not match the private key " + c.keyFile)
+	if err := c.checkKeyMatch(certificate, key); err != nil {
+		return err
 	}
 	if previous := c.current.Load(); previous != nil && (previous.identity.ID != identity.ID || previous.identity.Role != identity.Role) {
 		return fmt.Errorf("certificate is for %s %q, expected %s %q", identity.Role, identity.ID, previous.identity.Role, previous.identity.ID)

@@ -5,6 +5,8 @@
 package pki
 
 import (
+	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -71,6 +73,16 @@ type Identity struct {
 	Serial    string    `json:"serial"` // lowercase hexadecimal
 	NotBefore time.Time `json:"not_before"`
 	NotAfter  time.Time `json:"not_after"`
+	KeyHash   KeyHash   `json:"-"` // zero in a cookie of release 0.3.0
+}
+
+// KeyHash identifies a public key.
+type KeyHash [12]byte
+
+// HashPublicKey returns the start of the key's SHA-256.
+func HashPublicKey(publicKey ed25519.PublicKey) KeyHash {
+	digest := sha256.Sum256(publicKey)
+	return KeyHash(digest[:])
 }
 
 // IssuedAt returns the time of issuance, truncated to a second.
@@ -141,6 +153,9 @@ func getIdentity(certificate *x509.Certificate) (Identity, error) {
 	}
 	identity.Serial = certificate.SerialNumber.Text(16)
 	identity.NotBefore, identity.NotAfter = certificate.NotBefore, certificate.NotAfter
+	if publicKey, ok := certificate.PublicKey.(ed25519.PublicKey); ok {
+		identity.KeyHash = HashPublicKey(publicKey)
+	}
 	return identity, nil
 }
 

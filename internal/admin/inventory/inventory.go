@@ -100,7 +100,7 @@ func Parse(input io.Reader) ([]Entry, error) {
 	if len(entries) == 0 {
 		return nil, errors.New("found no server below the header")
 	}
-	return entries, nil
+	return entries, CheckSiteSpellings(GetServers(entries))
 }
 
 func parseRow(table *csvtable.Table, row []string) (Entry, error) {

@@ -9,6 +9,9 @@ import (
 	"pickett.example/maskstore/internal/repair/remote"
 )
 
+// ConfirmMap installs the latest map, and returns once a write quorum of every group has it.
+func ConfirmMap(env remote.Environment) error { return newChange(env, Options{}).confirmCurrentMap() }
+
 // PublishValueKey returns once a write quorum of every group has a map that names keyID. From then on
 // no operation under an older map completes. check may refuse the change, given the latest map.
 // earlierIDs are recorded as replaced too, because a map of release 0.3.0 names only its active key.

@@ -52,6 +52,9 @@ func (k Kind) GetConfigFileName() string { return string(k) + ".toml" }
 // GetKeyFileName returns the name of the kind's private key file.
 func (k Kind) GetKeyFileName() string { return string(k) + ".key" }
 
+// HasSecrets reports whether the kind's bundle contains the cluster's secrets.
+func (k Kind) HasSecrets() bool { return roleByKind[k] == pki.RoleClient }
+
 // Daemon describes a host. A client needs only an ID and a site. An empty MonitorListen disables monitoring.
 type Daemon = inventory.Entry
 
@@ -110,7 +113,7 @@ func (i *Issuer) CreateBundle(directory string, bundle Bundle) error {
 
 func (i *Issuer) writeBundle(directory string, bundle Bundle) error {
 	var files fileSet
-	if roleByKind[bundle.Kind] == pki.RoleClient {
+	if bundle.Kind.HasSecrets() {
 		if _, err := i.loadSecrets(); err != nil {
 			return err
 		}

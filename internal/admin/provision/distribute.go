@@ -1,8 +1,8 @@
 package provision
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,114 +10,202 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
 )
 
-// pullTimeout bounds how long silent servers delay a revocation.
-const pullTimeout = 2 * time.Second
+const (
+	// pullTimeout bounds how long silent servers delay a command that does not depend on their answers.
+	pullTimeout = 2 * time.Second
+	// confirmationTimeout bounds the wait of a command that does.
+	confirmationTimeout = 10 * time.Second
+)
+
+var errNoReply = errors.New("no reply")
 
 // exchangeResult is one server's durable revocation list, and its map if that is newer.
 type exchangeResult struct {
-	serverID    string
+	server      cluster.Server
 	revocations *cluster.Revocations
 	signedMap   []byte
 	err         error
 }
 
-// pullRevocations extends the local list by every entry that a reachable server has. After the admin
-// directory was restored from a backup, the two may differ even under one version.
-func (i *Issuer) pullRevocations(ctx context.Context, client *coordinator.Coordinator) error {
-	timeout := pullTimeout
-	if deadline, ok := ctx.Deadline(); ok {
-		timeout = min(timeout, time.Until(deadline)/4)
+// exchangeRound holds a result for each server of clusterMap, in the order of remote.GetServers.
+type exchangeRound struct {
+	clusterMap *cluster.Map
+	results    []exchangeResult
+}
+
+// requireMembers returns an error unless the exchange succeeded with expectedCount members of every group.
+func (r exchangeRound) requireMembers(expectedCount int) error {
+	hasSucceeded := make([]bool, len(r.results))
+	for index, result := range r.results {
+		hasSucceeded[index] = result.err == nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	lists := []*cluster.Revocations{i.store.Revocations()}
-	for _, result := range i.exchangeWithAll(ctx, client, nil) {
-		if result.signedMap != nil {
-			_, _ = i.store.InstallMap(result.signedMap) // A forged map must not block a revocation.
-		}
-		if result.revocations != nil {
-			lists = append(lists, result.revocations)
-		}
-	}
-	for _, list := range lists[1:] {
-		if _, err := i.store.InstallRevocations(list.Signed()); err != nil {
-			return err
-		}
-	}
-	for _, list := range lists {
-		current := i.store.Revocations()
-		serials, sites := list.Subtract(current)
-		isForked := list.GetVersion() == current.GetVersion() && !bytes.Equal(list.Signed(), current.Signed())
-		if len(serials)+len(sites) > 0 || isForked {
-			if _, err := i.store.PublishRevocations(serials, sites, i.authority.Key()); err != nil {
-				return err
-			}
+	for partition := range uint32(r.clusterMap.PartitionCount) {
+		if count := r.clusterMap.CountMembers(partition, hasSucceeded); count < expectedCount {
+			group := r.clusterMap.GetGroup(partition)
+			failed := r.results[group[slices.IndexFunc(group, func(index uint16) bool { return !hasSucceeded[index] })]]
+			return fmt.Errorf("%w: %d members of partition %d confirmed, expected at least %d; %s: %w",
+				register.ErrUnavailable, count, partition, expectedCount, failed.server.ID, failed.err)
 		}
 	}
 	return nil
 }
 
-// pushRevocations sends the list to all servers. A server confirms it by its contents, not its version.
-func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordinator) RevocationReport {
-	current := i.store.Revocations()
-	report := RevocationReport{Version: current.GetVersion(), Unconfirmed: []ServerFailure{}}
-	for _, result := range i.exchangeWithAll(ctx, client, current.Signed()) {
-		if serials, sites := current.Subtract(result.revocations); result.err == nil && len(serials)+len(sites) > 0 {
-			result.err = fmt.Errorf("the server's list, version %d, lacks %d entries", result.revocations.GetVersion(), len(serials)+len(sites))
+// requireCurrentState returns an error unless the answers include a correct member of every write quorum.
+func (r exchangeRound) requireCurrentState() error {
+	return r.requireMembers(r.clusterMap.GroupSize - r.clusterMap.Thresholds().WriteQuorum + r.clusterMap.Faults + 1)
+}
+
+// RefreshState learns the map and the revocations from the servers that answer, because the administrator's directory may be
+// an old copy. It needs neither an answer nor a valid certificate: a revocation also covers the certificates that are signed without it.
+func (i *Issuer) RefreshState(ctx context.Context) error {
+	_, client, err := i.connect(ctx)
+	if err != nil {
+		return nil // Renewal must work after the administrator's certificate has expired.
+	}
+	defer client.Close()
+	_, err = i.pullState(ctx, client, pullTimeout)
+	return err
+}
+
+// ConfirmState is like RefreshState, but fails unless it has learned everything that a write quorum of any group holds.
+func (i *Issuer) ConfirmState(ctx context.Context) error {
+	_, client, err := i.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	round, err := i.pullState(ctx, client, confirmationTimeout)
+	if err != nil {
+		return err
+	}
+	if err := round.requireCurrentState(); err != nil {
+		return fmt.Errorf("too few servers answered to show that this directory has the current map and value keys: %w", err)
+	}
+	return nil
+}
+
+// ConfirmRevocations sends the list again, and fails unless a write quorum of every group has it. A revoked host then reaches no quorum.
+func (i *Issuer) ConfirmRevocations(ctx context.Context) error {
+	_, client, err := i.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	requireWriteQuorums := func(round exchangeRound) error {
+		return round.requireMembers(round.clusterMap.Thresholds().WriteQuorum)
+	}
+	round, err := i.exchangeWithAll(ctx, client, i.store.Revocations(), requireWriteQuorums)
+	if err != nil {
+		return err
+	}
+	return requireWriteQuorums(round)
+}
+
+func (i *Issuer) pullState(ctx context.Context, client *coordinator.Coordinator, timeout time.Duration) (exchangeRound, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return i.exchangeWithAll(ctx, client, nil, exchangeRound.requireCurrentState)
+}
+
+// pushRevocations sends the list to all servers. The report omits a server that presents a revoked certificate, or that
+// isSelected accepts. Any other one may have a valid certificate that this directory does not know.
+func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordinator, isSelected func(cluster.Server) bool) (RevocationReport, error) {
+	isRevoked := func(result exchangeResult) bool {
+		return isSelected(result.server) || errors.Is(result.err, pki.ErrRevoked)
+	}
+	round, err := i.exchangeWithAll(ctx, client, i.store.Revocations(), func(round exchangeRound) error {
+		for _, result := range round.results {
+			if result.err != nil && !isRevoked(result) {
+				return result.err
+			}
 		}
+		return nil
+	})
+	report := RevocationReport{Version: i.store.Revocations().GetVersion(), Unconfirmed: []ServerFailure{}}
+	for _, result := range slices.DeleteFunc(round.results, isRevoked) {
 		if result.err == nil {
 			report.ConfirmedCount++
 		} else {
-			report.Unconfirmed = append(report.Unconfirmed, ServerFailure{ID: result.serverID, Error: result.err.Error()})
+			report.Unconfirmed = append(report.Unconfirmed, ServerFailure{ID: result.server.ID, Error: result.err.Error()})
 		}
 	}
-	return report
+	return report, err
 }
 
-// exchangeWithAll offers signedRevocations, which may be nil, to all trusted servers at once.
-func (i *Issuer) exchangeWithAll(ctx context.Context, client *coordinator.Coordinator, signedRevocations []byte) []exchangeResult {
-	servers := i.listTrustedServers()
-	results := make([]exchangeResult, len(servers))
+// exchangeWithAll sends offered, which may be nil, to all servers at once, and installs their maps and lists. It starts again with
+// each newer map, and ends once checkRound returns nil or every exchange has ended. Its error is a failure of this host.
+func (i *Issuer) exchangeWithAll(ctx context.Context, client *coordinator.Coordinator, offered *cluster.Revocations, checkRound func(exchangeRound) error) (exchangeRound, error) {
+	if err := i.store.Reload(); err != nil {
+		return exchangeRound{}, err
+	}
+	for {
+		round, err := i.runRound(ctx, client, offered, checkRound)
+		if err != nil || i.store.Map().ID() == round.clusterMap.ID() {
+			return round, err
+		}
+	}
+}
+
+func (i *Issuer) runRound(ctx context.Context, client *coordinator.Coordinator, offered *cluster.Revocations, checkRound func(exchangeRound) error) (exchangeRound, error) {
 	var exchanges sync.WaitGroup
-	for index, server := range servers {
-		exchanges.Go(func() {
-			// RevocationVersion is 0, so the reply carries the server's list.
-			control := &wire.ControlRequest{SignedRevocations: signedRevocations}
-			reply, err := callServer(ctx, client, server, &wire.Request{Kind: wire.KindExchange, Map: client.Map().ID(), Control: control})
-			result := exchangeResult{serverID: server.ID, err: err}
-			if err == nil {
-				result.signedMap = reply.Control.SignedMap
-				if signed := reply.Control.SignedRevocations; len(signed) > 0 {
-					result.revocations, result.err = cluster.ParseRevocations(signed, i.store.PublicKey())
-				}
-			}
-			results[index] = result
-		})
+	defer exchanges.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	round := exchangeRound{clusterMap: i.store.Map()}
+	servers := remote.GetServers(round.clusterMap)
+	finished := make(chan exchangeResult, len(servers))
+	for _, server := range servers {
+		round.results = append(round.results, exchangeResult{server: server, err: errNoReply})
+		exchanges.Go(func() { finished <- i.exchangeWithServer(ctx, client, server, round.clusterMap.ID(), offered) })
 	}
-	exchanges.Wait()
-	return results
-}
-
-// listTrustedServers returns the current and the previous servers, except those whose certificates are all revoked.
-func (i *Issuer) listTrustedServers() []cluster.Server {
-	m := i.store.Map()
-	servers := slices.Clone(m.Servers)
-	for _, server := range m.PreviousServers {
-		if _, ok := m.FindServer(server.ID); !ok {
-			servers = append(servers, server)
+	for range servers {
+		result := <-finished
+		round.results[slices.Index(servers, result.server)] = result
+		if err := i.installResult(result); err != nil {
+			return round, err
+		}
+		if i.store.Map().ID() != round.clusterMap.ID() || checkRound(round) == nil {
+			break
 		}
 	}
-	// If the certificates cannot be listed, every server is tried.
-	issued, _ := i.ListCertificates()
-	hasValidCertificate := map[string]bool{}
-	for _, certificate := range issued {
-		hasValidCertificate[certificate.ID] = hasValidCertificate[certificate.ID] || !certificate.IsRevoked
+	return round, nil
+}
+
+// exchangeWithServer fails unless the server's list has the entries of offered. Its version would prove nothing.
+func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coordinator, server cluster.Server, mapID wire.MapID, offered *cluster.Revocations) exchangeResult {
+	// RevocationVersion is 0, so the reply carries the server's list.
+	control := &wire.ControlRequest{SignedRevocations: offered.Signed()}
+	reply, err := callServer(ctx, client, server, &wire.Request{Kind: wire.KindExchange, Map: mapID, Control: control})
+	if err != nil {
+		return exchangeResult{server: server, err: err}
 	}
-	return slices.DeleteFunc(servers, func(server cluster.Server) bool {
-		isValid, isKnown := hasValidCertificate[server.ID]
-		return isKnown && !isValid
-	})
+	result := exchangeResult{server: server, signedMap: reply.Control.SignedMap}
+	if signed := reply.Control.SignedRevocations; len(signed) > 0 {
+		result.revocations, result.err = cluster.ParseRevocations(signed, i.store.PublicKey())
+	}
+	if missingCount := offered.CountMissing(result.revocations); result.err == nil && missingCount > 0 {
+		result.err = fmt.Errorf("the server's list, version %d, lacks %d entries", result.revocations.GetVersion(), missingCount)
+	}
+	return result
+}
+
+// installResult leaves the local list as one signed document, which hosts of release 0.3.0 accept too.
+func (i *Issuer) installResult(result exchangeResult) error {
+	if result.signedMap != nil {
+		_, _ = i.store.InstallMap(result.signedMap) // A forged map must not block a revocation.
+	}
+	if result.revocations == nil || result.revocations.IsSingleDocument() && result.revocations.CountMissing(i.store.Revocations()) == 0 {
+		return nil
+	}
+	if _, err := i.store.InstallRevocations(result.revocations.Signed()); err != nil {
+		return err
+	}
+	_, err := i.store.PublishRevocations(result.revocations.Serials, result.revocations.Sites, i.authority.Key())
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/inventory"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 )
@@ -15,7 +16,9 @@ var leadingZeros = regexp.MustCompile(`(^|\D)0+(\d)`)
 
 // isSimilarSite reports whether two names differ at most in letter case, spaces, punctuation and leading zeros.
 func isSimilarSite(a, b string) bool {
-	normalize := func(site string) string { return leadingZeros.ReplaceAllString(cluster.GetSiteKey(site), "$1$2") }
+	normalize := func(site string) string {
+		return leadingZeros.ReplaceAllString(inventory.GetStrictSiteKey(site), "$1$2")
+	}
 	return normalize(a) == normalize(b)
 }
 
@@ -56,12 +59,19 @@ func (i *Issuer) checkIdentity(identity pki.Identity, isNewHost bool) error {
 	return checkSite(identity, i.store.Map().GetSites(), i.AllowsUnlistedSite || isKnownSite)
 }
 
-// CheckInventory returns an error if a server that is not in the map yet has a certificate for
-// another site, which a quarantine of its real site would not revoke.
+// CheckInventory returns an error if a server that is not in the map yet has another spelling of a site, or a
+// certificate for another site, which a quarantine of its real site would not revoke.
 func (i *Issuer) CheckInventory(servers []cluster.Server) error {
 	for _, server := range servers {
 		if _, isMember := i.store.Map().FindServer(server.ID); isMember {
 			continue
+		}
+		if !slices.Contains(i.store.Map().GetSites(), server.Site) {
+			for _, site := range i.store.Map().GetSites() {
+				if err := inventory.CheckSiteSpellings([]cluster.Server{{Site: site}, server}); err != nil {
+					return err
+				}
+			}
 		}
 		issued, err := i.listByPrefix(server.ID)
 		if err != nil {

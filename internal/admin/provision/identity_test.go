@@ -2,6 +2,7 @@ package provision
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -130,5 +131,71 @@ func TestInstallingABundleAgainKeepsNewerFiles(t *testing.T) {
 	}
 	if !bytes.Equal(f.readFile(filepath.Join(installed, "gateway.key")), f.readFile(filepath.Join(bundle, "gateway.key"))) {
 		t.Error("gateway.key is not the bundle's")
+	}
+}
+
+func TestInstallRefusesTheDirectoryOfAnotherKindOfHost(t *testing.T) {
+	f := newFixture(t)
+	destination := GetServerDirectory(f.directory, "server-0")
+	for _, kind := range []Kind{KindGateway, KindClient, KindRepair} {
+		bundle, err := f.createBundle(kind, "new-"+string(kind), "site-1")
+		f.check(err)
+		_, err = InstallBundle(bundle, destination)
+		f.expectError(err, "belongs to another host")
+		f.check(CheckAbsent(filepath.Join(destination, SecretsFileName), filepath.Join(destination, kind.GetKeyFileName())))
+	}
+}
+
+func TestBundleSeesACertificateCopiedUnderAnyName(t *testing.T) {
+	f := newFixture(t)
+	certificate, issued := f.issueWithNewKey(pki.Identity{ID: "ward", Site: "site-1", Role: pki.RoleClient}), f.admin.Admin.IssuedDirectory
+	f.check(os.Rename(filepath.Join(issued, "ward-"+certificate.Serial+".crt"), filepath.Join(issued, "client.crt")))
+	_, err := f.createBundle(KindClient, "ward", "site-2")
+	f.expectError(err, "already belongs to")
+}
+
+func TestCertificateOfAnotherAuthorityIsNotRenewed(t *testing.T) {
+	f, foreign := newFixture(t), newFixture(t).issueWithNewKey(pki.Identity{ID: "ward", Role: pki.RoleAdmin})
+	f.check(os.WriteFile(filepath.Join(f.admin.Admin.IssuedDirectory, "ward.crt"), foreign.PEM, 0o600))
+	_, err := f.ListCurrent()
+	f.expectError(err, "did not issue this certificate")
+}
+
+func TestNewServerCannotRespellASite(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.createBundle(KindServer, "new", "site|1")
+	f.expectError(err, `expected the cluster's spelling "site-1"`)
+	f.expectError(f.CheckInventory([]cluster.Server{{ID: "new", Site: "site|1"}}), "use one spelling")
+}
+
+func TestFutureCutoffPostdatesNoCertificate(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.store.PublishRevocations(nil, []cluster.SiteRevocation{{Site: "site-1", IssuedBefore: time.Now().AddDate(0, 0, 30)}}, f.authority.Key())
+	f.check(err)
+	f.check(f.issueWithNewKey(pki.Identity{ID: "ward", Site: "site-2", Role: pki.RoleClient}).CheckValidity(time.Now()))
+	_, err = f.createBundle(KindClient, "other", "site-1")
+	f.expectError(err, "this clock is behind or was ahead")
+}
+
+func TestRenewalDoesNotEscapeARevocation(t *testing.T) {
+	for _, selection := range []Selection{{IDs: []string{"ward"}}, {Sites: []string{"site-1"}}} {
+		f := newFixture(t)
+		identity, publicKey := f.issueWithNewKey(pki.Identity{ID: "ward", Site: "site-1", Role: pki.RoleClient}).Identity, pki.GenerateKey().Public().(ed25519.PublicKey)
+		// The revoking directory lacks this certificate, and the renewing one lacks the revocation.
+		certificatePEM, err := f.authority.Issue(identity, publicKey, time.Now(), time.Hour)
+		f.check(err)
+		previous, err := f.parseCertificate(certificatePEM)
+		f.check(err)
+		concurrent, err := OpenIssuer(f.admin)
+		f.check(err)
+		_, err = f.revokeLocally(selection)
+		f.check(err)
+		certificatePEM, err = f.authority.Renew(previous.Identity, publicKey, time.Now().Add(time.Minute), time.Hour)
+		f.check(err)
+		if renewed, err := f.parseCertificate(certificatePEM); err != nil || !renewed.IsRevoked {
+			t.Errorf("after the revocation of %+v, the renewal is %+v with error %v, expected a revoked certificate", selection, renewed.Identity, err)
+		}
+		_, err = concurrent.Renew(previous, time.Hour)
+		f.expectError(err, "is revoked")
 	}
 }

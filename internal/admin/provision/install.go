@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/pki"
@@ -44,11 +46,14 @@ func InstallBundle(source, destination string) (keptNames []string, err error) {
 		case err != nil:
 			return nil, err
 		case !bytes.Equal(existing, data):
-			if err := checkSameHost(path, data); err != nil {
-				return nil, fmt.Errorf("%w; nothing was copied", err)
+			if entry.Name() == CAFileName {
+				return nil, fmt.Errorf("%s belongs to another cluster; nothing was copied", path)
 			}
 			keptNames = append(keptNames, entry.Name())
 		}
+	}
+	if err := checkSameHost(source, destination); err != nil {
+		return nil, fmt.Errorf("%w; nothing was copied", err)
 	}
 	if err := os.MkdirAll(destination, directoryMode); err != nil {
 		return nil, err
@@ -61,13 +66,28 @@ func InstallBundle(source, destination string) (keptNames []string, err error) {
 	return keptNames, atomicfile.SyncDirectory(filepath.Dir(filepath.Clean(destination)))
 }
 
-// checkSameHost returns an error if the installed file at path, which differs from the bundle's, shows another cluster or host.
-func checkSameHost(path string, bundled []byte) error {
-	if filepath.Base(path) == CAFileName {
-		return fmt.Errorf("%s belongs to another cluster", path)
-	}
-	if identity, _, err := pki.ParseCertificate(bundled); err == nil {
-		return CheckCertificateDestination(path, identity)
+// checkSameHost returns an error if destination has another host's certificate, or a file of another kind of host.
+func checkSameHost(source, destination string) error {
+	for _, kind := range slices.Sorted(maps.Keys(roleByKind)) {
+		certificateName := string(kind) + certificateExtension
+		bundled, err := os.ReadFile(filepath.Join(source, certificateName))
+		if errors.Is(err, fs.ErrNotExist) {
+			for _, name := range []string{certificateName, kind.GetKeyFileName(), kind.GetConfigFileName()} {
+				if path := filepath.Join(destination, name); CheckAbsent(path) != nil && CheckAbsent(filepath.Join(source, name)) == nil {
+					return fmt.Errorf("%s belongs to another host, because %s is not a %s bundle", path, source, kind)
+				}
+			}
+			continue
+		} else if err != nil {
+			return err
+		}
+		identity, _, err := pki.ParseCertificate(bundled)
+		if err != nil {
+			return fmt.Errorf("%s: %w", filepath.Join(source, certificateName), err)
+		}
+		if err := CheckCertificateDestination(filepath.Join(destination, certificateName), identity); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return nil
 }

@@ -16,7 +16,11 @@ import (
 	"pickett.example/maskstore/internal/pki"
 )
 
-const certificateExtension = ".crt"
+const (
+	certificateExtension = ".crt"
+	// maxPostdating is how far a time of issuance may be in the future. Hosts accept up to an hour.
+	maxPostdating = 30 * time.Minute
+)
 
 // Issuer issues and revokes certificates, and keeps a copy of each one. It is safe for concurrent use.
 type Issuer struct {
@@ -69,6 +73,9 @@ func (i *Issuer) Issue(identity pki.Identity, publicKey ed25519.PublicKey, valid
 			}
 		}
 	}
+	if i.store.Revocations().IsKeyRevoked(pki.HashPublicKey(publicKey)) {
+		return Certificate{}, errors.New("the key is revoked; create a new key with cert request")
+	}
 	return i.signCertificate(identity, publicKey, validity)
 }
 
@@ -90,30 +97,61 @@ func (i *Issuer) IssueRequest(expected pki.Identity, requestPEM []byte, validity
 
 // Renew issues a certificate with the identity and key of previous, which ListCurrent returned.
 func (i *Issuer) Renew(previous Certificate, validity time.Duration) (Certificate, error) {
+	if err := i.store.Reload(); err != nil { // Another command may have revoked it meanwhile.
+		return Certificate{}, err
+	}
 	if i.store.IsRevoked(previous.Identity) {
 		return Certificate{}, fmt.Errorf("certificate %s of %q is revoked; create a new key with cert request", previous.Serial, previous.ID)
 	}
-	return i.signCertificate(previous.Identity, previous.PublicKey, validity)
+	now := time.Now()
+	if now.Before(previous.NotBefore) { // A clock that was ahead has dated it, and no host would accept that date.
+		return i.signCertificate(previous.Identity, previous.PublicKey, validity)
+	}
+	if err := i.checkServerID(previous.Identity); err != nil {
+		return Certificate{}, err
+	}
+	certificatePEM, err := i.authority.Renew(previous.Identity, previous.PublicKey, now, validity)
+	if err != nil {
+		return Certificate{}, err
+	}
+	return i.recordCertificate(certificatePEM)
+}
+
+func (i *Issuer) checkServerID(identity pki.Identity) error {
+	m := i.store.Map()
+	if index, ok := m.FindServer(identity.ID); ok && (identity.Role != pki.RoleServer || identity.Site != m.Servers[index].Site) {
+		return fmt.Errorf("ID %q belongs to a server at site %q, not to a %s at site %q", identity.ID, m.Servers[index].Site, identity.Role, identity.Site)
+	}
+	return nil
+}
+
+// getIssuanceTime returns the current second, or the first one that no revocation of the identity's ID or site covers.
+func (i *Issuer) getIssuanceTime(identity pki.Identity) time.Time {
+	now := time.Now().UTC().Truncate(time.Second)
+	if earliest := i.store.Revocations().GetCutoff(identity).Add(time.Second); earliest.After(now) {
+		return earliest
+	}
+	return now
 }
 
 func (i *Issuer) signCertificate(identity pki.Identity, publicKey ed25519.PublicKey, validity time.Duration) (Certificate, error) {
-	m := i.store.Map()
-	if index, ok := m.FindServer(identity.ID); ok && (identity.Role != pki.RoleServer || identity.Site != m.Servers[index].Site) {
-		return Certificate{}, fmt.Errorf("ID %q belongs to a server at site %q, not to a %s at site %q", identity.ID, m.Servers[index].Site, identity.Role, identity.Site)
+	if err := i.checkServerID(identity); err != nil {
+		return Certificate{}, err
 	}
-	// Issuance times have a resolution of one second, and an earlier site revocation must not cover this certificate.
-	issuedAt := time.Now()
-	if revocations := i.store.Revocations(); revocations != nil {
-		for _, entry := range revocations.Sites {
-			if earliest := entry.IssuedBefore.Add(time.Second); earliest.After(issuedAt) {
-				issuedAt = earliest
-			}
-		}
+	issuedAt := i.getIssuanceTime(identity)
+	if time.Until(issuedAt) > maxPostdating {
+		return Certificate{}, fmt.Errorf("a revocation covers the certificates of ID %q or site %q until %s, so this clock is behind or was ahead; correct it, or use another ID or site name",
+			identity.ID, identity.Site, issuedAt.Format(time.RFC3339))
 	}
 	certificatePEM, err := i.authority.Issue(identity, publicKey, issuedAt, validity)
 	if err != nil {
 		return Certificate{}, err
 	}
+	return i.recordCertificate(certificatePEM)
+}
+
+// recordCertificate keeps a copy of a certificate that was just signed.
+func (i *Issuer) recordCertificate(certificatePEM []byte) (Certificate, error) {
 	certificate, err := i.parseCertificate(certificatePEM)
 	if err != nil {
 		return Certificate{}, err
@@ -123,6 +161,9 @@ func (i *Issuer) signCertificate(identity pki.Identity, publicKey ed25519.Public
 }
 
 func (i *Issuer) parseCertificate(certificatePEM []byte) (Certificate, error) {
+	if err := i.authority.CheckSignature(certificatePEM); err != nil {
+		return Certificate{}, err
+	}
 	identity, publicKey, err := pki.ParseCertificate(certificatePEM)
 	return Certificate{Identity: identity, IsRevoked: i.store.IsRevoked(identity), PublicKey: publicKey, PEM: certificatePEM}, err
 }

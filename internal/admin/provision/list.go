@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -12,10 +13,13 @@ import (
 	"pickett.example/maskstore/internal/pki"
 )
 
+// issuedFileName matches the names that the issuer gives. A certificate that was copied from a host may have any name.
+var issuedFileName = regexp.MustCompile(fmt.Sprintf(`-[0-9a-f]{%d}\.crt$`, 2*pki.SerialBytes))
+
 // ListCertificates returns every issued certificate, ordered by ID, role and time of issuance.
 func (i *Issuer) ListCertificates() ([]Certificate, error) { return i.listByPrefix("") }
 
-// listByPrefix is ListCertificates for the IDs that start with prefix, in any letter case. It reads only their files.
+// listByPrefix is ListCertificates without the files whose names show an ID that does not start with prefix, in any letter case.
 func (i *Issuer) listByPrefix(prefix string) ([]Certificate, error) {
 	entries, err := os.ReadDir(i.admin.Admin.IssuedDirectory)
 	if err != nil {
@@ -23,7 +27,8 @@ func (i *Issuer) listByPrefix(prefix string) ([]Certificate, error) {
 	}
 	var certificates []Certificate
 	for _, entry := range entries {
-		if !strings.HasSuffix(entry.Name(), certificateExtension) || !strings.HasPrefix(strings.ToLower(entry.Name()), strings.ToLower(prefix)) {
+		hasOtherID := issuedFileName.MatchString(entry.Name()) && !strings.HasPrefix(strings.ToLower(entry.Name()), strings.ToLower(prefix))
+		if !strings.HasSuffix(entry.Name(), certificateExtension) || hasOtherID {
 			continue
 		}
 		path := filepath.Join(i.admin.Admin.IssuedDirectory, entry.Name())
@@ -38,7 +43,7 @@ func (i *Issuer) listByPrefix(prefix string) ([]Certificate, error) {
 		certificates = append(certificates, certificate)
 	}
 	slices.SortFunc(certificates, func(a, b Certificate) int {
-		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Role, b.Role), a.NotBefore.Compare(b.NotBefore), a.NotAfter.Compare(b.NotAfter))
+		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Role, b.Role), a.NotBefore.Compare(b.NotBefore), cmp.Compare(a.Serial, b.Serial))
 	})
 	markRenewed(certificates)
 	return certificates, nil

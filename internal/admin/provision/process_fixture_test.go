@@ -66,11 +66,18 @@ func (c liveCluster) addValueKey() (id string) {
 	return added.ID
 }
 
+// newCommand returns maskstore with admin.toml, which is killed when ctx ends.
+func (c liveCluster) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, clustertest.BuildBinary(c, "maskstore"), arguments...)
+	command.Dir, command.Env = c.workingDirectory, append(os.Environ(), "MASKSTORE_CONFIG="+c.AdminConfigPath())
+	return command
+}
+
 func (c liveCluster) captureCommand(expectedExitCode int, arguments []string) (output, errorOutput []byte) {
 	c.Helper()
 	var standardError bytes.Buffer
-	command := exec.Command(clustertest.BuildBinary(c, "maskstore"), arguments...)
-	command.Dir, command.Env, command.Stderr = c.workingDirectory, append(os.Environ(), "MASKSTORE_CONFIG="+c.AdminConfigPath()), &standardError
+	command := c.newCommand(c.Context(), arguments...)
+	command.Stderr = &standardError
 	output, err := command.Output()
 	if command.ProcessState.ExitCode() != expectedExitCode {
 		c.Fatalf("%v returned %v, expected exit code %d\n%s%s", arguments, err, expectedExitCode, output, &standardError)

@@ -11,6 +11,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/repair/remote"
 )
 
 // Selection names certificates. A certificate is selected if it matches any element.
@@ -18,6 +19,11 @@ type Selection struct {
 	IDs     []string
 	Serials []string
 	Sites   []string
+}
+
+// coversHost reports whether the selection includes every certificate that the host can have.
+func (s Selection) coversHost(id, site string) bool {
+	return slices.Contains(s.IDs, id) || containsSite(s.Sites, site)
 }
 
 // RevocationReport is the result of Revoke.
@@ -45,27 +51,29 @@ func (i *Issuer) RevokeSite(ctx context.Context, site string) (RevocationReport,
 }
 
 // Revoke revokes the selected certificates and all others with the same keys. It persists the list
-// and then sends it to all servers, until ctx ends. If nothing is left to revoke, it only sends the list.
+// and then sends it to all servers, until ctx ends.
 func (i *Issuer) Revoke(ctx context.Context, selection Selection) (RevocationReport, error) {
-	if _, err := i.selectCertificates(selection); err != nil {
-		return RevocationReport{}, err
-	}
 	_, client, err := i.connect(ctx)
 	if err != nil {
 		return RevocationReport{}, err
 	}
 	defer client.Close()
 
-	if err := i.pullRevocations(ctx, client); err != nil {
+	timeout := pullTimeout
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = min(timeout, time.Until(deadline)/4)
+	}
+	// Hosts keep the union of all lists, so the revocation need not wait for any answer.
+	if _, err := i.pullState(ctx, client, timeout); err != nil {
 		return RevocationReport{}, err
 	}
 	revoked, err := i.revokeLocally(selection)
 	if err != nil {
 		return RevocationReport{}, err
 	}
-	report := i.pushRevocations(ctx, client)
+	report, err := i.pushRevocations(ctx, client, func(server cluster.Server) bool { return selection.coversHost(server.ID, server.Site) })
 	report.Revoked = revoked
-	if len(selection.Sites) > 0 {
+	if err == nil && len(selection.Sites) > 0 {
 		report.WithoutSite, report.UnlistedSites, err = i.findUnattributed()
 	}
 	return report, err
@@ -94,37 +102,34 @@ func (i *Issuer) isLocalHost(identity pki.Identity) bool {
 }
 
 // revokeLocally is Revoke without contact to any server. It returns the newly revoked certificates.
+// This directory may lack some certificates, so it always lists the selected keys, IDs and sites themselves.
 func (i *Issuer) revokeLocally(selection Selection) ([]Certificate, error) {
 	selected, err := i.selectCertificates(selection)
 	if err != nil {
 		return nil, err
 	}
-	revoked, cutoff := []Certificate{}, time.Now().UTC().Truncate(time.Second)
+	revoked := []Certificate{}
 	var serials []string
 	for _, certificate := range selected {
-		if certificate.IsRevoked {
-			continue
-		}
-		certificate.IsRevoked = true
-		revoked = append(revoked, certificate)
-		if !containsSite(selection.Sites, certificate.Site) {
-			serials = append(serials, certificate.Serial)
-		} else if certificate.IssuedAt().After(cutoff) {
-			cutoff = certificate.IssuedAt()
+		serials = append(serials, cluster.NewKeyEntry(certificate.KeyHash))
+		if !certificate.IsRevoked {
+			certificate.IsRevoked = true
+			revoked = append(revoked, certificate)
+			serials = append(serials, certificate.Serial) // Hosts and cookies of release 0.3.0 know no key hash.
 		}
 	}
-	if len(revoked) == 0 {
-		return revoked, nil
+	for _, id := range selection.IDs {
+		serials = append(serials, cluster.NewIDEntry(id, i.getIssuanceTime(pki.Identity{ID: id})))
 	}
 	var sites []cluster.SiteRevocation
 	for _, site := range selection.Sites {
-		sites = append(sites, cluster.SiteRevocation{Site: site, IssuedBefore: cutoff})
+		sites = append(sites, cluster.SiteRevocation{Site: site, IssuedBefore: i.getIssuanceTime(pki.Identity{Site: site})})
 	}
 	_, err = i.store.PublishRevocations(serials, sites, i.authority.Key())
 	return revoked, err
 }
 
-// selectCertificates fails if an element of selection matches nothing, which is probably a typing error.
+// selectCertificates fails if an element of selection matches no certificate and no server, which is probably a typing error.
 func (i *Issuer) selectCertificates(selection Selection) ([]Certificate, error) {
 	issued, err := i.ListCertificates()
 	if err != nil {
@@ -133,14 +138,15 @@ func (i *Issuer) selectCertificates(selection Selection) ([]Certificate, error) 
 	selectedKeys := map[string]bool{}
 	selectBy := func(field string, values []string, matches func(Certificate, string) bool) {
 		for _, value := range values {
-			matchCount := 0
+			hasMatch := slices.ContainsFunc(remote.GetServers(i.store.Map()), func(server cluster.Server) bool {
+				return value != "" && matches(Certificate{Identity: pki.Identity{ID: server.ID, Site: server.Site}}, value)
+			})
 			for _, certificate := range issued {
 				if matches(certificate, value) {
-					selectedKeys[string(certificate.PublicKey)] = true
-					matchCount++
+					selectedKeys[string(certificate.PublicKey)], hasMatch = true, true
 				}
 			}
-			if matchCount == 0 {
+			if !hasMatch {
 				err = errors.Join(err, fmt.Errorf("no issued certificate has %s %q; see cert list", field, value))
 			}
 		}
@@ -161,7 +167,7 @@ func (i *Issuer) selectCertificates(selection Selection) ([]Certificate, error) 
 	if err != nil {
 		return nil, err
 	}
-	if own, err := i.parseCertificate(ownPEM); err == nil && selectedKeys[string(own.PublicKey)] {
+	if own, err := i.parseCertificate(ownPEM); err == nil && (selectedKeys[string(own.PublicKey)] || selection.coversHost(own.ID, own.Site)) {
 		return nil, fmt.Errorf("the selection includes %s, which sends the list; first replace it with a certificate for a new key", i.admin.CertificateFile)
 	}
 	return slices.DeleteFunc(issued, func(c Certificate) bool { return !selectedKeys[string(c.PublicKey)] }), nil

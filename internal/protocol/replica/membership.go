@@ -59,7 +59,7 @@ func (r *Replica) installSignedState(control *wire.ControlRequest) error {
 func (r *Replica) installRevocations(next *cluster.Revocations) error {
 	r.controlMutex.Lock()
 	defer r.controlMutex.Unlock()
-	if next.Version <= r.Revocations().GetVersion() {
+	if next = r.Revocations().Merge(next); next == r.Revocations() {
 		return nil
 	}
 	if err := r.saveMetadata(r.Map(), next); err != nil {

@@ -110,7 +110,7 @@ func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
 	return nil
 }
 
-// loadSignedState selects the stored map, even if the bootstrap map is newer, and the newer revocation list.
+// loadSignedState selects the stored map, even if the bootstrap map is newer, and merges the revocation lists.
 func (r *Replica) loadSignedState(stored metadata) (err error) {
 	clusterMap, revocations := r.options.BootstrapMap, r.options.BootstrapRevocations
 	if stored.SignedMap != nil && !bytes.Equal(stored.SignedMap, clusterMap.Signed()) {
@@ -123,9 +123,7 @@ func (r *Replica) loadSignedState(stored metadata) (err error) {
 		if err != nil {
 			return fmt.Errorf("stored revocation list: %w", err)
 		}
-		if parsed.Version >= revocations.GetVersion() {
-			revocations = parsed
-		}
+		revocations = parsed.Merge(revocations)
 	}
 	r.clusterMap.Store(clusterMap)
 	r.revocations.Store(revocations)

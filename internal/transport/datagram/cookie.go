@@ -27,9 +27,9 @@ const (
 	// MaxClockStep is how far the wall clock may step back before a key's age counts as unknown.
 	MaxClockStep = time.Hour
 
-	keyFileVersion   = 2
+	keyFileVersion   = 3
 	cookieFixedBytes = len(Keys{}) + 4 + 4 + 1 + 1
-	fieldSeparator   = "\x00" // no ID contains it
+	fieldSeparator   = "\x00" // no ID or site contains it
 )
 
 // Session is the content of a cookie.
@@ -74,6 +74,9 @@ func (k *CookieKey) SealCookie(session Session) []byte {
 	plaintext = binary.BigEndian.AppendUint32(plaintext, uint32(min(client.NotAfter.Unix(), math.MaxUint32)))
 	plaintext = append(plaintext, byte(len(address)), byte(len(serial.Bytes())))
 	plaintext = slices.Concat(plaintext, address, serial.Bytes(), []byte(client.ID+fieldSeparator+client.Site))
+	if client.KeyHash != (pki.KeyHash{}) {
+		plaintext = slices.Concat(plaintext, []byte(fieldSeparator), client.KeyHash[:])
+	}
 	return k.aead.Seal(slices.Clone(k.Prefix), nil, plaintext, nil)
 }
 
@@ -92,13 +95,16 @@ func (k *CookieKey) openCookie(cookie []byte) (session Session, isValid bool) {
 		return Session{}, false
 	}
 	address, _ := netip.AddrFromSlice(plaintext[cookieFixedBytes:serialStart])
-	id, site, _ := strings.Cut(string(plaintext[namesStart:]), fieldSeparator)
+	id, fields, _ := strings.Cut(string(plaintext[namesStart:]), fieldSeparator)
+	site, keyHashField, _ := strings.Cut(fields, fieldSeparator)
+	var keyHash pki.KeyHash
+	copy(keyHash[:], keyHashField)
 	getTime := func(offset int) time.Time {
 		return time.Unix(int64(binary.BigEndian.Uint32(plaintext[offset:])), 0).UTC()
 	}
 	return Session{Keys: Keys(plaintext), Address: address, Client: pki.Identity{
 		Role: pki.RoleClient, Serial: new(big.Int).SetBytes(plaintext[serialStart:namesStart]).Text(16), ID: id, Site: site,
-		NotBefore: getTime(len(Keys{})), NotAfter: getTime(len(Keys{}) + 4),
+		NotBefore: getTime(len(Keys{})), NotAfter: getTime(len(Keys{}) + 4), KeyHash: keyHash,
 	}}, true
 }
 

@@ -1,0 +1,194 @@
+package provision_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// copyAdminDirectory copies the files that docs/security.md lists for a backup, and returns the new directory.
+func (c liveCluster) copyAdminDirectory(source string) string {
+	c.Helper()
+	destination := c.TempDir()
+	c.copyDirectory(filepath.Join(source, "admin"), filepath.Join(destination, "admin"))
+	for _, name := range []string{"secrets.toml", "admin.toml", "ca.crt", "cluster.map"} {
+		c.copyFile(filepath.Join(source, name), filepath.Join(destination, name))
+	}
+	return destination
+}
+
+func getConfigFlag(adminDirectory string) string {
+	return "--config=" + filepath.Join(adminDirectory, "admin.toml")
+}
+
+func (c liveCluster) expectRevoked(configPaths ...string) {
+	c.Helper()
+	for _, configPath := range configPaths {
+		for _, server := range c.Servers {
+			c.expectAccess(configPath, server, false)
+		}
+	}
+}
+
+func (c liveCluster) getSerial(certificatePath string) string {
+	c.Helper()
+	certificatePEM, err := os.ReadFile(certificatePath)
+	c.check(err)
+	identity, _, err := pki.ParseCertificate(certificatePEM)
+	c.check(err)
+	return identity.Serial
+}
+
+func TestOldDirectoryWithoutServersHandsOutNothing(t *testing.T) {
+	t.Parallel()
+	for _, arguments := range [][]string{{"key", "add"}, {"bundle", "client", "--id=ward", "--site=site-1", "--dir=ward"}, {"cluster", "inventory"}} {
+		t.Run(arguments[0], func(t *testing.T) {
+			c := startCluster(t)
+			backup := c.copyAdminDirectory(c.Directory)
+			c.runCommand(0, "key", "activate", c.addValueKey())
+			c.killProcesses(c.Servers...)
+			c.runCommand(exitUnavailable, append(arguments, getConfigFlag(backup))...)
+		})
+	}
+}
+
+func TestSecretsNeedEveryKeyThatWasActive(t *testing.T) {
+	c := startCluster(t)
+	backup := c.copyAdminDirectory(c.Directory)
+	replacedID, activeID := c.addValueKey(), c.addValueKey()
+	c.runCommand(0, "key", "activate", replacedID)
+	c.runCommand(0, "key", "activate", activeID)
+	c.expectText(c.runFailingCommand(1, "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward", getConfigFlag(backup)), "lacks key "+activeID)
+
+	secrets, err := envelope.LoadSecrets(filepath.Join(c.Directory, "secrets.toml"))
+	c.check(err)
+	keys := slices.Clone(secrets.ValueKeys)
+	writeKeys := func(keys ...envelope.ValueKey) {
+		secrets.ValueKeys = keys
+		text, err := secrets.Encode()
+		c.check(errors.Join(err, os.WriteFile(filepath.Join(backup, "secrets.toml"), text, 0o600)))
+	}
+	writeKeys(keys[0], keys[2])
+	c.expectText(c.runFailingCommand(1, "key", "add", getConfigFlag(backup)), "lacks key "+replacedID)
+	writeKeys(keys[0], keys[2], keys[1])
+	c.expectText(c.runFailingCommand(1, "key", "activate", replacedID, getConfigFlag(backup)), "was replaced by "+activeID)
+	c.runCommand(0, "key", "add", getConfigFlag(backup))
+}
+
+func TestListOfAnOldDirectoryUndoesNoRevocation(t *testing.T) {
+	c := startCluster(t)
+	configPaths := []string{c.createWorkstation("stolen"), c.createWorkstation("first"), c.createWorkstation("second")}
+	backupFlag := getConfigFlag(c.copyAdminDirectory(c.Directory))
+	c.runCommand(0, "cert", "revoke", "stolen")
+	c.killProcesses(c.ListProcesses()...)
+	c.runCommand(1, "cert", "revoke", "first", "--timeout=1s", backupFlag)
+	c.runCommand(1, "cert", "revoke", "second", "--timeout=1s", backupFlag)
+	c.startProcesses(c.ListProcesses()...)
+	c.check(c.WaitUntilActive(t.Context()))
+	c.runCommand(0, "status", backupFlag)
+	c.runCommand(0, "cert", "revoke", "first", "second", backupFlag)
+	c.expectRevoked(configPaths...)
+}
+
+func TestServerKeepsTheUnionOfForkedLists(t *testing.T) {
+	c := startCluster(t)
+	configPaths, server := []string{c.createWorkstation("first"), c.createWorkstation("second")}, c.Servers[0]
+	c.runCommand(0, "cert", "revoke", "first")
+	c.killProcesses(c.RepairAgents...) // An agent would deliver the first entry again.
+	admin, store := c.openAdminStore()
+	authority, err := admin.LoadAuthority()
+	c.check(err)
+	forked, err := cluster.SignRevocations(cluster.Revocations{Version: store.Revocations().Version + 1, Serials: []string{c.getSerial(c.getPath("second/client.crt"))}}, authority.Key())
+	c.check(err)
+	c.callServer(0, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: forked.Signed()}}, wire.StatusOK)
+	c.killProcesses(server)
+	c.startProcesses(server)
+	for _, configPath := range configPaths {
+		c.expectAccess(configPath, server, false)
+	}
+}
+
+func TestRevocationCoversCertificatesThatTheDirectoryLacks(t *testing.T) {
+	c := startCluster(t)
+	createClinic := func(id string) string {
+		c.runCommand(0, "bundle", "client", "--id", id, "--site=clinic", "--unlisted-site", "--dir", id)
+		return c.getPath(id + "/client.toml")
+	}
+	renewed, rekeyed := c.createWorkstation("renewed"), c.createWorkstation("rekeyed")
+	serial := c.getSerial(c.getPath("renewed/client.crt"))
+	createClinic("clinic-1")
+	c.runCommand(0, "cert", "revoke", "--site=clinic")
+	backupFlag, otherBackupFlag := getConfigFlag(c.copyAdminDirectory(c.Directory)), getConfigFlag(c.copyAdminDirectory(c.Directory))
+
+	readmitted := createClinic("clinic-2")
+	c.runCommand(0, "cert", "renew", "renewed", "--output=renewed/client.crt")
+	identityFlags := []string{"--id=rekeyed", "--role=client", "--site", c.Servers[0].Site}
+	c.runCommand(0, append([]string{"cert", "request", "--output=new.csr"}, identityFlags...)...)
+	c.runCommand(0, append([]string{"cert", "issue", "new.csr", "--output=rekeyed/client.crt"}, identityFlags...)...)
+	c.copyFile(c.getPath("rekeyed.key"), c.getPath("rekeyed/client.key"))
+	c.putRecord("key", "--config", renewed) // This saves cookies.
+
+	c.runCommand(0, "cert", "revoke", "rekeyed", "--serial", serial, "--site=clinic", backupFlag)
+	c.expectRevoked(renewed, rekeyed, readmitted)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := c.openClient(renewed).Get(ctx, "key"); !errors.Is(err, maskstore.ErrUnavailable) {
+		t.Errorf("Get with the cookies of a revoked key returned %v, expected ErrUnavailable", err)
+	}
+	c.expectText(c.runFailingCommand(1, "cert", "renew", "renewed", otherBackupFlag), "no certificate that is not revoked")
+}
+
+func TestRevocationNeedsAServerWhoseKnownCertificatesAreRevoked(t *testing.T) {
+	c := startCluster(t)
+	server := c.Servers[1]
+	c.createWorkstation("ward")
+	c.runCommand(0, "cert", "revoke", server.ID)
+	c.expectText(c.runCommand(0, "cert", "revoke", "ward"), "5 of 5") // The server presents its revoked certificate.
+	backupFlag := getConfigFlag(c.copyAdminDirectory(c.Directory))
+	c.killProcesses(server)
+	c.runCommand(0, "bundle", "server", "--id", server.ID, "--site", server.Site, "--address", server.Address, "--dir=replacement")
+	c.expectText(c.runCommand(1, "cert", "revoke", "ward", backupFlag), "unconfirmed: "+server.ID)
+	c.expectText(c.runCommand(0, "cert", "revoke", "--site", server.Site, backupFlag), "5 of 5")
+}
+
+func TestQuarantineFromAnOldDirectoryDuringAnOutage(t *testing.T) {
+	c := startWithSpareSites(t)
+	servers := c.Map().Servers
+	breached := c.createWorkstation("breached")
+	c.runCommand(0, "cluster", "apply", "--inventory", c.writeInventory(servers[:7]))
+	backupFlag := getConfigFlag(c.copyAdminDirectory(c.Directory))
+	c.runCommand(0, "cluster", "apply", "--inventory", c.writeInventory(servers))
+	c.runCommand(0, "cert", "revoke", "gateway")
+	c.runCommand(0, "cert", "revoke", "client")
+
+	c.killProcesses(c.Servers...)
+	quarantine := c.newCommand(t.Context(), "cluster", "quarantine", servers[0].Site, backupFlag)
+	output, err := os.Create(c.getPath("output"))
+	c.check(err)
+	defer output.Close()
+	readOutput := func() []byte {
+		text, err := os.ReadFile(output.Name())
+		c.check(err)
+		return text
+	}
+	quarantine.Stdout, quarantine.Stderr = output, output
+	c.check(quarantine.Start())
+	c.waitUntil("the command reported its revocation", func() bool { return bytes.Contains(readOutput(), []byte("Certificates revoked")) })
+	c.startProcesses(c.Servers...)
+	if err := quarantine.Wait(); err != nil {
+		t.Fatalf("cluster quarantine returned %v:\n%s", err, readOutput())
+	}
+	c.expectText(c.runCommand(0, "cluster", "inventory", backupFlag), servers[7].ID+",")
+	c.runCommand(exitUnavailable, "get", "key", "--timeout=1s", "--config", breached)
+}

@@ -1,0 +1,159 @@
+package cluster
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// An old copy of the administrator's directory may sign a list that lacks earlier entries. So no list
+// replaces another: a host keeps the union, as the concatenation of the signed documents that contribute to it.
+const (
+	maxMergedDocumentCount = 64
+	documentLineCount      = 3
+)
+
+// SignRevocations returns a signed list that aliases no field of spec.
+func SignRevocations(spec Revocations, key ed25519.PrivateKey) (*Revocations, error) {
+	document := Revocations{Version: spec.Version}
+	document.addEntries(spec.Serials, spec.Sites)
+	signed, err := signDocument(revocationsHeader, document, key)
+	if err != nil {
+		return nil, fmt.Errorf("revocation list: %w", err)
+	}
+	return ParseRevocations(signed, key.Public().(ed25519.PublicKey))
+}
+
+// ParseRevocations verifies and decodes one or more signed documents. The result does not alias signed.
+func ParseRevocations(signed []byte, key ed25519.PublicKey) (*Revocations, error) {
+	if len(signed) == 0 || len(signed) > MaxDocumentBytes {
+		return nil, fmt.Errorf("revocation list has %d bytes, expected 1 to %d", len(signed), MaxDocumentBytes)
+	}
+	var documents []*Revocations
+	for lines := range slices.Chunk(bytes.SplitAfterN(signed, []byte("\n"), maxMergedDocumentCount*documentLineCount), documentLineCount) {
+		document := &Revocations{signed: slices.Concat(lines...)}
+		if len(document.signed) == 0 {
+			break
+		}
+		var decoded Revocations
+		if err := parseDocument(revocationsHeader, document.signed, key, &decoded); err != nil {
+			return nil, fmt.Errorf("revocation list: %w", err)
+		}
+		if decoded.Version == 0 {
+			return nil, errors.New("revocation list: version is 0, expected at least 1")
+		}
+		document.Version, document.documents = decoded.Version, []*Revocations{document}
+		document.addEntries(decoded.Serials, decoded.Sites)
+		document.indexEntries()
+		documents = append(documents, document)
+	}
+	return uniteDocuments(documents), nil
+}
+
+// Merge returns the union of both lists, which is r itself if other adds nothing.
+// It also returns r if the documents do not fit in one list; the administrator then signs their union.
+func (r *Revocations) Merge(other *Revocations) *Revocations {
+	if r == nil || other == nil || bytes.Equal(r.signed, other.signed) {
+		return cmp.Or(r, other)
+	}
+	documents := slices.Clone(r.documents)
+	for _, candidate := range other.documents {
+		if !slices.ContainsFunc(documents, func(held *Revocations) bool { return held.supersedesDocument(candidate) }) {
+			documents = append(slices.DeleteFunc(documents, candidate.supersedesDocument), candidate)
+		}
+	}
+	if slices.Equal(documents, r.documents) || len(documents) > maxMergedDocumentCount {
+		return r
+	}
+	if union := uniteDocuments(documents); len(union.signed) <= MaxDocumentBytes {
+		return union
+	}
+	return r
+}
+
+// IsSingleDocument reports whether r is one signed document, and not the union of several.
+func (r *Revocations) IsSingleDocument() bool { return len(r.documents) == 1 }
+
+func (r *Revocations) supersedesDocument(other *Revocations) bool {
+	return r.Version >= other.Version && other.CountMissing(r) == 0
+}
+
+func uniteDocuments(documents []*Revocations) *Revocations {
+	if len(documents) == 1 {
+		return documents[0]
+	}
+	union := &Revocations{documents: documents}
+	for _, document := range documents {
+		union.addEntries(document.Serials, document.Sites)
+		union.signed = append(union.signed, document.signed...)
+		union.Version = max(union.Version, document.Version)
+	}
+	union.Version = union.computeVersion(union.Version)
+	union.indexEntries()
+	return union
+}
+
+// signUnion returns one signed document with the entries of r and the given ones. That may be r itself.
+func (r *Revocations) signUnion(serials []string, sites []SiteRevocation, key ed25519.PrivateKey) (*Revocations, error) {
+	var spec Revocations
+	spec.addEntries(serials, sites)
+	if spec.CountMissing(r) == 0 && (r == nil || r.IsSingleDocument()) {
+		return r, nil
+	}
+	spec.addEntries(r.Subtract(nil))
+	spec.Version = spec.computeVersion(r.GetVersion())
+	return SignRevocations(spec, key)
+}
+
+// computeVersion returns a version above previousVersion: the sum of a 32-bit hash of each entry. Hosts exchange
+// lists only if their versions differ, and a counter would repeat in two copies of the administrator's directory.
+func (r *Revocations) computeVersion(previousVersion uint64) uint64 {
+	var sum uint64
+	addEntry := func(entry string) {
+		digest := sha256.Sum256([]byte(entry))
+		sum += 1 + uint64(binary.BigEndian.Uint32(digest[:]))
+	}
+	for _, entry := range r.Serials {
+		addEntry(entry)
+	}
+	for _, entry := range r.Sites {
+		addEntry(fmt.Sprint(entry.Site, "/", entry.IssuedBefore.Unix()))
+	}
+	return max(sum, previousVersion+1)
+}
+
+// addEntries keeps the entries sorted and distinct.
+func (r *Revocations) addEntries(serials []string, sites []SiteRevocation) {
+	r.Serials, r.Sites = append(r.Serials, serials...), append(r.Sites, sites...)
+	slices.Sort(r.Serials)
+	slices.SortFunc(r.Sites, compareSiteRevocations)
+	r.Serials = slices.Compact(r.Serials)
+	r.Sites = slices.CompactFunc(r.Sites, func(a, b SiteRevocation) bool { return compareSiteRevocations(a, b) == 0 })
+}
+
+func compareSiteRevocations(a, b SiteRevocation) int {
+	return cmp.Or(cmp.Compare(a.Site, b.Site), a.IssuedBefore.Compare(b.IssuedBefore))
+}
+
+// Subtract returns the entries of r that other lacks.
+func (r *Revocations) Subtract(other *Revocations) (serials []string, sites []SiteRevocation) {
+	if r == nil {
+		return nil, nil
+	}
+	other = cmp.Or(other, &Revocations{})
+	return slices.DeleteFunc(slices.Clone(r.Serials), other.hasEntry), slices.DeleteFunc(slices.Clone(r.Sites), func(entry SiteRevocation) bool {
+		_, isListed := slices.BinarySearchFunc(other.Sites, entry, compareSiteRevocations)
+		return isListed
+	})
+}
+
+// CountMissing returns the number of entries of r that other lacks.
+func (r *Revocations) CountMissing(other *Revocations) int {
+	serials, sites := r.Subtract(other)
+	return len(serials) + len(sites)
+}

@@ -1,0 +1,44 @@
+package mutation
+
+// Random seeds never restore the administrator's directory, so only tests catch these flaws.
+func init() {
+	const (
+		mergeFile           = "internal/cluster/revocations_merge.go"
+		provisionPath       = "internal/admin/provision"
+		unknownCertificates = "TestRevocationCoversCertificatesThatTheDirectoryLacks"
+	)
+	addMutations([]Mutation{{
+		Name: "count-revocation-versions", File: mergeFile, IsBeyondSeeds: true,
+		Test: "TestExchangesConvergeOnTheUnionOfForkedLists", TestPackage: "./internal/cluster",
+		Old: "max(sum, previousVersion+1)", New: "previousVersion + 1",
+	}})
+	for _, mutation := range []Mutation{
+		{
+			Name: "server-replaces-revocations", File: "internal/protocol/replica/membership.go", Test: "TestServerKeepsTheUnionOfForkedLists",
+			Old: "next = r.Revocations().Merge(next); next == r.Revocations()", New: "next.Version <= r.Revocations().GetVersion()",
+		},
+		{
+			Name: "ignore-revoked-keys", File: "internal/cluster/revocations.go", Test: unknownCertificates,
+			Old: "r.IsKeyRevoked(identity.KeyHash)", New: "false",
+		},
+		{
+			Name: "ignore-revoked-ids", File: "internal/cluster/revocations.go", Test: unknownCertificates,
+			Old: "hasCutoff &&", New: "false && hasCutoff &&",
+		},
+		{
+			Name: "cookie-without-key-hash", File: "internal/transport/datagram/cookie.go", Test: unknownCertificates,
+			Old: "client.KeyHash != (pki.KeyHash{})", New: "false",
+		},
+		{
+			Name: "renewal-escapes-cutoff", File: "internal/pki/authority.go", Test: "TestRenewalDoesNotEscapeARevocation",
+			Old: "previous.IssuedAt(), now", New: "now, now",
+		},
+		{
+			Name: "check-only-the-active-value-key", File: provisionPath + "/secrets.go", Test: "TestSecretsNeedEveryKeyThatWasActive",
+			Old: "i.store.Map().ListValueKeyIDs()...", New: "i.store.Map().ValueKeyID",
+		},
+	} {
+		mutation.TestPackage, mutation.IsBeyondSeeds = "./"+provisionPath, true
+		addMutations([]Mutation{mutation})
+	}
+}
