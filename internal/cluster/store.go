@@ -39,6 +39,7 @@ type storeState struct {
 	clusterMap  *Map
 	revocations *Revocations
 	confirmedAt time.Time
+	isDamaged   bool // only in the result of mergeDirectory
 }
 
 // NewMemoryStore returns a store that starts with m and persists nothing.

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -47,10 +49,11 @@ func OpenStore(mapFile, directory string, key ed25519.PublicKey) (*Store, error)
 	}
 	store.directory = directory
 	state := *store.state.Load()
-	if _, err := store.mergeDirectory(&state); err != nil {
+	persisted, err := store.mergeDirectory(&state)
+	if err != nil {
 		return nil, err
 	}
-	if !isWritableDirectory(directory) {
+	if persisted.isDamaged || !isWritableDirectory(directory) {
 		state.confirmedAt = time.Time{}
 	}
 	store.state.Store(&state)
@@ -83,8 +86,8 @@ func (s *Store) lockDirectory() (io.Closer, error) {
 	return lock, nil
 }
 
-// mergeDirectory merges the persisted state into state, and returns the former. A damaged
-// document is an error, because ignoring it would go back to an older one.
+// mergeDirectory merges the persisted state into state, and returns the former. A damaged document counts as missing,
+// and voids the confirmation, so a client learns the current documents before its first operation.
 func (s *Store) mergeDirectory(state *storeState) (persisted storeState, err error) {
 	// The time is read first and written last, so it never vouches for a map older than the one that was confirmed.
 	// A missing, damaged or future time only causes another confirmation.
@@ -97,21 +100,51 @@ func (s *Store) mergeDirectory(state *storeState) (persisted storeState, err err
 		err = state.mergeMap(persisted.clusterMap)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return persisted, err
+		if persisted.isDamaged = s.isDamagedFile(mapFileName); !persisted.isDamaged {
+			return persisted, err
+		}
 	}
 	if persisted.clusterMap != nil && persisted.confirmedAt.After(state.confirmedAt) {
 		state.confirmedAt = persisted.confirmedAt
 	}
 	persisted.revocations, err = loadDocument(filepath.Join(s.directory, RevocationsFileName), s.publicKey, ParseRevocations)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return persisted, err
+		if persisted.isDamaged = s.isDamagedFile(RevocationsFileName); !persisted.isDamaged {
+			return persisted, err
+		}
 	}
 	state.mergeRevocations(persisted.revocations)
 	return persisted, nil
 }
 
+// isDamagedFile reports whether a readable file has no valid signature, and is not another cluster's map either.
+func (s *Store) isDamagedFile(name string) bool {
+	signed, err := os.ReadFile(filepath.Join(s.directory, name))
+	if err != nil {
+		return false
+	}
+	for lines := range slices.Chunk(slices.Collect(bytes.Lines(signed)), documentLineCount) {
+		if len(lines) < documentLineCount {
+			return true
+		}
+		if parseDocument(string(lines[0]), slices.Concat(lines...), s.publicKey, new(json.RawMessage)) != nil {
+			var other Map
+			isForeign := json.Unmarshal(lines[1], &other) == nil && other.ClusterID != "" &&
+				other.ClusterID != s.Map().ClusterID && !bytes.Equal(other.RecordIDCheck, s.Map().RecordIDCheck)
+			return !isForeign
+		}
+	}
+	return len(signed) == 0
+}
+
 // writeDirectory writes the parts of next that differ from persisted.
 func (s *Store) writeDirectory(persisted, next storeState) error {
+	if persisted.isDamaged { // The time must not vouch for the replacement, which may be older.
+		if err := s.writeFile(confirmedFileName, nil); err != nil {
+			return err
+		}
+		persisted.confirmedAt = time.Time{}
+	}
 	if persisted.clusterMap == nil || persisted.clusterMap.Epoch < next.clusterMap.Epoch {
 		if err := s.writeFile(mapFileName, next.clusterMap.signed); err != nil {
 			return err

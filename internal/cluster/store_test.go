@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -150,11 +151,49 @@ func TestDamagedStateIsNeverTrusted(t *testing.T) {
 	f.check(store.MarkConfirmed(time.Now()))
 	statePath := filepath.Join(f.directory, mapFileName)
 	f.check(os.Truncate(statePath, 300))
-	_, err := OpenStore(f.mapFile, f.directory, testPublicKey)
-	expectError(t, err, statePath)
+	if reopened := f.openStore(); reopened.Map().Epoch != 1 || !reopened.ConfirmedAt().IsZero() {
+		t.Errorf("the epoch is %d and ConfirmedAt is %v, expected the unconfirmed epoch 1", reopened.Map().Epoch, reopened.ConfirmedAt())
+	}
 
 	f.check(os.Remove(statePath))
 	if confirmedAt := f.openStore().ConfirmedAt(); !confirmedAt.Equal(f.createdAt) {
 		t.Errorf("ConfirmedAt is %v, expected %v: the later confirmation was of the deleted map", confirmedAt, f.createdAt)
 	}
+}
+
+func TestDamagedDocumentIsReplaced(t *testing.T) {
+	for _, name := range []string{mapFileName, RevocationsFileName} {
+		f := newStoreFixture(t)
+		installState := func(store *Store) {
+			f.check(store.InstallUpdates(newExchangeReply(signMap(t, newSpec(2)).Signed(), signRevocations(t, Revocations{Version: 1}).Signed())))
+			f.check(store.MarkConfirmed(time.Now()))
+		}
+		installState(f.openStore())
+		path := filepath.Join(f.directory, name)
+		original, err := os.ReadFile(path)
+		f.check(err)
+		for _, damaged := range [][]byte{nil, original[1:], bytes.Replace(original, []byte("1"), []byte("3"), 2)} {
+			f.check(os.WriteFile(path, damaged, 0o600))
+			store := f.openStore()
+			if !store.ConfirmedAt().IsZero() {
+				t.Errorf("ConfirmedAt is %v with a damaged %s, expected zero", store.ConfirmedAt(), name)
+			}
+			installState(store)
+			if repaired, err := os.ReadFile(path); !bytes.Equal(repaired, original) {
+				t.Errorf("%s is %q with error %v, expected %q", name, repaired, err, original)
+			}
+		}
+	}
+}
+
+func TestStateDirectoryOfAnotherClusterIsRefused(t *testing.T) {
+	f, spec := newStoreFixture(t), newSpec(2)
+	f.installEpoch(f.openStore(), 2, true)
+	spec.ClusterID, spec.RecordIDCheck = "other", []byte{2}
+	foreign, err := SignMap(spec, foreignKey)
+	f.check(err)
+	path := filepath.Join(f.directory, mapFileName)
+	f.check(os.WriteFile(path, foreign.Signed(), 0o600))
+	_, err = OpenStore(f.mapFile, f.directory, testPublicKey)
+	expectError(t, err, path)
 }
