@@ -2,7 +2,6 @@ package datagram
 
 import (
 	"bytes"
-	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
@@ -53,7 +52,7 @@ type CookieKey struct {
 	// Version1Serial is all that a file of version 1 says about that certificate.
 	Version1Serial string `json:"server_serial,omitempty"`
 
-	aead cipher.AEAD
+	aead *syntheticNonceAEAD
 }
 
 // GetExpiry returns the time from which the key's cookies are rejected.
@@ -77,7 +76,7 @@ func (k *CookieKey) SealCookie(session Session) []byte {
 	if client.KeyHash != (pki.KeyHash{}) {
 		plaintext = slices.Concat(plaintext, []byte(fieldSeparator), client.KeyHash[:])
 	}
-	return k.aead.Seal(slices.Clone(k.Prefix), nil, plaintext, nil)
+	return k.aead.sealPlaintext(slices.Clone(k.Prefix), plaintext, nil)
 }
 
 func (k *CookieKey) openCookie(cookie []byte) (session Session, isValid bool) {
@@ -85,7 +84,7 @@ func (k *CookieKey) openCookie(cookie []byte) (session Session, isValid bool) {
 	if !hasPrefix {
 		return Session{}, false
 	}
-	plaintext, err := k.aead.Open(nil, nil, sealed, nil)
+	plaintext, err := k.aead.openCiphertext(nil, sealed, nil)
 	if err != nil || len(plaintext) < cookieFixedBytes {
 		return Session{}, false
 	}
@@ -111,6 +110,8 @@ func (k *CookieKey) openCookie(cookie []byte) (session Session, isValid bool) {
 type keyFile struct {
 	Version int          `json:"version"`
 	Keys    []*CookieKey `json:"keys"` // the newest first
+	// WallClockLead is how far the time in messages is ahead of the wall clock.
+	WallClockLead time.Duration `json:"wall_clock_lead,omitempty"`
 }
 
 // Keyring holds one server's current cookie key and its predecessors.
@@ -119,6 +120,7 @@ type Keyring struct {
 	path    string
 	keys    atomic.Pointer[[]*CookieKey]
 	isSaved bool
+	clock   messageClock
 }
 
 // LoadKeyring returns the keyring at path, or one in memory if path is empty. The caller calls Rotate before any use.
@@ -134,6 +136,12 @@ func LoadKeyring(path string) *Keyring {
 	}
 	keyring := &Keyring{path: path, isSaved: true}
 	keyring.keys.Store(&file.Keys)
+	if info, err := os.Stat(path); err == nil && len(file.Keys) > 0 {
+		c := &keyring.clock
+		c.loadedLead, c.savedLead, c.modifiedAt = file.WallClockLead, file.WallClockLead, info.ModTime()
+		c.loadedTime = time.Duration(c.modifiedAt.UnixNano()) + c.loadedLead
+		c.wallClockLead.Store(int64(c.loadedLead))
+	}
 	return keyring
 }
 
@@ -159,15 +167,20 @@ func (r *Keyring) Rotate(now time.Time, server pki.Identity, publicKey []byte, i
 		key.aead = newAEAD(key.Secret[:])
 		keys = slices.Insert(keys, 0, key)
 	}
-	if r.isSaved && slices.Equal(keys, previous) {
+	lead := time.Duration(r.clock.wallClockLead.Load())
+	if r.isSaved && slices.Equal(keys, previous) && lead == r.clock.savedLead {
+		r.recordWallTime(now)
 		return nil
 	}
 	r.keys.Store(&keys)
-	data, err := json.Marshal(keyFile{keyFileVersion, keys})
+	data, err := json.Marshal(keyFile{keyFileVersion, keys, lead})
 	if err == nil && r.path != "" {
 		err = atomicfile.Write(r.path, data, 0o600)
 	}
-	r.isSaved = err == nil
+	if r.isSaved = err == nil; r.isSaved {
+		r.clock.savedLead, r.clock.modifiedAt = lead, time.Time{}
+		r.recordWallTime(now)
+	}
 	return err
 }
 

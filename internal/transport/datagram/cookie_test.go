@@ -79,7 +79,7 @@ func TestInvalidCookieIsNotTriedUnderEveryKey(t *testing.T) {
 	}
 	keys := *keyring.keys.Load()
 	for _, key := range keys {
-		key.aead = countingAEAD{key.aead, &openCount}
+		key.aead.gcm = countingAEAD{key.aead.gcm, &openCount}
 	}
 	for firstByte := range 256 {
 		keyring.OpenCookie(startTime, append([]byte{byte(firstByte)}, make([]byte, 100)...))

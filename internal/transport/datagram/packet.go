@@ -4,8 +4,6 @@
 package datagram
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
@@ -72,24 +70,11 @@ func ExportKeys(state tls.ConnectionState, context []byte) (Keys, error) {
 }
 
 // Ciphers holds the expanded form of Keys by Type, which takes about 2 KiB. It is safe for concurrent use.
-type Ciphers [TypeReply + 1]cipher.AEAD
+type Ciphers [TypeReply + 1]*syntheticNonceAEAD
 
 // NewCiphers expands keys.
 func NewCiphers(keys Keys) Ciphers {
 	return Ciphers{TypeRequest: newAEAD(keys[:keyBytes]), TypeReply: newAEAD(keys[keyBytes:])}
-}
-
-// newAEAD uses random nonces, because a counter would repeat when keys are loaded from a disk.
-func newAEAD(key []byte) cipher.AEAD {
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		panic(err)
-	}
-	aead, err := cipher.NewGCMWithRandomNonce(block)
-	if err != nil {
-		panic(err)
-	}
-	return aead
 }
 
 // Envelope is the part of a datagram that is authenticated but not encrypted.
@@ -148,7 +133,7 @@ func (s *Sealer) SealMessage(ciphers Ciphers, envelope Envelope, header Header, 
 	for index := range count {
 		prefix[sealedHeaderBytes-2], prefix[sealedHeaderBytes-1] = byte(index), byte(count)
 		data := payload[index*capacity : min((index+1)*capacity, len(payload))]
-		emit(ciphers[envelope.Type].Seal(output, nil, append(prefix, data...), associatedData))
+		emit(ciphers[envelope.Type].sealPlaintext(output, append(prefix, data...), associatedData))
 	}
 }
 
@@ -198,7 +183,7 @@ type Fragment struct {
 
 // Open authenticates and decrypts p. The fragment aliases buffer.
 func (p *Packet) Open(ciphers Ciphers, buffer *[MaxBytes]byte) (fragment Fragment, isValid bool) {
-	plaintext, err := ciphers[min(p.Type, TypeReply)].Open(buffer[:0], nil, p.ciphertext, p.associatedData)
+	plaintext, err := ciphers[min(p.Type, TypeReply)].openCiphertext(buffer[:0], p.ciphertext, p.associatedData)
 	if err != nil {
 		return Fragment{}, false
 	}

@@ -90,8 +90,8 @@ func (s *DatagramServer) FlushReplies() {
 	}
 	output := datagram.GetOutput()
 	s.mutex.Lock()
-	now := s.environment.GetWallTime()
-	header := datagram.Header{Time: time.Duration(now.UnixNano()), StoreTime: time.Duration(s.storeTime.Load())}
+	now := s.options.Keyring.GetMessageTime(s.environment.GetWallTime(), s.clock.Now())
+	header := datagram.Header{Time: now, StoreTime: time.Duration(s.storeTime.Load())}
 	for _, r := range s.unflushed {
 		header.Transmission = r.transmission
 		if len(*r.queued) > 0 {

@@ -97,7 +97,7 @@ func (s *DatagramServer) FillGrant(grant *control.Grant, session datagram.Sessio
 		s.options.OnGrant()
 	}
 	now, key := s.environment.GetWallTime(), s.options.Keyring.GetCurrentKey()
-	grant.ServerTime, grant.Lifetime = time.Duration(now.UnixNano()), key.GetExpiry().Sub(now)
+	grant.ServerTime, grant.Lifetime = s.options.Keyring.GetMessageTime(now, s.clock.Now()), key.GetExpiry().Sub(now)
 	grant.Cookie = key.SealCookie(session)
 }
 
@@ -141,7 +141,7 @@ func (s *DatagramServer) HandleDatagram(data []byte, path udp.Path) {
 				server: s, session: session, path: path, id: packet.ID, transmission: fragment.Transmission,
 				receivedAt: s.clock.Now(), replyLimit: min(cmp.Or(fragment.ReplyLimit, math.MaxInt), datagram.MaxPayloadBytes),
 			}
-			s.handleFragment(responder, fragment, time.Duration(now.UnixNano())-fragment.Time)
+			s.handleFragment(responder, fragment, s.options.Keyring.GetMessageTime(now, responder.receivedAt)-fragment.Time)
 			return
 		}
 	}
