@@ -89,3 +89,15 @@ func TestIssueRejectsInvalidIdentities(t *testing.T) {
 		f.expectError(err, expectedText)
 	}
 }
+
+func TestReloadReportsAnInvalidKeyFile(t *testing.T) {
+	f, directory := newFixture(t), t.TempDir()
+	f.writeKeyPair(directory, serverIdentity, time.Now())
+	credentials, err := loadDirectory(directory)
+	f.check(err)
+	for expectedText, content := range map[string][]byte{"found no PEM block": []byte("damaged"), "does not match the private key": EncodeKey(GenerateKey())} {
+		f.check(os.WriteFile(filepath.Join(directory, "key"), content, 0o600))
+		_, err = credentials.Reload()
+		f.expectError(err, expectedText)
+	}
+}

@@ -189,6 +189,9 @@ func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coo
 	if signed := reply.Control.SignedRevocations; len(signed) > 0 {
 		result.revocations, result.err = cluster.ParseRevocations(signed, i.store.PublicKey())
 	}
+	if offered == nil && reply.Map.Epoch == mapID.Epoch && reply.Map != mapID { // A fork must not block a revocation.
+		result.err = cluster.ErrFork
+	}
 	if missingCount := offered.CountMissing(result.revocations); result.err == nil && missingCount > 0 {
 		result.err = fmt.Errorf("the server's list, version %d, lacks %d entries", result.revocations.GetVersion(), missingCount)
 	}

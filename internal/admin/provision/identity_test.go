@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -168,13 +169,24 @@ func TestNewServerCannotRespellASite(t *testing.T) {
 	f.expectError(f.CheckInventory([]cluster.Server{{ID: "new", Site: "site|1"}}), "use one spelling")
 }
 
+// revokeSiteWithFastClock signs what an administrator's clock that is 30 days ahead would.
+func (f fixture) revokeSiteWithFastClock(site string) {
+	_, err := f.store.PublishRevocations(nil, []cluster.SiteRevocation{{Site: site, IssuedBefore: time.Now().AddDate(0, 0, 30)}}, f.authority.Key())
+	f.check(err)
+}
+
 func TestFutureCutoffPostdatesNoCertificate(t *testing.T) {
 	f := newFixture(t)
-	_, err := f.store.PublishRevocations(nil, []cluster.SiteRevocation{{Site: "site-1", IssuedBefore: time.Now().AddDate(0, 0, 30)}}, f.authority.Key())
-	f.check(err)
+	f.revokeSiteWithFastClock("site-1")
 	f.check(f.issueWithNewKey(pki.Identity{ID: "ward", Site: "site-2", Role: pki.RoleClient}).CheckValidity(time.Now()))
-	_, err = f.createBundle(KindClient, "other", "site-1")
-	f.expectError(err, "this clock is behind or was ahead")
+}
+
+func TestSiteWithAFutureCutoffCanBeReadmitted(t *testing.T) {
+	knownbug.ExpectFailure(t, "network-19", "this clock is behind or was ahead", func(t *testing.T) {
+		f := newFixture(t)
+		f.revokeSiteWithFastClock("site-1")
+		f.check(f.issueWithNewKey(pki.Identity{ID: "ward", Site: "site-1", Role: pki.RoleClient}).CheckValidity(time.Now()))
+	})
 }
 
 func TestRenewalDoesNotEscapeARevocation(t *testing.T) {

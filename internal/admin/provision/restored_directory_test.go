@@ -86,6 +86,19 @@ func TestSecretsNeedEveryKeyThatWasActive(t *testing.T) {
 	c.runCommand(0, "key", "add", getConfigFlag(backup))
 }
 
+func TestBundleRefusesAForkedMap(t *testing.T) {
+	c := startCluster(t)
+	backup := c.copyAdminDirectory(c.Directory)
+	admin, store := c.openAdminStore()
+	authority, err := admin.LoadAuthority()
+	c.check(err)
+	unsent, err := cluster.SignMap(store.Map().NewSuccessor(store.Map().Servers, nil), authority.Key())
+	c.check(err)
+	c.check(os.WriteFile(filepath.Join(backup, "admin/state/cluster.map"), unsent.Signed(), 0o600))
+	c.runCommand(0, "key", "activate", c.addValueKey())
+	c.expectText(c.runFailingCommand(exitUnavailable, "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward", getConfigFlag(backup)), "cluster reconcile")
+}
+
 func TestListOfAnOldDirectoryUndoesNoRevocation(t *testing.T) {
 	c := startCluster(t)
 	configPaths := []string{c.createWorkstation("stolen"), c.createWorkstation("first"), c.createWorkstation("second")}
