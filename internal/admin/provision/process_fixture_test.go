@@ -175,18 +175,23 @@ func (c liveCluster) expectText(output []byte, expected string) {
 // callServer sends one request with the administrator's certificate, and leaves the state directory alone.
 func (c liveCluster) callServer(index int, request wire.Request, expected wire.Status) *wire.Reply {
 	c.Helper()
-	admin, err := config.LoadClient(c.AdminConfigPath())
-	c.check(err)
-	admin.StateDirectory = ""
-	credentials, store, err := admin.Open()
-	c.check(err)
-	client, err := coordinator.Open(c.Context(), coordinator.Options{Credentials: credentials, Store: store})
-	c.check(err)
-	defer client.Close()
-	reply, err := client.Call(c.Context(), c.Map().Servers[index], &request)
+	reply, err := c.sendRequest(c.AdminConfigPath(), index, request)
 	c.check(err)
 	if reply.Status != expected {
 		c.Fatalf("%v has status %q, expected %q", request.Kind, reply.Status, expected)
 	}
 	return reply
+}
+
+func (c liveCluster) sendRequest(configPath string, index int, request wire.Request) (*wire.Reply, error) {
+	c.Helper()
+	files, err := config.LoadClient(configPath)
+	c.check(err)
+	files.StateDirectory = ""
+	credentials, store, err := files.Open()
+	c.check(err)
+	client, err := coordinator.Open(c.Context(), coordinator.Options{Credentials: credentials, Store: store})
+	c.check(err)
+	defer client.Close()
+	return client.Call(c.Context(), c.Map().Servers[index], &request)
 }

@@ -1,18 +1,16 @@
 package provision_test
 
 import (
-	"bytes"
 	"testing"
 
 	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func TestRestartedServerRefusesARevokedAdministrator(t *testing.T) {
-	knownbug.ExpectFailure(t, "network-20", "the revoked certificate read the record", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "network-20", "executed a Read of the revoked certificate", func(t *testing.T) {
 		c := startCluster(t)
 		configPath, server := c.createWorkstation("former"), c.Servers[0]
-		c.killProcesses(c.Servers[1]) // The write then needs the first server.
-		c.putRecord("key")
 		c.runCommand(0, "cert", "request", "--id=former-admin", "--role=admin")
 		c.runCommand(0, "cert", "issue", "former-admin.csr", "--id=former-admin", "--role=admin")
 		c.copyFile(c.getPath("former-admin.key"), c.getPath("former/client.key"))
@@ -21,8 +19,9 @@ func TestRestartedServerRefusesARevokedAdministrator(t *testing.T) {
 		c.killProcesses(server)
 		c.runCommand(1, "cert", "revoke", "former-admin")
 		c.startProcesses(server)
-		if output, _ := c.newCommand(t.Context(), "inspect", "--values", "key", "--config", configPath).Output(); bytes.Contains(output, []byte("value of key")) {
-			t.Errorf("the revoked certificate read the record:\n%s", output)
+		reply, err := c.sendRequest(configPath, 0, wire.Request{Kind: wire.KindRead, Map: c.Map().ID()})
+		if err == nil && reply.Status == wire.StatusOK {
+			t.Error("the server executed a Read of the revoked certificate, expected a refusal")
 		}
 	})
 }
