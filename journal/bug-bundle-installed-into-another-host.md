@@ -5,6 +5,6 @@
 - **Symptom:** A gateway's or a repair agent's bundle was installed beside `server.key`, with exit code 0.
 - **Cause:** Only files of the same name were compared, and each kind of host has its own names.
 - **Fix:** The destination is refused if it has the certificate, key or configuration of another kind.
-- **Test:** `TestInstallRefusesTheDirectoryOfAnotherKindOfHost` in internal/admin/provision.
+- **Test:** `TestInstallRefusesTheDirectoryOfAnotherKindOfHost` in internal/admin/provision. The reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -5,6 +5,6 @@
 - **Symptom:** `cert list` showed `admin/issued/client.crt`, and `bundle` ignored it.
 - **Cause:** The check selected files by their names.
 - **Fix:** It skips only files whose names have the form that the issuer gives, with another ID.
-- **Test:** `TestBundleSeesACertificateCopiedUnderAnyName` in internal/admin/provision.
+- **Test:** `TestBundleSeesACertificateCopiedUnderAnyName` in internal/admin/provision. The reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -5,6 +5,6 @@
 - **Symptom:** The command exited with 0, and the site's workstation kept writing.
 - **Cause:** The servers' list had a higher version and replaced the new one. The command did not check again.
 - **Fix:** Hosts [keep the union](bug-revocation-undone.md). At its end the command fails unless a write quorum of every group shows the entries.
-- **Test:** `TestQuarantineFromAnOldDirectoryDuringAnOutage` in internal/admin/provision.
+- **Test:** `TestQuarantineFromAnOldDirectoryDuringAnOutage` in internal/admin/provision. The reproduction and its control pass.
 - **Cost:** One more exchange with the servers.
 - **Failed attempts:** None.

@@ -5,6 +5,6 @@
 - **Symptom:** A self-signed certificate with the role `admin`, copied into `admin/issued/`, became a valid one.
 - **Cause:** The issuer did not verify the signatures of its own directory.
 - **Fix:** It verifies every certificate that it reads, and names a file that fails.
-- **Test:** `TestCertificateOfAnotherAuthorityIsNotRenewed` in internal/admin/provision.
+- **Test:** `TestCertificateOfAnotherAuthorityIsNotRenewed` in internal/admin/provision. The reproduction and its control pass.
 - **Cost:** One signature check for each listed certificate.
 - **Failed attempts:** None.
