@@ -7,7 +7,6 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
@@ -15,14 +14,9 @@ import (
 // TestImportContinuesFromStateOfTheFirstFormat uses the records that testdata/format-1/create.sh describes:
 // byte for byte as in a cluster that is upgraded in place, and after a restore.
 func TestImportContinuesFromStateOfTheFirstFormat(t *testing.T) {
-	keyring, err := envelope.LoadKeyring("testdata/format-1/secrets.toml")
-	requireNoError(t, err)
-	source, err := OpenBackup(t.Context(), "testdata/format-1/records.backup", keyring, nil)
-	requireNoError(t, err)
-	defer source.Close()
-
+	source := openReleasedBackup(t, "format-1/records.backup", "format-1/secrets.toml")
 	c := newMemoryCluster(t)
-	_, err = source.visitRecords(func(record backup.Record) error {
+	_, err := source.visitRecords(func(record backup.Record) error {
 		if plan.IsStateKey(record.Key) && record.Value[0] != firstStateFormat && record.Value[0] != '{' {
 			t.Errorf("%s has the format %d, expected %d", record.Key, record.Value[0], firstStateFormat)
 		}
@@ -38,11 +32,7 @@ func TestImportContinuesFromStateOfTheFirstFormat(t *testing.T) {
 
 	c = startCluster(t, 1)
 	c.checkRestore(source, RestoreOptions{}, Counts{Stored: 6})
-	for _, name := range []string{"north", "south"} { // the format does not show that no import ran during the export
-		conflict := sourceProblem{Reason: ReasonRestoredLedger}.getConflict(name)
-		_, _, err := c.runImport(t.Context(), c.newImport(name).resolveConflicts(merge.KeepStored, conflict))
-		requireNoError(t, err)
-	}
+	c.dismissRestoredLedgers("north", "south") // the format does not show that no import ran during the export
 	c.checkFirstFormatImports()
 }
 

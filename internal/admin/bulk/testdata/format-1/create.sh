@@ -2,29 +2,8 @@
 # Makes the backup in this directory, which holds import's own records in format 1.
 #
 # Usage: create.sh MASKSTORE, where MASKSTORE is the binary of commit 10a8415
-set -euo pipefail
-maskstore=$(realpath "$1")
-cd "$(dirname "$0")"
-directory=$(mktemp -d)
-"$maskstore" dev --dir "$directory/cluster" --faults 1 --base-port 0 >"$directory/log" &
-trap 'kill $!; wait; rm -r "$directory"' EXIT
-until grep -qs '^ready' "$directory/log"; do sleep 0.2; done
-export MASKSTORE_CONFIG=$directory/cluster/admin.toml
-
-print_allergy() { # id, patient, code
-	printf '{"resourceType":"AllergyIntolerance","id":"%s","patient":{"reference":"Patient/%s"},"code":"%s","note":"<é>","dose":1.0}\n' "$@"
-}
-
-import_lines() { # flags
-	cat >"$directory/export.ndjson"
-	"$maskstore" import "$@" "$directory/export.ndjson"
-}
-
-edit_list() { # patient, sed script
-	local key=Patient/$1/AllergyIntolerance
-	"$maskstore" get --version-file "$directory/version" "$key" | sed "$2" >"$directory/value"
-	"$maskstore" put --if-version "$(cat "$directory/version")" "$key" "$directory/value"
-}
+# shellcheck source=internal/admin/bulk/testdata/fixture.sh
+source "$(dirname "$0")/../fixture.sh"
 
 {
 	print_allergy a 0 peanut
@@ -51,5 +30,4 @@ edit_list 3 's/,"entry".*/}/'
 	print_allergy c 1 egg
 	print_allergy e 3 milk
 } | import_lines --source north --complete --exported-at 2026-01-03T00:00:00Z || [[ $? == 6 ]]
-"$maskstore" export --force records.backup
-cp "$directory/cluster/secrets.toml" .
+export_fixture

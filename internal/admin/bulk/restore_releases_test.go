@@ -1,0 +1,65 @@
+package bulk
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/bulk/backup"
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records"
+)
+
+func openReleasedBackup(t *testing.T, path, secretsPath string) *Backup {
+	keyring, err := envelope.LoadKeyring("testdata/" + secretsPath)
+	requireNoError(t, err)
+	source, err := OpenBackup(t.Context(), "testdata/"+path, keyring, nil)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, source.Close()) })
+	return source
+}
+
+// newUpgradedCluster returns the cluster that wrote source, with its records unchanged.
+func newUpgradedCluster(t *testing.T, source *Backup) *testCluster {
+	c := newNamedCluster(t, source.Summary.ClusterID)
+	_, err := source.visitRecords(func(record backup.Record) error {
+		version := record.Slot
+		version.Sequence = merge.DecodeProvenance(record.Plaintext).GetSequence()
+		c.memory.records[record.Key] = records.Record{Version: version, Plaintext: record.Plaintext}
+		return nil
+	})
+	requireNoError(t, err)
+	return c
+}
+
+// testdata/format-2/create.sh describes the records.
+func TestImportContinuesFromStateOfTheSecondFormat(t *testing.T) {
+	source := openReleasedBackup(t, "format-2/records.backup", "format-2/secrets.toml")
+	restored := newNamedCluster(t, "new")
+	restored.checkRestore(source, RestoreOptions{}, Counts{Stored: 3})
+	restored.checkSourceReasons("north", merge.ReasonBothChanged, ReasonRestoredLedger)
+	restored.dismissRestoredLedgers("north", "south")
+
+	for _, c := range []*testCluster{newUpgradedCluster(t, source), restored} {
+		if summary := c.beginBackup().finish().Summary; summary.Checksum != source.Summary.Checksum {
+			t.Errorf("summary = %+v, expected the checksum of %+v", summary, source.Summary)
+		}
+		c.checkLists("nuts penicillin", "egg-edit", "")
+		c.checkSourceReasons("north", merge.ReasonBothChanged)
+		c.checkUndo("north-2", 0)
+		c.checkLists("peanut penicillin", "egg-edit", "soy")
+
+		c.checkConflicts(c.newImport("north", formatRequest("r", 0, "1"), formatAllergy("c", 0, "soy")))
+		c.checkRequests(0, "r warfarin")
+		c.checkError(c.newImport("south", formatAllergy("a", 7, "sulfa")), ErrPatientIDs)
+		c.checkConflicts(c.addPatientMap(c.newImport("south", formatAllergy("a", 7, "sulfa")), "7,0"))
+		c.checkLists("peanut soy sulfa", "egg-edit", "")
+	}
+}
+
+func (c *testCluster) dismissRestoredLedgers(sources ...string) {
+	for _, source := range sources {
+		conflict := sourceProblem{Reason: ReasonRestoredLedger}.getConflict(source)
+		_, _, err := c.runImport(c.t.Context(), c.newImport(source).resolveConflicts(merge.KeepStored, conflict))
+		requireNoError(c.t, err)
+	}
+}
