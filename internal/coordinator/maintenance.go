@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 )
@@ -58,22 +59,31 @@ func (c *Coordinator) WaitUntilConnected(ctx context.Context) error {
 	defer cancel()
 	clusterMap := c.Map()
 	failures := make([]error, len(clusterMap.Servers))
-	var connecting errgroup.Group
-	connecting.SetLimit(connectConcurrency)
+	// A silent server loses its slot so early that every server is asked in the first quarter of the time.
+	deadline, _ := ctx.Deadline()
+	slotTimeout := time.Until(deadline) / time.Duration(4*(1+len(clusterMap.Servers)/connectConcurrency))
+	slots := make(chan struct{}, connectConcurrency)
+	var connecting sync.WaitGroup
 	for _, index := range rand.Perm(len(clusterMap.Servers)) {
-		connecting.Go(func() error {
+		slots <- struct{}{}
+		connecting.Go(func() {
+			slot, releaseSlot := context.WithTimeout(ctx, slotTimeout)
+			defer releaseSlot()
+			context.AfterFunc(slot, func() { <-slots })
 			s := clusterMap.Servers[index]
 			// Any reply to a Query, a refusal too, gives the transport a round-trip time.
 			if _, err := c.Call(ctx, s, &wire.Request{Kind: wire.KindQuery, Map: clusterMap.ID()}); err != nil {
 				failures[index] = fmt.Errorf("%s: %w", s.ID, err)
 			}
-			return nil
 		})
 	}
-	err := errors.Join(connecting.Wait(), errors.Join(failures...))
+	connecting.Wait()
 	for c.transport.IsProbing() && ctx.Err() == nil {
 		clock.Sleep(ctx, probePollInterval)
 	}
+	if c.background.Err() != nil {
+		return engine.ErrClosed
+	}
 	c.logSaveError(c.transport.SaveState())
-	return err
+	return errors.Join(failures...)
 }

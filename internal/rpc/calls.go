@@ -37,9 +37,9 @@ type call struct {
 	followUpCount uint8
 }
 
-// isLookup reports whether a correct server answers at once, so that the call measures the round trip.
-func (c *call) isLookup() bool {
-	return c.kind == wire.KindRead || c.kind == wire.KindQuery || c.kind == wire.KindFetch
+// IsLookup reports whether a request of kind changes nothing, and a correct server answers at once, so that it measures the round trip.
+func IsLookup(kind wire.Kind) bool {
+	return kind == wire.KindRead || kind == wire.KindQuery || kind == wire.KindFetch
 }
 
 // callTable maps request IDs to calls. An ID is a sequence number above a slot index, so that

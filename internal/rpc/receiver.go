@@ -67,7 +67,7 @@ func (r receiver) acceptFollowUpLocked(now time.Duration, c *call) bool {
 func (r receiver) acceptReplyLocked(now time.Duration, c *call) {
 	r.health.recordReply(now)
 	// A call that was queued after its reply arrived can match only if the server guessed its ID.
-	if c.isLookup() && c.queuedAt < now {
+	if IsLookup(c.kind) && c.queuedAt < now {
 		r.health.recordRoundTrip(now, now-c.queuedAt)
 	}
 	if c.window <= 0 {

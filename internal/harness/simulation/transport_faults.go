@@ -76,11 +76,11 @@ func (r *run) drawTransport() {
 	r.bottleneck.queueBytes = drawElement(r.random, 16_000, 25_000, 100_000)
 	r.tracef("production transport: %+v, values of %d bytes", r.transportState, r.minValueBytes)
 	if r.drawBool(0.15) {
-		blocked := drawSample(r.random, r.servers, 1+r.random.IntN(r.thresholds.GroupSize/2))
+		blocked := drawSample(r.random, r.servers, 1+r.random.IntN(len(r.servers)))
 		r.addFirewall(getServerSet(blocked...), unlimitedTimeout)
 	}
 	if r.drawBool(0.05) {
-		r.addFirewall(^serverSet(0), r.duration)
+		r.addFirewall(^serverSet(0), unlimitedTimeout)
 	}
 	if r.drawBool(0.3) {
 		r.enableTransportLies()

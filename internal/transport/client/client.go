@@ -58,14 +58,15 @@ type Client struct {
 	// mutex also guards every route, message and connection. It is acquired after a Peer's mutex.
 	mutex        sync.Mutex
 	routes       []*route
-	routesByKey  map[[2]string]*route // see getKey
+	routesByKey  map[cluster.Server]*route // the key of a route without a link is that of getKey
 	messages     map[datagram.MessageID]*message
 	dialer       dialer
-	checks       *rpc.Budget // see checkReachabilityLocked
-	largeLosses  *rpc.Budget // see recordLossLocked
-	badPathCount int         // since the last answered probe
-	watched      []*route    // for the next tick
-	timer        clock.Timer // nil unless a tick is due
+	checks       *rpc.Budget   // see checkReachabilityLocked
+	largeLosses  *rpc.Budget   // see recordLossLocked
+	badPathCount int           // since the last answered probe
+	contactAt    time.Duration // of the latest sign that any server runs
+	watched      []*route      // for the next tick
+	timer        clock.Timer   // nil unless a tick is due
 	stats        Stats
 	isDirty      bool // the saved state is out of date
 	isClosed     bool
@@ -79,7 +80,7 @@ type Client struct {
 func New(environment Environment, options Options) *Client {
 	return &Client{
 		Options: options, environment: environment, dialer: newDialer(options),
-		routesByKey: map[[2]string]*route{}, messages: map[datagram.MessageID]*message{},
+		routesByKey: map[cluster.Server]*route{}, messages: map[datagram.MessageID]*message{},
 		checks:      rpc.NewBudget(options.Thresholds.GroupSize, checkInterval),
 		largeLosses: rpc.NewBudget(options.Thresholds.Faults, largeLossInterval),
 	}
@@ -89,7 +90,9 @@ func New(environment Environment, options Options) *Client {
 func (c *Client) NewLink(server cluster.Server, receiver rpc.Receiver) rpc.Link {
 	c.mutex.Lock()
 	r := c.getRouteLocked(server)
-	r.receiver = receiver
+	// A server that moves to another site gets another link, which must not take over the route of the first.
+	delete(c.routesByKey, getKey(server))
+	r.server, r.receiver, c.routesByKey[server] = server, receiver, r
 	c.mutex.Unlock()
 	if r.savedRoundTrip > 0 {
 		receiver.HandleConnect(c.environment.Now(), r.savedRoundTrip)
@@ -98,7 +101,9 @@ func (c *Client) NewLink(server cluster.Server, receiver rpc.Receiver) rpc.Link 
 }
 
 // getKey omits the site, which the state file of 0.2.0 does not have.
-func getKey(server cluster.Server) [2]string { return [2]string{server.ID, server.Address} }
+func getKey(server cluster.Server) cluster.Server {
+	return cluster.Server{ID: server.ID, Address: server.Address}
+}
 
 func (c *Client) getRouteLocked(server cluster.Server) *route {
 	r := c.routesByKey[getKey(server)]

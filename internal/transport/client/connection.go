@@ -12,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/control"
 	"pickett.example/maskstore/internal/transport/datagram"
+	"pickett.example/maskstore/internal/transport/tlsconn"
 )
 
 const (
@@ -92,6 +93,15 @@ func (s *connection) retireLocked() {
 	s.route.established.Store(nil)
 }
 
+// abortHandshake closes s unless it has connected.
+func (s *connection) abortHandshake() {
+	s.route.client.lock()
+	defer s.route.client.unlock()
+	if s.connectedAt == 0 {
+		s.Abort(rpc.ErrClosed)
+	}
+}
+
 func (s *connection) HandleConnect(server pki.Identity, revision wire.Revision, roundTrip time.Duration) {
 	r, c := s.route, s.route.client
 	r.receiver.HandleConnect(c.environment.Now(), roundTrip)
@@ -110,15 +120,19 @@ func (s *connection) HandleGrant(issued *control.Grant, keys datagram.Keys, addr
 	r, c := s.route, s.route.client
 	now := c.lock()
 	defer c.unlock()
-	s.isAccepted = true
+	s.isAccepted, r.hasFailedAlone, c.contactAt = true, false, now
 	dialTime := s.connectedAt - s.dialedAt // The grant itself may have queued behind the client's own large values.
 	c.dialer.slowDialTime = min(c.dialer.slowDialTime, dialTime+slowDialMargin)
 	if s.reason == dialRejected {
-		r.nextReplacementAt = now + recheckInterval
+		r.nextReplacementAt = now + replacementInterval
 	}
 	if s.reason != dialCheck && (s.reason != dialRequired || dialTime < c.dialer.slowDialTime) {
 		s.returnTokenLocked(now)
 	}
+	if dialTime < c.dialer.slowDialTime && len(c.dialer.queues[dialRequired]) > 0 {
+		c.releaseOvertakenDialsLocked(now)
+	}
+	c.startDialsLocked(now) // The checks that waited for a contact may proceed.
 	if issued == nil || !c.HasSocket || r.isClosed {
 		return
 	}
@@ -159,10 +173,16 @@ func (s *connection) HandleClose(err error, isRefused bool, firstID, lastID uint
 	if r.current == s {
 		r.current = nil
 		r.established.Store(nil)
+		// A dial that has timed out may have waited behind the client's own values, unless a later one has overtaken it.
+		isServersFault := now-s.dialedAt < tlsconn.HandshakeTimeout || s.hasReturnedToken
+		r.hasFailedAlone = isServersFault && !s.isAccepted && !isRefused && c.contactAt > s.dialedAt
 		r.backOffLocked(now, err)
 		for _, held := range r.takeHeldRequestsLocked() {
 			r.failLocked(held.attempt.ID, held.attempt.ID, err)
 		}
+	}
+	if s.reason == dialRejected && !s.isAccepted {
+		c.dialer.isReplacementInterrupted = s.connectedAt == 0
 	}
 	if s.reason == dialBackground || (s.reason == dialRequired && isRefused) {
 		s.returnTokenLocked(now)

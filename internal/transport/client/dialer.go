@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sort"
@@ -28,7 +29,7 @@ const (
 const (
 	// requiredDialInterval frees a token of a stalled handshake, so that silent servers cannot hold them all.
 	requiredDialInterval = time.Second
-	// checkDialInterval separates the useless dials of an outage, after the first b+1. See checkReachabilityLocked.
+	// checkDialInterval refills the budgets of checks and rejected cookies. See also checkReachabilityLocked and outage.go.
 	checkDialInterval = time.Minute
 	// A dial that takes slowDialMargin longer than the fastest, or half its timeout, shows that either end or the network is overloaded.
 	slowDialMargin = 500 * time.Millisecond
@@ -48,18 +49,22 @@ type dialer struct {
 	queues        [dialReasonCount][]*route // by wantedDial, each in the order of uselessDialAt
 	slowDialTime  time.Duration             // see slowDialMargin
 	nextDepositAt time.Duration             // see checkReachabilityLocked
+	checkDialedAt time.Duration             // see dialInOutageLocked
+	// isReplacementInterrupted means that the last dial for a rejected cookie ended before the server had seen the client's certificate.
+	isReplacementInterrupted bool
 }
 
 // dialState is the dialer's part of a route.
 type dialState struct {
-	current       *connection   // dialing or established; nil if there is none
-	connections   []*connection // including retired ones
-	wantedDial    dialReason
-	wantedUntil   time.Duration
-	redialAt      time.Duration
-	dialErr       error // of the last connection
-	failureCount  int
-	uselessDialAt time.Duration // the time of the last dial, or 0 if that has proved worthwhile
+	current        *connection   // dialing or established; nil if there is none
+	connections    []*connection // including retired ones
+	wantedDial     dialReason
+	wantedUntil    time.Duration
+	redialAt       time.Duration
+	dialErr        error // of the last connection
+	failureCount   int
+	uselessDialAt  time.Duration // the time of the last dial, or 0 if that has proved worthwhile
+	hasFailedAlone bool          // the last dial failed while other servers answered
 }
 
 func newDialer(options Options) (d dialer) {
@@ -111,26 +116,58 @@ func (r *route) dequeueLocked() {
 	*queue, r.wantedDial = slices.DeleteFunc(*queue, func(other *route) bool { return other == r }), dialNone
 }
 
+// mayDialLocked reserves q tokens for the servers that have not failed alone, so that one that fails constantly delays no operation.
+// The budget of checks applies only while some server answers, and to the first checks of a client that knows nothing of its servers.
+func (r *route) mayDialLocked(now time.Duration) bool {
+	switch c := r.client; r.wantedDial {
+	case dialRequired:
+		return !r.hasFailedAlone || c.dialer.budgets[dialRequired].GetBalance(now) > min(c.Thresholds.WriteQuorum, c.Thresholds.GroupSize-1)
+	case dialCheck:
+		c.contactAt = cmp.Or(c.contactAt, now)
+		return c.hasRecentContactLocked(now)
+	}
+	return true
+}
+
 // startDialsLocked spends the available tokens. A route stays queued while it holds requests, which need its dial.
 // No background dial starts while a required one waits for a token.
 func (c *Client) startDialsLocked(now time.Duration) {
 	d := &c.dialer
-	for reason := dialRequired; reason > dialBackground || (reason == dialBackground && len(d.queues[dialRequired]) == 0); reason-- {
-		for len(d.queues[reason]) > 0 {
-			if r := d.queues[reason][0]; r.isClosed || (now >= r.wantedUntil && reason > dialBackground && len(r.held) == 0) {
-				r.dequeueLocked()
-			} else if d.budgets[reason].TryWithdraw(now) {
-				r.dialLocked(now)
-			} else {
-				r.watchLocked()
-				break
-			}
-		}
+	isWaiting := c.serveQueueLocked(now, dialRequired)
+	c.serveQueueLocked(now, dialRejected)
+	if c.serveQueueLocked(now, dialCheck); len(d.queues[dialCheck]) > 0 {
+		c.dialInOutageLocked(now)
+	}
+	if !isWaiting {
+		c.serveQueueLocked(now, dialBackground)
 	}
 }
 
-func (r *route) dialLocked(now time.Duration) {
-	s := &connection{Receiver: r.receiver, route: r, reason: r.wantedDial, dialedAt: now, closed: make(chan struct{})}
+// serveQueueLocked starts the dials of one reason, and reports whether a further one waits for a token.
+func (c *Client) serveQueueLocked(now time.Duration, reason dialReason) (isWaiting bool) {
+	d := &c.dialer
+	for index := 0; index < len(d.queues[reason]); {
+		switch r := d.queues[reason][index]; {
+		case r.isClosed || (now >= r.wantedUntil && reason > dialBackground && len(r.held) == 0):
+			r.dequeueLocked()
+		case !r.mayDialLocked(now):
+			r.watchLocked()
+			index++
+		case d.budgets[reason].TryWithdraw(now):
+			r.dialLocked(now, reason)
+		default:
+			r.watchLocked()
+			return true
+		}
+	}
+	return false
+}
+
+func (r *route) dialLocked(now time.Duration, reason dialReason) {
+	if reason == dialCheck {
+		r.client.dialer.checkDialedAt = now
+	}
+	s := &connection{Receiver: r.receiver, route: r, reason: reason, dialedAt: now, closed: make(chan struct{})}
 	s.Connection = r.client.environment.Dial(r.server, s)
 	r.dequeueLocked()
 	r.current, r.connections, r.uselessDialAt = s, append(r.connections, s), now
@@ -149,6 +186,16 @@ func (s *connection) returnTokenLocked(now time.Duration) {
 		}
 		c.dialer.budgets[s.reason].Deposit(1)
 		c.startDialsLocked(now)
+	}
+}
+
+// releaseOvertakenDialsLocked follows a fast handshake. That shows that the slow ones in progress wait for
+// their own servers, and not for this client or its network, so they must not keep the others from being dialed.
+func (c *Client) releaseOvertakenDialsLocked(now time.Duration) {
+	for _, r := range c.routes {
+		if s := r.current; s != nil && s.reason == dialRequired && s.connectedAt == 0 && !r.hasFailedAlone && now-s.dialedAt > c.dialer.slowDialTime {
+			s.returnTokenLocked(now)
+		}
 	}
 }
 

@@ -68,10 +68,10 @@ func (c *Client) Maintain(servers []cluster.Server) {
 	defer c.unlock()
 	// While checks fail, the cluster or this client is in trouble, and a renewal would fail too.
 	balance := min(c.dialer.budgets[dialCheck].GetBalance(now), c.dialer.budgets[dialRejected].GetBalance(now))
-	mayRenew := c.HasSocket && balance >= c.Thresholds.Vouch
+	mayRenew := c.HasSocket && balance >= c.Thresholds.Vouch && c.dialer.checkDialedAt <= c.contactAt
 	remainingCount, start := c.Thresholds.GroupSize, c.environment.Random()%uint64(len(servers))
 	for _, server := range slices.Concat(servers[start:], servers[:start]) {
-		r := c.routesByKey[getKey(server)]
+		r := c.routesByKey[server]
 		if r == nil || r.receiver == nil {
 			continue
 		}
@@ -130,7 +130,9 @@ func (c *Client) ExportRoutes() (routes []SavedRoute) {
 		if r.receiver != nil {
 			roundTrip = r.receiver.Health().RoundTrip
 		}
-		routes = append(routes, SavedRoute{r.server, &grant, r.clockOffset - wallTime + uptime, roundTrip, r.isUsable.Load()})
+		// A process may end before its check does. The next one then starts with a probe and a dial together.
+		isUsable := r.isUsable.Load() && (r.stalledAt == 0 || r.lastReplyAt != 0)
+		routes = append(routes, SavedRoute{r.server, &grant, r.clockOffset - wallTime + uptime, roundTrip, isUsable})
 	}
 	return routes
 }

@@ -147,6 +147,9 @@ func (r *route) expireMessagesLocked(now time.Duration) {
 	for _, m := range slices.Backward(r.messages) {
 		if now >= m.expiresAt && m.isWaiting {
 			m.isWaiting, m.expiresAt, r.lastExpiryAt = false, now+lateReplyTime, now
+			if r.silentAloneSince == 0 && r.lastReplyAt < m.sentAt[0] && r.client.contactAt > m.sentAt[0] {
+				r.silentAloneSince = now
+			}
 		} else if now >= m.expiresAt {
 			m.removeLocked()
 		}

@@ -17,9 +17,10 @@ const (
 	// minProbeTimeout is long, because a starved client or a long queue must not look like a firewall.
 	minProbeTimeout = time.Second
 	// In an outage, a client checks n servers at once, and then one in each checkInterval. It
-	// checks one server, or replaces its rejected cookie, once in recheckInterval.
-	checkInterval   = 2 * time.Second
-	recheckInterval = 5 * time.Second
+	// checks one server once in recheckInterval, and replaces its rejected cookie once in replacementInterval.
+	checkInterval       = 2 * time.Second
+	recheckInterval     = 5 * time.Second
+	replacementInterval = 6 * time.Second
 )
 
 // probeState is the part of a route that this file uses.
@@ -28,12 +29,21 @@ type probeState struct {
 	probeDueAt                     time.Duration  // 0 unless a probe awaits its answer
 	checkedConnection              *connection    // has succeeded just before that probe; may be nil
 	nextCheckAt, nextReplacementAt time.Duration
+	stalledAt                      time.Duration // when a stalled operation last waited for a datagram of this server
+	silentAloneSince               time.Duration // 0 unless a request has expired while other servers answered, and none was answered since
 }
 
 // checkReachabilityLocked follows a message that is overdue while its operation is stalled.
 // If other members have answered, this is no outage, and the checks and dials that faulty ones waste must not delay it.
+// Nor is it one if servers reject cookies, unless they also refuse the client's certificate.
 func (r *route) checkReachabilityLocked(now time.Duration, hasReplies bool) {
-	if d := &r.client.dialer; hasReplies && now >= d.nextDepositAt {
+	c := r.client
+	c.isDirty = c.isDirty || (r.stalledAt == 0 && r.lastReplyAt == 0) // see ExportRoutes
+	r.stalledAt = now
+	if hasReplies {
+		c.contactAt = now
+	}
+	if d := &c.dialer; (hasReplies || (r.isRejected && d.isReplacementInterrupted)) && now >= d.nextDepositAt {
 		d.nextDepositAt = now + checkInterval
 		d.budgets[dialCheck].Deposit(1)
 		d.budgets[dialRejected].Deposit(1)
@@ -42,7 +52,7 @@ func (r *route) checkReachabilityLocked(now time.Duration, hasReplies bool) {
 	case !r.isUsable.Load() || r.current != nil:
 	case r.isRejected && now >= r.nextReplacementAt:
 		r.requestDialLocked(now, dialRejected)
-	case !r.isRejected && now >= r.nextCheckAt && (hasReplies || r.client.checks.TryWithdraw(now)):
+	case !r.isRejected && now >= r.nextCheckAt && (hasReplies || c.checks.TryWithdraw(now)):
 		r.nextCheckAt = now + recheckInterval
 		r.lookUpLocked()
 		r.sendProbeLocked(now, 0)

@@ -73,6 +73,8 @@ func (c *Client) openReply(packet *datagram.Packet) (m *message, payload []byte,
 func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fragment) {
 	r, c := m.route, m.route.client
 	m.receivedCount++
+	c.isDirty = c.isDirty || (r.stalledAt != 0 && r.lastReplyAt == 0) // see ExportRoutes
+	c.contactAt, r.silentAloneSince = now, 0
 	r.lastReplyAt, r.storeTime, r.repeatCount, r.isRejected = now, fragment.StoreTime, 0, false
 	r.lastAnsweredSentAt = max(r.lastAnsweredSentAt, m.sentAt[fragment.Transmission])
 

@@ -24,6 +24,9 @@ const (
 	congestionMemory     = time.Second
 	// maxUnsentBytes bounds the requests that wait for a connection, and those that wait on one.
 	maxUnsentBytes = 40 << 20
+	// A closing route allows a dial twice the round trips that it needs, and closingDialMargin for the computation.
+	closingDialRoundTripCount = 4
+	closingDialMargin         = 100 * time.Millisecond
 )
 
 var (
@@ -229,14 +232,17 @@ func (r *route) handleTickLocked(now time.Duration) {
 
 // Close may return while the Client delivers a last reply or failure. Host.Close waits for those.
 func (r *route) Close(ctx context.Context) {
-	r.client.lock()
-	r.isClosed = true
+	now := r.client.lock()
+	r.isClosed, r.probeDueAt = true, 0
 	connections := slices.Clone(r.connections)
 	for _, s := range connections {
-		if s.connectedAt != 0 {
+		switch {
+		case s.connectedAt != 0:
 			s.Drain()
-		} else if len(r.held) == 0 { // Otherwise HandleConnect drains it.
+		case len(r.held) == 0:
 			s.Abort(rpc.ErrClosed)
+		case r.client.contactAt != 0: // Otherwise nothing shows how long a handshake takes. HandleConnect drains it.
+			defer r.client.environment.AfterFunc(s.dialedAt+r.getClosingDialTimeLocked()-now, s.abortHandshake).Stop()
 		}
 	}
 	r.client.unlock()
@@ -244,4 +250,19 @@ func (r *route) Close(ctx context.Context) {
 	for _, s := range connections {
 		<-s.closed
 	}
+}
+
+// getClosingDialTimeLocked returns how long a dial may take when the route closes. Nobody needs the reply to a
+// lookup any more. A write still saves a repair, unless the server is far slower than those that have answered.
+func (r *route) getClosingDialTimeLocked() time.Duration {
+	if !slices.ContainsFunc(r.held, func(held heldRequest) bool { return !rpc.IsLookup(held.request.Kind) }) {
+		return 0
+	}
+	var roundTrip time.Duration
+	for _, other := range r.client.routes {
+		if other.receiver != nil {
+			roundTrip = max(roundTrip, other.receiver.Health().MinRoundTrip)
+		}
+	}
+	return closingDialMargin + closingDialRoundTripCount*roundTrip
 }

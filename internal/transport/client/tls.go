@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,7 +70,8 @@ func (t *tlsConnection) connect(ctx context.Context) {
 	}
 	conn, err := dial(ctx, "tcp", t.server.Address)
 	if err != nil {
-		t.finish(t.Fail(err), ctx.Err() == nil)
+		// The dial's own timer may fire before that of ctx.
+		t.finish(t.Fail(err), ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, os.ErrDeadlineExceeded))
 		return
 	}
 	t.SetConn(conn)
