@@ -41,7 +41,8 @@ const (
 var (
 	errTooManyOperations = wrapUnavailable(fmt.Errorf("%w: too many operations are in progress", register.ErrOverloaded))
 	errNoSlot            = wrapUnavailable(fmt.Errorf("%w: earlier operations took over %v", register.ErrOverloaded, maxQueueTime))
-	errTooLate           = wrapUnavailable(fmt.Errorf("%w: less time is left than recent operations needed", context.DeadlineExceeded))
+	errTooLate           = wrapUnavailable(fmt.Errorf("%w: %w: less time is left than recent operations needed", register.ErrOverloaded, context.DeadlineExceeded))
+	errExpired           = wrapUnavailable(context.DeadlineExceeded)
 )
 
 // scheduler decides when each operation starts. A job passes through these states:
@@ -75,6 +76,9 @@ func (s *scheduler) submit(o *Operation) {
 	case s.operationCount >= s.limits.MaxCount:
 		s.mutex.Unlock()
 		o.fail(errTooManyOperations)
+	case o.Deadline <= o.calledAt:
+		s.mutex.Unlock()
+		o.fail(errExpired)
 	case !s.deadlines.isFeasible(o.calledAt, o.Deadline):
 		s.mutex.Unlock()
 		o.fail(errTooLate)

@@ -10,15 +10,20 @@ const (
 	// The estimate rises and falls by these fractions, which balance when 3% of the operations expire.
 	expiryDivisor  = 32
 	successDivisor = 1024
+	// Two timeouts that differ by less than this fraction are taken to come from one queue.
+	queueStepDivisor = 8
 )
 
 // deadlineFilter refuses the operations that would expire before their result. The scheduler's mutex guards it.
 //
 // Behind a caller's overloaded FIFO queue, every operation arrives with almost no time left. Sending
 // them takes the whole capacity, and none succeeds. Refusing them shortens that queue until they have enough.
+//
+// The filter applies only while operations expire, or while its refusals shorten such a queue. Refusals alone never prolong it.
 type deadlineFilter struct {
-	serviceTime             time.Duration // a high quantile of the time that an operation needs, with headroom
-	enabledUntil, refusedAt time.Duration
+	serviceTime               time.Duration // a high quantile of the time that an operation needs, with headroom
+	enabledUntil, succeededAt time.Duration
+	refusedTimeout            time.Duration // of the previous operation, or 0 if that was admitted
 	// longestTimeout exempts callers that always allow the same time. Refusing them would gain nothing.
 	longestTimeout time.Duration
 }
@@ -27,9 +32,14 @@ func (f *deadlineFilter) isFeasible(now, deadline time.Duration) bool {
 	timeout := deadline - now
 	f.longestTimeout = max(f.longestTimeout, timeout)
 	if now < f.enabledUntil && timeout < min(f.serviceTime, f.longestTimeout/2) {
-		f.refusedAt = now
+		f.refusedTimeout = timeout
 		return false
 	}
+	// Consecutive operations of a queue have nearly equal timeouts, so this one is admitted because of the refusal.
+	if now < f.enabledUntil && timeout > f.refusedTimeout && timeout < f.refusedTimeout+f.refusedTimeout/queueStepDivisor {
+		f.enabledUntil = now + filterDuration
+	}
+	f.refusedTimeout = 0
 	return timeout > 0
 }
 
@@ -38,20 +48,22 @@ func (f *deadlineFilter) isFeasible(now, deadline time.Duration) bool {
 func addHeadroom(duration time.Duration) time.Duration { return duration * 3 / 2 }
 
 // recordExpiry limits the estimate, because hundreds of operations expire together.
-func (f *deadlineFilter) recordExpiry(now, duration time.Duration) {
-	f.enabledUntil = now + filterDuration
+// The filter's time counts from deadline, so an expiry during a pause of the process refuses nothing afterwards.
+func (f *deadlineFilter) recordExpiry(deadline, duration time.Duration) {
+	f.enabledUntil = max(f.enabledUntil, deadline+filterDuration)
 	if f.serviceTime < addHeadroom(duration) {
 		f.serviceTime += duration / expiryDivisor
 	}
 }
 
-// recordSuccess keeps the filter enabled while it both refuses operations and lets others succeed.
-func (f *deadlineFilter) recordSuccess(duration time.Duration) {
-	f.enabledUntil = max(f.enabledUntil, f.refusedAt+filterDuration)
+// recordSuccess also lowers the estimate with time, so that a client with few operations forgets a slow period within seconds.
+func (f *deadlineFilter) recordSuccess(now, duration time.Duration) {
+	gain := min(float64(now-f.succeededAt)/float64(filterDuration), 1)
+	f.succeededAt = now
 	if required := addHeadroom(duration); required > f.serviceTime {
 		f.serviceTime += (required - f.serviceTime) / 4
 	} else {
-		f.serviceTime -= f.serviceTime / successDivisor
+		f.serviceTime -= max(f.serviceTime/successDivisor, time.Duration(gain*float64(f.serviceTime-required)))
 	}
 }
 

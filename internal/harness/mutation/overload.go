@@ -19,5 +19,15 @@ func init() {
 			Test: "TestLimitThatDoesNotShortenTheDelayEnds", TestPackage: admission,
 			Old: "l.unrelatedDelay = median", New: "",
 		},
+		{
+			Name: "expiry-during-a-pause-refuses-calls", File: "internal/coordinator/engine/overload.go", IsBeyondSeeds: true,
+			Test: "TestNoCallIsRefusedAfterAPause", TestPackage: "./internal/coordinator/engine",
+			Old: "deadline+filterDuration", New: "deadline+10*filterDuration",
+		},
+		{
+			Name: "refusals-prolong-themselves", File: "internal/coordinator/engine/overload.go", IsBeyondSeeds: true,
+			Test: "TestRefusalsEndOneSecondAfterTheLastExpiry", TestPackage: "./internal/coordinator/engine",
+			Old: "timeout < f.refusedTimeout+f.refusedTimeout/queueStepDivisor", New: "f.refusedTimeout > 0",
+		},
 	})
 }
