@@ -11,5 +11,6 @@
 - **Test:** `TestBackupThatOverlappedAnImportRestoresWithAConflict`, `TestIncompleteBackupRestoresWithAConflict`,
   `TestInterruptedRestoreKeepsAConflictUntilItIsRepeated` and `TestLostLedgerRecordRestoresWithAConflict` in internal/admin/bulk; mutation
   `export-misses-an-import`.
+  The three reproductions and their controls pass. In that of backup-9, the repeated import was allowed to exit with 6, for `restored-ledger`.
 - **Cost:** Backups of earlier releases do not show an overlap, so each source that they restore has the conflict.
 - **Failed attempts:** Comparing the write IDs in an earlier backup with its start time was rejected on paper: they come from other hosts' clocks.

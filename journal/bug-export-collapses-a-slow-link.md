@@ -8,6 +8,7 @@
   more than twice the fastest. A window uses one coordinator for each 256 tasks.
 - **Test:** `TestConcurrencyAdaptsToTheLink` in internal/admin/bulk; mutation `window-ignores-slow-reads`. The reproduction took 15 s and 18 MB in two
   runs.
+  Its control passes.
 - **Cost:** In two alternated runs of `scripts/measure-bulk 30000` on a loaded machine, before the limit on coordinators, imports took 10.2 and 13.4 s
   against 13.1 and 15.8 s, exports 3.2 and 5.5 s against 3.3 and 4.0 s, and restores 5.6 and 7.1 s against 5.8 and 5.7 s.
 - **Failed attempts:** Adding one task for each fast read and removing 16 for each slow one overshot: the test lost 11,305 replies in 20,000 reads.

@@ -10,6 +10,7 @@
   again, which excludes or completes the proposal, and then compares again. A dry run lists such a record as `pending`. A signal also lets the writes
   in progress finish.
 - **Test:** `TestRestoreLeavesNoEarlierProposalPending` in internal/admin/bulk; mutation `restore-leaves-a-proposal`.
+  The reproduction and its control pass.
 - **Cost:** One more read for each skipped record. A completed proposal is visible until the same restore replaces it. In an outage, the first signal
   takes up to `--timeout`.
 - **Failed attempts:** Two designs were rejected on paper. Finishing the writes does not cover SIGKILL. Reading the accepted register misses a

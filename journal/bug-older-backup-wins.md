@@ -10,6 +10,7 @@
   order but their clocks, and formats 1 and 2 have no epoch.
 - **Test:** `TestLatestBackupWinsInEveryOrder` in internal/admin/bulk; mutations `restore-keeps-an-older-provenance`, `restore-orders-by-the-clock`
   and `restore-ignores-the-epoch`.
+  The reproduction of backup-6 and its control pass. The clock case ran only in the Go test.
 - **Cost:** Restoring a second backup writes every record, so it takes as long as the first, which lengthens the outage of a move. A restored record
   has 64 more bytes.
 - **Failed attempts:** Two designs were rejected on paper. Release 0.3.0 would take a new provenance format for a blind write, so the position is

@@ -11,5 +11,6 @@
   state, so release 0.2.0 refuses the source. Import also visits each list that a resolution names (`TestRestoredListTakesAResolutionAgain`).
 - **Test:** `TestRestoredListIsAConflictOfTheSourcesThatImportedSince`, `TestNextImportChecksEveryRestoredList` and
   `TestImportDuringARestoreDoesNotCloseItsConflict` in internal/admin/bulk; mutations `import-skips-restored-lists` and `restore-flags-only-once`.
+  Both reproductions and their controls pass.
 - **Cost:** The first import after such a restore reads all of the source's lists. An importer of release 0.2.0 must be upgraded first.
 - **Failed attempts:** None.

@@ -7,5 +7,6 @@
 - **Fix:** An adopted entry also gets its base if import once merged that version. Any other entry that has returned to such a list is an
   `unknown-history` conflict.
 - **Test:** `TestRestoredListOfTheFirstReleaseRevivesNoEntrySilently` in internal/admin/bulk.
+  The reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -8,5 +8,6 @@
 - **Fix:** The case is ambiguous, so restore keeps such a record, reports it as `unknown-history` and exits with 1. One `--overwrite` gives it a
   provenance of format 2. Import's own records, which no client edits, are replaced.
 - **Test:** `TestValueThatTheSecondReleaseMayHaveRestoredIsAnError` in internal/admin/bulk.
+  The reproduction and its control pass.
 - **Cost:** Such a cluster needs `--overwrite` once.
 - **Failed attempts:** None.
