@@ -5,6 +5,6 @@
 - **Symptom:** A running server logged nothing about its damaged key file, with which its next start would fail.
 - **Cause:** Only the certificate was polled.
 - **Fix:** The key file is polled too, and compared with the current certificate.
-- **Test:** `TestReloadReportsAnInvalidKeyFile` in internal/pki.
+- **Test:** `TestReloadReportsAnInvalidKeyFile` in internal/pki. The reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

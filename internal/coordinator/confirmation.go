@@ -64,10 +64,10 @@ func groupBySite(clusterMap *cluster.Map) (sites [][]cluster.Server) {
 	return sites
 }
 
-// askSite exchanges maps with server, and counts its site if clusterMap is still the current map afterwards.
-func (c *Coordinator) askSite(clusterMap *cluster.Map, server cluster.Server, isNeeded func() bool) {
+// newExchangeCallback precedes an exchange with server. The callback counts its site if clusterMap is still the current map.
+func (c *Coordinator) newExchangeCallback(clusterMap *cluster.Map, server cluster.Server) func(*wire.Reply, error) {
 	f, askedAt := &c.confirmation, clock.Now()
-	c.Engine.Exchange(server, isNeeded, func(_ *wire.Reply, err error) {
+	return func(_ *wire.Reply, err error) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		if err != nil {
@@ -75,7 +75,7 @@ func (c *Coordinator) askSite(clusterMap *cluster.Map, server cluster.Server, is
 		} else if c.Map() == clusterMap {
 			c.countSiteLocked(clusterMap, server.Site, askedAt)
 		}
-	})
+	}
 }
 
 // countSiteLocked dates the confirmation from the oldest request that a majority of the sites needs.
@@ -132,7 +132,8 @@ func (c *Coordinator) ensureMapConfirmed(ctx context.Context) error {
 	for ctx.Err() == nil {
 		clusterMap := c.Map()
 		for _, site := range f.startRoundIfDue(clusterMap) {
-			c.askSite(clusterMap, site[rand.N(len(site))], func() bool { return ctx.Err() == nil })
+			server := site[rand.N(len(site))]
+			c.Engine.Exchange(server, func() bool { return ctx.Err() == nil }, c.newExchangeCallback(clusterMap, server))
 		}
 		if clock.Sleep(ctx, confirmationPollInterval) && f.isValid() {
 			return nil

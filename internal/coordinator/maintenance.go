@@ -13,7 +13,6 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/coordinator/engine"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
 )
 
 const (
@@ -49,8 +48,8 @@ func (c *Coordinator) pollSite(turn int) {
 	clusterMap := c.Map()
 	sites := groupBySite(clusterMap)
 	site := sites[turn%len(sites)]
-	endsAt := clock.Now() + rpc.StallTime // A silent server is no reason for a reachability check.
-	c.askSite(clusterMap, site[rand.N(len(site))], func() bool { return clock.Now() < endsAt })
+	server := site[rand.N(len(site))]
+	c.PollServer(server, c.newExchangeCallback(clusterMap, server))
 }
 
 // WaitUntilConnected completes one round trip with every server, and returns the failures.

@@ -57,7 +57,7 @@ type Link interface {
 	Connect()
 	// Abort ends the connections as if the network had failed with err. Only the next Send or Connect opens another.
 	Abort(err error)
-	// Identity returns the identity in the server's certificate, if the Link has a connection.
+	// Identity returns the identity in the server's certificate, which is zero if it is unknown, and whether the Link has a connection.
 	Identity() (pki.Identity, bool)
 	// Send queues request, and connects if necessary. It neither modifies nor retains request.
 	Send(request *wire.Request, attempt Attempt) error

@@ -99,9 +99,8 @@ func newReport(clusterMap *cluster.Map, servers []Server, findings repair.Report
 func askServer(ctx context.Context, c *coordinator.Coordinator, server cluster.Server) Server {
 	result := Server{ID: server.ID, Site: server.Site, Address: server.Address}
 	reply, err := fetchStatus(ctx, c, server)
-	if identity, ok := c.GetPeer(server).Identity(); ok {
-		result.CertificateExpiry = identity.NotAfter
-	}
+	identity, _ := c.GetPeer(server).Identity()
+	result.CertificateExpiry = identity.NotAfter
 	if err != nil {
 		result.State, result.Detail = StateUnreachable, err.Error()
 		return result

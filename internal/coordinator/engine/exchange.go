@@ -21,8 +21,20 @@ const (
 // list. It calls done once, with an error or the server's last reply, whose Map and RevocationVersion are durable there.
 // The caller saves the store. isNeeded is that of Call.
 func (e *Engine) Exchange(description cluster.Server, isNeeded func() bool, done func(*wire.Reply, error)) {
+	e.runExchange(description, rpc.StallTime, isNeeded, done)
+}
+
+// PollServer is an Exchange that no operation waits for, so a silent server causes no reachability check.
+// Its repetitions outlast a round trip, because only a repetition moves an oversize reply to a connection.
+func (e *Engine) PollServer(description cluster.Server, done func(*wire.Reply, error)) {
+	duration := rpc.StallTime + 2*e.GetPeer(description).Health().GetTimeout()
+	endsAt := e.options.Clock.Now() + duration
+	e.runExchange(description, duration, func() bool { return e.options.Clock.Now() < endsAt }, done)
+}
+
+func (e *Engine) runExchange(description cluster.Server, stallTime time.Duration, isNeeded func() bool, done func(*wire.Reply, error)) {
 	send := func(request *wire.Request, done func(*wire.Reply, error)) {
-		e.Call(description, request, isNeeded, func(reply *wire.Reply, err error) {
+		e.callWithStallTime(description, request, stallTime, isNeeded, func(reply *wire.Reply, err error) {
 			if err == nil && reply.Status != wire.StatusOK {
 				reply, err = nil, fmt.Errorf("map exchange refused: %v", reply.Status)
 			}

@@ -1,6 +1,6 @@
 package mutation
 
-// Random seeds never restore the administrator's directory, so only tests catch these flaws.
+// Random seeds have no forked or large revocation list, so only tests catch these flaws.
 func init() {
 	const (
 		mergeFile           = "internal/cluster/revocations_merge.go"
@@ -11,6 +11,10 @@ func init() {
 		Name: "count-revocation-versions", File: mergeFile, IsBeyondSeeds: true,
 		Test: "TestExchangesConvergeOnTheUnionOfForkedLists", TestPackage: "./internal/cluster",
 		Old: "max(sum, previousVersion+1)", New: "previousVersion + 1",
+	}, {
+		Name: "poll-ends-within-a-round-trip", File: "internal/coordinator/engine/exchange.go", IsBeyondSeeds: true,
+		Test: "TestPollBringsALargeRevocationListToADistantClient",
+		Old:  " + 2*e.GetPeer(description).Health().GetTimeout()", New: "",
 	}})
 	for _, mutation := range []Mutation{
 		{

@@ -198,6 +198,11 @@ func (r *route) Identity() (identity pki.Identity, isConnected bool) {
 	if s := r.established.Load(); s != nil {
 		return s.identity, true
 	}
+	r.client.lock()
+	defer r.client.unlock()
+	if r.grant != nil {
+		return r.grant.Server, false
+	}
 	return pki.Identity{}, false
 }
 
