@@ -16,7 +16,7 @@ import (
 
 var (
 	firstCommandSeed = flag.Uint64("first-command-seed", 1, "first seed of TestRandomCommandsKeepKeysAndRevocations")
-	commandSeedCount = flag.Uint64("command-seeds", 4, "number of seeds of TestRandomCommandsKeepKeysAndRevocations")
+	commandSeedCount = flag.Uint64("command-seeds", 8, "number of seeds of TestRandomCommandsKeepKeysAndRevocations")
 )
 
 const (
