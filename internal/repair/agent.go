@@ -26,7 +26,7 @@ const (
 	defaultAntiEntropyInterval = 10 * time.Second
 )
 
-// Options configure an Agent. A zero field selects its default. No option affects safety.
+// Options configure an Agent. A zero field selects its default. Only Positions affects safety.
 type Options struct {
 	Logger *slog.Logger
 	// PollInterval is the time between two Status requests to one server.
@@ -37,10 +37,12 @@ type Options struct {
 	AbandonedWriteAge time.Duration
 	// PageSize is the number of records in one List reply.
 	PageSize int
+	// Positions lets the agent detect old disks. If it is nil, a catch-up masks only one in each group.
+	Positions PositionStore
 }
 
 // Agent catches up every server that is not active, repairs active ones, and names those that lie.
-// It keeps no durable state, and several agents work without coordination.
+// Several agents work without coordination.
 type Agent struct {
 	*Replicator
 	detector  *detection.Detector
@@ -64,6 +66,9 @@ type watch struct {
 	// nextEarlyCopyAt limits the work that a server can cause by changing its boot ID.
 	nextEarlyCopyAt time.Duration
 
+	checkedBootID uint64 // at the last comparison of the server's disk with the saved position
+	hasOldDisk    bool
+
 	isRepairing  bool
 	removalQueue removalQueue
 }
@@ -74,7 +79,7 @@ func NewAgent(env remote.Environment, options Options) *Agent {
 	options.AbandonedWriteAge = cmp.Or(options.AbandonedWriteAge, defaultAbandonedWriteAge)
 	replicator := NewReplicator(env)
 	replicator.pageSize = min(cmp.Or(options.PageSize, defaultPageSize), wire.MaxListEntryCount)
-	return &Agent{
+	agent := &Agent{
 		Replicator: replicator,
 		detector:   detection.NewDetector(env, replicator.Caller),
 		options:    options,
@@ -82,6 +87,10 @@ func NewAgent(env remote.Environment, options Options) *Agent {
 		watches:    map[string]*watch{},
 		pace:       task.Pacer{Interval: time.Second / antiEntropyRate},
 	}
+	if options.Positions != nil {
+		agent.CheckReply = agent.checkSource
+	}
+	return agent
 }
 
 // Run is the agent's main task. It returns when the environment stops.
@@ -125,7 +134,7 @@ func (a *Agent) watchServer(server cluster.Server, watch *watch) {
 		} else if remainingPollCount--; remainingPollCount < 0 {
 			break
 		}
-		reply, err := a.PollServer(server)
+		reply, err := a.pollAndCheckDisk(server, watch)
 		if err == nil {
 			watch.status, watch.mapID = &reply.Control.Server, reply.Map
 			a.updateCatchUp(watch, server, reply)

@@ -3,6 +3,8 @@ package storage
 import (
 	"cmp"
 	"fmt"
+
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // This file detects files that are removed or replaced while the log is open.
@@ -52,26 +54,22 @@ func (l *Log) verifySize(s *segment, suffix string, minBytes int64) error {
 }
 
 // Position says how much a log has made durable. The zero Position precedes that of every directory.
-type Position struct {
-	directoryID, generation uint64
-	segment, length         uint32
-}
+type Position wire.LogPosition
 
 // GetPosition may also be called after a failure and after Close.
 func (l *Log) GetPosition() Position {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
-	position := Position{directoryID: l.manifest.directoryID, generation: l.manifest.generation}
+	position := Position{DirectoryID: l.manifest.directoryID, Generation: l.manifest.generation}
 	if segments := *l.segments.Load(); len(segments) > 0 {
 		last := segments[len(segments)-1]
-		position.segment, position.length = last.number, cmp.Or(last.lengthWithTail, last.length.Load())
+		position.Segment, position.Length = last.number, cmp.Or(last.lengthWithTail, last.length.Load())
 	}
 	return position
 }
 
 func (p Position) checkSuccessorOf(previous Position) error {
-	isBehind := p.generation < previous.generation || cmp.Or(cmp.Compare(p.segment, previous.segment), cmp.Compare(p.length, previous.length)) < 0
-	if previous != (Position{}) && (p.directoryID != previous.directoryID || isBehind) {
+	if previous != (Position{}) && (p.DirectoryID != previous.DirectoryID || wire.LogPosition(p).IsBehind(wire.LogPosition(previous))) {
 		return fmt.Errorf("%w: the files were removed, or replaced with older ones, while the server ran", ErrCorrupt)
 	}
 	return nil

@@ -81,6 +81,11 @@ func (r *Read) findRecoveringBound() (bound wire.Version, isFound bool) {
 	exclusionCount := r.thresholds.GetRecoveryExclusion()
 	refuted := r.findRefutedMembers(complete, exclusionCount)
 	bound, isFound = r.findBound(exclusionRule{complete &^ refuted, wire.StateRecovering, exclusionCount - refuted.Len()})
+	// A correct member has committed at least floor, so only old disks can exclude it.
+	claims := slices.SortedFunc(slices.Values(r.claims), wire.Version.Compare)
+	if floor := claims[len(claims)-r.thresholds.Vouch]; bound.Less(floor) {
+		bound = slices.MinFunc([]wire.Version{floor, r.bound}, wire.Version.Compare)
+	}
 	for _, c := range r.candidates {
 		if r.isVouched(c) && bound.Less(c.version) && !r.bound.Less(c.version) {
 			bound = c.version

@@ -46,6 +46,14 @@ type discards struct {
 // markIncomplete records a loss that only a catch-up or a recovery repairs.
 func (p *partition) markIncomplete() { p.state, p.isOnlyUnreadable = wire.StateIncomplete, false }
 
+func (r *Replica) markAllIncomplete() {
+	r.lockPartitions()
+	defer r.unlockPartitions()
+	for index := range r.partitions {
+		r.partitions[index].markIncomplete()
+	}
+}
+
 // markUnreadable is markIncomplete for a loss that ends with the read errors.
 func (p *partition) markUnreadable() {
 	if p.state != wire.StateIncomplete {
@@ -164,11 +172,7 @@ func (r *Replica) discardUnreadableTails() error {
 	if !r.discards.hasUnreadableTail {
 		return nil
 	}
-	r.lockPartitions()
-	for index := range r.partitions {
-		r.partitions[index].markIncomplete()
-	}
-	r.unlockPartitions()
+	r.markAllIncomplete()
 	if err := r.saveMetadata(r.Map(), r.Revocations()); err != nil {
 		return err
 	}

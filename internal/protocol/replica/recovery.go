@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -153,13 +154,25 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 	return wire.StatusOK
 }
 
-func (r *Replica) handleStatus(now time.Duration, reply *wire.Reply) wire.Status {
+func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.Request, reply *wire.Reply) wire.Status {
 	r.controlMutex.Lock()
 	defer r.controlMutex.Unlock()
+	if request.Control != nil && canRepair(role) && request.Control.BootID == r.bootID.Load() && r.markOldDisk() != nil {
+		return wire.StatusStorageError
+	}
 	reply.Map = r.Map().ID()
 	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: r.Revocations().GetVersion(), Server: r.Status()}
-	reply.Control.Accusations = r.accusations.list(now)
+	reply.Control.Accusations, reply.Control.Position = r.accusations.list(now), r.opening
+	reply.Control.Position.Current = wire.LogPosition(r.log.GetPosition())
 	return wire.StatusOK
+}
+
+// markOldDisk keeps the data, which a recovery may need. The caller holds controlMutex.
+func (r *Replica) markOldDisk() error {
+	r.bootID.Store(r.options.Random())
+	r.markAllIncomplete()
+	r.options.Logger.Error("a repair agent has found that the data directory is an old copy; every partition is incomplete until it is repaired")
+	return r.saveMetadata(r.Map(), r.Revocations())
 }
 
 // Status counts the partitions, records and undecided records of the server's current groups.

@@ -80,6 +80,7 @@ type Replica struct {
 	accusations   accusationTable
 	queues        queueTable
 	failure       atomic.Pointer[error]
+	opening       wire.DiskPosition // without Current
 
 	// controlMutex serializes changes to the fields below, to partition states and to the metadata.
 	controlMutex sync.Mutex
@@ -148,7 +149,7 @@ func (r *Replica) executeRequest(now time.Duration, role pki.Role, request *wire
 	case wire.KindAnnounce, wire.KindCollect, wire.KindReceipt:
 		return r.handleQueueRequest(now, request, &s.reply)
 	case wire.KindStatus:
-		return r.handleStatus(now, &s.reply)
+		return r.handleStatus(now, role, request, &s.reply)
 	}
 	if request.Control == nil {
 		return wire.StatusInvalid

@@ -24,7 +24,11 @@ func (c *codec) codeRequest(r *Request) {
 	c.codeMapID(&r.Map)
 	c.codeArray(r.Record[:])
 	switch r.Kind {
-	case KindQuery, KindStatus:
+	case KindQuery:
+	case KindStatus:
+		if r.Control != nil || c.isDecoding && len(c.buffer) > 0 {
+			c.codeUint64(&getControl(c, &r.Control).BootID)
+		}
 	case KindStore:
 		c.codeBool(&r.IsWriteBack)
 		c.codeVersion(&r.Version)
@@ -147,7 +151,8 @@ func (c *codec) codeControlReply(kind Kind, r *ControlReply) {
 	case KindStatus:
 		c.codeServerStatus(&r.Server)
 		c.codeAccusations(&r.Accusations)
-		c.codeRelease(&r.Server.Release)
+		c.codeRelease(&r.Server.Release, r.Position.OpeningID == 0)
+		c.codePosition(&r.Position)
 	case KindSummarize:
 		c.codeSummaries(&r.Summaries)
 	case KindList:

@@ -129,7 +129,7 @@ type Request struct {
 	// Window, in a Read, is the time for which the server sends follow-ups. Its resolution is a microsecond.
 	Window time.Duration
 
-	Control *ControlRequest // Exchange, Summarize, List, Activate, Remove
+	Control *ControlRequest // Exchange, Summarize, List, Activate, Remove; optional in Status
 	Queue   *QueueRequest   // Announce, Collect, Receipt
 }
 
@@ -173,7 +173,7 @@ type ControlRequest struct {
 	IsByBucket     bool
 	SkippedBuckets BucketSet // List: their records are left out
 
-	BootID    uint64     // Activate, Remove
+	BootID    uint64     // Activate, Remove; Status: the disk is an old copy, so every partition must become incomplete
 	Undecided []RecordID // Activate: records of Partitions that keep their state
 	Decided   []RecordID // Activate: undecided records of any active partition that become active
 
@@ -217,6 +217,7 @@ type ControlReply struct {
 
 	Server      ServerStatus // Status
 	Accusations []Accusation // Status: the sums of those that clients have sent
+	Position    DiskPosition // Status: zero before revision 4
 
 	Summaries []Summary // Summarize: one for each of ControlRequest.Partitions or each bucket, in order
 

@@ -12,7 +12,7 @@ type Revision uint8
 // This release speaks the revisions from OldestRevision to NewestRevision.
 const (
 	OldestRevision Revision = 2
-	NewestRevision Revision = 3
+	NewestRevision Revision = 4
 )
 
 // GetProtocol returns the revision's ALPN name.
@@ -47,22 +47,25 @@ const maxReleaseBytes = 64
 
 // LimitToRevision returns r, or else a copy without the fields that revision lacks.
 func (r *Reply) LimitToRevision(revision Revision) *Reply {
-	if revision >= 3 || r.Kind != KindStatus || r.Control == nil {
+	if revision >= 4 || r.Kind != KindStatus || r.Control == nil {
 		return r
 	}
 	limited, control := *r, *r.Control
-	limited.Control, control.Server.Release = &control, ""
+	limited.Control, control.Position = &control, DiskPosition{}
+	if revision < 3 {
+		control.Server.Release = ""
+	}
 	return &limited
 }
 
-// codeRelease codes the last field of a Status reply, which is absent if it is empty.
-func (c *codec) codeRelease(release *string) {
-	if (c.isDecoding && len(c.buffer) == 0) || (!c.isDecoding && *release == "") {
+// codeRelease codes a field of a Status reply that is absent if it is empty and the last.
+func (c *codec) codeRelease(release *string, isLast bool) {
+	if (c.isDecoding && len(c.buffer) == 0) || (!c.isDecoding && *release == "" && isLast) {
 		return
 	}
 	text := []byte((*release)[:min(len(*release), maxReleaseBytes)])
 	c.codeBytes(&text, maxReleaseBytes)
-	if len(text) == 0 {
+	if len(text) == 0 && len(c.buffer) == 0 {
 		c.fail("release is present and empty")
 	} else if c.isDecoding {
 		*release = string(text)

@@ -31,7 +31,8 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 	if err != nil {
 		return err
 	}
-	d := &daemon{Connection: connection, agent: repair.NewAgent(connection, repair.Options{Logger: logger})}
+	positions := openPositionFile(configuration.StateDirectory, logger)
+	d := &daemon{Connection: connection, agent: repair.NewAgent(connection, repair.Options{Logger: logger, Positions: positions})}
 	d.Go(d.agent.Run)
 	logger.Info("repair agent started", "id", d.Credentials.Identity().ID, "listen", listener.Addr().String(), "epoch", d.Store().Map().Epoch)
 
@@ -41,6 +42,7 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 	checkReady := func() error { return d.Credentials.CheckUsable(time.Now(), d.Store().Revocations().IsRevoked) }
 	group.Go(func() error { return monitor.Serve(ctx, configuration.MonitorListen, registry, checkReady) })
 	group.Go(func() error { return serveReport(ctx, listener, d.Credentials, d.Store(), d.getReport, logger) })
+	positions.saveUntilDone(ctx)
 	return group.Wait()
 }
 

@@ -29,6 +29,9 @@ var errUnresponsive = errors.New("too many requests are unanswered")
 type Caller struct {
 	env   Environment
 	peers map[string]*peer // by server ID; never iterated
+
+	// CheckReply, if set, may turn a valid reply into a failure.
+	CheckReply func(cluster.Server, *wire.Reply) error
 }
 
 // NewCaller returns a Caller over env.
@@ -59,6 +62,9 @@ func (c *Caller) send(server cluster.Server, request *wire.Request, done func(*w
 	finish := func(reply *wire.Reply, err error) {
 		if err == nil {
 			err = validateReply(request, reply)
+		}
+		if err == nil && c.CheckReply != nil {
+			err = c.CheckReply(server, reply)
 		}
 		if err != nil {
 			reply, err = nil, fmt.Errorf("%s on server %s: %w", request.Kind, server.ID, err)

@@ -1,0 +1,28 @@
+package mutation
+
+// These mutations break the detection of old disks, which random runs do not need: they draw too few.
+func init() {
+	const serverFile, agentFile = "internal/protocol/replica/recovery.go", "internal/repair/positions.go"
+	addMutations([]Mutation{
+		{
+			Name: "old-disk-stays-complete", File: serverFile, Old: "r.markAllIncomplete()", New: "",
+			Test: "TestGroupWithSeveralOldDisksServesNoOldValue", IsBeyondSeeds: true,
+		},
+		{
+			Name: "old-disk-is-forgotten", File: serverFile, Old: "repaired\")\n\treturn r.saveMetadata(r.Map(), r.Revocations())", New: "repaired\")\n\treturn nil",
+			Test: "TestGroupWithSeveralOldDisksServesNoOldValue", IsBeyondSeeds: true,
+		},
+		{
+			Name: "unchecked-disk-is-a-source", File: agentFile, Old: "return errUncheckedDisk", New: "return nil",
+			Test: "TestUncheckedOldDisksAreNoSources", IsBeyondSeeds: true,
+		},
+		{
+			Name: "refilled-disk-is-old-again", File: agentFile, Old: " && status.Server.RecoveringCount+status.Server.UndecidedCount > 0", New: "",
+			Test: "TestReturningAgentLeavesRefilledDisksActive", IsBeyondSeeds: true,
+		},
+		{
+			Name: "old-disks-exclude-a-committed-version", File: "internal/protocol/register/sources.go", Old: "bound.Less(floor)", New: "false",
+			Test: "TestCommittedClaimsOutrankOldDisksForAnAgentWithoutPositions", IsBeyondSeeds: true,
+		},
+	})
+}

@@ -1,0 +1,39 @@
+package wire
+
+import "cmp"
+
+// DiskPosition says how much a server's disk has synced.
+type DiskPosition struct {
+	// OpeningID is drawn whenever the server opens its storage. It is zero only in the zero DiskPosition.
+	OpeningID          uint64
+	AtOpening, Current LogPosition
+}
+
+// LogPosition is the synced end of one data directory's log. It never falls on an intact disk.
+type LogPosition struct {
+	DirectoryID, Generation uint64
+	Segment, Length         uint32
+}
+
+// IsBehind reports whether p is an earlier position of the same directory than other.
+func (p LogPosition) IsBehind(other LogPosition) bool {
+	isShorter := cmp.Or(cmp.Compare(p.Segment, other.Segment), cmp.Compare(p.Length, other.Length)) < 0
+	return p.DirectoryID == other.DirectoryID && (p.Generation < other.Generation || isShorter)
+}
+
+// codePosition codes the last field of a Status reply, which is absent if it is zero.
+func (c *codec) codePosition(p *DiskPosition) {
+	if (c.isDecoding && len(c.buffer) == 0) || (!c.isDecoding && p.OpeningID == 0) {
+		return
+	}
+	c.codeUint64(&p.OpeningID)
+	for _, position := range []*LogPosition{&p.AtOpening, &p.Current} {
+		c.codeUint64(&position.DirectoryID)
+		c.codeUint64(&position.Generation)
+		c.codeUint32(&position.Segment)
+		c.codeUint32(&position.Length)
+	}
+	if p.OpeningID == 0 {
+		c.fail("disk position is present and has opening ID 0")
+	}
+}

@@ -1,0 +1,109 @@
+package daemon
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	positionFileName      = "disk-positions"
+	positionFormatVersion = 1
+	positionSaveInterval  = time.Second
+)
+
+// positionFile is a repair.PositionStore in the agent's state directory.
+type positionFile struct {
+	path   string
+	logger *slog.Logger
+
+	mutex     sync.Mutex
+	positions map[string]wire.DiskPosition
+}
+
+type positionDocument struct {
+	FormatVersion int
+	Servers       map[string]wire.DiskPosition
+}
+
+// openPositionFile starts without positions if the file is damaged, because no restarted server serves without an agent.
+func openPositionFile(stateDirectory string, logger *slog.Logger) *positionFile {
+	f := &positionFile{path: filepath.Join(stateDirectory, positionFileName), logger: logger, positions: map[string]wire.DiskPosition{}}
+	if err := f.loadPositions(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Error("cannot read the servers' disk positions, so a disk that was restored before now is not detected", "file", f.path, "error", err)
+	}
+	return f
+}
+
+func (f *positionFile) loadPositions() error {
+	data, err := os.ReadFile(f.path)
+	if err != nil {
+		return err
+	}
+	var document positionDocument
+	if err := json.Unmarshal(data, &document); err != nil {
+		return err
+	}
+	if document.FormatVersion != positionFormatVersion {
+		return fmt.Errorf("format version is %d, expected %d", document.FormatVersion, positionFormatVersion)
+	}
+	maps.Copy(f.positions, document.Servers)
+	return nil
+}
+
+func (f *positionFile) GetPosition(serverID string) wire.DiskPosition {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.positions[serverID]
+}
+
+func (f *positionFile) SetPosition(serverID string, position wire.DiskPosition) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.positions[serverID] = position
+}
+
+// saveUntilDone saves the positions after each interval in which they have changed, and when ctx ends.
+func (f *positionFile) saveUntilDone(ctx context.Context) {
+	var saved map[string]wire.DiskPosition
+	failureReports := rate.Sometimes{Interval: time.Minute}
+	for isRunning := true; isRunning; {
+		isRunning = clock.Sleep(ctx, positionSaveInterval)
+		f.mutex.Lock()
+		positions := maps.Clone(f.positions)
+		f.mutex.Unlock()
+		if maps.Equal(positions, saved) {
+			continue
+		}
+		if err := f.savePositions(positions); err != nil {
+			failureReports.Do(func() { f.logger.Error("cannot save the servers' disk positions", "file", f.path, "error", err) })
+			continue
+		}
+		saved = positions
+	}
+}
+
+func (f *positionFile) savePositions(positions map[string]wire.DiskPosition) error {
+	data, err := json.Marshal(positionDocument{positionFormatVersion, positions})
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
+		return err
+	}
+	return atomicfile.Write(f.path, data, 0o600)
+}

@@ -1,0 +1,77 @@
+package repair
+
+import (
+	"errors"
+	"slices"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file detects disks that were restored from an old copy (docs/recovery.md, "Old disks").
+
+var errUncheckedDisk = errors.New("the server has restarted, and its disk may be an old copy")
+
+// PositionStore keeps the last position that each server has reported, also across the agent's restarts. It must not block.
+type PositionStore interface {
+	// GetPosition returns the zero position for an unknown server.
+	GetPosition(serverID string) wire.DiskPosition
+	SetPosition(serverID string, position wire.DiskPosition)
+}
+
+// pollAndCheckDisk is PollServer, and compares the server's disk with the saved position. A catch-up masks
+// one old disk in a group. If two sites have one, they become incomplete, so that they are no sources.
+func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Reply, error) {
+	reply, err := a.PollServer(server)
+	if err != nil || a.options.Positions == nil {
+		return reply, err
+	}
+	a.comparePosition(server, watch, reply.Control)
+	if !a.isSecondOldDisk(server) {
+		return reply, nil
+	}
+	request := &wire.Request{Kind: wire.KindStatus, Map: a.env.Store().Map().ID(), Control: &wire.ControlRequest{BootID: reply.Control.BootID}}
+	if reply, err = a.Call(server, request); err != nil {
+		return nil, err
+	}
+	a.comparePosition(server, watch, reply.Control)
+	return reply, nil
+}
+
+// comparePosition keeps the saved position while it shows an old disk, so that the next agent process sees that too.
+func (a *Agent) comparePosition(server cluster.Server, watch *watch, status *wire.ControlReply) {
+	saved, reported := a.options.Positions.GetPosition(server.ID), status.Position
+	isBehind := reported.OpeningID != saved.OpeningID && reported.AtOpening.IsBehind(saved.Current)
+	// Copies advance the position, so after a further restart only the earlier verdict shows the old disk.
+	isOld := (isBehind || watch.hasOldDisk) && status.Server.RecoveringCount+status.Server.UndecidedCount > 0
+	if isOld && !watch.hasOldDisk {
+		a.logger.Warn("a server has started from an old copy of its disk", "server", server.ID)
+	}
+	if !isOld {
+		a.options.Positions.SetPosition(server.ID, reported)
+	}
+	watch.hasOldDisk, watch.checkedBootID = isOld, status.BootID
+}
+
+// isSecondOldDisk reports whether server and a server of another site have old disks.
+func (a *Agent) isSecondOldDisk(server cluster.Server) bool {
+	return a.getWatch(server.ID).hasOldDisk && slices.ContainsFunc(a.env.Store().Map().Servers, func(other cluster.Server) bool {
+		return other.Site != server.Site && a.getWatch(other.ID).hasOldDisk
+	})
+}
+
+// checkSource refuses the summaries and listings of a recovering server until pollAndCheckDisk has accepted its disk.
+func (a *Agent) checkSource(server cluster.Server, reply *wire.Reply) error {
+	if reply.Control == nil || reply.Kind != wire.KindSummarize && reply.Kind != wire.KindList {
+		return nil
+	}
+	isChecked := reply.Control.BootID == a.getWatch(server.ID).checkedBootID && !a.isSecondOldDisk(server)
+	if isChecked || a.options.Positions.GetPosition(server.ID).OpeningID == 0 {
+		return nil
+	}
+	isRecovering := func(summary wire.Summary) bool { return summary.State == wire.StateRecovering }
+	if reply.State == wire.StateRecovering || slices.ContainsFunc(reply.Control.Summaries, isRecovering) {
+		return errUncheckedDisk
+	}
+	return nil
+}
