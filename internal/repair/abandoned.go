@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/task"
 )
@@ -121,18 +122,32 @@ func (a *Agent) removeMarkedVersions(clusterMap *cluster.Map, server cluster.Ser
 // listings has each member's listing or nil, and entries its entry for the record or nil.
 func findExcludedVersions(target *wire.ListEntry, listings []*wire.Reply, entries []*wire.ListEntry, exclusionCount int) (excluded []wire.Version) {
 	for _, version := range target.Pending {
-		excluderCount := 0
-		for member, listing := range listings {
-			if listing == nil || listing.State != wire.StateActive || getListingEnd(listing).Compare(target.Record) < 0 {
-				continue
-			}
-			if entry := entries[member]; entry == nil || entry.State == wire.StateActive && !holdsVersion(entry.Committed, entry.Pending, version) {
-				excluderCount++
-			}
-		}
-		if excluderCount >= exclusionCount {
+		if countExcluders(target.Record, version, listings, entries) >= exclusionCount {
 			excluded = append(excluded, version)
 		}
 	}
 	return excluded
+}
+
+func countExcluders(record wire.RecordID, version wire.Version, listings []*wire.Reply, entries []*wire.ListEntry) (excluderCount int) {
+	for member, listing := range listings {
+		if listing == nil || listing.State != wire.StateActive || getListingEnd(listing).Compare(record) < 0 {
+			continue
+		}
+		if entry := entries[member]; entry == nil || entry.State == wire.StateActive && !holdsVersion(entry.Committed, entry.Pending, version) {
+			excluderCount++
+		}
+	}
+	return excluderCount
+}
+
+// isOvertakenByEdit reports whether version is an excluded blind write whose completion would replace a conditional write.
+func isOvertakenByEdit(record wire.RecordID, version wire.Version, listings []*wire.Reply, entries []*wire.ListEntry, thresholds quorum.Thresholds) bool {
+	editHolderCount := 0
+	for _, entry := range entries[:len(listings)] {
+		if entry != nil && entry.Committed.Sequence > 0 && entry.Committed.Less(version) {
+			editHolderCount++
+		}
+	}
+	return version.Sequence == 0 && editHolderCount >= thresholds.Vouch && countExcluders(record, version, listings, entries) >= thresholds.Exclusion
 }

@@ -153,7 +153,8 @@ func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 	}
 	if !isCurrent || isMissed {
 		found.vouched = slices.DeleteFunc(findVouchedVersions(entries[:rule.GroupSize], rule.Vouch), func(version wire.Version) bool {
-			return holdsVersion(targetEntry.Committed, targetEntry.Pending, version)
+			return holdsVersion(targetEntry.Committed, targetEntry.Pending, version) ||
+				isOvertakenByEdit(record, version, listings[:rule.GroupSize], entries, rule.Thresholds)
 		})
 	}
 	if versions := findExcludedVersions(targetEntry, listings[:rule.GroupSize], entries, rule.Exclusion); len(versions) > 0 {

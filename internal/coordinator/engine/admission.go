@@ -97,7 +97,8 @@ func (s *scheduler) assignJobLocked(o *Operation) {
 	if isShareable {
 		latest = s.reads[o.Record]
 	}
-	if latest != nil && !latest.isStarted && latest.readOptions == o.Read {
+	if latest != nil && !latest.isStarted && latest.readOptions.SmallValueOnly == o.Read.SmallValueOnly {
+		latest.readOptions.IsBase = latest.readOptions.IsBase || o.Read.IsBase
 		o.job, latest.operations = latest, append(latest.operations, o)
 		return
 	}

@@ -48,7 +48,7 @@ func Update(env Environment, record wire.RecordID, change Change) (wire.Version,
 	for lossCount := 0; ; lossCount++ {
 		env := &generationEnvironment{Environment: env}
 		startedAt := env.Now()
-		current, err := env.Read(record, register.ReadOptions{})
+		current, err := env.Read(record, register.ReadOptions{IsBase: true})
 		if err != nil {
 			return wire.Version{}, outcomeError{register.ErrUnavailable, err}
 		}

@@ -107,7 +107,7 @@ func UpdateInTurn(env QueueEnvironment, record wire.RecordID, change Change) (wi
 // readRecord is step 0. The first one joins the queue if others wait, at no cost in time to a lone writer.
 func (t *ticket) readRecord(env Environment) (register.ReadResult, error) {
 	t.readAt = env.Now()
-	current, err := env.Read(t.record, register.ReadOptions{})
+	current, err := env.Read(t.record, register.ReadOptions{IsBase: true})
 	if err != nil {
 		return current, err
 	}

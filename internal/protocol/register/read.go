@@ -18,6 +18,8 @@ type ReadOptions struct {
 	// IsRegular omits the stable condition, and so the write-back: the result is at least the last
 	// write that completed before the read, but a later read may return a lower version.
 	IsRegular bool
+	// IsBase says that a conditional write will replace the result. The read then completes a failed blind write that it can see.
+	IsBase bool
 	// SmallValueOnly requests no value above wire.MaxSmallValueBytes, so that the caller can bound its memory.
 	SmallValueOnly bool
 	// Map, unless zero, tells the driver to fail the read when the cluster map is another one.
@@ -87,7 +89,7 @@ func (r *Read) Result() ReadResult { return r.result }
 
 // Start implements Operation.
 func (r *Read) Start(now time.Duration, group Group) {
-	if r.options.Audit || r.catchUp != nil {
+	if r.options.Audit || r.options.IsBase || r.catchUp != nil {
 		group.Plan.AskCount = group.Thresholds.GroupSize
 	}
 	if r.options.Audit {

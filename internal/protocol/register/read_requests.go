@@ -80,7 +80,7 @@ func (r *Read) requestEvidence() {
 	hasQuorum := r.reported.Len() >= r.thresholds.WriteQuorum || r.isCollectionFinished()
 	switch {
 	case verified != nil:
-		if hasQuorum && !r.awaitsFollowUps() {
+		if hasQuorum && !r.awaitsFollowUps() && !r.awaitsExclusions(verified) {
 			r.writeBack = verified
 			r.sendWriteBack()
 		}

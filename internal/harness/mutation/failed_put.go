@@ -1,0 +1,19 @@
+package mutation
+
+// These mutations let a failed blind write erase later edits. The histories stay linearizable, so no seed shows them.
+func init() {
+	addMutations([]Mutation{
+		{
+			Name: "agent-completes-an-overtaken-put", File: "internal/repair/abandoned.go", Old: "editHolderCount >= thresholds.Vouch", New: "editHolderCount < 0",
+			Test: "TestAgentDoesNotCompleteAFailedPutOverLaterEdits", IsBeyondSeeds: true,
+		},
+		{
+			Name: "reader-completes-an-overtaken-put", File: "internal/protocol/register/read_requests.go", Old: " && !r.awaitsExclusions(verified)", New: "",
+			Test: "TestReaderDoesNotCompleteAFailedPutThatTheLastRepliesExclude", IsBeyondSeeds: true,
+		},
+		{
+			Name: "edit-passes-a-vouched-put", File: "internal/protocol/register/sources.go", Old: "r.raiseBoundOfBase(bound)", New: "bound",
+			Test: "TestEditCompletesAFailedPutThatItCanSee", IsBeyondSeeds: true,
+		},
+	})
+}

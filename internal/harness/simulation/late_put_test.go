@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// requireEditSurvives runs an agent until the failed write is completed or removed.
+func (s *script) requireEditSurvives(edit wire.Version) {
+	s.t.Helper()
+	s.removeAllRules()
+	s.startRemovingAgent()
+	s.waitUntilNoneIsPending(s.record)
+	actual := s.waitForResult(s.startRead(s.addClient()))
+	s.require(actual == edit, "the failed write %v has erased the edit %v", actual, edit)
+}
+
+func TestAgentDoesNotCompleteAFailedPutOverLaterEdits(t *testing.T) {
+	for _, holderCount := range []int{3, 4} {
+		t.Run(fmt.Sprint(holderCount, " holders"), func(t *testing.T) {
+			s := newDefaultSizeScript(t)
+			base := s.writeToAll()
+			s.writePartially(s.servers[:holderCount]...)
+			s.interruptLink(refuseMessage, link{to: s.servers[:2]})
+			s.requireEditSurvives(s.newProposer(base).requireResult(nil))
+		})
+	}
+}
+
+// answerLast holds the Reads of servers until the other members have answered, but not for the hedge delay.
+func (s *script) answerLast(servers ...*server) {
+	rule := s.interruptLink(holdMessage, link{to: servers, kinds: []wire.Kind{wire.KindRead}})
+	s.schedule(50*time.Millisecond, func() { s.removeRule(rule) })
+}
+
+func TestReaderDoesNotCompleteAFailedPutThatTheLastRepliesExclude(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	base := s.writeToAll()
+	s.writePartially(s.servers[:4]...)
+	s.interruptLink(refuseMessage, link{to: s.servers[:2]})
+	edit := s.newProposer(base).requireResult(nil)
+	s.runFor(time.Second)
+	s.removeAllRules()
+	s.answerLast(s.servers[8:10]...)
+	s.requireRead(edit)
+}
+
+func TestEditCompletesAFailedPutThatItCanSee(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.writeToAll()
+	failed := s.writePartially(s.servers[6:10]...)
+	update := s.addClient().newConditionalCall(s.record, nil).start(0).progress
+	edit := s.waitForResult(update)
+	s.require(failed.Less(edit), "the edit %v is below the failed write %v, which may still erase it", edit, failed)
+}
+
+func TestDelayedStoresOfAFailedPutEraseNoEdit(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB7", "has erased the edit", func(t *testing.T) {
+		s := newDefaultSizeScript(t)
+		base, writer := s.writeToAll(), s.addClient()
+		delay := s.interruptLink(holdMessage, link{from: writer, kinds: []wire.Kind{wire.KindStore}})
+		s.startWrite(writer)
+		s.runFor(100 * time.Millisecond)
+		writer.stop()
+		edit := s.newProposer(base).requireResult(nil)
+		s.removeRule(delay)
+		s.runFor(time.Second)
+		s.requireEditSurvives(edit)
+	})
+}
