@@ -68,6 +68,11 @@ type Plaintext struct {
 	Provenance []byte
 }
 
+// GetSealedBytes returns the size of p's envelope.
+func (p Plaintext) GetSealedBytes() int {
+	return minStoredBytes + plaintextHeaderBytes + len(p.Key) + len(p.Writer) + len(p.Provenance) + len(p.Value)
+}
+
 // Seal encrypts p for a blind write, under the secrets file's active value key, and returns the version and the stored bytes.
 func (k *Keyring) Seal(record wire.RecordID, counter uint64, unixNano int64, p Plaintext) (wire.Version, []byte) {
 	return k.SealWithNonce(record, counter, unixNano, p, drawNonce())
@@ -106,7 +111,7 @@ func (k *Keyring) sealPlaintext(id KeyID, aead cipher.AEAD, record wire.RecordID
 	if p.Deleted {
 		flags = flagDeleted
 	}
-	stored := make([]byte, 0, minStoredBytes+plaintextHeaderBytes+len(p.Key)+len(p.Writer)+len(p.Provenance)+len(p.Value))
+	stored := make([]byte, 0, p.GetSealedBytes())
 	stored = append(append(append(stored, currentFormat), id[:]...), nonce[:]...)
 	stored = append(binary.BigEndian.AppendUint16(append(stored, flags), uint16(len(p.Key))), byte(len(p.Writer)))
 	stored = binary.BigEndian.AppendUint16(stored, uint16(len(p.Provenance)))

@@ -94,7 +94,7 @@ func (s *Store) Write(ctx context.Context, plaintext envelope.Plaintext) (wire.V
 	}
 	id := s.keyring.GetRecordID(plaintext.Key)
 	var sealErr error
-	result, err := s.coordinator.Write(ctx, id, register.WriteOptions{Seal: func(counter uint64) (version wire.Version, stored []byte) {
+	result, err := s.coordinator.Write(ctx, id, register.WriteOptions{SealedBytes: plaintext.GetSealedBytes(), Seal: func(counter uint64) (version wire.Version, stored []byte) {
 		version, stored, sealErr = s.sealValue(ctx, id, wire.Version{Counter: counter, UnixNano: time.Now().UnixNano()}, plaintext)
 		return version, stored
 	}})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"syscall"
 )
 
 // The manifest lists the segments, so that a missing or shortened one is detected, and holds the caller's metadata.
@@ -132,12 +133,17 @@ func (l *Log) findChangedManifest() string {
 // Metadata returns, before Start, the bytes last passed to Start or SaveMetadata, or nil if there are none.
 func (l *Log) Metadata() []byte { return l.manifest.metadata }
 
-// SaveMetadata replaces the metadata atomically and durably.
+// SaveMetadata replaces the metadata atomically and durably. After ErrDiskFull nothing has changed, and the log remains usable.
 func (l *Log) SaveMetadata(metadata []byte) error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
+	previous := l.manifest.metadata
 	l.manifest.metadata = metadata
-	return l.saveSegments(*l.segments.Load())
+	err := l.saveSegments(*l.segments.Load())
+	if err != nil {
+		l.manifest.metadata = previous
+	}
+	return err
 }
 
 // saveSegments replaces the manifest, and then the list in memory. The caller holds manifestMutex.
@@ -152,7 +158,9 @@ func (l *Log) saveSegments(segments []*segment) error {
 			next.segments[index].length = cmp.Or(s.lengthWithTail, s.length.Load())
 		}
 	}
-	if err := l.writeManifest(encodeManifest(next)); err != nil {
+	if err := l.writeManifest(encodeManifest(next)); errors.Is(err, ErrDiskFull) {
+		return err
+	} else if err != nil {
 		return l.recordFailure(err)
 	}
 	l.manifest = next
@@ -171,6 +179,9 @@ func (l *Log) writeManifest(encoded []byte) error {
 		file, err := createFile(l.fileSystem, name+temporarySuffix, encoded)
 		if err == nil {
 			err = file.Close()
+		}
+		if errors.Is(err, syscall.ENOSPC) {
+			return fmt.Errorf("%w: %w", ErrDiskFull, err)
 		}
 		if err != nil {
 			return err

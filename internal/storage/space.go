@@ -93,16 +93,28 @@ func (l *Log) getFreeBytes(priority Priority) int64 {
 	return freeBytes
 }
 
+// getMaxValueBytes may be negative. The caller holds appendMutex.
+func (l *Log) getMaxValueBytes(priority Priority) int64 {
+	maxCost := l.getFreeBytes(priority)
+	if priority < PriorityMaintenance {
+		maxCost /= 2 // The value may also enlarge the largest segment.
+	}
+	return maxCost - Location{Segment: 1}.GetCost()
+}
+
+// GetMaxValueBytes returns the size above which CheckSpace returns ErrDiskFull. It may be negative.
+func (l *Log) GetMaxValueBytes(priority Priority) int64 {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	return l.getMaxValueBytes(priority)
+}
+
 // CheckSpace returns nil if a value of valueBytes may be appended now.
 func (l *Log) CheckSpace(valueBytes int, priority Priority) error {
-	cost := Location{Segment: 1, ValueBytes: uint32(valueBytes)}.GetCost()
-	if priority < PriorityMaintenance {
-		cost *= 2 // The value may also enlarge the largest segment.
-	}
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
 	switch {
-	case cost > l.getFreeBytes(priority):
+	case int64(valueBytes) > l.getMaxValueBytes(priority):
 		return ErrDiskFull
 	case priority < PriorityMaintenance && l.space.appendedBytes >= l.space.sizeLimitEnd:
 		return ErrCompactionBehind

@@ -47,7 +47,7 @@ func TestCanceledWriteHasAnUnknownOutcomeOnlyIfItSentAStore(t *testing.T) {
 	f := newFixture(t, oneSlot)
 	storing, queued := f.startWrite(time.Second), f.startWrite(time.Second)
 	f.Cancel(&queued.Operation, context.Canceled)
-	f.runFor(20 * time.Millisecond)
+	f.runFor(27 * time.Millisecond) // The seventh reply to the Query takes 23 ms.
 	f.Cancel(&storing.Operation, context.Canceled)
 	requireErrors(t, f.waitFor(queued), register.ErrUnavailable)
 	requireErrors(t, f.waitFor(storing), register.ErrOutcomeUnknown)

@@ -51,7 +51,7 @@ func init() {
 		},
 		{
 			Name: "removal-exclusions", File: agentFile,
-			Old: "excluderCount >= exclusionCount", New: "excluderCount >= exclusionCount-1",
+			Old: "entries) >= exclusionCount", New: "entries) >= exclusionCount-1",
 			Test: "TestWriteThatCompletesJustAfterTheMarkIsNotRemoved",
 		},
 		{

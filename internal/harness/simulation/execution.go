@@ -60,7 +60,7 @@ func (h *host) newRead(r *record, options register.ReadOptions) *execution {
 
 func (h *host) newWrite(r *record, valueBytes int) *execution {
 	var e *execution
-	e = h.newStore(r, register.WriteOptions{Seal: func(counter uint64) (wire.Version, []byte) {
+	e = h.newStore(r, register.WriteOptions{SealedBytes: max(valueBytes, 8), Seal: func(counter uint64) (wire.Version, []byte) {
 		version, value := h.sim.createVersion(r, counter, valueBytes)
 		if e.access != nil {
 			r.calledAt[version] = e.access.startedAt

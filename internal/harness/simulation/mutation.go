@@ -15,7 +15,6 @@ type Mutation string
 const (
 	LowerVouch            Mutation = "vouch"
 	LowerExclusion        Mutation = "exclusion"
-	LowerQueryCount       Mutation = "query"
 	LowerWriteQuorum      Mutation = "write-quorum"
 	LowerWriteBackQuorum  Mutation = "write-back-quorum"
 	LowerCatchUpExclusion Mutation = "catch-up-read-sources"
@@ -27,7 +26,7 @@ const (
 
 // Mutations lists every Mutation.
 var Mutations = []Mutation{
-	LowerVouch, LowerExclusion, LowerQueryCount, LowerWriteQuorum, LowerWriteBackQuorum,
+	LowerVouch, LowerExclusion, LowerWriteQuorum, LowerWriteBackQuorum,
 	LowerCatchUpExclusion, SkipWriteBack, SkipCatchUpWriteBack, SkipSync, SkipCatchUp,
 }
 
@@ -35,7 +34,7 @@ func (m Mutation) alterThresholds(t quorum.Thresholds, kind operationKind) quoru
 	switch {
 	case m == LowerVouch && kind == kindRead:
 		t.Vouch--
-	case m == LowerExclusion && kind == kindRead, m == LowerQueryCount && kind == kindWrite, m == LowerCatchUpExclusion && kind == kindCatchUpRead:
+	case m == LowerExclusion && kind == kindRead, m == LowerCatchUpExclusion && kind == kindCatchUpRead:
 		t.Exclusion--
 	case m == LowerWriteQuorum && kind == kindWrite, m == LowerWriteBackQuorum && kind == kindRead:
 		t.WriteQuorum--

@@ -16,6 +16,8 @@ type WriteOptions struct {
 	// Seal returns the version and stored bytes for counter. It is called at most once.
 	// If it returns the zero version, the write is done and has no effect.
 	Seal func(counter uint64) (wire.Version, []byte)
+	// SealedBytes is the size of Seal's result. Nothing is stored while too few members have space for it.
+	SealedBytes int
 	// Version, unless zero, replaces the Query and Seal: the write stores Value with that version.
 	Version wire.Version
 	Value   []byte
@@ -48,6 +50,7 @@ type Write struct {
 	answered   quorum.Set
 	counters   []uint64
 	overloaded quorum.Set // members that reported more than pruningThreshold pending versions
+	full       quorum.Set // members that lack space for the value
 
 	// value keeps result.Version through every retry and epoch, so that it is applied at most once.
 	value      []byte
@@ -79,7 +82,7 @@ func (w *Write) MayTakeEffect() bool { return !w.result.Version.IsZero() }
 // Start implements Operation.
 func (w *Write) Start(now time.Duration, group Group) {
 	w.start(now, group)
-	w.queried, w.answered, w.overloaded, w.superseded = 0, 0, 0, 0
+	w.queried, w.answered, w.overloaded, w.full, w.superseded = 0, 0, 0, 0, 0
 	w.counters, w.target = w.counters[:0], nil
 	if !w.options.Version.IsZero() {
 		w.result.Version, w.value = w.options.Version, w.options.Value
@@ -120,6 +123,11 @@ func (w *Write) handleOutcome(now time.Duration, tag uint32, reply *wire.Reply, 
 		}
 		if reply.PendingCount > pruningThreshold {
 			w.overloaded.Add(request.member)
+		}
+		w.full.Remove(request.member)
+		if reply.RefusedValueBytes > 0 && w.options.SealedBytes >= int(reply.RefusedValueBytes) {
+			w.full.Add(request.member)
+			w.recordFailure(request.member, refusalError(wire.StatusStorageError))
 		}
 	case request.kind == wire.KindQuery:
 		w.queried.Remove(request.member)
@@ -175,9 +183,12 @@ func (w *Write) selectVersion() bool {
 	return !w.isDone
 }
 
-// canReachWriteQuorum is false while too many members are known to be failing. A Store would
-// then leave a version that is neither stable nor excluded, and so stall the record's reads.
+// canReachWriteQuorum is false until a write quorum has reported space for the value, and while too many members
+// are failing. A Store would then leave a version that is neither stable nor excluded, and so stall the record's reads.
 func (w *Write) canReachWriteQuorum() bool {
+	if (w.answered &^ w.full).Len() < w.group.Thresholds.WriteQuorum {
+		return false
+	}
 	workingCount := 0
 	for _, err := range w.lastErrors {
 		if err == nil {
@@ -188,7 +199,8 @@ func (w *Write) canReachWriteQuorum() bool {
 }
 
 func (w *Write) sendQueries() {
-	askCount := max(w.group.Plan.AskCount, w.group.Thresholds.Exclusion)
+	spareCount := max(w.group.Plan.AskCount-w.group.Thresholds.Exclusion, 0)
+	askCount := w.group.Thresholds.WriteQuorum + spareCount
 	if w.isHedged || w.answered.Len() >= askCount {
 		askCount = w.group.Thresholds.GroupSize
 	}

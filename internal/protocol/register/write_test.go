@@ -23,7 +23,7 @@ func newWrite(t *testing.T, expectedCounter uint64, options WriteOptions) *Write
 
 func startStoring(t *testing.T) *fixture {
 	f := startFixture(t, newWrite(t, 2, WriteOptions{}), 5, 0)
-	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 0, 1, 2, 3, 4)
+	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 0, 1, 2, 3, 4, 5, 6)
 	return f
 }
 
@@ -49,7 +49,7 @@ func TestWriteIgnoresInflatedCounters(t *testing.T) {
 func TestWriteStoresNothingAtTheMaximumCounter(t *testing.T) {
 	write := newWrite(t, 1, WriteOptions{})
 	f := startFixture(t, write, 5, 0)
-	f.answer(wire.KindQuery, wire.Reply{Counter: math.MaxUint64}, 0, 1, 2, 3, 4)
+	f.answer(wire.KindQuery, wire.Reply{Counter: math.MaxUint64}, 0, 1, 2, 3, 4, 5, 6)
 	f.checkDone(true)
 	f.checkUnanswered(wire.KindStore)
 	if !write.Result().IsCounterExhausted || write.MayTakeEffect() {
@@ -113,9 +113,9 @@ func TestStalledQueryAsksEveryMemberAgainAndCountsEachOnce(t *testing.T) {
 	f.tick()
 	f.tick()
 	f.checkUnanswered(wire.KindQuery, 0, 1, 2, 3, 4, 5, 6, 7, 8)
-	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 0, 1, 2, 3)
+	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 0, 1, 2, 3, 4, 5)
 	f.checkUnanswered(wire.KindStore)
-	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 4)
+	f.answer(wire.KindQuery, wire.Reply{Counter: 1}, 6)
 	f.checkUnanswered(wire.KindStore, 0, 1, 2, 3, 4, 5, 6, 7, 8)
 }
 
@@ -148,7 +148,7 @@ func TestLongPendingListsRequestPruning(t *testing.T) {
 	for _, isPruned := range []bool{false, true} {
 		write := newWrite(t, 1, WriteOptions{IsPruned: isPruned})
 		f := startFixture(t, write, 5, 0)
-		f.answer(wire.KindQuery, wire.Reply{PendingCount: pruningThreshold + 1}, 0, 1, 2, 3, 4)
+		f.answer(wire.KindQuery, wire.Reply{PendingCount: pruningThreshold + 1}, 0, 1, 2, 3, 4, 5, 6)
 		if write.Result().NeedsPruning == isPruned || write.MayTakeEffect() != isPruned {
 			t.Errorf("IsPruned=%t: result is %+v", isPruned, write.Result())
 		}

@@ -79,6 +79,7 @@ func (r *Replica) lookUpVersions(p *partition, role pki.Role, request *wire.Requ
 	if request.Kind == wire.KindQuery {
 		highest, pendingCount := p.getHighest(record)
 		reply.Counter, reply.PendingCount = highest.version.Counter, uint32(pendingCount)
+		reply.RefusedValueBytes = r.getRefusedValueBytes(p, record)
 		return selected, status
 	}
 	committed := p.committed.getVersion(record)

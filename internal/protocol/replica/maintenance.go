@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"pickett.example/maskstore/internal/storage"
@@ -47,7 +48,7 @@ func (r *Replica) Maintain(now time.Duration) error {
 	m := &r.maintenance
 	if now >= m.nextFileCheckAt {
 		m.nextFileCheckAt = now + fileCheckInterval
-		if err := r.recordFailure(r.log.VerifyFiles()); err != nil {
+		if err := cmp.Or(r.recordFailure(r.log.VerifyFiles()), r.saveDeferredMetadata()); err != nil {
 			return err
 		}
 	}

@@ -62,7 +62,7 @@ func (r *Replica) installRevocations(next *cluster.Revocations) error {
 	if next = r.Revocations().Merge(next); next == r.Revocations() {
 		return nil
 	}
-	if err := r.saveMetadata(r.Map(), next); err != nil {
+	if err := r.saveOrDeferMetadata(r.Map(), next); err != nil {
 		return err
 	}
 	r.revocations.Store(next)

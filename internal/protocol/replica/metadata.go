@@ -2,12 +2,14 @@ package replica
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/storage"
 )
 
 // Version 2 adds Discarded, which a reader must not ignore. Metadata without it is written as version 1.
@@ -91,9 +93,36 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 	return encoded
 }
 
+// saveMetadata fails the replica unless the metadata is durable.
 func (r *Replica) saveMetadata(clusterMap *cluster.Map, revocations *cluster.Revocations) error {
+	if err := r.saveOrDeferMetadata(clusterMap, revocations); err != nil || !r.isMetadataDeferred {
+		return err
+	}
+	return r.recordFailure(storage.ErrDiskFull)
+}
+
+// saveOrDeferMetadata is saveMetadata for a change that a repair agent repeats after a restart.
+// On a full disk it leaves the change to saveDeferredMetadata, so that reads continue.
+func (r *Replica) saveOrDeferMetadata(clusterMap *cluster.Map, revocations *cluster.Revocations) error {
 	if err := r.Err(); err != nil {
 		return err
 	}
-	return r.recordFailure(r.log.SaveMetadata(r.encodeMetadata(clusterMap, revocations)))
+	err := r.log.SaveMetadata(r.encodeMetadata(clusterMap, revocations))
+	r.isMetadataDeferred = errors.Is(err, storage.ErrDiskFull)
+	if r.isMetadataDeferred {
+		return nil
+	}
+	if err == nil {
+		r.savedRevocationVersion.Store(revocations.GetVersion())
+	}
+	return r.recordFailure(err)
+}
+
+func (r *Replica) saveDeferredMetadata() error {
+	r.controlMutex.Lock()
+	defer r.controlMutex.Unlock()
+	if !r.isMetadataDeferred {
+		return nil
+	}
+	return r.saveOrDeferMetadata(r.Map(), r.Revocations())
 }

@@ -131,10 +131,11 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 	if len(control.Partitions) > 0 && r.discardUnreadableTails() != nil {
 		return wire.StatusStorageError
 	}
-	hasDurableChange := false
+	hasCompleted, hasDurableChange := false, false
 	for _, index := range control.Partitions {
 		if p := &r.partitions[index]; p.state != wire.StateActive {
-			hasDurableChange = hasDurableChange || p.state == wire.StateIncomplete || !maps.Equal(p.undecided, undecided[p])
+			hasCompleted = hasCompleted || p.state == wire.StateIncomplete
+			hasDurableChange = hasDurableChange || !maps.Equal(p.undecided, undecided[p])
 			p.mutex.Lock()
 			p.state, p.undecided, p.isOnlyUnreadable = wire.StateActive, undecided[p], false
 			p.mutex.Unlock()
@@ -148,7 +149,13 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 			p.mutex.Unlock()
 		}
 	}
-	if hasDurableChange && r.saveActivation() != nil {
+	var err error
+	if hasCompleted {
+		err = r.saveActivation()
+	} else if hasDurableChange {
+		err = r.saveOrDeferMetadata(r.Map(), r.Revocations())
+	}
+	if err != nil {
 		return wire.StatusStorageError
 	}
 	return wire.StatusOK

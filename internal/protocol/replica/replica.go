@@ -94,6 +94,9 @@ type Replica struct {
 	// refusedMinEpoch keeps a directory that has missed a recovery from qualifying through an earlier map.
 	refusedMinEpoch uint64
 
+	isMetadataDeferred     bool // see saveOrDeferMetadata
+	savedRevocationVersion atomic.Uint64
+
 	waiterMutex   sync.Mutex
 	waiters       []waiter
 	unsyncedBytes atomic.Int64 // the cost of all waiters that have no reply yet
@@ -129,6 +132,9 @@ func (r *Replica) Handle(now time.Duration, role pki.Role, request *wire.Request
 	status := wire.StatusForbidden
 	if isPermitted(role, request.Kind) {
 		status = r.executeRequest(now, role, request, responder, s)
+	}
+	if role == pki.RoleAdmin && reply.Control != nil { // The administrator takes the version for a confirmation.
+		reply.Control.RevocationVersion = min(reply.Control.RevocationVersion, r.savedRevocationVersion.Load())
 	}
 	if status != statusDeferred && request.Kind != wire.KindCommit {
 		r.sendReply(responder, reply, status)

@@ -12,7 +12,9 @@ import (
 // admitValue decides whether the log has space for the value of a Store. The caller holds p.mutex.
 func (r *Replica) admitValue(p *partition, role pki.Role, request *wire.Request) wire.Status {
 	priority := storage.PriorityWrite
-	if isWriteBack(role, request) {
+	// No read waits for a proposal. If it took the reserve, the write of its record would stop halfway, which blocks the record's reads.
+	isProposal := conditional.IsAuxiliary(request.Version) && p.getRecordState(request.Record) == wire.StateActive
+	if isWriteBack(role, request) && !isProposal {
 		priority = storage.PriorityRepair
 	}
 	getValueBytes := func(id wire.RecordID) int { return int(p.committed.getVersion(id).location.ValueBytes) }
@@ -32,6 +34,17 @@ func (r *Replica) admitValue(p *partition, role pki.Role, request *wire.Request)
 		return wire.StatusOverloaded
 	}
 	return wire.StatusOK
+}
+
+// getRefusedValueBytes returns wire.Reply.RefusedValueBytes, by the rules of admitValue for a blind write. The caller holds p.mutex.
+func (r *Replica) getRefusedValueBytes(p *partition, record wire.RecordID) uint32 {
+	maxBytes := r.log.GetMaxValueBytes(storage.PriorityWrite)
+	if maxBytes >= wire.MaxStoredBytes {
+		return 0
+	}
+	replacedBytes := int64(p.committed.getVersion(record).location.ValueBytes)
+	maxDeletionBytes := min((replacedBytes-1)/2, r.log.GetMaxValueBytes(storage.PriorityDeletion))
+	return uint32(max(maxBytes, maxDeletionBytes, 0) + 1)
 }
 
 // hasSpaceForCommit is false only if another program has filled the disk. The Commit then counts as lost on the network.

@@ -89,7 +89,7 @@ func (c *codec) codeReply(r *Reply) {
 	switch r.Kind {
 	case KindQuery:
 		c.codeUint64(&r.Counter)
-		c.codeUint32(&r.PendingCount)
+		c.codePendingCountOrSpace(r)
 	case KindStore:
 		c.codeBool(&r.Superseded)
 	case KindRead:
@@ -111,6 +111,24 @@ func (c *codec) codeReply(r *Reply) {
 		c.codeQueueReply(r)
 	default:
 		c.rejectKind(r.Kind)
+	}
+}
+
+// codePendingCountOrSpace shares one field, because a server does not know the revision of a datagram's sender.
+// Before revision 4 a client takes the flag for a long pending list, which costs it only a read.
+func (c *codec) codePendingCountOrSpace(r *Reply) {
+	const spaceFlag = 1 << 31
+	field := min(r.PendingCount, spaceFlag)
+	if r.RefusedValueBytes > 0 {
+		field = spaceFlag | r.RefusedValueBytes
+	}
+	c.codeUint32(&field)
+	switch {
+	case !c.isDecoding:
+	case field > spaceFlag:
+		r.RefusedValueBytes = field - spaceFlag
+	default:
+		r.PendingCount = field
 	}
 }
 

@@ -189,8 +189,10 @@ type Reply struct {
 	Map    MapID // StatusWrongMap, Exchange, Status: the server's map
 
 	Counter      uint64 // Query: the highest counter held
-	PendingCount uint32 // Query
-	Superseded   bool   // Store: the server holds a higher version
+	PendingCount uint32 // Query; not encoded beside RefusedValueBytes
+	// RefusedValueBytes, in a Query, is the smallest value for which the disk lacks space, or 0 if every value fits.
+	RefusedValueBytes uint32
+	Superseded        bool // Store: the server holds a higher version
 
 	Committed Version // Read, Fetch, FollowUp
 	// Versions ascend strictly. Read: the PageSize highest pending versions at or below the cursor, all

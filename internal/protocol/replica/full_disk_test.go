@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/storage/memfs"
+)
+
+// keepDiskFull stands for another program that takes whatever the replica frees.
+func (f *fixture) keepDiskFull() (end func()) {
+	f.getFS().SetFault(func(memfs.Operation, string) error {
+		f.getFS().SetAvailableBytes(0)
+		return nil
+	})
+	return func() {
+		f.getFS().SetFault(nil)
+		f.getFS().SetAvailableBytes(-1)
+	}
+}
+
+func TestRevocationOnAFullDiskAppliesAndIsSavedLater(t *testing.T) {
+	f := startSpaceFixture(t, 2048, -1)
+	f.requireWrite(0, 500)
+	requireNoError(t, f.Sync(f.now))
+	freeDisk := f.keepDiskFull()
+	list, err := cluster.SignRevocations(cluster.Revocations{Version: 1, Serials: []string{"1"}}, signingKey)
+	requireNoError(t, err)
+	exchange := wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: list.Signed()}}
+	requireEqual(t, "version that an agent sees", f.call(exchange).Control.RevocationVersion, list.Version)
+	requireEqual(t, "version that the administrator sees", f.send(pki.RoleAdmin, exchange).reply.Control.RevocationVersion, 0)
+	requireNoError(t, f.Maintain(f.now))
+	f.requireReadable()
+
+	freeDisk()
+	f.runFor(2 * time.Second)
+	requireEqual(t, "version that the administrator sees", f.send(pki.RoleAdmin, exchange).reply.Control.RevocationVersion, list.Version)
+	requireEqual(t, "saved version", f.openCrashedCopy(func(*memfs.FS) {}).Revocations().GetVersion(), list.Version)
+}
+
+func TestActivationWithAnUndecidedRecordNeedsNoSpace(t *testing.T) {
+	f := startSpaceFixture(t, 2048, -1)
+	f.requireWrite(0, 500)
+	f.reopen()
+	f.keepDiskFull()
+	f.activateAll(newWrite(1, 1).record)
+	f.requireReadable()
+	requireEqual(t, "status of the undecided record", f.sendRead(pki.RoleClient, newWrite(1, 1).record).Status, wire.StatusRecovering)
+}
+
+func TestQueryReportsExactlyWhatAStoreMayHave(t *testing.T) {
+	f := startSpaceFixture(t, 16<<10, 4<<20)
+	queryLimit := func(recordNumber int) int {
+		return int(f.call(wire.Request{Kind: wire.KindQuery, Record: newWrite(recordNumber, 1).record}).RefusedValueBytes)
+	}
+	recordCount := 0
+	for ; queryLimit(recordCount) > 2000; recordCount++ {
+		requireEqual(t, "status below the limit", f.tryWrite(pki.RoleClient, recordCount, 2000), wire.StatusOK)
+		f.maintainUntilIdle()
+	}
+	for _, recordNumber := range []int{recordCount, 0} {
+		requireEqual(t, "status at the limit", f.tryWrite(pki.RoleClient, recordNumber, queryLimit(recordNumber)), wire.StatusStorageError)
+	}
+	requireEqual(t, "a tombstone fits", queryLimit(0) >= 1000, true)
+	requireEqual(t, "status below the limit", f.tryWrite(pki.RoleClient, 0, queryLimit(0)-1), wire.StatusOK)
+}
