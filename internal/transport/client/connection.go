@@ -184,6 +184,9 @@ func (s *connection) HandleClose(err error, isRefused bool, firstID, lastID uint
 	if s.reason == dialRejected && !s.isAccepted {
 		c.dialer.isReplacementInterrupted = s.connectedAt == 0
 	}
+	if s.reason == dialBackground && s.connectedAt == 0 && r.isUsable.Load() && c.contactAt <= s.dialedAt {
+		c.dialer.checkDialedAt = max(c.dialer.checkDialedAt, s.dialedAt) // It has shown what the check of an outage would.
+	}
 	if s.reason == dialBackground || (s.reason == dialRequired && isRefused) {
 		s.returnTokenLocked(now)
 	}

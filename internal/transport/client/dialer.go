@@ -43,6 +43,8 @@ const (
 	misbehaviorBackoff = 2 * time.Second
 )
 
+var errNoDialToken = errors.New("the client's dials to other servers have not finished")
+
 // dialer opens every connection of a Client.
 type dialer struct {
 	budgets       [dialReasonCount]*rpc.Budget
@@ -125,6 +127,8 @@ func (r *route) mayDialLocked(now time.Duration) bool {
 	case dialCheck:
 		c.contactAt = cmp.Or(c.contactAt, now)
 		return c.hasRecentContactLocked(now)
+	case dialBackground: // The checks of an outage leave no dial for the renewal of a cookie.
+		return !r.isUsable.Load() || c.dialer.checkDialedAt <= c.contactAt
 	}
 	return true
 }
@@ -150,6 +154,11 @@ func (c *Client) serveQueueLocked(now time.Duration, reason dialReason) (isWaiti
 		switch r := d.queues[reason][index]; {
 		case r.isClosed || (now >= r.wantedUntil && reason > dialBackground && len(r.held) == 0):
 			r.dequeueLocked()
+		case now >= r.wantedUntil+tlsconn.HandshakeTimeout && reason == dialRequired && r.holdsOnlyLookups():
+			// Their operations have probably ended. One that has not asks again.
+			for _, held := range r.takeHeldRequestsLocked() {
+				r.failLocked(held.attempt.ID, held.attempt.ID, errNoDialToken)
+			}
 		case !r.mayDialLocked(now):
 			r.watchLocked()
 			index++
@@ -161,6 +170,10 @@ func (c *Client) serveQueueLocked(now time.Duration, reason dialReason) (isWaiti
 		}
 	}
 	return false
+}
+
+func (r *route) holdsOnlyLookups() bool {
+	return !slices.ContainsFunc(r.held, func(held heldRequest) bool { return !rpc.IsLookup(held.request.Kind) })
 }
 
 func (r *route) dialLocked(now time.Duration, reason dialReason) {

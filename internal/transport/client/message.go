@@ -45,6 +45,7 @@ type message struct {
 
 	createdUptime, expiresAt time.Duration
 	repeatAfter              time.Duration // the start of the current timeout
+	queueTime                time.Duration // that the client's earlier large messages may take
 	sentAt                   [maxTransmissionCount]time.Duration
 	transmissionCount        uint8
 	probe                    *message    // has followed this large Store; nil if none has
@@ -111,6 +112,10 @@ func (m *message) transmitLocked(now time.Duration) {
 	c.output.AddMessage(udp.Path{Remote: r.address}, m.ciphers, m.getEnvelope(), header, m.payload)
 	if m.transmissionCount > 0 {
 		c.stats.RetransmissionCount++
+	}
+	if len(m.payload) > smallMessageBytes {
+		m.queueTime = min(max(c.largeQueueEndsAt-now, 0), rpc.StallTime)
+		c.largeQueueEndsAt = now + m.queueTime + time.Duration(len(m.payload))*timePerByte
 	}
 	m.sentAt[m.transmissionCount], m.repeatAfter = now, now
 	m.transmissionCount++

@@ -48,7 +48,7 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	}
 
 	m := r.messages[index]
-	transferTime := time.Duration(len(m.payload)+m.replyFragmentBytes) * timePerByte
+	transferTime := m.queueTime + time.Duration(len(m.payload)+m.replyFragmentBytes)*timePerByte
 	timeout += transferTime
 	if m.kind == wire.KindStore {
 		timeout += min(r.storeTime*3/2, time.Second)

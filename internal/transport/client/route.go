@@ -260,7 +260,7 @@ func (r *route) Close(ctx context.Context) {
 // getClosingDialTimeLocked returns how long a dial may take when the route closes. Nobody needs the reply to a
 // lookup any more. A write still saves a repair, unless the server is far slower than those that have answered.
 func (r *route) getClosingDialTimeLocked() time.Duration {
-	if !slices.ContainsFunc(r.held, func(held heldRequest) bool { return !rpc.IsLookup(held.request.Kind) }) {
+	if r.holdsOnlyLookups() {
 		return 0
 	}
 	var roundTrip time.Duration
