@@ -7,5 +7,5 @@
 - **Fix:** A dry run lists the changes of each open intent as pending. An import counts those that it has completed.
 - **Test:** `TestDryRunListsThePendingWriteOfAKilledImport` in internal/admin/bulk; mutation `pending-changes-are-not-listed`. The find's reproduction
   and its control pass.
-- **Cost:** A dry run also lists a pending change that was never proposed, and so will not happen.
+- **Cost:** A dry run also lists a change whose write was killed between its promise and its proposal, and so will not happen.
 - **Failed attempts:** None.

@@ -76,7 +76,7 @@ func runAndReport(
 		options.OnEntryChange = func(change merge.EntryChange) error {
 			var condition string
 			if change.IsPending {
-				condition = " if an interrupted run has proposed that"
+				condition = "\n  if an interrupted run's pending write takes effect"
 			}
 			_, err := fmt.Fprintf(output, "would %s %s %s%s\n", change.Action, change.Key, change.Resource, condition)
 			return err

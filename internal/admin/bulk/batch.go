@@ -175,6 +175,12 @@ func (b *batch) prepareList(ctx context.Context, list *listUpdate) error {
 	if err == nil || list.isUndecryptable {
 		err = b.mergeList(ctx, list, current)
 	}
+	if err == nil && b.options.IsDryRun && len(list.pendingChanges) > 0 {
+		var isPromised bool
+		if isPromised, err = b.records.IsSlotPromised(ctx, list.Key, conditional.GetSuccessor(current.Version)); !isPromised {
+			clear(list.pendingChanges)
+		}
+	}
 	if list.needsWrite && b.options.IsDryRun && plan.IsStateKey(list.Key) {
 		b.dryRunMedications.Store(list.Key, list.result.Record.Value)
 	}

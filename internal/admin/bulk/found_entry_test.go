@@ -190,3 +190,20 @@ func TestEmptyListTakesANewResourceAfterACompleteImport(t *testing.T) {
 	c.checkConflicts(c.newImport("north", formatAllergy("b", 0, "soy")))
 	c.checkLists("soy", "latex")
 }
+
+// checkBlindlyEditedLegacyList expects that the first import does not bring back what a blind write has removed.
+func (c *testCluster) checkBlindlyEditedLegacyList(otherLines ...string) {
+	refuted := formatAllergy("a", 0, "refuted")
+	c.storeLegacyList(0, refuted)
+	c.putText(string(encodeEntries([]clientEntry{newClientEntry("x", "latex")}, false)))
+	_, _, err := c.runImport(c.t.Context(), c.newImport("north", append(otherLines, refuted)...).markComplete())
+	requireNoError(c.t, err)
+	c.checkLists("latex")
+	c.checkSourceReasons("north", unknownHistory)
+}
+
+func TestFirstImportRevivesNoEntryThatABlindWriteRemoved(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.storeLegacyList(1, formatAllergy("b", 1, "soy"))
+	c.checkBlindlyEditedLegacyList(formatAllergy("b", 1, "soy"))
+}

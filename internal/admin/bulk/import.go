@@ -180,8 +180,8 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 			slices.Clone(r.state.Runs),
 			func(other run) bool { return other.Export.Sequence == next.Export.Sequence },
 		)
-		if r.legacyScan == legacyScanUnneeded && len(r.state.Problems) == 0 {
-			r.source.TypesWithoutLegacy = slices.Sorted(maps.Keys(r.state.getLastComplete(otherRuns)))
+		if err := r.collectLegacyEvidence(ctx, next.Export, otherRuns); err != nil {
+			return next, err
 		}
 		r.result.Comparison, err = r.plan.DecideChanges(ctx, plan.History{
 			Export: next.Export, LastComplete: r.state.getLastComplete(otherRuns),

@@ -3,6 +3,9 @@ package bulk
 import (
 	"context"
 	"errors"
+	"maps"
+	"path"
+	"slices"
 	"strings"
 	"sync"
 
@@ -24,6 +27,26 @@ const (
 	legacyScanRequired
 	legacyScanDone
 )
+
+// collectLegacyEvidence sets CheckedTypes and HasLegacyLists of r.source for the import of export.
+func (r *importRun) collectLegacyEvidence(ctx context.Context, export merge.Export, otherRuns []run) error {
+	isOfOtherRun := func(problem sourceProblem) bool { return problem.Export.Sequence != export.Sequence }
+	if !slices.ContainsFunc(r.state.Problems, isOfOtherRun) {
+		r.source.CheckedTypes = slices.Sorted(maps.Keys(r.state.getLastComplete(otherRuns)))
+	}
+	r.source.HasLegacyLists = r.legacyScan >= legacyScanRequired
+	for _, key := range r.plan.SampleKeys {
+		if r.source.HasLegacyLists || !r.source.OwnsLegacyLists || slices.Contains(r.source.CheckedTypes, path.Base(key)) {
+			continue
+		}
+		record, err := r.readSample(ctx, key)
+		if err != nil {
+			return err
+		}
+		r.source.HasLegacyLists = len(merge.ListLegacyNames(getPlaintext(record))) > 0
+	}
+	return nil
+}
 
 // requireLegacyScan must succeed before a list is adopted, because afterwards nothing shows the adoption.
 func (r *importRun) requireLegacyScan(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -53,8 +54,16 @@ func TestLedgerOfATooLargeListIsBounded(t *testing.T) {
 	c.checkLists("soy")
 }
 
+// promisedStore has a promise for every slot.
+type promisedStore struct{ *memoryStore }
+
+func (promisedStore) IsSlotPromised(context.Context, string, wire.Version) (bool, error) {
+	return true, nil
+}
+
 func TestDryRunListsThePendingWriteOfAKilledImport(t *testing.T) {
 	c := newMemoryCluster(t)
+	c.records = promisedStore{c.memory}
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "latex")), 1))
 	var pendingWrite func() error
 	c.runBeforeWrite(formatKey(0), func(write func() error) error {

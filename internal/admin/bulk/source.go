@@ -86,10 +86,9 @@ func (r *importRun) comparePatients(ctx context.Context, isNewSource bool) error
 	var differentKeys []string
 	storedCount := 0
 	for key, patient := range r.plan.SamplePatients {
-		readCtx, cancel := context.WithTimeout(ctx, r.options.getTimeout())
-		record, err := r.records.Read(readCtx, key)
-		if cancel(); err != nil && !errors.Is(err, records.ErrUndecryptable) { // the merge reports that
-			return describeRecordError(key, err)
+		record, err := r.readSample(ctx, key)
+		if err != nil {
+			return err
 		}
 		if bundle := fhir.ParseBundle(record.Value); bundle != nil && len(bundle.Entries) > 0 {
 			isSame := func(entry *fhir.Entry) bool { return !fhir.AreOtherPatients(entry.GetResource(), patient) }
@@ -102,6 +101,17 @@ func (r *importRun) comparePatients(ctx context.Context, isNewSource bool) error
 		return fmt.Errorf("%s has another name and birth date in the cluster: %w", slices.Min(differentKeys), ErrPatientIDs)
 	}
 	return nil
+}
+
+// readSample returns no value for a record that does not decrypt, which the merge reports.
+func (r *importRun) readSample(ctx context.Context, key string) (records.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.options.getTimeout())
+	defer cancel()
+	record, err := r.records.Read(ctx, key)
+	if errors.Is(err, records.ErrUndecryptable) {
+		return records.Record{}, nil
+	}
+	return record, describeRecordError(key, err)
 }
 
 // CommandStart is the moment before an import reads its input, which can take long.

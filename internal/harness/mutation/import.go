@@ -210,9 +210,14 @@ func init() {
 			Test: "TestDeletionInAnOlderFileOverridesNoResource", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "every-empty-list-may-be-legacy", File: directory + "import.go",
-			Old: "r.legacyScan == legacyScanUnneeded", New: "false",
+			Name: "every-empty-list-may-be-legacy", File: directory + "merge/bases.go",
+			Old: "slices.Contains(m.CheckedTypes, path.Base(m.Key))", New: `(path.Base(m.Key) == "")`,
 			Test: "TestEmptyListTakesANewResourceAfterACompleteImport", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "legacy-sample-is-ignored", File: directory + "legacy.go",
+			Old: "len(merge.ListLegacyNames(getPlaintext(record))) > 0", New: "record.Deleted",
+			Test: "TestFirstImportRevivesNoEntryThatABlindWriteRemoved", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 	})
 }

@@ -92,6 +92,10 @@ func (m *merger) checkFoundEntries() {
 		}
 		if _, hasRow := m.rows[name]; !hasRow {
 			m.bases[name] = m.addFoundRow(name, entry)
+			if m.isIncluded(name) {
+				m.bases[name] = unknownBase // the merge compares it with the Medication's own record
+				continue
+			}
 			m.updateRow(name, func(row *Row) { row.IsFound = true })
 		}
 		row := m.rows[name]
@@ -156,10 +160,8 @@ func (m *merger) hasUnrecordedImport() bool {
 			return true
 		}
 	}
-	// A blind write leaves no trace of release 0.1.0, but it suggests a deletion if it leaves no entry.
 	hasOnlyConditionalWrites := m.Version.Counter == 1 && m.Version.Sequence > 0 && m.Version.UnixNano == 0 && m.provenance.DefaultWriteID == 0
-	mayBeLegacy := m.provenance.IsLegacyEdit || !slices.Contains(m.TypesWithoutLegacy, path.Base(m.Key)) &&
-		len(m.bundle.Entries) == 0 && (!hasOnlyConditionalWrites || m.isProvenanceErased())
+	mayBeLegacy := m.provenance.IsLegacyEdit || (!hasOnlyConditionalWrites || m.isProvenanceErased()) && m.mayHideLegacyList()
 	if !mayBeLegacy || m.reflectsImport(m.Name, m.Ledger) {
 		return false
 	}
@@ -169,6 +171,16 @@ func (m *merger) hasUnrecordedImport() bool {
 		}
 	}
 	return true
+}
+
+// mayHideLegacyList reports whether a blind write, which leaves no trace of release 0.1.0, may have replaced a list of it.
+// A list without entries suggests a deletion, so it needs less evidence.
+func (m *merger) mayHideLegacyList() bool {
+	isUnchecked := !slices.Contains(m.CheckedTypes, path.Base(m.Key))
+	if len(m.bundle.Entries) == 0 {
+		return m.HasLegacyLists || isUnchecked
+	}
+	return m.HasLegacyLists && isUnchecked
 }
 
 // reflectsImport reports whether the record's value descends from a write that ledger has recorded.

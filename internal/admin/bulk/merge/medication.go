@@ -44,16 +44,26 @@ func (m *merger) mergeMedications() {
 		}
 		_, isStated := m.changes[name]
 		isReferenced := search.isReferenced[name]
-		if !isReferenced && removesUnreferenced && m.hasUneditedEntry(name) &&
-			!hasOtherEdit(m.findEntry(newRemoval(name)), m.bases[name], fhir.Digest{}) {
-			m.applyChange(m.findEntry(newRemoval(name)), newRemoval(name))
-			delete(m.bases, name)
+		if !isReferenced && removesUnreferenced {
+			m.removeUneditedMedication(name)
 		}
 		if isReferenced && isStated || !m.bases[name].IsZero() && (isReferenced || m.findEntry(newRemoval(name)) != nil) {
 			m.mergeMedication(name)
 		} else {
 			m.updateRow(name, func(row *Row) { row.Text, row.Unordered = nil, nil })
 		}
+		isOwn := func(conflict Conflict) bool { return conflict.Resource == string(name) }
+		hadConflict := slices.ContainsFunc(m.Ledger.Conflicts, isOwn) || slices.ContainsFunc(m.Ledger.Closed, isOwn)
+		if !isReferenced && (removesUnreferenced || hadConflict) && !slices.ContainsFunc(m.result.Ledger.Conflicts, isOwn) {
+			m.removeUneditedMedication(name) // the merge may have shown that it has no edit
+		}
+	}
+}
+
+func (m *merger) removeUneditedMedication(name fhir.Name) {
+	if entry := m.findEntry(newRemoval(name)); m.hasUneditedEntry(name) && !hasOtherEdit(entry, m.bases[name], fhir.Digest{}) {
+		m.applyChange(entry, newRemoval(name))
+		delete(m.bases, name)
 	}
 }
 

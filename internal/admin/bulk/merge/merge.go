@@ -46,11 +46,11 @@ type Source struct {
 	Name string
 	// OwnsLegacyLists means that the lists which release 0.1.0 imported are presumed to come from this source.
 	OwnsLegacyLists bool
-	// TypesWithoutLegacy are those of which a finished import of a complete export has found no list of that release.
-	TypesWithoutLegacy []string
-	Resolutions        map[Conflict]Resolution
-	RunNumber          int64
-	IsUndo             bool
+	HasLegacyLists  bool     // the cluster is known to have had such lists
+	CheckedTypes    []string // of which an earlier run has imported a complete export
+	Resolutions     map[Conflict]Resolution
+	RunNumber       int64
+	IsUndo          bool
 }
 
 // Input is the argument of ApplyChanges, which does not modify it.

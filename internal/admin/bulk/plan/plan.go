@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -62,6 +63,7 @@ type Plan struct {
 	Shards ShardSet
 	// SamplePatients has some Patient resources of the export, by key.
 	SamplePatients map[string][]byte
+	SampleKeys     []string // of some lists of the export
 
 	byName, byList *spill.Sorter
 	history        History
@@ -136,6 +138,9 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 	for index, key := range resource.Keys {
 		if len(p.SamplePatients) < maxSamplePatientCount && resource.Name.GetType() == "Patient" {
 			p.SamplePatients[key] = resource.Text
+		}
+		if len(p.SampleKeys) < maxSamplePatientCount && !slices.Contains(p.SampleKeys, key) {
+			p.SampleKeys = append(p.SampleKeys, key)
 		}
 		listed := item{kind: kindResource, state: state, text: resource.Text}
 		listed.state.Patient = resource.Patients[index]
