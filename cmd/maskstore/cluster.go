@@ -73,6 +73,7 @@ func newClusterPlanCommand() *cobra.Command {
 }
 
 func newClusterApplyCommand() *cobra.Command {
+	var stoppedIDs []string
 	command := addAdministration(&cobra.Command{
 		Use:   "apply --inventory FILE",
 		Short: "Change the cluster's servers to those of an inventory",
@@ -88,8 +89,9 @@ After an interruption, run the command again.`,
 		if err != nil {
 			return err
 		}
-		return a.applyChange(func() ([]cluster.Server, error) { return target, nil })
+		return a.applyChange(stoppedIDs, func() ([]cluster.Server, error) { return target, nil })
 	})
+	command.Flags().StringSliceVar(&stoppedIDs, "stopped", nil, "`IDS` of servers that moved without their data, and whose former hosts are permanently off")
 	addInventoryFlag(command, true)
 	return command
 }
@@ -132,7 +134,7 @@ func runQuarantine(a *administration, arguments []string) error {
 	if err := printRevocationReport(a.command.OutOrStdout(), report); err != nil {
 		return err
 	}
-	err = a.applyChange(func() ([]cluster.Server, error) {
+	err = a.applyChange(nil, func() ([]cluster.Server, error) {
 		if servers == nil {
 			// The servers of an old map would undo the changes since.
 			if err := membership.ConfirmMap(a); err != nil {
@@ -213,7 +215,7 @@ func (a *administration) lockChanges() (authority *pki.Authority, unlock func() 
 }
 
 // applyChange calls getTarget under the lock, with the latest map installed.
-func (a *administration) applyChange(getTarget func() ([]cluster.Server, error)) error {
+func (a *administration) applyChange(stoppedIDs []string, getTarget func() ([]cluster.Server, error)) error {
 	authority, unlock, err := a.lockChanges()
 	if err != nil {
 		return err
@@ -242,7 +244,9 @@ func (a *administration) applyChange(getTarget func() ([]cluster.Server, error))
 		return err
 	}
 	printer := membership.ProgressPrinter{Output: a.command.ErrOrStderr()}
-	err = membership.Apply(a, membership.Options{Target: target, SigningKey: authority.Key(), ReportProgress: printer.Print, SendMapToAgents: a.sendMapToAgents})
+	err = membership.Apply(a, membership.Options{
+		Target: target, SigningKey: authority.Key(), StoppedIDs: stoppedIDs, ReportProgress: printer.Print, SendMapToAgents: a.sendMapToAgents,
+	})
 	printer.Close()
 	if errors.Is(err, membership.ErrFaultyMembers) {
 		return err

@@ -93,7 +93,8 @@ func (a *Agent) catchUpOnce(server cluster.Server) error {
 		return err
 	}
 	c := &catchUp{agent: a, clusterMap: a.env.Store().Map(), target: server, bootID: status.Control.BootID, isSinglePass: true}
-	if len(a.FencePreviousEpoch(c.clusterMap, GetJoinedPartitions(c.clusterMap, server.ID))) > 0 {
+	c.unfenced = GetJoinedPartitions(c.clusterMap, server.ID)
+	if c.fenceJoinedPartitions(); len(c.unfenced) > 0 {
 		return errUnfenced
 	}
 	task.Sleep(a.env, catchUpDelay)
@@ -149,7 +150,10 @@ func (c *catchUp) fenceJoinedPartitions() bool {
 		return false
 	}
 	previousCount := len(c.unfenced)
-	c.unfenced = c.agent.FencePreviousEpoch(c.clusterMap, c.unfenced)
+	remaining := c.agent.FenceJoins(c.clusterMap, []Join{{c.target, c.unfenced}})
+	if c.unfenced = nil; len(remaining) > 0 {
+		c.unfenced = remaining[0].Partitions
+	}
 	return len(c.unfenced) < previousCount
 }
 

@@ -37,6 +37,7 @@ type catchUpPass struct {
 	err         error // the first failure that did not end the pass
 	// needsRecoveringSources is set once they have decided a record that the active sources did not.
 	needsRecoveringSources bool
+	undecidable            []undecidableRecord
 
 	waitingScans    map[uint32]*scan // by partition, until they start
 	joinedCount     int              // running scans that other passes have started
@@ -76,7 +77,7 @@ func (p *catchUpPass) compareSummaries(partition uint32, row summaryRow, isFallb
 		// Waiting for the fallback is cheaper than a scan, in which active liars would cause a read of every record.
 	case rule.isEnough(replied):
 		scan := p.newScan(p.clusterMap, partition, &p.target)
-		rule.checksCopyAhead = scan.target == findJoiningMember(p.clusterMap, partition)
+		rule.isCatchUp = true
 		// A target with few records has a short listing, or lacks a part of most buckets.
 		scan.rule, scan.comparesBuckets = rule, int(own.RecordCount) >= p.pageSize/8
 		p.waitingScans[partition] = scan
@@ -102,6 +103,12 @@ func (p *catchUpPass) runScans() error {
 		return nil
 	})
 	task.WaitUntil(p.env, p.joinedScanEnded, task.NoDeadline, func() bool { return p.joinedCount == 0 })
+	if p.err == nil { // Otherwise the next pass has more urgent work.
+		p.recordFailure(p.probeUndecidableRecords())
+	}
+	if len(p.undecidable) > 0 {
+		err = errors.Join(err, fmt.Errorf("record %s: %w", p.undecidable[0].found.record, errUndecided))
+	}
 	return errors.Join(err, p.err)
 }
 
@@ -138,7 +145,7 @@ func (p *catchUpPass) catchUpPartition(scan *scan) error {
 	switch {
 	case unresolved.dropped != nil && len(unresolved.undecided) == 0: // Otherwise Settle may need the member's copies first.
 		return p.discardCopyAhead(*unresolved.dropped)
-	case unresolved.dropped != nil || wasActive:
+	case unresolved.dropped != nil || wasActive || unresolved.needsMoreListings:
 		return nil
 	case len(unresolved.undecided) == 0:
 		p.queueActivation(scan.partition)
@@ -151,6 +158,8 @@ func (p *catchUpPass) catchUpPartition(scan *scan) error {
 type unresolvedRecords struct {
 	undecided []wire.RecordID
 	dropped   *difference // any one that failed with errDroppedVersion
+	// needsMoreListings means that a record seemed undecidable to a scan that had only a short grace period.
+	needsMoreListings bool
 }
 
 // catchUpPage adds to unresolved. In an active partition, it activates each other record at once.
@@ -158,12 +167,25 @@ func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, unresolved *unre
 	for _, record := range page.decided {
 		p.queueRecordActivation(record)
 	}
-	inactive := slices.DeleteFunc(page.differences, func(found difference) bool { return found.targetState == wire.StateActive })
-	return task.RunEach(p.copySlots, inactive, func(found difference) error {
+	var decidable []difference
+	for _, found := range page.differences {
+		switch {
+		case found.targetState == wire.StateActive:
+		case !found.isUndecidable || len(unresolved.undecided) >= maxUndecidedCount:
+			decidable = append(decidable, found)
+		case page.targetState == wire.StateActive:
+			unresolved.undecided = append(unresolved.undecided, found.record)
+			p.undecidable = append(p.undecidable, undecidableRecord{scan, found})
+		default:
+			unresolved.undecided, unresolved.needsMoreListings = append(unresolved.undecided, found.record), !scan.rule.allowsRecovering
+			p.recordFailure(fmt.Errorf("record %s: %w", found.record, errUndecided))
+		}
+	}
+	return task.RunEach(p.copySlots, decidable, func(found difference) error {
 		if p.catchUp.isCanceled {
 			return errCanceled
 		}
-		err := p.catchUpRecord(scan, page, found, p.getReadTimeout(page, len(unresolved.undecided)))
+		err := p.catchUpRecord(scan, page.activeSourceCount >= scan.rule.Exclusion, found, p.getReadTimeout(page, len(unresolved.undecided)))
 		switch {
 		case errors.Is(err, errUndecided) && len(unresolved.undecided) < maxUndecidedCount:
 			unresolved.undecided = append(unresolved.undecided, found.record)
@@ -189,8 +211,8 @@ func (p *catchUpPass) getReadTimeout(page *comparison, undecidedCount int) time.
 }
 
 // catchUpRecord runs an ordinary read, with all four conditions, and stores its result on the target.
-func (p *catchUpPass) catchUpRecord(scan *scan, page *comparison, found difference, timeout time.Duration) error {
-	triesActiveSources := page.activeSourceCount >= scan.rule.Exclusion && !p.needsRecoveringSources
+func (p *catchUpPass) catchUpRecord(scan *scan, hasActiveSources bool, found difference, timeout time.Duration) error {
+	triesActiveSources := hasActiveSources && !p.needsRecoveringSources
 	rule := newCatchUpRule(p.clusterMap, scan.partition, scan.target)
 	if triesActiveSources {
 		if result, err := scan.shared.readRecord(p.copier, found.record, rule, activeSourceTimeout); err == nil {

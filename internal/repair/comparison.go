@@ -19,7 +19,7 @@ type comparison struct {
 	missed            []difference       // records of which more than b sources have a version that the target lacks
 	excluded          []excludedVersions // of the target
 	decided           []wire.RecordID    // undecided records of an active target for which enough do
-	openCount         int                // differences that at most b sources cause
+	openCount         int                // differences that at most b sources cause, or that are undecidable
 	hasVouchedRecord  bool               // b+1 members list some record
 	isFull            bool               // no further listing would extend the page, or a correct source's page ends within it
 }
@@ -30,6 +30,8 @@ type difference struct {
 	targetState wire.State
 	vouched     []wire.Version // versions that b+1 members list and the target lacks
 	unconfirmed wire.Version   // what a new member has committed, if at most b other members hold that
+
+	isUndecidable bool
 }
 
 // makesProgress is false if Byzantine listings alone could have set the end of the page.
@@ -148,7 +150,7 @@ func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 	targetState := max(c.targetState, targetEntry.State)
 	found := difference{record: record, targetState: targetState}
 	isCurrent, isMissed := rule.isEnough(sources), sources.differingCount > rule.Faults
-	if rule.checksCopyAhead && targetState == wire.StateIncomplete && !targetEntry.Committed.IsZero() && holderCount < rule.Vouch {
+	if rule.isCatchUp && targetState == wire.StateIncomplete && !targetEntry.Committed.IsZero() && holderCount < rule.Vouch {
 		found.unconfirmed, isCurrent = targetEntry.Committed, false
 	}
 	if !isCurrent || isMissed {
@@ -165,7 +167,8 @@ func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 	}
 	switch {
 	case !isCurrent:
-		if c.differences = append(c.differences, found); !isMissed {
+		found.isUndecidable = rule.isCatchUp && isUndecidable(record, listings[:rule.GroupSize], entries[:rule.GroupSize], rule.Thresholds)
+		if c.differences = append(c.differences, found); !isMissed || found.isUndecidable {
 			c.openCount++
 		}
 	case c.targetState == wire.StateActive && targetState != wire.StateActive:

@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -228,15 +229,20 @@ type Join struct {
 
 // CopyAhead copies records to the servers that join groups in the epoch after clusterMap's, which shortens their
 // catch-up. It calls reportPartition after each partition. What fails to copy is left to the catch-up.
-func (r *Replicator) CopyAhead(clusterMap *cluster.Map, joins []Join, reportPartition func()) {
+// It returns the servers whose own failure ended their copy.
+func (r *Replicator) CopyAhead(clusterMap *cluster.Map, joins []Join, reportPartition func()) (failed []cluster.Server) {
 	slots := task.NewSemaphore(r.env, maxScanCount)
 	_ = task.RunEach(slots, joins, func(join Join) error {
 		copier := r.newCopier(clusterMap, join.Server)
 		defer copier.close()
-		_ = task.RunEach(copier.scanSlots, join.Partitions, func(partition uint32) error {
+		err := task.RunEach(copier.scanSlots, join.Partitions, func(partition uint32) error {
 			defer reportPartition()
 			return copier.copyMissedRecords(partition, nil, func(wire.RecordID, wire.Version) error { return nil })
 		})
+		if errors.Is(err, errTargetFailed) {
+			failed = append(failed, join.Server)
+		}
 		return nil
 	})
+	return failed
 }

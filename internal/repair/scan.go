@@ -109,7 +109,7 @@ func (s *scan) collectListings() []*wire.Reply {
 		},
 		// Only active sources end the wait early. With recovering ones, every reply that can be had counts.
 		IsComplete: func() bool {
-			page := compare(sourceRule{Thresholds: s.rule.Thresholds, checksCopyAhead: s.rule.checksCopyAhead})
+			page := compare(sourceRule{Thresholds: s.rule.Thresholds, isCatchUp: s.rule.isCatchUp})
 			return hasTargetFailed || !s.awaitsAll && page != nil && page.isFull && page.openCount == 0
 		},
 		IsSufficient: func() bool {

@@ -34,9 +34,9 @@ type sourceRule struct {
 	// allowsRecovering also accepts x+1 sources that are active or recovering, unless more than b differ.
 	// The extra source masks one old disk on top of b Byzantine servers.
 	allowsRecovering bool
-	// checksCopyAhead is set for a new member. Its copy is older than its membership, so a recovery
-	// in which it had no part may have dropped a version that it has committed.
-	checksCopyAhead bool
+	// isCatchUp also finds undecidable records, and checks the versions that an incomplete target has committed.
+	// Its copy may be older than its membership, so a recovery in which it had no part may have dropped them.
+	isCatchUp bool
 }
 
 func (r sourceRule) isEnough(t tally) bool {

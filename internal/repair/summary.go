@@ -86,6 +86,11 @@ func isFullyActive(summary *wire.Summary) bool {
 	return summary.State == wire.StateActive && summary.UndecidedCount == 0
 }
 
+// IsIncomplete reports whether summary is that of a member that lacks the partition's data.
+func IsIncomplete(summary *wire.Summary) bool { return summary.State == wire.StateIncomplete }
+
+func needsCatchUp(summary *wire.Summary) bool { return !isFullyActive(summary) }
+
 func newSummarizeRequest(clusterMap *cluster.Map, partitions []uint32) *wire.Request {
 	return &wire.Request{Kind: wire.KindSummarize, Map: clusterMap.ID(), Control: &wire.ControlRequest{Partitions: partitions}}
 }
@@ -96,20 +101,43 @@ func (r *Replicator) findInactivePartitions(clusterMap *cluster.Map, server clus
 	if err != nil {
 		return nil, err
 	}
-	return selectInactivePartitions(partitions, reply), nil
+	return selectPartitions(partitions, reply, needsCatchUp), nil
 }
 
-func selectInactivePartitions(partitions []uint32, reply *wire.Reply) (inactive []uint32) {
+func selectPartitions(partitions []uint32, reply *wire.Reply, matches func(*wire.Summary) bool) (selected []uint32) {
 	for index, summary := range reply.Control.Summaries {
-		if !isFullyActive(&summary) {
-			inactive = append(inactive, partitions[index])
+		if matches(&summary) {
+			selected = append(selected, partitions[index])
 		}
 	}
-	return inactive
+	return selected
 }
 
 // FindUnfinishedJoins returns joins without the partitions that their servers report as active and fully decided.
 func (r *Replicator) FindUnfinishedJoins(clusterMap *cluster.Map, joins []Join) []Join {
+	return r.filterJoins(clusterMap, joins, needsCatchUp)
+}
+
+// FenceJoins fences the previous groups of joins, and returns the part of joins that remains unfenced. It skips
+// a partition that its new member has completed, because the catch-up that activated it had fenced its group.
+func (r *Replicator) FenceJoins(clusterMap *cluster.Map, joins []Join) (unfenced []Join) {
+	var partitions []uint32
+	joins = r.filterJoins(clusterMap, joins, IsIncomplete)
+	for _, join := range joins {
+		partitions = append(partitions, join.Partitions...)
+	}
+	slices.Sort(partitions)
+	fenced := subtractPartitions(partitions, r.FencePreviousEpoch(clusterMap, partitions))
+	for _, join := range joins {
+		if remaining := subtractPartitions(join.Partitions, fenced); len(remaining) > 0 {
+			unfenced = append(unfenced, Join{join.Server, remaining})
+		}
+	}
+	return unfenced
+}
+
+// filterJoins keeps the partitions whose summary on the joining server matches or is unknown.
+func (r *Replicator) filterJoins(clusterMap *cluster.Map, joins []Join, matches func(*wire.Summary) bool) []Join {
 	unfinished, servers := slices.Clone(joins), make([]cluster.Server, len(joins))
 	for index, join := range joins {
 		servers[index] = join.Server
@@ -119,24 +147,29 @@ func (r *Replicator) FindUnfinishedJoins(clusterMap *cluster.Map, joins []Join) 
 		GetRequest: func(index int) *wire.Request { return newSummarizeRequest(clusterMap, joins[index].Partitions) },
 		HandleReply: func(index int, reply *wire.Reply) {
 			if reply != nil {
-				unfinished[index].Partitions = selectInactivePartitions(joins[index].Partitions, reply)
+				unfinished[index].Partitions = selectPartitions(joins[index].Partitions, reply, matches)
 			}
 		},
 	})
 	return slices.DeleteFunc(unfinished, func(join Join) bool { return len(join.Partitions) == 0 })
 }
 
-// FindIncompleteMembers returns, for each of partitions, the members that report it as incomplete.
-func (r *Replicator) FindIncompleteMembers(clusterMap *cluster.Map, partitions []uint32) [][]cluster.Server {
-	incomplete := make([][]cluster.Server, len(partitions))
+// FindFullyActiveMembers returns, for each of partitions, the members that report it as active and without undecided records.
+func (r *Replicator) FindFullyActiveMembers(clusterMap *cluster.Map, partitions []uint32) [][]cluster.Server {
+	return r.FindMembers(clusterMap, partitions, isFullyActive)
+}
+
+// FindMembers returns, for each of partitions, the members that answer with a summary that matches.
+func (r *Replicator) FindMembers(clusterMap *cluster.Map, partitions []uint32, matches func(*wire.Summary) bool) [][]cluster.Server {
+	members := make([][]cluster.Server, len(partitions))
 	for index, row := range r.summarize(clusterMap, partitions) {
 		for member, server := range clusterMap.GetGroup(partitions[index]) {
-			if row[member] != nil && row[member].State == wire.StateIncomplete {
-				incomplete[index] = append(incomplete[index], clusterMap.Servers[server])
+			if row[member] != nil && matches(row[member]) {
+				members[index] = append(members[index], clusterMap.Servers[server])
 			}
 		}
 	}
-	return incomplete
+	return members
 }
 
 // compareWith counts the sources whose summary equals target, and the sources that replied at all.

@@ -50,6 +50,8 @@ type Progress struct {
 type Options struct {
 	Target     []cluster.Server
 	SigningKey ed25519.PrivateKey
+	// StoppedIDs name the moved servers whose former hosts the administrator has stopped permanently.
+	StoppedIDs []string
 	// ReportProgress may be nil. It does not block.
 	ReportProgress func(Progress)
 	// SendMapToAgents, if set, is called once the store's map has the target's addresses.
@@ -91,6 +93,9 @@ func Apply(env remote.Environment, options Options) error {
 		if err := c.contactServers(moved, "a server must answer at its new address before the map names it"); err != nil {
 			return err
 		}
+		if err := c.retryContact(c.requireFormerHosts); err != nil {
+			return err
+		}
 		if err := c.publish(updateAddresses(c.current.Servers, c.Target), updateAddresses(c.current.PreviousServers, c.Target)); err != nil {
 			return err
 		}
@@ -122,18 +127,22 @@ func (c *change) startStep(draft *cluster.Map) error {
 	if err := c.contactServers(subtractServers(draft.Servers, c.current.Servers), "a new server must be running, with a valid certificate, before it joins"); err != nil {
 		return err
 	}
+	var failed []cluster.Server
 	// Copying ahead keeps the leaving member in service meanwhile, which is no gain if it is quarantined.
 	isRevoked := func(server cluster.Server) bool { return isSiteRevoked(c.env.Store().Revocations(), server.Site) }
 	if !slices.ContainsFunc(subtractServers(c.current.Servers, draft.Servers), isRevoked) {
 		joins := findJoins(draft)
 		progress := Progress{Epoch: draft.Epoch, Phase: PhaseCopy, TotalCount: countPartitions(joins)}
 		c.ReportProgress(progress)
-		c.replicator.CopyAhead(c.current, joins, func() {
+		failed = c.replicator.CopyAhead(c.current, joins, func() {
 			progress.DoneCount++
 			c.ReportProgress(progress)
 		})
 	}
 	if err := c.waitForSources(draft); err != nil {
+		return err
+	}
+	if err := c.retryCheck(func() error { return c.requireWritableGroups(draft, failed) }); err != nil {
 		return err
 	}
 	return c.publish(draft.Servers, draft.PreviousServers)
@@ -145,10 +154,10 @@ func (c *change) startStep(draft *cluster.Map) error {
 // Once the previous epoch is fenced, such a member is no worse than one with a wiped disk, and it leaves next.
 func (c *change) finishStep() error {
 	joins := findJoins(c.current)
-	unfenced := listPartitions(joins)
-	err := c.pollPhase(PhaseFence, len(unfenced), func() (int, []string) {
-		unfenced = c.replicator.FencePreviousEpoch(c.current, unfenced)
-		return len(unfenced), nil
+	unfenced := joins
+	err := c.pollPhase(PhaseFence, countPartitions(unfenced), func() (int, []string) {
+		unfenced = c.replicator.FenceJoins(c.current, unfenced)
+		return countPartitions(unfenced), nil
 	})
 	if err != nil {
 		return err
@@ -181,6 +190,9 @@ func (c *change) pollPhase(phase Phase, totalCount int, poll func() (remainingCo
 // publishClosingEpoch drops PreviousServers, which lets former members delete their copies.
 func (c *change) publishClosingEpoch() error {
 	if len(c.current.PreviousServers) > 0 {
+		if err := c.retryCheck(func() error { return c.requireCompleteGroups(listAllPartitions(c.current)) }); err != nil {
+			return err
+		}
 		if err := c.publish(c.current.Servers, nil); err != nil {
 			return err
 		}
@@ -308,6 +320,17 @@ func (c *change) retryContact(attempt func() error) error {
 	}
 }
 
+// retryCheck repeats a check whose requests name the current map, which it therefore sends first.
+func (c *change) retryCheck(check func() error) error {
+	return c.retryContact(func() error {
+		c.replicator.ExchangeMaps(c.current.Servers)
+		if err := c.checkConflict(); err != nil {
+			return err
+		}
+		return check()
+	})
+}
+
 func hasMap(reply *wire.Reply, clusterMap *cluster.Map) bool {
 	return reply != nil && reply.Map == clusterMap.ID()
 }
@@ -317,6 +340,14 @@ func listPartitions(joins []repair.Join) (partitions []uint32) {
 		partitions = append(partitions, join.Partitions...)
 	}
 	slices.Sort(partitions)
+	return partitions
+}
+
+func listAllPartitions(clusterMap *cluster.Map) []uint32 {
+	partitions := make([]uint32, clusterMap.PartitionCount)
+	for index := range partitions {
+		partitions[index] = uint32(index)
+	}
 	return partitions
 }
 

@@ -40,13 +40,31 @@ func (c *change) waitForNewMembers(joins []repair.Join) error {
 		if joins = c.replicator.FindUnfinishedJoins(c.current, joins); isStalled || countPartitions(joins) < previousCount {
 			stallsAt = c.env.Now() + stallTimeout
 		}
-		c.addFaultyMembers(supplied, listJoiningServers(joins))
+		// A member that does not answer shows nothing about its group, which may need the departing member's copy.
+		if isStalled && c.requireCompleteGroups(listPartitions(joins)) == nil {
+			c.addFaultyMembers(supplied, listJoiningServers(joins))
+			joins = c.deferUndecidedRecords(joins)
+		}
 		joins = slices.DeleteFunc(joins, func(join repair.Join) bool { return slices.Contains(c.faulty, join.Server) })
 		for _, join := range joins {
 			waitingFor = append(waitingFor, join.Server.ID)
 		}
 		return countPartitions(joins), waitingFor
 	})
+}
+
+// deferUndecidedRecords drops the joins that lack only undecided records, unless this is the last step.
+// Their write-backs may need the members that later steps add, as when the present ones have full disks.
+func (c *change) deferUndecidedRecords(joins []repair.Join) (remaining []repair.Join) {
+	if len(findChangedSites(c.current, c.Target, nil)) == 0 {
+		return joins
+	}
+	for index, status := range c.replicator.FetchStatuses(listJoiningServers(joins)) {
+		if status == nil || status.RecoveringCount > 0 || status.IncompleteCount > 0 {
+			remaining = append(remaining, joins[index])
+		}
+	}
+	return remaining
 }
 
 func listJoiningServers(joins []repair.Join) (servers []cluster.Server) {
@@ -101,7 +119,7 @@ func (c *change) findBlockingMembers(draft *cluster.Map) (blocking []cluster.Ser
 	spareCount, partitions := max(0, countSpareSources(c.current.Thresholds())), listPartitions(findJoins(draft))
 	// A new member that finishStep did not wait for counts until it reports that it has every record.
 	unfinished := c.replicator.FindUnfinishedJoins(c.current, findJoins(c.current))
-	for index, incomplete := range c.replicator.FindIncompleteMembers(c.current, partitions) {
+	for index, incomplete := range c.replicator.FindMembers(c.current, partitions, repair.IsIncomplete) {
 		for _, join := range unfinished {
 			if _, isUnfinished := slices.BinarySearch(join.Partitions, partitions[index]); isUnfinished && !slices.Contains(incomplete, join.Server) {
 				incomplete = append(incomplete, join.Server)

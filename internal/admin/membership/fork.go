@@ -110,12 +110,8 @@ func (c *change) revertFork(selectKey func(keyIDs ...[]byte) ([]byte, error)) (w
 
 // endSuspension publishes the next epoch once no forked membership can answer under its map.
 func (c *change) endSuspension() error {
-	partitions := make([]uint32, c.current.PartitionCount)
-	for index := range partitions {
-		partitions[index] = uint32(index)
-	}
 	for _, servers := range c.current.ForkedMemberships {
-		forked, unfenced := c.current.WithPreviousServers(servers), partitions
+		forked, unfenced := c.current.WithPreviousServers(servers), listAllPartitions(c.current)
 		for range fenceAttemptCount {
 			unfenced = c.replicator.FencePreviousEpoch(forked, unfenced)
 		}

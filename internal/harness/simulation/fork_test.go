@@ -25,6 +25,8 @@ func (s *script) forkMap() (missed wire.Version, otherStore *cluster.Store) {
 	installMap(other, s.departing)
 	s.publishMap(s.getReplacedMembership(), s.startDefaultAgent())
 	s.waitUntil("the new member is active", s.isServing(s.joining))
+	// A writer that fetched the other map would reach no quorum.
+	defer s.removeRule(s.interruptLink(refuseMessage, link{to: []*server{s.departing}, kinds: []wire.Kind{wire.KindExchange}}))
 	return s.writeToExactQuorum(), otherStore
 }
 

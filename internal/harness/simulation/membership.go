@@ -36,7 +36,7 @@ func (s *simulation) startChange(target []cluster.Server) *membershipChange {
 		err := register.ErrUnavailable
 		for errors.Is(err, register.ErrUnavailable) && change.host.err == nil {
 			err = membership.Apply(change.host, membership.Options{Target: target, SigningKey: signingKey})
-			if errors.Is(err, membership.ErrNoAnswer) && slices.ContainsFunc(target, s.isLyingOutsider) {
+			if (errors.Is(err, membership.ErrNoAnswer) || errors.Is(err, membership.ErrCannotStore)) && slices.ContainsFunc(target, s.isLyingOutsider) {
 				target = s.adminStore.Map().Servers // A server that refuses the map cannot be added.
 			}
 		}

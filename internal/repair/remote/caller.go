@@ -190,6 +190,21 @@ func (c *Caller) areAllSilent(servers []cluster.Server, isOutstanding []bool) bo
 	return true
 }
 
+// FetchStatuses returns what each of servers reports about itself, or nil for one that does not answer.
+func (c *Caller) FetchStatuses(servers []cluster.Server) []*wire.ServerStatus {
+	statuses := make([]*wire.ServerStatus, len(servers))
+	c.RunFanOut(FanOut{
+		Servers:    servers,
+		GetRequest: func(int) *wire.Request { return &wire.Request{Kind: wire.KindStatus, Map: c.env.Store().Map().ID()} },
+		HandleReply: func(index int, reply *wire.Reply) {
+			if reply != nil {
+				statuses[index] = &reply.Control.Server
+			}
+		},
+	})
+	return statuses
+}
+
 // GetMembers returns the group of partition, in member order.
 func GetMembers(clusterMap *cluster.Map, partition uint32) []cluster.Server {
 	group := clusterMap.GetGroup(partition)

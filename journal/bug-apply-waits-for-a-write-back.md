@@ -1,0 +1,10 @@
+# `cluster apply` waited without end for a write-back that needed its next step
+
+- **ID:** admin-6. **Promises:** M4, M5. **Status:** fixed.
+- **Found by:** a model-run tester of the operator's tools.
+- **Symptom:** With four full disks and one refused overwrite, replacing the four servers never got past its first epoch.
+- **Cause:** The record was undecided on the new member, because only seven members had space for its write-back. A step waited for every undecided record.
+- **Fix:** After a stall, a step that is not the last goes on if the new member lacks only undecided records, and q members of its groups have none.
+- **Test:** `TestChangeReplacesMembersThatRefuseAWriteBack` in internal/harness/simulation; mutation `step-waits-for-undecided-records`.
+- **Cost:** Such a step takes about 45 s.
+- **Failed attempts:** None.
