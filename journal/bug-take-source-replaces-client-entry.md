@@ -4,7 +4,7 @@
 - **Found by:** a model-run tester of import.
 - **Symptom:** Penicillin replaced a client's latex allergy under the client's `fullUrl`, with exit code 0.
 - **Cause:** Any entry without a source was matched by type and `id`.
-- **Fix:** An entry with a client's `fullUrl` is matched by `id` only where the source has had that resource, which can only cause a conflict.
+- **Fix:** An entry with a client's `fullUrl` is matched by `id` only where the source expects its own entry, which can only cause a conflict.
   `--take-source` replaces it only if it equals a version of the source.
 - **Test:** `TestEntryWithAnotherFullURLIsNotTheSources` in internal/admin/bulk; mutation `foreign-entry-is-replaced`. The find's reproduction and its
   control pass.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -61,8 +62,10 @@ func runCampaign(command *cobra.Command, campaign simulation.Campaign, printsJSO
 	bar := progress.NewBar(command.ErrOrStderr(), "simulating", int64(campaign.SeedCount), "seeds")
 	campaign.OnSeedDone = func() { _ = bar.Add64(1) }
 	startTime := time.Now()
-	summary := campaign.Run(command.Context())
-	_ = bar.Exit()
+	summary, err := waitForSummary(command.Context(), campaign.Run)
+	if _ = bar.Exit(); err != nil {
+		return err
+	}
 	if printsJSON {
 		err = json.NewEncoder(command.OutOrStdout()).Encode(summary)
 	} else {
@@ -75,6 +78,26 @@ func runCampaign(command *cobra.Command, campaign simulation.Campaign, printsJSO
 		return command.Context().Err()
 	}
 	return err
+}
+
+// seedExitTimeout is how long an interrupted campaign waits for its running seeds.
+const seedExitTimeout = 5 * time.Second
+
+// waitForSummary abandons run if it outlasts ctx, because a seed that hangs cannot be canceled.
+func waitForSummary(ctx context.Context, run func(context.Context) simulation.Summary) (simulation.Summary, error) {
+	summaries := make(chan simulation.Summary, 1)
+	go func() { summaries <- run(ctx) }()
+	select {
+	case summary := <-summaries:
+		return summary, nil
+	case <-ctx.Done():
+	}
+	select {
+	case summary := <-summaries:
+		return summary, nil
+	case <-time.After(seedExitTimeout):
+		return simulation.Summary{}, fmt.Errorf("a seed still ran %s after the interruption: %w", seedExitTimeout, ctx.Err())
+	}
 }
 
 func writeSummary(output io.Writer, summary simulation.Summary, duration time.Duration) error {

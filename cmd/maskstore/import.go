@@ -149,7 +149,7 @@ func checkImport(command *cobra.Command, flags importFlags) error {
 }
 
 func runImport(command *cobra.Command, flags importFlags) error {
-	resolutions, err := bulk.LoadResolutions(flags.keepStoredPath, flags.takeSourcePath)
+	resolutions, err := bulk.LoadResolutions(flags.input.Source, flags.keepStoredPath, flags.takeSourcePath)
 	if err != nil {
 		return err
 	}
@@ -179,7 +179,7 @@ func runImport(command *cobra.Command, flags importFlags) error {
 		err = flags.runWithConflictsFile(func(addLine func(any) error) (err error) {
 			addToReport := options.OnConflict
 			options.OnConflict = func(conflict merge.Conflict) error {
-				return errors.Join(addToReport(conflict), addLine(conflict))
+				return errors.Join(addToReport(conflict), addLine(bulk.ConflictLine{Source: flags.input.Source, Conflict: conflict}))
 			}
 			result, err = cluster.Import(command.Context(), source, options)
 			return err

@@ -35,10 +35,7 @@ it prints the lines that import's --keep-stored and --take-source read.`,
 			printConflict := func(source string, conflict merge.Conflict) error {
 				count++
 				if isJSON {
-					return json.NewEncoder(output).Encode(struct {
-						Source string `json:"source"`
-						merge.Conflict
-					}{source, conflict})
+					return json.NewEncoder(output).Encode(bulk.ConflictLine{Source: source, Conflict: conflict})
 				}
 				_, err := fmt.Fprintf(output, "%s: %s\n", source, formatConflict(conflict))
 				return err

@@ -113,7 +113,8 @@ func (b *batch) storeResults(ctx context.Context) error {
 			writes = append(writes, list)
 		}
 		list.storedLedger = list.result.Ledger
-		if list.needsWrite || len(list.result.Ledger.Rows) > 0 && !reflect.DeepEqual(list.result.Ledger, list.ledger) {
+		if list.needsWrite || list.result.IsAheadOfLedger ||
+			len(list.result.Ledger.Rows) > 0 && !reflect.DeepEqual(list.result.Ledger, list.ledger) {
 			ledgers[list.Key], steps = list.result.Ledger, append(steps, list.result.Steps...)
 		}
 	}

@@ -20,9 +20,10 @@ func (c *testCluster) setDay(next testImport, day int) testImport {
 	return next
 }
 
-func (c *testCluster) newDeletion(id string, day int) testImport {
+// newDeletion returns an export that deletes the allergy a.
+func (c *testCluster) newDeletion(day int) testImport {
 	next := c.newImport("north")
-	c.addDeletions(&next, id)
+	c.addDeletions(&next, "a")
 	return c.setDay(next, day)
 }
 
@@ -35,7 +36,7 @@ func TestLeftoverFileRevivesNoResource(t *testing.T) {
 		}
 		leftover := c.setDay(c.newImport("north", line), 1)
 		c.checkConflicts(leftover)
-		c.checkConflicts(c.newDeletion("a", 2))
+		c.checkConflicts(c.newDeletion(2))
 		if isCopied {
 			c.setDay(leftover, 3)
 		}
@@ -49,7 +50,7 @@ func TestLeftoverFileRevivesNoResource(t *testing.T) {
 func TestDeletionInAnOlderFileOverridesNoResource(t *testing.T) {
 	c := newMemoryCluster(t)
 	next := c.setDay(c.newImport("north", formatAllergy("a", 0, "latex")), 2)
-	next.input.DeletedPaths = c.newDeletion("a", 1).input.DeletedPaths
+	next.input.DeletedPaths = c.newDeletion(1).input.DeletedPaths
 	c.checkRefusal(next, "import each export separately")
 }
 
@@ -90,5 +91,29 @@ func TestRowOfTheFirstFormatKeepsItsFilesTime(t *testing.T) {
 	}))
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "active")), 1), unordered)
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "resumed")), 3))
+	c.checkLists("resumed")
+}
+
+func TestOlderUndatedExportRemovesNothing(t *testing.T) {
+	c := newMemoryCluster(t)
+	older := c.newDatedImport(formatAllergy("a", 0, "mild"), 10)
+	deletion := c.newDatedImport(formatAllergy("a", 0, "mild"), 10)
+	c.addDeletions(&deletion, "c")
+	c.checkConflicts(c.newImport("north", addLastUpdated(formatAllergy("a", 0, "severe"), 20),
+		addLastUpdated(formatAllergy("b", 1, "joined"), 1), addLastUpdated(formatAllergy("c", 2, "reused"), 20)).omitExportTime())
+	c.checkConflicts(older.markComplete(), unordered)
+	c.checkConflicts(deletion, unordered, unordered)
+	c.checkLists("severe", "joined", "reused")
+}
+
+func TestOlderExportDoesNotOverrideAnUndatedOneWithoutFiles(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "draft")), 1))
+	emptied := c.newImport("north").omitExportTime() // like a pipe, it has no modification time
+	emptied.input.EmptyTypes = []string{"AllergyIntolerance"}
+	c.checkConflicts(emptied, unordered)
+	c.resolveAll(merge.TakeSource)
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "active")), 2), unordered)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "resumed")))
 	c.checkLists("resumed")
 }

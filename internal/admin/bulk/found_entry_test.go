@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -88,7 +89,9 @@ func TestConflictThatARestoredLedgerLacksIsFoundAgain(t *testing.T) {
 	export, next := c.beginBackup(), c.newImport("north", line)
 	export.addRecords(getLedgerKey(formatKey(0)))
 	c.checkConflicts(next, unknownHistory)
-	export.restoreIntoNewCluster().checkConflicts(next, unknownHistory, ReasonRestoredLedger)
+	c = export.restoreIntoNewCluster()
+	c.resolveAll(merge.KeepStored, unknownHistory) // the run that closes restored-ledger checks every list
+	c.checkConflicts(next, unknownHistory)
 }
 
 func TestUndoOfARunThatABackupOverlappedLeavesNothingUnreported(t *testing.T) {
@@ -121,14 +124,14 @@ func TestRestoredListOfTheFirstReleaseRevivesNoEntrySilently(t *testing.T) {
 	next := c.newImport("north", formatAllergy("c", 1, "moved"))
 	c.addDeletions(&next, "b")
 	c.checkConflicts(next)
-	_, err := c.restoreRecord(t.Context(), saved, backupTime, true, false)
+	_, err := c.restoreRecord(t.Context(), saved, backupTime)
 	requireNoError(t, err)
 	c.checkConflicts(c.newImport("north", lines[0]), merge.ReasonOutOfDate, merge.ReasonOutOfDate)
 	c.checkConflicts(next)
 	c.checkLists("kept", "moved")
 
 	// Without a resource in common, the list is not adopted again.
-	_, err = c.restoreRecord(t.Context(), saved, backupTime, true, false)
+	_, err = c.restoreRecord(t.Context(), saved, backupTime)
 	requireNoError(t, err)
 	c.checkConflicts(next, unknownHistory, unknownHistory)
 }
@@ -206,4 +209,28 @@ func TestFirstImportRevivesNoEntryThatABlindWriteRemoved(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.storeLegacyList(1, formatAllergy("b", 1, "soy"))
 	c.checkBlindlyEditedLegacyList(formatAllergy("b", 1, "soy"))
+}
+
+func TestSameChangeOfSourceAndClientIsNoConflict(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newDatedImport(formatAllergy("a", 0, "active"), 1))
+	c.replaceText("active", "stopped")
+	c.checkConflicts(c.newDatedImport(formatAllergy("a", 0, "stopped"), 2))
+	c.checkConflicts(c.newDatedImport(formatAllergy("a", 0, "resumed"), 3))
+	c.checkLists("resumed")
+}
+
+func TestRestoredListOfAKilledImportFollowsItsSourceAfterAnEdit(t *testing.T) {
+	c := newNamedCluster(t, "old")
+	export, next := c.beginBackup(), c.setDay(c.newImport("north", formatAllergy("a", 0, "latex")), 1)
+	c.runBeforeWrite(formatKey(0), func(write func() error) error { return errors.Join(errKilled, write()) })
+	c.checkError(next, errKilled)
+	export.addRecords(formatKey(0))
+	c.checkConflicts(next)
+	c = export.restoreIntoNewCluster()
+	c.checkConflicts(next, ReasonRestoredLedger)
+	c.resolveAll(merge.KeepStored)
+	c.addEntries(0, newClientEntry("x", "soy"))
+	c.checkConflicts(c.newDeletion(2))
+	c.checkLists("soy")
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"encoding/gob"
 	"fmt"
 	"slices"
@@ -43,10 +44,11 @@ type pastExport struct {
 
 // run is one import, together with its immediate repetitions.
 type run struct {
-	Number         int64
-	Export         merge.Export
-	CompleteTypes  []string // sorted
-	ResolutionHash uint64   // of the resolutions, if the run has no export
+	Number                   int64
+	Export                   merge.Export
+	CompleteTypes            []string // sorted
+	ResolutionHash           uint64   // of the resolutions, if the run has no export
+	BaseURL, PreviousBaseURL string   // of the export and of the registeredSource before it; may be empty
 	// DependsOnOrder means that the run may have ignored or deferred a change because of an earlier run's export.
 	DependsOnOrder bool
 	ResolvesOrder  bool            // an operator has decided the order of exports, which implies DependsOnOrder
@@ -107,14 +109,16 @@ func (s *sourceState) placeExport(files fhir.Export, exportedAt time.Time) merge
 	}
 	for _, past := range slices.Backward(s.PastExports) {
 		// Without regular files, only its stated time tells a new export with the same content.
-		isOtherPipe := files.ModifiedAt == 0 && export.Time != past.Export.Time
+		addsTime := past.Export.Time == 0 && past.Export.Sequence == s.LastSequence
+		isOtherPipe := files.ModifiedAt == 0 && export.Time != past.Export.Time && !addsTime
 		if past.Fingerprint == files.Fingerprint && !isOtherPipe {
-			export.Sequence = past.Export.Sequence
-			if export.Time == 0 {
-				export.Time = past.Export.Time
-			}
+			export.Sequence, export.Time = past.Export.Sequence, cmp.Or(export.Time, past.Export.Time)
+			export.ModifiedAt = cmp.Or(export.ModifiedAt, past.Export.ModifiedAt)
 			break
 		}
+	}
+	if export.Time == 0 && export.ModifiedAt == 0 {
+		export.ModifiedAt = time.Now().UnixMicro() // nothing else limits how new it may be
 	}
 	return export
 }
@@ -179,6 +183,20 @@ func (s *sourceState) getLastComplete(runs []run) map[string]merge.Export {
 		}
 	}
 	return lastComplete
+}
+
+// getBaseURL returns current, the source's base URL, without the changes of its undone runs.
+func (s *sourceState) getBaseURL(current string) string {
+	for _, r := range slices.Backward(s.Runs) {
+		switch {
+		case r.BaseURL == "":
+		case !r.isUndone():
+			return r.BaseURL
+		default:
+			current = r.PreviousBaseURL
+		}
+	}
+	return current
 }
 
 // markUndone removes the run from the source's history, or says why it cannot be undone.

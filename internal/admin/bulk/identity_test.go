@@ -122,3 +122,36 @@ func TestCorrectedMapReportsAResourceOfSeveralPatients(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedOrUndoneImportLeavesTheBaseURL(t *testing.T) {
+	c := newMemoryCluster(t)
+	newExport := func(host string) testImport {
+		return c.newImport("north", strings.Replace(formatAllergy(host, 0, host), "Patient/", "https://"+host+"/Patient/", 1))
+	}
+	c.checkConflicts(newExport("a.example"))
+	c.checkError(newExport("b.example").sharePatientIDs().markComplete().limitRemovals(), ErrTooManyRemovals)
+	c.checkError(newExport("b.example"), ErrPatientIDs)
+	c.checkConflicts(newExport("b.example").sharePatientIDs())
+	c.checkUndo("north-2", 0)
+	c.checkError(newExport("b.example"), ErrPatientIDs)
+	c.checkConflicts(newExport("a.example"))
+}
+
+func TestUndoneFirstSourceNoLongerDefinesThePatientIDs(t *testing.T) {
+	c := newMemoryCluster(t)
+	south := c.newImport("south", formatAllergy("a", 0, "latex"))
+	for _, runID := range []string{"south-1", "south-2"} {
+		c.checkConflicts(south)
+		c.checkUndo(runID, 0)
+	}
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "penicillin")).sharePatientIDs())
+	c.checkError(south, ErrPatientIDs)
+}
+
+func TestMapWithoutAMergedPatientContradictsNothing(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.addPatientMap(c.newImport("north", formatAllergy("a", 7, "latex")), "8,0", "7,0,8"))
+	next := c.newImport("north", formatAllergy("b", 8, "soy"))
+	c.checkConflicts(c.addPatientMap(next, "8,0"))
+	c.checkConflicts(c.addPatientMap(next, "8,1"), wrongPatient)
+}

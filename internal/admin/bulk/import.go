@@ -63,15 +63,16 @@ type ImportResult struct {
 // importRun is one call of Import or Undo.
 type importRun struct {
 	*Cluster
-	options    ImportOptions
-	store      *stateStore
-	plan       *plan.Plan
-	source     merge.Source
-	state      sourceState // as this command last wrote it
-	shards     [plan.ShardCount]shardInfo
-	needsFence bool // an earlier command may still write shards
-	listSize   sizeEstimate
-	bar        *progress.Bar
+	options         ImportOptions
+	store           *stateStore
+	plan            *plan.Plan
+	source          merge.Source
+	state           sourceState // as this command last wrote it
+	shards          [plan.ShardCount]shardInfo
+	previousBaseURL string // of the registeredSource
+	needsFence      bool   // an earlier command may still write shards
+	listSize        sizeEstimate
+	bar             *progress.Bar
 	// dryRunMedications has, by key, the values of the Medications' records that a dry run does not write.
 	dryRunMedications sync.Map
 	disputedPatients  sync.Map // has Patient/<id> as a key; see merge.Input
@@ -142,7 +143,7 @@ func (r *importRun) executeRun(ctx context.Context, current run) error {
 
 // planImport compares the export with the source's ledgers, and returns the run without its number.
 func (r *importRun) planImport(ctx context.Context) (next run, err error) {
-	if err := r.registerSource(ctx); err != nil {
+	if err := r.registerSource(ctx, true); err != nil {
 		return next, err
 	}
 	if err := r.beginCommand(ctx, func(*sourceState) error { return nil }); err != nil {
@@ -162,7 +163,9 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 		}
 		next.ResolvesOrder = next.ResolvesOrder || conflict.Reason == merge.ReasonUnknownOrder
 	}
-	hasRestoredLists := slices.ContainsFunc(r.state.Problems, isRestoredLists)
+	restoredLedger := sourceProblem{Reason: ReasonRestoredLedger}.getConflict(r.source.Name)
+	r.source.ConfirmsLedger = r.options.Resolutions[restoredLedger] == merge.KeepStored
+	hasRestoredLists := slices.ContainsFunc(r.state.Problems, isRestoredLists) || r.source.ConfirmsLedger
 	err = r.scanLedgers(ctx, func(key string, ledger merge.Ledger) error {
 		for name, row := range ledger.Rows {
 			next.FollowsLostRun = next.FollowsLostRun || r.plan.HasExport() && row.State.Export.Sequence > r.state.LastSequence
@@ -216,6 +219,10 @@ func (r *importRun) checkRemovals() error {
 
 // recordRun stores what later commands need to know even if this one is interrupted.
 func (r *importRun) recordRun(ctx context.Context, next run) error {
+	if err := r.registerSource(ctx, false); err != nil {
+		return err
+	}
+	next.BaseURL, next.PreviousBaseURL = r.plan.Export.BaseURL, r.previousBaseURL
 	var minNumber int64 // a restored state can be behind its shards
 	for shard := range r.shards {
 		for _, log := range r.shards[shard].undoLogs {

@@ -8,7 +8,25 @@ import (
 	"pickett.example/maskstore/internal/knownbug"
 )
 
-// In each of these cases, another history gives import the same input and needs the opposite result.
+func TestKnownBugUndoLogHasNoLimitInBytes(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB34", `the undo log has \d+ bytes`, func(t *testing.T) {
+		c := newMemoryCluster(t)
+		const listBytes = 100_000
+		for index := range maxRunCount {
+			c.checkConflicts(c.newImport("north", formatAllergy("a", 0, strings.Repeat(fmt.Sprint(index), listBytes))))
+		}
+		logBytes := 0
+		for _, record := range c.memory.records {
+			part, _, _ := decodeState[undoPart](record.Plaintext) // any other record has no Chunk
+			logBytes += len(part.Chunk)
+		}
+		if 2*logBytes > 5*listBytes {
+			t.Errorf("the undo log has %d bytes, expected at most 2.5 times the list's %d", logBytes, listBytes)
+		}
+	})
+}
+
+// In each of the following cases, another history gives import the same input and needs the opposite result.
 
 func TestKnownBugFirstImportWithholdsFromAnEmptyList(t *testing.T) {
 	knownbug.ExpectFailure(t, "import-24", "Reason:unknown-history", func(t *testing.T) {

@@ -279,7 +279,7 @@ func TestRestoredListTakesLaterImportsAgain(t *testing.T) {
 			next = next.resolveConflicts(merge.KeepStored, c.checkConflicts(next, unknownHistory)...)
 		}
 		c.checkConflicts(next)
-		_, err := c.restoreRecord(t.Context(), saved, backupTime, true, false)
+		_, err := c.restoreRecord(t.Context(), saved, backupTime)
 		requireNoError(t, err)
 		c.checkLists("a1")
 		c.checkConflicts(next)

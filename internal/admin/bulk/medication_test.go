@@ -106,3 +106,36 @@ func TestPrescriptionWithoutADrugStaysAConflict(t *testing.T) {
 }
 
 func getLedgerKey(key string) string { return formatShardKey("north", plan.GetShard(key)) }
+
+// editRequestList replaces the code of one entry, with a conditional write.
+func (c *testCluster) editRequestList(index int, code string) {
+	c.memory.editValue(requestKey, false, func(value []byte) []byte {
+		entries := parseEntries(value)
+		entries[index].Resource["code"] = code
+		return encodeEntries(entries, false)
+	})
+}
+
+func TestUndoRevertsTheMedicationOfAKeptPrescription(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "warfarin"), formatRequest("r", 0, "m")))
+	c.editRequestList(0, "kept")
+	c.checkConflicts(c.newImport("north", formatRequest("r", 1, "m")), bothChanged)
+	c.resolveAll(merge.KeepStored)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "wrong")))
+	c.checkUndo("north-4", 0)
+	c.checkRequests(0, "kept warfarin")
+}
+
+func TestUndoRevertsTheResolutionOfAnEditedMedication(t *testing.T) {
+	for _, resolution := range []merge.Resolution{merge.TakeSource, merge.KeepStored} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatMedication("m", "10mg"), formatRequest("r", 0, "m")))
+		c.editRequestList(1, "1mg")
+		c.checkConflicts(c.newImport("north", formatMedication("m", "5mg")), bothChanged)
+		c.resolveAll(resolution)
+		c.checkUndo("north-3", 1)
+		c.checkUndo("north-2", 0)
+		c.checkRequests(0, "1mg r")
+	}
+}

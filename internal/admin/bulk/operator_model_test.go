@@ -157,8 +157,8 @@ func (m *operatorModel) editList() {
 			entry := newClientEntry(path.Base(name), fmt.Sprint("client", len(m.clientEntries)))
 			entry.FullURL, entry.Resource["resourceType"] = "https://"+entry.getCode()+".example/"+name, path.Dir(name)
 			entries, m.clientEntries = append(entries, entry), append(m.clientEntries, listedCode{key, entry.getCode()})
-		} else {
-			return value
+		} else if len(value) == 0 {
+			return nil
 		}
 		return encodeEntries(entries, false)
 	})

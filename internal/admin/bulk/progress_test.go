@@ -70,7 +70,7 @@ func TestDryRunListsThePendingWriteOfAKilledImport(t *testing.T) {
 		pendingWrite = write
 		return errKilled
 	})
-	c.checkError(c.newDeletion("a", 2), errKilled)
+	c.checkError(c.newDeletion(2), errKilled)
 	c.runBeforeWrite(formatKey(0), func(func() error) error { return pendingWrite() })
 	next := c.newImport("north", formatAllergy("b", 1, "soy"))
 	for _, next.IsDryRun = range []bool{true, false} {
@@ -79,4 +79,41 @@ func TestDryRunListsThePendingWriteOfAKilledImport(t *testing.T) {
 		}
 	}
 	c.checkLists("", "soy")
+}
+
+func TestKilledChangeOfOnlyMetaOrPrecisionIsNotForgotten(t *testing.T) {
+	for _, members := range []string{`1.00`, `1.0,"meta":{"security":[{"code":"R"}]}`} {
+		c := newMemoryCluster(t)
+		line := formatAllergy("a", 0, "latex")
+		c.checkConflicts(c.newImport("north", line))
+		killed := c.newImport("north", strings.Replace(line, "1.0", members, 1))
+		c.killBeforeWrite(killed, formatKey(0))
+		c.checkConflicts(c.newImport("north", formatAllergy("b", 1, "soy")), merge.ReasonOutOfDate, ReasonInterruptedImport)
+		c.checkConflicts(killed)
+		if value := string(c.memory.records[formatKey(0)].Value); !strings.Contains(value, members) {
+			t.Errorf("the list is %s, expected it to contain %s", value, members)
+		}
+	}
+}
+
+func TestUnrelatedImportFinishesNoInterruptedOne(t *testing.T) {
+	c := newMemoryCluster(t)
+	const line = `{"resourceType":"Observation","id":"o","subject":{"reference":"Patient/0"}}`
+	c.checkConflicts(c.newImport("north", line))
+	c.killBeforeWrite(c.newImport("north", strings.Replace(line, "Patient", "Location", 1)), getLedgerKey("Patient/0/Observation"))
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")), ReasonInterruptedImport)
+}
+
+func TestOmittedListIsAConflictUntilItHasItsChanges(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "moved"), formatAllergy("b", 0, "active")))
+	large := strings.Repeat("x", wire.MaxValueBytes/2)
+	next := c.newImport("north",
+		formatAllergy("a", 1, "moved"), formatAllergy("b", 0, "stopped"), formatAllergy("c", 0, large), formatAllergy("d", 0, large))
+	next.input.OmitOversized = true
+	c.checkConflicts(next, merge.ReasonTooLarge)
+	c.checkLists("active moved", "moved")
+	later := c.newImport("north")
+	c.addDeletions(&later, "c", "d")
+	c.checkConflicts(later, merge.ReasonOutOfDate, merge.ReasonOutOfDate)
 }

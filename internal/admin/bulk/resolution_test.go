@@ -114,8 +114,17 @@ func TestRestoredListTakesAResolutionAgain(t *testing.T) {
 	conflicts := c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "stopped")), bothChanged)
 	saved, backupTime := c.memory.records[formatKey(0)].Plaintext, time.Now().UnixMicro()
 	c.resolveAll(merge.TakeSource)
-	_, err := c.restoreRecord(t.Context(), saved, backupTime, true, false)
+	_, err := c.restoreRecord(t.Context(), saved, backupTime)
 	requireNoError(t, err)
 	// The ledger no longer has the text of the merged version.
 	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts...), bothChanged)
+}
+
+func TestLineOfAnotherSourceResolvesNothing(t *testing.T) {
+	path := newMemoryCluster(t).writeLines(`{"source":"south","key":"a","reason":"too-large"}`,
+		`{"source":"north","key":"b","reason":"too-large"}`, `{"key":"c","reason":"too-large"}`)[0]
+	resolutions, err := LoadResolutions("north", path, "")
+	if err != nil || len(resolutions) != 2 || resolutions[merge.Conflict{Key: "a", Reason: merge.ReasonTooLarge}] != merge.Unresolved {
+		t.Errorf("resolutions = %v, error %v; expected those of the keys b and c", resolutions, err)
+	}
 }

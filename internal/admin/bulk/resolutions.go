@@ -13,16 +13,23 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 )
 
+// ConflictLine is a line of a file of conflicts.
+type ConflictLine struct {
+	Source string `json:"source"`
+	merge.Conflict
+}
+
 // LoadResolutions reads two files of conflicts in JSON. An empty path means no file.
-func LoadResolutions(keepStoredPath, takeSourcePath string) (map[merge.Conflict]merge.Resolution, error) {
+// It skips the lines of other sources.
+func LoadResolutions(source, keepStoredPath, takeSourcePath string) (map[merge.Conflict]merge.Resolution, error) {
 	resolutions := map[merge.Conflict]merge.Resolution{}
 	return resolutions, errors.Join(
-		addResolutions(resolutions, keepStoredPath, merge.KeepStored),
-		addResolutions(resolutions, takeSourcePath, merge.TakeSource),
+		addResolutions(resolutions, source, keepStoredPath, merge.KeepStored),
+		addResolutions(resolutions, source, takeSourcePath, merge.TakeSource),
 	)
 }
 
-func addResolutions(resolutions map[merge.Conflict]merge.Resolution, path string, resolution merge.Resolution) error {
+func addResolutions(resolutions map[merge.Conflict]merge.Resolution, source, path string, resolution merge.Resolution) error {
 	if path == "" {
 		return nil
 	}
@@ -33,8 +40,10 @@ func addResolutions(resolutions map[merge.Conflict]merge.Resolution, path string
 	defer file.Close()
 	decoder := json.NewDecoder(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
 	for number := 1; ; number++ {
-		var conflict merge.Conflict
-		switch err := decoder.Decode(&conflict); {
+		var line ConflictLine
+		err := decoder.Decode(&line)
+		conflict := line.Conflict
+		switch {
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
@@ -45,6 +54,8 @@ func addResolutions(resolutions map[merge.Conflict]merge.Resolution, path string
 				path,
 				number,
 			)
+		case line.Source != "" && line.Source != source:
+			continue
 		case resolutions[conflict] != merge.Unresolved && resolutions[conflict] != resolution:
 			return fmt.Errorf(
 				"%s: conflict %d, in %q, is in the files of both --keep-stored and --take-source",

@@ -108,12 +108,10 @@ func (c *testCluster) checkSourceReasons(source string, expected ...merge.Reason
 }
 
 // restoreRecord restores one record of another cluster as release 0.3.0 did, without a conflict of any source.
-//
-//nolint:unparam // the parameters are those of recordRestorer
-func (c *testCluster) restoreRecord(ctx context.Context, record envelope.Plaintext, backupTime int64, overwrite, isDryRun bool) (Difference, error) {
+func (c *testCluster) restoreRecord(ctx context.Context, record envelope.Plaintext, backupTime int64) (Difference, error) {
 	restorer := recordRestorer{
-		Cluster: c.Cluster, header: backup.Header{ClusterID: "other", StartedAt: time.UnixMicro(backupTime)}, isDryRun: isDryRun,
+		Cluster: c.Cluster, header: backup.Header{ClusterID: "other", StartedAt: time.UnixMicro(backupTime)},
 		prepareWrite: func(context.Context, envelope.Plaintext, comparison) ([]byte, error) { return record.Value, nil },
 	}
-	return restorer.restoreRecord(ctx, backup.Record{Plaintext: record}, overwrite)
+	return restorer.restoreRecord(ctx, backup.Record{Plaintext: record}, true)
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
-	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/records"
@@ -43,7 +42,8 @@ func (r *registry) findSource(name string) int {
 }
 
 // registerSource is one conditional write, so of two first imports that race, one is the second.
-func (r *importRun) registerSource(ctx context.Context) error {
+// With isCheck it writes nothing, because the import may yet be refused.
+func (r *importRun) registerSource(ctx context.Context, isCheck bool) error {
 	name, baseURL := r.plan.Options.Source, r.plan.Export.BaseURL
 	declaresPatientIDs := r.options.HasPatientMap || r.options.SharesPatientIDs
 	var refusal error
@@ -66,18 +66,45 @@ func (r *importRun) registerSource(ctx context.Context) error {
 			refusal = fmt.Errorf("the source is %q, and the cluster's first source is %q: %w", name, state.Sources[0].Name, ErrPatientIDs)
 		case !source.DefinesPatientIDs:
 			refusal = fmt.Errorf("source %q was imported with a patient map before: %w", name, ErrPatientIDs)
-		default:
-			refusal = r.comparePatients(ctx, isNew)
+		case isCheck:
+			refusal = cmp.Or(r.checkUndoneSource(ctx, state), r.comparePatients(ctx, isNew))
 		}
+		r.previousBaseURL = source.BaseURL
 		source.BaseURL, source.DefinesPatientIDs = cmp.Or(baseURL, source.BaseURL), source.DefinesPatientIDs && !r.options.HasPatientMap
-		r.source = merge.Source{Name: name, OwnsLegacyLists: source.OwnsLegacyLists, Resolutions: r.options.Resolutions}
-		if refusal != nil || !isNew && source == state.Sources[index] {
+		r.source.Name, r.source.OwnsLegacyLists, r.source.Resolutions = name, source.OwnsLegacyLists, r.options.Resolutions
+		if refusal != nil || isCheck || !isNew && source == state.Sources[index] {
 			return errUnchanged
 		}
 		state.Sources[index] = source
 		return nil
 	})
 	return cmp.Or(err, refusal)
+}
+
+// checkUndoneSource refuses the first source if all its exports were undone, and the patient IDs may be another's.
+func (r *importRun) checkUndoneSource(ctx context.Context, sources *registry) error {
+	if len(sources.Sources) == 1 {
+		return nil
+	}
+	name := sources.Sources[0].Name
+	state, _, err := readState[sourceState](ctx, r.store, formatSourceKey(name))
+	if err == nil && len(state.PastExports) == 0 {
+		return fmt.Errorf("source %q has no import that was not undone, and the cluster has other sources: %w", name, ErrPatientIDs)
+	}
+	return err
+}
+
+// revertBaseURL removes the base URLs of the undone runs from the registry.
+func (r *importRun) revertBaseURL(ctx context.Context) error {
+	return updateState(ctx, r.store, registryKey, func(state *registry) error {
+		for index, source := range state.Sources {
+			if baseURL := r.state.getBaseURL(source.BaseURL); source.Name == r.source.Name && baseURL != source.BaseURL {
+				state.Sources[index].BaseURL = baseURL
+				return nil
+			}
+		}
+		return errUnchanged
+	})
 }
 
 // comparePatients refuses the first source if most of its patients that the cluster already has are other people.

@@ -50,7 +50,7 @@ func ComputeChecksum(ctx context.Context, source *plan.Plan) (*Checksum, error) 
 	result := &checksum
 	err := source.VisitLists(ctx, func(list plan.List) error {
 		merged := merge.ApplyChanges(merge.Input{
-			Source: merge.Source{Name: source.Options.Source}, Key: list.Key, Changes: list.Changes,
+			Source: merge.Source{Name: source.Options.Source}, Key: list.Key, Changes: list.Changes, Checks: list.Checks,
 			FindMedication: func(fhir.Name) *fhir.Entry {
 				result = nil
 				return nil

@@ -54,6 +54,9 @@ func (c *Cluster) Undo(
 	if err := r.updateSource(ctx, markUndone); err != nil {
 		return r.result, err
 	}
+	if err := r.revertBaseURL(ctx); err != nil {
+		return r.result, r.result.describeInterruption(err)
+	}
 	if err = r.mergeLists(ctx); err == nil {
 		// An undo applies the logs of all undone runs, and so also finishes the interrupted undos.
 		err = r.finishCommand(ctx, func(state *sourceState) {

@@ -192,7 +192,7 @@ func TestRestoredListKeepsWhatAnImportRemoved(t *testing.T) {
 	saved, backupTime := c.memory.records[formatKey(0)].Plaintext, time.Now().UnixMicro()
 	incremental := c.newImport("north", formatAllergy("b", 0, "peanut"))
 	c.checkConflicts(incremental.markComplete())
-	_, err := c.restoreRecord(t.Context(), saved, backupTime, true, false)
+	_, err := c.restoreRecord(t.Context(), saved, backupTime)
 	requireNoError(t, err)
 	c.checkConflicts(incremental, merge.ReasonOutOfDate)
 	c.checkConflicts(c.newImport("north", formatAllergy("c", 0, "fish")), merge.ReasonOutOfDate)

@@ -76,7 +76,7 @@ func init() {
 		},
 		{
 			Name: "map-confirms-no-row", File: directory + "plan/known.go",
-			Old: "patientMap.HasPatient(state.Patient, key)", New: "false",
+			Old: "len(row.Unordered) > 0", New: "false",
 			Test: "TestWrongPatientClosesOnceTheMapAgrees", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
@@ -218,6 +218,71 @@ func init() {
 			Name: "legacy-sample-is-ignored", File: directory + "legacy.go",
 			Old: "len(merge.ListLegacyNames(getPlaintext(record))) > 0", New: "record.Deleted",
 			Test: "TestFirstImportRevivesNoEntryThatABlindWriteRemoved", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "older-dates-are-no-suspicion", File: directory + "merge/order.go",
+			Old: "date != 0 && date < knownDate", New: "false",
+			Test: "TestOlderUndatedExportRemovesNothing", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-skips-a-clients-medication", File: directory + "merge/medication.go",
+			Old: "m.IsUndo && !m.bases[name].IsZero()", New: "false",
+			Test: "TestUndoRevertsTheMedicationOfAKeptPrescription", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-skips-an-edited-medication", File: directory + "merge/undo.go",
+			Old: " || step.decidesEdit()", New: "",
+			Test: "TestUndoRevertsTheResolutionOfAnEditedMedication", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "base-advances-without-a-text", File: directory + "merge/rows.go",
+			Old: "awaitsText := change.Text == nil", New: "awaitsText := false",
+			Test: "TestKilledChangeOfOnlyMetaOrPrecisionIsNotForgotten", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "check-registers-the-source", File: directory + "source.go",
+			Old: " || isCheck", New: "",
+			Test: "TestRefusedOrUndoneImportLeavesTheBaseURL", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undone-source-stays-exempt", File: directory + "source.go",
+			Old: "len(state.PastExports) == 0", New: "len(state.PastExports) < 0",
+			Test: "TestUndoneFirstSourceNoLongerDefinesThePatientIDs", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undated-pipe-has-no-time", File: directory + "history.go",
+			Old: "export.ModifiedAt = time.Now().UnixMicro()", New: "",
+			Test: "TestOlderExportDoesNotOverrideAnUndatedOneWithoutFiles", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "oversized-list-is-no-conflict", File: directory + "merge/merge.go",
+			Old: "if input.IsOversized {\n\t\treturn skipList(input, ReasonTooLarge)", New: "if input.IsOversized {\n\t\treturn Result{}",
+			Test: "TestOmittedListIsAConflictUntilItHasItsChanges", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "resource-without-patient-has-no-type", File: directory + "plan/plan.go",
+			Old: " || fhir.MayHavePatient(resource.Name.GetType())", New: "",
+			Test: "TestUnrelatedImportFinishesNoInterruptedOne", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "line-ignores-its-source", File: directory + "resolutions.go",
+			Old: "line.Source != source", New: "false",
+			Test: "TestLineOfAnotherSourceResolvesNothing", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "old-meta-prevents-agreement", File: directory + "merge/rows.go",
+			Old: "stored.Meta == base.Meta", New: "false",
+			Test: "TestSameChangeOfSourceAndClientIsNoConflict", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "row-forgets-same-as", File: directory + "plan/known.go",
+			Old: "patient = state.SameAs", New: "",
+			Test: "TestMapWithoutAMergedPatientContradictsNothing", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "outdated-mark-stays", File: directory + "merge/merge.go",
+			Old: "mark < m.Ledger.LastWriteID", New: "mark == 0 && m.Ledger.LastWriteID != 0",
+			Test: "TestRestoredListOfAKilledImportFollowsItsSourceAfterAnEdit", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 	})
 }

@@ -31,8 +31,8 @@ func hashPatientID(id string) SourcePatient { return SourcePatient(xxh3.HashStri
 type PatientMap struct {
 	ranges     map[SourcePatient][2]uint32 // in patientIDs
 	patientIDs []byte
-	duplicates map[SourcePatient]bool // the rows that have same_as
-	targets    []SourcePatient        // the sorted hashes of the patient IDs
+	duplicates map[SourcePatient]SourcePatient // the same_as of the rows that have one
+	targets    []SourcePatient                 // the sorted hashes of the patient IDs
 }
 
 // getPatientID returns "" if the map lacks the patient.
@@ -49,7 +49,15 @@ func (m *PatientMap) getSourcePatient(sourceID string) SourcePatient {
 }
 
 func (m *PatientMap) isDuplicate(sourceID string) bool {
-	return m != nil && m.duplicates[hashPatientID(sourceID)]
+	return m.GetSameAs(hashPatientID(sourceID)) != 0
+}
+
+// GetSameAs returns the patient in the column same_as of patient's row, or 0.
+func (m *PatientMap) GetSameAs(patient SourcePatient) SourcePatient {
+	if m == nil {
+		return 0
+	}
+	return m.duplicates[patient]
 }
 
 func getListPatientID(key string) string {
@@ -112,7 +120,7 @@ func parsePatientMap(input io.Reader) (*PatientMap, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &PatientMap{ranges: map[SourcePatient][2]uint32{}, duplicates: map[SourcePatient]bool{}}
+	m := &PatientMap{ranges: map[SourcePatient][2]uint32{}, duplicates: map[SourcePatient]SourcePatient{}}
 	targetLines := map[SourcePatient]uint32{}
 	var duplicateRows []mapRow
 	for {
@@ -153,7 +161,7 @@ func (m *PatientMap) addRow(row mapRow, targetLines map[SourcePatient]uint32) er
 			other,
 		)
 	case row.sameAs != "":
-		m.duplicates[patient] = true
+		m.duplicates[patient] = hashPatientID(row.sameAs)
 	case targetLines[target] != 0:
 		return fmt.Errorf("source_id %q has the patient_id %q, and so has another on line %d; "+
 			"if they are one person, put the other's source_id in the column same_as",

@@ -42,6 +42,9 @@ func (m *merger) mergeMedications() {
 		if !name.IsMedication() || search.isMerged[name] {
 			continue
 		}
+		if m.IsUndo && !m.bases[name].IsZero() {
+			m.refreshMedication(name)
+		}
 		_, isStated := m.changes[name]
 		isReferenced := search.isReferenced[name]
 		if !isReferenced && removesUnreferenced {
@@ -135,16 +138,23 @@ func (m *merger) includeMedication(name fhir.Name, hasNewReference bool) {
 	if needsEntry && m.findEntry(newRemoval(name)) == nil {
 		delete(m.bases, name) // a client deleted it together with an earlier prescription
 	}
-	_, isStated := m.changes[name]
-	if !isStated && (needsEntry || m.IsUndo) {
-		if entry := m.FindMedication(name); entry != nil {
-			m.changes[name], isStated = m.recordMedication(name, entry), true
-		}
+	if needsEntry || m.IsUndo {
+		m.refreshMedication(name)
 	}
-	if isStated || !m.bases[name].IsZero() {
+	if _, isStated := m.changes[name]; isStated || !m.bases[name].IsZero() {
 		m.mergeMedication(name)
 	} else {
 		m.recordMedication(name, nil)
+	}
+}
+
+// refreshMedication states the version in the Medication's own record, unless the run has stated one.
+func (m *merger) refreshMedication(name fhir.Name) {
+	if _, isStated := m.changes[name]; isStated {
+		return
+	}
+	if entry := m.FindMedication(name); entry != nil {
+		m.changes[name] = m.recordMedication(name, entry)
 	}
 }
 

@@ -37,6 +37,7 @@ type Change struct {
 // Checks has what a comparison of the ledgers shows about a list, apart from the changes.
 type Checks struct {
 	ConfirmedNames []fhir.Name // of the remapped rows that the patient map puts in the list again
+	IsOversized    bool        // the export's resources alone exceed a value, so the changes have no texts
 	// TakenMedications have a TakeSource in their own records. StaleMedications differ from those for another cause.
 	TakenMedications, StaleMedications []fhir.Name
 }
@@ -50,6 +51,7 @@ type Source struct {
 	CheckedTypes    []string // of which an earlier run has imported a complete export
 	Resolutions     map[Conflict]Resolution
 	RunNumber       int64
+	ConfirmsLedger  bool // an operator says that a restored Ledger has had every import again
 	IsUndo          bool
 }
 
@@ -107,6 +109,7 @@ type Result struct {
 	PreviousWriteID int64 // that the record reflects, or 0
 	IsChanged       bool  // Record has a new value, and not only a new provenance
 	KeepsEdit       bool  // a client's edit or deletion of a resource of the source stays
+	IsAheadOfLedger bool  // so Ledger must be stored even without rows, for a run with ConfirmsLedger
 	IsAdopted       bool  // the list had entries of release 0.1.0, which are now the source's
 	HasUnordered    bool  // the outcome of a Change depends on the order of exports
 }
@@ -153,6 +156,9 @@ func ApplyChanges(input Input) Result {
 	if input.IsUndecryptable {
 		return skipList(input, ReasonUndecryptable)
 	}
+	if input.IsOversized {
+		return skipList(input, ReasonTooLarge)
+	}
 	if m.bundle == nil {
 		skipped := skipList(input, ReasonNotBundle)
 		if conflicts := skipped.Ledger.Conflicts; len(conflicts) == 0 || input.Resolutions[conflicts[0]] != TakeSource {
@@ -165,6 +171,7 @@ func ApplyChanges(input Input) Result {
 	m.bases = m.recoverBases()
 	recoveredBases := maps.Clone(m.bases)
 	m.result.PendingChanges = m.listPendingChanges()
+	m.result.IsAheadOfLedger = m.isAheadOfLedger()
 	m.adoptLegacyEntries()
 	m.checkFoundEntries()
 	m.checkBlindWrite()
@@ -195,7 +202,7 @@ func ApplyChanges(input Input) Result {
 
 // prepareWrite sets the result's Record and Intent. A write is needed also if only a base has
 // changed, because the record's mark selects the bases. It is needed after an interrupted import,
-// whose write could otherwise still take effect, and after a blind write, to tell it from later edits.
+// whose write could otherwise still take effect, and after a blind write or a restore, to tell it from later edits.
 func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	mark := m.provenance.getMark(m.Name)
 	writeID := max(m.Ledger.LastWriteID, mark, m.provenance.DefaultWriteID)
@@ -204,7 +211,8 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	}
 	next := conditional.GetSuccessor(m.Version)
 	intent := Intent{WriteID: max(m.Now, writeID+1), Slot: Slot{next.Counter, next.Origin, next.Sequence, next.UnixNano}}
-	needsWrite := m.result.IsChanged || len(m.Ledger.Intents) > 0 || mark == 0 && m.Ledger.LastWriteID != 0
+	needsWrite := m.result.IsChanged || len(m.Ledger.Intents) > 0 || mark < m.Ledger.LastWriteID ||
+		m.ConfirmsLedger && m.isAheadOfLedger()
 	lastBases := m.Ledger.getLastBases()
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
 		if m.bases[name] != lastBases[name] {

@@ -25,6 +25,7 @@ type SourceState struct {
 	Digest    fhir.Digest        // zero unless Presence is Present
 	UpdatedAt int64              // meta.lastUpdated of the resource or of its deletion in Unix microseconds, or 0
 	Patient   fhir.SourcePatient // 0 if it is unknown
+	SameAs    fhir.SourcePatient // that the patient map names for Patient, or 0
 	Export    Export             // zero if the resource was found in the list, and not in an export
 }
 
@@ -44,7 +45,7 @@ func SelectNewerState(a, b SourceState) SourceState {
 type Export struct {
 	Time       int64 // that the operator has stated
 	MinTime    int64 // the highest meta.lastUpdated
-	ModifiedAt int64 // of the files
+	ModifiedAt int64 // of the files, or of the first import of an undated export without regular files
 	Sequence   int64 // numbers a source's exports in the order of their first imports
 	// The rivals are the other exports that stated the same resource. One of them may be the newest, although
 	// the evidence did not show that. These are their highest ModifiedAt, date and Sequence,
@@ -159,6 +160,11 @@ func (v *evidence) addDates(date, knownDate int64) {
 	}
 }
 
+// suspectDates prevents a change if date, a lower bound, precedes knownDate and no other date says the opposite.
+func (v *evidence) suspectDates(date, knownDate int64) {
+	v.isSuspectedOlder = v.isSuspectedOlder || !v.isDatedNewer && date != 0 && date < knownDate
+}
+
 func (v evidence) hasSignOfOlder() bool {
 	return !v.isSameExport && (v.isDatedOlder || v.isSuspectedOlder)
 }
@@ -212,12 +218,15 @@ func (e Export) OrderResource(updatedAt int64, known SourceState, lastComplete E
 func (e Export) OrderDeletion(deletedAt int64, known SourceState) Order {
 	v := e.compareExports(known.Export)
 	v.addDates(deletedAt, known.UpdatedAt)
+	v.suspectDates(e.GetDate(), known.UpdatedAt)
 	return v.getOrder(false)
 }
 
 // OrderOmission orders the absence of a resource from e, which is complete.
 func (e Export) OrderOmission(known SourceState) Order {
 	v := e.compareExports(known.Export)
+	// A newer export can be the first to have an old resource.
+	v.suspectDates(e.GetDate(), known.Export.GetDate())
 	v.addDates(e.GetDate(), known.UpdatedAt)
 	// An export with later dates that repeats the known absence finishes an interrupted removal.
 	if (known.Presence == Omitted || known.Presence == Deleted) && known.UpdatedAt == 0 {

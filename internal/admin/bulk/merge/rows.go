@@ -90,8 +90,12 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 		return m.resolveConflict(m.newConflict(change, stored, reason), change)
 	}
 	resolution := TakeSource
+	// The entry still lacks a new meta or notation, which only an export can supply.
+	awaitsText := change.Text == nil && !stored.IsSameVersion(target) && isVersion(stored, base)
+	// A client has made the source's change, but not that of meta.
+	hasSameEdit := change.Text != nil && stored.HasSameContent(target) && stored.Meta == base.Meta && !isVersion(stored, base)
 	switch {
-	case isVersion(stored, target):
+	case isVersion(stored, target) && !awaitsText, hasSameEdit:
 		m.updateRow(change.Name, func(row *Row) { row.IsRetracted = entry == nil })
 		m.applyChange(entry, change)
 	case entry == nil && base.IsZero() && m.rows[change.Name].IsRetracted:

@@ -23,6 +23,11 @@ type Step struct {
 	ReplacedValue  []byte // of a record that was not a Bundle
 }
 
+// decidesEdit reports whether the merge kept or replaced another version than the base, such as a client's.
+func (s Step) decidesEdit() bool {
+	return !s.Base.IsZero() && (!s.IsRewritten || !isVersion(fhir.ParseDescription(s.Text).Digest, s.Base))
+}
+
 // recordSteps logs each row that this merge has stated or changed.
 func (m *merger) recordSteps(previousRows map[fhir.Name]Row, previousBases map[fhir.Name]fhir.Digest) {
 	if m.IsUndo {
@@ -80,7 +85,7 @@ func (m *merger) revertSteps() {
 			row.Text = step.Text
 		}
 		m.rows[step.Name] = row
-		if m.bases != nil && !keepsEntry {
+		if m.bases != nil && (!keepsEntry || step.decidesEdit()) {
 			m.revertEntry(step)
 		}
 		m.updateRow(step.Name, func(row *Row) { row.IsRetracted = row.IsRetracted || previous.IsRetracted })

@@ -43,7 +43,7 @@ type item struct {
 	text  []byte
 }
 
-const itemHeaderBytes = 4 + 10*8 + 12 + 4 + 4
+const itemHeaderBytes = 4 + 11*8 + 12 + 4 + 4
 
 // encode orders the versions of a resource by time. It relies on keys and names having no whitespace.
 func (i item) encode() []byte {
@@ -51,7 +51,7 @@ func (i item) encode() []byte {
 	encoded := make([]byte, 0, itemHeaderBytes+len(names)+len(i.text))
 	encoded = append(encoded, byte(i.kind), byte(i.order), byte(state.Presence))
 	for _, number := range [...]int64{
-		state.UpdatedAt, int64(state.Patient),
+		state.UpdatedAt, int64(state.Patient), int64(state.SameAs),
 		state.Export.Time, state.Export.MinTime, state.Export.ModifiedAt, state.Export.Sequence,
 		state.Export.RivalModifiedAt, state.Export.RivalDate, state.Export.RivalSequence,
 		state.Export.UndatedRivalModifiedAt,
@@ -70,6 +70,7 @@ func decodeItem(encoded []byte) (i item) {
 	prefix := input.Next(3)
 	i.kind, i.order, i.state.Presence = itemKind(prefix[0]), merge.Order(prefix[1]), merge.Presence(prefix[2])
 	i.state.UpdatedAt, i.state.Patient = readNumber(), fhir.SourcePatient(readNumber())
+	i.state.SameAs = fhir.SourcePatient(readNumber())
 	i.state.Export = merge.Export{
 		Time: readNumber(), MinTime: readNumber(), ModifiedAt: readNumber(), Sequence: readNumber(),
 		RivalModifiedAt: readNumber(), RivalDate: readNumber(), RivalSequence: readNumber(),

@@ -51,11 +51,15 @@ func (p *Plan) checkPatientMap(key string, name fhir.Name, row merge.Row) error 
 	if state.Presence != merge.Present || patientMap == nil && p.Summary.ResourceCount == 0 {
 		return nil
 	}
-	if patientMap.ContradictsKey(state.Patient, key) {
+	patient := state.Patient
+	if state.SameAs != 0 && !patientMap.HasPatient(patient, key) {
+		patient = state.SameAs
+	}
+	if patientMap.ContradictsKey(patient, key) {
 		state.Presence, state.Digest = merge.Moved, fhir.Digest{}
 		return p.addToList(key, name, item{kind: kindRemapped, order: merge.Unordered, state: state}, 0)
 	}
-	if len(row.Unordered) > 0 && patientMap.HasPatient(state.Patient, key) {
+	if len(row.Unordered) > 0 && patientMap.HasPatient(patient, key) {
 		return p.addToList(key, name, item{kind: kindConfirmed}, 0)
 	}
 	return nil

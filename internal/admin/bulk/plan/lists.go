@@ -25,9 +25,7 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 		if list.Key == "" {
 			return nil
 		}
-		// An oversized list takes nothing from the export, but may have open conflicts.
-		if _, isOversized := slices.BinarySearch(p.Summary.OversizedKeys, list.Key); !isOversized &&
-			p.CompleteTypes[path.Base(list.Key)] {
+		if p.CompleteTypes[path.Base(list.Key)] {
 			list.Complete = p.history.Export
 		}
 		return visit(list)
@@ -39,14 +37,12 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 			return err
 		}
 		key, name := parseListSortKey(entry.Key)
-		if _, isOversized := slices.BinarySearch(p.Summary.OversizedKeys, key); isOversized && name != "" {
-			continue
-		}
 		if key != list.Key {
 			if err := finishList(); err != nil {
 				return err
 			}
 			list = List{Key: key}
+			_, list.Checks.IsOversized = slices.BinarySearch(p.Summary.OversizedKeys, key)
 		}
 		p.addItem(&list, name, decodeItem(entry.Value), entry.Key != previousSortKey)
 		previousSortKey = entry.Key
@@ -80,6 +76,9 @@ func (p *Plan) addItem(list *List, name fhir.Name, next item, isFirst bool) {
 		return
 	}
 	if change := &list.Changes[len(list.Changes)-1]; change.Digest == next.state.Digest && change.Text == nil {
-		change.Text, change.State.Patient = next.text, next.state.Patient
+		change.State.Patient, change.State.SameAs = next.state.Patient, next.state.SameAs
+		if !list.Checks.IsOversized {
+			change.Text = next.text
+		}
 	}
 }

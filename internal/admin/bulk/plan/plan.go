@@ -117,7 +117,7 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 	}
 	named := item{kind: kindResource, state: state, keys: resource.Keys}
 	named.state.Export.ModifiedAt = resource.ModifiedAt
-	if resource.Text == nil || len(resource.Keys) > 0 || resource.Name.IsMedication() {
+	if resource.Text == nil || len(resource.Keys) > 0 || resource.Name.IsMedication() || fhir.MayHavePatient(resource.Name.GetType()) {
 		p.Types[resource.Name.GetType()] = true
 	}
 	switch {
@@ -144,6 +144,7 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		}
 		listed := item{kind: kindResource, state: state, text: resource.Text}
 		listed.state.Patient = resource.Patients[index]
+		listed.state.SameAs = p.Options.PatientMap.GetSameAs(listed.state.Patient)
 		if err := p.addToList(key, resource.Name, listed, resource.Position); err != nil {
 			return err
 		}

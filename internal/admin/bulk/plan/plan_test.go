@@ -67,7 +67,7 @@ func loadContents(t *testing.T, options Options, contents ...string) (map[string
 	}
 	records := map[string]string{}
 	err = p.VisitLists(t.Context(), func(list List) error {
-		if record := merge.ApplyChanges(merge.Input{Source: merge.Source{Name: "north"}, Key: list.Key, Changes: list.Changes}).Record; record != nil {
+		if record := merge.ApplyChanges(merge.Input{Source: merge.Source{Name: "north"}, Key: list.Key, Changes: list.Changes, Checks: list.Checks}).Record; record != nil {
 			if _, isRepeated := records[list.Key]; isRepeated || !json.Valid(record.Value) {
 				t.Errorf("record %s is repeated or is invalid JSON", list.Key)
 			}
