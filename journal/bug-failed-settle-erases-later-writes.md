@@ -1,6 +1,6 @@
 # The choice of a failed `settle` returned after the rerun and erased later writes
 
-- **ID:** admin-1. **Promises:** B2, B3, B5, T3. **Status:** fixed.
+- **ID:** admin-1, tools1-8, tools1-13. **Promises:** B2, B3, B5, T3. **Status:** fixed.
 - **Found by:** a model-run tester of the operator's tools.
 - **Symptom:** `settle` stored its choice on three servers and failed. The rerun exited with 0, clients wrote, and the choice replaced their writes when the third server returned.
 - **Cause:** The failed run left no trace. The rerun found that a vote decided, and wrote nothing, so clients went on with counters far below the choice.

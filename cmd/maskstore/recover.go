@@ -28,7 +28,9 @@ value. If a server has a higher version than that, the record stays undecided fo
 An acknowledged write is lost only if no correct server that takes part still holds it.
 
 The command prints each record that may be stale or is undecided. Keep that list: afterwards the
-cluster cannot tell these records from others. Run it with --dry-run first.`,
+cluster cannot tell these records from others. Run it with --dry-run first.
+
+Partitions that may have lost writes refuse clients until "maskstore restore" has finished.`,
 		Example: "  maskstore recover --config admin.toml --dry-run",
 		Args:    cobra.NoArgs,
 	}, func(a *administration, _ []string) error { return runRecover(a, options, isJSON) })
@@ -36,6 +38,7 @@ cluster cannot tell these records from others. Run it with --dry-run first.`,
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "list the records, and change none")
 	flags.StringSliceVar(&options.IgnoredIDs, "ignore", nil, "give up the copies on this dead or lying `SERVER`; empty its data directory before it returns")
 	flags.BoolVar(&options.AllowsMissingRecords, "allow-missing-records", false, "also recover partitions that at most b servers still have")
+	flags.BoolVar(&options.AcceptsDataLoss, "accept-data-loss", false, "serve clients without a restore, although records may be stale or read as not found")
 	flags.BoolVar(&isJSON, "json", false, "print one JSON object for each record, and a last one with the totals")
 	return command
 }
@@ -70,7 +73,7 @@ func runRecover(a *administration, options repair.RecoverOptions, isJSON bool) e
 	}
 	switch {
 	case errors.Is(err, repair.ErrTooFewSurvivors):
-		return fmt.Errorf("%w\nrestore a backup into a new cluster, or pass --allow-missing-records: the lost records then read as not found", err)
+		return fmt.Errorf("%w\nrestore a backup into a new cluster, or pass --allow-missing-records", err)
 	case len(summary.BlockingIDs) > 0:
 		return fmt.Errorf("%w\nstart or repair these servers, or give up their copies with --ignore: %v", err, summary.BlockingIDs)
 	case len(summary.FailedIDs) > 0:

@@ -46,7 +46,7 @@ The target may have other servers, faults and secrets than the cluster that was 
 			}
 			if refusal == nil && !isVerifyOnly {
 				options.Options = flags.options
-				return runRestore(command, source, flags, options)
+				return runUnderSuspension(command, source, options, func() (bulk.Counts, error) { return runRestore(command, source, flags, options) })
 			}
 			return errors.Join(refusal, printReport(command, source.Summary, func() error {
 				printBackupSummary(command.OutOrStdout(), "verified", source.Summary)
@@ -88,10 +88,10 @@ func openBackup(command *cobra.Command, path, secretsPath string) (*bulk.Backup,
 	return source, err
 }
 
-func runRestore(command *cobra.Command, source *bulk.Backup, flags bulkFlags, options bulk.RestoreOptions) error {
+func runRestore(command *cobra.Command, source *bulk.Backup, flags bulkFlags, options bulk.RestoreOptions) (bulk.Counts, error) {
 	cluster, err := connectBulkCluster(command, flags.options)
 	if err != nil {
-		return err
+		return bulk.Counts{}, err
 	}
 	defer cluster.Close()
 	report := restoreReport{BackupSummary: source.Summary, IsDryRun: options.IsDryRun, differences: spill.NewSorter("", maxDifferenceBytes)}
@@ -117,7 +117,7 @@ func runRestore(command *cobra.Command, source *bulk.Backup, flags bulkFlags, op
 		return err
 	})
 	if err != nil {
-		return err
+		return bulk.Counts{}, err
 	}
-	return errors.Join(historyErr, report.printReport(command))
+	return report.Counts, errors.Join(historyErr, report.printReport(command))
 }

@@ -9,7 +9,7 @@ const maxHistoryLength = 64
 type Change struct {
 	Epoch   uint64   `json:"epoch"`
 	Added   []string `json:"added,omitempty"`   // server IDs
-	Removed []Server `json:"removed,omitempty"` // without addresses
+	Removed []Server `json:"removed,omitempty"` // without addresses up to release 0.3.0
 }
 
 // NewSuccessor returns the unsigned map of the next epoch, with the change recorded in its History.
@@ -25,11 +25,16 @@ func (m *Map) NewSuccessor(servers, previousServers []Server) Map {
 	}
 	for index, server := range m.Servers {
 		if !isKept[index] {
-			change.Removed = append(change.Removed, Server{ID: server.ID, Site: server.Site})
+			change.Removed = append(change.Removed, server)
 		}
 	}
 	next := *m
 	next.Epoch, next.ParentHash, next.Servers, next.PreviousServers = change.Epoch, m.id.Hash, servers, previousServers
+	if len(previousServers) == 0 {
+		next.Recovery.ChangeEpoch = 0
+	} else if len(m.PreviousServers) == 0 {
+		next.Recovery.ChangeEpoch = next.Epoch
+	}
 	next.History = append(trimHistory(m.History), change)
 	return next
 }
@@ -74,9 +79,7 @@ func (m *Map) GetUninterruptedPartitions(serverID string, sinceEpoch uint64) []u
 		if history = history[:len(history)-1]; change.isEmpty() {
 			continue
 		}
-		// Undoing the change gives the servers of epoch-1.
-		servers = slices.DeleteFunc(slices.Clone(servers), func(server Server) bool { return slices.Contains(change.Added, server.ID) })
-		servers = append(servers, change.Removed...)
+		servers = change.revertServers(servers)
 		earlier := newPlacement(servers, m.GroupSize, m.PartitionCount)
 		index, ok := earlier.indexByID[serverID]
 		partitions = slices.DeleteFunc(partitions, func(partition uint32) bool {
@@ -84,4 +87,26 @@ func (m *Map) GetUninterruptedPartitions(serverID string, sinceEpoch uint64) []u
 		})
 	}
 	return partitions
+}
+
+// revertServers returns the servers of the epoch before c, given those of its own.
+func (c Change) revertServers(servers []Server) []Server {
+	kept := slices.DeleteFunc(slices.Clone(servers), func(server Server) bool { return slices.Contains(c.Added, server.ID) })
+	return append(kept, c.Removed...)
+}
+
+// ListFormerMemberships returns m with each earlier membership of its unfinished change as PreviousServers,
+// the latest first. The members of those groups keep their copies until the change ends.
+func (m *Map) ListFormerMemberships() (former []*Map) {
+	servers := m.Servers
+	for _, change := range slices.Backward(m.History) {
+		if m.Recovery.ChangeEpoch != 0 && change.Epoch >= m.Recovery.ChangeEpoch && !change.isEmpty() {
+			servers = change.revertServers(servers)
+			former = append(former, m.WithPreviousServers(servers))
+		}
+	}
+	if len(former) == 0 && len(m.PreviousServers) > 0 {
+		return []*Map{m}
+	}
+	return former
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -19,7 +20,10 @@ const (
 // ErrMissedRecovery is why a server refuses a map whose entry in Recovery.MinEpochs is above its own epoch.
 var ErrMissedRecovery = errors.New(`the data directory has missed a "maskstore recover"; stop the server, move the directory away, and start the server again`)
 
-// Recovery is what settle and recover record in a map (docs/recovery.md, "Generations").
+// ErrAwaitsRestore explains Recovery.SuspendedPartitions.
+var ErrAwaitsRestore = errors.New(`records may be missing or stale until "maskstore restore" has finished, or "maskstore recover --accept-data-loss"`)
+
+// Recovery is what settle and recover record and need in a map (docs/recovery.md, "Generations").
 // Its methods replace the slices and maps that they change, because a successor shares them with its parent.
 //
 // A record's generation is the last epoch in which a command began to replace or drop its versions, or 0.
@@ -31,6 +35,14 @@ type Recovery struct {
 	Records []RecordGeneration `json:"records,omitempty"`
 	// MinEpochs holds, by server ID, the lowest epoch of a data directory that has missed no recovery.
 	MinEpochs map[string]uint64 `json:"min_epochs,omitempty"`
+	// RecoveredEpoch is the generation of the last recovery that may have lost writes.
+	RecoveredEpoch uint64 `json:"recovered_epoch,omitempty"`
+	// SuspendedPartitions has a bit for each partition that awaits a restore. Servers refuse clients there.
+	SuspendedPartitions []byte `json:"suspended_partitions,omitempty"`
+	// ResumedEpoch is the last epoch that ended such a suspension.
+	ResumedEpoch uint64 `json:"resumed_epoch,omitempty"`
+	// ChangeEpoch is the first epoch of the unfinished membership change, whose former members keep their copies.
+	ChangeEpoch uint64 `json:"change_epoch,omitempty"`
 }
 
 // RecordGeneration is the latest settlement of one record.
@@ -75,7 +87,42 @@ func (r *Recovery) ListSuspendedRecords() (records []wire.RecordID) {
 }
 
 // HasSuspension reports whether servers refuse clients for any record.
-func (r *Recovery) HasSuspension() bool { return len(r.ListSuspendedRecords()) > 0 }
+func (r *Recovery) HasSuspension() bool {
+	return len(r.ListSuspendedRecords())+len(r.SuspendedPartitions) > 0
+}
+
+// IsPartitionSuspended reports whether partition is in SuspendedPartitions.
+func (r *Recovery) IsPartitionSuspended(partition uint32) bool {
+	return int(partition/8) < len(r.SuspendedPartitions) && r.SuspendedPartitions[partition/8]&(1<<(partition%8)) != 0
+}
+
+// CountSuspendedPartitions returns the number of bits that are set in SuspendedPartitions.
+func (r *Recovery) CountSuspendedPartitions() (count int) {
+	for _, mask := range r.SuspendedPartitions {
+		count += bits.OnesCount8(mask)
+	}
+	return count
+}
+
+// SuspendPartitions adds at least one partition to SuspendedPartitions.
+func (r *Recovery) SuspendPartitions(partitions []uint32) {
+	added := make([]byte, slices.Max(partitions)/8+1)
+	for _, partition := range partitions {
+		added[partition/8] |= 1 << (partition % 8)
+	}
+	r.SuspendedPartitions = mergeBitmaps(r.SuspendedPartitions, added)
+}
+
+func mergeBitmaps(a, b []byte) []byte {
+	if len(a) < len(b) {
+		a, b = b, a
+	}
+	merged := slices.Clone(a)
+	for index, mask := range b {
+		merged[index] |= mask
+	}
+	return merged
+}
 
 // SetRecord adds or replaces an entry. Beyond maxSettledRecordCount entries
 // that are not suspended, it replaces the oldest one with MinGeneration.
@@ -112,11 +159,14 @@ func (r *Recovery) mergeFork(fork *Recovery) {
 		}
 	}
 	r.RaiseMinEpochs(fork.MinEpochs)
+	r.SuspendedPartitions = mergeBitmaps(r.SuspendedPartitions, fork.SuspendedPartitions)
+	r.RecoveredEpoch, r.ResumedEpoch = max(r.RecoveredEpoch, fork.RecoveredEpoch), max(r.ResumedEpoch, fork.ResumedEpoch)
 }
 
 func (r *Recovery) clone() Recovery {
 	cloned := *r
 	cloned.Records, cloned.MinEpochs = slices.Clone(r.Records), maps.Clone(r.MinEpochs)
+	cloned.SuspendedPartitions = slices.Clone(r.SuspendedPartitions)
 	return cloned
 }
 

@@ -95,7 +95,9 @@ func (s *Store) Write(ctx context.Context, plaintext envelope.Plaintext) (wire.V
 	id := s.keyring.GetRecordID(plaintext.Key)
 	var sealErr error
 	result, err := s.coordinator.Write(ctx, id, register.WriteOptions{SealedBytes: plaintext.GetSealedBytes(), Seal: func(counter uint64) (version wire.Version, stored []byte) {
-		version, stored, sealErr = s.sealValue(ctx, id, wire.Version{Counter: counter, UnixNano: time.Now().UnixNano()}, plaintext)
+		if sealErr = s.checkSuspension(ctx, id); sealErr == nil {
+			version, stored, sealErr = s.sealValue(ctx, id, wire.Version{Counter: counter, UnixNano: time.Now().UnixNano()}, plaintext)
+		}
 		return version, stored
 	}})
 	return result.Version, cmp.Or(sealErr, err)
@@ -192,6 +194,9 @@ func (s *Store) sealValue(ctx context.Context, id wire.RecordID, version wire.Ve
 
 // openRecord overwrites result.Value. An empty key matches any.
 func (s *Store) openRecord(ctx context.Context, id wire.RecordID, key string, result register.ReadResult) (record Record, err error) {
+	if err := s.checkSuspension(ctx, id); err != nil {
+		return Record{}, err
+	}
 	record = Record{Version: result.Version, IsFirstFormat: envelope.IsFirstFormat(result.Value)}
 	if !result.Version.IsZero() {
 		if record.Plaintext, err = s.keyring.OpenInPlace(id, result.Version, result.Value); err != nil {

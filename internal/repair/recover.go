@@ -16,8 +16,14 @@ import (
 )
 
 // recoveryBatchSize partitions are recovered concurrently and share one Activate for each server,
-// which costs an fsync. Their undecided records fit in one frame.
+// which costs an fsync.
 const recoveryBatchSize = 64
+
+// maxBatchUndecidedCount records fit in one Activate. The partitions of a batch have equal shares of them.
+const maxBatchUndecidedCount = 1 << 18
+
+// errOversized means that a partition has more undecided records than its share.
+var errOversized = errors.New("too many records are undecided")
 
 // evidenceExpiryDelay outlasts every reply that a client may still use. The margin covers clock rate error.
 const evidenceExpiryDelay = quorum.EvidenceWindow + quorum.EvidenceWindow/10
@@ -47,6 +53,8 @@ type RecoverOptions struct {
 	IgnoredIDs []string
 	// AllowsMissingRecords recovers the partitions that would otherwise fail with ErrTooFewSurvivors.
 	AllowsMissingRecords bool
+	// AcceptsDataLoss ends the suspension of the partitions that may have lost writes, without a restore.
+	AcceptsDataLoss bool
 	// ReportRecord receives each record that is not proven current. Its error fails the record's
 	// partition, so that no record that may be stale enters service unreported.
 	ReportRecord func(RecoveredRecord) error
@@ -70,6 +78,8 @@ type RecoverySummary struct {
 	// UnprovenPartitionCount of them have too few sources, so they may also lack records that no survivor has.
 	UnprovenPartitionCount int `json:"unproven_partitions"`
 	FailedPartitionCount   int `json:"failed_partitions"`
+	// SuspendedPartitionCount includes those of earlier runs.
+	SuspendedPartitionCount int `json:"suspended_partitions"`
 
 	CurrentCount    int `json:"current_records"`
 	MayBeStaleCount int `json:"may_be_stale_records"`
@@ -92,6 +102,9 @@ type recovery struct {
 	activations []*wire.ControlRequest // of the current batch, by index into the map's servers
 	err         error                  // of the first partition that failed
 
+	maxUndecidedCount     int  // of each partition of the current batch
+	hasOversizedPartition bool // one has failed with errOversized
+
 	// deferred are the groups in which too few sources prove the partition or a record current. They get a second pass.
 	deferred          []*groupSurvey
 	hasGeneration     bool          // the second pass has begun
@@ -108,7 +121,7 @@ func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, e
 	r := &recovery{survey: startSurvey(env, options.IgnoredIDs), options: options, summary: RecoverySummary{FailedIDs: []string{}}}
 	r.copySlots = task.NewVariableSemaphore(env, func() int { return min(maxCopyCountPerTarget, r.values.getCopyLimit()) })
 	for _, id := range options.IgnoredIDs {
-		if _, isKnown := findServer(r.clusterMap, id); !isKnown {
+		if _, isKnown := r.findServer(id); !isKnown {
 			return r.summary, fmt.Errorf("ignored server %q is not in the cluster map", id)
 		}
 	}
@@ -133,7 +146,10 @@ func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, e
 	if err := r.checkInterruption(); err != nil {
 		// Correct servers fail too then, and an administrator who ignored one could lose the last copy of a write.
 		r.summary.FailedIDs, r.summary.BlockingIDs, r.err = []string{}, nil, err
+	} else if options.AcceptsDataLoss && !options.IsDryRun {
+		r.err = errors.Join(r.err, ResumePartitions(r.clusterMap, options.Publish))
 	}
+	r.summary.SuspendedPartitionCount = env.Store().Map().Recovery.CountSuspendedPartitions()
 	return r.summary, r.err
 }
 
@@ -150,7 +166,9 @@ func (r *recovery) recoverPartitions(partitions []uint32) {
 		r.waitForEarlierWrites(partitions)
 	}
 	for batch := range slices.Chunk(partitions, recoveryBatchSize) {
-		r.recoverBatch(batch)
+		for _, partition := range r.recoverBatch(batch) {
+			r.recoverBatch([]uint32{partition})
+		}
 	}
 }
 
@@ -186,16 +204,23 @@ func (r *recovery) findAffectedPartitions() (affected []uint32) {
 	return affected
 }
 
-func (r *recovery) recoverBatch(partitions []uint32) {
+// recoverBatch returns the partitions that need a batch of their own. Once one has failed even so,
+// it returns no more, because a liar can list records without end in each partition.
+func (r *recovery) recoverBatch(partitions []uint32) (oversized []uint32) {
+	r.maxUndecidedCount = maxBatchUndecidedCount / len(partitions)
 	r.activations = make([]*wire.ControlRequest, len(r.clusterMap.Servers))
 	_ = task.RunEach(task.NewSemaphore(r.env, recoveryBatchSize), partitions, func(partition uint32) error { // It fails only when env stops.
 		group, err := r.getGroup(partition)
 		if err == nil {
 			err = r.recoverPartition(group)
 		}
-		if errors.Is(err, errNeedsGeneration) {
+		switch {
+		case errors.Is(err, errNeedsGeneration):
 			r.deferred = append(r.deferred, group)
-		} else if err != nil {
+		case errors.Is(err, errOversized) && len(partitions) > 1 && !r.hasOversizedPartition:
+			oversized = append(oversized, partition)
+		case err != nil:
+			r.hasOversizedPartition = r.hasOversizedPartition || errors.Is(err, errOversized)
 			r.summary.FailedPartitionCount++
 			r.err = cmp.Or(r.err, fmt.Errorf("partition %d: %w", partition, err))
 		}
@@ -207,6 +232,7 @@ func (r *recovery) recoverBatch(partitions []uint32) {
 	if !r.options.IsDryRun && r.env.Err() == nil {
 		r.addFailedServers(r.activate(r.clusterMap.Servers, func(index int) *wire.ControlRequest { return r.activations[index] }))
 	}
+	return oversized
 }
 
 func (r *recovery) addFailedServers(ids []string) {

@@ -12,13 +12,16 @@ var errNeedsGeneration = errors.New("the partition needs a new generation")
 
 // requireGeneration precedes any step that may lose a write of the partition.
 func (p *partitionRecovery) requireGeneration() error {
-	if p.recovery.hasGeneration || p.recovery.options.IsDryRun {
+	switch {
+	case p.recovery.options.IsDryRun:
 		return nil
+	case p.recovery.hasGeneration:
+		return p.checkSuspension()
 	}
 	return errNeedsGeneration
 }
 
-// recoverInNewGeneration recovers the groups that the first pass has deferred.
+// recoverInNewGeneration suspends and recovers the groups that the first pass has deferred.
 //
 // The generation ends the calls of clients that may have read a lost version. The minimum epochs shut out the
 // data directories that may still hold one: each server that takes part has listed its copies under the first
@@ -35,6 +38,8 @@ func (r *recovery) recoverInNewGeneration(groups []*groupSurvey) error {
 	slices.Sort(partitions)
 	err := r.options.Publish(func(next *cluster.Map) error {
 		next.Recovery.MinGeneration = next.Epoch
+		next.Recovery.RecoveredEpoch = next.Epoch
+		next.Recovery.SuspendPartitions(partitions)
 		minEpochs := map[string]uint64{}
 		for id := range serverIDs {
 			minEpochs[id] = r.clusterMap.Epoch

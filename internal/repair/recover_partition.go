@@ -57,10 +57,11 @@ func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID
 		outcomes, makesProgress = append(outcomes, outcome), makesProgress || !outcome.version.IsZero()
 	}
 	if !makesProgress {
-		if p.unvouchedPageCount++; p.unvouchedPageCount > maxUnvouchedPageCount {
+		if p.unvouchedPageCount++; p.unvouchedPageCount*defaultPageSize > p.recovery.maxUndecidedCount {
 			ids := p.selectIDs(func(index int) bool { return pages[index] != nil && getListingEnd(pages[index]) == end })
-			p.recovery.addBlockingServers(ids)
-			return end, fmt.Errorf("%d pages from %s had no record that %d servers hold", p.unvouchedPageCount, strings.Join(ids, ", "), p.Vouch)
+			return end, fmt.Errorf("%w: %d pages from %s had no record that %d servers hold; "+
+				"these are the last copies unless they are forged, so keep them, and restore a backup into a new cluster",
+				errOversized, p.unvouchedPageCount, strings.Join(ids, ", "), p.Vouch)
 		}
 	}
 	mayBeStale := func(outcome *recordOutcome) bool {
@@ -235,8 +236,8 @@ func (p *partitionRecovery) addActivations() error {
 			counts[outcome.verdict]++
 		}
 	}
-	if counts[VerdictUndecided] > maxUndecidedCount {
-		return fmt.Errorf("%d records are undecided, expected at most %d", counts[VerdictUndecided], maxUndecidedCount)
+	if counts[VerdictUndecided] > p.recovery.maxUndecidedCount {
+		return fmt.Errorf("%w: %d, expected at most %d", errOversized, counts[VerdictUndecided], p.recovery.maxUndecidedCount)
 	}
 	summary.CurrentCount += counts[VerdictCurrent]
 	summary.MayBeStaleCount += counts[VerdictMayBeStale]

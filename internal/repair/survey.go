@@ -29,6 +29,8 @@ type Publisher func(edit func(next *cluster.Map) error) error
 type survey struct {
 	*Replicator
 	clusterMap *cluster.Map
+	former     []*cluster.Map    // see ListFormerMemberships
+	allServers []cluster.Server  // those of clusterMap and of former
 	bootIDs    map[string]uint64 // of the servers that take part; never iterated
 	// hasRestarted holds the servers that have shown another boot ID since. Their copies still count, but they
 	// are not activated and count toward no write quorum, because they may have returned to an older map.
@@ -43,9 +45,16 @@ func startSurvey(env remote.Environment, ignoredIDs []string) *survey {
 	s := &survey{Replicator: NewReplicator(env), hasRestarted: map[string]bool{}}
 	for s.clusterMap != env.Store().Map() {
 		s.clusterMap, s.bootIDs, s.suspendingIDs = env.Store().Map(), map[string]uint64{}, nil
-		servers := remote.GetServers(s.clusterMap)
-		for index, reply := range s.ExchangeMaps(servers) {
-			if id := servers[index].ID; reply != nil && reply.Map == s.clusterMap.ID() && !slices.Contains(ignoredIDs, id) {
+		s.former, s.allServers = s.clusterMap.ListFormerMemberships(), remote.GetServers(s.clusterMap)
+		for _, former := range s.former {
+			for _, server := range former.PreviousServers {
+				if _, isKnown := s.findServer(server.ID); !isKnown {
+					s.allServers = append(s.allServers, server)
+				}
+			}
+		}
+		for index, reply := range s.ExchangeMaps(s.allServers) {
+			if id := s.allServers[index].ID; reply != nil && reply.Map == s.clusterMap.ID() && !slices.Contains(ignoredIDs, id) {
 				s.bootIDs[id] = reply.Control.BootID
 				if reply.State != wire.StateActive {
 					s.suspendingIDs = append(s.suspendingIDs, id)
@@ -54,6 +63,17 @@ func startSurvey(env remote.Environment, ignoredIDs []string) *survey {
 		}
 	}
 	return s
+}
+
+func (s *survey) findServer(id string) (cluster.Server, bool) {
+	index, isCurrent := s.clusterMap.FindServer(id)
+	if !isCurrent {
+		index = slices.IndexFunc(s.allServers, func(server cluster.Server) bool { return server.ID == id })
+	}
+	if index < 0 {
+		return cluster.Server{}, false
+	}
+	return s.allServers[index], true
 }
 
 // waitForEarlierWrites makes the same wait as a catch-up. Afterwards no write to partitions can
@@ -90,9 +110,10 @@ func (s *survey) activate(servers []cluster.Server, getActivation func(index int
 type groupSurvey struct {
 	*survey
 	quorum.Thresholds
-	partition uint32
-	servers   []cluster.Server // the members, followed by the departing member if there is one
-	joining   int              // the member that replaces it, or noMember
+	partition    uint32
+	servers      []cluster.Server // the members, followed by the departing member if there is one, and by the earlier ones
+	joining      int              // the member that replaces the departing one, or noMember
+	formerGroups [][]int          // those of the unfinished change, as indexes into servers
 }
 
 func (s *survey) getGroup(partition uint32) (*groupSurvey, error) {
@@ -107,6 +128,17 @@ func (s *survey) getGroup(partition uint32) (*groupSurvey, error) {
 		_, leavingIDs := s.clusterMap.GetChange(partition)
 		departing, _ := findServer(s.clusterMap, leavingIDs[0])
 		g.servers = append(g.servers, departing)
+	}
+	for _, former := range s.former {
+		var group []int
+		for _, index := range former.GetPreviousGroup(partition) {
+			server, _ := s.findServer(former.PreviousServers[index].ID)
+			if !slices.Contains(g.servers, server) {
+				g.servers = append(g.servers, server)
+			}
+			group = append(group, slices.Index(g.servers, server))
+		}
+		g.formerGroups = append(g.formerGroups, group)
 	}
 	return g, nil
 }
@@ -203,20 +235,22 @@ func (c copies) hasCommitted(index int, version wire.Version) bool {
 	return c[index] != nil && c[index].Committed == version
 }
 
-// hasCorrectVoter reports whether hasVoted holds for b+1 members of the current group or of the previous one.
+// hasCorrectVoter reports whether hasVoted holds for b+1 members of the current group or of a former one.
 // Each group may have b Byzantine members, so the joining and the departing member count as one voter.
 func (g *groupSurvey) hasCorrectVoter(hasVoted func(index int) bool) bool {
 	var voters quorum.Set
 	for index := range g.servers {
 		switch {
 		case !hasVoted(index):
-		case index == g.GroupSize:
+		case index == g.GroupSize && g.joining != noMember:
 			voters.Add(g.joining)
-		default:
+		case index < g.GroupSize:
 			voters.Add(index)
 		}
 	}
-	return voters.Len() >= g.Vouch
+	return voters.Len() >= g.Vouch || slices.ContainsFunc(g.formerGroups, func(group []int) bool {
+		return len(g.selectIDs(func(index int) bool { return slices.Contains(group, index) && hasVoted(index) })) >= g.Vouch
+	})
 }
 
 // findHighestVouched returns the highest version that a correct server is known to list, or the zero version.

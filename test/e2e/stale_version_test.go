@@ -97,7 +97,7 @@ func (c editedCluster) copyDisks() (copies []string) {
 }
 
 // recoverFromCopies loses every disk, and with that every write since copyDisks.
-func (c editedCluster) recoverFromCopies(copies []string) {
+func (c editedCluster) recoverFromCopies(copies []string, flags ...string) {
 	for _, server := range c.Servers {
 		requireNoError(c.t, server.Kill())
 	}
@@ -108,7 +108,8 @@ func (c editedCluster) recoverFromCopies(copies []string) {
 		}
 		requireNoError(c.t, errors.Join(server.Start(), server.WaitUntilLive(c.t.Context())))
 	}
-	c.cli.requireExit(0, "recover")
+	// The agent may already have marked one of the two old disks incomplete.
+	c.cli.requireExit(0, append([]string{"recover", "--allow-missing-records"}, flags...)...)
 	requireNoError(c.t, c.WaitUntilActive(c.t.Context()))
 }
 
@@ -127,7 +128,7 @@ func TestStaleVersionMatchesNothingAfterRecover(t *testing.T) {
 	defer cancel()
 	_, err := c.client.Update(ctx, "in-progress", func(current []byte, _ bool) ([]byte, error) {
 		if string(current) == "latex" {
-			c.recoverFromCopies(copies)
+			c.recoverFromCopies(copies, "--accept-data-loss")
 			c.replaceValue("in-progress", "penicillin")
 		}
 		return append(current, ",egg"...), nil

@@ -47,6 +47,9 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options)
 	if c.identity.Role != pki.RoleAdmin {
 		return result, fmt.Errorf("the certificate's role is %s, and only %s may list records; use admin.toml", c.identity.Role, pki.RoleAdmin)
 	}
+	if err := c.checkSuspensionSince(c.coordinator.Map().Epoch); err != nil {
+		return result, err
+	}
 	// A coordinator that has just started learns the current map only from these reads.
 	sourceVersions := c.readSourceVersions(ctx, options)
 	clusterMap := c.coordinator.Map()
@@ -82,7 +85,7 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options)
 			return submit(task{estimate.getBytes(), func(context.Context) error { return exportRecord(ctx, ids) }})
 		})
 	})
-	if err != nil {
+	if err := cmp.Or(c.checkSuspensionSince(clusterMap.Epoch), err); err != nil {
 		return result, err
 	}
 	slices.Sort(result.OmittedRecordIDs)

@@ -15,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/plan"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/progress"
+	"pickett.example/maskstore/internal/records"
 )
 
 // Backup is a backup file that has been verified from start to end.
@@ -94,7 +95,7 @@ type RestoreOptions struct {
 // Difference is a record whose value in the cluster is not the backup's.
 type Difference struct {
 	Key string `json:"key"`
-	// Reason is the origin of the cluster's value: absent, edited, imported, restored, unknown-history or
+	// Reason is the origin of the cluster's value: absent, edited, imported, restored, stale, unknown-history or
 	// undecryptable. In a dry run, pending means an identical value that an interrupted write may replace.
 	Reason     string `json:"reason"`
 	Writer     string `json:"writer,omitempty"` // of the cluster's value
@@ -147,6 +148,7 @@ func (b *Backup) checkSelection(ctx context.Context, options RestoreOptions) err
 // Restore writes the values and tombstones of source under this cluster's secrets.
 // After an error the Counts cover the records that finished.
 func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOptions) (Counts, error) {
+	ctx = records.WithSuspendedPartitions(ctx)
 	isSelected, recordCount := options.getSelector(), source.Summary.RecordCount
 	if options.hasSelection() {
 		if err := source.checkSelection(ctx, options); err != nil {

@@ -133,6 +133,8 @@ func (r *recordRestorer) compareRecords(current records.Record, record backup.Re
 	switch unverified := merge.DecodeProvenance(current.Plaintext); {
 	case current.Version.IsZero():
 		reason, isOutdated = ReasonAbsent, true
+	case (stored.BackupTime == 0 || stored.CompareBackups(restored) < 0) && r.isStale(current, record):
+		reason, isOutdated = "stale", true
 	case r.isOwnBackup() && !r.precedesRecord(current.Version, record):
 		// The cluster has replaced the backup's value.
 	case unverified.MayHideEdit(current.Version):

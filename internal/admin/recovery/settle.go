@@ -76,6 +76,7 @@ type Candidate struct {
 	Value      []byte `json:"value,omitempty"`
 
 	plaintext envelope.Plaintext
+	source    wire.Version // see GetSourceVersion
 }
 
 // Settle runs repair.Settle for ids and keys.
@@ -107,14 +108,18 @@ func Settle(
 		Choose: func(dispute repair.Dispute, version wire.Version) ([]byte, error) {
 			settlement := getSettlement(dispute.Record)
 			settlement.setDispute(keyring, dispute)
-			plaintext, err := settlement.applyChoice(choice.resolveFor(dispute))
+			chosen, err := settlement.applyChoice(choice.resolveFor(dispute))
 			if dispute.HasChanged && !slices.ContainsFunc(settlement.Candidates, choice.namesVouched) {
 				return nil, errChanged
 			}
 			if err != nil || version.IsZero() {
 				return nil, err
 			}
-			_, stored, err := keyring.SealVersion(env.Store().Map().ValueKeyID, dispute.Record, version, plaintext)
+			clusterMap, plaintext := env.Store().Map(), chosen.plaintext
+			if plaintext.Writer = choice.Writer; clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(dispute.Record)) {
+				plaintext.Provenance = encodeProvenance(version, chosen.source)
+			}
+			_, stored, err := keyring.SealVersion(clusterMap.ValueKeyID, dispute.Record, version, plaintext)
 			return stored, err
 		},
 		ReportVersion: func(record wire.RecordID, version wire.Version) {
@@ -149,6 +154,7 @@ func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute repair.Disput
 			candidate.Problem = err.Error()
 		} else {
 			s.Key, candidate.plaintext = cmp.Or(s.Key, plaintext.Key), plaintext
+			candidate.source = GetSourceVersion(plaintext, found.Version)
 			candidate.Writer, candidate.IsDeleted = plaintext.Writer, plaintext.Deleted
 			candidate.Value, candidate.ValueBytes = plaintext.Value, len(plaintext.Value)
 		}
@@ -183,25 +189,23 @@ func checkKey(keyring *envelope.Keyring, id wire.RecordID, version wire.Version,
 	return err == nil, err
 }
 
-func (s *Settlement) applyChoice(choice Choice) (envelope.Plaintext, error) {
+func (s *Settlement) applyChoice(choice Choice) (Candidate, error) {
 	chosen := slices.DeleteFunc(slices.Clone(s.Candidates), func(c Candidate) bool {
 		return c.Problem != "" || !slices.Contains(choice.CandidateIDs, c.ID)
 	})
 	vouchedIndex := slices.IndexFunc(s.Candidates, func(c Candidate) bool { return c.IsVouched })
 	switch {
 	case choice.IsDeletion && s.IsValueKnown && vouchedIndex >= 0:
-		return envelope.Plaintext{}, fmt.Errorf("it has a value, so --delete does not apply: pass --choose %s",
+		return Candidate{}, fmt.Errorf("it has a value, so --delete does not apply: pass --choose %s",
 			s.Candidates[vouchedIndex].ID)
 	case choice.IsDeletion:
-		return envelope.Plaintext{Key: s.Key, Writer: choice.Writer, Deleted: true}, nil
+		return Candidate{plaintext: envelope.Plaintext{Key: s.Key, Deleted: true}}, nil
 	case len(choice.CandidateIDs) == 0:
-		return envelope.Plaintext{}, errNoChoice
+		return Candidate{}, errNoChoice
 	case len(chosen) != 1:
-		return envelope.Plaintext{}, fmt.Errorf("--choose names %d of its valid candidates, expected 1", len(chosen))
+		return Candidate{}, fmt.Errorf("--choose names %d of its valid candidates, expected 1", len(chosen))
 	}
-	plaintext := chosen[0].plaintext
-	plaintext.Writer = choice.Writer
-	return plaintext, nil
+	return chosen[0], nil
 }
 
 // RemoveValues deletes the decrypted values.

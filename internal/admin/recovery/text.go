@@ -77,7 +77,7 @@ func (r Record) String() string {
 
 // FormatSummary describes the result of a recovery, and names the administrator's next steps.
 func FormatSummary(summary repair.RecoverySummary, isDryRun bool) string {
-	if summary.RecoveredPartitionCount+summary.FailedPartitionCount == 0 {
+	if summary.RecoveredPartitionCount+summary.FailedPartitionCount+summary.SuspendedPartitionCount == 0 {
 		return "Every partition is in service. There is nothing to recover."
 	}
 	verb := "Recovered"
@@ -87,10 +87,13 @@ func FormatSummary(summary repair.RecoverySummary, isDryRun bool) string {
 	text := fmt.Sprintf("%s %d partitions. Records: %d current, %d may be stale, %d undecided.",
 		verb, summary.RecoveredPartitionCount, summary.CurrentCount, summary.MayBeStaleCount, summary.UndecidedCount)
 	if summary.UnprovenPartitionCount > 0 {
-		text += fmt.Sprintf("\nIn %d of these partitions, a record that no surviving server holds cannot be listed, and reads as not found.", summary.UnprovenPartitionCount)
+		text += fmt.Sprintf("\nIn %d of these partitions, a record that no surviving server holds cannot be listed.", summary.UnprovenPartitionCount)
 	}
 	if summary.UndecidedCount > 0 {
 		text += "\nAn undecided record stays out of service until \"maskstore settle\" decides it."
+	}
+	if summary.SuspendedPartitionCount > 0 {
+		text += fmt.Sprintf("\n%d partitions refuse clients until you restore the latest backup, or run this command with --accept-data-loss.", summary.SuspendedPartitionCount)
 	}
 	return text
 }

@@ -92,6 +92,7 @@ func newReport(clusterMap *cluster.Map, servers []Server, findings repair.Report
 		SuspendedRecords:   clusterMap.Recovery.ListSuspendedRecords(),
 		clusterMap:         clusterMap,
 	}
+	report.SuspendedPartitionCount = clusterMap.Recovery.CountSuspendedPartitions()
 	report.Tolerance = computeTolerance(clusterMap, report.findHealthyServers(), func([]uint16) bool { return true })
 	return report
 }

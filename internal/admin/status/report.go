@@ -32,6 +32,8 @@ type Report struct {
 	Forked bool `json:"forked"`
 	// SuspendedRecords are those that a run of settle has not finished.
 	SuspendedRecords []wire.RecordID `json:"suspended_records,omitempty"`
+	// SuspendedPartitionCount partitions await a restore.
+	SuspendedPartitionCount int `json:"suspended_partition_count,omitempty"`
 
 	Servers      []Server `json:"servers"` // parallel to the map's servers
 	RepairAgents []Agent  `json:"repair_agents"`
@@ -99,6 +101,8 @@ func (r *Report) Err() error {
 		return fmt.Errorf(`%d records are suspended; unless "maskstore settle" is still running, run it again on each`, len(r.SuspendedRecords))
 	case len(r.Undecided) > 0:
 		return fmt.Errorf(`%s records are undecided; start every server, and run "maskstore settle" on those that remain`, r.formatUndecidedCount())
+	case r.SuspendedPartitionCount > 0:
+		return fmt.Errorf("%d partitions are suspended: %w", r.SuspendedPartitionCount, cluster.ErrAwaitsRestore)
 	case slices.ContainsFunc(r.Servers, func(server Server) bool { return server.isDiskFull }):
 		return fmt.Errorf("%d of %d servers are not active; free or add space on those whose disk is full", inactiveCount, len(r.Servers))
 	case inactiveCount > 0:

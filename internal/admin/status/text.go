@@ -99,6 +99,9 @@ func (r *Report) writeFindings(output io.Writer) {
 	} else if len(r.Undecided) > maxListedRecordCount {
 		fmt.Fprintf(output, "%d records are undecided; --json lists them all.\n", len(r.Undecided))
 	}
+	if r.SuspendedPartitionCount > 0 {
+		fmt.Fprintf(output, "Suspended partitions: %d, which await a restore.\n", r.SuspendedPartitionCount)
+	}
 	for _, record := range r.SuspendedRecords {
 		fmt.Fprintf(output, "Suspended record: %s.\n", record)
 	}

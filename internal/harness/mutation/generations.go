@@ -105,5 +105,35 @@ func init() {
 			Old: "auxiliary.claims...) {", New: "auxiliary.claims...) {\n\t\t\tif !p.isUnproven {\n\t\t\t\tcontinue\n\t\t\t}",
 			Test: "TestRepeatedRecoverKeepsAStaleRecordUndecided", IsBeyondSeeds: true,
 		},
+		{
+			Name: "recover-suspends-nothing", File: generation,
+			Old: "next.Recovery.SuspendPartitions(partitions)", New: "next.Recovery.SuspendPartitions([]uint32{1})",
+			Test: "TestRecoveredPartitionRefusesClientsUntilItIsResumed", IsBeyondSeeds: true,
+		},
+		{
+			Name: "server-ignores-a-suspended-partition", File: "internal/protocol/replica/lookup.go",
+			Old: "return role == pki.RoleClient && ", New: "return false && ",
+			Test: "TestRecoveredPartitionRefusesClientsUntilItIsResumed", IsBeyondSeeds: true,
+		},
+		{
+			Name: "restore-ends-a-later-suspension", File: "internal/repair/restore.go",
+			Old: "next.Recovery.RecoveredEpoch != suspended.Recovery.RecoveredEpoch", New: "false",
+			Test: "TestRecoveredPartitionRefusesClientsUntilItIsResumed", IsBeyondSeeds: true,
+		},
+		{
+			Name: "survey-omits-former-members", File: "internal/cluster/history.go",
+			Old: "next.Recovery.ChangeEpoch = next.Epoch", New: "next.Recovery.ChangeEpoch = 0",
+			Test: "TestRecoverUsesTheMembersThatEarlierEpochsRemoved", IsBeyondSeeds: true,
+		},
+		{
+			Name: "oversized-partition-fails", File: "internal/repair/recover.go",
+			Old: "len(partitions) > 1 && ", New: "false && ",
+			Test: "TestRecoverKeepsALargePartitionOfTheLastSurvivors", IsBeyondSeeds: true,
+		},
+		{
+			Name: "copy-ahead-outlasts-a-recovery", File: server,
+			Old: "isOutdatedCopy := followsRecovery", New: "isOutdatedCopy := false",
+			Test: "TestCopyAheadAndLiarsReviveNoDroppedVersion", IsBeyondSeeds: true,
+		},
 	})
 }

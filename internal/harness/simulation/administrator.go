@@ -40,10 +40,21 @@ func (s *simulation) startCommand(run func(admin *host) error) *command {
 	return c
 }
 
-// runRecover runs the command once.
+// runRecover runs the command once. The simulated administrator has no backup.
 func (h *host) runRecover(options repair.RecoverOptions) (repair.RecoverySummary, error) {
-	options.Publish = membership.NewPublisher(h, signingKey)
+	options.Publish, options.AcceptsDataLoss = membership.NewPublisher(h, signingKey), true
 	return repair.Recover(h, options)
+}
+
+// resumePartitions ends the suspension that an interrupted recover has left.
+func (s *simulation) resumePartitions() {
+	if s.adminStore.Map().Recovery.CountSuspendedPartitions() == 0 {
+		return
+	}
+	c := s.startCommand(func(admin *host) error {
+		return repair.ResumePartitions(s.adminStore.Map(), membership.NewPublisher(admin, signingKey))
+	})
+	s.runUntil(interventionDelay, func() bool { return c.isDone })
 }
 
 func newRecoverOptions(pageSize int) repair.RecoverOptions {

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -130,4 +132,51 @@ func TestDirectoryThatMissedARecoveryStaysOutOfService(t *testing.T) {
 			s.requireRecovery(s.write())
 		})
 	}
+}
+
+func TestCopyAheadAndLiarsReviveNoDroppedVersion(t *testing.T) {
+	s := newScript(t)
+	kept := s.copyAheadAndLoseAWrite()
+	s.startLying(imitateNewest, imitateNewest)
+	installMap(s.publishMap(s.getReplacedMembership()), s.joining, s.departing)
+	s.startDefaultAgent()
+	s.waitUntil("the new member is active", s.isServing(s.joining))
+	state, _ := s.joining.readState(s.record.id, pki.RoleRepair)
+	s.require(state.committed == kept, "the new member has committed %v, expected %v", state.committed, kept)
+}
+
+func TestAgentPausedAcrossARecoveryStoresNothing(t *testing.T) {
+	s := newScript(t)
+	s.writeToAll()
+	wipeDisks(s.holders[0])
+	delay := s.interruptLink(holdMessage, link{from: s.startDefaultAgent(), kinds: []wire.Kind{wire.KindStore}})
+	s.waitUntil("the agent stores the version", func() bool { return len(delay.held) > 0 })
+	s.agents[0].stop() // Its requests stay in the network.
+	s.recoverWithoutData()
+	s.removeRule(delay)
+	s.requireNever("a server stored the dropped version", func() bool { return s.holders[0].replica.Status().RecordCount > 0 })
+}
+
+func TestRecoveredPartitionRefusesClientsUntilItIsResumed(t *testing.T) {
+	s := newScript(t)
+	v1 := s.writeToAll()
+	var suspendedMaps []*cluster.Map
+	for range 2 {
+		wipeDisks(s.holders...)
+		s.requireSuccess(s.startCommand(func(admin *host) error {
+			options := newRecoverOptions(0)
+			options.Publish = membership.NewPublisher(admin, signingKey)
+			_, err := repair.Recover(admin, options)
+			return err
+		}))
+		suspendedMaps = append(suspendedMaps, s.adminStore.Map())
+	}
+	read := s.startRead(s.addClient())
+	err := s.waitForCommand(s.startCommand(func(admin *host) error {
+		return repair.ResumePartitions(suspendedMaps[0], membership.NewPublisher(admin, signingKey))
+	}))
+	s.require(err != nil, "a restore from before the second recovery ended its suspension")
+	s.requireNever("a client read a record that may be stale", read.hasSucceeded)
+	s.resumePartitions()
+	s.requireVersion(s.waitForResult(read), v1)
 }

@@ -183,6 +183,7 @@ func (r *run) runWithAdministrator(timeout time.Duration, intervene func() *comm
 		if r.now >= deadline || r.violation != nil {
 			return false
 		}
+		r.resumePartitions()
 		if c, startedAt := intervene(), r.now; c != nil {
 			if !r.runUntil(2*progressTimeout, func() bool { return c.isDone }) {
 				return false

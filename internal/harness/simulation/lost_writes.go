@@ -80,12 +80,16 @@ func (c *conditionalCall) isStoppedByGeneration(err error) bool {
 	return errors.Is(err, register.ErrGenerationChanged) && c.firstEpoch != 0 && c.firstEpoch < generation
 }
 
-// listSurvivingStates returns the readable versions of the correct members, the departing one included.
+// listSurvivingStates returns the readable versions of the correct members, including the former ones of an unfinished change.
 func (s *simulation) listSurvivingStates(r *record) (states []recordState) {
 	latest := s.adminStore.Map()
 	partition, servers := latest.GetPartition(r.id), s.getMembers(latest, r.id)
-	if _, leavingIDs := latest.GetChange(partition); len(leavingIDs) > 0 {
-		servers = append(servers, s.serversByID[leavingIDs[0]])
+	for _, former := range latest.ListFormerMemberships() {
+		for _, index := range former.GetPreviousGroup(partition) {
+			if server := s.serversByID[former.PreviousServers[index].ID]; !slices.Contains(servers, server) {
+				servers = append(servers, server)
+			}
+		}
 	}
 	for _, server := range servers {
 		if server.isByzantine || !server.isRunning() || s.ignoredServers.Contains(server.index) || server.hasMissedRecovery() {

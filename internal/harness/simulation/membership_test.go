@@ -73,6 +73,12 @@ func TestNewMemberDiscardsAVersionThatARecoveryDropped(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t)
 			kept := s.copyAheadAndLoseAWrite()
+			// A server of release 0.3.0 keeps its copy when it installs the recovery's map.
+			dropped := s.record.writes[len(s.record.writes)-1]
+			installMap(s.adminStore.Map(), s.joining)
+			s.joining.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: dropped.version, Value: dropped.value})
+			s.joining.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindCommit, Record: s.record.id, Version: dropped.version})
+			s.require(s.joining.replica.Sync(s.now) == nil, "the new member cannot store %v", dropped.version)
 			change := s.startChange(s.getReplacedMembership())
 			hosts := []*host{change.host}
 			if hasAgent {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 )
@@ -108,4 +109,22 @@ func TestRepeatedRecoverKeepsAStaleRecordUndecided(t *testing.T) {
 		s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, v1)
 		s.require(!s.isServing(s.holders...)(), "a wiped server answers with the stale version")
 	}
+}
+
+func TestRecoverKeepsALargePartitionOfTheLastSurvivors(t *testing.T) {
+	const recordCount = 17_000
+	s := newScriptWithTopology(t, topology{faults: 1, groupSize: 6, serverCount: 6, partitionCount: 64})
+	s.skipsMaintenance, s.segmentBytes = true, 1<<24
+	s.restartAllServers()
+	survivor := s.servers[0]
+	for index := range recordCount {
+		id := wire.RecordID{1: byte(index >> 8), 2: byte(index)}
+		stored := forgeWrite(id, 1, nil)
+		survivor.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: id, Version: stored.version, Value: stored.value})
+	}
+	s.require(survivor.replica.Sync(s.now) == nil, "%s cannot store the records", survivor.ID)
+	wipeDisks(s.servers[1:6]...)
+	_, err := s.runRecover(repair.RecoverOptions{AllowsMissingRecords: true})
+	undecidedCount := s.servers[1].replica.Status().UndecidedCount
+	s.require(err == nil && undecidedCount == recordCount, "recover returned %v and left %d records undecided, expected %d", err, undecidedCount, recordCount)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/harness/byzantine"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/quorum"
@@ -201,4 +202,17 @@ func TestRecoverActivatesNoNewMemberWhileTheOldGroupCanAnswer(t *testing.T) {
 	s.interruptLink(refuseMessage, link{to: append(slices.Clone(s.lagging), s.departing)})
 	_, err := s.runRecover(repair.RecoverOptions{IgnoredIDs: []string{s.lagging[0].ID, s.lagging[1].ID, s.departing.ID}})
 	s.require(err != nil && !s.isServing(s.joining)(), "recover activated the new member, although three servers have the old map")
+}
+
+func TestRecoverUsesTheMembersThatEarlierEpochsRemoved(t *testing.T) {
+	s := newScriptWithTopology(t, topology{faults: 1, groupSize: 6, serverCount: 9, partitionCount: 1})
+	v1 := s.writeToAll()
+	removed := s.getMembers(s.initialMap, s.record.id)[:3]
+	for _, server := range removed {
+		s.joining = server // publishMap needs one that has a disk.
+		s.publishMap(slices.DeleteFunc(slices.Clone(s.adminStore.Map().Servers), func(other cluster.Server) bool { return other == server.Server }))
+	}
+	wipeDisks(append(s.getMembers(s.adminStore.Map(), s.record.id), removed[2])...)
+	s.requireVerdict(repair.RecoverOptions{AllowsMissingRecords: true}, repair.VerdictMayBeStale, v1)
+	s.requireRead(v1)
 }

@@ -125,7 +125,8 @@ func (r *run) addStepFaults(c *conditionalCall, w workload) {
 	c.beforeStep = func(_ step, e *execution) {
 		const stepCount = 7
 		if r.isFaulty && r.drawBool(w.pauseRate) {
-			_ = c.Sleep(r.drawDuration(w.meanThinkTime/100, 3*w.meanThinkTime)) // The step then reports the error.
+			const maxPause = 2 * interventionDelay                                             // A longer one could outlast the progress check.
+			_ = c.Sleep(min(r.drawDuration(w.meanThinkTime/100, 3*w.meanThinkTime), maxPause)) // The step then reports the error.
 		}
 		if r.isFaulty && r.drawBool(w.crashRate/stepCount) {
 			e.crashAfter = 1 + r.random.IntN(r.thresholds.GroupSize+1)

@@ -14,7 +14,7 @@ func (r *Replica) admitRequest(p *partition, role pki.Role, kind wire.Kind, mapI
 	if status := r.checkMap(mapID); status != wire.StatusOK {
 		return status, state
 	}
-	if _, isSuspended := r.Map().Recovery.FindSuspension(record); isSuspended && role != pki.RoleRepair {
+	if r.isSuspended(record, role) {
 		state = max(state, wire.StateRecovering)
 	}
 	// A repair agent copies data to a server before a map makes it a member, and a recovery copies from a departing one.
@@ -28,6 +28,15 @@ func (r *Replica) admitRequest(p *partition, role pki.Role, kind wire.Kind, mapI
 		return wire.StatusRecovering, state
 	}
 	return wire.StatusOK, state
+}
+
+// isSuspended reports whether the map keeps role from using the record. A restore has the admin role.
+func (r *Replica) isSuspended(record wire.RecordID, role pki.Role) bool {
+	clusterMap := r.Map()
+	if _, isSuspended := clusterMap.Recovery.FindSuspension(record); isSuspended && role != pki.RoleRepair {
+		return true
+	}
+	return role == pki.RoleClient && clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(record))
 }
 
 // handleLookup executes a Query, Read or Fetch. It reads the value with no lock held.

@@ -91,6 +91,14 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	// In an epoch that it never saw, the server may have been outside one of its groups.
 	uninterrupted := next.GetUninterruptedPartitions(r.options.ServerID, current.Epoch)
 	skipsEpoch := !next.IsDerivedFrom(current)
+	followsRecovery, formerPartitions := current.Epoch < next.Recovery.RecoveredEpoch, map[uint32]bool{}
+	if followsRecovery {
+		for _, former := range next.ListFormerMemberships() {
+			for _, partition := range former.GetPreviousPartitionsOf(r.options.ServerID) {
+				formerPartitions[partition] = true
+			}
+		}
+	}
 	entersRecovery := false
 	var deleted []*partition
 	r.lockPartitions()
@@ -100,6 +108,11 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	}
 	for index := range r.partitions {
 		p := &r.partitions[index]
+		if followsRecovery && p.isOnlyUnreadable {
+			p.markIncomplete() // The recovery may drop the versions that are unreadable now.
+		}
+		// A copy ahead took no part in the recovery, and may have a version that it dropped.
+		isOutdatedCopy := followsRecovery && !p.isMember && !formerPartitions[uint32(index)]
 		if _, isUninterrupted := slices.BinarySearch(uninterrupted, uint32(index)); !p.isMember || !isUninterrupted {
 			_, p.isMember = slices.BinarySearch(members, uint32(index))
 			p.markIncomplete()
@@ -108,7 +121,7 @@ func (r *Replica) installMap(next *cluster.Map) error {
 		} else if skipsEpoch {
 			p.state, entersRecovery = max(p.state, wire.StateRecovering), true
 		}
-		if !p.isMember && len(next.PreviousServers) == 0 && p.committed.count+len(p.pending) > 0 {
+		if (isOutdatedCopy || !p.isMember && len(next.PreviousServers) == 0) && p.committed.count+len(p.pending) > 0 {
 			r.deletedAt[uint32(index)] = next.Epoch
 			deleted = append(deleted, p.detachRecords())
 		}

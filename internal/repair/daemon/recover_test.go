@@ -48,7 +48,7 @@ func TestRecoverListsAndRestoresTheSurvivingRecords(t *testing.T) {
 	}
 	f.requireUnavailable(client, "key-0")
 
-	if output := f.runAdminCommand("recover", "--ignore", dead.ID); !strings.Contains(output, totals) {
+	if output := f.runAdminCommand("recover", "--ignore", dead.ID, "--accept-data-loss"); !strings.Contains(output, totals) {
 		t.Fatalf("recover printed %s, expected %q", output, totals)
 	}
 	for index := range recordCount {

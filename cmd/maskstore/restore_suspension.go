@@ -1,0 +1,61 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/daemon"
+)
+
+// runUnderSuspension calls restore, which returns its counts. If that is the administrator's restore of a whole
+// backup, it first suspends an empty cluster, and afterwards resumes the partitions whose loss the backup has repaired.
+func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bulk.RestoreOptions, restore func() (bulk.Counts, error)) error {
+	configuration, err := loadConfig(command, config.LoadClient)
+	if err != nil {
+		return err
+	}
+	if configuration.Admin == nil || options.IsDryRun || len(options.Keys)+len(options.Prefixes) > 0 {
+		_, err := restore()
+		return err
+	}
+	connection, err := daemon.Connect(command.Context(), configuration.Host, nil)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	a := &administration{connection, command, configuration}
+	a.RunTask(func() {
+		if a.refreshMap(); a.Store().Map().Recovery.CountSuspendedPartitions() == 0 {
+			err = repair.SuspendEmptyCluster(a, a.publishInTurn)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	suspended := a.Store().Map()
+	counts, err := restore()
+	if err != nil || suspended.Recovery.CountSuspendedPartitions() == 0 {
+		return err
+	}
+	if err := source.CheckRecovery(suspended, counts); err != nil {
+		return fmt.Errorf(`the restore has finished, but %d partitions stay suspended until "maskstore recover --accept-data-loss": %w`,
+			suspended.Recovery.CountSuspendedPartitions(), err)
+	}
+	a.RunTask(func() { err = repair.ResumePartitions(suspended, a.publishInTurn) })
+	return err
+}
+
+// publishInTurn is a repair.Publisher that holds the lock of settle and recover for one epoch.
+func (a *administration) publishInTurn(edit func(next *cluster.Map) error) error {
+	publish, unlock, err := a.lockRecovery()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return publish(edit)
+}

@@ -1,0 +1,57 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
+)
+
+// This file begins and ends the suspension of the partitions that await a restore.
+
+// SuspendEmptyCluster suspends every partition unless a correct server has a record.
+func SuspendEmptyCluster(env remote.Environment, publish Publisher) error {
+	clusterMap, sitesWithRecords := env.Store().Map(), map[string]bool{}
+	hasAnswered := make([]bool, len(clusterMap.Servers))
+	hasRecords := func() bool { return len(sitesWithRecords) > clusterMap.Faults }
+	remote.NewCaller(env).RunFanOut(remote.FanOut{
+		Servers:    clusterMap.Servers,
+		GetRequest: func(int) *wire.Request { return &wire.Request{Kind: wire.KindStatus, Map: clusterMap.ID()} },
+		HandleReply: func(index int, reply *wire.Reply) {
+			if hasAnswered[index] = reply != nil; reply != nil && reply.Control.Server.RecordCount > 0 {
+				sitesWithRecords[clusterMap.Servers[index].Site] = true
+			}
+		},
+		IsComplete: hasRecords,
+	})
+	if hasRecords() {
+		return nil
+	}
+	partitions := make([]uint32, clusterMap.PartitionCount)
+	for partition := range uint32(clusterMap.PartitionCount) {
+		if partitions[partition] = partition; clusterMap.CountMembers(partition, hasAnswered) < clusterMap.Thresholds().WriteQuorum {
+			return fmt.Errorf("%w: partition %d has %w", register.ErrUnavailable, partition, errNoWriteQuorum)
+		}
+	}
+	return publish(func(next *cluster.Map) error {
+		next.Recovery.SuspendPartitions(partitions)
+		return nil
+	})
+}
+
+// ResumePartitions ends the suspension that the caller has seen in suspended, unless a later recovery has renewed it.
+func ResumePartitions(suspended *cluster.Map, publish Publisher) error {
+	if suspended.Recovery.CountSuspendedPartitions() == 0 {
+		return nil
+	}
+	return publish(func(next *cluster.Map) error {
+		if next.Recovery.RecoveredEpoch != suspended.Recovery.RecoveredEpoch {
+			return errors.New("a recovery has begun meanwhile, so the partitions stay suspended; run the command again after it")
+		}
+		next.Recovery.SuspendedPartitions, next.Recovery.ResumedEpoch = nil, next.Epoch
+		return nil
+	})
+}

@@ -1,0 +1,113 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/admin/recovery"
+	"pickett.example/maskstore/internal/clustertest"
+)
+
+// requireSuspended requires that no interface answers for key.
+func (c editedCluster) requireSuspended(key string) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+	defer cancel()
+	if _, err := c.client.Get(ctx, key); !errors.Is(err, maskstore.ErrUnavailable) {
+		c.t.Fatalf("Get of %s returned %v, expected ErrUnavailable", key, err)
+	}
+	c.cli.requireExit(4, "get", key)
+	c.cli.requireExitWithInput(4, strings.NewReader("edit"), "put", key)
+	c.cli.requireExit(4, "export", filepath.Join(c.t.TempDir(), "partial.backup"))
+	c.cli.requireExit(1, "status")
+}
+
+func (c editedCluster) exportBackup() (path string) {
+	path = filepath.Join(c.t.TempDir(), "records.backup")
+	c.cli.requireExit(0, "export", path)
+	return path
+}
+
+func TestRecoveredPartitionsAwaitTheRestore(t *testing.T) {
+	t.Parallel()
+	c := startEditedCluster(t, 1)
+	c.cli.putValue("stale", "none")
+	c.cli.putValue("disputed", "none")
+	firstBackup, copies := c.exportBackup(), c.copyDisks()
+	c.cli.putValue("disputed", "latex")
+	c.cli.putValue("rejected", "latex")
+	// A catch-up gives the second server any write that it has missed.
+	requireNoError(t, errors.Join(c.Servers[1].Stop(), c.Start(t.Context())))
+	copies[1] = c.copyDisks()[1]
+	for _, key := range []string{"stale", "disputed", "lost"} {
+		c.cli.putValue(key, "penicillin")
+	}
+	latestBackup := c.exportBackup()
+
+	c.recoverFromCopies(copies)
+	c.requireSuspended("lost")
+	var shown []recovery.Settlement
+	requireNoError(t, json.Unmarshal([]byte(c.cli.requireExit(1, "settle", "--json", "--key", "disputed").stdout), &shown))
+	c.cli.requireExit(0, "settle", "--key", "disputed", "--choose", shown[0].Candidates[0].ID)
+	c.cli.requireExit(0, "settle", "--key", "rejected", "--delete")
+	if output := c.cli.requireExit(0, "restore", firstBackup, "--key", "disputed").stdout; !strings.Contains(output, "stored 0") {
+		t.Errorf("restore printed %q, expected it to keep a choice that is newer than the backup", output)
+	}
+	c.requireSuspended("stale")
+
+	c.cli.requireExit(0, "restore", latestBackup)
+	for key, expected := range map[string]string{"stale": "penicillin", "disputed": "penicillin", "lost": "penicillin", "rejected": "latex"} {
+		if record, err := c.client.Get(t.Context(), key); err != nil || string(record.Value) != expected {
+			t.Errorf("Get of %s returned %q, %v; expected %q", key, record.Value, err, expected)
+		}
+	}
+}
+
+// An edit after the first recovery has a lower version than the backup's value, which that recovery lost.
+func TestBackupFromBeforeAnAcceptedLossReplacesNoEdit(t *testing.T) {
+	t.Parallel()
+	c := startEditedCluster(t, 1)
+	copies := c.copyDisks()
+	for range 3 {
+		c.cli.putValue("list", "none")
+	}
+	backupPath := c.exportBackup()
+	c.recoverFromCopies(copies, "--accept-data-loss")
+	c.cli.putValue("list", "penicillin")
+	requireNoError(t, errors.Join(c.Servers[0].Stop(), c.Servers[1].Stop(), c.Start(t.Context())))
+
+	c.recoverFromCopies(c.copyDisks())
+	c.cli.requireExit(1, "restore", backupPath)
+	c.requireSuspended("list")
+	c.cli.requireExit(0, "recover", "--accept-data-loss")
+	c.cli.requireValue("list", "penicillin")
+}
+
+func TestEmptyClusterIsSuspendedUntilItsRestoreHasFinished(t *testing.T) {
+	t.Parallel()
+	source, target := startEditedCluster(t, 0), startEditedCluster(t, 0)
+	for index := range 300 {
+		_, err := source.client.Put(t.Context(), fmt.Sprint("list-", index), []byte("latex"))
+		requireNoError(t, err)
+	}
+	arguments := []string{"restore", source.exportBackup(), "--secrets", filepath.Join(source.Directory, "secrets.toml")}
+	interrupted := target.cli.newCommand(append(arguments, "--rate", "1")...)
+	requireNoError(t, interrupted.Start())
+	for deadline := time.Now().Add(clustertest.StartTimeout); time.Now().Before(deadline); {
+		if target.cli.run(nil, "get", "absent").exitCode != 3 {
+			break
+		}
+	}
+	requireNoError(t, interrupted.Process.Kill())
+	_ = interrupted.Wait() // It reports the signal.
+	target.requireSuspended("list-7")
+	target.cli.requireExit(0, arguments...)
+	target.cli.requireValue("list-7", "latex")
+}
