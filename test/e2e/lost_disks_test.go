@@ -13,6 +13,12 @@ import (
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/coordinator"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // requireSuspended requires that no interface answers for key.
@@ -110,4 +116,47 @@ func TestEmptyClusterIsSuspendedUntilItsRestoreHasFinished(t *testing.T) {
 	target.requireSuspended("list-7")
 	target.cli.requireExit(0, arguments...)
 	target.cli.requireValue("list-7", "latex")
+}
+
+// deleteWithoutKey writes the tombstone of a settle that knows only the record's ID.
+func (c editedCluster) deleteWithoutKey(key string) {
+	admin, err := config.LoadClient(c.AdminConfigPath())
+	requireNoError(c.t, err)
+	credentials, store, err := admin.Open()
+	requireNoError(c.t, err)
+	keyring, err := admin.LoadKeyring(store.Map())
+	requireNoError(c.t, err)
+	connection, err := coordinator.Open(c.t.Context(), coordinator.Options{Credentials: credentials, Store: store})
+	requireNoError(c.t, err)
+	defer connection.Close()
+	id := keyring.GetRecordID(key)
+	version, stored, err := keyring.SealVersion(store.Map().ValueKeyID, id, wire.Version{Counter: 1 << 62, UnixNano: 1}, envelope.Plaintext{Deleted: true})
+	requireNoError(c.t, err)
+	_, err = connection.Write(c.t.Context(), id, register.WriteOptions{Version: version, Value: stored})
+	requireNoError(c.t, err)
+}
+
+func TestLaterBackupCarriesADeletionWithoutAKey(t *testing.T) {
+	t.Parallel()
+	checkKeylessDeletion(t, 0, 1)
+}
+
+func TestDeletionWithoutAKeyOutlastsTheRestoreOfAnOlderBackup(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "tools1-6", `"prescription"\]: exit code 0, expected 3`, func(t *testing.T) { checkKeylessDeletion(t, 1, 0) })
+}
+
+// checkKeylessDeletion restores the backups from before (index 0) and after (index 1) such a deletion in the given order.
+func checkKeylessDeletion(t *testing.T, backupIndexes ...int) {
+	source, target := startEditedCluster(t, 0), startEditedCluster(t, 0)
+	source.replaceValue("prescription", "warfarin")
+	source.cli.putValue("kept", "latex")
+	backupPaths := []string{source.exportBackup()}
+	source.deleteWithoutKey("prescription")
+	backupPaths = append(backupPaths, source.exportBackup())
+	for _, index := range backupIndexes {
+		target.cli.requireExit(0, "restore", backupPaths[index], "--secrets", filepath.Join(source.Directory, "secrets.toml"))
+	}
+	target.cli.requireExit(3, "get", "prescription")
+	target.cli.requireValue("kept", "latex")
 }

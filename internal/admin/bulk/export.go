@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
+	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/progress"
 	"pickett.example/maskstore/internal/protocol/conditional"
@@ -75,7 +76,7 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options)
 			}
 			result.UnavailableErr = cmp.Or(result.UnavailableErr, err)
 		case record.Key == "":
-			return nil // a faulty server listed it, its only write did not complete, or it was settled as absent
+			return nil // a faulty server listed it, or its only write did not complete
 		}
 		result.addRecord(record)
 		return writer.WriteRecord(record)
@@ -134,7 +135,7 @@ func getSlot(version wire.Version) wire.Version {
 
 // readRegisters returns the record among ids, of which the others are its auxiliary registers. Each
 // read has its own timeout. The result is zero if there is no record, and beside an error it is an omission.
-func (c *Cluster) readRegisters(ctx context.Context, ids []wire.RecordID, timeout time.Duration) (omission backup.Record, firstErr error) {
+func (c *Cluster) readRegisters(ctx context.Context, ids []wire.RecordID, timeout time.Duration) (fallback backup.Record, firstErr error) {
 	// Only a vote shows what a register is, but this order usually avoids the reads of auxiliary ones.
 	if index := slices.IndexFunc(ids, func(id wire.RecordID) bool { return hasAuxiliaryPair(id, ids) }); index > 0 {
 		ids[0], ids[index] = ids[index], ids[0]
@@ -143,6 +144,11 @@ func (c *Cluster) readRegisters(ctx context.Context, ids []wire.RecordID, timeou
 		readCtx, cancel := context.WithTimeout(ctx, timeout)
 		record, err := c.records.ReadByID(readCtx, id)
 		cancel()
+		if err == nil && record.Deleted && record.Key == "" && firstErr == nil {
+			// Release 0.2.0 could write such a tombstone on an auxiliary register, so a later ID may still be the record.
+			fallback = newBackupRecord(record)
+			fallback.Key, fallback.IsKeyless = id.String(), true
+		}
 		if err == nil && (record.Exists() || record.Key != "") {
 			if c.keyring.GetRecordID(record.Key) == id {
 				return newBackupRecord(record), nil
@@ -150,10 +156,11 @@ func (c *Cluster) readRegisters(ctx context.Context, ids []wire.RecordID, timeou
 			err = fmt.Errorf("%w: it was written under another key", records.ErrUndecryptable)
 		}
 		if err != nil && firstErr == nil {
-			omission.Key, omission.IsOmitted, firstErr = id.String(), true, fmt.Errorf("record %s: %w", id, err)
+			fallback = backup.Record{Plaintext: envelope.Plaintext{Key: id.String()}, IsOmitted: true}
+			firstErr = fmt.Errorf("record %s: %w", id, err)
 		}
 	}
-	return omission, firstErr
+	return fallback, firstErr
 }
 
 // hasAuxiliaryPair reports whether ids include a pair of auxiliary registers of record.

@@ -22,10 +22,11 @@ import (
 type Backup struct {
 	Summary BackupSummary
 
-	file         *os.File
-	keyring      *envelope.Keyring
-	sourceStates map[string]backup.Record // by source
-	idleSources  []string                 // see backup.Reader
+	file              *os.File
+	keyring           *envelope.Keyring
+	sourceStates      map[string]backup.Record // by source
+	idleSources       []string                 // see backup.Reader
+	keylessTombstones []backup.Record
 }
 
 // OpenBackup verifies the backup at path with the secrets of the cluster that wrote it.
@@ -49,7 +50,7 @@ func OpenBackup(ctx context.Context, path string, keyring *envelope.Keyring, pro
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), b.Close())
 	}
-	b.Summary.Header, b.idleSources = reader.Header, reader.IdleSources
+	b.Summary.Header, b.idleSources, b.keylessTombstones = reader.Header, reader.IdleSources, reader.KeylessTombstones
 	return b, nil
 }
 
@@ -181,8 +182,12 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 			return options.OnDifference(difference)
 		}}
 	}
+	tombstones, err := c.findTombstoneKeys(ctx, source, options)
+	if err != nil {
+		return counts, err
+	}
 	// The sources' states come first, because they hold the conflicts that the other writes cause.
-	err := runTasks(ctx, options.Options, func(_ context.Context, submit submitFunc) (err error) {
+	err = runTasks(ctx, options.Options, func(_ context.Context, submit submitFunc) (err error) {
 		for _, record := range source.sourceStates {
 			if err == nil && isSelected(record.Key) {
 				err = submit(newTask(record))
@@ -192,6 +197,11 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 	})
 	if err == nil {
 		err = runTasks(ctx, options.Options, func(ctx context.Context, submit submitFunc) error {
+			for _, tombstone := range tombstones {
+				if err := submit(newTask(tombstone)); err != nil {
+					return err
+				}
+			}
 			_, err := source.visitRecords(func(record backup.Record) error {
 				if _, path := parseStateKey(record.Key); record.IsOmitted || path == sourceStatePath || !isSelected(record.Key) {
 					return ctx.Err()

@@ -1,11 +1,14 @@
 package bulk
 
 import (
+	"context"
 	"fmt"
+	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/records"
 )
@@ -45,4 +48,29 @@ func (c *Cluster) checkSuspensionSince(epoch uint64) error {
 		return fmt.Errorf("%w: partitions were suspended during the export: %w", register.ErrUnavailable, cluster.ErrAwaitsRestore)
 	}
 	return nil
+}
+
+// findTombstoneKeys returns those of source's keyless tombstones whose records have a value in the cluster, with their keys.
+func (c *Cluster) findTombstoneKeys(ctx context.Context, source *Backup, options RestoreOptions) (tombstones []backup.Record, err error) {
+	if len(source.keylessTombstones) == 0 || options.hasSelection() {
+		return nil, nil
+	}
+	if c.scanRecords == nil {
+		return nil, fmt.Errorf("the backup has %d deletions without a key, for which restore must list the records; use admin.toml", len(source.keylessTombstones))
+	}
+	byID := map[string]backup.Record{}
+	for _, tombstone := range source.keylessTombstones {
+		byID[tombstone.Key] = tombstone
+	}
+	var mutex sync.Mutex
+	err = c.scanRecords(ctx, options.Options, func(record envelope.Plaintext) error {
+		if tombstone, isDeleted := byID[source.keyring.GetRecordID(record.Key).String()]; isDeleted {
+			mutex.Lock()
+			defer mutex.Unlock()
+			tombstone.Key, tombstone.IsKeyless = record.Key, false
+			tombstones = append(tombstones, tombstone)
+		}
+		return nil
+	})
+	return tombstones, err
 }

@@ -79,6 +79,7 @@ func (s *BackupSummary) addRecord(record backup.Record) {
 	switch {
 	case record.IsOmitted:
 		s.OmittedRecordIDs = append(s.OmittedRecordIDs, record.Key)
+	case record.IsKeyless:
 	case plan.IsStateKey(record.Key):
 		s.StateRecordCount++
 	default:

@@ -31,10 +31,10 @@ func generateRecords(valueBytes int) []Record {
 	value := make([]byte, valueBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	return []Record{
-		{envelope.Plaintext{Key: "Patient/1/AllergyIntolerance", Writer: "clinic", Value: value, Provenance: []byte("marks")}, wire.Version{Counter: 7, UnixNano: 11, Origin: 3, Sequence: 4}, false},
-		{envelope.Plaintext{Key: strings.Repeat("é", wire.MaxKeyBytes/2), Value: []byte{}, Provenance: []byte{}}, wire.Version{UnixNano: 1 << 62}, false},
-		{envelope.Plaintext{Key: "deleted\n", Writer: "ward", Deleted: true, Value: []byte{}, Provenance: []byte{1}}, wire.Version{Counter: 2, UnixNano: 13}, false},
-		{envelope.Plaintext{Key: "0a1b", Value: []byte{}, Provenance: []byte{}}, wire.Version{}, true},
+		{envelope.Plaintext{Key: "Patient/1/AllergyIntolerance", Writer: "clinic", Value: value, Provenance: []byte("marks")}, wire.Version{Counter: 7, UnixNano: 11, Origin: 3, Sequence: 4}, false, false},
+		{envelope.Plaintext{Key: strings.Repeat("é", wire.MaxKeyBytes/2), Value: []byte{}, Provenance: []byte{}}, wire.Version{UnixNano: 1 << 62}, false, false},
+		{envelope.Plaintext{Key: "deleted\n", Writer: "ward", Deleted: true, Value: []byte{}, Provenance: []byte{1}}, wire.Version{Counter: 2, UnixNano: 13}, false, false},
+		{envelope.Plaintext{Key: "0a1b", Value: []byte{}, Provenance: []byte{}}, wire.Version{}, true, false},
 	}
 }
 

@@ -11,7 +11,7 @@
 //	entryHeader | entryExtension | key | writer | provenance | value   once per entry, in any order
 //	entryHeader                                                        with kindEnd and the entry count in Counter
 //
-// Integers are big-endian. Version 2 has no epoch and no kindIdleSource, and of entryExtension only
+// Integers are big-endian. Version 2 has no epoch and no kind after kindOmitted, and of entryExtension only
 // ProvenanceBytes. Version 1 lacks that too, and kindOmitted.
 package backup
 
@@ -52,6 +52,8 @@ type Record struct {
 	Slot wire.Version
 	// IsOmitted means that the export could not read the record. Key is then its ID.
 	IsOmitted bool
+	// IsKeyless marks a tombstone that settle wrote without knowing the key. Key is then its ID.
+	IsKeyless bool
 }
 
 type fileHeader struct {
@@ -66,7 +68,8 @@ const (
 	kindValue
 	kindTombstone
 	kindOmitted
-	kindIdleSource // the key is the name of a source that no import changed during the export
+	kindIdleSource       // the key is the name of a source that no import changed during the export
+	kindKeylessTombstone // the key is the record's ID
 )
 
 type entryHeader struct {

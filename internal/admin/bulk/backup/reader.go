@@ -24,6 +24,8 @@ type Reader struct {
 	FormatVersion int
 	// IdleSources has the arguments of Writer.WriteIdleSource, once ReadRecord has returned io.EOF.
 	IdleSources []string
+	// KeylessTombstones is complete at the same time. ReadRecord does not return them.
+	KeylessTombstones []Record
 
 	plaintext   io.Reader
 	recordCount uint64
@@ -72,10 +74,14 @@ func (r *Reader) ReadRecord() (Record, error) {
 			return Record{}, r.checkEnd(header.Counter)
 		}
 		record, err := r.readEntry(header)
-		if err != nil || header.Kind != kindIdleSource {
+		switch {
+		case err == nil && header.Kind == kindIdleSource:
+			r.IdleSources = append(r.IdleSources, record.Key)
+		case record.IsKeyless:
+			r.KeylessTombstones = append(r.KeylessTombstones, record)
+		default:
 			return record, err
 		}
-		r.IdleSources = append(r.IdleSources, record.Key)
 	}
 }
 
@@ -92,7 +98,7 @@ func (r *Reader) readEntry(header entryHeader) (Record, error) {
 	if err != nil {
 		return Record{}, r.newDamageError(err)
 	}
-	if header.Kind > kindIdleSource || extension.ProvenanceBytes > envelope.MaxProvenanceBytes ||
+	if header.Kind > kindKeylessTombstone || extension.ProvenanceBytes > envelope.MaxProvenanceBytes ||
 		header.KeyBytes > wire.MaxKeyBytes || header.ValueBytes > wire.MaxValueBytes {
 		return Record{}, r.newDamageError(fmt.Errorf("invalid entry header %+v", header))
 	}
@@ -108,12 +114,13 @@ func (r *Reader) readEntry(header entryHeader) (Record, error) {
 		Plaintext: envelope.Plaintext{
 			Key:        string(fields[:keyEnd]),
 			Writer:     string(fields[keyEnd:writerEnd]),
-			Deleted:    header.Kind == kindTombstone,
+			Deleted:    header.Kind == kindTombstone || header.Kind == kindKeylessTombstone,
 			Value:      fields[provenanceEnd:],
 			Provenance: fields[writerEnd:provenanceEnd],
 		},
 		Slot:      wire.Version{Counter: header.Counter, UnixNano: header.UnixNano, Origin: extension.Origin, Sequence: extension.Sequence},
 		IsOmitted: header.Kind == kindOmitted,
+		IsKeyless: header.Kind == kindKeylessTombstone,
 	}, nil
 }
 

@@ -35,9 +35,12 @@ func NewWriter(output io.Writer, keyring *envelope.Keyring, valueKeyID []byte, h
 // WriteRecord appends record.
 func (w *Writer) WriteRecord(record Record) error {
 	kind := kindValue
-	if record.Deleted {
+	switch {
+	case record.IsKeyless:
+		kind = kindKeylessTombstone
+	case record.Deleted:
 		kind = kindTombstone
-	} else if record.IsOmitted {
+	case record.IsOmitted:
 		kind = kindOmitted
 	}
 	return w.writeEntry(kind, record)

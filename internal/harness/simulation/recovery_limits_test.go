@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/knownbug"
+)
+
+func TestRecoverEndsAnUndecidedIDWithoutAKey(t *testing.T) {
+	s := newLostRecordScript(t)
+	holder := s.lagging[0]
+	s.requireSuccess(s.startRecover(0, holder.ID))
+	wipeDisks(holder)
+	s.startDefaultAgent()
+	s.waitUntil("no ID is undecided", s.areAllServersActive)
+	s.requireEveryPair()
+}
+
+func TestSettleEndsAnUndecidedIDWithoutAKey(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB22", "no copy proves to which key it belongs", func(t *testing.T) {
+		s := newLostRecordScript(t)
+		s.requireSuccess(s.startSettle(chooseDeletion, s.holders[0].replica.Status().Undecided...))
+		s.require(s.areAllServersActive(), "an ID is still undecided")
+	})
+}
+
+func TestConcurrentReconcilesLoseNoWrite(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Millisecond, 3 * time.Millisecond, 6 * time.Millisecond, time.Second} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			s := newScript(t)
+			missed, otherStore := s.forkMap()
+			first := s.startReconcile()
+			s.runFor(delay)
+			s.adminStore = otherStore
+			second := s.startReconcile()
+			_, _ = s.waitForCommand(first), s.waitForCommand(second) // They may have forked the map again.
+			s.requireSuccess(s.startReconcile())
+			s.requireCatchUpAfterFork(missed)
+		})
+	}
+}
+
+func TestReconcileKeepsTheRestrictionsOfBothMaps(t *testing.T) {
+	s := newScript(t)
+	spec := s.initialMap.NewSuccessor(s.initialMap.Servers, nil)
+	spec.Recovery.SetRecord(cluster.RecordGeneration{Record: s.record.id, Generation: spec.Epoch, IsSuspended: true})
+	spec.Recovery.SuspendPartitions([]uint32{0})
+	spec.Recovery.RaiseMinEpochs(map[string]uint64{s.servers[1].ID: 1})
+	other, err := cluster.SignMap(spec, signingKey)
+	s.require(err == nil, "cannot sign the other map: %v", err)
+	installMap(other, s.servers[0])
+	silence := s.interruptLink(refuseMessage, link{to: s.servers[:1]})
+	s.requireSuccess(s.startCommand(func(admin *host) error {
+		return membership.NewPublisher(admin, signingKey)(func(*cluster.Map) error { return nil })
+	}))
+	s.removeRule(silence)
+	s.requireSuccess(s.startReconcile())
+	merged := s.adminStore.Map().Recovery
+	s.require(s.isSuspended() && merged.IsPartitionSuspended(0) && len(merged.MinEpochs) == 1 && merged.MinGeneration > other.Epoch,
+		"the map has %+v, expected the entries of %+v and a later generation", merged, other.Recovery)
+}
+
+func TestServiceReturnsAfterAKilledReconcile(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB33", "timeout until all servers are active", func(t *testing.T) {
+		s := newScript(t)
+		missed, _ := s.forkMap()
+		reconcile := s.startReconcile()
+		s.addRule(dropMessage, func(m message) bool {
+			return m.host == reconcile.host && m.reply != nil && m.server.replica.Map().IsSuspended()
+		})
+		s.waitUntil("a server is suspended", func() bool { return s.holders[0].replica.Map().IsSuspended() })
+		reconcile.host.stop()
+		s.requireRecovery(missed)
+	})
+}
