@@ -73,6 +73,7 @@ func TestDryRunListsThePendingWriteOfAKilledImport(t *testing.T) {
 	c.checkError(c.newDeletion(2), errKilled)
 	c.runBeforeWrite(formatKey(0), func(func() error) error { return pendingWrite() })
 	next := c.newImport("north", formatAllergy("b", 1, "soy"))
+	next.Concurrency = 1 // runBeforeWrite allows no concurrent write
 	for _, next.IsDryRun = range []bool{true, false} {
 		if result, _, err := c.runImport(t.Context(), next); err != nil || result.Entries != (EntryCounts{Added: 1, Removed: 1}) {
 			t.Errorf("IsDryRun %t: entries %+v, error %v; expected 1 added and 1 removed", next.IsDryRun, result.Entries, err)
