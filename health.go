@@ -62,6 +62,9 @@ func (c *Client) checkServer(ctx context.Context, server cluster.Server, query *
 	if err == nil && reply.Status != wire.StatusOK {
 		return fmt.Errorf("refused: %v", reply.Status)
 	}
+	if err == nil && reply.State != wire.StateActive { // Servers answer the role admin in any state.
+		return fmt.Errorf("the partition is %v", reply.State)
+	}
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,4 +49,17 @@ func TestCheckHealth(t *testing.T) {
 	client := openClient(t, expiring)
 	time.Sleep(validity)
 	requireFailure(client, "certificate expired")
+
+	// Recovering servers answer the administrator's role.
+	for _, process := range slices.Concat(cluster.RepairAgents, cluster.Servers) {
+		must(0, process.Kill())
+	}
+	for _, server := range cluster.Servers {
+		must(0, server.Start())
+	}
+	admin := openClient(t, must(maskstore.LoadConfig(cluster.AdminConfigPath())))
+	for deadline := time.Now().Add(clustertest.StartTimeout); admin.WaitUntilConnected(t.Context()) != nil && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond)
+	}
+	requireFailure(admin, "recovering")
 }

@@ -1,6 +1,6 @@
 # A revocation or a restart stopped the reads of servers with full disks
 
-- **ID:** disks-4. **Promises:** S9. **Status:** fixed.
+- **ID:** disks-4, tools1-17. **Promises:** S9. **Status:** fixed.
 - **Found by:** a model-run tester of storage.
 - **Symptom:** With six disks kept full, every read failed after `cert revoke`, and each storage failed and reopened without end.
 - **Cause:** ENOSPC on the manifest's temporary file failed the whole log, although no live file had changed. The agent sent the list again after each reopening.

@@ -1,6 +1,6 @@
 # A restore without `--overwrite` replaced values that its own cluster had written after the backup
 
-- **ID:** backup-2, backup-8. **Promises:** X6, B2. **Status:** fixed.
+- **ID:** backup-2, backup-8, tools1-5. **Promises:** X6, B2. **Status:** fixed.
 - **Found by:** a model-run tester of backup, restore and upgrade.
 - **Symptom:** The lost-disks runbook brought back the wrong values that `restore --overwrite` had corrected, and an invalid value that `import
   --take-source` had discarded.

@@ -1,6 +1,6 @@
 # A list from an old admin directory undid a confirmed revocation on every server
 
-- **ID:** network-3. **Promises:** K3, K5, M8. **Status:** fixed.
+- **ID:** network-3, tools1-11. **Promises:** K3, K5, M8. **Status:** fixed.
 - **Found by:** a model-run tester of the network, certificates and keys.
 - **Symptom:** After a restore and two `cert revoke` without a network, a revoked workstation read and wrote again.
 - **Cause:** A list with a higher version replaced the current one, whatever it contained. Two lists of one version never converged.

@@ -1,6 +1,6 @@
 # A restart after `recover` revived a superseded value
 
-- **ID:** disks-1. **Promises:** B2, B3, B5, A9. **Status:** fixed.
+- **ID:** disks-1, core1-1. **Promises:** B2, B3, B5, A9. **Status:** fixed.
 - **Found by:** a model-run tester of storage.
 - **Symptom:** A record's last value was corrupt on every survivor. After `recover`, a new write was acknowledged. After a rolling restart all ten servers returned an older value, for good.
 - **Cause:** A corrupt committed version was discarded only from memory. Its commit entry was all that voided the older entries, and compaction dropped it. The new write had counter 1, so replay preferred the old one. If the commit entry survived, it voided the new write instead.

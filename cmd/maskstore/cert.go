@@ -109,7 +109,11 @@ Copy each result over the host's certificate_file. A running process uses it wit
 			if err != nil {
 				return err
 			}
-			selected, err := selectForRenewal(issuer, ids)
+			current, err := issuer.ListCurrent()
+			if err != nil {
+				return err
+			}
+			selected, err := selectForRenewal(slices.Clone(current), ids)
 			if err = cmp.Or(err, os.MkdirAll(outputDirectory, 0o755)); err != nil {
 				return err
 			}
@@ -120,7 +124,7 @@ Copy each result over the host's certificate_file. A running process uses it wit
 				fmt.Fprintln(command.OutOrStdout(), "No certificate expires within 30 days.")
 			}
 			for _, previous := range selected {
-				if err := renewCertificate(command, issuer, previous, cmp.Or(outputPath, filepath.Join(outputDirectory, getRenewalFileName(previous, selected)))); err != nil {
+				if err := renewCertificate(command, issuer, previous, cmp.Or(outputPath, filepath.Join(outputDirectory, getRenewalFileName(previous, current)))); err != nil {
 					return err
 				}
 			}
@@ -137,10 +141,9 @@ Copy each result over the host's certificate_file. A running process uses it wit
 }
 
 // selectForRenewal returns the current certificates of ids, or the expiring ones if ids is empty.
-func selectForRenewal(issuer *provision.Issuer, ids []string) ([]provision.Certificate, error) {
-	current, err := issuer.ListCurrent()
-	if err != nil || len(ids) == 0 {
-		return slices.DeleteFunc(current, func(certificate provision.Certificate) bool { return !certificate.ExpiresSoon(time.Now()) }), err
+func selectForRenewal(current []provision.Certificate, ids []string) ([]provision.Certificate, error) {
+	if len(ids) == 0 {
+		return slices.DeleteFunc(current, func(certificate provision.Certificate) bool { return !certificate.ExpiresSoon(time.Now()) }), nil
 	}
 	for _, id := range ids {
 		if !slices.ContainsFunc(current, func(certificate provision.Certificate) bool { return certificate.ID == id }) {
@@ -150,11 +153,11 @@ func selectForRenewal(issuer *provision.Issuer, ids []string) ([]provision.Certi
 	return slices.DeleteFunc(current, func(certificate provision.Certificate) bool { return !slices.Contains(ids, certificate.ID) }), nil
 }
 
-// getRenewalFileName adds the previous serial if several of the selected certificates have one ID.
-func getRenewalFileName(previous provision.Certificate, selected []provision.Certificate) string {
-	// selected is sorted by ID.
-	first, _ := slices.BinarySearchFunc(selected, previous.ID, func(other provision.Certificate, id string) int { return cmp.Compare(other.ID, id) })
-	if first+1 < len(selected) && selected[first+1].ID == previous.ID {
+// getRenewalFileName adds the previous serial if several of the current certificates have one ID.
+func getRenewalFileName(previous provision.Certificate, current []provision.Certificate) string {
+	// current is sorted by ID.
+	first, _ := slices.BinarySearchFunc(current, previous.ID, func(other provision.Certificate, id string) int { return cmp.Compare(other.ID, id) })
+	if first+1 < len(current) && current[first+1].ID == previous.ID {
 		return previous.ID + "-" + previous.Serial + ".crt"
 	}
 	return previous.ID + ".crt"
@@ -188,9 +191,7 @@ if a server did not confirm the list. Repeating the command sends the list again
 			if err != nil {
 				return err
 			}
-			ctx, cancel := newTimeoutContext(command)
-			defer cancel()
-			report, err := issuer.Revoke(ctx, selection)
+			report, err := issuer.Revoke(command.Context(), selection, getTimeout(command))
 			if err != nil {
 				return err
 			}

@@ -125,9 +125,7 @@ func runQuarantine(a *administration, arguments []string) error {
 	}
 	// The revocation does not wait for the lock, so a running change cannot delay it.
 	site := arguments[0]
-	ctx, cancel := newTimeoutContext(a.command)
-	defer cancel()
-	report, err := issuer.RevokeSite(ctx, site)
+	report, err := issuer.RevokeSite(a.command.Context(), site, getTimeout(a.command))
 	if err != nil {
 		return err
 	}
@@ -149,7 +147,7 @@ func runQuarantine(a *administration, arguments []string) error {
 	if err != nil {
 		return fmt.Errorf("the revocation of site %q is signed, but its records are not re-replicated yet: %w", site, err)
 	}
-	ctx, cancel = newTimeoutContext(a.command)
+	ctx, cancel := newTimeoutContext(a.command)
 	defer cancel()
 	if err := issuer.ConfirmRevocations(ctx); err != nil {
 		return fmt.Errorf("too few servers have the revocation of site %q; run the command again: %w", site, err)

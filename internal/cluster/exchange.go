@@ -57,11 +57,10 @@ func (s *Store) InstallUpdatesInMemory(reply *wire.Reply) (hasChanged bool, err 
 	return hasChanged, err
 }
 
-// Save persists what InstallUpdatesInMemory has installed. It fails with ErrNotPersisted, or if the directory has a fork.
+// Save persists what is only in memory. It fails with ErrNotPersisted, or if the directory has a fork.
 func (s *Store) Save() error {
 	s.mutex.Lock()
 	isUnsaved := s.isUnsaved
-	s.isUnsaved = false
 	s.mutex.Unlock()
 	if !isUnsaved {
 		return nil

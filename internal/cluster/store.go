@@ -31,7 +31,7 @@ type Store struct {
 
 	mutex     sync.Mutex // serializes changes to state
 	state     atomic.Pointer[storeState]
-	isUnsaved bool // see InstallUpdatesInMemory
+	isUnsaved bool // see Save
 }
 
 // storeState is immutable once it is published.
@@ -164,6 +164,7 @@ func (s *Store) updateState(requireDurable bool, change func(*storeState) error)
 		return fmt.Errorf("state directory %s: %w", s.directory, diskErr)
 	}
 	s.state.Store(&next)
+	s.isUnsaved = diskErr != nil
 	if diskErr != nil {
 		return fmt.Errorf("%w in %s (set state_directory to a writable directory): %w", ErrNotPersisted, s.directory, diskErr)
 	}

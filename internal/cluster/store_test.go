@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // storeFixture is a host whose map file has epoch 1.
@@ -196,4 +198,22 @@ func TestStateDirectoryOfAnotherClusterIsRefused(t *testing.T) {
 	f.check(os.WriteFile(path, foreign.Signed(), 0o600))
 	_, err = OpenStore(f.mapFile, f.directory, testPublicKey)
 	expectError(t, err, path)
+}
+
+func TestFailedSaveIsRepeated(t *testing.T) {
+	f := newStoreFixture(t)
+	store := f.openStore()
+	lockPath := filepath.Join(f.directory, lockFileName)
+	if err := os.Mkdir(lockPath, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := store.InstallUpdatesInMemory(&wire.Reply{Control: &wire.ControlReply{SignedMap: signMap(t, newSpec(2)).Signed()}}); err != nil {
+		t.Fatal(err)
+	}
+	if err := store.Save(); !errors.Is(err, ErrNotPersisted) {
+		t.Fatalf("Save returned %v, expected ErrNotPersisted", err)
+	}
+	if err := errors.Join(os.Remove(lockPath), store.Save()); err != nil || f.openStore().Map().Epoch != 2 {
+		t.Errorf("Save returned %v and the saved epoch is %d, expected 2", err, f.openStore().Map().Epoch)
+	}
 }

@@ -43,6 +43,7 @@ type Options struct {
 type Coordinator struct {
 	*engine.Engine
 	options      Options
+	saveWarning  sync.Once // A failed save is repeated with every poll.
 	transport    *transportclient.Host
 	confirmation confirmation
 
@@ -152,7 +153,7 @@ func (c *Coordinator) GetTransportStats() transportclient.Stats { return c.trans
 func (c *Coordinator) saveStore() error {
 	err := c.options.Store.Save()
 	if err != nil {
-		c.options.Logger.Warn("cluster state is in effect but not on disk", "error", err)
+		c.saveWarning.Do(func() { c.options.Logger.Warn("cluster state is in effect but not on disk", "error", err) })
 	}
 	if errors.Is(err, cluster.ErrNotPersisted) {
 		return nil

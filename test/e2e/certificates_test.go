@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"errors"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -44,6 +45,37 @@ func TestDaemonWithAnExpiredCertificateIsNotReady(t *testing.T) {
 	}
 	for _, process := range expiring {
 		requireSubstrings(t, waitUntilMonitorStatus(t, process, "/readyz", http.StatusServiceUnavailable), "is valid from")
+	}
+}
+
+func TestOpenConnectionEndsWhenTheServersCertificateExpires(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{Faults: new(0)})
+	admin, err := config.LoadClient(cluster.AdminConfigPath())
+	requireNoError(t, err)
+	authority, err := admin.LoadAuthority()
+	requireNoError(t, err)
+	server := cluster.Servers[0]
+	certificate, err := os.ReadFile(findCertificate(server))
+	requireNoError(t, err)
+	identity, publicKey, err := pki.ParseCertificate(certificate)
+	requireNoError(t, err)
+	const validity = 20 * time.Second
+	certificate, err = authority.Issue(identity, publicKey, time.Now(), validity)
+	deadline := time.Now().Add(validity + 5*time.Second)
+	requireNoError(t, errors.Join(err, os.WriteFile(findCertificate(server), certificate, 0o600)))
+	waitUntil(t, "the server has reloaded its certificate", func() bool { return strings.Contains(server.ReadLogTail(), "certificate reloaded") })
+
+	configuration, err := maskstore.LoadConfig(cluster.ClientConfigPath())
+	requireNoError(t, err)
+	configuration.Dialer = new(net.Dialer).DialContext // The client uses only TLS.
+	client, err := maskstore.Open(t.Context(), configuration)
+	requireNoError(t, err)
+	defer client.Close()
+	requireNoError(t, client.CheckHealth(t.Context()))
+	time.Sleep(time.Until(deadline))
+	if client.CheckHealth(t.Context()) == nil {
+		t.Error("the expired server still answers on the open connection")
 	}
 }
 

@@ -46,31 +46,29 @@ type ServerFailure struct {
 }
 
 // RevokeSite revokes every certificate that was issued to site so far, and sends the list to all servers.
-func (i *Issuer) RevokeSite(ctx context.Context, site string) (RevocationReport, error) {
-	return i.Revoke(ctx, Selection{Sites: []string{site}})
+func (i *Issuer) RevokeSite(ctx context.Context, site string, timeout time.Duration) (RevocationReport, error) {
+	return i.Revoke(ctx, Selection{Sites: []string{site}}, timeout)
 }
 
 // Revoke revokes the selected certificates and all others with the same keys. It persists the list
-// and then sends it to all servers, until ctx ends.
-func (i *Issuer) Revoke(ctx context.Context, selection Selection) (RevocationReport, error) {
+// and then sends it to all servers, for up to timeout. That excludes the reading of the issued certificates, which can take seconds.
+func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.Duration) (RevocationReport, error) {
 	_, client, err := i.connect(ctx)
 	if err != nil {
 		return RevocationReport{}, err
 	}
 	defer client.Close()
 
-	timeout := pullTimeout
-	if deadline, ok := ctx.Deadline(); ok {
-		timeout = min(timeout, time.Until(deadline)/4)
-	}
 	// Hosts keep the union of all lists, so the revocation need not wait for any answer.
-	if _, err := i.pullState(ctx, client, timeout); err != nil {
+	if _, err := i.pullState(ctx, client, min(pullTimeout, timeout/4)); err != nil {
 		return RevocationReport{}, err
 	}
 	revoked, err := i.revokeLocally(selection)
 	if err != nil {
 		return RevocationReport{}, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	report, err := i.pushRevocations(ctx, client, func(server cluster.Server) bool { return selection.coversHost(server.ID, server.Site) })
 	report.Revoked = revoked
 	if err == nil && len(selection.Sites) > 0 {

@@ -32,6 +32,7 @@ func TestRevocationOnAFullDiskAppliesAndIsSavedLater(t *testing.T) {
 	exchange := wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: list.Signed()}}
 	requireEqual(t, "version that an agent sees", f.call(exchange).Control.RevocationVersion, list.Version)
 	requireEqual(t, "version that the administrator sees", f.send(pki.RoleAdmin, exchange).reply.Control.RevocationVersion, 0)
+	requireEqual(t, "list that the administrator sees", f.send(pki.RoleAdmin, exchange).reply.Control.SignedRevocations, nil)
 	requireNoError(t, f.Maintain(f.now))
 	f.requireReadable()
 

@@ -113,7 +113,7 @@ func (r *Replica) saveOrDeferMetadata(clusterMap *cluster.Map, revocations *clus
 		return nil
 	}
 	if err == nil {
-		r.savedRevocationVersion.Store(revocations.GetVersion())
+		r.savedRevocations.Store(revocations)
 	}
 	return r.recordFailure(err)
 }
@@ -125,4 +125,13 @@ func (r *Replica) saveDeferredMetadata() error {
 		return nil
 	}
 	return r.saveOrDeferMetadata(r.Map(), r.Revocations())
+}
+
+// hideUnsavedRevocations applies to a reply to the administrator, who takes it for a confirmation.
+func (r *Replica) hideUnsavedRevocations(control *wire.ControlReply) {
+	saved := r.savedRevocations.Load()
+	control.RevocationVersion = min(control.RevocationVersion, saved.GetVersion())
+	if control.SignedRevocations != nil {
+		control.SignedRevocations = saved.Signed()
+	}
 }

@@ -69,7 +69,7 @@ func (r *Replica) loadState(isNewCluster bool) error {
 	if err := r.log.Start(r.encodeMetadata(r.Map(), r.Revocations())); err != nil {
 		return err
 	}
-	r.savedRevocationVersion.Store(r.Revocations().GetVersion())
+	r.savedRevocations.Store(r.Revocations())
 	r.opening = wire.DiskPosition{OpeningID: max(r.bootID.Load(), 1), AtOpening: wire.LogPosition(r.log.GetPosition())}
 	return r.installMap(r.options.BootstrapMap)
 }

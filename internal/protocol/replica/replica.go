@@ -94,8 +94,8 @@ type Replica struct {
 	// refusedMinEpoch keeps a directory that has missed a recovery from qualifying through an earlier map.
 	refusedMinEpoch uint64
 
-	isMetadataDeferred     bool // see saveOrDeferMetadata
-	savedRevocationVersion atomic.Uint64
+	isMetadataDeferred bool // see saveOrDeferMetadata
+	savedRevocations   atomic.Pointer[cluster.Revocations]
 
 	waiterMutex   sync.Mutex
 	waiters       []waiter
@@ -133,8 +133,8 @@ func (r *Replica) Handle(now time.Duration, role pki.Role, request *wire.Request
 	if isPermitted(role, request.Kind) {
 		status = r.executeRequest(now, role, request, responder, s)
 	}
-	if role == pki.RoleAdmin && reply.Control != nil { // The administrator takes the version for a confirmation.
-		reply.Control.RevocationVersion = min(reply.Control.RevocationVersion, r.savedRevocationVersion.Load())
+	if role == pki.RoleAdmin && reply.Control != nil {
+		r.hideUnsavedRevocations(reply.Control)
 	}
 	if status != statusDeferred && request.Kind != wire.KindCommit {
 		r.sendReply(responder, reply, status)

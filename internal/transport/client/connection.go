@@ -41,12 +41,18 @@ type connection struct {
 	hasReturnedToken                 bool
 }
 
+var errServerExpired = errors.New("the server's certificate has expired")
+
 func (s *connection) send(request *wire.Request, attempt rpc.Attempt) error {
 	r := s.route
 	// The check of each reply does not suffice: a server that withholds its replies would go on receiving values.
 	if r.client.IsRevoked(s.identity) {
 		s.Abort(pki.ErrRevoked)
 		return pki.ErrRevoked
+	}
+	if expiry := s.identity.NotAfter; !expiry.IsZero() && time.Unix(0, int64(r.client.environment.GetWallTime())).After(expiry) {
+		s.Abort(errServerExpired)
+		return errServerExpired
 	}
 	if request.Kind.GetRevision() > s.revision {
 		return errUnsupported
