@@ -3,7 +3,9 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
+	"syscall"
 )
 
 const (
@@ -84,12 +86,20 @@ func replaceTail(file File, offset int64, data []byte) error {
 func createFile(fileSystem FS, name string, data []byte) (File, error) {
 	file, err := fileSystem.Create(name)
 	if err != nil {
-		return nil, err
+		return nil, wrapDiskFull(err)
 	}
 	if err := writeAndSync(file, 0, data); err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(wrapDiskFull(err), file.Close())
 	}
 	return file, nil
+}
+
+// wrapDiskFull adds ErrDiskFull to the lack of space or inodes for a file that the log does not use yet.
+func wrapDiskFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
+	return err
 }
 
 func getFileSize(fileSystem FS, name string) (size int64, exists bool, err error) {

@@ -231,8 +231,9 @@ func (l *Log) getFailure() error {
 }
 
 // recordFailure makes a non-nil err permanent: a failed fsync may have discarded data, and the next one would not say so.
+// ErrDiskFull is exempt, because no file in use has changed.
 func (l *Log) recordFailure(err error) error {
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrDiskFull) {
 		failure := err
 		l.failure.CompareAndSwap(nil, &failure)
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"syscall"
 )
 
 // The manifest lists the segments, so that a missing or shortened one is detected, and holds the caller's metadata.
@@ -158,9 +157,7 @@ func (l *Log) saveSegments(segments []*segment) error {
 			next.segments[index].length = cmp.Or(s.lengthWithTail, s.length.Load())
 		}
 	}
-	if err := l.writeManifest(encodeManifest(next)); errors.Is(err, ErrDiskFull) {
-		return err
-	} else if err != nil {
+	if err := l.writeManifest(encodeManifest(next)); err != nil {
 		return l.recordFailure(err)
 	}
 	l.manifest = next
@@ -179,9 +176,6 @@ func (l *Log) writeManifest(encoded []byte) error {
 		file, err := createFile(l.fileSystem, name+temporarySuffix, encoded)
 		if err == nil {
 			err = file.Close()
-		}
-		if errors.Is(err, syscall.ENOSPC) {
-			return fmt.Errorf("%w: %w", ErrDiskFull, err)
 		}
 		if err != nil {
 			return err

@@ -98,6 +98,8 @@ func (l *Log) getMaxValueBytes(priority Priority) int64 {
 	maxCost := l.getFreeBytes(priority)
 	if priority < PriorityMaintenance {
 		maxCost /= 2 // The value may also enlarge the largest segment.
+		// The head nears its limit only while no file can be created.
+		maxCost = min(maxCost, maxSegmentLength/2-int64(l.batchOffset))
 	}
 	return maxCost - Location{Segment: 1}.GetCost()
 }

@@ -41,10 +41,9 @@ func TestOutageIsNeverNotFound(t *testing.T) {
 	}
 	cli.requireExit(1, "status", "--can-stop", "s3")
 
-	// Six servers decide a write's counter, but are not a write quorum. The client stores the
-	// value only while a seventh may still answer.
+	// Six servers decide a write's counter, but are not a write quorum. The client stores nothing until a seventh answers.
 	requireNoError(t, cluster.Servers[2].Pause())
-	cli.requireExitWithInput(5, strings.NewReader("value"), "put", "uncertain", "--timeout", "3s")
+	cli.requireExitWithInput(4, strings.NewReader("value"), "put", "uncertain", "--timeout", "3s")
 
 	killServers(cluster.Servers[2:5])
 	killedIDs := []string{"s1", "s2", "s3", "s4", "s5"}

@@ -17,7 +17,7 @@ func init() {
 			Test: "TestRefusedConditionalWriteLeavesItsRecordReadable", BreaksProgress: true, IsBeyondSeeds: true,
 		},
 		{
-			Name: "full-manifest-fails-the-storage", File: "internal/storage/manifest.go", Old: "errors.Is(err, syscall.ENOSPC)", New: "errors.Is(err, syscall.EROFS)",
+			Name: "full-manifest-fails-the-storage", File: "internal/storage/file.go", Old: "errors.Is(err, syscall.ENOSPC)", New: "errors.Is(err, syscall.EROFS)",
 			Test: "TestRevocationOnAFullDiskAppliesAndIsSavedLater", TestPackage: "./internal/protocol/replica", BreaksProgress: true, IsBeyondSeeds: true,
 		},
 	})

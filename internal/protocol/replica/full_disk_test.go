@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -67,4 +69,32 @@ func TestQueryReportsExactlyWhatAStoreMayHave(t *testing.T) {
 	}
 	requireEqual(t, "a tombstone fits", queryLimit(0) >= 1000, true)
 	requireEqual(t, "status below the limit", f.tryWrite(pki.RoleClient, 0, queryLimit(0)-1), wire.StatusOK)
+}
+
+func TestReadsAndWritesContinueWithoutFreeInodes(t *testing.T) {
+	for freeInodeCount := range 4 { // A rotation creates four files.
+		f := startSpaceFixture(t, 2048, -1)
+		for range 10 {
+			f.requireWrite(0, 500)
+			f.maintainUntilIdle()
+		}
+		maxFileCount := len(f.listFiles()) + freeInodeCount
+		f.getFS().SetFault(func(operation memfs.Operation, name string) error {
+			if operation == memfs.OperationCreate && len(f.listFiles()) >= maxFileCount && !slices.Contains(f.listFiles(), name) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		for index := range 20 {
+			f.requireWrite(index%3, 500)
+			f.now += time.Second
+			f.maintainUntilIdle()
+		}
+		f.requireReadableAfterRestart()
+
+		f.getFS().SetFault(nil)
+		f.runFor(10 * time.Second)
+		requireEqual(t, "the first segment exists", slices.Contains(f.listFiles(), firstSegmentName), false)
+		f.requireReadableAfterRestart()
+	}
 }

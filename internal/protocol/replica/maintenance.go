@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"pickett.example/maskstore/internal/storage"
@@ -34,7 +35,7 @@ type maintenance struct {
 func (r *Replica) NeedsMaintenance() bool {
 	r.maintenanceMutex.Lock()
 	defer r.maintenanceMutex.Unlock()
-	return r.Err() == nil && (len(r.maintenance.compactionQueue) > 0 || r.log.NeedsMaintenance())
+	return r.Err() == nil && (len(r.maintenance.compactionQueue) > 0 || !r.cannotCreateFiles.Load() && r.log.NeedsMaintenance())
 }
 
 // Maintain expires superseded versions, and does one bounded step of compaction and of scrubbing.
@@ -89,13 +90,13 @@ type move struct {
 // The index changes only after the copies are durable.
 func (r *Replica) compactStep(now time.Duration) (err error) {
 	m := &r.maintenance
-	if err := r.log.Maintain(r.retention.getDiskBytes()); err != nil {
-		return r.recordFailure(err)
+	err = r.log.Maintain(r.retention.getDiskBytes())
+	if err == nil && len(m.compactionQueue) == 0 {
+		m.compactionQueue, err = r.log.DrainSegment()
 	}
-	if len(m.compactionQueue) == 0 {
-		if m.compactionQueue, err = r.log.DrainSegment(); err != nil {
-			return r.recordFailure(err)
-		}
+	r.cannotCreateFiles.Store(errors.Is(err, storage.ErrDiskFull))
+	if err != nil && !r.cannotCreateFiles.Load() {
+		return r.recordFailure(err)
 	}
 	var moves []move
 	for cost := 0; cost < maxCompactionStepBytes && len(m.compactionQueue) > 0; m.compactionQueue = m.compactionQueue[1:] {

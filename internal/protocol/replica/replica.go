@@ -106,8 +106,9 @@ type Replica struct {
 	syncMutex    sync.Mutex
 	spareWaiters []waiter
 
-	maintenanceMutex sync.Mutex
-	maintenance      maintenance
+	maintenanceMutex  sync.Mutex
+	maintenance       maintenance
+	cannotCreateFiles atomic.Bool // for lack of space or inodes, at the last rotation or compaction
 }
 
 // scratch is the reusable memory for one reply.

@@ -52,7 +52,7 @@ func (r *Replica) hasSpaceForCommit() bool {
 	return r.log.CheckSpace(0, storage.PriorityMaintenance) == nil
 }
 
-// IsDiskFull reports whether a client's Store of the largest value would be refused for lack of space.
+// IsDiskFull reports whether a client's Store of the largest value would be refused for lack of space, or the log cannot add a file.
 func (r *Replica) IsDiskFull() bool {
-	return errors.Is(r.log.CheckSpace(wire.MaxStoredBytes, storage.PriorityWrite), storage.ErrDiskFull)
+	return r.cannotCreateFiles.Load() || errors.Is(r.log.CheckSpace(wire.MaxStoredBytes, storage.PriorityWrite), storage.ErrDiskFull)
 }
