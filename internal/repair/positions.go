@@ -22,11 +22,15 @@ type PositionStore interface {
 // pollAndCheckDisk is PollServer, and compares the server's disk with the saved position. A catch-up masks
 // one old disk in a group. If two sites have one, they become incomplete, so that they are no sources.
 func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Reply, error) {
-	reply, err := a.PollServer(server)
-	if err != nil || a.options.Positions == nil {
-		return reply, err
+	if a.options.Positions == nil {
+		return a.PollServer(server)
 	}
-	a.comparePosition(server, watch, reply.Control)
+	saved := a.options.Positions.GetPosition(server.ID) // It must be older than the reply, also if agents share the store.
+	reply, err := a.PollServer(server)
+	if err != nil {
+		return nil, err
+	}
+	a.comparePosition(server, watch, saved, reply.Control)
 	if !a.isSecondOldDisk(server) {
 		return reply, nil
 	}
@@ -34,13 +38,13 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 	if reply, err = a.Call(server, request); err != nil {
 		return nil, err
 	}
-	a.comparePosition(server, watch, reply.Control)
+	a.comparePosition(server, watch, saved, reply.Control)
 	return reply, nil
 }
 
 // comparePosition keeps the saved position while it shows an old disk, so that the next agent process sees that too.
-func (a *Agent) comparePosition(server cluster.Server, watch *watch, status *wire.ControlReply) {
-	saved, reported := a.options.Positions.GetPosition(server.ID), status.Position
+func (a *Agent) comparePosition(server cluster.Server, watch *watch, saved wire.DiskPosition, status *wire.ControlReply) {
+	reported := status.Position
 	isBehind := reported.OpeningID != saved.OpeningID && reported.AtOpening.IsBehind(saved.Current)
 	// Copies advance the position, so after a further restart only the earlier verdict shows the old disk.
 	isOld := (isBehind || watch.hasOldDisk) && status.Server.RecoveringCount+status.Server.UndecidedCount > 0
