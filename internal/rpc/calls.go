@@ -29,6 +29,7 @@ type call struct {
 	queuedAt time.Duration
 	// expiresAt ends the current state. It is a value of timeoutClock.
 	expiresAt     time.Duration
+	deadline      time.Duration // see Attempt
 	window        time.Duration
 	largeBytes    int32 // the size of the request's value, if that is large
 	replyLimit    int32

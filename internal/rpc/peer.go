@@ -32,6 +32,8 @@ type ReplyHandler interface {
 type PeerOptions struct {
 	Clock   clock.Clock
 	NewLink func(Receiver) Link
+	// Downlink, if set, is shared with the client's other Peers.
+	Downlink *Downlink
 	// OnBatchEnd, if set, is called after each batch of ReplyHandler calls,
 	// so that the requests which they queued can be flushed together.
 	OnBatchEnd func()
@@ -44,6 +46,7 @@ type PeerOptions struct {
 type Peer struct {
 	Link           // its Flush, Connect, Abort and Identity are the Peer's
 	clock          clock.Clock
+	downlink       *Downlink
 	onBatchEnd     func()
 	onMalformed    func()
 	health         healthEstimator // written under mutex and read without it
@@ -59,11 +62,17 @@ type Peer struct {
 	timer         clock.Timer
 	timerAt       time.Duration // 0 unless timer is active
 	isClosed      bool
+
+	// uploadSilentSince is silentSince for the waiting large values alone. Other replies
+	// may come in datagrams or on a later connection, and so do not show that theirs works.
+	uploadSilentSince time.Duration
+	hasAbortedUpload  bool // since the last reply to a large value
 }
 
 // NewPeer returns a Peer over the Link that options.NewLink returns.
 func NewPeer(options PeerOptions) *Peer {
 	p := &Peer{clock: options.Clock, onBatchEnd: options.OnBatchEnd, onMalformed: options.OnMalformed}
+	p.downlink = cmp.Or(options.Downlink, new(Downlink))
 	p.Link = options.NewLink(receiver{p})
 	return p
 }
@@ -74,6 +83,11 @@ func NewPeer(options PeerOptions) *Peer {
 // The request fails with ErrTimeout after timeout. That does not count the time in which
 // a large reply arrives, nor what this and earlier large values may need on a slow link.
 func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, timeout time.Duration) error {
+	return p.SendValue(request, handler, tag, timeout, timeout)
+}
+
+// SendValue is Send for a request that may take up to maxTimeout as long as its upload progresses.
+func (p *Peer) SendValue(request *wire.Request, handler ReplyHandler, tag uint64, timeout, maxTimeout time.Duration) error {
 	switch {
 	case request.Kind == wire.KindCommit:
 	case handler == nil:
@@ -89,7 +103,7 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	timeout += GetTransferTime(p.largeBytes + largeBytes)
-	attempt := Attempt{QueuedAt: now, Deadline: now + timeout, QueueingDelay: p.health.getQueueingDelay(now)}
+	attempt := Attempt{QueuedAt: now, Deadline: now + max(timeout, maxTimeout), QueueingDelay: p.health.getQueueingDelay(now)}
 	if request.Kind == wire.KindStore || request.Kind == wire.KindCommit {
 		attempt.Deadline += writeGracePeriod
 	}
@@ -112,8 +126,11 @@ func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, tim
 	c.handler, c.tag, c.kind, c.state = handler, tag, request.Kind, callWaiting
 	c.queuedAt, c.expiresAt, c.largeBytes = now, p.timeouts.getTime(now)+timeout, int32(largeBytes)
 	c.replyLimit = int32(request.GetReplyLimit())
-	c.window = request.Window
+	c.window, c.deadline = request.Window, attempt.Deadline
 	p.waitingCount++
+	if p.largeBytes == 0 {
+		p.uploadSilentSince = now
+	}
 	p.largeBytes += largeBytes
 	p.silentSince = cmp.Or(p.silentSince, now)
 	if p.health.waitingSince.Load() == 0 {

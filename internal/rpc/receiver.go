@@ -66,6 +66,9 @@ func (r receiver) acceptFollowUpLocked(now time.Duration, c *call) bool {
 
 func (r receiver) acceptReplyLocked(now time.Duration, c *call) {
 	r.health.recordReply(now)
+	if c.largeBytes > 0 {
+		r.uploadSilentSince, r.hasAbortedUpload = now, false
+	}
 	// A call that was queued after its reply arrived can match only if the server guessed its ID.
 	if IsLookup(c.kind) && c.queuedAt < now {
 		r.health.recordRoundTrip(now, now-c.queuedAt)
@@ -85,10 +88,23 @@ func (r receiver) HandleProgress(now time.Duration, partialBytes int) {
 	if partialBytes > 0 {
 		// The rest of the reply is due even if no request is, because the Link holds its bytes until then.
 		r.timeouts.continueTransfer(now, partialBytes)
-		r.silentSince = cmp.Or(r.silentSince, now)
+		r.silentSince, r.uploadSilentSince = cmp.Or(r.silentSince, now), now
 		r.scheduleCheckLocked(now, silenceTimeout)
 	} else {
 		r.recordInputLocked(now)
+	}
+}
+
+// HandleUploadProgress keeps the Stores from timing out, because a second copy would only queue behind the first.
+func (r receiver) HandleUploadProgress(now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.recordInputLocked(now)
+	r.uploadSilentSince = now
+	for index := range r.calls.slots {
+		if c := &r.calls.slots[index]; c.state == callWaiting && c.kind == wire.KindStore {
+			c.expiresAt = max(c.expiresAt, r.timeouts.getTime(now)+min(maxUploadGap, c.deadline-now))
+		}
 	}
 }
 

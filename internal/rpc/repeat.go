@@ -19,6 +19,8 @@ type Repetition struct {
 	StallsAt time.Duration
 	// HasReplies says that some server has answered the operation.
 	HasReplies bool
+	// IsBehindDownload says that replies may wait behind a slow value, or be dropped by its queue. The Peer sets it.
+	IsBehindDownload bool
 	// OnlyStores leaves the other requests alone.
 	OnlyStores bool
 }
@@ -28,10 +30,11 @@ type Repetition struct {
 func (p *Peer) Repeat(handler ReplyHandler, repetition Repetition) (nextAt time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	timeout := p.Health().GetTimeout()
+	now, timeout := p.clock.Now(), p.Health().GetTimeout()
 	for index := range p.calls.slots {
 		c := &p.calls.slots[index]
 		if c.state == callWaiting && c.handler == handler && (c.kind == wire.KindStore || !repetition.OnlyStores) {
+			repetition.IsBehindDownload = p.downlink.getRemainingWait(now, c.queuedAt, c.replyLimit) > 0
 			nextAt = GetEarlierTime(nextAt, p.Link.Repeat(c.id, timeout, repetition))
 		}
 	}

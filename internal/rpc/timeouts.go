@@ -14,6 +14,8 @@ const (
 	silenceTimeout = 5 * time.Second
 	// maxTransferGap is the longest interruption of a large reply that still counts as progress.
 	maxTransferGap = time.Second
+	// maxUploadGap is the same for an upload. It is long, because n connections compete for the link.
+	maxUploadGap = 2 * silenceTimeout
 
 	// A check scans the whole call table. The time until the next one is therefore at least
 	// minCheckInterval plus checkIntervalPerSlot for each slot, which bounds their share of the CPU.
@@ -33,8 +35,8 @@ func GetTransferTime(byteCount int) time.Duration {
 	return time.Duration(byteCount) * wire.SlowestTimePerByte
 }
 
-// timeoutClock is the Peer's clock, except that it stops while a large reply arrives at wire.SlowestTimePerByte
-// or faster. That extends the timeout of the reply's own request and of all those behind it.
+// timeoutClock is the Peer's clock, except that it stops while a large reply arrives with its share of the slowest
+// supported link. That extends the timeout of the reply's own request and of all those behind it.
 type timeoutClock struct {
 	stoppedTime             time.Duration // during the finished transfers
 	stoppedAt, stoppedUntil time.Duration // of the current transfer, or both 0
@@ -48,7 +50,7 @@ func (t *timeoutClock) continueTransfer(now time.Duration, partialBytes int) {
 	if t.stoppedAt == 0 {
 		t.stoppedAt = now
 	}
-	t.stoppedUntil = min(t.stoppedAt+GetTransferTime(partialBytes), now+maxTransferGap)
+	t.stoppedUntil = min(t.stoppedAt+GetTransferTime(concurrentValueCount*partialBytes), now+maxTransferGap)
 }
 
 func (t *timeoutClock) endTransfer(now time.Duration) {
@@ -83,11 +85,15 @@ func (p *Peer) checkTimeouts() {
 	defer p.timerCallbacks.Done()
 	failed, delay, maxSilence := p.expireCallsLocked(now)
 	if p.silentSince != 0 {
-		silenceEnd := max(p.silentSince, p.timeouts.stoppedUntil) + maxSilence
-		if now < silenceEnd {
-			delay = min(delay, silenceEnd-now)
+		silentSince := p.silentSince
+		if p.largeBytes > 0 {
+			silentSince = min(silentSince, p.uploadSilentSince)
+		}
+		silenceEnd := max(silentSince, p.timeouts.stoppedUntil) + maxSilence
+		if remaining := max(silenceEnd-now, p.downlink.getRemainingWait(now, silenceEnd, wire.MaxStoredBytes)); remaining > 0 {
+			delay = min(delay, remaining)
 		} else {
-			p.silentSince = 0
+			p.silentSince, p.uploadSilentSince, p.hasAbortedUpload = 0, now, p.largeBytes > 0
 			p.Abort(errSilentConnection)
 		}
 	}
@@ -102,15 +108,24 @@ func (p *Peer) checkTimeouts() {
 
 // expireCallsLocked returns copies of the calls that have just timed out, the time until the next check, and how long the
 // connection may be silent. A large value shares the link with its other copies, so it may take half of its timeout.
+// Not every Link can report an upload's progress, so after one such abort it may take the whole.
 func (p *Peer) expireCallsLocked(now time.Duration) (failed []call, delay, maxSilence time.Duration) {
 	timeoutTime, delay, maxSilence := p.timeouts.getTime(now), silenceTimeout, silenceTimeout
 	for index := range p.calls.slots {
 		c := &p.calls.slots[index]
-		switch remaining := c.expiresAt - timeoutTime; {
+		remaining := c.expiresAt - timeoutTime
+		if c.state == callWaiting && remaining <= 0 {
+			remaining = p.downlink.getRemainingWait(now, now+remaining, c.replyLimit)
+		}
+		switch {
 		case c.state == callFree:
 		case c.state == callWaiting && remaining > 0:
 			if delay = min(delay, remaining); c.largeBytes > 0 {
-				maxSilence = max(maxSilence, silenceTimeout+GetTransferTime(int(c.largeBytes)), (now-c.queuedAt+remaining)/2)
+				uploadTime := now - c.queuedAt + remaining
+				if !p.hasAbortedUpload {
+					uploadTime /= 2
+				}
+				maxSilence = max(maxSilence, silenceTimeout+GetTransferTime(int(c.largeBytes)), uploadTime)
 			}
 		case c.state == callWaiting:
 			failed = append(failed, *c)

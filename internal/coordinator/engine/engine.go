@@ -61,6 +61,7 @@ type Engine struct {
 	scheduler scheduler
 	planner   planner
 	retries   *rpc.Budget
+	downlink  rpc.Downlink
 	// accusationRounds limits the calls of sendAccusations.
 	accusationRounds *rpc.Budget
 	nextExchangeAt   atomic.Int64 // see exchangeMaps
@@ -132,6 +133,7 @@ func (e *Engine) getServer(description cluster.Server) *server {
 	s.peer = rpc.NewPeer(rpc.PeerOptions{
 		OnMalformed: func() { e.recordMalformedReply(s) },
 		Clock:       e.options.Clock,
+		Downlink:    &e.downlink,
 		OnBatchEnd:  e.scheduler.requestFlush,
 		NewLink:     func(receiver rpc.Receiver) rpc.Link { return e.options.NewLink(description, receiver) },
 	})

@@ -19,6 +19,8 @@ import (
 const (
 	minRequestTimeout = time.Second
 	maxRequestTimeout = 5 * time.Second
+	// A large value that is still being uploaded may take maxUploadFactor times its timeout.
+	maxUploadFactor = 16
 )
 
 // A request's tag holds, from the highest bits, the execution's phase, the member, and the register operation's own tag.
@@ -222,12 +224,14 @@ func (e *execution) Send(member int, tag uint32, request *wire.Request) (err err
 	}
 	// Adding the operation's age doubles the timeout with each attempt that used all of it.
 	timeout := min(minRequestTimeout+e.now-e.startedAt, maxRequestTimeout)
+	// The copies for all members share the client's link. The Peer allows for one, if it is large.
+	copyCount, uploadFactor := len(e.members), time.Duration(1)
 	if len(request.Value) > rpc.MaxSmallBytes {
-		// The Peer allows for one copy of the value, but those for the other members share the client's link.
-		timeout += rpc.GetTransferTime((len(e.members) - 1) * len(request.Value))
+		copyCount, uploadFactor = copyCount-1, maxUploadFactor
 	}
-	timeout = min(timeout, j.lastDeadline-e.now)
-	err = s.peer.Send(request, j, e.phase<<phaseShift|uint64(member)<<memberShift|uint64(tag), timeout)
+	timeout += rpc.GetTransferTime(copyCount * len(request.Value))
+	remainingTime, peerTag := j.lastDeadline-e.now, e.phase<<phaseShift|uint64(member)<<memberShift|uint64(tag)
+	err = s.peer.SendValue(request, j, peerTag, min(timeout, remainingTime), min(uploadFactor*timeout, remainingTime))
 	if err == nil {
 		e.requestCount++
 		e.engine.scheduler.markUnflushed(s)

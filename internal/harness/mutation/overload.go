@@ -29,5 +29,15 @@ func init() {
 			Test: "TestRefusalsEndOneSecondAfterTheLastExpiry", TestPackage: "./internal/coordinator/engine",
 			Old: "timeout < f.refusedTimeout+f.refusedTimeout/queueStepDivisor", New: "f.refusedTimeout > 0",
 		},
+		{
+			Name: "longer-route-counts-as-own-queue", File: "internal/transport/client/window.go", IsBeyondSeeds: true,
+			Test: "TestTransportDoesNotTakeALongerRouteForItsOwnQueue",
+			Old:  "r.unloadedRoundTrip = roundTrip", New: "r.unloadedRoundTrip = 0",
+		},
+		{
+			Name: "window-opens-at-once", File: "internal/transport/client/window.go", IsBeyondSeeds: true,
+			Test: "TestTransportShrinksItsWindowBehindAFullLink",
+			Old:  "r.batchLimit+1, now", New: "maxWindowCount, now",
+		},
 	})
 }

@@ -46,6 +46,7 @@ type connection struct {
 	isRetired       bool
 	isAborted       bool // nothing is retransmitted
 	lastSendAt      time.Duration
+	lastDeadline    time.Duration
 	requestCount    uint64
 	unansweredCount int
 	inputBudget     transportclient.InputBudget
@@ -149,7 +150,7 @@ func (c *connection) Send(request *wire.Request, attempt rpc.Attempt) error {
 	if c.isRetired || attempt.QueuedAt-c.lastSendAt >= tlsconn.MaxIdleTime {
 		return transportclient.ErrRetired
 	}
-	c.lastSendAt = max(c.lastSendAt, attempt.QueuedAt)
+	c.lastSendAt, c.lastDeadline = max(c.lastSendAt, attempt.QueuedAt), max(c.lastDeadline, attempt.Deadline)
 	c.closure.FirstID = min(cmp.Or(c.closure.FirstID, attempt.ID), attempt.ID)
 	c.closure.LastID = max(c.closure.LastID, attempt.ID)
 	if request.Kind != wire.KindCommit {
@@ -180,7 +181,7 @@ func (c *connection) Retire() {
 		c.Drain()
 		return
 	}
-	c.workstation.scheduleAt(c.workstation.Now()+retirementTime, func() { c.Abort(rpc.ErrClosed) })
+	c.workstation.scheduleAt(max(c.workstation.Now(), c.lastDeadline)+retirementTime, func() { c.Abort(rpc.ErrClosed) })
 }
 
 func (c *connection) Drain() {
@@ -233,6 +234,7 @@ func (c *connection) handleInput(data []byte) {
 		c.inputBudget.AddFrame(len(body), isExpected, reply.Kind == wire.KindFollowUp, c.requestCount)
 	}
 	c.handler.HandleBatchEnd()
+	c.handler.HandleInput(c.workstation.Now(), len(data), len(c.input) > 0)
 	isFlooded := c.inputBudget.SettleBatch(len(c.input))
 	switch {
 	case err != nil:

@@ -75,8 +75,12 @@ func TestLiarsThatRefuseALargeValueDoNotFillASlowLink(t *testing.T) {
 }
 
 func TestLargeReadOnASlowLinkAsksFewMembersForTheValue(t *testing.T) {
+	checkSlowRead(t, wire.MaxSmallValueBytes+1, slowLinkTopology.faults+1)
+	checkSlowRead(t, 1<<20, 5)
+}
+
+func checkSlowRead(t *testing.T, valueBytes, maxCopyCount int) {
 	runScripts(t, slowLinkTopology, func(s *loadScript) {
-		const valueBytes = wire.MaxSmallValueBytes + 1
 		write := s.workstation.newWrite(s.records[0], valueBytes).start(0)
 		s.runUntil(time.Minute, func() bool { return write.isDone })
 		s.limitLink(2, 16_000)
@@ -90,7 +94,7 @@ func TestLargeReadOnASlowLinkAsksFewMembersForTheValue(t *testing.T) {
 		if !s.runUntil(time.Minute, read.hasSucceeded) {
 			t.Errorf("the read of %d bytes did not succeed: %v", valueBytes, read.err)
 		}
-		s.expectAtMost("the count of copies", float64(copyCount), float64(s.thresholds.Vouch))
+		s.expectAtMost("the count of copies", float64(copyCount), float64(maxCopyCount))
 	})
 }
 

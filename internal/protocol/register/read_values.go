@@ -17,6 +17,8 @@ const (
 	// transferTimePerByte is the speed, 100 Mbit/s, that is expected of the first member asked for a large value.
 	transferTimePerByte = 80 * time.Nanosecond
 	maxTimeoutDoublings = 16
+	// Above maxUnlimitedValueBytes, a copy from every member would occupy a slow link for over a second.
+	maxUnlimitedValueBytes = 6 << 10
 )
 
 // valueRequest says whether a Read or Fetch asks for a value, and of what size.
@@ -62,6 +64,9 @@ func (r *Read) isNextMemberLikelyToSetBound() bool {
 
 // sendWithValue sends the prepared Read or Fetch.
 func (r *Read) sendWithValue(member int, value valueRequest) bool {
+	if value == smallValue && r.isHedged && r.countAllowedProviders() <= 0 {
+		value = noValue
+	}
 	r.request.SmallValueOnly = value == smallValue
 	switch value {
 	case noValue:
@@ -93,6 +98,9 @@ func (r *Read) chooseValueTarget(lowest *candidate) *candidate {
 
 // fetchValue asks one voucher of c for the value whatever its size, and further ones for a small value.
 func (r *Read) fetchValue(c *candidate) {
+	if r.countAllowedProviders() <= 0 {
+		return
+	}
 	request := r.prepareRequest(wire.KindFetch)
 	request.Versions = append(request.Versions, c.version)
 	isTransferring := r.largeValue.outstanding.Contains(r.largeValue.latestMember) || r.hasCorrectProvider()
@@ -120,10 +128,29 @@ func (r *Read) fetchValue(c *candidate) {
 	case !r.isHedged && r.isStable(c):
 		providerCount = max(r.group.Plan.ValueCount, 1)
 	}
-	for member := range r.selectMembers(c.vouchers&^c.requested.smallValue, providerCount-c.requested.smallValue.Len()).All {
+	addedCount := min(providerCount-c.requested.smallValue.Len(), r.countAllowedProviders())
+	for member := range r.selectMembers(c.vouchers&^c.requested.smallValue, addedCount).All {
 		c.requested.smallValue.Add(member)
 		r.sendWithValue(member, smallValue)
 	}
+}
+
+// countAllowedProviders returns how many more members may be asked for a small value. Once b+1 have
+// yet to send it, one of them is correct, and further copies would only share a slow link with that one.
+func (r *Read) countAllowedProviders() int {
+	if r.reported == 0 {
+		return r.thresholds.GroupSize
+	}
+	if valueBytes := r.getStatedValueBytes(); valueBytes <= maxUnlimitedValueBytes || valueBytes > wire.MaxSmallValueBytes {
+		return r.thresholds.GroupSize
+	}
+	var providers quorum.Set
+	for _, request := range r.requests {
+		if !request.isAnswered && request.value >= smallValue {
+			providers.Add(request.member)
+		}
+	}
+	return r.thresholds.Vouch - providers.Len()
 }
 
 // getTransferTimeout returns how long one member may take to send a value before another is asked.

@@ -56,21 +56,21 @@ type Client struct {
 	batchReceiver rpc.Receiver // of the latest reply since EndBatch
 
 	// mutex also guards every route, message and connection. It is acquired after a Peer's mutex.
-	mutex            sync.Mutex
-	routes           []*route
-	routesByKey      map[cluster.Server]*route // the key of a route without a link is that of getKey
-	messages         map[datagram.MessageID]*message
-	dialer           dialer
-	checks           *rpc.Budget   // see checkReachabilityLocked
-	largeLosses      *rpc.Budget   // see recordLossLocked
-	largeQueueEndsAt time.Duration // see message.queueTime
-	badPathCount     int           // since the last answered probe
-	contactAt        time.Duration // of the latest sign that any server runs
-	watched          []*route      // for the next tick
-	timer            clock.Timer   // nil unless a tick is due
-	stats            Stats
-	isDirty          bool // the saved state is out of date
-	isClosed         bool
+	mutex        sync.Mutex
+	routes       []*route
+	routesByKey  map[cluster.Server]*route // the key of a route without a link is that of getKey
+	messages     map[datagram.MessageID]*message
+	dialer       dialer
+	backlog      linkBacklog
+	checks       *rpc.Budget   // see checkReachabilityLocked
+	largeLosses  *rpc.Budget   // see recordLossLocked
+	badPathCount int           // since the last answered probe
+	contactAt    time.Duration // of the latest sign that any server runs
+	watched      []*route      // for the next tick
+	timer        clock.Timer   // nil unless a tick is due
+	stats        Stats
+	isDirty      bool // the saved state is out of date
+	isClosed     bool
 	// These are the work that unlock does outside the mutex.
 	output    *datagram.Output
 	unflushed []Connection

@@ -39,6 +39,10 @@ type connection struct {
 	dialedAt, connectedAt, openUntil time.Duration
 	isAccepted                       bool // by the server; see HandleGrant
 	hasReturnedToken                 bool
+
+	// These are owned by the caller of HandleReply and HandleInput.
+	partialFrameSince time.Duration
+	hasNewReply       bool
 }
 
 var errServerExpired = errors.New("the server's certificate has expired")
@@ -159,6 +163,7 @@ func (s *connection) HandleReply(now time.Duration, reply *wire.Reply) (isExpect
 		s.Abort(pki.ErrRevoked)
 		return true
 	}
+	s.hasNewReply = true
 	isExpected = r.receiver.HandleReply(now, reply)
 	if !isExpected || !c.HasSocket {
 		return isExpected
@@ -169,6 +174,18 @@ func (s *connection) HandleReply(now time.Duration, reply *wire.Reply) (isExpect
 		r.demand.Add(1)
 	}
 	return true
+}
+
+func (s *connection) HandleInput(now time.Duration, byteCount int, hasPartialFrame bool) {
+	if s.partialFrameSince != 0 && now-s.partialFrameSince > slowReplyTime {
+		s.HandleDownloadProgress(now, byteCount)
+	}
+	if !hasPartialFrame {
+		s.partialFrameSince = 0
+	} else if s.hasNewReply || s.partialFrameSince == 0 {
+		s.partialFrameSince = now
+	}
+	s.hasNewReply = false
 }
 
 func (s *connection) HandleClose(err error, isRefused bool, firstID, lastID uint64) {

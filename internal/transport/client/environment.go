@@ -51,10 +51,13 @@ type ConnectionHandler interface {
 	// HandleGrant receives the answer to the request for a cookie with which every connection
 	// begins. It shows that the server accepts the client. issued is nil if there is no cookie.
 	HandleGrant(issued *control.Grant, keys datagram.Keys, address netip.AddrPort)
-	// These three are those of rpc.Receiver.
+	// These four are those of rpc.Receiver. HandleUploadProgress may overlap any other call.
 	HandleReply(now time.Duration, reply *wire.Reply) (isExpected bool)
 	HandleProgress(now time.Duration, partialBytes int)
+	HandleUploadProgress(now time.Duration)
 	HandleBatchEnd()
+	// HandleInput follows the replies of one read, which had byteCount bytes.
+	HandleInput(now time.Duration, byteCount int, hasPartialFrame bool)
 	// HandleClose takes the range of the IDs of the connection's requests.
 	// isRefused means that the dial failed at once, and cost no handshake.
 	HandleClose(err error, isRefused bool, firstID, lastID uint64)

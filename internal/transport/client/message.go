@@ -34,6 +34,7 @@ type message struct {
 	record          wire.RecordID
 	replyBytes      int // the most that a correct server sends
 	hasFollowUps    bool
+	isFirstOfBatch  bool // see windowState
 	isWaiting       bool // neither answered nor expired
 	needsConnection bool // says the server, which has refused to answer in datagrams
 	hasCommit       bool // follows the Store in payload
@@ -45,9 +46,10 @@ type message struct {
 
 	createdUptime, expiresAt time.Duration
 	repeatAfter              time.Duration // the start of the current timeout
-	queueTime                time.Duration // that the client's earlier large messages may take
 	sentAt                   [maxTransmissionCount]time.Duration
 	transmissionCount        uint8
+	firstOffset              int // see linkBacklog
+	backlog                  backlogEntry
 	probe                    *message    // has followed this large Store; nil if none has
 	retries                  *rpc.Budget // has paid for a transmission; nil if none has
 }
@@ -78,6 +80,7 @@ func (r *route) sendMessageLocked(now time.Duration, request *wire.Request, atte
 	}
 	const typicalFrameBytes = 160
 	m := r.newMessageLocked(now)
+	m.isFirstOfBatch = request.Kind != wire.KindCommit && r.countRequestLocked(now)
 	m.payload = wire.AppendRequest(make([]byte, 0, typicalFrameBytes+len(request.Value)), &numbered)
 	m.attempt, m.kind, m.record, m.expiresAt = attempt, request.Kind, request.Record, now+numbered.Deadline
 	m.replyBytes, m.hasFollowUps, m.isWaiting = request.GetReplyLimit(), request.Window > 0, true
@@ -110,12 +113,11 @@ func (m *message) transmitLocked(now time.Duration) {
 		c.output = datagram.GetOutput()
 	}
 	c.output.AddMessage(udp.Path{Remote: r.address}, m.ciphers, m.getEnvelope(), header, m.payload)
+	m.backlog = c.backlog.addTransmission(now, len(m.payload))
 	if m.transmissionCount > 0 {
 		c.stats.RetransmissionCount++
-	}
-	if len(m.payload) > smallMessageBytes {
-		m.queueTime = min(max(c.largeQueueEndsAt-now, 0), rpc.StallTime)
-		c.largeQueueEndsAt = now + m.queueTime + time.Duration(len(m.payload))*timePerByte
+	} else {
+		m.firstOffset = m.backlog.offset
 	}
 	m.sentAt[m.transmissionCount], m.repeatAfter = now, now
 	m.transmissionCount++

@@ -48,7 +48,7 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	}
 
 	m := r.messages[index]
-	transferTime := m.queueTime + time.Duration(len(m.payload)+m.replyFragmentBytes)*timePerByte
+	transferTime := time.Duration(len(m.payload)+m.replyFragmentBytes) * timePerByte
 	timeout += transferTime
 	if m.kind == wire.KindStore {
 		timeout += min(r.storeTime*3/2, time.Second)
@@ -71,15 +71,22 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	if now < dueAt && !m.needsConnection {
 		return dueAt
 	}
-	if isOvertaken {
+	if !isOvertaken && !m.needsConnection && m.mayWaitInDownlinkLocked(now, timeout) {
+		return now + timeout
+	}
+	if isOvertaken || (isStalled && m.replyFragmentBytes > smallMessageBytes) {
 		m.recordLossLocked(now, isStalled)
 	}
 	if m.needsConnection || r.established.Load() != nil || m.getSize() > r.client.getSizeLimit(now) {
 		m.moveLocked(now, true)
 		return 0
 	}
-	if isStalled {
+	if isStalled && !repetition.IsBehindDownload {
 		r.checkReachabilityLocked(now, repetition.HasReplies)
+	}
+	nextAt = now + max(timeout, min((now-m.sentAt[0])/2, rpc.StallTime))
+	if dueAt = m.getDepartureTimeLocked() + timeout; !isOvertaken && now < dueAt {
+		return min(nextAt, dueAt)
 	}
 	mayRepeat := (isOvertaken || r.repeatCount < maxRepeatCount) && now >= r.congestedUntil
 	if mayRepeat && m.transmissionCount < maxTransmissionCount && repetition.Budget.TryWithdraw(now) {
@@ -87,13 +94,13 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 		m.retries = repetition.Budget
 		m.transmitLocked(now)
 	}
-	return now + max(timeout, min((now-m.sentAt[0])/2, rpc.StallTime))
+	return nextAt
 }
 
 func (m *message) getSize() int { return max(len(m.payload), m.replyFragmentBytes) }
 
-// recordLossLocked follows the proof that a transmission of m was lost: its server has answered a later one.
-// A delay in the network never gives that proof.
+// recordLossLocked follows the proof that a transmission of m was lost: its server has answered a later one,
+// or only a part of its reply has arrived. A delay in the network never gives that proof.
 func (m *message) recordLossLocked(now time.Duration, isStalled bool) (exceedsLimit bool) {
 	r, c := m.route, m.route.client
 	if m.getSize() <= smallMessageBytes {

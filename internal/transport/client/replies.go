@@ -77,6 +77,15 @@ func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fra
 	c.contactAt, r.silentAloneSince = now, 0
 	r.lastReplyAt, r.storeTime, r.repeatCount, r.isRejected = now, fragment.StoreTime, 0, false
 	r.lastAnsweredSentAt = max(r.lastAnsweredSentAt, m.sentAt[fragment.Transmission])
+	if c.backlog.recordAnswer(now, m.firstOffset); fragment.Transmission == m.transmissionCount-1 {
+		c.backlog.recordAnswer(now, m.backlog.offset)
+	}
+	if !m.isProbe() && int(fragment.Count)*datagram.MaxBytes > smallMessageBytes {
+		c.backlog.downloadingAt = now
+		if now-m.sentAt[fragment.Transmission] > r.receiver.Health().BaseRoundTrip+slowReplyTime {
+			r.receiver.HandleDownloadProgress(now, datagram.MaxBytes)
+		}
+	}
 
 	// The server read its clock between the transmission and now.
 	earliest := fragment.Time - c.environment.GetUptime()
@@ -116,6 +125,9 @@ func (c *Client) handleFrame(m *message, transmission uint8, body []byte) error 
 func (c *Client) finishMessage(m *message, transmission uint8) (sentAt time.Duration) {
 	now := c.lock()
 	defer c.unlock()
+	if c.reply.Kind == m.kind {
+		m.recordRoundTripLocked(now, now-m.sentAt[transmission])
+	}
 	if c.reply.Kind != m.kind || !m.isWaiting {
 		return 0
 	}

@@ -15,13 +15,6 @@ import (
 )
 
 const (
-	// Datagrams have no congestion control, so a route has a window of unanswered requests (RFC 8085, section 3.1).
-	maxWindowCount = 32
-	maxWindowBytes = 128 << 10
-	// congestedWindowCount applies for congestionMemory after a reply that queued for congestionDelay.
-	congestedWindowCount = 2
-	congestionDelay      = 100 * time.Millisecond
-	congestionMemory     = time.Second
 	// maxUnsentBytes bounds the requests that wait for a connection, and those that wait on one.
 	maxUnsentBytes = 40 << 20
 	// A closing route allows a dial twice the round trips that it needs, and closingDialMargin for the computation.
@@ -57,6 +50,7 @@ type route struct {
 	heldBytes   int
 	dialState
 	probeState
+	windowState
 
 	lastReplyAt, lastExpiryAt           time.Duration
 	demandSince, congestedUntil         time.Duration
@@ -101,7 +95,7 @@ func (r *route) placeLocked(now time.Duration, held heldRequest) error {
 	}
 	r.checkGrantLocked()
 	// Congestion stops a write at its Query. A Store that reached only a few members could leave the record undecided.
-	isCongested := now < r.congestedUntil && request.Kind != wire.KindStore
+	isCongested := r.isLimited(now) && request.Kind != wire.KindStore
 	switch {
 	case r.isUsable.Load() && max(r.grant.Revision, wire.OldestRevision) < request.Kind.GetRevision():
 		return errUnsupported
@@ -116,17 +110,6 @@ func (r *route) placeLocked(now time.Duration, held heldRequest) error {
 		return errWindowFull
 	}
 	return r.holdLocked(now, held) // A burst to a server that answers shows a busy client.
-}
-
-func (r *route) isWindowFullLocked(isCongested bool) bool {
-	requestCount, byteCount := 0, 0
-	for _, m := range r.messages {
-		if m.isWaiting {
-			requestCount++
-			byteCount += len(m.payload)
-		}
-	}
-	return (isCongested && requestCount >= congestedWindowCount) || requestCount >= maxWindowCount || byteCount >= maxWindowBytes
 }
 
 func (r *route) holdLocked(now time.Duration, held heldRequest) error {

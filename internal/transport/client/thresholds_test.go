@@ -233,11 +233,12 @@ func TestRetiredConnectionClosesAlthoughAReplyIsWithheld(t *testing.T) {
 func TestCongestionRefusesLookupsButNoStore(t *testing.T) {
 	f := newScriptedFixture(t)
 	s := f.servers[0]
-	for _, roundTrip := range []time.Duration{time.Millisecond, 2 * congestionDelay} {
+	for range 2 {
 		s.startRequest(newRead(0), time.Second, noStall)
-		received := s.getLatest()
-		f.runFor(roundTrip)
-		received.answer()
+	}
+	for index, delay := range []time.Duration{time.Millisecond, 2 * congestionDelay} { // The second queues behind the first.
+		f.runFor(delay)
+		s.received[index].answer()
 	}
 	previousCount := len(s.received)
 	for range 5 {

@@ -24,7 +24,7 @@ import (
 	"pickett.example/maskstore/internal/transport/tlsconn"
 )
 
-// retirementTime is how long a retired connection may still deliver replies.
+// retirementTime is how long after the last deadline of its requests a retired connection may still deliver replies.
 const retirementTime = 2 * time.Minute
 
 // tlsConnection implements Connection for a Host.
@@ -40,14 +40,17 @@ type tlsConnection struct {
 	hasGrant  bool
 	input     InputBudget
 
-	requestCount    atomic.Uint64
-	replyLimit      atomic.Int32 // the highest of the requests since all were last answered
-	unansweredCount atomic.Int64 // includes requests that expired, so it may stay above 0
-	isRetired       atomic.Bool  // written under mutex
+	requestCount         atomic.Uint64
+	replyLimit           atomic.Int32 // the highest of the requests since all were last answered
+	unansweredCount      atomic.Int64 // includes requests that expired, so it may stay above 0
+	isRetired            atomic.Bool  // written under mutex
+	isUploadWatched      atomic.Bool
+	hasLargePartialFrame atomic.Bool
 
 	mutex           sync.Mutex
 	serverClock     rpc.ServerClock
 	lastSendAt      time.Duration
+	lastDeadline    time.Duration
 	firstID, lastID uint64 // of the requests that were queued; 0 if there were none
 	retirementTimer *time.Timer
 }
@@ -57,6 +60,7 @@ func (h *Host) Dial(server cluster.Server, handler ConnectionHandler) Connection
 	ctx, cancel := context.WithTimeout(context.Background(), tlsconn.HandshakeTimeout)
 	t := &tlsConnection{host: h, server: server, handler: handler, cancelDial: cancel, lastSendAt: clock.Now()}
 	t.Initialize(t)
+	t.MaxWriteBytes = maxWriteBytes
 	t.requestCount.Store(1)
 	t.Enqueue(0, 0, func(queue []byte) []byte { return control.AppendFrame(queue, control.KindGrant, nil) })
 	h.Go(func() { t.connect(ctx) })
@@ -102,7 +106,7 @@ func (t *tlsConnection) Send(request *wire.Request, attempt rpc.Attempt) error {
 	if t.GetUnsentBytes() >= maxUnsentBytes {
 		return errTooManyBytes
 	}
-	t.lastSendAt = max(t.lastSendAt, now)
+	t.lastSendAt, t.lastDeadline = max(t.lastSendAt, now), max(t.lastDeadline, attempt.Deadline)
 	t.firstID, t.lastID = min(cmp.Or(t.firstID, attempt.ID), attempt.ID), max(t.lastID, attempt.ID)
 	numbered := *request
 	numbered.ID, numbered.QueueingDelay = attempt.ID, attempt.QueueingDelay
@@ -115,6 +119,9 @@ func (t *tlsConnection) Send(request *wire.Request, attempt rpc.Attempt) error {
 	}
 	t.requestCount.Add(1)
 	t.Enqueue(attempt.ID, attempt.Deadline, func(queue []byte) []byte { return wire.AppendRequest(queue, &numbered) })
+	if request.Kind == wire.KindStore {
+		t.watchUpload()
+	}
 	return nil
 }
 
@@ -124,9 +131,20 @@ func (t *tlsConnection) Retire() {
 	if t.isRetired.Swap(true) {
 		return
 	}
-	t.retirementTimer = time.AfterFunc(retirementTime, func() { t.Abort(rpc.ErrClosed) })
+	t.retirementTimer = time.AfterFunc(max(t.lastDeadline-t.lastSendAt, 0)+retirementTime, t.endRetirement)
 	if t.Flush(); t.unansweredCount.Load() <= 0 {
 		t.Drain()
+	}
+}
+
+// endRetirement spares a connection on which a large reply is arriving. The Peer aborts it if that stalls.
+func (t *tlsConnection) endRetirement() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.hasLargePartialFrame.Load() && !t.HasFailed() {
+		t.retirementTimer.Reset(retirementTime)
+	} else {
+		t.Abort(rpc.ErrClosed)
 	}
 }
 
@@ -146,7 +164,10 @@ func (t *tlsConnection) EndBatch(ciphertextBytes, recordCount int) {
 		t.Abort(ErrFlooded)
 	}
 	t.handler.HandleBatchEnd()
-	if _, frameBytes, _ := wire.SplitFrame(partialFrame); frameBytes > rpc.MaxSmallBytes {
+	_, frameBytes, _ := wire.SplitFrame(partialFrame)
+	t.handler.HandleInput(t.batchTime, ciphertextBytes, len(partialFrame) > 0)
+	t.hasLargePartialFrame.Store(frameBytes > rpc.MaxSmallBytes)
+	if frameBytes > rpc.MaxSmallBytes {
 		// The header suffices to refuse a frame, before its megabytes delay the other servers' replies.
 		if limit := int(t.replyLimit.Load()); frameBytes > limit {
 			t.Abort(fmt.Errorf("%w: frame has %d bytes, expected at most %d", wire.ErrMalformed, frameBytes, limit))

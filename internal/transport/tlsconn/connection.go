@@ -46,6 +46,8 @@ type Conn struct {
 	Session *Session // set by Handshake
 	// ExpiredCount, if set, counts the frames that expired in the queue.
 	ExpiredCount *atomic.Uint64
+	// MaxWriteBytes, unless 0, bounds each blocking write, and so the bytes that the other end must read in writeTimeout.
+	MaxWriteBytes int
 
 	endpoint Endpoint
 	raw      *rawSocket // nil if NetConn supports only blocking calls
@@ -53,6 +55,8 @@ type Conn struct {
 	partialFrame []byte       // owned by the reading goroutine
 	partialBytes atomic.Int32 // len(partialFrame), for timeouts
 	hasFailed    atomic.Bool
+	// These count the ciphertext after the handshake.
+	encryptedBytes, writtenBytes atomic.Int64
 
 	writing frameCursor // owned by the goroutine that set isWriting
 

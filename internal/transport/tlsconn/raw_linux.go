@@ -59,6 +59,12 @@ func (c *Conn) GetInputAge() (age time.Duration) {
 	return age
 }
 
+// getUnacknowledgedBytes returns how much of the written output the other end's kernel has not acknowledged.
+func (r *rawSocket) getUnacknowledgedBytes() (byteCount int) {
+	_ = r.conn.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
+	return byteCount
+}
+
 // tryWrite writes as much of data as the send buffer accepts. Calls must not overlap.
 func (r *rawSocket) tryWrite(data []byte) (int, error) {
 	r.unsent = data

@@ -16,6 +16,8 @@ func newRawSocket(net.Conn) *rawSocket { return nil }
 // GetInputAge returns 0, which stands for an unknown age.
 func (*Conn) GetInputAge() time.Duration { return 0 }
 
+func (*rawSocket) getUnacknowledgedBytes() int { return 0 }
+
 func (*rawSocket) tryWrite([]byte) (int, error) { return 0, errors.ErrUnsupported }
 
 func (*rawSocket) read(*Conn) error { return errors.ErrUnsupported }

@@ -1,9 +1,12 @@
 package tlsconn
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/rpc"
@@ -43,6 +46,15 @@ func (c *Conn) Enqueue(id uint64, deadline time.Duration, appendFrame func([]byt
 // GetUnsentBytes returns the size of the queue.
 func (c *Conn) GetUnsentBytes() int64 { return c.unsentBytes.Load() }
 
+// GetUploadState returns the total of the bytes that have been delivered, and the count of those that still wait.
+// Unless the kernel tells what the other end has acknowledged, every written byte counts as delivered.
+func (c *Conn) GetUploadState() (deliveredBytes, waitingBytes int64) {
+	if deliveredBytes = c.writtenBytes.Load(); c.raw != nil {
+		deliveredBytes -= int64(c.raw.getUnacknowledgedBytes())
+	}
+	return deliveredBytes, c.GetUnsentBytes() + c.encryptedBytes.Load() - deliveredBytes
+}
+
 // Flush writes the queued frames without blocking. If another goroutine is writing, that one takes them.
 func (c *Conn) Flush() {
 	c.mutex.Lock()
@@ -65,6 +77,7 @@ func (c *Conn) Flush() {
 				_ = c.Fail(err)
 				return
 			}
+			c.writtenBytes.Add(int64(writtenBytes))
 		}
 		if writtenBytes < len(chunk.bytes) {
 			go c.drain(chunk, writtenBytes)
@@ -77,9 +90,7 @@ func (c *Conn) Flush() {
 // drain writes the rest of chunk and then the queue, with blocking calls.
 func (c *Conn) drain(chunk *writeBuffer, writtenBytes int) {
 	for ; chunk != nil; chunk, writtenBytes = c.encryptChunk(), 0 {
-		_ = c.NetConn.SetWriteDeadline(time.Now().Add(writeTimeout))
-		_, err := c.NetConn.Write(chunk.bytes[writtenBytes:])
-		_ = c.NetConn.SetWriteDeadline(time.Time{})
+		err := c.writeBlocking(chunk.bytes[writtenBytes:])
 		putWriteBuffer(chunk)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			err = fmt.Errorf("%w: the other end did not read for %v", rpc.ErrTimeout, writeTimeout)
@@ -89,6 +100,19 @@ func (c *Conn) drain(chunk *writeBuffer, writtenBytes int) {
 			return
 		}
 	}
+}
+
+// writeBlocking applies writeTimeout to each MaxWriteBytes of ciphertext.
+func (c *Conn) writeBlocking(ciphertext []byte) error {
+	defer func() { _ = c.NetConn.SetWriteDeadline(time.Time{}) }()
+	for piece := range slices.Chunk(ciphertext, cmp.Or(c.MaxWriteBytes, math.MaxInt32)) {
+		_ = c.NetConn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if _, err := c.NetConn.Write(piece); err != nil {
+			return err
+		}
+		c.writtenBytes.Add(int64(len(piece)))
+	}
+	return nil
 }
 
 // encryptChunk returns the next ciphertext to write. If it returns nil, the caller is no longer the writer.
@@ -103,6 +127,7 @@ func (c *Conn) encryptChunk() *writeBuffer {
 			return nil
 		}
 		if chunk := c.Session.takeOutput(); chunk != nil {
+			c.encryptedBytes.Add(int64(len(chunk.bytes)))
 			return chunk
 		}
 	}

@@ -1,0 +1,72 @@
+package mutation
+
+// These mutations abort or repeat a transfer that makes progress, or keep one that does not.
+func init() {
+	addMutations([]Mutation{
+		{
+			Name: "upload-counts-as-silence", File: "internal/rpc/receiver.go", IsBeyondSeeds: true,
+			Test: "TestUploadThatProgressesIsNeitherAbortedNorTimedOut", TestPackage: "./internal/rpc",
+			Old: "\tr.uploadSilentSince = now\n", New: "",
+		},
+		{
+			Name: "upload-times-out", File: "internal/rpc/receiver.go", IsBeyondSeeds: true,
+			Test: "TestUploadThatProgressesIsNeitherAbortedNorTimedOut", TestPackage: "./internal/rpc",
+			Old: "min(maxUploadGap, c.deadline-now)", New: "0",
+		},
+		{
+			Name: "upload-is-aborted-again", File: "internal/rpc/timeouts.go", IsBeyondSeeds: true,
+			Test: "TestUploadWithoutReportsIsAbortedOnlyOnce", TestPackage: "./internal/rpc",
+			Old: "if !p.hasAbortedUpload {", New: "if true {",
+		},
+		{
+			Name: "any-reply-hides-a-dead-upload", File: "internal/rpc/timeouts.go", IsBeyondSeeds: true,
+			Test: "TestOtherRepliesDoNotHideTheDeadConnectionOfALargeStore", TestPackage: "./internal/rpc",
+			Old: "min(silentSince, p.uploadSilentSince)", New: "p.silentSince",
+		},
+		{
+			Name: "upload-is-not-watched", File: "internal/transport/client/tls.go", IsBeyondSeeds: true,
+			Test: "TestSlowUploadReportsItsProgress", TestPackage: "./internal/transport/client",
+			Old: "t.watchUpload()", New: "",
+		},
+		{
+			Name: "retirement-ends-an-upload", File: "internal/transport/client/tls.go", IsBeyondSeeds: true,
+			Test: "TestRetiredConnectionOutlastsItsTransfers", TestPackage: "./internal/transport/client",
+			Old: "max(t.lastDeadline-t.lastSendAt, 0)+", New: "",
+		},
+		{
+			Name: "retirement-ends-a-download", File: "internal/transport/client/tls.go", IsBeyondSeeds: true,
+			Test: "TestRetiredConnectionOutlastsItsTransfers", TestPackage: "./internal/transport/client",
+			Old: "t.hasLargePartialFrame.Load() &&", New: "false &&",
+		},
+		{
+			Name: "small-value-gets-no-transfer-time", File: "internal/coordinator/engine/execution.go", IsBeyondSeeds: true,
+			Test: "TestWriteOnASlowLinkTakesLittleLongerThanItsCopies",
+			Old:  ":= len(e.members), time.Duration(1)", New: ":= 0, time.Duration(1)",
+		},
+		{
+			Name: "queued-datagram-is-repeated", File: "internal/transport/client/repeat.go", IsBeyondSeeds: true,
+			Test: "TestWriteOnASlowLinkTakesLittleLongerThanItsCopies",
+			Old:  "m.getDepartureTimeLocked() + timeout", New: "now",
+		},
+		{
+			Name: "queued-reply-is-requested-again", File: "internal/transport/client/repeat.go", IsBeyondSeeds: true,
+			Test: "TestReadOnASlowLinkDownloadsFewCopies",
+			Old:  "m.mayWaitInDownlinkLocked(now, timeout)", New: "false",
+		},
+		{
+			Name: "incomplete-reply-is-no-loss", File: "internal/transport/client/repeat.go", IsBeyondSeeds: true,
+			Test: "TestReadOnASlowLinkDownloadsFewCopies",
+			Old:  " || (isStalled && m.replyFragmentBytes > smallMessageBytes)", New: "",
+		},
+		{
+			Name: "every-member-sends-the-value", File: "internal/protocol/register/read_values.go", IsBeyondSeeds: true,
+			Test: "TestReadOnASlowLinkDownloadsFewCopies",
+			Old:  "r.thresholds.Vouch - providers.Len()", New: "r.thresholds.GroupSize",
+		},
+		{
+			Name: "reply-times-out-behind-a-value", File: "internal/rpc/downlink.go", IsBeyondSeeds: true,
+			Test: "TestReadOnASlowLinkDownloadsFewCopies",
+			Old:  "dueAt+maxWait", New: "dueAt+0*maxWait",
+		},
+	})
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"time"
+
+	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/datagram"
+)
+
+// A reply that needs over slowReplyTime to arrive shows a slow link.
+const slowReplyTime = 100 * time.Millisecond
+
+// linkBacklog estimates which datagrams may still wait in the queues of the client's own link, which all
+// routes share. Repeating such a message would only lengthen the queue. An offset counts all bytes transmitted so far.
+type linkBacklog struct {
+	sentOffset, answeredOffset int
+	answeredAt                 time.Duration // when answeredOffset last rose
+	emptyAt                    time.Duration // of the uplink, at the slowest supported speed
+	downloadingAt              time.Duration // when a fragment of a large reply last arrived
+}
+
+// backlogEntry is the latest transmission of a message.
+type backlogEntry struct {
+	offset   int
+	leavesAt time.Duration // at the slowest supported speed
+}
+
+func (b *linkBacklog) addTransmission(now time.Duration, byteCount int) backlogEntry {
+	b.sentOffset += byteCount
+	b.emptyAt = max(b.emptyAt, now) + rpc.GetTransferTime(byteCount)
+	return backlogEntry{b.sentOffset, b.emptyAt}
+}
+
+// recordAnswer takes the offset of a transmission that has reached its server.
+func (b *linkBacklog) recordAnswer(now time.Duration, offset int) {
+	if offset > b.answeredOffset {
+		b.answeredOffset, b.answeredAt = offset, now
+		b.emptyAt = min(b.emptyAt, now+rpc.GetTransferTime(b.sentOffset-offset))
+	}
+}
+
+// getDepartureTimeLocked returns the latest time at which m leaves the uplink, as far as the answers to other messages show.
+func (m *message) getDepartureTimeLocked() time.Duration {
+	switch b := &m.route.client.backlog; {
+	case m.backlog.offset > b.answeredOffset:
+		// A link that is slower than supported shows itself by the earlier messages whose answers still arrive.
+		return max(min(m.backlog.leavesAt, b.emptyAt), 2*b.answeredAt-m.repeatAfter)
+	case len(m.payload) > smallMessageBytes:
+		return min(b.answeredAt, m.repeatAfter+rpc.StallTime)
+	}
+	return m.repeatAfter
+}
+
+// mayWaitInDownlinkLocked allows for the b+1 values that a read requests, so a liar's fragments delay nothing for longer.
+func (m *message) mayWaitInDownlinkLocked(now, timeout time.Duration) bool {
+	c := m.route.client
+	return now < c.backlog.downloadingAt+timeout && now < m.repeatAfter+rpc.GetTransferTime(c.Thresholds.Vouch*datagram.MaxPayloadBytes)
+}
