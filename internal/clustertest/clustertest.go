@@ -21,7 +21,7 @@ const StartTimeout = 2 * time.Minute
 
 var (
 	binaryDirectory string
-	builds          sync.Map // command name -> func() (string, error)
+	builds          sync.Map // command name or commit -> func() (string, error)
 )
 
 // Main runs the tests and then removes the binaries. A package that uses BuildBinary or Start calls it from TestMain.
@@ -37,10 +37,15 @@ func Main(m *testing.M) {
 // BuildBinary returns the path of "maskstore" or "maskstore-harness", which it builds once for each test binary.
 func BuildBinary(t testing.TB, name string) string {
 	t.Helper()
+	return buildOnce(t, name, buildBinary)
+}
+
+func buildOnce(t testing.TB, name string, compile func(name string) (path string, err error)) string {
+	t.Helper()
 	if binaryDirectory == "" {
 		t.Fatal("TestMain did not call clustertest.Main")
 	}
-	build, _ := builds.LoadOrStore(name, sync.OnceValues(func() (string, error) { return buildBinary(name) }))
+	build, _ := builds.LoadOrStore(name, sync.OnceValues(func() (string, error) { return compile(name) }))
 	path, err := build.(func() (string, error))()
 	if err != nil {
 		t.Fatal(err)

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
-	"encoding/json"
 	"errors"
 	"net"
-	"net/netip"
-	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -21,7 +19,11 @@ import (
 
 // The ward's bundle has the first map, and no revocation list.
 func TestReleasedClientStateOpensWhole(t *testing.T) {
-	root, _ := secondRelease.extractArchive(t)
+	runForEachRelease(t, compatibleReleases, testClientStateOpensWhole)
+}
+
+func testClientStateOpensWhole(t *testing.T, r release) {
+	root, _ := r.extractArchive(t)
 	ward := filepath.Join(root, "bundles", "ward")
 	authority, err := pki.LoadAuthority(filepath.Join(ward, "ca.crt"), filepath.Join(root, "cluster", "admin", "ca.key"))
 	requireNoError(t, err)
@@ -39,73 +41,49 @@ func TestReleasedClientStateOpensWhole(t *testing.T) {
 	}
 }
 
-// releasedRoute is an element of the cookie file of release 0.2.0.
-type releasedRoute struct {
-	Server struct{ ID, Address string }
-	Grant  *struct {
-		Keys               [32]byte
-		Cookie             []byte
-		Server             pki.Identity
-		Address            netip.AddrPort
-		ClientSerial       string
-		RenewAt, ExpiresAt time.Duration // since the Unix epoch
-	}
-	ClockOffset, RoundTrip time.Duration
-	IsUsable               bool
-}
-
-// moveCookies gives the client's cookies the servers' new ports, and makes them as young as they were in the
-// archive. The cookies, their keys and the formats stay those of the release.
-func (f *fixture) moveCookies(configPath string) {
-	t := f.t
+// countCookies returns the number of servers, at their current addresses, for which the client has saved a usable cookie.
+func (f *fixture) countCookies(configPath string) (cookieCount int) {
 	configuration, err := config.LoadClient(configPath)
-	requireNoError(t, err)
+	requireNoError(f.t, err)
 	credentials, _, err := configuration.Open()
-	requireNoError(t, err)
-	identity := credentials.Identity()
-	if time.Since(identity.IssuedAt()) < time.Minute {
-		t.Skip("the archive's certificates have expired, and their cookies with them; create it again")
+	requireNoError(f.t, err)
+	sealed := readFile(f.t, filepath.Join(configuration.StateDirectory, "cookies"))
+	encoded, err := credentials.NewFileCipher("maskstore cookies 1").Open(nil, nil, sealed, nil)
+	if err != nil {
+		return 0 // The file is the archive's, and unpackRelease has renewed the certificate.
 	}
-	age := time.Since(identity.IssuedAt()) - time.Minute
-
-	path, cipher := filepath.Join(configuration.StateDirectory, "cookies"), credentials.NewFileCipher("maskstore cookies 1")
-	encoded, err := cipher.Open(nil, nil, readFile(t, path), nil)
-	requireNoError(t, err)
-	var routes []releasedRoute
-	requireNoError(t, gob.NewDecoder(bytes.NewReader(encoded)).Decode(&routes))
-	for index := range routes {
-		route := &routes[index]
-		route.Server.Address = f.FindServer(route.Server.ID).Address
-		route.Grant.Address = netip.MustParseAddrPort(route.Server.Address)
-		route.Grant.RenewAt += age
-		route.Grant.ExpiresAt += age
+	var routes []struct {
+		Server   struct{ ID, Address string }
+		IsUsable bool
 	}
-	var moved bytes.Buffer
-	requireNoError(t, gob.NewEncoder(&moved).Encode(routes))
-	requireNoError(t, os.WriteFile(path, cipher.Seal(nil, nil, moved.Bytes(), nil), 0o600))
-	now := time.Now().UTC().Format(time.RFC3339)
-	requireNoError(t, os.WriteFile(filepath.Join(configuration.StateDirectory, "confirmed-at"), []byte(now), 0o600))
-
-	for _, server := range f.Servers {
-		var file struct {
-			Version int              `json:"version"`
-			Keys    []map[string]any `json:"keys"`
+	requireNoError(f.t, gob.NewDecoder(bytes.NewReader(encoded)).Decode(&routes))
+	for _, route := range routes {
+		if route.IsUsable && route.Server.Address == f.FindServer(route.Server.ID).Address {
+			cookieCount++
 		}
-		path := filepath.Join(server.DataDirectory, "cookie-keys")
-		requireNoError(t, json.Unmarshal(readFile(t, path), &file))
-		for _, key := range file.Keys {
-			key["created_at"] = now
-		}
-		contents, err := json.Marshal(file)
-		requireNoError(t, errors.Join(err, os.WriteFile(path, contents, 0o600)))
 	}
+	return cookieCount
 }
 
 // The client cannot dial, so only the release's cookies and the servers' keys for them let it read.
+// Those in the archive expire, so the release's own programs issue new ones.
 func TestReleasedCookiesNeedNoHandshake(t *testing.T) {
-	f, root := unpackRelease(t, secondRelease)
+	runForEachRelease(t, compatibleReleases, testCookiesNeedNoHandshake)
+}
+
+func testCookiesNeedNoHandshake(t *testing.T, r release) {
+	previousBinary := r.buildBinary(t)
+	f, root := unpackRelease(t, r)
 	configPath := filepath.Join(root, "bundles", "ward", "client.toml")
-	f.moveCookies(configPath)
+	f.startReleasedCluster(previousBinary)
+	for f.countCookies(configPath) < len(f.Servers) {
+		if output, err := exec.CommandContext(f.ctx, previousBinary, "get", "--config", configPath, "gateway").CombinedOutput(); err != nil {
+			t.Fatalf("get: %v\n%s", err, output)
+		}
+	}
+	for _, process := range f.ListProcesses() {
+		requireNoError(t, process.Kill())
+	}
 	requireNoError(t, f.Start(f.ctx))
 	configuration, err := maskstore.LoadConfig(configPath)
 	requireNoError(t, err)

@@ -12,14 +12,18 @@ import (
 )
 
 func TestReleasedConditionalWritesContinue(t *testing.T) {
-	f, root := unpackRelease(t, secondRelease)
+	runForEachRelease(t, compatibleReleases, testConditionalWritesContinue)
+}
+
+func testConditionalWritesContinue(t *testing.T, r release) {
+	f, root := unpackRelease(t, r)
 	requireNoError(t, f.Start(f.ctx))
 	client := f.openClient(f.ClientConfigPath())
 	defer client.Close()
 	entries, err := os.ReadDir(filepath.Join(root, "versions"))
 	requireNoError(t, err)
-	if len(entries) != 6 {
-		t.Fatalf("the archive has the versions of %d records, expected 6", len(entries))
+	if len(entries) != r.versionCount {
+		t.Fatalf("the archive has the versions of %d records, expected %d", len(entries), r.versionCount)
 	}
 	// putIf returns the value that the record has afterwards.
 	putIf := func(key string, version maskstore.Version, expectedErr error) maskstore.Record {
@@ -36,7 +40,7 @@ func TestReleasedConditionalWritesContinue(t *testing.T) {
 		text := strings.TrimSpace(string(readFile(t, filepath.Join(root, "versions", key))))
 		version, err := maskstore.ParseVersion(text)
 		requireNoError(t, err)
-		if key != "blind" { // The release's text of a conditional write has no digest, so it matches no value.
+		if r == secondRelease && key != "blind" { // That release's text of a conditional write has no digest, so it matches no value.
 			record := putIf(key, version, maskstore.ErrConflict)
 			version = record.Version
 			if !strings.HasPrefix(version.String(), text+"-") || !bytes.Equal(record.Value, f.expected[key]) {

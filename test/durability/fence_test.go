@@ -62,7 +62,7 @@ func (l *editLog) waitForSuccesses(ctx context.Context, count int) {
 
 // The previous release knows nothing of a fence within a chain. Its writers meet one in any step of a proposal.
 func TestSettleMovesARecordUnderWritersOfTwoReleases(t *testing.T) {
-	previousBinary := getPreviousBinary(t)
+	previousBinary := secondRelease.buildBinary(t)
 	f, _ := unpackRelease(t, secondRelease)
 	requireNoError(t, f.Gateway.StartCommand(previousBinary, "gateway", "--config", f.Gateway.ConfigPath))
 	requireNoError(t, errors.Join(f.Start(f.ctx), f.WaitUntilActive(f.ctx)))

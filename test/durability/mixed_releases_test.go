@@ -6,11 +6,10 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,32 +19,6 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/clustertest"
 )
-
-// previousCommit is release 0.2.0.
-const previousCommit = "10a8415"
-
-// getPreviousBinary returns MASKSTORE_PREVIOUS_BINARY, or else builds the previous release from the repository's history.
-func getPreviousBinary(t *testing.T) string {
-	if path := os.Getenv("MASKSTORE_PREVIOUS_BINARY"); path != "" {
-		return path
-	}
-	directory := t.TempDir()
-	archivePath, binaryPath := filepath.Join(directory, "source.tar"), filepath.Join(directory, "previous")
-	if output, err := exec.Command("git", "-C", "../..", "archive", "-o", archivePath, previousCommit).CombinedOutput(); err != nil {
-		t.Skipf("commit %s is not available, and MASKSTORE_PREVIOUS_BINARY is not set: %v: %s", previousCommit, err, output)
-	}
-	for _, command := range []*exec.Cmd{
-		exec.Command("tar", "-xf", archivePath),
-		// With -trimpath, the build cache serves every later run.
-		exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-o", binaryPath, "./cmd/maskstore"),
-	} {
-		command.Dir = directory
-		if output, err := command.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %v\n%s", command, err, output)
-		}
-	}
-	return binaryPath
-}
 
 // The record is a JSON array. Each write adds an entry of its own, so no two writes store the same value.
 const (
@@ -149,22 +122,25 @@ func (h *listHistory) writeOnce(ctx context.Context, client *maskstore.Client, r
 
 // Clients of both releases edit one record at once, and some of each are interrupted.
 func TestConditionalWritesOfTwoReleasesAreLinearizable(t *testing.T) {
+	runForEachRelease(t, compatibleReleases, testConditionalWritesAreLinearizable)
+}
+
+func testConditionalWritesAreLinearizable(t *testing.T, r release) {
 	t.Parallel()
-	previousBinary := getPreviousBinary(t)
+	previousBinary := r.buildBinary(t)
 	for _, previousServerCount := range []int{6, 3, 0} {
 		t.Run(fmt.Sprintf("%d of 6 servers run the previous release", previousServerCount), func(t *testing.T) {
-			f, _ := unpackRelease(t, secondRelease)
-			for _, server := range f.Servers[:previousServerCount] {
-				requireNoError(t, server.StartCommand(previousBinary, "server", "--config", server.ConfigPath))
-			}
+			f, _ := unpackRelease(t, r)
+			f.startReleasedServers(previousBinary, previousServerCount)
 			requireNoError(t, f.Gateway.StartCommand(previousBinary, "gateway", "--config", f.Gateway.ConfigPath))
 			requireNoError(t, errors.Join(f.Start(f.ctx), f.WaitUntilActive(f.ctx)))
-			f.checkHistory(f.runEditors(previousBinary))
+			f.checkHistory(f.runEditors(previousBinary, func(*listHistory) {}))
 		})
 	}
 }
 
-func (f *fixture) runEditors(previousBinary string) *listHistory {
+// runEditors runs the editors until each has made its writes, and runConcurrently has returned.
+func (f *fixture) runEditors(previousBinary string, runConcurrently func(*listHistory)) *listHistory {
 	h := &listHistory{handoverCounts: map[string]int{}}
 	reader := f.openClient(f.ClientConfigPath())
 	defer reader.Close()
@@ -172,12 +148,13 @@ func (f *fixture) runEditors(previousBinary string) *listHistory {
 	requireNoError(f.t, err)
 
 	var editing, killing sync.WaitGroup
+	var mayStop atomic.Bool
 	workerCount := 0
 	startWorker := func(release string, writeCount int, write func(random *rand.Rand, entry string) bool) {
 		workerCount++
 		name, random := fmt.Sprint(release, workerCount), rand.New(rand.NewPCG(1, uint64(workerCount)))
 		editing.Go(func() {
-			for attempt := 0; writeCount > 0 && clock.Sleep(f.ctx, time.Duration(random.Int64N(30e6))); attempt++ {
+			for attempt := 0; (writeCount > 0 || !mayStop.Load()) && clock.Sleep(f.ctx, time.Duration(random.Int64N(30e6))); attempt++ {
 				if write(random, fmt.Sprint(name, "-", attempt)) {
 					writeCount--
 				}
@@ -209,9 +186,15 @@ func (f *fixture) runEditors(previousBinary string) *listHistory {
 			}
 		}
 	})
-	editing.Wait()
-	cancel()
-	killing.Wait()
+	waitForWorkers := func() {
+		mayStop.Store(true)
+		editing.Wait()
+		cancel()
+		killing.Wait()
+	}
+	defer waitForWorkers() // runConcurrently may call t.Fatal.
+	runConcurrently(h)
+	waitForWorkers()
 
 	calledAt := clock.Now()
 	final, err := reader.Get(f.ctx, sharedKey)

@@ -25,28 +25,6 @@ import (
 	"pickett.example/maskstore/internal/pki"
 )
 
-// archiveBasePort is the first port in every archive.
-const archiveBasePort = 27480
-
-// release names the output of testdata/create-NAME.sh.
-type release struct {
-	name string
-	// recordCount is the number of records on every server. Four have one more, which is pending.
-	recordCount int
-}
-
-var (
-	firstRelease  = release{"0.1.0", 22}
-	secondRelease = release{"0.2.0", 33}
-)
-
-func runForEachRelease(t *testing.T, test func(*testing.T, release)) {
-	t.Parallel()
-	for _, r := range []release{firstRelease, secondRelease} {
-		t.Run(r.name, func(t *testing.T) { test(t, r) })
-	}
-}
-
 // extractArchive returns the directory of the unchanged files, and their paths.
 func (r release) extractArchive(t *testing.T) (root string, paths []string) {
 	archive, err := zip.OpenReader("testdata/release-" + r.name + ".zip")
@@ -67,7 +45,7 @@ func unpackRelease(t *testing.T, r release) (f *fixture, root string) {
 	t.Cleanup(ports.Release)
 	moveAddress := func(address string) string {
 		port, _ := strconv.Atoi(strings.TrimPrefix(address, "127.0.0.1:"))
-		return "127.0.0.1:" + strconv.Itoa(port-archiveBasePort+ports.First)
+		return "127.0.0.1:" + strconv.Itoa(port-r.basePort+ports.First)
 	}
 
 	root, paths := r.extractArchive(t)
@@ -190,7 +168,9 @@ func (f *fixture) requireReleasedRecords(configPath string) {
 	}
 }
 
-func TestReleasedClusterOpensWhole(t *testing.T) { runForEachRelease(t, testClusterOpensWhole) }
+func TestReleasedClusterOpensWhole(t *testing.T) {
+	runForEachRelease(t, allReleases, testClusterOpensWhole)
+}
 
 func testClusterOpensWhole(t *testing.T, r release) {
 	f, root := unpackRelease(t, r)
@@ -235,7 +215,7 @@ func testClusterOpensWhole(t *testing.T, r release) {
 	f.requireReleasedRecords(f.ClientConfigPath())
 }
 
-func TestReleasedBackupRestores(t *testing.T) { runForEachRelease(t, testBackupRestores) }
+func TestReleasedBackupRestores(t *testing.T) { runForEachRelease(t, allReleases, testBackupRestores) }
 
 func testBackupRestores(t *testing.T, r release) {
 	released, root := unpackRelease(t, r)

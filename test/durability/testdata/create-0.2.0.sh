@@ -56,6 +56,7 @@ put_record deleted-conditionally 100 --if-absent
 save_version deleted-conditionally
 "$maskstore" delete --if-version "$(cat versions/deleted-conditionally)" deleted-conditionally
 rm expected/deleted-conditionally versions/deleted-conditionally
+if declare -F write_further_records >/dev/null; then write_further_records; fi # from a later release's script
 interrupt_write promised 4000
 interrupt_write proposed 12000
 "$maskstore" export records.backup

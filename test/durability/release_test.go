@@ -1,0 +1,55 @@
+package durability
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/clustertest"
+)
+
+// release names the output of testdata/create-NAME.sh, and the commit that wrote it.
+type release struct {
+	name, commit string
+	basePort     int // the first port in the archive
+	// recordCount is the number of records on every server. Four have one more, which is pending.
+	recordCount int
+	// versionCount is the number of records whose version text is in the archive.
+	versionCount int
+}
+
+var (
+	firstRelease  = release{name: "0.1.0", commit: "4429eea", basePort: 27480, recordCount: 22}
+	secondRelease = release{name: "0.2.0", commit: "10a8415", basePort: 27480, recordCount: 33, versionCount: 6}
+	thirdRelease  = release{name: "0.3.0", commit: "5295b29", basePort: 26800, recordCount: 36, versionCount: 7}
+
+	allReleases = []release{firstRelease, secondRelease, thirdRelease}
+	// compatibleReleases share a revision of the wire protocol with this release.
+	compatibleReleases = allReleases[1:]
+)
+
+func runForEachRelease(t *testing.T, releases []release, test func(*testing.T, release)) {
+	t.Parallel()
+	for _, r := range releases {
+		t.Run(r.name, func(t *testing.T) { test(t, r) })
+	}
+}
+
+func (r release) buildBinary(t *testing.T) string { return clustertest.BuildRelease(t, r.commit) }
+
+// startReleasedServers starts the first serverCount servers with binaryPath.
+func (f *fixture) startReleasedServers(binaryPath string, serverCount int) {
+	f.t.Helper()
+	for _, server := range f.Servers[:serverCount] {
+		requireNoError(f.t, server.StartCommand(binaryPath, "server", "--config", server.ConfigPath))
+	}
+}
+
+// startReleasedCluster starts every daemon with binaryPath, and waits until all are ready.
+func (f *fixture) startReleasedCluster(binaryPath string) {
+	f.t.Helper()
+	f.startReleasedServers(binaryPath, len(f.Servers))
+	requireNoError(f.t, f.RepairAgents[0].StartCommand(binaryPath, "repair", "--config", f.RepairAgents[0].ConfigPath))
+	requireNoError(f.t, f.Gateway.StartCommand(binaryPath, "gateway", "--config", f.Gateway.ConfigPath))
+	for _, process := range f.ListProcesses() {
+		requireNoError(f.t, process.WaitUntilReady(f.ctx))
+	}
+}
