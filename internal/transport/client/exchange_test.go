@@ -16,6 +16,7 @@ func TestConcurrentSendersGetTheirOwnReplies(t *testing.T) {
 	runWithEachDialer(t, func(t *testing.T, dialer dialFunction) {
 		const senderCount, requestCount = 6, 200
 		peer := newTestPeer(t, startServer(t, transportserver.ListenerOptions{}).address, dialer)
+		mustExchange(t, peer, newRead(0)) // The server shares this process, so the senders could starve its handshake.
 		queues := make([]resultQueue, senderCount)
 		var senders sync.WaitGroup
 		for senderIndex := range queues {

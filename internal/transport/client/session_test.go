@@ -24,7 +24,9 @@ func TestRenewingASessionFailsNoRequest(t *testing.T) {
 		peer, results := newTestPeer(t, server.address, nil), make(resultQueue, 1)
 		mustSend(t, peer, newStore(1), results, 0)
 		acknowledge := <-deferred
+		peer.host.mutex.Lock() // The dialing goroutine read RenewAt under this mutex, when it sent the Store.
 		exhaust(peer.getConnection().Session)
+		peer.host.mutex.Unlock()
 		mustExchange(t, peer, newRead(0))
 		acknowledge()
 		server.FlushReplies()
