@@ -34,7 +34,9 @@ func (c *Client) DeleteIf(ctx context.Context, key string, expected Version) (Ve
 // exists is false if the record is absent or deleted. change may modify and return current.
 //
 // If another write intervenes, Update waits for its turn and calls change again with the newer value, until
-// the deadline. Contending calls finish one at a time, in order of arrival, so many should use Patch. At most one result is ever stored, that of the last call, so change should have no
+// the deadline. Contending calls finish one at a time, so many should use Patch. While 2b+1 servers answer
+// their queue, they finish in order of arrival, and those that arrive during the same write in random order.
+// At most one result is ever stored, that of the last call, so change should have no
 // other effect. If change returns an error, Update stores nothing and returns that error. Should it
 // wrap an outcome that is false of this call, such as another record's ErrNotFound, the result matches
 // everything in it except that outcome.

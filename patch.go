@@ -17,7 +17,8 @@ const MaxPatchOperations = jsonpatch.MaxOperationCount
 //
 // Concurrent patches of one record are all applied, each at most once, and many of them by one write.
 // So the returned version may include other callers' patches too. Because those shift the elements of an
-// array, an operation that removes or replaces by index must follow a test of that element.
+// array, an operation that removes, moves or overwrites anything at or below an element must follow a test
+// of that element, of a part of it, or of a value that contains it.
 //
 // After these errors the patch has had no effect, and never will:
 //

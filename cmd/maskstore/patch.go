@@ -14,7 +14,8 @@ func newPatchCommand() *cobra.Command {
 		Use:   "patch KEY [FILE]",
 		Short: "Apply a JSON Patch to a record",
 		Long: `Apply the RFC 6902 JSON Patch in FILE to the record's value. Without FILE, or if it is -, read standard input.
-Concurrent patches are all applied. One that removes or replaces by array index must first test that element.` + exitCodeHelp,
+Concurrent patches are all applied. One that removes, moves or overwrites anything at or below an array element
+must first test that element.` + exitCodeHelp,
 		Example: `  echo '[{"op": "add", "path": "/allergies/-", "value": "latex"}]' |
     maskstore patch Patient/1042/AllergyIntolerance`,
 		Args: requireKey(2),
