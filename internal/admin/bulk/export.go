@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/progress"
@@ -51,9 +52,11 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options)
 	if err := c.checkSuspensionSince(c.coordinator.Map().Epoch); err != nil {
 		return result, err
 	}
-	// A coordinator that has just started learns the current map only from these reads.
+	clusterMap, err := c.learnCurrentMap(ctx, options)
+	if err != nil {
+		return result, err
+	}
 	sourceVersions := c.readSourceVersions(ctx, options)
-	clusterMap := c.coordinator.Map()
 	result.Header = backup.Header{ClusterID: clusterMap.ClusterID, StartedAt: startedAt, Epoch: clusterMap.Epoch}
 	writer, err := backup.NewWriter(output, c.keyring, clusterMap.ValueKeyID, result.Header)
 	if err != nil {
@@ -91,6 +94,16 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options)
 	}
 	slices.Sort(result.OmittedRecordIDs)
 	return result, c.finishBackup(ctx, options, writer, sourceVersions)
+}
+
+// learnCurrentMap lists one partition, which servers refuse under an old map. Unlike a read, that needs no record to be available.
+func (c *Cluster) learnCurrentMap(ctx context.Context, options Options) (*cluster.Map, error) {
+	lister := repair.NewLister(ctx, c.coordinator, c.store)
+	defer lister.Close()
+	if _, err := lister.ListPartition(0, options.getTimeout()); err != nil {
+		return nil, fmt.Errorf("list partition 0: %w", err)
+	}
+	return c.store.Map(), nil
 }
 
 // readSourceVersions returns, by source, the version of each state that is readable and has no unfinished command.

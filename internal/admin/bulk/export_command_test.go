@@ -1,15 +1,20 @@
 package bulk
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"os"
+	"os/exec"
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/records"
 )
 
 func TestExportEncryptsUnderTheKeyThatTheMapNames(t *testing.T) {
@@ -23,17 +28,47 @@ func TestExportEncryptsUnderTheKeyThatTheMapNames(t *testing.T) {
 		return content
 	}
 	r.writeFile("before-rotation.toml", string(readSecrets()))
-	output, err := r.newCommand("key add --json").Output()
-	requireNoError(t, err)
-	var key struct{ ID string }
-	requireNoError(t, json.Unmarshal(output, &key))
+	keyID := addValueKey(t, r.newCommand("key add --json"))
 	distributed := readSecrets()
-	r.checkCommand("key activate "+key.ID, 0, "")
+	r.checkCommand("key activate "+keyID, 0, "")
 	requireNoError(t, os.WriteFile(adminConfig.SecretsFile, distributed, 0o600))
 
 	r.checkCommand("export backup", 0, "exported 0 records")
 	r.checkCommand("restore --verify backup", 0, "verified 0 records")
 	r.checkCommand("restore --verify --secrets before-rotation.toml backup", 1, "do not decrypt")
+}
+
+func addValueKey(t *testing.T, command *exec.Cmd) (keyID string) {
+	t.Helper()
+	output, err := command.Output()
+	requireNoError(t, err)
+	var key struct{ ID string }
+	requireNoError(t, json.Unmarshal(output, &key))
+	return key.ID
+}
+
+// unreadableStore fails every read by key without contact to a server.
+type unreadableStore struct{ recordStore }
+
+func (unreadableStore) Read(context.Context, string) (records.Record, error) {
+	return records.Record{}, register.ErrUnavailable
+}
+
+func TestExportLearnsTheMapAlthoughItsFirstReadsFail(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	r, previousEpoch := c.newCommandRunner(), c.store.Map().Epoch
+	r.checkCommand("key activate "+addValueKey(t, r.newCommand("key add --json")), 0, "")
+	adminConfig, err := config.LoadClient(r.configPath)
+	requireNoError(t, err)
+	c.keyring, err = envelope.LoadKeyring(adminConfig.SecretsFile)
+	requireNoError(t, err)
+	exporter := *c.Cluster
+	exporter.records = unreadableStore{c.records}
+	result, err := exporter.Export(t.Context(), new(bytes.Buffer), Options{})
+	if err != nil || result.Epoch <= previousEpoch {
+		t.Errorf("the backup has epoch %d, error %v; expected an epoch above %d", result.Epoch, err, previousEpoch)
+	}
 }
 
 func TestWriterRefusesAnUnknownValueKey(t *testing.T) {

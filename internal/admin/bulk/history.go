@@ -34,6 +34,8 @@ type sourceState struct {
 	LastComplete  map[string]merge.Export // by type, among the earlier runs
 	Problems      []sourceProblem
 	LegacyScan    legacyScan
+	// PartialBackupTimes identifies the backups of which only a selection was restored, in Unix microseconds.
+	PartialBackupTimes []int64
 }
 
 type pastExport struct {

@@ -110,9 +110,9 @@ const (
 	ReasonUnknownHistory = "unknown-history" // see ErrUnknownHistory
 )
 
-// ErrUnknownHistory means that a restore has finished, except for records that may hold either an edit or an older backup's value.
-var ErrUnknownHistory = errors.New("release 0.2.0 restored them from an older backup, and a client may have changed them and changed them back; " +
-	"--dry-run lists them as unknown-history, and --overwrite replaces them")
+// ErrUnknownHistory means that a restore has finished, except for records that may hold either a later edit or a value older than the backup's.
+var ErrUnknownHistory = errors.New("they may be older or newer than the backup's, because a recovery followed the backup or release 0.2.0 restored them; " +
+	"--dry-run lists them as unknown-history, and --overwrite --key KEY replaces one")
 
 func (o RestoreOptions) hasSelection() bool { return len(o.Keys)+len(o.Prefixes) > 0 }
 

@@ -135,6 +135,12 @@ func (r *recordRestorer) compareRecords(current records.Record, record backup.Re
 		reason, isOutdated = ReasonAbsent, true
 	case (stored.BackupTime == 0 || stored.CompareBackups(restored) < 0) && r.isStale(current, record):
 		reason, isOutdated = "stale", true
+	case r.followsRecovery() && isOrderedByBackup(current.Version, stored, restored):
+		if stored.CompareBackups(restored) < 0 {
+			reason, isOutdated = "restored", true
+		}
+	case r.mayHaveDiverged():
+		reason = ReasonUnknownHistory
 	case r.isOwnBackup() && !r.precedesRecord(current.Version, record):
 		// The cluster has replaced the backup's value.
 	case unverified.MayHideEdit(current.Version):

@@ -6,10 +6,13 @@ import (
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
+	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -17,6 +20,24 @@ import (
 // That ends once clients write after a recovery, because their versions can be below those that it has lost.
 func hasComparableVersions(header backup.Header, clusterMap *cluster.Map) bool {
 	return header.ClusterID == clusterMap.ClusterID && header.Epoch >= clusterMap.Recovery.ResumedEpoch
+}
+
+// followsRecovery reports whether the cluster may have lost versions since it wrote the backup.
+func (r *recordRestorer) followsRecovery() bool {
+	return r.isOwnBackup() && r.store != nil && r.header.Epoch < r.store.Map().Recovery.RecoveredEpoch
+}
+
+// mayHaveDiverged reports whether clients could write after such a loss. A version then shows no order, whether it is lower or higher.
+func (r *recordRestorer) mayHaveDiverged() bool {
+	return r.followsRecovery() && !hasComparableVersions(r.header, r.store.Map())
+}
+
+// isOrderedByBackup reports whether stored is a restored value that yields to exactly the newer backups. Without a position it
+// may be a later --overwrite by release 0.3.0, which kept the older backup's time, unless version is the record's first.
+func isOrderedByBackup(version wire.Version, stored, restored merge.Provenance) bool {
+	isFirstVersion := getSlot(version) == getSlot(conditional.GetSuccessor(wire.Version{}))
+	return stored.BackupTime != 0 &&
+		(stored.CompareBackups(restored) >= 0 || isFirstVersion || stored.BackupPosition.HasSameCluster(restored.BackupPosition))
 }
 
 // isStale reports whether a recovery has returned the record to a value from before the backup's.

@@ -123,8 +123,14 @@ func (s *stateRestorer) prepareWrite(ctx context.Context, record envelope.Plaint
 	case path == sourceStatePath && (record.Deleted || !isDecodable[sourceState](record)):
 	case path == sourceStatePath:
 		state, _, _ := decodeState[sourceState](record)
+		current, _, err := s.readStateRecord(ctx, record.Key)
+		if err != nil {
+			return nil, err
+		}
+		replaced, _, _ := decodeState[sourceState](current.Plaintext) // a damaged one counts as absent
+		state.PartialBackupTimes = s.updatePartialBackups(replaced.PartialBackupTimes)
 		state.addProblem(sourceProblem{Reason: ReasonRestoredLedger}) // until finishRestore
-		if s.options.hasSelection() || s.restorer.isOwnBackup() || !result.isOutdated || !s.isConsistent(source) {
+		if len(state.PartialBackupTimes) > 0 || s.restorer.isOwnBackup() || !result.isOutdated || !s.isConsistent(source) {
 			state.addRestoreProblem(ReasonRestoredLedger)
 		}
 		return encodeState(&state)
@@ -135,6 +141,16 @@ func (s *stateRestorer) prepareWrite(ctx context.Context, record envelope.Plaint
 		return record.Value, s.flagPartOnce(ctx, restoredPart{isOutdated: result.isOutdated})
 	}
 	return record.Value, nil
+}
+
+// updatePartialBackups adds this backup to backupTimes if the restore has a selection, and removes it otherwise.
+func (s *stateRestorer) updatePartialBackups(backupTimes []int64) []int64 {
+	backupTime := s.source.Summary.StartedAt.UnixMicro()
+	backupTimes = slices.DeleteFunc(backupTimes, func(other int64) bool { return other == backupTime })
+	if s.options.hasSelection() {
+		return append(backupTimes, backupTime)
+	}
+	return backupTimes
 }
 
 // isConsistent reports whether the backup's ledger of source is known to agree with the backup's lists.
@@ -177,10 +193,11 @@ func (s *stateRestorer) flagPart(ctx context.Context, part restoredPart) (err er
 			continue
 		}
 		err = s.updateSource(ctx, source, func(current records.Record, state *sourceState, saved sourceState) error {
+			state.PartialBackupTimes = s.updatePartialBackups(state.PartialBackupTimes)
 			switch {
-			case part.source == "" && current.Version.IsZero():
+			case part.source == "" && current.Version.IsZero() && saved.RunID == 0:
 				return errUnchanged
-			case part.source != "" || state.RunID < saved.RunID:
+			case part.source != "" || state.RunID < saved.RunID || s.restorer.mayHaveDiverged():
 				state.addRestoreProblem(ReasonRestoredLedger)
 			case state.RunID > saved.RunID || part.isOutdated || !s.isConsistent(source):
 				state.addRestoreProblem(ReasonRestoredLists)

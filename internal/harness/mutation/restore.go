@@ -41,6 +41,18 @@ func init() {
 			Old: ", valueKeyID: valueKeyID", New: "",
 		},
 		{
+			Name: "restore-compares-diverged-versions", File: directory + "restore_record.go", Test: "TestWriteAfterARecoveryIsNotOrderedByItsVersion",
+			Old: "case r.mayHaveDiverged():", New: "case false:",
+		},
+		{
+			Name: "restore-forgets-a-selection", File: directory + "restore_state.go", Test: "TestWholeRestoreKeepsTheConflictOfAListFromAnotherBackup",
+			Old: "len(state.PartialBackupTimes) > 0", New: "s.options.hasSelection()",
+		},
+		{
+			Name: "export-trusts-its-initial-map", File: directory + "export.go", Test: "TestExportLearnsTheMapAlthoughItsFirstReadsFail",
+			Old: "c.learnCurrentMap(ctx, options)", New: "c.store.Map(), error(nil)",
+		},
+		{
 			Name: "window-ignores-slow-reads", File: directory + "window.go", Test: "TestConcurrencyAdaptsToTheLink",
 			Old: "case latency > maxLatency:", New: "case false:",
 		},

@@ -33,6 +33,11 @@ func (p Provenance) CompareBackups(other Provenance) int {
 	return cmp.Or(cmp.Compare(a.epoch, b.epoch), a.slot.Compare(b.slot), timeOrder)
 }
 
+// HasSameCluster reports whether both positions are known, and belong to the backups of one cluster.
+func (p BackupPosition) HasSameCluster(other BackupPosition) bool {
+	return p.epoch != 0 && p.clusterHash == other.clusterHash
+}
+
 // A BackupPosition is encoded as marks, because release 0.3.0 takes a provenance of another format for a
 // blind write. The first mark has positionSourceHash, and the BackupTime that the position belongs to.
 const (
