@@ -1,7 +1,6 @@
 package main
 
 import (
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -43,16 +42,4 @@ func (f *conditionFlags) addVersionFlag(command *cobra.Command) {
 func (f *conditionFlags) addAbsenceFlag(command *cobra.Command) {
 	command.Flags().BoolVar(&f.isAbsentExpected, "if-absent", false, "write only if the record is absent or deleted")
 	command.MarkFlagsMutuallyExclusive("if-version", "if-absent")
-}
-
-// writeVersionFile does nothing without --version-file. It writes in place, so that the file may be /dev/stderr.
-func writeVersionFile(command *cobra.Command, content string) error {
-	flag := command.Flag("version-file")
-	if !flag.Changed {
-		return nil
-	}
-	if flag.Value.String() == "" {
-		return newUsageError("--version-file is empty, expected a path")
-	}
-	return os.WriteFile(flag.Value.String(), []byte(content), 0o666)
 }

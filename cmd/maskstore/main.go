@@ -4,6 +4,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -42,6 +43,9 @@ func runRootCommand() int {
 	}
 	if err == nil {
 		return 0
+	}
+	if isUsageError(err) {
+		err = errors.Join(err, clearVersionFiles(os.Args[1:]))
 	}
 	command.PrintErrf("%s: %v\n", command.CommandPath(), err)
 	if isUsageError(err) {

@@ -45,12 +45,14 @@ func newGetCommand() *cobra.Command {
 
 // runGet leaves the version file empty unless the whole result was delivered. An earlier
 // version in it could let a script replace the record with an edit of a missing value.
-func runGet(command *cobra.Command, key string) error {
-	var record maskstore.Record
-	if err := writeVersionFile(command, ""); err != nil {
+func runGet(command *cobra.Command, key string) (err error) {
+	versionFile, err := openVersionFile(command)
+	if err != nil {
 		return err
 	}
-	err := runWithClient(command, func(ctx context.Context, client *maskstore.Client) (err error) {
+	defer func() { err = cmp.Or(versionFile.Close(), err) }()
+	var record maskstore.Record
+	err = runWithClient(command, func(ctx context.Context, client *maskstore.Client) (err error) {
 		record, err = client.Get(ctx, key)
 		return err
 	})
@@ -60,7 +62,8 @@ func runGet(command *cobra.Command, key string) error {
 	if err != nil && !errors.Is(err, maskstore.ErrNotFound) {
 		return err
 	}
-	return cmp.Or(writeVersionFile(command, record.Version.String()+"\n"), err)
+	_, writeError := fmt.Fprintln(versionFile, record.Version)
+	return cmp.Or(writeError, err)
 }
 
 func newPutCommand() *cobra.Command {
