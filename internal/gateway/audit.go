@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -19,18 +20,8 @@ import (
 
 const (
 	auditFormatVersion = 1
-	auditSyncInterval  = time.Second
+	auditCheckInterval = time.Second
 	runIDLength        = 12
-
-	// A rotation that copies and truncates the file drops what was appended between the two steps.
-	// So the entries of the last replayPeriod, up to maxReplayCount, are appended again after a truncation.
-	replayPeriod   = 30 * time.Second
-	maxReplayCount = 1 << 16
-
-	// creationTimeout is how long a rotation that has renamed the file may take to create the next one.
-	// If the gateway were first, logrotate would report an error and move the new file out of the rotation.
-	creationTimeout       = 50 * time.Millisecond
-	creationRetryInterval = time.Millisecond
 )
 
 // auditEntry is one line of the audit log, in JSON.
@@ -55,30 +46,31 @@ func (e auditEntry) withResult(version maskstore.Version, failure *problem) audi
 	return e
 }
 
-type recentLine struct {
-	text      []byte
-	writtenAt time.Time
+// auditRequest is one call that waits for the audit log's writer.
+type auditRequest struct {
+	line       []byte // nil for a check of the file
+	isRetained bool   // the request stays in the queue until its line is on disk
+	result     chan error
 }
 
-// auditLog appends entries to whichever file is at a path. An entry is in that file when
-// append returns, and on disk after the next maintain.
+// auditLog appends entries durably. One goroutine writes all waiting entries with one fsync,
+// so that a blocked disk holds no caller beyond its timeout.
 type auditLog struct {
-	path       string
-	runID      string
-	logger     *slog.Logger
-	entryCount atomic.Uint64
-	errorCount atomic.Uint64
+	auditWriter // belongs to drainQueue
+	runID       string
+	logger      *slog.Logger
+	timeout     time.Duration // of an append
+	entryCount  atomic.Uint64
+	errorCount  atomic.Uint64
+	isFailing   atomic.Bool // no entry has been appended since the last failure
 
-	mutex       sync.Mutex
-	file        *auditFile
-	recentLines []recentLine
-	replayCount int   // the number of final recentLines that a truncation may have dropped
-	isDirty     bool  // a write followed the last fsync
-	writeError  error // of the last append
-	syncError   error // of the last maintain; appends fail while it is set
+	mutex      sync.Mutex
+	queue      []*auditRequest
+	isDraining bool
+	isClosed   bool
 }
 
-func openAuditLog(path string, logger *slog.Logger) (*auditLog, error) {
+func openAuditLog(path string, logger *slog.Logger, timeout time.Duration) (*auditLog, error) {
 	file, err := openAuditFile(path, os.O_CREATE)
 	if err != nil {
 		return nil, fmt.Errorf("audit_log_file: %w", err)
@@ -86,143 +78,123 @@ func openAuditLog(path string, logger *slog.Logger) (*auditLog, error) {
 	if !file.isAt(path) { // Every append would take this for a rotation, and repeat without end.
 		return nil, errors.Join(fmt.Errorf("audit_log_file %s changed its identity when it was opened", path), file.close())
 	}
-	return &auditLog{path: path, runID: rand.Text()[:runIDLength], logger: logger, file: file}, nil
+	return &auditLog{auditWriter: auditWriter{path: path, file: file}, runID: rand.Text()[:runIDLength], logger: logger, timeout: timeout}, nil
 }
 
-func (a *auditLog) append(entry auditEntry) error {
-	now := time.Now()
-	entry.Format, entry.Time = auditFormatVersion, now.UTC()
+// append returns nil once entry is on disk.
+func (a *auditLog) append(entry auditEntry) error { return a.submitEntry(entry, false, a.timeout) }
+
+// appendOutcome is append for a write that cannot be undone. After a failure, entry precedes the next one that is written.
+func (a *auditLog) appendOutcome(entry auditEntry) { _ = a.submitEntry(entry, true, a.timeout) }
+
+func (a *auditLog) submitEntry(entry auditEntry, isRetained bool, timeout time.Duration) error {
+	entry.Format, entry.Time = auditFormatVersion, time.Now().UTC()
 	entry.ID = a.runID + "-" + strconv.FormatUint(a.entryCount.Add(1), 10)
 	text, err := json.Marshal(entry)
 	if err != nil {
 		return err
 	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.syncError != nil {
-		return a.syncError
+	if err := a.submitRequest(&auditRequest{line: append(text, '\n'), isRetained: isRetained}, timeout); err != nil {
+		return err
 	}
-	err = a.appendLocked(recentLine{append(text, '\n'), now})
-	a.recordResult(&a.writeError, err)
-	return err
-}
-
-// appendLocked checks the path after the write too, because a rotation may have compressed and removed the file just before it.
-// Each further iteration takes another rotation.
-func (a *auditLog) appendLocked(line recentLine) error {
-	for {
-		if err := a.followRotation(); err != nil {
-			return err
-		}
-		a.isDirty = true
-		if err := a.file.writeLine(line.text); err != nil {
-			return err
-		}
-		if a.file.isAt(a.path) && !a.file.isTruncated() {
-			a.recentLines = append(a.recentLines, line)
-			a.pruneRecentLines(line.writtenAt)
-			return nil
-		}
-	}
-}
-
-func (a *auditLog) pruneRecentLines(now time.Time) {
-	for len(a.recentLines) > a.replayCount && (len(a.recentLines) > maxReplayCount || now.Sub(a.recentLines[0].writtenAt) > replayPeriod) {
-		a.recentLines[0], a.recentLines = recentLine{}, a.recentLines[1:]
-	}
-}
-
-// followRotation reopens a path that names another file or none, and makes up for a truncation. The caller holds a.mutex.
-func (a *auditLog) followRotation() error {
-	if a.file.isTruncated() {
-		a.file.forgetTruncation()
-		a.replayCount = len(a.recentLines)
-	}
-	if !a.file.isAt(a.path) {
-		next, err := a.openNextFile()
-		if err != nil {
-			return err
-		}
-		previous := a.file
-		a.file = next
-		if err := previous.close(); err != nil {
-			return err
-		}
-	}
-	for ; a.replayCount > 0; a.replayCount-- {
-		a.isDirty = true
-		if err := a.file.writeLine(a.recentLines[len(a.recentLines)-a.replayCount].text); err != nil {
-			return err
-		}
-	}
+	a.isFailing.Store(false)
 	return nil
 }
 
-func (a *auditLog) openNextFile() (*auditFile, error) {
-	for deadline := time.Now().Add(creationTimeout); !a.isFailing() && time.Now().Before(deadline); time.Sleep(creationRetryInterval) {
-		if file, err := openAuditFile(a.path, 0); err == nil {
-			return file, nil
-		}
+// submitRequest queues request and waits for its result. It logs only the first of consecutive failures.
+func (a *auditLog) submitRequest(request *auditRequest, timeout time.Duration) (err error) {
+	request.result = make(chan error, 1)
+	a.mutex.Lock()
+	if a.isClosed {
+		a.mutex.Unlock()
+		return os.ErrClosed
 	}
-	return openAuditFile(a.path, os.O_CREATE)
-}
+	a.queue = append(a.queue, request)
+	if !a.isDraining {
+		a.isDraining = true
+		go a.drainQueue()
+	}
+	a.mutex.Unlock()
 
-func (a *auditLog) isFailing() bool { return a.writeError != nil || a.syncError != nil }
-
-// recordResult stores err in *field, and logs only the first of consecutive failures. The caller holds a.mutex.
-func (a *auditLog) recordResult(field *error, err error) {
+	select {
+	case err = <-request.result:
+	case <-time.After(timeout):
+		err = fmt.Errorf("%s has been blocked for %v: %w", a.path, timeout, os.ErrDeadlineExceeded)
+		a.mutex.Lock()
+		a.queue = slices.DeleteFunc(a.queue, func(queued *auditRequest) bool { return queued == request && !queued.isRetained })
+		a.mutex.Unlock()
+	}
 	if err != nil {
 		a.errorCount.Add(1)
-		if *field == nil {
+		if !a.isFailing.Swap(true) {
 			a.logger.Error("cannot write the audit log; operations are refused until it can be written", "error", err)
 		}
 	}
-	*field = err
+	return err
+}
+
+// drainQueue serves the queue until that has only retained requests that have just failed.
+func (a *auditLog) drainQueue() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for failedCount := 0; len(a.queue) > failedCount; {
+		requests := a.queue
+		a.queue = nil
+		a.mutex.Unlock()
+		var lines [][]byte
+		for _, request := range requests {
+			if request.line != nil {
+				lines = append(lines, request.line)
+			}
+		}
+		err := a.commitLines(lines)
+		a.mutex.Lock()
+		var failed []*auditRequest
+		for _, request := range requests {
+			request.result <- err
+			if err != nil && request.isRetained {
+				failed = append(failed, &auditRequest{line: request.line, isRetained: true, result: make(chan error, 1)})
+			}
+		}
+		a.queue, failedCount = append(failed, a.queue...), len(failed)
+	}
+	a.isDraining = false
 }
 
 func (a *auditLog) maintainPeriodically(ctx context.Context) {
-	for clock.Sleep(ctx, auditSyncInterval) {
+	for clock.Sleep(ctx, auditCheckInterval) {
 		a.maintain()
 	}
 }
 
-// maintain follows a rotation that no append has noticed, and syncs the file. One goroutine calls it.
-func (a *auditLog) maintain() {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	err := a.followRotation()
-	a.pruneRecentLines(time.Now())
-	if file := a.file; a.isDirty || a.syncError != nil {
-		a.isDirty = false
-		a.mutex.Unlock()
-		// followRotation syncs a file before it closes it.
-		if syncError := file.sync(); !errors.Is(syncError, os.ErrClosed) {
-			err = errors.Join(err, syncError)
-		}
-		a.mutex.Lock()
-	}
-	a.recordResult(&a.syncError, err)
-}
+// maintain follows a rotation that no append has noticed, and writes the retained entries.
+func (a *auditLog) maintain() { _ = a.submitRequest(&auditRequest{}, a.timeout) }
 
-// checkHealth returns an error unless the last append and the last fsync succeeded. Otherwise it first
-// tries an entry of its own, because a gateway that is not ready may get no requests.
-func (a *auditLog) checkHealth() error {
-	a.mutex.Lock()
-	isFailing := a.isFailing()
-	a.mutex.Unlock()
-	if !isFailing && a.entryCount.Load() > 0 {
-		return nil
+// checkHealth checks the file. After a start or a failure it appends an entry of
+// its own, because a gateway that is not ready may get no requests.
+func (a *auditLog) checkHealth() (err error) {
+	if a.isFailing.Load() || a.entryCount.Load() == 0 {
+		err = a.submitEntry(auditEntry{Operation: "resume", Outcome: outcomeOK}, false, healthCheckTimeout)
+	} else {
+		err = a.submitRequest(&auditRequest{}, healthCheckTimeout)
 	}
-	if err := a.append(auditEntry{Operation: "resume", Outcome: outcomeOK}); err != nil {
+	if err != nil {
 		return fmt.Errorf("cannot write the audit log: %w", err)
 	}
 	return nil
 }
 
+// close writes the retained entries. It leaves a blocked file open.
 func (a *auditLog) close() error {
+	err := a.submitRequest(&auditRequest{}, a.timeout)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	err := a.followRotation()
-	a.syncError = os.ErrClosed
-	return errors.Join(err, a.file.close())
+	a.isClosed = true
+	if a.isDraining {
+		return err
+	}
+	if len(a.queue) == 0 && a.replayCount == 0 {
+		err = nil // No entry is lost, as when a pipe's reader has stopped first.
+	}
+	return errors.Join(err, a.file.file.Close())
 }

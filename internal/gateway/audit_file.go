@@ -20,14 +20,17 @@ const (
 )
 
 // auditFile is one open file of the audit log. Other processes may append to it, truncate it,
-// rename it and remove it. It may also be a pipe or a terminal. Only sync is safe for concurrent use.
+// rename it and remove it. It may also be a pipe or a terminal.
 type auditFile struct {
-	file *os.File
-	info fs.FileInfo
+	file     *os.File
+	info     fs.FileInfo
+	syncFile func() error
 
-	hasFailed bool   // the last write failed
-	lastLine  []byte // the last line that this process wrote to a regular file
-	endOffset int64  // of lastLine
+	hasFailed    bool   // the last write failed
+	isDirty      bool   // a write to a regular file followed the last fsync
+	hasLostPages bool   // an fsync has failed since the last write
+	lastLine     []byte // the last line that this process wrote to a regular file
+	endOffset    int64  // of lastLine
 }
 
 func openAuditFile(path string, creationFlag int) (*auditFile, error) {
@@ -46,7 +49,7 @@ func openAuditFile(path string, creationFlag int) (*auditFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &auditFile{file: file, info: info}, nil
+	return &auditFile{file: file, info: info, syncFile: file.Sync}, nil
 }
 
 // syncFileName keeps a power loss from removing a new file together with its synced entries.
@@ -70,6 +73,13 @@ func syncFileName(path string) error {
 func (f *auditFile) writeLine(line []byte) error {
 	if !f.info.Mode().IsRegular() {
 		return f.writeToStream(line)
+	}
+	f.isDirty = true
+	if f.hasLostPages { // On disk they read as NUL bytes, which would otherwise be the start of line.
+		if _, err := f.file.WriteString("\n"); err != nil {
+			return err
+		}
+		f.hasLostPages = false
 	}
 	for {
 		if _, err := f.file.Write(line); err != nil {
@@ -122,10 +132,12 @@ func (f *auditFile) isAt(path string) bool {
 
 // sync does nothing for a pipe or a terminal, where fsync is an error.
 func (f *auditFile) sync() error {
-	if !f.info.Mode().IsRegular() {
+	if !f.isDirty {
 		return nil
 	}
-	return f.file.Sync()
+	err := f.syncFile()
+	f.isDirty, f.hasLostPages = false, f.hasLostPages || err != nil
+	return err
 }
 
 func (f *auditFile) close() error { return errors.Join(f.sync(), f.file.Close()) }

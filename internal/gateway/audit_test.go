@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore"
 )
@@ -101,7 +102,7 @@ func TestCompletedWriteIsAcknowledgedIfOnlyItsOutcomeEntryFails(t *testing.T) {
 func TestAuditLogStartsANewLineAfterATornEntry(t *testing.T) {
 	f := newFixture(t)
 	requireNoError(t, os.WriteFile(f.file.AuditLogFile, []byte(`{"format":1,"ti`), 0o600))
-	reopened, err := openAuditLog(f.file.AuditLogFile, f.handler.logger)
+	reopened, err := openAuditLog(f.file.AuditLogFile, f.handler.logger, time.Minute)
 	requireNoError(t, err)
 	requireNoError(t, reopened.append(auditEntry{Outcome: outcomeOK}))
 	requireNoError(t, reopened.close())

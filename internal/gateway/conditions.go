@@ -34,7 +34,7 @@ func parseConditions(request *http.Request) (parsed conditions, refusal *problem
 		return conditions{}, refusal
 	}
 	// RFC 9110 would ignore this header, and so write blindly for a caller that relies on it.
-	isWrite := request.Method == http.MethodPut || request.Method == http.MethodDelete
+	isWrite := request.Method != http.MethodGet && request.Method != http.MethodHead
 	if isWrite && parsed.ifMatch == nil && request.Header["If-Unmodified-Since"] != nil {
 		return conditions{}, problemUnsupportedCondition.withDetail("If-Unmodified-Since is not supported, because a record has no modification date; use If-Match")
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -21,6 +22,7 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records"
 )
 
 const testToken = "0123456789abcdef0123"
@@ -78,7 +80,7 @@ func (s *memoryStore) DeleteIf(ctx context.Context, key string, expected masksto
 }
 
 func (s *memoryStore) applyWrite(ctx context.Context, w write, expected *maskstore.Version) (maskstore.Version, error) {
-	if err := s.begin(ctx, w.key); err != nil {
+	if err := cmp.Or(s.begin(ctx, w.key), records.CheckWriteGuard(ctx)); err != nil {
 		return maskstore.Version{}, err
 	}
 	s.mutex.Lock()

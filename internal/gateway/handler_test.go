@@ -48,6 +48,7 @@ func TestRefusedRequestsWriteNothing(t *testing.T) {
 		{"token prefix", "PUT", path, nil, []string{"Authorization", "Bearer " + testToken[:16]}, 401, "unauthorized"},
 		{"other scheme", "PUT", path, nil, []string{"Authorization", "Basic " + testToken}, 401, "unauthorized"},
 		{"If-Unmodified-Since", "DELETE", path, nil, []string{"If-Unmodified-Since", "Fri, 01 Jan 2027 00:00:00 GMT"}, 501, "conditional_write_unsupported"},
+		{"PATCH with If-Unmodified-Since", "PATCH", path, strings.NewReader("[]"), []string{"Content-Type", patchMediaType, "If-Unmodified-Since", "Fri, 01 Jan 2027 00:00:00 GMT"}, 501, "conditional_write_unsupported"},
 		{"no body", "PUT", path, nil, nil, 400, "empty_value"},
 		{"empty chunked body", "PUT", path, io.MultiReader(), []string{allowEmptyHeader, "false"}, 400, "empty_value"},
 		{"truncated large body", "PUT", path, io.MultiReader(bytes.NewReader(oversized[:1<<20]), iotest.ErrReader(io.ErrUnexpectedEOF)), nil, 400, "invalid_request"},

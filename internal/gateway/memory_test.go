@@ -191,7 +191,11 @@ func TestLargeRequestsQueueAndSucceed(t *testing.T) {
 
 func TestHalfClosedConnectionIsAnswered(t *testing.T) {
 	f := newFixture(t)
+	f.putRecord("key", "value")
+	var closing sync.RWMutex
 	f.store.intercept = func(ctx context.Context, _ string) error {
+		closing.RLock()
+		defer closing.RUnlock()
 		time.Sleep(20 * time.Millisecond) // for net/http to notice the end of the input
 		return ctx.Err()
 	}
@@ -202,7 +206,8 @@ func TestHalfClosedConnectionIsAnswered(t *testing.T) {
 		request        string
 		expectedStatus int
 	}{
-		{formatRequest("PUT", recordsPrefix+"key", 5, "value"), 204},
+		{formatRequest("PUT", recordsPrefix+"key", 5, "other"), 400},
+		{formatRequest("DELETE", recordsPrefix+"key", 0, ""), 400},
 		{formatRequest("PUT", recordsPrefix+"key", 5, "cut"), 400},
 		{formatRequest("PUT", recordsPrefix+"key", len(largeValue), largeValue[1:]), 400},
 		{formatRequest("GET", recordsPrefix+"key", 0, ""), 200},
@@ -211,13 +216,31 @@ func TestHalfClosedConnectionIsAnswered(t *testing.T) {
 	} {
 		connection, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 		requireNoError(t, err)
+		closing.Lock()
 		_, err = io.WriteString(connection, test.request)
 		requireNoError(t, err)
 		requireNoError(t, connection.CloseWrite())
+		closing.Unlock()
 		requireResponse(t, connection, test.expectedStatus)
 		requireNoError(t, connection.Close())
 	}
 	if value := f.send(http.MethodGet, recordsPrefix+"key", nil).Body.String(); value != "value" {
 		t.Errorf("after truncated bodies the value is %.20q, expected it unchanged", value)
 	}
+}
+
+func TestShutdownWaitsForARunningUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, listener := newFixture(t), &pipeListener{t: t, connections: make(chan net.Conn)}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		served := make(chan error, 1)
+		go func() { served <- serveHTTP(ctx, listener, f.handler) }()
+		connection := listener.openConnection(formatRequest("PUT", recordsPrefix+"key", 2, "x"))
+		time.Sleep(requestTimeout / 2)
+		_, err := io.WriteString(connection, "x")
+		requireNoError(t, err)
+		requireResponse(t, connection, http.StatusNoContent)
+		requireNoError(t, <-served)
+	})
 }

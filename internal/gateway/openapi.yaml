@@ -203,6 +203,7 @@ components:
         - invalid_patch
         - empty_value
         - unknown_route
+        - connection_closed
         - unauthorized
         - not_found
         - method_not_allowed

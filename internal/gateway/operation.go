@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/coordinator"
+	"pickett.example/maskstore/internal/records"
 )
 
 // The operations and outcomes of the audit log and the metrics. A failure's outcome is its problem code.
@@ -27,9 +29,10 @@ type getFunc func(ctx context.Context, key string) (maskstore.Record, error)
 
 // runOperation calls operation, which reads records with get. The size of a value is unknown until it is
 // read, so unless reserve is nil, get refuses a large one. The operation then runs again after reserve.
-func (h *handler) runOperation(c *call, reserve func() *problem, operation func(ctx context.Context, get getFunc) error) *problem {
+// Each attempt subtracts its duration from *timeout.
+func (h *handler) runOperation(c *call, timeout *time.Duration, reserve func() *problem, operation func(ctx context.Context, get getFunc) error) *problem {
 	if reserve != nil {
-		err := h.runAttempt(c, func(ctx context.Context) error { return operation(ctx, h.getSmallRecord) })
+		err := h.runAttempt(c, timeout, func(ctx context.Context) error { return operation(ctx, h.getSmallRecord) })
 		if !errors.Is(err, coordinator.ErrLargeValue) {
 			return convertError(err)
 		}
@@ -37,12 +40,12 @@ func (h *handler) runOperation(c *call, reserve func() *problem, operation func(
 			return refusal
 		}
 	}
-	return convertError(h.runAttempt(c, func(ctx context.Context) error { return operation(ctx, h.store.Get) }))
+	return convertError(h.runAttempt(c, timeout, func(ctx context.Context) error { return operation(ctx, h.store.Get) }))
 }
 
-// runAttempt calls attempt as one of maxConcurrentOperations. It does not use the request's context,
-// which also ends when a caller closes only its sending half and still awaits the response.
-func (h *handler) runAttempt(c *call, attempt func(context.Context) error) error {
+// runAttempt calls attempt as one of maxConcurrentOperations. It does not use the request's context: a caller
+// that closes only its sending half still awaits a read's response, and an interrupted write could take effect late.
+func (h *handler) runAttempt(c *call, timeout *time.Duration, attempt func(context.Context) error) error {
 	if !h.operations.TryAcquire(1) {
 		ctx, cancel := context.WithTimeout(context.Background(), admissionTimeout)
 		defer cancel()
@@ -55,16 +58,24 @@ func (h *handler) runAttempt(c *call, attempt func(context.Context) error) error
 	if _, ok := h.tokens.authenticate(c.request.Header.Get("Authorization")); !ok {
 		return problemUnauthorized.withDetail("the token was revoked during the request")
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), h.timeout)
+	startedAt, deadline := time.Now(), clock.Now()+*timeout
+	defer func() { *timeout -= time.Since(startedAt) }()
+	ctx, cancel := context.WithTimeout(context.Background(), *timeout)
 	defer cancel()
-	return attempt(ctx)
+	return attempt(records.WithWriteGuard(ctx, func() error {
+		// A suspended machine stops the timer of ctx, and may have missed the end of the connection.
+		if clock.Now() >= deadline {
+			return problemUnavailable.withDetail("the timeout of %v expired before the write started", h.timeout)
+		}
+		return c.checkConnection()
+	}))
 }
 
 // readRecord reads one record, and evaluates the call's conditions on it. It discloses nothing,
 // not even absence, unless the audit entry was written. runOperation describes reserve.
 func (h *handler) readRecord(c *call, key string, reserve func() *problem) (record maskstore.Record, failure *problem) {
 	startedAt := time.Now()
-	failure = h.runOperation(c, reserve, func(ctx context.Context, get getFunc) (err error) {
+	failure = h.runOperation(c, new(h.timeout), reserve, func(ctx context.Context, get getFunc) (err error) {
 		record, err = get(ctx, key)
 		return err
 	})

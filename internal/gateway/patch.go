@@ -28,7 +28,8 @@ func (h *handler) executePatch(c *call, w write) (version maskstore.Version, fai
 	memory, valueBytes := h.writeBudget.newReservation(c), len(w.value)
 	defer memory.release()
 	reserve := func() *problem { return memory.acquire(maskstore.MaxValueBytes) }
-	failure = h.runOperation(c, reserve, func(ctx context.Context, get getFunc) error {
+	timeout := h.timeout
+	failure = h.runOperation(c, &timeout, reserve, func(ctx context.Context, get getFunc) error {
 		current, err := get(ctx, w.key)
 		valueBytes += len(current.Value)
 		if errors.Is(err, maskstore.ErrNotFound) && !c.conditions.isEmpty() {
@@ -43,7 +44,7 @@ func (h *handler) executePatch(c *call, w write) (version maskstore.Version, fai
 	if failure != nil {
 		return version, failure
 	}
-	failure = h.runOperation(c, nil, func(ctx context.Context, get getFunc) (err error) {
+	failure = h.runOperation(c, &timeout, nil, func(ctx context.Context, get getFunc) (err error) {
 		if c.conditions.isEmpty() {
 			version, err = h.store.Patch(ctx, w.key, w.value)
 		} else {

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"pickett.example/maskstore"
 )
@@ -71,4 +73,24 @@ func TestPatchOfLargeRecordReservesItsMemory(t *testing.T) {
 	if response.Code != http.StatusNoContent || reservedBytes < writeCopyCount*maskstore.MaxValueBytes {
 		t.Errorf("status is %d with %d bytes reserved, expected 204 and %d copies", response.Code, reservedBytes, writeCopyCount)
 	}
+}
+
+func TestPatchHasOneTimeoutForItsReadAndItsWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.putRecord("list", "[]")
+		f.store.intercept = func(ctx context.Context, _ string) error {
+			select {
+			case <-time.After(f.handler.timeout * 4 / 5):
+				return nil
+			case <-ctx.Done():
+				return maskstore.ErrUnavailable
+			}
+		}
+		startedAt := time.Now()
+		requireProblem(t, f.send(http.MethodPatch, recordsPrefix+"list", strings.NewReader("[]"), "Content-Type", patchMediaType), 503, "unavailable")
+		if duration := time.Since(startedAt); duration != f.handler.timeout {
+			t.Errorf("the PATCH took %v, expected %v", duration, f.handler.timeout)
+		}
+	})
 }

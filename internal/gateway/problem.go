@@ -24,6 +24,7 @@ var (
 	problemInvalidPatch         = newProblem(http.StatusBadRequest, "invalid_patch")
 	problemEmptyValue           = newProblem(http.StatusBadRequest, "empty_value")
 	problemUnknownRoute         = newProblem(http.StatusBadRequest, "unknown_route")
+	problemConnectionClosed     = newProblem(http.StatusBadRequest, "connection_closed")
 	problemUnauthorized         = newProblem(http.StatusUnauthorized, "unauthorized")
 	problemNotFound             = newProblem(http.StatusNotFound, "not_found")
 	problemMethodNotAllowed     = newProblem(http.StatusMethodNotAllowed, "method_not_allowed")

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/binary"
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -34,4 +35,20 @@ func TestRotationSyncsTheDirectory(t *testing.T) {
 		events = events[syscall.SizeofInotifyEvent+nameBytes:]
 	}
 	t.Errorf("the directory was not opened after the new file's creation (created: %t)", isCreated)
+}
+
+func TestLogFailsWhileItsPipeHasNoReaderOrIsRemoved(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.pipe")
+	reader := createPipe(t, path)
+	log := openTestLog(t, path)
+	requireNoError(t, errors.Join(log.append(auditEntry{}), log.checkHealth(), reader.Close()))
+	if log.checkHealth() == nil {
+		t.Error("the idle log is healthy although its pipe has no reader")
+	}
+	requireNoError(t, os.Remove(path))
+	if log.append(auditEntry{}) == nil {
+		t.Fatal("the log accepts an entry after the removal of its pipe")
+	}
+	reader = createPipe(t, path)
+	requireNoError(t, errors.Join(log.append(auditEntry{}), reader.Close()))
 }

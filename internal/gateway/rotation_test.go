@@ -35,7 +35,7 @@ var rotations = map[string]func(path string, betweenSteps func()) ([]byte, error
 }
 
 func openTestLog(t *testing.T, path string) *auditLog {
-	log, err := openAuditLog(path, slog.New(slog.DiscardHandler))
+	log, err := openAuditLog(path, slog.New(slog.DiscardHandler), time.Minute)
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = log.close() })
 	return log
@@ -118,11 +118,18 @@ func TestLogFailsWhileItsDirectoryIsMissing(t *testing.T) {
 	requireNoError(t, errors.Join(log.checkHealth(), log.append(auditEntry{})))
 }
 
-func TestFullPipeRefusesEntriesUntilItIsRead(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "audit.pipe")
+// createPipe returns the reader of a new named pipe.
+func createPipe(t *testing.T, path string) *os.File {
 	requireNoError(t, syscall.Mkfifo(path, 0o600))
 	reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	requireNoError(t, err)
+	return reader
+}
+
+func TestFullPipeRefusesEntriesUntilItIsRead(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.pipe")
+	reader := createPipe(t, path)
+	var err error
 	log := openTestLog(t, path)
 	for err == nil {
 		err = log.append(auditEntry{})

@@ -61,10 +61,17 @@ func Run(ctx context.Context, file config.Gateway, options Options) (err error) 
 	options.Logger.Info("gateway is listening", "address", listener.Addr(), "tls", certificate != nil)
 
 	checkCluster := limitCheckRate(client.CheckHealth)
-	checkReadiness := func() error { return errors.Join(h.auditLog.checkHealth(), checkCluster()) }
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return serveHTTP(ctx, listener, h) })
-	group.Go(func() error { return monitor.Serve(ctx, file.MonitorListen, registry, checkReadiness) })
+	checkReadiness := func() error {
+		auditResult := make(chan error, 1)
+		go func() { auditResult <- h.auditLog.checkHealth() }()
+		clusterError := checkCluster()
+		return errors.Join(<-auditResult, clusterError)
+	}
+	group, untilShutdown := errgroup.WithContext(ctx)
+	// The requests that finish during the shutdown still need the audit log and the current tokens.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error { defer cancel(); return serveHTTP(untilShutdown, listener, h) })
+	group.Go(func() error { return monitor.Serve(untilShutdown, file.MonitorListen, registry, checkReadiness) })
 	group.Go(func() error { h.auditLog.maintainPeriodically(ctx); return nil })
 	group.Go(func() error { reload.Poll(ctx, options.Logger, "token file", h.tokens.reload); return nil })
 	if certificate != nil {
@@ -102,7 +109,7 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 	if err != nil {
 		return nil, err
 	}
-	auditLog, err := openAuditLog(file.AuditLogFile, options.Logger)
+	auditLog, err := openAuditLog(file.AuditLogFile, options.Logger, max(options.Timeout, healthCheckTimeout))
 	if err != nil {
 		return nil, err
 	}
@@ -132,6 +139,7 @@ func serveHTTP(ctx context.Context, listener net.Listener, h *handler) error {
 		WriteTimeout:      requestTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
+		ConnContext:       attachConnection,
 		ConnState:         newConnectionLimit(maxConnectionCount).recordState,
 		ErrorLog:          slog.NewLogLogger(h.logger.Handler(), slog.LevelWarn),
 	}
@@ -143,7 +151,7 @@ func serveHTTP(ctx context.Context, listener net.Listener, h *handler) error {
 		return err
 	case <-ctx.Done():
 	}
-	shutdownContext, cancel := context.WithTimeout(context.Background(), h.timeout+admissionTimeout)
+	shutdownContext, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	if server.Shutdown(shutdownContext) != nil {
 		h.logger.Warn("closed connections whose requests had not finished")

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
@@ -40,7 +41,7 @@ func loadTokens(path string) (*tokenSet, error) {
 	return s, nil
 }
 
-// reload reads the file. After an error the set is unchanged. An empty file revokes every token.
+// reload reads the file. Its valid lines take effect even beside an invalid one, which must not block a revocation.
 func (s *tokenSet) reload(time.Time) (changed bool, err error) {
 	content, err := os.ReadFile(s.path)
 	if err != nil {
@@ -48,21 +49,22 @@ func (s *tokenSet) reload(time.Time) (changed bool, err error) {
 	}
 	tokens, err := parseTokens(string(content))
 	if err != nil {
-		return false, fmt.Errorf("token_file %s: %w", s.path, err)
+		err = fmt.Errorf("token_file %s: %w", s.path, err)
 	}
 	previous := s.tokens.Swap(&tokens)
-	return previous != nil && !slices.Equal(*previous, tokens), nil
+	return previous != nil && !slices.Equal(*previous, tokens), err
 }
 
-func parseTokens(content string) ([]token, error) {
-	var tokens []token
+// parseTokens returns the tokens of all valid lines, and the error of the first invalid one.
+func parseTokens(content string) (tokens []token, err error) {
 	for index, line := range strings.Split(strings.TrimPrefix(content, byteOrderMark), "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
 		}
 		if len(fields[0]) < minTokenBytes {
-			return nil, fmt.Errorf("line %d: the token has %d bytes, expected at least %d; a line is TOKEN or TOKEN CLIENT-NAME", index+1, len(fields[0]), minTokenBytes)
+			err = cmp.Or(err, fmt.Errorf("line %d: the token has %d bytes, expected at least %d; a line is TOKEN or TOKEN CLIENT-NAME", index+1, len(fields[0]), minTokenBytes))
+			continue
 		}
 		client := defaultClientName
 		if len(fields) > 1 {
@@ -70,7 +72,7 @@ func parseTokens(content string) ([]token, error) {
 		}
 		tokens = append(tokens, token{sha256.Sum256([]byte(fields[0])), client})
 	}
-	return tokens, nil
+	return tokens, err
 }
 
 // authenticate returns the client that an Authorization header identifies. It compares

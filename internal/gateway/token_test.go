@@ -25,10 +25,11 @@ func TestTokenFile(t *testing.T) {
 	requireClient("Bearer "+first, defaultClientName)
 	requireClient("bearer  "+second, "ward 7")
 
-	requireNoError(t, os.WriteFile(path, []byte("secret1\n"), 0o600))
+	requireNoError(t, os.WriteFile(path, []byte("secret1\n"+first+"\n"), 0o600))
 	if _, err := tokens.reload(time.Now()); err == nil || !strings.Contains(err.Error(), "line 1") || strings.Contains(err.Error(), "secret1") {
 		t.Errorf("a short token gives the error %v, expected one that names the line but not the token", err)
 	}
+	requireClient("Bearer "+second, "")
 	requireClient("Bearer "+first, defaultClientName)
 
 	requireNoError(t, os.WriteFile(path, nil, 0o600))

@@ -42,8 +42,7 @@ func (h *handler) writeRecord(c *call, w write) (maskstore.Version, *problem) {
 		execute = h.executePatch
 	}
 	version, failure := execute(c, w)
-	// The write cannot be undone, so the caller gets its true result even if this entry is lost.
-	_ = h.auditLog.append(entry.withResult(version, failure))
+	h.auditLog.appendOutcome(entry.withResult(version, failure))
 	h.observeOperation(entry, startedAt, failure)
 	return version, failure
 }
@@ -61,7 +60,7 @@ func (h *handler) executeWrite(c *call, w write) (version maskstore.Version, fai
 		}
 		reserve = nil
 	}
-	failure = h.runOperation(c, reserve, func(ctx context.Context, get getFunc) (err error) {
+	failure = h.runOperation(c, new(h.timeout), reserve, func(ctx context.Context, get getFunc) (err error) {
 		switch {
 		case !c.conditions.isEmpty():
 			version, err = h.writeConditionally(ctx, get, c.conditions, w)

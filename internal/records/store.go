@@ -179,7 +179,7 @@ func CheckSize(plaintext envelope.Plaintext) error {
 // sealValue encrypts under the value key that the cluster map names. It runs after a write's first
 // round, because a client that has just started learns the current map only from that round.
 func (s *Store) sealValue(ctx context.Context, id wire.RecordID, version wire.Version, plaintext envelope.Plaintext) (wire.Version, []byte, error) {
-	if err := CheckSize(plaintext); err != nil {
+	if err := cmp.Or(CheckSize(plaintext), CheckWriteGuard(ctx)); err != nil {
 		return wire.Version{}, nil, err
 	}
 	version, stored, err := s.keyring.SealVersion(s.coordinator.Map().ValueKeyID, id, version, plaintext)

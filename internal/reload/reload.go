@@ -23,6 +23,9 @@ func Poll(ctx context.Context, logger *slog.Logger, resource string, reload func
 		switch {
 		case err == nil:
 			lastFailure = ""
+		case changed:
+			lastFailure = err.Error()
+			logger.Error(resource+" has an invalid part, which is ignored", "error", err)
 		case err.Error() != lastFailure:
 			lastFailure = err.Error()
 			logger.Error(resource+" reload failed; the previous one stays in use", "error", err)

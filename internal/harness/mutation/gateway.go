@@ -1,0 +1,18 @@
+package mutation
+
+// These mutations break the gateway's rules for repeated requests and for its audit log.
+func init() {
+	const gatewayPackage = "./internal/gateway"
+	addMutations([]Mutation{
+		{
+			Name: "gateway-writes-after-disconnect", File: "internal/gateway/operation.go",
+			Old: "return c.checkConnection()", New: "return nil",
+			Test: "TestHalfClosedConnectionIsAnswered", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "gateway-answers-before-audit-sync", File: "internal/gateway/audit_writer.go",
+			Old: "return a.file.sync()", New: "return nil",
+			Test: "TestReadIsAnsweredOnlyAfterItsEntryIsSynced", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+	})
+}
