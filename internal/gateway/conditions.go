@@ -55,6 +55,10 @@ func parseEntityTags(header http.Header, name string) ([]string, *problem) {
 
 func (c conditions) isEmpty() bool { return c.ifMatch == nil && c.ifNoneMatch == nil }
 
+func (c conditions) requiresOnlyExistence() bool {
+	return slices.Contains(c.ifMatch, anyEntityTag) && c.ifNoneMatch == nil
+}
+
 // namesVersion reports whether the caller has seen the version that satisfies c. If-None-Match: * names absence.
 func (c conditions) namesVersion() bool {
 	return c.ifMatch != nil && c.ifMatch[0] != anyEntityTag || slices.Contains(c.ifNoneMatch, anyEntityTag)

@@ -10,6 +10,9 @@ import (
 
 const patchMediaType = "application/json-patch+json"
 
+// parsedSizeRatio is the memory that patching a text of the smallest values keeps, as a multiple of that text.
+const parsedSizeRatio = 10
+
 func (h *handler) servePatch(c *call, key string) *problem {
 	// Another format, such as a JSON Merge Patch, would mean something else.
 	contentType := c.request.Header.Get("Content-Type")
@@ -39,16 +42,20 @@ func (h *handler) executePatch(c *call, w write) (version maskstore.Version, fai
 	})
 	memory.release()
 	if failure == nil && valueBytes > maxSmallBytes {
-		failure = memory.acquire(writeCopyCount * valueBytes)
+		failure = memory.acquire(min((writeCopyCount+parsedSizeRatio)*valueBytes, writeBudgetBytes))
 	}
 	if failure != nil {
 		return version, failure
 	}
 	failure = h.runOperation(c, &timeout, nil, func(ctx context.Context, get getFunc) (err error) {
-		if c.conditions.isEmpty() {
-			version, err = h.store.Patch(ctx, w.key, w.value)
-		} else {
+		if !c.conditions.isEmpty() && !c.conditions.requiresOnlyExistence() {
 			version, err = h.writeConditionally(ctx, get, c.conditions, w)
+			return err
+		}
+		// Unlike PatchIf, Patch shares one write with concurrent patches, and it too requires that the record exists.
+		version, err = h.store.Patch(ctx, w.key, w.value)
+		if errors.Is(err, maskstore.ErrNotFound) && !c.conditions.isEmpty() {
+			return c.conditions.evaluate(version, false, problemPreconditionFailed)
 		}
 		return err
 	})

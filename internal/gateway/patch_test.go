@@ -94,3 +94,22 @@ func TestPatchHasOneTimeoutForItsReadAndItsWrite(t *testing.T) {
 		}
 	})
 }
+
+// batchingStore fails PatchIf, which takes a write of its own.
+type batchingStore struct{ *memoryStore }
+
+func (batchingStore) PatchIf(context.Context, string, maskstore.Version, []byte) (maskstore.Version, error) {
+	return maskstore.Version{}, maskstore.ErrUnavailable
+}
+
+func TestPatchThatRequiresOnlyExistenceIsBatched(t *testing.T) {
+	f := newFixture(t)
+	f.putRecord("list", "[]")
+	f.handler.store = batchingStore{f.store}
+	for key, expectedStatus := range map[string]int{"list": http.StatusNoContent, "absent": http.StatusPreconditionFailed} {
+		response := f.send(http.MethodPatch, recordsPrefix+key, strings.NewReader("[]"), "Content-Type", patchMediaType, "If-Match", "*")
+		if response.Code != expectedStatus {
+			t.Errorf("PATCH %s has status %d, expected %d", key, response.Code, expectedStatus)
+		}
+	}
+}

@@ -2,24 +2,20 @@ package jsonpatch
 
 import (
 	"bytes"
-	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"github.com/tailscale/hujson"
 )
 
 // maxDepth keeps every result within the nesting that parsers accept, since each copy can double it.
 const maxDepth = 1000
 
+var tokenUnescaper = strings.NewReplacer("~1", "/", "~0", "~")
+
 // Document is a JSON value that patches change.
 type Document struct {
-	prefix   []byte // a byte order mark, or nothing
-	root     hujson.Value
+	root     member // its prefix includes any byte order mark
 	maxBytes int
-	// sizeBound is at least the length of the text. It saves encoding the document after each operation.
-	sizeBound int
 }
 
 // NewDocument returns false unless text is JSON with unique member names. With a repeated name,
@@ -29,49 +25,47 @@ func NewDocument(text []byte, maxBytes int) (*Document, bool) {
 	if !jsontext.Value(body).IsValid() {
 		return nil, false
 	}
-	root, err := hujson.Parse(body)
-	if err != nil {
-		return nil, false
-	}
-	return &Document{prefix: text[:len(text)-len(body)], root: root, maxBytes: maxBytes, sizeBound: len(text)}, true
+	value := parseValue(body)
+	root := member{prefix: text[:len(text)-len(body)+value.start], suffix: body[value.getEnd():], value: newNode(value)}
+	return &Document{root, maxBytes}, true
 }
 
 // Encode returns the document's text.
-func (d *Document) Encode() []byte { return slices.Concat(d.prefix, d.root.Pack()) }
+func (d *Document) Encode() []byte { return d.root.appendText(make([]byte, 0, d.root.countBytes())) }
 
-func (d *Document) runOperation(op, path string, value []byte) error {
-	text := slices.Concat([]byte(`[{"op":"`+op+`","path":`), hujson.String(path), []byte(`,"value":`), value, []byte("}]"))
-	return d.root.Patch(text)
+// location is what a pointer refers to.
+type location struct {
+	ancestors []*node // from the root to the parent
+	name      string  // the pointer's last token
+	index     int     // in the parent
+	target    *member // nil if the parent has no such item yet
 }
 
-// findParent returns the value that the last token of path refers into, or nil, and that token.
-func (d *Document) findParent(path string) (hujson.ValueTrimmed, string) {
-	separator := strings.LastIndexByte(path, '/')
-	if separator < 0 {
-		return nil, ""
+// findLocation returns nil if pointer names neither a value nor a position for a new one.
+func (d *Document) findLocation(pointer string) *location {
+	l := &location{target: &d.root}
+	if pointer == "" {
+		return l
 	}
-	parent := d.root.Find(path[:separator])
-	if parent == nil {
-		return nil, ""
+	for token := range strings.SplitSeq(pointer[1:], "/") {
+		if l.target == nil {
+			return nil
+		}
+		parent := l.target.value
+		l.ancestors, l.name, l.target = append(l.ancestors, parent), tokenUnescaper.Replace(token), nil
+		if l.index = parent.findIndex(l.name); l.index < 0 {
+			return nil
+		}
+		if l.index < len(parent.entries) {
+			l.target = parent.getMember(l.index)
+		}
 	}
-	return parent.Value, path[separator+1:]
+	return l
 }
 
-// findParentArray is findParent, but returns nil for a parent that is no array.
-func (d *Document) findParentArray(path string) (*hujson.Array, string) {
-	parent, token := d.findParent(path)
-	array, _ := parent.(*hujson.Array)
-	return array, token
-}
+func (l *location) getParent() *node { return l.ancestors[len(l.ancestors)-1] }
 
-func (d *Document) isArrayElement(path string) bool {
-	array, _ := d.findParentArray(path)
-	return array != nil
-}
+func (l *location) isArrayElement() bool { return len(l.ancestors) > 0 && l.getParent().isArray() }
 
-// isPastArrayEnd finds the index that the RFC refuses, and at which the library would append.
-func (d *Document) isPastArrayEnd(path string) bool {
-	array, token := d.findParentArray(path)
-	index, err := strconv.ParseUint(token, 10, 64)
-	return array != nil && err == nil && index > uint64(len(array.Elements))
-}
+// listNodes returns the ancestors and the value, which must exist.
+func (l *location) listNodes() []*node { return append(l.ancestors, l.target.value) }

@@ -125,7 +125,7 @@ func FuzzResultIsValidOrUnchanged(f *testing.F) {
 		}
 		refusal, result := document.Apply(patch), string(document.Encode())
 		isJSON := jsontext.Value(strings.TrimPrefix(result, "\ufeff")).IsValid()
-		if refusal != 0 && result != original || !isJSON || len(result) > len(original)+64 {
+		if refusal != 0 && result != original || !isJSON || len(result) != document.root.countBytes() || len(result) > len(original)+64 {
 			t.Errorf("result is %q with refusal %#x", result, uint16(refusal))
 		}
 	})

@@ -1,14 +1,13 @@
 // Package jsonpatch applies RFC 6902 JSON Patches, one after another, to a document that is parsed once.
 // Whatever a patch does not touch keeps its text, including whitespace and the digits of a number.
-//
-// The syntax tree and its edits are those of hujson. This package adds the limits, the rollback of a
-// refused patch, and the cases in which that library departs from the RFC.
 package jsonpatch
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
 
@@ -41,8 +40,8 @@ type operation struct {
 
 // Parse returns an error that wraps ErrInvalid and quotes nothing of text, which is patient data.
 func Parse(text []byte) (Patch, error) {
-	var patch Patch
-	if err := json.Unmarshal(bytes.TrimPrefix(text, byteOrderMark), &patch); err != nil || patch == nil {
+	patch, err := decodeOperations(bytes.TrimPrefix(text, byteOrderMark))
+	if err != nil {
 		if syntaxError, isSyntax := errors.AsType[*jsontext.SyntacticError](err); isSyntax {
 			return nil, fmt.Errorf("%w: invalid JSON, invalid UTF-8 or a repeated member name at byte %d",
 				ErrInvalid, syntaxError.ByteOffset)
@@ -50,12 +49,36 @@ func Parse(text []byte) (Patch, error) {
 		return nil, fmt.Errorf("%w: expected a JSON array of objects whose op, path and from are strings", ErrInvalid)
 	}
 	if len(patch) > MaxOperationCount {
-		return nil, fmt.Errorf("%w: it has %d operations, expected at most %d", ErrInvalid, len(patch), MaxOperationCount)
+		return nil, fmt.Errorf("%w: it has too many operations, expected at most %d", ErrInvalid, MaxOperationCount)
 	}
 	for index, next := range patch {
 		if expected := next.findDefect(); expected != "" {
 			return nil, fmt.Errorf("%w: the operation at index %d needs %s", ErrInvalid, index, expected)
 		}
+	}
+	return patch, nil
+}
+
+// decodeOperations stops at the first operation over the limit, because a million empty ones take 20 times their text.
+func decodeOperations(text []byte) (Patch, error) {
+	decoder, patch := jsontext.NewDecoder(bytes.NewBuffer(text)), Patch{}
+	if token, err := decoder.ReadToken(); token.Kind() != '[' {
+		return nil, cmp.Or(err, ErrInvalid)
+	}
+	for decoder.PeekKind() != ']' {
+		var next operation
+		if err := json.UnmarshalDecode(decoder, &next); err != nil {
+			return nil, err
+		}
+		if patch = append(patch, next); len(patch) > MaxOperationCount {
+			return patch, nil
+		}
+	}
+	if _, err := decoder.ReadToken(); err != nil {
+		return nil, err
+	}
+	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
+		return nil, cmp.Or(err, ErrInvalid)
 	}
 	return patch, nil
 }

@@ -45,7 +45,7 @@ func (r Refusal) String() string {
 	case UntestedIndex:
 		return subject + " removes or replaces by array index, which other writers shift; test that element first"
 	case TooLarge:
-		return subject + " makes the value, or the total that the patch copies and moves, exceed the size limit"
+		return subject + " makes the value, or the total that the patch copies, moves or tests, exceed the size limit"
 	case TooDeep:
 		return fmt.Sprintf("%s nests the value deeper than %d levels", subject, maxDepth)
 	}

@@ -2,36 +2,36 @@ package jsonpatch
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 
-	"github.com/tailscale/hujson"
+	"github.com/go-json-experiment/json/jsontext"
 )
+
+// maxTestedSizeRatio limits the stored text that the tests of one patch compare, as a multiple of the
+// largest value. A patch contains what it tests, so only repeated tests of padded text reach that.
+const maxTestedSizeRatio = 4
 
 // transaction is one patch while it is applied.
 type transaction struct {
 	*Document
-	// testedPaths follow their values when the patch's own operations shift an array.
-	testedPaths []string
+	coverage
 	// copiedBytes counts moves too. Without a limit, a short patch could keep every proposer busy for minutes.
 	copiedBytes int
-	// undoSteps restore the arrays and objects that the patch has changed. A copy of the whole
+	testedBytes int
+	// undoSteps revert the changes, in reverse order. A copy of the whole
 	// document would cost each patch of a batch as much as parsing it.
-	undoSteps       map[hujson.ValueTrimmed]func()
-	isLastOperation bool
+	undoSteps []func()
 }
 
 // Apply applies all of patch, or leaves the document unchanged and returns why.
 func (d *Document) Apply(patch Patch) Refusal {
-	original := *d
-	t := &transaction{Document: d, undoSteps: map[hujson.ValueTrimmed]func(){}}
+	t := &transaction{Document: d, coverage: coverage{marks: map[*node]mark{}}}
 	for index, next := range patch {
-		t.isLastOperation = index == len(patch)-1
+		t.step = index + 1
 		if reason := t.applyOperation(next); reason != 0 {
-			for _, undo := range t.undoSteps {
+			for _, undo := range slices.Backward(t.undoSteps) {
 				undo()
 			}
-			*d = original
 			return NewRefusal(reason, index)
 		}
 	}
@@ -39,137 +39,136 @@ func (d *Document) Apply(patch Patch) Refusal {
 }
 
 func (t *transaction) applyOperation(o operation) Reason {
-	path, source := *o.Path, *o.Path
+	if o.Op == "add" || o.Op == "replace" {
+		value := parseValue(o.Value)
+		return t.storeValue(o, newNode(value), value.source.depth)
+	}
+	pointer := *o.Path
 	if o.Op == "move" || o.Op == "copy" {
-		source = *o.From
+		pointer = *o.From
 	}
-	found := t.root.Find(source)
-	switch {
-	case found == nil && o.Op != "add":
+	switch found := t.findLocation(pointer); {
+	case found == nil || found.target == nil:
 		return MissingPath
-	case o.Op == "test" && !isEqual(found.Value, parseValue(o.Value)):
-		return FailedTest
 	case o.Op == "test":
-		t.testedPaths = append(t.testedPaths, path)
-		return 0
+		return t.testValue(found, parseValue(o.Value))
 	case o.Op == "remove":
-		return t.removeValue(path)
-	case o.Op == "add", o.Op == "replace":
-		return t.storeValue(o.Op, path, o.Value)
-	case o.Op == "move" && source == path:
+		return t.removeValue(found)
+	case o.Op == "move" && pointer == *o.Path:
 		return 0
+	default:
+		return t.transferValue(o, found)
 	}
-	value := hujson.Value{Value: found.Value}.Pack()
-	t.copiedBytes += len(value)
+}
+
+func (t *transaction) testValue(l *location, expected span) Reason {
+	if t.testedBytes += l.target.value.byteCount; t.testedBytes > maxTestedSizeRatio*t.maxBytes {
+		return TooLarge
+	}
+	actual := l.target.value.original
+	if l.target.value.entries != nil {
+		actual = parseValue(l.target.value.encodeText())
+	}
+	if !isEqual(actual, expected) {
+		return FailedTest
+	}
+	t.recordTest(l)
+	return 0
+}
+
+// transferValue runs a move or a copy.
+func (t *transaction) transferValue(o operation, from *location) Reason {
+	t.copiedBytes += from.target.value.byteCount
 	if t.copiedBytes > t.maxBytes {
 		return TooLarge
 	}
+	copied := parseValue(from.target.value.encodeText())
+	value := newNode(copied)
 	if o.Op == "move" {
-		if reason := t.removeValue(source); reason != 0 {
+		if reason := t.removeValue(from); reason != 0 {
 			return reason
 		}
+		value = from.target.value // with the marks of its parts
 	}
-	return t.storeValue("add", path, value)
+	t.recordTransfer(from, value)
+	return t.storeValue(o, value, copied.source.depth)
 }
 
-func (t *transaction) removeValue(path string) Reason {
-	if !t.isTested(path) {
+func (t *transaction) removeValue(l *location) Reason {
+	if !t.isTested(l) {
 		return UntestedIndex
 	}
-	parent := t.saveParent(path)
-	if t.runOperation("remove", path, []byte("null")) != nil {
-		return MissingPath
+	parent := l.getParent()
+	removed := parent.entries[l.index]
+	parent.entries = slices.Delete(parent.entries, l.index, l.index+1)
+	commaCount := min(len(parent.entries), 1)
+	t.recordChange(l, -l.target.countBytes()-commaCount, func() { parent.entries = slices.Insert(parent.entries, l.index, removed) })
+	if l.index > 0 && l.index == len(parent.entries) { // The whitespace before the last comma goes with it.
+		last := parent.getMember(l.index - 1)
+		suffix := last.suffix
+		last.suffix = nil
+		t.recordChange(l, -len(suffix), func() { last.suffix = suffix })
 	}
-	removeTrailingComma(parent)
-	t.shiftTests(path, -1)
 	return 0
 }
 
-// storeValue runs op, which is add or replace.
-func (t *transaction) storeValue(op, path string, value []byte) Reason {
-	if path == "" {
-		op = "add" // The library refuses to replace the whole document.
-	}
-	overwrites := op == "replace" || t.root.Find(path) != nil && !t.isArrayElement(path)
-	if overwrites && !t.isTested(path) {
-		return UntestedIndex
-	}
-	if strings.Count(path, "/")+getDepth(parseValue(value)) > maxDepth {
-		return TooDeep
-	}
-	const maxEscapeBytes, punctuationBytes = 6, 4 // of a new member's name, and around it
-	t.sizeBound += len(value) + maxEscapeBytes*len(path) + punctuationBytes
-	// The common patch of one addition is not refused after its change, and so need not copy a long list.
-	if !t.isLastOperation || t.sizeBound > t.maxBytes {
-		t.saveParent(path)
-	}
-	if t.isPastArrayEnd(path) || t.runOperation(op, path, value) != nil {
+// storeValue puts value, which has depth levels, at the path of o.
+func (t *transaction) storeValue(o operation, value *node, depth int) Reason {
+	l := t.findLocation(*o.Path)
+	if l == nil || o.Op == "replace" && l.target == nil {
 		return MissingPath
 	}
-	if !overwrites {
-		t.shiftTests(path, 1)
+	switch overwrites := o.Op == "replace" || l.target != nil && !l.isArrayElement(); {
+	case overwrites && !t.isTested(l):
+		return UntestedIndex
+	case len(l.ancestors)+depth > maxDepth:
+		return TooDeep
+	case overwrites:
+		t.replaceValue(l, value)
+	default:
+		t.insertValue(l, value)
 	}
-	if t.sizeBound > t.maxBytes {
-		t.sizeBound = len(t.Encode())
-	}
-	if t.sizeBound > t.maxBytes {
+	if t.root.countBytes() > t.maxBytes {
 		return TooLarge
 	}
 	return 0
 }
 
-// saveParent returns the value that contains path, or nil, and records how to undo a change of its direct children.
-func (t *transaction) saveParent(path string) hujson.ValueTrimmed {
-	parent, _ := t.findParent(path)
-	switch composite := parent.(type) {
-	case *hujson.Array:
-		if t.undoSteps[parent] == nil {
-			saved := hujson.Array{Elements: slices.Clone(composite.Elements), AfterExtra: composite.AfterExtra}
-			t.undoSteps[parent] = func() { *composite = saved }
-		}
-	case *hujson.Object:
-		if t.undoSteps[parent] == nil {
-			saved := hujson.Object{Members: slices.Clone(composite.Members), AfterExtra: composite.AfterExtra}
-			t.undoSteps[parent] = func() { *composite = saved }
-		}
+func (t *transaction) replaceValue(l *location, value *node) {
+	if l.isArrayElement() {
+		t.marks[value] = mark{hasTestedPart: true} // It is still the element that the patch has tested.
 	}
-	return parent
+	previous := l.target.value
+	if testStep := t.marks[previous].testStep; testStep > 0 && t.marks[value].arrivalStep == 0 {
+		t.marks[value] = mark{testStep: testStep}
+	}
+	l.target.value = value
+	t.recordChange(l, value.byteCount-previous.byteCount, func() { l.target.value = previous })
 }
 
-// shiftTests follows the insertion (offset 1) or removal (offset -1) of path, if that is an array index.
-// Otherwise the test of one element would permit the removal of its neighbor.
-func (t *transaction) shiftTests(path string, offset int) {
-	array, token := t.findParentArray(path)
-	editedIndex, err := strconv.Atoi(token)
-	if array == nil || err != nil {
-		return
+func (t *transaction) insertValue(l *location, value *node) {
+	parent, inserted := l.getParent(), &member{name: l.name, value: value}
+	if !parent.isArray() {
+		quotedName, _ := jsontext.AppendQuote(nil, l.name) // Parse has refused invalid UTF-8.
+		inserted.prefix = slices.Concat(quotedName, []byte(":"))
 	}
-	prefix := strings.TrimSuffix(path, token)
-	var shifted []string
-	for _, tested := range t.testedPaths {
-		rest, isBelow := strings.CutPrefix(tested, prefix)
-		testedToken, _, _ := strings.Cut(rest, "/")
-		switch index, _ := strconv.Atoi(testedToken); {
-		case !isBelow || index < editedIndex:
-			shifted = append(shifted, tested)
-		case index > editedIndex || offset > 0:
-			shifted = append(shifted, prefix+strconv.Itoa(index+offset)+rest[len(testedToken):])
-		}
-	}
-	t.testedPaths = shifted
+	commaCount := min(len(parent.entries), 1)
+	parent.entries = slices.Insert(parent.entries, l.index, parent.registerMember(inserted))
+	t.recordChange(l, inserted.countBytes()+commaCount, func() {
+		parent.entries = slices.Delete(parent.entries, l.index, l.index+1)
+		inserted.value = nil
+	})
 }
 
-// isTested reports whether path has no array index, or some test covers the innermost element on it:
-// a test of that element, of a part of it, or of a value that contains it.
-func (t *transaction) isTested(path string) bool {
-	for ; path != ""; path = path[:strings.LastIndexByte(path, '/')] {
-		if t.isArrayElement(path) {
-			return slices.ContainsFunc(t.testedPaths, func(tested string) bool {
-				return isWithin(tested, path) || isWithin(path, tested)
-			})
+// recordChange accounts for a change at l that has added addedBytes, and that revert reverts.
+func (t *transaction) recordChange(l *location, addedBytes int, revert func()) {
+	resizeAncestors := func(byteCount int) {
+		for _, ancestor := range l.ancestors {
+			ancestor.byteCount += byteCount
 		}
 	}
-	return true
+	resizeAncestors(addedBytes)
+	t.undoSteps = append(t.undoSteps, revert, func() { resizeAncestors(-addedBytes) })
 }
 
 // isWithin reports whether path is ancestor or lies below it.

@@ -114,3 +114,44 @@ func TestPatchInABatchHasTheResultOfAPatchAlone(t *testing.T) {
 		t.Errorf("%d patches applied, expected at least 500", appliedCount)
 	}
 }
+
+func TestTestCoversValuesAndNotPaths(t *testing.T) {
+	const original = `{"a":[1],"b":[2,1],"l":[{"id":1,"d":[1,2]},{"id":2,"d":[]}]}`
+	for patch, expected := range map[string]Reason{
+		"test /a/0 1;move /b /a;remove /a/0":                UntestedIndex,
+		"test /a [1];move /b /a;remove /a/0":                UntestedIndex,
+		"test /a [1];copy /b /a;replace /a/0":               UntestedIndex,
+		"test /a [1];remove /a;move /b /a;remove /a/0":      UntestedIndex,
+		"test /a [1];move /b /a/0;remove /a/0/0":            UntestedIndex,
+		"test /a [1];move /b /a/0;move /a /c;remove /c/0/0": UntestedIndex,
+		"test /a [1];move /b /a/0;copy /a /c;remove /c/0/0": UntestedIndex,
+		"move /b /a/0;test /a [[2,1],1];remove /a/0/0":      0,
+		"test /b/0 2;move /b /a;remove /a/0":                0,
+		"test /b [2,1];copy /b /a;remove /a/0":              0,
+		"test /a [1];replace /a [3];remove /a/0":            0,
+		"test /l/1/id 2;move /l/1 /l/0;replace /l/0/d":      0,
+		"test /l/1/id 2;move /l/1 /l/0;replace /l/1/d":      UntestedIndex,
+		"test /l/0/d/1 2;remove /l/0/d/1;replace /l/0/id":   0,
+	} {
+		requireLastReason(t, original, patch, expected)
+	}
+}
+
+func TestArrayIndexHasOneSpelling(t *testing.T) {
+	for _, patch := range []string{"test /01 [2]", "add /001", "add /+1", "add /-0", "add /01/0", "copy /01 /-", "test /- [2]"} {
+		requireLastReason(t, "[1,[2]]", patch, MissingPath)
+	}
+}
+
+// requireLastReason requires that the last operation of patch is refused for expected, or none if that is 0.
+func requireLastReason(t *testing.T, original, patch string, expected Reason) {
+	t.Helper()
+	document, _ := NewDocument([]byte(original), max(2*len(original), testMaxBytes))
+	lines, expectedRefusal := strings.Split(patch, ";"), Refusal(0)
+	if expected != 0 {
+		expectedRefusal = NewRefusal(expected, len(lines)-1)
+	}
+	if actual := applyText(t, document, formatPatch(lines...)); actual != expectedRefusal {
+		t.Errorf("%.100s gives %#x, expected %#x", patch, uint16(actual), uint16(expectedRefusal))
+	}
+}

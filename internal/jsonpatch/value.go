@@ -1,77 +1,52 @@
 package jsonpatch
 
 import (
+	"bytes"
 	"cmp"
-	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/tailscale/hujson"
 )
 
-// parseValue requires valid JSON.
-func parseValue(text []byte) hujson.ValueTrimmed {
-	value, _ := hujson.Parse(text)
-	return value.Value
-}
-
-// getDepth returns how many arrays and objects enclose the innermost part of value.
-func getDepth(value hujson.ValueTrimmed) (depth int) {
-	switch composite := value.(type) {
-	case *hujson.Array:
-		for _, element := range composite.Elements {
-			depth = max(depth, getDepth(element.Value))
-		}
-	case *hujson.Object:
-		for _, member := range composite.Members {
-			depth = max(depth, getDepth(member.Value.Value))
-		}
-	default:
-		return 0
-	}
-	return depth + 1
-}
-
-// removeTrailingComma drops the whitespace that preceded the comma after what is now the last element
-// of composite. The library would write both, which its own dialect of JSON allows.
-func removeTrailingComma(composite hujson.ValueTrimmed) {
-	if array, isArray := composite.(*hujson.Array); isArray && len(array.Elements) > 0 {
-		array.Elements[len(array.Elements)-1].AfterExtra = nil
-	} else if object, isObject := composite.(*hujson.Object); isObject && len(object.Members) > 0 {
-		object.Members[len(object.Members)-1].Value.AfterExtra = nil
-	}
-}
-
-// isEqual is the RFC's comparison. The library's rounds numbers to 53 bits, and finds null unequal to itself.
-func isEqual(a, b hujson.ValueTrimmed) bool {
-	if a.Kind() != b.Kind() {
+// isEqual is the comparison of RFC 6902, section 4.6. It does not round numbers.
+func isEqual(a, b span) bool {
+	switch kind := a.getKind(); {
+	case kind != b.getKind(), a.isComposite() && a.countItems() != b.countItems():
 		return false
+	case kind == '[':
+		return areArraysEqual(a, b)
+	case kind == '{':
+		return areObjectsEqual(a, b)
+	case kind == '0':
+		return bytes.Equal(a.getText(), b.getText()) || normalizeNumber(string(a.getText())) == normalizeNumber(string(b.getText()))
+	case kind == '"':
+		return a.decodeString() == b.decodeString()
 	}
-	switch a.Kind() {
-	case '[':
-		return slices.EqualFunc(a.(*hujson.Array).Elements, b.(*hujson.Array).Elements, func(x, y hujson.Value) bool {
-			return isEqual(x.Value, y.Value)
-		})
-	case '{':
-		return areObjectsEqual(a.(*hujson.Object), b.(*hujson.Object))
-	case '0':
-		return normalizeNumber(string(a.(hujson.Literal))) == normalizeNumber(string(b.(hujson.Literal)))
-	}
-	return a.(hujson.Literal).String() == b.(hujson.Literal).String()
+	return true
 }
 
-func areObjectsEqual(a, b *hujson.Object) bool {
-	if len(a.Members) != len(b.Members) {
-		return false
+// areArraysEqual requires equal lengths.
+func areArraysEqual(a, b span) bool {
+	other := sourceItem{end: b.start}
+	for element := range a.listItems() {
+		if other = b.readItem(other.end + 1); !isEqual(element.value, other.value) {
+			return false
+		}
 	}
-	values := make(map[string]hujson.ValueTrimmed, len(a.Members))
-	for _, member := range a.Members {
-		values[member.Name.Value.(hujson.Literal).String()] = member.Value.Value
+	return true
+}
+
+// areObjectsEqual requires equal lengths.
+func areObjectsEqual(a, b span) bool {
+	starts := make(map[string]int, a.countItems())
+	for item := range a.listItems() {
+		starts[item.name.decodeString()] = item.value.start
 	}
-	return !slices.ContainsFunc(b.Members, func(member hujson.ObjectMember) bool {
-		value, isFound := values[member.Name.Value.(hujson.Literal).String()]
-		return !isFound || !isEqual(value, member.Value.Value)
-	})
+	for item := range b.listItems() {
+		if start, isFound := starts[item.name.decodeString()]; !isFound || !isEqual(span{a.source, start}, item.value) {
+			return false
+		}
+	}
+	return true
 }
 
 // normalizeNumber returns one text for all equal numbers. One whose exponent exceeds 62 bits equals only its own text.

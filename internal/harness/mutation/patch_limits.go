@@ -15,12 +15,17 @@ func init() {
 		},
 		{
 			Name: "patch-removes-untested-index", File: document,
-			Old: "if !t.isTested(path) {", New: "if false {",
+			Old: "if !t.isTested(l) {", New: "if false {",
 			Test: "TestRefusedPatchChangesNothing", TestPackage: patchPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "patch-test-ignores-shift", File: document,
-			Old: "t.testedPaths = shifted", New: "_ = shifted",
+			Name: "patch-test-covers-moved-value", File: "internal/jsonpatch/coverage.go",
+			Old: "c.marks[next].arrivalStep > testStep", New: "false",
+			Test: "TestTestCoversValuesAndNotPaths", TestPackage: patchPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "patch-test-ignores-shift", File: "internal/jsonpatch/coverage.go",
+			Old: "return element.hasTestedPart ||", New: "return c.marks[nodes[index-1]].hasTestedPart ||",
 			Test: "TestTestedElementIsTrackedThroughShifts", TestPackage: patchPackage, IsBeyondSeeds: true,
 		},
 		{
