@@ -2,8 +2,10 @@ package records
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -31,6 +33,21 @@ func (e *environment) Broadcast(request *wire.Request) conditional.Broadcast {
 		e.store.coordinator.Engine.Call(clusterMap.Servers[index], request, isNeeded, handleReply)
 	}
 	return b
+}
+
+// RepeatBroadcast implements conditional.QueueEnvironment. It ends at the call's deadline.
+func (e *environment) RepeatBroadcast(request *wire.Request, interval time.Duration, count int) (stop func()) {
+	ctx, cancel := context.WithCancel(e.ctx)
+	var repeating sync.WaitGroup
+	repeating.Go(func() {
+		for ; count > 0 && clock.Sleep(ctx, interval); count-- {
+			e.Broadcast(request)
+		}
+	})
+	return func() {
+		cancel()
+		repeating.Wait()
+	}
 }
 
 type broadcast struct {

@@ -77,11 +77,31 @@ func (c *queuedCall) GetThresholds() quorum.Thresholds { return c.host.sim.thres
 
 // Broadcast implements conditional.QueueEnvironment.
 func (c *queuedCall) Broadcast(request *wire.Request) conditional.Broadcast {
-	h, b := c.host, &broadcast{call: c, request: request, changed: c.host.NewSignal()}
 	sendCount := noCrash
 	if c.beforeBroadcast != nil && !c.hasCrashed {
 		sendCount = c.beforeBroadcast(request)
 	}
+	return c.sendToMembers(request, sendCount)
+}
+
+// RepeatBroadcast implements conditional.QueueEnvironment.
+func (c *queuedCall) RepeatBroadcast(request *wire.Request, interval time.Duration, count int) (stop func()) {
+	var scheduleNext func()
+	scheduleNext = func() {
+		c.host.scheduleAt(c.host.Now()+interval, func() {
+			if count--; count >= 0 && c.host.Now() < c.deadline {
+				c.sendToMembers(request, noCrash)
+				scheduleNext()
+			}
+		})
+	}
+	scheduleNext()
+	return func() { count = 0 }
+}
+
+// sendToMembers takes the result of beforeBroadcast.
+func (c *queuedCall) sendToMembers(request *wire.Request, sendCount int) *broadcast {
+	h, b := c.host, &broadcast{call: c, request: request, changed: c.host.NewSignal()}
 	if c.hasCrashed || h.err != nil {
 		return b
 	}

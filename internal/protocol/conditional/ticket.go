@@ -17,6 +17,8 @@ type QueueEnvironment interface {
 	GetThresholds() quorum.Thresholds
 	// Broadcast sends request once to each member of its record's group, even after the call's deadline.
 	Broadcast(request *wire.Request) Broadcast
+	// RepeatBroadcast sends request count times in the background, each time after interval. None is sent once stop has returned.
+	RepeatBroadcast(request *wire.Request, interval time.Duration, count int) (stop func())
 }
 
 // Broadcast is one request to each member of a group.
@@ -34,9 +36,6 @@ const (
 	minPollStep = time.Millisecond
 	// maxPollInterval lets a waiting patch see its range end before the log has dropped the range's entries.
 	maxPollInterval = 500 * time.Millisecond
-	// A writer that fails delays the queue by its lease: leaseStepCount round trips, and at least minLease.
-	leaseStepCount = 10
-	minLease       = 250 * time.Millisecond
 )
 
 // ticket is one call's position in the record's queue. A call takes a position only when it meets
@@ -65,6 +64,7 @@ type ticket struct {
 	renewedAt                  time.Time // zero unless the members may have the ticket
 	answeredAt                 time.Time // the end of the last step that succeeded
 	readDuration, stepDuration time.Duration
+	leaseState
 }
 
 func newTicket(env QueueEnvironment, record wire.RecordID) *ticket {
@@ -107,13 +107,14 @@ func UpdateInTurn(env QueueEnvironment, record wire.RecordID, change Change) (wi
 // readRecord is step 0. The first one joins the queue if others wait, at no cost in time to a lone writer.
 func (t *ticket) readRecord(env Environment) (register.ReadResult, error) {
 	t.readAt = env.Now()
+	t.beginStep(t.readAt)
 	current, err := env.Read(t.record, register.ReadOptions{IsBase: true})
 	if err != nil {
 		return current, err
 	}
 	t.answeredAt = env.Now()
 	t.readDuration = t.answeredAt.Sub(t.readAt)
-	t.stepDuration = t.readDuration
+	t.recordRoundTrip(t.readDuration)
 	if !t.order.IsZero() {
 		return current, nil
 	}
@@ -154,6 +155,7 @@ func (t *ticket) runProposal(p *proposal) (isWon bool, err error) {
 // waitForTurn polls the group until hasTurn is set, or until isDone accepts the replies to a poll.
 func (t *ticket) waitForTurn(isDone func([]*wire.Reply) bool) error {
 	for !t.hasTurn {
+		t.stopRenewing()
 		var patch []byte
 		if !t.isPatchHeld {
 			patch = t.patch
@@ -164,7 +166,7 @@ func (t *ticket) waitForTurn(isDone func([]*wire.Reply) bool) error {
 		if err != nil {
 			return err
 		}
-		t.stepDuration = t.env.Now().Sub(t.renewedAt)
+		t.recordRoundTrip(t.env.Now().Sub(t.renewedAt))
 		t.turnCount = t.getTurnCount(replies)
 		t.isPatchHeld = !slices.ContainsFunc(replies, func(reply *wire.Reply) bool { return !reply.Queue.HasPatch })
 		isAvailable := t.isAvailable(replies)
@@ -233,50 +235,24 @@ func (t *ticket) getPollInterval() time.Duration {
 	return min(max(stepCount*max(t.stepDuration, minPollStep), minPollStep/2), maxPollInterval)
 }
 
-func (t *ticket) getLease() time.Duration {
-	return max(leaseStepCount*t.stepDuration, minLease) + 3*t.getPollInterval()
+func (t *ticket) sendAnnounce(order wire.Version, lease time.Duration, patch []byte) Broadcast {
+	return t.env.Broadcast(t.newAnnounce(order, lease, patch))
 }
 
-func (t *ticket) sendAnnounce(order wire.Version, lease time.Duration, patch []byte) Broadcast {
-	return t.env.Broadcast(&wire.Request{
+func (t *ticket) newAnnounce(order wire.Version, lease time.Duration, patch []byte) *wire.Request {
+	return &wire.Request{
 		Kind: wire.KindAnnounce, Record: t.record, Version: order, Value: patch,
 		Queue: &wire.QueueRequest{TicketID: t.id, Lease: lease},
-	})
+	}
 }
 
 // release ends the call's position, so that the next writer does not wait for the lease.
 func (t *ticket) release() {
+	t.stopRenewing()
 	if !t.renewedAt.IsZero() {
 		t.sendAnnounce(t.order, 0, nil)
 		t.renewedAt = time.Time{}
 	}
-}
-
-// renewingEnvironment keeps the ticket while its turn makes progress.
-type renewingEnvironment struct {
-	Environment
-	ticket *ticket
-}
-
-func (t *ticket) wrapEnvironment(env Environment) Environment { return renewingEnvironment{env, t} }
-
-func (e renewingEnvironment) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
-	t, now := e.ticket, e.Now()
-	switch {
-	case !t.isFirst:
-	case options.Version == t.proposed && t.stepDuration < 2*t.readDuration:
-		// An fsync is shorter than a round trip, so the next writer's read will find this write of the record.
-		t.release()
-	case now.Sub(t.renewedAt) > t.getLease()/3:
-		t.renewedAt = now
-		t.sendAnnounce(t.order, t.getLease(), nil)
-	}
-	result, err := e.Environment.Write(id, options)
-	if err == nil {
-		t.answeredAt = e.Now()
-		t.stepDuration = max(t.stepDuration, t.answeredAt.Sub(now))
-	}
-	return result, err
 }
 
 // explainError names other writers as the cause of a timeout if the group still answered in the second half
