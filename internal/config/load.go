@@ -69,11 +69,11 @@ func decodeFile[T any](path string, resolve func(*resolver, *T)) (T, error) {
 	if err := tomlfile.Load(path, &loaded); err != nil {
 		return zero, err
 	}
-	directory, err := filepath.Abs(filepath.Dir(path))
+	absolutePath, err := GetAbsolutePath(path)
 	if err != nil {
 		return zero, err
 	}
-	r := resolver{directory: directory}
+	r := resolver{directory: filepath.Dir(absolutePath)}
 	if resolve(&r, &loaded); r.err != nil {
 		return zero, fmt.Errorf("%s: %w", path, r.err)
 	}
@@ -118,7 +118,7 @@ func (r *resolver) requirePath(key string, path *string) {
 
 func (r *resolver) resolvePath(path *string) {
 	if *path != "" && !filepath.IsAbs(*path) {
-		*path = filepath.Join(r.directory, *path)
+		*path = joinPath(r.directory, *path)
 	}
 }
 

@@ -74,7 +74,7 @@ type Cluster struct {
 // Open creates a cluster in options.Directory, or reopens the one that is there. It starts no process.
 func Open(options Options) (_ *Cluster, err error) {
 	c := &Cluster{options: options}
-	if c.Directory, err = filepath.Abs(options.Directory); err != nil {
+	if c.Directory, err = config.GetAbsolutePath(options.Directory); err != nil {
 		return nil, err
 	}
 	if c.ports, err = openOrCreate(options); err != nil {

@@ -2,6 +2,7 @@
 package inventory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -71,8 +72,11 @@ func Parse(input io.Reader) ([]Entry, error) {
 	if !strings.HasPrefix(table.Header[0], "#") { // Otherwise the first column numbers the rows.
 		table.Reader.Comment = '#'
 	}
-	// Ignoring a server would remove it from the cluster. A '#' before an ID or an address is unambiguous, since it makes them invalid.
+	// Ignoring a server would remove it from the cluster.
 	for line, row := range table.IgnoredRows {
+		if len(row) > 0 {
+			row[0] = cmp.Or(strings.TrimLeft(row[0], "# \t"), row[0])
+		}
 		if entry, err := parseRow(table, row); err == nil {
 			return nil, fmt.Errorf("line %d describes server %q, but starts with '#' or is above the header; "+
 				"delete the line, or put it below the header with its first field in double quotes", line, entry.ID)

@@ -33,7 +33,7 @@ func TestSpreadsheetVariantsGiveTheSameServers(t *testing.T) {
 		"title":              "Servers, by \"site\" and address,,\n,,\n" + cleanText,
 		"spaces and quotes":  replaceInClean(",Hôpital Nord", " , \"Hôpital\u00a0Nord \""),
 		"decomposed accents": replaceInClean("ô", "o\u0302"),
-		"comment":            cleanText + "# retired,West,10.0.0.9:7400\n",
+		"comment":            cleanText + "# retired in May,West,10.0.0.9:7400\n",
 		"quoted hash":        "tag,id,site,address\n\"#1\",n-1,Hôpital Nord,10.0.0.1:7400\n# a 19\" rack, full\nA-2,s-1,South,[2001:db8::1]:7400",
 		"other columns":      "#,address,note,site,id,\n1,10.0.0.1:7400,\"a,\nb\",Hôpital Nord,n-1,\n2,[2001:db8::1]:7400,,South,s-1",
 	} {
@@ -62,6 +62,7 @@ func TestErrorsNameTheLineAndValue(t *testing.T) {
 		"line 3: row has 4 fields":             replaceInClean("South", "South, Main"),
 		`line 2: site "H\xf4pital Nord" is no`: replaceInClean("ô", "\xf4"),
 		`line 3 describes server "b"`:          "asset tag,id,site,address\nA-1,a,North,host:1\n#1042,b,South,host:2\n",
+		`line 2 describes server "c"`:          "id,site,address\n# c,North,host:1\nb,South,host:2\n",
 		`line 2 describes server "a"`:          "site,id,address\n#1 Clinic,a,host:1\nSouth,b,host:2\n",
 		`line 1 describes server "a"`:          "a,West,host:1\n" + cleanText,
 		"file exceeds":                         strings.Repeat(" ", maxFileBytes+1),
