@@ -3,6 +3,7 @@ package maskstore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"pickett.example/maskstore/internal/envelope"
@@ -72,6 +73,9 @@ func (c *Client) writeIf(ctx context.Context, key string, expected Version, chan
 		}
 		return change(current)
 	})
+	if errors.Is(err, ErrConflict) {
+		return c.records.ResolveConflict(ctx, key, expected, err)
+	}
 	return record.Version, err
 }
 

@@ -28,7 +28,7 @@ func (f *conditionFlags) String() string {
 // Set also accepts an ETag, and the line ending of a version file.
 func (f *conditionFlags) Set(text string) (err error) {
 	f.hasVersion = true
-	f.expected, err = maskstore.ParseVersion(strings.TrimPrefix(strings.Trim(strings.TrimSpace(text), `"`), gateway.AbsencePrefix))
+	f.expected, err = gateway.ParseETag(strings.TrimSpace(text))
 	return err
 }
 

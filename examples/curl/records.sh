@@ -7,8 +7,9 @@ token=$(cat "${2:?usage: records.sh GATEWAY_URL TOKEN_FILE}")
 record_url=$gateway_url/v1/records/Patient%2F1042%2FAllergyIntolerance
 
 # The header comes from standard input, so that the token does not appear in the process list.
+# The gateway sends no redirect, so one is an error.
 call_gateway() {
-	printf 'Authorization: Bearer %s\n' "$token" | curl --silent --show-error --header @- "$@"
+	printf 'Authorization: Bearer %s\n' "$token" | curl --silent --show-error --location --max-redirs 0 --header @- "$@"
 }
 
 # Creates the list, unless it exists already: the gateway then responds 412.

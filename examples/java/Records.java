@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.UUID;
 
 /**
  * Edits, reads and deletes an allergy list through the gateway. Needs Java 11 or later.
@@ -44,9 +45,8 @@ public final class Records {
   /** Returns the value, or empty if the record does not exist. An outage throws. */
   Optional<StoredValue> getRecord(String key) throws IOException, InterruptedException {
     HttpResponse<byte[]> response = sendRequest(newRequest(key).GET());
-    // The content type distinguishes the gateway's 404 from that of another server at a wrong URL.
-    String contentType = response.headers().firstValue("Content-Type").orElse("");
-    if (response.statusCode() == 404 && contentType.equals("application/problem+json")) {
+    // The code distinguishes the gateway's 404 from that of another server at a wrong URL.
+    if (response.statusCode() == 404 && new String(response.body(), UTF_8).contains("\"code\":\"not_found\"")) {
       return Optional.empty();
     }
     return Optional.of(new StoredValue(requireStatus(response, 200), response.headers().firstValue("ETag").orElseThrow()));
@@ -70,8 +70,10 @@ public final class Records {
     requireStatus(sendRequest(request.method("PATCH", BodyPublishers.ofString(patch))), 204);
   }
 
+  /** The request ID lets the gateway recognize a load balancer's repetition. */
   void deleteRecord(String key, String expectedETag) throws IOException, InterruptedException {
-    requireStatus(sendRequest(newRequest(key).header("If-Match", expectedETag).DELETE()), 204);
+    HttpRequest.Builder request = newRequest(key).header("Maskstore-Request-Id", UUID.randomUUID().toString());
+    requireStatus(sendRequest(request.header("If-Match", expectedETag).DELETE()), 204);
   }
 
   private HttpRequest.Builder newRequest(String key) {

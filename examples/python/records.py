@@ -8,13 +8,15 @@ from __future__ import annotations
 import base64
 import json
 import sys
+import uuid
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.error import HTTPError
 from urllib.parse import quote
-from urllib.request import ProxyHandler, Request, build_opener
+from urllib.request import HTTPRedirectHandler, ProxyHandler, Request, build_opener
 
 TIMEOUT_SECONDS: float = 15.0  # longer than the gateway's own timeout
+RECORDS_PREFIX: str = "/v1/records/"
 
 
 class Response(NamedTuple):
@@ -30,13 +32,21 @@ class GatewayError(Exception):
         super().__init__(f"{self.code}: {problem.get('detail', '')}")
 
 
+class RedirectRefuser(HTTPRedirectHandler):
+    """Makes a redirect an HTTPError. The gateway sends none, and the target would receive the token."""
+
+    def redirect_request(self, *_arguments: Any, **_keywords: Any) -> None:
+        return None
+
+
 class Gateway:
     """A client of the gateway. None means that a record does not exist; an outage raises."""
 
     def __init__(self, url: str, token: str) -> None:
         self._url = url.rstrip("/")
         self._token = token
-        self._opener = build_opener(ProxyHandler({}))  # patient data must not pass through a proxy
+        # Patient data must not pass through the environment's proxy.
+        self._opener = build_opener(ProxyHandler({}), RedirectRefuser)
 
     def get_record(self, key: str) -> Response | None:
         try:
@@ -65,12 +75,16 @@ class Gateway:
         self._send_request("PATCH", format_record_path(key), headers, json.dumps(operations).encode())
 
     def delete_record(self, key: str, expected_etag: str) -> None:
-        self._send_request("DELETE", format_record_path(key), {"If-Match": expected_etag})
+        """The request ID lets the gateway recognize a load balancer's repetition."""
+        headers = {"If-Match": expected_etag, "Maskstore-Request-Id": str(uuid.uuid4())}
+        self._send_request("DELETE", format_record_path(key), headers)
 
     def _send_request(self, method: str, path: str, headers: dict[str, str], body: bytes | None = None) -> Response:
         request = Request(self._url + path, body, {"Authorization": f"Bearer {self._token}", **headers}, method=method)
         try:
             with self._opener.open(request, timeout=TIMEOUT_SECONDS) as response:
+                if path.startswith(RECORDS_PREFIX) and "ETag" not in response.headers:
+                    raise OSError(f"status {response.status} without an ETag, expected a response of the gateway")
                 return Response(response.read(), response.headers.get("ETag", ""))
         except HTTPError as error:
             if error.headers.get_content_type() == "application/problem+json":
@@ -79,7 +93,7 @@ class Gateway:
 
 
 def format_record_path(key: str) -> str:
-    return "/v1/records/" + quote(key, safe="")
+    return RECORDS_PREFIX + quote(key, safe="")
 
 
 def decode_batch_result(result: dict[str, Any]) -> bytes | None:

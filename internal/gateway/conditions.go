@@ -90,6 +90,17 @@ func (c conditions) evaluate(current maskstore.Version, exists bool, noneMatchFa
 	return nil
 }
 
+// evaluateForWrite also lets an ETag of release 0.2.0 match in If-None-Match. That lacks the
+// digest, so it may name the current version: enough to refuse a write, but not to answer 304.
+func (c conditions) evaluateForWrite(current maskstore.Version, exists bool) *problem {
+	eTag := formatETag(current)
+	earlierETag := eTag[:strings.LastIndexByte(eTag, '-')] + `"`
+	if current.Sequence > 0 && (slices.Contains(c.ifNoneMatch, earlierETag) || slices.Contains(c.ifNoneMatch, weakPrefix+earlierETag)) {
+		c.ifNoneMatch = []string{eTag}
+	}
+	return c.evaluate(current, exists, problemPreconditionFailed)
+}
+
 func formatETag(version maskstore.Version) string { return `"` + version.String() + `"` }
 
 func formatAbsenceETag(version maskstore.Version) string {

@@ -116,3 +116,13 @@ func TestFalseConditionsAreAuditedAndCounted(t *testing.T) {
 		t.Errorf("%d entries are marked as conditional, expected 3", count)
 	}
 }
+
+func TestETagWithoutDigestInIfNoneMatchRefusesOnlyWrites(t *testing.T) {
+	f := newFixture(t)
+	f.store.records["key"] = maskstore.Record{Version: maskstore.Version{Counter: 1, Sequence: 2, Digest: [32]byte{3}}}
+	const eTag = `"1-0-0000000000000000-2"`
+	requireProblem(t, f.send(http.MethodPut, conditionalPath, strings.NewReader("new"), "If-None-Match", eTag), 412, "precondition_failed")
+	if status := f.send(http.MethodGet, conditionalPath, nil, "If-None-Match", eTag).Code; status != http.StatusOK {
+		t.Errorf("GET has status %d, expected 200", status)
+	}
+}

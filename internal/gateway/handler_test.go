@@ -20,6 +20,7 @@ func TestKeysAreDecodedOnceAndNotNormalized(t *testing.T) {
 	f := newFixture(t)
 	for encodedKey, expectedKey := range map[string]string{
 		"a/b": "a/b", "a%2Fc": "a/c", "a//b": "a//b", "a/../b": "a/../b", "./a": "./a", "%2E%2E": "..", "a/": "a/", "/a": "/a",
+		"https://a": "https://a", "https:%2Fa": "https:/a",
 		"100%25": "100%", "a%252Fb": "a%2Fb", "a+b%20c": "a+b c", "%3F%23": "?#", "M%C3%BCller": "Müller", "a%0Ab%00": "a\nb\x00",
 	} {
 		written := f.putRecord(encodedKey, encodedKey)
@@ -63,6 +64,7 @@ func TestRefusedRequestsWriteNothing(t *testing.T) {
 		{"empty key", "PUT", recordsPrefix, nil, nil, 400, "invalid_key"},
 		{"long key", "PUT", recordsPrefix + strings.Repeat("k", 513), nil, nil, 400, "invalid_key"},
 		{"invalid UTF-8", "GET", recordsPrefix + "%FF", nil, nil, 400, "invalid_key"},
+		{"merged slashes", "GET", recordsPrefix + "https:/north.example/mrn", nil, nil, 400, "invalid_key"},
 		{"wrong path is not 404", "GET", "/v1/record/key", nil, nil, 400, "unknown_route"},
 		{"POST to a record", "POST", path, nil, nil, 405, "method_not_allowed"},
 		{"GET of a batch", "GET", batchReadPath, nil, nil, 405, "method_not_allowed"},

@@ -27,6 +27,10 @@ paths:
         in: header
         description: Proceed only if the record has none of these ETags, or is absent for *. See RFC 9110.
         schema: {type: string, minLength: 1}
+      - name: Maskstore-Request-Id
+        in: header
+        description: A unique text, such as a UUID, for a write whose only condition is one ETag in If-Match. If a copy of the request has taken effect, another gets 204 and not 412.
+        schema: {type: string}
     get:
       operationId: getRecord
       summary: Read a record

@@ -49,7 +49,7 @@ func (h *handler) executePatch(c *call, w write) (version maskstore.Version, fai
 	}
 	failure = h.runOperation(c, &timeout, nil, func(ctx context.Context, get getFunc) (err error) {
 		if !c.conditions.isEmpty() && !c.conditions.requiresOnlyExistence() {
-			version, err = h.writeConditionally(ctx, get, c.conditions, w)
+			version, err = h.writeConditionally(ctx, get, c, w)
 			return err
 		}
 		// Unlike PatchIf, Patch shares one write with concurrent patches, and it too requires that the record exists.

@@ -63,7 +63,7 @@ func (h *handler) executeWrite(c *call, w write) (version maskstore.Version, fai
 	failure = h.runOperation(c, new(h.timeout), reserve, func(ctx context.Context, get getFunc) (err error) {
 		switch {
 		case !c.conditions.isEmpty():
-			version, err = h.writeConditionally(ctx, get, c.conditions, w)
+			version, err = h.writeConditionally(ctx, get, c, w)
 		case w.operation == operationDelete:
 			version, err = h.store.Delete(ctx, w.key)
 		default:
@@ -76,7 +76,11 @@ func (h *handler) executeWrite(c *call, w write) (version maskstore.Version, fai
 
 // writeConditionally replaces exactly the version that satisfied the conditions. After a
 // conflict it evaluates them again, because * or a list may hold for the next version too.
-func (h *handler) writeConditionally(ctx context.Context, get getFunc, required conditions, w write) (version maskstore.Version, err error) {
+func (h *handler) writeConditionally(ctx context.Context, get getFunc, c *call, w write) (version maskstore.Version, err error) {
+	required, request := c.conditions, h.identifyRequest(c, w)
+	if request != nil {
+		ctx = records.WithRequestID(ctx, request.id)
+	}
 	if !required.namesVersion() && w.overwritesEntries() {
 		ctx = records.MarkUnversioned(ctx)
 	}
@@ -87,23 +91,32 @@ func (h *handler) writeConditionally(ctx context.Context, get getFunc, required 
 		if err != nil && !errors.Is(err, maskstore.ErrNotFound) {
 			return maskstore.Version{}, err
 		}
-		if failure := required.evaluate(current.Version, err == nil, problemPreconditionFailed); failure != nil {
+		if failure := required.evaluateForWrite(current.Version, err == nil); failure != nil {
+			// The version is replaced, so this writes nothing. It finds out whether another copy of the request replaced it.
+			if request != nil && request.expected.String() != current.Version.String() {
+				if version, err = h.writeIfVersion(ctx, w, request.expected); !errors.Is(err, maskstore.ErrConflict) {
+					return version, err
+				}
+			}
 			return maskstore.Version{}, failure
 		}
 		if conflict != nil && w.operation == operationPatch && current.Version == refusedVersion {
 			return maskstore.Version{}, conflict // The version was right, so the patch does not apply.
 		}
-		switch w.operation {
-		case operationDelete:
-			version, err = h.store.DeleteIf(ctx, w.key, current.Version)
-		case operationPatch:
-			version, err = h.store.PatchIf(ctx, w.key, current.Version, w.value)
-		default:
-			version, err = h.store.PutIf(ctx, w.key, current.Version, w.value)
-		}
+		version, err = h.writeIfVersion(ctx, w, current.Version)
 		if !errors.Is(err, maskstore.ErrConflict) {
 			return version, err
 		}
 		conflict, refusedVersion = err, current.Version
 	}
+}
+
+func (h *handler) writeIfVersion(ctx context.Context, w write, expected maskstore.Version) (maskstore.Version, error) {
+	switch w.operation {
+	case operationDelete:
+		return h.store.DeleteIf(ctx, w.key, expected)
+	case operationPatch:
+		return h.store.PatchIf(ctx, w.key, expected, w.value)
+	}
+	return h.store.PutIf(ctx, w.key, expected, w.value)
 }

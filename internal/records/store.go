@@ -107,7 +107,7 @@ func (s *Store) Write(ctx context.Context, plaintext envelope.Plaintext) (wire.V
 // it fills in. It calls change again if another write intervenes. See conditional.Update for the errors.
 func (s *Store) Update(ctx context.Context, key string, change func(current Record) (envelope.Plaintext, error)) (Record, error) {
 	return s.runUpdate(ctx, key, change, func(env conditional.QueueEnvironment, id wire.RecordID, change conditional.Change) (wire.Version, error) {
-		return conditional.Update(env, id, change)
+		return conditional.UpdateForRequest(env, id, getRequestID(ctx), change)
 	})
 }
 

@@ -1,7 +1,12 @@
 package e2e
 
 import (
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os/exec"
+	"slices"
+	"strings"
 	"testing"
 
 	"pickett.example/maskstore/internal/devcluster"
@@ -27,6 +32,38 @@ func checkExamples(t *testing.T, _ commandLine, cluster *devcluster.Cluster) {
 				t.Fatalf("%v\n%s", err, output)
 			}
 			requireSubstrings(t, string(output), "penicillin", example.expectedLastLine)
+			if slices.Contains(example.arguments, url) {
+				requireForeignResponsesFail(t, example.arguments, url)
+			}
 		})
+	}
+}
+
+// requireForeignResponsesFail runs an example against a proxy that accepts its writes, and answers its GET itself.
+func requireForeignResponsesFail(t *testing.T, arguments []string, gatewayURL string) {
+	for _, status := range []int{http.StatusFound, http.StatusNotFound} {
+		proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			response.Header().Set("ETag", `"1"`)
+			switch {
+			case request.URL.Path == "/outage":
+				t.Error("the example followed a redirect")
+			case request.Method == http.MethodGet:
+				response.Header().Set("Location", "/outage")
+				response.Header().Set("Content-Type", "application/problem+json")
+				response.WriteHeader(status)
+				_, _ = io.WriteString(response, `{"code":"no_route"}`)
+			case request.Method == http.MethodPost:
+				_, _ = io.WriteString(response, `{"records":[]}`)
+			default:
+				response.WriteHeader(http.StatusNoContent)
+			}
+		}))
+		changed := slices.Clone(arguments)
+		changed[slices.Index(changed, gatewayURL)] = proxy.URL
+		output, err := exec.CommandContext(t.Context(), changed[0], changed[1:]...).CombinedOutput()
+		proxy.Close()
+		if err == nil || status == http.StatusNotFound && !strings.Contains(string(output), "no_route") {
+			t.Errorf("after the proxy's status %d the example returned %v, expected that failure:\n%s", status, err, output)
+		}
 	}
 }

@@ -45,3 +45,47 @@ func TestResumedGatewayStartsNoWriteForAClosedConnection(t *testing.T) {
 	})
 	cli.requireValue("key", "penicillin")
 }
+
+func TestRepeatedWriteIsRecognizedByItsRequestID(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
+	requireWrite := func(expectedStatus int, method, body, eTag, requestID string) string {
+		t.Helper()
+		response := callGateway(t, cluster, method, "key", body, "If-Match", eTag, "Maskstore-Request-Id", requestID)
+		if response.status != expectedStatus {
+			t.Fatalf("%s of %q with the ID %s returned %+v, expected status %d", method, body, requestID, response, expectedStatus)
+		}
+		return response.eTag
+	}
+	absent := callGateway(t, cluster, http.MethodGet, "key", "").eTag
+	first := requireWrite(204, http.MethodPut, "1", absent, "a")
+	requireRecognition := func() {
+		t.Helper()
+		if repeated := requireWrite(204, http.MethodPut, "1", absent, "a"); repeated != first {
+			t.Errorf("the repetition has the ETag %s, expected %s", repeated, first)
+		}
+		requireWrite(412, http.MethodPut, "1", absent, "another caller")
+		requireWrite(412, http.MethodPut, "another edit", absent, "a")
+	}
+	requireRecognition()
+	deleted := requireWrite(204, http.MethodDelete, "", first, "b")
+	requireWrite(204, http.MethodDelete, "", first, "b")
+	requireWrite(412, http.MethodPut, "2", deleted, "c")
+	requireRecognition()
+
+	// Every fourth chain shares the log of the first.
+	for range 4 {
+		blind := callGateway(t, cluster, http.MethodPut, "key", "blind").eTag
+		requireRecognition()
+		requireWrite(204, http.MethodPut, "3", blind, "d")
+		requireWrite(204, http.MethodPut, "3", blind, "d")
+	}
+	requireRecognition()
+	commandLine{t, cluster.ClientConfigPath()}.requireValue("key", "3")
+
+	eTag := callGateway(t, cluster, http.MethodGet, "key", "").eTag
+	for range 128 {
+		eTag = requireWrite(204, http.MethodPut, "4", eTag, "e")
+	}
+	requireWrite(504, http.MethodPut, "1", absent, "a")
+}

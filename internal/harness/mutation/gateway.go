@@ -14,5 +14,15 @@ func init() {
 			Old: "return a.file.sync()", New: "return nil",
 			Test: "TestReadIsAnsweredOnlyAfterItsEntryIsSynced", TestPackage: gatewayPackage, IsBeyondSeeds: true,
 		},
+		{
+			Name: "request-ignores-dropped-entries", File: "internal/protocol/conditional/request.go",
+			Old: "!log.hasEntriesSince(slot, proposalID{})", New: "false",
+			Test: "TestRequestIsFoundByItsTag", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
+		},
+		{
+			Name: "request-trusts-undecided-tag", File: "internal/protocol/conditional/request.go",
+			Old: " || current.Version.Less(slot)", New: "",
+			Test: "TestRequestIsFoundByItsTag", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
+		},
 	})
 }

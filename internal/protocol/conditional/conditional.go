@@ -45,6 +45,11 @@ type Change func(current register.ReadResult, successor wire.Version) (stored []
 // An error of change is returned as it is. Every other error wraps register.ErrOutcomeUnknown if
 // the last result of change may take effect, and register.ErrUnavailable otherwise.
 func Update(env Environment, record wire.RecordID, change Change) (wire.Version, error) {
+	return UpdateForRequest(env, record, 0, change)
+}
+
+// UpdateForRequest is Update, and unless requestID is 0 it lets FindRequest recognize the result.
+func UpdateForRequest(env Environment, record wire.RecordID, requestID uint64, change Change) (wire.Version, error) {
 	for lossCount := 0; ; lossCount++ {
 		env := &generationEnvironment{Environment: env}
 		startedAt := env.Now()
@@ -57,7 +62,7 @@ func Update(env Environment, record wire.RecordID, change Change) (wire.Version,
 		if err != nil {
 			return wire.Version{}, err
 		}
-		if version, err := replace(env, record, current.Version, stored, startedAt); !errors.Is(err, ErrConflict) && !CanRestart(err) {
+		if version, err := replace(env, record, current.Version, stored, startedAt, requestID); !errors.Is(err, ErrConflict) && !CanRestart(err) {
 			return version, err
 		}
 		if err := env.Sleep(getUpdateBackoff(readDuration, lossCount, env.Random())); err != nil {
@@ -72,12 +77,15 @@ func Update(env Environment, record wire.RecordID, change Change) (wire.Version,
 //
 // The epoch of that read is unknown, so Replace fails unless the record has generation 0.
 func Replace(env Environment, record wire.RecordID, base wire.Version, stored []byte) (wire.Version, error) {
-	return replace(&generationEnvironment{env, firstEpoch}, record, base, stored, env.Now())
+	return replace(&generationEnvironment{env, firstEpoch}, record, base, stored, env.Now(), 0)
 }
 
-func replace(env Environment, record wire.RecordID, base wire.Version, stored []byte, readAt time.Time) (wire.Version, error) {
+func replace(env Environment, record wire.RecordID, base wire.Version, stored []byte, readAt time.Time, requestID uint64) (wire.Version, error) {
 	p := newProposal(env, record, base, stored)
 	p.baseReadAt = readAt
+	if requestID != 0 {
+		p.tag = getTag(p.slot, requestID)
+	}
 	result, err := p.run()
 	switch {
 	case err != nil:

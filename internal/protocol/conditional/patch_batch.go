@@ -9,6 +9,9 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
+// maxBatchDuration bounds how long the patches of others keep a proposer from noticing its deadline. The rest wait for a later write.
+const maxBatchDuration = minLease
+
 // errAlreadyDecided ends a proposal whose caller finds its patch in the log.
 var errAlreadyDecided = errors.New("an earlier write has decided the patch")
 
@@ -95,7 +98,7 @@ func (c *patchCall) sealBatch(b *batch, p *proposal) error {
 func (c *patchCall) applyOthers(b *batch, others []announcement, log winnerLog, slot wire.Version) {
 	now, appliedIDs := c.env.Now(), map[uint64]bool{c.id: true}
 	for _, other := range others {
-		if len(b.outcomes) == wire.MaxBatchCount {
+		if len(b.outcomes) == wire.MaxBatchCount || c.env.Now().Sub(now) > maxBatchDuration {
 			return
 		}
 		if other.generation == b.base.Generation && !appliedIDs[other.ID] && other.isValidIn(slot, now) && c.isUndecided(other, log, slot) {

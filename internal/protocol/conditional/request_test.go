@@ -1,0 +1,71 @@
+package conditional
+
+import (
+	"crypto/rand"
+	"errors"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// atomicRegisters is an Environment whose write number failingWrite fails.
+type atomicRegisters struct {
+	values                   map[wire.RecordID]register.ReadResult
+	writeCount, failingWrite int
+}
+
+func (r *atomicRegisters) Read(id wire.RecordID, _ register.ReadOptions) (register.ReadResult, error) {
+	return r.values[id], nil
+}
+
+func (r *atomicRegisters) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
+	if r.writeCount++; r.writeCount == r.failingWrite {
+		return register.WriteResult{}, register.ErrOutcomeUnknown
+	}
+	isSuperseded := options.Version.Less(r.values[id].Version)
+	if !isSuperseded {
+		r.values[id] = register.ReadResult{Version: options.Version, Value: options.Value}
+	}
+	return register.WriteResult{Version: options.Version, IsSuperseded: isSuperseded}, nil
+}
+
+func (r *atomicRegisters) StartWrite(id wire.RecordID, options register.WriteOptions) {
+	_, _ = r.Write(id, options)
+}
+func (*atomicRegisters) Sleep(time.Duration) error { return nil }
+func (*atomicRegisters) Now() time.Time            { return time.Unix(1, 0) }
+func (r *atomicRegisters) Random() uint64          { return uint64(r.writeCount) }
+
+// The first copy of a request fails at each of its four writes in turn, and then another caller updates the record.
+func TestRequestIsFoundByItsTag(t *testing.T) {
+	const requestID, otherID = 1 << 40, 1 << 50
+	var record wire.RecordID
+	change := func(register.ReadResult, wire.Version) ([]byte, error) { return []byte(rand.Text()), nil }
+	for failingWrite := 1; failingWrite <= 4; failingWrite++ {
+		env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}, failingWrite: failingWrite}
+		requireFound := func(id uint64, expected bool) {
+			t.Helper()
+			if version, err := FindRequest(env, record, wire.Version{}, id); err != nil || version.IsZero() == expected {
+				t.Errorf("write %d failed, and FindRequest(%#x) returned %v and %v; expected a version: %t", failingWrite, id, version, err, expected)
+			}
+		}
+		updateRecord := func(count int) {
+			for range count {
+				if _, err := Update(env, record, change); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		_, err := UpdateForRequest(env, record, requestID, change)
+		requireFound(requestID, err == nil)
+		updateRecord(1)
+		requireFound(requestID, failingWrite > 2) // The second write proposes the value.
+		requireFound(otherID, false)
+		updateRecord(maxWinnerCount)
+		if _, err := FindRequest(env, record, wire.Version{}, requestID); !errors.Is(err, register.ErrOutcomeUnknown) {
+			t.Errorf("after the log has dropped the slot, FindRequest returned %v, expected an unknown outcome", err)
+		}
+	}
+}
