@@ -23,17 +23,14 @@ func (m *Map) FindFork(reply *wire.Reply) *Map {
 	return other
 }
 
-// NewRevertingSuccessor returns an unsigned map that skips an epoch, and whose groups are those of the epoch before m.
+// NewRevertingSuccessor returns an unsigned map that skips epochs, and whose groups are those of the epoch before m.
 // It is suspended if m or one of forks, the other maps of its epoch, has other servers.
 func (m *Map) NewRevertingSuccessor(forks []*Map) Map {
 	next := m.NewSuccessor(m.Servers, m.PreviousServers)
 	if m.HasChangedServersSince(m.Epoch - 1) {
 		next = m.NewSuccessor(m.PreviousServers, nil)
 	}
-	next.Epoch++
-	next.History = append(next.History, Change{Epoch: next.Epoch})
 	next.ForkedMemberships = nil
-	next.Recovery.MinGeneration = next.Epoch // The forked epoch does not show which generation a call has read.
 	for _, forked := range append([]*Map{m}, forks...) {
 		next.Recovery.mergeFork(&forked.Recovery)
 		for _, servers := range append([][]Server{forked.Servers}, forked.ForkedMemberships...) {
@@ -43,6 +40,16 @@ func (m *Map) NewRevertingSuccessor(forks []*Map) Map {
 			}
 		}
 	}
+	// The skipped epochs pass through each forked membership, so a member that one of them lacks becomes incomplete.
+	before := next.Servers
+	for _, after := range append(slices.Clone(next.ForkedMemberships), next.Servers) {
+		if change := newChange(next.Epoch+1, before, after); !change.isEmpty() {
+			next.Epoch, next.History, before = change.Epoch, append(next.History, change), after
+		}
+	}
+	next.Epoch++
+	next.History = append(next.History, Change{Epoch: next.Epoch})
+	next.Recovery.MinGeneration = next.Epoch // The forked epoch does not show which generation a call has read.
 	return next
 }
 

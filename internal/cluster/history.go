@@ -14,20 +14,7 @@ type Change struct {
 
 // NewSuccessor returns the unsigned map of the next epoch, with the change recorded in its History.
 func (m *Map) NewSuccessor(servers, previousServers []Server) Map {
-	change := Change{Epoch: m.Epoch + 1}
-	isKept := make([]bool, len(m.Servers))
-	for _, server := range servers {
-		if index, ok := m.FindServer(server.ID); ok && m.Servers[index].Site == server.Site {
-			isKept[index] = true
-		} else {
-			change.Added = append(change.Added, server.ID)
-		}
-	}
-	for index, server := range m.Servers {
-		if !isKept[index] {
-			change.Removed = append(change.Removed, server)
-		}
-	}
+	change := newChange(m.Epoch+1, m.Servers, servers)
 	next := *m
 	next.Epoch, next.ParentHash, next.Servers, next.PreviousServers = change.Epoch, m.id.Hash, servers, previousServers
 	if len(previousServers) == 0 {
@@ -37,6 +24,28 @@ func (m *Map) NewSuccessor(servers, previousServers []Server) Map {
 	}
 	next.History = append(trimHistory(m.History), change)
 	return next
+}
+
+func newChange(epoch uint64, before, after []Server) Change {
+	change := Change{Epoch: epoch, Removed: findMissingServers(before, after)}
+	for _, server := range findMissingServers(after, before) {
+		change.Added = append(change.Added, server.ID)
+	}
+	return change
+}
+
+// findMissingServers returns the elements of servers whose ID and site no element of others has.
+func findMissingServers(servers, others []Server) (missing []Server) {
+	isPresent := make(map[Server]bool, len(others))
+	for _, other := range others {
+		isPresent[Server{ID: other.ID, Site: other.Site}] = true
+	}
+	for _, server := range servers {
+		if !isPresent[Server{ID: server.ID, Site: server.Site}] {
+			missing = append(missing, server)
+		}
+	}
+	return missing
 }
 
 func (c Change) isEmpty() bool { return len(c.Added)+len(c.Removed) == 0 }
@@ -61,6 +70,13 @@ func (m *Map) IsDerivedFrom(parent *Map) bool {
 func (m *Map) HasChangedServersSince(sinceEpoch uint64) bool {
 	return slices.ContainsFunc(m.History, func(change Change) bool {
 		return change.Epoch > sinceEpoch && !change.isEmpty()
+	})
+}
+
+// HasAddedServerSince reports whether History shows that an epoch above sinceEpoch added the server.
+func (m *Map) HasAddedServerSince(serverID string, sinceEpoch uint64) bool {
+	return slices.ContainsFunc(m.History, func(change Change) bool {
+		return change.Epoch > sinceEpoch && slices.Contains(change.Added, serverID)
 	})
 }
 

@@ -53,7 +53,7 @@ func OpenStore(mapFile, directory string, key ed25519.PublicKey) (*Store, error)
 	if err != nil {
 		return nil, err
 	}
-	if persisted.isDamaged || !isWritableDirectory(directory) {
+	if _, hasUnknownAge := store.readConfirmation(); persisted.isDamaged || hasUnknownAge || !isWritableDirectory(directory) {
 		state.confirmedAt = time.Time{}
 	}
 	store.state.Store(&state)
@@ -90,11 +90,7 @@ func (s *Store) lockDirectory() (io.Closer, error) {
 // and voids the confirmation, so a client learns the current documents before its first operation.
 func (s *Store) mergeDirectory(state *storeState) (persisted storeState, err error) {
 	// The time is read first and written last, so it never vouches for a map older than the one that was confirmed.
-	// A missing, damaged or future time only causes another confirmation.
-	text, _ := os.ReadFile(filepath.Join(s.directory, confirmedFileName))
-	if persisted.confirmedAt.UnmarshalText(bytes.TrimSpace(text)) != nil || persisted.confirmedAt.After(time.Now()) {
-		persisted.confirmedAt = time.Time{}
-	}
+	persisted.confirmedAt, _ = s.readConfirmation()
 	persisted.clusterMap, err = loadDocument(filepath.Join(s.directory, mapFileName), s.publicKey, ParseMap)
 	if err == nil {
 		err = state.mergeMap(persisted.clusterMap)
@@ -158,7 +154,7 @@ func (s *Store) writeDirectory(persisted, next storeState) error {
 	if persisted.confirmedAt.Equal(next.confirmedAt) {
 		return nil
 	}
-	return s.writeFile(confirmedFileName, []byte(next.confirmedAt.UTC().Format(time.RFC3339Nano)+"\n"))
+	return s.writeFile(confirmedFileName, formatConfirmation(next.confirmedAt))
 }
 
 func (s *Store) writeFile(name string, data []byte) error {

@@ -120,6 +120,9 @@ func (f *confirmation) startRoundIfDue(clusterMap *cluster.Map) (missing [][]clu
 	return slices.DeleteFunc(groupBySite(clusterMap), func(site []cluster.Server) bool { return f.askedAt[site[0].Site] != 0 })
 }
 
+// ConfirmMap is for a caller that votes on the replies of its own requests. Read and Write confirm the map themselves.
+func (c *Coordinator) ConfirmMap(ctx context.Context) error { return c.ensureMapConfirmed(ctx) }
+
 // ensureMapConfirmed returns once the map's confirmation is valid.
 func (c *Coordinator) ensureMapConfirmed(ctx context.Context) error {
 	f := &c.confirmation

@@ -50,7 +50,8 @@ type Agent struct {
 	logger    *slog.Logger
 	watches   map[string]*watch // by server ID; never iterated
 	openRound *summaryRound
-	pace      task.Pacer // of anti-entropy
+	lastRound *summaryRound // the latest that has begun, until it ends
+	pace      task.Pacer    // of anti-entropy
 
 	activatedPartitionCount uint64
 	removedVersionCount     uint64

@@ -117,6 +117,7 @@ func (c *catchUp) copyDuringWait() {
 	}
 	copier := c.agent.newCopier(c.clusterMap, c.target)
 	defer copier.close()
+	copier.skipsLargeValues = true // The first pass would repeat a transfer that outlasts the wait.
 	checkDeadline := func(wire.RecordID, wire.Version) error {
 		if c.isCanceled || env.Now() >= deadline {
 			return errCanceled
@@ -167,16 +168,30 @@ func subtractPartitions(partitions, removed []uint32) []uint32 {
 
 // runPass tries once to activate every partition and undecided record of the target.
 func (c *catchUp) runPass(attempt int) error {
-	isFallbackDue := c.agent.env.Now() >= c.fallbackAt
+	startedAt := c.agent.env.Now()
 	partitions := subtractPartitions(c.clusterMap.GetPartitionsOf(c.target.ID), c.unfenced)
-	partitions, err := c.agent.findInactivePartitions(c.clusterMap, c.target, partitions)
-	if err != nil || len(partitions) == 0 {
+	reply, err := c.agent.Call(c.target, newSummarizeRequest(c.clusterMap, partitions))
+	if err != nil {
 		return err
 	}
+	if partitions = selectPartitions(partitions, reply, needsCatchUp); len(partitions) == 0 {
+		return nil
+	}
+	ownSummaries := slices.DeleteFunc(reply.Control.Summaries, func(summary wire.Summary) bool { return isFullyActive(&summary) })
+	// On a slow link the targets get here seconds apart, and a round for each would multiply the transfer.
+	if c.agent.env.Now()-startedAt > remote.SilenceTimeout && c.agent.lastRound != nil {
+		c.agent.waitForRound(c.agent.lastRound)
+	}
+	isFallbackDue := c.agent.env.Now() >= c.fallbackAt
 	rows := c.agent.summarizeShared(c.clusterMap, partitions)
 	pass := newCatchUpPass(c, attempt)
 	defer pass.close()
 	for index, row := range rows {
+		// The shared round does not wait for a target whose link is slower than those of its sources.
+		if member := c.findTargetMember(partitions[index]); row[member] == nil {
+			row = slices.Clone(row)
+			row[member] = &ownSummaries[index]
+		}
 		pass.compareSummaries(partitions[index], row, isFallbackDue)
 	}
 	return pass.runScans()

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// decisionTimeout is the first pass's readTimeout. It doubles with each pass, for the sake of large values.
+	// decisionTimeout is the first pass's readTimeout. It doubles with each pass, for the sake of slow links.
 	decisionTimeout          = 1500 * time.Millisecond
 	maxDecisionDoublingCount = 4
 	// activationInterval is the least time between two Activate requests, each of which may cost an fsync.
@@ -58,10 +58,6 @@ func newCatchUpPass(catchUp *catchUp, attempt int) *catchUpPass {
 // compareSummaries activates partition if its summary equals that of enough sources, and otherwise schedules a scan.
 func (p *catchUpPass) compareSummaries(partition uint32, row summaryRow, isFallbackDue bool) {
 	own := row[p.catchUp.findTargetMember(partition)]
-	if own == nil {
-		p.recordFailure(errTargetFailed)
-		return
-	}
 	equal, replied := row.compareWith(own)
 	rule := sourceRule{Thresholds: p.clusterMap.Thresholds()}
 	fallbackRule := sourceRule{Thresholds: rule.Thresholds, allowsRecovering: true}
@@ -185,7 +181,9 @@ func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, unresolved *unre
 		if p.catchUp.isCanceled {
 			return errCanceled
 		}
-		err := p.catchUpRecord(scan, page.activeSourceCount >= scan.rule.Exclusion, found, p.getReadTimeout(page, len(unresolved.undecided)))
+		// An attempt with only the active sources would abandon a slow transfer.
+		timeout := p.getReadTimeout(page, found.record, len(unresolved.undecided))
+		err := p.catchUpRecord(scan, page.activeSourceCount >= scan.rule.Exclusion && timeout <= remote.ValueTimeout, found, timeout)
 		switch {
 		case errors.Is(err, errUndecided) && len(unresolved.undecided) < maxUndecidedCount:
 			unresolved.undecided = append(unresolved.undecided, found.record)
@@ -202,12 +200,16 @@ func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, unresolved *unre
 }
 
 // getReadTimeout is short while the whole partition waits for the read, because each record that cannot be decided
-// uses all of it. A large value gets readTimeout once the partition is active, or if it nears maxUndecidedCount.
-func (p *catchUpPass) getReadTimeout(page *comparison, undecidedCount int) time.Duration {
-	if page.targetState == wire.StateActive || undecidedCount >= maxUndecidedCount/2 || p.catchUp.isSinglePass {
-		return p.readTimeout
+// uses all of it. It is readTimeout once the partition is active, or if it nears maxUndecidedCount.
+func (p *catchUpPass) getReadTimeout(page *comparison, record wire.RecordID, undecidedCount int) time.Duration {
+	timeout, mayWait := decisionTimeout, page.targetState == wire.StateActive || undecidedCount >= maxUndecidedCount/2 || p.catchUp.isSinglePass
+	if mayWait {
+		timeout = p.readTimeout
 	}
-	return decisionTimeout
+	if p.expectsLargeValues() {
+		return p.extendTimeout(p.clusterMap, record, timeout, mayWait)
+	}
+	return timeout
 }
 
 // catchUpRecord runs an ordinary read, with all four conditions, and stores its result on the target.

@@ -34,6 +34,7 @@ type copier struct {
 	// spreadsPartialWrites also copies a crashed writer's vouched version, which
 	// a read may exclude. Otherwise the members' summaries would differ for good.
 	spreadsPartialWrites bool
+	skipsLargeValues     bool
 	// reportExcluded, if set, receives the target's excluded versions in each page that copyMissedRecords compares.
 	reportExcluded func([]excludedVersions)
 }
@@ -42,7 +43,8 @@ type copier struct {
 type valueBudget struct {
 	peakBytes int // a decaying maximum of the samples
 	// The assumed size falls faster than peakBytes, because with hundreds of targets each copies one record at a time until it has.
-	assumedBytes int // 0 before the first sample
+	assumedBytes int  // 0 before the first sample
+	hasFailed    bool // the last read did, so its value may be of any size
 }
 
 func (b *valueBudget) getPeakBytes() int {
@@ -86,7 +88,14 @@ func (c *copier) close() {
 func (c *copier) readRecord(record wire.RecordID, catchUp register.CatchUp, timeout time.Duration) (register.ReadResult, error) {
 	result, err := c.env.Read(record, register.ReadOptions{CatchUp: &catchUp, Map: c.clusterMap.ID()}, timeout)
 	c.targets[c.target.ID].values.addSample(result.Value)
+	c.targets[c.target.ID].values.hasFailed = err != nil
 	return result, err
+}
+
+// expectsLargeValues reports whether a read is worth the round trip of extendTimeout.
+func (c *copier) expectsLargeValues() bool {
+	values := &c.targets[c.target.ID].values
+	return values.hasFailed || values.getPeakBytes() > wire.MaxSmallValueBytes
 }
 
 // storeResult stores and commits the result of a read on the target.
@@ -214,7 +223,14 @@ func (c *copier) copyMissedRecords(partition uint32, pace *task.Pacer, afterCopy
 // copyRecord reads record from active sources and stores the result on the target. Unlike a
 // client's read, a catch-up read always commits its result on the members that hold it.
 func (c *copier) copyRecord(record wire.RecordID) (wire.Version, error) {
-	result, err := c.readRecord(record, newCatchUpRule(c.clusterMap, c.clusterMap.GetPartition(record), noMember), remote.ValueTimeout)
+	timeout := remote.ValueTimeout
+	if c.expectsLargeValues() {
+		timeout = c.extendTimeout(c.clusterMap, record, timeout, true)
+	}
+	if c.skipsLargeValues && timeout > remote.ValueTimeout {
+		return wire.Version{}, nil
+	}
+	result, err := c.readRecord(record, newCatchUpRule(c.clusterMap, c.clusterMap.GetPartition(record), noMember), timeout)
 	if err != nil {
 		return wire.Version{}, err
 	}

@@ -5,6 +5,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/task"
 )
 
@@ -31,11 +32,21 @@ func (a *Agent) sampleServers(clusterMap *cluster.Map, populated []uint32) {
 		partitions = append(partitions, populated[a.env.Random()%uint64(len(populated))])
 	}
 	slots := task.NewSemaphore(a.env, maxConcurrentSampleCount)
+	largeValueSlot := task.NewSemaphore(a.env, 1)                      // leaves most of a slow link to the catch-ups
 	_ = task.RunEach(slots, partitions, func(partition uint32) error { // It fails only when the agent stops.
-		if record, ok := a.chooseRecord(clusterMap, partition); ok {
-			a.detector.SampleRecord(clusterMap, record)
+		record, ok := a.chooseRecord(clusterMap, partition)
+		if !ok {
+			return nil
 		}
-		return nil
+		timeout := a.extendTimeout(clusterMap, record, remote.CallTimeout, false)
+		sampleRecord := func(record wire.RecordID) error {
+			a.detector.SampleRecord(clusterMap, record, timeout)
+			return nil
+		}
+		if timeout == remote.CallTimeout {
+			return sampleRecord(record)
+		}
+		return task.RunEach(largeValueSlot, []wire.RecordID{record}, sampleRecord)
 	})
 }
 

@@ -24,6 +24,11 @@ type summaryRow []*wire.Summary
 
 // summarize returns a row for each of partitions, with one request to each server involved.
 func (r *Replicator) summarize(clusterMap *cluster.Map, partitions []uint32) []summaryRow {
+	return r.collectSummaries(clusterMap, partitions, clusterMap.Thresholds().GetRecoveryExclusion())
+}
+
+// collectSummaries waits only briefly for further members once each row has sufficientCount summaries.
+func (r *Replicator) collectSummaries(clusterMap *cluster.Map, partitions []uint32, sufficientCount int) []summaryRow {
 	type cell struct{ row, member int32 }
 	rule := sourceRule{Thresholds: clusterMap.Thresholds()}
 	rows := make([]summaryRow, len(partitions))
@@ -54,7 +59,7 @@ func (r *Replicator) summarize(clusterMap *cluster.Map, partitions []uint32) []s
 			}
 			for index, cell := range cellsByServer[server] {
 				rows[cell.row][cell.member] = &reply.Control.Summaries[index]
-				if replyCounts[cell.row]++; replyCounts[cell.row] == rule.GetRecoveryExclusion() {
+				if replyCounts[cell.row]++; replyCounts[cell.row] == sufficientCount {
 					shortRowCount--
 				}
 			}
@@ -93,15 +98,6 @@ func needsCatchUp(summary *wire.Summary) bool { return !isFullyActive(summary) }
 
 func newSummarizeRequest(clusterMap *cluster.Map, partitions []uint32) *wire.Request {
 	return &wire.Request{Kind: wire.KindSummarize, Map: clusterMap.ID(), Control: &wire.ControlRequest{Partitions: partitions}}
-}
-
-// findInactivePartitions returns those of partitions that server reports as not active or as having undecided records.
-func (r *Replicator) findInactivePartitions(clusterMap *cluster.Map, server cluster.Server, partitions []uint32) ([]uint32, error) {
-	reply, err := r.Call(server, newSummarizeRequest(clusterMap, partitions))
-	if err != nil {
-		return nil, err
-	}
-	return selectPartitions(partitions, reply, needsCatchUp), nil
 }
 
 func selectPartitions(partitions []uint32, reply *wire.Reply, matches func(*wire.Summary) bool) (selected []uint32) {
@@ -162,7 +158,7 @@ func (r *Replicator) FindFullyActiveMembers(clusterMap *cluster.Map, partitions 
 // FindMembers returns, for each of partitions, the members that answer with a summary that matches.
 func (r *Replicator) FindMembers(clusterMap *cluster.Map, partitions []uint32, matches func(*wire.Summary) bool) [][]cluster.Server {
 	members := make([][]cluster.Server, len(partitions))
-	for index, row := range r.summarize(clusterMap, partitions) {
+	for index, row := range r.collectSummaries(clusterMap, partitions, clusterMap.Thresholds().WriteQuorum) {
 		for member, server := range clusterMap.GetGroup(partitions[index]) {
 			if row[member] != nil && matches(row[member]) {
 				members[index] = append(members[index], clusterMap.Servers[server])
@@ -223,10 +219,8 @@ func (a *Agent) summarizeShared(clusterMap *cluster.Map, partitions []uint32) []
 		a.openRound = round
 		a.env.Go(func() { a.runSummaryRound(round) })
 	}
-	signal := a.env.NewSignal()
-	round.partitions, round.waiters = append(round.partitions, partitions...), append(round.waiters, signal)
-	task.WaitUntil(a.env, signal, task.NoDeadline, func() bool { return round.rows != nil })
-	if round.rows == nil {
+	round.partitions = append(round.partitions, partitions...)
+	if a.waitForRound(round); round.rows == nil {
 		return nil
 	}
 	rows := make([]summaryRow, len(partitions))
@@ -237,6 +231,12 @@ func (a *Agent) summarizeShared(clusterMap *cluster.Map, partitions []uint32) []
 	return rows
 }
 
+func (a *Agent) waitForRound(round *summaryRound) {
+	signal := a.env.NewSignal()
+	round.waiters = append(round.waiters, signal)
+	task.WaitUntil(a.env, signal, task.NoDeadline, func() bool { return round.rows != nil })
+}
+
 func (a *Agent) runSummaryRound(round *summaryRound) {
 	task.Sleep(a.env, summaryBatchDelay)
 	if a.openRound == round {
@@ -244,7 +244,10 @@ func (a *Agent) runSummaryRound(round *summaryRound) {
 	}
 	slices.Sort(round.partitions)
 	round.partitions = slices.Compact(round.partitions)
-	round.rows = a.summarize(round.clusterMap, round.partitions)
+	a.lastRound = round
+	if round.rows = a.summarize(round.clusterMap, round.partitions); a.lastRound == round {
+		a.lastRound = nil
+	}
 	for _, signal := range round.waiters {
 		signal.Notify()
 	}

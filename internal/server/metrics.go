@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/monitor"
 	"pickett.example/maskstore/internal/pki"
 )
@@ -52,7 +53,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	if status.DiskFull {
 		diskFull = 1
 	}
-	if current.Err() != nil {
+	if current.HasStorageFailed(clock.Now()) {
 		storageFailed = 1
 	}
 
@@ -62,7 +63,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	send(gauge, "records", "Records held, including tombstones.", status.RecordCount, nil)
 	send(gauge, "stored_bytes", "Size of the values held.", status.StoredBytes, nil)
 	send(gauge, "undecided_records", "Records on which the server abstains.", uint64(status.UndecidedCount), nil)
-	send(gauge, "storage_failed", "1 while the storage is unusable after an error.", storageFailed, nil)
+	send(gauge, "storage_failed", "1 while the storage is unusable after an error, or a sync has run for 5 s.", storageFailed, nil)
 	send(gauge, "disk_full", "1 while the server refuses new data for lack of disk space.", diskFull, nil)
 	send(gauge, "map_epoch", "Epoch of the server's cluster map.", current.Map().Epoch, nil)
 

@@ -181,6 +181,9 @@ func (s *server) checkReplica() error {
 	if err := current.Err(); err != nil {
 		return fmt.Errorf("storage failed: %w", err)
 	}
+	if current.HasStorageFailed(clock.Now()) {
+		return errors.New("a sync of the storage does not finish")
+	}
 	if status := current.Status(); status.RecoveringCount+status.IncompleteCount > 0 {
 		return fmt.Errorf("%d partitions are recovering and %d are incomplete; a repair agent activates them", status.RecoveringCount, status.IncompleteCount)
 	}

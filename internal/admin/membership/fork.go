@@ -48,8 +48,8 @@ func findForks(env remote.Environment, clusterMap *cluster.Map, servers []cluste
 //
 // Under either map a group differs from that membership in at most one member, so at most one member
 // has missed an acknowledged write because of the fork. That member may hold the other map, and
-// then cannot tell. The new map therefore skips an epoch, which makes every server catch up
-// before it votes again, under the rule that masks one outdated disk.
+// then cannot tell. The new map therefore skips epochs, which makes every server catch up
+// before it votes again, and its history makes that member incomplete.
 //
 // A member that a forked map lacks would count toward write quorums that the forked group never sees. So if the
 // memberships differ, the new map is suspended, and one more epoch follows once each of them is fenced.
@@ -111,7 +111,7 @@ func (c *change) revertFork(selectKey func(keyIDs ...[]byte) ([]byte, error)) (w
 // endSuspension publishes the next epoch once no forked membership can answer under its map.
 func (c *change) endSuspension() error {
 	for _, servers := range c.current.ForkedMemberships {
-		forked, unfenced := c.current.WithPreviousServers(servers), listAllPartitions(c.current)
+		forked, unfenced := c.current.WithPreviousServers(updateAddresses(servers, c.current.Servers)), listAllPartitions(c.current)
 		for range fenceAttemptCount {
 			unfenced = c.replicator.FencePreviousEpoch(forked, unfenced)
 		}

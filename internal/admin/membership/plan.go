@@ -21,7 +21,7 @@ type Plan struct {
 	IsResumed      bool             `json:"resumed"`
 	AddressChanges []cluster.Server `json:"address_changes"`
 	Steps          []Step           `json:"steps"`
-	// ClientsNeedMap means that so many addresses change that a client may reach no correct member of some group.
+	// ClientsNeedMap means that so many servers move or leave that a client may reach no correct member of some group.
 	ClientsNeedMap bool `json:"clients_need_map"`
 	// ReplicaCount is the number of partition replicas in the cluster.
 	ReplicaCount int `json:"replica_count"`
@@ -51,9 +51,9 @@ func MakePlan(store *cluster.Store, target []cluster.Server) (Plan, error) {
 		Epoch: current.Epoch, IsResumed: len(current.PreviousServers) > 0, Steps: []Step{},
 		AddressChanges: findAddressChanges(current, target), ReplicaCount: current.PartitionCount * current.GroupSize,
 	}
-	isUnmoved := make([]bool, len(current.Servers))
-	for index, server := range updateAddresses(current.Servers, target) {
-		isUnmoved[index] = server == current.Servers[index]
+	isUnmoved, targetByID := make([]bool, len(current.Servers)), indexByID(target)
+	for index, server := range current.Servers {
+		isUnmoved[index] = server == targetByID[server.ID]
 	}
 	for partition := range uint32(current.PartitionCount) {
 		plan.ClientsNeedMap = plan.ClientsNeedMap || current.CountMembers(partition, isUnmoved) <= current.Faults
@@ -116,7 +116,8 @@ func planStep(current *cluster.Map, target []cluster.Server, revocations *cluste
 			candidate := slices.DeleteFunc(slices.Clone(servers), isAtSite)
 			for _, server := range target {
 				if isAtSite(server) {
-					candidate = append(candidate, server)
+					// A removed server of another site leaves as soon as its address is reused.
+					candidate = append(slices.DeleteFunc(candidate, func(other cluster.Server) bool { return other.Address == server.Address }), server)
 				}
 			}
 			draft, err := cluster.SignMap(current.NewSuccessor(candidate, previous), draftKey)

@@ -143,3 +143,22 @@ func TestSecondChangeConflicts(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestPlanSaysThatClientsNeedTheMapIfAllServersAreReplaced(t *testing.T) {
+	store := newStore(t, newServers("a1", "b1", "c1", "d1", "e1"))
+	for expected, target := range map[bool][]cluster.Server{
+		true: newServers("a2", "b2", "c2", "d2", "e2"), false: newServers("a1", "b1", "c2", "d2", "e2"),
+	} {
+		if plan, err := MakePlan(store, target); err != nil || plan.ClientsNeedMap != expected {
+			t.Errorf("for %v, ClientsNeedMap is %t with the error %v, expected %t", target, plan.ClientsNeedMap, err, expected)
+		}
+	}
+}
+
+func TestPlanMovesAnAddressToAnotherSite(t *testing.T) {
+	target := newServers("a1", "b1", "c1", "d1", "f1")
+	target[4].Address = "e1.example:7400"
+	if plan, err := MakePlan(newStore(t, newServers("a1", "b1", "c1", "d1", "e1")), target); err != nil || len(plan.Steps) != 1 {
+		t.Errorf("the plan has the steps %v and the error %v, expected one step", plan.Steps, err)
+	}
+}

@@ -155,7 +155,7 @@ func classifyServer(reply *wire.Reply, expectedMap wire.MapID) (state, detail st
 	status := reply.Control.Server
 	switch inactiveCount := uint64(status.RecoveringCount) + uint64(status.IncompleteCount); {
 	case status.StorageFailed:
-		return StateRecovering, "storage has failed"
+		return StateRecovering, "storage has failed, or a sync does not finish"
 	case status.DiskFull:
 		return StateRecovering, "its disk is full, so it refuses writes"
 	case reply.Map != expectedMap:

@@ -110,20 +110,7 @@ func (r *Report) Err() error {
 	case r.BelowQuorumCount > 0:
 		return fmt.Errorf("%d partitions lack a write quorum of servers that are not suspects", r.BelowQuorumCount)
 	}
-	return checkAgents(r.RepairAgents, r.Servers)
-}
-
-// checkAgents returns an error unless, for each of servers, one of agents could activate it after a restart.
-func checkAgents(agents []Agent, servers []Server) error {
-	if !slices.ContainsFunc(agents, func(agent Agent) bool { return agent.Reachable }) {
-		return errors.New("no repair agent is available, so a restarted server would stay out of service; start one, and list it in [[repair_agents]]")
-	}
-	for _, server := range servers {
-		if !slices.ContainsFunc(agents, func(agent Agent) bool { return agent.Reachable && !slices.Contains(agent.MissedServers, server.ID) }) {
-			return fmt.Errorf("no repair agent reaches %s, which would stay out of service after a restart; see the agents' logs", server.ID)
-		}
-	}
-	return nil
+	return r.checkAgents(r.RepairAgents, r.Servers)
 }
 
 func (r *Report) countServers(state string) (count int) {

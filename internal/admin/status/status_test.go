@@ -215,3 +215,22 @@ func TestReleaseIsShownAsText(t *testing.T) {
 		}
 	}
 }
+
+func TestOneAgentMustReachAServerAndItsSources(t *testing.T) {
+	report := newTestReport(t, nil)
+	report.RepairAgents = []Agent{{Reachable: true}, {Reachable: true}}
+	for index, server := range report.Servers {
+		agent := &report.RepairAgents[index/12]
+		agent.MissedServers = append(agent.MissedServers, server.ID)
+	}
+	if err := report.Err(); err == nil || !strings.Contains(err.Error(), "no repair agent reaches") {
+		t.Errorf("error is %v, expected one about the agents", err)
+	}
+	if err := report.CheckStop([]string{"s0"}, nil); err != nil || report.StopCheck.Safe {
+		t.Errorf("the check is %+v with the error %v, expected an unsafe stop", report.StopCheck, err)
+	}
+	report.RepairAgents = []Agent{{Reachable: true, MissedServers: []string{"s2", "s4", "s6"}}}
+	if err := report.CheckStop([]string{"s0"}, nil); err != nil || !report.StopCheck.Safe {
+		t.Errorf("with x+1 members in reach, the check is %+v with the error %v, expected a safe stop", report.StopCheck, err)
+	}
+}

@@ -62,7 +62,7 @@ func (r *Report) CheckStop(serverIDs, sites []string) error {
 	remainingAgents := slices.DeleteFunc(slices.Clone(r.RepairAgents), func(agent Agent) bool {
 		return slices.ContainsFunc(sites, func(site string) bool { return cluster.GetSiteKey(site) == cluster.GetSiteKey(agent.Site) })
 	})
-	switch err := checkAgents(remainingAgents, stopped); {
+	switch err := r.checkAgents(remainingAgents, stopped); {
 	case r.Forked:
 		check.Reason = cluster.ErrFork.Error()
 	case check.BelowQuorumCount > 0:

@@ -46,6 +46,7 @@ type Evidence struct {
 func (e *Engine) Evidence() []Evidence {
 	var evidence []Evidence
 	for _, s := range e.listServers() {
+		e.forgetReadmittedServer(s)
 		evidence = append(evidence, Evidence{
 			ID: s.ID, Site: s.Site, Replies: s.replyCount.Load(), LaggingReplies: s.laggingCount.Load(),
 			DigestMismatches: s.forgeryCounts[wire.ForgeryDigestMismatch].Load(), FalseCommits: s.forgeryCounts[wire.ForgeryFalseCommit].Load(),
@@ -120,6 +121,8 @@ func (e *Engine) auditClaim(s *server, record wire.RecordID, claim wire.Version,
 // recordForgery counts a proof that s has lied about record. Unless s is excluded from
 // plans already, it excludes s, and accuses it in the next n map exchanges.
 func (e *Engine) recordForgery(s *server, record wire.RecordID, kind wire.Forgery) {
+	e.forgetReadmittedServer(s)
+	s.forgeryEpoch.Store(e.options.Store.Map().Epoch)
 	if s.forgeryCounts[kind].Add(1) == 1 {
 		e.options.Logger.Warn("server sent a forged reply", "server", s.ID, "site", s.Site, "reason", kind.String())
 	}
@@ -128,6 +131,18 @@ func (e *Engine) recordForgery(s *server, record wire.RecordID, kind wire.Forger
 		s.unsentAccusationCount.Store(int32(e.options.Store.Map().GroupSize))
 		e.options.Go(func() { e.sendAccusations(s, record) })
 	}
+}
+
+// forgetReadmittedServer drops the proofs against s if the administrator has since removed it and added its ID again.
+func (e *Engine) forgetReadmittedServer(s *server) {
+	if epoch := s.forgeryEpoch.Load(); epoch == 0 || !e.options.Store.Map().HasAddedServerSince(s.ID, epoch) || !s.forgeryEpoch.CompareAndSwap(epoch, 0) {
+		return
+	}
+	for kind := range s.forgeryCounts {
+		s.forgeryCounts[kind].Store(0)
+	}
+	s.unsentAccusationCount.Store(0)
+	s.excludedUntil.Store(0)
 }
 
 // sendAccusations exchanges maps with the other members of record's group, so that b+1 sites relay
@@ -146,7 +161,7 @@ func (e *Engine) sendAccusations(accused *server, record wire.RecordID) {
 // takeAccusations returns the accusations for one map exchange.
 func (e *Engine) takeAccusations() (accusations []wire.Accusation) {
 	for _, s := range e.listServers() {
-		if s.unsentAccusationCount.Load() <= 0 {
+		if e.forgetReadmittedServer(s); s.unsentAccusationCount.Load() <= 0 {
 			continue
 		}
 		s.unsentAccusationCount.Add(-1)

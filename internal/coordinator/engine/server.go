@@ -25,6 +25,7 @@ type server struct {
 
 	replyCount, laggingCount atomic.Uint64
 	forgeryCounts            [len(wire.ForgeryCounts{})]atomic.Uint64
+	forgeryEpoch             atomic.Uint64 // of the map at the last proof
 }
 
 // condition is what the planner knows of one server.

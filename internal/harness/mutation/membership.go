@@ -44,5 +44,40 @@ func init() {
 			Test: "TestMemberThatJoinsLateDiscardsADroppedVersion",
 			Old:  "rule.isCatchUp = true", New: "rule.isCatchUp = scan.target == findJoiningMember(p.clusterMap, partition)",
 		},
+		{
+			Name: "history-omits-forked-memberships", File: "internal/cluster/fork.go", IsBeyondSeeds: true,
+			Test: "TestMemberThatAForkRemovedIsNoSourceAfterReconcile",
+			Old:  "; !change.isEmpty()", New: "; false",
+		},
+		{
+			Name: "reconcile-uses-former-addresses", File: "internal/admin/membership/fork.go", IsBeyondSeeds: true,
+			Test: "TestReconcileFencesMovedServersAtTheirNewAddresses",
+			Old:  "updateAddresses(servers, c.current.Servers)", New: "servers",
+		},
+		{
+			Name: "listing-skips-the-confirmation", File: "internal/repair/lister.go", IsBeyondSeeds: true,
+			Test: "TestListingNeedsAConfirmedMap", TestPackage: "./internal/coordinator",
+			Old: "l.network.ConfirmMap(ctx)", New: "ctx.Err()",
+		},
+		{
+			Name: "confirmation-survives-a-reboot", File: "internal/cluster/confirmation.go", IsBeyondSeeds: true,
+			Test: "TestConfirmationFromBeforeARebootDoesNotCount", TestPackage: "./internal/cluster",
+			Old: "; hasBootTime && ", New: "; false && hasBootTime && ",
+		},
+		{
+			Name: "summaries-in-one-request", File: "internal/repair/remote/summaries.go", IsBeyondSeeds: true,
+			Test: "TestSummariesPassASlowLink",
+			Old:  "if request.Kind != ", New: "if true || request.Kind != ",
+		},
+		{
+			Name: "large-value-has-a-fixed-timeout", File: "internal/repair/remote/caller.go", IsBeyondSeeds: true,
+			Test: "TestLargeValuesPassASlowLinkInACatchUp",
+			Old:  "concurrentCopyCount = 4", New: "concurrentCopyCount = 0",
+		},
+		{
+			Name: "hung-sync-is-healthy", File: "internal/protocol/replica/store.go", IsBeyondSeeds: true,
+			Test: "TestStatusReportsASyncThatDoesNotFinish", TestPackage: "./internal/protocol/replica",
+			Old: "deadline != 0 && ", New: "false && ",
+		},
 	})
 }

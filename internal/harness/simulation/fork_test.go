@@ -157,3 +157,49 @@ func TestServerThatHeldTheLosingMapCatchesUp(t *testing.T) {
 	installMap(s.publishMap(s.initialMap.Servers), s.departing)
 	s.requireCatchUpAfterFork(missed)
 }
+
+func TestMemberThatAForkRemovedIsNoSourceAfterReconcile(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	_, s.adminStore = s.forkMap()
+	s.agents[0].stop()
+	s.stopLiars()
+	s.requireSuccess(s.startReconcile())
+	for server, expected := range map[*server]wire.State{s.departing: wire.StateIncomplete, s.holders[0]: wire.StateRecovering} {
+		s.require(server.getPartitionState(0) == expected, "%s is %v, expected %v", server.ID, server.getPartitionState(0), expected)
+	}
+}
+
+func (s *script) stopLiars() {
+	for _, liar := range s.liars {
+		liar.isLying = false
+	}
+}
+
+// addressedHost reaches a server only at its address in servers.
+type addressedHost struct {
+	*host
+	servers []cluster.Server
+}
+
+func (h addressedHost) Send(to cluster.Server, request *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
+	if slices.Contains(h.servers, to) {
+		h.host.Send(to, request, timeout, done)
+	} else {
+		h.scheduleAt(h.Now(), func() { done(nil, errRefused) })
+	}
+}
+
+func TestReconcileFencesMovedServersAtTheirNewAddresses(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	version, moved := s.writeToAll(), s.moveServers(s.servers[:3]...)
+	other, err := cluster.SignMap(s.initialMap.NewSuccessor(s.initialMap.Servers, nil), signingKey)
+	s.require(err == nil, "sign the other map: %v", err)
+	installMap(other, s.departing)
+	s.publishMap(moved)
+	s.requireSuccess(s.startCommand(func(admin *host) error {
+		_, err := membership.Reconcile(addressedHost{admin, moved}, signingKey, func(...[]byte) ([]byte, error) { return nil, nil })
+		return err
+	}))
+	s.startDefaultAgent()
+	s.requireRecovery(version)
+}

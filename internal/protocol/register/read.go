@@ -8,12 +8,15 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
+// auditTimeout is how long an audit waits for a member before it counts as silent.
+const auditTimeout = time.Second
+
 // ReadOptions are the arguments of a Read. The zero value is a client's ordinary read.
 type ReadOptions struct {
 	// CatchUp admits members that are not active. Only a repair agent sets it.
 	CatchUp *CatchUp
-	// Audit asks every member for a value, and waits for all of them until the
-	// plan's HedgeDelay, so that the Observations cover slow members too.
+	// Audit asks every member for a value, and waits for all of them for at
+	// least auditTimeout, so that the Observations cover slow members too.
 	Audit bool
 	// IsRegular omits the stable condition, and so the write-back: the result is at least the last
 	// write that completed before the read, but a later read may return a lower version.
@@ -93,7 +96,7 @@ func (r *Read) Start(now time.Duration, group Group) {
 		group.Plan.AskCount = group.Thresholds.GroupSize
 	}
 	if r.options.Audit {
-		group.Plan.ValueCount = group.Thresholds.GroupSize
+		group.Plan.ValueCount, group.Plan.HedgeDelay = group.Thresholds.GroupSize, max(group.Plan.HedgeDelay, auditTimeout)
 	}
 	r.clearProgress(now, group)
 	r.advance()

@@ -23,6 +23,7 @@ type accusationTable struct {
 type accusationEntry struct {
 	wire.Accusation
 	expiresAt time.Duration
+	epoch     uint64 // of the last accusation
 }
 
 func (t *accusationTable) add(now time.Duration, clusterMap *cluster.Map, accusations []wire.Accusation) {
@@ -36,17 +37,20 @@ func (t *accusationTable) add(now time.Duration, clusterMap *cluster.Map, accusa
 		if index < 0 {
 			index, t.entries = len(t.entries), append(t.entries, accusationEntry{Accusation: wire.Accusation{ServerID: accusation.ServerID}})
 		}
-		t.entries[index].expiresAt = now + accusationLifetime
+		t.entries[index].expiresAt, t.entries[index].epoch = now+accusationLifetime, clusterMap.Epoch
 		for kind, count := range accusation.Counts {
 			t.entries[index].Counts[kind] += count
 		}
 	}
 }
 
-func (t *accusationTable) list(now time.Duration) (accusations []wire.Accusation) {
+// list forgets a server that has been added again, because the administrator has then reinstalled it.
+func (t *accusationTable) list(now time.Duration, clusterMap *cluster.Map) (accusations []wire.Accusation) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.entries = slices.DeleteFunc(t.entries, func(entry accusationEntry) bool { return entry.expiresAt <= now })
+	t.entries = slices.DeleteFunc(t.entries, func(entry accusationEntry) bool {
+		return entry.expiresAt <= now || clusterMap.HasAddedServerSince(entry.ServerID, entry.epoch)
+	})
 	for _, entry := range t.entries {
 		accusations = append(accusations, entry.Accusation)
 	}

@@ -169,7 +169,8 @@ func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.R
 	}
 	reply.Map = r.Map().ID()
 	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: r.Revocations().GetVersion(), Server: r.Status()}
-	reply.Control.Accusations, reply.Control.Position = r.accusations.list(now), r.opening
+	reply.Control.Accusations, reply.Control.Position = r.accusations.list(now, r.Map()), r.opening
+	reply.Control.Server.StorageFailed = r.HasStorageFailed(now)
 	reply.Control.Position.Current = wire.LogPosition(r.log.GetPosition())
 	return wire.StatusOK
 }

@@ -102,6 +102,7 @@ type Replica struct {
 	unsyncedBytes atomic.Int64 // the cost of all waiters that have no reply yet
 	needsSync     atomic.Bool  // waiters is not empty
 	syncCount     atomic.Uint64
+	syncDeadline  atomic.Int64 // when the running sync counts as a failure, or 0
 
 	syncMutex    sync.Mutex
 	spareWaiters []waiter

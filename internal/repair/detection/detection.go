@@ -54,8 +54,8 @@ func NewDetector(env remote.Environment, caller *remote.Caller) *Detector {
 }
 
 // SampleRecord reads record from every member, as a client would, and repairs the members that lack the result.
-func (d *Detector) SampleRecord(clusterMap *cluster.Map, record wire.RecordID) {
-	result, err := d.env.Read(record, register.ReadOptions{Audit: true, Map: clusterMap.ID()}, remote.CallTimeout)
+func (d *Detector) SampleRecord(clusterMap *cluster.Map, record wire.RecordID, timeout time.Duration) {
+	result, err := d.env.Read(record, register.ReadOptions{Audit: true, Map: clusterMap.ID()}, timeout)
 	if err != nil {
 		return
 	}

@@ -23,6 +23,15 @@ const (
 	maxSilentOutstandingCount = 4
 )
 
+// GetTransferTimeout returns the timeout of a request or a read that transfers valueBytes, beside others of that size.
+func GetTransferTimeout(valueBytes int) time.Duration {
+	const concurrentCopyCount = 4
+	if valueBytes <= wire.MaxSmallValueBytes {
+		return ValueTimeout
+	}
+	return ValueTimeout + concurrentCopyCount*time.Duration(valueBytes)*wire.SlowestTimePerByte
+}
+
 var errUnresponsive = errors.New("too many requests are unanswered")
 
 // Caller sends requests to servers and tracks which of them respond. Its methods run in tasks of its Environment.
@@ -42,6 +51,7 @@ type peer struct {
 	outstandingCount int
 	isWaiting        bool // a request was sent after the last reply
 	waitingSince     time.Duration
+	batchSize        int // of the next Summarize request, or 0
 }
 
 func (p *peer) isSilent(now time.Duration) bool {
@@ -82,7 +92,7 @@ func (c *Caller) send(server cluster.Server, request *wire.Request, done func(*w
 	peer.outstandingCount++
 	timeout := CallTimeout
 	if request.Kind == wire.KindStore || request.ValueChoice != wire.ValueNone {
-		timeout = ValueTimeout
+		timeout = GetTransferTimeout(len(request.Value))
 	}
 	c.env.Send(server, request, timeout, func(reply *wire.Reply, err error) {
 		peer.outstandingCount--
@@ -119,7 +129,7 @@ func validateReply(request *wire.Request, reply *wire.Reply) error {
 // Call sends request and waits for a reply with wire.StatusOK.
 func (c *Caller) Call(server cluster.Server, request *wire.Request) (reply *wire.Reply, err error) {
 	signal := c.env.NewSignal()
-	c.send(server, request, func(received *wire.Reply, failure error) {
+	c.startCall(nil, server, request, func() bool { return true }, func(received *wire.Reply, failure error) {
 		reply, err = received, failure
 		signal.Notify()
 	})
@@ -158,7 +168,7 @@ func (c *Caller) RunFanOut(f FanOut) {
 		}
 		isOutstanding[index] = true
 		outstandingCount++
-		c.sendShared(f.Shared, server, request, func(reply *wire.Reply, _ error) {
+		c.startCall(f.Shared, server, request, func() bool { return !hasReturned }, func(reply *wire.Reply, _ error) {
 			if !hasReturned {
 				isOutstanding[index] = false
 				outstandingCount--
