@@ -3,6 +3,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"pickett.example/maskstore/internal/repair"
 )
 
 func TestUndecidableRecordsDoNotDelayTheirPartition(t *testing.T) {
@@ -22,4 +24,17 @@ func TestUndecidableRecordsDoNotDelayTheirPartition(t *testing.T) {
 	s.waitUntil("the restarted member is active", s.isServing(s.lagging[0]))
 	s.removeRule(outage)
 	s.requireRecovery(version)
+}
+
+func TestOldDisksWithUndecidedRecordsCatchUp(t *testing.T) {
+	s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+	restored := s.holders[:2]
+	for _, server := range restored {
+		server.crash(false)
+		server.start()
+		server.activateWithUndecided(s.records[1].id)
+	}
+	latest := s.restoreAfterAWrite(options, restored...)
+	s.startAgent(options)
+	s.requireRecovery(latest)
 }

@@ -51,6 +51,7 @@ func (r *Replica) markAllIncomplete() {
 	defer r.unlockPartitions()
 	for index := range r.partitions {
 		r.partitions[index].markIncomplete()
+		r.partitions[index].undecided = nil // An agent takes them for a part of an old disk that is still a source.
 	}
 }
 
