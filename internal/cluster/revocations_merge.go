@@ -99,14 +99,21 @@ func uniteDocuments(documents []*Revocations) *Revocations {
 }
 
 // signUnion returns one signed document with the entries of r and the given ones. That may be r itself.
-func (r *Revocations) signUnion(serials []string, sites []SiteRevocation, key ed25519.PrivateKey) (*Revocations, error) {
-	var spec Revocations
+func (r *Revocations) signUnion(serials []string, sites []SiteRevocation, key ed25519.PrivateKey, raisesVersion bool) (*Revocations, error) {
+	spec := Revocations{Version: 1}
 	spec.addEntries(serials, sites)
-	if spec.CountMissing(r) == 0 && (r == nil || r.IsSingleDocument()) {
+	isSigned := r == nil || r.IsSingleDocument() && (!raisesVersion || r.Version >= r.computeVersion(0))
+	if isSigned && spec.CountMissing(r) == 0 {
 		return r, nil
 	}
 	spec.addEntries(r.Subtract(nil))
-	spec.Version = spec.computeVersion(r.GetVersion())
+	if raisesVersion {
+		spec.Version = spec.computeVersion(r.GetVersion()) + 1 // above that of the same entries in several documents
+	} else if r != nil {
+		for _, document := range r.documents {
+			spec.Version = max(spec.Version, document.Version)
+		}
+	}
 	return SignRevocations(spec, key)
 }
 

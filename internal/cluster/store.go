@@ -126,19 +126,6 @@ func (s *Store) PublishMap(next *Map) error {
 	})
 }
 
-// PublishRevocations signs and durably installs the list as one document, with the given entries added.
-func (s *Store) PublishRevocations(serials []string, sites []SiteRevocation, key ed25519.PrivateKey) (next *Revocations, err error) {
-	if !s.publicKey.Equal(key.Public()) {
-		return nil, ErrSignature
-	}
-	err = s.updateState(true, func(state *storeState) error {
-		next, err = state.revocations.signUnion(serials, sites, key)
-		state.revocations = next
-		return err
-	})
-	return next, err
-}
-
 // updateState applies change to the newest of the states in memory and on disk, persists the
 // result and publishes it. If requireDurable is false, it publishes the result even if the disk fails.
 func (s *Store) updateState(requireDurable bool, change func(*storeState) error) error {

@@ -113,6 +113,16 @@ func (s *Store) mergeDirectory(state *storeState) (persisted storeState, err err
 	return persisted, nil
 }
 
+// CheckFiles returns an error if the store's directory has a damaged document, which OpenStore treats as missing.
+func (s *Store) CheckFiles() error {
+	for _, name := range []string{mapFileName, RevocationsFileName} {
+		if s.directory != "" && s.isDamagedFile(name) {
+			return fmt.Errorf("%s is damaged", filepath.Join(s.directory, name))
+		}
+	}
+	return nil
+}
+
 // isDamagedFile reports whether a readable file has no valid signature, and is not another cluster's map either.
 func (s *Store) isDamagedFile(name string) bool {
 	signed, err := os.ReadFile(filepath.Join(s.directory, name))

@@ -104,6 +104,7 @@ func TestConcurrentPublishersShareOneHistory(t *testing.T) {
 	f := newStoreFixture(t)
 	var publishers sync.WaitGroup
 	var publishedCount atomic.Int32
+	var versionsBySize [publisherCount + 1]atomic.Uint64
 	for index := range publisherCount {
 		store, spec := f.openStore(), newSpec(2)
 		spec.Servers[0].Address = fmt.Sprint("moved:", index+1)
@@ -114,12 +115,19 @@ func TestConcurrentPublishersShareOneHistory(t *testing.T) {
 			} else if !errors.Is(err, ErrConflict) || store.Map().ID() == next.ID() {
 				t.Errorf("error is %v, expected ErrConflict and no change", err)
 			}
-			if _, err := store.PublishRevocations([]string{fmt.Sprint(index)}, nil, testKey); err != nil {
+			if list, err := store.PublishRevocations([]string{fmt.Sprint(index)}, nil, testKey); err != nil {
 				t.Error(err)
+			} else {
+				versionsBySize[len(list.Serials)].Store(list.Version)
 			}
 		})
 	}
 	publishers.Wait()
+	for size := 1; size <= publisherCount; size++ {
+		if previous, version := versionsBySize[size-1].Load(), versionsBySize[size].Load(); version <= previous {
+			t.Errorf("the list with %d serials has version %d, expected more than %d", size, version, previous)
+		}
+	}
 	if revocations := f.openStore().Revocations(); publishedCount.Load() != 1 || !revocations.IsSingleDocument() || len(revocations.Serials) != publisherCount {
 		t.Errorf("%d maps were published and the list is %s, expected 1 map and %d serials", publishedCount.Load(), revocations.Signed(), publisherCount)
 	}
@@ -155,6 +163,10 @@ func TestDamagedStateIsNeverTrusted(t *testing.T) {
 	f.check(os.Truncate(statePath, 300))
 	if reopened := f.openStore(); reopened.Map().Epoch != 1 || !reopened.ConfirmedAt().IsZero() {
 		t.Errorf("the epoch is %d and ConfirmedAt is %v, expected the unconfirmed epoch 1", reopened.Map().Epoch, reopened.ConfirmedAt())
+	}
+
+	if f.openStore().CheckFiles() == nil {
+		t.Error("CheckFiles accepted the damaged map")
 	}
 
 	f.check(os.Remove(statePath))

@@ -28,15 +28,15 @@ func TestImportContinuesFromStateOfTheFirstFormat(t *testing.T) {
 		return nil
 	})
 	requireNoError(t, err)
-	c.checkFirstFormatImports()
+	c.checkFirstFormatImports("north-5")
 
 	c = startCluster(t, 1)
 	c.checkRestore(source, RestoreOptions{}, Counts{Stored: 6})
 	c.dismissRestoredLedgers("north", "south") // the format does not show that no import ran during the export
-	c.checkFirstFormatImports()
+	c.checkFirstFormatImports("north-6")       // the resolution is one more run
 }
 
-func (c *testCluster) checkFirstFormatImports() {
+func (c *testCluster) checkFirstFormatImports(expectedRunID string) {
 	const changed = merge.ReasonBothChanged
 	c.checkLists("latex nuts penicillin", "egg-edit", "soy-edit", "", "")
 	c.checkError(c.newImport("south", formatAllergy("a", 0, "penicillin")), ErrPatientIDs)
@@ -56,9 +56,7 @@ func (c *testCluster) checkFirstFormatImports() {
 		markComplete()
 	c.checkConflicts(next)
 	c.checkLists("penicillin tree-nuts", "egg-edit", "soy-edit", "", "latex")
-	state, _, err := readState[sourceState](c.t.Context(), &stateStore{Cluster: c.Cluster}, formatSourceKey("north"))
-	requireNoError(c.t, err)
-	c.checkUndo(formatRunID("north", state.LastRunNumber), 0)
+	c.checkUndo(expectedRunID, 0)
 	c.checkLists("latex nuts penicillin", "egg-edit", "soy-edit", "", "")
 
 	c.checkConflicts(

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,10 @@ const (
 	confirmationTimeout = 10 * time.Second
 )
 
-var errNoReply = errors.New("no reply")
+var (
+	errNoReply     = errors.New("no reply")
+	errEmptyServer = errors.New("the server has no records and no active partition")
+)
 
 // exchangeResult is one server's durable revocation list, and its map if that is newer.
 type exchangeResult struct {
@@ -31,7 +35,13 @@ type exchangeResult struct {
 	revocations *cluster.Revocations
 	signedMap   []byte
 	err         error
+	// stateErr is nil if the server has shown its map and list, and has not lost them with its disk.
+	stateErr error
 }
+
+func (r exchangeResult) getError() error { return r.err }
+
+func (r exchangeResult) getStateError() error { return r.stateErr }
 
 // exchangeRound holds a result for each server of clusterMap, in the order of remote.GetServers.
 type exchangeRound struct {
@@ -39,18 +49,18 @@ type exchangeRound struct {
 	results    []exchangeResult
 }
 
-// requireMembers returns an error unless the exchange succeeded with expectedCount members of every group.
-func (r exchangeRound) requireMembers(expectedCount int) error {
+// requireMembers returns an error unless getError returns nil for expectedCount members of every group.
+func (r exchangeRound) requireMembers(expectedCount int, getError func(exchangeResult) error) error {
 	hasSucceeded := make([]bool, len(r.results))
 	for index, result := range r.results {
-		hasSucceeded[index] = result.err == nil
+		hasSucceeded[index] = getError(result) == nil
 	}
 	for partition := range uint32(r.clusterMap.PartitionCount) {
 		if count := r.clusterMap.CountMembers(partition, hasSucceeded); count < expectedCount {
 			group := r.clusterMap.GetGroup(partition)
 			failed := r.results[group[slices.IndexFunc(group, func(index uint16) bool { return !hasSucceeded[index] })]]
 			return fmt.Errorf("%w: %d members of partition %d confirmed, expected at least %d; %s: %w",
-				register.ErrUnavailable, count, partition, expectedCount, failed.server.ID, failed.err)
+				register.ErrUnavailable, count, partition, expectedCount, failed.server.ID, getError(failed))
 		}
 	}
 	return nil
@@ -58,7 +68,20 @@ func (r exchangeRound) requireMembers(expectedCount int) error {
 
 // requireCurrentState returns an error unless the answers include a correct member of every write quorum.
 func (r exchangeRound) requireCurrentState() error {
-	return r.requireMembers(r.clusterMap.GroupSize - r.clusterMap.Thresholds().WriteQuorum + r.clusterMap.Faults + 1)
+	return r.requireMembers(r.getIntersectionSize(), exchangeResult.getStateError)
+}
+
+func (r exchangeRound) getIntersectionSize() int {
+	return r.clusterMap.GroupSize - r.clusterMap.Thresholds().WriteQuorum + r.clusterMap.Faults + 1
+}
+
+func (r exchangeRound) countSuccesses() (count int) {
+	for _, result := range r.results {
+		if result.err == nil {
+			count++
+		}
+	}
+	return count
 }
 
 // RefreshState learns the map and the revocations from the servers that answer, because the administrator's directory may be
@@ -84,7 +107,12 @@ func (i *Issuer) ConfirmState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := round.requireCurrentState(); err != nil {
+	if round.clusterMap.IsActivated() {
+		err = round.requireCurrentState()
+	} else { // Every server is empty before the activation.
+		err = round.requireMembers(round.getIntersectionSize(), exchangeResult.getError)
+	}
+	if err != nil {
 		return fmt.Errorf("too few servers answered to show that this directory has the current map and value keys: %w", err)
 	}
 	return nil
@@ -98,9 +126,9 @@ func (i *Issuer) ConfirmRevocations(ctx context.Context) error {
 	}
 	defer client.Close()
 	requireWriteQuorums := func(round exchangeRound) error {
-		return round.requireMembers(round.clusterMap.Thresholds().WriteQuorum)
+		return round.requireMembers(round.clusterMap.Thresholds().WriteQuorum, exchangeResult.getError)
 	}
-	round, err := i.exchangeWithAll(ctx, client, i.store.Revocations(), requireWriteQuorums)
+	round, err := i.exchangeWithAll(ctx, client, true, requireWriteQuorums)
 	if err != nil {
 		return err
 	}
@@ -110,7 +138,7 @@ func (i *Issuer) ConfirmRevocations(ctx context.Context) error {
 func (i *Issuer) pullState(ctx context.Context, client *coordinator.Coordinator, timeout time.Duration) (exchangeRound, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return i.exchangeWithAll(ctx, client, nil, exchangeRound.requireCurrentState)
+	return i.exchangeWithAll(ctx, client, false, exchangeRound.requireCurrentState)
 }
 
 // pushRevocations sends the list to all servers. The report omits a server that presents a revoked certificate, or that
@@ -119,7 +147,7 @@ func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordi
 	isRevoked := func(result exchangeResult) bool {
 		return isSelected(result.server) || errors.Is(result.err, pki.ErrRevoked)
 	}
-	round, err := i.exchangeWithAll(ctx, client, i.store.Revocations(), func(round exchangeRound) error {
+	round, err := i.exchangeWithAll(ctx, client, true, func(round exchangeRound) error {
 		for _, result := range round.results {
 			if result.err != nil && !isRevoked(result) {
 				return result.err
@@ -138,18 +166,32 @@ func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordi
 	return report, err
 }
 
-// exchangeWithAll sends offered, which may be nil, to all servers at once, and installs their maps and lists. It starts again with
-// each newer map, and ends once checkRound returns nil or every exchange has ended. Its error is a failure of this host.
-func (i *Issuer) exchangeWithAll(ctx context.Context, client *coordinator.Coordinator, offered *cluster.Revocations, checkRound func(exchangeRound) error) (exchangeRound, error) {
+// exchangeWithAll installs the maps and lists of all servers, and sends them the local list if sendsList is true. It starts again when the map
+// or the sent list changes, and ends once checkRound returns nil or every exchange has ended. Its error is a failure of this host.
+func (i *Issuer) exchangeWithAll(ctx context.Context, client *coordinator.Coordinator, sendsList bool, checkRound func(exchangeRound) error) (exchangeRound, error) {
 	if err := i.store.Reload(); err != nil {
 		return exchangeRound{}, err
 	}
 	for {
+		var offered *cluster.Revocations
+		if sendsList {
+			offered = i.store.Revocations()
+		}
 		round, err := i.runRound(ctx, client, offered, checkRound)
-		if err != nil || i.store.Map().ID() == round.clusterMap.ID() {
+		if err != nil || !i.isRoundOutdated(round, offered) {
 			return round, err
 		}
 	}
+}
+
+func (i *Issuer) isRoundOutdated(round exchangeRound, offered *cluster.Revocations) bool {
+	return i.store.Map().ID() != round.clusterMap.ID() || offered != nil && !bytes.Equal(offered.Signed(), i.store.Revocations().Signed())
+}
+
+// publishRevocations gives a staged list the version with which every exchange between hosts spreads it.
+func (i *Issuer) publishRevocations() error {
+	_, err := i.store.PublishRevocations(nil, nil, i.authority.Key())
+	return err
 }
 
 func (i *Issuer) runRound(ctx context.Context, client *coordinator.Coordinator, offered *cluster.Revocations, checkRound func(exchangeRound) error) (exchangeRound, error) {
@@ -161,16 +203,23 @@ func (i *Issuer) runRound(ctx context.Context, client *coordinator.Coordinator, 
 	servers := remote.GetServers(round.clusterMap)
 	finished := make(chan exchangeResult, len(servers))
 	for _, server := range servers {
-		round.results = append(round.results, exchangeResult{server: server, err: errNoReply})
+		round.results = append(round.results, exchangeResult{server: server, err: errNoReply, stateErr: errNoReply})
 		exchanges.Go(func() { finished <- i.exchangeWithServer(ctx, client, server, round.clusterMap.ID(), offered) })
 	}
+	isPublished := false
 	for range servers {
 		result := <-finished
 		round.results[slices.Index(servers, result.server)] = result
 		if err := i.installResult(result); err != nil {
 			return round, err
 		}
-		if i.store.Map().ID() != round.clusterMap.ID() || checkRound(round) == nil {
+		if !isPublished && round.requireCurrentState() == nil {
+			if err := i.publishRevocations(); err != nil {
+				return round, err
+			}
+			isPublished = true
+		}
+		if i.isRoundOutdated(round, offered) || checkRound(round) == nil {
 			break
 		}
 	}
@@ -179,11 +228,15 @@ func (i *Issuer) runRound(ctx context.Context, client *coordinator.Coordinator, 
 
 // exchangeWithServer fails unless the server's list has the entries of offered. Its version would prove nothing.
 func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coordinator, server cluster.Server, mapID wire.MapID, offered *cluster.Revocations) exchangeResult {
+	status, err := callServer(ctx, client, server, &wire.Request{Kind: wire.KindStatus, Map: mapID})
+	if err != nil {
+		return exchangeResult{server: server, err: err, stateErr: err}
+	}
 	// RevocationVersion is 0, so the reply carries the server's list.
 	control := &wire.ControlRequest{SignedRevocations: offered.Signed()}
 	reply, err := callServer(ctx, client, server, &wire.Request{Kind: wire.KindExchange, Map: mapID, Control: control})
 	if err != nil {
-		return exchangeResult{server: server, err: err}
+		return exchangeResult{server: server, err: err, stateErr: err}
 	}
 	result := exchangeResult{server: server, signedMap: reply.Control.SignedMap}
 	if signed := reply.Control.SignedRevocations; len(signed) > 0 {
@@ -191,6 +244,10 @@ func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coo
 	}
 	if offered == nil && reply.Map.Epoch == mapID.Epoch && reply.Map != mapID { // A fork must not block a revocation.
 		result.err = cluster.ErrFork
+	}
+	result.stateErr = result.err
+	if report := status.Control.Server; result.err == nil && report.ActiveCount == 0 && report.RecordCount == 0 {
+		result.stateErr = errEmptyServer
 	}
 	if missingCount := offered.CountMissing(result.revocations); result.err == nil && missingCount > 0 {
 		result.err = fmt.Errorf("the server's list, version %d, lacks %d entries", result.revocations.GetVersion(), missingCount)
@@ -203,12 +260,12 @@ func (i *Issuer) installResult(result exchangeResult) error {
 	if result.signedMap != nil {
 		_, _ = i.store.InstallMap(result.signedMap) // A forged map must not block a revocation.
 	}
-	if result.revocations == nil || result.revocations.IsSingleDocument() && result.revocations.CountMissing(i.store.Revocations()) == 0 {
+	local := i.store.Revocations() // The coordinator may have merged the server's list already.
+	if result.revocations == nil || local.Merge(result.revocations) == local && local.IsSingleDocument() && result.revocations.CountMissing(local) == 0 {
 		return nil
 	}
 	if _, err := i.store.InstallRevocations(result.revocations.Signed()); err != nil {
 		return err
 	}
-	_, err := i.store.PublishRevocations(result.revocations.Serials, result.revocations.Sites, i.authority.Key())
-	return err
+	return i.store.StageRevocations(result.revocations.Serials, result.revocations.Sites, i.authority.Key())
 }

@@ -54,6 +54,9 @@ func OpenIssuer(admin config.Client) (*Issuer, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := store.CheckFiles(); err != nil {
+		return nil, fmt.Errorf(`%w; run "maskstore status" to get the servers' copy, or restore it from the latest backup`, err)
+	}
 	return &Issuer{authority: authority, store: store, admin: admin}, nil
 }
 

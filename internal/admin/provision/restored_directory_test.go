@@ -205,3 +205,15 @@ func TestQuarantineFromAnOldDirectoryDuringAnOutage(t *testing.T) {
 	c.expectText(c.runCommand(0, "cluster", "inventory", backupFlag), servers[7].ID+",")
 	c.runCommand(exitUnavailable, "get", "key", "--timeout=1s", "--config", breached)
 }
+
+func TestEmptiedServersConfirmNoMap(t *testing.T) {
+	c := startCluster(t)
+	backupFlag := getConfigFlag(c.copyAdminDirectory(c.Directory))
+	c.runCommand(0, "key", "activate", c.addValueKey())
+	c.killProcesses(c.ListProcesses()...)
+	for _, server := range c.Servers[:3] {
+		c.check(os.RemoveAll(server.DataDirectory))
+		c.startProcesses(server)
+	}
+	c.expectText(c.runFailingCommand(exitUnavailable, "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward", backupFlag), "too few servers")
+}

@@ -59,11 +59,15 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.D
 	}
 	defer client.Close()
 
-	// Hosts keep the union of all lists, so the revocation need not wait for any answer.
-	if _, err := i.pullState(ctx, client, min(pullTimeout, timeout/4)); err != nil {
+	// A staged list replaces no other, so the revocation need not wait for any answer.
+	pulled, err := i.pullState(ctx, client, min(pullTimeout, timeout/4))
+	if err != nil {
 		return RevocationReport{}, err
 	}
 	revoked, err := i.revokeLocally(selection)
+	if err == nil && pulled.countSuccesses() > pulled.clusterMap.Faults {
+		err = i.publishRevocations()
+	}
 	if err != nil {
 		return RevocationReport{}, err
 	}
@@ -99,7 +103,7 @@ func (i *Issuer) isLocalHost(identity pki.Identity) bool {
 		slices.ContainsFunc(i.admin.RepairAgents, func(agent cluster.Server) bool { return agent.ID == identity.ID && isLoopbackAddress(agent.Address) })
 }
 
-// revokeLocally is Revoke without contact to any server. It returns the newly revoked certificates.
+// revokeLocally is Revoke without contact to any server, and only stages the list. It returns the newly revoked certificates.
 // This directory may lack some certificates, so it always lists the selected keys, IDs and sites themselves.
 func (i *Issuer) revokeLocally(selection Selection) ([]Certificate, error) {
 	selected, err := i.selectCertificates(selection)
@@ -109,11 +113,10 @@ func (i *Issuer) revokeLocally(selection Selection) ([]Certificate, error) {
 	revoked := []Certificate{}
 	var serials []string
 	for _, certificate := range selected {
-		serials = append(serials, cluster.NewKeyEntry(certificate.KeyHash))
+		serials = append(serials, cluster.NewKeyEntry(certificate.KeyHash), certificate.Serial) // Hosts and cookies of release 0.3.0 know no key hash.
 		if !certificate.IsRevoked {
 			certificate.IsRevoked = true
 			revoked = append(revoked, certificate)
-			serials = append(serials, certificate.Serial) // Hosts and cookies of release 0.3.0 know no key hash.
 		}
 	}
 	for _, id := range selection.IDs {
@@ -123,11 +126,11 @@ func (i *Issuer) revokeLocally(selection Selection) ([]Certificate, error) {
 	for _, site := range selection.Sites {
 		sites = append(sites, cluster.SiteRevocation{Site: site, IssuedBefore: i.getIssuanceTime(pki.Identity{Site: site})})
 	}
-	_, err = i.store.PublishRevocations(serials, sites, i.authority.Key())
-	return revoked, err
+	return revoked, i.store.StageRevocations(serials, sites, i.authority.Key())
 }
 
 // selectCertificates fails if an element of selection matches no certificate and no server, which is probably a typing error.
+// It also selects the keys of the revoked certificates, which release 0.3.0 did not list.
 func (i *Issuer) selectCertificates(selection Selection) ([]Certificate, error) {
 	issued, err := i.ListCertificates()
 	if err != nil {
@@ -165,8 +168,14 @@ func (i *Issuer) selectCertificates(selection Selection) ([]Certificate, error) 
 	if err != nil {
 		return nil, err
 	}
-	if own, err := i.parseCertificate(ownPEM); err == nil && (selectedKeys[string(own.PublicKey)] || selection.coversHost(own.ID, own.Site)) {
+	own, err := i.parseCertificate(ownPEM)
+	if err == nil && (selectedKeys[string(own.PublicKey)] || selection.coversHost(own.ID, own.Site)) {
 		return nil, fmt.Errorf("the selection includes %s, which sends the list; first replace it with a certificate for a new key", i.admin.CertificateFile)
+	}
+	for _, certificate := range issued {
+		if certificate.IsRevoked && !certificate.PublicKey.Equal(own.PublicKey) {
+			selectedKeys[string(certificate.PublicKey)] = true
+		}
 	}
 	return slices.DeleteFunc(issued, func(c Certificate) bool { return !selectedKeys[string(c.PublicKey)] }), nil
 }

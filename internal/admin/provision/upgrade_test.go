@@ -8,11 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
 )
 
-func TestAdminDirectoryOfThePreviousReleaseWorks(t *testing.T) {
+func openPreviousDirectory(t *testing.T) fixture {
 	f := fixture{T: t, directory: t.TempDir()}
 	archive, err := zip.OpenReader("testdata/admin-0.3.0.zip")
 	f.check(err)
@@ -22,9 +23,13 @@ func TestAdminDirectoryOfThePreviousReleaseWorks(t *testing.T) {
 	f.check(err)
 	f.Issuer, err = OpenIssuer(admin)
 	f.check(err)
+	return f
+}
 
+func TestAdminDirectoryOfThePreviousReleaseWorks(t *testing.T) {
+	f := openPreviousDirectory(t)
 	previous := f.store.Revocations()
-	_, err = f.revokeLocally(Selection{IDs: []string{"gateway"}})
+	_, err := f.revokeLocally(Selection{IDs: []string{"gateway"}})
 	f.check(err)
 	if current := f.store.Revocations(); previous.Version != 2 || previous.Merge(current) != current {
 		t.Errorf("list %s does not supersede %s", current.Signed(), previous.Signed())
@@ -51,4 +56,24 @@ func TestAdminDirectoryOfThePreviousReleaseWorks(t *testing.T) {
 		}
 		return CheckActivation(secrets, f.Map(), keyID)
 	}))
+}
+
+func TestNextRevocationListsTheKeysThatThePreviousReleaseRevoked(t *testing.T) {
+	f := openPreviousDirectory(t)
+	_, err := f.revokeLocally(Selection{IDs: []string{"gateway"}})
+	f.check(err)
+	certificates, err := f.ListCertificates()
+	f.check(err)
+	for _, certificate := range certificates {
+		if isListed := f.store.Revocations().IsKeyRevoked(certificate.KeyHash); isListed != certificate.IsRevoked {
+			t.Errorf("the key of %q is listed: %t, expected %t", certificate.ID, isListed, certificate.IsRevoked)
+		}
+	}
+}
+
+func TestIssuerRefusesADamagedRevocationList(t *testing.T) {
+	f := openPreviousDirectory(t)
+	f.check(os.Truncate(filepath.Join(f.admin.StateDirectory, cluster.RevocationsFileName), 40))
+	_, err := OpenIssuer(f.admin)
+	f.expectError(err, cluster.RevocationsFileName)
 }

@@ -38,6 +38,18 @@ func init() {
 			Old: "previous.IssuedAt(), now", New: "now, now",
 		},
 		{
+			Name: "staged-list-raises-its-version", File: "internal/cluster/store_revocations.go", Test: "TestListThatIsSignedWithoutServersReplacesNoOther",
+			Old: "key, false)", New: "key, true)",
+		},
+		{
+			Name: "merged-list-is-not-sent", File: provisionPath + "/distribute.go", Test: "TestRevocationThatStartsInAnOutageLeavesOneDocument",
+			Old: "offered != nil && !bytes.Equal", New: "false && !bytes.Equal",
+		},
+		{
+			Name: "empty-server-confirms-the-map", File: provisionPath + "/distribute.go", Test: "TestEmptiedServersConfirmNoMap",
+			Old: "result.stateErr = errEmptyServer", New: "",
+		},
+		{
 			Name: "check-only-the-active-value-key", File: provisionPath + "/secrets.go", Test: "TestSecretsNeedEveryKeyThatWasActive",
 			Old: "i.store.Map().ListValueKeyIDs()...", New: "i.store.Map().ValueKeyID",
 		},

@@ -1,0 +1,87 @@
+package provision_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/provision"
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// These tests check the lists for what hosts of release 0.3.0 need. Such a host parses only
+// one document, enforces only serials and sites, and replaces its list with one of a higher version.
+
+func getListPath(adminDirectory string) string {
+	return filepath.Join(adminDirectory, "admin/state", cluster.RevocationsFileName)
+}
+
+func (c liveCluster) parseList(signed []byte) *cluster.Revocations {
+	c.Helper()
+	_, store := c.openAdminStore()
+	list, err := cluster.ParseRevocations(signed, store.PublicKey())
+	c.check(err)
+	return list
+}
+
+func (c liveCluster) readServerList(index int) *cluster.Revocations {
+	c.Helper()
+	return c.parseList(c.callServer(index, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{}}, wire.StatusOK).Control.SignedRevocations)
+}
+
+func TestListThatIsSignedWithoutServersReplacesNoOther(t *testing.T) {
+	c := startCluster(t)
+	backup := c.copyAdminDirectory(c.Directory)
+	c.killProcesses(c.Servers...)
+	for _, id := range []string{"client", "gateway"} {
+		c.runCommand(1, "cert", "revoke", id, "--timeout=1s", getConfigFlag(backup))
+	}
+	signed, err := os.ReadFile(getListPath(backup))
+	c.check(err)
+	if version := c.parseList(signed).Version; version != 1 {
+		t.Errorf("the version is %d, expected 1, which exceeds that of no server's list", version)
+	}
+}
+
+func TestRevocationThatStartsInAnOutageLeavesOneDocument(t *testing.T) {
+	c := startCluster(t)
+	backup := c.copyAdminDirectory(c.Directory)
+	c.runCommand(0, "cert", "revoke", "client")
+	previous := c.readServerList(0)
+	c.killProcesses(c.Servers...)
+	c.runCommand(1, "cert", "revoke", "gateway", "--timeout=1s", getConfigFlag(backup))
+	c.startProcesses(c.Servers...)
+	c.check(c.WaitUntilActive(t.Context()))
+
+	// This sends the list without asking first, as the command does if the outage ends in time.
+	admin, err := config.LoadClient(filepath.Join(backup, "admin.toml"))
+	c.check(err)
+	issuer, err := provision.OpenIssuer(admin)
+	c.check(err)
+	c.check(issuer.ConfirmRevocations(t.Context()))
+	currentCount := 0
+	for index := range c.Servers {
+		if list := c.readServerList(index); list.IsSingleDocument() && list.Version > previous.Version && previous.CountMissing(list) == 0 {
+			currentCount++
+		}
+	}
+	if expectedCount := c.Map().Thresholds().WriteQuorum; currentCount < expectedCount {
+		t.Errorf("%d servers have both revocations in one document, expected at least %d", currentCount, expectedCount)
+	}
+}
+
+func TestRepeatedRevocationListsTheSerialOfACopiedCertificate(t *testing.T) {
+	c := startCluster(t)
+	c.createWorkstation("ward")
+	backup := c.copyAdminDirectory(c.Directory)
+	c.runCommand(0, "cert", "renew", "ward", "--output=ward/client.crt")
+	c.runCommand(0, "cert", "revoke", "ward", getConfigFlag(backup))
+	c.copyFile(c.getPath("ward/client.crt"), filepath.Join(backup, "admin/issued/ward.crt"))
+	c.runCommand(0, "cert", "revoke", "ward", getConfigFlag(backup))
+	if list, serial := c.readServerList(0), c.getSerial(c.getPath("ward/client.crt")); !slices.Contains(list.Serials, serial) {
+		t.Errorf("the list has %q, expected serial %s", list.Serials, serial)
+	}
+}
