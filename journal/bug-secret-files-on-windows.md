@@ -5,6 +5,6 @@
 - **Symptom:** By reading: mode 0600 has no effect on Windows, so whoever can read the directory can read the secrets and the private key.
 - **Cause:** Go maps a file mode only to the read-only attribute.
 - **Fix:** None. docs/security.md tells the operator to restrict the directory.
-- **Test:** None: the project has no Windows machine, so neither a test nor a fix could be run.
+- **Test:** `TestSecretFileInheritsNoAccess` in internal/atomicfile, an expected failure that builds only for Windows. It compiles, but has never run.
 - **Cost:** None known.
-- **Failed attempts:** None was built. An owner-only list on each file would lock the other accounts of a shared workstation out of an installed bundle, and would not survive a copy.
+- **Failed attempts:** The project has no Windows machine, and under Debian's Wine 8.0 the Go runtime stops with `bcryptprimitives.dll not found`. So no fix was built. An owner-only list on each file would lock the other accounts of a shared workstation out of an installed bundle, and would not survive a copy.
