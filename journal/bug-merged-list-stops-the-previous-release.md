@@ -6,5 +6,5 @@
 - **Cause:** The servers kept two documents, which that release cannot parse. The command signed their union, but did not send it.
 - **Fix:** The command sends the list again whenever it has changed.
 - **Test:** `TestRevocationThatStartsInAnOutageLeavesOneDocument` in internal/admin/provision; mutation `merged-list-is-not-sent`. The reproduction and its control pass.
-- **Cost:** Further rounds of exchanges in that case. By reading, a revocation from a restored directory that fails can still leave several documents until it is repeated.
+- **Cost:** Further rounds of exchanges in that case. By reading, a revocation from a restored directory that fails can still leave several documents until it is repeated, and a server that has stored them cannot return to release 0.3.0 meanwhile.
 - **Failed attempts:** None.

@@ -129,6 +129,9 @@ func (s *Store) isDamagedFile(name string) bool {
 	if err != nil {
 		return false
 	}
+	if header, _, _ := bytes.Cut(signed, []byte("\n")); parseDocument(string(header), signed, s.publicKey, new(json.RawMessage)) == nil {
+		return false // A map with an extension has more than documentLineCount lines.
+	}
 	for lines := range slices.Chunk(slices.Collect(bytes.Lines(signed)), documentLineCount) {
 		if len(lines) < documentLineCount {
 			return true

@@ -212,6 +212,16 @@ func TestStateDirectoryOfAnotherClusterIsRefused(t *testing.T) {
 	expectError(t, err, path)
 }
 
+func TestForkedMapWithAnExtensionIsNotTakenForDamage(t *testing.T) {
+	f, spec := newStoreFixture(t), newSpec(1)
+	spec.Recovery.MinGeneration = 1
+	f.check(os.Mkdir(f.directory, 0o700))
+	f.check(os.WriteFile(filepath.Join(f.directory, mapFileName), signMap(t, spec).Signed(), 0o600))
+	if _, err := OpenStore(f.mapFile, f.directory, testPublicKey); !errors.Is(err, ErrConflict) {
+		t.Errorf("OpenStore returned %v, expected ErrConflict", err)
+	}
+}
+
 func TestFailedSaveIsRepeated(t *testing.T) {
 	f := newStoreFixture(t)
 	store := f.openStore()

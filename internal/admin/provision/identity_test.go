@@ -179,6 +179,8 @@ func TestFutureCutoffPostdatesNoCertificate(t *testing.T) {
 	f := newFixture(t)
 	f.revokeSiteWithFastClock("site-1")
 	f.check(f.issueWithNewKey(pki.Identity{ID: "ward", Site: "site-2", Role: pki.RoleClient}).CheckValidity(time.Now()))
+	_, err := f.createBundle(KindClient, "other", "site-1")
+	f.expectError(err, "this clock is behind or was ahead")
 }
 
 func TestSiteWithAFutureCutoffCanBeReadmitted(t *testing.T) {
