@@ -5,6 +5,6 @@
 - **Symptom:** Each of two agents reached five servers. `--can-stop` approved, and the restarted server was never activated.
 - **Cause:** The check asked only whether some agent reaches the server.
 - **Fix:** One agent must reach the server and x+1 members of each of its groups.
-- **Test:** `TestOneAgentMustReachAServerAndItsSources` in internal/admin/status.
+- **Test:** `TestOneAgentMustReachAServerAndItsSources` in internal/admin/status. The reproduction on real processes and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -5,6 +5,6 @@
 - **Symptom:** A dead server was replaced, and the command was killed before its closing epoch. After a power loss, eight members with their data did not return to service.
 - **Cause:** Every catch-up of a joined partition, and every resumed command, fenced the previous group, which included the dead server.
 - **Fix:** Both fence only the partitions that the new member reports as incomplete.
-- **Test:** `TestJoinedMemberRestartsWithoutThePreviousGroup` in internal/harness/simulation; mutation `completed-member-is-fenced-again`.
+- **Test:** `TestJoinedMemberRestartsWithoutThePreviousGroup` in internal/harness/simulation; mutation `completed-member-is-fenced-again`. The reproduction on real processes and its control pass.
 - **Cost:** One summary from the new member before each fence.
 - **Failed attempts:** None.

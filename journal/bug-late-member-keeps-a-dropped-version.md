@@ -5,6 +5,6 @@
 - **Symptom:** The member acknowledged a later write without storing it, and was named a suspect.
 - **Cause:** The catch-up checked the copy ahead only in the epoch in which the member joined.
 - **Fix:** It checks every incomplete member.
-- **Test:** `TestMemberThatJoinsLateDiscardsADroppedVersion` in internal/harness/simulation; mutation `only-a-joining-member-is-checked`.
+- **Test:** `TestMemberThatJoinsLateDiscardsADroppedVersion` in internal/harness/simulation; mutation `only-a-joining-member-is-checked`. The reproduction on real processes and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

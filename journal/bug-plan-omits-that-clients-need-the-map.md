@@ -5,6 +5,6 @@
 - **Symptom:** An idle workstation reached no server afterwards.
 - **Cause:** The plan counted removed servers as ones that keep their addresses.
 - **Fix:** It counts only the servers that stay, and so gives the step that copies the map. A client has no other source once every address that it knows is gone.
-- **Test:** `TestPlanSaysThatClientsNeedTheMapIfAllServersAreReplaced` in internal/admin/membership.
+- **Test:** `TestPlanSaysThatClientsNeedTheMapIfAllServersAreReplaced` in internal/admin/membership. The reproduction on real processes and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -139,7 +140,7 @@ func TestChangeKeepsTheLastCopy(t *testing.T) {
 			if c.isUndecided {
 				for _, server := range s.servers[2:9] {
 					installMap(s.adminStore.Map(), server)
-					server.activateWithUndecided(s.record.id)
+					server.activatePartition(0, s.record.id)
 				}
 			}
 			s.startChange(s.getReplacedMembership())
@@ -149,9 +150,9 @@ func TestChangeKeepsTheLastCopy(t *testing.T) {
 	}
 }
 
-func (s *server) activateWithUndecided(record wire.RecordID) {
+func (s *server) activatePartition(partition uint32, undecided ...wire.RecordID) {
 	status := s.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus})
-	control := &wire.ControlRequest{BootID: status.Control.BootID, Partitions: []uint32{0}, Undecided: []wire.RecordID{record}}
+	control := &wire.ControlRequest{BootID: status.Control.BootID, Partitions: []uint32{partition}, Undecided: undecided}
 	s.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindActivate, Control: control})
 }
 
@@ -166,4 +167,19 @@ func TestMemberThatJoinsLateDiscardsADroppedVersion(t *testing.T) {
 	s.requireRecovery(kept)
 	state, _ := s.joining.readState(s.record.id, pki.RoleRepair)
 	s.require(state.committed == kept, "the new member has committed %v, expected %v", state.committed, kept)
+}
+
+func TestMemberThatReportsSlowProgressDoesNotProlongAChange(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB30", "the change still waits in epoch 2", func(t *testing.T) {
+		const partitionCount = 64
+		s := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: partitionCount})
+		s.departing, s.joining = s.servers[9], s.servers[10]
+		s.interruptLink(refuseMessage, link{to: []*server{s.joining}, kinds: []wire.Kind{wire.KindActivate}})
+		for partition := range uint32(partitionCount) {
+			s.schedule(time.Duration(partition+1)*20*time.Second, func() { s.joining.activatePartition(partition) })
+		}
+		s.joining.provision(false)
+		err := s.runApply(membership.Options{Target: s.getReplacedMembership()})
+		s.require(errors.Is(err, membership.ErrFaultyMembers), "Apply returned %v, expected %v", err, membership.ErrFaultyMembers)
+	})
 }

@@ -32,7 +32,7 @@ func TestOldDisksWithUndecidedRecordsCatchUp(t *testing.T) {
 	for _, server := range restored {
 		server.crash(false)
 		server.start()
-		server.activateWithUndecided(s.records[1].id)
+		server.activatePartition(0, s.records[1].id)
 	}
 	latest := s.restoreAfterAWrite(options, restored...)
 	s.startAgent(options)
