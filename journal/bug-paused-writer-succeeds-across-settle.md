@@ -5,6 +5,6 @@
 - **Symptom:** The call exited with 0, and the list lacked its entry.
 - **Cause:** The writer resumed at its last Store, and servers acknowledge a version below the one that they have committed.
 - **Fix:** A call stops at a new generation of its record, with `ErrOutcomeUnknown` if it has proposed ([generations](generations.md)).
-- **Test:** `TestWriterPausedAcrossSettleDoesNotSucceed` and `TestSettleStopsNoWriterOfAnotherRecord` in internal/harness/simulation; mutations `store-ignores-the-generation` and `generation-stops-every-record`.
+- **Test:** `TestWriterPausedAcrossSettleDoesNotSucceed` and `TestSettleStopsNoWriterOfAnotherRecord` in internal/harness/simulation; mutations `store-ignores-the-generation` and `generation-stops-every-record`. The find's reproduction and its control pass, with `--accept-data-loss` added to `recover`.
 - **Cost:** Clients of release 0.3.0 keep the bug for their own calls.
 - **Failed attempts:** None.

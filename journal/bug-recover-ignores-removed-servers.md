@@ -5,6 +5,6 @@
 - **Symptom:** Three running servers held a record, and it read as not found after the recovery.
 - **Cause:** The survey added only the member that departs in the current epoch, and the map had no address for the others.
 - **Fix:** The map names the first epoch of an unfinished change, and its history keeps addresses. `recover` and `settle` list every member since then. A version is vouched if b+1 members of any one of those groups hold it.
-- **Test:** `TestRecoverUsesTheMembersThatEarlierEpochsRemoved` in internal/harness/simulation; mutation `survey-omits-former-members`.
+- **Test:** `TestRecoverUsesTheMembersThatEarlierEpochsRemoved` in internal/harness/simulation; mutation `survey-omits-former-members`. The find's reproduction and its control pass, with `--accept-data-loss` added to `recover`.
 - **Cost:** A dead server that the change has removed needs `--ignore`. A change that release 0.3.0 began is not covered.
 - **Failed attempts:** None.

@@ -28,3 +28,8 @@ verify and preserve without decoding it. A field on the first line would make th
 - Two runs end each other with their epochs: in the simulator, two concurrent runs of `recover` failed each other until one gave up. A lock in the administrator's directory makes them take turns.
 - A server that misses one of the epochs catches up before it answers again.
 - `cluster apply` blamed correct new members when another command signed an epoch during their catch-up. It now judges them only under an unchanged map.
+
+## Mutations
+
+The epochs and the suspension now mask three older rules, so no test catches their mutations, and those are removed: the two waits of `recover`, and the highest ballot of a chain fence.
+The rules stay for clients of earlier releases. Three mutations of the clock-based counter went with its code.

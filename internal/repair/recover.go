@@ -153,9 +153,14 @@ func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, e
 	return r.summary, r.err
 }
 
-// restartSurvey follows a new epoch.
+// restartSurvey follows a new epoch. A restart counts from the run's first survey.
 func (r *recovery) restartSurvey() {
+	previous := r.survey
 	r.survey = startSurvey(r.env, r.options.IgnoredIDs)
+	for _, server := range r.allServers {
+		bootID, takesPart := r.bootIDs[server.ID]
+		r.hasRestarted[server.ID] = previous.hasRestarted[server.ID] || takesPart && bootID != previous.bootIDs[server.ID]
+	}
 	r.evidenceExpiresAt = r.env.Now() + evidenceExpiryDelay
 }
 

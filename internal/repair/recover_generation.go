@@ -2,7 +2,9 @@ package repair
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"pickett.example/maskstore/internal/cluster"
 )
@@ -12,9 +14,14 @@ var errNeedsGeneration = errors.New("the partition needs a new generation")
 
 // requireGeneration precedes any step that may lose a write of the partition.
 func (p *partitionRecovery) requireGeneration() error {
+	restartedIDs := p.selectIDs(func(index int) bool { return !p.isParticipant(index) })
 	switch {
 	case p.recovery.options.IsDryRun:
 		return nil
+	case len(restartedIDs) > 0:
+		// It may have changed its disk, and the former one would return with this run's epoch.
+		p.recovery.addFailedServers(restartedIDs)
+		return fmt.Errorf("%s started or restarted during the run", strings.Join(restartedIDs, ", "))
 	case p.recovery.hasGeneration:
 		return p.checkSuspension()
 	}

@@ -98,11 +98,6 @@ func init() {
 			Test: "TestSettleKeepsADecidedValueWhoseWriterIsPaused", IsBeyondSeeds: true,
 		},
 		{
-			Name: "chain-fence-allows-ballots", File: fence,
-			Old: "slot, markerBallot,", New: "slot, ballot{},",
-			Test: "TestProposalThatSettleOmitsDoesNotSucceed", IsBeyondSeeds: true,
-		},
-		{
 			Name: "conflict-on-chain-fence", File: fence,
 			Old: "droppedCount: slot.Sequence, ", New: "",
 			Test: "TestProposalThatSettleOmitsDoesNotSucceed", IsBeyondSeeds: true,

@@ -135,5 +135,10 @@ func init() {
 			Old: "isOutdatedCopy := followsRecovery", New: "isOutdatedCopy := false",
 			Test: "TestCopyAheadAndLiarsReviveNoDroppedVersion", IsBeyondSeeds: true,
 		},
+		{
+			Name: "recover-trusts-a-changed-disk", File: generation,
+			Old: "len(restartedIDs) > 0", New: "false",
+			Test: "TestDiskThatIsAbsentForPartOfARecoveryRevivesNoVersion", IsBeyondSeeds: true,
+		},
 	})
 }

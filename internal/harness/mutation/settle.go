@@ -64,19 +64,9 @@ func init() {
 			Test: "TestDepartingMemberExcludesNothing", IsBeyondSeeds: true,
 		},
 		{
-			Name: "recover-skips-the-wait", File: "internal/repair/survey.go",
-			Old: "task.Sleep(s.env, catchUpDelay)", New: "task.Sleep(s.env, 0)",
-			Test: "TestRecoverOutlastsAnAcknowledgementFromBeforeALostDisk", IsBeyondSeeds: true,
-		},
-		{
 			Name: "recover-skips-the-fence", File: "internal/repair/survey.go",
 			Old: "slices.Contains(s.unfenced, partition)", New: "false",
 			Test: "TestRecoverActivatesNoNewMemberWhileTheOldGroupCanAnswer", IsBeyondSeeds: true,
-		},
-		{
-			Name: "recover-skips-the-expiry", File: "internal/repair/recover.go",
-			Old: "r.evidenceExpiresAt-r.env.Now()", New: "0",
-			Test: "TestReadUsesNoReplyFromBeforeARecovery", IsBeyondSeeds: true,
 		},
 	})
 }

@@ -148,8 +148,11 @@ func (s *simulation) addGivenVersion(r *record, options register.WriteOptions) {
 	if _, isWritten := r.findValue(options.Version); isWritten {
 		return
 	}
+	if options.Epoch != 0 && options.Epoch < s.adminStore.Map().Recovery.RecoveredEpoch {
+		r.unheldVersions = append(r.unheldVersions, options.Version) // Its writer was paused during the recovery.
+	}
 	for _, w := range r.writes {
-		if slices.Contains(r.unheldVersions, w.version) {
+		if slices.Contains(r.unheldVersions, options.Version) || slices.Contains(r.unheldVersions, w.version) {
 			continue // Its slot is open again.
 		}
 		if w.version.Digest = options.Version.Digest; w.version == options.Version && !conditional.IsAuxiliary(w.version) && !s.checksOnlyResults {

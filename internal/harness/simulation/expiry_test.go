@@ -47,12 +47,26 @@ func TestReadUsesNoReplyFromBeforeARecovery(t *testing.T) {
 }
 
 func TestLostVersionIsNotWrittenBackOverANewerWrite(t *testing.T) {
+	t.Run("recover", func(t *testing.T) { checkLostVersionIsNotWrittenBack(t, (*script).recoverWithoutData) })
+	t.Run("no new epoch, as in release 0.3.0", func(t *testing.T) {
+		checkLostVersionIsNotWrittenBack(t, func(s *script) {
+			wipeDisks(s.servers[:9]...)
+			s.forgetLostWrites()
+			s.runFor(11 * time.Second)
+			for _, server := range s.servers[:9] {
+				server.activate()
+			}
+		})
+	})
+}
+
+func checkLostVersionIsNotWrittenBack(t *testing.T, loseData func(*script)) {
 	s := newScript(t)
 	s.writeToAll()
 	s.interruptLink(dropMessage, link{kinds: []wire.Kind{wire.KindCommit}})
 	s.writeToAll()
 	read := s.startIsolatedRead(s.servers[:3]...)
-	s.recoverWithoutData()
+	loseData(s)
 	newer := s.writeToAll()
 	s.removeAllRules()
 	s.interruptLink(refuseMessage, link{to: s.servers[:3], kinds: []wire.Kind{wire.KindRead}})

@@ -139,6 +139,7 @@ func TestCopyAheadAndLiarsReviveNoDroppedVersion(t *testing.T) {
 	kept := s.copyAheadAndLoseAWrite()
 	s.startLying(imitateNewest, imitateNewest)
 	installMap(s.publishMap(s.getReplacedMembership()), s.joining, s.departing)
+	s.require(s.joining.replica.Status().RecordCount == 0, "the new member still claims the dropped version")
 	s.startDefaultAgent()
 	s.waitUntil("the new member is active", s.isServing(s.joining))
 	state, _ := s.joining.readState(s.record.id, pki.RoleRepair)
@@ -179,4 +180,23 @@ func TestRecoveredPartitionRefusesClientsUntilItIsResumed(t *testing.T) {
 	s.requireNever("a client read a record that may be stale", read.hasSucceeded)
 	s.resumePartitions()
 	s.requireVersion(s.waitForResult(read), v1)
+}
+
+func TestDiskThatIsAbsentForPartOfARecoveryRevivesNoVersion(t *testing.T) {
+	s := newScript(t)
+	s.writeToAll()
+	survivor := s.servers[0]
+	wipeDisks(s.servers[1:9]...)
+	s.ignoredServers.Add(survivor.index)
+	s.forgetLostWrites()
+	s.schedule(3*time.Second, func() { // The disk has both epochs of the run by now.
+		survivor.takeSnapshot()
+		wipeDisks(survivor)
+	})
+	for _, mustSucceed := range []bool{false, true} {
+		_, err := s.runRecover(repair.RecoverOptions{AllowsMissingRecords: true})
+		s.require((err == nil) == mustSucceed && s.isServing(s.servers[1])() == mustSucceed, "recover returned %v, expected only its second run to activate a server", err)
+	}
+	survivor.restoreLastSnapshot()
+	s.require(survivor.hasMissedRecovery(), "the disk with the dropped version may return")
 }

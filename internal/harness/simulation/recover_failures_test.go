@@ -83,10 +83,13 @@ func TestRecoverCountsTheCopiesOfAServerThatRestarts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScriptWithOneSurvivor(t)
+			wipeDisks(s.lagging[0]) // Too few sources remain, so the run has two passes.
 			s.schedule(c.stopsAt, func() { s.holders[0].crash(false) })
 			s.schedule(c.startsAt+1, s.holders[0].start)
 			summary, _ := s.runRecoverForSummary()
-			s.require(len(summary.BlockingIDs) == 0 && summary.UndecidedCount == 1, "summary is %+v, expected an undecided record and no blocking server", summary)
+			s.require(len(summary.BlockingIDs) == 0, "summary is %+v, expected no blocking server", summary)
+			summary, err := s.runRecoverForSummary()
+			s.require(err == nil && summary.UndecidedCount == 1, "the next run returned %+v, %v; expected an undecided record", summary, err)
 		})
 	}
 }

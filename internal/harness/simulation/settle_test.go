@@ -96,7 +96,7 @@ func TestSettleActivatesNoServerWithoutAWriteQuorum(t *testing.T) {
 	settle := s.startSettle(chooseLowest, s.record.id)
 	s.interruptLink(refuseMessage, link{from: settle.host, to: s.holders, kinds: []wire.Kind{wire.KindStore}})
 	s.require(s.waitForCommand(settle) != nil, "settle succeeded with two acknowledgements")
-	s.require(!s.isServing(s.lagging...)(), "a server that holds only the unstable choice answers clients")
+	s.require(s.lagging[0].isUndecided(s.record), "a server that holds only the unstable choice is active")
 }
 
 func TestSettleCountsNoConfirmationFromBeforeALostDisk(t *testing.T) {
@@ -118,9 +118,10 @@ func TestSettleCountsNoServerThatRestartedMeanwhile(t *testing.T) {
 	s.agents[0].stop() // Its own read would complete the choice, and rightly activate the record.
 	err := s.waitForCommand(s.startSettle(func(dispute repair.Dispute) []byte {
 		wipeDisks(s.holders[2]) // It may now have an older map than the rest of the cluster.
+		installMap(s.adminStore.Map(), s.holders[2])
 		return chooseLowest(dispute)
 	}, s.record.id))
-	s.require(err != nil && !s.isServing(s.lagging...)(), "settle counted the acknowledgement of a server that had restarted")
+	s.require(err != nil && s.lagging[0].isUndecided(s.record), "settle counted the acknowledgement of a server that had restarted")
 }
 
 func TestSettleIgnoresAnExhaustedCounter(t *testing.T) {
