@@ -108,8 +108,13 @@ func (c editedCluster) recoverFromCopies(copies []string, flags ...string) {
 		}
 		requireNoError(c.t, errors.Join(server.Start(), server.WaitUntilLive(c.t.Context())))
 	}
-	// The agent may already have marked one of the two old disks incomplete.
-	c.cli.requireExit(0, append([]string{"recover", "--allow-missing-records"}, flags...)...)
+	// The agent may mark one of the two old disks incomplete. During a run that counts as a restart, which needs a second one.
+	arguments := append([]string{"recover", "--allow-missing-records"}, flags...)
+	if first := c.cli.run(nil, arguments...); strings.Contains(first.stderr, "restarted") {
+		c.cli.requireExit(0, arguments...)
+	} else if first.exitCode != 0 {
+		c.t.Fatalf("recover exited with %d: %s", first.exitCode, first.stderr)
+	}
 	requireNoError(c.t, c.WaitUntilActive(c.t.Context()))
 }
 
