@@ -2,6 +2,7 @@ package repair
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
@@ -45,16 +46,27 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 // comparePosition keeps the saved position while it shows an old disk, so that the next agent process sees that too.
 func (a *Agent) comparePosition(server cluster.Server, watch *watch, saved wire.DiskPosition, status *wire.ControlReply) {
 	reported := status.Position
-	isBehind := reported.OpeningID != saved.OpeningID && reported.AtOpening.IsBehind(saved.Current)
+	isOtherDirectory := saved.OpeningID != 0 && reported.OpeningID != 0 && reported.Current.DirectoryID != saved.Current.DirectoryID
+	wasReplaced := isOtherDirectory && a.options.Positions.GetPosition(formatReplacedKey(server, reported)).OpeningID != 0
+	isBehind := wasReplaced || reported.OpeningID != saved.OpeningID && reported.AtOpening.IsBehind(saved.Current)
 	// Copies advance the position, so after a further restart only the earlier verdict shows the old disk.
 	isOld := (isBehind || watch.hasOldDisk) && status.Server.RecoveringCount+status.Server.UndecidedCount > 0
 	if isOld && !watch.hasOldDisk {
 		a.logger.Warn("a server has started from an old copy of its disk", "server", server.ID)
 	}
-	if !isOld {
+	// The saved directory stays the current one until the other has served.
+	if !isOld && (!isOtherDirectory || status.Server.ActiveCount > 0) {
+		if isOtherDirectory {
+			a.options.Positions.SetPosition(formatReplacedKey(server, saved), saved)
+		}
 		a.options.Positions.SetPosition(server.ID, reported)
 	}
 	watch.hasOldDisk, watch.checkedBootID = isOld, status.BootID
+}
+
+// formatReplacedKey returns the PositionStore's key for a directory that server has had before its current one.
+func formatReplacedKey(server cluster.Server, position wire.DiskPosition) string {
+	return fmt.Sprintf("%s/%x", server.ID, position.Current.DirectoryID)
 }
 
 // isSecondOldDisk reports whether server and a server of another site have old disks.

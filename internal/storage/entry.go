@@ -67,6 +67,6 @@ type Entry struct {
 type Damage struct {
 	Values []Entry // replayed entries whose values fail their checksums
 	Loss   error   // non-nil if entries of unknown records are lost
-	// Unreadable is like Loss, but caused by read errors. The log keeps those entries until DiscardUnreadableTails.
-	Unreadable error
+	// UnreadableTails are where read errors hide the rest of a segment. The log keeps those entries until DiscardUnreadableTails.
+	UnreadableTails []Location
 }

@@ -89,6 +89,9 @@ func (l *Log) GetEnd() (end Location) {
 	return end
 }
 
+// HasSegment reports false once compaction has deleted that segment.
+func (l *Log) HasSegment(number uint32) bool { return l.findSegment(number) != nil }
+
 // HasEntriesBefore reports false once compaction has deleted every entry that precedes end.
 func (l *Log) HasEntriesBefore(end Location) bool {
 	return (*l.segments.Load())[0].number <= end.Segment

@@ -71,7 +71,7 @@ func (l *Log) Replay(apply func(Entry)) (damage Damage, err error) {
 		}
 		damage.Values = append(damage.Values, contents.damagedValues...)
 		if contents.hasUnreadableTail() {
-			damage.Unreadable = fmt.Errorf("%w: %s from offset %d", ErrUnreadable, formatFileName(listed.number, segmentSuffix), contents.length)
+			damage.UnreadableTails = append(damage.UnreadableTails, Location{Segment: listed.number, Offset: contents.length})
 		} else {
 			r.loss = cmp.Or(r.loss, contents.loss)
 		}

@@ -58,8 +58,7 @@ func (l *Log) checkUnreadableTails() error {
 	return nil
 }
 
-// DiscardUnreadableTails gives up the entries behind Damage.Unreadable. The next SaveMetadata makes that durable.
-// The saved metadata must already treat them as lost, because any rotation also saves the manifest.
+// DiscardUnreadableTails gives up Damage.UnreadableTails. The saved metadata must already treat them as lost.
 func (l *Log) DiscardUnreadableTails() {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()

@@ -33,11 +33,15 @@ func init() {
 			Test: "TestEndOfReadErrorsDoesNotHideACorruptValue",
 		},
 		{
-			Name: "unreadable-tail-outlives-an-activation", File: discardFile, Old: "r.log.DiscardUnreadableTails()", New: "",
+			Name: "unreadable-tail-outlives-an-activation", File: discardFile, Old: "r.discardTails()", New: "",
 			Test: "TestUnreadableVersionDoesNotReturnAfterARecoveryWithoutIt",
 		},
 		{
-			Name: "removal-passes-an-unreadable-value", File: "internal/protocol/replica/removal.go", Old: "r.discards.isUnreadable(&entry)", New: "false",
+			Name: "first-activation-releases-the-tails", File: "internal/protocol/replica/tails.go", Old: "return r.discards.awaitsTail(int(partition))", New: "return false",
+			Test: "TestActivationGivesUpTheUnreadableEntriesOfItsPartitionOnly",
+		},
+		{
+			Name: "removal-passes-an-unreadable-value", File: "internal/protocol/replica/removal.go", Old: "r.discards.isUnreadable(int(r.Map().GetPartition(entry.Record)), &entry)", New: "false",
 			Test: "TestOldRemovalIsNotCopiedBehindAnUnreadableValue",
 		},
 		{

@@ -12,6 +12,10 @@ func init() {
 			Test: "TestReaderDoesNotCompleteAFailedPutThatTheLastRepliesExclude", IsBeyondSeeds: true,
 		},
 		{
+			Name: "edit-completes-an-overtaken-put", File: "internal/protocol/register/failed_put.go", Old: " && !r.replacesEdit(c)", New: "",
+			Test: "TestEditDoesNotCompleteAFailedPutThatAnEarlierEditHasPassed", IsBeyondSeeds: true,
+		},
+		{
 			Name: "edit-passes-a-vouched-put", File: "internal/protocol/register/sources.go", Old: "r.raiseBoundOfBase(bound)", New: "bound",
 			Test: "TestEditCompletesAFailedPutThatItCanSee", IsBeyondSeeds: true,
 		},

@@ -17,6 +17,14 @@ func init() {
 			Test: "TestUncheckedOldDisksAreNoSources", IsBeyondSeeds: true,
 		},
 		{
+			Name: "replaced-disk-is-current", File: agentFile, Old: "wasReplaced := isOtherDirectory", New: "wasReplaced := false",
+			Test: "TestReplacedDisksThatReturnAreOld", IsBeyondSeeds: true,
+		},
+		{
+			Name: "empty-disk-replaces-the-position", File: agentFile, Old: " && (!isOtherDirectory || status.Server.ActiveCount > 0)", New: "",
+			Test: "TestStartWithEmptyDisksHidesNoOldDisk", IsBeyondSeeds: true,
+		},
+		{
 			Name: "refilled-disk-is-old-again", File: agentFile, Old: " && status.Server.RecoveringCount+status.Server.UndecidedCount > 0", New: "",
 			Test: "TestReturningAgentLeavesRefilledDisksActive", IsBeyondSeeds: true,
 		},

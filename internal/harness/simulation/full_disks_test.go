@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -47,4 +48,22 @@ func TestRefusedConditionalWriteLeavesItsRecordReadable(t *testing.T) {
 	call.start(10 * time.Second)
 	s.runFor(observationTime)
 	s.requireRead(stored)
+}
+
+func TestDisksThatFillAfterTheQueryLeaveTheRecordReadable(t *testing.T) {
+	knownbug.ExpectFailure(t, "storage2-4", "timeout until the read finishes", func(t *testing.T) {
+		s := newDefaultSizeScript(t)
+		s.writeToAll()
+		stores := s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindStore}})
+		s.addClient().newWrite(s.record, refusedValueBytes).start(time.Second)
+		s.runFor(100 * time.Millisecond)
+		for _, server := range s.servers[:3] {
+			server.disk.SetAvailableBytes(refusedValueBytes)
+			s.require(server.replica.Maintain(s.now) == nil, "the storage of %s has failed", server.ID)
+		}
+		s.removeRule(stores)
+		s.startDefaultAgent()
+		s.runFor(2 * time.Minute)
+		s.waitForResult(s.startRead(s.addClient()))
+	})
 }

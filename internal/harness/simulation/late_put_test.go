@@ -72,3 +72,17 @@ func TestDelayedStoresOfAFailedPutEraseNoEdit(t *testing.T) {
 		s.requireEditSurvives(edit)
 	})
 }
+
+func TestEditDoesNotCompleteAFailedPutThatAnEarlierEditHasPassed(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	base := s.writeToAll()
+	failed := s.writePartially(s.servers[:4]...)
+	outage := s.interruptLink(refuseMessage, link{to: s.servers[:2]})
+	s.newProposer(base).requireResult(nil)
+	s.runFor(time.Second)
+	s.removeRule(outage)
+	s.answerLast(s.servers[8:10]...)
+	edit := s.waitForResult(s.addClient().newConditionalCall(s.record, nil).start(0).progress)
+	s.require(edit.Less(failed), "the edit %v follows the failed write %v, which has erased the first edit", edit, failed)
+	s.requireEditSurvives(edit)
+}

@@ -104,7 +104,7 @@ func (r *run) startUpdateProbe(write *execution) {
 // countSpareSources returns how many members beyond x+1 are certainly correct, reachable and complete, given the
 // faults that the run has injected. Below b a record may need settle. Below 0 the run is past the fault model.
 func (r *run) countSpareSources(silent serverSet) int {
-	faulty, joiningCount := silent|r.findServersWithoutData()|getServerSet(r.selectServers(func(s *server) bool { return s.isByzantine })...), 0
+	faulty, joiningCount := silent|r.lostDisks|getServerSet(r.selectServers(func(s *server) bool { return s.isByzantine })...), 0
 	if r.change != nil {
 		// An old disk may be from before its server joined the group.
 		faulty, joiningCount = faulty|r.oldDisks, 1+r.redirectedChangeCount
@@ -140,7 +140,7 @@ func (r *run) checkFullProgress() {
 	}
 	// Without the liars, n-q lost disks leave enough sources, so repairing the liars must make recover unnecessary.
 	mayRecover := r.countSpareSources(0) < 0
-	if mayRecover && r.change == nil && r.findServersWithoutData().Len() <= r.thresholds.GroupSize-r.thresholds.WriteQuorum && r.drawBool(0.5) {
+	if mayRecover && r.change == nil && r.lostDisks.Len() <= r.thresholds.GroupSize-r.thresholds.WriteQuorum && r.drawBool(0.5) {
 		r.stopLying()
 		mayRecover = false
 	}

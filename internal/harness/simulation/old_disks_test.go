@@ -97,3 +97,58 @@ func TestReturningAgentLeavesRefilledDisksActive(t *testing.T) {
 		})
 	}
 }
+
+func TestStartWithEmptyDisksHidesNoOldDisk(t *testing.T) {
+	for _, isSnapshotCurrent := range []bool{false, true} {
+		s := newDefaultSizeScript(t)
+		s.startAgent(repair.Options{Positions: positionTable{}})
+		latest, restored := s.writeToAll(), s.servers[2:8]
+		takeSnapshots(restored...)
+		if !isSnapshotCurrent {
+			s.writeToExactQuorum()
+			s.runFor(2 * maintenancePeriod)
+		}
+		s.restartAllServers()
+		s.removeAllRules()
+		wipeDisks(restored...)
+		s.runFor(maintenancePeriod)
+		for _, server := range restored {
+			server.restoreLastSnapshot()
+		}
+		if isSnapshotCurrent {
+			s.requireRecovery(latest)
+		} else {
+			s.requireNever("a server answers clients", s.isServing(s.servers...))
+		}
+	}
+}
+
+func TestReplacedDisksThatReturnAreOld(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.startAgent(repair.Options{Positions: positionTable{}})
+	first, replaced := s.writeToAll(), s.servers[:8]
+	takeSnapshots(replaced...)
+	for _, server := range replaced {
+		wipeDisks(server)
+		s.requireRecovery(first)
+	}
+	s.writeToAll()
+	for _, server := range replaced {
+		server.restoreLastSnapshot()
+	}
+	s.requireNever("a returned disk answers clients", s.isServing(replaced...))
+}
+
+func TestNewDisksThatAnAgentHasNotSeenServeAreNotOld(t *testing.T) {
+	s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+	absent, present, latest := s.startAgent(options), s.startDefaultAgent(), s.writeToAll()
+	absent.stop()
+	for _, holder := range s.holders {
+		wipeDisks(holder)
+		s.requireRecovery(latest)
+	}
+	present.stop()
+	s.restartAllServers()
+	s.startAgent(options)
+	s.requireRecovery(latest)
+}

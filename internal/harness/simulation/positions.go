@@ -10,11 +10,3 @@ func (t positionTable) GetPosition(serverID string) wire.DiskPosition { return t
 func (t positionTable) SetPosition(serverID string, position wire.DiskPosition) {
 	t[serverID] = position
 }
-
-// findServersWithoutData adds to the lost disks the old ones that agents may make incomplete, because they are more than one.
-func (r *run) findServersWithoutData() serverSet {
-	if r.agentOptions.Positions != nil && r.oldDisks.Len() > 1 {
-		return r.lostDisks | r.oldDisks
-	}
-	return r.lostDisks
-}

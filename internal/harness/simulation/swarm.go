@@ -61,7 +61,8 @@ func (s *simulation) drawRun() *run {
 		AbandonedWriteAge:   drawElement(s.random, time.Millisecond, time.Millisecond, time.Second, 0),
 		PageSize:            drawElement(s.random, 1, 2, 0),
 	}
-	if s.seed%3 == 0 { // In the other seeds the catch-up must mask an old disk by itself.
+	// A seed with fewer liars draws several old disks, which the catch-up must mask without positions.
+	if len(s.selectServers(func(other *server) bool { return other.isByzantine })) == s.thresholds.Faults {
 		r.agentOptions.Positions = positionTable{}
 	}
 	for range drawElement(s.random, 1, 1, 2) {

@@ -5,7 +5,7 @@ import "pickett.example/maskstore/internal/protocol/wire"
 // A blind write's version is above the whole chain of conditional writes that follows its predecessor. So a failed
 // one should be completed before an edit or never (docs/recovery.md, "Abandoned writes"). Either is linearizable.
 
-// raiseBoundOfBase returns the highest vouched blind version, or bound if that is higher.
+// raiseBoundOfBase returns the highest vouched blind version that replaces no conditional write, or bound if that is higher.
 // Until its first retry, a read with IsBase completes such a write even if x members exclude it.
 func (r *Read) raiseBoundOfBase(bound wire.Version) wire.Version {
 	if !r.options.IsBase || r.isRetried {
@@ -15,7 +15,7 @@ func (r *Read) raiseBoundOfBase(bound wire.Version) wire.Version {
 		r.countVotes(&r.reports[member].first, &bound)
 	}
 	for _, c := range r.candidates {
-		if c.version.Sequence == 0 && r.isVouched(c) && bound.Less(c.version) && !r.bound.Less(c.version) {
+		if c.version.Sequence == 0 && r.isVouched(c) && bound.Less(c.version) && !r.bound.Less(c.version) && !r.replacesEdit(c) {
 			bound = c.version
 		}
 	}
@@ -29,6 +29,9 @@ func (r *Read) awaitsBaseReports() bool {
 
 // awaitsExclusions reports whether c would replace a conditional write, and outstanding pages may still exclude it.
 func (r *Read) awaitsExclusions(c *candidate) bool {
-	return c.version.Sequence == 0 && !r.isHedged && r.awaited&^r.group.Plan.Silent != 0 &&
-		r.hasCorrectPage(func(p *page) bool { return p.committed.Sequence > 0 && isBelow(&p.committed, &c.version) })
+	return c.version.Sequence == 0 && !r.isHedged && r.awaited&^r.group.Plan.Silent != 0 && r.replacesEdit(c)
+}
+
+func (r *Read) replacesEdit(c *candidate) bool {
+	return r.hasCorrectPage(func(p *page) bool { return p.committed.Sequence > 0 && isBelow(&p.committed, &c.version) })
 }

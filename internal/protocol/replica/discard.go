@@ -37,10 +37,11 @@ type provisionalDiscard struct {
 
 // discards are guarded by Replica.controlMutex.
 type discards struct {
-	final             []discardedVersion // see metadata.Discarded
-	provisional       []provisionalDiscard
-	hasUnreadableTail bool // see storage.Damage.Unreadable
-	nextRetryIndex    int
+	final           []discardedVersion // see metadata.Discarded
+	provisional     []provisionalDiscard
+	finalTails      []discardedTail    // see metadata.DiscardedTails
+	unreadableTails []storage.Location // see storage.Damage
+	nextRetryIndex  int
 }
 
 // markIncomplete records a loss that only a catch-up or a recovery repairs.
@@ -120,8 +121,8 @@ func (r *Replica) isReplaced(discard *provisionalDiscard) bool {
 }
 
 // isUnreadable reports whether a restart may find the version of entry again. The caller holds controlMutex.
-func (d *discards) isUnreadable(entry *storage.Entry) bool {
-	return d.hasUnreadableTail || slices.ContainsFunc(d.provisional, func(discard provisionalDiscard) bool {
+func (d *discards) isUnreadable(partition int, entry *storage.Entry) bool {
+	return d.awaitsTail(partition) || slices.ContainsFunc(d.provisional, func(discard provisionalDiscard) bool {
 		return !discard.unreadable.IsZero() && discard.Record == entry.Record && discard.Version == entry.Version
 	})
 }
@@ -167,26 +168,12 @@ func (r *Replica) selectUnreadableValue() (provisionalDiscard, bool) {
 	return provisionalDiscard{}, false
 }
 
-// discardUnreadableTails precedes an activation, because the tails may hold any record, and must not return
-// to an active partition. The caller holds controlMutex, and then calls saveActivation.
-func (r *Replica) discardUnreadableTails() error {
-	if !r.discards.hasUnreadableTail {
-		return nil
-	}
-	r.markAllIncomplete()
-	if err := r.saveMetadata(r.Map(), r.Revocations()); err != nil {
-		return err
-	}
-	r.discards.hasUnreadableTail = false
-	r.log.DiscardUnreadableTails()
-	return nil
-}
-
 // saveActivation saves the metadata, and makes the discards of the partitions
 // that are no longer incomplete final. The caller holds controlMutex.
 func (r *Replica) saveActivation() error {
 	d := &r.discards
 	d.final = slices.DeleteFunc(d.final, func(discard discardedVersion) bool { return !r.log.HasEntriesBefore(discard.End) })
+	r.discardTails()
 	var unused []storage.Location
 	d.provisional = slices.DeleteFunc(d.provisional, func(discard provisionalDiscard) bool {
 		if r.getPartition(discard.Record).state == wire.StateIncomplete {
@@ -209,5 +196,6 @@ func (r *Replica) saveActivation() error {
 	for _, location := range unused {
 		r.log.Release(location)
 	}
+	r.releaseTails()
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage/memfs"
@@ -215,4 +216,37 @@ func TestUnreadableVersionDoesNotReturnAfterARecoveryWithoutIt(t *testing.T) {
 		f.requireRecord(later.record, later)
 		f.requireAllStates(wire.StateRecovering)
 	}
+}
+
+func TestActivationGivesUpTheUnreadableEntriesOfItsPartitionOnly(t *testing.T) {
+	f, kept, later := startFixture(t, newOptions(t)), newWrite(1, 1), newWrite(0, 1)
+	f.storeAndCommit(newWrite(0, 4))
+	f.storeAndCommit(kept)
+	f.sealSegment(2)
+	f.failReads("000000000001.")
+	f.reopen()
+	f.call(wire.Request{Kind: wire.KindActivate, Control: &wire.ControlRequest{Partitions: []uint32{0}, BootID: f.getBootID()}})
+	f.storeAndCommit(later)
+	f.runFor(5 * time.Second)
+	f.reopen()
+	requireEqual(t, "states", f.getStates()[:2], []wire.State{wire.StateRecovering, wire.StateIncomplete})
+	f.getFS().SetFault(nil)
+	f.runFor(5 * time.Second)
+	f.requireRecord(kept.record, kept)
+	f.requireRecord(later.record, later)
+	f.requireAllStates(wire.StateRecovering)
+}
+
+func TestUnreadableManifestsAreNotReplaced(t *testing.T) {
+	knownbug.ExpectFailure(t, "storage2-5", `partition states is \[incomplete`, func(t *testing.T) {
+		h := newDiskHistory(t)
+		requireNoError(t, h.Close())
+		h.failReads("MANIFEST")
+		if started, err := Open(h.options); err == nil {
+			requireNoError(t, started.Close())
+		}
+		h.getFS().SetFault(nil)
+		h.reopen()
+		h.requireAllStates(wire.StateRecovering)
+	})
 }

@@ -12,7 +12,7 @@ import (
 	"pickett.example/maskstore/internal/storage"
 )
 
-// Version 2 adds Discarded, which a reader must not ignore. Metadata without it is written as version 1.
+// Version 2 adds Discarded and DiscardedTails, which a reader must not ignore. Metadata without them is written as version 1.
 const metadataFormatVersion = 2
 
 // metadata is the durable state besides the records. The log replaces it atomically.
@@ -22,7 +22,7 @@ type metadata struct {
 	SignedMap         []byte
 	SignedRevocations []byte `json:",omitempty"`
 	// Complete has one bit for each partition, set unless it is incomplete.
-	Complete  []byte
+	Complete  partitionSet
 	Undecided []undecidedRecord `json:",omitempty"`
 	// DeletedAt holds the epoch in which a partition was last deleted. Its entries from earlier epochs are void.
 	DeletedAt map[uint32]uint64 `json:",omitempty"`
@@ -30,7 +30,8 @@ type metadata struct {
 	Unreadable []uint32 `json:",omitempty"`
 	// Discarded lists the versions without which a partition was activated, until compaction has deleted their entries.
 	// A log entry could not say this, because compaction reorders entries.
-	Discarded []discardedVersion `json:",omitempty"`
+	Discarded      []discardedVersion `json:",omitempty"`
+	DiscardedTails []discardedTail    `json:",omitempty"`
 }
 
 type undecidedRecord struct {
@@ -38,8 +39,17 @@ type undecidedRecord struct {
 	State  wire.State
 }
 
-func (m *metadata) isComplete(index int) bool {
-	return index/8 < len(m.Complete) && m.Complete[index/8]&(1<<(index%8)) != 0
+// partitionSet has one bit for each partition.
+type partitionSet []byte
+
+func newPartitionSet(partitionCount int) partitionSet {
+	return make(partitionSet, (partitionCount+7)/8)
+}
+
+func (s partitionSet) add(index int) { s[index/8] |= 1 << (index % 8) }
+
+func (s partitionSet) contains(index int) bool {
+	return index/8 < len(s) && s[index/8]&(1<<(index%8)) != 0
 }
 
 func decodeMetadata(encoded []byte, serverID string) (metadata, error) {
@@ -64,11 +74,11 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 		ServerID:          r.options.ServerID,
 		SignedMap:         clusterMap.Signed(),
 		SignedRevocations: revocations.Signed(),
-		Complete:          make([]byte, (len(r.partitions)+7)/8),
+		Complete:          newPartitionSet(len(r.partitions)),
 		DeletedAt:         r.deletedAt,
 	}
-	if len(r.discards.final) > 0 {
-		state.FormatVersion, state.Discarded = metadataFormatVersion, r.discards.final
+	if len(r.discards.final)+len(r.discards.finalTails) > 0 {
+		state.FormatVersion, state.Discarded, state.DiscardedTails = metadataFormatVersion, r.discards.final, r.discards.finalTails
 	}
 	for index := range r.partitions {
 		p := &r.partitions[index]
@@ -78,7 +88,7 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 		case p.state == wire.StateIncomplete:
 			continue
 		default:
-			state.Complete[index/8] |= 1 << (index % 8)
+			state.Complete.add(index)
 		}
 		if len(p.undecided) > 0 {
 			for _, record := range slices.SortedFunc(maps.Keys(p.undecided), wire.RecordID.Compare) {

@@ -92,12 +92,12 @@ func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
 	for _, index := range members {
 		p := &r.partitions[index]
 		p.isMember = true
-		if isNewCluster || stored.isComplete(int(index)) {
+		if isNewCluster || stored.Complete.contains(int(index)) {
 			p.state = wire.StateRecovering
 		}
 		_, p.isOnlyUnreadable = slices.BinarySearch(stored.Unreadable, index)
 	}
-	r.discards.final = stored.Discarded
+	r.discards.final, r.discards.finalTails = stored.Discarded, stored.DiscardedTails
 	for _, undecided := range stored.Undecided {
 		record := wire.RecordID(undecided.Record)
 		p := r.getPartition(record)

@@ -128,9 +128,6 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 		}
 		undecided[p][record] = p.getRecordState(record)
 	}
-	if len(control.Partitions) > 0 && r.discardUnreadableTails() != nil {
-		return wire.StatusStorageError
-	}
 	hasCompleted, hasDurableChange := false, false
 	for _, index := range control.Partitions {
 		if p := &r.partitions[index]; p.state != wire.StateActive {

@@ -16,7 +16,8 @@ func (r *Replica) replayLog() error {
 		discarded[discard.Record] = append(discarded[discard.Record], discard)
 	}
 	damage, err := r.log.Replay(func(entry storage.Entry) {
-		if slices.ContainsFunc(discarded[entry.Record], func(discard discardedVersion) bool { return discard.voidsEntry(&entry) }) {
+		isVoid := slices.ContainsFunc(discarded[entry.Record], func(discard discardedVersion) bool { return discard.voidsEntry(&entry) })
+		if isVoid || r.discards.isInDiscardedTail(int(r.Map().GetPartition(entry.Record)), entry.Location) {
 			if entry.Kind.HasValue() {
 				r.log.Release(entry.Location)
 			}
@@ -102,9 +103,10 @@ func (r *Replica) verifyIndex(damage storage.Damage) {
 	if damage.Loss != nil {
 		r.options.Logger.Error("stored entries are lost; every partition is incomplete until it is repaired", "error", damage.Loss)
 	}
-	if damage.Unreadable != nil {
-		r.discards.hasUnreadableTail = true
-		r.options.Logger.Error("stored entries are unreadable; every partition is incomplete until they are read or it is repaired", "error", damage.Unreadable)
+	r.discards.unreadableTails = damage.UnreadableTails
+	for _, start := range damage.UnreadableTails {
+		r.options.Logger.Error("stored entries are unreadable; every partition is incomplete until they are read or it is repaired",
+			"segment", start.Segment, "offset", start.Offset)
 	}
 	for _, entry := range damage.Values {
 		if p := r.getPartition(entry.Record); p.holdsValue(entry.Record, storedVersion{entry.Version, entry.Location}) {
@@ -113,23 +115,23 @@ func (r *Replica) verifyIndex(damage storage.Damage) {
 	}
 	var buffer []byte
 	for index := range r.partitions {
-		p := &r.partitions[index]
-		if lacksValue := p.buildSummary(); lacksValue && damage.Unreadable == nil || damage.Loss != nil {
+		p, awaitsTail := &r.partitions[index], r.discards.awaitsTail(index)
+		if lacksValue := p.buildSummary(); lacksValue && !awaitsTail || damage.Loss != nil {
 			p.markIncomplete()
 		}
-		if damage.Unreadable != nil {
+		if awaitsTail {
 			p.markUnreadable()
 		}
 		if p.state != wire.StateIncomplete {
 			continue
 		}
-		if p.isOnlyUnreadable && damage.Unreadable == nil {
+		if p.isOnlyUnreadable && !awaitsTail {
 			p.state, p.isOnlyUnreadable = wire.StateRecovering, false // unless one of its values fails again
 		}
 		for _, stored := range p.listVersions() {
 			_, err := r.log.ReadValue(&buffer, stored.location, stored.version)
-			if stored.location.IsZero() && damage.Unreadable != nil {
-				err = damage.Unreadable // The value may be among the unreadable entries.
+			if stored.location.IsZero() && awaitsTail {
+				err = storage.ErrUnreadable // The value may be among the unreadable entries.
 			}
 			if err != nil {
 				r.log.Release(r.removeCorruptVersion(stored, err))
