@@ -5,6 +5,6 @@
 - **Symptom:** With four full disks and one refused overwrite, replacing the four servers never got past its first epoch.
 - **Cause:** The record was undecided on the new member, because only seven members had space for its write-back. A step waited for every undecided record.
 - **Fix:** After a stall, a step that is not the last goes on if the new member lacks only undecided records, and q members of its groups have none.
-- **Test:** `TestChangeReplacesMembersThatRefuseAWriteBack` in internal/harness/simulation; mutation `step-waits-for-undecided-records`. The reproduction on real processes and its control pass.
+- **Test:** `TestChangeReplacesMembersThatRefuseAWriteBack` in internal/harness/simulation; mutation `step-waits-for-undecided-records`. The reproduction on real processes and its control pass, but a writer now stores nothing beside four full disks, so only the test reaches this state.
 - **Cost:** Such a step takes about 45 s.
 - **Failed attempts:** None.

@@ -6,7 +6,7 @@ func init() {
 	addMutations([]Mutation{
 		{
 			Name: "reconcile-without-catch-up", File: "internal/cluster/fork.go", Test: "TestReconcileKeepsAWriteThatOneMapMissed", IsBeyondSeeds: true,
-			Old: "next.Epoch++", New: "",
+			Old: "before := next.Servers\n", New: "before := next.Servers\nif true {\nreturn next\n}\n",
 		},
 		{
 			Name: "reconcile-without-a-fence", File: "internal/cluster/fork.go", IsBeyondSeeds: true,

@@ -86,7 +86,7 @@ func init() {
 		{
 			Name: "change-blames-a-member-for-its-group", File: "internal/repair/catchup.go",
 			Old: " && !errors.Is(err, errTooFewSources)", New: "",
-			Test: "TestChangeKeepsTheDepartingCopyWhileItsGroupLacksSources", IsBeyondSeeds: true,
+			Test: "TestChangeDoesNotBlameAMemberWhoseSourcesFail", IsBeyondSeeds: true,
 		},
 		{
 			Name: "change-counts-x-sources", File: "internal/admin/membership/catchup.go",

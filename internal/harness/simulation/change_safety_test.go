@@ -159,11 +159,17 @@ func (s *server) activatePartition(partition uint32, undecided ...wire.RecordID)
 func TestMemberThatJoinsLateDiscardsADroppedVersion(t *testing.T) {
 	s := newScript(t)
 	kept := s.copyAheadAndLoseAWrite()
-	s.interruptLink(refuseMessage, link{to: []*server{s.joining}})
-	s.publishMap(s.getReplacedMembership())
+	joined := s.publishMap(s.getReplacedMembership())
+	closing, err := cluster.SignMap(joined.NewSuccessor(joined.Servers, nil), signingKey)
+	s.require(err == nil && s.adminStore.PublishMap(closing) == nil, "cannot publish the closing epoch: %v", err)
+	installMap(joined, s.servers[:10]...)
+	installMap(closing, s.servers[:10]...)
+	// A recovery by release 0.3.0 leaves no entry in the map, so the server keeps its copy.
+	dropped := s.record.writes[len(s.record.writes)-1]
+	s.joining.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: dropped.version, Value: dropped.value})
+	s.require(s.joining.replica.Sync(s.now) == nil, "the new member cannot store %v", dropped.version)
+	s.joining.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindCommit, Record: s.record.id, Version: dropped.version})
 	s.startDefaultAgent()
-	err := s.runApply(membership.Options{Target: s.getReplacedMembership()})
-	s.require(errors.Is(err, membership.ErrFaultyMembers), "Apply returned %v, expected %v", err, membership.ErrFaultyMembers)
 	s.requireRecovery(kept)
 	state, _ := s.joining.readState(s.record.id, pki.RoleRepair)
 	s.require(state.committed == kept, "the new member has committed %v, expected %v", state.committed, kept)
@@ -182,4 +188,15 @@ func TestMemberThatReportsSlowProgressDoesNotProlongAChange(t *testing.T) {
 		err := s.runApply(membership.Options{Target: s.getReplacedMembership()})
 		s.require(errors.Is(err, membership.ErrFaultyMembers), "Apply returned %v, expected %v", err, membership.ErrFaultyMembers)
 	})
+}
+
+func TestChangeDoesNotBlameAMemberWhoseSourcesFail(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.writeToAll()
+	outage := s.interruptLink(refuseMessage, link{to: s.holders, kinds: []wire.Kind{wire.KindList}})
+	change := s.startChange(s.getReplacedMembership())
+	s.runFor(2 * time.Minute)
+	s.removeRule(outage)
+	s.require(s.runUntil(changeTimeout, func() bool { return change.isDone }), "the change did not finish")
+	s.require(change.faultyMembersErr == nil, "the change returned %v", change.faultyMembersErr)
 }
