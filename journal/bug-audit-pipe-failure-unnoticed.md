@@ -5,6 +5,6 @@
 - **Symptom:** An idle gateway stayed ready after the pipe's reader had exited. If the collector removed the pipe, the gateway logged to a regular file, which the collector's restart deleted.
 - **Cause:** `/readyz` trusted the last append, and every missing path counted as a rotation.
 - **Fix:** `/readyz` checks the file, and on Linux polls a pipe for its reader. The gateway creates no file where it had opened a pipe.
-- **Test:** `TestLogFailsWhileItsPipeHasNoReaderOrIsRemoved` in internal/gateway.
+- **Test:** `TestLogFailsWhileItsPipeHasNoReaderOrIsRemoved` in internal/gateway. Each reproduction and its control pass on real processes.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -5,6 +5,6 @@
 - **Symptom:** `remove /allergies/01` removed an element, and the second spelling bypassed the check for a test.
 - **Cause:** hujson's lookup refused a leading zero only for the number 0.
 - **Fix:** An index must be the canonical text of its number.
-- **Test:** `TestArrayIndexHasOneSpelling` in internal/jsonpatch.
+- **Test:** `TestArrayIndexHasOneSpelling` in internal/jsonpatch. Each reproduction and its control pass on real processes.
 - **Cost:** None known.
 - **Failed attempts:** None.

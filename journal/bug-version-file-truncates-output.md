@@ -5,6 +5,6 @@
 - **Symptom:** The redirected output held only the version. `/dev/stderr` erased a log, and a named pipe hung.
 - **Cause:** The path was opened and truncated twice.
 - **Fix:** It is opened once, and not at all if it is standard output or standard error.
-- **Test:** `TestVersionFileMayBeAnOutputStream` in test/e2e.
+- **Test:** `TestVersionFileMayBeAnOutputStream` in test/e2e. Each reproduction and its control pass on real processes.
 - **Cost:** None known.
 - **Failed attempts:** None.

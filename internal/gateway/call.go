@@ -95,6 +95,11 @@ func (c *call) readBody(maxBytes int, tooLarge problem, reserve func(byteCount i
 	if declaredBytes > int64(maxBytes) {
 		return nil, tooLarge.withDetail("Content-Length is %d, expected at most %d", declaredBytes, maxBytes)
 	}
+	if declaredBytes < 0 || declaredBytes > maxSmallBytes {
+		c.chargeBytes(maxSmallBytes)
+	} else {
+		c.chargeBytes(int(declaredBytes))
+	}
 	rest := &io.LimitedReader{R: c, N: int64(maxBytes) + 1}
 	body, err := io.ReadAll(io.LimitReader(rest, maxSmallBytes+1))
 	switch {

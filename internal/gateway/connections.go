@@ -1,49 +1,120 @@
 package gateway
 
 import (
-	"container/list"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"log/slog"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
+
+	"pickett.example/maskstore/internal/connectionlimit"
 )
 
-// maxConnectionCount bounds the memory of headers, small values and connection buffers.
-const maxConnectionCount = 4096
+const (
+	// maxConnectionCount bounds the memory of goroutines and connection buffers.
+	maxConnectionCount = 4096
+	// maxConnectionBytes bounds what connections hold without a reservation: headers and small values.
+	maxConnectionBytes = 96 << 20
+	// headerLineBytes is what a parsed header field takes beside its text.
+	headerLineBytes = 128
+)
 
-// connectionLimit makes room for a new connection by closing the one that has been in its state
-// the longest. If it refused the new one instead, stalled callers could lock all others out.
-type connectionLimit struct {
-	maxCount int
-
-	mutex    sync.Mutex
-	order    list.List // of net.Conn, by the time of the last change of state
-	elements map[net.Conn]*list.Element
+// meteredListener accepts connections that charge their requests' memory to limit.
+type meteredListener struct {
+	net.Listener
+	logger *slog.Logger
+	limit  *connectionlimit.Limit
 }
 
-func newConnectionLimit(maxCount int) *connectionLimit {
-	return &connectionLimit{maxCount: maxCount, elements: map[net.Conn]*list.Element{}}
+type meteredConnection struct {
+	net.Conn
+	runHandshake func() error // once; net/http cannot see that Conn is TLS
+	limit        *connectionlimit.Limit
+	isActive     atomic.Bool // net/http has read a request's headers
+	// headerBytes is the charge for the headers that are being read.
+	headerBytes atomic.Int64
+}
+
+func newMeteredListener(listener net.Listener, logger *slog.Logger) meteredListener {
+	return meteredListener{listener, logger, &connectionlimit.Limit{MaxCount: maxConnectionCount, MaxBytes: maxConnectionBytes}}
+}
+
+func (l meteredListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	runHandshake := sync.OnceValue(func() error {
+		encrypted, isTLS := connection.(*tls.Conn)
+		if !isTLS {
+			return nil
+		}
+		err := encrypted.HandshakeContext(context.Background()) // The deadline for the headers applies.
+		if err != nil {
+			l.logger.Warn("TLS handshake failed", "address", connection.RemoteAddr(), "error", err)
+		}
+		return err
+	})
+	return &meteredConnection{Conn: connection, runHandshake: runHandshake, limit: l.limit}, nil
 }
 
 // recordState is an http.Server's ConnState.
-func (l *connectionLimit) recordState(connection net.Conn, state http.ConnState) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	switch element := l.elements[connection]; {
-	case state == http.StateNew:
-		l.elements[connection] = l.order.PushBack(connection)
-		if l.order.Len() > l.maxCount {
-			go l.remove(l.order.Front()).Close() // Closing TLS writes an alert, which can block.
-		}
-	case element == nil: // already closed above
-	case state == http.StateClosed:
-		l.remove(element)
-	default:
-		l.order.MoveToBack(element)
-	}
+func (l meteredListener) recordState(connection net.Conn, state http.ConnState) {
+	metered := connection.(*meteredConnection)
+	metered.isActive.Store(state == http.StateActive)
+	l.limit.RecordState(connection, state)
+	l.limit.ChargeBytes(connection, int(metered.headerBytes.Swap(0))) // An active request keeps its headers.
 }
 
-func (l *connectionLimit) remove(element *list.Element) net.Conn {
-	connection := l.order.Remove(element).(net.Conn)
-	delete(l.elements, connection)
+func (c *meteredConnection) Read(buffer []byte) (int, error) {
+	if err := c.runHandshake(); err != nil {
+		return 0, err
+	}
+	byteCount, err := c.Conn.Read(buffer)
+	if !c.isActive.Load() {
+		headers, _, _ := bytes.Cut(buffer[:byteCount], []byte("\r\n\r\n"))
+		chargedBytes := len(headers) + headerLineBytes*bytes.Count(headers, []byte("\n"))
+		c.headerBytes.Add(int64(chargedBytes))
+		c.limit.ChargeBytes(c, chargedBytes)
+	}
+	return byteCount, err
+}
+
+// CloseWrite lets net/http deliver a refusal to a caller that is still sending.
+func (c *meteredConnection) CloseWrite() error {
+	if connection, canHalfClose := c.Conn.(interface{ CloseWrite() error }); canHalfClose {
+		return connection.CloseWrite()
+	}
+	return nil
+}
+
+// getSocket returns the connection below any TLS.
+func (c *meteredConnection) getSocket() net.Conn {
+	if encrypted, isTLS := c.Conn.(*tls.Conn); isTLS {
+		return encrypted.NetConn()
+	}
+	return c.Conn
+}
+
+type connectionKey struct{}
+
+// attachConnection is an http.Server's ConnContext.
+func attachConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// getConnection returns nil unless serveHTTP has received the request.
+func (c *call) getConnection() *meteredConnection {
+	connection, _ := c.request.Context().Value(connectionKey{}).(*meteredConnection)
 	return connection
+}
+
+// chargeBytes accounts for a small value, which c holds until its response is complete.
+func (c *call) chargeBytes(byteCount int) {
+	if connection := c.getConnection(); connection != nil {
+		connection.limit.ChargeBytes(connection, byteCount)
+	}
 }

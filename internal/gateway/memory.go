@@ -16,7 +16,7 @@ const (
 	writeBudgetBytes = 160 << 20 // the client's copies of the large values that it is writing
 
 	// A body up to maxSmallBytes and a read up to maxSmallReadBytes need no reservation, and so never
-	// wait for one. maxConnectionCount and maxConcurrentOperations bound their number.
+	// wait for one. maxConnectionBytes and maxConcurrentOperations bound their total.
 	maxSmallBytes     = 32 << 10
 	maxSmallReadBytes = wire.MaxSmallValueBytes
 

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/connectionlimit"
 )
 
 var largeValue = strings.Repeat("x", maskstore.MaxValueBytes)
@@ -146,14 +147,14 @@ func TestStalledUploadThatBlocksAnotherGets408(t *testing.T) {
 }
 
 func TestOldestConnectionMakesRoom(t *testing.T) {
-	limit := newConnectionLimit(2)
+	limit := &connectionlimit.Limit{MaxCount: 2}
 	active, _ := net.Pipe()
 	stalled, stalledCaller := net.Pipe()
 	newest, _ := net.Pipe()
-	limit.recordState(active, http.StateNew)
-	limit.recordState(stalled, http.StateNew)
-	limit.recordState(active, http.StateActive)
-	limit.recordState(newest, http.StateNew)
+	limit.RecordState(active, http.StateNew)
+	limit.RecordState(stalled, http.StateNew)
+	limit.RecordState(active, http.StateActive)
+	limit.RecordState(newest, http.StateNew)
 	_ = stalledCaller.SetReadDeadline(time.Now().Add(time.Minute)) // fails if the pipe is closed already
 	_, err := io.ReadAll(stalledCaller)
 	requireNoError(t, err)

@@ -23,6 +23,7 @@ func (h *handler) serveGet(c *call, key string) *problem {
 	}
 	record, failure := h.readRecord(c, key, reserve)
 	memory.shrink(len(record.Value))
+	c.chargeBytes(len(record.Value) - memory.byteCount)
 
 	header := c.response.Header()
 	switch {

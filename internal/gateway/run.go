@@ -132,6 +132,7 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 }
 
 func serveHTTP(ctx context.Context, listener net.Listener, h *handler) error {
+	metered := newMeteredListener(listener, h.logger)
 	server := &http.Server{
 		Handler:           h,
 		ReadHeaderTimeout: readHeaderTimeout,
@@ -140,12 +141,14 @@ func serveHTTP(ctx context.Context, listener net.Listener, h *handler) error {
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ConnContext:       attachConnection,
-		ConnState:         newConnectionLimit(maxConnectionCount).recordState,
+		ConnState:         metered.recordState,
 		ErrorLog:          slog.NewLogLogger(h.logger.Handler(), slog.LevelWarn),
+
+		DisableGeneralOptionsHandler: true, // It would answer without a token.
 	}
 	defer server.Close()
 	served := make(chan error, 1)
-	go func() { served <- server.Serve(listener) }()
+	go func() { served <- server.Serve(metered) }()
 	select {
 	case err := <-served:
 		return err

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"pickett.example/maskstore/internal/buildinfo"
+	"pickett.example/maskstore/internal/connectionlimit"
 )
 
 const (
@@ -58,6 +59,7 @@ func Serve(ctx context.Context, address string, registry *prometheus.Registry, i
 		return fmt.Errorf("monitor_listen: %w", err)
 	}
 	server := &http.Server{Handler: NewHandler(registry, isReady), ReadHeaderTimeout: readHeaderTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout}
+	server.ConnState = (&connectionlimit.Limit{MaxCount: connectionlimit.MaxAuxiliaryCount}).RecordState
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

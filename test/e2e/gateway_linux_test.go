@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/connectionlimit"
 	"pickett.example/maskstore/internal/devcluster"
 )
 
@@ -77,4 +79,52 @@ func sendLargeRequests(t testing.TB, writeCount, readCount int) (peakBytes uint6
 	const successFormat = "maskstore_gateway_operations_total{operation=%q,outcome=\"ok\"} %d\n"
 	requireSubstrings(t, metrics.String(), fmt.Sprintf(successFormat, "put", writeCount), fmt.Sprintf(successFormat, "get", 2*readCount))
 	return peakBytes
+}
+
+// openStalledConnections sends text on count connections, and reads nothing.
+func openStalledConnections(t *testing.T, address, text string, count int) {
+	for range count {
+		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+		requireNoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+		_, _ = io.WriteString(connection, text) // The server may close the connection first.
+	}
+}
+
+func TestStalledConnectionsWithFullHeadersStayWithinTheMemoryLimit(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Options{})
+	token, err := cluster.ReadGatewayToken()
+	requireNoError(t, err)
+	var request strings.Builder
+	fmt.Fprintf(&request, "PUT /v1/records/key HTTP/1.0\r\nAuthorization: Bearer %s\r\nContent-Length: 32768\r\n", token)
+	for index := 0; request.Len() < 32_000; index++ {
+		fmt.Fprintf(&request, "%x:\r\n", index)
+	}
+	openStalledConnections(t, cluster.Gateway.Address, request.String()+"\r\n"+strings.Repeat("x", 32767), 4096)
+	requireGatewayStatus(t, cluster, http.StatusNoContent, http.MethodPut, "key", "value")
+	requireBoundedMemory(t, cluster)
+}
+
+func requireBoundedMemory(t *testing.T, cluster *devcluster.Cluster) {
+	gateway, err := procfs.NewProc(cluster.Gateway.PID())
+	requireNoError(t, err)
+	status, err := gateway.NewStatus()
+	requireNoError(t, err)
+	t.Logf("the peak resident memory is %d MiB", status.VmHWM>>20)
+	if status.VmHWM > maxGatewayMemoryBytes {
+		t.Errorf("expected at most %d MiB", maxGatewayMemoryBytes>>20)
+	}
+}
+
+func TestMonitorConnectionsTakeFewDescriptors(t *testing.T) {
+	t.Parallel()
+	const connectionCount = 8 * connectionlimit.MaxAuxiliaryCount
+	server := clustertest.Start(t, devcluster.Options{}).Servers[0]
+	process, err := procfs.NewProc(server.PID())
+	requireNoError(t, err)
+	openStalledConnections(t, server.MonitorAddress, "GET /livez HTTP/1.1\r\nHost: server\r\n\r\n", connectionCount)
+	waitUntilMonitorStatus(t, server, "/livez", http.StatusOK)
+	if count, err := process.FileDescriptorsLen(); err != nil || count > connectionCount/2 {
+		t.Errorf("the server has %d descriptors (error %v), expected at most %d", count, err, connectionCount/2)
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/connectionlimit"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/repair"
 )
@@ -34,6 +35,7 @@ func serveReport(ctx context.Context, listener net.Listener, credentials *pki.Cr
 	})
 	mux.Handle("POST "+mapPath, newMapHandler(store))
 	server := &http.Server{Handler: mux, ReadTimeout: reportTimeout, WriteTimeout: reportTimeout, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
+	server.ConnState = (&connectionlimit.Limit{MaxCount: connectionlimit.MaxAuxiliaryCount}).RecordState
 	server.SetKeepAlivesEnabled(false)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(tls.NewListener(listener, credentials.NewServerTLSConfig(store.IsRevoked))); !errors.Is(err, http.ErrServerClosed) {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pickett.example/maskstore/internal/atomicfile"
@@ -51,6 +52,8 @@ type Host struct {
 	tlsConfigs sync.Map // by server ID; each holds the ticket that resumes its server's session
 	lookups    context.Context
 	endLookups context.CancelFunc
+
+	stalledBytes atomic.Int64 // the total of its connections
 }
 
 // Open returns a Host that has loaded its cookies and contacted no server.

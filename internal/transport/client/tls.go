@@ -44,6 +44,7 @@ type tlsConnection struct {
 	replyLimit           atomic.Int32 // the highest of the requests since all were last answered
 	unansweredCount      atomic.Int64 // includes requests that expired, so it may stay above 0
 	isRetired            atomic.Bool  // written under mutex
+	stalledBytes         atomic.Int64 // the unsent bytes if the last pollUpload saw no progress, and otherwise 0
 	isUploadWatched      atomic.Bool
 	hasLargePartialFrame atomic.Bool
 
@@ -105,6 +106,9 @@ func (t *tlsConnection) Send(request *wire.Request, attempt rpc.Attempt) error {
 	}
 	if t.GetUnsentBytes() >= maxUnsentBytes {
 		return errTooManyBytes
+	}
+	if t.stalledBytes.Load() > 0 && t.host.stalledBytes.Load() > maxStalledBytes {
+		return errStalled
 	}
 	t.lastSendAt, t.lastDeadline = max(t.lastSendAt, now), max(t.lastDeadline, attempt.Deadline)
 	t.firstID, t.lastID = min(cmp.Or(t.firstID, attempt.ID), attempt.ID), max(t.lastID, attempt.ID)

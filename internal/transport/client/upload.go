@@ -25,11 +25,16 @@ func (t *tlsConnection) watchUpload() {
 // pollUpload reports progress if the link has delivered some, but not all, of the bytes from start to end.
 // If it has delivered them all, any further wait is for the server.
 func (t *tlsConnection) pollUpload(start, end int64) {
+	var stalledBytes int64
+	defer func() { t.host.stalledBytes.Add(stalledBytes - t.stalledBytes.Swap(stalledBytes)) }()
 	if t.HasFailed() {
 		return
 	}
 	t.isUploadWatched.Store(false)
 	deliveredBytes, waitingBytes := t.GetUploadState()
+	if deliveredBytes <= start {
+		stalledBytes = t.GetUnsentBytes()
+	}
 	if start < deliveredBytes && deliveredBytes < end {
 		t.handler.HandleUploadProgress(clock.Now())
 	}

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+	transportserver "pickett.example/maskstore/internal/transport/server"
+)
+
+func TestPausedServersShareOneLimitOfUnsentBytes(t *testing.T) {
+	paused, resume := context.WithCancel(t.Context())
+	defer resume()
+	server := startServer(t, transportserver.ListenerOptions{Handler: func(client transportserver.Responder, request *wire.Request) {
+		if request.Kind == wire.KindStore {
+			<-paused.Done()
+		}
+		respond(client, request)
+	}})
+	peer, results := newTestPeer(t, server.address, nil), make(resultQueue, 100)
+	mustExchange(t, peer, newRead(0))
+	totalBytes := &peer.getConnection().host.stalledBytes
+	totalBytes.Add(maxStalledBytes) // for other paused servers
+	const storeCount = maxUnsentBytes/wire.MaxStoredBytes - 1
+	for range storeCount {
+		mustSend(t, peer, newStore(wire.MaxStoredBytes), results, 0)
+	}
+	peer.Flush()
+	waitUntil(t, "the connection counts as stalled", func() bool { return totalBytes.Load() > maxStalledBytes })
+	if err := peer.Send(newStore(1), results, 0, testTimeout); !errors.Is(err, errStalled) {
+		t.Errorf("Send returned %v, expected %v", err, errStalled)
+	}
+	resume()
+	waitUntil(t, "the connection has drained", func() bool { return len(results) >= storeCount && totalBytes.Load() == maxStalledBytes })
+	mustExchange(t, peer, newRead(0))
+}

@@ -1,0 +1,10 @@
+# Stalled connections take the gateway past 512 MiB, and slow callers delay large values
+
+- **ID:** KB29. **Promises:** H8. **Status:** partly fixed.
+- **Found by:** a model-run review of the journal.
+- **Symptom:** 4,096 stalled PUTs with 32 KB of short header fields took 1,668 MiB. Separately, 24 uploads at the minimum rate hold all memory for large values for a minute.
+- **Cause:** Only the number of connections bounded their headers and small values, and a parsed field takes far more than its text.
+- **Fix:** Each connection is charged for its header fields and small values. Beyond 96 MiB in all, the one that holds the most is closed. The same load takes 346 MiB. The slow uploads remain; the wait is within the documented 2 minutes.
+- **Test:** `TestStalledConnectionsWithFullHeadersStayWithinTheMemoryLimit` in test/e2e. `TestSlowUploadsDoNotDelayALargeRead` in internal/gateway is expected to fail.
+- **Cost:** About 3,000 concurrent requests with bodies of 32 KiB reach the limit. Plain HTTP to an HTTPS gateway is logged and closed, without the 400 of net/http.
+- **Failed attempts:** For slow callers, [gateway-limits.md](gateway-limits.md) has the rejected options. None was tried again.
