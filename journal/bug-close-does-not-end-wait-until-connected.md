@@ -5,6 +5,6 @@
 - **Symptom:** It returned at its deadline, 30 s after `Close`.
 - **Cause:** It waits for the probes, and a closed client has no timer that would expire them.
 - **Fix:** Closing a route ends its probe, and the call reports that the client is closed.
-- **Test:** `TestCloseEndsWaitUntilConnected` in internal/coordinator; mutation `closed-route-keeps-its-probe`.
+- **Test:** `TestCloseEndsWaitUntilConnected` in internal/coordinator; mutation `closed-route-keeps-its-probe`. Each reproduction on real processes passes, and so does its control.
 - **Cost:** None known.
 - **Failed attempts:** None.

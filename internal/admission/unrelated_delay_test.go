@@ -67,3 +67,12 @@ func TestLimitThatDoesNotShortenTheDelayEnds(t *testing.T) {
 		t.Error("no request was refused for a queue on the restored route")
 	}
 }
+
+func TestReportsOfAPastCongestionStartNoLimit(t *testing.T) {
+	f := newFixture()
+	f.runTraffic(source{record: 1, queueingDelay: congested}, source{queueingDelay: congested})
+	f.runTraffic(source{record: 1})
+	if count := f.countRestrainedQueries(5*time.Second, source{record: 1}, 500*time.Millisecond, source{queueingDelay: uncongested}); count > 0 {
+		t.Errorf("%d Queries were refused or delayed, expected 0", count)
+	}
+}

@@ -269,8 +269,21 @@ func (e *execution) explain(cause error) error {
 	if len(reasons) > 0 {
 		cause = fmt.Errorf("%w; %d of %d servers failed: %s", cause, len(reasons), len(e.members), strings.Join(reasons, "; "))
 	}
+	if e.countTimelyMembers() < e.view.clusterMap.Thresholds().WriteQuorum {
+		cause = fmt.Errorf("%w; the round trip exceeds the %v for which an acknowledgement counts", cause, quorum.AckWindow)
+	}
 	if e.operation == &e.write && e.write.MayTakeEffect() {
 		return fmt.Errorf("%w: %w", register.ErrOutcomeUnknown, cause)
 	}
 	return wrapUnavailable(cause)
+}
+
+// countTimelyMembers returns how many members' acknowledgements can arrive before they expire.
+func (e *execution) countTimelyMembers() (count int) {
+	for _, s := range e.members {
+		if s.peer.Health().RoundTrip < quorum.AckWindow {
+			count++
+		}
+	}
+	return count
 }

@@ -11,7 +11,7 @@ func init() {
 		},
 		{
 			Name: "old-reports-prolong-a-limit", File: limiter, IsBeyondSeeds: true,
-			Test: "TestLimitEndsSoonAlthoughReportsAreRare", TestPackage: admission,
+			Test: "TestReportsOfAPastCongestionStartNoLimit", TestPackage: admission,
 			Old: "!earlier.isRecent(added.receivedAt)", New: "false",
 		},
 		{

@@ -55,8 +55,8 @@ func init() {
 		},
 		{
 			Name: "incomplete-reply-is-no-loss", File: "internal/transport/client/repeat.go", IsBeyondSeeds: true,
-			Test: "TestReadOnASlowLinkDownloadsFewCopies",
-			Old:  " || (isStalled && m.replyFragmentBytes > smallMessageBytes)", New: "",
+			Test: "TestIncompleteReplyMovesAStalledReadToTLS", TestPackage: "./internal/transport/client",
+			Old: " || (isStalled && m.replyFragmentBytes > smallMessageBytes)", New: "",
 		},
 		{
 			Name: "every-member-sends-the-value", File: "internal/protocol/register/read_values.go", IsBeyondSeeds: true,

@@ -98,8 +98,7 @@ func checkSlowRead(t *testing.T, valueBytes, maxCopyCount int) {
 	})
 }
 
-// Each of these seeds stalls without one rule of contention on slow links. If a change
-// of the schedules ends that, the rule's mutation is no longer caught.
+// Each of these seeds once stalled for lack of one rule of contention on slow links.
 func TestContendingLargeValuesFinishOnSlowLinks(t *testing.T) {
 	for _, seed := range []uint64{70582374, 70645614, 71980679} {
 		if violation := Run(seed, Options{Transport: TransportProduction}).Violation; violation != nil {

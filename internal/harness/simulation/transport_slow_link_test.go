@@ -79,7 +79,11 @@ func TestReadOnASlowLinkDownloadsFewCopies(t *testing.T) {
 			s.measureSeconds(s.addClient().newWrite(s.records[0], test.valueBytes))
 			copyTime := s.applySlowLink(test)
 			read := s.workstation.newRead(s.records[0], register.ReadOptions{})
-			s.expectAtMost(fmt.Sprintf("the link's time in copies for %v", test), s.measureLinkTime(read, &s.workstation.downlink, copyTime), 10)
+			limit := 6.0
+			if test.kilobitsPerSecond < 1000 { // The first requests may time out before any part of a reply has arrived.
+				limit = 10
+			}
+			s.expectAtMost(fmt.Sprintf("the link's time in copies for %v", test), s.measureLinkTime(read, &s.workstation.downlink, copyTime), limit)
 		})
 	}
 }

@@ -62,7 +62,8 @@ type proposal struct {
 
 	// transferDuration is that of the last write of the accepted register, as far as the value's size explains it.
 	transferDuration time.Duration
-	lastAccepted     wire.Version // of that write, or a higher one that was seen while waiting
+	changeDuration   time.Duration // the part of the time since baseReadAt that the caller has taken, if that is known
+	lastAccepted     wire.Version  // of that write, or a higher one that was seen while waiting
 
 	finalLog winnerLog // the log that gave the outcome, if one did
 }
@@ -85,6 +86,9 @@ func (p *proposal) run() (outcome, error) {
 		if getSlot(promised.Version) == p.slot {
 			p.highestRound = max(p.highestRound, min(getBallot(promised.Version).getRound(), maxRound-1))
 		}
+	}
+	if result, err := p.waitForEarlierTransfer(); err != nil || result != outcomeOpen {
+		return result, err
 	}
 	for p.highestRound < maxRound {
 		startedAt := p.env.Now()

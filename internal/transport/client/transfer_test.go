@@ -10,7 +10,9 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/datagram"
 	transportserver "pickett.example/maskstore/internal/transport/server"
+	"pickett.example/maskstore/internal/transport/udp"
 )
 
 // slowWritingConn delays each write until isFast is set.
@@ -73,4 +75,20 @@ func TestRetiredConnectionOutlastsItsTransfers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestIncompleteReplyMovesAStalledReadToTLS(t *testing.T) {
+	f := newScriptedFixture(t)
+	s := f.servers[0]
+	s.startRequest(newRead(20_000), time.Second, rpc.StallTime)
+	received, fragmentCount := s.getLatest(), 0
+	reply := wire.AppendReply(nil, &wire.Reply{Kind: wire.KindRead, ID: received.request.ID, ValueVersion: storedVersion, Value: patternValue[:20_000]})
+	envelope := datagram.Envelope{Type: datagram.TypeReply, ID: received.id}
+	new(datagram.Sealer).SealMessage(scriptedCiphers, envelope, datagram.Header{Time: f.now}, reply, func(data []byte) {
+		if fragmentCount++; fragmentCount <= 5 {
+			f.client.HandleDatagram(data, udp.Path{})
+		}
+	})
+	f.runFor(2 * rpc.StallTime)
+	f.expectBetween("the dial count", s.dialCount, 1, 1)
 }

@@ -1,0 +1,53 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/knownbug"
+)
+
+func newWorkstationScript(t *testing.T, layout topology) *loadScript {
+	s := newLoadScript(t, 0, layout, layout.partitionCount/8)
+	s.replaceWorkstation()
+	return s
+}
+
+func TestWriteFinishesAtALongRoundTrip(t *testing.T) {
+	knownbug.ExpectFailure(t, "history-7", "the write did not succeed.*the round trip exceeds", func(t *testing.T) {
+		s := newWorkstationScript(t, groupTopology)
+		s.addRoundTrip(2100 * time.Millisecond)
+		write := s.workstation.newWrite(s.records[0], 0).start(90 * time.Second)
+		if !s.runUntil(91*time.Second, write.hasSucceeded) {
+			t.Errorf("the write did not succeed: %v", write.err)
+		}
+	})
+}
+
+func TestBurstOfUpdatesMeetsTheDefaultDeadline(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB24", "the count of failed Updates is [1-9]", func(t *testing.T) {
+		const updateCount = 200
+		s := newWorkstationScript(t, groupTopology)
+		for range updateCount {
+			s.workstation.newQueuedUpdate(s.records[0]).start(operationTimeout)
+		}
+		s.runFor(operationTimeout + time.Second)
+		s.expectAtMost("the count of failed Updates", float64(updateCount-s.counts[CountConditionalWrites]), 0)
+	})
+}
+
+func TestOutageCostsAClientWithoutCookiesFewDials(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB35", "the dial count .* expected at most", func(t *testing.T) {
+		s := newWorkstationScript(t, wideTopology)
+		s.disconnectServers(dropMessage, s.servers...)
+		s.runWorkload(1)
+		s.expectAtMost("the dial count of the second minute", s.runWorkload(1).dialCount, maxDialCount)
+	})
+}
+
+func TestContendingLargeUpdatesNeedLittleMoreThanTheirCopies(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB19", "the duration of calls .* expected at most", func(t *testing.T) {
+		const copySeconds = 35
+		checkThreeLargeUpdates(t, 1.2*copySeconds)
+	})
+}
