@@ -1,0 +1,11 @@
+# CI never ran the race detector
+
+- **ID:** KB42. **Promises:** none directly. **Status:** fixed.
+- **Found by:** a model's reading of `.ci/run`.
+- **Symptom:** A manual run found two data races in test fixtures, in internal/admin/bulk and internal/transport/client, and none in the product.
+- **Cause:** No step used `-race`.
+- **Fix:** `.ci/run` tests the packages with real concurrency again with the detector, after the other tests so that they do not compete for cores. It leaves out the longest tests of two packages.
+  `TestRenewingASessionFailsNoRequest` now holds the client's mutex while it ages a session.
+- **Test:** That step. Each package passed once, on two to four cores of a busy machine. internal/admin/bulk took 247 s, so four more of its tests, of 176 s together, are left out. The next longest took 67 s.
+- **Cost:** CI needs a C compiler. The step's time on idle cores was not measured.
+- **Failed attempts:** None.
