@@ -83,8 +83,8 @@ paths:
       operationId: patchRecord
       summary: Apply a JSON Patch to a record
       description: |
-        Concurrent patches are all applied, each at most once. An operation that removes or replaces
-        by array index must follow a test of that element. The ETag is the first version that includes the patch.
+        Concurrent patches are all applied, each at most once. An operation that removes, moves or overwrites
+        anything at or below an array element must follow a test of that element. The ETag is the first version that includes the patch.
       requestBody:
         required: true
         description: An RFC 6902 JSON Patch of up to 4 MiB.

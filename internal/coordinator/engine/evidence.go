@@ -38,7 +38,7 @@ type Evidence struct {
 	// FalseCommits counts versions that the server reported as committed although a read
 	// that started later returned a lower one. Claims are sampled.
 	FalseCommits uint64
-	// MalformedReplies counts connections that were closed because of an invalid or unsolicited frame.
+	// MalformedReplies counts connections that were closed because of an invalid or oversized frame.
 	MalformedReplies uint64
 }
 
