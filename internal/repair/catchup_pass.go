@@ -183,7 +183,7 @@ func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, unresolved *unre
 		}
 		// An attempt with only the active sources would abandon a slow transfer.
 		timeout := p.getReadTimeout(page, found.record, len(unresolved.undecided))
-		err := p.catchUpRecord(scan, page.activeSourceCount >= scan.rule.Exclusion && timeout <= remote.ValueTimeout, found, timeout)
+		err := p.catchUpRecord(scan, page.mayActiveSourcesDecide(found, scan.rule) && timeout <= remote.ValueTimeout, found, timeout)
 		switch {
 		case errors.Is(err, errUndecided) && len(unresolved.undecided) < maxUndecidedCount:
 			unresolved.undecided = append(unresolved.undecided, found.record)

@@ -21,6 +21,7 @@ type comparison struct {
 	decided           []wire.RecordID    // undecided records of an active target for which enough do
 	openCount         int                // differences that at most b sources cause, or that are undecidable
 	hasVouchedRecord  bool               // b+1 members list some record
+	hasAllReplies     bool               // every server has sent its listing or failed
 	isFull            bool               // no further listing would extend the page, or a correct source's page ends within it
 }
 
@@ -32,10 +33,17 @@ type difference struct {
 	unconfirmed wire.Version   // what a new member has committed, if at most b other members hold that
 
 	isUndecidable bool
+	// needsRecoveringSources means that the rule allows them, and that the active ones that sent listings cannot decide the record.
+	needsRecoveringSources bool
 }
 
 // makesProgress is false if Byzantine listings alone could have set the end of the page.
 func (c *comparison) makesProgress() bool { return c.end == lastRecordID || c.hasVouchedRecord }
+
+// mayActiveSourcesDecide is false if a read with only the active sources would merely use up its timeout.
+func (c *comparison) mayActiveSourcesDecide(found difference, rule sourceRule) bool {
+	return c.activeSourceCount >= rule.Exclusion && (!found.needsRecoveringSources || !c.hasAllReplies)
+}
 
 // compareListings compares listings up to the furthest record that enough sources and the target
 // have reached. It returns nil if too few sources replied. Only the first rule.GroupSize listings are sources.
@@ -167,7 +175,12 @@ func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 	}
 	switch {
 	case !isCurrent:
-		found.isUndecidable = rule.isCatchUp && isUndecidable(record, listings[:rule.GroupSize], entries[:rule.GroupSize], rule.Thresholds)
+		isUndecidableWith := func(allowsRecovering bool) bool {
+			readRule := sourceRule{Thresholds: rule.Thresholds, allowsRecovering: allowsRecovering}
+			return isUndecidable(record, listings[:rule.GroupSize], entries[:rule.GroupSize], readRule)
+		}
+		found.isUndecidable = rule.isCatchUp && isUndecidableWith(true)
+		found.needsRecoveringSources = rule.allowsRecovering && isUndecidableWith(false)
 		if c.differences = append(c.differences, found); !isMissed || found.isUndecidable {
 			c.openCount++
 		}

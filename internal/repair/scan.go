@@ -67,7 +67,7 @@ func (r *Replicator) newScan(clusterMap *cluster.Map, partition uint32, target *
 
 // readPage compares the next range of records and advances the cursor past it.
 func (s *scan) readPage() (*comparison, error) {
-	listings := s.collectListings()
+	listings, hasAllReplies := s.collectListings()
 	if s.target != noMember && listings[s.target] == nil {
 		return nil, fmt.Errorf("list partition %d on server %s: %w", s.partition, s.servers[s.target].ID, errTargetFailed)
 	}
@@ -75,6 +75,7 @@ func (s *scan) readPage() (*comparison, error) {
 	if page == nil {
 		return nil, fmt.Errorf("list partition %d: %w", s.partition, errTooFewSources)
 	}
+	page.hasAllReplies = hasAllReplies
 	if !page.makesProgress() {
 		if s.unvouchedPageCount++; s.unvouchedPageCount > maxUnvouchedPageCount {
 			return nil, fmt.Errorf("list partition %d: %d pages had no record that %d members list: %w",
@@ -86,10 +87,10 @@ func (s *scan) readPage() (*comparison, error) {
 }
 
 // collectListings returns one page from each server, or nil where none arrived in time.
-func (s *scan) collectListings() []*wire.Reply {
+func (s *scan) collectListings() (listings []*wire.Reply, hasAllReplies bool) {
 	listings, request := make([]*wire.Reply, len(s.servers)), newListRequest(s.clusterMap, s.partition, s.cursor, s.pageSize)
 	request.Control.SkippedBuckets = s.skippedBuckets
-	hasTargetFailed := false
+	hasTargetFailed, replyCount := false, 0
 	compare := func(rule sourceRule) *comparison {
 		if s.target != noMember && listings[s.target] == nil {
 			return nil
@@ -101,6 +102,7 @@ func (s *scan) collectListings() []*wire.Reply {
 		Shared:     s.shared.getPageCalls(pageKey{s.cursor, s.skippedBuckets}),
 		GetRequest: func(int) *wire.Request { return new(*request) },
 		HandleReply: func(index int, reply *wire.Reply) {
+			replyCount++
 			if reply != nil && isValidPage(s.clusterMap, request, reply.Control) {
 				listings[index] = reply
 			} else if index == s.target {
@@ -118,7 +120,7 @@ func (s *scan) collectListings() []*wire.Reply {
 		},
 		GracePeriod: s.getGracePeriod(),
 	})
-	return listings
+	return listings, replyCount == len(s.servers)
 }
 
 func (s *scan) getGracePeriod() time.Duration {

@@ -3,7 +3,6 @@ package repair
 import (
 	"slices"
 
-	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/task"
 )
@@ -21,7 +20,7 @@ type undecidableRecord struct {
 
 // isUndecidable reports whether a read would find no result in the replies of the members that sent listings:
 // they include too few sources, or too few exclude a version that is above every vouched one.
-func isUndecidable(record wire.RecordID, listings []*wire.Reply, entries []*wire.ListEntry, thresholds quorum.Thresholds) bool {
+func isUndecidable(record wire.RecordID, listings []*wire.Reply, entries []*wire.ListEntry, rule sourceRule) bool {
 	isBlocking := func(holds func(*wire.ListEntry) bool) bool {
 		var excluding tally
 		holderCount := 0
@@ -35,9 +34,9 @@ func isUndecidable(record wire.RecordID, listings []*wire.Reply, entries []*wire
 				excluding.add(listing.State, true)
 			}
 		}
-		return holderCount < thresholds.Vouch && !thresholds.HasEnoughSources(excluding.activeCount, excluding.recoveringCount)
+		return holderCount < rule.Vouch && !rule.isEnough(excluding)
 	}
-	highestVouched := slices.MaxFunc(append(findVouchedVersions(entries, thresholds.Vouch), wire.Version{}), wire.Version.Compare)
+	highestVouched := slices.MaxFunc(append(findVouchedVersions(entries, rule.Vouch), wire.Version{}), wire.Version.Compare)
 	isBlockingVersion := func(version wire.Version) bool {
 		return highestVouched.Less(version) && isBlocking(func(entry *wire.ListEntry) bool { return holdsVersion(entry.Committed, entry.Pending, version) })
 	}
