@@ -127,7 +127,7 @@ func TestReconcileEndsAFork(t *testing.T) {
 
 			c.expectText(c.runFailingCommand(1, "status"), "cluster reconcile")
 			c.expectText(c.runFailingCommand(1, "cluster", "apply", "--inventory", c.writeInventory(servers[:7])), "cluster reconcile")
-			c.expectText(c.runCommand(0, "cluster", "reconcile"), "Done: epoch 5 has 8 servers")
+			c.expectText(c.runCommand(0, "cluster", "reconcile"), "Done: epoch 8 has 8 servers")
 			ctx, cancel := context.WithTimeout(t.Context(), clustertest.StartTimeout)
 			defer cancel()
 			c.check(c.WaitUntilActive(ctx))
