@@ -5,6 +5,6 @@
 - **Symptom:** 2,100 idle connections, at a limit of 2,048 descriptors, made a server unreachable over TLS.
 - **Cause:** The listener had no connection limit.
 - **Fix:** It and the repair agent's report listener keep 128 connections, and close the oldest for a new one, with the gateway's code.
-- **Test:** `TestMonitorConnectionsTakeFewDescriptors` in test/e2e.
+- **Test:** `TestMonitorConnectionsTakeFewDescriptors` in test/e2e. The reproduction and its control pass on real processes.
 - **Cost:** None known.
 - **Failed attempts:** None.
