@@ -33,7 +33,7 @@ A row shows that a mechanism is needed, not that its value is the best one. Most
 | `checkDialInterval` | `TestRevokedClientRarelyDials` | |
 | A budget of its own for rejected cookies | `TestTransportReplacesAllCookiesAfterAnOutage` | The write takes 0.3 s, or fails. |
 | Tokens for an operation that has replies | `TestTransportChecksACorrectMemberAmongStoppedOnes` | At most 5 s, or it fails. |
-| `recheckInterval` for rejected cookies | `TestTransportRarelyDialsLiarsWhileItStalls` | 27 dials, 43 |
+| `replacementInterval` for rejected cookies | `TestTransportRarelyDialsLiarsWhileItStalls` | 27 dials, 43 |
 | `misbehaviorBackoff` | The same | 36 dials, 131 |
 | `minBackoff`, `maxBackoff` | `TestBackoffLimitsDials` | |
 | An eviction causes no backoff. | `TestTransportReconnectsAtOnceAfterAnEviction` | 0.05 s, 2.8 |

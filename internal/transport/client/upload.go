@@ -32,8 +32,9 @@ func (t *tlsConnection) pollUpload(start, end int64) {
 	}
 	t.isUploadWatched.Store(false)
 	deliveredBytes, waitingBytes := t.GetUploadState()
-	if deliveredBytes <= start {
-		stalledBytes = t.GetUnsentBytes()
+	// Requests that are queued but not yet flushed do not wait for the server.
+	if unsentBytes := t.GetUnsentBytes(); deliveredBytes <= start && waitingBytes > unsentBytes {
+		stalledBytes = unsentBytes
 	}
 	if start < deliveredBytes && deliveredBytes < end {
 		t.handler.HandleUploadProgress(clock.Now())
