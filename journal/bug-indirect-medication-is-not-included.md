@@ -7,6 +7,5 @@
 - **Fix:** The merge follows each relative reference to a Medication, at any depth and in any list, and then those of the included Medications.
 - **Test:** `TestIndirectlyReferencedMedicationsAreIncluded` in internal/admin/bulk; mutation `ingredients-are-not-included`. The find's reproduction
   and its control pass.
-- **Cost:** A list of any type can now have Medication entries. An absolute reference other than `medicationReference` stays as it is, and includes
-  nothing.
+- **Cost:** A list of any type can now have Medication entries.
 - **Failed attempts:** None.

@@ -7,5 +7,5 @@
 - **Fix:** Such an export takes the time of its first import.
 - **Test:** `TestOlderExportDoesNotOverrideAnUndatedOneWithoutFiles` in internal/admin/bulk; mutation `undated-pipe-has-no-time`. The find's
   reproduction and its control pass.
-- **Cost:** None known. A pipe that an earlier release imported still has no time.
+- **Cost:** None known.
 - **Failed attempts:** None.

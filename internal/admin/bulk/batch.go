@@ -234,11 +234,12 @@ func (b *batch) attemptWrite(ctx context.Context, list *listUpdate) error {
 
 // mergeList sets the list's result for the record's current version.
 func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records.Record) (lookupErr error) {
-	_, isDisputed := b.disputedPatients.Load(path.Dir(list.Key))
+	stored, _ := b.identities.Load(path.Dir(list.Key))
+	identity, _ := stored.(merge.Identity)
 	result := merge.ApplyChanges(merge.Input{
 		Source: b.source, Key: list.Key, Version: current.Version, Record: getPlaintext(current),
 		IsUndecryptable: list.isUndecryptable, Ledger: list.ledger, Changes: list.Changes, UndoSteps: list.undoSteps,
-		Complete: list.Complete, Now: list.startedAt, Checks: list.Checks, IsIdentityDisputed: isDisputed,
+		Complete: list.Complete, Now: list.startedAt, Checks: list.Checks, Identity: identity,
 		FindMedication: func(name fhir.Name) *fhir.Entry {
 			entry, err := b.findMedication(ctx, name)
 			lookupErr = cmp.Or(lookupErr, err)

@@ -80,15 +80,7 @@ func TestUndatedEmptyTypeRepeatsNoDatedOne(t *testing.T) {
 func TestRowOfTheFirstFormatKeepsItsFilesTime(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "stopped")), 2).omitExportTime())
-	store := &stateStore{Cluster: c.Cluster}
-	requireNoError(t, updateState(t.Context(), store, getLedgerKey(formatKey(0)), func(shard *ledgerShard) error {
-		rows := shard.Ledgers[formatKey(0)].Rows
-		for name, row := range rows {
-			row.State.Export = merge.Export{MinTime: 1, Sequence: 1} // as merge.FirstLedger.Upgrade returns it
-			rows[name] = row
-		}
-		return nil
-	}))
+	c.setRowExports(merge.Export{MinTime: 1, Sequence: 1}) // as merge.FirstLedger.Upgrade returns it
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "active")), 1), unordered)
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "resumed")), 3))
 	c.checkLists("resumed")
@@ -116,4 +108,36 @@ func TestOlderExportDoesNotOverrideAnUndatedOneWithoutFiles(t *testing.T) {
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "active")), 2), unordered)
 	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "resumed")))
 	c.checkLists("resumed")
+}
+
+func TestLeftoverFileOfACompleteExportRemovesNothing(t *testing.T) {
+	c := newMemoryCluster(t)
+	leftover := c.setDay(c.newImport("north", formatAllergy("a", 1, "egg")), 1).markComplete()
+	c.checkConflicts(leftover)
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("b", 0, "penicillin")), 2))
+	next := c.setDay(c.newImport("north", formatPatient(0, "A", 1940)), 3).markComplete()
+	next.input.Paths = append(next.input.Paths, leftover.input.Paths...)
+	c.checkConflicts(next, unordered)
+	c.checkLists("penicillin", "egg")
+}
+
+func TestRowOfAPipeWithoutATimeTakesThatOfItsWrite(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "stopped")).omitExportTime())
+	c.setRowExports(merge.Export{Sequence: 1}) // as release 0.3.0 stored it
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "active")), 1), unordered)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "resumed")))
+}
+
+// setRowExports replaces the export of each row of patient 0.
+func (c *testCluster) setRowExports(export merge.Export) {
+	store := &stateStore{Cluster: c.Cluster}
+	requireNoError(c.t, updateState(c.t.Context(), store, getLedgerKey(formatKey(0)), func(shard *ledgerShard) error {
+		rows := shard.Ledgers[formatKey(0)].Rows
+		for name, row := range rows {
+			row.State.Export = export
+			rows[name] = row
+		}
+		return nil
+	}))
 }

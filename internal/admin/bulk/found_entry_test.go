@@ -139,7 +139,7 @@ func TestRestoredListOfTheFirstReleaseRevivesNoEntrySilently(t *testing.T) {
 func TestAddedPrecisionIsAnEdit(t *testing.T) {
 	for dose, expected := range map[string][]merge.Reason{"1.00": {bothChanged}, "1": nil, "1e0": nil} {
 		c := newMemoryCluster(t)
-		c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+		c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "levels: 0.50, 0.75")))
 		c.replaceText("1.0", dose)
 		c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "rubber")), expected...)
 	}
@@ -233,4 +233,14 @@ func TestRestoredListOfAKilledImportFollowsItsSourceAfterAnEdit(t *testing.T) {
 	c.addEntries(0, newClientEntry("x", "soy"))
 	c.checkConflicts(c.newDeletion(2))
 	c.checkLists("soy")
+}
+
+func TestListThatARestoreSkipsIsAConflictOfACopiedSource(t *testing.T) {
+	c := newNamedCluster(t, "old")
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "egg")))
+	target := c.beginBackup().restoreIntoNewCluster()
+	c.checkConflicts(c.newImport("north", formatAllergy("b", 0, "penicillin")))
+	target.addEntries(0, newClientEntry("x", "soy"))
+	target.restoreBackups(RestoreOptions{}, c.beginBackup().finish())
+	target.checkConflicts(target.newImport("north", formatAllergy("c", 1, "fish")), merge.ReasonOutOfDate)
 }

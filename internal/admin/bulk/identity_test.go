@@ -145,6 +145,7 @@ func TestUndoneFirstSourceNoLongerDefinesThePatientIDs(t *testing.T) {
 		c.checkUndo(runID, 0)
 	}
 	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "penicillin")).sharePatientIDs())
+	c.checkError(c.newImport("south", formatMedication("m", "warfarin")), ErrPatientIDs)
 	c.checkError(south, ErrPatientIDs)
 }
 
@@ -154,4 +155,51 @@ func TestMapWithoutAMergedPatientContradictsNothing(t *testing.T) {
 	next := c.newImport("north", formatAllergy("b", 8, "soy"))
 	c.checkConflicts(c.addPatientMap(next, "8,0"))
 	c.checkConflicts(c.addPatientMap(next, "8,1"), wrongPatient)
+}
+
+func TestWithheldResourceWaitsForAnOperator(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("south", formatPatient(0, "A", 1940)))
+	outdated := c.checkConflicts(c.addPatientMap(c.newImport("north", formatPatient(7, "B", 1990)), "7,0"), merge.ReasonOtherPerson)
+	next := c.addPatientMap(c.newImport("north", formatAllergy("a", 7, "latex")), "7,0")
+	c.checkConflicts(next, merge.ReasonWithheld, merge.ReasonOtherPerson)
+	c.checkUndo("north-1", 1)
+	c.checkConflicts(next.resolveConflicts(merge.KeepStored, outdated...), merge.ReasonWithheld)
+	c.checkLists("")
+	c.resolveAll(merge.TakeSource)
+	c.checkLists("latex")
+}
+
+func TestUnorderedPatientOfAnotherPersonWithholdsTheChart(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)))
+	next := c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("a", 0, "latex")).omitExportTime()
+	conflicts := c.checkConflicts(next, merge.ReasonWithheld, unordered)
+	c.checkConflicts(c.newImport("north").resolveConflicts(merge.KeepStored, conflicts[1]), merge.ReasonWithheld)
+	c.checkLists("")
+}
+
+func TestClientsCorrectionOfAPatientIsAnOrdinaryEdit(t *testing.T) {
+	c := newMemoryCluster(t)
+	line := formatPatient(0, "Unidentified", 1900)
+	c.checkConflicts(c.newImport("north", line))
+	c.memory.editValue("Patient/0/Patient", false, func(value []byte) []byte {
+		return []byte(strings.Replace(string(value), line, formatPatient(0, "A", 1970), 1))
+	})
+	c.checkConflicts(c.newImport("north", `{"gender":"female",`+line[1:], formatAllergy("a", 0, "latex")), bothChanged)
+	c.resolveAll(merge.KeepStored)
+	c.checkLists("latex")
+	c.checkCodes("Patient/0/Patient", "A")
+}
+
+func TestSwappedMapRowsReplaceNoPatient(t *testing.T) {
+	c := newMemoryCluster(t)
+	next := c.newImport("north", formatPatient(7, "A", 1940), formatPatient(8, "B", 1990), formatAllergy("b", 8, "latex"))
+	c.checkConflicts(c.addPatientMap(next, "7,0", "8,1"))
+	_, _, err := c.runImport(t.Context(), c.addPatientMap(next, "7,1", "8,0"))
+	requireNoError(t, err)
+	c.checkLists("")
+	c.resolveAll(merge.TakeSource)
+	c.checkLists("latex")
+	c.checkCodes("Patient/0/Patient", "B")
 }

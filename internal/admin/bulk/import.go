@@ -75,7 +75,7 @@ type importRun struct {
 	bar             *progress.Bar
 	// dryRunMedications has, by key, the values of the Medications' records that a dry run does not write.
 	dryRunMedications sync.Map
-	disputedPatients  sync.Map // has Patient/<id> as a key; see merge.Input
+	identities        sync.Map // has, by Patient/<id>, each merge.Identity that is not zero
 
 	legacyOnce   sync.Once
 	legacyScan   legacyScan
@@ -153,10 +153,14 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 		next.Export = r.state.placeExport(r.plan.Export, r.options.ExportedAt)
 		next.CompleteTypes = slices.Sorted(maps.Keys(r.plan.CompleteTypes))
 	}
+	r.source.IdentityConflicts = map[string][]merge.Conflict{}
 	takenKeys := map[string]bool{}
 	isResolved := map[string]bool{} // by key; a restore may have brought back a conflict that the ledger has closed
 	for conflict, resolution := range r.options.Resolutions {
 		isResolved[conflict.Key] = true
+		if merge.IsPatientKey(conflict.Key) {
+			r.source.IdentityConflicts[conflict.Key] = append(r.source.IdentityConflicts[conflict.Key], conflict)
+		}
 		takenKeys[conflict.Key] = takenKeys[conflict.Key] || resolution == merge.TakeSource
 		if !r.plan.HasExport() {
 			next.ResolutionHash += xxh3.HashString(fmt.Sprint(conflict, resolution))
@@ -170,6 +174,9 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 		for name, row := range ledger.Rows {
 			next.FollowsLostRun = next.FollowsLostRun || r.plan.HasExport() && row.State.Export.Sequence > r.state.LastSequence
 			row.State.Export = r.state.addModificationTime(row.State.Export)
+			if export := &row.State.Export; export.Sequence != 0 && export.Time == 0 && export.ModifiedAt == 0 && len(row.History) > 0 {
+				export.ModifiedAt = row.History[len(row.History)-1].WriteID // earlier releases recorded no time for a pipe
+			}
 			ledger.Rows[name] = row
 		}
 		if err := r.plan.AddLedger(key, ledger); err != nil || !ledger.NeedsVisit() && !hasRestoredLists && !isResolved[key] {

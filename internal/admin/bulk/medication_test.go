@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
 )
@@ -69,8 +70,7 @@ func TestUnreferencedMedicationIsUpdated(t *testing.T) {
 func TestDeletedMedicationLeavesItsLists(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.newImport("north", formatMedication("m", "fentanyl"), formatRequest("r", 0, "m")))
-	deletion := c.newImport("north")
-	deletion.input.DeletedPaths = c.writeLines(`{"resourceType":"Bundle","entry":[{"request":{"method":"DELETE","url":"Medication/m"}}]}`)
+	deletion := c.newMedicationDeletion()
 	c.checkConflicts(deletion, missingMedication)
 	c.checkConflicts(c.newImport("north", formatRequest("s", 1, "m")), missingMedication, missingMedication)
 	c.checkRequests(0, "r")
@@ -138,4 +138,67 @@ func TestUndoRevertsTheResolutionOfAnEditedMedication(t *testing.T) {
 		c.checkUndo("north-2", 0)
 		c.checkRequests(0, "1mg r")
 	}
+}
+
+func (c *testCluster) newMedicationDeletion() testImport {
+	deletion := c.newImport("north")
+	deletion.input.DeletedPaths = c.writeLines(`{"resourceType":"Bundle","entry":[{"request":{"method":"DELETE","url":"Medication/m"}}]}`)
+	return deletion
+}
+
+func TestUndoRemovesAMedicationThatWasMissingBefore(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatRequest("r", 0, "m")), missingMedication)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "wrong")))
+	c.checkUndo("north-2", 1)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "warfarin")))
+	c.checkConflicts(c.newMedicationDeletion(), missingMedication)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "wrong")))
+	c.checkConflicts(c.newImport("north", formatRequest("s", 1, "m")))
+	c.checkUndo("north-5", 2)
+	c.checkRequests(0, "r")
+	c.checkRequests(1, "s")
+}
+
+const compoundLine = `{"resourceType":"Medication","id":"m","code":"compound","ingredient":[{"itemReference":{"reference":"Medication/i"}}]}`
+
+func TestKeptPrescriptionKeepsItsMedications(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", compoundLine, formatMedication("i", "ingredient"), formatRequest("r", 0, "m")))
+	c.editRequestList(0, "kept")
+	c.checkConflicts(c.newImport("north", formatRequest("r", 1, "i")), bothChanged)
+	c.resolveAll(merge.KeepStored)
+	c.checkConflicts(c.newImport("north", formatRequest("s", 0, "w"), formatMedication("w", "warfarin")))
+	c.checkRequests(0, "compound ingredient kept s warfarin")
+	c.checkConflicts(c.newMedicationDeletion(), missingMedication)
+	c.checkUndo("north-5", 0)
+	c.checkRequests(0, "compound ingredient kept s warfarin")
+}
+
+func TestAbsoluteIngredientIsIncludedOrReported(t *testing.T) {
+	c := newMemoryCluster(t)
+	lines := []string{
+		strings.Replace(compoundLine, "Medication/", "https://north.example/Medication/", 1),
+		formatMedication("i", "ingredient"), formatRequest("r", 0, "m"),
+	}
+	c.checkConflicts(c.newImport("north", lines...), missingMedication)
+	next := c.newImport("north", lines...)
+	next.input.BaseURL = "https://north.example"
+	c.checkConflicts(next)
+	c.checkRequests(0, "compound ingredient r")
+}
+
+func TestListKeepsAMedicationConflictOfAnEarlierRelease(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "10mg"), formatRequest("r", 0, "m")))
+	requireNoError(t, updateState(t.Context(), &stateStore{Cluster: c.Cluster}, getLedgerKey(requestKey), func(shard *ledgerShard) error {
+		row, text := shard.Ledgers[requestKey].Rows["Medication/m"], []byte(formatMedication("m", "1mg"))
+		row.Unordered = []merge.Statement{{State: row.State, Text: text}}
+		row.Unordered[0].State.Digest = fhir.ParseDescription(text).Digest
+		shard.Ledgers[requestKey].Rows["Medication/m"] = row
+		return nil
+	}))
+	c.checkConflicts(c.newImport("north", formatRequest("s", 0, "m")), unordered)
+	c.resolveAll(merge.TakeSource)
+	c.checkRequests(0, "1mg r s")
 }

@@ -103,10 +103,10 @@ func (r *importRun) reportResult(list *listUpdate) error {
 	defer r.mutex.Unlock()
 	merged := list.result
 	r.hasUnordered = r.hasUnordered || merged.HasUnordered
+	if merged.Identity != merge.IdentityUndisputed {
+		r.identities.Store(path.Dir(list.Key), merged.Identity)
+	}
 	for _, conflict := range merged.Ledger.Conflicts {
-		if conflict.DisputesIdentity() {
-			r.disputedPatients.Store(path.Dir(list.Key), true)
-		}
 		if r.isLegacyScan && slices.Contains(list.oldConflicts, conflict) {
 			continue // the export's lists have reported it
 		}

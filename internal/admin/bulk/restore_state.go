@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
@@ -38,6 +39,8 @@ type stateRestorer struct {
 	store    *stateStore
 	source   *Backup
 	options  RestoreOptions
+
+	hasSkippedList atomic.Bool // that differs from the backup, and so may differ from a copied ledger
 
 	mutex     sync.Mutex
 	isCopied  map[string]bool // by source
@@ -75,6 +78,9 @@ func (s *stateRestorer) restoreRecord(ctx context.Context, record backup.Record)
 		overwrite = isNamed || isDamaged
 	}
 	difference, err := s.restorer.restoreRecord(ctx, record, overwrite)
+	if strings.HasPrefix(record.Key, "Patient/") && !difference.IsReplaced && difference.Reason != string(OutcomeIdentical) {
+		s.hasSkippedList.Store(true)
+	}
 	if err != nil || path != sourceStatePath || s.options.hasSelection() || s.restorer.isOwnBackup() {
 		return difference, err
 	}
@@ -236,6 +242,9 @@ func (s *stateRestorer) finishRestore(ctx context.Context) error {
 				state.addRestoreProblem(ReasonRestoredLedger)
 			case state.RunID == saved.RunID && len(state.Problems) > len(saved.Problems):
 				state.Problems = saved.Problems // addRestoreProblem has not run
+				if s.hasSkippedList.Load() {
+					state.addProblem(sourceProblem{Reason: ReasonRestoredLists})
+				}
 			default:
 				return errUnchanged
 			}

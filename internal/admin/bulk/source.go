@@ -62,6 +62,9 @@ func (r *importRun) registerSource(ctx context.Context, isCheck bool) error {
 		case baseURL != "" && source.BaseURL != "" && baseURL != source.BaseURL:
 			refusal = fmt.Errorf("the export's base URL is %.128q, and that of source %q is %.128q: %w", baseURL, name, source.BaseURL, ErrPatientIDs)
 		case !isNew && r.plan.Summary.ResourceCount == 0:
+			if isCheck && source.DefinesPatientIDs && r.plan.HasExport() { // this export would end that refusal
+				refusal = r.checkUndoneSource(ctx, state)
+			}
 		case index > 0:
 			refusal = fmt.Errorf("the source is %q, and the cluster's first source is %q: %w", name, state.Sources[0].Name, ErrPatientIDs)
 		case !source.DefinesPatientIDs:

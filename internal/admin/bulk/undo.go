@@ -71,7 +71,7 @@ func (c *Cluster) Undo(
 
 // planUndo visits each list that has a step, a conflict, or a Medication whose update is undone.
 func (r *importRun) planUndo(ctx context.Context) error {
-	medications := map[fhir.Name]bool{}
+	medications, wasDeleted := map[fhir.Name]bool{}, map[fhir.Name]bool{}
 	err := visitShards(ctx, r.options.Options, r.state.Shards, func(ctx context.Context, shard int) error {
 		state, _, err := r.readShard(ctx, shard)
 		if err != nil {
@@ -85,6 +85,7 @@ func (r *importRun) planUndo(ctx context.Context) error {
 			for _, step := range steps {
 				if step.Name.IsMedication() && step.IsRewritten && plan.IsStateKey(key) {
 					medications[step.Name] = true
+					wasDeleted[step.Name] = wasDeleted[step.Name] || step.Row != nil && step.Row.State.Presence == merge.Deleted
 				}
 			}
 			if err == nil {
@@ -101,6 +102,11 @@ func (r *importRun) planUndo(ctx context.Context) error {
 		needsVisit := ledger.NeedsVisit()
 		for name := range ledger.Rows {
 			needsVisit = needsVisit || medications[name]
+			if wasDeleted[name] && !plan.IsStateKey(key) {
+				if err := r.plan.AddTakenMedication(key, name); err != nil {
+					return err
+				}
+			}
 		}
 		if !needsVisit {
 			return nil

@@ -56,7 +56,7 @@ func init() {
 		},
 		{
 			Name: "disputed-chart-takes-resources", File: directory + "pipeline.go",
-			Old: "conflict.DisputesIdentity()", New: "false",
+			Old: "merged.Identity != merge.IdentityUndisputed", New: "false",
 			Test: "TestOtherPersonsResourcesAreWithheld", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
@@ -283,6 +283,76 @@ func init() {
 			Name: "outdated-mark-stays", File: directory + "merge/merge.go",
 			Old: "mark < m.Ledger.LastWriteID", New: "mark == 0 && m.Ledger.LastWriteID != 0",
 			Test: "TestRestoredListOfAKilledImportFollowsItsSourceAfterAnEdit", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "withholding-ends-with-the-dispute", File: directory + "merge/identity.go",
+			Old: "m.Identity == IdentityUndisputed &&", New: "false &&",
+			Test: "TestWithheldResourceWaitsForAnOperator", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "omission-has-no-file-time", File: directory + "plan/decide.go",
+			Old: "decision.state.Export.ModifiedAt = p.fileTimes[resourceType]", New: "",
+			Test: "TestLeftoverFileOfACompleteExportRemovesNothing", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-keeps-a-missing-medication", File: directory + "merge/undo.go",
+			Old: "wasMissing := previous.State.Presence != NeverSeen", New: "wasMissing := false",
+			Test: "TestUndoRemovesAMedicationThatWasMissingBefore", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-skips-a-deleted-medication", File: directory + "merge/medication.go",
+			Old: "if s.IsUndo {", New: "if false {",
+			Test: "TestKeptPrescriptionKeepsItsMedications", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "row-forgets-its-person", File: directory + "merge/rows.go",
+			Old: "row.Person = fhir.ParsePerson(change.Text)", New: "",
+			Test: "TestClientsCorrectionOfAPatientIsAnOrdinaryEdit", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "unordered-patient-is-no-dispute", File: directory + "merge/unordered.go",
+			Old: "m.result.Identity = IdentityDisputed", New: "",
+			Test: "TestUnorderedPatientOfAnotherPersonWithholdsTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "skipped-list-is-no-conflict", File: directory + "restore_state.go",
+			Old: "s.hasSkippedList.Store(true)", New: "",
+			Test: "TestListThatARestoreSkipsIsAConflictOfACopiedSource", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "absolute-drug-is-not-rewritten", File: directory + "fhir/resource.go",
+			Old: "resource.rewriteDrugs(options.BaseURL)", New: "resource.rewriteDrugs(\"\")",
+			Test: "TestAbsoluteIngredientIsIncludedOrReported", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "export-without-patients-skips-the-check", File: directory + "source.go",
+			Old: "isCheck && source.DefinesPatientIDs", New: "false",
+			Test: "TestUndoneFirstSourceNoLongerDefinesThePatientIDs", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "refresh-drops-open-versions", File: directory + "merge/medication.go",
+			Old: "open.State.Digest == change.Digest", New: "true",
+			Test: "TestListKeepsAMedicationConflictOfAnEarlierRelease", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "leaving-patient-is-not-compared", File: directory + "merge/identity.go",
+			Old: "return !m.hadConflict(change.Name, ReasonOtherPerson)", New: "return false",
+			Test: "TestSwappedMapRowsReplaceNoPatient", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "kept-ingredient-is-removed", File: directory + "merge/medication.go",
+			Old: "s.keepReference(ingredient)", New: "_ = ingredient",
+			Test: "TestKeptPrescriptionKeepsItsMedications", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "old-pipe-has-no-time", File: directory + "import.go",
+			Old: "len(row.History) > 0", New: "false",
+			Test: "TestRowOfAPipeWithoutATimeTakesThatOfItsWrite", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "padded-number-in-a-string", File: directory + "fhir/digest.go",
+			Old: "stringPattern.ReplaceAll(resource, nil)", New: "resource",
+			Test: "TestAddedPrecisionIsAnEdit", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 	})
 }

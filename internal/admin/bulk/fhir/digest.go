@@ -88,5 +88,9 @@ func hashNotation(text []byte) (notation uint32) {
 // paddedNumberPattern matches a decimal with a trailing zero that no program adds when it reformats a number, as in 0.50.
 var paddedNumberPattern = regexp.MustCompile(`[:,\[]\s*-?\d+\.\d+0\s*[,\]}]`)
 
+var stringPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+
 // HasPaddedNumber reports whether the writer of resource has evidently chosen the precision of its numbers.
-func HasPaddedNumber(resource []byte) bool { return paddedNumberPattern.Match(resource) }
+func HasPaddedNumber(resource []byte) bool {
+	return paddedNumberPattern.Match(stringPattern.ReplaceAll(resource, nil))
+}

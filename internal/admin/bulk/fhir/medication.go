@@ -40,7 +40,8 @@ func appendMedicationReferences(references []MedicationReference, name string, v
 			target = parseMedicationReference(text)
 		}
 		isLocal := target.name.IsMedication() && target.baseURL == ""
-		if isLocal || name == medicationMember && text != "" && !strings.HasPrefix(text, "#") {
+		isDrug := target.name.IsMedication() && slices.Contains(drugMembers, name)
+		if isLocal || isDrug || name == medicationMember && text != "" && !strings.HasPrefix(text, "#") {
 			references = append(references, MedicationReference{text, target.name, isLocal, isRequired})
 		}
 		for _, child := range members {
@@ -80,4 +81,20 @@ func (r *Resource) rewriteMedication(members object, target Name) (isRewritten b
 		return text
 	})
 	return true
+}
+
+// rewriteDrugs makes the other drugMembers relative, if they name a Medication at baseURL, which may be empty.
+func (r *Resource) rewriteDrugs(baseURL string) (isRewritten bool) {
+	if baseURL == "" || !bytes.Contains(r.Text, []byte("Medication")) {
+		return false
+	}
+	r.Text = replaceStrings(r.Text, func(pointer jsontext.Pointer, text string) string {
+		target := parseReference(text)
+		if target.baseURL != baseURL || !target.name.IsMedication() || !slices.Contains(drugMembers, pointer.Parent().LastToken()) {
+			return text
+		}
+		isRewritten = true
+		return string(target.name)
+	})
+	return isRewritten
 }

@@ -1,23 +1,41 @@
 package fhir
 
 import (
-	"bytes"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
-// AreOtherPatients reports whether two Patient resources have neither their name nor their birth date in common.
-func AreOtherPatients(first, second []byte) bool {
-	firstMembers, _, _ := canonicalizeResource(first)
-	secondMembers, _, _ := canonicalizeResource(second)
+// Person has the hashes of a Patient's name and birth date, each 0 if it is absent. It is part of the stored format.
+type Person [2]uint64
+
+// ParsePerson returns the zero Person if patient is not JSON.
+func ParsePerson(patient []byte) (person Person) {
+	members, _, _ := canonicalizeResource(patient)
+	for index, name := range []string{"name", "birthDate"} {
+		if value := members.getValue(name); value != nil {
+			person[index] = xxh3.Hash(value)
+		}
+	}
+	return person
+}
+
+// IsOther reports whether p and other can be compared, and have neither their name nor their birth date in common.
+func (p Person) IsOther(other Person) bool {
 	isComparable := false
-	for _, name := range []string{"name", "birthDate"} {
-		if a, b := firstMembers.getValue(name), secondMembers.getValue(name); a != nil && b != nil {
-			if isComparable = true; bytes.Equal(a, b) {
+	for index, hash := range p {
+		if hash != 0 && other[index] != 0 {
+			if isComparable = true; hash == other[index] {
 				return false
 			}
 		}
 	}
 	return isComparable
+}
+
+// AreOtherPatients is Person.IsOther for two Patient resources.
+func AreOtherPatients(first, second []byte) bool {
+	return ParsePerson(first).IsOther(ParsePerson(second))
 }
 
 // ListMergedPatients returns the references of a Patient's links by which its source has merged it with another.

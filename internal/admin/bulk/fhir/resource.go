@@ -143,6 +143,7 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 		resource.Keys = nil // the list has the Patient that same_as names
 	}
 	isRewritten := resource.rewriteMedication(members, medication.name)
+	isRewritten = resource.rewriteDrugs(options.BaseURL) || isRewritten
 	if options.PatientMap != nil && len(patients) > 0 {
 		isPatient := resourceType == patientType
 		resource.Text = options.PatientMap.rewriteIDs(resource.Text, options.Source, cmp.Or(options.BaseURL, patients[0].baseURL), isPatient)

@@ -88,6 +88,7 @@ func (m *merger) getResolution(conflict Conflict) Resolution {
 // TakeSource is no decision if neither the export nor the ledger has the text, or if the entry is ambiguous.
 func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
 	switch resolution := m.getResolution(conflict); {
+	case conflict.Reason == ReasonWithheld && m.Identity == IdentityDisputed:
 	case resolution == KeepStored && conflict.Reason != ReasonPatientReplaced: // that would admit the withheld resources
 		return KeepStored
 	case resolution == TakeSource && (change.Text != nil || change.Digest.IsZero()):

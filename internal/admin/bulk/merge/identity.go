@@ -14,29 +14,79 @@ func IsPatientKey(key string) bool {
 	return strings.HasPrefix(key, "Patient/") && path.Base(key) == "Patient"
 }
 
-// DisputesIdentity reports whether the source's patient may be another person than the one in the chart.
-func (c Conflict) DisputesIdentity() bool {
-	return c.Reason == ReasonOtherPerson || c.Reason == ReasonPatientReplaced
-}
+// Identity says whether the source's patient is the person in a chart.
+type Identity uint8
 
-// replacesPatient reports whether change would turn entry, a Patient that the source has had, into another person.
+// The values of Identity.
+const (
+	IdentityUndisputed Identity = iota
+	IdentityDisputed            // a conflict of the chart's Patient list is about that
+	IdentityConfirmed           // this run's operator has said so
+)
+
+// replacesPatient reports whether change would put another person in place of entry, a Patient that the source has had.
 func (m *merger) replacesPatient(entry *fhir.Entry, change Change) bool {
 	base := m.bases[change.Name]
 	if !IsPatientKey(m.Key) || entry == nil || base.IsZero() || change.Digest.HasSameContent(base) {
 		return false
 	}
 	// The Ledger may have dropped the text of an open conflict.
-	return fhir.AreOtherPatients(entry.GetResource(), change.Text) ||
-		slices.Contains(m.Ledger.Conflicts, m.newConflict(change, getDigest(entry), ReasonPatientReplaced))
+	if slices.Contains(m.Ledger.Conflicts, m.newConflict(change, getDigest(entry), ReasonPatientReplaced)) {
+		return true
+	}
+	if !change.Digest.IsZero() {
+		return m.isOtherPerson(entry, change.Name, change.Text)
+	}
+	for _, other := range m.Changes {
+		if m.isOtherPerson(entry, change.Name, other.Text) {
+			return !m.hadConflict(change.Name, ReasonOtherPerson) // whose remedy is this removal
+		}
+	}
+	return false
+}
+
+// isOtherPerson compares patient with entry, and with the source's version called name, because a client may have corrected that.
+func (m *merger) isOtherPerson(entry *fhir.Entry, name fhir.Name, patient []byte) bool {
+	known := m.rows[name].Person
+	return IsPatientKey(m.Key) && entry != nil && fhir.AreOtherPatients(entry.GetResource(), patient) &&
+		(known == fhir.Person{} || known.IsOther(fhir.ParsePerson(patient)))
+}
+
+// hadConflict reports whether the last merge, or one whose write was interrupted, found that conflict.
+func (m *merger) hadConflict(name fhir.Name, reason Reason) bool {
+	isMatch := func(conflict Conflict) bool { return conflict.Reason == reason && conflict.Resource == string(name) }
+	return slices.ContainsFunc(m.Ledger.Conflicts, isMatch) || slices.ContainsFunc(m.Ledger.Closed, isMatch)
+}
+
+// isWithheld reports whether change may be another person's. That outlasts the dispute, unless an operator has ended it.
+func (m *merger) isWithheld(change Change) bool {
+	return !change.Digest.IsZero() && !m.isIncluded(change.Name) &&
+		(m.Identity == IdentityDisputed || m.Identity == IdentityUndisputed && m.hadConflict(change.Name, ReasonWithheld))
 }
 
 // restateWithheldChanges repeats the changes of earlier exports that were withheld.
 func (m *merger) restateWithheldChanges() {
-	for _, conflict := range slices.Concat(m.Ledger.Conflicts, m.Ledger.Closed) {
-		name := fhir.Name(conflict.Resource)
-		row := m.rows[name]
-		if _, isStated := m.changes[name]; conflict.Reason == ReasonWithheld && !isStated && row.Text != nil {
+	for name, row := range m.rows {
+		_, isStated := m.changes[name]
+		if m.Identity == IdentityConfirmed && !isStated && row.Text != nil && m.hadConflict(name, ReasonWithheld) {
 			m.changes[name] = newStoredChange(name, row.State.Digest, row.Text)
+		}
+	}
+}
+
+// decideIdentity completes Result.Identity.
+func (m *merger) decideIdentity() {
+	for _, conflict := range m.result.Ledger.Conflicts {
+		if conflict.Reason == ReasonOtherPerson || conflict.Reason == ReasonPatientReplaced {
+			m.result.Identity = IdentityDisputed
+		}
+	}
+	for _, conflict := range m.IdentityConflicts[m.Key] {
+		isAccepted := m.Resolutions[conflict] == KeepStored && slices.Contains(m.result.Ledger.Accepted, conflict)
+		isTaken := m.Resolutions[conflict] == TakeSource && conflict.Reason == ReasonPatientReplaced &&
+			strings.HasSuffix(conflict.Digests, "-"+m.bases[fhir.Name(conflict.Resource)].String())
+		if (isAccepted || isTaken) && m.result.Identity != IdentityDisputed {
+			m.result.Identity = IdentityConfirmed
 		}
 	}
 }

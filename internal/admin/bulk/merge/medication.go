@@ -51,7 +51,7 @@ func (m *merger) mergeMedications() {
 			m.removeUneditedMedication(name)
 		}
 		if isReferenced && isStated || !m.bases[name].IsZero() && (isReferenced || m.findEntry(newRemoval(name)) != nil) {
-			m.mergeMedication(name)
+			m.mergeRow(name)
 		} else {
 			m.updateRow(name, func(row *Row) { row.Text, row.Unordered = nil, nil })
 		}
@@ -99,8 +99,8 @@ func (s *referenceSearch) includeReferences(entries []*fhir.Entry) {
 			name := reference.Target
 			switch {
 			case s.bases[owner].IsZero():
-				s.isReferenced[name] = true
-			case reference.IsLocal || name.IsMedication() && s.rows[owner].RunNumber == 0 && !s.isWritten(owner):
+				s.keepReference(reference)
+			case reference.IsLocal || name.IsMedication() && !owner.IsMedication() && s.rows[owner].RunNumber == 0 && !s.isWritten(owner):
 				// The releases that numbered no runs stored absolute references to the source's own Medications.
 				hasNewReference[name] = hasNewReference[name] || s.isWritten(owner)
 				isRequired[name] = isRequired[name] || reference.IsRequired
@@ -127,6 +127,31 @@ func (s *referenceSearch) includeReferences(entries []*fhir.Entry) {
 	}
 }
 
+// keepReference keeps a Medication that a client's entry references, and its ingredients, if the list has had it.
+func (s *referenceSearch) keepReference(reference fhir.MedicationReference) {
+	name := reference.Target
+	if len(s.rows[name].History) == 0 && s.bases[name].IsZero() {
+		s.isReferenced[name] = true
+		return
+	}
+	if s.IsUndo {
+		s.refreshMedication(name)
+	}
+	change, isStated := s.changes[name]
+	if entry := s.findEntry(newRemoval(name)); !isStated && entry != nil {
+		change.Text = entry.GetResource()
+	}
+	if change.Text == nil && reference.IsRequired && s.rows[name].State.Digest.IsZero() {
+		s.missing = append(s.missing, string(name))
+	}
+	if !s.isReferenced[name] {
+		s.isReferenced[name] = true
+		for _, ingredient := range fhir.ListMedicationReferences(change.Text) {
+			s.keepReference(ingredient)
+		}
+	}
+}
+
 // includeMedication merges a Medication that an entry of the source references. hasNewReference
 // means that this merge has written such an entry.
 func (m *merger) includeMedication(name fhir.Name, hasNewReference bool) {
@@ -142,7 +167,7 @@ func (m *merger) includeMedication(name fhir.Name, hasNewReference bool) {
 		m.refreshMedication(name)
 	}
 	if _, isStated := m.changes[name]; isStated || !m.bases[name].IsZero() {
-		m.mergeMedication(name)
+		m.mergeRow(name)
 	} else {
 		m.recordMedication(name, nil)
 	}
@@ -164,11 +189,10 @@ func (m *merger) recordMedication(name fhir.Name, entry *fhir.Entry) Change {
 	if entry != nil {
 		change.Digest, change.Text = getDigest(entry), entry.GetResource()
 	}
-	m.updateRow(name, func(row *Row) { row.State.Digest, row.Text, row.Unordered = change.Digest, change.Text, nil })
+	m.updateRow(name, func(row *Row) {
+		row.State.Digest, row.Text = change.Digest, change.Text
+		// Release 0.3.0 kept the unordered versions in each list too.
+		row.Unordered = slices.DeleteFunc(slices.Clone(row.Unordered), func(open Statement) bool { return open.State.Digest == change.Digest })
+	})
 	return change
-}
-
-func (m *merger) mergeMedication(name fhir.Name) {
-	m.updateRow(name, func(row *Row) { row.Unordered = nil }) // release 0.3.0 kept them in each list too
-	m.mergeRow(name)
 }

@@ -46,13 +46,14 @@ type Checks struct {
 type Source struct {
 	Name string
 	// OwnsLegacyLists means that the lists which release 0.1.0 imported are presumed to come from this source.
-	OwnsLegacyLists bool
-	HasLegacyLists  bool     // the cluster is known to have had such lists
-	CheckedTypes    []string // of which an earlier run has imported a complete export
-	Resolutions     map[Conflict]Resolution
-	RunNumber       int64
-	ConfirmsLedger  bool // an operator says that a restored Ledger has had every import again
-	IsUndo          bool
+	OwnsLegacyLists   bool
+	HasLegacyLists    bool     // the cluster is known to have had such lists
+	CheckedTypes      []string // of which an earlier run has imported a complete export
+	Resolutions       map[Conflict]Resolution
+	IdentityConflicts map[string][]Conflict // by key, those of Resolutions in Patient lists
+	RunNumber         int64
+	ConfirmsLedger    bool // an operator says that a restored Ledger has had every import again
+	IsUndo            bool
 }
 
 // Input is the argument of ApplyChanges, which does not modify it.
@@ -69,8 +70,7 @@ type Input struct {
 	Complete Export
 	Now      int64 // Unix microseconds
 	Checks
-	// IsIdentityDisputed means that the source has a conflict in this patient's chart for which DisputesIdentity holds.
-	IsIdentityDisputed bool
+	Identity Identity // the Result.Identity of this chart's Patient list
 
 	// Few merges need the following, so the caller supplies them on demand.
 	FindMedication  func(fhir.Name) *fhir.Entry  // the source's newest version, or nil
@@ -110,8 +110,9 @@ type Result struct {
 	IsChanged       bool  // Record has a new value, and not only a new provenance
 	KeepsEdit       bool  // a client's edit or deletion of a resource of the source stays
 	IsAheadOfLedger bool  // so Ledger must be stored even without rows, for a run with ConfirmsLedger
-	IsAdopted       bool  // the list had entries of release 0.1.0, which are now the source's
-	HasUnordered    bool  // the outcome of a Change depends on the order of exports
+	Identity        Identity
+	IsAdopted       bool // the list had entries of release 0.1.0, which are now the source's
+	HasUnordered    bool // the outcome of a Change depends on the order of exports
 }
 
 type merger struct {
@@ -189,6 +190,7 @@ func ApplyChanges(input Input) Result {
 	}
 	m.mergeMedications()
 	m.checkPatients()
+	m.decideIdentity()
 	m.checkTruncation()
 	m.recordEdits()
 	m.recordSteps(previousRows, previousBases)

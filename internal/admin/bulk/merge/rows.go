@@ -70,6 +70,9 @@ func (m *merger) mergeRow(name fhir.Name) {
 	if !isMerged {
 		m.mergeResource(change, isStated)
 	}
+	if IsPatientKey(m.Key) && change.Text != nil && m.bases[name] == change.Digest {
+		m.updateRow(name, func(row *Row) { row.Person = fhir.ParsePerson(change.Text) })
+	}
 	// A text that only the ledger has must stay until the write has succeeded.
 	if isMerged || !change.isStored && m.bases[name] == change.Digest {
 		m.updateRow(name, func(row *Row) { row.Text = nil })
@@ -102,12 +105,10 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 		resolution = resolve(ReasonBothChanged)
 	case m.replacesPatient(entry, change):
 		resolution = m.resolveConflict(m.newConflict(change, stored, ReasonPatientReplaced), change)
+	case isVersion(stored, base) && m.isWithheld(change):
+		resolution = resolve(ReasonWithheld)
 	case isVersion(stored, base) && !hasOtherEdit(entry, base, target):
 		isKept := m.Resolutions[m.newConflict(change, stored, ReasonOutOfDate)] == KeepStored
-		if m.IsIdentityDisputed && !target.IsZero() && !m.isIncluded(change.Name) {
-			m.result.Ledger.Conflicts = append(m.result.Ledger.Conflicts, m.newConflict(change, stored, ReasonWithheld))
-			return
-		}
 		if isKept || !isStated && (!m.isReplaced || change.Text == nil) {
 			resolution = resolve(ReasonOutOfDate)
 		} else {

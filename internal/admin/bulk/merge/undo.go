@@ -75,12 +75,13 @@ func (m *merger) revertSteps() {
 			previous = *step.Row
 		}
 		// A prescription of a later run may need the Medication, whose version the list takes from its own record.
-		keepsEntry := m.isIncluded(step.Name)
+		wasMissing := previous.State.Presence != NeverSeen && previous.State.Digest.IsZero()
+		keepsEntry := m.isIncluded(step.Name) && !wasMissing
 		if keepsEntry {
 			previous.State.Presence, previous.State.Digest, previous.Text = Present, row.State.Digest, row.Text
 		}
 		row.Statement, row.Unordered, row.RunNumber = previous.Statement, previous.Unordered, previous.RunNumber
-		row.ChangeRunNumber = previous.ChangeRunNumber
+		row.ChangeRunNumber, row.Person = previous.ChangeRunNumber, previous.Person
 		if step.Text != nil && row.Text == nil && isVersion(fhir.ParseDescription(step.Text).Digest, row.State.Digest) {
 			row.Text = step.Text
 		}

@@ -73,6 +73,7 @@ func (m *merger) mergeUnordered(name fhir.Name) {
 			m.updateRow(name, func(row *Row) {
 				statement.State.Export = statement.State.Export.AddRival(row.State.Export)
 				row.Statement, row.Unordered = Statement{State: statement.State, Text: statement.Text}, nil
+				row.Person = fhir.Person{}
 			})
 			return
 		}
@@ -81,4 +82,9 @@ func (m *merger) mergeUnordered(name fhir.Name) {
 		}
 	}
 	m.updateRow(name, func(row *Row) { row.Unordered = remaining })
+	for _, statement := range remaining {
+		if m.isOtherPerson(m.findEntry(newRemoval(name)), name, statement.Text) {
+			m.result.Identity = IdentityDisputed
+		}
+	}
 }

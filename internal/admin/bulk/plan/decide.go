@@ -84,6 +84,7 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 		return nil
 	default: // also if the resource is known to be absent, because a restore may have brought it back
 		decision.state.Presence, decision.order = merge.Omitted, group.getOrder(export.OrderOmission)
+		decision.state.Export.ModifiedAt = p.fileTimes[resourceType]
 	}
 	// A file that is older than the rest of its export may be left over from an earlier one.
 	if file := decision.state.Export; decision.order == merge.Newer && export.Sequence != known.Export.Sequence &&
@@ -115,7 +116,7 @@ func (p *Plan) checkMedicationCopies(group *resourceGroup) error {
 		switch {
 		case own.Presence == merge.NeverSeen && len(group.openStates) == 0: // an undo leaves the copies that are referenced
 		case p.history.TakenKeys[ownKey]:
-			err = p.addToList(row.keys[0], group.name, item{kind: kindTakenMedication}, 0)
+			err = p.AddTakenMedication(row.keys[0], group.name)
 		case !row.state.Digest.IsSameVersion(own.Digest):
 			err = p.addToList(row.keys[0], group.name, item{kind: kindStaleMedication}, 0)
 		}

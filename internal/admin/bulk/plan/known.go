@@ -79,6 +79,11 @@ func (p *Plan) AddLegacyEntries(key string, names []fhir.Name) error {
 // AddVisit makes VisitLists visit the list with key, even without a change.
 func (p *Plan) AddVisit(key string) error { return p.addToList(key, "", item{kind: kindVisit}, 0) }
 
+// AddTakenMedication makes the list with key follow the Medication's own record, also if that has no entry.
+func (p *Plan) AddTakenMedication(key string, name fhir.Name) error {
+	return p.addToList(key, name, item{kind: kindTakenMedication}, 0)
+}
+
 // resourceGroup is what the export and the ledgers say about one resource.
 type resourceGroup struct {
 	name               fhir.Name

@@ -67,6 +67,7 @@ type Plan struct {
 
 	byName, byList *spill.Sorter
 	history        History
+	fileTimes      map[string]int64 // by type, the highest fhir.Resource.ModifiedAt of its resources
 	comparison     Comparison
 }
 
@@ -76,6 +77,7 @@ func NewPlan(options Options) *Plan {
 	return &Plan{
 		Types:          map[string]bool{},
 		Options:        options,
+		fileTimes:      map[string]int64{},
 		Summary:        Summary{WithoutPatient: map[string]int64{}, OversizedKeys: []string{}},
 		SamplePatients: map[string][]byte{},
 		CompleteTypes:  map[string]bool{},
@@ -133,6 +135,7 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		}
 		if p.Options.IsComplete {
 			p.CompleteTypes[resource.Name.GetType()] = true
+			p.fileTimes[resource.Name.GetType()] = max(p.fileTimes[resource.Name.GetType()], resource.ModifiedAt)
 		}
 	}
 	for index, key := range resource.Keys {
