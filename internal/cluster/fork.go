@@ -26,9 +26,13 @@ func (m *Map) FindFork(reply *wire.Reply) *Map {
 // NewRevertingSuccessor returns an unsigned map that skips epochs, and whose groups are those of the epoch before m.
 // It is suspended if m or one of forks, the other maps of its epoch, has other servers.
 func (m *Map) NewRevertingSuccessor(forks []*Map) Map {
+	hasChangedServers := func(forked *Map) bool { return forked.HasChangedServersSince(m.Epoch - 1) }
+	// A reverted change stays unfinished, so that its new and former members keep their copies.
 	next := m.NewSuccessor(m.Servers, m.PreviousServers)
-	if m.HasChangedServersSince(m.Epoch - 1) {
-		next = m.NewSuccessor(m.PreviousServers, nil)
+	if hasChangedServers(m) {
+		next = m.NewSuccessor(m.PreviousServers, m.PreviousServers)
+	} else if len(m.PreviousServers) == 0 && slices.ContainsFunc(forks, hasChangedServers) {
+		next = m.NewSuccessor(m.Servers, m.Servers)
 	}
 	next.ForkedMemberships = nil
 	for _, forked := range append([]*Map{m}, forks...) {

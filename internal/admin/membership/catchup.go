@@ -35,6 +35,7 @@ func (c *change) waitForNewMembers(joins []repair.Join) error {
 		var supplied []cluster.Server
 		previousCount, isStalled := countPartitions(joins), c.env.Now() >= stallsAt
 		if isStalled {
+			joins = c.deferUndecidedRecords(joins)
 			supplied = repair.CatchUpServers(c.env, listJoiningServers(joins))
 		}
 		if joins = c.replicator.FindUnfinishedJoins(c.current, joins); isStalled || countPartitions(joins) < previousCount {
@@ -43,7 +44,6 @@ func (c *change) waitForNewMembers(joins []repair.Join) error {
 		// A member that does not answer shows nothing about its group, which may need the departing member's copy.
 		if isStalled && c.requireCompleteGroups(listPartitions(joins)) == nil {
 			c.addFaultyMembers(supplied, listJoiningServers(joins))
-			joins = c.deferUndecidedRecords(joins)
 		}
 		joins = slices.DeleteFunc(joins, func(join repair.Join) bool { return slices.Contains(c.faulty, join.Server) })
 		for _, join := range joins {
@@ -57,6 +57,11 @@ func (c *change) waitForNewMembers(joins []repair.Join) error {
 // Their write-backs may need the members that later steps add, as when the present ones have full disks.
 func (c *change) deferUndecidedRecords(joins []repair.Join) (remaining []repair.Join) {
 	if len(findChangedSites(c.current, c.Target, nil)) == 0 {
+		return joins
+	}
+	// Any x members include a correct holder of every completed write. The closing epoch still needs q.
+	lacksSources := func(members []cluster.Server) bool { return len(members) < c.current.Thresholds().Exclusion }
+	if slices.ContainsFunc(c.replicator.FindFullyActiveMembers(c.current, listPartitions(joins)), lacksSources) {
 		return joins
 	}
 	for index, status := range c.replicator.FetchStatuses(listJoiningServers(joins)) {

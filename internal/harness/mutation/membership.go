@@ -79,5 +79,9 @@ func init() {
 			Test: "TestStatusReportsASyncThatDoesNotFinish", TestPackage: "./internal/protocol/replica",
 			Old: "deadline != 0 && ", New: "false && ",
 		},
+		{
+			Name: "reconcile-ends-the-change", File: "internal/cluster/fork.go", Test: "TestReconcileKeepsTheCopyOfAForkedMember", IsBeyondSeeds: true,
+			Old: "(m.PreviousServers, m.PreviousServers)", New: "(m.PreviousServers, nil)",
+		},
 	})
 }

@@ -94,15 +94,22 @@ func TestChangeAddsNoServerWhoseDiskIsFull(t *testing.T) {
 }
 
 func TestChangeReplacesMembersThatRefuseAWriteBack(t *testing.T) {
-	s := newDefaultSizeScript(t)
-	s.writeToAll()
-	s.startDefaultAgent()
-	s.interruptLink(refuseMessage, link{to: s.servers[:4], kinds: []wire.Kind{wire.KindStore}})
-	version := s.storeDirectly(s.record, 2, 0, s.servers[4:10]...)
-	_, target := s.replaceFirstServers()
-	err := s.runApply(membership.Options{Target: target})
-	s.require(err == nil, "Apply returned %v", err)
-	s.requireRead(version)
+	for name, stoppedCount := range map[string]int{"all members run": 0, "one member is stopped": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := newDefaultSizeScript(t)
+			s.writeToAll()
+			s.startDefaultAgent()
+			s.interruptLink(refuseMessage, link{to: s.servers[:4], kinds: []wire.Kind{wire.KindStore}})
+			version := s.storeDirectly(s.record, 2, 0, s.servers[4:10]...)
+			for _, stopped := range s.servers[10-stoppedCount : 10] {
+				stopped.crash(false)
+			}
+			_, target := s.replaceFirstServers()
+			err := s.runApply(membership.Options{Target: target})
+			s.require(err == nil, "Apply returned %v", err)
+			s.requireRead(version)
+		})
+	}
 }
 
 func TestJoinedMemberRestartsWithoutThePreviousGroup(t *testing.T) {
@@ -199,4 +206,23 @@ func TestChangeDoesNotBlameAMemberWhoseSourcesFail(t *testing.T) {
 	s.removeRule(outage)
 	s.require(s.runUntil(changeTimeout, func() bool { return change.isDone }), "the change did not finish")
 	s.require(change.faultyMembersErr == nil, "the change returned %v", change.faultyMembersErr)
+}
+
+func TestReconcileKeepsTheCopyOfAForkedMember(t *testing.T) {
+	for _, usesOtherStore := range []bool{false, true} {
+		s := newDefaultSizeScript(t)
+		missed, otherStore := s.forkMap()
+		if usesOtherStore {
+			s.adminStore = otherStore
+		}
+		s.stopLiars()
+		s.requireSuccess(s.startReconcile())
+		installMap(s.adminStore.Map(), s.joining)
+		reply := s.joining.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindSummarize, Control: &wire.ControlRequest{Partitions: []uint32{0}}})
+		s.require(reply.Control.Summaries[0].RecordCount == 1, "the forked member has deleted its copy before the group has caught up")
+
+		s.requireRecovery(missed)
+		err := s.runApply(membership.Options{Target: s.initialMap.Servers})
+		s.require(err == nil && len(s.adminStore.Map().PreviousServers) == 0, "Apply returned %v, and did not end the change", err)
+	}
 }
