@@ -7,4 +7,5 @@
 - **Fix:** A Query reply has the smallest size that the server refuses, and a write stores nothing until q members have space. Proposals of conditional writes cannot use the reserve for write-backs, so they fail before the record is touched.
 - **Test:** `TestRefusedPutLeavesItsRecordReadable` and `TestRefusedConditionalWriteLeavesItsRecordReadable` in internal/harness/simulation, and `TestQueryReportsExactlyWhatAStoreMayHave`; two mutations in internal/harness/mutation/full_disks.go.
 - **Cost:** The first round of a blind write waits for the q-th reply instead of the x-th, and sends three more Queries at n=10. A refused write gets `ErrUnavailable` instead of `ErrOutcomeUnknown`.
+  In three alternated runs each of `maskstore-harness run --set duration=15s --set keys=20000 scenarios/wide-area-steady.toml` on 32 otherwise idle cores, the write p99 was 55.3 ms (54.9 to 55.5) at 5295b29 and 59.7 ms (59.2 to 59.9) at d360102, which has other fixes too. The read p99 stayed at 26 ms, and the run's CPU time rose by 4%.
 - **Failed attempts:** Waiting for q replies only after one full member had answered failed the new test: the first five replies came from members with space.
