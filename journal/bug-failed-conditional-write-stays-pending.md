@@ -1,10 +1,10 @@
-# A failed conditional write stays pending, and the next editor executes it
+# A failed conditional write stayed pending, and the next editor executed it
 
-- **ID:** history-4. **Promises:** A6. **Status:** open.
+- **ID:** history-4. **Promises:** A6. **Status:** fixed.
 - **Found by:** a model-run tester of histories.
 - **Symptom:** A conditional deletion exited with 5. After 120 s the record was still readable, and the next patch deleted it.
-- **Cause:** The proposal is a complete write of the accepted register, so all summaries agree and no agent looks at it. Only a later proposer finishes the ballot.
-- **Fix:** None yet. An agent could finish the ballot without any secret, but must first learn which registers have a proposal without a marker.
-- **Test:** `TestAgentsEndAFailedConditionalWrite` in internal/harness/simulation is expected to fail.
-- **Cost:** None so far.
-- **Failed attempts:** None yet.
+- **Cause:** The proposal is a complete write of the accepted register, so all summaries agreed and no agent looked at it. Only a later proposer finished the ballot.
+- **Fix:** A Status reply lists the accepted registers whose highest version proposes their record's next slot. Once b+1 members have listed one for 30 s, an agent runs the clients' own ballot without a value. Servers exempt agents from suspensions, so the agent checks them itself and reads under one map.
+- **Test:** internal/harness/simulation/open_proposal_test.go; five mutations in internal/harness/mutation/open_proposals.go. The seeds run the rule too.
+- **Cost:** One more field in wire revision 4, and a set entry on each server for each proposal without a marker.
+- **Failed attempts:** None.

@@ -52,6 +52,7 @@ type Agent struct {
 	openRound *summaryRound
 	lastRound *summaryRound // the latest that has begun, until it ends
 	pace      task.Pacer    // of anti-entropy
+	proposals proposalTracker
 
 	activatedPartitionCount uint64
 	removedVersionCount     uint64
@@ -70,8 +71,9 @@ type watch struct {
 	checkedBootID uint64 // at the last comparison of the server's disk with the saved position
 	hasOldDisk    bool
 
-	isRepairing  bool
-	removalQueue removalQueue
+	openProposals []wire.ListEntry // of the last poll
+	isRepairing   bool
+	removalQueue  removalQueue
 }
 
 // NewAgent returns an agent that does nothing until Run.
@@ -137,13 +139,13 @@ func (a *Agent) watchServer(server cluster.Server, watch *watch) {
 		}
 		reply, err := a.pollAndCheckDisk(server, watch)
 		if err == nil {
-			watch.status, watch.mapID = &reply.Control.Server, reply.Map
+			watch.status, watch.mapID, watch.openProposals = &reply.Control.Server, reply.Map, reply.Control.Entries
 			a.updateCatchUp(watch, server, reply)
 		} else {
 			if watch.status != nil && a.env.Err() == nil {
 				a.logger.Warn("server is unreachable", "server", server.ID, "error", err)
 			}
-			watch.status = nil
+			watch.status, watch.openProposals = nil, nil
 		}
 		if errors.Is(err, cluster.ErrInvalidUpdate) {
 			task.Sleep(a.env, maxRetryDelay) // Verifying a forged document of megabytes delays every other task.

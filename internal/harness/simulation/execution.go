@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/coordinator/engine"
+	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/task"
@@ -73,14 +74,36 @@ func (h *host) newWrite(r *record, valueBytes int) *execution {
 
 // Read implements remote.Environment.
 func (h *host) Read(id wire.RecordID, options register.ReadOptions, timeout time.Duration) (register.ReadResult, error) {
-	e, finished := h.newRead(h.sim.getRecord(id), options), h.NewSignal()
-	e.onDone = finished.Notify
-	e.start(timeout)
-	finished.Wait(task.NoDeadline)
-	if err := errors.Join(h.err, e.err); err != nil {
+	e := h.newRead(h.sim.getRecord(id), options)
+	if err := e.runInTask(timeout); err != nil {
 		return register.ReadResult{}, errors.Join(register.ErrUnavailable, err)
 	}
 	return e.ReadResult, nil
+}
+
+// Write implements remote.Environment.
+func (h *host) Write(id wire.RecordID, options register.WriteOptions, timeout time.Duration) (register.WriteResult, error) {
+	e := h.newStore(h.sim.getRecord(conditional.GetRecordID(id, options.Version)).getRegister(id), options)
+	h.sim.addGivenVersion(e.record, options)
+	if err := e.runInTask(timeout); err != nil {
+		return register.WriteResult{}, errors.Join(register.ErrOutcomeUnknown, err)
+	}
+	if !conditional.IsAuxiliary(options.Version) {
+		h.sim.counts[CountFinishedProposals]++
+	}
+	return e.WriteResult, nil
+}
+
+// CountFinishedProposals counts the agents' writes of a proposed value to its record.
+const CountFinishedProposals = "repair: proposals finished by an agent"
+
+// runInTask blocks the calling task until the operation is done.
+func (e *execution) runInTask(timeout time.Duration) error {
+	finished := e.host.NewSignal()
+	e.onDone = finished.Notify
+	e.start(timeout)
+	finished.Wait(task.NoDeadline)
+	return errors.Join(e.host.err, e.err)
 }
 
 // start begins the operation. A timeout of 0 means none.

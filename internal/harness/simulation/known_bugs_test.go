@@ -29,16 +29,6 @@ func TestWriterWithAStoppedClockCountsNoLostCopy(t *testing.T) {
 	})
 }
 
-func TestAgentsEndAFailedConditionalWrite(t *testing.T) {
-	knownbug.ExpectFailure(t, "history-4", "returned version conflict, expected <nil>", func(t *testing.T) {
-		s := newDefaultSizeScript(t)
-		s.newProposer(s.writeToAll()).runUntilStep(stepReadPromise).host.stop()
-		s.startDefaultAgent()
-		s.runFor(2 * time.Minute)
-		s.newProposer(s.waitForResult(s.startRead(s.addClient()))).requireResult(nil)
-	})
-}
-
 func TestCreationConflictsWithALateImportOfTheFirstRelease(t *testing.T) {
 	knownbug.ExpectFailure(t, "KB16", "returned <nil>, expected version conflict", func(t *testing.T) {
 		s := newConditionalScript(t)

@@ -169,6 +169,9 @@ func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.R
 	reply.Control.Accusations, reply.Control.Position = r.accusations.list(now, r.Map()), r.opening
 	reply.Control.Server.StorageFailed = r.HasStorageFailed(now)
 	reply.Control.Position.Current = wire.LogPosition(r.log.GetPosition())
+	if role == pki.RoleRepair {
+		reply.Control.Entries = r.listOpenProposals()
+	}
 	return wire.StatusOK
 }
 

@@ -16,6 +16,8 @@ type recordTable struct {
 	count int
 	// auxiliaryCount counts the committed versions with a ballot, which conditional writes store beside their records.
 	auxiliaryCount int
+	// proposals has the accepted registers whose committed version is a proposal.
+	proposals map[wire.RecordID]struct{}
 	// extensions has one element for each record that has ever had a conditional version.
 	extensions []versionExtension
 }
@@ -85,6 +87,7 @@ func (t *recordTable) setVersion(record wire.RecordID, committed storedVersion) 
 	if v.Ballot != (wire.Ballot{}) {
 		t.auxiliaryCount++
 	}
+	t.trackProposal(record, *v)
 	*slot = tableSlot{record, max(slot.tag, tagBlind), committed.location, v.Counter, v.UnixNano, v.Digest}
 	if extension := (versionExtension{v.Origin, v.Sequence, v.Ballot}); slot.tag >= tagFirstExtension {
 		t.extensions[slot.tag-tagFirstExtension] = extension

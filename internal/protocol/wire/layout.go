@@ -170,7 +170,9 @@ func (c *codec) codeControlReply(kind Kind, r *ControlReply) {
 		c.codeServerStatus(&r.Server)
 		c.codeAccusations(&r.Accusations)
 		c.codeRelease(&r.Server.Release, r.Position.OpeningID == 0)
-		c.codePosition(&r.Position)
+		if c.codePosition(&r.Position); r.Position.OpeningID != 0 {
+			c.codeEntries(&r.Entries)
+		}
 	case KindSummarize:
 		c.codeSummaries(&r.Summaries)
 	case KindList:

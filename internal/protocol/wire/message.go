@@ -223,8 +223,10 @@ type ControlReply struct {
 
 	Summaries []Summary // Summarize: one for each of ControlRequest.Partitions or each bucket, in order
 
-	Entries []ListEntry // List: strictly ascending by Record
-	More    bool        // List: the partition has records above the last entry
+	// Entries ascend strictly by Record. List: the records. Status, from revision 4: the
+	// accepted registers that have an open proposal, each with that version as Committed.
+	Entries []ListEntry
+	More    bool // List: the partition has records above the last entry
 
 	MarkNumber uint64 // Mark: rises with each Mark under one BootID; 0 if no version is marked
 }

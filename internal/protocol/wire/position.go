@@ -21,7 +21,7 @@ func (p LogPosition) IsBehind(other LogPosition) bool {
 	return p.DirectoryID == other.DirectoryID && (p.Generation < other.Generation || isShorter)
 }
 
-// codePosition codes the last field of a Status reply, which is absent if it is zero.
+// codePosition codes a field of a Status reply. If it is zero, the reply ends before it.
 func (c *codec) codePosition(p *DiskPosition) {
 	if (c.isDecoding && len(c.buffer) == 0) || (!c.isDecoding && p.OpeningID == 0) {
 		return

@@ -51,7 +51,7 @@ func (r *Reply) LimitToRevision(revision Revision) *Reply {
 		return r
 	}
 	limited, control := *r, *r.Control
-	limited.Control, control.Position = &control, DiskPosition{}
+	limited.Control, control.Position, control.Entries = &control, DiskPosition{}, nil
 	if revision < 3 {
 		control.Server.Release = ""
 	}

@@ -1,0 +1,104 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/repair/task"
+)
+
+// This file completes the conditional writes whose clients have failed (docs/recovery.md, "Abandoned writes").
+
+// openProposal is a version of an accepted register that servers list in their Status replies.
+type openProposal struct {
+	register wire.RecordID
+	version  wire.Version
+}
+
+// proposalTracker is the agent's state for the open proposals.
+type proposalTracker struct {
+	firstSeenAt map[openProposal]time.Duration // never iterated
+	isFinishing bool
+}
+
+// finishOpenProposals starts a ballot for each proposal that b+1 servers have listed for half of
+// Options.AbandonedWriteAge. The other half is for the intervals between the calls.
+func (a *Agent) finishOpenProposals(clusterMap *cluster.Map) {
+	tracker, now := &a.proposals, a.env.Now()
+	firstSeenAt, listerCounts := map[openProposal]time.Duration{}, map[openProposal]int{}
+	var due []openProposal
+	for index, server := range clusterMap.Servers {
+		for _, entry := range a.getWatch(server.ID).openProposals {
+			proposal := openProposal{entry.Record, entry.Committed}
+			if !slices.Contains(clusterMap.GetGroup(clusterMap.GetPartition(entry.Record)), uint16(index)) {
+				continue
+			}
+			if listerCounts[proposal]++; listerCounts[proposal] != clusterMap.Thresholds().Vouch {
+				continue
+			}
+			since, isKnown := tracker.firstSeenAt[proposal]
+			if !isKnown {
+				since = now
+			}
+			if firstSeenAt[proposal] = since; now-since > a.options.AbandonedWriteAge/2 {
+				due = append(due, proposal)
+			}
+		}
+	}
+	if tracker.firstSeenAt = firstSeenAt; len(due) == 0 || tracker.isFinishing {
+		return
+	}
+	tracker.isFinishing = true
+	a.env.Go(func() {
+		_ = task.RunEach(task.NewSemaphore(a.env, maxRepairScanCount), due, func(proposal openProposal) error { // It fails only when the agent stops.
+			a.finishProposal(clusterMap, proposal)
+			return nil
+		})
+		tracker.isFinishing = false
+	})
+}
+
+func (a *Agent) finishProposal(clusterMap *cluster.Map, proposal openProposal) {
+	record := conditional.GetRecordID(proposal.register, proposal.version)
+	// Servers enforce a suspension only against clients, because catch-ups must continue.
+	if _, isSuspended := clusterMap.Recovery.FindSuspension(record); isSuspended || clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(record)) {
+		return
+	}
+	stepTimeout := a.extendTimeout(clusterMap, proposal.register, remote.ValueTimeout, true)
+	if err := conditional.FinishProposal(ballotEnvironment{a.env, clusterMap.ID(), stepTimeout}, record); err != nil {
+		a.logger.Debug("an open proposal was not finished", "record", record, "error", err)
+	}
+}
+
+// ballotEnvironment implements conditional.Environment for a single ballot, whose reads use one map.
+type ballotEnvironment struct {
+	env         remote.Environment
+	mapID       wire.MapID
+	stepTimeout time.Duration
+}
+
+func (e ballotEnvironment) Read(id wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
+	options.Map = e.mapID
+	return e.env.Read(id, options, e.stepTimeout)
+}
+
+func (e ballotEnvironment) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
+	return e.env.Write(id, options, e.stepTimeout)
+}
+
+func (e ballotEnvironment) StartWrite(id wire.RecordID, options register.WriteOptions) {
+	_, _ = e.Write(id, options) // Without its marker, the register only keeps a second copy of the value.
+}
+
+// Sleep ends the attempt. A later sweep repeats it.
+func (ballotEnvironment) Sleep(time.Duration) error { return context.DeadlineExceeded }
+
+func (e ballotEnvironment) Now() time.Time { return time.Unix(0, int64(e.env.Now())) }
+
+func (e ballotEnvironment) Random() uint64 { return e.env.Random() }
