@@ -140,5 +140,15 @@ func init() {
 			Old: "len(restartedIDs) > 0", New: "false",
 			Test: "TestDiskThatIsAbsentForPartOfARecoveryRevivesNoVersion", IsBeyondSeeds: true,
 		},
+		{
+			Name: "earlier-fence-hides-an-outcome", File: "internal/protocol/conditional/patch_outcome.go",
+			Old: "log.droppedCount == c.droppedCount", New: "false",
+			Test: "TestPatchAfterAChainFenceSurvivesABlindWrite", IsBeyondSeeds: true,
+		},
+		{
+			Name: "later-fence-hides-no-outcome", File: "internal/protocol/conditional/patch_outcome.go",
+			Old: "log.droppedCount == c.droppedCount", New: "true",
+			Test: "TestPatchThatSettleKeepsIsNotAppliedAgain", IsBeyondSeeds: true,
+		},
 	})
 }

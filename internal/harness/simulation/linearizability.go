@@ -89,7 +89,7 @@ func (r *record) checkHistory() porcupine.CheckResult {
 	for _, operation := range operations {
 		if a := operation.Input.(*access); a.kind == kindRead {
 			reads[a.version] = append(reads[a.version], a)
-		} else {
+		} else if r.losses[a.version] == nil {
 			written = append(written, a.version)
 		}
 	}
@@ -97,6 +97,9 @@ func (r *record) checkHistory() porcupine.CheckResult {
 	advanceInOrder := func(current searchState, a *access, next wire.Version) (bool, searchState) {
 		remainingReads := reads[current.version][current.readCount:]
 		switch {
+		case next != current.version && (r.losses[current.version] != nil || r.losses[next] != nil):
+			// A lost write may be anywhere in the order.
+			return true, searchState{next, slices.Index(reads[next], a) + 1}
 		case a.kind == kindRead:
 			return len(remainingReads) > 0 && remainingReads[0] == a, searchState{next, current.readCount + 1}
 		case next == current.version:

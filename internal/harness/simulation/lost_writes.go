@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"crypto/sha256"
 	"errors"
 	"slices"
 
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -16,6 +18,13 @@ type loss struct {
 	survivor     wire.Version // the highest version that a correct server had still committed
 	historyClock int64
 	writeCount   int // of the record until then
+	// isRepublished means that a later proposer has found the value in a surviving log, and stored it in its slot again.
+	isRepublished bool
+}
+
+// precedes reports whether there was a loss, before a ended.
+func (l *loss) precedes(a *access) bool {
+	return l != nil && (a.endedAt == 0 || a.endedAt > l.historyClock)
 }
 
 // forgetLostWrites stops the checker from requiring a version that no correct server of its group holds any more.
@@ -36,7 +45,9 @@ func (s *simulation) addLoss(r *record, version wire.Version, states []recordSta
 	if r.losses == nil {
 		r.losses = map[wire.Version]*loss{}
 	}
-	r.unheldVersions = append(r.unheldVersions, version)
+	if !slices.Contains(r.unheldVersions, version) {
+		r.unheldVersions = append(r.unheldVersions, version)
+	}
 	if r.losses[version] != nil || r.stable.Less(version) {
 		return // No operation has seen a version above the stable one, and it may still complete.
 	}
@@ -57,10 +68,17 @@ func (r *record) getSurvivor(version wire.Version) wire.Version {
 	return version
 }
 
-// listFallbacks returns the versions to which a recovery may have returned the record from current, before a ended.
+// listFallbacks returns the versions to which a recovery may have moved the record from current, before a ended.
 func (r *record) listFallbacks(current wire.Version, a *access) (fallbacks []wire.Version) {
-	if lost := r.losses[current]; lost == nil || a.endedAt != 0 && a.endedAt <= lost.historyClock {
-		return nil
+	for _, version := range r.unheldVersions {
+		slot := version
+		slot.Digest = [sha256.Size]byte{}
+		if lost := r.losses[version]; lost.precedes(a) && lost.isRepublished && slot == conditional.GetSuccessor(current) {
+			fallbacks = append(fallbacks, version)
+		}
+	}
+	if !r.losses[current].precedes(a) {
+		return fallbacks
 	}
 	survivor := r.getSurvivor(current)
 	for _, w := range r.writes[:r.losses[current].writeCount] {

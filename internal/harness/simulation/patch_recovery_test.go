@@ -77,3 +77,13 @@ func TestPatchWithTheDefaultDeadlineDoesNotOutlastARecovery(t *testing.T) {
 	waiter.takeTurn(register.ErrOutcomeUnknown)
 	s.require(s.countDecisions(waiter) == 1, "%d writes decided the patch, expected 1", s.countDecisions(waiter))
 }
+
+func TestPatchAfterAChainFenceSurvivesABlindWrite(t *testing.T) {
+	s := newScript(t)
+	s.writeToAll()
+	s.requireSuccess(s.startSettle(chooseLowest, s.leaveSlotUndecided().id))
+	waiter := s.newWaiter()
+	s.write()
+	waiter.takeTurn(nil)
+	s.require(s.countDecisions(waiter) == 1, "%d writes decided the patch, expected 1", s.countDecisions(waiter))
+}

@@ -40,9 +40,10 @@ type patchCall struct {
 	ownPatch  []byte
 
 	// While isAnnounced, other writers may apply the patch in the range of own, so only a decided log gives its outcome.
-	isAnnounced bool
-	own         announcement
-	anchor      proposalID // an entry from before the range, or zero
+	isAnnounced  bool
+	own          announcement
+	anchor       proposalID // an entry from before the range, or zero
+	droppedCount uint64     // of the log before the range
 
 	receipts map[taggedWinner]receipt
 }
@@ -146,7 +147,7 @@ func (c *patchCall) announcePatch(base wire.Version, generation uint64) error {
 	}
 	// The last slots may be undecided, and so be missing from later logs.
 	const undecidedEntryCount = 4
-	c.anchor = proposalID{}
+	c.anchor, c.droppedCount = proposalID{}, log.droppedCount
 	if len(log.winners) > 0 {
 		c.anchor = log.winners[max(len(log.winners)-1-undecidedEntryCount, 0)]
 	}

@@ -30,6 +30,9 @@ func (c *patchCall) resolveRange(log winnerLog, end wire.Version) (*PatchResult,
 			return result, nil
 		}
 	}
+	if log.droppedCount == c.droppedCount {
+		log.droppedCount = 0 // All of those entries, or the chain fence, precede the range.
+	}
 	if first.Less(end) && !log.hasEntriesSince(first, c.anchor) {
 		return nil, errWinnerUnknown
 	}
