@@ -14,10 +14,6 @@ func init() {
 			Old: "r.deletedAt[index] = clusterMap.Epoch", New: "",
 		},
 		{
-			Name: "incomplete-member-is-audited", File: "internal/protocol/register/observations.go", Test: discardTest, IsBeyondSeeds: true,
-			Old: "first.state != wire.StateIncomplete && ", New: "first.state <= wire.StateIncomplete && ",
-		},
-		{
 			Name: "change-blames-after-one-attempt", File: "internal/repair/catchup.go", IsBeyondSeeds: true,
 			Test: "TestChangeDoesNotBlameAMemberThatAnAgentActivatedFirst",
 			Old:  "agent.attemptCatchUps(agent.attemptCatchUps(servers))", New: "agent.attemptCatchUps(servers)",

@@ -150,5 +150,10 @@ func init() {
 			Old: "log.droppedCount == c.droppedCount", New: "true",
 			Test: "TestPatchThatSettleKeepsIsNotAppliedAgain", IsBeyondSeeds: true,
 		},
+		{
+			Name: "incomplete-member-vouches", File: "internal/protocol/register/sources.go",
+			Old: "if reply.State != wire.StateIncomplete {", New: "if true {",
+			Test: "TestIncompleteMemberAndLiarsReviveNoDroppedVersion", IsBeyondSeeds: true,
+		},
 	})
 }

@@ -8,6 +8,8 @@ import (
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func TestRecoverEndsAnUndecidedIDWithoutAKey(t *testing.T) {
@@ -76,4 +78,32 @@ func TestServiceReturnsAfterAKilledReconcile(t *testing.T) {
 		reconcile.host.stop()
 		s.requireRecovery(missed)
 	})
+}
+
+// newReturnedVersionScript gives a version that a recovery has dropped to the liars and to an incomplete
+// member, as an old file in its directory would. It delays the other members' replies to reads.
+func newReturnedVersionScript(t *testing.T, delay time.Duration) *script {
+	s := newScript(t)
+	s.writeToAll()
+	s.recoverWithoutData()
+	incomplete, dropped := s.holders[0], s.record.writes[0]
+	wipeDisks(incomplete)
+	installMap(s.adminStore.Map(), incomplete)
+	for _, server := range []*server{incomplete, s.liars[0], s.liars[1]} {
+		server.isByzantine = server != incomplete
+		server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: dropped.version, Value: dropped.value})
+		server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindCommit, Record: s.record.id, Version: dropped.version})
+		s.require(server.replica.Sync(s.now) == nil, "%s cannot store %v", server.ID, dropped.version)
+	}
+	held := s.interruptLink(holdMessage, link{to: s.holders[1:], kinds: []wire.Kind{wire.KindRead}})
+	s.startDefaultAgent()
+	s.waitUntil("the agent reads the record", func() bool { return len(held.held) > 0 })
+	s.runFor(delay)
+	return s
+}
+
+func TestIncompleteMemberAndLiarsReviveNoDroppedVersion(t *testing.T) {
+	for _, delay := range []time.Duration{100 * time.Millisecond, 5 * time.Second} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) { newReturnedVersionScript(t, delay).requireRecovery(wire.Version{}) })
+	}
 }

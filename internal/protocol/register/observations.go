@@ -43,7 +43,7 @@ func (r *Read) Observations() Observations {
 		if isBelow(first.getHighest(), &r.result.Version) {
 			observations.Lagging.Add(member)
 		}
-		if claim := &r.claims[member]; first.state != wire.StateIncomplete && isBelow(&r.result.Version, claim) && r.findClaimants(*claim).Len() < r.thresholds.Vouch {
+		if claim := &r.claims[member]; isBelow(&r.result.Version, claim) && r.findClaimants(*claim).Len() < r.thresholds.Vouch {
 			observations.Unconfirmed.Add(member)
 		}
 	}

@@ -148,6 +148,9 @@ func (r *Read) Tick(now time.Duration) {
 
 func (r *Read) handleOutcome(now time.Duration, tag uint32, reply *wire.Reply, err error) {
 	request, isUsable := r.acceptOutcome(now, tag, reply, err)
+	if isUsable && request.target == nil {
+		reply = omitUnverifiedVersions(reply)
+	}
 	switch {
 	case request == nil:
 		return
@@ -179,6 +182,7 @@ func (r *Read) handleFollowUp(now time.Duration, tag uint32, reply *wire.Reply) 
 	request.remainingFollowUpCount--
 	r.hasFollowUp = true
 	r.advanceClock(now)
+	reply = omitUnverifiedVersions(reply)
 	r.addHoldings(request, reply)
 	r.advance()
 }

@@ -74,6 +74,15 @@ func (r *Read) updateBound() {
 
 func (r *Read) usesRecoveringSources() bool { return r.catchUp != nil && r.catchUp.RecoveringSources }
 
+// omitUnverifiedVersions hides the versions of an incomplete member.
+// A recovery may have dropped one of them, and with b Byzantine members that member would vouch for it.
+func omitUnverifiedVersions(reply *wire.Reply) *wire.Reply {
+	if reply.State != wire.StateIncomplete {
+		return reply
+	}
+	return &wire.Reply{Kind: reply.Kind, State: reply.State}
+}
+
 // findRecoveringBound applies the rule of CatchUp.RecoveringSources.
 //
 // A member that is proven Byzantine counts as excluding every version, which it could have done
