@@ -14,6 +14,10 @@ func init() {
 			Old: " && p.transferDuration <= maxBackoff", New: "",
 		},
 		{
+			Name: "earlier-promise-closes-the-slot", File: proposal, Test: "TestFirstBallotStartsIfTheCompetitorsPromiseVanishes", TestPackage: testPackage, IsBeyondSeeds: true,
+			Old: " || promised.Version.Less(p.slot)", New: "",
+		},
+		{
 			Name: "dead-competitor-gets-two-transfers", File: "internal/protocol/conditional/contention.go", Test: test, TestPackage: testPackage, IsBeyondSeeds: true,
 			Old: "return transferDuration +", New: "return 2*transferDuration +",
 		},

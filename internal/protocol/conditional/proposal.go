@@ -209,7 +209,8 @@ func (p *proposal) waitForCompetitors(ballotDuration time.Duration) (outcome, er
 		// Even if a blind write has replaced the record, a reader may have seen the proposed value
 		// before that. Only a decided log tells.
 		promised, err := p.readPromise()
-		if err != nil {
+		// Before the first ballot no promise is known to be complete, so a read may miss the competitor's.
+		if err != nil || promised.Version.Less(p.slot) {
 			return outcomeOpen, err
 		}
 		round := getBallot(promised.Version).getRound()

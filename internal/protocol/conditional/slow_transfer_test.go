@@ -17,6 +17,11 @@ type slowEnvironment struct {
 	duringTransfer     func() // runs in the first such write
 }
 
+func newSlowEnvironment() *slowEnvironment {
+	registers := map[wire.RecordID]register.ReadResult{}
+	return &slowEnvironment{overloadedEnvironment: overloadedEnvironment{registers: registers, refusedStep: -1}, duringTransfer: func() {}}
+}
+
 func (e *slowEnvironment) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
 	if len(options.Value) >= wire.MaxSmallValueBytes {
 		e.elapsed += slowTransferTime
@@ -49,7 +54,7 @@ func TestPreemptedSlowProposalWaitsForOneTransfer(t *testing.T) {
 		addedSlotCount uint64
 		adoptsValue    bool
 	}{"same slot": {}, "later slot": {addedSlotCount: 1}, "adopted value, in a call that uses the queue": {adoptsValue: true}} {
-		env := &slowEnvironment{overloadedEnvironment: overloadedEnvironment{registers: map[wire.RecordID]register.ReadResult{}, refusedStep: -1}}
+		env := newSlowEnvironment()
 		p := newProposal(env, wire.RecordID{}, wire.Version{}, largeValue)
 		if test.adoptsValue {
 			p.yields = true
@@ -65,13 +70,37 @@ func TestPreemptedSlowProposalWaitsForOneTransfer(t *testing.T) {
 
 func TestFirstBallotOnASlowLinkWaitsOnlyForARecentRound(t *testing.T) {
 	for age, expected := range map[time.Duration]bool{2 * time.Second: true, time.Minute: false, -time.Minute: false} {
-		env := &slowEnvironment{overloadedEnvironment: overloadedEnvironment{registers: map[wire.RecordID]register.ReadResult{}, refusedStep: -1}}
+		env := newSlowEnvironment()
 		p := newProposal(env, wire.RecordID{}, wire.Version{}, make([]byte, wire.MaxSmallValueBytes))
 		env.setRegister(p.promiseRegister, p.slot, 1, promiseValue)
-		env.elapsed, env.duringTransfer = age, func() {}
+		env.elapsed = age
 		p.baseReadAt = env.Now().Add(-time.Second)
 		if result, err := p.run(); result != outcomeWon || (env.sleepTime > maxBackoff) != expected {
 			t.Errorf("age %v: outcome is %v and error is %v after a wait of %v, expected a long wait to be %t", age, result, err, env.sleepTime, expected)
 		}
+	}
+}
+
+// partialPromiseEnvironment shows a promise only to its first read, as a regular read of an incomplete write may.
+type partialPromiseEnvironment struct {
+	*slowEnvironment
+	hasRead bool
+}
+
+func (e *partialPromiseEnvironment) Read(id wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
+	if !e.hasRead {
+		e.hasRead = true
+		defer delete(e.registers, id)
+	}
+	return e.slowEnvironment.Read(id, options)
+}
+
+func TestFirstBallotStartsIfTheCompetitorsPromiseVanishes(t *testing.T) {
+	env := newSlowEnvironment()
+	p := newProposal(&partialPromiseEnvironment{slowEnvironment: env}, wire.RecordID{}, wire.Version{}, make([]byte, wire.MaxSmallValueBytes))
+	env.setRegister(p.promiseRegister, p.slot, 1, promiseValue)
+	p.baseReadAt = env.Now().Add(-time.Second)
+	if result, err := p.run(); result != outcomeWon {
+		t.Errorf("outcome is %v and error is %v, expected %v", result, err, outcomeWon)
 	}
 }
