@@ -163,6 +163,50 @@ Another model instance, which had written none of the code, checked these change
 |---|---|
 | `TestInterruptedFirstWriteClaimsNoEditedEntryOfAnotherSource`, `TestTakeSourceOfUnknownOrderKeepsAnotherSourcesEdit` (843b705) | Accepted. `--take-source` now leaves an ambiguous conflict open. Both tests require that, and that the list is unchanged, and then the same final lists as before. The property test's model is unchanged. |
 
+## Changes since release 0.3.0
+
+Each verdict is from a model-run tester that had written none of the code, and that read the commits of one area since 5295b29. Tests that only gained cases are omitted.
+
+### Storage and the register
+
+| Test or checker | Verdict |
+|---|---|
+| The progress check counted two old disks as lost | **Weaker. Restored.** Only seeds with b liars give the agents saved disk positions. |
+| The mutation `query` needs a rebuild, and left `TestEveryMutationIsCaught` | **Weaker.** `.ci/run` now runs it. |
+| The tests of `Write` and of admission script seven Query replies instead of five | As strict. In two unchanged tests, "no Store after six replies" now follows from that wait alone. |
+| The mutations of discarded copies, removals and damaged values | The same flaws in the new text |
+
+### `settle`, `recover` and membership
+
+| Test or checker | Verdict |
+|---|---|
+| The exemptions of recovered records and of lost receipts | Stricter. They now cover single lost versions, and need a cause. |
+| `listSurvivingStates` and `emptyRefusingServer` trusted the product's minimum epochs | **Weaker.** They hid core2-1 and core2-2. |
+| Lost writes are forgotten at each activation; `ErrCannotStore` may blame any server beside a lying outsider | Slightly weaker, and accepted. Disks can now be lost during a recovery. |
+| `settle` may run for a suspended record; a pause before a step lasts at most 40 s | **Slightly weaker, and left** |
+| The simulated `recover` accepts data loss | As strict. No seed can notice a needless suspension. |
+| The scripts of `settle` and of expired proposers use clients without generations | As strict. Generations would hide the fences that they test. `TestSettleKeepsADecidedValueWhoseWriterIsPaused` no longer checks the class of the proposer's error. |
+| `TestSettleKeepsABlindWriteThatIsInFlight`, `TestSettleExceedsTheSlotOfAnInterruptedRun`, `TestRecoverNamesNoServerAfterAMapChange`, `TestNewMemberDiscardsAVersionThatARecoveryDropped`, the set-up of forks | As strict |
+| `TestUninterruptedPartitionsMatchEveryEpoch` | Nearly as strict. Beyond 64 epochs it relies on the product's first entry. |
+| `TestStaleVersionMatchesNothingAfterRecover` passes `--allow-missing-records` | **Slightly weaker, and left.** Its assertions are the same. |
+| Four mutations of `settle`'s counter were deleted | Three went with their code. `settle-has-no-margin` went although the margin remains. |
+
+### Keys, backup and import
+
+| Test | Verdict |
+|---|---|
+| `TestDamagedStateIsNeverTrusted`, `TestConcurrentPublishersShareOneHistory`, the run numbers in `TestImportContinuesFromStateOfTheFirstFormat` | **Weaker. Tightened** (41f569c). The first had hidden tools2-5. |
+| `TestSiteRevocationCoversExactlyTheEarlierCertificates` lost its count of trusted servers | The suite is as strict: another test fails under the tester's mutation. |
+| `TestLaterServerBundleHasRevocationsButNoData`, `TestInvalidCookieIsNotTriedUnderEveryKey`, `TestBadLineIsReportedByFileAndLine`, the tests of the backup's header and of restored lists | As strict |
+| `TestEveryFormOfMedicationReferenceResolves` gave every form a base URL; a helper dismissed `restored-ledger` unchecked | **Slightly weaker.** |
+
+### The gateway and patches
+
+| Test | Verdict |
+|---|---|
+| `TestHalfClosedConnectionIsAnswered` expects a write to be refused; `TestTokenFile` expects the valid lines to apply | As strict for the new rules |
+| The mutation `patch-test-ignores-shift` | A coarser flaw, because the shifting code is gone. Its test is unchanged. |
+
 ## What the simulator still allows
 
 No seed ends in an excused stall, and `settle` and `recover` get nothing from the checker: the administrator takes the IDs that `status` prints, and draws any candidate. The checker's knowledge only forbids commands. These allowances remain:
