@@ -1,0 +1,20 @@
+# Failed operations before and after the fixes of the client's outages
+
+Those fixes weaken three overload controls: [the deadline filter](bug-deadline-filter-sustains-itself.md), [a server's limit](bug-slow-client-throttles-idle-servers.md) and
+[a client's window](bug-longer-route-taken-for-congestion.md). These runs check that a real overload does not fail more operations for it.
+
+Each scenario ran three times, alternating between 5295b29 and a build of about cd5c69b, with `GOMAXPROCS=2`. All nodes shared one machine, whose 32 cores had a load average of 25 to 100, so small differences mean nothing.
+
+| Scenario | Reduced to | Failed at 5295b29 | Failed afterwards |
+|---|---|---|---|
+| `congestion` | | 27, 121, 119 | 62, 68, 47 |
+| `finite-queue` | | 0, 0, 0 | 0, 0, 0 |
+| `wide-area-bandwidth` | 200 clients, and a fifth of the rates and links | 1,077, 2,531, 1,627 | 52, 417, 16 |
+| `wide-area-pause-3s` | The same | 0, 1, 53 | 0, 0, 0 |
+| `open-loop`, near capacity | 24 clients, 4,500 operations/s, everything on two cores | 2,418, 12,674, 9,284 | 0, 0, 1 |
+| `overload` | 8 clients, 60,000 operations/s | 551,959, 508,784, 499,267 | 419,205, 495,933, 560,928 |
+| `overload-queue` | 8 clients, 1,024 outstanding | 269,306, 243,346, 565,860 | 214,380, 350,577, 572,199 |
+| `contract-key-activate` | 12 servers, 100 clients, 1,000 operations/s | 0, 0, 0 | 0, 0, 0 |
+| `kill-all` | 2,000 operations/s | 4,563, 4,656, 4,699 | 4,011, 5,026, 5,463 |
+
+`overload-queue` offers twice the peak that each run measures, so its counts vary with the machine. Its sum is 5% higher afterwards, and that of `kill-all` 4%. Both differences are within the spread of the runs.
