@@ -16,7 +16,7 @@ func init() {
 		},
 		{
 			Name: "request-ignores-dropped-entries", File: "internal/protocol/conditional/request.go",
-			Old: "!log.hasEntriesSince(slot, proposalID{})", New: "false",
+			Old: "!log.hasEntriesSince(slot, getProposalID(base))", New: "false",
 			Test: "TestRequestIsFoundByItsTag", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
 		},
 		{

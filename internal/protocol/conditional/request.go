@@ -9,14 +9,15 @@ import (
 // successor of base. The result has only the start of its digest. It is zero if no such call has taken effect, and
 // if base is replaced then none ever will. An error wraps register.ErrOutcomeUnknown.
 func FindRequest(env Environment, record wire.RecordID, base wire.Version, requestID uint64) (wire.Version, error) {
-	winner, err := findTaggedWinner(&generationEnvironment{Environment: env}, record, GetSuccessor(base), requestID)
+	winner, err := findTaggedWinner(&generationEnvironment{Environment: env}, record, base, requestID)
 	if err != nil {
 		return wire.Version{}, outcomeError{register.ErrOutcomeUnknown, err}
 	}
 	return winner, nil
 }
 
-func findTaggedWinner(env Environment, record wire.RecordID, slot wire.Version, id uint64) (wire.Version, error) {
+func findTaggedWinner(env Environment, record wire.RecordID, base wire.Version, id uint64) (wire.Version, error) {
+	slot := GetSuccessor(base)
 	current, err := env.Read(record, register.ReadOptions{})
 	isInvented := slot.Sequence == 0 || slot == getChainEnd(slot)
 	if err != nil || isInvented || current.Version.Less(slot) {
@@ -35,7 +36,8 @@ func findTaggedWinner(env Environment, record wire.RecordID, slot wire.Version, 
 		copy(slot.Digest[:], winners[0].id[:])
 		return slot, nil
 	}
-	if !log.hasEntriesSince(slot, proposalID{}) {
+	// If a conditional write stored base, its entry directly precedes those of slot.
+	if !log.hasEntriesSince(slot, getProposalID(base)) {
 		return wire.Version{}, errWinnerUnknown
 	}
 	return wire.Version{}, nil

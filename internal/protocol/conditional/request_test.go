@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -68,4 +69,45 @@ func TestRequestIsFoundByItsTag(t *testing.T) {
 			t.Errorf("after the log has dropped the slot, FindRequest returned %v, expected an unknown outcome", err)
 		}
 	}
+}
+
+// writeChain stores a blind write with counter on the zero record, and updateCount conditional writes. It returns the last version.
+func (r *atomicRegisters) writeChain(t *testing.T, counter uint64, updateCount int) wire.Version {
+	t.Helper()
+	var record wire.RecordID
+	r.StartWrite(record, newWrite(wire.Version{Counter: counter}, []byte(rand.Text())))
+	for range updateCount {
+		if _, err := Update(r, record, func(register.ReadResult, wire.Version) ([]byte, error) { return []byte(rand.Text()), nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return r.values[record].Version
+}
+
+func requireNoRequest(t *testing.T, env Environment, base wire.Version) {
+	t.Helper()
+	if version, err := FindRequest(env, wire.RecordID{}, base, 1<<40); err != nil || !version.IsZero() {
+		t.Errorf("FindRequest returned %v and %v, expected the zero version and no error", version, err)
+	}
+}
+
+func TestRecentBaseOfAnEarlierChainIsKnown(t *testing.T) {
+	env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
+	base := env.writeChain(t, 1, maxWinnerCount+1)
+	env.writeChain(t, 1+pairCount, maxWinnerCount-1)
+	requireNoRequest(t, env, base)
+	env.writeChain(t, 1+2*pairCount, 1)
+	if _, err := FindRequest(env, wire.RecordID{}, base, 1<<40); !errors.Is(err, register.ErrOutcomeUnknown) {
+		t.Errorf("after the log has dropped base, FindRequest returned %v, expected an unknown outcome", err)
+	}
+}
+
+func TestRecentBlindBaseOfAnEarlierChainIsKnown(t *testing.T) {
+	knownbug.ExpectFailure(t, "gateway2-4", "the winner is no longer recorded", func(t *testing.T) {
+		env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
+		env.writeChain(t, 1, maxWinnerCount+1)
+		base := env.writeChain(t, 1+pairCount, 0)
+		env.writeChain(t, 1+2*pairCount, 1)
+		requireNoRequest(t, env, base)
+	})
 }
