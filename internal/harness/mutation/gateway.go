@@ -24,5 +24,10 @@ func init() {
 			Old: " || current.Version.Less(slot)", New: "",
 			Test: "TestRequestIsFoundByItsTag", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
 		},
+		{
+			Name: "request-ignores-closed-chain", File: "internal/protocol/conditional/request.go",
+			Old: " && !isChainClosed(slot, accepted)", New: " && (!isChainClosed(slot, accepted) || true)",
+			Test: "TestClosedChainNeedsNoFurtherBallot", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
+		},
 	})
 }

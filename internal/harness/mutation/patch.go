@@ -107,7 +107,7 @@ func init() {
 		},
 		{
 			Name: "patch-leaves-open-chain", File: outcome,
-			Old: "getBallot(accepted) != markerBallot || getSlot(accepted).Less(end)", New: "accepted == wire.MaxVersion",
+			Old: "!isChainClosed(end, accepted)", New: "accepted == wire.MaxVersion",
 			Test: "TestPatchLeavesAChainOnlyAfterClosingIt",
 		},
 		{

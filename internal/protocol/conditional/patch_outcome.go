@@ -87,7 +87,7 @@ func (c *patchCall) resolveEndedRange(slot wire.Version) (*PatchResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	if getBallot(accepted) != markerBallot || getSlot(accepted).Less(end) {
+	if !isChainClosed(end, accepted) {
 		if !c.hasTurn {
 			return nil, nil
 		}
@@ -103,6 +103,11 @@ func newObserver(env Environment, record wire.RecordID, slot wire.Version) *prop
 	p := &proposal{env: env, record: record, slot: slot}
 	p.promiseRegister, p.acceptedRegister = getPair(slot)
 	return p
+}
+
+// isChainClosed reports whether accepted, a version of the accepted register, has a decided log above the chain of slot.
+func isChainClosed(slot, accepted wire.Version) bool {
+	return getBallot(accepted) == markerBallot && !getSlot(accepted).Less(getChainEnd(slot))
 }
 
 // closeChain returns a decided log after which the chain of slot gets no further entry.
@@ -134,6 +139,9 @@ func closeChain(env Environment, record wire.RecordID, slot wire.Version) (winne
 		backoff := getBallotBackoff(p.promiseDuration, env.Now().Sub(startedAt), p.waitCount, 0, env.Random())
 		if err := env.Sleep(backoff); err != nil {
 			return winnerLog{}, err
+		}
+		if accepted, log, err := p.readAccepted(); err != nil || isChainClosed(slot, accepted) {
+			return log, err
 		}
 	}
 }

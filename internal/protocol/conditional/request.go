@@ -23,10 +23,9 @@ func findTaggedWinner(env Environment, record wire.RecordID, base wire.Version, 
 	if err != nil || isInvented || current.Version.Less(slot) {
 		return wire.Version{}, err
 	}
-	var log winnerLog
-	if isSameChain(GetSuccessor(current.Version), slot) {
-		_, log, err = newObserver(env, record, slot).readAccepted() // The record is stable at slot, so every later log has its entry.
-	} else {
+	// While the record is in the chain, it is stable at slot, so every later log has the entry of slot.
+	accepted, log, err := newObserver(env, record, slot).readAccepted()
+	if err == nil && !isSameChain(GetSuccessor(current.Version), slot) && !isChainClosed(slot, accepted) {
 		log, err = closeChain(env, record, slot)
 	}
 	if err != nil {

@@ -111,3 +111,32 @@ func TestRecentBlindBaseOfAnEarlierChainIsKnown(t *testing.T) {
 		requireNoRequest(t, env, base)
 	})
 }
+
+// preemptedRegisters calls preempt once, before the first write. Its ballots are the lowest of their round.
+type preemptedRegisters struct {
+	*atomicRegisters
+	preempt func()
+}
+
+func (r *preemptedRegisters) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
+	r.preempt()
+	r.preempt = func() {}
+	return r.atomicRegisters.Write(id, options)
+}
+
+func (*preemptedRegisters) Now() time.Time { return time.Unix(2, 0) }
+
+func TestClosedChainNeedsNoFurtherBallot(t *testing.T) {
+	env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
+	base := env.writeChain(t, 1, 0)
+	env.writeChain(t, 2, 0)
+	expectedWriteCount := 0
+	requireNoRequest(t, &preemptedRegisters{env, func() {
+		requireNoRequest(t, env, base)
+		expectedWriteCount = env.writeCount + 1 // the preempted promise
+	}}, base)
+	requireNoRequest(t, env, base)
+	if env.writeCount != expectedWriteCount {
+		t.Errorf("%d writes followed the preempted promise, expected none", env.writeCount-expectedWriteCount)
+	}
+}
