@@ -51,7 +51,7 @@ type patchCall struct {
 // Patch applies patch to record at most once. Without contention it is an Update. Otherwise it announces the
 // patch, and whichever writer has the next turn applies all announced patches in one conditional write.
 //
-// An error of OpenDocument is returned as it is, unless the patch may take effect. Every other error is one of Update's.
+// An error of OpenDocument or Seal is returned as it is, unless the patch may take effect. Every other error is one of Update's.
 func Patch(env QueueEnvironment, record wire.RecordID, patch []byte, codec Codec) (PatchResult, error) {
 	c := &patchCall{ticket: newTicket(env, record), codec: codec, ownPatch: patch, receipts: map[taggedWinner]receipt{}}
 	c.registers = retryingEnvironment{c.wrapEnvironment(&generationEnvironment{Environment: env}), &c.isAnnounced}

@@ -20,6 +20,7 @@ type batch struct {
 	receipt
 	base     register.ReadResult
 	document Document
+	sealErr  error // of document.Seal
 }
 
 func (c *patchCall) newBatch(base register.ReadResult) (*batch, error) {
@@ -27,7 +28,7 @@ func (c *patchCall) newBatch(base register.ReadResult) (*batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &batch{receipt{outcomes: []patchOutcome{{c.id, document.Apply(c.ownPatch)}}}, base, document}, nil
+	return &batch{receipt{outcomes: []patchOutcome{{c.id, document.Apply(c.ownPatch)}}}, base, document, nil}, nil
 }
 
 // proposeBatch returns nil if the proposal has lost. It adds the other patches only after its promise,
@@ -57,6 +58,8 @@ func (c *patchCall) proposeBatch(b *batch) (result *PatchResult, err error) {
 	switch {
 	case result != nil:
 		return result, nil
+	case b.sealErr != nil:
+		return nil, b.sealErr
 	case err != nil:
 		return nil, outcomeError{p.getFailureOutcome(), err}
 	case !isWon:
@@ -71,6 +74,7 @@ func (c *patchCall) proposeBatch(b *batch) (result *PatchResult, err error) {
 func (c *patchCall) sealBatch(b *batch, p *proposal) error {
 	stored, err := b.document.Seal(p.slot)
 	if err != nil {
+		b.sealErr = err
 		return err
 	}
 	p.own = newWrite(p.slot, stored)
