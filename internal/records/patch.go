@@ -41,6 +41,8 @@ func (c *patchCodec) OpenDocument(current register.ReadResult) (conditional.Docu
 	return batchDocument{NewDocument(record), c}, nil
 }
 
+func (c *patchCodec) CheckWriteGuard() error { return CheckWriteGuard(c.ctx) }
+
 func (c *patchCodec) SealMessage(message []byte) ([]byte, error) {
 	keyID := c.store.coordinator.Map().ValueKeyID
 	_, sealed, err := c.store.keyring.SealVersion(keyID, c.id, conditional.MessageVersion, envelope.Plaintext{Value: message})

@@ -29,5 +29,10 @@ func init() {
 			Old: " && !isChainClosed(slot, accepted)", New: " && (!isChainClosed(slot, accepted) || true)",
 			Test: "TestClosedChainNeedsNoFurtherBallot", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
 		},
+		{
+			Name: "patch-is-announced-after-disconnect", File: "internal/protocol/conditional/patch.go",
+			Old: "c.codec.CheckWriteGuard(); err != nil", New: "c.codec.CheckWriteGuard(); false",
+			Test: "TestPatchIsNotAnnouncedIfItsWriteGuardFails", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
+		},
 	})
 }

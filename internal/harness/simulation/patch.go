@@ -128,6 +128,9 @@ func (c *patchCall) OpenDocument(current register.ReadResult) (conditional.Docum
 	return &batch{proposer: c, base: current.Version, exists: c.record.existsAt(current.Version), state: xxh3.Hash(current.Value)}, nil
 }
 
+// CheckWriteGuard implements conditional.Codec.
+func (*patchCall) CheckWriteGuard() error { return nil }
+
 // SealMessage implements conditional.Codec.
 func (c *patchCall) SealMessage(message []byte) ([]byte, error) {
 	if isAnnouncement(message) {

@@ -16,6 +16,8 @@ type Codec interface {
 	SealMessage(message []byte) (sealed []byte, err error)
 	// OpenMessage returns nil unless the message was sealed for this record.
 	OpenMessage(sealed []byte) (message []byte)
+	// CheckWriteGuard precedes each announcement, after its range is chosen. An error ends the call.
+	CheckWriteGuard() error
 }
 
 // Document is the state of a record, even of an absent one, while patches are applied to it.
@@ -51,7 +53,8 @@ type patchCall struct {
 // Patch applies patch to record at most once. Without contention it is an Update. Otherwise it announces the
 // patch, and whichever writer has the next turn applies all announced patches in one conditional write.
 //
-// An error of OpenDocument or Seal is returned as it is, unless the patch may take effect. Every other error is one of Update's.
+// An error of OpenDocument, CheckWriteGuard or Seal is returned as it is, unless the patch may take effect.
+// Every other error is one of Update's.
 func Patch(env QueueEnvironment, record wire.RecordID, patch []byte, codec Codec) (PatchResult, error) {
 	c := &patchCall{ticket: newTicket(env, record), codec: codec, ownPatch: patch, receipts: map[taggedWinner]receipt{}}
 	c.registers = retryingEnvironment{c.wrapEnvironment(&generationEnvironment{Environment: env}), &c.isAnnounced}
@@ -140,6 +143,9 @@ func (c *patchCall) announcePatch(base wire.Version, generation uint64) error {
 	}
 	// A value that is already proposed cannot include the patch, and its receipt may be gone.
 	first = maxVersion(first, addSlots(log.slot, 1))
+	if err := c.codec.CheckWriteGuard(); err != nil {
+		return err
+	}
 	c.own = announcement{announcementHeader{kindAnnouncement, c.id, c.env.Now().UnixNano(), first}, generation, c.ownPatch}
 	c.patch, err = c.codec.SealMessage(c.own.encode())
 	if err != nil {

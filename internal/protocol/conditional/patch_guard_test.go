@@ -56,3 +56,5 @@ func requireGuardError(t *testing.T, turnCount uint32) {
 }
 
 func TestPatchReturnsTheErrorOfItsWriteGuard(t *testing.T) { requireGuardError(t, 0) }
+
+func TestPatchIsNotAnnouncedIfItsWriteGuardFails(t *testing.T) { requireGuardError(t, 1) }
