@@ -3,7 +3,7 @@ package jsonpatch
 // OverwritesUntested reports whether p sets or removes the whole value at pointer without a test of that value before.
 func (p Patch) OverwritesUntested(pointer string) bool {
 	for _, next := range p {
-		if isWithin(pointer, *next.Path) {
+		if isWithin(pointer, *next.Path) || next.Op == "move" && isWithin(pointer, *next.From) {
 			return next.Op != "test"
 		}
 	}
