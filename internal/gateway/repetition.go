@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 
 	"pickett.example/maskstore"
@@ -17,10 +18,10 @@ type repeatableRequest struct {
 	expected maskstore.Version
 }
 
-// identifyRequest returns nil unless c has a request ID, and its only condition is one version.
+// identifyRequest returns nil unless c has a request ID, and one version in If-Match.
 func (h *handler) identifyRequest(c *call, w write) *repeatableRequest {
 	requestID := c.request.Header.Get(requestIDHeader)
-	if requestID == "" || len(c.conditions.ifMatch) != 1 || c.conditions.ifNoneMatch != nil {
+	if requestID == "" || len(c.conditions.ifMatch) != 1 {
 		return nil
 	}
 	expected, err := ParseETag(c.conditions.ifMatch[0])
@@ -28,7 +29,8 @@ func (h *handler) identifyRequest(c *call, w write) *repeatableRequest {
 		return nil
 	}
 	// The content keeps a reused ID from acknowledging another edit. Servers see the result, so it is an HMAC, of a text that is no valid key.
-	digest := h.getRecordID(fmt.Sprintf("\xff%q %s %s %x", requestID, w.operation, c.conditions.ifMatch[0], sha256.Sum256(w.value)))
+	eTags := strings.Join(slices.Concat(c.conditions.ifMatch, c.conditions.ifNoneMatch), " ")
+	digest := h.getRecordID(fmt.Sprintf("\xff%q %s %s %x", requestID, w.operation, eTags, sha256.Sum256(w.value)))
 	return &repeatableRequest{binary.BigEndian.Uint64(digest[:]), expected}
 }
 

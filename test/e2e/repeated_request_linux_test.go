@@ -89,3 +89,20 @@ func TestRepeatedWriteIsRecognizedByItsRequestID(t *testing.T) {
 	}
 	requireWrite(504, http.MethodPut, "1", absent, "a")
 }
+
+func TestRequestIDAppliesBesideIfNoneMatch(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
+	requirePut := func(expectedStatus int, eTag string) string {
+		t.Helper()
+		response := callGateway(t, cluster, http.MethodPut, "key", "1", "If-Match", eTag, "If-None-Match", "*", "Maskstore-Request-Id", "a")
+		if response.status != expectedStatus {
+			t.Fatalf("PUT with the ETag %s returned %+v, expected status %d", eTag, response, expectedStatus)
+		}
+		return response.eTag
+	}
+	absent := callGateway(t, cluster, http.MethodGet, "key", "").eTag
+	created := requirePut(204, absent)
+	requirePut(204, absent)
+	requirePut(412, created)
+}
