@@ -6,6 +6,7 @@ import (
 	"mime"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/jsonpatch"
 )
 
 const patchMediaType = "application/json-patch+json"
@@ -25,9 +26,11 @@ func (h *handler) servePatch(c *call, key string) *problem {
 
 // executePatch first reads the record, because its size and not the patch's determines the memory of the write.
 func (h *handler) executePatch(c *call, w write) (version maskstore.Version, failure *problem) {
-	if err := maskstore.ValidatePatch(w.value); err != nil {
+	patch, err := jsonpatch.Parse(w.value)
+	if err != nil {
 		return version, convertError(err)
 	}
+	copyCount := patch.CountCopies()
 	memory, valueBytes := h.writeBudget.newReservation(c), len(w.value)
 	defer memory.release()
 	reserve := func() *problem { return memory.acquire(maskstore.MaxValueBytes) }
@@ -41,6 +44,9 @@ func (h *handler) executePatch(c *call, w write) (version maskstore.Version, fai
 		return err
 	})
 	memory.release()
+	for ; copyCount > 0 && valueBytes < maskstore.MaxValueBytes; copyCount-- {
+		valueBytes = min(2*valueBytes, maskstore.MaxValueBytes)
+	}
 	if failure == nil && valueBytes > maxSmallBytes {
 		failure = memory.acquire(min((writeCopyCount+parsedSizeRatio)*valueBytes, writeBudgetBytes))
 	}

@@ -113,3 +113,19 @@ func TestPatchThatRequiresOnlyExistenceIsBatched(t *testing.T) {
 		}
 	}
 }
+
+func TestPatchReservesMemoryForItsCopies(t *testing.T) {
+	const copyCount = 120
+	f := newFixture(t)
+	f.putRecord("key", largeValue[:maxSmallBytes/2])
+	var reservedBytes int
+	f.store.intercept = func(context.Context, string) error {
+		reservedBytes = writeBudgetBytes - f.handler.writeBudget.freeBytes
+		return nil
+	}
+	patch := "[" + strings.Repeat(`,{"op":"copy","from":"/a","path":"/b/-"}`, copyCount)[1:] + "]"
+	response := f.send(http.MethodPatch, recordsPrefix+"key", strings.NewReader(patch), "Content-Type", patchMediaType)
+	if expected := writeCopyCount * copyCount * maxSmallBytes / 2; response.Code != http.StatusNoContent || reservedBytes < expected {
+		t.Errorf("status is %d with %d bytes reserved, expected 204 and at least %d", response.Code, reservedBytes, expected)
+	}
+}

@@ -104,3 +104,13 @@ func (o operation) findDefect() string {
 }
 
 func isPointer(text *string) bool { return text != nil && pointerPattern.MatchString(*text) }
+
+// CountCopies returns the number of copy operations, each of which can double a document's size.
+func (p Patch) CountCopies() (count int) {
+	for _, next := range p {
+		if next.Op == "copy" {
+			count++
+		}
+	}
+	return count
+}
