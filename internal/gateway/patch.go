@@ -24,13 +24,25 @@ func (h *handler) servePatch(c *call, key string) *problem {
 	return h.serveBodyWrite(c, write{operation: operationPatch, key: key})
 }
 
+// validatePatch reserves memory for a large text, because the parser keeps the names of each object's members.
+func (h *handler) validatePatch(c *call, text []byte) (copyCount int, failure *problem) {
+	memory := h.writeBudget.newReservation(c)
+	defer memory.release()
+	if len(text) > maxSmallBytes {
+		if refusal := memory.acquire(parsedSizeRatio * len(text)); refusal != nil {
+			return 0, refusal
+		}
+	}
+	patch, err := jsonpatch.Parse(text)
+	return patch.CountCopies(), convertError(err)
+}
+
 // executePatch first reads the record, because its size and not the patch's determines the memory of the write.
 func (h *handler) executePatch(c *call, w write) (version maskstore.Version, failure *problem) {
-	patch, err := jsonpatch.Parse(w.value)
-	if err != nil {
-		return version, convertError(err)
+	copyCount, failure := h.validatePatch(c, w.value)
+	if failure != nil {
+		return version, failure
 	}
-	copyCount := patch.CountCopies()
 	memory, valueBytes := h.writeBudget.newReservation(c), len(w.value)
 	defer memory.release()
 	reserve := func() *problem { return memory.acquire(maskstore.MaxValueBytes) }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -128,4 +129,19 @@ func TestPatchReservesMemoryForItsCopies(t *testing.T) {
 	if expected := writeCopyCount * copyCount * maxSmallBytes / 2; response.Code != http.StatusNoContent || reservedBytes < expected {
 		t.Errorf("status is %d with %d bytes reserved, expected 204 and at least %d", response.Code, reservedBytes, expected)
 	}
+}
+
+func TestLargePatchIsParsedOnlyWithAReservation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		sendInvalidPatch := func(byteCount int) *httptest.ResponseRecorder {
+			return f.send(http.MethodPatch, recordsPrefix+"key", strings.NewReader(largeValue[:byteCount]), "Content-Type", patchMediaType)
+		}
+		other := f.handler.writeBudget.newReservation(&call{})
+		other.tryAcquire(writeBudgetBytes)
+		requireProblem(t, sendInvalidPatch(maxSmallBytes), 400, "invalid_patch")
+		requireProblem(t, sendInvalidPatch(len(largeValue)), 503, "overloaded")
+		other.release()
+		requireProblem(t, sendInvalidPatch(len(largeValue)), 400, "invalid_patch")
+	})
 }
