@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -63,4 +65,28 @@ func TestOutcomeOfAWriteIsLoggedWhenTheLogResumes(t *testing.T) {
 	if entries := readAuditLog(t, f.file.AuditLogFile); len(entries) != 2 || !strings.HasSuffix(entries[1], ",ok") {
 		t.Errorf("the audit log is %q, expected the write's start and outcome", entries)
 	}
+}
+
+func TestBlockedAuditDiskBoundsTheValuesOfWaitingReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxHeldBytes = 96 << 20
+		f, unblocked := newFixture(t), make(chan struct{})
+		f.putRecord("key", largeValue[:maxSmallReadBytes])
+		f.handler.auditLog.file.syncFile = func() error { <-unblocked; return nil }
+		var heldBytes atomic.Int64
+		f.store.intercept = func(context.Context, string) error { heldBytes.Add(maxSmallReadBytes); return nil }
+		var reads sync.WaitGroup
+		for range maxHeldBytes/maxSmallReadBytes + 10 {
+			reads.Go(func() { f.send(http.MethodGet, recordsPrefix+"key", nil) })
+		}
+		synctest.Wait()
+		if heldBytes.Load() > maxHeldBytes {
+			t.Errorf("the waiting reads hold %d bytes, expected at most %d", heldBytes.Load(), maxHeldBytes)
+		}
+		close(unblocked)
+		reads.Wait()
+		if status := f.send(http.MethodGet, recordsPrefix+"key", nil).Code; status != http.StatusOK {
+			t.Errorf("status is %d after the disk has resumed, expected 200", status)
+		}
+	})
 }

@@ -59,6 +59,7 @@ type handler struct {
 	logger         *slog.Logger
 	timeout        time.Duration       // for one operation on the cluster
 	operations     *semaphore.Weighted // of maxConcurrentOperations
+	unauditedBytes *semaphore.Weighted // of maxUnauditedBytes
 
 	batchBudget, valueBudget, writeBudget *memoryBudget
 }

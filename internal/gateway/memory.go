@@ -20,6 +20,9 @@ const (
 	maxSmallBytes     = 32 << 10
 	maxSmallReadBytes = wire.MaxSmallValueBytes
 
+	// maxUnauditedBytes bounds the small values that wait for their audit entry after their operation has ended.
+	maxUnauditedBytes = 32 << 20
+
 	// HeapLimitBytes is the memory limit for the Go runtime. It leaves room for connections beside
 	// the budgets, and keeps garbage from doubling the total.
 	HeapLimitBytes = 352 << 20

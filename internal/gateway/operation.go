@@ -75,9 +75,20 @@ func (h *handler) runAttempt(c *call, timeout *time.Duration, attempt func(conte
 // not even absence, unless the audit entry was written. runOperation describes reserve.
 func (h *handler) readRecord(c *call, key string, reserve func() *problem) (record maskstore.Record, failure *problem) {
 	startedAt := time.Now()
+	var unauditedBytes int64
+	defer func() { h.unauditedBytes.Release(unauditedBytes) }()
 	failure = h.runOperation(c, new(h.timeout), reserve, func(ctx context.Context, get getFunc) (err error) {
-		record, err = get(ctx, key)
-		return err
+		if record, err = get(ctx, key); err != nil || len(record.Value) > maxSmallReadBytes {
+			return err
+		}
+		// The wait is part of the operation, so that a blocked audit log stops further reads.
+		byteCount := int64(len(record.Value))
+		if !h.unauditedBytes.TryAcquire(byteCount) && h.unauditedBytes.Acquire(ctx, byteCount) != nil {
+			record = maskstore.Record{}
+			return newAuditProblem()
+		}
+		unauditedBytes = byteCount
+		return nil
 	})
 	if failure == nil { // A 404 takes precedence over conditions; see RFC 9110, section 13.2.1.
 		if failure = c.conditions.evaluate(record.Version, true, problemNotModified); failure != nil {

@@ -118,16 +118,17 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 		getSmallRecord: func(ctx context.Context, key string) (maskstore.Record, error) {
 			return store.Get(coordinator.WithSmallValueOnly(ctx), key)
 		},
-		getRecordID: keyring.GetRecordID,
-		tokens:      tokens,
-		auditLog:    auditLog,
-		metrics:     newMetrics(registry, auditLog),
-		logger:      options.Logger,
-		timeout:     options.Timeout,
-		operations:  semaphore.NewWeighted(maxConcurrentOperations),
-		batchBudget: newMemoryBudget(batchBudgetBytes),
-		valueBudget: newMemoryBudget(valueBudgetBytes),
-		writeBudget: newMemoryBudget(writeBudgetBytes),
+		getRecordID:    keyring.GetRecordID,
+		tokens:         tokens,
+		auditLog:       auditLog,
+		metrics:        newMetrics(registry, auditLog),
+		logger:         options.Logger,
+		timeout:        options.Timeout,
+		operations:     semaphore.NewWeighted(maxConcurrentOperations),
+		unauditedBytes: semaphore.NewWeighted(maxUnauditedBytes),
+		batchBudget:    newMemoryBudget(batchBudgetBytes),
+		valueBudget:    newMemoryBudget(valueBudgetBytes),
+		writeBudget:    newMemoryBudget(writeBudgetBytes),
 	}, nil
 }
 
