@@ -5,6 +5,6 @@
 - **Symptom:** After an import of an allergy and a patch that moved `/entry` to `/archived`, the next complete import exited with 0 and left the list without the allergy.
 - **Cause:** The rule that treats an untested removal of all entries as blind examined only each operation's `path`.
 - **Fix:** It also examines the `from` of a `move`.
-- **Test:** `TestMoveOverwritesItsSource` in internal/jsonpatch.
+- **Test:** `TestMoveOverwritesItsSource` in internal/jsonpatch. The reproduction and its control pass, in one run each.
 - **Cost:** None known.
 - **Failed attempts:** None.

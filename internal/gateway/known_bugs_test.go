@@ -90,3 +90,16 @@ func TestSlowUploadsDoNotDelayALargeRead(t *testing.T) {
 		})
 	})
 }
+
+func TestRepeatedBlindWriteTakesEffectOnce(t *testing.T) {
+	knownbug.ExpectFailure(t, "gateway2-2", "the repetition erased the later write", func(t *testing.T) {
+		f := newFixture(t)
+		sendCopy := func() { f.send(http.MethodPut, conditionalPath, strings.NewReader("earlier"), requestIDHeader, "a") }
+		sendCopy()
+		f.putRecord("key", "later")
+		sendCopy()
+		if f.send(http.MethodGet, conditionalPath, nil).Body.String() == "earlier" {
+			t.Error("the repetition erased the later write")
+		}
+	})
+}
