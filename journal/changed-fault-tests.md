@@ -207,13 +207,24 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | `TestHalfClosedConnectionIsAnswered` expects a write to be refused; `TestTokenFile` expects the valid lines to apply | As strict for the new rules |
 | The mutation `patch-test-ignores-shift` | A coarser flaw, because the shifting code is gone. Its test is unchanged. |
 
+### The transport and the upgrades
+
+| Test or checker | Verdict |
+|---|---|
+| The simulated firewalls; `TestLargeReadOnASlowLinkAsksFewMembersForTheValue`; `TestReadOnASlowLinkDownloadsFewCopies`; the tests of released data | Stricter |
+| `TestListenerDelaysTheQueriesOfADominantRecord`, `TestCongestionRefusesLookupsButNoStore` | The same assertions. Their former triggers were edits-10 and history-6. |
+| The simulated connection and queue | No check changed. The connection reports no upload progress, and no crash interrupts a ticket's renewal. |
+| `TestContendingLargeValuesFinishOnSlowLinks` no longer catches its three mutations | **Weaker.** A unit test catches them, but checks only the length of a wait. |
+| `TestConcurrentSendersGetTheirOwnReplies` connects first | **Slightly weaker, and left.** Its senders starved the handshake of a server in the same process. They no longer race with the first dial. |
+| `TestOutageIsNeverNotFound` expects exit code 4 instead of 5 | As strict. It now also requires that the put had no effect. |
+
 ## What the simulator still allows
 
 No seed ends in an excused stall, and `settle` and `recover` get nothing from the checker: the administrator takes the IDs that `status` prints, and draws any candidate. The checker's knowledge only forbids commands. These allowances remain:
 
 - `settle` and `recover` may run once the injected faults exceed the limits in `docs/guarantees.md`. At n=4b+1 and 4b+3 that always holds for `settle` while only q servers answer.
   A server counts as faulty for the whole run, even after it was refilled. In 8,000 seeds, `recover` ran 84 times.
-- At `recover`, a write that no correct server holds is forgotten, and its record's history is not checked. That was 6 writes in those seeds.
+- At `recover`, a write that no correct server holds is forgotten. The rest of its record's history is checked.
 - A change is given up if a new server lies and refuses the map. At n=5 and 7, which `init` refuses, the liars stop before a change must finish.
 - When the faults end, full disks get space, and the agents get the latest map, as in 0.1.0. Recovery from a full disk has only the replica's tests.
 - The seeds draw all nine sizes from 4b+1 to 4b+3. A third have n=5 or 7, and half have no conditional write.

@@ -70,6 +70,7 @@ func TestOutageIsNeverNotFound(t *testing.T) {
 	requireNoError(t, cluster.Start(t.Context()))
 	requireNoError(t, cluster.Gateway.WaitUntilReady(t.Context()))
 	cli.requireValue("key", "value")
+	cli.requireExit(3, "get", "uncertain")
 }
 
 var forgerIDs = []string{"s1", "s2"}

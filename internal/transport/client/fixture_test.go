@@ -172,7 +172,7 @@ func openPeer(t testing.TB, server cluster.Server, options HostOptions) *testPee
 	peer := &testPeer{host: Open(options), retries: rpc.NewBudget(64, 100*time.Millisecond)}
 	peer.Peer = rpc.NewPeer(rpc.PeerOptions{Clock: clock.System{}, OnMalformed: func() { peer.malformedCount.Add(1) }, NewLink: func(receiver rpc.Receiver) rpc.Link {
 		peer.route = peer.host.NewLink(server, receiver).(*route)
-		return fixedDelayLink{Link: peer.route}
+		return fixedDelayLink{route: peer.route}
 	}})
 	peer.close = sync.OnceFunc(func() {
 		peer.Close(t.Context())
@@ -184,15 +184,19 @@ func openPeer(t testing.TB, server cluster.Server, options HostOptions) *testPee
 	return peer
 }
 
-// fixedDelayLink reports a constant queueing delay, so that a slow machine does not make the server refuse requests as overloaded.
+// fixedDelayLink has a constant queueing delay, so that a slow machine makes neither the server nor the route's window
+// refuse requests. The window's own tests use a scripted clock.
 type fixedDelayLink struct {
-	rpc.Link
+	*route
 	queueingDelay time.Duration
 }
 
 func (l fixedDelayLink) Send(request *wire.Request, attempt rpc.Attempt) error {
 	attempt.QueueingDelay = l.queueingDelay
-	return l.Link.Send(request, attempt)
+	now := l.client.lock()
+	l.unloadedRoundTrip, l.sampledAt = time.Hour, now
+	l.client.mutex.Unlock()
+	return l.route.Send(request, attempt)
 }
 
 // newTestPeer returns a peer that uses only TLS.

@@ -1,0 +1,38 @@
+# Testers of release 0.4.0
+
+Each tester was a new model instance with the code, [the promises](promises.md) and the known bugs. A find had to repeat on the unchanged programs, as separate processes, and to
+disappear without its trigger. Its ID is the tester's name and a number, and it has a file `bug-*.md`.
+
+| Tester | Commit | Part | Finds | What held |
+|---|---|---|---|---|
+| core1 | 5295b29 | The core, and histories | 3 | 142,140 recorded operations under liars, key rotations, quarantines, forks and disk faults |
+| clients1 | 5295b29 | Clients and import | 17 | 207,206 calls under kills, pauses and partitions, whose callers reused buffers, canceled and panicked |
+| tools1 | 5295b29 | The operator's commands | 18 | 438 random pairs of commands under 527,000 checked operations |
+| storage2 | 2816b53 | Fixes of storage | 5 | Interrupted conversions; 35 rounds of faults with servers of two releases |
+| tools2 | 2816b53 | Fixes of keys and backup | 9 | 35 seeds of backups that were restored in random order |
+| core2 | 111bd7a | Fixes of `settle`, `recover` and membership | 8 | The runbook for lost disks, with three stale survivors |
+| import2 | d360102 | Fixes of import | 14 | 115 seeds of a fuzzer of the real commands, 71 of them across an upgrade |
+| gateway2 | 0cb8307 | Fixes of the gateway and patches | 10 | 3,354 answers to repeated requests under kills and pauses; 2,443 random patches |
+| transport2 | 109df74 | Fixes of the transport | 4 | No failed call at 4 Mbit/s, or with 5% loss, beside two paused servers |
+
+## Leads that nobody has followed
+
+They come from reading or from a single observation.
+
+| Area | Lead |
+|---|---|
+| Recovery | `recover` with liars has not run on real processes. |
+| Recovery | Any whole backup ends the suspension after `recover`, also an old or an empty one. |
+| Recovery | A record that is undecided in an otherwise proven partition is not suspended, so a restore keeps its `settle --delete`. |
+| Recovery | A request ID whose log was lost in `recover`, `settle` or a restore may get a false 412. |
+| Membership | `cluster reconcile` can suspend partitions again that a restore has resumed. |
+| Storage | One server exited with 1 at a restart in a soak with two releases, after a repaired segment. Release 0.3.0 may have refused its metadata. |
+| Storage | A server that is restored from a memory image keeps its opening ID, so agents accept its falling position. |
+| Client | A batch read returns no version for an absent record. |
+| Client | A `change` of over 10 s holds its turn, and should make other writers' deadlines expire. |
+| Client | A poll that dials a liar may exceed the four dials a minute. |
+| Keys | After a restored directory has revoked an ID whose key it never had, `cert issue` accepts that key. |
+| Keys | A failed revocation from a restored directory can leave a list that release 0.3.0 cannot parse, until it is repeated. |
+| Import | While `patient-replaced` is open, the other person's export still removes the chart's allergies. |
+| Import | An undo that meets an unparsable list keeps the undone Medication's digest. |
+| Gateway | An audit entry whose append times out still reaches the file, so a refused read may be logged as `ok`. |
