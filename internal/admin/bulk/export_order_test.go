@@ -107,6 +107,7 @@ func TestOlderExportDoesNotOverrideAnUndatedOneWithoutFiles(t *testing.T) {
 	c.resolveAll(merge.TakeSource)
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "active")), 2), unordered)
 	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "resumed")))
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("b", 0, "unseen")), 2), unordered)
 	c.checkLists("resumed")
 }
 

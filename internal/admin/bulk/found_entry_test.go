@@ -89,9 +89,16 @@ func TestConflictThatARestoredLedgerLacksIsFoundAgain(t *testing.T) {
 	export, next := c.beginBackup(), c.newImport("north", line)
 	export.addRecords(getLedgerKey(formatKey(0)))
 	c.checkConflicts(next, unknownHistory)
-	c = export.restoreIntoNewCluster()
-	c.resolveAll(merge.KeepStored, unknownHistory) // the run that closes restored-ledger checks every list
-	c.checkConflicts(next, unknownHistory)
+	source := export.finish()
+	for _, isImportedAgain := range []bool{true, false} {
+		c = newNamedCluster(t, "new")
+		c.restoreBackups(RestoreOptions{}, source)
+		if isImportedAgain {
+			c.checkConflicts(next, unknownHistory, ReasonRestoredLedger)
+		}
+		c.resolveAll(merge.KeepStored, unknownHistory) // the run that closes restored-ledger checks every list
+		c.checkConflicts(next, unknownHistory)
+	}
 }
 
 func TestUndoOfARunThatABackupOverlappedLeavesNothingUnreported(t *testing.T) {

@@ -26,6 +26,24 @@ func TestKnownBugUndoLogHasNoLimitInBytes(t *testing.T) {
 	})
 }
 
+func TestKnownBugDryRunListsAPendingWriteThatNeverTakesEffect(t *testing.T) {
+	knownbug.ExpectFailure(t, "import-30", "the dry run removes 1 entries, and the import 0", func(t *testing.T) {
+		c := newMemoryCluster(t)
+		c.records = promisedStore{c.memory}
+		c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "latex")), 1))
+		c.killBeforeWrite(c.newDeletion(2), formatKey(0))
+		next, removedCounts := c.newImport("north", formatAllergy("b", 1, "soy")), map[bool]int64{}
+		for _, next.IsDryRun = range []bool{true, false} {
+			result, _, err := c.runImport(t.Context(), next)
+			requireNoError(t, err)
+			removedCounts[next.IsDryRun] = result.Entries.Removed
+		}
+		if removedCounts[true] != removedCounts[false] {
+			t.Errorf("the dry run removes %d entries, and the import %d", removedCounts[true], removedCounts[false])
+		}
+	})
+}
+
 // In each of the following cases, another history gives import the same input and needs the opposite result.
 
 func TestKnownBugFirstImportWithholdsFromAnEmptyList(t *testing.T) {

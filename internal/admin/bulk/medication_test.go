@@ -65,6 +65,8 @@ func TestUnreferencedMedicationIsUpdated(t *testing.T) {
 	c.memory.editValue(requestKey, false, func(value []byte) []byte { return encodeEntries(parseEntries(value)[1:], false) })
 	c.checkConflicts(c.newImport("north", formatMedication("m", "2mg")))
 	c.checkRequests(0, "2mg")
+	c.checkUndo("north-2", 0)
+	c.checkRequests(0, "10mg")
 }
 
 func TestDeletedMedicationLeavesItsLists(t *testing.T) {

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"slices"
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
@@ -59,7 +60,13 @@ func TestImportContinuesFromStateOfTheSecondFormat(t *testing.T) {
 func (c *testCluster) dismissRestoredLedgers(sources ...string) {
 	for _, source := range sources {
 		conflict := sourceProblem{Reason: ReasonRestoredLedger}.getConflict(source)
-		_, _, err := c.runImport(c.t.Context(), c.newImport(source).resolveConflicts(merge.KeepStored, conflict))
+		if open := c.listOpenConflicts(source); !slices.Contains(open, conflict) {
+			c.t.Fatalf("the open conflicts of %s are %v, expected %s", source, open, ReasonRestoredLedger)
+		}
+		_, remaining, err := c.runImport(c.t.Context(), c.newImport(source).resolveConflicts(merge.KeepStored, conflict))
 		requireNoError(c.t, err)
+		if slices.ContainsFunc(remaining, func(other merge.Conflict) bool { return other.Reason != merge.ReasonBothChanged }) {
+			c.t.Fatalf("the conflicts of %s are %v, expected only those of clients' edits", source, remaining)
+		}
 	}
 }

@@ -227,7 +227,7 @@ func init() {
 		{
 			Name: "undo-skips-a-clients-medication", File: directory + "merge/medication.go",
 			Old: "m.IsUndo && !m.bases[name].IsZero()", New: "false",
-			Test: "TestUndoRevertsTheMedicationOfAKeptPrescription", TestPackage: testPackage, IsBeyondSeeds: true,
+			Test: "TestUnreferencedMedicationIsUpdated", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "undo-skips-an-edited-medication", File: directory + "merge/undo.go",
