@@ -8,4 +8,4 @@
   `TestRenewingASessionFailsNoRequest` now holds the client's mutex while it ages a session.
 - **Test:** That step. Each package passed once, on two to four cores of a busy machine. internal/admin/bulk took 247 s, so four more of its tests, of 176 s together, are left out. The next longest took 67 s.
 - **Cost:** CI needs a C compiler. The step's time on idle cores was not measured.
-- **Failed attempts:** None.
+- **Failed attempts:** The step first had the three load tests of internal/repair/daemon. At a load average of 100 their instrumented clients were overloaded, without a data race, so they run only without the detector.

@@ -33,7 +33,9 @@ func runForEachRelease(t *testing.T, releases []release, test func(*testing.T, r
 	}
 }
 
-func (r release) buildBinary(t *testing.T) string { return clustertest.BuildRelease(t, r.commit) }
+func (r release) buildBinary(t *testing.T) string {
+	return clustertest.BuildRelease(t, "testdata/source-"+r.commit+".tar.gz")
+}
 
 // startReleasedServers starts the first serverCount servers with binaryPath.
 func (f *fixture) startReleasedServers(binaryPath string, serverCount int) {
