@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"pickett.example/maskstore/internal/knownbug"
 )
 
 func TestConfirmationFromBeforeARebootDoesNotCount(t *testing.T) {
@@ -19,4 +21,16 @@ func TestConfirmationFromBeforeARebootDoesNotCount(t *testing.T) {
 	if actual := f.openStore().ConfirmedAt(); !actual.Equal(confirmedAt) {
 		t.Errorf("ConfirmedAt is %v in the next process, expected %v", actual, confirmedAt)
 	}
+}
+
+func TestConfirmationWithoutABootTimeDoesNotCount(t *testing.T) {
+	knownbug.ExpectFailure(t, "tools1-9", "expected zero", func(t *testing.T) {
+		f := newStoreFixture(t)
+		store, confirmedAt := f.openStore(), time.Now().Add(-time.Minute)
+		f.check(store.MarkConfirmed(confirmedAt))
+		f.check(store.writeFile(confirmedFileName, []byte(confirmedAt.Format(time.RFC3339Nano))))
+		if actual := f.openStore().ConfirmedAt(); !actual.IsZero() {
+			t.Errorf("ConfirmedAt is %v for a file of release 0.3.0, expected zero", actual)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 )
@@ -43,6 +44,15 @@ func TestGroupWithSeveralOldDisksServesNoOldValue(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOldDisksWithoutSavedPositionsServeNoOldValue(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB9", "stable version excluded", func(t *testing.T) {
+		s := newDefaultSizeScript(t)
+		s.restoreAfterAWrite(repair.Options{}, s.servers[2:10]...)
+		s.startAgent(repair.Options{Positions: positionTable{}})
+		s.requireNever("a server answers clients", s.isServing(s.servers...))
+	})
 }
 
 func TestOneOldDiskIsStillASource(t *testing.T) {
