@@ -18,7 +18,7 @@ verify and preserve without decoding it. A field on the first line would make th
 | Hosts refuse a map without the second line | An administrator's binary of 0.3.0 would make such a map durable, and its directory could then never sign again. That binary drops the line instead, so it must not be used after the upgrade. |
 | A random recovery ID, stored on each server before the generation | It needs a wire change and a new metadata field. The minimum epoch can be bypassed only if a host that has exactly the run's first epoch reaches the old directory before any host with a later map does, because the server remembers its refusal until it restarts. |
 | The boot IDs of the participants in the map | A power loss between signing and sending would make every survivor refuse the map. |
-| Check the servers' releases before signing | A release is free text. Each server instead confirms in its Exchange reply that it enforces the suspension. Without q confirmations `settle` writes nothing and resumes the record. |
+| Check the servers' releases before signing | A release is free text. Each server instead confirms in its Exchange reply that it enforces suspensions. Without q confirmations `settle` writes nothing and resumes the record. |
 | Replace chain fences with blind writes | Simpler, but a paused proposer of an earlier release relies on the fence to get `ErrOutcomeUnknown` instead of a conflict. |
 | A second history for the epochs that change servers | Dropping empty entries from the older half of the one history needs no new field. |
 

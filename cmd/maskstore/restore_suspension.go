@@ -31,7 +31,7 @@ func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bul
 	a := &administration{connection, command, configuration}
 	a.RunTask(func() {
 		if a.refreshMap(); a.Store().Map().Recovery.CountSuspendedPartitions() == 0 {
-			err = repair.SuspendEmptyCluster(a, a.publishInTurn)
+			err = repair.SuspendEmptyCluster(a, a.publishInTurn, a.mayHaveValue)
 		}
 	})
 	if err != nil {
@@ -48,6 +48,16 @@ func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bul
 	}
 	a.RunTask(func() { err = repair.ResumePartitions(suspended, a.publishInTurn) })
 	return err
+}
+
+// mayHaveValue is false if the cluster is known to hold only tombstones.
+func (a *administration) mayHaveValue() bool {
+	connection, err := connectBulkCluster(a.command, bulk.Options{})
+	if err != nil {
+		return true // The restore reports the error.
+	}
+	defer connection.Close()
+	return connection.MayHaveValue(a.command.Context())
 }
 
 // publishInTurn is a repair.Publisher that holds the lock of settle and recover for one epoch.

@@ -86,11 +86,6 @@ func (r *Recovery) ListSuspendedRecords() (records []wire.RecordID) {
 	return records
 }
 
-// HasSuspension reports whether servers refuse clients for any record.
-func (r *Recovery) HasSuspension() bool {
-	return len(r.ListSuspendedRecords())+len(r.SuspendedPartitions) > 0
-}
-
 // IsPartitionSuspended reports whether partition is in SuspendedPartitions.
 func (r *Recovery) IsPartitionSuspended(partition uint32) bool {
 	return int(partition/8) < len(r.SuspendedPartitions) && r.SuspendedPartitions[partition/8]&(1<<(partition%8)) != 0

@@ -22,8 +22,9 @@ func (p *partitionRecovery) requireGeneration() error {
 		// It may have changed its disk, and the former one would return with this run's epoch.
 		p.recovery.addFailedServers(restartedIDs)
 		return fmt.Errorf("%s started or restarted during the run", strings.Join(restartedIDs, ", "))
-	case p.recovery.hasGeneration:
-		return p.checkSuspension()
+	}
+	if err := p.checkSuspension(); err != nil || p.recovery.hasGeneration {
+		return err
 	}
 	return errNeedsGeneration
 }

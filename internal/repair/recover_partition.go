@@ -143,7 +143,7 @@ func (p *partitionRecovery) checkPages(pages []*wire.Reply) error {
 
 func (p *partitionRecovery) judgeRecord(record wire.RecordID, c copies) *recordOutcome {
 	outcome := &recordOutcome{record: record, version: p.findHighestVouched(c)}
-	outcome.verdict = p.judgeVersion(c, outcome.version)
+	outcome.verdict = p.judgeVersion(discountUncheckedDisks(c, outcome.version), outcome.version)
 	for member, entry := range c[:p.GroupSize] {
 		if entry != nil && entry.State != wire.StateActive {
 			outcome.inactive.Add(member)
@@ -155,6 +155,22 @@ func (p *partitionRecovery) judgeRecord(record wire.RecordID, c copies) *recordO
 		}
 	}
 	return outcome
+}
+
+// discountUncheckedDisks makes the recovering members no sources if some server has committed more than version.
+// Only an agent can tell whether they run on old disks.
+func discountUncheckedDisks(c copies, version wire.Version) copies {
+	if !slices.ContainsFunc(c, func(entry *wire.ListEntry) bool { return entry != nil && version.Less(entry.Committed) }) {
+		return c
+	}
+	discounted := slices.Clone(c)
+	for index, entry := range c {
+		if entry != nil && entry.State == wire.StateRecovering {
+			discounted[index] = new(*entry)
+			discounted[index].State = wire.StateIncomplete
+		}
+	}
+	return discounted
 }
 
 // recoverRecord copies the record to the members that lack it, or leaves it undecided if that fails.

@@ -12,8 +12,8 @@ import (
 
 // This file begins and ends the suspension of the partitions that await a restore.
 
-// SuspendEmptyCluster suspends every partition unless a correct server has a record.
-func SuspendEmptyCluster(env remote.Environment, publish Publisher) error {
+// SuspendEmptyCluster suspends every partition unless a correct server has a record, and hasValue then finds one that is not deleted.
+func SuspendEmptyCluster(env remote.Environment, publish Publisher, hasValue func() bool) error {
 	clusterMap, sitesWithRecords := env.Store().Map(), map[string]bool{}
 	hasAnswered := make([]bool, len(clusterMap.Servers))
 	hasRecords := func() bool { return len(sitesWithRecords) > clusterMap.Faults }
@@ -27,12 +27,12 @@ func SuspendEmptyCluster(env remote.Environment, publish Publisher) error {
 		},
 		IsComplete: hasRecords,
 	})
-	if hasRecords() {
+	if hasRecords() && hasValue() {
 		return nil
 	}
 	partitions := make([]uint32, clusterMap.PartitionCount)
 	for partition := range uint32(clusterMap.PartitionCount) {
-		if partitions[partition] = partition; clusterMap.CountMembers(partition, hasAnswered) < clusterMap.Thresholds().WriteQuorum {
+		if partitions[partition] = partition; !hasRecords() && clusterMap.CountMembers(partition, hasAnswered) < clusterMap.Thresholds().WriteQuorum {
 			return fmt.Errorf("%w: partition %d has %w", register.ErrUnavailable, partition, errNoWriteQuorum)
 		}
 	}

@@ -110,10 +110,9 @@ func (s *survey) activate(servers []cluster.Server, getActivation func(index int
 type groupSurvey struct {
 	*survey
 	quorum.Thresholds
-	partition    uint32
-	servers      []cluster.Server // the members, followed by the departing member if there is one, and by the earlier ones
-	joining      int              // the member that replaces the departing one, or noMember
-	formerGroups [][]int          // those of the unfinished change, as indexes into servers
+	partition uint32
+	servers   []cluster.Server // the members, followed by the departing member if there is one, and by the earlier ones
+	joining   int              // the member that replaces the departing one, or noMember
 }
 
 func (s *survey) getGroup(partition uint32) (*groupSurvey, error) {
@@ -130,15 +129,12 @@ func (s *survey) getGroup(partition uint32) (*groupSurvey, error) {
 		g.servers = append(g.servers, departing)
 	}
 	for _, former := range s.former {
-		var group []int
 		for _, index := range former.GetPreviousGroup(partition) {
 			server, _ := s.findServer(former.PreviousServers[index].ID)
 			if !slices.Contains(g.servers, server) {
 				g.servers = append(g.servers, server)
 			}
-			group = append(group, slices.Index(g.servers, server))
 		}
-		g.formerGroups = append(g.formerGroups, group)
 	}
 	return g, nil
 }
@@ -235,8 +231,9 @@ func (c copies) hasCommitted(index int, version wire.Version) bool {
 	return c[index] != nil && c[index].Committed == version
 }
 
-// hasCorrectVoter reports whether hasVoted holds for b+1 members of the current group or of a former one.
+// hasCorrectVoter reports whether hasVoted holds for b+1 members of the current group or of the previous one.
 // Each group may have b Byzantine members, so the joining and the departing member count as one voter.
+// Earlier members have no vote, because any number of retired servers may have been breached.
 func (g *groupSurvey) hasCorrectVoter(hasVoted func(index int) bool) bool {
 	var voters quorum.Set
 	for index := range g.servers {
@@ -248,19 +245,28 @@ func (g *groupSurvey) hasCorrectVoter(hasVoted func(index int) bool) bool {
 			voters.Add(index)
 		}
 	}
-	return voters.Len() >= g.Vouch || slices.ContainsFunc(g.formerGroups, func(group []int) bool {
-		return len(g.selectIDs(func(index int) bool { return slices.Contains(group, index) && hasVoted(index) })) >= g.Vouch
-	})
+	return voters.Len() >= g.Vouch
 }
 
 // findHighestVouched returns the highest version that a correct server is known to list, or the zero version.
 func (g *groupSurvey) findHighestVouched(c copies) wire.Version {
 	for _, version := range slices.Backward(findVouchedVersions(c, g.Vouch)) {
-		if g.hasCorrectVoter(func(index int) bool { return c.lists(index, version) }) {
+		if g.hasCorrectVoter(func(index int) bool { return c.lists(index, version) }) && !g.isOvertakenByEdit(c, version) {
 			return version
 		}
 	}
 	return wire.Version{}
+}
+
+// isOvertakenByEdit applies the function of that name to copies, whose entries include their partitions' states.
+func (g *groupSurvey) isOvertakenByEdit(c copies, version wire.Version) bool {
+	listings := make([]*wire.Reply, g.GroupSize)
+	for member := range listings {
+		if c[member] != nil {
+			listings[member] = &wire.Reply{State: c[member].State, Control: &wire.ControlReply{}}
+		}
+	}
+	return isOvertakenByEdit(wire.RecordID{}, version, listings, c[:g.GroupSize], g.Thresholds)
 }
 
 // judgeVersion says whether a completed write may be above version. The departing member can show a higher

@@ -103,6 +103,8 @@ func TestEmptyClusterIsSuspendedUntilItsRestoreHasFinished(t *testing.T) {
 		_, err := source.client.Put(t.Context(), fmt.Sprint("list-", index), []byte("latex"))
 		requireNoError(t, err)
 	}
+	target.cli.putValue("smoke-test", "latex")
+	target.cli.requireExit(0, "delete", "smoke-test")
 	arguments := []string{"restore", source.exportBackup(), "--secrets", filepath.Join(source.Directory, "secrets.toml")}
 	interrupted := target.cli.newCommand(append(arguments, "--rate", "1")...)
 	requireNoError(t, interrupted.Start())

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -94,4 +95,10 @@ func (c *Cluster) findTombstoneKeys(ctx context.Context, source *Backup, options
 		return nil
 	})
 	return tombstones, err
+}
+
+// MayHaveValue is false if every record of the cluster is known to be deleted.
+func (c *Cluster) MayHaveValue(ctx context.Context) bool {
+	errFound := errors.New("a record has a value")
+	return c.scanRecords == nil || c.scanRecords(ctx, Options{}, func(envelope.Plaintext) error { return errFound }) != nil
 }

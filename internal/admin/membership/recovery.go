@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/remote"
 )
@@ -21,6 +22,9 @@ func NewPublisher(env remote.Environment, signingKey ed25519.PrivateKey) repair.
 			if c.current = env.Store().Map(); !c.current.IsActivated() {
 				return cluster.ErrNotActivated
 			}
+			if !c.canSaveMap() {
+				return errors.New(`no write quorum can store a new map, because of full or failed disks or silent servers; repair those that "maskstore status" names`)
+			}
 			next := c.current.NewSuccessor(c.current.Servers, c.current.PreviousServers)
 			if err := edit(&next); err != nil {
 				return err
@@ -30,4 +34,19 @@ func NewPublisher(env remote.Environment, signingKey ed25519.PrivateKey) repair.
 			}
 		}
 	}
+}
+
+// canSaveMap reports whether a write quorum of every group has room for another map. A server that has none stops answering.
+func (c *change) canSaveMap() bool {
+	hasRoom := make([]bool, len(c.current.Servers))
+	hasQuorums := func() bool {
+		return requireWriteQuorums(c.current, c.current.Servers, func(index int) bool { return hasRoom[index] }) == nil
+	}
+	c.replicator.RunFanOut(remote.FanOut{
+		Servers:     c.current.Servers,
+		GetRequest:  func(int) *wire.Request { return &wire.Request{Kind: wire.KindStatus, Map: c.current.ID()} },
+		HandleReply: func(index int, reply *wire.Reply) { hasRoom[index] = reply != nil && canStore(&reply.Control.Server) },
+		IsComplete:  hasQuorums,
+	})
+	return hasQuorums()
 }

@@ -131,11 +131,6 @@ func init() {
 			Test: "TestRecoverKeepsALargePartitionOfTheLastSurvivors", IsBeyondSeeds: true,
 		},
 		{
-			Name: "copy-ahead-outlasts-a-recovery", File: server,
-			Old: "isOutdatedCopy := followsRecovery", New: "isOutdatedCopy := false",
-			Test: "TestCopyAheadAndLiarsReviveNoDroppedVersion", IsBeyondSeeds: true,
-		},
-		{
 			Name: "recover-trusts-a-changed-disk", File: generation,
 			Old: "len(restartedIDs) > 0", New: "false",
 			Test: "TestDiskThatIsAbsentForPartOfARecoveryRevivesNoVersion", IsBeyondSeeds: true,
@@ -154,6 +149,36 @@ func init() {
 			Name: "incomplete-member-vouches", File: "internal/protocol/register/sources.go",
 			Old: "if reply.State != wire.StateIncomplete {", New: "if true {",
 			Test: "TestIncompleteMemberAndLiarsReviveNoDroppedVersion", IsBeyondSeeds: true,
+		},
+		{
+			Name: "retired-servers-vouch", File: "internal/repair/survey.go",
+			Old: "case index < g.GroupSize:", New: "default:",
+			Test: "TestRetiredServersVouchForNothing", IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-completes-an-overtaken-write", File: "internal/repair/survey.go",
+			Old: " && !g.isOvertakenByEdit(c, version)", New: "",
+			Test: "TestSettleCompletesNoFailedWriteThatAnEditHasPassed", IsBeyondSeeds: true,
+		},
+		{
+			Name: "interrupted-recover-excludes-disks", File: server,
+			Old: "awaitsRestore := ", New: "awaitsRestore := false && ",
+			Test: "TestOriginalDisksCountAfterAnInterruptedRecover", IsBeyondSeeds: true,
+		},
+		{
+			Name: "lost-manifest-excludes-a-server", File: server,
+			Old: "p.state != wire.StateIncomplete && p.committed", New: "p.committed",
+			Test: "TestServerWithoutManifestsReturnsAfterARecovery", IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-signs-for-full-disks", File: "internal/admin/membership/recovery.go",
+			Old: " && canStore(&reply.Control.Server)", New: "",
+			Test: "TestSettleSignsNoMapThatFullDisksCannotStore", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recover-trusts-unchecked-disks", File: partition,
+			Old: "discountUncheckedDisks(c, outcome.version),", New: "c,",
+			Test: "TestRecoverTakesNoOldDisksForProof", IsBeyondSeeds: true,
 		},
 	})
 }

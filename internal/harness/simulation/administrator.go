@@ -43,6 +43,9 @@ func (s *simulation) startCommand(run func(admin *host) error) *command {
 // runRecover runs the command once. The simulated administrator has no backup.
 func (h *host) runRecover(options repair.RecoverOptions) (repair.RecoverySummary, error) {
 	options.Publish, options.AcceptsDataLoss = membership.NewPublisher(h, signingKey), true
+	for _, id := range options.IgnoredIDs {
+		h.sim.serversByID[id].wasIgnored = true
+	}
 	return repair.Recover(h, options)
 }
 
@@ -104,6 +107,9 @@ func (r *run) emptyRefusingServer(s *server) {
 	r.schedule(time.Second, func() {
 		if !s.hasMissedRecovery() {
 			return
+		}
+		if !s.isByzantine && !s.wasIgnored && !s.hasOldDisk {
+			r.reportViolation(ViolationFailure, "%s refuses the map, although it was neither ignored nor given an old disk", s.ID)
 		}
 		r.counts[CountMissedRecoveries]++
 		r.tracef("%s has missed a recovery, and is emptied", s.ID)

@@ -34,7 +34,8 @@ func reserveFault(set *serverSet, s *server, limit int) bool {
 }
 
 // reserveOldDisk enforces the fault model: at most b+1 servers are Byzantine or run on an old disk.
-func (r *run) reserveOldDisk(s *server) bool {
+func (r *run) reserveOldDisk(s *server) (isReserved bool) {
+	defer func() { s.hasOldDisk = s.hasOldDisk || isReserved }()
 	byzantineCount := 0
 	for _, other := range r.servers {
 		if other.isByzantine {

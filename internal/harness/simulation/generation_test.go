@@ -139,7 +139,6 @@ func TestCopyAheadAndLiarsReviveNoDroppedVersion(t *testing.T) {
 	kept := s.copyAheadAndLoseAWrite()
 	s.startLying(imitateNewest, imitateNewest)
 	installMap(s.publishMap(s.getReplacedMembership()), s.joining, s.departing)
-	s.require(s.joining.replica.Status().RecordCount == 0, "the new member still claims the dropped version")
 	s.startDefaultAgent()
 	s.waitUntil("the new member is active", s.isServing(s.joining))
 	state, _ := s.joining.readState(s.record.id, pki.RoleRepair)

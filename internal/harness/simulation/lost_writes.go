@@ -110,7 +110,7 @@ func (s *simulation) listSurvivingStates(r *record) (states []recordState) {
 		}
 	}
 	for _, server := range servers {
-		if server.isByzantine || !server.isRunning() || s.ignoredServers.Contains(server.index) || server.hasMissedRecovery() {
+		if server.isByzantine || !server.isRunning() || s.ignoredServers.Contains(server.index) || server.hasOldDisk && server.hasMissedRecovery() {
 			continue
 		}
 		for _, w := range r.writes { // A server discards a corrupt value when it reads it.

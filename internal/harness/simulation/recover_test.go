@@ -204,15 +204,30 @@ func TestRecoverActivatesNoNewMemberWhileTheOldGroupCanAnswer(t *testing.T) {
 	s.require(err != nil && !s.isServing(s.joining)(), "recover activated the new member, although three servers have the old map")
 }
 
-func TestRecoverUsesTheMembersThatEarlierEpochsRemoved(t *testing.T) {
-	s := newScriptWithTopology(t, topology{faults: 1, groupSize: 6, serverCount: 9, partitionCount: 1})
-	v1 := s.writeToAll()
-	removed := s.getMembers(s.initialMap, s.record.id)[:3]
+// newUnfinishedChangeScript writes v1, and then removes three of its holders, one in each epoch.
+func newUnfinishedChangeScript(t *testing.T) (s *script, v1 wire.Version, removed []*server) {
+	s = newScriptWithTopology(t, topology{faults: 1, groupSize: 6, serverCount: 9, partitionCount: 1})
+	v1 = s.writeToAll()
+	removed = s.getMembers(s.initialMap, s.record.id)[:3]
 	for _, server := range removed {
 		s.joining = server // publishMap needs one that has a disk.
 		s.publishMap(slices.DeleteFunc(slices.Clone(s.adminStore.Map().Servers), func(other cluster.Server) bool { return other == server.Server }))
 	}
-	wipeDisks(append(s.getMembers(s.adminStore.Map(), s.record.id), removed[2])...)
-	s.requireVerdict(repair.RecoverOptions{AllowsMissingRecords: true}, repair.VerdictMayBeStale, v1)
+	return s, v1, removed
+}
+
+func TestRetiredServersVouchForNothing(t *testing.T) {
+	s, v1, removed := newUnfinishedChangeScript(t)
+	s.requireSuccess(s.startRecover(0))
+	s.storeDirectly(s.record, 9, 0, removed[:2]...)
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
 	s.requireRead(v1)
+}
+
+func TestRecoverUsesTheMembersThatEarlierEpochsRemoved(t *testing.T) {
+	s, v1, removed := newUnfinishedChangeScript(t)
+	wipeDisks(append(s.getMembers(s.adminStore.Map(), s.record.id), removed[2])...)
+	s.requireVerdict(repair.RecoverOptions{AllowsMissingRecords: true}, repair.VerdictUndecided, wire.Version{})
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+	s.requireValue(v1)
 }

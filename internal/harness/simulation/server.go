@@ -40,6 +40,8 @@ type server struct {
 	isByzantine  bool // for the whole run, even while it is not lying
 	isLying      bool
 	liar         *byzantine.Liar
+	wasIgnored   bool // by some run of recover
+	hasOldDisk   bool // it has been given one at some time
 	hasDiskFault bool // the disk may fail, so an error from the replica is no violation
 }
 

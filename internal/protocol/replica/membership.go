@@ -24,9 +24,7 @@ func (r *Replica) handleExchange(request *wire.Request, reply *wire.Reply) wire.
 	clusterMap, revocations := r.Map(), r.Revocations()
 	reply.Map = clusterMap.ID()
 	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: revocations.GetVersion()}
-	if clusterMap.Recovery.HasSuspension() {
-		reply.State = wire.StateRecovering // Release 0.3.0 stores the map without enforcing that.
-	}
+	reply.State = wire.StateRecovering // It shows that this server enforces suspensions, which release 0.3.0 only stores.
 	if clusterMap.Epoch > request.Map.Epoch {
 		reply.Control.SignedMap = clusterMap.Signed()
 	}
@@ -91,14 +89,8 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	// In an epoch that it never saw, the server may have been outside one of its groups.
 	uninterrupted := next.GetUninterruptedPartitions(r.options.ServerID, current.Epoch)
 	skipsEpoch := !next.IsDerivedFrom(current)
-	followsRecovery, formerPartitions := current.Epoch < next.Recovery.RecoveredEpoch, map[uint32]bool{}
-	if followsRecovery {
-		for _, former := range next.ListFormerMemberships() {
-			for _, partition := range former.GetPreviousPartitionsOf(r.options.ServerID) {
-				formerPartitions[partition] = true
-			}
-		}
-	}
+	followsRecovery := current.Epoch < next.Recovery.RecoveredEpoch
+	hasMissedRecovery := current.Epoch < next.Recovery.MinEpochs[r.options.ServerID]
 	entersRecovery := false
 	var deleted []*partition
 	r.lockPartitions()
@@ -111,9 +103,7 @@ func (r *Replica) installMap(next *cluster.Map) error {
 		if followsRecovery && p.isOnlyUnreadable {
 			p.markIncomplete() // The recovery may drop the versions that are unreadable now.
 		}
-		// A copy ahead took no part in the recovery, and may have a version that it dropped.
-		isOutdatedCopy := followsRecovery && !p.isMember && !formerPartitions[uint32(index)]
-		if _, isUninterrupted := slices.BinarySearch(uninterrupted, uint32(index)); !p.isMember || !isUninterrupted {
+		if _, isUninterrupted := slices.BinarySearch(uninterrupted, uint32(index)); hasMissedRecovery || !p.isMember || !isUninterrupted {
 			_, p.isMember = slices.BinarySearch(members, uint32(index))
 			p.markIncomplete()
 			p.undecided = nil
@@ -121,7 +111,7 @@ func (r *Replica) installMap(next *cluster.Map) error {
 		} else if skipsEpoch {
 			p.state, entersRecovery = max(p.state, wire.StateRecovering), true
 		}
-		if (isOutdatedCopy || !p.isMember && len(next.PreviousServers) == 0) && p.committed.count+len(p.pending) > 0 {
+		if !p.isMember && len(next.PreviousServers) == 0 && p.committed.count+len(p.pending) > 0 {
 			r.deletedAt[uint32(index)] = next.Epoch
 			deleted = append(deleted, p.detachRecords())
 		}
@@ -147,10 +137,15 @@ func (r *Replica) installMap(next *cluster.Map) error {
 
 // checkMinEpoch refuses next if the data directory has missed a recovery, which may have dropped some of its
 // versions. The server would acknowledge lower versions without storing them, and help to bring the dropped ones back.
-// It deletes nothing, because after a mistaken recovery these are the last copies. The caller holds every lock.
+// It deletes nothing, because after a mistaken recovery these are the last copies.
+//
+// It lets the directory become incomplete instead if no client has written since, so that the next recovery can use it,
+// or if it is incomplete anyway: it may then have lost its map. The caller holds every lock.
 func (r *Replica) checkMinEpoch(next *cluster.Map) error {
 	epoch, minEpoch := r.Map().Epoch, max(r.refusedMinEpoch, next.Recovery.MinEpochs[r.options.ServerID])
-	if epoch >= minEpoch || !r.hasRecords() {
+	// An ignored server's minimum is RecoveredEpoch itself.
+	awaitsRestore := next.Recovery.ResumedEpoch < minEpoch && minEpoch < next.Recovery.RecoveredEpoch
+	if epoch >= minEpoch || awaitsRestore || !r.hasCompleteRecords() {
 		return nil
 	}
 	err := fmt.Errorf("%w: it has epoch %d, expected at least %d", cluster.ErrMissedRecovery, epoch, minEpoch)
@@ -161,10 +156,10 @@ func (r *Replica) checkMinEpoch(next *cluster.Map) error {
 	return err
 }
 
-// hasRecords requires the lock of every partition.
-func (r *Replica) hasRecords() bool {
+// hasCompleteRecords reports whether a partition that is not incomplete has a record. It requires every partition's lock.
+func (r *Replica) hasCompleteRecords() bool {
 	for index := range r.partitions {
-		if p := &r.partitions[index]; p.committed.count+len(p.pending) > 0 {
+		if p := &r.partitions[index]; p.state != wire.StateIncomplete && p.committed.count+len(p.pending) > 0 {
 			return true
 		}
 	}
@@ -192,6 +187,9 @@ func (r *Replica) releaseRecords(detached *partition) {
 // The discards cover those that compaction has copied in this epoch.
 func (r *Replica) discardCopyAhead(request *wire.Request) wire.Status {
 	clusterMap, p := r.Map(), r.getPartition(request.Record)
+	if clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(request.Record)) {
+		return wire.StatusRecovering // The administrator has not accepted the loss of this copy.
+	}
 	p.mutex.Lock()
 	if p.getRecordState(request.Record) != wire.StateIncomplete || !slices.Contains(request.Versions, p.committed.getVersion(request.Record).version) {
 		p.mutex.Unlock()

@@ -1,0 +1,104 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// In these scripts settle or recover runs at a bad time, and must do no harm.
+
+func TestSettleCompletesNoFailedWriteThatAnEditHasPassed(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.writeToAll()
+	s.extendChain(2)
+	edit := s.record.floor
+	s.storeDirectly(s.record, 2, 0, s.holders[:3]...)
+	s.interruptLink(refuseMessage, link{to: s.holders[:3], kinds: []wire.Kind{wire.KindRead}})
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+	s.requireRead(edit)
+}
+
+func TestOriginalDisksCountAfterAnInterruptedRecover(t *testing.T) {
+	s := newScript(t)
+	v1 := s.writeToAll()
+	for _, server := range s.servers[:9] {
+		server.takeSnapshot()
+	}
+	wipeDisks(s.servers[:9]...)
+	first := s.startCommand(func(admin *host) error {
+		options := newRecoverOptions(0)
+		options.AllowsMissingRecords = true
+		_, err := admin.runRecover(options)
+		return err
+	})
+	s.runFor(8 * time.Second)
+	first.host.stop()
+	for _, server := range s.servers[:9] {
+		server.restoreLastSnapshot()
+	}
+	s.requireVerdict(repair.RecoverOptions{AllowsMissingRecords: true}, repair.VerdictMayBeStale, v1)
+	s.requireRead(v1)
+}
+
+func TestServerWithoutManifestsReturnsAfterARecovery(t *testing.T) {
+	s := newScript(t)
+	v1 := s.writeToAll()
+	wipeDisks(s.holders...)
+	s.requireSuccess(s.startRecover(0))
+	damaged := s.lagging[0]
+	damaged.crash(false)
+	names, err := damaged.disk.List()
+	s.require(err == nil, "cannot list the files: %v", err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST") {
+			s.require(damaged.disk.Remove(name) == nil, "cannot remove %s", name)
+		}
+	}
+	damaged.start()
+	s.require(damaged.hasMissedRecovery(), "the server has kept its map")
+	s.startDefaultAgent()
+	s.requireRecovery(v1)
+}
+
+func TestSettleSignsNoMapThatFullDisksCannotStore(t *testing.T) {
+	s := newUndecidedScript(t)
+	for _, server := range s.holders {
+		server.hasDiskFault = true
+		server.disk.SetAvailableBytes(0)
+		server.scheduleMaintenance(0)
+	}
+	s.runFor(2 * time.Second)
+	err := s.waitForCommand(s.startSettle(chooseLowest, s.record.id))
+	s.require(err != nil && s.adminStore.Map().Epoch == s.initialMap.Epoch, "settle returned %v, expected an error and no new epoch", err)
+}
+
+func TestRecoverTakesNoOldDisksForProof(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	v1 := s.writeToAll()
+	for _, server := range s.servers[:8] {
+		server.takeSnapshot()
+	}
+	s.writeToAll()
+	for _, server := range s.servers[:8] {
+		server.restoreLastSnapshot()
+	}
+	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, v1)
+}
+
+func TestPowerLossCompletesNoFailedWriteThatAnEditHasPassed(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB7", "the read returned 2-", func(t *testing.T) {
+		s := newDefaultSizeScript(t)
+		s.writeToAll()
+		s.extendChain(2)
+		edit := s.record.floor
+		s.storeDirectly(s.record, 2, 0, s.holders[:3]...)
+		s.restartAllServers()
+		s.startDefaultAgent()
+		s.requireRecovery(edit)
+	})
+}
