@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -66,7 +67,7 @@ func (r receiver) acceptFollowUpLocked(now time.Duration, c *call) bool {
 
 func (r receiver) acceptReplyLocked(now time.Duration, c *call) {
 	r.health.recordReply(now)
-	if c.largeBytes > 0 {
+	if c.largeBytes > 0 && !r.hasEarlierUploadLocked(c) {
 		r.uploadSilentSince, r.hasAbortedUpload = now, false
 	}
 	// A call that was queued after its reply arrived can match only if the server guessed its ID.
@@ -82,13 +83,20 @@ func (r receiver) acceptReplyLocked(now time.Duration, c *call) {
 	r.scheduleCheckLocked(now, c.window+followUpTransitTime+cleanupDelay)
 }
 
+// hasEarlierUploadLocked reports whether c has overtaken a large value, and so may have used another connection.
+func (r receiver) hasEarlierUploadLocked(c *call) bool {
+	return slices.ContainsFunc(r.calls.slots, func(other call) bool {
+		return other.state == callWaiting && other.largeBytes > 0 && other.id < c.id
+	})
+}
+
 func (r receiver) HandleProgress(now time.Duration, partialBytes int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if partialBytes > 0 {
 		// The rest of the reply is due even if no request is, because the Link holds its bytes until then.
 		r.timeouts.continueTransfer(now, partialBytes)
-		r.silentSince, r.uploadSilentSince = cmp.Or(r.silentSince, now), now
+		r.silentSince = cmp.Or(r.silentSince, now)
 		r.scheduleCheckLocked(now, silenceTimeout)
 	} else {
 		r.recordInputLocked(now)

@@ -51,3 +51,17 @@ func TestUploadWithoutReportsIsAbortedOnlyOnce(t *testing.T) {
 		t.Errorf("abortCount is %d, expected 1", f.abortCount)
 	}
 }
+
+func TestLaterLargeTransfersDoNotHideTheDeadConnectionOfALargeStore(t *testing.T) {
+	f := newFixture(t)
+	f.sendRequest(largeStore, 10*time.Second)
+	for range 16 {
+		acknowledgement := f.sendRequest(largeStore, 10*time.Second)
+		f.receiver.HandleProgress(f.now, MaxSmallBytes)
+		f.deliverReply(acknowledgement)
+		f.advanceClock(500 * time.Millisecond)
+	}
+	if f.abortCount != 1 {
+		t.Errorf("abortCount is %d after 8 s, expected 1", f.abortCount)
+	}
+}

@@ -68,5 +68,10 @@ func init() {
 			Test: "TestReadOnASlowLinkDownloadsFewCopies",
 			Old:  "dueAt+maxWait", New: "dueAt+0*maxWait",
 		},
+		{
+			Name: "later-upload-hides-a-dead-one", File: "internal/rpc/receiver.go", IsBeyondSeeds: true,
+			Test: "TestLaterLargeTransfersDoNotHideTheDeadConnectionOfALargeStore", TestPackage: "./internal/rpc",
+			Old: " && !r.hasEarlierUploadLocked(c)", New: "",
+		},
 	})
 }

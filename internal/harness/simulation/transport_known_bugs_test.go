@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func newWorkstationScript(t *testing.T, layout topology) *loadScript {
@@ -45,9 +46,20 @@ func TestOutageCostsAClientWithoutCookiesFewDials(t *testing.T) {
 	})
 }
 
-func TestContendingLargeUpdatesNeedLittleMoreThanTheirCopies(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB19", "the duration of calls .* expected at most", func(t *testing.T) {
-		const copySeconds = 35
-		checkThreeLargeUpdates(t, 1.2*copySeconds)
+func TestLostStoresAreRepeatedWithinAFewRoundTrips(t *testing.T) {
+	knownbug.ExpectFailure(t, "transport2-4", "the write's duration .* expected at most", func(t *testing.T) {
+		s := newWorkstationScript(t, groupTopology)
+		s.workstation.loadCookies(time.Hour)
+		s.runWorkload(1)
+		s.runFor(time.Second)
+		storeCount := 0
+		s.addRule(dropMessage, func(m message) bool {
+			if m.reply != nil || m.request.Kind != wire.KindStore {
+				return false
+			}
+			storeCount++
+			return storeCount >= s.thresholds.WriteQuorum && storeCount <= s.thresholds.GroupSize // the last three
+		})
+		s.expectAtMost("the write's duration", s.measureWrite(4500), 0.2)
 	})
 }

@@ -31,8 +31,6 @@ const (
 	maxUnwatchedBackoff = 6 * maxBackoff
 	// maxTransferTimePerByte is what a value needs for its copies to 16 members over a link of 2 Mbit/s.
 	maxTransferTimePerByte = 16 * 4 * time.Microsecond
-	// readsPerTransfer is about how much longer the n copies of a write take than the few of a read.
-	readsPerTransfer = 6
 	// watchInterval is about one turn on a wide-area network. A burst inflates a backoff to seconds.
 	watchInterval = 100 * time.Millisecond
 )
@@ -49,11 +47,6 @@ func newBallot(round uint32, now time.Time, random uint64) (b ballot) {
 func getBallot(version wire.Version) ballot { return ballot(version.Ballot[:]) }
 
 func (b ballot) getRound() uint32 { return binary.BigEndian.Uint32(b[:]) >> 8 }
-
-// getAge returns how long before now the attempt began, by its proposer's wall clock.
-func (b ballot) getAge(now time.Time) time.Duration {
-	return time.Duration(int32(uint32(now.UnixNano()/int64(priorityTick))-^binary.BigEndian.Uint32(b[3:]))) * priorityTick
-}
 
 func (b ballot) isBelow(other ballot) bool { return bytes.Compare(b[:], other[:]) < 0 }
 
@@ -84,25 +77,4 @@ func getUpdateBackoff(readDuration time.Duration, earlierLossCount int, random u
 	}
 	limit := min(2*max(readDuration, minStepDuration)<<min(earlierLossCount, 6), maxBackoff)
 	return time.Duration(random % uint64(limit))
-}
-
-// waitForEarlierTransfer precedes the first ballot. If the read of base has shown a slow link, it lets a competitor finish
-// who has already begun. Preempting that one would cost the time of another n copies, to propose the same value again.
-func (p *proposal) waitForEarlierTransfer() (outcome, error) {
-	readDuration := p.env.Now().Sub(p.baseReadAt) - p.changeDuration
-	estimate := min(readsPerTransfer*readDuration, time.Duration(len(p.own.Value))*maxTransferTimePerByte)
-	if estimate <= maxBackoff || p.highestRound > 0 { // The queue gives a call its turn only after the others have left.
-		return outcomeOpen, nil
-	}
-	promised, err := p.readPromise()
-	hasCompetitor := getSlot(promised.Version) == p.slot
-	// An old round is abandoned. Waiting for it would keep callers with a short deadline from ever completing it.
-	if err != nil || hasCompetitor && getBallot(promised.Version).getAge(p.env.Now()).Abs() > 2*estimate {
-		return outcomeOpen, err
-	}
-	p.transferDuration, p.lastAccepted = estimate, p.slot
-	if !hasCompetitor {
-		return outcomeOpen, nil
-	}
-	return p.waitForCompetitors(0)
 }

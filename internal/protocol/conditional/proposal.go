@@ -62,8 +62,7 @@ type proposal struct {
 
 	// transferDuration is that of the last write of the accepted register, as far as the value's size explains it.
 	transferDuration time.Duration
-	changeDuration   time.Duration // the part of the time since baseReadAt that the caller has taken, if that is known
-	lastAccepted     wire.Version  // of that write, or a higher one that was seen while waiting
+	lastAccepted     wire.Version // of that write, or a higher one that was seen while waiting
 
 	finalLog winnerLog // the log that gave the outcome, if one did
 }
@@ -86,9 +85,6 @@ func (p *proposal) run() (outcome, error) {
 		if getSlot(promised.Version) == p.slot {
 			p.highestRound = max(p.highestRound, min(getBallot(promised.Version).getRound(), maxRound-1))
 		}
-	}
-	if result, err := p.waitForEarlierTransfer(); err != nil || result != outcomeOpen {
-		return result, err
 	}
 	for p.highestRound < maxRound {
 		startedAt := p.env.Now()
@@ -209,8 +205,7 @@ func (p *proposal) waitForCompetitors(ballotDuration time.Duration) (outcome, er
 		// Even if a blind write has replaced the record, a reader may have seen the proposed value
 		// before that. Only a decided log tells.
 		promised, err := p.readPromise()
-		// Before the first ballot no promise is known to be complete, so a read may miss the competitor's.
-		if err != nil || promised.Version.Less(p.slot) {
+		if err != nil {
 			return outcomeOpen, err
 		}
 		round := getBallot(promised.Version).getRound()

@@ -68,39 +68,14 @@ func TestPreemptedSlowProposalWaitsForOneTransfer(t *testing.T) {
 	}
 }
 
-func TestFirstBallotOnASlowLinkWaitsOnlyForARecentRound(t *testing.T) {
-	for age, expected := range map[time.Duration]bool{2 * time.Second: true, time.Minute: false, -time.Minute: false} {
-		env := newSlowEnvironment()
-		p := newProposal(env, wire.RecordID{}, wire.Version{}, make([]byte, wire.MaxSmallValueBytes))
-		env.setRegister(p.promiseRegister, p.slot, 1, promiseValue)
-		env.elapsed = age
-		p.baseReadAt = env.Now().Add(-time.Second)
-		if result, err := p.run(); result != outcomeWon || (env.sleepTime > maxBackoff) != expected {
-			t.Errorf("age %v: outcome is %v and error is %v after a wait of %v, expected a long wait to be %t", age, result, err, env.sleepTime, expected)
-		}
-	}
-}
-
-// partialPromiseEnvironment shows a promise only to its first read, as a regular read of an incomplete write may.
-type partialPromiseEnvironment struct {
-	*slowEnvironment
-	hasRead bool
-}
-
-func (e *partialPromiseEnvironment) Read(id wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
-	if !e.hasRead {
-		e.hasRead = true
-		defer delete(e.registers, id)
-	}
-	return e.slowEnvironment.Read(id, options)
-}
-
-func TestFirstBallotStartsIfTheCompetitorsPromiseVanishes(t *testing.T) {
+// A long round trip or a short outage also makes a read slow, so it says nothing about the time of a transfer.
+func TestSlowReadDoesNotProlongTheBackoff(t *testing.T) {
 	env := newSlowEnvironment()
-	p := newProposal(&partialPromiseEnvironment{slowEnvironment: env}, wire.RecordID{}, wire.Version{}, make([]byte, wire.MaxSmallValueBytes))
-	env.setRegister(p.promiseRegister, p.slot, 1, promiseValue)
-	p.baseReadAt = env.Now().Add(-time.Second)
-	if result, err := p.run(); result != outcomeWon {
-		t.Errorf("outcome is %v and error is %v, expected %v", result, err, outcomeWon)
+	env.duringTransfer = func() {}
+	p := newProposal(env, wire.RecordID{}, wire.Version{}, make([]byte, wire.MaxSmallValueBytes))
+	env.setRegister(p.promiseRegister, p.slot, 2, promiseValue)
+	p.baseReadAt = env.Now().Add(-2 * time.Second)
+	if _, err := p.run(); err != nil || env.sleepTime > maxBackoff {
+		t.Errorf("error is %v after a wait of %v, expected none after at most %v", err, env.sleepTime, maxBackoff)
 	}
 }

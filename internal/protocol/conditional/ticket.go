@@ -128,7 +128,7 @@ func (t *ticket) readRecord(env Environment) (register.ReadResult, error) {
 
 // runProposal makes the call's attempt of one turn.
 func (t *ticket) runProposal(p *proposal) (isWon bool, err error) {
-	p.baseReadAt, p.changeDuration = t.readAt, t.env.Now().Sub(t.readAt)-t.readDuration
+	p.baseReadAt = t.readAt
 	if p.slot != t.lostSlot {
 		t.hasOutbid = false
 	}
