@@ -96,7 +96,9 @@ func TestConflictThatARestoredLedgerLacksIsFoundAgain(t *testing.T) {
 		if isImportedAgain {
 			c.checkConflicts(next, unknownHistory, ReasonRestoredLedger)
 		}
-		c.resolveAll(merge.KeepStored, unknownHistory) // the run that closes restored-ledger checks every list
+		// The run that closes restored-ledger checks every list.
+		restored := sourceProblem{Reason: ReasonRestoredLedger}.getConflict("north")
+		c.checkConflicts(c.newImport("north").resolveConflicts(merge.KeepStored, restored), unknownHistory)
 		c.checkConflicts(next, unknownHistory)
 	}
 }
