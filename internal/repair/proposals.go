@@ -70,10 +70,32 @@ func (a *Agent) finishProposal(clusterMap *cluster.Map, proposal openProposal) {
 	if _, isSuspended := clusterMap.Recovery.FindSuspension(record); isSuspended || clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(record)) {
 		return
 	}
-	stepTimeout := a.extendTimeout(clusterMap, proposal.register, remote.ValueTimeout, true)
-	if err := conditional.FinishProposal(ballotEnvironment{a.env, clusterMap.ID(), stepTimeout}, record); err != nil {
+	valueBytes := a.fetchValueSize(clusterMap, proposal.register, true)
+	// A ballot that cannot finish would delay the others until its timeout, and leave another copy on some members.
+	if !a.canWriteQuorumStore(clusterMap, record, 2*valueBytes) {
+		return
+	}
+	if err := conditional.FinishProposal(ballotEnvironment{a.env, clusterMap.ID(), remote.GetTransferTimeout(valueBytes)}, record); err != nil {
 		a.logger.Debug("an open proposal was not finished", "record", record, "error", err)
 	}
+}
+
+// canWriteQuorumStore reports whether q active members have space for valueBytes.
+func (a *Agent) canWriteQuorumStore(clusterMap *cluster.Map, record wire.RecordID, valueBytes int) bool {
+	missingCount := clusterMap.Thresholds().WriteQuorum
+	a.RunFanOut(remote.FanOut{
+		Servers: remote.GetMembers(clusterMap, clusterMap.GetPartition(record)),
+		GetRequest: func(int) *wire.Request {
+			return &wire.Request{Kind: wire.KindQuery, Map: clusterMap.ID(), Record: record}
+		},
+		HandleReply: func(_ int, reply *wire.Reply) {
+			if reply != nil && reply.State == wire.StateActive && (reply.RefusedValueBytes == 0 || valueBytes < int(reply.RefusedValueBytes)) {
+				missingCount--
+			}
+		},
+		IsComplete: func() bool { return missingCount <= 0 },
+	})
+	return missingCount <= 0
 }
 
 // ballotEnvironment implements conditional.Environment for a single ballot, whose reads use one map.

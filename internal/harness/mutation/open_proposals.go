@@ -21,6 +21,10 @@ func init() {
 			Test: "TestAgentFinishesNoProposalDuringASuspension", IsBeyondSeeds: true,
 		},
 		{
+			Name: "agent-ballot-needs-no-space", File: agentFile, Old: "record, 2*valueBytes)", New: "record, 0) && false",
+			Test: "TestAgentStartsNoBallotWithoutAWriteQuorum", IsBeyondSeeds: true,
+		},
+		{
 			Name: "one-server-starts-a-ballot", File: agentFile, Old: "!= clusterMap.Thresholds().Vouch", New: "!= 1",
 			Test: "TestProposalThatOnlyLiarsListCausesNoBallot", IsBeyondSeeds: true,
 		},

@@ -13,6 +13,13 @@ import (
 
 const refusedValueBytes = 2000
 
+func (s *script) limitDisks(availableBytes int64, servers ...*server) {
+	for _, server := range servers {
+		server.disk.SetAvailableBytes(availableBytes)
+		s.require(server.replica.Maintain(s.now) == nil, "the storage of %s has failed", server.ID)
+	}
+}
+
 // newFullDiskScript has three members that refuse new data, and whose reserve for write-backs holds one more value.
 func newFullDiskScript(t *testing.T) (s *script, stored wire.Version) {
 	s = newDefaultSizeScript(t)
@@ -23,8 +30,7 @@ func newFullDiskScript(t *testing.T) (s *script, stored wire.Version) {
 	stored = s.writeToAll()
 	for _, server := range s.servers[:3] {
 		for availableBytes := int64(64 << 10); ; availableBytes -= 100 {
-			server.disk.SetAvailableBytes(availableBytes)
-			s.require(server.replica.Maintain(s.now) == nil, "the storage of %s has failed", server.ID)
+			s.limitDisks(availableBytes, server)
 			if server.callDirectly(pki.RoleClient, wire.Request{Kind: wire.KindQuery, Record: s.record.id}).RefusedValueBytes < 200 {
 				break
 			}
@@ -57,10 +63,7 @@ func TestDisksThatFillAfterTheQueryLeaveTheRecordReadable(t *testing.T) {
 		stores := s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindStore}})
 		s.addClient().newWrite(s.record, refusedValueBytes).start(time.Second)
 		s.runFor(100 * time.Millisecond)
-		for _, server := range s.servers[:3] {
-			server.disk.SetAvailableBytes(refusedValueBytes)
-			s.require(server.replica.Maintain(s.now) == nil, "the storage of %s has failed", server.ID)
-		}
+		s.limitDisks(refusedValueBytes, s.servers[:3]...)
 		s.removeRule(stores)
 		s.startDefaultAgent()
 		s.runFor(2 * time.Minute)

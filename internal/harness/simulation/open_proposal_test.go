@@ -112,3 +112,23 @@ func TestFinishingAProposalAddsNoValue(t *testing.T) {
 	s.require(err != nil, "FinishProposal returned nil, expected an error")
 	s.requireRead(base)
 }
+
+// A ballot without a write quorum would hold a slot until its timeout, and leave another copy on the other members.
+func TestAgentStartsNoBallotWithoutAWriteQuorum(t *testing.T) {
+	for name, isFull := range map[string]bool{"stopped members": false, "full disks": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newDefaultSizeScript(t)
+			failed := s.newProposer(s.writeToAll())
+			failed.valueBytes = refusedValueBytes
+			failed.runUntilStep(stepReadPromise)
+			if isFull {
+				s.limitDisks(refusedValueBytes, s.servers[:3]...)
+			} else {
+				s.interruptLink(refuseMessage, link{to: s.servers[:3]})
+			}
+			stores := s.interruptLink(holdMessage, link{from: s.startAgentWithoutSamples(), kinds: []wire.Kind{wire.KindStore}})
+			s.runFor(unknownOutcomeLimit)
+			s.require(len(stores.held) == 0, "the agent sent %d Stores, expected 0", len(stores.held))
+		})
+	}
+}
