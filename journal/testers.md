@@ -14,6 +14,18 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | import2 | d360102 | Fixes of import | 14 | 115 seeds of a fuzzer of the real commands, 71 of them across an upgrade |
 | gateway2 | 0cb8307 | Fixes of the gateway and patches | 10 | 3,354 answers to repeated requests under kills and pauses; 2,443 random patches |
 | transport2 | 109df74 | Fixes of the transport | 4 | No failed call at 4 Mbit/s, or with 5% loss, beside two paused servers |
+| agents3 | a7b6b56 | Later fixes of agents, membership, revocation and restore | 8 | `cluster reconcile` from either directory, also around a recovery |
+
+## Reproductions that need an adapted step
+
+| Reproductions | Step |
+|---|---|
+| Those that use a cluster after a lossy `recover` without a restore | Add `--accept-data-loss`, or do not wait for `status` before the restore. |
+| edits-3 | Pass the version that `Get` returns for the absent record. |
+| gateway-2 | Send `Maskstore-Request-Id`. |
+| backup-9 | The repeated import may exit with 6. |
+| tools1-9 | Reboot the workstation, and write first on the cluster's second day. |
+| Import's fuzzer; the gateway's checker of audit entries | Accept a dry run's pending writes, and the `ETag` of a 404. |
 
 ## Leads that nobody has followed
 
@@ -28,6 +40,9 @@ They come from reading or from a single observation.
 | Membership | `cluster reconcile` can suspend partitions again that a restore has resumed. |
 | Storage | One server exited with 1 at a restart in a soak with two releases, after a repaired segment. Release 0.3.0 may have refused its metadata. |
 | Storage | A server that is restored from a memory image keeps its opening ID, so agents accept its falling position. |
+| Agents | After the upgrade, agents complete every proposal that clients of release 0.3.0 have left open, however old. |
+| Agents | Status replies with 512 open proposals may fill an agent's slow link. |
+| Client | A value well above 120 KB on a dead connection misses the default deadline. |
 | Client | A batch read returns no version for an absent record. |
 | Client | A `change` of over 10 s holds its turn, and should make other writers' deadlines expire. |
 | Client | A poll that dials a liar may exceed the four dials a minute. |

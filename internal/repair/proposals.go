@@ -89,7 +89,7 @@ func (a *Agent) canWriteQuorumStore(clusterMap *cluster.Map, record wire.RecordI
 			return &wire.Request{Kind: wire.KindQuery, Map: clusterMap.ID(), Record: record}
 		},
 		HandleReply: func(_ int, reply *wire.Reply) {
-			if reply != nil && reply.State == wire.StateActive && (reply.RefusedValueBytes == 0 || valueBytes < int(reply.RefusedValueBytes)) {
+			if reply != nil && reply.State == wire.StateActive && reply.HasSpaceFor(valueBytes) {
 				missingCount--
 			}
 		},

@@ -52,16 +52,17 @@ func TestAgentFinishesNoProposalDuringASuspension(t *testing.T) {
 			base := s.writeToAll()
 			s.newProposer(base).runUntilStep(stepReadPromise)
 			agent := s.startAgentWithoutSamples()
-			// The suspension begins after the agent's own check, while it asks for the size of the value.
-			_, accepted := conditional.GetPairIDs(s.record.id, base)
-			sizeReads := s.addRule(holdMessage, func(m message) bool { return isSizeRead(m, agent, accepted) })
-			s.require(s.runUntil(unknownOutcomeLimit, func() bool { return len(sizeReads.held) > 0 }), "timeout until the agent begins")
+			// The suspension begins after the agent's own checks, during its read of the record.
+			baseReads := s.addRule(holdMessage, func(m message) bool {
+				return m.host == agent && m.reply == nil && m.request.Kind == wire.KindRead && m.request.Record == s.record.id
+			})
+			s.require(s.runUntil(unknownOutcomeLimit, func() bool { return len(baseReads.held) > 0 }), "timeout until the agent begins")
 			spec := s.adminStore.Map().NewSuccessor(s.adminStore.Map().Servers, nil)
 			suspend(s, &spec)
 			suspended, err := cluster.SignMap(spec, signingKey)
 			s.require(err == nil && agent.store.PublishMap(suspended) == nil, "cannot publish the suspension: %v", err)
 			installMap(suspended, s.servers[:len(suspended.Servers)]...)
-			s.removeRule(sizeReads)
+			s.removeRule(baseReads)
 			stores := s.interruptLink(holdMessage, link{from: agent, kinds: []wire.Kind{wire.KindStore}})
 			s.runFor(unknownOutcomeLimit)
 			s.require(len(stores.held) == 0, "the agent sent %d Stores during the suspension, expected 0", len(stores.held))

@@ -125,7 +125,7 @@ func (w *Write) handleOutcome(now time.Duration, tag uint32, reply *wire.Reply, 
 			w.overloaded.Add(request.member)
 		}
 		w.full.Remove(request.member)
-		if reply.RefusedValueBytes > 0 && w.options.SealedBytes >= int(reply.RefusedValueBytes) {
+		if !reply.HasSpaceFor(w.options.SealedBytes) {
 			w.full.Add(request.member)
 			w.recordFailure(request.member, refusalError(wire.StatusStorageError))
 		}

@@ -209,6 +209,11 @@ type Reply struct {
 	Queue   *QueueReply   // Announce, Collect, Receipt
 }
 
+// HasSpaceFor reports whether the server that sent r, a Query reply, could store a value of valueBytes.
+func (r *Reply) HasSpaceFor(valueBytes int) bool {
+	return r.RefusedValueBytes == 0 || valueBytes < int(r.RefusedValueBytes)
+}
+
 // ControlReply holds the results of the requests outside the record path.
 type ControlReply struct {
 	BootID uint64 // redrawn whenever any partition enters recovery
