@@ -190,6 +190,8 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | `TestUninterruptedPartitionsMatchEveryEpoch` | Nearly as strict. Beyond 64 epochs it relies on the product's first entry. |
 | `TestStaleVersionMatchesNothingAfterRecover` passes `--allow-missing-records` | **Slightly weaker, and left.** Its assertions are the same. |
 | Four mutations of `settle`'s counter were deleted | Three went with their code. `settle-has-no-margin` went although the margin remains. |
+| `TestReconcileEndsAFork` expects epoch 8; the mutation `change-blames-a-member-for-its-group` has another test | As strict |
+| The mutation `reconcile-without-catch-up` removed three rules at once; `TestMemberThatJoinsLateDiscardsADroppedVersion` no longer ran `Apply` | **Weaker.** |
 
 ### Keys, backup and import
 

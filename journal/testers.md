@@ -16,9 +16,12 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | transport2 | 109df74 | Fixes of the transport | 4 | No failed call at 4 Mbit/s, or with 5% loss, beside two paused servers |
 | agents3 | a7b6b56 | Later fixes of agents, membership, revocation and restore | 8 | `cluster reconcile` from either directory, also around a recovery |
 
-## Reproductions that need an adapted step
+## The reproductions of release 0.3.0
 
-| Reproductions | Step |
+At 63f1ab4, 144 of the 159 unchanged reproductions passed in one run, without their controls. Five stopped in their set-up, because they need an adapted step.
+Ten showed a bug that is open at least in part: edits-3, gateway-2, gateway-7, gateway-21, history-7, import-24, network-5, network-20, KB7 and KB8.
+
+| Reproductions | Adapted step |
 |---|---|
 | Those that use a cluster after a lossy `recover` without a restore | Add `--accept-data-loss`, or do not wait for `status` before the restore. |
 | edits-3 | Pass the version that `Get` returns for the absent record. |

@@ -9,7 +9,7 @@ func init() {
 			New: "thresholds.Exclusion--\ncounter, isDetermined := thresholds.SelectCounter(w.counters)\nswitch {\ncase !isDetermined:",
 		},
 		{
-			Name: "writer-ignores-full-disks", File: "internal/protocol/register/write.go", Old: "reply.RefusedValueBytes > 0", New: "false",
+			Name: "writer-ignores-full-disks", File: "internal/protocol/register/write.go", Old: "!reply.HasSpaceFor(w.options.SealedBytes)", New: "false",
 			Test: "TestRefusedPutLeavesItsRecordReadable", BreaksProgress: true, IsBeyondSeeds: true,
 		},
 		{
