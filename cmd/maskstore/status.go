@@ -57,7 +57,7 @@ func collectStatus(command *cobra.Command, timeout time.Duration) (*status.Repor
 		return nil, err
 	}
 	defer session.coordinator.Close()
-	return status.Collect(command.Context(), status.Options{
+	report := status.Collect(command.Context(), status.Options{
 		Coordinator: session.coordinator,
 		Identity:    session.credentials.Identity(),
 		Agents:      session.config.RepairAgents,
@@ -65,5 +65,10 @@ func collectStatus(command *cobra.Command, timeout time.Duration) (*status.Repor
 		FetchReport: func(ctx context.Context, agent cluster.Server) (repair.Report, error) {
 			return daemon.FetchReport(ctx, session.credentials, session.store, agent)
 		},
-	}), nil
+	})
+	// The store writes only on a change, and map_file may already have the servers' map.
+	if session.store.CheckFiles() != nil && report.CountReachableServers() > report.Faults {
+		_ = session.store.Reload() // A read-only state directory must not hide the report.
+	}
+	return report, nil
 }

@@ -31,6 +31,8 @@ type Revocations struct {
 	documents  []*Revocations // the signed documents whose union this list is, in the order of signed
 	keyHashes  map[pki.KeyHash]bool
 	cutoffByID map[string]time.Time
+	// entryVersion is computeVersion(0), or 0 for a list that release 0.3.0 may have signed.
+	entryVersion uint64
 }
 
 // SiteRevocation revokes every certificate of Site that was issued at or before IssuedBefore.
@@ -62,6 +64,9 @@ func (r *Revocations) indexEntries() {
 			}
 		}
 	}
+	if len(r.keyHashes)+len(r.cutoffByID) > 0 {
+		r.entryVersion = r.computeVersion(0)
+	}
 }
 
 // Signed returns the signed documents, or nil for a nil list. The caller must not modify the result.
@@ -72,12 +77,13 @@ func (r *Revocations) Signed() []byte {
 	return r.signed
 }
 
-// GetVersion returns Version, or 0 for a nil list.
+// GetVersion returns the version that hosts compare in an exchange, or 0 for a nil list.
+// That of a staged list exceeds Version, so that its new entries spread.
 func (r *Revocations) GetVersion() uint64 {
 	if r == nil {
 		return 0
 	}
-	return r.Version
+	return max(r.Version, r.entryVersion)
 }
 
 // IsRevoked reports whether the list revokes the certificate.

@@ -136,7 +136,7 @@ func (r *recordRestorer) compareRecords(current records.Record, record backup.Re
 	case (stored.BackupTime == 0 || stored.CompareBackups(restored) < 0) && r.isStale(current, record):
 		reason, isOutdated = "stale", true
 	case r.followsRecovery() && isOrderedByBackup(current.Version, stored, restored):
-		if stored.CompareBackups(restored) < 0 {
+		if stored.CompareBackups(restored) < 0 && !r.hasReplacedRecord(current, stored, record) {
 			reason, isOutdated = "restored", true
 		}
 	case r.mayHaveDiverged():

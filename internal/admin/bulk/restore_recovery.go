@@ -41,6 +41,13 @@ func isOrderedByBackup(version wire.Version, stored, restored merge.Provenance) 
 		(stored.CompareBackups(restored) >= 0 || isFirstVersion || stored.BackupPosition.HasSameCluster(restored.BackupPosition))
 }
 
+// hasReplacedRecord reports whether record is itself a restored value, which a restore of a newer backup has replaced with current.
+func (r *recordRestorer) hasReplacedRecord(current records.Record, stored merge.Provenance, record backup.Record) bool {
+	source := merge.DecodeProvenance(record.Plaintext)
+	return source.BackupTime != 0 && source.CompareBackups(stored) < 0 &&
+		!r.precedesRecord(recovery.GetSourceVersion(current.Plaintext, current.Version), record)
+}
+
 // isStale reports whether a recovery has returned the record to a value from before the backup's.
 func (r *recordRestorer) isStale(current records.Record, record backup.Record) bool {
 	if !r.isOwnBackup() || r.store == nil {

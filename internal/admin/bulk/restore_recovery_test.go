@@ -74,3 +74,23 @@ func TestWholeRestoreKeepsTheConflictOfAListFromAnotherBackup(t *testing.T) {
 	target.restoreBackups(RestoreOptions{}, second)
 	target.checkSourceReasons("north")
 }
+
+func TestSecondRecoveryKeepsAValueThatWasRestoredAfterTheBackup(t *testing.T) {
+	for _, resumedEpoch := range []uint64{3, 5} { // during and after the second suspension
+		c := newNamedCluster(t, "own")
+		var backups []*Backup
+		for index, value := range []string{"none known", "penicillin"} {
+			c.memory.editValue(formatKey(0), false, func([]byte) []byte { return []byte(value) })
+			backups = append(backups, c.beginBackupAt(getDay(1+index), 1).finish())
+		}
+		c.loseAllRecords()
+		c.restoreBackups(RestoreOptions{}, backups[0])
+		latest := c.beginBackupAt(getDay(3), 3).finish()
+		c.restoreBackups(RestoreOptions{}, backups[1])
+		c.store = cluster.NewMemoryStore(&cluster.Map{
+			ClusterID: c.clusterID, Epoch: 5, PartitionCount: 16, Recovery: cluster.Recovery{RecoveredEpoch: 4, ResumedEpoch: resumedEpoch},
+		})
+		c.restoreBackups(RestoreOptions{}, latest)
+		c.checkText("penicillin")
+	}
+}

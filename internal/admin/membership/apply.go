@@ -110,7 +110,7 @@ func Apply(env remote.Environment, options Options) error {
 		if err := c.finishStep(); err != nil {
 			return err
 		}
-		draft, err := planStep(c.current, c.Target, env.Store().Revocations())
+		draft, err := planStep(c.current, c.Target, env.Store().Revocations(), c.findUnwritableDepartures()...)
 		if err != nil {
 			return err
 		}
@@ -121,6 +121,20 @@ func Apply(env remote.Environment, options Options) error {
 			return err
 		}
 	}
+}
+
+// findUnwritableDepartures returns the departing servers that report a full or failed disk, if several depart.
+func (c *change) findUnwritableDepartures() (unwritable []cluster.Server) {
+	departing := subtractServers(c.current.Servers, c.Target)
+	if len(departing) < 2 {
+		return nil
+	}
+	for index, status := range c.replicator.FetchStatuses(departing) {
+		if status != nil && !canStore(status) {
+			unwritable = append(unwritable, departing[index])
+		}
+	}
+	return unwritable
 }
 
 func (c *change) startStep(draft *cluster.Map) error {

@@ -100,9 +100,9 @@ func validateTarget(current *cluster.Map, target []cluster.Server) error {
 
 // planStep returns a draft of the next map that changes groups, or nil if current has the servers of target.
 // It applies as many sites' changes as leave at most one new member in every group. One site's change always does.
-func planStep(current *cluster.Map, target []cluster.Server, revocations *cluster.Revocations) (*cluster.Map, error) {
+func planStep(current *cluster.Map, target []cluster.Server, revocations *cluster.Revocations, unwritable ...cluster.Server) (*cluster.Map, error) {
 	previous := updateAddresses(current.Servers, target)
-	sites := findChangedSites(current, target, revocations)
+	sites := findChangedSites(current, target, revocations, unwritable...)
 	if len(sites) == 0 {
 		return nil, nil
 	}
@@ -142,9 +142,10 @@ func planStep(current *cluster.Map, target []cluster.Server, revocations *cluste
 var draftKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 // findChangedSites orders the sites whose servers differ. Servers that may hold no usable data leave first:
-// those of a revoked site, and those that join groups in the current epoch. Additions come before other removals.
-func findChangedSites(current *cluster.Map, target []cluster.Server, revocations *cluster.Revocations) []string {
-	const urgent, addition, removal = 0, 1, 2
+// those of a revoked site, and those that join groups in the current epoch. The unwritable ones follow,
+// because they block the write-backs that new members need. Additions come before other removals.
+func findChangedSites(current *cluster.Map, target []cluster.Server, revocations *cluster.Revocations, unwritable ...cluster.Server) []string {
+	const urgent, unwritableRemoval, addition, removal = 0, 1, 2, 3
 	var sites []string
 	priorities := map[string]int{}
 	addSite := func(site string, priority int) {
@@ -159,9 +160,12 @@ func findChangedSites(current *cluster.Map, target []cluster.Server, revocations
 		addSite(server.Site, addition)
 	}
 	for _, server := range subtractServers(current.Servers, target) {
-		if isSiteRevoked(revocations, server.Site) || len(repair.GetJoinedPartitions(current, server.ID)) > 0 {
+		switch {
+		case isSiteRevoked(revocations, server.Site) || len(repair.GetJoinedPartitions(current, server.ID)) > 0:
 			addSite(server.Site, urgent)
-		} else {
+		case slices.Contains(unwritable, server):
+			addSite(server.Site, unwritableRemoval)
+		default:
 			addSite(server.Site, removal)
 		}
 	}

@@ -37,6 +37,7 @@ type exchangeResult struct {
 	err         error
 	// stateErr is nil if the server has shown its map and list, and has not lost them with its disk.
 	stateErr error
+	isActive bool // a repair agent has brought the server up to date since it started
 }
 
 func (r exchangeResult) getError() error { return r.err }
@@ -75,9 +76,9 @@ func (r exchangeRound) getIntersectionSize() int {
 	return r.clusterMap.GroupSize - r.clusterMap.Thresholds().WriteQuorum + r.clusterMap.Faults + 1
 }
 
-func (r exchangeRound) countSuccesses() (count int) {
+func (r exchangeRound) countActiveServers() (count int) {
 	for _, result := range r.results {
-		if result.err == nil {
+		if result.stateErr == nil && result.isActive {
 			count++
 		}
 	}
@@ -109,8 +110,8 @@ func (i *Issuer) ConfirmState(ctx context.Context) error {
 	}
 	if round.clusterMap.IsActivated() {
 		err = round.requireCurrentState()
-	} else { // Every server is empty before the activation.
-		err = round.requireMembers(round.getIntersectionSize(), exchangeResult.getError)
+	} else { // A server that has lost its disk answers as before the activation, so any silent one may have a later map.
+		err = round.requireMembers(round.clusterMap.GroupSize, exchangeResult.getError)
 	}
 	if err != nil {
 		return fmt.Errorf("too few servers answered to show that this directory has the current map and value keys: %w", err)
@@ -188,7 +189,7 @@ func (i *Issuer) isRoundOutdated(round exchangeRound, offered *cluster.Revocatio
 	return i.store.Map().ID() != round.clusterMap.ID() || offered != nil && !bytes.Equal(offered.Signed(), i.store.Revocations().Signed())
 }
 
-// publishRevocations gives a staged list the version with which every exchange between hosts spreads it.
+// publishRevocations gives a staged list the version with which hosts of release 0.3.0 accept it.
 func (i *Issuer) publishRevocations() error {
 	_, err := i.store.PublishRevocations(nil, nil, i.authority.Key())
 	return err
@@ -238,7 +239,7 @@ func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coo
 	if err != nil {
 		return exchangeResult{server: server, err: err, stateErr: err}
 	}
-	result := exchangeResult{server: server, signedMap: reply.Control.SignedMap}
+	result := exchangeResult{server: server, signedMap: reply.Control.SignedMap, isActive: status.Control.Server.ActiveCount > 0}
 	if signed := reply.Control.SignedRevocations; len(signed) > 0 {
 		result.revocations, result.err = cluster.ParseRevocations(signed, i.store.PublicKey())
 	}

@@ -85,3 +85,32 @@ func TestRepeatedRevocationListsTheSerialOfACopiedCertificate(t *testing.T) {
 		t.Errorf("the list has %q, expected serial %s", list.Serials, serial)
 	}
 }
+
+func TestEmptiedServersRaiseNoListVersion(t *testing.T) {
+	c := startCluster(t)
+	backup := c.copyAdminDirectory(c.Directory)
+	c.runCommand(0, "cert", "revoke", "client")
+	c.runOnlyEmptiedServers(c.Servers[:2])
+	c.runCommand(1, "cert", "revoke", "gateway", "--timeout=4s", getConfigFlag(backup))
+	signed, err := os.ReadFile(getListPath(backup))
+	c.check(err)
+	if version := c.parseList(signed).Version; version != 1 {
+		t.Errorf("the version is %d, expected 1, which replaces the list of no stopped server", version)
+	}
+}
+
+func TestAgentSpreadsARevocationThatOneServerHasStored(t *testing.T) {
+	c := startCluster(t)
+	c.runCommand(0, "cert", "revoke", "client")
+	c.killProcesses(c.Servers[1:]...)
+	c.runCommand(1, "cert", "revoke", "gateway", "--timeout=1s")
+	signed, err := os.ReadFile(getListPath(c.Directory))
+	c.check(err)
+	// The command's timeout may expire first on a loaded machine.
+	c.callServer(0, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: signed}}, wire.StatusOK)
+	staged := c.parseList(signed)
+	c.startProcesses(c.Servers[1:]...)
+	for index, server := range c.Servers {
+		c.waitUntil(server.ID+" had the revocation", func() bool { return staged.CountMissing(c.readServerList(index)) == 0 })
+	}
+}

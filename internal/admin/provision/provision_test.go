@@ -168,8 +168,8 @@ func TestLaterServerBundleHasRevocationsButNoData(t *testing.T) {
 	f.check(err)
 	_, store, err := server.Open()
 	f.check(errors.Join(err, CheckAbsent(server.DataDirectory, filepath.Join(directory, SecretsFileName))))
-	if version := store.Revocations().GetVersion(); version == 0 || version != f.store.Revocations().Version {
-		t.Errorf("revocation version is %d, expected %d", version, f.store.Revocations().Version)
+	if list, expected := string(store.Revocations().Signed()), string(f.store.Revocations().Signed()); list == "" || list != expected {
+		t.Errorf("revocation list is %q, expected %q", list, expected)
 	}
 }
 

@@ -12,7 +12,10 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -206,14 +209,54 @@ func TestQuarantineFromAnOldDirectoryDuringAnOutage(t *testing.T) {
 	c.runCommand(exitUnavailable, "get", "key", "--timeout=1s", "--config", breached)
 }
 
+func (c liveCluster) runOnlyEmptiedServers(servers []*devcluster.Process) {
+	c.Helper()
+	c.killProcesses(c.ListProcesses()...)
+	for _, server := range servers {
+		c.check(os.RemoveAll(server.DataDirectory))
+		c.startProcesses(server)
+	}
+}
+
 func TestEmptiedServersConfirmNoMap(t *testing.T) {
 	c := startCluster(t)
 	backupFlag := getConfigFlag(c.copyAdminDirectory(c.Directory))
 	c.runCommand(0, "key", "activate", c.addValueKey())
-	c.killProcesses(c.ListProcesses()...)
-	for _, server := range c.Servers[:3] {
-		c.check(os.RemoveAll(server.DataDirectory))
-		c.startProcesses(server)
-	}
+	c.runOnlyEmptiedServers(c.Servers[:3])
 	c.expectText(c.runFailingCommand(exitUnavailable, "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward", backupFlag), "too few servers")
+}
+
+// loseActivatedMap activates the cluster, rotates its key, and leaves only emptied servers running.
+// It returns the flag for a copy of the admin directory from before the activation.
+func (c liveCluster) loseActivatedMap() (backupFlag string) {
+	c.Helper()
+	backupFlag = getConfigFlag(c.copyAdminDirectory(c.Directory))
+	c.startProcesses(c.ListProcesses()...)
+	c.runCommand(0, "cluster", "activate")
+	c.check(c.WaitUntilActive(c.Context()))
+	c.runCommand(0, "key", "activate", c.addValueKey())
+	c.runOnlyEmptiedServers(c.Servers[:5])
+	return backupFlag
+}
+
+func TestEmptiedServersConfirmNoUnactivatedMap(t *testing.T) {
+	c := openCluster(t)
+	c.expectText(c.runFailingCommand(exitUnavailable, "cluster", "inventory", c.loseActivatedMap()), "too few servers")
+}
+
+func TestUnactivatedDirectoryBundlesNoOutdatedSecrets(t *testing.T) {
+	knownbug.ExpectFailure(t, "agents3-7", "bundle accepted secrets without the active key", func(t *testing.T) {
+		c := liveCluster{t, clustertest.Open(t, devcluster.Options{Faults: new(1), PartitionCount: 16}), t.TempDir()}
+		if c.newCommand(t.Context(), "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward", c.loseActivatedMap()).Run() == nil {
+			t.Error("bundle accepted secrets without the active key")
+		}
+	})
+}
+
+func TestStatusReplacesADamagedMapOfTheFirstEpoch(t *testing.T) {
+	c := startCluster(t)
+	c.check(os.WriteFile(filepath.Join(c.Directory, "admin/state/cluster.map"), []byte("damaged"), 0o600))
+	c.expectText(c.runFailingCommand(1, "cert", "revoke", "client"), "maskstore status")
+	_ = c.newCommand(t.Context(), "status").Run() // Its exit code depends on the agent's progress.
+	c.runCommand(0, "cert", "revoke", "client")
 }

@@ -65,7 +65,7 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.D
 		return RevocationReport{}, err
 	}
 	revoked, err := i.revokeLocally(selection)
-	if err == nil && pulled.countSuccesses() > pulled.clusterMap.Faults {
+	if err == nil && pulled.countActiveServers() > pulled.clusterMap.Faults {
 		err = i.publishRevocations()
 	}
 	if err != nil {

@@ -47,6 +47,16 @@ type Report struct {
 	clusterMap *cluster.Map
 }
 
+// CountReachableServers returns the number of servers that have exchanged their map and revocation list with this host.
+func (r *Report) CountReachableServers() (count int) {
+	for _, server := range r.Servers {
+		if server.State != StateUnreachable {
+			count++
+		}
+	}
+	return count
+}
+
 // Server is one server's state.
 type Server struct {
 	ID                string    `json:"id"`

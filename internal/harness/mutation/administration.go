@@ -9,6 +9,14 @@ func init() {
 			Old: "before := next.Servers\n", New: "before := next.Servers\nif true {\nreturn next\n}\n",
 		},
 		{
+			Name: "reconcile-skips-no-epoch", File: "internal/cluster/fork.go", Test: "TestMemberThatAForkRemovedIsNoSourceAfterReconcile", IsBeyondSeeds: true,
+			Old: "next.Epoch++", New: "",
+		},
+		{
+			Name: "full-disks-leave-last", File: "internal/admin/membership/plan.go", Test: "TestChangeReplacesFullDisksFirst", IsBeyondSeeds: true,
+			Old: "addSite(server.Site, unwritableRemoval)", New: "addSite(server.Site, removal)",
+		},
+		{
 			Name: "reconcile-without-a-fence", File: "internal/cluster/fork.go", IsBeyondSeeds: true,
 			Test: "TestReconcileServesNothingWhileAForkedGroupCanAnswer",
 			Old:  "!isSame(next.Servers) &&", New: "false &&",

@@ -50,6 +50,18 @@ func init() {
 			Old: "result.stateErr = errEmptyServer", New: "",
 		},
 		{
+			Name: "inactive-server-raises-the-version", File: provisionPath + "/distribute.go", Test: "TestEmptiedServersRaiseNoListVersion",
+			Old: "result.stateErr == nil && result.isActive", New: "result.err == nil",
+		},
+		{
+			Name: "staged-list-does-not-spread", File: "internal/cluster/revocations.go", Test: "TestAgentSpreadsARevocationThatOneServerHasStored",
+			Old: "max(r.Version, r.entryVersion)", New: "r.Version",
+		},
+		{
+			Name: "quorum-confirms-an-unactivated-map", File: provisionPath + "/distribute.go", Test: "TestEmptiedServersConfirmNoUnactivatedMap",
+			Old: "round.clusterMap.GroupSize,", New: "round.clusterMap.GroupSize-1,",
+		},
+		{
 			Name: "check-only-the-active-value-key", File: provisionPath + "/secrets.go", Test: "TestSecretsNeedEveryKeyThatWasActive",
 			Old: "i.store.Map().ListValueKeyIDs()...", New: "i.store.Map().ValueKeyID",
 		},

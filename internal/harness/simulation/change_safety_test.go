@@ -112,6 +112,21 @@ func TestChangeReplacesMembersThatRefuseAWriteBack(t *testing.T) {
 	}
 }
 
+func TestChangeReplacesFullDisksFirst(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.writeToAll()
+	s.startDefaultAgent()
+	full := s.servers[standbyCount-1]
+	full.disk.SetAvailableBytes(64 << 10)
+	s.require(full.replica.Maintain(s.now) == nil && full.replica.IsDiskFull(), "the disk is not full")
+	_, target := s.replaceFirstServers()
+	isKept := false
+	err := s.runApply(membership.Options{Target: target, ReportProgress: func(progress membership.Progress) {
+		isKept = isKept || progress.Phase == membership.PhasePublish && slices.Contains(s.adminStore.Map().Servers, full.Server)
+	}})
+	s.require(err == nil && !isKept, "Apply returned %v; a healthy member left before the full one: %t", err, isKept)
+}
+
 func TestJoinedMemberRestartsWithoutThePreviousGroup(t *testing.T) {
 	s := newDefaultSizeScript(t)
 	s.writeToAll()
@@ -161,6 +176,19 @@ func (s *server) activatePartition(partition uint32, undecided ...wire.RecordID)
 	status := s.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus})
 	control := &wire.ControlRequest{BootID: status.Control.BootID, Partitions: []uint32{partition}, Undecided: undecided}
 	s.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindActivate, Control: control})
+}
+
+func TestMemberThatApplyCannotReachDiscardsADroppedVersion(t *testing.T) {
+	s := newScript(t)
+	kept := s.copyAheadAndLoseAWrite()
+	s.interruptLink(refuseMessage, link{to: []*server{s.joining}})
+	s.publishMap(s.getReplacedMembership())
+	s.startDefaultAgent()
+	err := s.runApply(membership.Options{Target: s.getReplacedMembership()})
+	s.require(errors.Is(err, membership.ErrFaultyMembers), "Apply returned %v, expected %v", err, membership.ErrFaultyMembers)
+	s.requireRecovery(kept)
+	state, _ := s.joining.readState(s.record.id, pki.RoleRepair)
+	s.require(state.committed == kept, "the new member has committed %v, expected %v", state.committed, kept)
 }
 
 func TestMemberThatJoinsLateDiscardsADroppedVersion(t *testing.T) {
