@@ -181,7 +181,7 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | Test or checker | Verdict |
 |---|---|
 | The exemptions of recovered records and of lost receipts | Stricter. They now cover single lost versions, and need a cause. |
-| `listSurvivingStates` and `emptyRefusingServer` trusted the product's minimum epochs | **Weaker.** They hid core2-1 and core2-2. |
+| `listSurvivingStates` and `emptyRefusingServer` trusted the product's minimum epochs | **Weaker. Tightened** (fb2dc07): a refusal is a violation unless the simulator has given that server an old disk or ignored it. They had hidden core2-1 and core2-2. |
 | Lost writes are forgotten at each activation; `ErrCannotStore` may blame any server beside a lying outsider | Slightly weaker, and accepted. Disks can now be lost during a recovery. |
 | `settle` may run for a suspended record; a pause before a step lasts at most 40 s | **Slightly weaker, and left** |
 | The simulated `recover` accepts data loss | As strict. No seed can notice a needless suspension. |
@@ -191,7 +191,7 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | `TestStaleVersionMatchesNothingAfterRecover` passes `--allow-missing-records` | **Slightly weaker, and left.** Its assertions are the same. |
 | Four mutations of `settle`'s counter were deleted | Three went with their code. `settle-has-no-margin` went although the margin remains. |
 | `TestReconcileEndsAFork` expects epoch 8; the mutation `change-blames-a-member-for-its-group` has another test | As strict |
-| The mutation `reconcile-without-catch-up` removed three rules at once; `TestMemberThatJoinsLateDiscardsADroppedVersion` no longer ran `Apply` | **Weaker.** |
+| The mutation `reconcile-without-catch-up` removed three rules at once; `TestMemberThatJoinsLateDiscardsADroppedVersion` no longer ran `Apply` | **Weaker. Restored** beside the new ones (b44fb5a) |
 
 ### Keys, backup and import
 
@@ -200,7 +200,9 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | `TestDamagedStateIsNeverTrusted`, `TestConcurrentPublishersShareOneHistory`, the run numbers in `TestImportContinuesFromStateOfTheFirstFormat` | **Weaker. Tightened** (41f569c). The first had hidden tools2-5. |
 | `TestSiteRevocationCoversExactlyTheEarlierCertificates` lost its count of trusted servers | The suite is as strict: another test fails under the tester's mutation. |
 | `TestLaterServerBundleHasRevocationsButNoData`, `TestInvalidCookieIsNotTriedUnderEveryKey`, `TestBadLineIsReportedByFileAndLine`, the tests of the backup's header and of restored lists | As strict |
-| `TestEveryFormOfMedicationReferenceResolves` gave every form a base URL; a helper dismissed `restored-ledger` unchecked | **Slightly weaker.** |
+| `TestEveryFormOfMedicationReferenceResolves` gave every form a base URL; a helper dismissed `restored-ledger` unchecked | **Slightly weaker. Tightened** (532eb87) |
+| `TestAdminDirectoryOfThePreviousReleaseWorks` no longer showed a rising version | **Weaker. Tightened** (b44fb5a) |
+| `TestLaterServerBundleHasRevocationsButNoData` compares the signed bytes (b44fb5a) | As strict, by a second model's reading: equal bytes imply equal versions. |
 
 ### The gateway and patches
 
@@ -218,6 +220,7 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | The simulated connection and queue | No check changed. The connection reports no upload progress, and no crash interrupts a ticket's renewal. |
 | `TestContendingLargeValuesFinishOnSlowLinks` no longer catches its three mutations | **Weaker.** A unit test catches them, but checks only the length of a wait. |
 | `TestConcurrentSendersGetTheirOwnReplies` connects first | **Slightly weaker, and left.** Its senders starved the handshake of a server in the same process. They no longer race with the first dial. |
+| The real-time fixture turns the congestion window off again | No assertion is weaker, but these tests cannot notice a false congestion. |
 | `TestOutageIsNeverNotFound` expects exit code 4 instead of 5 | As strict. It now also requires that the put had no effect. |
 
 ## What the simulator still allows

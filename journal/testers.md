@@ -15,6 +15,7 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | gateway2 | 0cb8307 | Fixes of the gateway and patches | 10 | 3,354 answers to repeated requests under kills and pauses; 2,443 random patches |
 | transport2 | 109df74 | Fixes of the transport | 4 | No failed call at 4 Mbit/s, or with 5% loss, beside two paused servers |
 | agents3 | a7b6b56 | Later fixes of agents, membership, revocation and restore | 8 | `cluster reconcile` from either directory, also around a recovery |
+| gateway3 | 63f1ab4 | Later fixes of the gateway | 4 | No lost write or wrong answer |
 
 ## The reproductions of release 0.3.0
 
@@ -51,6 +52,7 @@ They come from reading or from a single observation.
 | Client | A poll that dials a liar may exceed the four dials a minute. |
 | Keys | After a restored directory has revoked an ID whose key it never had, `cert issue` accepts that key. |
 | Keys | A failed revocation from a restored directory can leave a list that release 0.3.0 cannot parse, until it is repeated. |
+| Keys | Servers of release 0.3.0 can lose a revocation that the admin directory and all answering servers lack. A failed `--site` revocation without any key entry does not spread. |
 | Import | While `patient-replaced` is open, the other person's export still removes the chart's allergies. |
 | Import | An undo that meets an unparsable list keeps the undone Medication's digest. |
 | Gateway | An audit entry whose append times out still reaches the file, so a refused read may be logged as `ok`. |
