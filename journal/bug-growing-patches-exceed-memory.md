@@ -6,5 +6,5 @@
 - **Cause:** The gateway reserved memory for the record and the patch, but `copy` can make the result far larger than both.
 - **Fix:** The estimate doubles for each `copy`, up to the largest value.
 - **Test:** `TestPatchReservesMemoryForItsCopies` in internal/gateway. The reproduction and its control pass, in one run each, with 154 and 129 MiB.
-- **Cost:** The estimate is an upper bound, so a gateway runs patches with about a dozen copies or more one at a time, even if their results are small.
+- **Cost:** The estimate is an upper bound, so a gateway runs patches with about a dozen copies or more one at a time. [Patches that copy little](bug-small-copy-patches-wait-for-memory.md) are exempt.
 - **Failed attempts:** None.

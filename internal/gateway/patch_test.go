@@ -117,17 +117,13 @@ func TestPatchThatRequiresOnlyExistenceIsBatched(t *testing.T) {
 
 func TestPatchReservesMemoryForItsCopies(t *testing.T) {
 	const copyCount = 120
-	f := newFixture(t)
-	f.putRecord("key", largeValue[:maxSmallBytes/2])
-	var reservedBytes int
-	f.store.intercept = func(context.Context, string) error {
-		reservedBytes = writeBudgetBytes - f.handler.writeBudget.freeBytes
-		return nil
-	}
-	patch := "[" + strings.Repeat(`,{"op":"copy","from":"/a","path":"/b/-"}`, copyCount)[1:] + "]"
-	response := f.send(http.MethodPatch, recordsPrefix+"key", strings.NewReader(patch), "Content-Type", patchMediaType)
-	if expected := writeCopyCount * copyCount * maxSmallBytes / 2; response.Code != http.StatusNoContent || reservedBytes < expected {
-		t.Errorf("status is %d with %d bytes reserved, expected 204 and at least %d", response.Code, reservedBytes, expected)
+	for _, value := range []string{largeValue[:maxSmallBytes/2], `{"b":[],"a":"` + strings.Repeat("x", maxSmallBytes/2) + `"}`} {
+		f := newFixture(t)
+		f.putRecord("key", value)
+		status, reservedBytes := f.measureCopyPatch(copyCount)
+		if expected := writeCopyCount * copyCount * maxSmallBytes / 2; status != http.StatusNoContent || reservedBytes < expected {
+			t.Errorf("status is %d with %d bytes reserved, expected 204 and at least %d", status, reservedBytes, expected)
+		}
 	}
 }
 
@@ -144,4 +140,38 @@ func TestLargePatchIsParsedOnlyWithAReservation(t *testing.T) {
 		other.release()
 		requireProblem(t, sendInvalidPatch(len(largeValue)), 400, "invalid_patch")
 	})
+}
+
+func TestPatchWithSmallCopiesNeverWaitsForMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.putRecord("key", `{"a":"5 mg","b":[],"text":"`+strings.Repeat("x", 2000)+`"}`)
+		other := f.handler.writeBudget.newReservation(&call{})
+		other.tryAcquire(writeBudgetBytes)
+		defer other.release()
+		if status, _ := f.measureCopyPatch(11); status != http.StatusNoContent {
+			t.Errorf("status is %d with an exhausted write budget, expected 204", status)
+		}
+	})
+}
+
+// measureCopyPatch appends copyCount copies of /a to /b. reservedBytes is the write budget's use during the write.
+func (f *fixture) measureCopyPatch(copyCount int) (status, reservedBytes int) {
+	f.store.intercept = func(context.Context, string) error {
+		reservedBytes = writeBudgetBytes - f.handler.writeBudget.freeBytes
+		return nil
+	}
+	patch := "[" + strings.Repeat(`,{"op":"copy","from":"/a","path":"/b/-"}`, copyCount)[1:] + "]"
+	response := f.send(http.MethodPatch, recordsPrefix+"key", strings.NewReader(patch), "Content-Type", patchMediaType)
+	return response.Code, reservedBytes
+}
+
+func TestSmallCopiesInALargeRecordReserveLittleMemory(t *testing.T) {
+	const textBytes = 2 * maxSmallBytes
+	f := newFixture(t)
+	f.putRecord("key", `{"a":"5 mg","b":[],"text":"`+strings.Repeat("x", textBytes)+`"}`)
+	status, reservedBytes := f.measureCopyPatch(11)
+	if minBytes := (writeCopyCount + parsedSizeRatio) * textBytes; status != http.StatusNoContent || reservedBytes < minBytes || reservedBytes > 3*minBytes {
+		t.Errorf("status is %d with %d bytes reserved, expected 204 and %d to %d", status, reservedBytes, minBytes, 3*minBytes)
+	}
 }
