@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -13,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/knownbug"
 )
 
@@ -100,6 +103,21 @@ func TestRepeatedBlindWriteTakesEffectOnce(t *testing.T) {
 		sendCopy()
 		if f.send(http.MethodGet, conditionalPath, nil).Body.String() == "earlier" {
 			t.Error("the repetition erased the later write")
+		}
+	})
+}
+
+func TestPatchReservesMemoryForARecordThatGrew(t *testing.T) {
+	knownbug.ExpectFailure(t, "gateway3-4", "the large record was patched with 0 bytes reserved", func(t *testing.T) {
+		f := newFixture(t)
+		f.putRecord("key", `{"a":1,"b":[]}`)
+		f.handler.getSmallRecord = func(ctx context.Context, key string) (maskstore.Record, error) {
+			record, readErr := f.store.getSmallRecord(ctx, key)
+			_, writeErr := f.store.Put(t.Context(), key, []byte(largeValue)) // through another gateway
+			return record, errors.Join(readErr, writeErr)
+		}
+		if status, reservedBytes := f.measureCopyPatch(1); status == http.StatusNoContent && reservedBytes < len(largeValue) {
+			t.Errorf("the large record was patched with %d bytes reserved, expected at least %d", reservedBytes, len(largeValue))
 		}
 	})
 }
