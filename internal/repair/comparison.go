@@ -30,7 +30,7 @@ type difference struct {
 	record      wire.RecordID
 	targetState wire.State
 	vouched     []wire.Version // versions that b+1 members list and the target lacks
-	unconfirmed wire.Version   // what a new member has committed, if at most b other members hold that
+	unconfirmed wire.Version   // what a new member has committed, if at most b complete members hold that
 
 	isUndecidable bool
 	// needsRecoveringSources means that the rule allows them, and that the active ones that sent listings cannot decide the record.
@@ -147,7 +147,7 @@ func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 		if entry := entries[member]; entry != nil {
 			listerCount++
 			sources.add(max(listing.State, entry.State), covers(targetEntry, entry))
-			if member != target && holdsVersion(entry.Committed, entry.Pending, targetEntry.Committed) {
+			if member != target && max(listing.State, entry.State) != wire.StateIncomplete && holdsVersion(entry.Committed, entry.Pending, targetEntry.Committed) {
 				holderCount++
 			}
 		} else if listing != nil && getListingEnd(listing).Compare(record) >= 0 {

@@ -260,6 +260,9 @@ func (g *groupSurvey) findHighestVouched(c copies) wire.Version {
 
 // isOvertakenByEdit applies the function of that name to copies, whose entries include their partitions' states.
 func (g *groupSurvey) isOvertakenByEdit(c copies, version wire.Version) bool {
+	if g.hasCorrectVoter(func(index int) bool { return c.hasCommitted(index, version) }) {
+		return false // The write has succeeded, so the members that exclude it have lost it.
+	}
 	listings := make([]*wire.Reply, g.GroupSize)
 	for member := range listings {
 		if c[member] != nil {

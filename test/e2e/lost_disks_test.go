@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -98,13 +99,35 @@ func TestBackupFromBeforeAnAcceptedLossReplacesNoEdit(t *testing.T) {
 
 func TestEmptyClusterIsSuspendedUntilItsRestoreHasFinished(t *testing.T) {
 	t.Parallel()
+	t.Run("no record", func(t *testing.T) { checkSuspensionOfARestore(t, false) })
+	t.Run("one tombstone", func(t *testing.T) { checkSuspensionOfARestore(t, true) })
+}
+
+func TestRestoreSuspendsNoClusterWhoseValuesItCannotDecrypt(t *testing.T) {
+	t.Parallel()
+	c := startEditedCluster(t, 0)
+	c.cli.putValue("list", "latex")
+	backupPath, secretsPath := c.exportBackup(), filepath.Join(c.Directory, "secrets.toml")
+	outdatedSecrets, err := os.ReadFile(secretsPath)
+	requireNoError(t, err)
+	c.cli.requireExit(0, "key", "add")
+	c.cli.requireExit(0, "key", "activate", "2")
+	c.cli.putValue("list", "penicillin")
+	requireNoError(t, os.WriteFile(secretsPath, outdatedSecrets, 0o600))
+	c.cli.requireExit(1, "restore", backupPath)
+	c.cli.requireExit(3, "get", "absent")
+}
+
+func checkSuspensionOfARestore(t *testing.T, hasTombstone bool) {
 	source, target := startEditedCluster(t, 0), startEditedCluster(t, 0)
 	for index := range 300 {
 		_, err := source.client.Put(t.Context(), fmt.Sprint("list-", index), []byte("latex"))
 		requireNoError(t, err)
 	}
-	target.cli.putValue("smoke-test", "latex")
-	target.cli.requireExit(0, "delete", "smoke-test")
+	if hasTombstone {
+		target.cli.putValue("smoke-test", "latex")
+		target.cli.requireExit(0, "delete", "smoke-test")
+	}
 	arguments := []string{"restore", source.exportBackup(), "--secrets", filepath.Join(source.Directory, "secrets.toml")}
 	interrupted := target.cli.newCommand(append(arguments, "--rate", "1")...)
 	requireNoError(t, interrupted.Start())

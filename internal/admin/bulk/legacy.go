@@ -131,7 +131,7 @@ func (c *Cluster) visitRecords(ctx context.Context, options Options, visit func(
 				if err == nil && record.Key != "" && !record.Deleted {
 					return visit(record.Plaintext)
 				}
-				if errors.Is(err, records.ErrUndecryptable) {
+				if errors.Is(err, records.ErrUndecryptable) && !options.requiresDecryption {
 					return nil
 				}
 				return err

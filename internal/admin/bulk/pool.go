@@ -33,6 +33,8 @@ type Options struct {
 	Concurrency      int           // the most records in flight; 0 means DefaultConcurrency
 	Timeout          time.Duration // for each record; 0 means DefaultTimeout
 	Progress         io.Writer     // receives progress bars; may be nil
+
+	requiresDecryption bool // visitRecords fails at a record that it cannot decrypt
 }
 
 func (o Options) getTimeout() time.Duration { return cmp.Or(o.Timeout, DefaultTimeout) }

@@ -107,5 +107,5 @@ func (c *Cluster) findTombstoneKeys(ctx context.Context, source *Backup, options
 // MayHaveValue is false if every record of the cluster is known to be deleted.
 func (c *Cluster) MayHaveValue(ctx context.Context) bool {
 	errFound := errors.New("a record has a value")
-	return c.scanRecords == nil || c.scanRecords(ctx, Options{}, func(envelope.Plaintext) error { return errFound }) != nil
+	return c.scanRecords == nil || c.scanRecords(ctx, Options{requiresDecryption: true}, func(envelope.Plaintext) error { return errFound }) != nil
 }

@@ -171,6 +171,21 @@ func init() {
 			Test: "TestServerWithoutManifestsReturnsAfterARecovery", IsBeyondSeeds: true,
 		},
 		{
+			Name: "later-recovery-readmits-a-directory", File: server,
+			Old: "ResumedEpoch <= epoch", New: "ResumedEpoch < minEpoch",
+			Test: "TestLaterRecoveryReadmitsNoDirectoryThatMissedAnEarlierOne", IsBeyondSeeds: true,
+		},
+		{
+			Name: "incomplete-members-confirm-each-other", File: "internal/repair/comparison.go",
+			Old: " && max(listing.State, entry.State) != wire.StateIncomplete", New: "",
+			Test: "TestDirectoriesWithoutManifestsReviveNoDroppedVersion", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recover-skips-a-committed-write", File: "internal/repair/survey.go",
+			Old: "return false // The write has succeeded", New: "// The write has succeeded",
+			Test: "TestReturnedDisksOutrankARestoredValue", IsBeyondSeeds: true,
+		},
+		{
 			Name: "settle-signs-for-full-disks", File: "internal/admin/membership/recovery.go",
 			Old: " && canStore(&reply.Control.Server)", New: "",
 			Test: "TestSettleSignsNoMapThatFullDisksCannotStore", IsBeyondSeeds: true,

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -26,9 +25,7 @@ func TestSettleCompletesNoFailedWriteThatAnEditHasPassed(t *testing.T) {
 func TestOriginalDisksCountAfterAnInterruptedRecover(t *testing.T) {
 	s := newScript(t)
 	v1 := s.writeToAll()
-	for _, server := range s.servers[:9] {
-		server.takeSnapshot()
-	}
+	takeSnapshots(s.servers[:9]...)
 	wipeDisks(s.servers[:9]...)
 	first := s.startCommand(func(admin *host) error {
 		options := newRecoverOptions(0)
@@ -38,9 +35,7 @@ func TestOriginalDisksCountAfterAnInterruptedRecover(t *testing.T) {
 	})
 	s.runFor(8 * time.Second)
 	first.host.stop()
-	for _, server := range s.servers[:9] {
-		server.restoreLastSnapshot()
-	}
+	restoreSnapshots(s.servers[:9]...)
 	s.requireVerdict(repair.RecoverOptions{AllowsMissingRecords: true}, repair.VerdictMayBeStale, v1)
 	s.requireRead(v1)
 }
@@ -51,15 +46,7 @@ func TestServerWithoutManifestsReturnsAfterARecovery(t *testing.T) {
 	wipeDisks(s.holders...)
 	s.requireSuccess(s.startRecover(0))
 	damaged := s.lagging[0]
-	damaged.crash(false)
-	names, err := damaged.disk.List()
-	s.require(err == nil, "cannot list the files: %v", err)
-	for _, name := range names {
-		if strings.HasPrefix(name, "MANIFEST") {
-			s.require(damaged.disk.Remove(name) == nil, "cannot remove %s", name)
-		}
-	}
-	damaged.start()
+	s.removeManifests(damaged)
 	s.require(damaged.hasMissedRecovery(), "the server has kept its map")
 	s.startDefaultAgent()
 	s.requireRecovery(v1)
@@ -80,13 +67,9 @@ func TestSettleSignsNoMapThatFullDisksCannotStore(t *testing.T) {
 func TestRecoverTakesNoOldDisksForProof(t *testing.T) {
 	s := newDefaultSizeScript(t)
 	v1 := s.writeToAll()
-	for _, server := range s.servers[:8] {
-		server.takeSnapshot()
-	}
+	takeSnapshots(s.servers[:8]...)
 	s.writeToAll()
-	for _, server := range s.servers[:8] {
-		server.restoreLastSnapshot()
-	}
+	restoreSnapshots(s.servers[:8]...)
 	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, v1)
 }
 

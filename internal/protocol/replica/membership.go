@@ -144,7 +144,7 @@ func (r *Replica) installMap(next *cluster.Map) error {
 func (r *Replica) checkMinEpoch(next *cluster.Map) error {
 	epoch, minEpoch := r.Map().Epoch, max(r.refusedMinEpoch, next.Recovery.MinEpochs[r.options.ServerID])
 	// An ignored server's minimum is RecoveredEpoch itself.
-	awaitsRestore := next.Recovery.ResumedEpoch < minEpoch && minEpoch < next.Recovery.RecoveredEpoch
+	awaitsRestore := next.Recovery.ResumedEpoch <= epoch && minEpoch < next.Recovery.RecoveredEpoch
 	if epoch >= minEpoch || awaitsRestore || !r.hasCompleteRecords() {
 		return nil
 	}
