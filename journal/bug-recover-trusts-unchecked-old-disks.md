@@ -1,6 +1,6 @@
 # Without an agent, `recover` took old disks for proof that a record was current
 
-- **ID:** core2-6. **Promises:** T6, T7. **Status:** fixed.
+- **ID:** core2-6. **Promises:** T6, T7. **Status:** partly fixed; core3-5 is the rest.
 - **Found by:** a model-run tester of the fixes of `settle` and `recover`.
 - **Symptom:** Eight snapshots outvoted the two holders of an acknowledged write.
 - **Cause:** Only agents compare disk positions.

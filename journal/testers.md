@@ -16,6 +16,9 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | transport2 | 109df74 | Fixes of the transport | 4 | No failed call at 4 Mbit/s, or with 5% loss, beside two paused servers |
 | agents3 | a7b6b56 | Later fixes of agents, membership, revocation and restore | 8 | `cluster reconcile` from either directory, also around a recovery |
 | gateway3 | 63f1ab4 | Later fixes of the gateway | 4 | No lost write or wrong answer |
+| core3 | 308d389 | Later fixes of `settle` and `recover` | 5 | A restore suspends a new cluster beside two liars. |
+
+No tester has yet tried the fixes of the finds of storage2, import2, transport2, agents3, gateway3 and core3, or those of tools1-3, -14, -16, -18, -19 and core1-3.
 
 ## The reproductions of release 0.3.0
 
@@ -41,6 +44,9 @@ They come from reading or from a single observation.
 | Recovery | Any whole backup ends the suspension after `recover`, also an old or an empty one. |
 | Recovery | A record that is undecided in an otherwise proven partition is not suspended, so a restore keeps its `settle --delete`. |
 | Recovery | A request ID whose log was lost in `recover`, `settle` or a restore may get a false 412. |
+| Recovery | `recover` can activate a member with a version above its result, which one liar could then spread. |
+| Recovery | Three full disks in an unrelated group should block `settle`, and the end of a suspension. |
+| Recovery | One failed read makes `restore` skip the suspension of a cluster that has only tombstones. |
 | Membership | `cluster reconcile` can suspend partitions again that a restore has resumed. |
 | Storage | One server exited with 1 at a restart in a soak with two releases, after a repaired segment. Release 0.3.0 may have refused its metadata. |
 | Storage | A server that is restored from a memory image keeps its opening ID, so agents accept its falling position. |
@@ -53,6 +59,7 @@ They come from reading or from a single observation.
 | Keys | After a restored directory has revoked an ID whose key it never had, `cert issue` accepts that key. |
 | Keys | A failed revocation from a restored directory can leave a list that release 0.3.0 cannot parse, until it is repeated. |
 | Keys | Servers of release 0.3.0 can lose a revocation that the admin directory and all answering servers lack. A failed `--site` revocation without any key entry does not spread. |
+| Import | import2-5 and import2-13 remain for some ledgers that release 0.3.0 wrote. |
 | Import | While `patient-replaced` is open, the other person's export still removes the chart's allergies. |
 | Import | An undo that meets an unparsable list keeps the undone Medication's digest. |
 | Gateway | An audit entry whose append times out still reaches the file, so a refused read may be logged as `ok`. |

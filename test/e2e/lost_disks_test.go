@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -110,8 +111,8 @@ func TestRestoreSuspendsNoClusterWhoseValuesItCannotDecrypt(t *testing.T) {
 	backupPath, secretsPath := c.exportBackup(), filepath.Join(c.Directory, "secrets.toml")
 	outdatedSecrets, err := os.ReadFile(secretsPath)
 	requireNoError(t, err)
-	c.cli.requireExit(0, "key", "add")
-	c.cli.requireExit(0, "key", "activate", "2")
+	keyID := regexp.MustCompile(`\b[0-9a-f]{8}\b`).FindString(c.cli.requireExit(0, "key", "add").stdout)
+	c.cli.requireExit(0, "key", "activate", keyID)
 	c.cli.putValue("list", "penicillin")
 	requireNoError(t, os.WriteFile(secretsPath, outdatedSecrets, 0o600))
 	c.cli.requireExit(1, "restore", backupPath)
