@@ -194,7 +194,7 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | The mutation `reconcile-without-catch-up` removed three rules at once; `TestMemberThatJoinsLateDiscardsADroppedVersion` no longer ran `Apply` | **Weaker. Restored** beside the new ones (b44fb5a) |
 | `TestEmptyClusterIsSuspendedUntilItsRestoreHasFinished` had only a cluster with a tombstone | **Weaker. Restored:** it has both cases. |
 | `TestCopyAheadAndLiarsReviveNoDroppedVersion` no longer requires that the copy is deleted (fb2dc07) | **Weaker, and not yet replaced.** It does not test the rule that replaced the deletion; `TestIncompleteMemberAndLiarsReviveNoDroppedVersion` does. |
-| `isRepublished` lets a lost conditional write return (72e315f) | **Weaker, and not yet narrowed.** It also excuses a read between the loss and the republication. |
+| A lost conditional write may return if a proposer stores it again (72e315f) | **Too wide. Narrowed.** It had also excused a read between the loss and the republication. |
 | `recoverFromCopies` repeats `recover` once after a restart (b2b00ac) | Slightly weaker, and accepted |
 
 ### Keys, backup and import
@@ -224,7 +224,7 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | The simulated connection and queue | No check changed. The connection reports no upload progress, and no crash interrupts a ticket's renewal. |
 | `TestContendingLargeValuesFinishOnSlowLinks` no longer catches its three mutations | **Weaker.** A unit test catches them, but checks only the length of a wait. |
 | `TestConcurrentSendersGetTheirOwnReplies` connects first | **Slightly weaker, and left.** Its senders starved the handshake of a server in the same process. They no longer race with the first dial. |
-| `TestThreeLargeUpdatesOnSlowLinksFinishWithinAMinute` became an expected failure when its fix was undone | **Weaker.** It is KB19's test, and no passing test bounds that time. |
+| `TestThreeLargeUpdatesOnSlowLinksFinishWithinAMinute` became an expected failure when its fix was undone | **Weaker.** It is KB19's test. A passing one bounds that time at 75 s. |
 | The real-time fixture turns the congestion window off again | No assertion is weaker, but these tests cannot notice a false congestion. |
 | `TestOutageIsNeverNotFound` expects exit code 4 instead of 5 | As strict. It now also requires that the put had no effect. |
 

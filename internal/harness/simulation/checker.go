@@ -146,8 +146,8 @@ func (r *record) addBlindWrite(version wire.Version, value []byte) {
 // addGivenVersion records the write of a conditional write's step. Several clients may write one successor.
 func (s *simulation) addGivenVersion(r *record, options register.WriteOptions) {
 	if _, isWritten := r.findValue(options.Version); isWritten {
-		if lost := r.losses[options.Version]; lost != nil && options.Epoch >= s.adminStore.Map().Recovery.RecoveredEpoch {
-			lost.isRepublished = true
+		if lost := r.losses[options.Version]; lost != nil && lost.republishedAt == 0 && options.Epoch >= s.adminStore.Map().Recovery.RecoveredEpoch {
+			lost.republishedAt = r.historyClock
 		}
 		return
 	}

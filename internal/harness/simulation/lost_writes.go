@@ -18,13 +18,17 @@ type loss struct {
 	survivor     wire.Version // the highest version that a correct server had still committed
 	historyClock int64
 	writeCount   int // of the record until then
-	// isRepublished means that a later proposer has found the value in a surviving log, and stored it in its slot again.
-	isRepublished bool
+	// republishedAt, unless 0, is the historyClock at which a later proposer stored the value again, from a surviving log.
+	republishedAt int64
 }
 
 // precedes reports whether there was a loss, before a ended.
 func (l *loss) precedes(a *access) bool {
-	return l != nil && (a.endedAt == 0 || a.endedAt > l.historyClock)
+	return l != nil && a.endsAfter(l.historyClock)
+}
+
+func (a *access) endsAfter(historyClock int64) bool {
+	return a.endedAt == 0 || a.endedAt > historyClock
 }
 
 // forgetLostWrites stops the checker from requiring a version that no correct server of its group holds any more.
@@ -73,7 +77,7 @@ func (r *record) listFallbacks(current wire.Version, a *access) (fallbacks []wir
 	for _, version := range r.unheldVersions {
 		slot := version
 		slot.Digest = [sha256.Size]byte{}
-		if lost := r.losses[version]; lost.precedes(a) && lost.isRepublished && slot == conditional.GetSuccessor(current) {
+		if lost := r.losses[version]; lost != nil && lost.republishedAt != 0 && a.endsAfter(lost.republishedAt) && slot == conditional.GetSuccessor(current) {
 			fallbacks = append(fallbacks, version)
 		}
 	}

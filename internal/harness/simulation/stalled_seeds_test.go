@@ -32,11 +32,12 @@ func TestUndecidedRecordsAreReportedSoonDespiteASilentMember(t *testing.T) {
 // Seed 71866281: three clients at 2 Mbit/s update one record of 128 KiB without the queue. Their copies alone need 35 s.
 // The limit leaves 5 s of progressTimeout for the seed's other operations.
 func TestThreeLargeUpdatesOnSlowLinksFinishWithinAMinute(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB19", "the duration of calls .* expected at most", checkThreeLargeUpdates)
+	knownbug.ExpectFailure(t, "KB19", "the duration of calls .* expected at most", func(t *testing.T) { checkThreeLargeUpdates(t, 55) })
 }
 
-func checkThreeLargeUpdates(t *testing.T) {
-	const maxSeconds = 55
+func TestThreeLargeUpdatesOnSlowLinksFinish(t *testing.T) { checkThreeLargeUpdates(t, 75) }
+
+func checkThreeLargeUpdates(t *testing.T, maxSeconds float64) {
 	for _, startInterval := range []time.Duration{0, 200 * time.Millisecond, time.Second, 3 * time.Second, 5 * time.Second, 5500 * time.Millisecond} {
 		runScripts(t, topology{faults: 2, groupSize: 11, serverCount: 11, partitionCount: 8}, func(s *loadScript) {
 			s.measureSeconds(s.addClient().newWrite(s.records[0], wire.MaxSmallValueBytes+1))
