@@ -75,7 +75,7 @@ func newFixture(t *testing.T) *fixture {
 	}
 	for index := range siteCount * serverCountOfSite {
 		id, site := fmt.Sprint("s", index), fmt.Sprint("site", index%siteCount)
-		spec.Servers = append(spec.Servers, cluster.Server{ID: id, Site: site, Address: id + ":1"})
+		spec.Servers = append(spec.Servers, cluster.Server{ID: id, Site: site, Address: formatAddress(index)})
 	}
 	store, logger := cluster.NewMemoryStore(f.signMap(spec)), slog.New(slog.DiscardHandler)
 	f.Coordinator = &Coordinator{options: Options{Store: store, Logger: logger}}
@@ -136,3 +136,6 @@ func (f *fixture) requireValid(expected bool, situation string) {
 		f.t.Fatalf("isValid is %t %s, expected %t", !expected, situation, expected)
 	}
 }
+
+// formatAddress returns no host name, because the resolver's global state must not cross the boundary of a synctest bubble.
+func formatAddress(index int) string { return fmt.Sprintf("127.0.1.%d:1", index+1) }

@@ -159,7 +159,7 @@ func TestWaitUntilConnectedDialsEveryServerOfALargeCluster(t *testing.T) {
 		var servers []cluster.Server
 		for index := range serverCount {
 			id, site := fmt.Sprint("s", index), fmt.Sprint("site", index%siteCount)
-			servers = append(servers, cluster.Server{ID: id, Site: site, Address: id + ":1"})
+			servers = append(servers, cluster.Server{ID: id, Site: site, Address: formatAddress(index)})
 		}
 		f.options.Store = cluster.NewMemoryStore(f.signMap(f.Map().NewSuccessor(servers, nil)))
 		f.options.Dialer = newRefusingDialer(400 * time.Millisecond)
