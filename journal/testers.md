@@ -20,6 +20,24 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 
 No tester has yet tried the fixes of the finds of storage2, import2, transport2, agents3, gateway3 and core3, or those of tools1-3, -14, -16, -18, -19 and core1-3.
 
+## Seeds
+
+Each range was new. Every failure has a file `bug-*.md`.
+
+| First seed | Count | Code | Failures |
+|---|---|---|---|
+| 102000000 | 40,000 | 9226ddf | 0 |
+| 103000000 | 30,000 | With generations | 3 stalls, 2 violations of safety |
+| 104000000 | 30,000 | 0cb8307 | 1 unexpected error |
+| 105000000 | 12,000 | With the agents' ballots | 0 |
+| 106000000 | 42,000 | 787436c | 0 |
+| 107000000 | 42,000 | With the fixes of core3 | 1 false suspect, still open (core3-2) |
+| 108100000 | 84,000, of which 30,000 with `--patches` | 9802c28 | 0 |
+
+From 106000000 on, a range consists of the first 6,000 or 7,000 of every 10,000 seeds.
+
+A run of the mutations at 0fb4a9c was stopped after the first 89 of about 400. One was not caught: `marked-version-counts-in-a-listing`, probably because the epoch that `recover` now signs voids the marks.
+
 ## The reproductions of release 0.3.0
 
 At 63f1ab4, 144 of the 159 unchanged reproductions passed in one run, without their controls. Five stopped in their set-up, because they need an adapted step.
