@@ -37,7 +37,7 @@ Partitions that may have lost writes refuse clients until "maskstore restore" ha
 	flags := command.Flags()
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "list the records, and change none")
 	flags.StringSliceVar(&options.IgnoredIDs, "ignore", nil, "give up the copies on this dead or lying `SERVER`; empty its data directory before it returns")
-	flags.BoolVar(&options.AllowsMissingRecords, "allow-missing-records", false, "also recover partitions that at most b servers still have")
+	flags.BoolVar(&options.AllowsMissingRecords, "allow-missing-records", false, "also recover partitions that at most b servers still have, or whose disks no repair agent has checked")
 	flags.BoolVar(&options.AcceptsDataLoss, "accept-data-loss", false, "serve clients without a restore, although records may be stale or read as not found")
 	flags.BoolVar(&isJSON, "json", false, "print one JSON object for each record, and a last one with the totals")
 	return command
@@ -74,6 +74,8 @@ func runRecover(a *administration, options repair.RecoverOptions, isJSON bool) e
 	switch {
 	case errors.Is(err, repair.ErrTooFewSurvivors):
 		return fmt.Errorf("%w\nrestore a backup into a new cluster, or pass --allow-missing-records", err)
+	case errors.Is(err, repair.ErrUncheckedSurvivors):
+		return fmt.Errorf("%w\nstart a repair agent; only if it cannot activate them, pass --allow-missing-records", err)
 	case len(summary.BlockingIDs) > 0:
 		return fmt.Errorf("%w\nstart or repair these servers, or give up their copies with --ignore: %v", err, summary.BlockingIDs)
 	case len(summary.FailedIDs) > 0:

@@ -74,6 +74,7 @@ func (p *catchUpPass) compareSummaries(partition uint32, row summaryRow, isFallb
 	case rule.isEnough(replied):
 		scan := p.newScan(p.clusterMap, partition, &p.target)
 		rule.isCatchUp = true
+		rule.isSuspended = p.clusterMap.Recovery.IsPartitionSuspended(partition)
 		// A target with few records has a short listing, or lacks a part of most buckets.
 		scan.rule, scan.comparesBuckets = rule, int(own.RecordCount) >= p.pageSize/8
 		p.waitingScans[partition] = scan

@@ -30,7 +30,7 @@ type difference struct {
 	record      wire.RecordID
 	targetState wire.State
 	vouched     []wire.Version // versions that b+1 members list and the target lacks
-	unconfirmed wire.Version   // what a new member has committed, if at most b complete members hold that
+	unconfirmed wire.Version   // see findUnconfirmedVersion
 
 	isUndecidable bool
 	// needsRecoveringSources means that the rule allows them, and that the active ones that sent listings cannot decide the record.
@@ -142,14 +142,11 @@ func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 		targetEntry = entries[target]
 	}
 	var sources tally
-	listerCount, holderCount := 0, 0
+	listerCount := 0
 	for member, listing := range listings[:rule.GroupSize] {
 		if entry := entries[member]; entry != nil {
 			listerCount++
 			sources.add(max(listing.State, entry.State), covers(targetEntry, entry))
-			if member != target && max(listing.State, entry.State) != wire.StateIncomplete && holdsVersion(entry.Committed, entry.Pending, targetEntry.Committed) {
-				holderCount++
-			}
 		} else if listing != nil && getListingEnd(listing).Compare(record) >= 0 {
 			sources.add(listing.State, true)
 		}
@@ -158,8 +155,9 @@ func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 	targetState := max(c.targetState, targetEntry.State)
 	found := difference{record: record, targetState: targetState}
 	isCurrent, isMissed := rule.isEnough(sources), sources.differingCount > rule.Faults
-	if rule.isCatchUp && targetState == wire.StateIncomplete && !targetEntry.Committed.IsZero() && holderCount < rule.Vouch {
-		found.unconfirmed, isCurrent = targetEntry.Committed, false
+	if rule.isCatchUp && targetState == wire.StateIncomplete {
+		found.unconfirmed = findUnconfirmedVersion(targetEntry, listings, entries, rule)
+		isCurrent = isCurrent && found.unconfirmed.IsZero()
 	}
 	if !isCurrent || isMissed {
 		found.vouched = slices.DeleteFunc(findVouchedVersions(entries[:rule.GroupSize], rule.Vouch), func(version wire.Version) bool {
@@ -187,4 +185,25 @@ func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 	case c.targetState == wire.StateActive && targetState != wire.StateActive:
 		c.decided = append(c.decided, record)
 	}
+}
+
+// findUnconfirmedVersion returns what an incomplete target has committed, if at most b complete members hold that.
+// In a suspended partition its highest pending version counts too, because that may be the last copy of an acknowledged write.
+func findUnconfirmedVersion(targetEntry *wire.ListEntry, listings []*wire.Reply, entries []*wire.ListEntry, rule sourceRule) (unconfirmed wire.Version) {
+	pendingCount := 0
+	if rule.isSuspended {
+		pendingCount = 1
+	}
+	for _, version := range listVersions(targetEntry, pendingCount) {
+		holderCount := 0
+		for member, entry := range entries[:rule.GroupSize] {
+			if entry != nil && max(listings[member].State, entry.State) != wire.StateIncomplete && holdsVersion(entry.Committed, entry.Pending, version) {
+				holderCount++
+			}
+		}
+		if holderCount < rule.Vouch {
+			unconfirmed = version
+		}
+	}
+	return unconfirmed
 }

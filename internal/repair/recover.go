@@ -32,6 +32,9 @@ const evidenceExpiryDelay = quorum.EvidenceWindow + quorum.EvidenceWindow/10
 // Byzantine, so a record that none of them lists may well have existed.
 var ErrTooFewSurvivors = errors.New("too few members still have their data")
 
+// ErrUncheckedSurvivors means that a partition has enough sources only if restarted members count.
+var ErrUncheckedSurvivors = errors.New("its members have restarted, and only a repair agent can tell whether their disks are old copies")
+
 // ErrRecoveryMapChanged means that a newer map, under which correct servers refuse its requests, ended a recovery.
 var ErrRecoveryMapChanged = errors.New("the cluster map changed during the recovery")
 
@@ -51,7 +54,7 @@ type RecoverOptions struct {
 	IsDryRun bool
 	// IgnoredIDs are servers whose copies the administrator gives up. Every other server of a group must answer.
 	IgnoredIDs []string
-	// AllowsMissingRecords recovers the partitions that would otherwise fail with ErrTooFewSurvivors.
+	// AllowsMissingRecords recovers the partitions that would otherwise fail with ErrTooFewSurvivors or ErrUncheckedSurvivors.
 	AllowsMissingRecords bool
 	// AcceptsDataLoss ends the suspension of the partitions that may have lost writes, without a restore.
 	AcceptsDataLoss bool
@@ -100,6 +103,8 @@ type recovery struct {
 	values      valueBudget
 	copySlots   *task.Semaphore
 	activations []*wire.ControlRequest // of the current batch, by index into the map's servers
+	disputes    []*wire.ControlRequest // likewise; see addDisputes
+	firstMap    *cluster.Map           // from before this run has suspended any partition
 	err         error                  // of the first partition that failed
 
 	maxUndecidedCount     int  // of each partition of the current batch
@@ -119,6 +124,7 @@ type recovery struct {
 // write only if no correct server that takes part holds it.
 func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, error) {
 	r := &recovery{survey: startSurvey(env, options.IgnoredIDs), options: options, summary: RecoverySummary{FailedIDs: []string{}}}
+	r.firstMap = r.clusterMap
 	r.copySlots = task.NewVariableSemaphore(env, func() int { return min(maxCopyCountPerTarget, r.values.getCopyLimit()) })
 	for _, id := range options.IgnoredIDs {
 		if _, isKnown := r.findServer(id); !isKnown {
@@ -146,8 +152,8 @@ func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, e
 	if err := r.checkInterruption(); err != nil {
 		// Correct servers fail too then, and an administrator who ignored one could lose the last copy of a write.
 		r.summary.FailedIDs, r.summary.BlockingIDs, r.err = []string{}, nil, err
-	} else if options.AcceptsDataLoss && !options.IsDryRun {
-		r.err = errors.Join(r.err, ResumePartitions(r.clusterMap, options.Publish))
+	} else if options.AcceptsDataLoss && !options.IsDryRun && r.err == nil { // A server that has failed may have the last copy of a write.
+		r.err = ResumePartitions(r.clusterMap, options.Publish)
 	}
 	r.summary.SuspendedPartitionCount = env.Store().Map().Recovery.CountSuspendedPartitions()
 	return r.summary, r.err
@@ -214,6 +220,7 @@ func (r *recovery) findAffectedPartitions() (affected []uint32) {
 func (r *recovery) recoverBatch(partitions []uint32) (oversized []uint32) {
 	r.maxUndecidedCount = maxBatchUndecidedCount / len(partitions)
 	r.activations = make([]*wire.ControlRequest, len(r.clusterMap.Servers))
+	r.disputes = make([]*wire.ControlRequest, len(r.clusterMap.Servers))
 	_ = task.RunEach(task.NewSemaphore(r.env, recoveryBatchSize), partitions, func(partition uint32) error { // It fails only when env stops.
 		group, err := r.getGroup(partition)
 		if err == nil {
@@ -236,6 +243,7 @@ func (r *recovery) recoverBatch(partitions []uint32) (oversized []uint32) {
 	}
 	if !r.options.IsDryRun && r.env.Err() == nil {
 		r.addFailedServers(r.activate(r.clusterMap.Servers, func(index int) *wire.ControlRequest { return r.activations[index] }))
+		r.addFailedServers(r.activate(r.clusterMap.Servers, func(index int) *wire.ControlRequest { return r.disputes[index] }))
 	}
 	return oversized
 }
@@ -258,6 +266,7 @@ func mergeIDs(ids, addedIDs []string) []string {
 
 func (r *recovery) recoverPartition(group *groupSurvey) (err error) {
 	p := &partitionRecovery{groupSurvey: group, recovery: r}
+	p.awaitsRestore = r.firstMap.Recovery.IsPartitionSuspended(p.partition)
 	for cursor, end := r.clusterMap.GetFirstRecordID(group.partition), (wire.RecordID{}); end != lastRecordID; cursor = getNextRecordID(end) {
 		if end, err = p.recoverPage(cursor); err != nil {
 			return err

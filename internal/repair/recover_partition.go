@@ -34,6 +34,7 @@ type recordOutcome struct {
 	version  wire.Version
 	verdict  Verdict
 	inactive quorum.Set // members on which the record is not active
+	ahead    quorum.Set // those of them that may have a dropped version
 	// claims are the highest versions that the servers list, if the verdict is VerdictUndecided.
 	claims []wire.Version
 }
@@ -137,40 +138,34 @@ func (p *partitionRecovery) checkPages(pages []*wire.Reply) error {
 	if survivorCount := survivors.activeCount + survivors.recoveringCount; survivorCount < p.Vouch && !options.AllowsMissingRecords {
 		return fmt.Errorf("%w: %d, expected at least %d", ErrTooFewSurvivors, survivorCount, p.Vouch)
 	}
-	p.isUnproven = p.isUnproven || !(sourceRule{Thresholds: p.Thresholds, allowsRecovering: true}).isEnough(survivors)
+	isProven := p.getSourceRule().isEnough(survivors)
+	if !isProven && (sourceRule{Thresholds: p.Thresholds, allowsRecovering: true}).isEnough(survivors) && !options.AllowsMissingRecords {
+		return ErrUncheckedSurvivors
+	}
+	p.isUnproven = p.isUnproven || !isProven || p.awaitsRestore && p.inactive != 0
 	return nil
 }
 
 func (p *partitionRecovery) judgeRecord(record wire.RecordID, c copies) *recordOutcome {
 	outcome := &recordOutcome{record: record, version: p.findHighestVouched(c)}
-	outcome.verdict = p.judgeVersion(discountUncheckedDisks(c, outcome.version), outcome.version)
 	for member, entry := range c[:p.GroupSize] {
-		if entry != nil && entry.State != wire.StateActive {
-			outcome.inactive.Add(member)
+		if entry == nil || entry.State == wire.StateActive {
+			continue
+		}
+		if outcome.inactive.Add(member); c.mayHaveDroppedVersion(member, outcome.version) {
+			outcome.ahead.Add(member)
 		}
 	}
+	if p.awaitsRestore && outcome.inactive != 0 {
+		c = c.withoutSources()
+	}
+	outcome.verdict = p.judgeVersion(c, outcome.version)
 	if outcome.verdict == VerdictUndecided {
 		for _, entry := range c {
 			outcome.claims = append(outcome.claims, listVersions(entry, 1)...)
 		}
 	}
 	return outcome
-}
-
-// discountUncheckedDisks makes the recovering members no sources if some server has committed more than version.
-// Only an agent can tell whether they run on old disks.
-func discountUncheckedDisks(c copies, version wire.Version) copies {
-	if !slices.ContainsFunc(c, func(entry *wire.ListEntry) bool { return entry != nil && version.Less(entry.Committed) }) {
-		return c
-	}
-	discounted := slices.Clone(c)
-	for index, entry := range c {
-		if entry != nil && entry.State == wire.StateRecovering {
-			discounted[index] = new(*entry)
-			discounted[index].State = wire.StateIncomplete
-		}
-	}
-	return discounted
 }
 
 // recoverRecord copies the record to the members that lack it, or leaves it undecided if that fails.
@@ -263,7 +258,7 @@ func (p *partitionRecovery) addActivations() error {
 	}
 	p.recovery.addFailedServers(p.selectIDs(p.failed.Contains))
 	for member, server := range p.clusterMap.GetGroup(p.partition) {
-		if p.failed.Contains(member) {
+		if p.addDisputes(member, server); p.failed.Contains(member) {
 			continue
 		}
 		activation := cmp.Or(p.recovery.activations[server], &wire.ControlRequest{})
@@ -281,11 +276,26 @@ func (p *partitionRecovery) extendActivation(activation *wire.ControlRequest, me
 		activation.Partitions = append(activation.Partitions, p.partition)
 	}
 	for _, outcome := range p.outcomes {
-		switch isUndecided := outcome.verdict == VerdictUndecided; {
+		switch isUndecided := outcome.verdict == VerdictUndecided || outcome.ahead.Contains(member); {
 		case isPartitionInactive && isUndecided:
 			activation.Undecided = append(activation.Undecided, outcome.record)
 		case !isPartitionInactive && !isUndecided && outcome.inactive.Contains(member):
 			activation.Decided = append(activation.Decided, outcome.record)
+		}
+	}
+}
+
+// addDisputes makes a member of a suspended partition no source for the undecided records. A vote would otherwise
+// decide them, among members that an earlier recovery has activated without data, or that run on old disks.
+func (p *partitionRecovery) addDisputes(member int, server uint16) {
+	if !p.clusterMap.Recovery.IsPartitionSuspended(p.partition) || slices.Contains(p.recovery.options.IgnoredIDs, p.servers[member].ID) {
+		return
+	}
+	for _, outcome := range p.outcomes {
+		if outcome.verdict == VerdictUndecided && outcome.inactive != 0 {
+			dispute := cmp.Or(p.recovery.disputes[server], &wire.ControlRequest{})
+			dispute.Undecided = append(dispute.Undecided, outcome.record)
+			p.recovery.disputes[server] = dispute
 		}
 	}
 }

@@ -189,9 +189,7 @@ func (s *settlement) hasAbstainer(id wire.RecordID) bool {
 // decideByVote activates id, and returns its version and value, if a read or the listings exclude every higher one.
 // Otherwise it returns errUndecided.
 func (s *settlement) decideByVote(id wire.RecordID) (register.ReadResult, error) {
-	catchUp := newCatchUpRule(s.clusterMap, s.partition, noMember)
-	catchUp.RecoveringSources = true
-	result, readErr := s.env.Read(id, register.ReadOptions{CatchUp: &catchUp, Map: s.clusterMap.ID()}, remote.CallTimeout)
+	result, readErr := s.readFromActiveSources(id)
 	if err := s.listRelatedIDs(); err != nil {
 		return register.ReadResult{}, err
 	}
@@ -200,7 +198,7 @@ func (s *settlement) decideByVote(id wire.RecordID) (register.ReadResult, error)
 	if readErr != nil && s.judgeVersion(c, vouched) != VerdictCurrent {
 		return register.ReadResult{}, errUndecided
 	}
-	// As in a catch-up, recovering sources never exclude a vouched version.
+	// The read may have missed replies that the listings have.
 	if result.Version.Less(vouched) {
 		if value, hasValue := s.fetchCopy(c, id, vouched); hasValue {
 			result.Version, result.Value = vouched, value
@@ -211,6 +209,17 @@ func (s *settlement) decideByVote(id wire.RecordID) (register.ReadResult, error)
 	return result, s.storeAndActivate(id, result.Version, result.Value)
 }
 
+// readFromActiveSources returns errUndecided if s.pages show that the active members cannot decide id.
+// The read itself cannot tell that of a suspended record, for which every member answers as recovering.
+func (s *settlement) readFromActiveSources(id wire.RecordID) (register.ReadResult, error) {
+	if isUndecidable(id, s.pages[:s.GroupSize], getCopies(s.pages, id)[:s.GroupSize], s.getSourceRule()) {
+		return register.ReadResult{}, errUndecided
+	}
+	catchUp := newCatchUpRule(s.clusterMap, s.partition, noMember)
+	_, catchUp.RecoveringSources = s.clusterMap.Recovery.FindSuspension(id)
+	return s.env.Read(id, register.ReadOptions{CatchUp: &catchUp, Map: s.clusterMap.ID()}, remote.CallTimeout)
+}
+
 // storeAndActivate makes version stable, and then lets the members that hold it answer for id.
 func (s *settlement) storeAndActivate(id wire.RecordID, version wire.Version, value []byte) error {
 	c := getCopies(s.pages, id)
@@ -219,7 +228,7 @@ func (s *settlement) storeAndActivate(id wire.RecordID, version wire.Version, va
 		return err
 	}
 	failedIDs := s.activate(s.servers[:s.GroupSize], func(member int) *wire.ControlRequest {
-		if !holders.Contains(member) || c[member].State == wire.StateActive {
+		if !holders.Contains(member) || c[member].State == wire.StateActive || c.mayHaveDroppedVersion(member, version) {
 			return nil
 		}
 		return &wire.ControlRequest{Decided: []wire.RecordID{id}}

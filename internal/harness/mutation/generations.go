@@ -177,7 +177,7 @@ func init() {
 		},
 		{
 			Name: "incomplete-members-confirm-each-other", File: "internal/repair/comparison.go",
-			Old: " && max(listing.State, entry.State) != wire.StateIncomplete", New: "",
+			Old: " && max(listings[member].State, entry.State) != wire.StateIncomplete", New: "",
 			Test: "TestDirectoriesWithoutManifestsReviveNoDroppedVersion", IsBeyondSeeds: true,
 		},
 		{
@@ -189,11 +189,6 @@ func init() {
 			Name: "settle-signs-for-full-disks", File: "internal/admin/membership/recovery.go",
 			Old: " && canStore(&reply.Control.Server)", New: "",
 			Test: "TestSettleSignsNoMapThatFullDisksCannotStore", IsBeyondSeeds: true,
-		},
-		{
-			Name: "recover-trusts-unchecked-disks", File: partition,
-			Old: "discountUncheckedDisks(c, outcome.version),", New: "c,",
-			Test: "TestRecoverTakesNoOldDisksForProof", IsBeyondSeeds: true,
 		},
 	})
 }

@@ -91,7 +91,7 @@ func (s *simulation) startRecover(pageSize int, ignoredIDs ...string) *command {
 				}
 			}
 			failedIDs = append(failedIDs, summary.FailedIDs...)
-			options.AllowsMissingRecords = options.AllowsMissingRecords || errors.Is(err, repair.ErrTooFewSurvivors)
+			options.AllowsMissingRecords = options.AllowsMissingRecords || errors.Is(err, repair.ErrTooFewSurvivors) || errors.Is(err, repair.ErrUncheckedSurvivors)
 		}
 		return err
 	})

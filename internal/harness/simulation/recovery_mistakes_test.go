@@ -70,7 +70,7 @@ func TestRecoverTakesNoOldDisksForProof(t *testing.T) {
 	takeSnapshots(s.servers[:8]...)
 	s.writeToAll()
 	restoreSnapshots(s.servers[:8]...)
-	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, v1)
+	s.requireVerdict(repair.RecoverOptions{AllowsMissingRecords: true}, repair.VerdictUndecided, v1)
 }
 
 func TestPowerLossCompletesNoFailedWriteThatAnEditHasPassed(t *testing.T) {

@@ -1,11 +1,11 @@
 package simulation
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/membership"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
@@ -97,26 +97,131 @@ func TestReturnedDisksOutrankARestoredValue(t *testing.T) {
 	s.require(state.committed == detached, "the recovery has kept %v, expected %v", state.committed, detached)
 }
 
+// requireDispute requires that no read succeeds, and that settle then offers expected first.
+func (s *script) requireDispute(expected wire.Version) {
+	s.t.Helper()
+	s.requireNever("a client read the disputed record", s.startRead(s.addClient()).hasSucceeded)
+	s.requireSuccess(s.startSettle(chooseHighest, s.record.id))
+	s.requireValue(expected)
+}
+
 func TestTwoReturnedDisksDisputeARecoveredAbsence(t *testing.T) {
-	knownbug.ExpectFailure(t, "core3-2", "0 records are undecided", func(t *testing.T) {
-		s, _ := newDetachedDisksScript(t)
-		s.recoverWithoutResuming()
-		restoreSnapshots(s.servers[:2]...)
-		summary := s.recoverWithoutResuming()
-		s.require(summary.UndecidedCount == 1, "%d records are undecided, expected 1", summary.UndecidedCount)
-	})
+	for _, variant := range []string{"without an agent", "with an agent", "after a restart of all"} {
+		t.Run(variant, func(t *testing.T) {
+			s, detached := newDetachedDisksScript(t)
+			s.recoverWithoutResuming()
+			restoreSnapshots(s.servers[:2]...)
+			switch variant {
+			case "with an agent":
+				s.startDefaultAgent()
+				s.runFor(observationTime)
+			case "after a restart of all":
+				s.restartAllServers()
+			}
+			summary := s.recoverWithoutResuming()
+			s.require(summary.UndecidedCount == 1, "%d records are undecided, expected 1", summary.UndecidedCount)
+			s.resumePartitions()
+			s.restartAllServers()
+			s.startDefaultAgent()
+			s.requireDispute(detached)
+		})
+	}
+}
+
+func TestPendingWriteOnReturnedDisksDisputesARecoveredAbsence(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.interruptLink(dropMessage, link{kinds: []wire.Kind{wire.KindCommit}})
+	detached := s.writeToAll()
+	takeSnapshots(s.servers[:2]...)
+	wipeDisks(s.servers[:10]...)
+	s.removeAllRules()
+	s.forgetLostWrites()
+	s.recoverWithoutResuming()
+	restoreSnapshots(s.servers[:2]...)
+	s.startDefaultAgent()
+	s.runFor(observationTime)
+	s.recoverWithoutResuming()
+	s.resumePartitions()
+	s.requireDispute(detached)
+}
+
+func TestCommandsReviveNoDroppedVersionOfIncompleteMembers(t *testing.T) {
+	for name, returnedCount := range map[string]int{"unvouched": 2, "vouched": 3} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := newDetachedDisksScript(t)
+			s.recoverWithoutResuming()
+			s.resumePartitions()
+			latest, returned := s.writeToAll(), s.servers[:returnedCount]
+			restoreSnapshots(returned...)
+			s.removeManifests(returned...)
+			s.recoverWithoutResuming()
+			s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+			s.require(!s.isServing(returned...)(), "a member answers clients with the dropped version")
+			s.startDefaultAgent()
+			s.requireRecovery(latest)
+		})
+	}
+}
+
+// newUncheckedDisksScript has a write only on two of ten servers, because the others run on snapshots.
+func newUncheckedDisksScript(t *testing.T, isCommitted bool) (s *script, latest wire.Version) {
+	s = newDefaultSizeScript(t)
+	s.writeToAll()
+	takeSnapshots(s.servers[:8]...)
+	if !isCommitted {
+		s.interruptLink(dropMessage, link{kinds: []wire.Kind{wire.KindCommit}})
+	}
+	latest = s.writeToAll()
+	restoreSnapshots(s.servers[:8]...)
+	s.restartAllServers()
+	s.removeAllRules()
+	return s, latest
+}
+
+func TestRecoverLeavesARestartedGroupToTheAgents(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	latest := s.writeToAll()
+	s.restartAllServers()
+	_, err := s.runRecover(repair.RecoverOptions{})
+	s.require(errors.Is(err, repair.ErrUncheckedSurvivors), "recover returned %v, expected %v", err, repair.ErrUncheckedSurvivors)
+	s.require(!s.isServing(s.servers[:10]...)() && s.adminStore.Map().Recovery.RecoveredEpoch == 0, "the refused recovery had an effect")
+	s.startDefaultAgent()
+	s.requireRecovery(latest)
 }
 
 func TestRecoverWithoutAnAgentTakesNoOldDiskForCurrent(t *testing.T) {
-	knownbug.ExpectFailure(t, "core3-5", "0 records may be stale", func(t *testing.T) {
-		s := newDefaultSizeScript(t)
-		s.writeToAll()
-		takeSnapshots(s.servers[:8]...)
-		s.writeToAll()
-		restoreSnapshots(s.servers[:8]...)
-		wipeDisks(s.servers[8:10]...)
-		s.forgetLostWrites()
-		summary := s.recoverWithoutResuming()
-		s.require(summary.MayBeStaleCount == 1, "%d records may be stale, expected 1", summary.MayBeStaleCount)
-	})
+	s, _ := newUncheckedDisksScript(t, true)
+	wipeDisks(s.servers[8:10]...)
+	s.forgetLostWrites()
+	summary := s.recoverWithoutResuming()
+	s.require(summary.MayBeStaleCount == 1 && summary.SuspendedPartitionCount == 1, "the summary is %+v, expected a suspended record that may be stale", summary)
 }
+
+func TestOldDisksOutvoteNoWriteWithoutAnAgent(t *testing.T) {
+	for name, isCommitted := range map[string]bool{"committed": true, "pending": false} {
+		t.Run(name, func(t *testing.T) {
+			s, latest := newUncheckedDisksScript(t, isCommitted)
+			s.recoverWithoutResuming()
+			s.resumePartitions()
+			s.requireDispute(latest)
+		})
+	}
+}
+
+func TestSettleWithoutAnAgentTakesNoOldDiskForCurrent(t *testing.T) {
+	s, latest := newUncheckedDisksScript(t, true)
+	s.requireSuccess(s.startSettle(chooseHighest, s.record.id))
+	s.startDefaultAgent()
+	s.requireValue(latest)
+}
+
+func TestFailedRecoverEndsNoSuspension(t *testing.T) {
+	s, _ := newDetachedDisksScript(t)
+	s.recoverWithoutResuming()
+	restoreSnapshots(s.servers[:2]...)
+	s.interruptLink(refuseMessage, link{to: s.servers[2:], kinds: []wire.Kind{wire.KindActivate}})
+	_, err := s.runRecover(repair.RecoverOptions{})
+	s.require(err != nil && s.adminStore.Map().Recovery.IsPartitionSuspended(0), "recover returned %v, expected an error and a suspended partition", err)
+}
+
+func chooseHighest(dispute repair.Dispute) []byte { return dispute.Candidates[0].Value }

@@ -120,6 +120,9 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 	if slices.ContainsFunc(control.Partitions, func(index uint32) bool { return !r.partitions[index].isMember }) {
 		return wire.StatusNotMember
 	}
+	if len(control.Partitions) == 0 && len(control.Undecided) > 0 {
+		return r.markRecordsIncomplete(control.Undecided)
+	}
 	undecided := map[*partition]map[wire.RecordID]wire.State{}
 	for _, record := range control.Undecided {
 		p := r.getPartition(record)
@@ -153,6 +156,23 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 		err = r.saveOrDeferMetadata(r.Map(), r.Revocations())
 	}
 	if err != nil {
+		return wire.StatusStorageError
+	}
+	return wire.StatusOK
+}
+
+// markRecordsIncomplete takes records out of service that a recovery has found disputed. The caller holds controlMutex.
+func (r *Replica) markRecordsIncomplete(records []wire.RecordID) wire.Status {
+	for _, record := range records {
+		p := r.getPartition(record)
+		p.mutex.Lock()
+		if p.undecided == nil {
+			p.undecided = map[wire.RecordID]wire.State{}
+		}
+		p.undecided[record] = wire.StateIncomplete
+		p.mutex.Unlock()
+	}
+	if r.saveMetadata(r.Map(), r.Revocations()) != nil {
 		return wire.StatusStorageError
 	}
 	return wire.StatusOK

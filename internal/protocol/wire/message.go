@@ -174,7 +174,7 @@ type ControlRequest struct {
 	SkippedBuckets BucketSet // List: their records are left out
 
 	BootID    uint64     // Activate, Remove; Status: the disk is an old copy, so every partition must become incomplete
-	Undecided []RecordID // Activate: records of Partitions that keep their state
+	Undecided []RecordID // Activate: records of Partitions that keep their state; without Partitions, records that become incomplete
 	Decided   []RecordID // Activate: undecided records of any active partition that become active
 
 	MarkNumber uint64 // Remove: from the reply to the Mark, like BootID

@@ -1,0 +1,62 @@
+package mutation
+
+// These mutations break the rules of settle and recover for old and returning disks.
+func init() {
+	const (
+		sources   = "internal/repair/survey_sources.go"
+		partition = "internal/repair/recover_partition.go"
+		settle    = "internal/repair/settle.go"
+	)
+	addMutations([]Mutation{
+		{
+			Name: "recover-trusts-unchecked-disks", File: sources,
+			Old: "Thresholds: g.Thresholds}", New: "Thresholds: g.Thresholds, allowsRecovering: true}",
+			Test: "TestRecoverTakesNoOldDisksForProof", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recover-suspends-a-restarted-group", File: partition,
+			Old: "return ErrUncheckedSurvivors", New: "_ = ErrUncheckedSurvivors",
+			Test: "TestRecoverLeavesARestartedGroupToTheAgents", IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-reads-unchecked-disks", File: settle,
+			Old: "if isUndecidable(", New: "if false && isUndecidable(",
+			Test: "TestSettleWithoutAnAgentTakesNoOldDiskForCurrent", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recovered-members-are-sources", File: partition,
+			Old: "c = c.withoutSources()", New: "_ = c",
+			Test: "TestTwoReturnedDisksDisputeARecoveredAbsence", IsBeyondSeeds: true,
+		},
+		{
+			Name: "disputed-record-stays-active", File: "internal/protocol/replica/recovery.go",
+			Old: "p.undecided[record] = wire.StateIncomplete", New: "",
+			Test: "TestTwoReturnedDisksDisputeARecoveredAbsence", IsBeyondSeeds: true,
+		},
+		{
+			Name: "agent-excludes-a-returned-pending-write", File: "internal/repair/comparison.go",
+			Old: "if rule.isSuspended {", New: "if false {",
+			Test: "TestPendingWriteOnReturnedDisksDisputesARecoveredAbsence", IsBeyondSeeds: true,
+		},
+		{
+			Name: "listing-revives-a-dropped-version", File: sources,
+			Old: "return !g.awaitsRestore && ", New: "return false && ",
+			Test: "TestCommandsReviveNoDroppedVersionOfIncompleteMembers", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recover-activates-a-dropped-version", File: partition,
+			Old: " || outcome.ahead.Contains(member)", New: "",
+			Test: "TestCommandsReviveNoDroppedVersionOfIncompleteMembers", IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-activates-a-dropped-version", File: settle,
+			Old: " || c.mayHaveDroppedVersion(member, version)", New: "",
+			Test: "TestCommandsReviveNoDroppedVersionOfIncompleteMembers", IsBeyondSeeds: true,
+		},
+		{
+			Name: "failed-recover-resumes", File: "internal/repair/recover.go",
+			Old: " && r.err == nil {", New: " {",
+			Test: "TestFailedRecoverEndsNoSuspension", IsBeyondSeeds: true,
+		},
+	})
+}

@@ -1,0 +1,43 @@
+package repair
+
+import (
+	"slices"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file decides whose listings are evidence for Settle and Recover.
+
+// getSourceRule allows no recovering source, because only an agent can tell whether it runs on an old disk.
+func (g *groupSurvey) getSourceRule() sourceRule { return sourceRule{Thresholds: g.Thresholds} }
+
+// wasDropped reports whether enough sources exclude a version for which only incomplete members complete the votes.
+// Their directories may be from before a recovery, after which clients have written lower versions.
+func (g *groupSurvey) wasDropped(c copies, version wire.Version) bool {
+	var excluding tally
+	for member, entry := range c[:g.GroupSize] {
+		if entry != nil {
+			excluding.add(entry.State, !c.holds(member, version))
+		}
+	}
+	isCompleteHolder := func(index int) bool { return c.lists(index, version) && c[index].State != wire.StateIncomplete }
+	return !g.awaitsRestore && g.getSourceRule().isEnough(excluding) && !g.hasCorrectVoter(isCompleteHolder)
+}
+
+// mayHaveDroppedVersion reports whether a member is incomplete and has committed more than version.
+// A command does not activate the record there. An agent does, or has the member discard its copy.
+func (c copies) mayHaveDroppedVersion(member int, version wire.Version) bool {
+	return c[member].State == wire.StateIncomplete && version.Less(c[member].Committed)
+}
+
+// withoutSources returns a copy of c in which every server is incomplete.
+func (c copies) withoutSources() copies {
+	discounted := slices.Clone(c)
+	for index, entry := range c {
+		if entry != nil {
+			discounted[index] = new(*entry)
+			discounted[index].State = wire.StateIncomplete
+		}
+	}
+	return discounted
+}
