@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +32,7 @@ func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bul
 	a := &administration{connection, command, configuration}
 	a.RunTask(func() {
 		if a.refreshMap(); a.Store().Map().Recovery.CountSuspendedPartitions() == 0 {
-			err = repair.SuspendEmptyCluster(a, a.publishInTurn, a.mayHaveValue)
+			err = repair.SuspendEmptyCluster(a, a.publishInTurn, func() (bool, error) { return a.hasValue(options.Timeout) })
 		}
 	})
 	if err != nil {
@@ -42,7 +43,11 @@ func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bul
 	if err != nil || suspended.Recovery.CountSuspendedPartitions() == 0 {
 		return err
 	}
-	if err := source.CheckRecovery(suspended, counts); err != nil {
+	lastExport, err := loadLastExport(configuration)
+	if err == nil {
+		err = source.CheckRecovery(suspended, counts, lastExport)
+	}
+	if err != nil {
 		return fmt.Errorf(`the restore has finished, but %d partitions stay suspended until "maskstore recover --accept-data-loss": %w`,
 			suspended.Recovery.CountSuspendedPartitions(), err)
 	}
@@ -50,14 +55,14 @@ func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bul
 	return err
 }
 
-// mayHaveValue is false if the cluster is known to hold only tombstones.
-func (a *administration) mayHaveValue() bool {
+// hasValue is false if the cluster holds only tombstones.
+func (a *administration) hasValue(timeout time.Duration) (bool, error) {
 	connection, err := connectBulkCluster(a.command, bulk.Options{})
 	if err != nil {
-		return true // The restore reports the error.
+		return false, err
 	}
 	defer connection.Close()
-	return connection.MayHaveValue(a.command.Context())
+	return connection.HasValue(a.command.Context(), timeout)
 }
 
 // publishInTurn is a repair.Publisher that holds the lock of settle and recover for one epoch.

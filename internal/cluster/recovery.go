@@ -154,7 +154,12 @@ func (r *Recovery) mergeFork(fork *Recovery) {
 		}
 	}
 	r.RaiseMinEpochs(fork.MinEpochs)
-	r.SuspendedPartitions = mergeBitmaps(r.SuspendedPartitions, fork.SuspendedPartitions)
+	switch {
+	case r.RecoveredEpoch != fork.RecoveredEpoch || r.ResumedEpoch == fork.ResumedEpoch:
+		r.SuspendedPartitions = mergeBitmaps(r.SuspendedPartitions, fork.SuspendedPartitions)
+	case r.ResumedEpoch < fork.ResumedEpoch: // The fork has ended the suspension that both maps had.
+		r.SuspendedPartitions = fork.SuspendedPartitions
+	}
 	r.RecoveredEpoch, r.ResumedEpoch = max(r.RecoveredEpoch, fork.RecoveredEpoch), max(r.ResumedEpoch, fork.ResumedEpoch)
 }
 

@@ -13,7 +13,7 @@ import (
 // This file begins and ends the suspension of the partitions that await a restore.
 
 // SuspendEmptyCluster suspends every partition unless a correct server has a record, and hasValue then finds one that is not deleted.
-func SuspendEmptyCluster(env remote.Environment, publish Publisher, hasValue func() bool) error {
+func SuspendEmptyCluster(env remote.Environment, publish Publisher, hasValue func() (bool, error)) error {
 	clusterMap, sitesWithRecords := env.Store().Map(), map[string]bool{}
 	hasAnswered := make([]bool, len(clusterMap.Servers))
 	hasRecords := func() bool { return len(sitesWithRecords) > clusterMap.Faults }
@@ -27,8 +27,14 @@ func SuspendEmptyCluster(env remote.Environment, publish Publisher, hasValue fun
 		},
 		IsComplete: hasRecords,
 	})
-	if hasRecords() && hasValue() {
-		return nil
+	if hasRecords() {
+		isInUse, err := hasValue()
+		if err != nil {
+			return fmt.Errorf("check whether the cluster holds a value: %w", err)
+		}
+		if isInUse {
+			return nil
+		}
 	}
 	partitions := make([]uint32, clusterMap.PartitionCount)
 	for partition := range uint32(clusterMap.PartitionCount) {

@@ -18,7 +18,6 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -76,6 +75,20 @@ func TestRecoveredPartitionsAwaitTheRestore(t *testing.T) {
 			t.Errorf("Get of %s returned %q, %v; expected %q", key, record.Value, err, expected)
 		}
 	}
+}
+
+func TestOnlyTheLatestBackupEndsTheSuspensionOfARecovery(t *testing.T) {
+	t.Parallel()
+	c := startEditedCluster(t, 1)
+	c.cli.putValue("list", "none")
+	firstBackup, copies := c.exportBackup(), c.copyDisks()
+	c.cli.putValue("list", "penicillin")
+	latestBackup := c.exportBackup()
+	c.recoverFromCopies(copies)
+	c.cli.requireExit(1, "restore", firstBackup)
+	c.requireSuspended("list")
+	c.cli.requireExit(0, "restore", latestBackup)
+	c.cli.requireValue("list", "penicillin")
 }
 
 // An edit after the first recovery has a lower version than the backup's value, which that recovery lost.
@@ -169,7 +182,7 @@ func TestLaterBackupCarriesADeletionWithoutAKey(t *testing.T) {
 
 func TestDeletionWithoutAKeyOutlastsTheRestoreOfAnOlderBackup(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "tools1-6", `"prescription"\]: exit code 0, expected 3`, func(t *testing.T) { checkKeylessDeletion(t, 1, 0) })
+	checkKeylessDeletion(t, 1, 0)
 }
 
 // checkKeylessDeletion restores the backups from before (index 0) and after (index 1) such a deletion in the given order.

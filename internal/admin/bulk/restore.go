@@ -182,6 +182,11 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 			return options.OnDifference(difference)
 		}}
 	}
+	deletions, err := restorer.store.storeKeylessDeletions(ctx, source)
+	if err != nil {
+		return counts, err
+	}
+	restorer.deletions = deletions
 	tombstones, err := c.findTombstoneKeys(ctx, source, options)
 	if err != nil {
 		return counts, err

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
@@ -60,9 +60,19 @@ func (r *recordRestorer) isStale(current records.Record, record backup.Record) b
 
 // CheckRecovery returns an error unless a finished restore of all of b, which began under
 // clusterMap, has left every record at least as new as it was when the backup began.
-func (b *Backup) CheckRecovery(clusterMap *cluster.Map, counts Counts) error {
+// After a recovery, b must also be the cluster's latest backup, as far as lastExport shows; that may be zero.
+func (b *Backup) CheckRecovery(clusterMap *cluster.Map, counts Counts, lastExport backup.Header) error {
 	if count := len(b.Summary.OmittedRecordIDs); count > 0 {
 		return fmt.Errorf("the backup lacks %d records", count)
+	}
+	switch state := &clusterMap.Recovery; {
+	case state.RecoveredEpoch == 0 || state.RecoveredEpoch < state.ResumedEpoch: // A restore has suspended the empty cluster.
+	case b.Summary.ClusterID != clusterMap.ClusterID:
+		return errors.New("the backup is from another cluster, so it lacks the writes to this one")
+	case b.Summary.RecordCount == 0:
+		return errors.New("the backup has no record")
+	case lastExport.ClusterID == clusterMap.ClusterID && b.Summary.StartedAt.Before(lastExport.StartedAt):
+		return fmt.Errorf("a later backup was exported at %s; restore that one too", lastExport.StartedAt.Format(time.RFC3339))
 	}
 	hasWholeVersions := b.Summary.Epoch != 0
 	if count := counts.SkippedEdited + counts.SkippedImported; count > 0 && (!hasWholeVersions || !hasComparableVersions(b.Summary.Header, clusterMap)) {
@@ -79,33 +89,15 @@ func (c *Cluster) checkSuspensionSince(epoch uint64) error {
 	return nil
 }
 
-// findTombstoneKeys returns those of source's keyless tombstones whose records have a value in the cluster, with their keys.
-func (c *Cluster) findTombstoneKeys(ctx context.Context, source *Backup, options RestoreOptions) (tombstones []backup.Record, err error) {
-	if len(source.keylessTombstones) == 0 || options.hasSelection() {
-		return nil, nil
-	}
+// HasValue reports whether some record of the cluster is not known to be deleted.
+func (c *Cluster) HasValue(ctx context.Context, timeout time.Duration) (bool, error) {
 	if c.scanRecords == nil {
-		return nil, fmt.Errorf("the backup has %d deletions without a key, for which restore must list the records; use admin.toml", len(source.keylessTombstones))
+		return false, errors.New("only the admin role may list records; use admin.toml")
 	}
-	byID := map[string]backup.Record{}
-	for _, tombstone := range source.keylessTombstones {
-		byID[tombstone.Key] = tombstone
-	}
-	var mutex sync.Mutex
-	err = c.scanRecords(ctx, options.Options, func(record envelope.Plaintext) error {
-		if tombstone, isDeleted := byID[source.keyring.GetRecordID(record.Key).String()]; isDeleted {
-			mutex.Lock()
-			defer mutex.Unlock()
-			tombstone.Key, tombstone.IsKeyless = record.Key, false
-			tombstones = append(tombstones, tombstone)
-		}
-		return nil
-	})
-	return tombstones, err
-}
-
-// MayHaveValue is false if every record of the cluster is known to be deleted.
-func (c *Cluster) MayHaveValue(ctx context.Context) bool {
 	errFound := errors.New("a record has a value")
-	return c.scanRecords == nil || c.scanRecords(ctx, Options{requiresDecryption: true}, func(envelope.Plaintext) error { return errFound }) != nil
+	err := c.scanRecords(ctx, Options{Timeout: timeout, requiresDecryption: true}, func(envelope.Plaintext) error { return errFound })
+	if errors.Is(err, errFound) || errors.Is(err, records.ErrUndecryptable) {
+		return true, nil
+	}
+	return false, err
 }

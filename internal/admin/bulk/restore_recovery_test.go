@@ -1,12 +1,17 @@
 package bulk
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // loseAllRecords imitates a recovery in epoch 2 whose suspension has ended.
@@ -92,5 +97,64 @@ func TestSecondRecoveryKeepsAValueThatWasRestoredAfterTheBackup(t *testing.T) {
 		})
 		c.restoreBackups(RestoreOptions{}, latest)
 		c.checkText("penicillin")
+	}
+}
+
+func TestOldEmptyOrForeignBackupEndsNoSuspensionOfARecovery(t *testing.T) {
+	own, other := newNamedCluster(t, "own"), newNamedCluster(t, "other")
+	empty := own.beginBackupAt(getDay(3), 1).finish()
+	own.putText("latex")
+	other.putText("latex")
+	latest := own.beginBackupAt(getDay(2), 1).finish()
+	recovered := &cluster.Map{ClusterID: "own", Recovery: cluster.Recovery{RecoveredEpoch: 3}}
+	requireNoError(t, latest.CheckRecovery(recovered, Counts{}, latest.Summary.Header))
+	for name, source := range map[string]*Backup{
+		"old": own.beginBackupAt(getDay(1), 1).finish(), "empty": empty, "foreign": other.beginBackupAt(getDay(3), 1).finish(),
+	} {
+		if source.CheckRecovery(recovered, Counts{}, latest.Summary.Header) == nil {
+			t.Errorf("the %s backup ends the suspension", name)
+		}
+		requireNoError(t, source.CheckRecovery(&cluster.Map{ClusterID: "own"}, Counts{}, latest.Summary.Header))
+	}
+}
+
+func TestFailedReadIsNoEvidenceOfAValue(t *testing.T) {
+	c := newNamedCluster(t, "new")
+	c.scanRecords = func(context.Context, Options, func(envelope.Plaintext) error) error { return register.ErrUnavailable }
+	if _, err := c.HasValue(t.Context(), 0); !errors.Is(err, register.ErrUnavailable) {
+		t.Errorf("error = %v, expected ErrUnavailable", err)
+	}
+}
+
+// newKeylessDeletion returns an empty cluster, and the backups from before and after the deletion of another cluster's record.
+func newKeylessDeletion(t *testing.T) (target *testCluster, older, newer *Backup) {
+	source, target := newNamedCluster(t, "old"), newNamedCluster(t, "new")
+	newer = source.beginBackupAt(getDay(2), 3).finish()
+	source.putText("warfarin")
+	older = source.beginBackupAt(getDay(1), 1).finish()
+	tombstone := envelope.Plaintext{Key: older.keyring.GetRecordID(formatKey(0)).String(), Deleted: true}
+	newer.keylessTombstones = []backup.Record{{Plaintext: tombstone, Slot: wire.Version{Counter: 1 << 62}, IsKeyless: true}}
+	target.scanRecords = func(context.Context, Options, func(envelope.Plaintext) error) error { return nil }
+	return target, older, newer
+}
+
+func TestKeylessDeletionYieldsOnlyToOverwrite(t *testing.T) {
+	target, older, newer := newKeylessDeletion(t)
+	target.restoreBackups(RestoreOptions{}, newer, older, newer)
+	target.restoreBackups(RestoreOptions{Keys: []string{formatKey(0)}}, older)
+	target.checkText("")
+	target.restoreBackups(RestoreOptions{Overwrite: true}, older)
+	target.restoreBackups(RestoreOptions{}, older)
+	target.checkText("warfarin")
+}
+
+func TestRestoreReportsAConcurrentKeylessDeletion(t *testing.T) {
+	target, older, newer := newKeylessDeletion(t)
+	_, err := target.Restore(t.Context(), older, RestoreOptions{OnDifference: func(Difference) error {
+		_, err := target.Restore(t.Context(), newer, RestoreOptions{})
+		return err
+	}})
+	if err == nil || !strings.Contains(err.Error(), "a concurrent restore") {
+		t.Errorf("error = %v, expected one that names the concurrent restore", err)
 	}
 }

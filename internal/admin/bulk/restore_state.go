@@ -35,10 +35,11 @@ func parseStateKey(key string) (source, path string) {
 // stateRestorer opens a conflict of a source before each write that may make its ledger disagree with the lists.
 // Only a copied source loses the conflict again: one whose ledger and lists all come from a consistent backup.
 type stateRestorer struct {
-	restorer recordRestorer
-	store    *stateStore
-	source   *Backup
-	options  RestoreOptions
+	restorer  recordRestorer
+	store     *stateStore
+	source    *Backup
+	options   RestoreOptions
+	deletions keylessDeletions
 
 	hasSkippedList atomic.Bool // that differs from the backup, and so may differ from a copied ledger
 
@@ -77,7 +78,7 @@ func (s *stateRestorer) restoreRecord(ctx context.Context, record backup.Record)
 		}
 		overwrite = isNamed || isDamaged
 	}
-	difference, err := s.restorer.restoreRecord(ctx, record, overwrite)
+	difference, err := s.restoreUnlessDeleted(ctx, record, overwrite)
 	if strings.HasPrefix(record.Key, "Patient/") && !difference.IsReplaced && difference.Reason != string(OutcomeIdentical) {
 		s.hasSkippedList.Store(true)
 	}
@@ -91,6 +92,13 @@ func (s *stateRestorer) restoreRecord(ctx context.Context, record backup.Record)
 		s.isCopied[source] = true
 	}
 	return difference, err
+}
+
+func (s *stateRestorer) restoreUnlessDeleted(ctx context.Context, record backup.Record, overwrite bool) (Difference, error) {
+	if !overwrite && s.deletions.hasDeleted(s.source, record) {
+		return Difference{Key: record.Key, Reason: "restored", IsDeleted: true}, nil
+	}
+	return s.restorer.restoreRecord(ctx, record, overwrite)
 }
 
 // isFromBackup reports whether state was restored from this backup, and no import has written it since.
@@ -110,6 +118,8 @@ func (s *stateRestorer) readStateRecord(ctx context.Context, key string) (curren
 		return current, false, describeRecordError(key, err)
 	case strings.HasPrefix(path, "undo/"), strings.HasPrefix(path, "unlisted/"):
 		return current, false, nil // import replaces the first, and reports a conflict for the second
+	case key == keylessDeletionsKey:
+		return current, !isDecodable[keylessDeletions](current.Plaintext), nil
 	case key == registryKey:
 		return current, current.Deleted || !isDecodable[registry](current.Plaintext), nil
 	}
@@ -254,7 +264,7 @@ func (s *stateRestorer) finishRestore(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return s.store.checkKeylessDeletions(ctx, s.deletions)
 }
 
 // updateSource applies change to the state of source, which a newer backup can then still replace. saved is

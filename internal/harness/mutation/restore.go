@@ -5,6 +5,30 @@ func init() {
 	const directory = "internal/admin/bulk/"
 	mutations := []Mutation{
 		{
+			Name: "restore-forgets-a-keyless-deletion", File: directory + "restore_deletions.go", Test: "TestKeylessDeletionYieldsOnlyToOverwrite",
+			Old: "return isDeleted && ", New: "return false && isDeleted && ",
+		},
+		{
+			Name: "restore-misses-a-concurrent-deletion", File: directory + "restore_deletions.go", Test: "TestRestoreReportsAConcurrentKeylessDeletion",
+			Old: "!s.isDryRun", New: "false",
+		},
+		{
+			Name: "old-backup-ends-a-suspension", File: directory + "restore_recovery.go", Test: "TestOldEmptyOrForeignBackupEndsNoSuspensionOfARecovery",
+			Old: "b.Summary.StartedAt.Before(lastExport.StartedAt)", New: "false",
+		},
+		{
+			Name: "empty-backup-ends-a-suspension", File: directory + "restore_recovery.go", Test: "TestOldEmptyOrForeignBackupEndsNoSuspensionOfARecovery",
+			Old: "b.Summary.RecordCount == 0", New: "false",
+		},
+		{
+			Name: "foreign-backup-ends-a-suspension", File: directory + "restore_recovery.go", Test: "TestOldEmptyOrForeignBackupEndsNoSuspensionOfARecovery",
+			Old: "b.Summary.ClusterID != clusterMap.ClusterID", New: "false",
+		},
+		{
+			Name: "failed-read-counts-as-a-value", File: directory + "restore_recovery.go", Test: "TestFailedReadIsNoEvidenceOfAValue",
+			Old: "errors.Is(err, errFound)", New: "err != nil",
+		},
+		{
 			Name: "restore-leaves-a-proposal", File: directory + "restore_record.go", Test: "TestRestoreLeavesNoEarlierProposalPending",
 			Old: "mayBePending := true", New: "mayBePending := false",
 		},
