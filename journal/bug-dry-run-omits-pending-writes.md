@@ -1,13 +1,17 @@
-# After a killed import, the next one removed entries that neither its dry run nor its report listed
+# After a killed import, a dry run listed other changes than the import made
 
-- **ID:** import-30. **Promises:** I5. **Status:** partly fixed.
+- **ID:** import-30. **Promises:** I5. **Status:** fixed.
 - **Found by:** a model-run tester of import.
-- **Symptom:** 0 were listed, and 142 removed.
-- **Cause:** Rewriting a list first completes the killed run's proposal, which no read shows.
-- **Fix:** A dry run lists the changes of each open intent with a promised slot, marked as pending. An import counts those that it has completed. So a
-  dry run no longer lists too little. It can still list a pending change that never happens, or exit with 6 where the import exits with 0.
-- **Test:** `TestDryRunListsThePendingWriteOfAKilledImport` in internal/admin/bulk; mutation `pending-changes-are-not-listed`.
-  `TestKnownBugDryRunListsAPendingWriteThatNeverTakesEffect` shows the rest. The find's reproduction and its control pass.
-- **Cost:** None known.
-- **Failed attempts:** Whether a partly stored proposal takes effect depends on which servers answer the next writer. Only a write decides that, so a
-  dry run cannot be exact.
+- **Symptom:** 0 removals were listed, and 142 made.
+- **Cause:** Rewriting a list, a ledger or the source's state first completes the killed run's proposal, which no read of the record shows.
+- **Fix:** Where the import would write, a dry run reads the record's open proposal and continues from that value. It asks every member and writes
+  back a proposal that b+1 hold, so that the import finds the same. Both report the net change of each entry.
+- **Test:** `TestDryRunAfterAKilledImportIsExact` in internal/admin/bulk kills an import at each write.
+  `TestNextWritePublishesExactlyTheProposalThatWasRead` in internal/harness/simulation tries each number of holders. Mutations
+  `pending-changes-are-not-listed`, `dry-run-ignores-pending-ledger`, `dry-run-ignores-pending-state` and `partial-proposal-is-not-read`. The find's
+  reproduction and its control pass.
+- **Cost:** After an interruption, a dry run reads one more register for each ledger record. A proposal whose holders are down during the dry run can
+  still take effect afterwards, like any concurrent write.
+- **Failed attempts:** Listing every intent with a promised slot as possible listed too much, because a promise precedes the proposal. It also ignored
+  proposals of import's own records. An ordinary read of the accepted register does not suffice, because it may return either outcome of a partial
+  write.

@@ -8,6 +8,7 @@
 - **Test:** `TestKnownBugLateAndMisdatedExportLooksNew`, `TestKnownBugFileThatLostALineRemovesItsEntry` and
   `TestKnownBugSkippedIncrementalExportIsUnnoticed` in internal/admin/bulk.
 - **Cost:** None known.
-- **Failed attempts:** Each input equals, in its bytes, flags and file times, one that must be imported: an order that was resumed, a resource that
-  was removed, and a day without changes. So no rule on these inputs helps. The last two need the export's manifest as a new, required input, and its
-  counts are optional. A gzip file does show truncation.
+- **Failed attempts:** Each input equals, in its bytes, flags and file times, one that the manual says is imported: a resumed order, a removed
+  resource, and a day without changes. So a refusal or a conflict would have to cover every update, every omission and every incremental export. The
+  last two could be told apart only with a new, required input: the counts of the export's manifest, which are optional, and its `_since`. A gzip file
+  does show truncation.

@@ -4,10 +4,13 @@
 - **Found by:** the limits in import-fails-closed.md and import-review.md.
 - **Symptom:** If the list kept only entries of clients, the removed one was back with exit code 0.
 - **Cause:** A blind write leaves no trace of the list that it replaces.
-- **Fix:** If the source has adopted a list of that release, or one of 32 sampled lists of the export is one, each new resource of a blindly written
-  list is `unknown-history`, until the first complete import of the type.
-- **Test:** `TestFirstImportRevivesNoEntryThatABlindWriteRemoved` in internal/admin/bulk; mutation `legacy-sample-is-ignored`.
-  `TestKnownBugOnlyListOfTheFirstReleaseGetsARemovedEntryBack` shows the rest.
-- **Cost:** Up to 32 more reads per import, and more conflicts in an upgraded cluster, both until that complete import.
-- **Failed attempts:** Where blind writes have replaced every sampled list, those records equal the ones of a new cluster whose clients wrote before
-  the first import, and that import must add its resources.
+- **Fix:** In a cluster that descends from that release, each new resource of a blindly written list is `unknown-history`, until the first complete
+  import of the type. The evidence is a map without an activation ID, the record `maskstore/import/legacy`, an adopted list, or a value of that
+  release among 32 sampled lists. Restore stores that record first if its backup has it, or any value of that release.
+- **Test:** `TestBlindWriteHidesADeletionOnlyInAClusterOfTheFirstRelease` in test/durability; `TestLegacyHistoryOutlastsItsListsAndFurtherRestores`
+  and `TestFirstImportRevivesNoEntryThatABlindWriteRemoved` in internal/admin/bulk; mutations `restore-stores-no-legacy-marker` and
+  `legacy-sample-is-ignored`. `TestKnownBugOnlyListOfTheFirstReleaseGetsARemovedEntryBack` shows the rest.
+- **Cost:** One more read per import. Until that complete import, up to 32 more, and more conflicts in such a cluster.
+- **Failed attempts:** The rest needs data that moved to a new cluster, through a restore by release 0.2.0 or 0.3.0 or from a backup with no value of
+  0.1.0 left, and blind writes of every sampled list. The map and those lists then equal the ones of a new cluster whose clients wrote before the
+  first import, and that import must add its resources (import-24).

@@ -6,10 +6,13 @@
   resource of the same run.
 - **Cause:** Only resources were compared and logged, and nothing ordered the files of one run.
 - **Fix:** Removing an entry with other members is a conflict. The undo log has those members, and a replaced value, which returns if the undo leaves
-  the list empty. A run is refused if the deletion's file is an hour older than the resource's and no dates order them.
-- **Test:** `TestMemberBesideAResourcePreventsASilentRemoval`, `TestUndoRestoresAValueThatWasNotABundle` and
-  `TestDeletionInAnOlderFileOverridesNoResource` in internal/admin/bulk; mutations `other-members-are-removed`, `undo-drops-replaced-value` and
-  `older-deletion-overrides-resource`. `TestKnownBugUndatedDeletionOverridesAReusedID` shows the rest.
-- **Cost:** None known.
-- **Failed attempts:** With undated files of the same hour, a reused `id` is the same input as a resource and its later deletion, which the manual
-  says is imported.
+  the list empty. If no two dates order a resource and its deletion, the run is refused when the deletion's file is an hour older than the resource's,
+  or older than both that file and the resource's `meta.lastUpdated`.
+- **Test:** `TestMemberBesideAResourcePreventsASilentRemoval`, `TestUndoRestoresAValueThatWasNotABundle`,
+  `TestDeletionInAnOlderFileOverridesNoResource` and `TestDeletionOverridesNoResourceThatWasUpdatedAfterItsDownload` in internal/admin/bulk; mutations
+  `other-members-are-removed`, `undo-drops-replaced-value`, `older-deletion-overrides-resource` and `deletion-overrides-later-update`.
+  `TestKnownBugUndatedDeletionOverridesAReusedID` shows the rest.
+- **Cost:** A source whose clock is ahead can cause that refusal without a reused `id`.
+- **Failed attempts:** What remains equals, in bytes and file times, a resource and its later deletion that were downloaded together, in either order.
+  The manual of release 0.3.0 says that this run deletes the resource, and that a source which reuses IDs must import each export separately. A
+  refusal would stop every such import, and a conflict would keep a deleted order in the list.

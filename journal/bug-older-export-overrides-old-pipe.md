@@ -4,8 +4,11 @@
 - **Found by:** a model-run tester of the fixes to import.
 - **Symptom:** A deleted order was active again, with exit code 0.
 - **Cause:** That release recorded no time for a pipe.
-- **Fix:** Such a row takes the time of the write that merged it.
-- **Test:** `TestRowOfAPipeWithoutATimeTakesThatOfItsWrite` in internal/admin/bulk; mutation `old-pipe-has-no-time`. The find's reproduction and its
-  control pass.
-- **Cost:** None known. A statement of that release that changed no list gets an earlier time, or none.
-- **Failed attempts:** None.
+- **Fix:** Such an export may be as new as the start of that release's last command, which the source's state has. The first command after the upgrade
+  saves that time. It applies to rows, rivals, open conflicts and complete exports.
+- **Test:** `TestOlderExportOverridesNoPipeOfAnEarlierRelease` in internal/admin/bulk; mutations `old-pipe-has-no-time` and `old-pipe-is-no-rival`.
+  The find's reproduction and its control pass.
+- **Cost:** An export from before that command is `unknown-order` where it changes a resource of such a pipe. The state has one more field, which
+  release 0.3.0 ignores.
+- **Failed attempts:** The time of the row's last write is too early if the pipe changed no list, and covers neither a rejected pipe nor a resource
+  that it omitted.

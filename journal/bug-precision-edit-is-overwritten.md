@@ -4,9 +4,12 @@
 - **Found by:** the limits in import-fails-closed.md and import-review.md.
 - **Symptom:** The source's next change replaced the entry without a conflict.
 - **Cause:** Numbers were compared in canonical form, because many JSON libraries rewrite them.
-- **Fix:** A different notation is an edit if the entry has a trailing zero that no library adds, as in `0.50`.
-- **Test:** `TestAddedPrecisionIsAnEdit` in internal/admin/bulk; mutation `added-precision-is-no-edit`. `TestKnownBugRemovedPrecisionIsNoEdit` shows
-  the rest.
+- **Fix:** A different notation is an edit if the entry has a trailing zero that no library adds, as in `0.50`. That also holds if the source changes
+  only a precision or `meta`, which the first fix missed.
+- **Test:** `TestAddedPrecisionIsAnEdit` and `TestAddedPrecisionSurvivesAChangeOfOnlyPrecisionOrMeta` in internal/admin/bulk; mutations
+  `added-precision-is-no-edit` and `equal-value-overwrites-precision`. `TestKnownBugRemovedPrecisionIsNoEdit` shows the rest.
 - **Cost:** None known.
-- **Failed attempts:** An edit from `0.50` to `0.5`, or from `1` to `1.0`, stores the same bytes as a library that parses numbers as floating point.
-  The manual promises that the latter is no edit, so no rule can keep both.
+- **Failed attempts:** FHIR makes the precision significant, but a JavaScript client that only parses and saves a compact list turns `0.50` into
+  `0.5`, and stores the same bytes as that edit. The manual of release 0.3.0 says that such a client has not edited the resource, so its entry must
+  take the source's next change. A conflict or a refusal would withhold that change, such as a stopped order, from every list that the client has
+  saved. Keeping the client's notation inside the new version would break I1.

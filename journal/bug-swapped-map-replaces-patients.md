@@ -7,5 +7,5 @@
 - **Fix:** A Patient's removal is `patient-replaced` too if the export puts another person into that list.
 - **Test:** `TestSwappedMapRowsReplaceNoPatient` in internal/admin/bulk; mutation `leaving-patient-is-not-compared`. The find's reproduction and its
   control pass.
-- **Cost:** Correcting such a map needs `--take-source`. Until then the moved resources are in neither chart.
+- **Cost:** Correcting such a map needs `--take-source`. Until then the moved resources stay in their earlier chart.
 - **Failed attempts:** None.

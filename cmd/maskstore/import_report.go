@@ -74,11 +74,11 @@ func runAndReport(
 		}
 	case options.IsDryRun:
 		options.OnEntryChange = func(change merge.EntryChange) error {
-			var condition string
+			var cause string
 			if change.IsPending {
-				condition = "\n  if an interrupted run's pending write takes effect"
+				cause = "\n  by completing an interrupted run's pending write"
 			}
-			_, err := fmt.Fprintf(output, "would %s %s %s%s\n", change.Action, change.Key, change.Resource, condition)
+			_, err := fmt.Fprintf(output, "would %s %s %s%s\n", change.Action, change.Key, change.Resource, cause)
 			return err
 		}
 	}

@@ -20,3 +20,15 @@ func (s *Store) IsSlotPromised(ctx context.Context, key string, slot wire.Versio
 	defer cancel()
 	return conditional.IsSlotPromised(env, s.keyring.GetRecordID(key), slot)
 }
+
+// ReadOpenProposal returns the zero Record if the version current has no open proposal. See conditional.ReadOpenProposal.
+func (s *Store) ReadOpenProposal(ctx context.Context, key string, current wire.Version) (Record, error) {
+	env, cancel := s.newEnvironment(ctx)
+	defer cancel()
+	id := s.keyring.GetRecordID(key)
+	result, err := conditional.ReadOpenProposal(env, id, current)
+	if err != nil {
+		return Record{}, err
+	}
+	return s.openRecord(ctx, id, key, result)
+}

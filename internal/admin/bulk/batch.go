@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"path"
 	"reflect"
-	"slices"
 	"sync"
 	"time"
 
@@ -41,38 +39,19 @@ type listUpdate struct {
 	startedAt                   int64
 	oldConflicts                []merge.Conflict // that were open before this batch
 	undoSteps                   []merge.Step
-	ledger                      merge.Ledger                  // that result was merged from
-	storedLedger                merge.Ledger                  // that the shard is known to have
-	version                     wire.Version                  // of the record that result was merged into
-	result                      merge.Result                  // its Record is nil also if it was too large to retain
-	pendingChanges              map[int64][]merge.EntryChange // of every attempt's result
+	ledger                      merge.Ledger // that result was merged from
+	storedLedger                merge.Ledger // that the shard is known to have
+	version                     wire.Version // of the record that result was merged into
+	result                      merge.Result // its Record is nil also if it was too large to retain
 	needsWrite, isUndecryptable bool
 }
 
 func newListUpdate(source string, list plan.List) *listUpdate {
-	update := &listUpdate{List: list, pendingChanges: map[int64][]merge.EntryChange{}}
+	update := &listUpdate{List: list}
 	for _, change := range list.Changes {
 		update.changeBytes = fhir.AddEntryBytes(update.changeBytes, fhir.FormatFullURL(source, change.Name), change.Text)
 	}
 	return update
-}
-
-// listEntryChanges adds the changes of interrupted writes to the result's: those that a
-// dry run may complete, or those that an import has completed.
-func (l *listUpdate) listEntryChanges(isDryRun bool) []merge.EntryChange {
-	changes, isListed := l.result.EntryChanges, map[merge.EntryChange]bool{}
-	for _, writeID := range slices.Sorted(maps.Keys(l.pendingChanges)) {
-		for _, change := range changes {
-			isListed[change] = true
-		}
-		for _, change := range l.pendingChanges[writeID] {
-			if !isListed[change] && (isDryRun || writeID == l.result.PreviousWriteID) {
-				change.IsPending = true
-				changes = append(changes, change)
-			}
-		}
-	}
-	return changes
 }
 
 func (b *batch) run(ctx context.Context) error {
@@ -176,11 +155,10 @@ func (b *batch) prepareList(ctx context.Context, list *listUpdate) error {
 	if err == nil || list.isUndecryptable {
 		err = b.mergeList(ctx, list, current)
 	}
-	if err == nil && b.options.IsDryRun && len(list.pendingChanges) > 0 {
-		var isPromised bool
-		if isPromised, err = b.records.IsSlotPromised(ctx, list.Key, conditional.GetSuccessor(current.Version)); !isPromised {
-			clear(list.pendingChanges)
-		}
+	if err == nil && b.options.IsDryRun && list.needsWrite && len(list.ledger.Intents) > 0 {
+		err = b.visitOpenProposal(ctx, list.Key, current.Version, func(proposed records.Record) error {
+			return b.mergeList(ctx, list, proposed)
+		})
 	}
 	if list.needsWrite && b.options.IsDryRun && plan.IsStateKey(list.Key) {
 		b.dryRunMedications.Store(list.Key, list.result.Record.Value)
@@ -240,6 +218,7 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 		Source: b.source, Key: list.Key, Version: current.Version, Record: getPlaintext(current),
 		IsUndecryptable: list.isUndecryptable, Ledger: list.ledger, Changes: list.Changes, UndoSteps: list.undoSteps,
 		Complete: list.Complete, Now: list.startedAt, Checks: list.Checks, Identity: identity,
+		Snapshot: list.result.Snapshot,
 		FindMedication: func(name fhir.Name) *fhir.Entry {
 			entry, err := b.findMedication(ctx, name)
 			lookupErr = cmp.Or(lookupErr, err)
@@ -273,7 +252,6 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 			record.Writer = b.identity.ID
 		}
 	}
-	maps.Copy(list.pendingChanges, result.PendingChanges)
 	list.version, list.result, list.needsWrite = current.Version, result, result.Record != nil
 	return nil
 }

@@ -52,6 +52,7 @@ func TestUndoRemembersABlindDeletionAfterAResolution(t *testing.T) {
 	deleteBlindly := func() {
 		c.memory.editValue(formatKey(0), true, func([]byte) []byte { return encodeEntries(nil, true) })
 	}
+	c.restoreLegacyList(formatAllergy("a", 0, "latex"))
 	deleteBlindly()
 	next := c.newImport("north", formatAllergy("a", 0, "latex"))
 	c.checkConflicts(next, unknownHistory)

@@ -21,6 +21,7 @@ type recordStore interface {
 	Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error)
 	IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error)
 	IsSlotPromised(ctx context.Context, key string, slot wire.Version) (bool, error)
+	ReadOpenProposal(ctx context.Context, key string, current wire.Version) (records.Record, error)
 	Close() error
 }
 

@@ -122,23 +122,32 @@ func TestLeftoverFileOfACompleteExportRemovesNothing(t *testing.T) {
 	c.checkLists("penicillin", "egg")
 }
 
-func TestRowOfAPipeWithoutATimeTakesThatOfItsWrite(t *testing.T) {
-	c := newMemoryCluster(t)
-	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "stopped")).omitExportTime())
-	c.setRowExports(merge.Export{Sequence: 1}) // as release 0.3.0 stored it
-	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "active")), 1), unordered)
-	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "resumed")))
-}
-
 // setRowExports replaces the export of each row of patient 0.
 func (c *testCluster) setRowExports(export merge.Export) {
+	c.updateRows(formatKey(0), func(row *merge.Row) { row.State.Export = export })
+}
+
+// updateRows applies change to each of north's rows of the list with key.
+func (c *testCluster) updateRows(key string, change func(*merge.Row)) {
 	store := &stateStore{Cluster: c.Cluster}
-	requireNoError(c.t, updateState(c.t.Context(), store, getLedgerKey(formatKey(0)), func(shard *ledgerShard) error {
-		rows := shard.Ledgers[formatKey(0)].Rows
+	requireNoError(c.t, updateState(c.t.Context(), store, getLedgerKey(key), func(shard *ledgerShard) error {
+		rows := shard.Ledgers[key].Rows
 		for name, row := range rows {
-			row.State.Export = export
+			change(&row)
 			rows[name] = row
 		}
 		return nil
 	}))
+}
+
+func TestDeletionOverridesNoResourceThatWasUpdatedAfterItsDownload(t *testing.T) {
+	c := newMemoryCluster(t)
+	next := c.newDeletion(2)
+	next.input.Paths = c.writeLines(addLastUpdated(formatAllergy("a", 0, "reused"), 2))
+	requireNoError(t, os.Chtimes(next.input.Paths[0], time.Time{}, getDay(2).Add(2*time.Minute)))
+	requireNoError(t, os.Chtimes(next.input.DeletedPaths[0], time.Time{}, getDay(2).Add(-time.Minute)))
+	c.checkRefusal(next, "may be reused")
+	requireNoError(t, os.Chtimes(next.input.DeletedPaths[0], time.Time{}, getDay(2).Add(time.Minute)))
+	c.checkConflicts(next)
+	c.checkLists("")
 }

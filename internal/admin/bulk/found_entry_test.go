@@ -154,6 +154,19 @@ func TestAddedPrecisionIsAnEdit(t *testing.T) {
 	}
 }
 
+func TestAddedPrecisionSurvivesAChangeOfOnlyPrecisionOrMeta(t *testing.T) {
+	line := formatAllergy("a", 0, "latex")
+	for members, expected := range map[string][]merge.Reason{"1.000": {bothChanged}, `1.0,"meta":{"versionId":"2"}`: nil, "1.00": nil} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", line))
+		c.replaceText("1.0", "1.00")
+		c.checkConflicts(c.newImport("north", strings.Replace(line, "1.0", members, 1)), expected...)
+		if value := string(c.memory.records[formatKey(0)].Value); !strings.Contains(value, "1.00}") {
+			t.Errorf("the list is %s, expected the dose 1.00", value)
+		}
+	}
+}
+
 func TestMemberBesideAResourcePreventsASilentRemoval(t *testing.T) {
 	c := newMemoryCluster(t)
 	const member = `"extension":[{"url":"note"}],`
@@ -195,8 +208,37 @@ func TestRemovalFromAValueThatIsNotABundleIsAConflict(t *testing.T) {
 	c.checkLists("", "latex")
 }
 
+// restoreLegacyList restores only patient 0's list, from a cluster in which release 0.1.0 imported it.
+func (c *testCluster) restoreLegacyList(resources ...string) {
+	old := newNamedCluster(c.t, "old")
+	old.storeLegacyList(0, resources...)
+	c.restoreBackups(RestoreOptions{Keys: []string{formatKey(0)}}, old.beginBackup().finish())
+}
+
+func TestEmptyListOfANewClusterTakesANewResource(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		c := newMemoryCluster(t)
+		if c.putText(`{"resourceType":"Bundle"}`); isDeleted {
+			c.memory.editValue(formatKey(0), true, func([]byte) []byte { return nil })
+		}
+		c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+		c.checkLists("latex")
+	}
+}
+
+func TestLegacyHistoryOutlastsItsListsAndFurtherRestores(t *testing.T) {
+	c, refuted := newMemoryCluster(t), formatAllergy("a", 0, "refuted")
+	c.restoreLegacyList(refuted)
+	c.putText(string(encodeEntries([]clientEntry{newClientEntry("x", "latex")}, false)))
+	for _, c := range []*testCluster{c, c.beginBackup().restoreIntoNewCluster()} {
+		c.checkConflicts(c.newImport("north", refuted).sharePatientIDs(), unknownHistory)
+		c.checkLists("latex")
+	}
+}
+
 func TestEmptyListTakesANewResourceAfterACompleteImport(t *testing.T) {
 	c := newMemoryCluster(t)
+	c.restoreLegacyList(formatAllergy("x", 0, "dust"))
 	c.checkConflicts(c.newImport("north", formatAllergy("a", 1, "latex")).markComplete())
 	c.putText(`{"resourceType":"Bundle"}`)
 	c.checkConflicts(c.newImport("north", formatAllergy("b", 0, "soy")))

@@ -36,6 +36,9 @@ type sourceState struct {
 	LegacyScan    legacyScan
 	// PartialBackupTimes identifies the backups of which only a selection was restored, in Unix microseconds.
 	PartialBackupTimes []int64
+	// UntimedBefore is the RunID of the last command of release 0.3.0 or earlier, or 0. Those recorded no time
+	// for an undated export without regular files, so it may be this new.
+	UntimedBefore int64
 }
 
 type pastExport struct {
@@ -121,19 +124,6 @@ func (s *sourceState) placeExport(files fhir.Export, exportedAt time.Time) merge
 	}
 	if export.Time == 0 && export.ModifiedAt == 0 {
 		export.ModifiedAt = time.Now().UnixMicro() // nothing else limits how new it may be
-	}
-	return export
-}
-
-// addModificationTime returns export with the time of its files if it is of format 1, which kept that only in PastExports.
-func (s *sourceState) addModificationTime(export merge.Export) merge.Export {
-	if export.ModifiedAt != 0 || export.Sequence == 0 || export.MinTime != export.Sequence {
-		return export
-	}
-	for _, past := range s.PastExports {
-		if past.Export.Sequence == export.Sequence {
-			export.ModifiedAt = max(export.ModifiedAt, past.Export.ModifiedAt)
-		}
 	}
 	return export
 }

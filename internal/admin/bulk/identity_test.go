@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 )
 
@@ -183,9 +184,7 @@ func TestClientsCorrectionOfAPatientIsAnOrdinaryEdit(t *testing.T) {
 	c := newMemoryCluster(t)
 	line := formatPatient(0, "Unidentified", 1900)
 	c.checkConflicts(c.newImport("north", line))
-	c.memory.editValue("Patient/0/Patient", false, func(value []byte) []byte {
-		return []byte(strings.Replace(string(value), line, formatPatient(0, "A", 1970), 1))
-	})
+	c.identifyPatient(line)
 	c.checkConflicts(c.newImport("north", `{"gender":"female",`+line[1:], formatAllergy("a", 0, "latex")), bothChanged)
 	c.resolveAll(merge.KeepStored)
 	c.checkLists("latex")
@@ -202,4 +201,59 @@ func TestSwappedMapRowsReplaceNoPatient(t *testing.T) {
 	c.resolveAll(merge.TakeSource)
 	c.checkLists("latex")
 	c.checkCodes("Patient/0/Patient", "B")
+}
+
+func TestOtherPersonsExportRemovesNothingFromTheChart(t *testing.T) {
+	const withheld = merge.ReasonWithheld
+	for _, isOnePerson := range []bool{false, true} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940),
+			formatAllergy("a", 0, "deleted"), formatAllergy("b", 0, "moved"), formatAllergy("c", 0, "omitted")))
+		next := c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("b", 1, "soy")).markComplete()
+		c.addDeletions(&next, "a")
+		conflicts := c.checkConflicts(next, withheld, withheld, withheld, merge.ReasonPatientReplaced)
+		c.checkLists("deleted moved omitted", "soy")
+		if isOnePerson {
+			acceptance := c.newImport("north").resolveConflicts(merge.TakeSource, conflicts[3])
+			c.killBeforeWrite(acceptance, formatKey(0))
+			c.checkConflicts(acceptance)
+			c.checkLists("", "soy")
+		} else {
+			c.checkUndo("north-2", 0)
+			c.checkLists("deleted moved omitted", "")
+		}
+	}
+}
+
+// identifyPatient is a client's correction of the Patient line of chart 0.
+func (c *testCluster) identifyPatient(line string) {
+	c.memory.editValue("Patient/0/Patient", false, func(value []byte) []byte {
+		return []byte(strings.Replace(string(value), line, formatPatient(0, "A", 1970), 1))
+	})
+}
+
+func TestCorrectionOfAPatientFromAnUnorderedExportIsAnOrdinaryEdit(t *testing.T) {
+	c := newMemoryCluster(t)
+	line := formatPatient(0, "Unidentified", 1900)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "Unknown", 1900)))
+	c.checkConflicts(c.newImport("north", line).omitExportTime(), unordered)
+	c.resolveAll(merge.TakeSource)
+	c.identifyPatient(line)
+	c.checkConflicts(c.newImport("north", `{"gender":"female",`+line[1:]), bothChanged)
+}
+
+func TestCorrectionOfAPatientWithoutARecordedPersonCanBeKept(t *testing.T) {
+	c := newMemoryCluster(t)
+	line := formatPatient(0, "Unidentified", 1900)
+	c.checkConflicts(c.newImport("north", line))
+	c.updateRows("Patient/0/Patient", func(row *merge.Row) { row.Person = fhir.Person{} }) // as release 0.3.0 stored it
+	c.identifyPatient(line)
+	next := c.newImport("north", `{"gender":"female",`+line[1:], formatAllergy("a", 0, "latex"))
+	conflicts := c.checkConflicts(next, merge.ReasonWithheld, merge.ReasonPatientReplaced)
+	acceptance := c.newImport("north").resolveConflicts(merge.KeepStored, conflicts[1])
+	c.killBeforeWrite(acceptance, "Patient/0/Patient")
+	c.checkConflicts(acceptance)
+	c.checkLists("latex")
+	c.checkCodes("Patient/0/Patient", "A")
+	c.checkConflicts(c.newImport("north", `{"gender":"male",`+line[1:]), bothChanged)
 }

@@ -174,8 +174,8 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 		for name, row := range ledger.Rows {
 			next.FollowsLostRun = next.FollowsLostRun || r.plan.HasExport() && row.State.Export.Sequence > r.state.LastSequence
 			row.State.Export = r.state.addModificationTime(row.State.Export)
-			if export := &row.State.Export; export.Sequence != 0 && export.Time == 0 && export.ModifiedAt == 0 && len(row.History) > 0 {
-				export.ModifiedAt = row.History[len(row.History)-1].WriteID // earlier releases recorded no time for a pipe
+			for index, statement := range row.Unordered {
+				row.Unordered[index].State.Export = r.state.addModificationTime(statement.State.Export)
 			}
 			ledger.Rows[name] = row
 		}

@@ -1,58 +1,51 @@
 package bulk
 
 import (
+	"encoding/base64"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"pickett.example/maskstore/internal/knownbug"
 )
 
+// measureUndoLog returns the stored bytes of north's undo log.
+func (c *testCluster) measureUndoLog() (logBytes int) {
+	for key, record := range c.memory.records {
+		if strings.Contains(key, "/north/undo/") {
+			logBytes += len(record.Value)
+		}
+	}
+	return logBytes
+}
+
+func TestRepeatedImportAddsNothingToTheUndoLog(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+	next := c.newImport("north", formatAllergy("a", 0, "rubber"), formatAllergy("b", 0, "soy")).omitExportTime()
+	c.checkConflicts(next, unordered)
+	expected := c.measureUndoLog()
+	if c.checkConflicts(next, unordered); c.measureUndoLog() != expected {
+		t.Errorf("the undo log has %d bytes, expected %d", c.measureUndoLog(), expected)
+	}
+}
+
 func TestKnownBugUndoLogHasNoLimitInBytes(t *testing.T) {
 	knownbug.ExpectFailure(t, "KB34", `the undo log has \d+ bytes`, func(t *testing.T) {
 		c := newMemoryCluster(t)
-		const listBytes = 100_000
-		for index := range maxRunCount {
-			c.checkConflicts(c.newImport("north", formatAllergy("a", 0, strings.Repeat(fmt.Sprint(index), listBytes))))
+		random, code := rand.NewChaCha8([32]byte{}), make([]byte, 75_000)
+		for range maxRunCount {
+			_, _ = random.Read(code) // it never fails
+			c.checkConflicts(c.newImport("north", formatAllergy("a", 0, base64.StdEncoding.EncodeToString(code))))
 		}
-		logBytes := 0
-		for _, record := range c.memory.records {
-			part, _, _ := decodeState[undoPart](record.Plaintext) // any other record has no Chunk
-			logBytes += len(part.Chunk)
-		}
-		if 2*logBytes > 5*listBytes {
+		if logBytes, listBytes := c.measureUndoLog(), len(c.memory.records[formatKey(0)].Value); 2*logBytes > 5*listBytes {
 			t.Errorf("the undo log has %d bytes, expected at most 2.5 times the list's %d", logBytes, listBytes)
 		}
 	})
 }
 
-func TestKnownBugDryRunListsAPendingWriteThatNeverTakesEffect(t *testing.T) {
-	knownbug.ExpectFailure(t, "import-30", "the dry run removes 1 entries, and the import 0", func(t *testing.T) {
-		c := newMemoryCluster(t)
-		c.records = promisedStore{c.memory}
-		c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "latex")), 1))
-		c.killBeforeWrite(c.newDeletion(2), formatKey(0))
-		next, removedCounts := c.newImport("north", formatAllergy("b", 1, "soy")), map[bool]int64{}
-		for _, next.IsDryRun = range []bool{true, false} {
-			result, _, err := c.runImport(t.Context(), next)
-			requireNoError(t, err)
-			removedCounts[next.IsDryRun] = result.Entries.Removed
-		}
-		if removedCounts[true] != removedCounts[false] {
-			t.Errorf("the dry run removes %d entries, and the import %d", removedCounts[true], removedCounts[false])
-		}
-	})
-}
-
 // In each of the following cases, another history gives import the same input and needs the opposite result.
-
-func TestKnownBugFirstImportWithholdsFromAnEmptyList(t *testing.T) {
-	knownbug.ExpectFailure(t, "import-24", "Reason:unknown-history", func(t *testing.T) {
-		c := newMemoryCluster(t)
-		c.putText(`{"resourceType":"Bundle"}`)
-		c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
-	})
-}
 
 func TestKnownBugRemovedPrecisionIsNoEdit(t *testing.T) {
 	knownbug.ExpectFailure(t, "KB12", `conflicts = \[\], error <nil>`, func(t *testing.T) {

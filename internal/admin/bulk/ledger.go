@@ -41,8 +41,10 @@ func (s *ledgerShard) decodeFirstFormat(decoder *gob.Decoder) error {
 	return err
 }
 
+func formatShardPrefix(source string) string { return plan.StatePrefix + source + "/ledger/" }
+
 func formatShardKey(source string, shard int) string {
-	return fmt.Sprintf("%s%s/ledger/%d", plan.StatePrefix, source, shard)
+	return fmt.Sprint(formatShardPrefix(source), shard)
 }
 
 // visitShards calls visit, concurrently, for each of shards.

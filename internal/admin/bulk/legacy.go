@@ -28,22 +28,48 @@ const (
 	legacyScanDone
 )
 
-// collectLegacyEvidence sets CheckedTypes and HasLegacyLists of r.source for the import of export.
+// legacyMarkerKey is that of a record which exists if a restore may have stored lists of release 0.1.0.
+const legacyMarkerKey = plan.StatePrefix + "legacy"
+
+// hasLegacyMap reports whether release 0.1.0 activated the cluster. It requires an earlier read,
+// because the map of a bundle from before the activation has no ActivationID either.
+func (c *Cluster) hasLegacyMap() bool { return c.store != nil && c.store.Map().ActivationID == "" }
+
+// showsLegacyHistory reports whether the cluster of record may have had lists of release 0.1.0.
+func showsLegacyHistory(record envelope.Plaintext) bool {
+	return record.Key == legacyMarkerKey || merge.DecodeProvenance(record).IsLegacy()
+}
+
+// storeLegacyMarker must precede the lists of source, because a blind write erases the evidence in a list.
+func (s *stateStore) storeLegacyMarker(ctx context.Context, source *Backup) error {
+	if !source.hasLegacyHistory {
+		return nil
+	}
+	return s.updateRecord(ctx, legacyMarkerKey, func(current records.Record) (envelope.Plaintext, error) {
+		if current.Exists() {
+			return envelope.Plaintext{}, errUnchanged
+		}
+		return envelope.Plaintext{Value: []byte{stateFormat}}, nil
+	})
+}
+
+// collectLegacyEvidence sets CheckedTypes, HasLegacyLists and HasLegacyHistory of r.source for the import of export.
 func (r *importRun) collectLegacyEvidence(ctx context.Context, export merge.Export, otherRuns []run) error {
 	isOfOtherRun := func(problem sourceProblem) bool { return problem.Export.Sequence != export.Sequence }
 	if !slices.ContainsFunc(r.state.Problems, isOfOtherRun) {
 		r.source.CheckedTypes = slices.Sorted(maps.Keys(r.state.getLastComplete(otherRuns)))
 	}
-	r.source.HasLegacyLists = r.legacyScan >= legacyScanRequired
-	for _, key := range r.plan.SampleKeys {
-		if r.source.HasLegacyLists || !r.source.OwnsLegacyLists || slices.Contains(r.source.CheckedTypes, path.Base(key)) {
+	r.source.HasLegacyLists, r.source.HasLegacyHistory = r.legacyScan >= legacyScanRequired, r.hasLegacyMap()
+	// The restores of earlier releases stored no marker.
+	for _, key := range append([]string{legacyMarkerKey}, r.plan.SampleKeys...) {
+		if r.source.HasLegacyHistory || slices.Contains(r.source.CheckedTypes, path.Base(key)) {
 			continue
 		}
 		record, err := r.readSample(ctx, key)
 		if err != nil {
 			return err
 		}
-		r.source.HasLegacyLists = len(merge.ListLegacyNames(getPlaintext(record))) > 0
+		r.source.HasLegacyHistory = showsLegacyHistory(getPlaintext(record))
 	}
 	return nil
 }

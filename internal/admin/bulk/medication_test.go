@@ -204,3 +204,17 @@ func TestListKeepsAMedicationConflictOfAnEarlierRelease(t *testing.T) {
 	c.resolveAll(merge.TakeSource)
 	c.checkRequests(0, "1mg r s")
 }
+
+func TestUndoOfAMedicationReachesAListThatWasUnparsable(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "correct")))
+	c.checkConflicts(c.newImport("north", formatRequest("r", 0, "m")))
+	c.memory.editValue(requestKey, false, func(value []byte) []byte { return append([]byte("#"), value...) })
+	c.checkConflicts(c.newImport("north", formatMedication("m", "wrong")), merge.ReasonNotBundle)
+	c.checkUndo("north-3", 1)
+	c.checkUndo("north-1", 1) // now the Medication has no record of its own that corrects the list's row
+	c.memory.editValue(requestKey, false, func(value []byte) []byte { return value[1:] })
+	c.checkError(c.newImport("north"), nil)
+	c.resolveAll(merge.TakeSource)
+	c.checkRequests(0, "correct r")
+}

@@ -76,6 +76,10 @@ func (s *memoryStore) IsSlotUnused(_ context.Context, key string, slot wire.Vers
 }
 
 func (s *memoryStore) Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
+	return updateByReplace(ctx, s, key, change)
+}
+
+func updateByReplace(ctx context.Context, s recordStore, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
 	for {
 		record, err := s.Read(ctx, key)
 		if err == nil {

@@ -125,7 +125,7 @@ func (r *importRun) reportResult(list *listUpdate) error {
 	}
 	r.result.addOutcome(outcome)
 	_ = r.bar.Add(1)
-	for _, change := range list.listEntryChanges(r.options.IsDryRun) {
+	for _, change := range merged.EntryChanges {
 		switch change.Action {
 		case merge.ActionAdd:
 			r.result.Entries.Added++

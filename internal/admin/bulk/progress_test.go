@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -52,34 +51,6 @@ func TestLedgerOfATooLargeListIsBounded(t *testing.T) {
 	complete.MaxRemovals = new(int64(5000))
 	c.checkConflicts(complete)
 	c.checkLists("soy")
-}
-
-// promisedStore has a promise for every slot.
-type promisedStore struct{ *memoryStore }
-
-func (promisedStore) IsSlotPromised(context.Context, string, wire.Version) (bool, error) {
-	return true, nil
-}
-
-func TestDryRunListsThePendingWriteOfAKilledImport(t *testing.T) {
-	c := newMemoryCluster(t)
-	c.records = promisedStore{c.memory}
-	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "latex")), 1))
-	var pendingWrite func() error
-	c.runBeforeWrite(formatKey(0), func(write func() error) error {
-		pendingWrite = write
-		return errKilled
-	})
-	c.checkError(c.newDeletion(2), errKilled)
-	c.runBeforeWrite(formatKey(0), func(func() error) error { return pendingWrite() })
-	next := c.newImport("north", formatAllergy("b", 1, "soy"))
-	next.Concurrency = 1 // runBeforeWrite allows no concurrent write
-	for _, next.IsDryRun = range []bool{true, false} {
-		if result, _, err := c.runImport(t.Context(), next); err != nil || result.Entries != (EntryCounts{Added: 1, Removed: 1}) {
-			t.Errorf("IsDryRun %t: entries %+v, error %v; expected 1 added and 1 removed", next.IsDryRun, result.Entries, err)
-		}
-	}
-	c.checkLists("", "soy")
 }
 
 func TestKilledChangeOfOnlyMetaOrPrecisionIsNotForgotten(t *testing.T) {

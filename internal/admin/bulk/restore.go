@@ -27,6 +27,7 @@ type Backup struct {
 	sourceStates      map[string]backup.Record // by source
 	idleSources       []string                 // see backup.Reader
 	keylessTombstones []backup.Record
+	hasLegacyHistory  bool // see showsLegacyHistory
 }
 
 // OpenBackup verifies the backup at path with the secrets of the cluster that wrote it.
@@ -41,6 +42,7 @@ func OpenBackup(ctx context.Context, path string, keyring *envelope.Keyring, pro
 	b := &Backup{file: file, keyring: keyring, sourceStates: map[string]backup.Record{}}
 	reader, err := b.visitRecords(func(record backup.Record) error {
 		b.Summary.addRecord(record)
+		b.hasLegacyHistory = b.hasLegacyHistory || showsLegacyHistory(record.Plaintext)
 		if source, path := parseStateKey(record.Key); path == sourceStatePath {
 			b.sourceStates[source] = record
 		}
@@ -188,6 +190,9 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 	}
 	restorer.deletions = deletions
 	tombstones, err := c.findTombstoneKeys(ctx, source, options)
+	if err == nil {
+		err = restorer.store.storeLegacyMarker(ctx, source)
+	}
 	if err != nil {
 		return counts, err
 	}

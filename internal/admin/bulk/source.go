@@ -168,6 +168,7 @@ func (r *importRun) beginCommand(ctx context.Context, check func(*sourceState) e
 		if start := r.options.Start; start.time != 0 && r.state.RunID != start.runID && r.state.StartedAt > start.time && !r.options.IsDryRun {
 			return next, ErrSuperseded
 		}
+		r.state.boundUntimedExports()
 		r.state.StartedAt = cmp.Or(r.options.Start.time, time.Now().UnixMicro())
 		// With the clock, the ID also exceeds those in shards that a backup read later than the state.
 		r.state.RunID, r.legacyScan = max(r.state.RunID+1, time.Now().UnixMicro()), r.state.LegacyScan
@@ -178,6 +179,9 @@ func (r *importRun) beginCommand(ctx context.Context, check func(*sourceState) e
 		}
 		return next, err
 	})
+	if r.state.IsUnfinished && r.options.IsDryRun {
+		r.store.fencedPrefix = formatShardPrefix(r.source.Name)
+	}
 	return cmp.Or(err, refusal)
 }
 

@@ -2,15 +2,18 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/klauspost/compress/zstd"
 
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -83,6 +86,8 @@ type stateStore struct {
 	*Cluster
 	options  Options
 	isDryRun bool // an update changes only its copy of the state
+	// fencedPrefix, unless empty, begins the keys whose open proposals a dry run takes as completed.
+	fencedPrefix string
 }
 
 // readState returns the results of decodeState.
@@ -90,6 +95,12 @@ func readState[T any](ctx context.Context, store *stateStore, key string) (state
 	ctx, cancel := context.WithTimeout(ctx, store.options.getTimeout())
 	defer cancel()
 	record, err := store.records.Read(ctx, key)
+	if err == nil && store.fencedPrefix != "" && strings.HasPrefix(key, store.fencedPrefix) {
+		err = store.visitOpenProposal(ctx, key, record.Version, func(proposed records.Record) error {
+			record = proposed
+			return nil
+		})
+	}
 	if err == nil {
 		state, encodedBytes, err = decodeState[T](record.Plaintext)
 	}
@@ -121,7 +132,10 @@ func (s *stateStore) updateRecord(
 	changeRecord := func(current records.Record) (envelope.Plaintext, error) {
 		next, err := change(current)
 		if err == nil && s.isDryRun {
-			err = errUnchanged
+			err = cmp.Or(s.visitOpenProposal(ctx, key, current.Version, func(proposed records.Record) error {
+				_, err := change(proposed)
+				return err
+			}), errUnchanged)
 		}
 		next.Writer = s.identity.ID
 		return next, err
@@ -130,6 +144,16 @@ func (s *stateStore) updateRecord(
 		return s.records.Update(ctx, key, changeRecord)
 	})
 	return describeRecordError(key, err)
+}
+
+// visitOpenProposal calls visit with the value, if any, that a conditional write on current would complete before its own.
+// A dry run calls it in place of that write.
+func (c *Cluster) visitOpenProposal(ctx context.Context, key string, current wire.Version, visit func(records.Record) error) error {
+	proposed, err := c.records.ReadOpenProposal(ctx, key, current)
+	if err != nil || proposed.Version.IsZero() {
+		return err
+	}
+	return visit(proposed)
 }
 
 func describeRecordError(key string, err error) error {

@@ -70,3 +70,7 @@ func (s storePool) IsSlotUnused(ctx context.Context, key string, slot wire.Versi
 func (s storePool) IsSlotPromised(ctx context.Context, key string, slot wire.Version) (bool, error) {
 	return retryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore(ctx).IsSlotPromised(ctx, key, slot) })
 }
+
+func (s storePool) ReadOpenProposal(ctx context.Context, key string, current wire.Version) (records.Record, error) {
+	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).ReadOpenProposal(ctx, key, current) })
+}

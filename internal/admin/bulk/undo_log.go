@@ -135,7 +135,7 @@ func (r *importRun) deleteExpiredParts(ctx context.Context) error {
 	for shard := range r.shards {
 		if slices.ContainsFunc(
 			r.shards[shard].undoLogs[:],
-			func(log undoLog) bool { return countNeededParts(log) < log.StoredCount },
+			func(log undoLog) bool { return log.StoredCount > 0 && countNeededParts(log) < log.StoredCount },
 		) {
 			shards.AddShard(shard)
 		}

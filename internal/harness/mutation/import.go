@@ -180,11 +180,6 @@ func init() {
 			Test: "TestLedgerOfATooLargeListIsBounded", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "pending-changes-are-not-listed", File: directory + "merge/merge.go",
-			Old: "m.result.PendingChanges = m.listPendingChanges()", New: "",
-			Test: "TestDryRunListsThePendingWriteOfAKilledImport", TestPackage: testPackage, IsBeyondSeeds: true,
-		},
-		{
 			Name: "numeric-date-is-accepted", File: directory + "fhir/resource.go",
 			Old: "!meta.isOptionalString(\"lastUpdated\")", New: "false",
 			Test: "TestInvalidDateAndResearchSubjectAreRefused", TestPackage: testPackage, IsBeyondSeeds: true,
@@ -213,11 +208,6 @@ func init() {
 			Name: "every-empty-list-may-be-legacy", File: directory + "merge/bases.go",
 			Old: "slices.Contains(m.CheckedTypes, path.Base(m.Key))", New: `(path.Base(m.Key) == "")`,
 			Test: "TestEmptyListTakesANewResourceAfterACompleteImport", TestPackage: testPackage, IsBeyondSeeds: true,
-		},
-		{
-			Name: "legacy-sample-is-ignored", File: directory + "legacy.go",
-			Old: "len(merge.ListLegacyNames(getPlaintext(record))) > 0", New: "record.Deleted",
-			Test: "TestFirstImportRevivesNoEntryThatABlindWriteRemoved", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "older-dates-are-no-suspicion", File: directory + "merge/order.go",
@@ -305,11 +295,6 @@ func init() {
 			Test: "TestKeptPrescriptionKeepsItsMedications", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "row-forgets-its-person", File: directory + "merge/rows.go",
-			Old: "row.Person = fhir.ParsePerson(change.Text)", New: "",
-			Test: "TestClientsCorrectionOfAPatientIsAnOrdinaryEdit", TestPackage: testPackage, IsBeyondSeeds: true,
-		},
-		{
 			Name: "unordered-patient-is-no-dispute", File: directory + "merge/unordered.go",
 			Old: "m.result.Identity = IdentityDisputed", New: "",
 			Test: "TestUnorderedPatientOfAnotherPersonWithholdsTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
@@ -345,14 +330,84 @@ func init() {
 			Test: "TestKeptPrescriptionKeepsItsMedications", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "old-pipe-has-no-time", File: directory + "import.go",
-			Old: "len(row.History) > 0", New: "false",
-			Test: "TestRowOfAPipeWithoutATimeTakesThatOfItsWrite", TestPackage: testPackage, IsBeyondSeeds: true,
-		},
-		{
 			Name: "padded-number-in-a-string", File: directory + "fhir/digest.go",
 			Old: "stringPattern.ReplaceAll(resource, nil)", New: "resource",
 			Test: "TestAddedPrecisionIsAnEdit", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "old-pipe-has-no-time", File: directory + "source.go",
+			Old: "r.state.boundUntimedExports()", New: "",
+			Test: "TestOlderExportOverridesNoPipeOfAnEarlierRelease", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "old-pipe-is-no-rival", File: directory + "untimed_export.go",
+			Old: "export = export.AddUnorderedRival(past.Export)", New: "",
+			Test: "TestOlderExportOverridesNoPipeOfAnEarlierRelease", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "pending-changes-are-not-listed", File: directory + "merge/merge.go",
+			Old: "m.result.Snapshot = m.getSnapshot()", New: "",
+			Test: "TestDryRunAfterAKilledImportIsExact", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "dry-run-ignores-pending-ledger", File: directory + "source.go",
+			Old: "r.store.fencedPrefix = formatShardPrefix(r.source.Name)", New: "",
+			Test: "TestDryRunAfterAKilledImportIsExact", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "dry-run-ignores-pending-state", File: directory + "state.go",
+			Old: "change(proposed)", New: "change(current)",
+			Test: "TestDryRunAfterAKilledImportIsExact", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "partial-proposal-is-not-read", File: "internal/protocol/register/failed_put.go",
+			Old: "isProposal := c.version.Ballot != wire.Ballot{}", New: "isProposal := false",
+			Test: "TestNextWritePublishesExactlyTheProposalThatWasRead", IsBeyondSeeds: true,
+		},
+		{
+			Name: "legacy-sample-is-ignored", File: directory + "legacy.go",
+			Old: "append([]string{legacyMarkerKey}, r.plan.SampleKeys...)", New: "[]string{legacyMarkerKey}",
+			Test: "TestFirstImportRevivesNoEntryThatABlindWriteRemoved", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "restore-stores-no-legacy-marker", File: directory + "legacy.go",
+			Old: "!source.hasLegacyHistory", New: "true",
+			Test: "TestLegacyHistoryOutlastsItsListsAndFurtherRestores", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "new-cluster-may-hide-legacy-lists", File: directory + "merge/bases.go",
+			Old: "isUnchecked && m.provenance.DefaultWriteID != 0", New: "isUnchecked",
+			Test: "TestEmptyListOfANewClusterTakesANewResource", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "row-forgets-its-person", File: directory + "merge/identity.go",
+			Old: "row.Person = fhir.ParsePerson(change.Text)", New: "",
+			Test: "TestClientsCorrectionOfAPatientIsAnOrdinaryEdit", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "corrected-patient-cannot-be-kept", File: directory + "merge/conflict.go",
+			Old: " && !m.mayBeCorrectedPatient(change)", New: "",
+			Test: "TestCorrectionOfAPatientWithoutARecordedPersonCanBeKept", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "disputed-chart-loses-entries", File: directory + "merge/identity.go",
+			Old: "return !m.isIncluded(change.Name) &&", New: "return !change.Digest.IsZero() && !m.isIncluded(change.Name) &&",
+			Test: "TestOtherPersonsExportRemovesNothingFromTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "skipped-list-keeps-undone-medication", File: directory + "merge/undo.go",
+			Old: " && (m.bases != nil || previous.State.Digest.IsZero())", New: "",
+			Test: "TestUndoOfAMedicationReachesAListThatWasUnparsable", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "equal-value-overwrites-precision", File: directory + "merge/rows.go",
+			Old: " && !hasOwnPrecision(entry, base, target)", New: "",
+			Test: "TestAddedPrecisionSurvivesAChangeOfOnlyPrecisionOrMeta", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "deletion-overrides-later-update", File: directory + "plan/known.go",
+			Old: "isUpdatedLater := deletion.ModifiedAt != 0", New: "isUpdatedLater := false",
+			Test: "TestDeletionOverridesNoResourceThatWasUpdatedAfterItsDownload", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 	})
 }

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -131,5 +133,29 @@ func TestAgentStartsNoBallotWithoutAWriteQuorum(t *testing.T) {
 			s.runFor(unknownOutcomeLimit)
 			s.require(len(stores.held) == 0, "the agent sent %d Stores, expected 0", len(stores.held))
 		})
+	}
+}
+
+func TestNextWritePublishesExactlyTheProposalThatWasRead(t *testing.T) {
+	for holderCount := range newDefaultSizeScript(t).thresholds.GroupSize {
+		s := newDefaultSizeScript(t)
+		base := s.writeToAll()
+		failed := s.newProposer(base).runUntilStep(stepAccept)
+		s.interruptLink(dropMessage, link{from: failed.host, to: s.servers[holderCount:]})
+		failed.resume(stepReadPromise)
+		s.runFor(time.Second)
+		failed.host.stop()
+		reader := s.addClient().newConditionalCall(s.record, nil)
+		var proposal register.ReadResult
+		var err error
+		reader.host.Go(func() {
+			if proposal, err = conditional.ReadOpenProposal(reader, s.record.id, base); err == nil {
+				err = conditional.FinishProposal(reader, s.record.id)
+			}
+		})
+		s.runFor(observationTime)
+		s.require(err == nil && proposal.Version.IsZero() == (holderCount < s.thresholds.Vouch),
+			"with %d holders, the proposal is %v, error %v; expected one from b+1 holders on", holderCount, proposal.Version, err)
+		s.requireRead(cmp.Or(proposal.Version, base))
 	}
 }

@@ -41,3 +41,22 @@ func FinishProposal(env Environment, record wire.RecordID) error {
 	_, err = p.run()
 	return err
 }
+
+// ReadOpenProposal returns what the next conditional write on the version current would publish first, or the zero result.
+// It asks every member and writes back a proposal that b+1 of them hold, so that the next write's read agrees with it.
+func ReadOpenProposal(env Environment, record wire.RecordID, current wire.Version) (register.ReadResult, error) {
+	slot := GetSuccessor(current)
+	if isPromised, err := IsSlotPromised(env, record, slot); !isPromised {
+		return register.ReadResult{}, err
+	}
+	_, acceptedRegister := getPair(slot)
+	accepted, err := env.Read(acceptedRegister.getID(record), register.ReadOptions{Audit: true, IsBase: true})
+	if err != nil || !IsOpenProposal(accepted.Version, current) {
+		return register.ReadResult{}, err
+	}
+	log, err := decodeWinnerLog(accepted.Value)
+	if err != nil || log.slot != slot {
+		return register.ReadResult{}, err
+	}
+	return register.ReadResult{Version: newWrite(slot, log.stored).Version, Value: log.stored}, nil
+}

@@ -7,6 +7,7 @@ import "pickett.example/maskstore/internal/protocol/wire"
 
 // raiseBoundOfBase returns the highest vouched blind version that replaces no conditional write, or bound if that is higher.
 // Until its first retry, a read with IsBase completes such a write even if x members exclude it.
+// In an auxiliary register, it completes any vouched version.
 func (r *Read) raiseBoundOfBase(bound wire.Version) wire.Version {
 	if !r.options.IsBase || r.isRetried {
 		return bound
@@ -15,16 +16,19 @@ func (r *Read) raiseBoundOfBase(bound wire.Version) wire.Version {
 		r.countVotes(&r.reports[member].first, &bound)
 	}
 	for _, c := range r.candidates {
-		if c.version.Sequence == 0 && r.isVouched(c) && bound.Less(c.version) && !r.bound.Less(c.version) && !r.replacesEdit(c) {
+		isProposal := c.version.Ballot != wire.Ballot{}
+		if r.isVouched(c) && bound.Less(c.version) && !r.bound.Less(c.version) &&
+			(isProposal || c.version.Sequence == 0 && !r.replacesEdit(c)) {
 			bound = c.version
 		}
 	}
 	return bound
 }
 
-// awaitsBaseReports reports whether a read with IsBase still lacks the pages of a write quorum.
+// awaitsBaseReports reports whether a read with IsBase still lacks the pages of a write quorum,
+// or with Audit those of any member.
 func (r *Read) awaitsBaseReports() bool {
-	return r.options.IsBase && r.reported.Len() < r.thresholds.WriteQuorum && !r.isCollectionFinished()
+	return r.options.IsBase && (r.options.Audit || r.reported.Len() < r.thresholds.WriteQuorum) && !r.isCollectionFinished()
 }
 
 // awaitsExclusions reports whether c would replace a conditional write, and outstanding pages may still exclude it.

@@ -174,13 +174,13 @@ func (m *merger) hasUnrecordedImport() bool {
 }
 
 // mayHideLegacyList reports whether a blind write, which leaves no trace of release 0.1.0, may have replaced a list of it.
-// A list without entries suggests a deletion, so it needs less evidence.
+// A list without entries suggests a deletion, so it needs less evidence: a restored one may come from any cluster.
 func (m *merger) mayHideLegacyList() bool {
 	isUnchecked := !slices.Contains(m.CheckedTypes, path.Base(m.Key))
-	if len(m.bundle.Entries) == 0 {
-		return m.HasLegacyLists || isUnchecked
+	if len(m.bundle.Entries) == 0 && (m.HasLegacyLists || isUnchecked && m.provenance.DefaultWriteID != 0) {
+		return true
 	}
-	return m.HasLegacyLists && isUnchecked
+	return isUnchecked && (m.HasLegacyLists || m.HasLegacyHistory)
 }
 
 // reflectsImport reports whether the record's value descends from a write that ledger has recorded.

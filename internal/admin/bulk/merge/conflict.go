@@ -73,12 +73,13 @@ func (m *merger) listClosedConflicts() (closed []Conflict) {
 	return closed
 }
 
-// getResolution also returns the TakeSource of an interrupted run, whose conflict may have had another reason.
+// getResolution also returns the decision of an interrupted run, whose conflict may have had another reason.
 func (m *merger) getResolution(conflict Conflict) Resolution {
 	for _, closed := range m.Ledger.Closed {
 		isSame := closed.Resource == conflict.Resource && closed.Digests == conflict.Digests
-		if isSame && m.Resolutions[closed] == TakeSource && len(m.rows[fhir.Name(conflict.Resource)].Unordered) == 0 {
-			return cmp.Or(m.Resolutions[conflict], TakeSource)
+		isRepeatable := m.Resolutions[closed] == TakeSource || closed.Reason == ReasonPatientReplaced && m.Resolutions[closed] == KeepStored
+		if isSame && isRepeatable && len(m.rows[fhir.Name(conflict.Resource)].Unordered) == 0 {
+			return cmp.Or(m.Resolutions[conflict], m.Resolutions[closed])
 		}
 	}
 	return m.Resolutions[conflict]
@@ -89,7 +90,9 @@ func (m *merger) getResolution(conflict Conflict) Resolution {
 func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
 	switch resolution := m.getResolution(conflict); {
 	case conflict.Reason == ReasonWithheld && m.Identity == IdentityDisputed:
-	case resolution == KeepStored && conflict.Reason != ReasonPatientReplaced: // that would admit the withheld resources
+	case resolution == KeepStored && conflict.Reason == ReasonPatientReplaced && !m.mayBeCorrectedPatient(change):
+		// That would admit another person's resources.
+	case resolution == KeepStored:
 		return KeepStored
 	case resolution == TakeSource && (change.Text != nil || change.Digest.IsZero()):
 		if entry, isAmbiguous := m.findReplaceableEntry(change); !isAmbiguous {

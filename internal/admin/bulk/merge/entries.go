@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"maps"
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
@@ -40,8 +39,12 @@ func isVersion(stored fhir.Digest, versions ...fhir.Digest) bool {
 
 // hasOtherEdit reports whether a change of entry from base to target would lose an edit that isVersion ignores.
 func hasOtherEdit(entry *fhir.Entry, base, target fhir.Digest) bool {
-	return entry != nil && (target.IsZero() && entry.EncodeOtherMembers() != nil ||
-		!getDigest(entry).HasSameContent(base) && fhir.HasPaddedNumber(entry.GetResource()))
+	return entry != nil && target.IsZero() && entry.EncodeOtherMembers() != nil || hasOwnPrecision(entry, base)
+}
+
+// hasOwnPrecision reports whether entry differs from each of versions, and its writer has chosen the precision of its numbers.
+func hasOwnPrecision(entry *fhir.Entry, versions ...fhir.Digest) bool {
+	return entry != nil && !slices.ContainsFunc(versions, getDigest(entry).HasSameContent) && fhir.HasPaddedNumber(entry.GetResource())
 }
 
 // getDigest returns zero if entry is nil.
@@ -130,42 +133,4 @@ func (m *merger) markEntry(entry *fhir.Entry, name fhir.Name) {
 	if m.entries.removed[entry] {
 		delete(m.entries.byFullURL, fullURL)
 	}
-}
-
-// listEntryChanges returns the differences between the record's entries and the merged ones.
-func (m *merger) listEntryChanges() (changes []EntryChange) {
-	for _, name := range slices.Sorted(maps.Keys(m.rewrites)) {
-		changes = m.appendEntryChange(changes, name, m.rewrites[name].original, m.rewrites[name].current)
-	}
-	return changes
-}
-
-func (m *merger) appendEntryChange(changes []EntryChange, name fhir.Name, original, current fhir.Digest) []EntryChange {
-	change := EntryChange{Action: ActionUpdate, Key: m.Key, Resource: name}
-	switch {
-	case original == current:
-		return changes
-	case original.IsZero():
-		change.Action = ActionAdd
-	case current.IsZero():
-		change.Action = ActionRemove
-	}
-	return append(changes, change)
-}
-
-// listPendingChanges returns Result.PendingChanges. It requires the record's own entries and bases.
-func (m *merger) listPendingChanges() map[int64][]EntryChange {
-	changes := map[int64][]EntryChange{}
-	for _, intent := range m.Ledger.Intents {
-		if intent.WriteID <= m.provenance.getMark(m.Name) {
-			continue
-		}
-		for _, base := range intent.Bases {
-			stored := getDigest(m.findEntry(newRemoval(base.Name)))
-			if base.Digest != unknownBase && base.Digest != m.bases[base.Name] {
-				changes[intent.WriteID] = m.appendEntryChange(changes[intent.WriteID], base.Name, stored, base.Digest)
-			}
-		}
-	}
-	return changes
 }

@@ -52,23 +52,37 @@ func (m *merger) isOtherPerson(entry *fhir.Entry, name fhir.Name, patient []byte
 		(known == fhir.Person{} || known.IsOther(fhir.ParsePerson(patient)))
 }
 
+// recordPerson sets Row.Person if change is a Patient that has become the base.
+func (m *merger) recordPerson(change Change) {
+	if IsPatientKey(m.Key) && change.Text != nil && m.bases[change.Name] == change.Digest {
+		m.updateRow(change.Name, func(row *Row) { row.Person = fhir.ParsePerson(change.Text) })
+	}
+}
+
 // hadConflict reports whether the last merge, or one whose write was interrupted, found that conflict.
 func (m *merger) hadConflict(name fhir.Name, reason Reason) bool {
 	isMatch := func(conflict Conflict) bool { return conflict.Reason == reason && conflict.Resource == string(name) }
 	return slices.ContainsFunc(m.Ledger.Conflicts, isMatch) || slices.ContainsFunc(m.Ledger.Closed, isMatch)
 }
 
-// isWithheld reports whether change may be another person's. That outlasts the dispute, unless an operator has ended it.
+// isWithheld reports whether change may be about another person. That outlasts the dispute, unless an operator has ended it.
 func (m *merger) isWithheld(change Change) bool {
-	return !change.Digest.IsZero() && !m.isIncluded(change.Name) &&
+	return !m.isIncluded(change.Name) &&
 		(m.Identity == IdentityDisputed || m.Identity == IdentityUndisputed && m.hadConflict(change.Name, ReasonWithheld))
+}
+
+// mayBeCorrectedPatient reports whether a client has edited a Patient whose source's name and birth date are unknown.
+// Its ReasonPatientReplaced may then come from that edit alone.
+func (m *merger) mayBeCorrectedPatient(change Change) bool {
+	return !change.Digest.IsZero() && m.rows[change.Name].Person == fhir.Person{} && !m.hasUneditedEntry(change.Name)
 }
 
 // restateWithheldChanges repeats the changes of earlier exports that were withheld.
 func (m *merger) restateWithheldChanges() {
 	for name, row := range m.rows {
 		_, isStated := m.changes[name]
-		if m.Identity == IdentityConfirmed && !isStated && row.Text != nil && m.hadConflict(name, ReasonWithheld) {
+		isKnown := row.Text != nil || row.State.Digest.IsZero()
+		if m.Identity == IdentityConfirmed && !isStated && isKnown && m.hadConflict(name, ReasonWithheld) {
 			m.changes[name] = newStoredChange(name, row.State.Digest, row.Text)
 		}
 	}
@@ -83,9 +97,9 @@ func (m *merger) decideIdentity() {
 	}
 	for _, conflict := range m.IdentityConflicts[m.Key] {
 		isAccepted := m.Resolutions[conflict] == KeepStored && slices.Contains(m.result.Ledger.Accepted, conflict)
-		isTaken := m.Resolutions[conflict] == TakeSource && conflict.Reason == ReasonPatientReplaced &&
+		isResolved := conflict.Reason == ReasonPatientReplaced &&
 			strings.HasSuffix(conflict.Digests, "-"+m.bases[fhir.Name(conflict.Resource)].String())
-		if (isAccepted || isTaken) && m.result.Identity != IdentityDisputed {
+		if (isAccepted || isResolved) && m.result.Identity != IdentityDisputed {
 			m.result.Identity = IdentityConfirmed
 		}
 	}

@@ -47,7 +47,8 @@ type Source struct {
 	Name string
 	// OwnsLegacyLists means that the lists which release 0.1.0 imported are presumed to come from this source.
 	OwnsLegacyLists   bool
-	HasLegacyLists    bool     // the cluster is known to have had such lists
+	HasLegacyLists    bool     // the source has adopted such a list
+	HasLegacyHistory  bool     // that release has written the cluster, or one whose backup it has received
 	CheckedTypes      []string // of which an earlier run has imported a complete export
 	Resolutions       map[Conflict]Resolution
 	IdentityConflicts map[string][]Conflict // by key, those of Resolutions in Patient lists
@@ -70,7 +71,8 @@ type Input struct {
 	Complete Export
 	Now      int64 // Unix microseconds
 	Checks
-	Identity Identity // the Result.Identity of this chart's Patient list
+	Identity Identity  // the Result.Identity of this chart's Patient list
+	Snapshot *Snapshot // the Result.Snapshot of this run's previous merge of the list, or nil
 
 	// Few merges need the following, so the caller supplies them on demand.
 	FindMedication  func(fhir.Name) *fhir.Entry  // the source's newest version, or nil
@@ -93,23 +95,20 @@ type EntryChange struct {
 	Action    Action    `json:"action"`
 	Key       string    `json:"key"`
 	Resource  fhir.Name `json:"resource"`
-	IsPending bool      `json:"pending,omitempty"` // see Result.PendingChanges
+	IsPending bool      `json:"pending,omitempty"` // an interrupted write has made it
 }
 
 // Result is the outcome of ApplyChanges.
 type Result struct {
 	Steps []Step // must be stored before Ledger
 	// Ledger must be stored before Record. Once Record is stored too, Ledger.CommitIntent replaces it.
-	Ledger       Ledger
-	Record       *envelope.Plaintext // without Key and Writer; nil if the record needs no write
-	EntryChanges []EntryChange
-	// PendingChanges has, by WriteID, those of the interrupted writes that the record does not reflect.
-	// Writing Record first completes such a write, if it was proposed.
-	PendingChanges  map[int64][]EntryChange
-	PreviousWriteID int64 // that the record reflects, or 0
-	IsChanged       bool  // Record has a new value, and not only a new provenance
-	KeepsEdit       bool  // a client's edit or deletion of a resource of the source stays
-	IsAheadOfLedger bool  // so Ledger must be stored even without rows, for a run with ConfirmsLedger
+	Ledger          Ledger
+	Record          *envelope.Plaintext // without Key and Writer; nil if the record needs no write
+	EntryChanges    []EntryChange
+	Snapshot        *Snapshot // nil unless the Ledger had an Intent
+	IsChanged       bool      // Record has a new value, and not only a new provenance
+	KeepsEdit       bool      // a client's edit or deletion of a resource of the source stays
+	IsAheadOfLedger bool      // so Ledger must be stored even without rows, for a run with ConfirmsLedger
 	Identity        Identity
 	IsAdopted       bool // the list had entries of release 0.1.0, which are now the source's
 	HasUnordered    bool // the outcome of a Change depends on the order of exports
@@ -139,7 +138,7 @@ func newMerger(input Input) *merger {
 	}
 	maps.Copy(m.rows, input.Ledger.Rows)
 	m.result.Ledger = Ledger{Rows: m.rows, LastWriteID: input.Ledger.LastWriteID, Intents: input.Ledger.Intents}
-	m.result.Ledger.Truncated, m.result.PreviousWriteID = input.Ledger.Truncated, m.provenance.getMark(m.Name)
+	m.result.Ledger.Truncated = input.Ledger.Truncated
 	for _, change := range input.Changes {
 		m.changes[change.Name] = change
 	}
@@ -171,7 +170,7 @@ func ApplyChanges(input Input) Result {
 	m.entries = newEntryIndex(m.bundle)
 	m.bases = m.recoverBases()
 	recoveredBases := maps.Clone(m.bases)
-	m.result.PendingChanges = m.listPendingChanges()
+	m.result.Snapshot = m.getSnapshot()
 	m.result.IsAheadOfLedger = m.isAheadOfLedger()
 	m.adoptLegacyEntries()
 	m.checkFoundEntries()

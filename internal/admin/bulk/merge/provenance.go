@@ -102,6 +102,9 @@ func (p Provenance) MayHideEdit(version wire.Version) bool {
 	return p.sequence == 0 && version.Sequence > 1 && p.BackupTime != 0
 }
 
+// IsLegacy reports whether release 0.1.0 wrote the value.
+func (p Provenance) IsLegacy() bool { return p.IsLegacyEdit || p.IsImported && len(p.marks) == 0 }
+
 // GetSequence returns the sequence of the last version that an import or a restore wrote, or 0 if that is unknown.
 func (p Provenance) GetSequence() uint64 { return p.sequence }
 

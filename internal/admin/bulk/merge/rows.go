@@ -70,9 +70,7 @@ func (m *merger) mergeRow(name fhir.Name) {
 	if !isMerged {
 		m.mergeResource(change, isStated)
 	}
-	if IsPatientKey(m.Key) && change.Text != nil && m.bases[name] == change.Digest {
-		m.updateRow(name, func(row *Row) { row.Person = fhir.ParsePerson(change.Text) })
-	}
+	m.recordPerson(change)
 	// A text that only the ledger has must stay until the write has succeeded.
 	if isMerged || !change.isStored && m.bases[name] == change.Digest {
 		m.updateRow(name, func(row *Row) { row.Text = nil })
@@ -98,7 +96,7 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	// A client has made the source's change, but not that of meta.
 	hasSameEdit := change.Text != nil && stored.HasSameContent(target) && stored.Meta == base.Meta && !isVersion(stored, base)
 	switch {
-	case isVersion(stored, target) && !awaitsText, hasSameEdit:
+	case isVersion(stored, target) && !awaitsText && !hasOwnPrecision(entry, base, target), hasSameEdit:
 		m.updateRow(change.Name, func(row *Row) { row.IsRetracted = entry == nil })
 		m.applyChange(entry, change)
 	case entry == nil && base.IsZero() && m.rows[change.Name].IsRetracted:

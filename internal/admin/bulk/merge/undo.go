@@ -77,7 +77,7 @@ func (m *merger) revertSteps() {
 		// A prescription of a later run may need the Medication, whose version the list takes from its own record.
 		wasMissing := previous.State.Presence != NeverSeen && previous.State.Digest.IsZero()
 		keepsEntry := m.isIncluded(step.Name) && !wasMissing
-		if keepsEntry {
+		if keepsEntry && (m.bases != nil || previous.State.Digest.IsZero()) { // skipList reads no Medication's record
 			previous.State.Presence, previous.State.Digest, previous.Text = Present, row.State.Digest, row.Text
 		}
 		row.Statement, row.Unordered, row.RunNumber = previous.Statement, previous.Unordered, previous.RunNumber

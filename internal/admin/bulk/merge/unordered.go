@@ -73,8 +73,8 @@ func (m *merger) mergeUnordered(name fhir.Name) {
 			m.updateRow(name, func(row *Row) {
 				statement.State.Export = statement.State.Export.AddRival(row.State.Export)
 				row.Statement, row.Unordered = Statement{State: statement.State, Text: statement.Text}, nil
-				row.Person = fhir.Person{}
 			})
+			m.recordPerson(change)
 			return
 		}
 		if statement.IsRemapped {

@@ -158,10 +158,14 @@ func (g *resourceGroup) hasDeletion() bool {
 	return g.deletion.state.UpdatedAt == 0 || g.resource.state.UpdatedAt <= g.deletion.state.UpdatedAt
 }
 
-// mayReuseID reports whether only the times of their files order a resource and its deletion, and put the resource last.
+// mayReuseID reports whether no two dates order a resource and its deletion, and the deletion's file puts the resource last.
 func (g *resourceGroup) mayReuseID() bool {
-	return g.resource != nil && g.deletion != nil && min(g.resource.state.UpdatedAt, g.deletion.state.UpdatedAt) == 0 &&
-		g.deletion.state.Export.IsModifiedBefore(g.resource.state.Export.ModifiedAt)
+	if g.resource == nil || g.deletion == nil || min(g.resource.state.UpdatedAt, g.deletion.state.UpdatedAt) != 0 {
+		return false
+	}
+	resource, deletion := g.resource.state, g.deletion.state.Export
+	isUpdatedLater := deletion.ModifiedAt != 0 && deletion.ModifiedAt < min(resource.UpdatedAt, resource.Export.ModifiedAt)
+	return isUpdatedLater || deletion.IsModifiedBefore(resource.Export.ModifiedAt)
 }
 
 func (p *Plan) visitResources(ctx context.Context, problems *fhir.InputError, visit func(*resourceGroup) error) error {
