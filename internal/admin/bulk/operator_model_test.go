@@ -16,18 +16,20 @@ import (
 )
 
 // This model has one source with a correct clock, and an operator who follows the manual. So it knows every
-// conflict that may open. It draws patient maps, Medications, reused IDs, and backups that overlap imports.
+// conflict that may open. It draws patient maps, Patients, Medications, reused IDs, and backups that overlap imports.
 
 const (
 	operatorChartCount = modelPatientCount + 1
 	editSuffix         = "@edited"
 	allergyType        = "AllergyIntolerance"
 	requestType        = "MedicationRequest"
+	patientType        = "Patient"
 )
 
 type operatorResource struct {
 	patient, day int
 	medication   string // the name, for a MedicationRequest
+	person       int    // selects the name and the birth date, for a Patient
 }
 
 // listedCode is an entry. A code is the resource's name, '@' and the day of its version.
@@ -35,17 +37,19 @@ type listedCode struct{ key, code string }
 
 type operatorModel struct {
 	*testCluster
-	random    *rand.Rand
-	hasMeta   bool
-	day       int
-	resources map[string]operatorResource // by name
-	charts    []int                       // the patient map
-	isEdited  map[listedCode]bool
+	random      *rand.Rand
+	hasMeta     bool
+	hasPatients bool // the exports have Patient resources
+	day         int
+	resources   map[string]operatorResource // by name
+	charts      []int                       // the patient map
+	isEdited    map[listedCode]bool
 	// isUnexplained has the names that left a list during a backup. Its ledger may not show that no client removed them.
-	isUnexplained map[listedCode]bool
-	clientEntries []listedCode
-	backup        *memoryExport // in progress, or nil
-	runIDs        []string
+	isUnexplained  map[listedCode]bool
+	clientEntries  []listedCode
+	backup         *memoryExport // in progress, or nil
+	runIDs         []string
+	disputedCharts []int // into which this step puts the Patient of another person
 }
 
 func formatListKey(chart int, resourceType string) string {
@@ -59,7 +63,9 @@ func (m *operatorModel) formatCode(name string) string {
 func (m *operatorModel) formatLine(name string) string {
 	resource := m.resources[name]
 	line := fmt.Sprintf(`{"resourceType":%q,"id":%q,"code":%q`, path.Dir(name), path.Base(name), m.formatCode(name))
-	if path.Dir(name) != "Medication" {
+	if path.Dir(name) == patientType {
+		line += fmt.Sprintf(`,"name":[{"text":"person %d"}],"birthDate":"%d"`, resource.person, 1900+resource.person)
+	} else if path.Dir(name) != "Medication" {
 		line += fmt.Sprintf(`,"subject":{"reference":"Patient/p%d"}`, resource.patient)
 	}
 	if resource.medication != "" {
@@ -72,7 +78,7 @@ func (m *operatorModel) formatLine(name string) string {
 }
 
 func (m *operatorModel) drawName(types ...string) string {
-	return fmt.Sprint(types[m.random.IntN(len(types))], "/", m.random.IntN(3))
+	return fmt.Sprint(types[m.random.IntN(len(types))], "/p", m.random.IntN(modelPatientCount))
 }
 
 // createExport advances the source by a day. It has few IDs, so it reuses those of deleted resources.
@@ -90,6 +96,7 @@ func (m *operatorModel) createExport(isComplete bool) testImport {
 		}
 		m.resources[name] = resource
 	}
+	m.advancePatients()
 	var lines, rows []string
 	for _, name := range slices.Sorted(maps.Keys(m.resources)) {
 		if isComplete || m.resources[name].day == m.day {
@@ -113,7 +120,7 @@ func (m *operatorModel) createExport(isComplete bool) testImport {
 func (m *operatorModel) readEntries() map[listedCode]int {
 	counts := map[listedCode]int{}
 	for chart := range operatorChartCount {
-		for _, resourceType := range []string{allergyType, requestType} {
+		for _, resourceType := range []string{allergyType, requestType, patientType} {
 			key := formatListKey(chart, resourceType)
 			for _, code := range m.listCodes(key) {
 				counts[listedCode{key, code}]++
@@ -147,7 +154,7 @@ func (m *operatorModel) computeEntries() map[listedCode]int {
 
 // editList edits a resource of the source, or adds an entry whose id the source also uses.
 func (m *operatorModel) editList() {
-	name := m.drawName(allergyType, requestType)
+	name := m.drawName(allergyType, requestType, patientType)
 	key := formatListKey(m.random.IntN(operatorChartCount), path.Dir(name))
 	m.memory.editValue(key, false, func(value []byte) []byte {
 		entries := parseEntries(value)
@@ -204,6 +211,7 @@ func (m *operatorModel) importFiles(next testImport, allowed ...merge.Reason) []
 	for _, conflict := range conflicts {
 		isExpected := slices.Contains(allowed, conflict.Reason) || conflict.Reason == bothChanged &&
 			m.isUnexplained[listedCode{conflict.Key, conflict.Resource}] && strings.HasPrefix(conflict.Digests, fhir.Digest{}.String())
+		isExpected = isExpected || m.isExpectedDispute(conflict)
 		for entry := range m.isEdited {
 			isExpected = isExpected || conflict.Reason == bothChanged && conflict.Key == entry.key &&
 				conflict.Resource == getResourceName(entry.code) && expected[listedCode{entry.key, entry.code + editSuffix}] == 0
@@ -251,6 +259,12 @@ func (m *operatorModel) importDay() {
 	if m.random.IntN(3) > 0 {
 		return
 	}
+	m.undoRuns(previous)
+	m.takeSource(m.importFiles(next, allowed...))
+}
+
+// undoRuns undoes m.runIDs, and expects the entries from before them.
+func (m *operatorModel) undoRuns(previous map[listedCode]int) {
 	var conflicts []merge.Conflict
 	for _, runID := range slices.Backward(m.runIDs) {
 		conflicts = m.runCommand("undo", func() (ImportResult, error) { return m.undoRun(runID) })
@@ -258,13 +272,17 @@ func (m *operatorModel) importDay() {
 	if m.checkEntries(previous); len(conflicts) > 0 {
 		m.t.Fatalf("the undo left the conflicts %v, expected none", conflicts)
 	}
-	m.takeSource(m.importFiles(next, allowed...))
 }
 
 // changePatientMap imports an incremental export with a new map, and a complete one with either map.
 func (m *operatorModel) changePatientMap() {
 	previous := m.charts
 	m.charts = m.random.Perm(operatorChartCount)[:modelPatientCount]
+	for patient, chart := range m.charts {
+		if m.hasPatients && chart != previous[patient] && slices.Contains(previous, chart) {
+			m.disputedCharts = append(m.disputedCharts, chart)
+		}
+	}
 	conflicts := m.importFiles(m.createExport(false), wrongPatient)
 	for name, resource := range m.resources {
 		isMisfiled := path.Dir(name) != "Medication" && resource.day < m.day && previous[resource.patient] != m.charts[resource.patient]
@@ -323,8 +341,11 @@ func TestOperatorGetsOnlyExpectedConflictsAndCorrectCharts(t *testing.T) {
 			testCluster: c, random: random, hasMeta: random.IntN(2) == 0, charts: random.Perm(modelPatientCount),
 			resources: map[string]operatorResource{}, isEdited: map[listedCode]bool{}, isUnexplained: map[listedCode]bool{},
 		}
+		m.hasPatients = random.IntN(2) == 0
 		for range 10 {
-			switch {
+			switch m.disputedCharts = nil; {
+			case m.day > 0 && m.hasPatients && random.IntN(6) == 0:
+				m.importOtherPerson()
 			case m.day > 0 && random.IntN(8) == 0:
 				m.restoreOverlappingBackup()
 			case random.IntN(6) == 0:
@@ -336,7 +357,7 @@ func TestOperatorGetsOnlyExpectedConflictsAndCorrectCharts(t *testing.T) {
 			maps.DeleteFunc(m.isEdited, func(entry listedCode, _ bool) bool {
 				return expected[listedCode{entry.key, entry.code + editSuffix}] == 0
 			})
-			for range random.IntN(4) {
+			for range random.IntN(6) {
 				m.editList()
 			}
 		}

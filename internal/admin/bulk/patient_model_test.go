@@ -1,0 +1,67 @@
+package bulk
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+)
+
+// This file has the Patient resources of operatorModel.
+
+// advancePatients creates the source's Patients, or changes some without changing the person.
+func (m *operatorModel) advancePatients() {
+	for patient := 0; m.hasPatients && patient < modelPatientCount; patient++ {
+		name := fmt.Sprint(patientType, "/p", patient)
+		resource, exists := m.resources[name]
+		if !exists {
+			resource = operatorResource{patient: patient, person: patient}
+		}
+		if !exists || m.random.IntN(4) == 0 {
+			resource.day = m.day
+		}
+		m.resources[name] = resource
+	}
+}
+
+func isInChart(key string, chart int) bool { return key == formatListKey(chart, path.Base(key)) }
+
+func (m *operatorModel) isExpectedDispute(conflict merge.Conflict) bool {
+	reasons := []merge.Reason{merge.ReasonPatientReplaced, merge.ReasonOtherPerson, merge.ReasonWithheld}
+	return slices.Contains(reasons, conflict.Reason) &&
+		slices.ContainsFunc(m.disputedCharts, func(chart int) bool { return isInChart(conflict.Key, chart) })
+}
+
+// readChart omits the Medications, which belong to no patient.
+func (m *operatorModel) readChart(chart int) map[listedCode]int {
+	entries := m.readEntries()
+	maps.DeleteFunc(entries, func(entry listedCode, _ int) bool {
+		return !isInChart(entry.key, chart) || strings.HasPrefix(entry.code, "Medication/")
+	})
+	return entries
+}
+
+// importOtherPerson imports an export in which a patient has another name and birth date. That must
+// leave the chart as it is, until the operator undoes the run or confirms that they are one person.
+func (m *operatorModel) importOtherPerson() {
+	name, previousResources, previousEntries := m.drawName(patientType), maps.Clone(m.resources), m.readEntries()
+	patient := m.resources[name].patient
+	chart := m.charts[patient]
+	m.resources[name] = operatorResource{patient: patient, day: m.day + 1, person: modelPatientCount + m.day}
+	m.disputedCharts, m.runIDs = []int{chart}, nil
+	expected := m.readChart(chart)
+	conflicts := m.importFiles(m.createExport(m.random.IntN(2) == 0))
+	if actual := m.readChart(chart); !maps.Equal(actual, expected) {
+		m.t.Fatalf("the disputed chart has %v, expected %v", actual, expected)
+	}
+	if m.random.IntN(2) == 0 {
+		m.undoRuns(previousEntries)
+		m.resources = previousResources
+		return
+	}
+	m.disputedCharts = nil // the confirmation must release what was withheld
+	m.takeSource(slices.DeleteFunc(conflicts, func(conflict merge.Conflict) bool { return conflict.Reason == merge.ReasonWithheld }))
+}
