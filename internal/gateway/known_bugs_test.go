@@ -94,10 +94,10 @@ func TestSlowUploadsDoNotDelayALargeRead(t *testing.T) {
 	})
 }
 
-func TestRepeatedBlindWriteTakesEffectOnce(t *testing.T) {
+func TestRepeatedBlindWriteWithoutRequestIDTakesEffectOnce(t *testing.T) {
 	knownbug.ExpectFailure(t, "gateway2-2", "the repetition erased the later write", func(t *testing.T) {
 		f := newFixture(t)
-		sendCopy := func() { f.send(http.MethodPut, conditionalPath, strings.NewReader("earlier"), requestIDHeader, "a") }
+		sendCopy := func() { f.send(http.MethodPut, conditionalPath, strings.NewReader("earlier")) }
 		sendCopy()
 		f.putRecord("key", "later")
 		sendCopy()

@@ -80,6 +80,10 @@ func respondToWrite(response http.ResponseWriter, version maskstore.Version, fai
 		writeProblem(response, failure)
 		return
 	}
-	response.Header().Set("ETag", formatETag(version))
+	eTag := formatETag(version)
+	if version.IsZero() {
+		eTag = replacedETag
+	}
+	response.Header().Set("ETag", eTag)
 	response.WriteHeader(http.StatusNoContent)
 }

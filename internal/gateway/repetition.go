@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -8,30 +9,35 @@ import (
 	"strings"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/records"
 )
 
-const requestIDHeader = "Maskstore-Request-Id"
+const (
+	requestIDHeader = "Maskstore-Request-Id"
+	// replacedETag stands for the version of an earlier copy of a request, which is no longer recorded. It matches no version.
+	replacedETag = `"replaced"`
+)
 
-// repeatableRequest identifies all copies of a write that replaces the version expected.
-type repeatableRequest struct {
-	id       uint64
-	expected maskstore.Version
-}
+// unmatchableVersion is the version of no write.
+var unmatchableVersion = maskstore.Version{UnixNano: -1}
 
-// identifyRequest returns nil unless c has a request ID, and one version in If-Match.
-func (h *handler) identifyRequest(c *call, w write) *repeatableRequest {
+// identifyRequest adds to ctx what all copies of w share. A conditional write on lookupVersion, after the conditions have
+// turned false, finds the copy that took effect. lookupVersion is zero if c has no request ID.
+func (h *handler) identifyRequest(ctx context.Context, c *call, w write) (_ context.Context, lookupVersion maskstore.Version) {
 	requestID := c.request.Header.Get(requestIDHeader)
-	if requestID == "" || len(c.conditions.ifMatch) != 1 {
-		return nil
-	}
-	expected, err := ParseETag(c.conditions.ifMatch[0])
-	if err != nil || expected.IsZero() {
-		return nil
+	if requestID == "" {
+		return ctx, maskstore.Version{}
 	}
 	// The content keeps a reused ID from acknowledging another edit. Servers see the result, so it is an HMAC, of a text that is no valid key.
 	eTags := strings.Join(slices.Concat(c.conditions.ifMatch, c.conditions.ifNoneMatch), " ")
 	digest := h.getRecordID(fmt.Sprintf("\xff%q %s %s %x", requestID, w.operation, eTags, sha256.Sum256(w.value)))
-	return &repeatableRequest{binary.BigEndian.Uint64(digest[:]), expected}
+	id := binary.BigEndian.Uint64(digest[:])
+	if len(c.conditions.ifMatch) == 1 {
+		if expected, err := ParseETag(c.conditions.ifMatch[0]); err == nil && !expected.IsZero() {
+			return records.WithRequestID(ctx, id), expected
+		}
+	}
+	return records.WithUnanchoredRequestID(ctx, id), unmatchableVersion
 }
 
 // ParseETag returns the version in the ETag of a record or of its absence. The quotes are optional.

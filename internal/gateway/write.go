@@ -50,7 +50,7 @@ func (h *handler) writeRecord(c *call, w write) (maskstore.Version, *problem) {
 func (h *handler) executeWrite(c *call, w write) (version maskstore.Version, failure *problem) {
 	memory, byteCount := h.writeBudget.newReservation(c), writeCopyCount*len(w.value)
 	defer memory.release()
-	if !c.conditions.isEmpty() {
+	if !c.conditions.isEmpty() || c.request.Header.Get(requestIDHeader) != "" {
 		byteCount += maskstore.MaxValueBytes // for the current value
 	}
 	reserve := func() *problem { return memory.acquire(byteCount) }
@@ -61,26 +61,35 @@ func (h *handler) executeWrite(c *call, w write) (version maskstore.Version, fai
 		reserve = nil
 	}
 	failure = h.runOperation(c, new(h.timeout), reserve, func(ctx context.Context, get getFunc) (err error) {
-		switch {
-		case !c.conditions.isEmpty():
+		if c.conditions.isEmpty() {
+			version, err = h.writeBlindly(ctx, get, c, w)
+		} else {
 			version, err = h.writeConditionally(ctx, get, c, w)
-		case w.operation == operationDelete:
-			version, err = h.store.Delete(ctx, w.key)
-		default:
-			version, err = h.store.Put(ctx, w.key, w.value)
 		}
 		return err
 	})
 	return version, failure
 }
 
+func (h *handler) writeBlindly(ctx context.Context, get getFunc, c *call, w write) (maskstore.Version, error) {
+	ctx, lookupVersion := h.identifyRequest(ctx, c, w)
+	if !lookupVersion.IsZero() {
+		// A write with a request ID reads the current value, so a large one needs its reservation first.
+		if _, err := get(ctx, w.key); err != nil && !errors.Is(err, maskstore.ErrNotFound) {
+			return maskstore.Version{}, err
+		}
+	}
+	if w.operation == operationDelete {
+		return h.store.Delete(ctx, w.key)
+	}
+	return h.store.Put(ctx, w.key, w.value)
+}
+
 // writeConditionally replaces exactly the version that satisfied the conditions. After a
 // conflict it evaluates them again, because * or a list may hold for the next version too.
 func (h *handler) writeConditionally(ctx context.Context, get getFunc, c *call, w write) (version maskstore.Version, err error) {
-	required, request := c.conditions, h.identifyRequest(c, w)
-	if request != nil {
-		ctx = records.WithRequestID(ctx, request.id)
-	}
+	required := c.conditions
+	ctx, lookupVersion := h.identifyRequest(ctx, c, w)
 	if !required.namesVersion() && w.overwritesEntries() {
 		ctx = records.MarkUnversioned(ctx)
 	}
@@ -93,8 +102,8 @@ func (h *handler) writeConditionally(ctx context.Context, get getFunc, c *call, 
 		}
 		if failure := required.evaluateForWrite(current.Version, err == nil); failure != nil {
 			// The version is replaced, so this writes nothing. It finds out whether another copy of the request replaced it.
-			if request != nil && request.expected.String() != current.Version.String() {
-				if version, err = h.writeIfVersion(ctx, w, request.expected); !errors.Is(err, maskstore.ErrConflict) {
+			if !lookupVersion.IsZero() && lookupVersion.String() != current.Version.String() {
+				if version, err = h.writeIfVersion(ctx, w, lookupVersion); !errors.Is(err, maskstore.ErrConflict) {
 					return version, err
 				}
 			}

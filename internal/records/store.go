@@ -92,6 +92,9 @@ func (s *Store) Write(ctx context.Context, plaintext envelope.Plaintext) (wire.V
 	if err := CheckSize(plaintext); err != nil {
 		return wire.Version{}, err
 	}
+	if requestID := getUnanchoredRequestID(ctx); requestID != 0 {
+		return s.writeOnce(ctx, requestID, plaintext)
+	}
 	id := s.keyring.GetRecordID(plaintext.Key)
 	var sealErr error
 	result, err := s.coordinator.Write(ctx, id, register.WriteOptions{SealedBytes: plaintext.GetSealedBytes(), Seal: func(counter uint64) (version wire.Version, stored []byte) {
@@ -107,6 +110,9 @@ func (s *Store) Write(ctx context.Context, plaintext envelope.Plaintext) (wire.V
 // it fills in. It calls change again if another write intervenes. See conditional.Update for the errors.
 func (s *Store) Update(ctx context.Context, key string, change func(current Record) (envelope.Plaintext, error)) (Record, error) {
 	return s.runUpdate(ctx, key, change, func(env conditional.QueueEnvironment, id wire.RecordID, change conditional.Change) (wire.Version, error) {
+		if requestID := getUnanchoredRequestID(ctx); requestID != 0 {
+			return conditional.UpdateOnce(env, id, requestID, change)
+		}
 		return conditional.UpdateForRequest(env, id, getRequestID(ctx), change)
 	})
 }

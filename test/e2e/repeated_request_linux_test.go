@@ -106,3 +106,39 @@ func TestRequestIDAppliesBesideIfNoneMatch(t *testing.T) {
 	requirePut(204, absent)
 	requirePut(412, created)
 }
+
+func TestRepeatedWriteWithoutAnETagTakesEffectOnce(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
+	for key, request := range map[string]struct {
+		method    string
+		condition []string
+	}{
+		"put":     {http.MethodPut, nil},
+		"delete":  {http.MethodDelete, nil},
+		"replace": {http.MethodPut, []string{"If-Match", "*"}},
+		"create":  {http.MethodPut, []string{"If-None-Match", "*"}},
+	} {
+		if key != "create" {
+			callGateway(t, cluster, http.MethodPut, key, "initial")
+		}
+		sendCopy := func() string {
+			response := callGateway(t, cluster, request.method, key, "earlier", append(request.condition, "Maskstore-Request-Id", "a")...)
+			if response.status != http.StatusNoContent {
+				t.Fatalf("%s returned %+v, expected status 204", key, response)
+			}
+			return response.eTag
+		}
+		if first, second := sendCopy(), sendCopy(); first != second {
+			t.Errorf("%s: the repetition has the ETag %s, expected %s", key, second, first)
+		}
+		// A write without an ID begins a chain, and every fourth chain shares the log of the first.
+		for _, requestID := range []string{"b", "", "", "c", "", "", "d", ""} {
+			callGateway(t, cluster, http.MethodPut, key, "later", "Maskstore-Request-Id", requestID)
+			if eTag := sendCopy(); eTag != `"replaced"` {
+				t.Fatalf(`%s: the repetition after a later write has the ETag %s, expected "replaced"`, key, eTag)
+			}
+		}
+		commandLine{t, cluster.ClientConfigPath()}.requireValue(key, "later")
+	}
+}

@@ -25,14 +25,49 @@ func init() {
 			Test: "TestRequestIsFoundByItsTag", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
 		},
 		{
-			Name: "request-ignores-closed-chain", File: "internal/protocol/conditional/request.go",
-			Old: " && !isChainClosed(slot, accepted)", New: " && (!isChainClosed(slot, accepted) || true)",
-			Test: "TestClosedChainNeedsNoFurtherBallot", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
+			Name: "request-ignores-closed-chain", File: "internal/protocol/conditional/closed_chain.go",
+			Old: "!p.ballotSlot.Less(end) && !p.isPreemptedBy(promised.Version)", New: "false",
+			Test: "TestChainStaysClosedAfterAnAbandonedPromise", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
 		},
 		{
 			Name: "patch-is-announced-after-disconnect", File: "internal/protocol/conditional/patch.go",
 			Old: "c.codec.CheckWriteGuard(); err != nil", New: "c.codec.CheckWriteGuard(); false",
 			Test: "TestPatchIsNotAnnouncedIfItsWriteGuardFails", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
+		},
+		{
+			Name: "request-preempts-closing-ballot", File: "internal/protocol/conditional/closed_chain.go",
+			Old: "waitDuration >= lease", New: "waitDuration >= 0",
+			Test: "TestStaggeredLookupsShareABallot", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
+		},
+		{
+			Name: "request-learns-preempted-log", File: "internal/protocol/conditional/closed_chain.go",
+			Old: " && !p.isPreemptedBy(promised.Version)", New: "",
+			Test: "TestCopiesTakeEffectOnceInRandomSchedules", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
+		},
+		{
+			Name: "request-learns-incomplete-log", File: "internal/protocol/conditional/closed_chain.go",
+			Old: "register.ReadOptions{}", New: "register.ReadOptions{IsRegular: true}",
+			Test: "TestCopiesTakeEffectOnceInRandomSchedules", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
+		},
+		{
+			Name: "copy-leaves-earlier-chain-open", File: "internal/protocol/conditional/unanchored_request.go",
+			Old: "log, err = waitForClosedChain(env, record, latest)", New: "",
+			Test: "TestCopiesTakeEffectOnceInRandomSchedules", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
+		},
+		{
+			Name: "copy-proposes-on-replaced-base", File: "internal/protocol/conditional/proposal.go",
+			Old: "p.isUnanchored && !p.hasProposed", New: "false",
+			Test: "TestCopiesTakeEffectOnceInRandomSchedules", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
+		},
+		{
+			Name: "copy-repeats-its-tag", File: "internal/protocol/conditional/proposal.go",
+			Old: "p.isUnanchored && slices.Contains(log.winners, p.tag)", New: "false",
+			Test: "TestCopiesTakeEffectOnceInRandomSchedules", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
+		},
+		{
+			Name: "boundary-of-own-chain-counts", File: "internal/protocol/conditional/winners.go",
+			Old: "getBoundary(slot.Counter - 1)", New: "getBoundary(slot.Counter)",
+			Test: "TestRecentBaseOfAnEarlierChainIsKnown", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
 		},
 	})
 }

@@ -170,5 +170,5 @@ func (l winnerLog) listTagged(id uint64, first, end wire.Version) (tagged []tagg
 func (l winnerLog) hasEntriesSince(slot wire.Version, anchor proposalID) bool {
 	// The entries of 127 slots fit in a log. A chain fence empties the log, and skips far more slots than that.
 	isRecent := len(l.winners) > 0 && l.slot.Less(addSlots(slot, maxWinnerCount/2))
-	return slot.Counter >= l.fenceCounter && (l.droppedCount == 0 || isRecent || slices.Contains(l.winners, anchor))
+	return slot.Counter >= l.fenceCounter && (l.droppedCount == 0 || isRecent || slices.Contains(l.winners, anchor) || l.hasBoundaryBefore(slot))
 }

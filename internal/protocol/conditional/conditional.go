@@ -50,6 +50,15 @@ func Update(env Environment, record wire.RecordID, change Change) (wire.Version,
 
 // UpdateForRequest is Update, and unless requestID is 0 it lets FindRequest recognize the result.
 func UpdateForRequest(env Environment, record wire.RecordID, requestID uint64, change Change) (wire.Version, error) {
+	return updateWithBackoff(env, record, change, func(p *proposal) {
+		if requestID != 0 {
+			p.tag = getTag(p.slot, requestID)
+		}
+	})
+}
+
+// updateWithBackoff is Update, and passes each proposal to configure before it runs.
+func updateWithBackoff(env Environment, record wire.RecordID, change Change, configure func(*proposal)) (wire.Version, error) {
 	for lossCount := 0; ; lossCount++ {
 		env := &generationEnvironment{Environment: env}
 		startedAt := env.Now()
@@ -62,7 +71,7 @@ func UpdateForRequest(env Environment, record wire.RecordID, requestID uint64, c
 		if err != nil {
 			return wire.Version{}, err
 		}
-		if version, err := replace(env, record, current.Version, stored, startedAt, requestID); !errors.Is(err, ErrConflict) && !CanRestart(err) {
+		if version, err := replace(env, record, current.Version, stored, startedAt, configure); !errors.Is(err, ErrConflict) && !CanRestart(err) {
 			return version, err
 		}
 		if err := env.Sleep(getUpdateBackoff(readDuration, lossCount, env.Random())); err != nil {
@@ -77,15 +86,13 @@ func UpdateForRequest(env Environment, record wire.RecordID, requestID uint64, c
 //
 // The epoch of that read is unknown, so Replace fails unless the record has generation 0.
 func Replace(env Environment, record wire.RecordID, base wire.Version, stored []byte) (wire.Version, error) {
-	return replace(&generationEnvironment{env, firstEpoch}, record, base, stored, env.Now(), 0)
+	return replace(&generationEnvironment{env, firstEpoch}, record, base, stored, env.Now(), func(*proposal) {})
 }
 
-func replace(env Environment, record wire.RecordID, base wire.Version, stored []byte, readAt time.Time, requestID uint64) (wire.Version, error) {
+func replace(env Environment, record wire.RecordID, base wire.Version, stored []byte, readAt time.Time, configure func(*proposal)) (wire.Version, error) {
 	p := newProposal(env, record, base, stored)
 	p.baseReadAt = readAt
-	if requestID != 0 {
-		p.tag = getTag(p.slot, requestID)
-	}
+	configure(p)
 	result, err := p.run()
 	switch {
 	case err != nil:

@@ -113,26 +113,14 @@ func isChainClosed(slot, accepted wire.Version) bool {
 // closeChain returns a decided log after which the chain of slot gets no further entry.
 // The record must be stable in a later chain.
 func closeChain(env Environment, record wire.RecordID, slot wire.Version) (winnerLog, error) {
-	p, end := newObserver(env, record, slot), getChainEnd(slot)
+	p := newObserver(env, record, slot)
 	for ; ; p.waitCount++ {
 		promised, err := p.readPromise()
 		if err != nil {
 			return winnerLog{}, err
 		}
-		p.ballotSlot, p.highestRound = end, 0
-		if !getSlot(promised.Version).Less(end) {
-			p.ballotSlot, p.highestRound = getSlot(promised.Version), getBallot(promised.Version).getRound()
-		}
-		if p.highestRound >= maxRound {
-			return winnerLog{}, errSlotClosed
-		}
 		startedAt := env.Now()
-		result, err := p.runBallot(startedAt)
-		if err == nil && result != outcomeOpen && p.ballotSlot == end {
-			// The marker saves each other waiting patch a ballot of its own.
-			p.ballot = markerBallot
-			_, err = p.writeRegister(p.acceptedRegister, p.finalLog.encode())
-		}
+		result, err := p.runClosingBallot(promised.Version)
 		if err != nil || result != outcomeOpen {
 			return p.finalLog, err
 		}
@@ -144,4 +132,23 @@ func closeChain(env Environment, record wire.RecordID, slot wire.Version) (winne
 			return log, err
 		}
 	}
+}
+
+// runClosingBallot runs one ballot above both the chain of the observer p and promised.
+func (p *proposal) runClosingBallot(promised wire.Version) (outcome, error) {
+	end := getChainEnd(p.slot)
+	p.ballotSlot, p.highestRound = end, 0
+	if !getSlot(promised).Less(end) {
+		p.ballotSlot, p.highestRound = getSlot(promised), getBallot(promised).getRound()
+	}
+	if p.highestRound >= maxRound {
+		return outcomeOpen, errSlotClosed
+	}
+	result, err := p.runBallot(p.env.Now())
+	if err == nil && result != outcomeOpen && p.ballotSlot == end {
+		// The marker saves each other waiting patch a ballot of its own.
+		p.ballot = markerBallot
+		_, err = p.writeRegister(p.acceptedRegister, p.finalLog.encode())
+	}
+	return result, err
 }

@@ -35,6 +35,9 @@ type proposal struct {
 	baseReadAt time.Time  // when the read of base began
 	tag        proposalID // unless zero, it precedes the caller's entry in the log; see getTag
 
+	// isUnanchored keeps the proposal out of a log that has its tag, and makes it read the record again after its promise.
+	isUnanchored bool
+
 	// prepare, unless nil, sets own and tag when they are first needed. Its log is final below slot.
 	prepare func(winnerLog) error
 
@@ -130,6 +133,9 @@ func (p *proposal) runBallot(startedAt time.Time) (outcome, error) {
 		return outcomeOpen, err
 	}
 	isExtended := p.ballotSlot == p.slot && log.slot != p.slot
+	if p.isUnanchored && slices.Contains(log.winners, p.tag) {
+		isExtended = false
+	}
 	if isExtended {
 		if result, err := p.checkExpiredBase(); err != nil || result != outcomeOpen {
 			return result, err
@@ -271,6 +277,9 @@ func (p *proposal) checkRecord() (outcome, error) {
 // checkExpiredBase reads the record again if a recovery from lost disks may have run since the read of base.
 // That can drop base and let another value take its slot, which the proposal would then replace unseen.
 func (p *proposal) checkExpiredBase() (outcome, error) {
+	if p.isUnanchored && !p.hasProposed {
+		return p.checkRecord() // A copy in a later chain may have missed the promise.
+	}
 	// Round removes the monotonic reading, which does not advance while the machine is suspended.
 	if p.hasProposed || p.env.Now().Round(0).Sub(p.baseReadAt) < quorum.EvidenceWindow {
 		return outcomeOpen, nil

@@ -23,10 +23,12 @@ func findTaggedWinner(env Environment, record wire.RecordID, base wire.Version, 
 	if err != nil || isInvented || current.Version.Less(slot) {
 		return wire.Version{}, err
 	}
-	// While the record is in the chain, it is stable at slot, so every later log has the entry of slot.
-	accepted, log, err := newObserver(env, record, slot).readAccepted()
-	if err == nil && !isSameChain(GetSuccessor(current.Version), slot) && !isChainClosed(slot, accepted) {
-		log, err = closeChain(env, record, slot)
+	var log winnerLog
+	if isSameChain(GetSuccessor(current.Version), slot) {
+		// The record is stable at slot, so every later log has the entry of slot.
+		_, log, err = newObserver(env, record, slot).readAccepted()
+	} else {
+		log, err = waitForClosedChain(env, record, slot)
 	}
 	if err != nil {
 		return wire.Version{}, err

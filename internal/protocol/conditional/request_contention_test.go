@@ -8,27 +8,24 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func TestChainStaysClosedAfterAnAbandonedPromise(t *testing.T) {
-	knownbug.ExpectFailure(t, "gateway3-1", `the second lookup made \d+ writes`, func(t *testing.T) {
-		env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
-		base := env.writeChain(t, 1, 0)
-		env.writeChain(t, 1+pairCount, 0)
-		env.failingWrite = env.writeCount + 2 // the write after the promise
-		if _, err := Update(env, wire.RecordID{}, func(register.ReadResult, wire.Version) ([]byte, error) { return []byte("value"), nil }); err == nil {
-			t.Fatal("Update succeeded, expected it to fail after its promise")
-		}
-		requireNoRequest(t, env, base)
-		expectedWriteCount := env.writeCount
-		requireNoRequest(t, env, base)
-		if env.writeCount != expectedWriteCount {
-			t.Errorf("the second lookup made %d writes, expected none", env.writeCount-expectedWriteCount)
-		}
-	})
+	env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
+	base := env.writeChain(t, 1, 0)
+	env.writeChain(t, 1+pairCount, 0)
+	env.failingWrite = env.writeCount + 2 // the write after the promise
+	if _, err := Update(env, wire.RecordID{}, func(register.ReadResult, wire.Version) ([]byte, error) { return []byte("value"), nil }); err == nil {
+		t.Fatal("Update succeeded, expected it to fail after its promise")
+	}
+	requireNoRequest(t, env, base)
+	expectedWriteCount := env.writeCount
+	requireNoRequest(t, env, base)
+	if env.writeCount != expectedWriteCount {
+		t.Errorf("the second lookup made %d writes, expected none", env.writeCount-expectedWriteCount)
+	}
 }
 
 // remoteRegisters is atomicRegisters for concurrent callers, with a delay of roundTrip for each read and write.
@@ -69,27 +66,25 @@ func (*remoteRegisters) Random() uint64 {
 }
 
 func TestStaggeredLookupsShareABallot(t *testing.T) {
-	knownbug.ExpectFailure(t, "gateway3-2", "the slowest lookup took", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const maxDuration = 2 * time.Second
-			registers := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
-			base := registers.writeChain(t, 1, 0)
-			registers.writeChain(t, 2, 0)
-			env := &remoteRegisters{atomicRegisters: registers, roundTrip: 20 * time.Millisecond}
-			durations := make([]time.Duration, 200)
-			var lookups sync.WaitGroup
-			for index := range durations {
-				lookups.Go(func() {
-					startedAt := time.Now()
-					requireNoRequest(t, env, base)
-					durations[index] = time.Since(startedAt)
-				})
-				time.Sleep(10*time.Millisecond + time.Microsecond) // No two callers' steps coincide.
-			}
-			lookups.Wait()
-			if slowest := slices.Max(durations); slowest > maxDuration {
-				t.Errorf("the slowest lookup took %v, expected at most %v", slowest, maxDuration)
-			}
-		})
+	synctest.Test(t, func(t *testing.T) {
+		const maxDuration = 2 * time.Second
+		registers := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
+		base := registers.writeChain(t, 1, 0)
+		registers.writeChain(t, 2, 0)
+		env := &remoteRegisters{atomicRegisters: registers, roundTrip: 20 * time.Millisecond}
+		durations := make([]time.Duration, 200)
+		var lookups sync.WaitGroup
+		for index := range durations {
+			lookups.Go(func() {
+				startedAt := time.Now()
+				requireNoRequest(t, env, base)
+				durations[index] = time.Since(startedAt)
+			})
+			time.Sleep(10*time.Millisecond + time.Microsecond) // No two callers' steps coincide.
+		}
+		lookups.Wait()
+		if slowest := slices.Max(durations); slowest > maxDuration {
+			t.Errorf("the slowest lookup took %v, expected at most %v", slowest, maxDuration)
+		}
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -94,7 +93,7 @@ func requireNoRequest(t *testing.T, env Environment, base wire.Version) {
 func TestRecentBaseOfAnEarlierChainIsKnown(t *testing.T) {
 	env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
 	base := env.writeChain(t, 1, maxWinnerCount+1)
-	env.writeChain(t, 1+pairCount, maxWinnerCount-1)
+	env.writeChain(t, 1+pairCount, maxWinnerCount-2) // and one boundary
 	requireNoRequest(t, env, base)
 	env.writeChain(t, 1+2*pairCount, 1)
 	if _, err := FindRequest(env, wire.RecordID{}, base, 1<<40); !errors.Is(err, register.ErrOutcomeUnknown) {
@@ -103,13 +102,11 @@ func TestRecentBaseOfAnEarlierChainIsKnown(t *testing.T) {
 }
 
 func TestRecentBlindBaseOfAnEarlierChainIsKnown(t *testing.T) {
-	knownbug.ExpectFailure(t, "gateway2-4", "the winner is no longer recorded", func(t *testing.T) {
-		env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
-		env.writeChain(t, 1, maxWinnerCount+1)
-		base := env.writeChain(t, 1+pairCount, 0)
-		env.writeChain(t, 1+2*pairCount, 1)
-		requireNoRequest(t, env, base)
-	})
+	env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
+	env.writeChain(t, 1, maxWinnerCount+1)
+	base := env.writeChain(t, 1+pairCount, 0)
+	env.writeChain(t, 1+2*pairCount, 1)
+	requireNoRequest(t, env, base)
 }
 
 // preemptedRegisters calls preempt once, before the first write. Its ballots are the lowest of their round.

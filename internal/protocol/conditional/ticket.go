@@ -75,6 +75,11 @@ func newTicket(env QueueEnvironment, record wire.RecordID) *ticket {
 
 // UpdateInTurn is Update for a caller that has to win eventually. Contending callers win in order of arrival.
 func UpdateInTurn(env QueueEnvironment, record wire.RecordID, change Change) (wire.Version, error) {
+	return updateWithTicket(env, record, change, func(*proposal) {})
+}
+
+// updateWithTicket is UpdateInTurn, and passes each proposal to configure before it runs.
+func updateWithTicket(env QueueEnvironment, record wire.RecordID, change Change, configure func(*proposal)) (wire.Version, error) {
 	t := newTicket(env, record)
 	defer t.release()
 	for {
@@ -89,6 +94,7 @@ func UpdateInTurn(env QueueEnvironment, record wire.RecordID, change Change) (wi
 				return wire.Version{}, err
 			}
 			p := newProposal(t.wrapEnvironment(env), record, current.Version, stored)
+			configure(p)
 			t.proposed = p.own.Version
 			if isWon, err := t.runProposal(p); err != nil {
 				if err = t.explainError(p.getFailureOutcome(), err); !CanRestart(err) {

@@ -44,6 +44,9 @@ func (l winnerLog) getLength() uint64 { return l.droppedCount + uint64(len(l.win
 // extend returns l with an entry for write, a successor and its value. Unless tag is zero, it is the entry before that.
 func (l winnerLog) extend(tag proposalID, write register.WriteOptions) winnerLog {
 	l.winners = slices.Clip(l.winners)
+	if len(l.winners) > 0 && l.slot.Counter < write.Version.Counter {
+		l.winners = append(l.winners, getBoundary(l.slot.Counter))
+	}
 	if tag != (proposalID{}) {
 		l.winners = append(l.winners, tag)
 	}
@@ -52,6 +55,22 @@ func (l winnerLog) extend(tag proposalID, write register.WriteOptions) winnerLog
 	l.winners, l.droppedCount = l.winners[excessCount:], l.droppedCount+uint64(excessCount)
 	l.slot, l.stored = getSlot(write.Version), write.Value
 	return l
+}
+
+// getBoundary returns the entry that follows the last one of the chains with counter. It precedes the entries of the
+// next chain's first slot, so from any slot on, a chain still has at most two entries for each slot.
+func getBoundary(counter uint64) (boundary proposalID) {
+	binary.BigEndian.PutUint64(boundary[:], hashChain(wire.Version{})+counter)
+	return boundary
+}
+
+// hasBoundaryBefore reports whether l has a boundary that precedes every entry of the chain of slot.
+func (l winnerLog) hasBoundaryBefore(slot wire.Version) bool {
+	const maxCounterDistance = 4096 // keeps a digest from passing for a boundary
+	highest := getBoundary(slot.Counter - 1)
+	return slices.ContainsFunc(l.winners, func(entry proposalID) bool {
+		return binary.BigEndian.Uint64(highest[:])-binary.BigEndian.Uint64(entry[:]) < maxCounterDistance
+	})
 }
 
 func (l winnerLog) encode() []byte {
