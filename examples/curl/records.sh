@@ -4,7 +4,7 @@
 set -eu
 gateway_url=${1:?usage: records.sh GATEWAY_URL TOKEN_FILE}
 token=$(cat "${2:?usage: records.sh GATEWAY_URL TOKEN_FILE}")
-record_url=$gateway_url/v1/records/Patient%2F1042%2FAllergyIntolerance
+encoded_key=Patient%2F1042%2FAllergyIntolerance
 
 # The header comes from standard input, so that the token does not appear in the process list.
 # The gateway sends no redirect, so one is an error.
@@ -12,9 +12,16 @@ call_gateway() {
 	printf 'Authorization: Bearer %s\n' "$token" | curl --silent --show-error --location --max-redirs 0 --header @- "$@"
 }
 
+# By these headers, the gateway notices that a proxy has repeated the request, or changed its path.
+call_record() {
+	request_id=$(od -A n -N 16 -t x1 /dev/urandom | tr -d ' \n')
+	call_gateway --header "Maskstore-Request-Id: $request_id" --header "Maskstore-Key: $encoded_key" \
+		"$@" "$gateway_url/v1/records/$encoded_key"
+}
+
 # Creates the list, unless it exists already: the gateway then responds 412.
-status=$(call_gateway --request PUT --header 'If-None-Match: *' --data '{"allergies":[]}' \
-	--output /dev/null --write-out '%{http_code}' "$record_url")
+status=$(call_record --request PUT --header 'If-None-Match: *' --data '{"allergies":[]}' \
+	--output /dev/null --write-out '%{http_code}')
 if [ "$status" != 204 ] && [ "$status" != 412 ]; then
 	echo "creating the list ended with status $status" >&2
 	exit 1
@@ -23,15 +30,15 @@ fi
 # Appends a JSON value to the list, and keeps whatever other writers add at the same time.
 # After status 504 the patch may still take effect, so repeating it can add the value twice.
 add_allergy() {
-	call_gateway --fail-with-body --request PATCH --header 'Content-Type: application/json-patch+json' \
-		--data '[{"op":"add","path":"/allergies/-","value":'"$1"'}]' "$record_url"
+	call_record --fail-with-body --request PATCH --header 'Content-Type: application/json-patch+json' \
+		--data '[{"op":"add","path":"/allergies/-","value":'"$1"'}]'
 }
 
 add_allergy '"penicillin"'
 add_allergy '"latex"'
-call_gateway --fail-with-body --write-out '\n' "$record_url"
+call_record --fail-with-body --write-out '\n'
 call_gateway --fail-with-body --header 'Content-Type: application/json' \
 	--data '{"keys":["Patient/1042/AllergyIntolerance","Patient/1042/MedicationRequest"]}' \
 	"$gateway_url/v1/batch-read"
-call_gateway --fail-with-body --request DELETE "$record_url"
-call_gateway --output /dev/null --write-out 'after delete: %{http_code}\n' "$record_url"
+call_record --fail-with-body --request DELETE
+call_record --output /dev/null --write-out 'after delete: %{http_code}\n'

@@ -70,10 +70,8 @@ public final class Records {
     requireStatus(sendRequest(request.method("PATCH", BodyPublishers.ofString(patch))), 204);
   }
 
-  /** The request ID lets the gateway recognize a load balancer's repetition. */
   void deleteRecord(String key, String expectedETag) throws IOException, InterruptedException {
-    HttpRequest.Builder request = newRequest(key).header("Maskstore-Request-Id", UUID.randomUUID().toString());
-    requireStatus(sendRequest(request.header("If-Match", expectedETag).DELETE()), 204);
+    requireStatus(sendRequest(newRequest(key).header("If-Match", expectedETag).DELETE()), 204);
   }
 
   private HttpRequest.Builder newRequest(String key) {
@@ -81,6 +79,9 @@ public final class Records {
     String encodedKey = URLEncoder.encode(key, UTF_8).replace("+", "%20");
     return HttpRequest.newBuilder(URI.create(gatewayUrl + "/v1/records/" + encodedKey))
         .header("Authorization", "Bearer " + token)
+        // By these two, the gateway notices that a proxy has repeated the request, or changed its path.
+        .header("Maskstore-Request-Id", UUID.randomUUID().toString())
+        .header("Maskstore-Key", encodedKey)
         .timeout(TIMEOUT);
   }
 

@@ -50,7 +50,7 @@ class Gateway:
 
     def get_record(self, key: str) -> Response | None:
         try:
-            return self._send_request("GET", format_record_path(key), {})
+            return self._call_record("GET", key, {})
         except GatewayError as error:
             if error.code == "not_found":
                 return None
@@ -64,7 +64,7 @@ class Gateway:
     def create_record(self, key: str, value: bytes) -> None:
         """Does nothing if the record exists."""
         try:
-            self._send_request("PUT", format_record_path(key), {"If-None-Match": "*"}, value)
+            self._call_record("PUT", key, {"If-None-Match": "*"}, value)
         except GatewayError as error:
             if error.code != "precondition_failed":
                 raise
@@ -72,12 +72,16 @@ class Gateway:
     def patch_record(self, key: str, operations: list[dict[str, Any]]) -> None:
         """Applies a JSON Patch, and keeps whatever other writers change at the same time."""
         headers = {"Content-Type": "application/json-patch+json"}
-        self._send_request("PATCH", format_record_path(key), headers, json.dumps(operations).encode())
+        self._call_record("PATCH", key, headers, json.dumps(operations).encode())
 
     def delete_record(self, key: str, expected_etag: str) -> None:
-        """The request ID lets the gateway recognize a load balancer's repetition."""
-        headers = {"If-Match": expected_etag, "Maskstore-Request-Id": str(uuid.uuid4())}
-        self._send_request("DELETE", format_record_path(key), headers)
+        self._call_record("DELETE", key, {"If-Match": expected_etag})
+
+    def _call_record(self, method: str, key: str, headers: dict[str, str], body: bytes | None = None) -> Response:
+        """Adds the headers by which the gateway notices that a proxy has repeated the request, or changed its path."""
+        encoded_key = quote(key, safe="")
+        headers = {"Maskstore-Request-Id": str(uuid.uuid4()), "Maskstore-Key": encoded_key, **headers}
+        return self._send_request(method, RECORDS_PREFIX + encoded_key, headers, body)
 
     def _send_request(self, method: str, path: str, headers: dict[str, str], body: bytes | None = None) -> Response:
         request = Request(self._url + path, body, {"Authorization": f"Bearer {self._token}", **headers}, method=method)
@@ -90,10 +94,6 @@ class Gateway:
             if error.headers.get_content_type() == "application/problem+json":
                 raise GatewayError(json.load(error)) from None
             raise
-
-
-def format_record_path(key: str) -> str:
-    return RECORDS_PREFIX + quote(key, safe="")
 
 
 def decode_batch_result(result: dict[str, Any]) -> bytes | None:

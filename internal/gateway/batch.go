@@ -26,6 +26,7 @@ const (
 )
 
 // batchResult is the result for one key. It has either Value, Version and Writer, or Code and Detail.
+// An absent record has a Version too, which is the ETag of its 404 without the quotes.
 type batchResult struct {
 	Key     string `json:"key"`
 	Status  int    `json:"status"`
@@ -118,7 +119,11 @@ func (b *batch) readKey(key string, read batchRead, earlierReserved <-chan struc
 	if failure.Status == http.StatusServiceUnavailable && !time.Now().Before(b.deadline) {
 		b.failure.Store(failure)
 	}
-	read.result <- batchResult{Key: key, Status: failure.Status, Code: failure.Code, Detail: failure.Detail}
+	result := batchResult{Key: key, Status: failure.Status, Code: failure.Code, Detail: failure.Detail}
+	if failure.Status == http.StatusNotFound {
+		result.Version = AbsencePrefix + record.Version.String()
+	}
+	read.result <- result
 }
 
 // writeBatchResult encodes the value separately, because encoding/json would buffer all of it.

@@ -38,7 +38,7 @@ func TestBatchReportsEachKeySeparately(t *testing.T) {
 	actual := f.readBatch([]string{"binary", "absent", "down", "empty"})
 	expected := []batchResult{
 		{Key: "binary", Status: 200, Value: []byte("\x00\xff"), Version: maskstore.Version{Counter: 1}.String(), Writer: "gateway"},
-		{Key: "absent", Status: 404, Code: "not_found", Detail: maskstore.ErrNotFound.Error()},
+		{Key: "absent", Status: 404, Version: strings.Trim(formatAbsenceETag(maskstore.Version{}), `"`), Code: "not_found", Detail: maskstore.ErrNotFound.Error()},
 		{Key: "down", Status: 503, Code: "unavailable", Detail: maskstore.ErrUnavailable.Error()},
 		{Key: "empty", Status: 200, Value: []byte{}, Version: maskstore.Version{Counter: 2}.String(), Writer: "gateway"},
 	}

@@ -10,7 +10,6 @@ import (
 	_ "embed"
 	"log/slog"
 	"net/http"
-	"regexp"
 	"strings"
 	"time"
 
@@ -29,9 +28,6 @@ const (
 	maxConcurrentOperations = 512
 	admissionTimeout        = time.Second
 )
-
-// mergedSlashPattern matches what normalization leaves of a URL in a key, such as a FHIR identifier's system.
-var mergedSlashPattern = regexp.MustCompile(`https?:/[^/]`)
 
 //go:embed openapi.yaml
 var openAPIDocument []byte
@@ -118,13 +114,9 @@ func (h *handler) routeRecord(c *call, key string) *problem {
 	default:
 		return refuseMethod(c, "GET, HEAD, PUT, PATCH, DELETE")
 	}
-	refusal := convertError(maskstore.ValidateKey(key))
+	refusal := checkKey(c.request, key)
 	if refusal != nil {
 		return refusal
-	}
-	if mergedSlashPattern.MatchString(c.request.RequestURI) {
-		return problemInvalidKey.withDetail("the key has a URL with one slash after its scheme, so a proxy has probably normalized the path; " +
-			"forward it unchanged, or write that slash as %%2F")
 	}
 	if c.conditions, refusal = parseConditions(c.request); refusal != nil {
 		return refusal

@@ -29,7 +29,11 @@ paths:
         schema: {type: string, minLength: 1}
       - name: Maskstore-Request-Id
         in: header
-        description: A unique text, such as a UUID, for a write whose only condition is one ETag in If-Match. If a copy of the request has taken effect, another gets 204 and not 412.
+        description: A unique text, such as a UUID, for a PUT, a DELETE or a PATCH with an ETag. If a copy of the request has taken effect, another gets 204 and writes nothing.
+        schema: {type: string}
+      - name: Maskstore-Key
+        in: header
+        description: The percent-encoded key again. If a proxy has changed the key in the path, the request gets 400.
         schema: {type: string}
     get:
       operationId: getRecord
@@ -238,7 +242,7 @@ components:
         key: {type: string}
         status: {type: integer, description: The status that a GET of this key would have.}
         value: {type: string, format: byte, description: Base64. Present if status is 200.}
-        version: {type: string}
+        version: {type: string, description: "The ETag without its quotes, also for status 404."}
         writer: {type: string}
         code: {$ref: "#/components/schemas/Code"}
         detail: {type: string}
