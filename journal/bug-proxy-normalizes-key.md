@@ -4,7 +4,8 @@
 - **Found by:** a model-run tester of the gateway and the commands.
 - **Symptom:** A key with a FHIR identifier system was absent through nginx with a path in `proxy_pass`.
 - **Cause:** nginx decodes `%2F` and merges the slashes.
-- **Fix:** The gateway refuses an unencoded `http:/` or `https:/` without its second slash, and the manual has a proxy configuration. No general fix exists: after normalization, a request for `a//b` equals a documented request for `a/b`.
-- **Test:** `TestRefusedRequestsWriteNothing` in internal/gateway. `TestKeyThatAProxyNormalizedIsNotAbsent` is expected to fail. Each reproduction and its control pass on real processes.
+- **Fix:** A request may repeat its key in `Maskstore-Key`, and gets 400 if the path has another. The examples send it. Without it, the gateway refuses an unencoded `http:/` or `https:/` that lacks its second slash.
+  For other keys no fix exists without the header: after normalization, a request for `a/../b` has the same bytes as one for `b`, which must be served.
+- **Test:** `TestKeyHeaderRevealsANormalizedPath` and `TestRefusedRequestsWriteNothing` in internal/gateway. `TestKeyThatAProxyNormalizedIsNotAbsent`, without the header, is expected to fail. The reproduction and its control pass.
 - **Cost:** A key that really contains `https:/x` needs `%2F` for that slash.
-- **Failed attempts:** None.
+- **Failed attempts:** Refusing every unencoded slash would break the manual's own `Patient/1042/AllergyIntolerance`, and still miss `a/../b`.

@@ -4,7 +4,8 @@
 - **Found by:** a model-run review of the journal.
 - **Symptom:** 4,096 stalled PUTs with 32 KB of short header fields took 1,668 MiB. Separately, 24 uploads at the minimum rate hold all memory for large values for a minute.
 - **Cause:** Only the number of connections bounded their headers and small values, and a parsed field takes far more than its text.
-- **Fix:** Each connection is charged for its header fields and small values. Beyond 96 MiB in all, the one that holds the most is closed. The same load takes 346 MiB. The slow uploads remain; the wait is within the documented 2 minutes.
-- **Test:** `TestStalledConnectionsWithFullHeadersStayWithinTheMemoryLimit` in test/e2e. `TestSlowUploadsDoNotDelayALargeRead` in internal/gateway is expected to fail.
+- **Fix:** Each connection is charged for its header fields and small values. Beyond 96 MiB in all, the one that holds the most is closed. The same load takes 346 MiB. Uploads hold at most 80 of the 96 MiB for large values, so they delay no read.
+  Slow callers still delay other large uploads, and slow downloads any large value, within the documented 2 minutes. A value is written whole, so enough callers at the promised minimum rate fill any budget.
+- **Test:** `TestStalledConnectionsWithFullHeadersStayWithinTheMemoryLimit` in test/e2e, and `TestSlowUploadsDoNotDelayALargeRead` in internal/gateway. `TestSlowUploadsDoNotDelayALargeWrite` is expected to fail.
 - **Cost:** About 3,000 concurrent requests with bodies of 32 KiB reach the limit. Plain HTTP to an HTTPS gateway is logged and closed, without the 400 of net/http.
 - **Failed attempts:** For slow callers, [gateway-limits.md](gateway-limits.md) has the rejected options. None was tried again.

@@ -36,6 +36,7 @@ type auditEntry struct {
 	Record        string    `json:"record"` // the record ID, never the key
 	Version       string    `json:"version,omitempty"`
 	Outcome       string    `json:"outcome"`
+	CorrectedID   string    `json:"corrects,omitempty"` // of an entry that reached the file only after its request was refused
 }
 
 func (e auditEntry) withResult(version maskstore.Version, failure *problem) auditEntry {
@@ -50,6 +51,7 @@ func (e auditEntry) withResult(version maskstore.Version, failure *problem) audi
 type auditRequest struct {
 	line       []byte // nil for a check of the file
 	isRetained bool   // the request stays in the queue until its line is on disk
+	isOverdue  bool   // the call timed out while its line was being written
 	result     chan error
 }
 
@@ -88,39 +90,53 @@ func (a *auditLog) append(entry auditEntry) error { return a.submitEntry(entry, 
 func (a *auditLog) appendOutcome(entry auditEntry) { _ = a.submitEntry(entry, true, a.timeout) }
 
 func (a *auditLog) submitEntry(entry auditEntry, isRetained bool, timeout time.Duration) error {
-	entry.Format, entry.Time = auditFormatVersion, time.Now().UTC()
-	entry.ID = a.runID + "-" + strconv.FormatUint(a.entryCount.Add(1), 10)
-	text, err := json.Marshal(entry)
-	if err != nil {
-		return err
+	request := &auditRequest{line: a.encodeEntry(&entry), isRetained: isRetained}
+	err := a.submitRequest(request, timeout)
+	if err == nil {
+		a.isFailing.Store(false)
 	}
-	if err := a.submitRequest(&auditRequest{line: append(text, '\n'), isRetained: isRetained}, timeout); err != nil {
-		return err
+	if request.isOverdue && !isRetained && entry.Record != "" {
+		entry.CorrectedID, entry.Version, entry.Outcome = entry.ID, "", problemAuditUnavailable.Code
+		a.enqueueRequest(&auditRequest{line: a.encodeEntry(&entry), isRetained: true})
 	}
-	a.isFailing.Store(false)
-	return nil
+	return err
 }
 
-// submitRequest queues request and waits for its result. It logs only the first of consecutive failures.
-func (a *auditLog) submitRequest(request *auditRequest, timeout time.Duration) (err error) {
+// encodeEntry gives entry its ID and time, and returns its line.
+func (a *auditLog) encodeEntry(entry *auditEntry) []byte {
+	entry.Format, entry.Time = auditFormatVersion, time.Now().UTC()
+	entry.ID = a.runID + "-" + strconv.FormatUint(a.entryCount.Add(1), 10)
+	text, _ := json.Marshal(entry) // It fails only for a year beyond 9999.
+	return append(text, '\n')
+}
+
+// enqueueRequest returns false if the log is closed.
+func (a *auditLog) enqueueRequest(request *auditRequest) bool {
 	request.result = make(chan error, 1)
 	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	if a.isClosed {
-		a.mutex.Unlock()
-		return os.ErrClosed
+		return false
 	}
 	a.queue = append(a.queue, request)
 	if !a.isDraining {
 		a.isDraining = true
 		go a.drainQueue()
 	}
-	a.mutex.Unlock()
+	return true
+}
 
+// submitRequest queues request and waits for its result. It logs only the first of consecutive failures.
+func (a *auditLog) submitRequest(request *auditRequest, timeout time.Duration) (err error) {
+	if !a.enqueueRequest(request) {
+		return os.ErrClosed
+	}
 	select {
 	case err = <-request.result:
 	case <-time.After(timeout):
 		err = fmt.Errorf("%s has been blocked for %v: %w", a.path, timeout, os.ErrDeadlineExceeded)
 		a.mutex.Lock()
+		request.isOverdue = !slices.Contains(a.queue, request)
 		a.queue = slices.DeleteFunc(a.queue, func(queued *auditRequest) bool { return queued == request && !queued.isRetained })
 		a.mutex.Unlock()
 	}
@@ -196,5 +212,5 @@ func (a *auditLog) close() error {
 	if len(a.queue) == 0 && a.replayCount == 0 {
 		err = nil // No entry is lost, as when a pipe's reader has stopped first.
 	}
-	return errors.Join(err, a.file.file.Close())
+	return errors.Join(err, a.file.file.Close(), a.spool.closeFiles())
 }

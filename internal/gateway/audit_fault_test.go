@@ -90,3 +90,22 @@ func TestBlockedAuditDiskBoundsTheValuesOfWaitingReads(t *testing.T) {
 		}
 	})
 }
+
+func TestLateEntryOfARefusedReadIsCorrected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, unblocked := newFixture(t), make(chan struct{})
+		f.putRecord("key", "value")
+		f.handler.auditLog.file.syncFile = func() error { <-unblocked; return nil }
+		for range 2 { // The second entry never leaves the queue.
+			requireProblem(t, f.send(http.MethodGet, recordsPrefix+"key", nil), 503, "audit_log_unavailable")
+		}
+		close(unblocked)
+		f.handler.auditLog.maintain()
+		content, err := os.ReadFile(f.file.AuditLogFile)
+		requireNoError(t, err)
+		expected := `"outcome":"audit_log_unavailable","corrects":"` + f.handler.auditLog.runID + `-3"}` + "\n"
+		if !strings.HasSuffix(string(content), expected) {
+			t.Errorf("the audit log is %s, expected it to end with %s", content, expected)
+		}
+	})
+}

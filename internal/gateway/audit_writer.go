@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -30,8 +31,9 @@ type auditWriter struct {
 	path        string
 	file        *auditFile
 	recentLines []recentLine
-	replayCount int  // the number of final recentLines that a truncation may have dropped
-	hasFailed   bool // the last commitLines failed
+	spool       *auditSpool // may be nil
+	replayCount int         // the number of final recentLines that a truncation may have dropped
+	hasFailed   bool        // the last commitLines failed
 }
 
 // commitLines returns nil once lines are on disk. Without lines, it follows a rotation and checks the file.
@@ -49,7 +51,9 @@ func (a *auditWriter) commitLines(lines [][]byte) (err error) {
 			return err
 		}
 	}
-	return a.file.sync()
+	spoolResult := make(chan error, 1)
+	go func() { spoolResult <- a.spool.saveLines() }()
+	return errors.Join(a.file.sync(), <-spoolResult)
 }
 
 // writeLine checks the path after the write too, because a rotation may have compressed and removed the file just before it.
@@ -64,6 +68,7 @@ func (a *auditWriter) writeLine(line recentLine) error {
 		}
 		if a.file.isAt(a.path) && !a.file.isTruncated() {
 			a.recentLines = append(a.recentLines, line)
+			a.spool.addLine(a.file.endOffset, line.text)
 			a.pruneRecentLines(line.writtenAt)
 			return nil
 		}

@@ -34,6 +34,7 @@ type meteredConnection struct {
 	runHandshake func() error // once; net/http cannot see that Conn is TLS
 	limit        *connectionlimit.Limit
 	isActive     atomic.Bool // net/http has read a request's headers
+	isHandled    atomic.Bool // the handler has received the current request
 	// headerBytes is the charge for the headers that are being read.
 	headerBytes atomic.Int64
 }
@@ -65,6 +66,7 @@ func (l meteredListener) Accept() (net.Conn, error) {
 func (l meteredListener) recordState(connection net.Conn, state http.ConnState) {
 	metered := connection.(*meteredConnection)
 	metered.isActive.Store(state == http.StateActive)
+	metered.isHandled.Store(false)
 	l.limit.RecordState(connection, state)
 	l.limit.ChargeBytes(connection, int(metered.headerBytes.Swap(0))) // An active request keeps its headers.
 }

@@ -56,11 +56,15 @@ type handler struct {
 	timeout        time.Duration       // for one operation on the cluster
 	operations     *semaphore.Weighted // of maxConcurrentOperations
 	unauditedBytes *semaphore.Weighted // of maxUnauditedBytes
+	grownValues    *semaphore.Weighted // of maxGrownValueCount
 
-	batchBudget, valueBudget, writeBudget *memoryBudget
+	batchBudget, uploadBudget, valueBudget, writeBudget *memoryBudget
 }
 
 func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if connection, isMetered := request.Context().Value(connectionKey{}).(*meteredConnection); isMetered {
+		connection.isHandled.Store(true)
+	}
 	header := response.Header()
 	header.Set("Cache-Control", "no-store")
 	header.Set("X-Content-Type-Options", "nosniff")
@@ -131,5 +135,5 @@ func refuseMethod(c *call, allowedMethods string) *problem {
 
 // isBlockedBy reports whether another caller waits for memory that c holds during a transfer.
 func (h *handler) isBlockedBy(c *call) bool {
-	return h.valueBudget.isBlockedBy(c) || h.batchBudget.isBlockedBy(c)
+	return h.valueBudget.isBlockedBy(c) || h.uploadBudget.isBlockedBy(c) || h.batchBudget.isBlockedBy(c)
 }

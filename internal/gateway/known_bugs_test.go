@@ -1,21 +1,14 @@
 package gateway
 
 import (
-	"bufio"
-	"context"
-	"errors"
-	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"path"
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/knownbug"
 )
 
@@ -41,59 +34,6 @@ func TestKeyThatAProxyNormalizedIsNotAbsent(t *testing.T) {
 	})
 }
 
-func TestCopyAndTruncateBeforeACrashLosesNoEntry(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB17", "the answered read has no entry", func(t *testing.T) {
-		f := newFixture(t)
-		archive := readAuditLog(t, f.file.AuditLogFile)
-		requireProblem(t, f.send(http.MethodGet, conditionalPath, nil), 404, "not_found")
-		requireNoError(t, os.Truncate(f.file.AuditLogFile, 0))
-		restarted, err := openAuditLog(f.file.AuditLogFile, slog.Default(), time.Minute)
-		requireNoError(t, err)
-		requireNoError(t, restarted.close())
-		if len(archive)+len(readAuditLog(t, f.file.AuditLogFile)) == 0 {
-			t.Error("the answered read has no entry")
-		}
-	})
-}
-
-func TestMalformedRequestGetsAProblem(t *testing.T) {
-	knownbug.ExpectFailure(t, "gateway-21", "Content-Type is text/plain", func(t *testing.T) {
-		listener := &pipeListener{t: t, connections: make(chan net.Conn)}
-		newFixture(t).startServer(listener)
-		response, err := http.ReadResponse(bufio.NewReader(listener.openConnection(formatRequest("GET", recordsPrefix+"5%", 0, ""))), nil)
-		requireNoError(t, err)
-		defer response.Body.Close()
-		if contentType := response.Header.Get("Content-Type"); contentType != "application/problem+json" {
-			t.Errorf("Content-Type is %s, expected a problem", contentType)
-		}
-	})
-}
-
-func TestSlowUploadsDoNotDelayALargeRead(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB29", "the large read waited", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			listener := startPipeServer(t)
-			var uploads sync.WaitGroup
-			defer uploads.Wait()
-			for range valueBudgetBytes / len(largeValue) {
-				connection := listener.openConnection(formatRequest("PUT", conditionalPath, len(largeValue), largeValue[:chunkBytes]))
-				uploads.Go(func() {
-					for range len(largeValue)/chunkBytes - 1 {
-						time.Sleep(stallTimeout * 9 / 10)
-						_, _ = connection.Write(make([]byte, chunkBytes)) // The gateway may cut the upload off.
-					}
-				})
-			}
-			synctest.Wait()
-			startedAt := time.Now()
-			requireResponse(t, listener.openConnection(formatRequest("GET", recordsPrefix+"large", 0, "")), http.StatusOK)
-			if delay := time.Since(startedAt); delay > 5*stallTimeout {
-				t.Errorf("the large read waited for %v, expected at most %v", delay, 5*stallTimeout)
-			}
-		})
-	})
-}
-
 func TestRepeatedBlindWriteWithoutRequestIDTakesEffectOnce(t *testing.T) {
 	knownbug.ExpectFailure(t, "gateway2-2", "the repetition erased the later write", func(t *testing.T) {
 		f := newFixture(t)
@@ -107,17 +47,24 @@ func TestRepeatedBlindWriteWithoutRequestIDTakesEffectOnce(t *testing.T) {
 	})
 }
 
-func TestPatchReservesMemoryForARecordThatGrew(t *testing.T) {
-	knownbug.ExpectFailure(t, "gateway3-4", "the large record was patched with 0 bytes reserved", func(t *testing.T) {
-		f := newFixture(t)
-		f.putRecord("key", `{"a":1,"b":[]}`)
-		f.handler.getSmallRecord = func(ctx context.Context, key string) (maskstore.Record, error) {
-			record, readErr := f.store.getSmallRecord(ctx, key)
-			_, writeErr := f.store.Put(t.Context(), key, []byte(largeValue)) // through another gateway
-			return record, errors.Join(readErr, writeErr)
-		}
-		if status, reservedBytes := f.measureCopyPatch(1); status == http.StatusNoContent && reservedBytes < len(largeValue) {
-			t.Errorf("the large record was patched with %d bytes reserved, expected at least %d", reservedBytes, len(largeValue))
-		}
+func TestSlowUploadsDoNotDelayALargeWrite(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB29", "the request waited", func(t *testing.T) {
+		requireNoDelayBySlowUploads(t, formatRequest("PUT", recordsPrefix+"large", len(largeValue), largeValue), http.StatusNoContent)
+	})
+}
+
+func TestLateTruncationLosesNoEntry(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB17", "the answered read has no entry", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			f.send(http.MethodGet, conditionalPath, nil)
+			time.Sleep(replayPeriod + time.Second)
+			f.handler.auditLog.maintain()
+			requireNoError(t, os.Truncate(f.file.AuditLogFile, 0))
+			f.handler.auditLog.maintain()
+			if len(readAuditLog(t, f.file.AuditLogFile)) == 0 {
+				t.Error("the answered read has no entry")
+			}
+		})
 	})
 }

@@ -11,9 +11,10 @@ import (
 // A request acquires the budgets in the order below. It waits for a budget of which it
 // holds a part only if that part is released regardless, so waits form no cycle.
 const (
-	batchBudgetBytes = 80 << 20  // the keys and small results of batches
-	valueBudgetBytes = 96 << 20  // large values, from or for callers
-	writeBudgetBytes = 160 << 20 // the client's copies of the large values that it is writing
+	batchBudgetBytes  = 80 << 20  // the keys and small results of batches
+	uploadBudgetBytes = 80 << 20  // the share of the next budget that uploads may hold, so that they block no read
+	valueBudgetBytes  = 96 << 20  // large values, from or for callers
+	writeBudgetBytes  = 160 << 20 // the client's copies of the large values that it is writing
 
 	// A body up to maxSmallBytes and a read up to maxSmallReadBytes need no reservation, and so never
 	// wait for one. maxConnectionBytes and maxConcurrentOperations bound their total.
@@ -81,6 +82,13 @@ func (r *reservation) tryAcquire(byteCount int) bool {
 		r.resizeLocked(byteCount)
 	}
 	return isFree
+}
+
+// overdrawBudget fills an empty reservation at once, so that the waiters may have to wait longer.
+func (r *reservation) overdrawBudget(byteCount int) {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	r.resizeLocked(byteCount)
 }
 
 // acquire fills an empty reservation, after the earlier waiters.

@@ -245,3 +245,32 @@ func TestShutdownWaitsForARunningUpload(t *testing.T) {
 		requireNoError(t, <-served)
 	})
 }
+
+// requireNoDelayBySlowUploads sends request while uploads at nearly the minimum rate would fill the value budget.
+func requireNoDelayBySlowUploads(t *testing.T, request string, expectedStatus int) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := startPipeServer(t)
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		for range valueBudgetBytes / len(largeValue) {
+			connection := listener.openConnection(formatRequest("PUT", conditionalPath, len(largeValue), ""))
+			synctest.Wait()
+			uploads.Go(func() {
+				for range len(largeValue) / chunkBytes {
+					_, _ = connection.Write(make([]byte, chunkBytes)) // The gateway may cut the upload off.
+					time.Sleep(stallTimeout * 9 / 10)
+				}
+			})
+		}
+		synctest.Wait()
+		startedAt := time.Now()
+		requireResponse(t, listener.openConnection(request), expectedStatus)
+		if delay := time.Since(startedAt); delay > 5*stallTimeout {
+			t.Errorf("the request waited for %v, expected at most %v", delay, 5*stallTimeout)
+		}
+	})
+}
+
+func TestSlowUploadsDoNotDelayALargeRead(t *testing.T) {
+	requireNoDelayBySlowUploads(t, formatRequest("GET", recordsPrefix+"large", 0, ""), http.StatusOK)
+}

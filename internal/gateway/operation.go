@@ -32,7 +32,11 @@ type getFunc func(ctx context.Context, key string) (maskstore.Record, error)
 // Each attempt subtracts its duration from *timeout.
 func (h *handler) runOperation(c *call, timeout *time.Duration, reserve func() *problem, operation func(ctx context.Context, get getFunc) error) *problem {
 	if reserve != nil {
-		err := h.runAttempt(c, timeout, func(ctx context.Context) error { return operation(ctx, h.getSmallRecord) })
+		err := h.runAttempt(c, timeout, func(ctx context.Context) error {
+			ctx, release := h.limitReads(ctx, c, maxSmallReadBytes)
+			defer release()
+			return operation(ctx, h.getSmallRecord)
+		})
 		if !errors.Is(err, coordinator.ErrLargeValue) {
 			return convertError(err)
 		}

@@ -102,6 +102,10 @@ func (h *handler) executePatch(c *call, w write) (version maskstore.Version, fai
 	if failure == nil {
 		valueBytes, failure = h.estimateResultBytes(c, w, &timeout, valueBytes, copyCount)
 	}
+	maxReadBytes := maxSmallReadBytes
+	if valueBytes > maxSmallReadBytes {
+		maxReadBytes = valueBytes + valueBytes/4 // for the envelope and concurrent patches
+	}
 	if failure == nil && valueBytes > maxSmallBytes {
 		failure = memory.acquire(min((writeCopyCount+parsedSizeRatio)*valueBytes, writeBudgetBytes))
 	}
@@ -109,6 +113,8 @@ func (h *handler) executePatch(c *call, w write) (version maskstore.Version, fai
 		return version, failure
 	}
 	failure = h.runOperation(c, &timeout, nil, func(ctx context.Context, get getFunc) (err error) {
+		ctx, release := h.limitReads(ctx, c, maxReadBytes)
+		defer release()
 		if !c.conditions.isEmpty() && !c.conditions.requiresOnlyExistence() {
 			version, err = h.writeConditionally(ctx, get, c, w)
 			return err

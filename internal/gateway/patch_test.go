@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -10,11 +11,16 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/records"
 )
 
 // Patch stores the patch itself as the value. It refuses every patch with a test.
 func (s *memoryStore) Patch(ctx context.Context, key string, patch []byte) (maskstore.Version, error) {
-	current, err := s.Get(ctx, key)
+	current, err := records.ReadWithinLimit(ctx, func(ctx context.Context) (register.ReadResult, error) {
+		record, err := s.Get(ctx, key)
+		return register.ReadResult{Version: record.Version, Value: record.Value}, err
+	})
 	if err != nil {
 		return maskstore.Version{}, err
 	}
@@ -173,5 +179,18 @@ func TestSmallCopiesInALargeRecordReserveLittleMemory(t *testing.T) {
 	status, reservedBytes := f.measureCopyPatch(11)
 	if minBytes := (writeCopyCount + parsedSizeRatio) * textBytes; status != http.StatusNoContent || reservedBytes < minBytes || reservedBytes > 3*minBytes {
 		t.Errorf("status is %d with %d bytes reserved, expected 204 and %d to %d", status, reservedBytes, minBytes, 3*minBytes)
+	}
+}
+
+func TestPatchReservesMemoryForARecordThatGrew(t *testing.T) {
+	f := newFixture(t)
+	f.putRecord("key", `{"a":1,"b":[]}`)
+	f.handler.getSmallRecord = func(ctx context.Context, key string) (maskstore.Record, error) {
+		record, readErr := f.store.getSmallRecord(ctx, key)
+		_, writeErr := f.store.Put(t.Context(), key, []byte(largeValue)) // through another gateway
+		return record, errors.Join(readErr, writeErr)
+	}
+	if status, reservedBytes := f.measureCopyPatch(1); status == http.StatusNoContent && reservedBytes < len(largeValue) {
+		t.Errorf("the large record was patched with %d bytes reserved, expected at least %d", reservedBytes, len(largeValue))
 	}
 }

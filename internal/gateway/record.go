@@ -51,9 +51,18 @@ func (h *handler) servePut(c *call, key string) *problem {
 
 // serveBodyWrite executes w with the request's body as its value.
 func (h *handler) serveBodyWrite(c *call, w write) *problem {
-	memory := h.valueBudget.newReservation(c)
-	defer memory.release()
-	value, refusal := c.readBody(maskstore.MaxValueBytes, problemValueTooLarge, memory.acquire)
+	share, memory := h.uploadBudget.newReservation(c), h.valueBudget.newReservation(c)
+	shrinkMemory := func(maxBytes int) {
+		memory.shrink(maxBytes)
+		share.shrink(maxBytes)
+	}
+	defer shrinkMemory(0)
+	value, refusal := c.readBody(maskstore.MaxValueBytes, problemValueTooLarge, func(byteCount int) *problem {
+		if refusal := share.acquire(byteCount); refusal != nil {
+			return refusal
+		}
+		return memory.acquire(byteCount)
+	})
 	if refusal != nil {
 		return refusal
 	}
@@ -61,10 +70,10 @@ func (h *handler) serveBodyWrite(c *call, w write) *problem {
 	if len(value) == 0 && w.operation == operationPut && !strings.EqualFold(c.request.Header.Get(allowEmptyHeader), "true") {
 		return problemEmptyValue.withDetail("the body is empty; to store an empty value, send the header %s: true", allowEmptyHeader)
 	}
-	memory.shrink(len(value))
+	shrinkMemory(len(value))
 	w.value = value
 	version, failure := h.writeRecord(c, w)
-	memory.release()
+	shrinkMemory(0)
 	respondToWrite(c.response, version, failure)
 	return nil
 }

@@ -147,3 +147,27 @@ func TestFullPipeRefusesEntriesUntilItIsRead(t *testing.T) {
 		t.Errorf("append to a closed pipe returns %v, expected EPIPE", err)
 	}
 }
+
+func TestCopyAndTruncateAroundACrashLosesNoEntry(t *testing.T) {
+	for _, truncation := range []string{"never", "before the restart", "after the restart"} {
+		path := filepath.Join(t.TempDir(), "audit.log")
+		truncateAt := func(step string) {
+			if step == truncation {
+				requireNoError(t, os.Truncate(path, 0))
+			}
+		}
+		crashed := openTestLog(t, path)
+		requireNoError(t, errors.Join(crashed.openSpool(path+"-spool"), crashed.append(auditEntry{})))
+		crashed.spool.startedAt = time.Time{} // The next entry goes to the other file.
+		requireNoError(t, crashed.append(auditEntry{}))
+		truncateAt("before the restart")
+		restarted := openTestLog(t, path)
+		requireNoError(t, restarted.openSpool(path+"-spool"))
+		truncateAt("after the restart")
+		restarted.maintain()
+		requireEveryEntry(t, "", crashed)
+		if entryCount := len(readAuditLog(t, path)); entryCount != 2 {
+			t.Errorf("truncated %s, the log has %d entries, expected 2", truncation, entryCount)
+		}
+	}
+}

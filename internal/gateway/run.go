@@ -18,6 +18,7 @@ import (
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/monitor"
+	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/reload"
 )
 
@@ -57,6 +58,11 @@ func Run(ctx context.Context, file config.Gateway, options Options) (err error) 
 	listener, certificate, err := openListener(file)
 	if err != nil {
 		return err
+	}
+	if h.auditLog.file.info.Mode().IsRegular() {
+		if err := h.auditLog.openSpool(getSpoolPrefix(file)); err != nil {
+			options.Logger.Warn("cannot keep recent audit entries in state_directory; rotate the audit log only by renaming it", "error", err)
+		}
 	}
 	options.Logger.Info("gateway is listening", "address", listener.Addr(), "tls", certificate != nil)
 
@@ -116,7 +122,11 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 	return &handler{
 		store: store,
 		getSmallRecord: func(ctx context.Context, key string) (maskstore.Record, error) {
-			return store.Get(coordinator.WithSmallValueOnly(ctx), key)
+			record, err := store.Get(coordinator.WithSmallValueOnly(records.WithReadLimit(ctx, nil)), key)
+			if len(record.Value) > maxSmallReadBytes {
+				return maskstore.Record{}, coordinator.ErrLargeValue
+			}
+			return record, err
 		},
 		getRecordID:    keyring.GetRecordID,
 		tokens:         tokens,
@@ -126,6 +136,8 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 		timeout:        options.Timeout,
 		operations:     semaphore.NewWeighted(maxConcurrentOperations),
 		unauditedBytes: semaphore.NewWeighted(maxUnauditedBytes),
+		grownValues:    semaphore.NewWeighted(maxGrownValueCount),
+		uploadBudget:   newMemoryBudget(uploadBudgetBytes),
 		batchBudget:    newMemoryBudget(batchBudgetBytes),
 		valueBudget:    newMemoryBudget(valueBudgetBytes),
 		writeBudget:    newMemoryBudget(writeBudgetBytes),

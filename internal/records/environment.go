@@ -44,7 +44,7 @@ func (s *Store) newEnvironment(ctx context.Context) (*environment, context.Cance
 
 func (e *environment) Read(id wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
 	defer e.addStepTrace()
-	return e.store.coordinator.Read(e.ctx, id, options)
+	return e.store.readRegister(e.ctx, id, options)
 }
 
 func (e *environment) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
@@ -75,6 +75,9 @@ func (e *environment) Sleep(duration time.Duration) error {
 	clock.Sleep(e.ctx, duration)
 	return e.ctx.Err()
 }
+
+// ReleaseValues implements conditional.ValueReleaser.
+func (e *environment) ReleaseValues() { getReadLimit(e.ctx).Release() }
 
 func (*environment) Now() time.Time { return time.Now() }
 

@@ -80,7 +80,7 @@ func (s *Store) ReadByID(ctx context.Context, id wire.RecordID) (Record, error) 
 }
 
 func (s *Store) readRecord(ctx context.Context, id wire.RecordID, key string) (Record, error) {
-	result, err := s.coordinator.Read(ctx, id, register.ReadOptions{})
+	result, err := s.readRegister(ctx, id, register.ReadOptions{})
 	if err != nil || key == "" && conditional.IsAuxiliary(result.Version) {
 		return Record{}, err
 	}

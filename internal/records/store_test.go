@@ -31,6 +31,7 @@ func TestStore(t *testing.T) {
 	files := must(config.LoadClient(clustertest.Start(t, devcluster.Options{PartitionCount: 16}).ClientConfigPath()))
 	for name, run := range map[string]func(context.Context, *testing.T, func() *Store){
 		"LargestValueLeavesNoSecondCopy":    testLargestValueLeavesNoSecondCopy,
+		"GrownValueIsReadOnlyWithMemory":    testGrownValueIsReadOnlyWithMemory,
 		"ValueUnderAnUnknownKeyIsCompleted": testValueUnderAnUnknownKeyIsCompleted,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -98,5 +99,16 @@ func testValueUnderAnUnknownKeyIsCompleted(ctx context.Context, t *testing.T, op
 	}
 	if record, err := store.Read(ctx, plaintext.Key); record.Version != decided || !errors.Is(err, ErrUndecryptable) {
 		t.Errorf("Read returned version %v and %v, expected %v and %v", record.Version, err, decided, ErrUndecryptable)
+	}
+}
+
+func testGrownValueIsReadOnlyWithMemory(ctx context.Context, t *testing.T, openStore func() *Store) {
+	store := openStore()
+	limit := &ReadLimit{MaxBytes: wire.MaxSmallValueBytes, Reserve: func(context.Context) (func(), error) { return nil, context.DeadlineExceeded }}
+	for paddingBytes, expected := range map[int]error{0: nil, 1 << 20: register.ErrUnavailable} {
+		must(store.Write(ctx, envelope.Plaintext{Key: "growing", Value: []byte("{}" + strings.Repeat(" ", paddingBytes))}))
+		if _, _, err := store.Patch(WithReadLimit(ctx, limit), "growing", "writer", []byte("[]")); !errors.Is(err, expected) {
+			t.Errorf("Patch without memory returned %v for %d bytes of padding, expected %v", err, paddingBytes, expected)
+		}
 	}
 }

@@ -140,17 +140,18 @@ func TestInvalidMapsAreFetchedRarely(t *testing.T) {
 }
 
 func TestSmallValueOnlyReadTransfersNoLargeValue(t *testing.T) {
+	const maxBytes = wire.MaxSmallValueBytes + wire.MaxStoredBytes - wire.MaxValueBytes // a small value in the largest envelope
 	f := newFixture(t, DefaultLimits)
 	f.alterAllLinks(func(_ *wire.Request, reply *wire.Reply) time.Duration {
-		requireEqual(t, "the reply has a large value", len(reply.Value) > wire.MaxSmallValueBytes, false)
+		requireEqual(t, "the reply has a large value", len(reply.Value) > maxBytes, false)
 		return 0
 	})
-	for _, valueBytes := range []int{wire.MaxSmallValueBytes, wire.MaxSmallValueBytes + 1} {
+	for _, valueBytes := range []int{wire.MaxSmallValueBytes, wire.MaxSmallValueBytes + 1, maxBytes, maxBytes + 1} {
 		f.setValue(make([]byte, valueBytes))
 		read := &testOperation{}
 		read.Read.SmallValueOnly = true
 		requireEqual(t, "error", f.waitFor(f.startOperation(read, time.Second)), nil)
-		requireEqual(t, "NeedsLargeValue", read.ReadResult.NeedsLargeValue, valueBytes > wire.MaxSmallValueBytes)
+		requireEqual(t, "NeedsLargeValue", read.ReadResult.NeedsLargeValue, valueBytes > maxBytes)
 	}
 }
 

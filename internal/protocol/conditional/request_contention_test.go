@@ -1,6 +1,7 @@
 package conditional
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -32,6 +33,7 @@ func TestChainStaysClosedAfterAnAbandonedPromise(t *testing.T) {
 type remoteRegisters struct {
 	*atomicRegisters
 	roundTrip time.Duration
+	deadline  time.Time
 	mutex     sync.Mutex
 }
 
@@ -53,8 +55,10 @@ func (r *remoteRegisters) StartWrite(id wire.RecordID, options register.WriteOpt
 	_, _ = r.Write(id, options)
 }
 
-func (*remoteRegisters) Sleep(duration time.Duration) error {
-	time.Sleep(duration)
+func (r *remoteRegisters) Sleep(duration time.Duration) error {
+	if time.Sleep(duration); time.Now().After(r.deadline) {
+		return context.DeadlineExceeded
+	}
 	return nil
 }
 
@@ -71,7 +75,7 @@ func TestStaggeredLookupsShareABallot(t *testing.T) {
 		registers := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
 		base := registers.writeChain(t, 1, 0)
 		registers.writeChain(t, 2, 0)
-		env := &remoteRegisters{atomicRegisters: registers, roundTrip: 20 * time.Millisecond}
+		env := &remoteRegisters{atomicRegisters: registers, roundTrip: 20 * time.Millisecond, deadline: time.Now().Add(time.Minute)}
 		durations := make([]time.Duration, 200)
 		var lookups sync.WaitGroup
 		for index := range durations {

@@ -21,6 +21,12 @@ type QueueEnvironment interface {
 	RepeatBroadcast(request *wire.Request, interval time.Duration, count int) (stop func())
 }
 
+// ValueReleaser is a QueueEnvironment that accounts for the memory of the values that it reads.
+type ValueReleaser interface {
+	// ReleaseValues precedes each wait for a turn. The call no longer holds any value that it has read.
+	ReleaseValues()
+}
+
 // Broadcast is one request to each member of a group.
 type Broadcast interface {
 	// Wait returns the replies with StatusOK, one for each member, once there are replyCount of them, no
@@ -160,6 +166,9 @@ func (t *ticket) runProposal(p *proposal) (isWon bool, err error) {
 
 // waitForTurn polls the group until hasTurn is set, or until isDone accepts the replies to a poll.
 func (t *ticket) waitForTurn(isDone func([]*wire.Reply) bool) error {
+	if releaser, isReleaser := t.env.(ValueReleaser); isReleaser && !t.hasTurn {
+		releaser.ReleaseValues()
+	}
 	for !t.hasTurn {
 		t.stopRenewing()
 		var patch []byte

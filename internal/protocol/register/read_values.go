@@ -104,7 +104,7 @@ func (r *Read) fetchValue(c *candidate) {
 	request := r.prepareRequest(wire.KindFetch)
 	request.Versions = append(request.Versions, c.version)
 	isTransferring := r.largeValue.outstanding.Contains(r.largeValue.latestMember) || r.hasCorrectProvider()
-	if r.options.SmallValueOnly {
+	if r.options.SmallValueOnly && !isLargeOnlyByItsEnvelope(int(r.getStatedValueBytes())) {
 		// The stated sizes are those of the highest versions, which c may not be among.
 		if r.getStatedValueBytes() > wire.MaxSmallValueBytes || r.isRetried {
 			r.result.NeedsLargeValue, r.isDone = true, true
@@ -204,4 +204,10 @@ func (r *Read) recordOmission(request *sentRequest, reply *wire.Reply) {
 	case request.value == smallValue:
 		r.omittedSmallValue.Add(request.member)
 	}
+}
+
+// isLargeOnlyByItsEnvelope reports whether storedBytes exceed wire.MaxSmallValueBytes although the caller's value may not.
+func isLargeOnlyByItsEnvelope(storedBytes int) bool {
+	excessBytes := storedBytes - wire.MaxSmallValueBytes
+	return excessBytes > 0 && excessBytes <= wire.MaxStoredBytes-wire.MaxValueBytes
 }

@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/config"
+)
+
+// auditSpool is a durable copy of an auditWriter's recentLines, so that a crash does not complete a truncation's loss.
+// It alternates between two files. Each line is an entry's end offset in the log, a space, and the entry.
+type auditSpool struct {
+	files     [2]*os.File // the first is active
+	startedAt time.Time   // of the active file
+	lineCount int         // of the active file
+	unsaved   []byte
+}
+
+// getSpoolPrefix returns a path that no other running gateway uses, because it depends on the listening address.
+func getSpoolPrefix(file config.Gateway) string {
+	digest := sha256.Sum256([]byte(file.Listen + " " + filepath.Base(file.AuditLogFile)))
+	return filepath.Join(file.StateDirectory, fmt.Sprintf("audit-spool-1-%x", digest[:8]))
+}
+
+// openSpool first appends each entry of an earlier run's spool that the log lacks. It must precede every append.
+func (a *auditWriter) openSpool(prefix string) (err error) {
+	spool := &auditSpool{startedAt: time.Now()}
+	defer func() {
+		if err != nil {
+			_, _ = spool.files[0].Close(), spool.files[1].Close() // Either may be nil.
+		}
+	}()
+	if err := os.MkdirAll(filepath.Dir(prefix), 0o700); err != nil {
+		return err
+	}
+	for index := range spool.files {
+		if spool.files[index], err = os.OpenFile(fmt.Sprintf("%s.%d", prefix, index), os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
+			return err
+		}
+	}
+	if err := a.restoreLines(spool); err != nil {
+		return err
+	}
+	if err := errors.Join(a.file.sync(), spool.saveLines(), atomicfile.SyncDirectory(filepath.Dir(prefix))); err != nil {
+		return err
+	}
+	a.spool = spool
+	return nil
+}
+
+// restoreLines also makes the lines recent, because a rotation that has copied the log may yet truncate it.
+func (a *auditWriter) restoreLines(spool *auditSpool) error {
+	content, err := io.ReadAll(io.MultiReader(spool.files[0], spool.files[1]))
+	if err != nil {
+		return err
+	}
+	isInLog := map[string]bool{} // An entry that was restored before has several offsets.
+	for line := range bytes.Lines(content) {
+		offsetText, text, _ := bytes.Cut(line, []byte(" "))
+		endOffset, err := strconv.ParseInt(string(offsetText), 10, 64)
+		if err != nil || !bytes.HasSuffix(text, []byte("}\n")) {
+			continue // A crash has cut it off before its response.
+		}
+		if _, isKnown := isInLog[string(text)]; !isKnown {
+			a.recentLines, isInLog[string(text)] = append(a.recentLines, recentLine{text, time.Now()}), false
+		}
+		if !a.file.lacksTextBefore(endOffset, text) {
+			isInLog[string(text)] = true
+			a.file.lastLine, a.file.endOffset = text, endOffset
+		}
+	}
+	for _, line := range a.recentLines {
+		if isInLog[string(line.text)] {
+			continue
+		}
+		if err := a.file.writeLine(line.text); err != nil {
+			return err
+		}
+		spool.addLine(a.file.endOffset, line.text)
+	}
+	return nil
+}
+
+// addLine does nothing if s is nil, as do the other methods.
+func (s *auditSpool) addLine(endOffset int64, text []byte) {
+	if s != nil {
+		s.unsaved = fmt.Appendf(s.unsaved, "%d %s", endOffset, text)
+	}
+}
+
+// saveLines empties the older file once the active one has every line that is still recent.
+func (s *auditSpool) saveLines() error {
+	if s == nil || len(s.unsaved) == 0 {
+		return nil
+	}
+	lines := s.unsaved
+	s.unsaved = nil
+	if time.Since(s.startedAt) > replayPeriod || s.lineCount > maxReplayCount {
+		if err := os.Truncate(s.files[1].Name(), 0); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		s.files[0], s.files[1], s.startedAt, s.lineCount = s.files[1], s.files[0], time.Now(), 0
+	}
+	s.lineCount += bytes.Count(lines, []byte("\n"))
+	if _, err := fmt.Fprintf(s.files[0], "\n%s", lines); err != nil { // An earlier write may have been partial.
+		return err
+	}
+	return s.files[0].Sync()
+}
+
+// closeFiles keeps them, because a rotation may truncate the log while the gateway is stopped.
+func (s *auditSpool) closeFiles() error {
+	if s == nil {
+		return nil
+	}
+	return errors.Join(s.files[0].Close(), s.files[1].Close())
+}

@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"context"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/records"
+)
+
+// maxGrownValueCount bounds the operations that hold a larger value than they have reserved memory for.
+const maxGrownValueCount = 4
+
+// limitReads returns the context for an operation that has memory for values up to maxBytes. A larger one overdraws the
+// write budget: the operation may have its record's turn, for which the holders of that budget may be waiting.
+func (h *handler) limitReads(ctx context.Context, c *call, maxBytes int) (_ context.Context, release func()) {
+	limit := &records.ReadLimit{MaxBytes: maxBytes, Reserve: func(ctx context.Context) (func(), error) {
+		if err := h.grownValues.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		memory := h.writeBudget.newReservation(c)
+		memory.overdrawBudget(writeCopyCount * maskstore.MaxValueBytes)
+		return func() {
+			memory.release()
+			h.grownValues.Release(1)
+		}, nil
+	}}
+	return records.WithReadLimit(ctx, limit), limit.Release
+}

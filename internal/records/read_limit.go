@@ -1,0 +1,69 @@
+package records
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"pickett.example/maskstore/internal/coordinator"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// ReadLimit bounds the memory of a call whose record may grow while it runs. One goroutine uses it at a time.
+type ReadLimit struct {
+	// MaxBytes is the largest stored value for which the caller has memory, and at least wire.MaxSmallValueBytes.
+	MaxBytes int
+	// Reserve waits for the memory of a value of any size.
+	Reserve func(context.Context) (release func(), err error)
+
+	release func()
+}
+
+type readLimitKey struct{}
+
+// WithReadLimit returns a context whose reads obey limit. The caller calls limit.Release at the end.
+func WithReadLimit(ctx context.Context, limit *ReadLimit) context.Context {
+	return context.WithValue(ctx, readLimitKey{}, limit)
+}
+
+func getReadLimit(ctx context.Context) *ReadLimit {
+	limit, _ := ctx.Value(readLimitKey{}).(*ReadLimit)
+	return limit
+}
+
+// Release returns any memory from Reserve. l may be nil.
+func (l *ReadLimit) Release() {
+	if l != nil && l.release != nil {
+		l.release()
+		l.release = nil
+	}
+}
+
+// ReadWithinLimit calls read. If the value exceeds the ReadLimit of ctx, it drops the value, reserves memory and reads again.
+func ReadWithinLimit(ctx context.Context, read func(context.Context) (register.ReadResult, error)) (register.ReadResult, error) {
+	limit, limitedContext := getReadLimit(ctx), ctx
+	if limit == nil || limit.release != nil {
+		return read(ctx)
+	}
+	if limit.MaxBytes <= wire.MaxSmallValueBytes {
+		limitedContext = coordinator.WithSmallValueOnly(ctx)
+	}
+	if result, err := read(limitedContext); !errors.Is(err, coordinator.ErrLargeValue) && len(result.Value) <= limit.MaxBytes {
+		return result, err
+	}
+	release, err := limit.Reserve(ctx)
+	if err != nil {
+		return register.ReadResult{}, fmt.Errorf("%w: no memory for a value that has grown beyond %d bytes: %w", register.ErrUnavailable, limit.MaxBytes, err)
+	}
+	limit.release = release
+	result, err := read(ctx)
+	if len(result.Value) <= limit.MaxBytes {
+		limit.Release()
+	}
+	return result, err
+}
+
+func (s *Store) readRegister(ctx context.Context, id wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
+	return ReadWithinLimit(ctx, func(ctx context.Context) (register.ReadResult, error) { return s.coordinator.Read(ctx, id, options) })
+}
