@@ -67,7 +67,7 @@ func init() {
 		{
 			Name: "boundary-of-own-chain-counts", File: "internal/protocol/conditional/winners.go",
 			Old: "getBoundary(slot.Counter - 1)", New: "getBoundary(slot.Counter)",
-			Test: "TestRecentBaseOfAnEarlierChainIsKnown", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
+			Test: "TestDroppedSlotOfAnEarlierChainIsUnknown", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
 		},
 	})
 }

@@ -109,6 +109,16 @@ func TestRecentBlindBaseOfAnEarlierChainIsKnown(t *testing.T) {
 	requireNoRequest(t, env, base)
 }
 
+func TestDroppedSlotOfAnEarlierChainIsUnknown(t *testing.T) {
+	env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
+	base := env.writeChain(t, 1, maxWinnerCount+1)
+	base.Sequence, base.Digest = 1, [32]byte{}
+	env.writeChain(t, 1+pairCount, 1)
+	if _, err := FindRequest(env, wire.RecordID{}, base, 1<<40); !errors.Is(err, register.ErrOutcomeUnknown) {
+		t.Errorf("FindRequest returned %v, expected an unknown outcome", err)
+	}
+}
+
 // preemptedRegisters calls preempt once, before the first write. Its ballots are the lowest of their round.
 type preemptedRegisters struct {
 	*atomicRegisters
