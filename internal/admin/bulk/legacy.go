@@ -45,12 +45,16 @@ func (s *stateStore) storeLegacyMarker(ctx context.Context, source *Backup) erro
 	if !source.hasLegacyHistory {
 		return nil
 	}
-	return s.updateRecord(ctx, legacyMarkerKey, func(current records.Record) (envelope.Plaintext, error) {
+	err := s.updateRecord(ctx, legacyMarkerKey, func(current records.Record) (envelope.Plaintext, error) {
 		if current.Exists() {
 			return envelope.Plaintext{}, errUnchanged
 		}
 		return envelope.Plaintext{Value: []byte{stateFormat}}, nil
 	})
+	if errors.Is(err, records.ErrUndecryptable) {
+		return nil // a damaged marker must not stop the restore that repairs it
+	}
+	return err
 }
 
 // collectLegacyEvidence sets CheckedTypes, HasLegacyLists and HasLegacyHistory of r.source for the import of export.
