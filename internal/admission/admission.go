@@ -151,7 +151,7 @@ func (c *Controller) Stats() Stats {
 // addReport takes the report of a flow that is not dominant.
 //
 // A queue at the server delays all its clients, and one on a client's own link delays only that client. So the report counts
-// only as far as a second client confirms it: one of a dominant flow or, if those have no measurement, any other.
+// only as far as others confirm it: the latest two clients of the dominant flows or, if those have no measurement, any other.
 func (i *isolator) addReport(received report) {
 	if !i.otherReports.addReport(received) {
 		return

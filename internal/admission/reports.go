@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,17 +26,21 @@ func (r report) isRecent(now time.Duration) bool {
 
 // latestReports holds the latest reports of two different clients.
 type latestReports struct {
-	updatedAt atomic.Int64
+	updatedAt         atomic.Int64
+	isLatestCongested atomic.Bool
 
 	mutex            sync.Mutex
 	latest, previous report
 }
 
-// addReport ignores a report without a measurement, and one within minReportInterval of the last. It returns false then.
+// addReport ignores a report without a measurement, and one within minReportInterval of the last
+// unless it contradicts that one's congestion. It returns false then.
 func (l *latestReports) addReport(added report) bool {
-	if added.queueingDelay == 0 || added.receivedAt-time.Duration(l.updatedAt.Load()) < minReportInterval {
+	isContradiction := added.queueingDelay <= delayThreshold && l.isLatestCongested.Load()
+	if added.queueingDelay == 0 || (added.receivedAt-time.Duration(l.updatedAt.Load()) < minReportInterval && !isContradiction) {
 		return false
 	}
+	l.isLatestCongested.Store(added.queueingDelay > refusalThreshold)
 	l.updatedAt.Store(int64(added.receivedAt))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -46,14 +51,14 @@ func (l *latestReports) addReport(added report) bool {
 	return true
 }
 
-// getOtherClientsDelay returns the latest recent delay of a client other than client, or 0.
-func (l *latestReports) getOtherClientsDelay(now time.Duration, client uint32) time.Duration {
+// getOtherClientsDelay returns the shortest recent delay of the clients other than client, or 0.
+func (l *latestReports) getOtherClientsDelay(now time.Duration, client uint32) (delay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, candidate := range [...]report{l.latest, l.previous} {
 		if candidate.client != client && candidate.isRecent(now) {
-			return candidate.queueingDelay
+			delay = min(cmp.Or(delay, candidate.queueingDelay), candidate.queueingDelay)
 		}
 	}
-	return 0
+	return delay
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -79,19 +78,17 @@ func TestReportsOfAPastCongestionStartNoLimit(t *testing.T) {
 }
 
 func TestDelayOfOneSiteRestrainsNoBusyClientOfAnother(t *testing.T) {
-	knownbug.ExpectFailure(t, "transport2-3", "Queries of the undelayed client were restrained", func(t *testing.T) {
-		f, restrainedCount := newFixture(), 0
-		for step := range 4000 {
-			if f.now += time.Millisecond; step%50 == 0 {
-				f.submitRequest(source{client: 2, queueingDelay: congested}, wire.KindRead)
-			}
-			f.submitRequest(source{client: 1, queueingDelay: congested}, wire.KindQuery)
-			if decision, _ := f.submitRequest(source{client: 3, queueingDelay: uncongested}, wire.KindQuery); decision != (Decision{}) {
-				restrainedCount++
-			}
+	f, restrainedCount := newFixture(), 0
+	for step := range 4000 {
+		if f.now += time.Millisecond; step%50 == 0 {
+			f.submitRequest(source{client: 2, queueingDelay: congested}, wire.KindRead)
 		}
-		if restrainedCount > 0 {
-			t.Errorf("%d Queries of the undelayed client were restrained, expected 0", restrainedCount)
+		f.submitRequest(source{client: 1, queueingDelay: congested}, wire.KindQuery)
+		if decision, _ := f.submitRequest(source{client: 3, queueingDelay: uncongested}, wire.KindQuery); decision != (Decision{}) {
+			restrainedCount++
 		}
-	})
+	}
+	if restrainedCount > 0 {
+		t.Errorf("%d Queries of the undelayed client were restrained, expected 0", restrainedCount)
+	}
 }

@@ -5,6 +5,11 @@ func init() {
 	const admission, limiter = "./internal/admission", "internal/admission/limiter.go"
 	addMutations([]Mutation{
 		{
+			Name: "one-dominant-client-confirms-a-delay", File: "internal/admission/reports.go", IsBeyondSeeds: true,
+			Test: "TestDelayOfOneSiteRestrainsNoBusyClientOfAnother", TestPackage: admission,
+			Old: "delay = min(", New: "delay = max(",
+		},
+		{
 			Name: "one-clients-report-restrains-others", File: "internal/admission/admission.go", IsBeyondSeeds: true,
 			Test: "TestDelayOnOtherClientsLinksRestrainsNoFlow", TestPackage: admission,
 			Old: "min(received.queueingDelay, confirmedDelay)", New: "max(received.queueingDelay, confirmedDelay)",

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/knownbug"
-	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func newWorkstationScript(t *testing.T, layout topology) *loadScript {
@@ -43,23 +42,5 @@ func TestOutageCostsAClientWithoutCookiesFewDials(t *testing.T) {
 		s.disconnectServers(dropMessage, s.servers...)
 		s.runWorkload(1)
 		s.expectAtMost("the dial count of the second minute", s.runWorkload(1).dialCount, maxDialCount)
-	})
-}
-
-func TestLostStoresAreRepeatedWithinAFewRoundTrips(t *testing.T) {
-	knownbug.ExpectFailure(t, "transport2-4", "the write's duration .* expected at most", func(t *testing.T) {
-		s := newWorkstationScript(t, groupTopology)
-		s.workstation.loadCookies(time.Hour)
-		s.runWorkload(1)
-		s.runFor(time.Second)
-		storeCount := 0
-		s.addRule(dropMessage, func(m message) bool {
-			if m.reply != nil || m.request.Kind != wire.KindStore {
-				return false
-			}
-			storeCount++
-			return storeCount >= s.thresholds.WriteQuorum && storeCount <= s.thresholds.GroupSize // the last three
-		})
-		s.expectAtMost("the write's duration", s.measureWrite(4500), 0.2)
 	})
 }

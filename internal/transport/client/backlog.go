@@ -7,8 +7,12 @@ import (
 	"pickett.example/maskstore/internal/transport/datagram"
 )
 
-// A reply that needs over slowReplyTime to arrive shows a slow link.
-const slowReplyTime = 100 * time.Millisecond
+const (
+	// A reply that needs over slowReplyTime to arrive shows a slow link.
+	slowReplyTime = 100 * time.Millisecond
+	// Each faster sample lowers linkBacklog.timePerByte by at most this fraction, which halves it in about three writes.
+	speedGainDivisor = 32
+)
 
 // linkBacklog estimates which datagrams may still wait in the queues of the client's own link, which all
 // routes share. Repeating such a message would only lengthen the queue. An offset counts all bytes transmitted so far.
@@ -17,6 +21,11 @@ type linkBacklog struct {
 	answeredAt                 time.Duration // when answeredOffset last rose
 	emptyAt                    time.Duration // of the uplink, at the slowest supported speed
 	downloadingAt              time.Duration // when a fragment of a large reply last arrived
+
+	// deliveredBytes counts the answered messages. Those of one message's round trip show a speed that the uplink has at least.
+	deliveredBytes int
+	timePerByte    time.Duration // a recent maximum, because a shaper lets the start of a burst pass at once
+	measuredAt     time.Duration
 }
 
 // backlogEntry is the latest transmission of a message.
@@ -39,12 +48,27 @@ func (b *linkBacklog) recordAnswer(now time.Duration, offset int) {
 	}
 }
 
+// recordDelivery follows the first answer to m, if that answers its first transmission.
+func (b *linkBacklog) recordDelivery(now time.Duration, m *message) {
+	b.deliveredBytes += len(m.payload)
+	// The time of fewer bytes is mostly the round trip.
+	if byteCount := b.deliveredBytes - m.earlierDeliveredBytes; byteCount > smallMessageBytes {
+		sample := min((now-m.sentAt[0])/time.Duration(byteCount), rpc.GetTransferTime(1))
+		b.timePerByte, b.measuredAt = max(sample, b.timePerByte-b.timePerByte/speedGainDivisor), now
+	}
+}
+
 // getDepartureTimeLocked returns the latest time at which m leaves the uplink, as far as the answers to other messages show.
 func (m *message) getDepartureTimeLocked() time.Duration {
 	switch b := &m.route.client.backlog; {
 	case m.backlog.offset > b.answeredOffset:
+		leavesAt := min(m.backlog.leavesAt, b.emptyAt)
+		// A large message is too expensive to repeat on an estimate, and its probe shows a loss.
+		if len(m.payload) <= smallMessageBytes && b.measuredAt > m.sentAt[0] {
+			leavesAt = min(leavesAt, max(b.answeredAt, m.repeatAfter)+time.Duration(m.backlog.offset-b.answeredOffset)*b.timePerByte)
+		}
 		// A link that is slower than supported shows itself by the earlier messages whose answers still arrive.
-		return max(min(m.backlog.leavesAt, b.emptyAt), 2*b.answeredAt-m.repeatAfter)
+		return max(leavesAt, 2*b.answeredAt-m.repeatAfter)
 	case len(m.payload) > smallMessageBytes:
 		return min(b.answeredAt, m.repeatAfter+rpc.StallTime)
 	}

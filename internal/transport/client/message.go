@@ -49,6 +49,7 @@ type message struct {
 	sentAt                   [maxTransmissionCount]time.Duration
 	transmissionCount        uint8
 	firstOffset              int // see linkBacklog
+	earlierDeliveredBytes    int // linkBacklog.deliveredBytes at the first transmission
 	backlog                  backlogEntry
 	probe                    *message    // has followed this large Store; nil if none has
 	retries                  *rpc.Budget // has paid for a transmission; nil if none has
@@ -117,7 +118,7 @@ func (m *message) transmitLocked(now time.Duration) {
 	if m.transmissionCount > 0 {
 		c.stats.RetransmissionCount++
 	} else {
-		m.firstOffset = m.backlog.offset
+		m.firstOffset, m.earlierDeliveredBytes = m.backlog.offset, c.backlog.deliveredBytes
 	}
 	m.sentAt[m.transmissionCount], m.repeatAfter = now, now
 	m.transmissionCount++

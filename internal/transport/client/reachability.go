@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/transport/control"
 )
 
@@ -21,6 +22,8 @@ const (
 	checkInterval       = 2 * time.Second
 	recheckInterval     = 5 * time.Second
 	replacementInterval = 6 * time.Second
+	// maxExtraProbeCount bounds the probes to one server, besides those of its checks, until it replies.
+	maxExtraProbeCount = 3
 )
 
 // probeState is the part of a route that this file uses.
@@ -28,6 +31,7 @@ type probeState struct {
 	address                        netip.AddrPort // for datagrams
 	probeDueAt                     time.Duration  // 0 unless a probe awaits its answer
 	checkedConnection              *connection    // has succeeded just before that probe; may be nil
+	extraProbeCount                int            // since the last reply
 	nextCheckAt, nextReplacementAt time.Duration
 	stalledAt                      time.Duration // when a stalled operation last waited for a datagram of this server
 	silentAloneSince               time.Duration // 0 unless a request has expired while other servers answered, and none was answered since
@@ -56,7 +60,21 @@ func (r *route) checkReachabilityLocked(now time.Duration, hasReplies bool) {
 		r.nextCheckAt = now + recheckInterval
 		r.lookUpLocked()
 		r.sendProbeLocked(now, 0)
+	case hasReplies && r.mayHaveLostDatagramsLocked(now):
+		r.extraProbeCount++
+		r.transmitProbeLocked(now, now+minProbeTimeout)
 	}
+}
+
+// mayHaveLostDatagramsLocked reports whether a server that has just answered has used up its repetitions. Only a
+// probe's answer allows another, so one lost probe would cost a dial and the rest of the request's timeout.
+// That applies only to writes, because a repeated read adds a value to the queue that may have dropped its reply.
+func (r *route) mayHaveLostDatagramsLocked(now time.Duration) bool {
+	hasWrite := slices.ContainsFunc(r.messages, func(m *message) bool {
+		return m.isWaiting && (m.kind == wire.KindQuery || m.kind == wire.KindStore)
+	})
+	return hasWrite && r.repeatCount >= maxRepeatCount && r.extraProbeCount < maxExtraProbeCount && !r.isRejected &&
+		r.lastReplyAt != 0 && now-r.lastReplyAt < recheckInterval && now >= r.congestedUntil
 }
 
 // sendProbeLocked takes the duration of the handshake that the server has just answered, or 0.

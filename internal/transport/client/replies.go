@@ -75,10 +75,13 @@ func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fra
 	m.receivedCount++
 	c.isDirty = c.isDirty || (r.stalledAt != 0 && r.lastReplyAt == 0) // see ExportRoutes
 	c.contactAt, r.silentAloneSince = now, 0
-	r.lastReplyAt, r.storeTime, r.repeatCount, r.isRejected = now, fragment.StoreTime, 0, false
+	r.lastReplyAt, r.storeTime, r.repeatCount, r.extraProbeCount, r.isRejected = now, fragment.StoreTime, 0, 0, false
 	r.lastAnsweredSentAt = max(r.lastAnsweredSentAt, m.sentAt[fragment.Transmission])
 	if c.backlog.recordAnswer(now, m.firstOffset); fragment.Transmission == m.transmissionCount-1 {
 		c.backlog.recordAnswer(now, m.backlog.offset)
+	}
+	if m.receivedCount == 1 && fragment.Transmission == 0 {
+		c.backlog.recordDelivery(now, m)
 	}
 	if !m.isProbe() && int(fragment.Count)*datagram.MaxBytes > smallMessageBytes {
 		c.backlog.downloadingAt = now

@@ -1,0 +1,42 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+func TestLostStoresAreRepeatedWithinAFewRoundTrips(t *testing.T) {
+	s := newWorkstationScript(t, groupTopology)
+	s.workstation.loadCookies(time.Hour)
+	s.runWorkload(1)
+	s.runFor(time.Second)
+	storeCount := 0
+	s.addRule(dropMessage, func(m message) bool {
+		if m.reply != nil || m.request.Kind != wire.KindStore {
+			return false
+		}
+		storeCount++
+		return storeCount >= s.thresholds.WriteQuorum && storeCount <= s.thresholds.GroupSize // the last three
+	})
+	s.expectAtMost("the write's duration", s.measureWrite(4500), 0.2)
+}
+
+// The write needs every running member. One of them loses its Store, both repetitions and the probe of its check.
+func TestLostProbeCostsNeitherATimeoutNorADial(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.runFor(time.Second)
+		s.disconnectServers(dropMessage, s.servers[:2]...)
+		packetCount := 0
+		s.firewalls = append(s.firewalls, &firewall{func(p *packet) bool {
+			if p.endpoint.server != s.servers[2] {
+				return false
+			}
+			packetCount++
+			return packetCount > 2 && packetCount <= 6 // The first two are the Query and its reply.
+		}})
+		write := s.measureTraffic(func() { s.expectAtMost("the write's duration", s.measureWrite(100), 0.9) })
+		s.expectAtMost("the dial count", write.dialCount, 0)
+	})
+}
