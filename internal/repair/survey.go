@@ -363,5 +363,5 @@ func (g *groupSurvey) confirmWriteQuorum(record wire.RecordID, version wire.Vers
 		})) >= g.WriteQuorum
 	}
 	expiresAt := g.env.Now() + quorum.AckWindow
-	return isAtQuorum(g.listPages(record, 1, isAtQuorum)) && g.env.Now() < expiresAt
+	return isAtQuorum(g.listPages(record, 1, isAtQuorum)) && g.env.Now() < expiresAt && g.confirmInspections(record, version)
 }

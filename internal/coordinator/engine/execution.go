@@ -134,7 +134,7 @@ func (e *execution) startInEpoch(now time.Duration, v *view) {
 	e.now, e.view = now, v
 	e.connecting, e.lossy, e.wrongMap, e.askedForMap = 0, 0, 0, 0
 	e.members = e.engine.appendMembers(e.members[:0], v, j.record)
-	group := register.Group{Map: v.clusterMap.ID(), Thresholds: v.clusterMap.Thresholds(), Sender: e, Seed: options.Random()}
+	group := register.Group{Map: v.clusterMap.ID(), Thresholds: v.clusterMap.Thresholds(), Sender: e, Inspections: e, Seed: options.Random()}
 	r := ranking{planBuffers: &e.buffers, thresholds: group.Thresholds}
 	for _, s := range e.members {
 		r.addMember(now, s.getCondition())
@@ -239,6 +239,19 @@ func (e *execution) Send(member int, tag uint32, request *wire.Request) (err err
 	return err
 }
 
+// GetInspection implements register.InspectionCache.
+func (e *execution) GetInspection(member int) wire.Inspection {
+	if latest := e.members[member].latestInspection.Load(); latest != nil {
+		return *latest
+	}
+	return wire.Inspection{}
+}
+
+// SetInspection implements register.InspectionCache.
+func (e *execution) SetInspection(member int, latest wire.Inspection) {
+	e.members[member].latestInspection.Store(&latest)
+}
+
 // handleOutcome passes a reply, or else err, to the operation that sent the request.
 func (e *execution) handleOutcome(now time.Duration, tag uint64, reply *wire.Reply, err error) {
 	e.now = now
@@ -270,7 +283,7 @@ func (e *execution) explain(cause error) error {
 		cause = fmt.Errorf("%w; %d of %d servers failed: %s", cause, len(reasons), len(e.members), strings.Join(reasons, "; "))
 	}
 	if e.countTimelyMembers() < e.view.clusterMap.Thresholds().WriteQuorum {
-		cause = fmt.Errorf("%w; the round trip exceeds the %v for which an acknowledgement counts", cause, quorum.AckWindow)
+		cause = fmt.Errorf("%w; the round trip exceeds %v", cause, quorum.AckWindow)
 	}
 	if e.operation == &e.write && e.write.MayTakeEffect() {
 		return fmt.Errorf("%w: %w", register.ErrOutcomeUnknown, cause)
@@ -278,7 +291,7 @@ func (e *execution) explain(cause error) error {
 	return wrapUnavailable(cause)
 }
 
-// countTimelyMembers returns how many members' acknowledgements can arrive before they expire.
+// countTimelyMembers returns how many members' acknowledgements can arrive within quorum.AckWindow.
 func (e *execution) countTimelyMembers() (count int) {
 	for _, s := range e.members {
 		if s.peer.Health().RoundTrip < quorum.AckWindow {

@@ -6,7 +6,7 @@ func init() {
 		{
 			Name: "skip-ack-window-in-agent", File: "internal/repair/catchup.go",
 			Old: "= quorum.AckWindow + quorum.AckWindow/10", New: "= quorum.AckWindow / 1000",
-			Test: "TestAcknowledgementFromBeforeALostDiskDoesNotCompleteAWrite",
+			Test: "TestAcknowledgementOfALegacyServerExpires",
 		},
 		{
 			Name: "catch-up-active-sources", File: "internal/repair/sources.go",
@@ -19,14 +19,14 @@ func init() {
 			Test: "TestRestoredServerIsNotItsOwnFifthSource",
 		},
 		{
-			Name: "map-confirmation-quorum", File: "internal/repair/remote/exchange.go",
-			Old: "count >= clusterMap.Thresholds().WriteQuorum", New: "count >= clusterMap.Thresholds().WriteQuorum-1",
+			Name: "map-confirmation-quorum", File: "internal/repair/remote/fence.go",
+			Old: ".Thresholds().WriteQuorum", New: ".Thresholds().WriteQuorum-1",
 			Test: "TestNewMemberDoesNotCountBeforeTheOldGroupHasTheMap",
 		},
 		{
-			Name: "map-confirmation-never-expires", File: "internal/repair/remote/exchange.go",
-			Old: "c.env.Now() + quorum.AckWindow", New: "c.env.Now() + 1000*quorum.AckWindow",
-			Test: "TestConfirmationOfANewMapExpires", IsBeyondSeeds: true,
+			Name: "map-confirmation-is-not-repeated", File: "internal/repair/remote/fence.go",
+			Old: "repeated.hasQuorum", New: "confirmed.hasQuorum",
+			Test: "TestAgentWithAStoppedClockCountsNoUndoneConfirmation", IsBeyondSeeds: true,
 		},
 		{
 			Name: "skipped-epoch-is-ignored", File: "internal/protocol/replica/membership.go",

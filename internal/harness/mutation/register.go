@@ -8,9 +8,9 @@ func init() {
 			Old: "claimants.Len() >= e.thresholds.Vouch", New: "claimants.Len() >= e.thresholds.Vouch-1",
 		},
 		{
-			Name: "skip-ack-window-in-client", File: "internal/protocol/register/evidence.go",
+			Name: "skip-ack-window-in-client", File: "internal/protocol/register/inspections.go",
 			Old: "< quorum.AckWindow", New: "< 1000*quorum.AckWindow",
-			Test: "TestAcknowledgementFromBeforeALostDiskDoesNotCompleteAWrite",
+			Test: "TestAcknowledgementOfALegacyServerExpires",
 		},
 		{
 			Name: "catch-up-read-recovering-sources", File: "internal/protocol/register/sources.go",

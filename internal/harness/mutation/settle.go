@@ -21,7 +21,7 @@ func init() {
 		{
 			Name: "settle-confirmation-never-expires", File: "internal/repair/survey.go",
 			Old: "g.env.Now() + quorum.AckWindow", New: "g.env.Now() + 1000*quorum.AckWindow",
-			Test: "TestSettleCountsNoConfirmationFromBeforeALostDisk", IsBeyondSeeds: true,
+			Test: "TestSettleCountsNoExpiredConfirmationOfALegacyServer", IsBeyondSeeds: true,
 		},
 		{
 			Name: "restarted-server-takes-part", File: "internal/repair/survey.go",

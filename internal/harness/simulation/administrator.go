@@ -128,7 +128,7 @@ func (r *run) scheduleLostGroup() {
 	correct = drawSample(r.random, correct, len(correct))
 	r.scheduleFault(r.drawDuration(time.Second, 15*time.Second), func() {
 		for _, client := range r.clients {
-			client.pausedUntil = r.now + drawElement(r.random, 0, 15*time.Second+r.drawUniformDuration(15*time.Second))
+			client.pause(drawElement(r.random, 0, 15*time.Second+r.drawUniformDuration(15*time.Second)), r.stopsClocks())
 		}
 		var ignoredIDs []string
 		if absent := correct[0]; r.drawBool(0.3) {

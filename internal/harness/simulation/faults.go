@@ -140,9 +140,8 @@ func isLookup(kind wire.Kind) bool {
 
 func (r *run) pauseHost() {
 	h := drawElement(r.random, r.hosts...)
-	h.pausedUntil = r.now + r.drawFaultDuration()
+	h.pause(r.drawFaultDuration(), r.stopsClocks())
 	r.counts[CountPauses]++
-	r.tracef("%s pauses until %v", h.name, h.pausedUntil)
 }
 
 // crashAgent replaces an agent with one that has the first map.
@@ -171,11 +170,13 @@ func (r *run) installTriggers() {
 		switch kind, isAccepted := m.request.Kind, m.reply != nil && m.reply.Status == wire.StatusOK; {
 		case kind == wire.KindStore && isAccepted && r.drawBool(ackRate):
 			r.delayStores(m, holdMessage, quorum.AckWindow/2+r.drawUniformDuration(2*quorum.AckWindow))
+			r.stopClockOf(m.host)
 			inject = drawElement(r.random, r.wipeDisk, r.restoreOldDisk, r.crashServer, r.damageBlock)
 		case kind == wire.KindStore && isAccepted && r.drawBool(partialWriteRate):
 			r.delayStores(m, dropMessage, time.Hour)
 			inject = drawElement(r.random, func(*server) { r.crashAllServers() }, func(*server) {})
 		case kind == wire.KindExchange && isAccepted && len(m.request.Control.SignedMap) > 0 && r.drawBool(mapRate):
+			r.stopClockOf(m.host)
 			inject = r.restoreOldDisk
 		case kind == wire.KindActivate && m.reply == nil && r.drawBool(activationRate):
 			r.addTimedRule(holdMessage, r.drawDuration(time.Millisecond, 4*time.Second), func(other message) bool { return other == m })

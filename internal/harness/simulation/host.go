@@ -31,6 +31,7 @@ type host struct {
 	clockOffset  time.Duration
 	clockRate    time.Duration // relative to nominalClockRate
 	pausedUntil  time.Duration
+	stoppedClock stoppedClock
 	uplinkFreeAt time.Duration
 	err          error
 
@@ -57,7 +58,9 @@ func (s *simulation) newHost(role pki.Role, store *cluster.Store) *host {
 }
 
 // Now implements remote.Environment.
-func (h *host) Now() time.Duration { return h.clockOffset + h.sim.now*h.clockRate/nominalClockRate }
+func (h *host) Now() time.Duration {
+	return h.clockOffset + (h.sim.now-h.getStoppedTime())*h.clockRate/nominalClockRate
+}
 
 // Random implements remote.Environment.
 func (h *host) Random() uint64 { return h.sim.random.Uint64() }
@@ -70,7 +73,14 @@ func (h *host) Err() error { return h.err }
 
 // scheduleAt calls run once the host's own clock has reached deadline.
 func (h *host) scheduleAt(deadline time.Duration, run func()) {
-	h.sim.scheduleOn(h, (deadline-h.Now())*nominalClockRate/h.clockRate+2, run)
+	stoppedTime := h.getStoppedTime()
+	h.sim.scheduleOn(h, (deadline-h.Now())*nominalClockRate/h.clockRate+2, func() {
+		if h.getStoppedTime() > stoppedTime && h.Now() < deadline {
+			h.scheduleAt(deadline, run)
+		} else {
+			run()
+		}
+	})
 }
 
 // stop ends the process. Messages that it has sent stay in the network.

@@ -155,7 +155,13 @@ func TestRestoredServerIsNotTheFifthSourceOfAWipedOne(t *testing.T) {
 	s.requireRecovery(v1)
 }
 
-func TestConfirmationOfANewMapExpires(t *testing.T) {
+func TestConfirmationOfANewMapExpires(t *testing.T) { undoMapConfirmation(t, 0) }
+
+func TestAgentWithAStoppedClockCountsNoUndoneConfirmation(t *testing.T) {
+	undoMapConfirmation(t, observationTime/2)
+}
+
+func undoMapConfirmation(t *testing.T, stoppedTime time.Duration) {
 	s := newScript(t)
 	v1 := s.writeToAll()
 	s.startLying(imitateOldest, imitateOldest)
@@ -173,6 +179,7 @@ func TestConfirmationOfANewMapExpires(t *testing.T) {
 	confirmations := s.collectReplies(restored, wire.KindExchange)
 	s.waitUntil("the server confirms the new map", func() bool { return len(*confirmations) > 0 })
 	s.interruptLink(dropMessage, link{from: firstAgent, to: []*server{restored}})
+	firstAgent.pause(stoppedTime, true)
 	restored.restoreLastSnapshot()
 	s.waitUntil("the second agent activates it under the old map", s.isServing(restored))
 	installMap(next, late)

@@ -37,12 +37,14 @@ type server struct {
 	startedAt              time.Duration
 	lastWriteAt            time.Duration
 
-	isByzantine  bool // for the whole run, even while it is not lying
-	isLying      bool
-	liar         *byzantine.Liar
-	wasIgnored   bool // by some run of recover
-	hasOldDisk   bool // it has been given one at some time
-	hasDiskFault bool // the disk may fail, so an error from the replica is no violation
+	isByzantine      bool // for the whole run, even while it is not lying
+	isLying          bool
+	isObserved       bool // callDirectly is running
+	omitsInspections bool // like a server of release 0.3.0
+	liar             *byzantine.Liar
+	wasIgnored       bool // by some run of recover
+	hasOldDisk       bool // it has been given one at some time
+	hasDiskFault     bool // the disk may fail, so an error from the replica is no violation
 }
 
 type responderFunc func(*wire.Reply)
@@ -54,6 +56,7 @@ func (s *server) getOptions() replica.Options {
 		ServerID: s.ID, FS: s.sim.mutation.alterDisk(s.disk),
 		BootstrapMap: s.bootstrapMap, PublicKey: signingKey.Public().(ed25519.PublicKey), Random: s.sim.random.Uint64,
 		SegmentBytes: s.sim.segmentBytes, Retention: s.sim.retention, MaxPendingCount: s.sim.maxPendingCount, ScrubInterval: 4 * time.Second,
+		IsObserved: func() bool { return s.isObserved },
 	}
 }
 
@@ -163,6 +166,9 @@ func (s *server) execute(role pki.Role, request *wire.Request, responder replica
 		before, _ := s.readState(request.Record, pki.RoleRepair)
 		defer s.checkRemoval(request.Record, before)
 	}
+	if s.omitsInspections {
+		request = request.LimitToRevision(3)
+	}
 	current.Handle(s.sim.now, role, request, responder)
 	switch request.Kind {
 	case wire.KindStore, wire.KindCommit, wire.KindRemove:
@@ -226,7 +232,8 @@ func (s *server) scheduleMaintenance(delay time.Duration) {
 
 // callDirectly executes a request that needs no fsync, under the server's own map and outside the network.
 func (s *server) callDirectly(role pki.Role, request wire.Request) (result *wire.Reply) {
-	request.Map = s.replica.Map().ID()
+	request.Map, s.isObserved = s.replica.Map().ID(), true
+	defer func() { s.isObserved = false }()
 	s.replica.Handle(s.sim.now, role, &request, responderFunc(func(reply *wire.Reply) { result = reply.Clone() }))
 	return result
 }

@@ -100,13 +100,30 @@ func TestSettleActivatesNoServerWithoutAWriteQuorum(t *testing.T) {
 }
 
 func TestSettleCountsNoConfirmationFromBeforeALostDisk(t *testing.T) {
+	newUndecidedScript(t).loseDiskDuringSettle(0)
+}
+
+func TestSettleCountsNoExpiredConfirmationOfALegacyServer(t *testing.T) {
 	s := newUndecidedScript(t)
+	s.omitInspections()
+	s.loseDiskDuringSettle(0)
+}
+
+func TestSettleWithAStoppedClockCountsNoLostCopy(t *testing.T) {
+	s := newUndecidedScript(t)
+	// An agent would complete the write during the pause.
+	s.addRule(refuseMessage, func(m message) bool { return m.host.role == pki.RoleRepair && m.request.Kind == wire.KindStore })
+	s.loseDiskDuringSettle(2 * quorum.AckWindow)
+}
+
+func (s *script) loseDiskDuringSettle(stoppedTime time.Duration) {
 	settle := s.startSettle(chooseLowest, s.record.id)
 	delay := s.addRule(holdMessage, func(m message) bool {
 		return m.host == settle.host && m.server == s.holders[0] && m.request.Kind == wire.KindList && m.request.Control.Limit == 1
 	})
 	s.waitUntil("settle confirms its write", func() bool { return len(delay.held) > 0 })
 	s.runFor(quorum.AckWindow / 10)
+	settle.host.pause(stoppedTime, true)
 	wipeDisks(s.holders[1])
 	s.runFor(quorum.AckWindow)
 	s.removeRule(delay)

@@ -14,14 +14,12 @@ func newWorkstationScript(t *testing.T, layout topology) *loadScript {
 }
 
 func TestWriteFinishesAtALongRoundTrip(t *testing.T) {
-	knownbug.ExpectFailure(t, "history-7", "the write did not succeed.*the round trip exceeds", func(t *testing.T) {
-		s := newWorkstationScript(t, groupTopology)
-		s.addRoundTrip(2100 * time.Millisecond)
-		write := s.workstation.newWrite(s.records[0], 0).start(90 * time.Second)
-		if !s.runUntil(91*time.Second, write.hasSucceeded) {
-			t.Errorf("the write did not succeed: %v", write.err)
-		}
-	})
+	s := newWorkstationScript(t, groupTopology)
+	s.addRoundTrip(2100 * time.Millisecond)
+	write := s.workstation.newWrite(s.records[0], 0).start(90 * time.Second)
+	if !s.runUntil(91*time.Second, write.hasSucceeded) {
+		t.Errorf("the write did not succeed: %v", write.err)
+	}
 }
 
 func TestBurstOfUpdatesMeetsTheDefaultDeadline(t *testing.T) {

@@ -22,8 +22,9 @@ type evidence struct {
 	candidates []*candidate   // ascending by version
 	spare      []*candidate   // zeroed, for reuse
 	claims     []wire.Version // by member: the highest committed version that it reported
-	// Only requests sent since ackWindowStart show that a member holds a version now.
+	// Only the requests of the current acknowledgement window show that a member holds a version now.
 	ackWindowStart time.Duration
+	windowNumber   uint32
 
 	// The remaining fields are unused in a write.
 	reports  []report   // by member; valid for those in reported
@@ -99,7 +100,7 @@ func (e *evidence) addVote(c *candidate, request *sentRequest, state wire.State)
 		return
 	}
 	c.holders.Add(request.member)
-	if request.sentAt >= e.ackWindowStart {
+	if request.windowNumber == e.windowNumber && (!request.isInspected || !isBelow(&e.claims[request.member], &c.version)) {
 		c.recentHolders.Add(request.member)
 		switch state {
 		case wire.StateRecovering:
@@ -190,13 +191,9 @@ func (e *evidence) removeExcludedCandidates() {
 	})
 }
 
-// expireAcknowledgements starts a new acknowledgement window if the current one has ended.
-func (e *evidence) expireAcknowledgements(now time.Duration) {
-	if now-e.ackWindowStart < quorum.AckWindow {
-		return
-	}
-	e.ackWindowStart = now
+func (e *evidence) discardAcknowledgements(now time.Duration) {
+	e.ackWindowStart, e.windowNumber = now, e.windowNumber+1
 	for _, c := range e.candidates {
-		c.recentHolders, c.recoveringHolders, c.incompleteHolders = 0, 0, 0
+		c.recentHolders, c.recoveringHolders, c.incompleteHolders, c.requested.inspected = 0, 0, 0, 0
 	}
 }

@@ -34,8 +34,8 @@ func (r *Read) discardExpiredEvidence() {
 
 // discardExpiredClaims lets a write's claims expire together with its acknowledgements.
 func (w *Write) discardExpiredClaims() {
-	if w.claimWindowStart != w.ackWindowStart {
-		w.claimWindowStart = w.ackWindowStart
+	if w.claimWindowNumber != w.windowNumber {
+		w.claimWindowNumber = w.windowNumber
 		clear(w.claims)
 	}
 }

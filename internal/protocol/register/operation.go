@@ -28,6 +28,9 @@ type sentRequest struct {
 	target *candidate
 	cursor *wire.Version // nil in a Read of the first page
 
+	windowNumber uint32 // see evidence.windowNumber
+	isInspected  bool   // the latest reply does not count in that window; see wire.Reply.IsInspectedAfter
+
 	kind                   wire.Kind
 	value                  valueRequest
 	isAnswered             bool
@@ -52,6 +55,8 @@ type operation struct {
 	lastErrors []error    // by member; nil after a usable reply
 	backingOff quorum.Set // members that failed and are not asked until the next retry
 
+	inspectionState
+
 	isHedged      bool
 	nextTick      time.Duration
 	retryInterval time.Duration
@@ -60,12 +65,13 @@ type operation struct {
 	// The initial capacity of the lists above. With thousands of operations in flight, every reply
 	// finds its operation out of the cache, and each further memory page costs a TLB miss.
 	inline struct {
-		candidates [2]*candidate
-		spare      [2]*candidate
-		candidate  candidate
-		requests   [2 * inlineMemberCount]sentRequest
-		lastErrors [inlineMemberCount]error
-		claims     [inlineMemberCount]wire.Version
+		candidates  [2]*candidate
+		spare       [2]*candidate
+		candidate   candidate
+		requests    [2 * inlineMemberCount]sentRequest
+		lastErrors  [inlineMemberCount]error
+		claims      [inlineMemberCount]wire.Version
+		inspections [inlineMemberCount]memberInspections
 	}
 }
 
@@ -74,6 +80,7 @@ func (o *operation) reset(record wire.RecordID, catchUp *CatchUp) {
 	if inline := &o.inline; o.requests == nil {
 		o.candidates, o.spare = inline.candidates[:0], append(inline.spare[:0], &inline.candidate)
 		o.requests, o.lastErrors, o.claims = inline.requests[:0], inline.lastErrors[:0], inline.claims[:0]
+		o.inspections = inline.inspections[:0]
 	}
 	o.record, o.catchUp, o.isDone, o.round, o.request.Value = record, catchUp, false, 0, nil
 	o.lastErrors = o.lastErrors[:0]
@@ -85,6 +92,7 @@ func (o *operation) start(now time.Duration, group Group) {
 	o.firstTag += uint32(len(o.requests))
 	o.requests = o.requests[:0]
 	o.clear(now, group.Thresholds)
+	o.loadInspections()
 	o.lastErrors = resizeAndClear(o.lastErrors, group.Thresholds.GroupSize)
 	o.backingOff, o.isHedged = 0, false
 	o.nextTick = now + group.Plan.HedgeDelay
@@ -137,7 +145,7 @@ func (o *operation) Failures() []Failure {
 
 // prepareRequest resets and returns the request that send transmits.
 func (o *operation) prepareRequest(kind wire.Kind) *wire.Request {
-	o.request = wire.Request{Kind: kind, Map: o.group.Map, Record: o.record, Versions: o.request.Versions[:0]}
+	o.request = wire.Request{Kind: kind, Map: o.group.Map, Record: o.record, Versions: o.request.Versions[:0], AsksInspections: kind != wire.KindCommit}
 	return &o.request
 }
 
@@ -148,7 +156,7 @@ func (o *operation) send(sent sentRequest) bool {
 		o.recordFailure(sent.member, err)
 		return false
 	}
-	sent.kind, sent.round, sent.sentAt = o.request.Kind, o.round+1, o.now
+	sent.kind, sent.round, sent.sentAt, sent.windowNumber = o.request.Kind, o.round+1, o.now, o.windowNumber
 	if o.request.Window > 0 {
 		sent.remainingFollowUpCount = wire.MaxFollowUpCount
 	}
@@ -191,6 +199,7 @@ func (o *operation) acceptOutcome(now time.Duration, tag uint32, reply *wire.Rep
 		return request, false
 	}
 	o.lastErrors[request.member] = nil
+	o.recordInspections(request, reply)
 	o.round = max(o.round, request.round)
 	return request, true
 }
@@ -220,7 +229,7 @@ func (o *operation) checkStatus(reply *wire.Reply) error {
 
 func (o *operation) advanceClock(now time.Duration) {
 	o.now = max(o.now, now)
-	o.expireAcknowledgements(o.now)
+	o.expireAcknowledgements()
 }
 
 // advanceTimer reports whether a tick is due, and whether it is a retry and not the hedge.
@@ -232,6 +241,9 @@ func (o *operation) advanceTimer(now time.Duration) (isDue, isRetry bool) {
 	if isRetry = o.isHedged; isRetry {
 		o.backingOff = 0
 		o.retryInterval = min(2*o.retryInterval, maxRetryInterval)
+	}
+	for _, c := range o.candidates {
+		o.restartInspectedWindow(c, true)
 	}
 	o.isHedged = true
 	half := o.retryInterval / 2

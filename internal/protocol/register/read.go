@@ -182,6 +182,7 @@ func (r *Read) handleFollowUp(now time.Duration, tag uint32, reply *wire.Reply) 
 	request.remainingFollowUpCount--
 	r.hasFollowUp = true
 	r.advanceClock(now)
+	r.recordInspections(request, reply)
 	reply = omitUnverifiedVersions(reply)
 	r.addHoldings(request, reply)
 	r.advance()

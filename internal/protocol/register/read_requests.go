@@ -82,6 +82,7 @@ func (r *Read) requestEvidence() {
 	case verified != nil:
 		if hasQuorum && !r.awaitsFollowUps() && !r.awaitsExclusions(verified) {
 			r.writeBack = verified
+			r.prepareWriteBackWindow()
 			r.sendWriteBack()
 		}
 	case unverified != nil:
@@ -115,6 +116,7 @@ func (r *Read) sendWriteBack() {
 	}
 	r.asked |= r.reported
 	r.sendReads(r.thresholds.GroupSize, 0)
+	r.restartInspectedWindow(r.writeBack, false)
 	r.stabilize(r.writeBack, skipped)
 }
 

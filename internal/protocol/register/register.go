@@ -58,10 +58,11 @@ type Sender interface {
 
 // Group describes a record's servers in one epoch. Members are numbered from 0.
 type Group struct {
-	Map        wire.MapID
-	Thresholds quorum.Thresholds
-	Plan       Plan
-	Sender     Sender
+	Map         wire.MapID
+	Thresholds  quorum.Thresholds
+	Plan        Plan
+	Sender      Sender
+	Inspections InspectionCache // may be nil
 	// Seed determines the jitter of retries.
 	Seed uint64
 }

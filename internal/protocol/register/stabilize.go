@@ -14,6 +14,7 @@ const largeValueBytes = 32 << 10
 // candidateRequests records the requests that were made about one version. It is not evidence.
 type candidateRequests struct {
 	outstanding     quorum.Set // members with an unanswered Store or confirming Fetch
+	inspected       quorum.Set // holders that have answered one, but cannot count in this acknowledgement window
 	smallValue      quorum.Set // members asked for the value since the last retry
 	anyValue        quorum.Set // members asked for the value whatever its size
 	hasFetchedVotes bool       // named in a Fetch to the group since the last retry
@@ -65,6 +66,9 @@ func (o *operation) handleHoldings(request *sentRequest, reply *wire.Reply) {
 	} else {
 		o.addHoldings(request, reply)
 	}
+	if c := request.target; c != nil && request.isInspected && request.windowNumber == o.windowNumber && c.holders.Contains(request.member) {
+		c.requested.inspected.Add(request.member)
+	}
 }
 
 // stabilize stores c on the members that lack it, and renews expired acknowledgements with a Fetch: resending
@@ -77,7 +81,7 @@ func (o *operation) stabilize(c *candidate, skipped quorum.Set) {
 	}
 	for member := range o.iterateReadyMembers {
 		switch {
-		case (skipped | c.requested.outstanding | c.recentHolders).Contains(member):
+		case (skipped | c.requested.outstanding | c.requested.inspected | c.recentHolders).Contains(member):
 			continue
 		case !c.holders.Contains(member):
 			if !c.requested.claimCopy(o.now, member) {

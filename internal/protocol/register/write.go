@@ -57,7 +57,7 @@ type Write struct {
 	target     *candidate // nil during the Query
 	superseded quorum.Set
 
-	claimWindowStart time.Duration // the ackWindowStart under which the claims were collected
+	claimWindowNumber uint32 // the windowNumber under which the claims were collected
 }
 
 // NewWrite returns a write of record that is ready to Start.
@@ -132,7 +132,7 @@ func (w *Write) handleOutcome(now time.Duration, tag uint32, reply *wire.Reply, 
 	case request.kind == wire.KindQuery:
 		w.queried.Remove(request.member)
 	case isUsable:
-		if w.handleHoldings(request, reply); request.sentAt < w.ackWindowStart {
+		if w.handleHoldings(request, reply); request.windowNumber != w.windowNumber {
 			w.claims[request.member] = wire.Version{}
 		}
 		if reply.Superseded || w.result.Version.Less(reply.Committed) {
@@ -149,8 +149,11 @@ func (w *Write) advance() {
 	if w.target == nil {
 		w.target = w.getCandidate(&w.result.Version)
 		w.target.value = w.value
+		w.startAckWindow()
 	}
 	if w.discardExpiredClaims(); !w.isStable(w.target) {
+		w.restartInspectedWindow(w.target, false)
+		w.discardExpiredClaims()
 		w.stabilize(w.target, 0)
 		return
 	}

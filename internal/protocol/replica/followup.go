@@ -17,13 +17,14 @@ const (
 
 // subscription is a Read whose window is open (docs/protocol.md, "Follow-ups").
 type subscription struct {
-	record         wire.RecordID
-	mapID          wire.MapID
-	responder      Responder
-	expiresAt      time.Duration
-	requestID      uint64
-	role           pki.Role
-	remainingCount int
+	record          wire.RecordID
+	mapID           wire.MapID
+	responder       Responder
+	expiresAt       time.Duration
+	requestID       uint64
+	role            pki.Role
+	remainingCount  int
+	asksInspections bool
 }
 
 // subscriptions is sharded by record, so that a hot record takes the capacity of few others.
@@ -46,7 +47,7 @@ func (s *subscriptions) add(now time.Duration, role pki.Role, read *wire.Request
 		shard.removeExpired(now)
 	}
 	if len(shard.queue) < maxShardSubscriptionCount {
-		shard.queue = append(shard.queue, subscription{read.Record, read.Map, responder, now + min(read.Window, wire.MaxWindow), read.ID, role, wire.MaxFollowUpCount})
+		shard.queue = append(shard.queue, subscription{read.Record, read.Map, responder, now + min(read.Window, wire.MaxWindow), read.ID, role, wire.MaxFollowUpCount, read.AsksInspections})
 	}
 }
 
@@ -90,7 +91,7 @@ func (p *partition) hasWriteBurst(record wire.RecordID) bool {
 // the reply that a Fetch of version would get at that moment.
 func (r *Replica) sendFollowUps(now time.Duration, record wire.RecordID, version wire.Version, s *scratch) {
 	for _, open := range r.subscriptions.take(now, record) {
-		fetch := wire.Request{Kind: wire.KindFetch, Map: open.mapID, Record: record, Versions: []wire.Version{version}}
+		fetch := wire.Request{Kind: wire.KindFetch, Map: open.mapID, Record: record, Versions: []wire.Version{version}, AsksInspections: open.asksInspections}
 		reply := s.resetReply(wire.KindFollowUp, open.requestID)
 		if _, status := r.lookUpVersions(r.getPartition(record), open.role, &fetch, reply); status == wire.StatusOK {
 			open.responder.Respond(reply)

@@ -85,6 +85,12 @@ func (r *Replica) lookUpVersions(p *partition, role pki.Role, request *wire.Requ
 	if status, reply.State = r.admitRequest(p, role, request.Kind, request.Map, record); status != wire.StatusOK {
 		return selected, status
 	}
+	if request.Kind == wire.KindRead && canRepair(role) {
+		r.recordInspection(p)
+	}
+	if request.AsksInspections {
+		r.reportInspections(p, record, reply, request.Versions...)
+	}
 	if request.Kind == wire.KindQuery {
 		highest, pendingCount := p.getHighest(record)
 		reply.Counter, reply.PendingCount = highest.version.Counter, uint32(pendingCount)

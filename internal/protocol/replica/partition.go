@@ -26,6 +26,7 @@ type pendingVersion struct {
 	commitRequested bool          // a Commit arrived before isDurable
 	markNumber      uint64        // of the first Mark since the last Store, or 0
 	receivedAt      time.Duration // 0 if that was before the start
+	inspectionCount uint64        // the partition's when the version became durable
 }
 
 // partition is the index and the recovery state of one partition.
@@ -45,6 +46,8 @@ type partition struct {
 	pending     map[wire.RecordID][]pendingVersion
 	hash        xxh3.Uint128 // XOR of the hashes of all committed and durable pending versions
 	storedBytes uint64       // of the same versions
+
+	inspectionCount uint64 // the Replica's at the partition's last inspection
 }
 
 func (p *partition) getRecordState(record wire.RecordID) wire.State {

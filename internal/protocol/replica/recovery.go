@@ -23,6 +23,9 @@ func (r *Replica) handleRepairRequest(now time.Duration, request *wire.Request, 
 	if slices.ContainsFunc(control.Partitions, func(index uint32) bool { return index >= uint32(len(r.partitions)) }) {
 		return wire.StatusInvalid
 	}
+	if request.Kind == wire.KindSummarize || request.Kind == wire.KindList {
+		r.recordInspections(control.Partitions)
+	}
 	switch {
 	case request.Kind == wire.KindActivate:
 		return r.activatePartitions(control)

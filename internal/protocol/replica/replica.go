@@ -45,6 +45,8 @@ type Options struct {
 
 	Random func() uint64 // draws boot IDs
 	Logger *slog.Logger
+	// IsObserved, if set, reports that the current request is a simulation's check, which must not count as an inspection.
+	IsObserved func() bool
 
 	Retention        time.Duration // how long Fetch finds a superseded version; default 5 s
 	MaxRetainedBytes int           // memory for superseded versions; default 32 MiB
@@ -81,6 +83,8 @@ type Replica struct {
 	queues        queueTable
 	failure       atomic.Pointer[error]
 	opening       wire.DiskPosition // without Current
+	// inspectionCount counts the inspections of all partitions since the opening; see wire.Inspection.
+	inspectionCount atomic.Uint64
 
 	// controlMutex serializes changes to the fields below, to partition states and to the metadata.
 	controlMutex sync.Mutex

@@ -16,11 +16,12 @@ const waiterOverheadBytes = 256
 
 // waiter is a Store that awaits fsync.
 type waiter struct {
-	recordVersion // the location is zero for a duplicate, which appended nothing
-	responder     Responder
-	mapID         wire.MapID
-	requestID     uint64
-	role          pki.Role
+	recordVersion   // the location is zero for a duplicate, which appended nothing
+	responder       Responder
+	mapID           wire.MapID
+	requestID       uint64
+	role            pki.Role
+	asksInspections bool
 }
 
 func (w *waiter) getCost() int64 { return int64(w.location.ValueBytes) + waiterOverheadBytes }
@@ -45,8 +46,7 @@ func (r *Replica) handleStore(now time.Duration, role pki.Role, request *wire.Re
 		r.retention.addVersion(now, record, heldVersion{storedVersion{version: version}, bytes.Clone(request.Value)})
 	}
 	if !committed.Less(version) || isPending && pending[index].isDurable {
-		reply.Superseded = p.holdsHigher(record, version)
-		return wire.StatusOK
+		return r.acknowledgeStore(p, record, version, request.AsksInspections, reply)
 	}
 	// No pending version is ever evicted, because it may be acknowledged. Only a Commit shortens the list, and that needs a write-back.
 	isListFull := !isPending && len(pending) >= r.options.MaxPendingCount && !isWriteBack(role, request)
@@ -62,7 +62,7 @@ func (r *Replica) handleStore(now time.Duration, role pki.Role, request *wire.Re
 		p.setPending(record, slices.Insert(pending, index, pendingVersion{storedVersion: stored, receivedAt: now}))
 	}
 	// The waiter follows the append, so a Sync that finds the waiter also covers the entry.
-	r.addWaiter(waiter{recordVersion{record, stored}, responder, request.Map, request.ID, role})
+	r.addWaiter(waiter{recordVersion{record, stored}, responder, request.Map, request.ID, role, request.AsksInspections})
 	return statusDeferred
 }
 
@@ -71,9 +71,14 @@ func isWriteBack(role pki.Role, request *wire.Request) bool {
 	return request.IsWriteBack || canRepair(role)
 }
 
-func (p *partition) holdsHigher(record wire.RecordID, version wire.Version) bool {
+// acknowledgeStore fills in reply. The caller holds p.mutex.
+func (r *Replica) acknowledgeStore(p *partition, record wire.RecordID, version wire.Version, asksInspections bool, reply *wire.Reply) wire.Status {
 	highest, _ := p.getHighest(record)
-	return version.Less(highest.version)
+	reply.Superseded = version.Less(highest.version)
+	if asksInspections {
+		r.reportInspections(p, record, reply, version)
+	}
+	return wire.StatusOK
 }
 
 // appendEntry requires the partition's lock, which orders the entry with other changes to the record.
@@ -183,8 +188,7 @@ func (r *Replica) completeStore(now time.Duration, w *waiter, reply *wire.Reply)
 	if p.committed.getVersion(w.record).version.Less(w.version) && (!isPending || !pending[index].isDurable) {
 		return wire.StatusStorageError // discarded as corrupt meanwhile
 	}
-	reply.Superseded = p.holdsHigher(w.record, w.version)
-	return wire.StatusOK
+	return r.acknowledgeStore(p, w.record, w.version, w.asksInspections, reply)
 }
 
 func (r *Replica) markDurable(now time.Duration, p *partition, stored recordVersion) {
@@ -194,7 +198,7 @@ func (r *Replica) markDurable(now time.Duration, p *partition, stored recordVers
 		r.retention.addVersion(now, record, heldVersion{storedVersion: stored.storedVersion})
 		return
 	}
-	pending[index].isDurable = true
+	pending[index].isDurable, pending[index].inspectionCount = true, p.inspectionCount
 	p.addToSummary(record, stored.storedVersion, false)
 	p.committed.setVersion(record, p.committed.getVersion(record))
 	if pending[index].commitRequested {

@@ -56,6 +56,9 @@ func (c *codec) codeRequest(r *Request) {
 	default:
 		c.rejectKind(r.Kind)
 	}
+	if r.Kind.hasInspections() {
+		c.codeInspectionFlag(r)
+	}
 }
 
 func (c *codec) codeControlRequest(r *ControlRequest) {
@@ -111,6 +114,9 @@ func (c *codec) codeReply(r *Reply) {
 		c.codeQueueReply(r)
 	default:
 		c.rejectKind(r.Kind)
+	}
+	if r.Kind.hasInspections() {
+		c.codeInspections(r)
 	}
 }
 

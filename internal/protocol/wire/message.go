@@ -128,6 +128,8 @@ type Request struct {
 	Cursor Version
 	// Window, in a Read, is the time for which the server sends follow-ups. Its resolution is a microsecond.
 	Window time.Duration
+	// AsksInspections, in a Query, Store, Read or Fetch, requests Reply.LatestInspection and Reply.MissedByNumber.
+	AsksInspections bool
 
 	Control *ControlRequest // Exchange, Summarize, List, Activate, Remove; optional in Status
 	Queue   *QueueRequest   // Announce, Collect, Receipt
@@ -204,6 +206,12 @@ type Reply struct {
 	// ValueVersion is the version of Value, or the zero Version if the reply has no value.
 	ValueVersion Version
 	Value        []byte
+
+	// These two are zero without Request.AsksInspections, and before revision 4.
+	LatestInspection Inspection
+	// MissedByNumber is that of the last inspection that may have missed a version which the reply
+	// shows or acknowledges. It is 0 if the server has committed the requested version or a higher one.
+	MissedByNumber uint64
 
 	Control *ControlReply // Exchange, Status, Summarize, List, Mark
 	Queue   *QueueReply   // Announce, Collect, Receipt

@@ -25,3 +25,15 @@ func TestOnlyRevision3HasTheRelease(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyRevision4AsksForInspections(t *testing.T) {
+	request := &Request{Kind: KindQuery, AsksInspections: true}
+	const revision3Bytes = HeaderBytes + 53
+	for revision, expectedBytes := range map[Revision]int{3: revision3Bytes, 4: revision3Bytes + 1} {
+		var decoded Request
+		frame := AppendRequest(nil, request.LimitToRevision(revision))
+		if err := DecodeRequest(frame[HeaderBytes:], &decoded); err != nil || len(frame) != expectedBytes || decoded.AsksInspections != (revision == 4) {
+			t.Errorf("revision %d: %d bytes decode to %+v with error %v, expected %d bytes", revision, len(frame), decoded, err, expectedBytes)
+		}
+	}
+}

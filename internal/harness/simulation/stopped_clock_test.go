@@ -1,0 +1,120 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+func TestWriterWithAStoppedClockCountsNoLostCopy(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.writeToAll()
+	writer := s.addClient()
+	stores := s.interruptLink(holdMessage, link{from: writer, to: s.servers[5:], kinds: []wire.Kind{wire.KindStore}})
+	write := s.startWrite(writer)
+	s.refillDuringPause(writer, s.servers[:5]...)
+	s.removeRule(stores)
+	s.runFor(observationTime)
+	s.requireRead(s.waitForResult(write))
+}
+
+// refillDuringPause stops the clock of paused for observationTime, in which the servers lose their disks and catch up.
+func (s *script) refillDuringPause(paused *host, servers ...*server) {
+	s.t.Helper()
+	s.runFor(50 * time.Millisecond)
+	paused.pause(observationTime, true)
+	wipeDisks(servers...)
+	agent := s.startDefaultAgent()
+	s.waitUntil("all servers are active", s.areAllServersActive)
+	agent.stop()
+}
+
+func TestWriterWithAStoppedClockCountsNoRemovedCopy(t *testing.T) {
+	s := newScript(t)
+	write, stores := s.startStalledWrite()
+	s.runFor(50 * time.Millisecond)
+	write.host.pause(2*observationTime, true)
+	agent := s.startRemovingAgent()
+	s.waitUntil("the copies are removed", func() bool { return countPending(s.record, s.holders...) == 0 })
+	agent.stop()
+	s.removeRule(stores)
+	s.runFor(2 * observationTime)
+	version := s.waitForResult(write)
+	s.startLying(imitateOldest, imitateOldest)
+	s.requireRead(version)
+}
+
+func TestReaderWithAStoppedClockCountsNoLostCopy(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.writeToAll()
+	reader, writer := s.addClient(), s.addClient()
+	s.waitForResult(s.startRead(reader))
+	stores := s.interruptLink(holdMessage, link{from: writer, to: s.servers[5:], kinds: []wire.Kind{wire.KindStore}})
+	s.startWrite(writer)
+	s.runFor(50 * time.Millisecond)
+	writer.stop()
+	reads := s.interruptLink(holdMessage, link{from: reader, to: s.servers[5:]})
+	read := s.startRead(reader)
+	s.refillDuringPause(reader, s.servers[:5]...)
+	s.removeRule(stores)
+	s.runFor(time.Second)
+	s.removeRule(reads)
+	s.runFor(observationTime)
+	s.requireRead(s.waitForResult(read))
+}
+
+// Each half of the group holds the version whenever it is asked, but never while the other half does.
+func TestDuplicateStoreConfirmsNoLostCopy(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.writeToAll()
+	writer, first, second := s.addClient(), s.servers[:5], s.servers[5:10]
+	stores := s.interruptLink(holdMessage, link{from: writer, to: second, kinds: []wire.Kind{wire.KindStore}})
+	fetches := s.interruptLink(holdMessage, link{from: writer, to: first, kinds: []wire.Kind{wire.KindFetch}})
+	write := s.startWrite(writer)
+	s.refillDuringPause(writer, first...)
+	duplicate := stores.held[0].request
+	s.removeRule(stores)
+	s.waitUntil("the writer confirms its copies", func() bool { return len(fetches.held) > 0 })
+	s.refillDuringPause(writer, second...)
+	for _, server := range first {
+		server.execute(pki.RoleClient, duplicate, responderFunc(func(*wire.Reply) {}))
+	}
+	s.runFor(time.Second)
+	s.removeRule(fetches)
+	s.runFor(observationTime)
+	s.requireRead(s.waitForResult(write))
+}
+
+func TestInspectionsCostAWriteAtMostOneRound(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	const roundTrip = 100 * time.Millisecond
+	requireRounds := func(expected time.Duration) {
+		s.t.Helper()
+		write, duration := s.startWrite(s.addClient()), -s.now
+		write.onDone = func() { duration += s.now }
+		s.waitForResult(write)
+		s.require(duration.Round(roundTrip) == expected*roundTrip, "the write took %v, expected %d round trips", duration, expected)
+	}
+	replies := s.addRule(holdMessage, func(m message) bool { return m.reply != nil })
+	for round := range time.Duration(10) {
+		s.schedule((round+1)*roundTrip-time.Millisecond, func() {
+			s.removeRule(replies)
+			replies = s.addRule(holdMessage, replies.matches)
+		})
+	}
+	requireRounds(2)
+	s.interceptMessage = func(m message) {
+		summarize := &wire.Request{Kind: wire.KindSummarize, Map: s.initialMap.ID(), Control: &wire.ControlRequest{Partitions: []uint32{0}}}
+		s.schedule(0, func() { m.server.execute(pki.RoleRepair, summarize, responderFunc(func(*wire.Reply) {})) })
+	}
+	requireRounds(3)
+}
+
+// omitInspections gives every server the replies of release 0.3.0.
+func (s *simulation) omitInspections() {
+	for _, server := range s.servers {
+		server.omitsInspections = true
+	}
+}

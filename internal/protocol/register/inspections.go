@@ -1,0 +1,126 @@
+package register
+
+import (
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file decides without a clock whether the holders of a version form a write quorum (docs/protocol.md, "Lost disks").
+// A member counts only if no inspection since the start of the acknowledgement window has missed its copy.
+
+// InspectionCache keeps each member's latest inspection from one operation to the next, which saves rounds.
+type InspectionCache interface {
+	// GetInspection returns any inspection that SetInspection has received for the same server, or the zero value.
+	GetInspection(member int) wire.Inspection
+	SetInspection(member int, latest wire.Inspection)
+}
+
+// memberInspections are the latest inspections that one member has reported.
+type memberInspections struct{ beforeWindow, latest wire.Inspection }
+
+// ackWindow describes the replies to the requests since evidence.ackWindowStart.
+type ackWindow struct {
+	heard      quorum.Set // members that have sent one
+	inspected  quorum.Set // those whose last one showed a new inspection
+	isExtended bool       // see expireAcknowledgements
+}
+
+// inspectionState is the part of an operation that this file maintains.
+type inspectionState struct {
+	inspections      []memberInspections // by member
+	window           ackWindow
+	restarters       quorum.Set    // see restartInspectedWindow
+	legacy           quorum.Set    // members that report no inspections, as before wire revision 4
+	longestRoundTrip time.Duration // of a request without a value
+}
+
+func (o *operation) loadInspections() {
+	o.inspectionState = inspectionState{inspections: resizeAndClear(o.inspections, o.thresholds.GroupSize)}
+	if cache := o.group.Inspections; cache != nil {
+		for member := range o.inspections {
+			known := cache.GetInspection(member)
+			o.inspections[member] = memberInspections{known, known}
+		}
+	}
+}
+
+// recordInspections precedes the counting of a usable reply.
+func (o *operation) recordInspections(request *sentRequest, reply *wire.Reply) {
+	member := request.member
+	known := &o.inspections[member]
+	if latest := reply.LatestInspection; latest.OpeningID != known.latest.OpeningID || latest.Number > known.latest.Number {
+		if known.latest = latest; o.group.Inspections != nil {
+			o.group.Inspections.SetInspection(member, latest)
+		}
+	}
+	if reply.LatestInspection.OpeningID == 0 {
+		o.legacy.Add(member)
+	}
+	if request.kind != wire.KindStore && len(reply.Value) == 0 {
+		o.longestRoundTrip = max(o.longestRoundTrip, o.now-request.sentAt)
+	}
+	request.isInspected = reply.IsInspectedAfter(known.beforeWindow) || o.window.isExtended && o.legacy.Contains(member)
+	if request.windowNumber != o.windowNumber {
+		return
+	}
+	o.window.heard.Add(member)
+	if o.window.inspected.Remove(member); request.isInspected {
+		o.window.inspected.Add(member)
+	}
+}
+
+// startAckWindow discards the acknowledgements so far. The inspections that members have reported precede the new ones.
+func (o *operation) startAckWindow() {
+	o.discardAcknowledgements(o.now)
+	o.window = ackWindow{}
+	for member := range o.inspections {
+		o.inspections[member].beforeWindow = o.inspections[member].latest
+	}
+}
+
+// restartInspectedWindow starts a new window if a write quorum holds c, but only with members that an inspection has
+// disqualified. Unless isOverdue, it first waits for the members that could take their place.
+// Each member can cause that once before the window expires, because no later inspection misses a correct member's copy.
+func (o *operation) restartInspectedWindow(c *candidate, isOverdue bool) {
+	inspected := c.requested.inspected
+	if inspected&^o.restarters == 0 {
+		return
+	}
+	counted := c.recentHolders | o.findClaimants(c.version)
+	expected := counted
+	for member := range (c.requested.outstanding &^ o.window.inspected &^ o.group.Plan.Silent).All {
+		if !isOverdue && o.inspections[member].beforeWindow.OpeningID != 0 {
+			expected.Add(member)
+		}
+	}
+	if o.isWriteQuorum(c, counted|inspected) && expected.Len() < o.thresholds.WriteQuorum {
+		o.restarters |= inspected
+		o.startAckWindow()
+	}
+}
+
+// prepareWriteBackWindow saves a write-back a round if the pages already show that inspections disqualify its holders.
+func (r *Read) prepareWriteBackWindow() {
+	if r.window.inspected != 0 && (r.window.heard&^r.window.inspected).Len() < r.thresholds.WriteQuorum {
+		r.startAckWindow()
+	}
+}
+
+// expireAcknowledgements starts a new window if the current one has ended. A window outlasts
+// quorum.AckWindow only at a long round trip, and then without the members that report no inspections.
+func (o *operation) expireAcknowledgements() {
+	age := o.now - o.ackWindowStart
+	switch {
+	case age < quorum.AckWindow:
+	case age < min(2*o.longestRoundTrip, quorum.EvidenceWindow) && o.thresholds.GroupSize-o.legacy.Len() >= o.thresholds.WriteQuorum:
+		o.window.isExtended = true
+		for _, c := range o.candidates {
+			c.recentHolders &^= o.legacy
+		}
+	default:
+		o.restarters = 0
+		o.startAckWindow()
+	}
+}

@@ -1,0 +1,39 @@
+package repair
+
+import (
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
+)
+
+// confirmInspections reports whether a write quorum holds version, by the rule that a client applies without a clock.
+// The first round learns the members' inspections. The third is for those that liars have overtaken in the first.
+func (g *groupSurvey) confirmInspections(record wire.RecordID, version wire.Version) bool {
+	known := make([]wire.Inspection, g.GroupSize)
+	for round := range 3 {
+		var holders, confirmed quorum.Set
+		g.RunFanOut(remote.FanOut{
+			Servers: g.servers[:g.GroupSize],
+			GetRequest: func(member int) *wire.Request {
+				if _, takesPart := g.bootIDs[g.servers[member].ID]; !takesPart || !g.isParticipant(member) {
+					return nil
+				}
+				return &wire.Request{Kind: wire.KindFetch, Map: g.clusterMap.ID(), Record: record, Versions: []wire.Version{version}, AsksInspections: true}
+			},
+			HandleReply: func(member int, reply *wire.Reply) {
+				if reply == nil || reply.Committed.Less(version) && (len(reply.Versions) == 0 || reply.Marked != 0) {
+					return
+				}
+				if holders.Add(member); !reply.IsInspectedAfter(known[member]) {
+					confirmed.Add(member)
+				}
+				known[member] = reply.LatestInspection
+			},
+			IsComplete: func() bool { return confirmed.Len() >= g.WriteQuorum || round == 0 && holders.Len() >= g.WriteQuorum },
+		})
+		if confirmed.Len() >= g.WriteQuorum {
+			return true
+		}
+	}
+	return false
+}
