@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -22,6 +23,7 @@ const (
 type ticket struct {
 	order     wire.Version
 	id        uint64
+	clientID  string
 	expiresAt time.Duration
 	patch     []byte // encrypted and immutable; nil if the writer needs a turn of its own
 }
@@ -38,10 +40,37 @@ type queueTable struct {
 	mutex       sync.Mutex
 	tickets     map[wire.RecordID][]ticket // ascending
 	ticketBytes int
+	clientBytes map[string]int // each client's part of ticketBytes
 	receipts    receiptTable
 }
 
-func (r *Replica) handleQueueRequest(now time.Duration, request *wire.Request, reply *wire.Reply) wire.Status {
+// getClientID returns "" unless the transport of responder authenticates its clients.
+func getClientID(responder Responder) string {
+	if client, isAuthenticated := responder.(interface{ Identity() pki.Identity }); isAuthenticated {
+		return client.Identity().ID
+	}
+	return ""
+}
+
+// hasUsedShare reports whether clientID holds as much of queue, or of the memory of all queues, as is still free.
+func (t *queueTable) hasUsedShare(clientID string, queue []ticket) bool {
+	ticketCount := 0
+	for index := range queue {
+		if queue[index].clientID == clientID {
+			ticketCount++
+		}
+	}
+	return clientID != "" && (ticketCount >= maxTicketCount-len(queue) || t.clientBytes[clientID] >= maxTicketBytes-t.ticketBytes)
+}
+
+func (t *queueTable) addBytes(clientID string, byteCount int) {
+	t.ticketBytes += byteCount
+	if t.clientBytes[clientID] += byteCount; t.clientBytes[clientID] == 0 {
+		delete(t.clientBytes, clientID)
+	}
+}
+
+func (r *Replica) handleQueueRequest(now time.Duration, clientID string, request *wire.Request, reply *wire.Reply) wire.Status {
 	if request.Queue == nil {
 		return wire.StatusInvalid
 	}
@@ -58,7 +87,7 @@ func (r *Replica) handleQueueRequest(now time.Duration, request *wire.Request, r
 	t.removeTickets(request.Record, func(next *ticket) bool { return next.expiresAt <= now })
 	switch request.Kind {
 	case wire.KindAnnounce:
-		return t.announceTicket(now, request, reply.Queue)
+		return t.announceTicket(now, clientID, request, reply.Queue)
 	case wire.KindCollect:
 		t.collectPatches(request, reply.Queue)
 	default:
@@ -69,9 +98,9 @@ func (r *Replica) handleQueueRequest(now time.Duration, request *wire.Request, r
 }
 
 // announceTicket adds, renews or removes a ticket, and reports what lies ahead of it.
-func (t *queueTable) announceTicket(now time.Duration, request *wire.Request, reply *wire.QueueReply) wire.Status {
+func (t *queueTable) announceTicket(now time.Duration, clientID string, request *wire.Request, reply *wire.QueueReply) wire.Status {
 	record, lease := request.Record, min(request.Queue.Lease, wire.MaxLease)
-	own := ticket{order: request.Version, id: request.Queue.TicketID, expiresAt: now + lease}
+	own := ticket{order: request.Version, id: request.Queue.TicketID, clientID: clientID, expiresAt: now + lease}
 	if final := t.receipts.findFinal(record, own.id); final != nil {
 		reply.Receipts = [][]byte{final}
 		return wire.StatusOK
@@ -85,7 +114,7 @@ func (t *queueTable) announceTicket(now time.Duration, request *wire.Request, re
 	}
 	freedBytes := 0
 	if isQueued {
-		own.patch, freedBytes = queue[index].patch, queue[index].getCost()
+		own.clientID, own.patch, freedBytes = queue[index].clientID, queue[index].patch, queue[index].getCost()
 	}
 	if len(request.Value) > 0 {
 		own.patch = bytes.Clone(request.Value)
@@ -93,15 +122,18 @@ func (t *queueTable) announceTicket(now time.Duration, request *wire.Request, re
 	if t.ticketBytes+own.getCost()-freedBytes > maxTicketBytes || !isQueued && len(queue) == maxTicketCount {
 		return wire.StatusOverloaded
 	}
+	if own.getCost() > freedBytes && t.hasUsedShare(own.clientID, queue) {
+		return wire.StatusOverloaded
+	}
 	if t.tickets == nil {
-		t.tickets = map[wire.RecordID][]ticket{}
+		t.tickets, t.clientBytes = map[wire.RecordID][]ticket{}, map[string]int{}
 	}
 	if isQueued {
 		queue[index] = own
 	} else {
 		t.tickets[record] = slices.Insert(queue, index, own)
 	}
-	t.ticketBytes += own.getCost() - freedBytes
+	t.addBytes(own.clientID, own.getCost()-freedBytes)
 	reply.HasPatch = own.patch != nil
 	return wire.StatusOK
 }
@@ -146,7 +178,7 @@ func (t *queueTable) removeTickets(record wire.RecordID, isRemoved func(*ticket)
 	remaining := queue[:0]
 	for index := range queue {
 		if isRemoved(&queue[index]) {
-			t.ticketBytes -= queue[index].getCost()
+			t.addBytes(queue[index].clientID, -queue[index].getCost())
 		} else {
 			remaining = append(remaining, queue[index])
 		}

@@ -159,7 +159,7 @@ func (r *Replica) executeRequest(now time.Duration, role pki.Role, request *wire
 	case wire.KindCommit:
 		return r.handleCommit(now, role, request)
 	case wire.KindAnnounce, wire.KindCollect, wire.KindReceipt:
-		return r.handleQueueRequest(now, request, &s.reply)
+		return r.handleQueueRequest(now, getClientID(responder), request, &s.reply)
 	case wire.KindStatus:
 		return r.handleStatus(now, role, request, &s.reply)
 	}
