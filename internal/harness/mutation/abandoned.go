@@ -22,7 +22,7 @@ func init() {
 		{
 			Name: "marked-version-counts-in-a-listing", File: "internal/repair/survey.go",
 			Old: " && !slices.Contains(c[index].Marked, version)", New: "",
-			Test: "TestRecoverDoesNotCountAMarkedCopy", IsBeyondSeeds: true,
+			Test: "TestSettleDoesNotCountAMarkedCopy", IsBeyondSeeds: true,
 		},
 		{
 			Name: "store-keeps-the-mark", File: "internal/protocol/replica/store.go",

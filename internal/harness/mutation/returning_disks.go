@@ -44,6 +44,16 @@ func init() {
 			Test: "TestCommandsReviveNoDroppedVersionOfIncompleteMembers", IsBeyondSeeds: true,
 		},
 		{
+			Name: "copy-ahead-vouches-in-a-listing", File: sources,
+			Old: " && c[index].State != wire.StateIncomplete", New: "",
+			Test: "TestCopyAheadAndLiarsReviveNoDroppedVersion", IsBeyondSeeds: true,
+		},
+		{
+			Name: "copy-ahead-vouches-in-a-read", File: "internal/protocol/register/sources.go",
+			Old: "if reply.State != wire.StateIncomplete {", New: "if true {",
+			Test: "TestCopyAheadAndLiarsReviveNoDroppedVersion", IsBeyondSeeds: true,
+		},
+		{
 			Name: "recover-activates-a-dropped-version", File: partition,
 			Old: " || outcome.ahead.Contains(member)", New: "",
 			Test: "TestCommandsReviveNoDroppedVersionOfIncompleteMembers", IsBeyondSeeds: true,

@@ -9,6 +9,11 @@ func init() {
 			Test: "TestSettleIgnoresAnExhaustedCounter", IsBeyondSeeds: true,
 		},
 		{
+			Name: "settle-has-no-margin", File: "internal/repair/settle_choice.go",
+			Old: "counterMargin = 1 << 20", New: "counterMargin = 1",
+			Test: "TestChoiceExceedsSilentWritesAboveTheGenerationsCounter", IsBeyondSeeds: true,
+		},
+		{
 			Name: "settle-trusts-the-listed-counters", File: "internal/repair/settle_choice.go",
 			Old: "max(s.getGenerationNumber(), ", New: "max(0, ",
 			Test: "TestRejectedVersionNeverReplacesTheChoice", IsBeyondSeeds: true,

@@ -128,6 +128,16 @@ func TestRecoverDoesNotCountAMarkedCopy(t *testing.T) {
 	s.requireRemovesHaveNoEffect()
 }
 
+// Unlike recover, a settle that a vote decides signs no epoch, which would cancel the marks.
+func TestSettleDoesNotCountAMarkedCopy(t *testing.T) {
+	s := newRemovalScript(t)
+	s.startLying(imitateNewest, imitateNewest)
+	s.interruptLink(refuseMessage, link{kinds: []wire.Kind{wire.KindRead}})
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+	s.require(s.record.stable == s.abandoned, "settle committed %v, expected %v", s.record.stable, s.abandoned)
+	s.requireRemovesHaveNoEffect()
+}
+
 // startStalledWrite returns a write that two correct servers and the liars have acknowledged, and the rule that holds the
 // Stores which would complete it. No Commit arrives, and the lagging servers get no Store.
 func (s *script) startStalledWrite() (*execution, *linkRule) {

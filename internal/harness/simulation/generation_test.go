@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -134,15 +135,43 @@ func TestDirectoryThatMissedARecoveryStaysOutOfService(t *testing.T) {
 	}
 }
 
+// The liars and the copy ahead are b+1 servers that claim the dropped version, and they answer first.
 func TestCopyAheadAndLiarsReviveNoDroppedVersion(t *testing.T) {
-	s := newScript(t)
-	kept := s.copyAheadAndLoseAWrite()
-	s.startLying(imitateNewest, imitateNewest)
-	installMap(s.publishMap(s.getReplacedMembership()), s.joining, s.departing)
-	s.startDefaultAgent()
-	s.waitUntil("the new member is active", s.isServing(s.joining))
-	state, _ := s.joining.readState(s.record.id, pki.RoleRepair)
-	s.require(state.committed == kept, "the new member has committed %v, expected %v", state.committed, kept)
+	for name, startReader := range map[string]func(*script){
+		"agent":   func(s *script) { s.startDefaultAgent() },
+		"client":  func(s *script) { s.startRead(s.addClient()) },
+		"recover": func(s *script) { s.startRecover(0) },
+		"settle":  func(s *script) { s.startSettle(chooseLowest, s.record.id) },
+	} {
+		for _, delay := range []time.Duration{0, 100 * time.Millisecond, 5 * time.Second} {
+			t.Run(fmt.Sprint(name, "/", delay), func(t *testing.T) {
+				s := newScript(t)
+				kept := s.copyAheadAndLoseAWrite()
+				dropped := s.record.writes[len(s.record.writes)-1]
+				installMap(s.publishMap(s.getReplacedMembership()), s.servers[:10]...)
+				for _, liar := range s.liars {
+					liar.isByzantine = true
+					s.storeAndCommit(liar, dropped)
+				}
+				held := s.interruptLink(holdMessage, link{to: slices.Concat(s.lagging, s.holders), kinds: []wire.Kind{wire.KindRead}})
+				startReader(s)
+				s.runUntil(observationTime, func() bool { return len(held.held) > 0 })
+				s.runFor(delay)
+				s.removeRule(held)
+				s.requireNever("a correct server stored the dropped version", func() bool {
+					return slices.ContainsFunc(slices.Concat(s.lagging, s.holders), func(member *server) bool {
+						state, _ := member.readState(s.record.id, pki.RoleRepair)
+						return !state.excludes(dropped.version)
+					})
+				})
+				s.startDefaultAgent()
+				s.waitUntil("the new member is active", s.isServing(s.joining))
+				state, _ := s.joining.readState(s.record.id, pki.RoleRepair)
+				s.require(state.committed == kept && len(state.pending) == 0, "the new member is %v, expected only %v", state, kept)
+				s.requireRead(kept)
+			})
+		}
+	}
 }
 
 func TestAgentPausedAcrossARecoveryStoresNothing(t *testing.T) {

@@ -80,6 +80,12 @@ func TestServiceReturnsAfterAKilledReconcile(t *testing.T) {
 	})
 }
 
+func (s *script) storeAndCommit(target *server, w write) {
+	target.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: w.version, Value: w.value})
+	target.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindCommit, Record: s.record.id, Version: w.version})
+	s.require(target.replica.Sync(s.now) == nil, "%s cannot store %v", target.ID, w.version)
+}
+
 // newReturnedVersionScript gives a version that a recovery has dropped to the liars and to an incomplete
 // member, as an old file in its directory would. It delays the other members' replies to reads.
 func newReturnedVersionScript(t *testing.T, delay time.Duration) *script {
@@ -91,9 +97,7 @@ func newReturnedVersionScript(t *testing.T, delay time.Duration) *script {
 	installMap(s.adminStore.Map(), incomplete)
 	for _, server := range []*server{incomplete, s.liars[0], s.liars[1]} {
 		server.isByzantine = server != incomplete
-		server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: dropped.version, Value: dropped.value})
-		server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindCommit, Record: s.record.id, Version: dropped.version})
-		s.require(server.replica.Sync(s.now) == nil, "%s cannot store %v", server.ID, dropped.version)
+		s.storeAndCommit(server, dropped)
 	}
 	held := s.interruptLink(holdMessage, link{to: s.holders[1:], kinds: []wire.Kind{wire.KindRead}})
 	s.startDefaultAgent()

@@ -91,6 +91,20 @@ func TestRejectedVersionNeverReplacesTheChoice(t *testing.T) {
 	}
 }
 
+// A breached workstation can raise a counter above that of every generation.
+func TestChoiceExceedsSilentWritesAboveTheGenerationsCounter(t *testing.T) {
+	const raisedCounter = 1 << 63
+	s := newScript(t)
+	s.storeDirectly(s.record, raisedCounter, 0, s.servers[:9]...)
+	s.storeDirectly(s.record, raisedCounter+1, 0, slices.Concat(s.holders[:2], s.liars)...)
+	unreported := s.storeDirectly(s.record, raisedCounter+1000, 0, s.liars...)
+	s.restartWithoutTwoServers(s.record)
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+	choice := s.getLastWrite()
+	s.require(unreported.Less(choice), "the choice has version %v, expected more than %v", choice, unreported)
+	s.requireRecovery(choice)
+}
+
 func TestSettleActivatesNoServerWithoutAWriteQuorum(t *testing.T) {
 	s := newUndecidedScript(t)
 	settle := s.startSettle(chooseLowest, s.record.id)
