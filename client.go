@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
@@ -47,7 +48,7 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	logger := cmp.Or(config.Logger, slog.Default())
 	c := &Client{credentials: credentials}
 	c.coordinator, err = coordinator.Open(ctx, coordinator.Options{
-		Credentials: credentials, Store: store, Logger: logger,
+		Credentials: credentials, Store: store, Logger: logger, RepairAgents: slices.Clone(config.RepairAgents),
 		Dialer: config.Dialer, ListenPacket: config.ListenPacket, StateDirectory: config.StateDirectory,
 	})
 	if err != nil {

@@ -204,14 +204,17 @@ func testSharedReadsOwnTheirValues(t *testing.T, config maskstore.Config) {
 	reading.Wait()
 }
 
-// limitDialer returns a dialer that reaches only the first serverCount addresses that it is given.
-func limitDialer(serverCount int) func(context.Context, string, string) (net.Conn, error) {
+// limitDialer returns a dialer that reaches only agents and the first serverCount other addresses that it is given.
+func limitDialer(serverCount int, agents ...maskstore.RepairAgent) func(context.Context, string, string) (net.Conn, error) {
 	var mutex sync.Mutex
 	isReachable := map[string]bool{}
+	for _, agent := range agents {
+		isReachable[agent.Address] = true
+	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if len(isReachable) < serverCount {
+		if len(isReachable) < serverCount+len(agents) {
 			isReachable[address] = true
 		}
 		if !isReachable[address] {
@@ -222,7 +225,7 @@ func limitDialer(serverCount int) func(context.Context, string, string) (net.Con
 }
 
 func testFailuresNameServers(t *testing.T, config maskstore.Config) {
-	config.Dialer = limitDialer(4)
+	config.Dialer, config.RepairAgents = limitDialer(4), nil
 	client := openClient(t, config)
 	var calling sync.WaitGroup
 	for index := range 50 {
@@ -249,13 +252,21 @@ func testExpiredMapNeedsMajorityOfSites(t *testing.T, config maskstore.Config) {
 	// A state directory that cannot be created has no record of a confirmation.
 	config.StateDirectory = filepath.Join(t.TempDir(), "state")
 	must(0, os.Symlink("missing", config.StateDirectory))
-	config.Dialer = limitDialer(4)
+	config.Dialer = limitDialer(4, config.RepairAgents...)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	if _, err := openClient(t, config).Get(ctx, t.Name()); !errors.Is(err, maskstore.ErrUnavailable) || !strings.Contains(err.Error(), "of 9 sites answered") {
 		t.Errorf("error is %v, expected an unconfirmed map", err)
 	}
-	config.Dialer = limitDialer(5)
+	config.Dialer = limitDialer(5, config.RepairAgents...)
+	checkError(t, getError(openClient(t, config).Get(t.Context(), t.Name())), maskstore.ErrNotFound)
+
+	// Without an agent, it takes a write quorum.
+	config.Dialer, config.RepairAgents = limitDialer(6), nil
+	ctx, cancel = context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	checkError(t, getError(openClient(t, config).Get(ctx, t.Name())), maskstore.ErrUnavailable)
+	config.Dialer = limitDialer(7)
 	checkError(t, getError(openClient(t, config).Get(t.Context(), t.Name())), maskstore.ErrNotFound)
 }
 

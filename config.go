@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
 )
 
@@ -18,6 +19,8 @@ type Config struct {
 	// client needs no handshake. If it is empty or read-only, they are kept in memory.
 	StateDirectory string
 	SecretsFile    string // the record ID secret and the value encryption keys
+	// RepairAgents confirm the map after a reboot or a day without contact. If none answers, that takes a write quorum of servers.
+	RepairAgents []RepairAgent
 
 	// Dialer opens the connections over which the client runs TLS. If it is nil, the client dials TCP.
 	Dialer func(ctx context.Context, network, address string) (net.Conn, error)
@@ -29,6 +32,9 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// RepairAgent has the string fields ID, Address (host:port) and Site, which is optional.
+type RepairAgent = cluster.Server
+
 // LoadConfig reads a client.toml or admin.toml file. Paths in the file are relative to it.
 func LoadConfig(path string) (Config, error) {
 	file, err := config.LoadClient(path)
@@ -37,7 +43,7 @@ func LoadConfig(path string) (Config, error) {
 	}
 	return Config{
 		CAFile: file.CAFile, CertificateFile: file.CertificateFile, KeyFile: file.KeyFile,
-		MapFile: file.MapFile, StateDirectory: file.StateDirectory, SecretsFile: file.SecretsFile,
+		MapFile: file.MapFile, StateDirectory: file.StateDirectory, SecretsFile: file.SecretsFile, RepairAgents: file.RepairAgents,
 	}, nil
 }
 

@@ -77,7 +77,7 @@ func connectBulkCluster(command *cobra.Command, options bulk.Options) (*bulk.Clu
 	coordinators := []*coordinator.Coordinator{s.coordinator}
 	for err == nil && len(coordinators)*bulk.ConcurrencyPerCoordinator < options.Concurrency {
 		var next *coordinator.Coordinator
-		if next, err = coordinator.Open(command.Context(), coordinator.Options{Credentials: s.credentials, Store: s.store}); err == nil {
+		if next, err = coordinator.Open(command.Context(), coordinator.Options{Credentials: s.credentials, Store: s.store, RepairAgents: s.config.RepairAgents}); err == nil {
 			coordinators = append(coordinators, next)
 		}
 	}

@@ -25,6 +25,8 @@ func openSession(command *cobra.Command) (s session, err error) {
 	if s.credentials, s.store, err = s.config.Open(); err != nil {
 		return session{}, err
 	}
-	s.coordinator, err = coordinator.Open(command.Context(), coordinator.Options{Credentials: s.credentials, Store: s.store, Logger: newWarningLogger(command)})
+	s.coordinator, err = coordinator.Open(command.Context(), coordinator.Options{
+		Credentials: s.credentials, Store: s.store, RepairAgents: s.config.RepairAgents, Logger: newWarningLogger(command),
+	})
 	return s, err
 }

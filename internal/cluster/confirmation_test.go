@@ -4,18 +4,15 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"pickett.example/maskstore/internal/knownbug"
 )
 
-func TestConfirmationFromBeforeARebootDoesNotCount(t *testing.T) {
+func expectConfirmationIgnored(t *testing.T, bootLine string) {
 	f := newStoreFixture(t)
 	store, confirmedAt := f.openStore(), time.Now().Add(-time.Minute)
 	f.check(store.MarkConfirmed(confirmedAt))
-	earlierBoot := getBootTime().Add(-time.Hour)
-	f.check(store.writeFile(confirmedFileName, fmt.Appendf(nil, "%s\nboot %s\n", confirmedAt.Format(time.RFC3339Nano), earlierBoot.Format(time.RFC3339))))
+	f.check(store.writeFile(confirmedFileName, fmt.Appendf(nil, "%s\n%s", confirmedAt.Format(time.RFC3339Nano), bootLine)))
 	if store = f.openStore(); !store.ConfirmedAt().IsZero() {
-		t.Errorf("ConfirmedAt is %v after a reboot, expected zero", store.ConfirmedAt())
+		t.Errorf("ConfirmedAt is %v with the second line %q, expected zero", store.ConfirmedAt(), bootLine)
 	}
 	f.check(store.MarkConfirmed(confirmedAt))
 	if actual := f.openStore().ConfirmedAt(); !actual.Equal(confirmedAt) {
@@ -23,14 +20,15 @@ func TestConfirmationFromBeforeARebootDoesNotCount(t *testing.T) {
 	}
 }
 
-func TestConfirmationWithoutABootTimeDoesNotCount(t *testing.T) {
-	knownbug.ExpectFailure(t, "tools1-9", "expected zero", func(t *testing.T) {
-		f := newStoreFixture(t)
-		store, confirmedAt := f.openStore(), time.Now().Add(-time.Minute)
-		f.check(store.MarkConfirmed(confirmedAt))
-		f.check(store.writeFile(confirmedFileName, []byte(confirmedAt.Format(time.RFC3339Nano))))
-		if actual := f.openStore().ConfirmedAt(); !actual.IsZero() {
-			t.Errorf("ConfirmedAt is %v for a file of release 0.3.0, expected zero", actual)
-		}
-	})
+func TestConfirmationFromBeforeARebootDoesNotCount(t *testing.T) {
+	expectConfirmationIgnored(t, fmt.Sprintln("boot", getBootTime().Add(-time.Hour).Format(time.RFC3339), getBootID()))
+	expectConfirmationIgnored(t, fmt.Sprintln("boot", getBootTime().Format(time.RFC3339), "another-boot-id"))
+}
+
+func TestConfirmationWithoutABootTimeDoesNotCount(t *testing.T) { expectConfirmationIgnored(t, "") }
+
+func TestCreationTimeOfAMapIsNoConfirmation(t *testing.T) {
+	if actual := newStoreFixture(t).openStore().ConfirmedAt(); !actual.IsZero() {
+		t.Errorf("ConfirmedAt is %v for a map that was created an hour ago by the wall clock, expected zero", actual)
+	}
 }

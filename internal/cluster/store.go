@@ -45,7 +45,7 @@ type storeState struct {
 // NewMemoryStore returns a store that starts with m and persists nothing.
 func NewMemoryStore(m *Map) *Store {
 	store := &Store{publicKey: m.publicKey}
-	store.state.Store(&storeState{clusterMap: m, confirmedAt: m.CreatedAt})
+	store.state.Store(&storeState{clusterMap: m})
 	return store
 }
 

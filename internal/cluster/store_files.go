@@ -53,7 +53,7 @@ func OpenStore(mapFile, directory string, key ed25519.PublicKey) (*Store, error)
 	if err != nil {
 		return nil, err
 	}
-	if _, hasUnknownAge := store.readConfirmation(); persisted.isDamaged || hasUnknownAge || !isWritableDirectory(directory) {
+	if persisted.isDamaged || !isWritableDirectory(directory) {
 		state.confirmedAt = time.Time{}
 	}
 	store.state.Store(&state)
@@ -90,7 +90,7 @@ func (s *Store) lockDirectory() (io.Closer, error) {
 // and voids the confirmation, so a client learns the current documents before its first operation.
 func (s *Store) mergeDirectory(state *storeState) (persisted storeState, err error) {
 	// The time is read first and written last, so it never vouches for a map older than the one that was confirmed.
-	persisted.confirmedAt, _ = s.readConfirmation()
+	persisted.confirmedAt = s.readConfirmation()
 	persisted.clusterMap, err = loadDocument(filepath.Join(s.directory, mapFileName), s.publicKey, ParseMap)
 	if err == nil {
 		err = state.mergeMap(persisted.clusterMap)

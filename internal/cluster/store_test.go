@@ -18,13 +18,12 @@ import (
 type storeFixture struct {
 	*testing.T
 	mapFile, directory string
-	createdAt          time.Time
 }
 
 func newStoreFixture(t *testing.T) storeFixture {
 	root, spec := t.TempDir(), newSpec(1)
 	spec.CreatedAt = time.Now().Add(-time.Hour)
-	fixture := storeFixture{t, filepath.Join(root, mapFileName), filepath.Join(root, "state"), spec.CreatedAt}
+	fixture := storeFixture{t, filepath.Join(root, mapFileName), filepath.Join(root, "state")}
 	fixture.check(os.WriteFile(fixture.mapFile, signMap(t, spec).Signed(), 0o444))
 	return fixture
 }
@@ -53,9 +52,6 @@ func (f storeFixture) installEpoch(store *Store, epoch uint64, expectedChanged b
 func TestStoreNeverGoesBack(t *testing.T) {
 	f := newStoreFixture(t)
 	first, second := f.openStore(), f.openStore()
-	if !first.ConfirmedAt().Equal(f.createdAt) {
-		t.Errorf("ConfirmedAt is %v, expected the map's CreatedAt %v", first.ConfirmedAt(), f.createdAt)
-	}
 	f.installEpoch(first, 5, true)
 	f.installEpoch(first, 5, false)
 	f.installEpoch(first, 4, false)
@@ -170,8 +166,8 @@ func TestDamagedStateIsNeverTrusted(t *testing.T) {
 	}
 
 	f.check(os.Remove(statePath))
-	if confirmedAt := f.openStore().ConfirmedAt(); !confirmedAt.Equal(f.createdAt) {
-		t.Errorf("ConfirmedAt is %v, expected %v: the later confirmation was of the deleted map", confirmedAt, f.createdAt)
+	if confirmedAt := f.openStore().ConfirmedAt(); !confirmedAt.IsZero() {
+		t.Errorf("ConfirmedAt is %v, expected zero: the confirmation was of the deleted map", confirmedAt)
 	}
 }
 

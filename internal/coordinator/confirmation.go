@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/sentinel"
 )
 
@@ -29,18 +31,26 @@ const (
 
 // confirmation records which sites have shown that they have no newer map. Its times are values of clock.Now.
 type confirmation struct {
-	expiresAt atomic.Int64
+	expiresAt    atomic.Int64
+	trustedUntil atomic.Int64 // see trust.go
 
 	mutex      sync.Mutex
 	clusterMap *cluster.Map
 	askedAt    map[string]time.Duration // by site: when its latest answered request under clusterMap was sent
-	lastErr    error
+	failures   map[string]error         // by server ID, under clusterMap
+	attempt    *trustAttempt            // the latest one, or nil
 	// These pace the rounds of an expired confirmation.
 	askedMap                   *cluster.Map
 	nextRoundAt, roundInterval time.Duration
 }
 
 func (f *confirmation) isValid() bool { return int64(clock.Now()) < f.expiresAt.Load() }
+
+func (f *confirmation) isTrusted() bool { return int64(clock.Now()) < f.trustedUntil.Load() }
+
+func (f *confirmation) extendTrust(until time.Duration) {
+	f.trustedUntil.Store(max(f.trustedUntil.Load(), int64(until)))
+}
 
 // extend takes the age of a confirmation. A negative one means that the wall clock was wrong, so the age is unknown.
 func (f *confirmation) extend(age time.Duration) (isExtended bool) {
@@ -70,32 +80,54 @@ func (c *Coordinator) newExchangeCallback(clusterMap *cluster.Map, server cluste
 	return func(_ *wire.Reply, err error) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
+		if c.Map() != clusterMap {
+			return
+		}
+		f.selectMapLocked(clusterMap)
 		if err != nil {
-			f.lastErr = fmt.Errorf("%s: %w", server.ID, sentinel.Mask(err))
-		} else if c.Map() == clusterMap {
-			c.countSiteLocked(clusterMap, server.Site, askedAt)
+			f.failures[server.ID] = fmt.Errorf("%s: %w", server.ID, sentinel.Mask(err))
+		} else {
+			delete(f.failures, server.ID)
+			f.askedAt[server.Site] = max(f.askedAt[server.Site], askedAt)
+			f.attempt.countAnswer(clusterMap, server, askedAt)
+			c.confirmIfDueLocked()
 		}
 	}
 }
 
-// countSiteLocked dates the confirmation from the oldest request that a majority of the sites needs.
-func (c *Coordinator) countSiteLocked(clusterMap *cluster.Map, site string, askedAt time.Duration) {
-	f := &c.confirmation
+// selectMapLocked discards the answers under another map.
+func (f *confirmation) selectMapLocked(clusterMap *cluster.Map) {
 	if f.clusterMap != clusterMap {
-		f.clusterMap, f.askedAt = clusterMap, map[string]time.Duration{}
+		f.clusterMap, f.askedAt, f.failures = clusterMap, map[string]time.Duration{}, map[string]error{}
 	}
-	f.askedAt[site] = max(f.askedAt[site], askedAt)
+}
+
+// confirmIfDueLocked dates the confirmation from the oldest request that a majority of the sites needs.
+func (c *Coordinator) confirmIfDueLocked() {
+	f, clusterMap := &c.confirmation, c.Map()
 	majority := len(clusterMap.GetSites())/2 + 1
-	if len(f.askedAt) < majority {
+	if f.clusterMap != clusterMap || len(f.askedAt) < majority {
 		return
 	}
-	wasValid, age := f.isValid(), clock.Now()-slices.Sorted(maps.Values(f.askedAt))[len(f.askedAt)-majority]
+	if a := f.attempt; !f.isTrusted() && a != nil && a.clusterMap == clusterMap && a.asksAllServers && a.hasWriteQuorum() {
+		f.extendTrust(a.startedAt + confirmationLifetime)
+	}
+	isTrusted := f.isTrusted()
+	if !isTrusted && !c.options.IsForRepair {
+		return
+	}
+	askedAt := slices.Sorted(maps.Values(f.askedAt))[len(f.askedAt)-majority]
+	wasValid, age := f.isValid(), clock.Now()-askedAt
 	confirmedAt := time.Now().Add(-age)
 	isExtended := f.extend(age)
+	if !isTrusted {
+		return
+	}
+	f.extendTrust(askedAt + confirmationLifetime)
 	if isExtended {
 		f.nextRoundAt, f.roundInterval = 0, 0
 	}
-	if isExtended && (!wasValid || confirmedAt.Sub(c.options.Store.ConfirmedAt()) > time.Hour) {
+	if f.isValid() && (!wasValid || confirmedAt.Sub(c.options.Store.ConfirmedAt()) > time.Hour) {
 		c.StartTask(func(context.Context) {
 			if err := c.options.Store.MarkConfirmed(confirmedAt); err != nil {
 				c.options.Logger.Warn("cannot record the map's confirmation", "error", err)
@@ -104,20 +136,64 @@ func (c *Coordinator) countSiteLocked(clusterMap *cluster.Map, site string, aske
 	}
 }
 
-// startRoundIfDue returns the sites that have no recent answer if it is time to ask them again.
-func (f *confirmation) startRoundIfDue(clusterMap *cluster.Map) (missing [][]cluster.Server) {
+// startRoundIfDue returns the servers to ask now: one of each site that has no recent answer, or all that a write quorum may need.
+func (c *Coordinator) startRoundIfDue(ctx context.Context, needsTrust bool) (clusterMap *cluster.Map, missing []cluster.Server) {
+	f := &c.confirmation
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.isValid() || (f.askedMap == clusterMap && clock.Now() < f.nextRoundAt) {
-		return nil
+	clusterMap = c.Map()
+	asksAllServers := needsTrust && !f.isTrusted() && c.advanceTrustAttemptLocked(ctx, clusterMap)
+	if f.isSufficient(needsTrust) || (f.askedMap == clusterMap && clock.Now() < f.nextRoundAt) {
+		return clusterMap, nil
 	}
 	f.roundInterval = min(max(2*f.roundInterval, minRoundInterval), maxRoundInterval)
 	f.askedMap, f.nextRoundAt = clusterMap, clock.Now()+clock.AddJitter(f.roundInterval, rand.Uint64())
-	if f.clusterMap != clusterMap {
-		f.clusterMap, f.askedAt = clusterMap, map[string]time.Duration{}
-	}
+	f.selectMapLocked(clusterMap)
 	maps.DeleteFunc(f.askedAt, func(_ string, askedAt time.Duration) bool { return clock.Now()-askedAt > confirmationLifetime/2 })
-	return slices.DeleteFunc(groupBySite(clusterMap), func(site []cluster.Server) bool { return f.askedAt[site[0].Site] != 0 })
+	if asksAllServers {
+		missing = f.attempt.listSilentServers()
+	} else {
+		for _, site := range groupBySite(clusterMap) {
+			if f.askedAt[site[0].Site] == 0 {
+				missing = append(missing, site[rand.N(len(site))])
+			}
+		}
+	}
+	for _, server := range missing {
+		f.failures[server.ID] = cmp.Or(f.failures[server.ID], fmt.Errorf("%s: no reply", server.ID))
+	}
+	return clusterMap, missing
+}
+
+func (f *confirmation) isSufficient(needsTrust bool) bool {
+	return f.isValid() && (!needsTrust || f.isTrusted())
+}
+
+func (f *confirmation) hasRecentAnswer() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(f.askedAt) > 0 && clock.Now()-slices.Max(slices.Collect(maps.Values(f.askedAt))) < pollInterval
+}
+
+// askUntilConfirmed returns false if ctx ends first.
+func (c *Coordinator) askUntilConfirmed(ctx context.Context, needsTrust bool) bool {
+	f := &c.confirmation
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.background, cancel)()
+	for ctx.Err() == nil {
+		clusterMap, missing := c.startRoundIfDue(ctx, needsTrust)
+		// The repetitions outlast a short deadline, which would otherwise hide a blocked path for good.
+		endsAt := clock.Now() + 4*rpc.StallTime
+		isNeeded := func() bool { return !f.isSufficient(needsTrust) && (ctx.Err() == nil || clock.Now() < endsAt) }
+		for _, server := range missing {
+			c.RunExchange(server, rpc.StallTime, f.hasRecentAnswer(), isNeeded, c.newExchangeCallback(clusterMap, server))
+		}
+		if clock.Sleep(ctx, confirmationPollInterval) && f.isSufficient(needsTrust) {
+			return true
+		}
+	}
+	return false
 }
 
 // ConfirmMap is for a caller that votes on the replies of its own requests. Read and Write confirm the map themselves.
@@ -131,19 +207,19 @@ func (c *Coordinator) ensureMapConfirmed(ctx context.Context) error {
 	}
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	defer context.AfterFunc(c.background, cancel)()
-	for ctx.Err() == nil {
-		clusterMap := c.Map()
-		for _, site := range f.startRoundIfDue(clusterMap) {
-			server := site[rand.N(len(site))]
-			c.Engine.Exchange(server, func() bool { return ctx.Err() == nil }, c.newExchangeCallback(clusterMap, server))
-		}
-		if clock.Sleep(ctx, confirmationPollInterval) && f.isValid() {
-			return nil
-		}
+	if c.askUntilConfirmed(ctx, !c.options.IsForRepair) {
+		return nil
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return fmt.Errorf("cluster map was last confirmed over %v ago, and only %d of %d sites answered: %w",
-		confirmationLifetime, len(f.askedAt), len(c.Map().GetSites()), errors.Join(ctx.Err(), f.lastErr))
+	siteCount := len(c.Map().GetSites())
+	reason := fmt.Sprintf("only %d of %d sites answered", len(f.askedAt), siteCount)
+	if a := f.attempt; len(f.askedAt) > siteCount/2 && a != nil {
+		reason = fmt.Sprintf("neither a repair agent nor a write quorum confirmed it, because %d of %d servers did not answer", len(a.listSilentServers()), len(a.hasAnswered))
+	}
+	failures := []error{ctx.Err()}
+	for _, id := range slices.Sorted(maps.Keys(f.failures))[:min(len(f.failures), c.Map().GroupSize)] {
+		failures = append(failures, f.failures[id])
+	}
+	return fmt.Errorf("cluster map was last confirmed over %v ago or before this host started, and %s: %w", confirmationLifetime, reason, errors.Join(failures...))
 }

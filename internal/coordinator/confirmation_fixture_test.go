@@ -25,7 +25,7 @@ const (
 
 var signingKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
-// fixture is a Coordinator whose map has never been confirmed. The test answers each of its requests.
+// fixture is a Coordinator whose map is trusted, but has never been confirmed. The test answers each of its requests.
 type fixture struct {
 	*Coordinator
 	t     *testing.T
@@ -79,6 +79,7 @@ func newFixture(t *testing.T) *fixture {
 	}
 	store, logger := cluster.NewMemoryStore(f.signMap(spec)), slog.New(slog.DiscardHandler)
 	f.Coordinator = &Coordinator{options: Options{Store: store, Logger: logger}}
+	f.confirmation.extendTrust(maxTimeout)
 	f.background, f.stopBackground = context.WithCancel(t.Context())
 	f.Engine = engine.New(engine.Options{
 		Store: store, Clock: clock.System{}, Random: rand.Uint64, Logger: logger,

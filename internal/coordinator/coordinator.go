@@ -35,6 +35,11 @@ type Options struct {
 	ListenPacket func(ctx context.Context) (net.PacketConn, error)
 	// StateDirectory keeps the cookies for datagrams between runs. It may be empty.
 	StateDirectory string
+	// RepairAgents are asked for the map once it is no longer trusted.
+	RepairAgents []cluster.Server
+	// IsForRepair lets operations run on a majority's word alone, because a catch-up must work without a write quorum.
+	// Such a confirmation is neither saved nor passed on.
+	IsForRepair bool
 	// Logger receives map changes and evidence against servers; nil discards them.
 	Logger *slog.Logger
 }
@@ -71,6 +76,7 @@ func Open(ctx context.Context, options Options) (*Coordinator, error) {
 	})
 	c.background, c.stopBackground = context.WithCancel(context.Background())
 	c.confirmation.extend(time.Since(options.Store.ConfirmedAt()))
+	c.confirmation.trustedUntil.Store(c.confirmation.expiresAt.Load())
 	c.StartTask(c.runMaintenance)
 	c.StartTask(func(ctx context.Context) { options.Credentials.WatchFiles(ctx, options.Logger) })
 	return c, nil

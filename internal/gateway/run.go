@@ -42,7 +42,7 @@ type Options struct {
 func Run(ctx context.Context, file config.Gateway, options Options) (err error) {
 	client, err := maskstore.Open(ctx, maskstore.Config{
 		CAFile: file.CAFile, CertificateFile: file.CertificateFile, KeyFile: file.KeyFile, MapFile: file.MapFile,
-		StateDirectory: file.StateDirectory, SecretsFile: file.SecretsFile, Logger: options.Logger,
+		StateDirectory: file.StateDirectory, SecretsFile: file.SecretsFile, RepairAgents: file.RepairAgents, Logger: options.Logger,
 	})
 	if err != nil {
 		return err

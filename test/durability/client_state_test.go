@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/cluster"
@@ -31,13 +30,10 @@ func testClientStateOpensWhole(t *testing.T, r release) {
 	requireNoError(t, err)
 	revoked, _, err := pki.ParseCertificate(readFile(t, filepath.Join(root, "bundles", "revoked", "client.crt")))
 	requireNoError(t, err)
-	var confirmedAt time.Time
-	requireNoError(t, confirmedAt.UnmarshalText(bytes.TrimSpace(readFile(t, filepath.Join(ward, "state", "confirmed-at")))))
-	// A confirmation in the future counts as none.
-	isConfirmed := store.ConfirmedAt().Equal(confirmedAt) || time.Now().Before(confirmedAt)
-	if store.Map().Epoch != 2 || !store.IsRevoked(revoked) || !isConfirmed {
-		t.Errorf("the epoch is %d, the revocation %t and the confirmation %v, expected 2, true and %v",
-			store.Map().Epoch, store.IsRevoked(revoked), store.ConfirmedAt(), confirmedAt)
+	// The release's confirmation names no boot, so its age is unknown.
+	if store.Map().Epoch != 2 || !store.IsRevoked(revoked) || !store.ConfirmedAt().IsZero() {
+		t.Errorf("the epoch is %d, the revocation %t and the confirmation %v, expected 2, true and zero",
+			store.Map().Epoch, store.IsRevoked(revoked), store.ConfirmedAt())
 	}
 }
 

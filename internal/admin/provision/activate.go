@@ -46,7 +46,7 @@ func (i *Issuer) Activate(ctx context.Context) (isNew bool, err error) {
 		}
 	}
 	a.sendMap(ctx)
-	// The local client and gateway share this file, and need no exchange before their first operation.
+	// The local client and gateway share this file.
 	return isNew, atomicfile.Write(i.admin.MapFile, i.store.Map().Signed(), publicFileMode)
 }
 

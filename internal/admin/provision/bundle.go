@@ -174,7 +174,6 @@ func (i *Issuer) buildConfig(bundle Bundle, host config.Host, subdirectory strin
 	case KindRepair:
 		return config.Repair{Host: host, Listen: bundle.getListen(), MonitorListen: bundle.MonitorListen}
 	case KindGateway:
-		client.RepairAgents = nil
 		return config.Gateway{
 			Client: client, Listen: bundle.getListen(), MonitorListen: bundle.MonitorListen,
 			TokenFile: GatewayTokenFileName, AuditLogFile: path.Join(subdirectory, auditLogFileName),

@@ -25,10 +25,10 @@ func (e *Engine) Enqueue(description cluster.Server, request *wire.Request, call
 // Call sends one request that has a reply, and passes that or any error to callback, also from inside Call.
 // If the request may have been lost, it is repeated as long as isNeeded, which may be nil, returns true.
 func (e *Engine) Call(description cluster.Server, request *wire.Request, isNeeded func() bool, callback func(*wire.Reply, error)) {
-	e.callWithStallTime(description, request, rpc.StallTime, isNeeded, callback)
+	e.callWithStallTime(description, request, rpc.StallTime, false, isNeeded, callback)
 }
 
-func (e *Engine) callWithStallTime(description cluster.Server, request *wire.Request, stallTime time.Duration, isNeeded func() bool, callback func(*wire.Reply, error)) {
+func (e *Engine) callWithStallTime(description cluster.Server, request *wire.Request, stallTime time.Duration, hasReplies bool, isNeeded func() bool, callback func(*wire.Reply, error)) {
 	peer, handler := e.GetPeer(description), &callbackHandler{callback}
 	if err := peer.Send(request, handler, 0, DefaultTimeout); err != nil {
 		callback(nil, err)
@@ -36,6 +36,6 @@ func (e *Engine) callWithStallTime(description cluster.Server, request *wire.Req
 	}
 	peer.Flush()
 	if isNeeded != nil {
-		peer.RepeatWhile(handler, rpc.Repetition{Budget: e.retries, StallsAt: e.options.Clock.Now() + stallTime}, isNeeded)
+		peer.RepeatWhile(handler, rpc.Repetition{Budget: e.retries, StallsAt: e.options.Clock.Now() + stallTime, HasReplies: hasReplies}, isNeeded)
 	}
 }

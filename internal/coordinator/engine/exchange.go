@@ -21,7 +21,7 @@ const (
 // list. It calls done once, with an error or the server's last reply, whose Map and RevocationVersion are durable there.
 // The caller saves the store. isNeeded is that of Call.
 func (e *Engine) Exchange(description cluster.Server, isNeeded func() bool, done func(*wire.Reply, error)) {
-	e.runExchange(description, rpc.StallTime, isNeeded, done)
+	e.RunExchange(description, rpc.StallTime, false, isNeeded, done)
 }
 
 // PollServer is an Exchange that no operation waits for, so a silent server causes no reachability check.
@@ -29,12 +29,13 @@ func (e *Engine) Exchange(description cluster.Server, isNeeded func() bool, done
 func (e *Engine) PollServer(description cluster.Server, done func(*wire.Reply, error)) {
 	duration := rpc.StallTime + 2*e.GetPeer(description).Health().GetTimeout()
 	endsAt := e.options.Clock.Now() + duration
-	e.runExchange(description, duration, func() bool { return e.options.Clock.Now() < endsAt }, done)
+	e.RunExchange(description, duration, false, func() bool { return e.options.Clock.Now() < endsAt }, done)
 }
 
-func (e *Engine) runExchange(description cluster.Server, stallTime time.Duration, isNeeded func() bool, done func(*wire.Reply, error)) {
+// RunExchange is an Exchange that counts as stalled after stallTime. hasReplies is that of rpc.Repetition.
+func (e *Engine) RunExchange(description cluster.Server, stallTime time.Duration, hasReplies bool, isNeeded func() bool, done func(*wire.Reply, error)) {
 	send := func(request *wire.Request, done func(*wire.Reply, error)) {
-		e.callWithStallTime(description, request, stallTime, isNeeded, func(reply *wire.Reply, err error) {
+		e.callWithStallTime(description, request, stallTime, hasReplies, isNeeded, func(reply *wire.Reply, err error) {
 			if err == nil && reply.Status != wire.StatusOK {
 				reply, err = nil, fmt.Errorf("map exchange refused: %v", reply.Status)
 			}

@@ -62,7 +62,7 @@ func init() {
 		{
 			Name: "confirmation-survives-a-reboot", File: "internal/cluster/confirmation.go", IsBeyondSeeds: true,
 			Test: "TestConfirmationFromBeforeARebootDoesNotCount", TestPackage: "./internal/cluster",
-			Old: "; hasBootTime && ", New: "; false && hasBootTime && ",
+			Old: "!isSameBoot ||", New: "false && !isSameBoot ||",
 		},
 		{
 			Name: "summaries-in-one-request", File: "internal/repair/remote/summaries.go", IsBeyondSeeds: true,

@@ -27,7 +27,7 @@ func Connect(ctx context.Context, host config.Host, logger *slog.Logger) (*Conne
 	if role := credentials.Identity().Role; role != pki.RoleRepair && role != pki.RoleAdmin {
 		return nil, fmt.Errorf("%s has role %s, expected %s or %s", host.CertificateFile, role, pki.RoleRepair, pki.RoleAdmin)
 	}
-	network, err := coordinator.Open(ctx, coordinator.Options{Credentials: credentials, Store: store, Logger: logger})
+	network, err := coordinator.Open(ctx, coordinator.Options{Credentials: credentials, Store: store, Logger: logger, IsForRepair: true})
 	if err != nil {
 		return nil, err
 	}

@@ -34,6 +34,7 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 	positions := openPositionFile(configuration.StateDirectory, logger)
 	d := &daemon{Connection: connection, agent: repair.NewAgent(connection, repair.Options{Logger: logger, Positions: positions})}
 	d.Go(d.agent.Run)
+	d.coordinator.StartTask(d.coordinator.KeepMapTrusted)
 	logger.Info("repair agent started", "id", d.Credentials.Identity().ID, "listen", listener.Addr().String(), "epoch", d.Store().Map().Epoch)
 
 	registry := monitor.NewRegistry("repair", func() time.Time { return d.Credentials.Identity().NotAfter })
@@ -41,7 +42,7 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 	group, ctx := errgroup.WithContext(ctx)
 	checkReady := func() error { return d.Credentials.CheckUsable(time.Now(), d.Store().Revocations().IsRevoked) }
 	group.Go(func() error { return monitor.Serve(ctx, configuration.MonitorListen, registry, checkReady) })
-	group.Go(func() error { return serveReport(ctx, listener, d.Credentials, d.Store(), d.getReport, logger) })
+	group.Go(func() error { return d.serveReport(ctx, listener, logger) })
 	positions.saveUntilDone(ctx)
 	return group.Wait()
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -31,7 +32,7 @@ func newMapHandler(store *cluster.Store) http.HandlerFunc {
 
 // ExchangeMap brings whichever of store and the repair agent is behind up to the other's map.
 func ExchangeMap(ctx context.Context, credentials *pki.Credentials, store *cluster.Store, agent cluster.Server) error {
-	signed, err := callAgent(ctx, credentials, store, agent, http.MethodPost, mapPath, store.Map().Signed())
+	signed, err := coordinator.CallAgent(ctx, coordinator.Options{Credentials: credentials, Store: store}, agent, http.MethodPost, mapPath, store.Map().Signed())
 	if err == nil {
 		_, err = store.InstallMap(signed)
 	}

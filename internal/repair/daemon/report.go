@@ -1,13 +1,11 @@
 package daemon
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -15,25 +13,26 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/connectionlimit"
+	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/repair"
 )
 
 const (
-	reportPath     = "/v1/report"
-	reportTimeout  = 10 * time.Second
-	maxReportBytes = 64 << 20
+	reportPath    = "/v1/report"
+	reportTimeout = 10 * time.Second
 )
 
 // serveReport answers over mutual TLS until ctx ends. Each request has its own
 // connection, and so its own check of the revocation list.
-func serveReport(ctx context.Context, listener net.Listener, credentials *pki.Credentials, store *cluster.Store, getReport func() repair.Report, logger *slog.Logger) error {
-	mux := http.NewServeMux()
+func (d *daemon) serveReport(ctx context.Context, listener net.Listener, logger *slog.Logger) error {
+	credentials, store, mux := d.Credentials, d.Store(), http.NewServeMux()
 	mux.HandleFunc("GET "+reportPath, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(getReport()) // The caller sees a truncated body.
+		_ = json.NewEncoder(writer).Encode(d.getReport()) // The caller sees a truncated body.
 	})
 	mux.Handle("POST "+mapPath, newMapHandler(store))
+	mux.HandleFunc("GET "+coordinator.ConfirmationPath, d.coordinator.ServeConfirmation)
 	server := &http.Server{Handler: mux, ReadTimeout: reportTimeout, WriteTimeout: reportTimeout, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
 	server.ConnState = (&connectionlimit.Limit{MaxCount: connectionlimit.MaxAuxiliaryCount}).RecordState
 	server.SetKeepAlivesEnabled(false)
@@ -46,7 +45,7 @@ func serveReport(ctx context.Context, listener net.Listener, credentials *pki.Cr
 
 // FetchReport returns the report of the repair agent with the given ID and address.
 func FetchReport(ctx context.Context, credentials *pki.Credentials, store *cluster.Store, agent cluster.Server) (report repair.Report, err error) {
-	body, err := callAgent(ctx, credentials, store, agent, http.MethodGet, reportPath, nil)
+	body, err := coordinator.CallAgent(ctx, coordinator.Options{Credentials: credentials, Store: store}, agent, http.MethodGet, reportPath, nil)
 	if err != nil {
 		return report, err
 	}
@@ -54,23 +53,4 @@ func FetchReport(ctx context.Context, credentials *pki.Credentials, store *clust
 		return report, fmt.Errorf("decode the report: %w", err)
 	}
 	return report, nil
-}
-
-// callAgent sends one request and returns the body of a successful response.
-func callAgent(ctx context.Context, credentials *pki.Credentials, store *cluster.Store, agent cluster.Server, method, path string, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+agent.Address+path, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	transport := &http.Transport{TLSClientConfig: credentials.NewClientTLSConfig(agent.ID, pki.RoleRepair, store.IsRevoked), DisableKeepAlives: true}
-	response, err := transport.RoundTrip(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err = io.ReadAll(io.LimitReader(response.Body, maxReportBytes))
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s has HTTP status %d, expected %d: %.200s", path, response.StatusCode, http.StatusOK, bytes.TrimSpace(body))
-	}
-	return body, err
 }
