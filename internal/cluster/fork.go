@@ -57,7 +57,7 @@ func (m *Map) NewRevertingSuccessor(forks []*Map) Map {
 	return next
 }
 
-// IsSuspended reports whether no server may become active under m.
+// IsSuspended reports whether a server may become active under m only once its ForkedMemberships are fenced.
 func (m *Map) IsSuspended() bool { return len(m.ForkedMemberships) > 0 }
 
 // WithPreviousServers returns a copy of m, with the same ID, whose previous groups are those of a valid membership.

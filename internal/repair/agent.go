@@ -53,6 +53,7 @@ type Agent struct {
 	lastRound *summaryRound // the latest that has begun, until it ends
 	pace      task.Pacer    // of anti-entropy
 	proposals proposalTracker
+	forkFence forkFence
 
 	activatedPartitionCount uint64
 	removedVersionCount     uint64

@@ -42,6 +42,7 @@ type catchUp struct {
 // run retries until it is canceled. The caller has already received bootID from the target.
 func (c *catchUp) run() {
 	env := c.agent.env
+	c.waitForForkFence()
 	readyAt := env.Now() + catchUpDelay
 	c.unfenced = GetJoinedPartitions(c.clusterMap, c.target.ID)
 	for attempt := 0; !c.isCanceled && env.Err() == nil; attempt++ {

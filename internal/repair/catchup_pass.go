@@ -292,6 +292,9 @@ func (p *catchUpPass) sendQueuedActivations() {
 
 func (p *catchUpPass) activate(activation wire.ControlRequest) error {
 	activation.BootID = p.catchUp.bootID
+	if p.catchUp.agent.forkFence.fencedMap == p.clusterMap.ID() {
+		activation.Limit = uint32(len(p.clusterMap.ForkedMemberships))
+	}
 	if _, err := p.Call(p.target, &wire.Request{Kind: wire.KindActivate, Map: p.clusterMap.ID(), Control: &activation}); err != nil {
 		return fmt.Errorf("%w: %w", errTargetFailed, err)
 	}

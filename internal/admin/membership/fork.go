@@ -13,11 +13,7 @@ import (
 	"pickett.example/maskstore/internal/repair/task"
 )
 
-const (
-	fetchMapTimeout = 3 * time.Second
-	// fenceAttemptCount is small, so that the administrator of a suspended cluster soon learns what is missing.
-	fenceAttemptCount = 2
-)
+const fetchMapTimeout = 3 * time.Second
 
 // findForks returns the signed maps that share clusterMap's epoch, given each server's Exchange reply.
 // A server must show the signed map, so a Byzantine one cannot invent a fork.
@@ -110,15 +106,8 @@ func (c *change) revertFork(selectKey func(keyIDs ...[]byte) ([]byte, error)) (w
 
 // endSuspension publishes the next epoch once no forked membership can answer under its map.
 func (c *change) endSuspension() error {
-	for _, servers := range c.current.ForkedMemberships {
-		forked, unfenced := c.current.WithPreviousServers(updateAddresses(servers, c.current.Servers)), listAllPartitions(c.current)
-		for range fenceAttemptCount {
-			unfenced = c.replicator.FencePreviousEpoch(forked, unfenced)
-		}
-		if len(unfenced) > 0 {
-			return fmt.Errorf("%w: the forked group of partition %d has no write quorum in epoch %d; "+
-				"start its servers, and run the command again", register.ErrUnavailable, unfenced[0], forked.Epoch)
-		}
+	if err := c.replicator.FenceForkedMemberships(c.current); err != nil {
+		return fmt.Errorf("%w: %w; start its servers, and run the command again", register.ErrUnavailable, err)
 	}
 	spec := c.current.NewSuccessor(c.current.Servers, c.current.PreviousServers)
 	spec.ForkedMemberships = nil

@@ -28,8 +28,13 @@ func init() {
 		},
 		{
 			Name: "activate-while-suspended", File: "internal/protocol/replica/recovery.go", IsBeyondSeeds: true,
+			Test: "TestSuspendedMapRefusesAnActivateWithoutAFence",
+			Old:  "len(r.Map().ForkedMemberships) > int(control.Limit)", New: "false",
+		},
+		{
+			Name: "agent-skips-the-fence-of-a-fork", File: "internal/repair/catchup_fork.go", IsBeyondSeeds: true,
 			Test: "TestReconcileServesNothingWhileAForkedGroupCanAnswer",
-			Old:  "r.Map().IsSuspended()", New: "false",
+			Old:  "c.agent.FenceForkedMemberships(c.clusterMap) == nil", New: "true",
 		},
 		{
 			Name: "change-while-suspended", File: "internal/admin/membership/apply.go", IsBeyondSeeds: true,

@@ -50,9 +50,9 @@ func init() {
 			Old:  "; !change.isEmpty()", New: "; false",
 		},
 		{
-			Name: "reconcile-uses-former-addresses", File: "internal/admin/membership/fork.go", IsBeyondSeeds: true,
+			Name: "reconcile-uses-former-addresses", File: "internal/repair/remote/fork.go", IsBeyondSeeds: true,
 			Test: "TestReconcileFencesMovedServersAtTheirNewAddresses",
-			Old:  "updateAddresses(servers, c.current.Servers)", New: "servers",
+			Old:  "; isCurrent {", New: "; isCurrent && false {",
 		},
 		{
 			Name: "listing-skips-the-confirmation", File: "internal/repair/lister.go", IsBeyondSeeds: true,

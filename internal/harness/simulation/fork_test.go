@@ -92,10 +92,12 @@ func (s *script) isolateForkedGroup() (reader *host, otherStore *cluster.Store) 
 	return reader, otherStore
 }
 
-// requireNoStaleRead lets the checker judge a read by reader after any write that can complete.
-func (s *script) requireNoStaleRead(reader *host) {
-	s.runUntil(observationTime, s.startWrite(s.addClient()).hasSucceeded)
+// requireNoStaleRead lets the checker judge a read by reader after any write that can complete. It returns that write.
+func (s *script) requireNoStaleRead(reader *host) *execution {
+	write := s.startWrite(s.addClient())
+	s.runUntil(observationTime, write.hasSucceeded)
 	s.runUntil(observationTime, s.startRead(reader).hasSucceeded)
+	return write
 }
 
 func TestReconcileServesNothingWhileAForkedGroupCanAnswer(t *testing.T) {
@@ -107,7 +109,7 @@ func TestReconcileServesNothingWhileAForkedGroupCanAnswer(t *testing.T) {
 				s.adminStore = otherStore
 			}
 			err := s.waitForCommand(s.startReconcile())
-			s.requireNoStaleRead(reader)
+			write := s.requireNoStaleRead(reader)
 			s.require(
 				errors.Is(err, register.ErrUnavailable),
 				"Reconcile returned %v, expected %v",
@@ -122,6 +124,7 @@ func TestReconcileServesNothingWhileAForkedGroupCanAnswer(t *testing.T) {
 
 			s.removeAllRules()
 			s.requireSuccess(s.startReconcile())
+			s.waitForResult(write)
 			s.requireRead(s.write())
 		})
 	}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,18 +67,57 @@ func TestReconcileKeepsTheRestrictionsOfBothMaps(t *testing.T) {
 		"the map has %+v, expected the entries of %+v and a later generation", merged, other.Recovery)
 }
 
-func TestServiceReturnsAfterAKilledReconcile(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB33", "timeout until all servers are active", func(t *testing.T) {
-		s := newScript(t)
-		missed, _ := s.forkMap()
-		reconcile := s.startReconcile()
-		s.addRule(dropMessage, func(m message) bool {
-			return m.host == reconcile.host && m.reply != nil && m.server.replica.Map().IsSuspended()
-		})
-		s.waitUntil("a server is suspended", func() bool { return s.holders[0].replica.Map().IsSuspended() })
-		reconcile.host.stop()
-		s.requireRecovery(missed)
+// killReconcile stops the command once it has sent its first map.
+func (s *script) killReconcile() {
+	reconcile := s.startReconcile()
+	s.addRule(dropMessage, func(m message) bool {
+		return m.host == reconcile.host && m.reply != nil && m.server.replica.Map().IsSuspended()
 	})
+	s.waitUntil("a server is suspended", func() bool { return s.holders[0].replica.Map().IsSuspended() })
+	reconcile.host.stop()
+}
+
+func TestServiceReturnsAfterAKilledReconcile(t *testing.T) {
+	s := newScript(t)
+	missed, _ := s.forkMap()
+	s.killReconcile()
+	s.requireRecovery(missed)
+	latest := s.write()
+	s.requireSuccess(s.startReconcile())
+	s.requireRecovery(latest)
+}
+
+func TestConcurrentSignaturesStopNoWrite(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB33", "timeout until the write finishes", func(t *testing.T) {
+		s := newDefaultSizeScript(t)
+		for index, unreached := range [][]*server{s.servers[:5], s.servers[5:10]} {
+			admin := s.addHost(pki.RoleAdmin, s.adminStore.CloneInMemory())
+			s.addRule(holdMessage, func(m message) bool {
+				return m.host == admin && m.request.Map.Epoch > s.initialMap.Epoch && slices.Contains(unreached, m.server)
+			})
+			// A fork makes it fail.
+			admin.Go(func() {
+				_ = membership.PublishValueKey(admin, signingKey, []byte{byte(1 + index)}, func(*cluster.Map) error { return nil })
+			})
+		}
+		delay := s.addRule(holdMessage, func(m message) bool { return m.request.Map.Epoch > s.initialMap.Epoch })
+		s.runFor(100 * time.Millisecond)
+		s.removeRule(delay)
+		s.runFor(observationTime)
+		s.removeAllRules()
+		s.startDefaultAgent()
+		s.write()
+	})
+}
+
+// An agent of release 0.3.0 sends such a request.
+func TestSuspendedMapRefusesAnActivateWithoutAFence(t *testing.T) {
+	s := newScript(t)
+	s.forkMap()
+	s.killReconcile()
+	bootID := s.holders[0].callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.BootID
+	reply := s.holders[0].callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindActivate, Control: &wire.ControlRequest{BootID: bootID, Partitions: []uint32{0}}})
+	s.require(reply.Status == wire.StatusRecovering, "the status is %v, expected %v", reply.Status, wire.StatusRecovering)
 }
 
 func (s *script) storeAndCommit(target *server, w write) {

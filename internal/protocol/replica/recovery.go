@@ -117,7 +117,7 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 	if control.BootID != r.bootID.Load() {
 		return wire.StatusStaleBootID
 	}
-	if r.Map().IsSuspended() {
+	if len(r.Map().ForkedMemberships) > int(control.Limit) {
 		return wire.StatusRecovering
 	}
 	if slices.ContainsFunc(control.Partitions, func(index uint32) bool { return !r.partitions[index].isMember }) {

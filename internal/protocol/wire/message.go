@@ -170,7 +170,7 @@ type ControlRequest struct {
 	Accusations       []Accusation // Exchange: the sender's new ones
 
 	Partitions []uint32 // Summarize, Activate; List: exactly one
-	Limit      uint32   // List: the most entries to return
+	Limit      uint32   // List: the most entries to return; Activate: the most forked memberships that the map may have, as the sender has fenced them
 	// IsByBucket makes a Summarize of exactly one partition return the summary of each of its buckets.
 	IsByBucket     bool
 	SkippedBuckets BucketSet // List: their records are left out

@@ -1,0 +1,34 @@
+package remote
+
+import (
+	"fmt"
+	"slices"
+
+	"pickett.example/maskstore/internal/cluster"
+)
+
+// forkFenceAttemptCount is small, so that the administrator of a suspended cluster soon learns what is missing.
+const forkFenceAttemptCount = 2
+
+// FenceForkedMemberships returns nil once none of clusterMap.ForkedMemberships can answer under its own map.
+func (c *Caller) FenceForkedMemberships(clusterMap *cluster.Map) error {
+	for _, servers := range clusterMap.ForkedMemberships {
+		servers = slices.Clone(servers)
+		for index, server := range servers {
+			if currentIndex, isCurrent := clusterMap.FindServer(server.ID); isCurrent {
+				servers[index] = clusterMap.Servers[currentIndex] // It may have moved.
+			}
+		}
+		forked, unfenced := clusterMap.WithPreviousServers(servers), make([]uint32, clusterMap.PartitionCount)
+		for partition := range unfenced {
+			unfenced[partition] = uint32(partition)
+		}
+		for range forkFenceAttemptCount {
+			unfenced = c.FencePreviousEpoch(forked, unfenced)
+		}
+		if len(unfenced) > 0 {
+			return fmt.Errorf("the forked group of partition %d has no write quorum in epoch %d", unfenced[0], clusterMap.Epoch)
+		}
+	}
+	return nil
+}
