@@ -62,6 +62,7 @@ type Client struct {
 	messages     map[datagram.MessageID]*message
 	dialer       dialer
 	backlog      linkBacklog
+	firstContact firstContactState
 	checks       *rpc.Budget   // see checkReachabilityLocked
 	largeLosses  *rpc.Budget   // see recordLossLocked
 	badPathCount int           // since the last answered probe
@@ -82,8 +83,9 @@ func New(environment Environment, options Options) *Client {
 	return &Client{
 		Options: options, environment: environment, dialer: newDialer(options),
 		routesByKey: map[cluster.Server]*route{}, messages: map[datagram.MessageID]*message{},
-		checks:      rpc.NewBudget(options.Thresholds.GroupSize, checkInterval),
-		largeLosses: rpc.NewBudget(options.Thresholds.Faults, largeLossInterval),
+		firstContact: firstContactState{probeID: datagram.NewMessageID()},
+		checks:       rpc.NewBudget(options.Thresholds.GroupSize, checkInterval),
+		largeLosses:  rpc.NewBudget(options.Thresholds.Faults, largeLossInterval),
 	}
 }
 
