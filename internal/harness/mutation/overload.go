@@ -37,7 +37,17 @@ func init() {
 		{
 			Name: "longer-route-counts-as-own-queue", File: "internal/transport/client/window.go", IsBeyondSeeds: true,
 			Test: "TestTransportDoesNotTakeALongerRouteForItsOwnQueue",
-			Old:  "r.unloadedRoundTrip = roundTrip", New: "r.unloadedRoundTrip = 0",
+			Old:  "max(w.unloadedRoundTrip, confirmed)", New: "0 * confirmed",
+		},
+		{
+			Name: "own-queue-counts-as-a-longer-route", File: "internal/transport/client/window.go", IsBeyondSeeds: true,
+			Test: "TestTransportShrinksItsWindowBehindAFullLink",
+			Old:  "if isBehindValues {", New: "if false {",
+		},
+		{
+			Name: "queued-stores-start-no-limit", File: "internal/transport/client/window.go", IsBeyondSeeds: true,
+			Test: "TestTransportShrinksItsWindowBehindAFullLink",
+			Old:  "isAheadOfValues := ", New: "isAheadOfValues := false && ",
 		},
 		{
 			Name: "window-opens-at-once", File: "internal/transport/client/window.go", IsBeyondSeeds: true,

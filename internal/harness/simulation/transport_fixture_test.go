@@ -16,8 +16,11 @@ var (
 
 // runScripts calls run for several seeds, with a workstation that has cookies and has been healthy for a minute.
 func runScripts(t *testing.T, layout topology, run func(*loadScript)) {
-	const seedCount = 4
-	for seed := range uint64(seedCount) {
+	runScriptsForSeeds(t, 4, layout, run)
+}
+
+func runScriptsForSeeds(t *testing.T, seedCount uint64, layout topology, run func(*loadScript)) {
+	for seed := range seedCount {
 		s := newLoadScript(t, seed, layout, layout.partitionCount/8)
 		s.replaceWorkstation().loadCookies(1000 * time.Hour)
 		s.runWorkload(1)

@@ -69,7 +69,7 @@ func TestTransportReconnectsAtOnceAfterAnEviction(t *testing.T) {
 }
 
 func TestTransportShrinksItsWindowBehindAFullLink(t *testing.T) {
-	runScripts(t, groupTopology, func(s *loadScript) {
+	runScriptsForSeeds(t, 40, groupTopology, func(s *loadScript) {
 		s.limitLink(2, 1_000_000)
 		writeCount, maxBacklog := s.counts[CountWrites], time.Duration(0)
 		for range 300 { // The link carries about 85 of them.

@@ -40,6 +40,9 @@ func (b *linkBacklog) addTransmission(now time.Duration, byteCount int) backlogE
 	return backlogEntry{b.sentOffset, b.emptyAt}
 }
 
+// getByteCount returns the bytes that were transmitted after the latest message with an answer.
+func (b *linkBacklog) getByteCount() int { return b.sentOffset - b.answeredOffset }
+
 // recordAnswer takes the offset of a transmission that has reached its server.
 func (b *linkBacklog) recordAnswer(now time.Duration, offset int) {
 	if offset > b.answeredOffset {

@@ -35,6 +35,7 @@ type message struct {
 	replyBytes      int // the most that a correct server sends
 	hasFollowUps    bool
 	isFirstOfBatch  bool // see windowState
+	isBehindValues  bool // the client's link may have had a queue at the first transmission
 	isWaiting       bool // neither answered nor expired
 	needsConnection bool // says the server, which has refused to answer in datagrams
 	hasCommit       bool // follows the Store in payload
@@ -81,6 +82,7 @@ func (r *route) sendMessageLocked(now time.Duration, request *wire.Request, atte
 	}
 	const typicalFrameBytes = 160
 	m := r.newMessageLocked(now)
+	m.isBehindValues = r.client.backlog.getByteCount() > smallMessageBytes
 	m.isFirstOfBatch = request.Kind != wire.KindCommit && r.countRequestLocked(now)
 	m.payload = wire.AppendRequest(make([]byte, 0, typicalFrameBytes+len(request.Value)), &numbered)
 	m.attempt, m.kind, m.record, m.expiresAt = attempt, request.Kind, request.Record, now+numbered.Deadline

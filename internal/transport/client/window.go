@@ -32,6 +32,7 @@ type windowState struct {
 	limitedUntil  time.Duration
 
 	unloadedRoundTrip time.Duration // a recent maximum over the lookups that were first in their batch
+	firstRoundTrip    time.Duration // of the latest such lookup
 	loadedRoundTrip   time.Duration // of the reply that has last reduced batchLimit
 	sampledAt         time.Duration
 }
@@ -55,15 +56,34 @@ func (m *message) recordRoundTripLocked(now, roundTrip time.Duration) {
 	if roundTrip < r.unloadedRoundTrip {
 		gain := min(float64(now-r.sampledAt)/float64(unloadedRoundTripFallTime), 1)
 		r.unloadedRoundTrip -= time.Duration(gain * float64(r.unloadedRoundTrip-roundTrip))
-	} else if isLookup && m.isFirstOfBatch && m.isWaiting {
-		r.unloadedRoundTrip = roundTrip
+	}
+	if isLookup && m.isFirstOfBatch && m.isWaiting {
+		r.recordFirstRoundTrip(roundTrip, m.isBehindValues)
 	}
 	r.sampledAt = now
-	// A Store also waits for its own copies, so it only confirms what a lookup has shown.
-	if r.isLoaded(roundTrip) && (isLookup || r.isLimited(now)) {
+	// A Store also waits for its own copies, and for the disk. So it only confirms what a
+	// lookup has shown, unless nothing has overtaken it and further values wait behind it.
+	isAheadOfValues := m.sentAt[0] >= r.lastAnsweredSentAt && r.hasLaterStoreLocked(m) && r.client.backlog.getByteCount() > rpc.MaxSmallBytes
+	if r.isLoaded(roundTrip) && (isLookup || isAheadOfValues || r.isLimited(now)) {
 		r.batchLimit, r.limitedUntil, r.loadedRoundTrip = congestedWindowCount, now+congestionMemory, roundTrip
 		r.isBatchLoaded = true
 	}
+}
+
+// recordFirstRoundTrip takes a lookup that was first in its batch. If it may have
+// waited behind values for other servers, it counts only as far as the previous one agrees.
+func (w *windowState) recordFirstRoundTrip(roundTrip time.Duration, isBehindValues bool) {
+	confirmed := roundTrip
+	if isBehindValues {
+		confirmed = min(roundTrip, w.firstRoundTrip)
+	}
+	w.unloadedRoundTrip, w.firstRoundTrip = max(w.unloadedRoundTrip, confirmed), roundTrip
+}
+
+func (r *route) hasLaterStoreLocked(m *message) bool {
+	return slices.ContainsFunc(r.messages, func(other *message) bool {
+		return other.isWaiting && other.kind == wire.KindStore && other.firstOffset > m.firstOffset
+	})
 }
 
 // hasRequestInFlightLocked ignores the requests that later ones have overtaken, which are lost or wait for the disk.
