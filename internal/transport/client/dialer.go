@@ -163,7 +163,7 @@ func (c *Client) serveQueueLocked(now time.Duration, reason dialReason) (isWaiti
 			for _, held := range r.takeHeldRequestsLocked() {
 				r.failLocked(held.attempt.ID, held.attempt.ID, errNoDialToken)
 			}
-		case !r.mayDialLocked(now) || (reason != dialRejected && c.isAwaitingFirstContactLocked()):
+		case !r.mayDialLocked(now) || (r.grant == nil && c.isAwaitingFirstContactLocked()):
 			r.watchLocked()
 			index++
 		case d.budgets[reason].TryWithdraw(now):
