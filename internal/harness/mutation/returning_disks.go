@@ -64,6 +64,11 @@ func init() {
 			Test: "TestCommandsReviveNoDroppedVersionOfIncompleteMembers", IsBeyondSeeds: true,
 		},
 		{
+			Name: "request-trusts-a-lost-log", File: "internal/protocol/conditional/request.go",
+			Old: "log.slot.Less(slot)", New: "false",
+			Test: "TestRequestWhoseLogIsLostHasAnUnknownOutcome", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
+		},
+		{
 			Name: "failed-recover-resumes", File: "internal/repair/recover.go",
 			Old: " && r.err == nil {", New: " {",
 			Test: "TestFailedRecoverEndsNoSuspension", IsBeyondSeeds: true,

@@ -25,8 +25,10 @@ func findTaggedWinner(env Environment, record wire.RecordID, base wire.Version, 
 	}
 	var log winnerLog
 	if isSameChain(GetSuccessor(current.Version), slot) {
-		// The record is stable at slot, so every later log has the entry of slot.
-		_, log, err = newObserver(env, record, slot).readAccepted()
+		// The record is stable at slot, so every later log has the entry of slot, unless a recovery has lost it.
+		if _, log, err = newObserver(env, record, slot).readAccepted(); err == nil && log.slot.Less(slot) {
+			err = errWinnerUnknown
+		}
 	} else {
 		log, err = waitForClosedChain(env, record, slot)
 	}

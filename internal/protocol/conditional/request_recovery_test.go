@@ -1,0 +1,62 @@
+package conditional
+
+import (
+	"crypto/rand"
+	"errors"
+	"maps"
+	"testing"
+
+	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// checkRequestWithoutItsLog completes a request, loses every auxiliary register, and calls continueRecovery with the request's version.
+func checkRequestWithoutItsLog(t *testing.T, continueRecovery func(*atomicRegisters, wire.Version)) {
+	const requestID = 1 << 40
+	var record wire.RecordID
+	env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
+	base := env.writeChain(t, 1, 0)
+	if _, err := UpdateForRequest(env, record, requestID, createRandomValue); err != nil {
+		t.Fatal(err)
+	}
+	maps.DeleteFunc(env.values, func(id wire.RecordID, _ register.ReadResult) bool { return id != record })
+	continueRecovery(env, env.values[record].Version)
+	if version, err := FindRequest(env, record, base, requestID); !errors.Is(err, register.ErrOutcomeUnknown) {
+		t.Errorf("FindRequest returned %v and %v, expected an unknown outcome", version, err)
+	}
+}
+
+func createRandomValue(register.ReadResult, wire.Version) ([]byte, error) {
+	return []byte(rand.Text()), nil
+}
+
+func TestRequestWhoseLogIsLostHasAnUnknownOutcome(t *testing.T) {
+	var record wire.RecordID
+	for name, continueRecovery := range map[string]func(*atomicRegisters, wire.Version){
+		"recover": func(*atomicRegisters, wire.Version) {},
+		"settle in the chain": func(env *atomicRegisters, version wire.Version) {
+			_, accepted := GetPairIDs(record, version)
+			slot := addSlots(getSlot(version), 1<<62)
+			env.StartWrite(accepted, NewChainFence(record, accepted, slot, register.WriteOptions{}))
+			env.StartWrite(record, newWrite(slot, []byte("choice")))
+		},
+		"settle by a blind write": func(env *atomicRegisters, version wire.Version) {
+			_, accepted := GetPairIDs(record, version)
+			env.StartWrite(record, newWrite(wire.Version{Counter: 1 << 62}, []byte("choice")))
+			env.StartWrite(accepted, NewFence(record, accepted, 1<<62))
+		},
+	} {
+		t.Run(name, func(t *testing.T) { checkRequestWithoutItsLog(t, continueRecovery) })
+	}
+}
+
+func TestRequestWhoseLogIsLostHasAnUnknownOutcomeAfterAnotherWrite(t *testing.T) {
+	knownbug.ExpectFailure(t, "recovery-lead-5", "and <nil>, expected an unknown outcome", func(t *testing.T) {
+		checkRequestWithoutItsLog(t, func(env *atomicRegisters, _ wire.Version) {
+			if _, err := Update(env, wire.RecordID{}, createRandomValue); err != nil {
+				t.Fatal(err)
+			}
+		})
+	})
+}

@@ -1,0 +1,12 @@
+# A repeated request gets 412 after a recovery has lost the log of its first copy
+
+- **ID:** recovery-lead-5. **Promises:** T7. **Status:** partly fixed.
+- **Found by:** reading.
+- **Symptom:** A write with a request ID took effect, and `recover` kept the record but lost its log. The repetition got 412.
+- **Cause:** A log without the request's tag counted as proof that the request had no effect.
+- **Fix:** The outcome is unknown if the record has reached the request's slot and the log has not. The fences of `settle` already gave that result.
+  Still open if the record is written again before the repetition, as by `restore`.
+- **Test:** `TestRequestWhoseLogIsLostHasAnUnknownOutcome` in internal/protocol/conditional; mutation `request-trusts-a-lost-log`. `TestRequestWhoseLogIsLostHasAnUnknownOutcomeAfterAnotherWrite` is an expected failure.
+- **Cost:** None known.
+- **Failed attempts:** On paper. A backup has no logs, so after a restore the cluster's state is the same whether this request or another one wrote the value. An `ETag` has no epoch,
+  so the only safe answer to every stale request with an ID would be 504, for good.
