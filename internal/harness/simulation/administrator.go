@@ -46,6 +46,7 @@ func (h *host) runRecover(options repair.RecoverOptions) (repair.RecoverySummary
 	for _, id := range options.IgnoredIDs {
 		h.sim.serversByID[id].wasIgnored = true
 	}
+	h.sim.counts[CountRepeatedRecoveries] += min(h.store.Map().Recovery.CountSuspendedPartitions(), 1)
 	return repair.Recover(h, options)
 }
 

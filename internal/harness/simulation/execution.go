@@ -28,6 +28,8 @@ type execution struct {
 	access     *access // its entry in the history, or nil
 
 	lowerBound wire.Version // the record's floor at the start
+	// pausedUntil is the end of the last pause before a step of a conditional call, whose progress this is.
+	pausedUntil time.Duration
 
 	isStarted   bool
 	cancelCause error

@@ -34,9 +34,11 @@ func (r *run) checkLiveness() {
 		}
 		h.pausedUntil = min(h.pausedUntil, r.now+r.drawUniformDuration(time.Second))
 	}
+	paused := r.removePausedOperations()
 	if isComplete := r.checkQuorumProgress(); !isComplete || r.change != nil || r.countSpareSources(0) < 0 || r.drawBool(0.1) {
 		r.checkFullProgress()
 	}
+	r.checkPausedOperations(paused)
 	for _, agent := range r.agents {
 		r.checkSuspects(agent)
 	}

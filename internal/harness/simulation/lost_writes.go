@@ -99,7 +99,13 @@ func (c *conditionalCall) isStoppedByGeneration(err error) bool {
 	if c.host.sim.hasOldClients {
 		return generation > 0 // Only scripts have old clients, and they name the errors that they expect.
 	}
-	return errors.Is(err, register.ErrGenerationChanged) && c.firstEpoch != 0 && c.firstEpoch < generation
+	isStopped := errors.Is(err, register.ErrGenerationChanged) && c.firstEpoch != 0 && c.firstEpoch < generation
+	if isStopped && generation == c.host.store.Map().Recovery.RecoveredEpoch {
+		c.host.sim.counts[CountOutlastedRecoveries]++
+	} else if isStopped {
+		c.host.sim.counts[CountOutlastedSettlements]++
+	}
+	return isStopped
 }
 
 // listSurvivingStates returns the readable versions of the correct members, including the former ones of an unfinished change.

@@ -54,6 +54,7 @@ type settleStart struct {
 }
 
 func (s *simulation) startSettleWithKeys(choose func(repair.Dispute) []byte, ids, keyedIDs []wire.RecordID) *command {
+	s.counts[CountRepeatedSettlements] += min(len(s.adminStore.Map().Recovery.ListSuspendedRecords()), 1)
 	starts := map[wire.RecordID]settleStart{}
 	for _, id := range slices.Concat(ids, keyedIDs) {
 		owner := s.getOwner(id)

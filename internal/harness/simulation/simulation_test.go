@@ -29,6 +29,7 @@ func TestSeedsKeepThePromises(t *testing.T) {
 		CountCorruptions, CountDiskErrors, CountPauses, CountAgentCrashes, CountLinkFaults, CountActivations, CountUndecided,
 		CountSuspects, CountEpochs, CountLiveWithQuorum, CountLiveWithAll, CountSettled, CountRecoveries,
 		CountLostWrites, CountMissedRecoveries, CountConditionalWrites, CountConflicts,
+		CountOutlastedRecoveries, CountOutlastedSettlements, CountRepeatedSettlements, CountRepeatedRecoveries,
 		CountPatches, CountRefusedPatches, CountCarriedPatches, CountMovedPatches,
 		CountProductionSeeds, CountMessageSeeds, CountDatagramRequests, CountTLSRequests, CountRetransmissions, CountDials,
 		CountQueueDrops, CountBlockedDatagrams, CountTransportLies, CountClientRestarts, CountEvictions,

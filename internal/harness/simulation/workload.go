@@ -125,8 +125,9 @@ func (r *run) addStepFaults(c *conditionalCall, w workload) {
 	c.beforeStep = func(_ step, e *execution) {
 		const stepCount = 7
 		if r.isFaulty && r.drawBool(w.pauseRate) {
-			const maxPause = 2 * interventionDelay                                             // A longer one could outlast the progress check.
-			_ = c.Sleep(min(r.drawDuration(w.meanThinkTime/100, 3*w.meanThinkTime), maxPause)) // The step then reports the error.
+			duration := r.drawDuration(w.meanThinkTime/100, 3*w.meanThinkTime)
+			c.progress.pausedUntil = max(c.progress.pausedUntil, r.now+duration)
+			_ = c.Sleep(duration) // The step then reports the error.
 		}
 		if r.isFaulty && r.drawBool(w.crashRate/stepCount) {
 			e.crashAfter = 1 + r.random.IntN(r.thresholds.GroupSize+1)
