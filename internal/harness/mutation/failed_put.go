@@ -12,6 +12,14 @@ func init() {
 			Test: "TestReaderDoesNotCompleteAFailedPutThatTheLastRepliesExclude", IsBeyondSeeds: true,
 		},
 		{
+			Name: "reader-completes-a-put-without-a-quorum", File: "internal/protocol/register/failed_put.go", Old: "return r.reported.Len() < r.thresholds.WriteQuorum", New: "return false",
+			Test: "TestSlowReadDoesNotCompleteAFailedPutOverAnEdit", IsBeyondSeeds: true,
+		},
+		{
+			Name: "reader-completes-a-put-at-its-hedge", File: "internal/protocol/register/failed_put.go", Old: "if err == nil &&", New: "if !r.isHedged && err == nil &&",
+			Test: "TestSlowReadDoesNotCompleteAFailedPutOverAnEdit", IsBeyondSeeds: true,
+		},
+		{
 			Name: "edit-completes-an-overtaken-put", File: "internal/protocol/register/failed_put.go", Old: " && !r.replacesEdit(c)", New: "",
 			Test: "TestEditDoesNotCompleteAFailedPutThatAnEarlierEditHasPassed", IsBeyondSeeds: true,
 		},

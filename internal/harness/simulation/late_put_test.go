@@ -49,6 +49,27 @@ func TestReaderDoesNotCompleteAFailedPutThatTheLastRepliesExclude(t *testing.T) 
 	s.requireRead(edit)
 }
 
+func TestSlowReadDoesNotCompleteAFailedPutOverAnEdit(t *testing.T) {
+	for name, test := range map[string]struct {
+		holderCount, firstSlowIndex int
+		action                      linkAction
+	}{"late pages": {4, 8, holdMessage}, "no write quorum": {3, 7, refuseMessage}} {
+		t.Run(name, func(t *testing.T) {
+			s := newDefaultSizeScript(t)
+			base := s.writeToAll()
+			s.writePartially(s.servers[:test.holderCount]...)
+			s.interruptLink(refuseMessage, link{to: s.servers[:2]})
+			edit := s.newProposer(base).requireResult(nil)
+			s.runFor(time.Second)
+			s.removeAllRules()
+			s.interruptLink(test.action, link{to: s.servers[test.firstSlowIndex:]})
+			s.schedule(800*time.Millisecond, s.removeAllRules)
+			s.requireRead(edit)
+			s.requireEditSurvives(edit)
+		})
+	}
+}
+
 func TestEditCompletesAFailedPutThatItCanSee(t *testing.T) {
 	s := newDefaultSizeScript(t)
 	s.writeToAll()

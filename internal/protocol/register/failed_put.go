@@ -31,9 +31,19 @@ func (r *Read) awaitsBaseReports() bool {
 	return r.options.IsBase && (r.options.Audit || r.reported.Len() < r.thresholds.WriteQuorum) && !r.isCollectionFinished()
 }
 
-// awaitsExclusions reports whether c would replace a conditional write, and outstanding pages may still exclude it.
+// awaitsExclusions reports whether c would replace a conditional write, and further pages may still exclude it.
+// It waits for the pages of a write quorum, without which no write-back succeeds, and then for each member that has not failed.
+// Meanwhile the read's retries find a write that is still in progress.
 func (r *Read) awaitsExclusions(c *candidate) bool {
-	return c.version.Sequence == 0 && !r.isHedged && r.awaited&^r.group.Plan.Silent != 0 && r.replacesEdit(c)
+	if c.version.Sequence > 0 || c.vouchers.Len() > r.thresholds.GroupSize-r.thresholds.Exclusion || !r.replacesEdit(c) {
+		return false
+	}
+	for member, err := range r.lastErrors {
+		if err == nil && !r.reported.Contains(member) {
+			return true
+		}
+	}
+	return r.reported.Len() < r.thresholds.WriteQuorum
 }
 
 func (r *Read) replacesEdit(c *candidate) bool {
