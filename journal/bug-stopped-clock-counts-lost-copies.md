@@ -5,6 +5,6 @@
 - **Symptom:** Five servers acknowledged a write, the writer's machine was paused, and those servers lost their disks and were refilled. The write then succeeded with five copies, and a read returned the old value.
 - **Cause:** Only the client's clock decided whether its acknowledgements held at the same time. The same was true of a read's pages, an agent's fence and the confirmation in `settle` and `recover`.
 - **Fix:** Servers number their [inspections](../docs/protocol.md#inspections), and a copy counts only if no inspection that the client did not know of has missed it. A fence asks twice and compares boot IDs, and its timer is deleted.
-- **Test:** internal/harness/simulation/stopped_clock_test.go; internal/harness/mutation/inspections.go. A third of the seeds stop clocks.
+- **Test:** internal/harness/simulation/stopped_clock_test.go; internal/harness/mutation/inspections.go. A third of the seeds stop clocks, and seed 2017 fails without the rule. The reproduction and its control pass.
 - **Cost:** One byte in a request and 24 in a reply. A write that an inspection overtakes takes a third round trip. A workstation's read of an uncommitted version usually takes a second. Programs of release 0.3.0 still depend on clocks.
 - **Failed attempts:** The design had two mechanisms: a token for the fast path of blind writes, and a confirming round with incarnations for everything else, which made conditional writes nine round trips. Storing the inspection number with each pending version makes them one rule, and keeps six. The simulator's checks at first counted as inspections, so seeds rarely took the fast path.

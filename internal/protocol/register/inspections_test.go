@@ -63,10 +63,10 @@ func TestExtendedWindowCountsNoLegacyMember(t *testing.T) {
 				f.answer(wire.KindStore, wire.Reply{}, 7)
 			}
 			f.now += quorum.AckWindow
+			f.answer(wire.KindStore, makeInspectedReply(1, 1), 0, 1, 2, 3, 4, 5)
 			if !isEarly {
 				f.answer(wire.KindStore, wire.Reply{}, 7)
 			}
-			f.answer(wire.KindStore, makeInspectedReply(1, 1), 0, 1, 2, 3, 4, 5)
 			f.requireDone(false)
 			f.answer(wire.KindStore, makeInspectedReply(1, 1), 6)
 			f.requireDone(true)
