@@ -241,3 +241,18 @@ func TestListThatARestoreSkipsIsAConflictOfACopiedSource(t *testing.T) {
 	target.restoreBackups(RestoreOptions{}, c.beginBackup().finish())
 	target.checkConflicts(target.newImport("north", formatAllergy("c", 1, "fish")), merge.ReasonOutOfDate)
 }
+
+func TestOlderExportSkipsAnEntryThatOnlyARestoredListHas(t *testing.T) {
+	c := newNamedCluster(t, "old")
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("b", 0, "soy")), 1))
+	export := c.beginBackup()
+	export.addRecords(getLedgerKey(formatKey(0)))
+	older := c.setDay(c.newImport("north", formatAllergy("a", 0, "mild"), formatAllergy("b", 0, "soy")), 2)
+	c.checkConflicts(older)
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "severe"), formatAllergy("b", 0, "soy")), 3).markComplete())
+	c = export.restoreIntoNewCluster()
+	for range 2 { // the first import gives the entry a row
+		c.checkConflicts(older, ReasonRestoredLedger)
+		c.checkLists("severe soy")
+	}
+}

@@ -409,5 +409,10 @@ func init() {
 			Old: "isUpdatedLater := deletion.ModifiedAt != 0", New: "isUpdatedLater := false",
 			Test: "TestDeletionOverridesNoResourceThatWasUpdatedAfterItsDownload", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
+		{
+			Name: "found-row-hides-complete-export", File: directory + "merge/order.go",
+			Old: " || known.Export.Sequence == 0", New: "",
+			Test: "TestOlderExportSkipsAnEntryThatOnlyARestoredListHas", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
 	})
 }

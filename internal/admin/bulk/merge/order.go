@@ -193,7 +193,7 @@ func (v evidence) getOrder(needsDate bool) Order {
 // OrderResource orders a resource of e that was updated at updatedAt, which may be 0.
 // lastComplete is the newest complete export of the resource's type, or zero.
 func (e Export) OrderResource(updatedAt int64, known SourceState, lastComplete Export) Order {
-	if known.Presence == NeverSeen {
+	if known.Presence == NeverSeen || known.Export.Sequence == 0 { // also a resource that was only found in its list
 		known.Export = lastComplete.AddRival(known.Export)
 	}
 	v := e.compareExports(known.Export)
