@@ -11,14 +11,13 @@ import (
 )
 
 // requireRefusalWithoutWrite announces a patch that is refused in its turn.
-func (s *script) requireRefusalWithoutWrite() *patcher {
+func (s *script) requireRefusalWithoutWrite() {
 	waiter := s.newWaiter()
 	waiter.failsFromNowOn()
 	version := waiter.takeTurn(nil)
 	waiter.requireRefusal(refusalFailedTest)
 	_, isWritten := s.record.findValue(version)
 	s.require(version.IsZero() || !isWritten, "the refused patch wrote version %v, expected none", version)
-	return waiter
 }
 
 func TestRefusedPatchesKeepTheVersion(t *testing.T) {
