@@ -22,6 +22,8 @@ type Host struct {
 	// StateDirectory holds newer maps and revocation lists. The loaders default it to "state".
 	// If it is empty, nothing is persisted.
 	StateDirectory string `toml:"state_directory,omitempty"`
+
+	authorityKeyFile string // that of Client.Admin
 }
 
 // Client is client.toml or admin.toml.
@@ -71,6 +73,14 @@ func (h Host) Open() (*pki.Credentials, *cluster.Store, error) {
 	credentials, err := pki.LoadCredentials(h.CAFile, h.CertificateFile, h.KeyFile)
 	if err != nil {
 		return nil, nil, err
+	}
+	if h.authorityKeyFile != "" {
+		// Without a readable key, the administrator can still use the servers that have been activated.
+		if authority, err := pki.LoadAuthority(h.CAFile, h.authorityKeyFile); err == nil {
+			if err := credentials.UseAuthorityKey(authority); err != nil {
+				return nil, nil, err
+			}
+		}
 	}
 	store, err := cluster.OpenStore(h.MapFile, h.StateDirectory, credentials.AuthorityKey())
 	if err != nil {

@@ -106,6 +106,7 @@ func (r *resolver) resolveClient(client *Client) {
 	if client.Admin != nil {
 		r.requirePath("admin.authority_key_file", &client.Admin.AuthorityKeyFile)
 		r.requirePath("admin.issued_directory", &client.Admin.IssuedDirectory)
+		client.authorityKeyFile = client.Admin.AuthorityKeyFile
 	}
 }
 

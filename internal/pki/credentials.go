@@ -25,14 +25,16 @@ type Credentials struct {
 	reloadMutex     sync.Mutex
 	certificateFile reload.File // its Path is empty for credentials in memory
 	keyFile         reload.File
+	heldAuthority   *Authority // see UseAuthorityKey
 	current         atomic.Pointer[keyPair]
 }
 
 // keyPair is immutable. TLS sessions belong to one keyPair, so none outlives a reload.
 type keyPair struct {
-	certificate tls.Certificate
-	identity    Identity
-	ticketKeys  *tls.Config // used only for its rotating session ticket keys
+	certificate       tls.Certificate
+	clientCertificate tls.Certificate // what this host presents when it dials
+	identity          Identity
+	ticketKeys        *tls.Config // used only for its rotating session ticket keys
 }
 
 func newCredentials(authority *x509.Certificate) *Credentials {
@@ -150,12 +152,11 @@ func (c *Credentials) installKeyPair(certificate *x509.Certificate, key ed25519.
 	if previous := c.current.Load(); previous != nil && (previous.identity.ID != identity.ID || previous.identity.Role != identity.Role) {
 		return fmt.Errorf("certificate is for %s %q, expected %s %q", identity.Role, identity.ID, previous.identity.Role, previous.identity.ID)
 	}
-	c.current.Store(&keyPair{
+	return c.publishKeyPair(keyPair{
 		certificate: tls.Certificate{Certificate: [][]byte{certificate.Raw}, PrivateKey: key, Leaf: certificate},
 		identity:    identity,
 		ticketKeys:  &tls.Config{},
 	})
-	return nil
 }
 
 func (c *Credentials) verifyChain(certificate *x509.Certificate, usage x509.ExtKeyUsage) error {

@@ -74,6 +74,8 @@ type Identity struct {
 	NotBefore time.Time `json:"not_before"`
 	NotAfter  time.Time `json:"not_after"`
 	KeyHash   KeyHash   `json:"-"` // zero in a cookie of release 0.3.0
+	// HoldsAuthorityKey is true for a peer that has called Credentials.UseAuthorityKey.
+	HoldsAuthorityKey bool `json:"-"`
 }
 
 // KeyHash identifies a public key.
@@ -155,6 +157,9 @@ func getIdentity(certificate *x509.Certificate) (Identity, error) {
 	identity.NotBefore, identity.NotAfter = certificate.NotBefore, certificate.NotAfter
 	if publicKey, ok := certificate.PublicKey.(ed25519.PublicKey); ok {
 		identity.KeyHash = HashPublicKey(publicKey)
+	}
+	if len(certificate.SubjectKeyId) == len(identity.KeyHash) {
+		identity.KeyHash, identity.HoldsAuthorityKey = KeyHash(certificate.SubjectKeyId), true
 	}
 	return identity, nil
 }

@@ -63,7 +63,7 @@ func (c *Credentials) NewClientTLSConfig(peerID string, peerRole Role, isRevoked
 		InsecureSkipVerify: true,
 		ClientSessionCache: &sessionCache{credentials: c},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return &c.current.Load().certificate, nil
+			return &c.current.Load().clientCertificate, nil
 		},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			peer, err := c.verifyPeer(state, x509.ExtKeyUsageServerAuth, isRevoked)

@@ -93,7 +93,8 @@ func (f *fixture) runServer(options Options) (stop func()) {
 }
 
 func (f *fixture) newCredentials(role pki.Role) *pki.Credentials {
-	return must(f.authority.NewCredentials(pki.Identity{ID: role.String() + "-9", Site: "site-9", Role: role}))
+	credentials := must(f.authority.NewCredentials(pki.Identity{ID: role.String() + "-9", Site: "site-9", Role: role}))
+	return must(credentials, credentials.UseAuthorityKey(f.authority))
 }
 
 // writeCertificate issues a certificate for a new key and writes both files.

@@ -154,15 +154,25 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 
 func (s *server) handleRequest(client transportserver.Responder, request *wire.Request) {
 	current := s.replica.Load()
+	role := getEffectiveRole(current, client.Identity(), request.Kind)
 	if request.Control == nil || len(request.Control.SignedRevocations) == 0 {
-		current.Handle(clock.Now(), client.Identity().Role, request, client)
+		current.Handle(clock.Now(), role, request, client)
 		return
 	}
 	revocations := current.Revocations()
-	current.Handle(clock.Now(), client.Identity().Role, request, client)
+	current.Handle(clock.Now(), role, request, client)
 	if current.Revocations() != revocations {
 		s.checkConnections()
 	}
+}
+
+// getEffectiveRole treats an administrator as a client until an activation shows that the server has the current revocation list,
+// unless it holds the authority's key. Exchange needs no privilege.
+func getEffectiveRole(current *replica.Replica, peer pki.Identity, kind wire.Kind) pki.Role {
+	if peer.Role == pki.RoleAdmin && !peer.HoldsAuthorityKey && !current.HasBeenActivated() && kind != wire.KindExchange {
+		return pki.RoleClient
+	}
+	return peer.Role
 }
 
 func (s *server) isRevoked(client pki.Identity) bool {

@@ -21,6 +21,9 @@ const exchangeTimeout = 5 * time.Second
 // connect opens a coordinator with the administrator's certificate. The caller closes it.
 func (i *Issuer) connect(ctx context.Context) (*pki.Credentials, *coordinator.Coordinator, error) {
 	credentials, err := pki.LoadCredentials(i.admin.CAFile, i.admin.CertificateFile, i.admin.KeyFile)
+	if err == nil {
+		err = credentials.UseAuthorityKey(i.authority)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

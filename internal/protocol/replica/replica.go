@@ -74,15 +74,16 @@ func (o *Options) applyDefaults() {
 
 // Replica is one server's state. Its methods are safe for concurrent use, also during and after Close.
 type Replica struct {
-	options       Options
-	log           *storage.Log
-	partitions    []partition
-	retention     retention
-	subscriptions subscriptions
-	accusations   accusationTable
-	queues        queueTable
-	failure       atomic.Pointer[error]
-	opening       wire.DiskPosition // without Current
+	options          Options
+	log              *storage.Log
+	partitions       []partition
+	retention        retention
+	subscriptions    subscriptions
+	accusations      accusationTable
+	queues           queueTable
+	failure          atomic.Pointer[error]
+	hasBeenActivated atomic.Bool
+	opening          wire.DiskPosition // without Current
 	// inspectionCount counts the inspections of all partitions since the opening; see wire.Inspection.
 	inspectionCount atomic.Uint64
 
@@ -159,6 +160,9 @@ func (r *Replica) executeRequest(now time.Duration, role pki.Role, request *wire
 	case wire.KindCommit:
 		return r.handleCommit(now, role, request)
 	case wire.KindAnnounce, wire.KindCollect, wire.KindReceipt:
+		if role == pki.RoleClient && !r.HasBeenActivated() { // A revoked client would get other clients' patches.
+			return wire.StatusRecovering
+		}
 		return r.handleQueueRequest(now, getClientID(responder), request, &s.reply)
 	case wire.KindStatus:
 		return r.handleStatus(now, role, request, &s.reply)
@@ -170,7 +174,11 @@ func (r *Replica) executeRequest(now time.Duration, role pki.Role, request *wire
 		r.accusations.add(now, r.Map(), request.Control.Accusations)
 		return r.handleExchange(request, &s.reply)
 	}
-	return r.handleRepairRequest(now, request, &s.reply)
+	status := r.handleRepairRequest(now, request, &s.reply)
+	if request.Kind == wire.KindActivate && status == wire.StatusOK {
+		r.hasBeenActivated.Store(true)
+	}
+	return status
 }
 
 func (r *Replica) sendReply(responder Responder, reply *wire.Reply, status wire.Status) {
@@ -226,6 +234,9 @@ func (r *Replica) Map() *cluster.Map { return r.clusterMap.Load() }
 
 // Revocations returns the current revocation list, which may be nil.
 func (r *Replica) Revocations() *cluster.Revocations { return r.revocations.Load() }
+
+// HasBeenActivated reports whether an Activate has succeeded since Open. Until then the replica may lack a revocation.
+func (r *Replica) HasBeenActivated() bool { return r.hasBeenActivated.Load() }
 
 // Err returns the storage failure, if there was one. The replica then refuses
 // every request but Status, and the caller must close and reopen it.
