@@ -68,20 +68,16 @@ A new server stores nothing until "cluster apply" adds it to the map.`,
 	return command
 }
 
-// openBundleIssuer requires the current map for a bundle with the secrets, unless the cluster is not activated yet.
+// openBundleIssuer requires the current map for a bundle with the secrets.
 func openBundleIssuer(command *cobra.Command, kind provision.Kind) (*provision.Issuer, error) {
 	issuer, err := openIssuer(command)
 	if err != nil {
 		return nil, err
 	}
-	needsCurrentMap := func() bool { return kind.HasSecrets() && issuer.Map().IsActivated() }
-	if !needsCurrentMap() {
-		err = issuer.RefreshState(command.Context())
+	if kind.HasSecrets() {
+		return issuer, issuer.ConfirmState(command.Context())
 	}
-	if err == nil && needsCurrentMap() { // The refresh may have shown the activation.
-		err = issuer.ConfirmState(command.Context())
-	}
-	return issuer, err
+	return issuer, issuer.RefreshState(command.Context())
 }
 
 func newBundleInstallCommand() *cobra.Command {

@@ -15,7 +15,6 @@ import (
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -245,12 +244,8 @@ func TestEmptiedServersConfirmNoUnactivatedMap(t *testing.T) {
 }
 
 func TestUnactivatedDirectoryBundlesNoOutdatedSecrets(t *testing.T) {
-	knownbug.ExpectFailure(t, "agents3-7", "bundle accepted secrets without the active key", func(t *testing.T) {
-		c := liveCluster{t, clustertest.Open(t, devcluster.Options{Faults: new(1), PartitionCount: 16}), t.TempDir()}
-		if c.newCommand(t.Context(), "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward", c.loseActivatedMap()).Run() == nil {
-			t.Error("bundle accepted secrets without the active key")
-		}
-	})
+	c := liveCluster{t, clustertest.Open(t, devcluster.Options{Faults: new(1), PartitionCount: 16}), t.TempDir()}
+	c.expectText(c.runFailingCommand(exitUnavailable, "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward", c.loseActivatedMap()), "too few servers")
 }
 
 func TestStatusReplacesADamagedMapOfTheFirstEpoch(t *testing.T) {
