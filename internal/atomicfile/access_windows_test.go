@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"golang.org/x/sys/windows"
-
-	"pickett.example/maskstore/internal/knownbug"
 )
 
 // createPublicDirectory returns a directory whose new files inherit full access for Everyone, which is WD in SDDL.
@@ -30,20 +28,18 @@ func createPublicDirectory(t *testing.T) string {
 }
 
 func TestSecretFileInheritsNoAccess(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB32", "expected no entry for Everyone", func(t *testing.T) {
-		directory := createPublicDirectory(t)
-		keyPath, secretsPath := filepath.Join(directory, "client.key"), filepath.Join(directory, "secrets.toml")
-		if err := errors.Join(Create(keyPath, nil, 0o600), Write(secretsPath, nil, 0o600)); err != nil {
+	directory := createPublicDirectory(t)
+	keyPath, secretsPath := filepath.Join(directory, "client.key"), filepath.Join(directory, "secrets.toml")
+	if err := errors.Join(Create(keyPath, nil, 0o600), Write(secretsPath, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{keyPath, secretsPath} {
+		descriptor, err := windows.GetNamedSecurityInfo(path, windows.SE_FILE_OBJECT, windows.DACL_SECURITY_INFORMATION)
+		if err != nil {
 			t.Fatal(err)
 		}
-		for _, path := range []string{keyPath, secretsPath} {
-			descriptor, err := windows.GetNamedSecurityInfo(path, windows.SE_FILE_OBJECT, windows.DACL_SECURITY_INFORMATION)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if strings.Contains(descriptor.String(), ";WD)") {
-				t.Errorf("%s has %s, expected no entry for Everyone", path, descriptor)
-			}
+		if strings.Contains(descriptor.String(), ";WD)") {
+			t.Errorf("%s has %s, expected no entry for Everyone", path, descriptor)
 		}
-	})
+	}
 }

@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	exclusiveCreateFlags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
+
 	inUseTimeout       = 2 * time.Second
 	inUseRetryInterval = 10 * time.Millisecond
 
@@ -25,7 +27,7 @@ const (
 // Create writes and syncs a new file, and fails with fs.ErrExist if path exists.
 // The file's name is durable only after SyncDirectory.
 func Create(path string, data []byte, mode fs.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	file, err := createFile(path, mode)
 	if err != nil {
 		return err
 	}
@@ -63,7 +65,7 @@ func WriteToDestination(destination *Destination, mode fs.FileMode, writeContent
 	file, link := createUnnamedFile(temporaryPath)
 	var err error
 	if file == nil {
-		if file, err = os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		if file, err = createFile(temporaryPath, mode); err != nil {
 			return fmt.Errorf("write %s: %w", path, err)
 		}
 	}
