@@ -3,6 +3,7 @@ package cluster
 import (
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +16,8 @@ import (
 const (
 	keyEntryPrefix = "key/"
 	idEntryPrefix  = "id/"
+	// MarkerEntry revokes nothing. Like any key or ID entry, it shows that release 0.3.0 has not signed the list.
+	MarkerEntry = idEntryPrefix + "-/1"
 )
 
 // Revocations is a signed list of revoked certificates. It is versioned apart from the map, so that
@@ -111,6 +114,18 @@ func (r *Revocations) GetCutoff(identity pki.Identity) time.Time {
 		}
 	}
 	return cutoff
+}
+
+// GetLatestCutoff returns the latest result of GetCutoff for any identity.
+func (r *Revocations) GetLatestCutoff() time.Time {
+	cutoffs := []time.Time{{}}
+	if r != nil {
+		cutoffs = slices.AppendSeq(cutoffs, maps.Values(r.cutoffByID))
+		for _, entry := range r.Sites {
+			cutoffs = append(cutoffs, entry.IssuedBefore)
+		}
+	}
+	return slices.MaxFunc(cutoffs, time.Time.Compare)
 }
 
 func (r *Revocations) hasEntry(entry string) bool {

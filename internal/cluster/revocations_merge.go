@@ -79,6 +79,11 @@ func (r *Revocations) Merge(other *Revocations) *Revocations {
 // IsSingleDocument reports whether r is one signed document, and not the union of several.
 func (r *Revocations) IsSingleDocument() bool { return len(r.documents) == 1 }
 
+// SelectSignedDocument returns one of the signed documents whose union r is.
+func (r *Revocations) SelectSignedDocument(random uint64) []byte {
+	return r.documents[random%uint64(len(r.documents))].signed
+}
+
 func (r *Revocations) supersedesDocument(other *Revocations) bool {
 	return r.Version >= other.Version && other.CountMissing(r) == 0
 }

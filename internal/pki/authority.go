@@ -102,7 +102,7 @@ func (a *Authority) Renew(previous Identity, publicKey ed25519.PublicKey, now ti
 	}
 	increment := make([]byte, serialIncrementBytes)
 	rand.Read(increment)
-	return a.signCertificate(previous, publicKey, serial.Add(serial, new(big.Int).SetBytes(increment)), previous.IssuedAt(), now, validity)
+	return a.signCertificate(previous, publicKey, serial.Add(serial, new(big.Int).SetBytes(increment)), previous.NotBefore.Add(clockSkewAllowance), now, validity)
 }
 
 // CheckSignature returns an error unless this authority signed the PEM certificate, which may have expired.

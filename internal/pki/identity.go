@@ -2,6 +2,7 @@
 //
 // A certificate's subject holds one identity: the common name is the ID, the organizational
 // unit is the role and the locality is the site. It holds no address, so a host may move.
+// The subject's serial number attribute, if present, is Identity.PostdatedTo in Unix seconds.
 package pki
 
 import (
@@ -13,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -74,6 +76,8 @@ type Identity struct {
 	NotBefore time.Time `json:"not_before"`
 	NotAfter  time.Time `json:"not_after"`
 	KeyHash   KeyHash   `json:"-"` // zero in a cookie of release 0.3.0
+	// PostdatedTo, if set, is the time of issuance for revocations. It follows one that a fast clock has dated, and does not delay NotBefore.
+	PostdatedTo time.Time `json:"postdated_to,omitzero"`
 	// HoldsAuthorityKey is true for a peer that has called Credentials.UseAuthorityKey.
 	HoldsAuthorityKey bool `json:"-"`
 }
@@ -88,7 +92,12 @@ func HashPublicKey(publicKey ed25519.PublicKey) KeyHash {
 }
 
 // IssuedAt returns the time of issuance, truncated to a second.
-func (i Identity) IssuedAt() time.Time { return i.NotBefore.Add(clockSkewAllowance) }
+func (i Identity) IssuedAt() time.Time {
+	if !i.PostdatedTo.IsZero() {
+		return i.PostdatedTo
+	}
+	return i.NotBefore.Add(clockSkewAllowance)
+}
 
 // ExpiresSoon reports whether the certificate expires within ExpiryWarningPeriod of now.
 func (i Identity) ExpiresSoon(now time.Time) bool {
@@ -155,6 +164,9 @@ func getIdentity(certificate *x509.Certificate) (Identity, error) {
 	}
 	identity.Serial = certificate.SerialNumber.Text(16)
 	identity.NotBefore, identity.NotAfter = certificate.NotBefore, certificate.NotAfter
+	if seconds, err := strconv.ParseInt(certificate.Subject.SerialNumber, 10, 64); err == nil {
+		identity.PostdatedTo = time.Unix(seconds, 0).UTC()
+	}
 	if publicKey, ok := certificate.PublicKey.(ed25519.PublicKey); ok {
 		identity.KeyHash = HashPublicKey(publicKey)
 	}
@@ -180,6 +192,9 @@ func (i Identity) getSubject() pkix.Name {
 	subject := pkix.Name{CommonName: i.ID, OrganizationalUnit: []string{i.Role.String()}}
 	if i.Site != "" {
 		subject.Locality = []string{i.Site}
+	}
+	if !i.PostdatedTo.IsZero() {
+		subject.SerialNumber = strconv.FormatInt(i.PostdatedTo.Unix(), 10)
 	}
 	return subject
 }

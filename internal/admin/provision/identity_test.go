@@ -179,15 +179,41 @@ func TestFutureCutoffPostdatesNoCertificate(t *testing.T) {
 	f := newFixture(t)
 	f.revokeSiteWithFastClock("site-1")
 	f.check(f.issueWithNewKey(pki.Identity{ID: "ward", Site: "site-2", Role: pki.RoleClient}).CheckValidity(time.Now()))
-	_, err := f.createBundle(KindClient, "other", "site-1")
-	f.expectError(err, "this clock is behind or was ahead")
 }
 
 func TestSiteWithAFutureCutoffCanBeReadmitted(t *testing.T) {
-	knownbug.ExpectFailure(t, "network-19", "this clock is behind or was ahead", func(t *testing.T) {
-		f := newFixture(t)
+	for _, selection := range []Selection{{IDs: []string{"ward"}}, {Sites: []string{"site-1"}}} {
+		f, identity := newFixture(t), pki.Identity{ID: "ward", Site: "site-1", Role: pki.RoleClient}
+		revoked := f.issueWithNewKey(identity)
 		f.revokeSiteWithFastClock("site-1")
-		f.check(f.issueWithNewKey(pki.Identity{ID: "ward", Site: "site-1", Role: pki.RoleClient}).CheckValidity(time.Now()))
+		issued := f.issueWithNewKey(identity)
+		renewed, err := f.Renew(issued, time.Hour)
+		f.check(err)
+		for _, certificate := range []Certificate{issued, renewed} {
+			f.check(certificate.CheckValidity(time.Now()))
+			if certificate.IsRevoked || !f.store.IsRevoked(revoked.Identity) {
+				t.Errorf("the new certificate is revoked: %t, expected that of only the earlier one", certificate.IsRevoked)
+			}
+			f.check(os.Remove(filepath.Join(f.admin.Admin.IssuedDirectory, "ward-"+certificate.Serial+".crt")))
+		}
+		_, err = f.revokeLocally(selection)
+		f.check(err)
+		if !f.store.IsRevoked(issued.Identity) || !f.store.IsRevoked(renewed.Identity) {
+			t.Errorf("the revocation of %+v misses a postdated certificate that the directory lacks", selection)
+		}
+	}
+}
+
+func TestKeyThatARestoredDirectoryRevokedIsNotCertified(t *testing.T) {
+	knownbug.ExpectFailure(t, "keys-lead-1", "error is <nil>", func(t *testing.T) {
+		f, identity := newFixture(t), pki.Identity{ID: "ward", Site: "site-1", Role: pki.RoleClient}
+		f.issueWithNewKey(identity)
+		forgotten := f.issueWithNewKey(identity)
+		f.check(os.Remove(filepath.Join(f.admin.Admin.IssuedDirectory, "ward-"+forgotten.Serial+".crt")))
+		_, err := f.revokeLocally(Selection{IDs: []string{"ward"}})
+		f.check(err)
+		_, err = f.Issue(identity, forgotten.PublicKey, time.Hour)
+		f.expectError(err, "revoked")
 	})
 }
 

@@ -18,7 +18,7 @@ import (
 
 const (
 	certificateExtension = ".crt"
-	// maxPostdating is how far a time of issuance may be in the future. Hosts accept up to an hour.
+	// maxPostdating is how far the validity may be shifted to follow a revocation, which release 0.3.0 understands too. Hosts accept up to an hour.
 	maxPostdating = 30 * time.Minute
 )
 
@@ -128,10 +128,10 @@ func (i *Issuer) checkServerID(identity pki.Identity) error {
 	return nil
 }
 
-// getIssuanceTime returns the current second, or the first one that no revocation of the identity's ID or site covers.
-func (i *Issuer) getIssuanceTime(identity pki.Identity) time.Time {
+// getTimeAfter returns the current second, or the first one after cutoff.
+func getTimeAfter(cutoff time.Time) time.Time {
 	now := time.Now().UTC().Truncate(time.Second)
-	if earliest := i.store.Revocations().GetCutoff(identity).Add(time.Second); earliest.After(now) {
+	if earliest := cutoff.Add(time.Second); earliest.After(now) {
 		return earliest
 	}
 	return now
@@ -141,10 +141,10 @@ func (i *Issuer) signCertificate(identity pki.Identity, publicKey ed25519.Public
 	if err := i.checkServerID(identity); err != nil {
 		return Certificate{}, err
 	}
-	issuedAt := i.getIssuanceTime(identity)
+	issuedAt := getTimeAfter(i.store.Revocations().GetCutoff(identity))
+	identity.PostdatedTo = time.Time{}
 	if time.Until(issuedAt) > maxPostdating {
-		return Certificate{}, fmt.Errorf("a revocation covers the certificates of ID %q or site %q until %s, so this clock is behind or was ahead; correct it, or use another ID or site name",
-			identity.ID, identity.Site, issuedAt.Format(time.RFC3339))
+		identity.PostdatedTo, issuedAt = issuedAt, time.Now()
 	}
 	certificatePEM, err := i.authority.Issue(identity, publicKey, issuedAt, validity)
 	if err != nil {

@@ -114,3 +114,42 @@ func TestAgentSpreadsARevocationThatOneServerHasStored(t *testing.T) {
 		c.waitUntil(server.ID+" had the revocation", func() bool { return staged.CountMissing(c.readServerList(index)) == 0 })
 	}
 }
+
+// sendList signs spec and gives it to the first server.
+func (c liveCluster) sendList(spec cluster.Revocations) {
+	c.Helper()
+	admin, _ := c.openAdminStore()
+	authority, err := admin.LoadAuthority()
+	c.check(err)
+	list, err := cluster.SignRevocations(spec, authority.Key())
+	c.check(err)
+	c.callServer(0, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: list.Signed()}}, wire.StatusOK)
+}
+
+func TestClientGetsForkedListsOneAtATime(t *testing.T) {
+	c := startCluster(t)
+	c.sendList(cluster.Revocations{Version: 1, Serials: []string{"a"}})
+	c.sendList(cluster.Revocations{Version: 1, Serials: []string{"b"}})
+	var received *cluster.Revocations
+	c.waitUntil("the client had both entries", func() bool {
+		reply, err := c.sendRequest(c.ClientConfigPath(), 0, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{}})
+		c.check(err)
+		list := c.parseList(reply.Control.SignedRevocations)
+		if !list.IsSingleDocument() {
+			t.Fatalf("the reply has %s, expected one document", list.Signed())
+		}
+		received = received.Merge(list)
+		return len(received.Serials) == 2
+	})
+}
+
+func TestStagedSiteRevocationWithoutCertificatesSpreads(t *testing.T) {
+	c := openCluster(t)
+	admin, _ := c.openAdminStore()
+	c.check(os.RemoveAll(admin.Admin.IssuedDirectory))
+	c.check(os.Mkdir(admin.Admin.IssuedDirectory, 0o700))
+	c.runCommand(1, "cert", "revoke", "--site=site-1", "--timeout=1s")
+	if _, store := c.openAdminStore(); store.Revocations().GetVersion() <= 1 {
+		t.Errorf("hosts compare version %d, expected one above that of a list of release 0.3.0", store.Revocations().GetVersion())
+	}
+}

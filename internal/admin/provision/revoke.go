@@ -71,9 +71,19 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.D
 	if err != nil {
 		return RevocationReport{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	report, err := i.pushRevocations(ctx, client, func(server cluster.Server) bool { return selection.coversHost(server.ID, server.Site) })
+	pushList := func() (RevocationReport, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return i.pushRevocations(ctx, client, func(server cluster.Server) bool { return selection.coversHost(server.ID, server.Site) })
+	}
+	cutoff := i.store.Revocations().GetLatestCutoff()
+	report, err := pushList()
+	// A late answer may show a later cutoff, past which a selected certificate was postdated.
+	if err == nil && i.store.Revocations().GetLatestCutoff().After(cutoff) {
+		if _, err = i.revokeLocally(selection); err == nil {
+			report, err = pushList()
+		}
+	}
 	report.Revoked = revoked
 	if err == nil && len(selection.Sites) > 0 {
 		report.WithoutSite, report.UnlistedSites, err = i.findUnattributed()
@@ -119,12 +129,17 @@ func (i *Issuer) revokeLocally(selection Selection) ([]Certificate, error) {
 			revoked = append(revoked, certificate)
 		}
 	}
+	// A certificate may be postdated past the cutoff of its ID or of its site.
+	cutoff := getTimeAfter(i.store.Revocations().GetLatestCutoff())
 	for _, id := range selection.IDs {
-		serials = append(serials, cluster.NewIDEntry(id, i.getIssuanceTime(pki.Identity{ID: id})))
+		serials = append(serials, cluster.NewIDEntry(id, cutoff))
 	}
 	var sites []cluster.SiteRevocation
 	for _, site := range selection.Sites {
-		sites = append(sites, cluster.SiteRevocation{Site: site, IssuedBefore: i.getIssuanceTime(pki.Identity{Site: site})})
+		sites = append(sites, cluster.SiteRevocation{Site: site, IssuedBefore: cutoff})
+	}
+	if len(serials) == 0 {
+		serials = []string{cluster.MarkerEntry}
 	}
 	return revoked, i.store.StageRevocations(serials, sites, i.authority.Key())
 }

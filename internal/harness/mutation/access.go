@@ -12,6 +12,14 @@ func init() {
 			Name: "unactivated-server-shows-patches", File: "internal/protocol/replica/replica.go", Test: "TestRestartedServerRefusesARevokedClient",
 			Old: "!r.HasBeenActivated()", New: "false",
 		},
+		{
+			Name: "client-gets-several-lists", File: "internal/protocol/replica/replica.go", Test: "TestClientGetsForkedListsOneAtATime",
+			Old: "!r.Revocations().IsSingleDocument()", New: "false",
+		},
+		{
+			Name: "site-revocation-without-a-marker", File: directory + "/revoke.go", Test: "TestStagedSiteRevocationWithoutCertificatesSpreads",
+			Old: "len(serials) == 0", New: "false",
+		},
 	} {
 		mutation.TestPackage, mutation.IsBeyondSeeds = "./"+directory, true
 		addMutations([]Mutation{mutation})

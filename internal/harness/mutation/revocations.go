@@ -35,7 +35,7 @@ func init() {
 		},
 		{
 			Name: "renewal-escapes-cutoff", File: "internal/pki/authority.go", Test: "TestRenewalDoesNotEscapeARevocation",
-			Old: "previous.IssuedAt(), now", New: "now, now",
+			Old: "previous.NotBefore.Add(clockSkewAllowance), now", New: "now, now",
 		},
 		{
 			Name: "staged-list-raises-its-version", File: "internal/cluster/store_revocations.go", Test: "TestListThatIsSignedWithoutServersReplacesNoOther",

@@ -75,6 +75,9 @@ func (k *CookieKey) SealCookie(session Session) []byte {
 	plaintext = slices.Concat(plaintext, address, serial.Bytes(), []byte(client.ID+fieldSeparator+client.Site))
 	if client.KeyHash != (pki.KeyHash{}) {
 		plaintext = slices.Concat(plaintext, []byte(fieldSeparator), client.KeyHash[:])
+		if !client.PostdatedTo.IsZero() {
+			plaintext = binary.BigEndian.AppendUint64(plaintext, uint64(client.PostdatedTo.Unix()))
+		}
 	}
 	return k.aead.sealPlaintext(slices.Clone(k.Prefix), plaintext, nil)
 }
@@ -97,13 +100,16 @@ func (k *CookieKey) openCookie(cookie []byte) (session Session, isValid bool) {
 	id, fields, _ := strings.Cut(string(plaintext[namesStart:]), fieldSeparator)
 	site, keyHashField, _ := strings.Cut(fields, fieldSeparator)
 	var keyHash pki.KeyHash
-	copy(keyHash[:], keyHashField)
+	var postdatedTo time.Time
+	if seconds := keyHashField[copy(keyHash[:], keyHashField):]; len(seconds) == 8 {
+		postdatedTo = time.Unix(int64(binary.BigEndian.Uint64([]byte(seconds))), 0).UTC()
+	}
 	getTime := func(offset int) time.Time {
 		return time.Unix(int64(binary.BigEndian.Uint32(plaintext[offset:])), 0).UTC()
 	}
 	return Session{Keys: Keys(plaintext), Address: address, Client: pki.Identity{
 		Role: pki.RoleClient, Serial: new(big.Int).SetBytes(plaintext[serialStart:namesStart]).Text(16), ID: id, Site: site,
-		NotBefore: getTime(len(Keys{})), NotAfter: getTime(len(Keys{}) + 4), KeyHash: keyHash,
+		NotBefore: getTime(len(Keys{})), NotAfter: getTime(len(Keys{}) + 4), KeyHash: keyHash, PostdatedTo: postdatedTo,
 	}}, true
 }
 

@@ -185,3 +185,11 @@ func TestCookieGrantsOnlyTheClientRole(t *testing.T) {
 		t.Errorf("session is %+v, expected %+v", session, testSession)
 	}
 }
+
+func TestCookieKeepsAPostdatedTimeOfIssuance(t *testing.T) {
+	key, expected := restartKeyring(t, "", 0, "1").GetCurrentKey(), testSession
+	expected.Client.KeyHash, expected.Client.PostdatedTo = pki.KeyHash{1}, startTime.Add(30*day)
+	if actual, isValid := key.openCookie(key.SealCookie(expected)); !isValid || actual != expected {
+		t.Errorf("the cookie has %+v, expected %+v", actual, expected)
+	}
+}
