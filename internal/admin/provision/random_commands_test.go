@@ -6,12 +6,14 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
 	"pickett.example/maskstore/internal/config"
+	"pickett.example/maskstore/internal/pki"
 )
 
 var (
@@ -40,11 +42,12 @@ type modelHost struct {
 // commandSequence is an operator who runs random commands in random copies of the admin directory.
 type commandSequence struct {
 	liveCluster
-	random         *rand.Rand
-	adminDirectory string
-	hosts          []*modelHost
-	valueKeyIDs    []string
-	recordKeys     []string // of the acknowledged writes
+	random          *rand.Rand
+	adminDirectory  string
+	hosts           []*modelHost
+	valueKeyIDs     []string
+	activatedKeyIDs []string
+	recordKeys      []string // of the acknowledged writes
 }
 
 func selectElement[T any](random *rand.Rand, elements []T) T {
@@ -61,11 +64,16 @@ func (s *commandSequence) drawCommand() adminCommand {
 		}
 	}
 	markHostRevoked := func([]byte) { host.isRevoked = true }
-	recentKeyIDs := s.valueKeyIDs[max(0, len(s.valueKeyIDs)-2):]
+	keyID := selectElement(s.random, s.valueKeyIDs[max(0, len(s.valueKeyIDs)-2):])
+	first := s.hosts[0] // Every backup has its key. For other keys, see TestKeyThatARestoredDirectoryRevokedIsNotCertified.
 	return selectElement(s.random, []adminCommand{
 		s.newBundleCommand(name, selectElement(s.random, []string{breachedSite, s.Servers[1].Site})),
 		{[]string{"key", "add", "--json"}, s.distributeSecrets},
-		{[]string{"key", "activate", selectElement(s.random, recentKeyIDs)}, func([]byte) {}},
+		{[]string{"key", "activate", keyID}, func([]byte) { s.activatedKeyIDs = append(s.activatedKeyIDs, keyID) }},
+		{
+			[]string{"cert", "issue", "first.csr", "--id", first.id, "--role=client", "--site", first.site, "--output", name},
+			func([]byte) { first.certificatePaths = append(first.certificatePaths, s.getPath(name)) },
+		},
 		{[]string{"cert", "renew", host.id, "--output", name}, func([]byte) { host.certificatePaths = append(host.certificatePaths, s.getPath(name)) }},
 		{[]string{"cert", "revoke", host.id}, markHostRevoked},
 		{[]string{"cert", "revoke", "--serial", s.getSerial(selectElement(s.random, host.certificatePaths))}, markHostRevoked},
@@ -74,9 +82,24 @@ func (s *commandSequence) drawCommand() adminCommand {
 }
 
 func (s *commandSequence) newBundleCommand(id, site string) adminCommand {
+	expectedKeyIDs := s.activatedKeyIDs
 	return adminCommand{[]string{"bundle", "client", "--id", id, "--site", site, "--dir", id}, func([]byte) {
+		secrets, err := os.ReadFile(s.getPath(id + "/secrets.toml"))
+		s.check(err)
+		for _, keyID := range expectedKeyIDs {
+			s.expectText(secrets, keyID)
+		}
 		s.hosts = append(s.hosts, &modelHost{id: id, site: site, certificatePaths: []string{s.getPath(id + "/client.crt")}})
 	}}
+}
+
+// writeRequest writes a signing request for the key of the host's bundle.
+func (s *commandSequence) writeRequest(host *modelHost) {
+	key, err := pki.LoadKey(s.getPath(host.id + "/client.key"))
+	s.check(err)
+	request, err := pki.CreateRequest(pki.Identity{ID: host.id, Site: host.site, Role: pki.RoleClient}, key)
+	s.check(err)
+	s.check(os.WriteFile(s.getPath(host.id+".csr"), request, 0o600))
 }
 
 func (s *commandSequence) distributeSecrets(keyAddOutput []byte) {
@@ -153,6 +176,7 @@ func TestRandomCommandsKeepKeysAndRevocations(t *testing.T) {
 			writerFlag := "--config=" + s.createWorkstation("writer")
 			s.adminDirectory = s.copyAdminDirectory(s.Directory)
 			s.runConcurrently(waitTimeout, s.newBundleCommand("first", s.Servers[1].Site), adminCommand{[]string{"key", "add", "--json"}, s.distributeSecrets})
+			s.writeRequest(s.hosts[0])
 			var backups []string
 			for step := range commandStepCount {
 				if backups = append(backups, s.copyAdminDirectory(s.adminDirectory)); s.random.IntN(4) == 0 {
