@@ -151,3 +151,14 @@ func TestDeletionOverridesNoResourceThatWasUpdatedAfterItsDownload(t *testing.T)
 	c.checkConflicts(next)
 	c.checkLists("")
 }
+
+func TestLeftoverPartOfACompleteExportRemovesNothing(t *testing.T) {
+	c := newMemoryCluster(t)
+	leftover := c.setDay(c.newImport("north", formatAllergy("a", 0, "egg")), 1)
+	c.checkConflicts(leftover)
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("b", 0, "penicillin")), 2))
+	next := c.setDay(c.newImport("north", formatAllergy("c", 1, "soy")), 3).markComplete()
+	next.input.Paths = append(next.input.Paths, leftover.input.Paths...)
+	c.checkConflicts(next, unordered)
+	c.checkLists("egg penicillin", "soy")
+}

@@ -204,7 +204,6 @@ func TestSwappedMapRowsReplaceNoPatient(t *testing.T) {
 }
 
 func TestOtherPersonsExportRemovesNothingFromTheChart(t *testing.T) {
-	const withheld = merge.ReasonWithheld
 	for _, isOnePerson := range []bool{false, true} {
 		c := newMemoryCluster(t)
 		c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940),

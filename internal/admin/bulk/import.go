@@ -153,14 +153,10 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 		next.Export = r.state.placeExport(r.plan.Export, r.options.ExportedAt)
 		next.CompleteTypes = slices.Sorted(maps.Keys(r.plan.CompleteTypes))
 	}
-	r.source.IdentityConflicts = map[string][]merge.Conflict{}
 	takenKeys := map[string]bool{}
 	isResolved := map[string]bool{} // by key; a restore may have brought back a conflict that the ledger has closed
 	for conflict, resolution := range r.options.Resolutions {
 		isResolved[conflict.Key] = true
-		if merge.IsPatientKey(conflict.Key) {
-			r.source.IdentityConflicts[conflict.Key] = append(r.source.IdentityConflicts[conflict.Key], conflict)
-		}
 		takenKeys[conflict.Key] = takenKeys[conflict.Key] || resolution == merge.TakeSource
 		if !r.plan.HasExport() {
 			next.ResolutionHash += xxh3.HashString(fmt.Sprint(conflict, resolution))

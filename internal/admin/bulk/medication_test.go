@@ -218,3 +218,30 @@ func TestUndoOfAMedicationReachesAListThatWasUnparsable(t *testing.T) {
 	c.resolveAll(merge.TakeSource)
 	c.checkRequests(0, "correct r")
 }
+
+func TestClientsOwnMedicationIncludesNoneOfTheSource(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatRequest("r", 0, "m"), formatMedication("m", "warfarin"), formatMedication("n", "insulin")))
+	c.checkConflicts(c.newImport("north", formatRequest("r", 1, "m")))
+	c.memory.editValue(requestKey, false, func([]byte) []byte {
+		return []byte(`{"resourceType":"Bundle","entry":[` +
+			`{"fullUrl":"https://clinic.example/MedicationRequest/own","resource":` + formatRequest("own", 0, "m") + `},` +
+			`{"fullUrl":"https://clinic.example/Medication/m","resource":` + formatMedication("m", "aspirin") + `}]}`)
+	})
+	c.checkConflicts(c.newImport("north", formatRequest("s", 0, "n")))
+	c.checkUndo("north-3", 0)
+	c.checkRequests(0, "aspirin own")
+	c.checkConflicts(c.newImport("north", formatMedication("m", "warfarin-5")))
+	c.checkRequests(0, "aspirin own")
+}
+
+func TestUndoKeepsAOnceMissingMedicationForALaterPrescription(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatRequest("r", 0, "m")), missingMedication)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "warfarin")))
+	c.checkConflicts(c.newImport("north", formatRequest("s", 0, "m")))
+	c.checkUndo("north-2", 0)
+	c.checkRequests(0, "r s warfarin")
+	c.checkUndo("north-3", 1)
+	c.checkRequests(0, "r")
+}

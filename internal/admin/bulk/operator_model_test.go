@@ -50,6 +50,7 @@ type operatorModel struct {
 	backup         *memoryExport // in progress, or nil
 	runIDs         []string
 	disputedCharts []int // into which this step puts the Patient of another person
+	usedCharts     []int // by the map of any export
 }
 
 func formatListKey(chart int, resourceType string) string {
@@ -97,6 +98,7 @@ func (m *operatorModel) createExport(isComplete bool) testImport {
 		m.resources[name] = resource
 	}
 	m.advancePatients()
+	m.usedCharts = append(m.usedCharts, m.charts...)
 	var lines, rows []string
 	for _, name := range slices.Sorted(maps.Keys(m.resources)) {
 		if isComplete || m.resources[name].day == m.day {
@@ -277,12 +279,7 @@ func (m *operatorModel) undoRuns(previous map[listedCode]int) {
 // changePatientMap imports an incremental export with a new map, and a complete one with either map.
 func (m *operatorModel) changePatientMap() {
 	previous := m.charts
-	m.charts = m.random.Perm(operatorChartCount)[:modelPatientCount]
-	for patient, chart := range m.charts {
-		if m.hasPatients && chart != previous[patient] && slices.Contains(previous, chart) {
-			m.disputedCharts = append(m.disputedCharts, chart)
-		}
-	}
+	m.replacePatientMap(m.random.Perm(operatorChartCount)[:modelPatientCount])
 	conflicts := m.importFiles(m.createExport(false), wrongPatient)
 	for name, resource := range m.resources {
 		isMisfiled := path.Dir(name) != "Medication" && resource.day < m.day && previous[resource.patient] != m.charts[resource.patient]
@@ -291,7 +288,9 @@ func (m *operatorModel) changePatientMap() {
 			m.t.Fatalf("%s is reported: %t, expected %t", name, isReported, isMisfiled)
 		}
 	}
-	if m.random.IntN(2) == 0 {
+	if isReverted := m.random.IntN(2) == 0; isReverted && m.day == 1 {
+		m.replacePatientMap(previous) // no export has had that map
+	} else if isReverted {
 		m.charts = previous
 	}
 	m.takeSource(m.importFiles(m.createExport(true)))

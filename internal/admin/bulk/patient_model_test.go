@@ -5,7 +5,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strings"
 
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 )
@@ -27,20 +26,26 @@ func (m *operatorModel) advancePatients() {
 	}
 }
 
+// replacePatientMap expects a dispute in each chart that was in use and gets another patient.
+func (m *operatorModel) replacePatientMap(charts []int) {
+	for patient, chart := range charts {
+		if m.hasPatients && chart != m.charts[patient] && slices.Contains(m.usedCharts, chart) {
+			m.disputedCharts = append(m.disputedCharts, chart)
+		}
+	}
+	m.charts = charts
+}
+
 func isInChart(key string, chart int) bool { return key == formatListKey(chart, path.Base(key)) }
 
 func (m *operatorModel) isExpectedDispute(conflict merge.Conflict) bool {
-	reasons := []merge.Reason{merge.ReasonPatientReplaced, merge.ReasonOtherPerson, merge.ReasonWithheld}
-	return slices.Contains(reasons, conflict.Reason) &&
+	return (conflict.Reason == patientReplaced || conflict.Reason == withheld) &&
 		slices.ContainsFunc(m.disputedCharts, func(chart int) bool { return isInChart(conflict.Key, chart) })
 }
 
-// readChart omits the Medications, which belong to no patient.
 func (m *operatorModel) readChart(chart int) map[listedCode]int {
 	entries := m.readEntries()
-	maps.DeleteFunc(entries, func(entry listedCode, _ int) bool {
-		return !isInChart(entry.key, chart) || strings.HasPrefix(entry.code, "Medication/")
-	})
+	maps.DeleteFunc(entries, func(entry listedCode, _ int) bool { return !isInChart(entry.key, chart) })
 	return entries
 }
 

@@ -295,11 +295,6 @@ func init() {
 			Test: "TestKeptPrescriptionKeepsItsMedications", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "unordered-patient-is-no-dispute", File: directory + "merge/unordered.go",
-			Old: "m.result.Identity = IdentityDisputed", New: "",
-			Test: "TestUnorderedPatientOfAnotherPersonWithholdsTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
-		},
-		{
 			Name: "skipped-list-is-no-conflict", File: directory + "restore_state.go",
 			Old: "s.hasSkippedList.Store(true)", New: "",
 			Test: "TestListThatARestoreSkipsIsAConflictOfACopiedSource", TestPackage: testPackage, IsBeyondSeeds: true,
@@ -318,11 +313,6 @@ func init() {
 			Name: "refresh-drops-open-versions", File: directory + "merge/medication.go",
 			Old: "open.State.Digest == change.Digest", New: "true",
 			Test: "TestListKeepsAMedicationConflictOfAnEarlierRelease", TestPackage: testPackage, IsBeyondSeeds: true,
-		},
-		{
-			Name: "leaving-patient-is-not-compared", File: directory + "merge/identity.go",
-			Old: "return !m.hadConflict(change.Name, ReasonOtherPerson)", New: "return false",
-			Test: "TestSwappedMapRowsReplaceNoPatient", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "kept-ingredient-is-removed", File: directory + "merge/medication.go",
@@ -390,11 +380,6 @@ func init() {
 			Test: "TestCorrectionOfAPatientWithoutARecordedPersonCanBeKept", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "disputed-chart-loses-entries", File: directory + "merge/identity.go",
-			Old: "return !m.isIncluded(change.Name) &&", New: "return !change.Digest.IsZero() && !m.isIncluded(change.Name) &&",
-			Test: "TestOtherPersonsExportRemovesNothingFromTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
-		},
-		{
 			Name: "skipped-list-keeps-undone-medication", File: directory + "merge/undo.go",
 			Old: " && (m.bases != nil || previous.State.Digest.IsZero())", New: "",
 			Test: "TestUndoOfAMedicationReachesAListThatWasUnparsable", TestPackage: testPackage, IsBeyondSeeds: true,
@@ -413,6 +398,21 @@ func init() {
 			Name: "found-row-hides-complete-export", File: directory + "merge/order.go",
 			Old: " || known.Export.Sequence == 0", New: "",
 			Test: "TestOlderExportSkipsAnEntryThatOnlyARestoredListHas", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "clients-medication-is-ignored", File: directory + "merge/medication.go",
+			Old: "entry.HasForeignURL() && s.hasClientEntry(name)", New: "false",
+			Test: "TestClientsOwnMedicationIncludesNoneOfTheSource", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-ignores-a-later-prescription", File: directory + "merge/undo.go",
+			Old: " || m.hasLaterReference(step)", New: "",
+			Test: "TestUndoKeepsAOnceMissingMedicationForALaterPrescription", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "omission-takes-the-newest-file", File: directory + "plan/plan.go",
+			Old: "resource.ModifiedAt < oldest", New: "resource.ModifiedAt > oldest",
+			Test: "TestLeftoverPartOfACompleteExportRemovesNothing", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 	})
 }

@@ -93,10 +93,12 @@ func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
 	case resolution == KeepStored && conflict.Reason == ReasonPatientReplaced && !m.mayBeCorrectedPatient(change):
 		// That would admit another person's resources.
 	case resolution == KeepStored:
+		m.recordConfirmation(conflict)
 		return KeepStored
 	case resolution == TakeSource && (change.Text != nil || change.Digest.IsZero()):
 		if entry, isAmbiguous := m.findReplaceableEntry(change); !isAmbiguous {
 			m.applyChange(entry, change)
+			m.recordConfirmation(conflict)
 			return TakeSource
 		}
 	}
@@ -113,6 +115,7 @@ func (m *merger) reportCondition(conflict Conflict) {
 	case slices.Contains(m.Ledger.Accepted, conflict) && !isUndone:
 	case m.Resolutions[conflict] == KeepStored:
 		runNumber = m.RunNumber
+		m.recordConfirmation(conflict)
 		m.result.Steps = append(m.result.Steps, Step{Key: m.Key, RunNumber: runNumber})
 	default:
 		ledger.Conflicts = append(ledger.Conflicts, conflict)

@@ -22,6 +22,9 @@ type Ledger struct {
 	// Truncated is the last export whose new resources a list could not take, and Rows had no room for.
 	Truncated Export
 	Closed    []Conflict // that the writes of Intents close
+	// IsDisputed means that the last merge of this Patient list found IdentityDisputed.
+	IsDisputed    bool
+	ConfirmingRun int64 // the number of the last run that said that two Patients of this list are one person, or 0
 }
 
 // Row is one resource of a Ledger. While its base differs from State.Digest, it has an open conflict.
@@ -37,7 +40,8 @@ type Row struct {
 	// IsRetracted means that the source removed the resource, but import not its entry. So if the list lacks
 	// the entry, a client has deleted it, and its return is a conflict.
 	IsRetracted bool
-	Person      fhir.Person // of the base, if that is a Patient; zero if it is unknown
+	Person      fhir.Person // of the last base that was a Patient; zero if it is unknown
+	IsWithheld  bool        // the state is unmerged because of IdentityDisputed
 	// IsFound means that the row was made from an entry in an edited list, which may be a client's version.
 	IsFound bool
 	// IsLegacy means that the list had an entry with this name which release 0.1.0 may have imported from the source.
@@ -107,7 +111,7 @@ func (l Ledger) NeedsVisit() bool {
 			return true
 		}
 	}
-	return len(l.Intents)+len(l.Conflicts) > 0
+	return len(l.Intents)+len(l.Conflicts) > 0 || l.IsDisputed
 }
 
 // HasSameIntent reports whether other differs at most in the clients' versions, which every merge finds again.

@@ -53,7 +53,7 @@ func (m *merger) mergeMedications() {
 		if isReferenced && isStated || !m.bases[name].IsZero() && (isReferenced || m.findEntry(newRemoval(name)) != nil) {
 			m.mergeRow(name)
 		} else {
-			m.updateRow(name, func(row *Row) { row.Text, row.Unordered = nil, nil })
+			m.updateRow(name, func(row *Row) { row.Text, row.Unordered, row.IsWithheld = nil, nil, false })
 		}
 		isOwn := func(conflict Conflict) bool { return conflict.Resource == string(name) }
 		hadConflict := slices.ContainsFunc(m.Ledger.Conflicts, isOwn) || slices.ContainsFunc(m.Ledger.Closed, isOwn)
@@ -98,6 +98,7 @@ func (s *referenceSearch) includeReferences(entries []*fhir.Entry) {
 		for _, reference := range fhir.ListMedicationReferences(entry.GetResource()) {
 			name := reference.Target
 			switch {
+			case s.bases[owner].IsZero() && entry.HasForeignURL() && s.hasClientEntry(name):
 			case s.bases[owner].IsZero():
 				s.keepReference(reference)
 			case reference.IsLocal || name.IsMedication() && !owner.IsMedication() && s.rows[owner].RunNumber == 0 && !s.isWritten(owner):
@@ -125,6 +126,22 @@ func (s *referenceSearch) includeReferences(entries []*fhir.Entry) {
 	if len(included) > 0 {
 		s.includeReferences(included)
 	}
+}
+
+// hasClientEntry reports whether the list has a client's own resource called name, with a fullUrl of its own.
+func (m *merger) hasClientEntry(name fhir.Name) bool {
+	return slices.ContainsFunc(m.entries.unmarked, func(entry *fhir.Entry) bool {
+		return entry.HasForeignURL() && entry.GetDescription().Name == name && !hasVersion(entry, m.listOwnVersions(name)...)
+	})
+}
+
+// hasLaterReference reports whether an entry that a run after step has stated references the Medication of step.
+func (m *merger) hasLaterReference(step Step) bool {
+	isTarget := func(reference fhir.MedicationReference) bool { return reference.Target == step.Name }
+	return slices.ContainsFunc(m.bundle.Entries, func(entry *fhir.Entry) bool {
+		return m.rows[m.getEntryName(entry)].RunNumber > step.RunNumber &&
+			slices.ContainsFunc(fhir.ListMedicationReferences(entry.GetResource()), isTarget)
+	})
 }
 
 // keepReference keeps a Medication that a client's entry references, and its ingredients, if the list has had it.

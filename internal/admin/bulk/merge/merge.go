@@ -46,15 +46,14 @@ type Checks struct {
 type Source struct {
 	Name string
 	// OwnsLegacyLists means that the lists which release 0.1.0 imported are presumed to come from this source.
-	OwnsLegacyLists   bool
-	HasLegacyLists    bool     // the source has adopted such a list
-	HasLegacyHistory  bool     // that release has written the cluster, or one whose backup it has received
-	CheckedTypes      []string // of which an earlier run has imported a complete export
-	Resolutions       map[Conflict]Resolution
-	IdentityConflicts map[string][]Conflict // by key, those of Resolutions in Patient lists
-	RunNumber         int64
-	ConfirmsLedger    bool // an operator says that a restored Ledger has had every import again
-	IsUndo            bool
+	OwnsLegacyLists  bool
+	HasLegacyLists   bool     // the source has adopted such a list
+	HasLegacyHistory bool     // that release has written the cluster, or one whose backup it has received
+	CheckedTypes     []string // of which an earlier run has imported a complete export
+	Resolutions      map[Conflict]Resolution
+	RunNumber        int64
+	ConfirmsLedger   bool // an operator says that a restored Ledger has had every import again
+	IsUndo           bool
 }
 
 // Input is the argument of ApplyChanges, which does not modify it.
@@ -138,7 +137,7 @@ func newMerger(input Input) *merger {
 	}
 	maps.Copy(m.rows, input.Ledger.Rows)
 	m.result.Ledger = Ledger{Rows: m.rows, LastWriteID: input.Ledger.LastWriteID, Intents: input.Ledger.Intents}
-	m.result.Ledger.Truncated = input.Ledger.Truncated
+	m.result.Ledger.Truncated, m.result.Ledger.ConfirmingRun = input.Ledger.Truncated, input.Ledger.ConfirmingRun
 	for _, change := range input.Changes {
 		m.changes[change.Name] = change
 	}
@@ -175,6 +174,7 @@ func ApplyChanges(input Input) Result {
 	m.adoptLegacyEntries()
 	m.checkFoundEntries()
 	m.checkBlindWrite()
+	m.recoverPersons()
 	m.mayHideDeletions = m.hasUnrecordedImport()
 
 	previousRows, previousBases := maps.Clone(m.rows), maps.Clone(m.bases)

@@ -71,6 +71,8 @@ func (m *merger) mergeRow(name fhir.Name) {
 		m.mergeResource(change, isStated)
 	}
 	m.recordPerson(change)
+	isWithheld := !isMerged && m.bases[name] != change.Digest && m.isWithheld(name)
+	m.updateRow(name, func(row *Row) { row.IsWithheld = isWithheld })
 	// A text that only the ledger has must stay until the write has succeeded.
 	if isMerged || !change.isStored && m.bases[name] == change.Digest {
 		m.updateRow(name, func(row *Row) { row.Text = nil })
@@ -99,11 +101,11 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	case isVersion(stored, target) && !awaitsText && !hasOwnPrecision(entry, base, target), hasSameEdit:
 		m.updateRow(change.Name, func(row *Row) { row.IsRetracted = entry == nil })
 		m.applyChange(entry, change)
+	case m.replacesPatient(entry, change):
+		resolution = resolve(ReasonPatientReplaced)
 	case entry == nil && base.IsZero() && m.rows[change.Name].IsRetracted:
 		resolution = resolve(ReasonBothChanged)
-	case m.replacesPatient(entry, change):
-		resolution = m.resolveConflict(m.newConflict(change, stored, ReasonPatientReplaced), change)
-	case isVersion(stored, base) && m.isWithheld(change):
+	case isVersion(stored, base) && m.isWithheld(change.Name):
 		resolution = resolve(ReasonWithheld)
 	case isVersion(stored, base) && !hasOtherEdit(entry, base, target):
 		isKept := m.Resolutions[m.newConflict(change, stored, ReasonOutOfDate)] == KeepStored

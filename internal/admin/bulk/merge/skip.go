@@ -25,6 +25,7 @@ func (m *merger) reportSkippedList(reason Reason) {
 	}
 	if needsList {
 		m.reportCondition(m.newListConflict(reason))
+		m.decideSkippedIdentity()
 	} else {
 		for name := range m.rows {
 			m.updateRow(name, func(row *Row) { row.Text = nil })

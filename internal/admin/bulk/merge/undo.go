@@ -76,12 +76,12 @@ func (m *merger) revertSteps() {
 		}
 		// A prescription of a later run may need the Medication, whose version the list takes from its own record.
 		wasMissing := previous.State.Presence != NeverSeen && previous.State.Digest.IsZero()
-		keepsEntry := m.isIncluded(step.Name) && !wasMissing
+		keepsEntry := m.isIncluded(step.Name) && (!wasMissing || m.hasLaterReference(step))
 		if keepsEntry && (m.bases != nil || previous.State.Digest.IsZero()) { // skipList reads no Medication's record
 			previous.State.Presence, previous.State.Digest, previous.Text = Present, row.State.Digest, row.Text
 		}
 		row.Statement, row.Unordered, row.RunNumber = previous.Statement, previous.Unordered, previous.RunNumber
-		row.ChangeRunNumber, row.Person = previous.ChangeRunNumber, previous.Person
+		row.ChangeRunNumber, row.Person, row.IsWithheld = previous.ChangeRunNumber, previous.Person, previous.IsWithheld
 		if step.Text != nil && row.Text == nil && isVersion(fhir.ParseDescription(step.Text).Digest, row.State.Digest) {
 			row.Text = step.Text
 		}

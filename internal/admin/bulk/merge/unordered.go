@@ -83,8 +83,8 @@ func (m *merger) mergeUnordered(name fhir.Name) {
 	}
 	m.updateRow(name, func(row *Row) { row.Unordered = remaining })
 	for _, statement := range remaining {
-		if m.isOtherPerson(m.findEntry(newRemoval(name)), name, statement.Text) {
-			m.result.Identity = IdentityDisputed
+		if m.contradictsChart(m.findEntry(newRemoval(name)), name, statement.Text) {
+			m.result.Ledger.IsDisputed = true
 		}
 	}
 }

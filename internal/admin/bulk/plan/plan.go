@@ -67,7 +67,7 @@ type Plan struct {
 
 	byName, byList *spill.Sorter
 	history        History
-	fileTimes      map[string]int64 // by type, the highest fhir.Resource.ModifiedAt of its resources
+	fileTimes      map[string]int64 // by type, the lowest known fhir.Resource.ModifiedAt of its resources
 	comparison     Comparison
 }
 
@@ -135,7 +135,9 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		}
 		if p.Options.IsComplete {
 			p.CompleteTypes[resource.Name.GetType()] = true
-			p.fileTimes[resource.Name.GetType()] = max(p.fileTimes[resource.Name.GetType()], resource.ModifiedAt)
+			if oldest := p.fileTimes[resource.Name.GetType()]; oldest == 0 || resource.ModifiedAt != 0 && resource.ModifiedAt < oldest {
+				p.fileTimes[resource.Name.GetType()] = resource.ModifiedAt
+			}
 		}
 	}
 	for index, key := range resource.Keys {

@@ -1,0 +1,58 @@
+package mutation
+
+// These mutations break import's rules about a patient's identity.
+func init() {
+	const directory, testPackage = "internal/admin/bulk/", "./internal/admin/bulk"
+	addMutations([]Mutation{
+		{
+			Name: "unordered-patient-is-no-dispute", File: directory + "merge/unordered.go",
+			Old: "m.result.Ledger.IsDisputed = true", New: "",
+			Test: "TestUnorderedPatientOfAnotherPersonWithholdsTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "unordered-new-patient-is-no-dispute", File: directory + "merge/unordered.go",
+			Old: "m.contradictsChart(", New: "m.isOtherPerson(",
+			Test: "TestSwappedMapChangesNoChartWithoutAConfirmation", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "leaving-patient-is-not-compared", File: directory + "merge/identity.go",
+			Old: "if m.bases[name].IsZero() && m.isOtherPerson(entry", New: "if false && m.isOtherPerson(entry",
+			Test: "TestSwappedMapChangesNoChartWithoutAConfirmation", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "disputed-chart-loses-entries", File: directory + "merge/rows.go",
+			Old: "m.isWithheld(change.Name)", New: "!target.IsZero() && m.isWithheld(change.Name)",
+			Test: "TestOtherPersonsExportRemovesNothingFromTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "disputed-chart-takes-medications", File: directory + "merge/identity.go",
+			Old: "return m.Identity == IdentityDisputed", New: "return !name.IsMedication() && m.Identity == IdentityDisputed",
+			Test: "TestOtherPersonsExportChangesNoDrugOfTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "former-patient-is-not-compared", File: directory + "merge/identity.go",
+			Old: "return hadOther && !hadSame", New: "return false",
+			Test: "TestReusedPatientIDIsAConflict", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "confirmation-outlasts-its-run", File: directory + "merge/identity.go",
+			Old: " && ledger.ConfirmingRun == m.RunNumber", New: "",
+			Test: "TestLineOfAClosedDisputeReleasesNothing", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-forgets-withholding", File: directory + "merge/identity.go",
+			Old: "m.rows[name].IsWithheld || ", New: "",
+			Test: "TestUndoneResolutionWithholdsItsResourceAgain", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "skipped-list-ends-a-dispute", File: directory + "merge/identity.go",
+			Old: "m.result.Ledger.IsDisputed = m.Ledger.IsDisputed", New: "",
+			Test: "TestUnparsablePatientListEndsNoDispute", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "skipped-list-begins-no-dispute", File: directory + "merge/identity.go",
+			Old: "|| m.contradictsChart(nil, name, statement.Text)", New: "|| false && statement.IsRemapped",
+			Test: "TestUnparsablePatientListEndsNoDispute", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+	})
+}
