@@ -153,7 +153,7 @@ func init() {
 		{
 			Name: "retired-servers-vouch", File: "internal/repair/survey.go",
 			Old: "case index < g.GroupSize:", New: "default:",
-			Test: "TestRetiredServersVouchForNothing", IsBeyondSeeds: true,
+			Test: "TestRecoverUsesTheMembersThatEarlierEpochsRemoved", IsBeyondSeeds: true,
 		},
 		{
 			Name: "settle-completes-an-overtaken-write", File: "internal/repair/survey.go",
@@ -177,7 +177,7 @@ func init() {
 		},
 		{
 			Name: "incomplete-members-confirm-each-other", File: "internal/repair/comparison.go",
-			Old: " && max(listings[member].State, entry.State) != wire.StateIncomplete", New: "",
+			Old: "entry.State) != wire.StateIncomplete", New: "entry.State) <= wire.StateIncomplete",
 			Test: "TestDirectoriesWithoutManifestsReviveNoDroppedVersion", IsBeyondSeeds: true,
 		},
 		{

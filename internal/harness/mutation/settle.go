@@ -46,7 +46,7 @@ func init() {
 		{
 			Name: "recover-skips-silent-servers", File: "internal/repair/recover_partition.go",
 			Old: "len(silentIDs) > 0", New: "false",
-			Test: "TestRecoverKeepsAWriteThatOneSurvivorHolds", IsBeyondSeeds: true,
+			Test: "TestRecoverActivatesNothingWithoutASilentSurvivor", IsBeyondSeeds: true,
 		},
 		{
 			Name: "recover-needs-no-survivor", File: "internal/repair/recover_partition.go",

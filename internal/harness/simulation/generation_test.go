@@ -224,6 +224,7 @@ func TestDiskThatIsAbsentForPartOfARecoveryRevivesNoVersion(t *testing.T) {
 	for _, mustSucceed := range []bool{false, true} {
 		_, err := s.runRecover(repair.RecoverOptions{AllowsMissingRecords: true})
 		s.require((err == nil) == mustSucceed && s.isServing(s.servers[1])() == mustSucceed, "recover returned %v, expected only its second run to activate a server", err)
+		s.require(mustSucceed || s.servers[1].getPartitionState(0) != wire.StateActive, "the failed run has activated the suspended partition")
 	}
 	survivor.restoreLastSnapshot()
 	s.require(survivor.hasMissedRecovery(), "the disk with the dropped version may return")

@@ -73,6 +73,7 @@ func TestRecoverKeepsAWriteThatOneSurvivorHolds(t *testing.T) {
 	silence := s.interruptLink(refuseMessage, link{to: s.holders[:1]})
 	_, err := s.runRecover(repair.RecoverOptions{})
 	s.require(err != nil && !s.isServing(s.holders[1:]...)(), "recover went on without a server that was not ignored")
+	s.require(s.holders[1].getPartitionState(0) != wire.StateActive, "the failed run has activated the partition")
 	s.removeRule(silence)
 
 	reported, err := s.runRecover(repair.RecoverOptions{})
@@ -85,6 +86,15 @@ func TestRecoverKeepsAWriteThatOneSurvivorHolds(t *testing.T) {
 		return dispute.Candidates[0].Value
 	}, s.record.id))
 	s.requireRead(s.getLastWrite())
+}
+
+func TestRecoverActivatesNothingWithoutASilentSurvivor(t *testing.T) {
+	s := newScript(t)
+	s.writeToAll()
+	wipeDisks(s.holders...)
+	s.interruptLink(refuseMessage, link{to: s.lagging[:1]})
+	_, err := s.runRecover(repair.RecoverOptions{})
+	s.require(err != nil && s.holders[0].getPartitionState(0) == wire.StateIncomplete, "recover returned %v, expected an error and no activation", err)
 }
 
 func TestRecoverStoresNoForgery(t *testing.T) {

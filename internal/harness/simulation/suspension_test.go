@@ -32,14 +32,17 @@ func (s *script) failSettle(choose func(repair.Dispute) []byte, id wire.RecordID
 
 func TestWritesOfAFailedSettleDoNotReturnAfterTheRerun(t *testing.T) {
 	for name, c := range map[string]struct {
-		choose                          func(repair.Dispute) []byte
-		isAbsent, hasLiar, isChainFence bool
+		choose                                         func(repair.Dispute) []byte
+		isAbsent, hasLiar, isChainFence, awaitsCatchUp bool
 	}{
-		"a choice":                       {choose: chooseLowest},
-		"a deletion":                     {choose: chooseDeletion},
-		"a deletion of an absent record": {choose: chooseDeletion, isAbsent: true},
-		"a liar is the third holder":     {choose: chooseLowest, hasLiar: true},
-		"a chain fence":                  {choose: chooseLowest, isChainFence: true},
+		"a choice":                          {choose: chooseLowest},
+		"a choice, after the catch-up":      {choose: chooseLowest, awaitsCatchUp: true},
+		"a deletion, after the catch-up":    {choose: chooseDeletion, awaitsCatchUp: true},
+		"a chain fence, after the catch-up": {choose: chooseLowest, isChainFence: true, awaitsCatchUp: true},
+		"a deletion":                        {choose: chooseDeletion},
+		"a deletion of an absent record":    {choose: chooseDeletion, isAbsent: true},
+		"a liar is the third holder":        {choose: chooseLowest, hasLiar: true},
+		"a chain fence":                     {choose: chooseLowest, isChainFence: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t)
@@ -64,6 +67,9 @@ func TestWritesOfAFailedSettleDoNotReturnAfterTheRerun(t *testing.T) {
 				s.interruptLink(refuseMessage, link{to: s.holders[:1]})
 			}
 			s.startDefaultAgent()
+			if c.awaitsCatchUp {
+				s.runFor(observationTime)
+			}
 			s.requireSuccess(s.startSettle(c.choose, undecided.id))
 			s.extendChain(2)
 			if !c.isChainFence {
