@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,50 +15,71 @@ import (
 
 func TestConcurrentSendersGetTheirOwnReplies(t *testing.T) {
 	runWithEachDialer(t, func(t *testing.T, dialer dialFunction) {
-		const senderCount, requestCount = 6, 200
-		peer := newTestPeer(t, startServer(t, transportserver.ListenerOptions{}).address, dialer)
-		mustExchange(t, peer, newRead(0)) // The server shares this process, so the senders could starve its handshake.
-		queues := make([]resultQueue, senderCount)
-		var senders sync.WaitGroup
-		for senderIndex := range queues {
-			queues[senderIndex] = make(resultQueue, requestCount)
-			senders.Go(func() {
-				random := rand.New(rand.NewPCG(1, uint64(senderIndex)))
-				for index := range requestCount {
-					valueBytes := 1 + random.IntN(1<<random.IntN(17))
-					if index < 2 {
-						valueBytes = wire.MaxStoredBytes
-					}
-					request, replyBytes := newRead(valueBytes), valueBytes
-					if index%2 == 0 {
-						request, replyBytes = newStore(valueBytes), 0
-					}
-					if err := peer.Send(request, queues[senderIndex], uint64(replyBytes), testTimeout); err != nil {
-						t.Error(err)
-					}
-					peer.Flush()
-				}
-			})
+		if dialer == nil {
+			dialer = new(net.Dialer).DialContext
 		}
-		senders.Wait()
-		for _, queue := range queues {
-			for range requestCount {
-				received := queue.receive(t)
-				if received.err != nil {
-					t.Fatal(received.err)
+		// The first half of the requests is held for the dial, and the second half races with it. The server shares
+		// this process, so copying the large values of the first half could otherwise starve its handshake.
+		var firstHalves sync.WaitGroup
+		firstHalves.Add(senderCount)
+		dialAfterFirstHalves := func(ctx context.Context, network, address string) (net.Conn, error) {
+			firstHalves.Wait()
+			return dialer(context.WithoutCancel(ctx), network, address)
+		}
+		peer := newTestPeer(t, startServer(t, transportserver.ListenerOptions{}).address, dialAfterFirstHalves)
+		checkConcurrentSenders(t, peer, firstHalves.Done)
+		checkConcurrentSenders(t, peer, func() {}) // on the open connection
+	})
+}
+
+const senderCount = 6
+
+// checkConcurrentSenders makes each sender call onFirstHalf after half of its requests.
+func checkConcurrentSenders(t *testing.T, peer *testPeer, onFirstHalf func()) {
+	const requestCount = 200
+	queues := make([]resultQueue, senderCount)
+	var senders sync.WaitGroup
+	for senderIndex := range queues {
+		queues[senderIndex] = make(resultQueue, requestCount)
+		senders.Go(func() {
+			random := rand.New(rand.NewPCG(1, uint64(senderIndex)))
+			for index := range requestCount {
+				if index == requestCount/2 {
+					onFirstHalf()
 				}
-				if reply := received.reply; reply.Status != wire.StatusOK || !bytes.Equal(reply.Value, patternValue[:received.tag]) {
-					t.Fatalf("wrong value of %d bytes with status %v, expected %d bytes", len(reply.Value), reply.Status, received.tag)
+				valueBytes := 1 + random.IntN(1<<random.IntN(17))
+				if index < 2 {
+					valueBytes = wire.MaxStoredBytes
 				}
+				request, replyBytes := newRead(valueBytes), valueBytes
+				if index%2 == 0 {
+					request, replyBytes = newStore(valueBytes), 0
+				}
+				if err := peer.Send(request, queues[senderIndex], uint64(replyBytes), testTimeout); err != nil {
+					t.Error(err)
+				}
+				peer.Flush()
+			}
+		})
+	}
+	senders.Wait()
+	for _, queue := range queues {
+		for range requestCount {
+			received := queue.receive(t)
+			if received.err != nil {
+				t.Fatal(received.err)
+			}
+			if reply := received.reply; reply.Status != wire.StatusOK || !bytes.Equal(reply.Value, patternValue[:received.tag]) {
+				t.Fatalf("wrong value of %d bytes with status %v, expected %d bytes", len(reply.Value), reply.Status, received.tag)
 			}
 		}
-		if health := peer.Health(); !health.Connected || health.RoundTrip <= 0 || health.LastReplyAt == 0 || health.WaitingSince != 0 {
-			t.Errorf("health is %+v", health)
-		}
-		if identity, isConnected := peer.Identity(); !isConnected || identity.ID != serverID {
-			t.Errorf("identity is %+v, expected %s", identity, serverID)
-		}
-	})
+	}
+	if health := peer.Health(); !health.Connected || health.RoundTrip <= 0 || health.LastReplyAt == 0 || health.WaitingSince != 0 {
+		t.Errorf("health is %+v", health)
+	}
+	if identity, isConnected := peer.Identity(); !isConnected || identity.ID != serverID {
+		t.Errorf("identity is %+v, expected %s", identity, serverID)
+	}
 }
 
 // newStoreDeferrer returns a correct Handler that leaves the replies to Stores to the receiver of deferred.
