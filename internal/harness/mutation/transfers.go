@@ -4,6 +4,11 @@ package mutation
 func init() {
 	addMutations([]Mutation{
 		{
+			Name: "lost-segments-abort-nothing", File: "internal/transport/client/upload.go", IsBeyondSeeds: true,
+			Test: "TestDeadConnectionOfTheLargestValueIsReplacedWithinSeconds", TestPackage: "./internal/transport/client",
+			Old: "t.Abort(errDeadConnection)", New: "",
+		},
+		{
 			Name: "upload-counts-as-silence", File: "internal/rpc/receiver.go", IsBeyondSeeds: true,
 			Test: "TestUploadThatProgressesIsNeitherAbortedNorTimedOut", TestPackage: "./internal/rpc",
 			Old: "\tr.uploadSilentSince = now\n", New: "",

@@ -54,6 +54,7 @@ type Host struct {
 	endLookups context.CancelFunc
 
 	stalledBytes atomic.Int64 // the total of its connections
+	slowUploadAt atomic.Int64 // when any of its connections last reported an upload's progress
 }
 
 // Open returns a Host that has loaded its cookies and contacted no server.

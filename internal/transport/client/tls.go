@@ -45,6 +45,7 @@ type tlsConnection struct {
 	unansweredCount      atomic.Int64 // includes requests that expired, so it may stay above 0
 	isRetired            atomic.Bool  // written under mutex
 	stalledBytes         atomic.Int64 // the unsent bytes if the last pollUpload saw no progress, and otherwise 0
+	undeliveredSince     atomic.Int64 // 0 unless the latest calls of pollUpload saw retransmissions and no progress
 	isUploadWatched      atomic.Bool
 	hasLargePartialFrame atomic.Bool
 

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"fmt"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/rpc"
 )
 
 const (
@@ -11,7 +13,13 @@ const (
 	uploadPollInterval = 400 * time.Millisecond
 	// maxWriteBytes is small, because n connections share a slow link, and each must show its progress.
 	maxWriteBytes = 16 << 10
+	// deadConnectionTimeout leaves half of the default deadline for a retry.
+	deadConnectionTimeout = 4 * time.Second
+	// slowUploadMemory is how long after any slow upload's progress no connection counts as dead.
+	slowUploadMemory = 10 * time.Second
 )
+
+var errDeadConnection = fmt.Errorf("%w: the server's host has acknowledged nothing for %v", rpc.ErrTimeout, deadConnectionTimeout)
 
 // watchUpload sees to calls of pollUpload until the connection has delivered its output.
 func (t *tlsConnection) watchUpload() {
@@ -30,6 +38,7 @@ func (t *tlsConnection) pollUpload(start, end int64) {
 	if t.HasFailed() {
 		return
 	}
+	now := clock.Now()
 	t.isUploadWatched.Store(false)
 	deliveredBytes, waitingBytes := t.GetUploadState()
 	// Requests that are queued but not yet flushed do not wait for the server.
@@ -37,9 +46,24 @@ func (t *tlsConnection) pollUpload(start, end int64) {
 		stalledBytes = unsentBytes
 	}
 	if start < deliveredBytes && deliveredBytes < end {
-		t.handler.HandleUploadProgress(clock.Now())
+		t.host.slowUploadAt.Store(int64(now))
+		t.handler.HandleUploadProgress(now)
 	}
+	t.abortIfDead(now, deliveredBytes > start)
 	if waitingBytes > 0 {
 		t.watchUpload()
+	}
+}
+
+// abortIfDead replaces a connection whose segments are lost. The Peer would allow a large value minutes, and the
+// requests behind it would fail. On a slow link it may only have lost its share, and a new start costs more.
+func (t *tlsConnection) abortIfDead(now time.Duration, hasProgress bool) {
+	if hasProgress || !t.IsRetransmitting() {
+		t.undeliveredSince.Store(0)
+		return
+	}
+	t.undeliveredSince.CompareAndSwap(0, int64(now))
+	if now-time.Duration(t.undeliveredSince.Load()) >= deadConnectionTimeout && now-time.Duration(t.host.slowUploadAt.Load()) >= slowUploadMemory {
+		t.Abort(errDeadConnection)
 	}
 }

@@ -48,15 +48,24 @@ func newRawSocket(conn net.Conn) *rawSocket {
 }
 
 // GetInputAge returns the time since the kernel last received data or the connection began, or 0 if that is unknown.
-func (c *Conn) GetInputAge() (age time.Duration) {
+func (c *Conn) GetInputAge() time.Duration {
+	return time.Duration(c.getTCPInfo().Last_data_recv) * time.Millisecond
+}
+
+// IsRetransmitting reports whether the kernel's retransmission timer has expired since the last acknowledgement of new data.
+// That is false if it is unknown, and for a receiver that only reads nothing.
+func (c *Conn) IsRetransmitting() bool { return c.getTCPInfo().Retransmits > 0 }
+
+// getTCPInfo returns the zero value if the state is unknown.
+func (c *Conn) getTCPInfo() (info unix.TCPInfo) {
 	if c.raw != nil {
 		_ = c.raw.conn.Control(func(descriptor uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				age = time.Duration(info.Last_data_recv) * time.Millisecond
+			if current, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = *current
 			}
 		})
 	}
-	return age
+	return info
 }
 
 // getUnacknowledgedBytes returns how much of the written output the other end's kernel has not acknowledged.

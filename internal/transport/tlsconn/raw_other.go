@@ -16,6 +16,9 @@ func newRawSocket(net.Conn) *rawSocket { return nil }
 // GetInputAge returns 0, which stands for an unknown age.
 func (*Conn) GetInputAge() time.Duration { return 0 }
 
+// IsRetransmitting returns false, because the kernel's state is unknown.
+func (*Conn) IsRetransmitting() bool { return false }
+
 func (*rawSocket) getUnacknowledgedBytes() int { return 0 }
 
 func (*rawSocket) tryWrite([]byte) (int, error) { return 0, errors.ErrUnsupported }

@@ -1,0 +1,44 @@
+package client
+
+import (
+	"errors"
+	"net"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+	transportserver "pickett.example/maskstore/internal/transport/server"
+)
+
+// dropInput makes the kernel discard every segment for conn, including acknowledgements.
+func dropInput(t *testing.T, conn *net.TCPConn) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		t.Fatal(err)
+	}
+	program := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	controlErr := raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
+	})
+	if err := errors.Join(controlErr, err); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestDeadConnectionOfTheLargestValueIsReplacedWithinSeconds(t *testing.T) {
+	t.Parallel()
+	peer, results := newTestPeer(t, startServer(t, transportserver.ListenerOptions{}).address, nil), make(resultQueue, 1)
+	mustExchange(t, peer, newRead(0))
+	dropInput(t, peer.getConnection().NetConn.(*net.TCPConn))
+	mustSend(t, peer, newStore(wire.MaxStoredBytes), results, 0)
+	peer.Flush()
+	if err := results.receive(t).err; !errors.Is(err, errDeadConnection) {
+		t.Fatalf("the Store failed with %v, expected %v", err, errDeadConnection)
+	}
+	waitUntil(t, "the backoff has ended", func() bool { return peer.Send(newRead(0), results, 0, testTimeout) == nil })
+	peer.Flush()
+	if err := results.receive(t).err; err != nil {
+		t.Errorf("the next request failed with %v, expected a reply", err)
+	}
+}
