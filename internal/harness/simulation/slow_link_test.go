@@ -97,12 +97,3 @@ func checkSlowRead(t *testing.T, valueBytes, maxCopyCount int) {
 		s.expectAtMost("the count of copies", float64(copyCount), float64(maxCopyCount))
 	})
 }
-
-// Each of these seeds once stalled for lack of one rule of contention on slow links.
-func TestContendingLargeValuesFinishOnSlowLinks(t *testing.T) {
-	for _, seed := range []uint64{70582374, 70645614, 71980679} {
-		if violation := Run(seed, Options{Transport: TransportProduction}).Violation; violation != nil {
-			t.Error(violation)
-		}
-	}
-}

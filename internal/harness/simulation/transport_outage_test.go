@@ -26,7 +26,7 @@ func (s *loadScript) stopFirstDialedServers(action linkAction, count int) {
 func TestTransportFindsAQuorumBehindAFirewallWithinAMinute(t *testing.T) {
 	for _, layout := range []topology{groupTopology, {faults: 3, groupSize: 15, serverCount: 15, partitionCount: 8}} {
 		for _, action := range []linkAction{dropMessage, refuseMessage} {
-			for _, outageTime := range []time.Duration{0, 3 * time.Second, 31 * time.Second} {
+			for _, outageTime := range []time.Duration{0, 3 * time.Second, 31 * time.Second, 5 * time.Minute} {
 				runScripts(t, layout, func(s *loadScript) {
 					s.blockDatagrams(s.servers...)
 					outage := s.disconnectServers(refuseMessage, s.servers...)

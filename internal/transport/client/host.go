@@ -53,8 +53,8 @@ type Host struct {
 	lookups    context.Context
 	endLookups context.CancelFunc
 
-	stalledBytes atomic.Int64 // the total of its connections
-	slowUploadAt atomic.Int64 // when any of its connections last reported an upload's progress
+	stalledBytes    atomic.Int64 // the total of its connections
+	slowUplinkUntil atomic.Int64 // see slowUploadMemory
 }
 
 // Open returns a Host that has loaded its cookies and contacted no server.

@@ -46,7 +46,7 @@ func (t *tlsConnection) pollUpload(start, end int64) {
 		stalledBytes = unsentBytes
 	}
 	if start < deliveredBytes && deliveredBytes < end {
-		t.host.slowUploadAt.Store(int64(now))
+		t.host.slowUplinkUntil.Store(int64(now + slowUploadMemory))
 		t.handler.HandleUploadProgress(now)
 	}
 	t.abortIfDead(now, deliveredBytes > start)
@@ -63,7 +63,7 @@ func (t *tlsConnection) abortIfDead(now time.Duration, hasProgress bool) {
 		return
 	}
 	t.undeliveredSince.CompareAndSwap(0, int64(now))
-	if now-time.Duration(t.undeliveredSince.Load()) >= deadConnectionTimeout && now-time.Duration(t.host.slowUploadAt.Load()) >= slowUploadMemory {
+	if now-time.Duration(t.undeliveredSince.Load()) >= deadConnectionTimeout && int64(now) >= t.host.slowUplinkUntil.Load() {
 		t.Abort(errDeadConnection)
 	}
 }
