@@ -8,3 +8,11 @@
 - **Test:** `TestTransportFindsAQuorumBehindAFirewallWithinAMinute`, which stops whichever servers the client dials first, and `TestTransportDoesNotCheckAKnownStoppedServerForANewFirewall` in internal/harness/simulation; mutations `outage-allows-no-dial`, `outage-dials-the-same-server` and `outage-dials-a-stopped-server`. `TestTroubleDoesNotMultiplyTheLoad` keeps its four dials a minute.
 - **Cost:** A lasting outage costs 4 failed dials a minute instead of 1, and a process that starts during one makes b more. If a server stops unnoticed just before a new firewall and is dialed first, the fallback takes 15 s longer. A rejected cookie is replaced once in 6 s instead of 5, which keeps `TestTransportRarelyDialsLiarsWhileItStalls` within its limit.
 - **Failed attempts:** None in code. A burst followed by a faster refill cannot work: with at most four dials in any minute, two at once leave the third next one a whole minute away.
+
+## Why the rate of 0.3.0 cannot stay
+
+N9 promised one failed check a minute, and this fix makes that four, which is N8's limit. The two cannot both hold. With UDP blocked, only a dial shows that an outage has ended,
+and the next n-q dials may meet stopped members. At one dial a minute a reachable quorum therefore stays unused for up to three minutes, which is this bug.
+
+A build that returned to one dial a minute after two minutes of outage was tried. After an outage of five minutes, its write stalled for up to 294 s, against 52 s.
+Failed calls are worse than three more connection attempts a minute, so the rate stays, and the test now includes that outage.

@@ -5,6 +5,19 @@
 - **Symptom:** Three conditional writes of 128 KiB at 2 Mbit/s did not finish in 60 s, although their copies need 35 s. Over 24 scripted schedules they took 41 to 63 s at 5295b29, and take 41 to 60 s now.
 - **Cause:** A proposal learns that its link is slow only from its own transfer, and each new slot begins without that knowledge. In the seed, all three sent their values for one slot. In the next slot, one preempted another's nearly finished transfer, and had to send that value again. Duration is also a poor sign of a slow link: in the simulator, some losers among six `PutIf` calls of 200 KB at a round trip of 220 ms miss their deadline, as they did at 5295b29.
 - **Fix:** None.
-- **Test:** `TestThreeLargeUpdatesOnSlowLinksFinishWithinAMinute` in internal/harness/simulation, as an expected failure. The three mutations of the existing waits depended on seeds whose schedules have changed, and now have `TestPreemptedSlowProposalWaitsForOneTransfer`.
+- **Test:** `TestThreeLargeUpdatesOnSlowLinksFinishWithinAMinute` in internal/harness/simulation, as an expected failure. The three mutations of the existing waits depended on seeds whose schedules have changed, so `TestContendingLargeValuesFinishOnSlowLinks` now also scripts those schedules, and catches each again.
 - **Cost:** None.
 - **Failed attempts:** cd5c69b estimated the transfer time from the read of the record, and let a first ballot wait for a recent round. The 24 schedules took 39 to 55 s. It [failed calls in plain use](bug-slow-read-prolongs-a-backoff.md), and was undone.
+
+Later attempts avoided that estimate. Each ran 96 schedules, which take 40 to 59 s without a change, against the test's limit of 55 s. All calls finish in every one.
+
+| Attempt | Longest |
+|---|---|
+| 1. An `Update` carries its measured transfer time into the next slot, and waits for a round that has begun | 64 s |
+| 2. A slow ballot ends as soon as its write of the accepted register is superseded | 59 s |
+| 3. A waiting proposal reads the record every second | 62 s |
+| 4. It polls for the winner's marker instead | 66 s |
+| 5. A large read returns its retries to the budget | 62 s |
+| 1, 2, 3 and 5 together | 56 s |
+
+None is kept. A wait only moves the loss: the call that preempted a transfer now notices its end late. A small write also stalls for up to 6 s after a large read, whose surplus copy fills the queue and drops its replies.

@@ -7,4 +7,4 @@
 - **Fix:** They last two of the server's timeouts longer, and still cause no reachability check.
 - **Test:** `TestPollBringsALargeRevocationListToADistantClient` in internal/harness/simulation; mutation `poll-ends-within-a-round-trip`. The reproduction and its control pass.
 - **Cost:** None known.
-- **Failed attempts:** Moving an oversize Exchange at once gave 6.3 dials a minute with liars in `TestTroubleDoesNotMultiplyTheLoad`, above its limit of 4, even if only once in 5 minutes for each server. That test's polls are never repeated, unlike a real client's, so it may miss the same effect there.
+- **Failed attempts:** Moving an oversize Exchange at once gave 6.3 dials a minute with liars in `TestTroubleDoesNotMultiplyTheLoad`, above its limit of 4, even if only once in 5 minutes for each server. That test's polls are never repeated, unlike a real client's, but with repeated polls it passes too: liars that claim oversize replies cost 1.0 dials a minute, and no lie more than 1.3.
