@@ -34,6 +34,7 @@ type record struct {
 	// and losses are those of them that were stable.
 	unheldVersions []wire.Version
 	losses         map[wire.Version]*loss
+	unseenLosses   map[wire.Version]*loss // the others of them
 
 	choices  []wire.Version // what the administrator chose, whether or not settle went on to store it
 	patches  []*patchCall
@@ -183,7 +184,7 @@ func (s *simulation) checkOutcome(e *execution) {
 		s.checkWrite(e, e.WriteResult)
 	}
 	s.tracef("%s completes its %s of %v with %v", e.host.name, e.kind, r, e.version)
-	if r.floor.Less(e.version) && e.kind != kindRegularRead {
+	if !s.addLateLoss(r, e.version, e.host, e.startEpoch) && r.floor.Less(e.version) && e.kind != kindRegularRead {
 		r.floor = e.version
 		s.markStable(r, e.version)
 	}
@@ -229,7 +230,9 @@ func (s *simulation) checkSuspects(h *host) {
 // checkCommit holds the sender of a Commit to its claim, because b liars
 // and one correct server that commits a version make a read return it.
 func (s *simulation) checkCommit(c *call) {
-	s.markStable(s.getRecord(c.request.Record), c.request.Version)
+	if r := s.getRecord(c.request.Record); !s.addLateLoss(r, c.request.Version, c.host, c.request.Map.Epoch) {
+		s.markStable(r, c.request.Version)
+	}
 }
 
 func (s *simulation) markStable(r *record, version wire.Version) {

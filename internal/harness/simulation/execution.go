@@ -28,6 +28,7 @@ type execution struct {
 	access     *access // its entry in the history, or nil
 
 	lowerBound wire.Version // the record's floor at the start
+	startEpoch uint64       // the latest signed epoch at the start
 	// pausedUntil is the end of the last pause before a step of a conditional call, whose progress this is.
 	pausedUntil time.Duration
 
@@ -114,7 +115,7 @@ func (e *execution) start(timeout time.Duration) *execution {
 	if h.err != nil {
 		return e
 	}
-	e.isStarted, e.lowerBound = true, e.record.floor
+	e.isStarted, e.lowerBound, e.startEpoch = true, e.record.floor, e.host.sim.adminStore.Map().Epoch
 	h.sim.tracef("%s starts a %s of %v", h.name, e.kind, e.record)
 	if e.crashAfter >= 0 {
 		h.crashing = e

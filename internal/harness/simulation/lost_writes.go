@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -47,21 +48,41 @@ func (s *simulation) forgetLostWrites() {
 
 func (s *simulation) addLoss(r *record, version wire.Version, states []recordState) {
 	if r.losses == nil {
-		r.losses = map[wire.Version]*loss{}
+		r.losses, r.unseenLosses = map[wire.Version]*loss{}, map[wire.Version]*loss{}
 	}
 	if !slices.Contains(r.unheldVersions, version) {
 		r.unheldVersions = append(r.unheldVersions, version)
 	}
-	if r.losses[version] != nil || r.stable.Less(version) {
-		return // No operation has seen a version above the stable one, and it may still complete.
-	}
-	s.counts[CountLostWrites]++
-	s.tracef("no correct server holds %v of %v", version, r)
 	lost := &loss{historyClock: r.historyClock, writeCount: len(r.writes)}
-	r.losses[version] = lost
 	for _, state := range states {
 		lost.survivor = slices.MaxFunc([]wire.Version{lost.survivor, state.committed}, wire.Version.Compare)
 	}
+	switch {
+	case r.losses[version] != nil:
+	case r.stable.Less(version): // No operation has seen it, and it may still complete.
+		r.unseenLosses[version] = cmp.Or(r.unseenLosses[version], lost)
+	default:
+		s.counts[CountLostWrites]++
+		s.tracef("no correct server holds %v of %v", version, r)
+		r.losses[version] = lost
+	}
+}
+
+// addLateLoss reports whether h, whose clock has stood still, takes a lost version for stable on replies from epoch, before the recovery.
+// No client can tell that from a pause after its call has ended. The history must then have the version before its loss.
+func (s *simulation) addLateLoss(r *record, version wire.Version, h *host, epoch uint64) bool {
+	lost := cmp.Or(r.losses[version], r.unseenLosses[version])
+	if lost == nil || h.getStoppedTime() == 0 || epoch >= s.adminStore.Map().Recovery.RecoveredEpoch || isHeld(s.listSurvivingStates(r), version) {
+		return false
+	}
+	r.losses[version] = lost
+	return true
+}
+
+func isHeld(states []recordState, version wire.Version) bool {
+	return slices.ContainsFunc(states, func(state recordState) bool {
+		return state.committed == version || slices.Contains(state.pending, version)
+	})
 }
 
 // getSurvivor returns version or, if that is lost, the highest version that a correct server had still committed.

@@ -184,7 +184,7 @@ func (s *server) execute(role pki.Role, request *wire.Request, responder replica
 			s.sim.counts[CountBucketSummaries]++
 		}
 	case wire.KindExchange:
-		if s.sim.handleRefusedMap != nil && s.hasMissedRecovery() && bytes.Equal(request.Control.SignedMap, s.sim.adminStore.Map().Signed()) {
+		if s.sim.handleRefusedMap != nil && current.Err() == nil && s.hasMissedRecovery() && bytes.Equal(request.Control.SignedMap, s.sim.adminStore.Map().Signed()) {
 			s.sim.handleRefusedMap(s)
 		}
 		s.sim.checkAllExclusions()
