@@ -113,3 +113,22 @@ func TestOtherPersonsExportChangesNoDrugOfTheChart(t *testing.T) {
 	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts[1]))
 	c.checkRequests(0, "insulin r")
 }
+
+func TestConfirmationReleasesNothingOfAnEarlierDispute(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "Unidentified", 1900)))
+	c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("b", 0, "latex")), withheld, patientReplaced)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "Unidentified", 1900)), withheld)
+	conflicts := c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)), withheld, patientReplaced)
+	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts[1]), withheld)
+	c.checkLists("")
+}
+
+func TestConfirmationReleasesNothingThatTheMapContradicts(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkError(c.prepareSwap(), nil)
+	corrected := c.addPatientMap(c.newImport("north", formatPatient(7, "C", 1950), formatPatient(8, "B", 1990)), "7,0", "8,1")
+	conflicts := c.checkConflicts(corrected, withheld, wrongPatient, patientReplaced)
+	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts[2]), withheld, wrongPatient)
+	c.checkLists("")
+}

@@ -54,5 +54,15 @@ func init() {
 			Old: "|| m.contradictsChart(nil, name, statement.Text)", New: "|| false && statement.IsRemapped",
 			Test: "TestUnparsablePatientListEndsNoDispute", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
+		{
+			Name: "confirmation-releases-an-earlier-dispute", File: directory + "merge/identity.go",
+			Old: "row.HasEndedDispute || ", New: "",
+			Test: "TestConfirmationReleasesNothingOfAnEarlierDispute", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "confirmation-releases-a-remapped-resource", File: directory + "merge/identity.go",
+			Old: "return open.IsRemapped", New: "return false",
+			Test: "TestConfirmationReleasesNothingThatTheMapContradicts", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
 	})
 }

@@ -106,7 +106,13 @@ func (m *merger) hadConflict(name fhir.Name, reason Reason) bool {
 
 // isWithheld reports whether a change may be about another person. That outlasts the dispute, unless an operator has ended it.
 func (m *merger) isWithheld(name fhir.Name) bool {
-	return m.Identity == IdentityDisputed || m.Identity == IdentityUndisputed && m.wasWithheld(name)
+	return m.Identity == IdentityDisputed || m.Identity == IdentityUndisputed && m.wasWithheld(name) || m.needsOwnResolution(name)
+}
+
+// needsOwnResolution reports whether a withheld change may be about another person than the one whom a run confirms.
+func (m *merger) needsOwnResolution(name fhir.Name) bool {
+	row := m.rows[name]
+	return row.IsWithheld && (row.HasEndedDispute || slices.ContainsFunc(row.Unordered, func(open Statement) bool { return open.IsRemapped }))
 }
 
 func (m *merger) wasWithheld(name fhir.Name) bool {

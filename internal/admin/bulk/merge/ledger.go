@@ -39,9 +39,10 @@ type Row struct {
 	Edit *fhir.Digest
 	// IsRetracted means that the source removed the resource, but import not its entry. So if the list lacks
 	// the entry, a client has deleted it, and its return is a conflict.
-	IsRetracted bool
-	Person      fhir.Person // of the last base that was a Patient; zero if it is unknown
-	IsWithheld  bool        // the state is unmerged because of IdentityDisputed
+	IsRetracted     bool
+	Person          fhir.Person // of the last base that was a Patient; zero if it is unknown
+	IsWithheld      bool        // the state is unmerged because of IdentityDisputed
+	HasEndedDispute bool        // that dispute has ended without a confirmation
 	// IsFound means that the row was made from an entry in an edited list, which may be a client's version.
 	IsFound bool
 	// IsLegacy means that the list had an entry with this name which release 0.1.0 may have imported from the source.

@@ -72,7 +72,10 @@ func (m *merger) mergeRow(name fhir.Name) {
 	}
 	m.recordPerson(change)
 	isWithheld := !isMerged && m.bases[name] != change.Digest && m.isWithheld(name)
-	m.updateRow(name, func(row *Row) { row.IsWithheld = isWithheld })
+	m.updateRow(name, func(row *Row) {
+		row.HasEndedDispute = isWithheld && (row.IsWithheld && row.HasEndedDispute || m.Identity == IdentityUndisputed)
+		row.IsWithheld = isWithheld
+	})
 	// A text that only the ledger has must stay until the write has succeeded.
 	if isMerged || !change.isStored && m.bases[name] == change.Digest {
 		m.updateRow(name, func(row *Row) { row.Text = nil })

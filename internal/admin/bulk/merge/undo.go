@@ -81,7 +81,8 @@ func (m *merger) revertSteps() {
 			previous.State.Presence, previous.State.Digest, previous.Text = Present, row.State.Digest, row.Text
 		}
 		row.Statement, row.Unordered, row.RunNumber = previous.Statement, previous.Unordered, previous.RunNumber
-		row.ChangeRunNumber, row.Person, row.IsWithheld = previous.ChangeRunNumber, previous.Person, previous.IsWithheld
+		row.ChangeRunNumber, row.Person = previous.ChangeRunNumber, previous.Person
+		row.IsWithheld, row.HasEndedDispute = previous.IsWithheld, previous.HasEndedDispute
 		if step.Text != nil && row.Text == nil && isVersion(fhir.ParseDescription(step.Text).Digest, row.State.Digest) {
 			row.Text = step.Text
 		}
