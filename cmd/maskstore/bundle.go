@@ -75,7 +75,7 @@ func openBundleIssuer(command *cobra.Command, kind provision.Kind) (*provision.I
 		return nil, err
 	}
 	if kind.HasSecrets() {
-		return issuer, issuer.ConfirmState(command.Context())
+		return issuer, issuer.ConfirmStateOnceInstalled(command.Context())
 	}
 	return issuer, issuer.RefreshState(command.Context())
 }

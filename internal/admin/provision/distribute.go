@@ -119,6 +119,24 @@ func (i *Issuer) ConfirmState(ctx context.Context) error {
 	return nil
 }
 
+// ConfirmStateOnceInstalled is ConfirmState, but accepts a directory of epoch 0 if no server answers, as before their installation.
+func (i *Issuer) ConfirmStateOnceInstalled(ctx context.Context) error {
+	if i.store.Map().IsActivated() {
+		return i.ConfirmState(ctx)
+	}
+	_, client, err := i.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	round, err := i.pullState(ctx, client, pullTimeout)
+	hasAnswer := slices.ContainsFunc(round.results, func(result exchangeResult) bool { return result.err == nil })
+	if err != nil || !hasAnswer && !round.clusterMap.IsActivated() {
+		return err
+	}
+	return i.ConfirmState(ctx)
+}
+
 // ConfirmRevocations sends the list again, and fails unless a write quorum of every group has it. A revoked host then reaches no quorum.
 func (i *Issuer) ConfirmRevocations(ctx context.Context) error {
 	_, client, err := i.connect(ctx)

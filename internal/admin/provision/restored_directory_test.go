@@ -15,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -246,6 +247,21 @@ func TestEmptiedServersConfirmNoUnactivatedMap(t *testing.T) {
 func TestUnactivatedDirectoryBundlesNoOutdatedSecrets(t *testing.T) {
 	c := liveCluster{t, clustertest.Open(t, devcluster.Options{Faults: new(1), PartitionCount: 16}), t.TempDir()}
 	c.expectText(c.runFailingCommand(exitUnavailable, "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward", c.loseActivatedMap()), "too few servers")
+}
+
+func TestUnactivatedDirectoryBundlesNoOutdatedSecretsInAnOutage(t *testing.T) {
+	knownbug.ExpectFailure(t, "agents3-7", "bundle accepted secrets without the active key", func(t *testing.T) {
+		c := liveCluster{t, clustertest.Open(t, devcluster.Options{Faults: new(1), PartitionCount: 16}), t.TempDir()}
+		backupFlag := c.loseActivatedMap()
+		c.killProcesses(c.Servers[:5]...)
+		if c.newCommand(t.Context(), "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward", backupFlag).Run() == nil {
+			t.Error("bundle accepted secrets without the active key")
+		}
+	})
+}
+
+func TestBundleWorksBeforeTheServersAreInstalled(t *testing.T) {
+	openCluster(t).runCommand(0, "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward")
 }
 
 func TestStatusReplacesADamagedMapOfTheFirstEpoch(t *testing.T) {
