@@ -1,6 +1,6 @@
 # A clinician's correction of a Patient could not be kept, and withheld new allergies
 
-- **ID:** import2-5. **Promises:** I8, I11. **Status:** fixed.
+- **ID:** import2-5, clients4-14. **Promises:** I8, I11. **Status:** fixed.
 - **Found by:** a model-run tester of the fixes to import.
 - **Symptom:** The only accepted resolution erased the correction.
 - **Cause:** The fix of import-1 compared the source's Patient only with the edited entry.

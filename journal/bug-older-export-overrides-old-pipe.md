@@ -1,6 +1,6 @@
 # An older export overrode an undated one that release 0.3.0 had read from a pipe
 
-- **ID:** import2-13. **Promises:** I10. **Status:** fixed.
+- **ID:** import2-13, clients4-13. **Promises:** I10. **Status:** fixed.
 - **Found by:** a model-run tester of the fixes to import.
 - **Symptom:** A deleted order was active again, with exit code 0.
 - **Cause:** That release recorded no time for a pipe.

@@ -1,6 +1,6 @@
 # `--take-source` stored an undone Medication in a list that had been unparsable
 
-- **ID:** import-lead-2. **Promises:** I12. **Status:** fixed.
+- **ID:** import-lead-1. **Promises:** I12. **Status:** fixed.
 - **Found by:** reading.
 - **Symptom:** A Medication's update and its first import were undone while a list was not a Bundle. After its repair the list was `out-of-date`, and
   the resolution stored the undone drug.
