@@ -16,6 +16,7 @@ const (
 type writeBuffer struct {
 	bytes  []byte
 	frames []queuedFrame // only for plaintext
+	next   *writeBuffer  // in the queue of a Conn
 }
 
 var writeBufferPool = sync.Pool{New: func() any { return new(writeBuffer) }}

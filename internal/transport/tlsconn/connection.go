@@ -64,7 +64,8 @@ type Conn struct {
 	queueShrank      sync.Cond
 	err              error        // the first reason to close
 	closeWhenDrained error        // if not nil, the reason to close once nothing is queued
-	queued           *writeBuffer // frames not yet moved to writing
+	firstQueued      *writeBuffer // begins the list of frames not yet moved to writing
+	queued           *writeBuffer // ends that list
 	unsentBytes      atomic.Int64 // plaintext that has been neither dropped nor encrypted
 	hasRecords       bool         // session holds TLS records that carry no frame
 	isWriting        bool         // one goroutine is writing; also set until the handshake ends

@@ -35,6 +35,10 @@ func (c *Conn) Enqueue(id uint64, deadline time.Duration, appendFrame func([]byt
 	}
 	if c.queued == nil {
 		c.queued = getWriteBuffer()
+		c.firstQueued = c.queued
+	} else if len(c.queued.bytes) > maxPooledBytes { // Growing it would copy the large values that it holds.
+		c.queued.next = getWriteBuffer()
+		c.queued = c.queued.next
 	}
 	previousBytes := len(c.queued.bytes)
 	c.queued.bytes = appendFrame(c.queued.bytes)
@@ -141,8 +145,11 @@ func (c *Conn) takePlaintext() (plaintext []byte, hasOutput bool) {
 	if c.err != nil {
 		return nil, false
 	}
-	if c.writing.buffer == nil {
-		c.writing.buffer, c.queued = c.queued, nil
+	if first := c.firstQueued; c.writing.buffer == nil && first != nil {
+		c.writing.buffer, c.firstQueued, first.next = first, first.next, nil
+		if first == c.queued {
+			c.queued = nil
+		}
 	}
 	if c.writing.buffer != nil {
 		previousOffset := c.writing.offset
