@@ -54,6 +54,7 @@ type Host struct {
 	endLookups context.CancelFunc
 
 	stalledBytes    atomic.Int64 // the total of its connections
+	sentBytes       atomic.Int64 // see tlsconn.Conn.SharedBytes
 	slowUplinkUntil atomic.Int64 // see slowUploadMemory
 }
 

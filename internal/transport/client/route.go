@@ -19,6 +19,8 @@ const (
 	maxUnsentBytes = 40 << 20
 	// maxStalledBytes bounds what waits on all of a client's connections that deliver nothing, as to paused servers.
 	maxStalledBytes = 48 << 20
+	// maxLagBytes finds such a connection before pollUpload does, in which time a fast client can queue hundreds of megabytes.
+	maxLagBytes = 96 << 20
 	// A closing route allows a dial twice the round trips that it needs, and closingDialMargin for the computation.
 	closingDialRoundTripCount = 4
 	closingDialMargin         = 100 * time.Millisecond
@@ -27,6 +29,7 @@ const (
 var (
 	errTooManyBytes = fmt.Errorf("%w: %d bytes are unsent", rpc.ErrQueueFull, maxUnsentBytes)
 	errStalled      = fmt.Errorf("%w: the server reads nothing, and over %d bytes wait for such servers", rpc.ErrQueueFull, maxStalledBytes)
+	errLagging      = fmt.Errorf("%w: the server has read nothing while others have read %d bytes", rpc.ErrQueueFull, maxLagBytes)
 	errWindowFull   = fmt.Errorf("%w: the server has not answered the earlier datagrams", rpc.ErrQueueFull)
 	errUnsupported  = fmt.Errorf("the server runs an older release: %w", errors.ErrUnsupported)
 )

@@ -35,3 +35,25 @@ func TestPausedServersShareOneLimitOfUnsentBytes(t *testing.T) {
 	waitUntil(t, "the connection has drained", func() bool { return len(results) >= storeCount && totalBytes.Load() == maxStalledBytes })
 	mustExchange(t, peer, newRead(0))
 }
+
+func TestLaggingConnectionRefusesLargeValuesAtOnce(t *testing.T) {
+	server := startServer(t, transportserver.ListenerOptions{Handler: func(client transportserver.Responder, request *wire.Request) {
+		if request.Kind == wire.KindStore {
+			<-t.Context().Done()
+		}
+		respond(client, request)
+	}})
+	peer, results := newTestPeer(t, server.address, nil), make(resultQueue, 100)
+	mustExchange(t, peer, newRead(0))
+	sentBytes := &peer.getConnection().host.sentBytes
+	sentBytes.Add(maxLagBytes + 1) // An idle connection does not lag.
+	mustSend(t, peer, newStore(wire.MaxStoredBytes), results, 0)
+	var err error
+	for err == nil {
+		sentBytes.Add(maxLagBytes + 1)
+		err = peer.Send(newStore(wire.MaxStoredBytes), results, 0, testTimeout)
+	}
+	if !errors.Is(err, errLagging) {
+		t.Errorf("Send returned %v, expected %v", err, errLagging)
+	}
+}

@@ -62,7 +62,7 @@ func (h *Host) Dial(server cluster.Server, handler ConnectionHandler) Connection
 	ctx, cancel := context.WithTimeout(context.Background(), tlsconn.HandshakeTimeout)
 	t := &tlsConnection{host: h, server: server, handler: handler, cancelDial: cancel, lastSendAt: clock.Now()}
 	t.Initialize(t)
-	t.MaxWriteBytes = maxWriteBytes
+	t.MaxWriteBytes, t.SharedBytes = maxWriteBytes, &h.sentBytes
 	t.requestCount.Store(1)
 	t.Enqueue(0, 0, func(queue []byte) []byte { return control.AppendFrame(queue, control.KindGrant, nil) })
 	h.Go(func() { t.connect(ctx) })
@@ -110,6 +110,9 @@ func (t *tlsConnection) Send(request *wire.Request, attempt rpc.Attempt) error {
 	}
 	if t.stalledBytes.Load() > 0 && t.host.stalledBytes.Load() > maxStalledBytes {
 		return errStalled
+	}
+	if len(request.Value) > wire.MaxSmallValueBytes && t.GetLagBytes() > maxLagBytes {
+		return errLagging
 	}
 	t.lastSendAt, t.lastDeadline = max(t.lastSendAt, now), max(t.lastDeadline, attempt.Deadline)
 	t.firstID, t.lastID = min(cmp.Or(t.firstID, attempt.ID), attempt.ID), max(t.lastID, attempt.ID)

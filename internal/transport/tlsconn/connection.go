@@ -48,6 +48,8 @@ type Conn struct {
 	ExpiredCount *atomic.Uint64
 	// MaxWriteBytes, unless 0, bounds each blocking write, and so the bytes that the other end must read in writeTimeout.
 	MaxWriteBytes int
+	// SharedBytes, if set, counts the plaintext that this and other connections have taken from their queues.
+	SharedBytes *atomic.Int64
 
 	endpoint Endpoint
 	raw      *rawSocket // nil if NetConn supports only blocking calls
@@ -67,6 +69,7 @@ type Conn struct {
 	firstQueued      *writeBuffer // begins the list of frames not yet moved to writing
 	queued           *writeBuffer // ends that list
 	unsentBytes      atomic.Int64 // plaintext that has been neither dropped nor encrypted
+	sharedAtProgress int64        // SharedBytes when the queue last shrank or was empty
 	hasRecords       bool         // session holds TLS records that carry no frame
 	isWriting        bool         // one goroutine is writing; also set until the handshake ends
 }

@@ -25,6 +25,23 @@ func (c *Conn) SetLastDeadline(id uint64, deadline time.Duration) (frameBytes in
 	return frame.byteCount
 }
 
+// recordProgress requires the mutex.
+func (c *Conn) recordProgress(takenBytes int) {
+	if c.SharedBytes != nil {
+		c.sharedAtProgress = c.SharedBytes.Add(int64(takenBytes))
+	}
+}
+
+// GetLagBytes returns how much the other connections have sent while this queue has not moved. It requires SharedBytes.
+func (c *Conn) GetLagBytes() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.GetUnsentBytes() == 0 {
+		return 0
+	}
+	return c.SharedBytes.Load() - c.sharedAtProgress
+}
+
 // frameCursor is the writer's position in a buffer of frames.
 type frameCursor struct {
 	buffer     *writeBuffer // nil if there is none

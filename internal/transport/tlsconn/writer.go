@@ -33,6 +33,9 @@ func (c *Conn) Enqueue(id uint64, deadline time.Duration, appendFrame func([]byt
 	if c.err != nil || c.closeWhenDrained != nil {
 		return c.GetUnsentBytes()
 	}
+	if c.GetUnsentBytes() == 0 {
+		c.recordProgress(0)
+	}
 	if c.queued == nil {
 		c.queued = getWriteBuffer()
 		c.firstQueued = c.queued
@@ -158,6 +161,7 @@ func (c *Conn) takePlaintext() (plaintext []byte, hasOutput bool) {
 			c.ExpiredCount.Add(droppedCount)
 		}
 		c.unsentBytes.Add(int64(previousOffset - c.writing.offset))
+		c.recordProgress(len(plaintext))
 		c.queueShrank.Broadcast()
 	}
 	hasOutput, c.hasRecords = c.writing.buffer != nil || c.hasRecords, false
