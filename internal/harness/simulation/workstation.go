@@ -149,7 +149,7 @@ func (l *checkedLink) Send(request *wire.Request, attempt rpc.Attempt) error {
 		return nil
 	}
 	if request.Kind == wire.KindCommit {
-		l.host.sim.checkCommit(&call{request: request})
+		l.host.sim.checkCommit(&call{host: l.host, request: request})
 	}
 	err := l.Link.Send(request, attempt)
 	if l.host.sim.trace != nil {
