@@ -51,10 +51,10 @@ func (c *Client) PatchIf(ctx context.Context, key string, expected Version, patc
 	}
 	return c.writeIf(ctx, key, expected, func(current records.Record) (envelope.Plaintext, error) {
 		document := records.NewDocument(current)
-		if refusal := document.Apply(parsed); refusal != 0 {
+		if refusal := document.Apply(ctx, parsed); refusal != 0 {
 			return envelope.Plaintext{}, convertRefusal(refusal)
 		}
-		return document.GetPlaintext(), nil
+		return document.GetPlaintext()
 	})
 }
 

@@ -33,7 +33,7 @@ type getFunc func(ctx context.Context, key string) (maskstore.Record, error)
 func (h *handler) runOperation(c *call, timeout *time.Duration, reserve func() *problem, operation func(ctx context.Context, get getFunc) error) *problem {
 	if reserve != nil {
 		err := h.runAttempt(c, timeout, func(ctx context.Context) error {
-			ctx, release := h.limitReads(ctx, c, maxSmallReadBytes)
+			ctx, release := h.limitReads(ctx, c, 0)
 			defer release()
 			return operation(ctx, h.getSmallRecord)
 		})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"mime"
-	"time"
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/jsonpatch"
@@ -26,61 +25,21 @@ func (h *handler) servePatch(c *call, key string) *problem {
 }
 
 // validatePatch reserves memory for a large text, because the parser keeps the names of each object's members.
-func (h *handler) validatePatch(c *call, text []byte) (copyCount int, failure *problem) {
+func (h *handler) validatePatch(c *call, text []byte) *problem {
 	memory := h.writeBudget.newReservation(c)
 	defer memory.release()
 	if len(text) > maxSmallBytes {
 		if refusal := memory.acquire(parsedSizeRatio * len(text)); refusal != nil {
-			return 0, refusal
+			return refusal
 		}
 	}
-	patch, err := jsonpatch.Parse(text)
-	return patch.CountCopies(), convertError(err)
-}
-
-// isResultWithinLimit reports whether value is JSON that stays within maxBytes while patchText is applied to it.
-func isResultWithinLimit(value, patchText []byte, maxBytes int) bool {
-	if len(value)+len(patchText) > maxBytes {
-		return false
-	}
-	document, isJSON := jsonpatch.NewDocument(value, maxBytes)
-	patch, err := jsonpatch.Parse(patchText)
-	return isJSON && err == nil && document.Apply(patch).GetReason() != jsonpatch.TooLarge
-}
-
-// estimateResultBytes doubles valueBytes for each copy, or only once if a trial on the record shows that this suffices.
-// It reads the record again, because a request that waits for memory must hold no value.
-func (h *handler) estimateResultBytes(c *call, w write, timeout *time.Duration, valueBytes, copyCount int) (int, *problem) {
-	resultBytes := valueBytes
-	for ; copyCount > 0 && resultBytes < maskstore.MaxValueBytes; copyCount-- {
-		resultBytes = min(2*resultBytes, maskstore.MaxValueBytes)
-	}
-	trialBytes := 2 * valueBytes
-	if resultBytes <= max(trialBytes, maxSmallBytes) {
-		return resultBytes, nil
-	}
-	memory := h.writeBudget.newReservation(c)
-	defer memory.release()
-	if refusal := memory.acquire(maskstore.MaxValueBytes + parsedSizeRatio*trialBytes); refusal != nil {
-		return 0, refusal
-	}
-	failure := h.runOperation(c, timeout, nil, func(ctx context.Context, get getFunc) error {
-		current, err := get(ctx, w.key)
-		if errors.Is(err, maskstore.ErrNotFound) {
-			return nil // The write reports it.
-		}
-		if isResultWithinLimit(current.Value, w.value, trialBytes) {
-			resultBytes = trialBytes
-		}
-		return err
-	})
-	return resultBytes, failure
+	_, err := jsonpatch.Parse(text)
+	return convertError(err)
 }
 
 // executePatch first reads the record, because its size and not the patch's determines the memory of the write.
 func (h *handler) executePatch(c *call, w write) (version maskstore.Version, failure *problem) {
-	copyCount, failure := h.validatePatch(c, w.value)
-	if failure != nil {
+	if failure = h.validatePatch(c, w.value); failure != nil {
 		return version, failure
 	}
 	memory, valueBytes := h.writeBudget.newReservation(c), len(w.value)
@@ -90,22 +49,12 @@ func (h *handler) executePatch(c *call, w write) (version maskstore.Version, fai
 	failure = h.runOperation(c, &timeout, reserve, func(ctx context.Context, get getFunc) error {
 		current, err := get(ctx, w.key)
 		valueBytes += len(current.Value)
-		if copyCount > 0 && isResultWithinLimit(current.Value, w.value, maxSmallBytes) {
-			copyCount = 0
-		}
 		if errors.Is(err, maskstore.ErrNotFound) && !c.conditions.isEmpty() {
 			return nil // The conditions may turn this into another status.
 		}
 		return err
 	})
 	memory.release()
-	if failure == nil {
-		valueBytes, failure = h.estimateResultBytes(c, w, &timeout, valueBytes, copyCount)
-	}
-	maxReadBytes := maxSmallReadBytes
-	if valueBytes > maxSmallReadBytes {
-		maxReadBytes = valueBytes + valueBytes/4 // for the envelope and concurrent patches
-	}
 	if failure == nil && valueBytes > maxSmallBytes {
 		failure = memory.acquire(min((writeCopyCount+parsedSizeRatio)*valueBytes, writeBudgetBytes))
 	}
@@ -113,7 +62,7 @@ func (h *handler) executePatch(c *call, w write) (version maskstore.Version, fai
 		return version, failure
 	}
 	failure = h.runOperation(c, &timeout, nil, func(ctx context.Context, get getFunc) (err error) {
-		ctx, release := h.limitReads(ctx, c, maxReadBytes)
+		ctx, release := h.limitReads(ctx, c, valueBytes)
 		defer release()
 		if !c.conditions.isEmpty() && !c.conditions.requiresOnlyExistence() {
 			version, err = h.writeConditionally(ctx, get, c, w)

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/records"
 )
@@ -23,6 +25,9 @@ func (s *memoryStore) Patch(ctx context.Context, key string, patch []byte) (mask
 	})
 	if err != nil {
 		return maskstore.Version{}, err
+	}
+	if parsed, err := jsonpatch.Parse(patch); err == nil { // for its memory
+		records.NewDocument(records.Record{Version: current.Version, Plaintext: envelope.Plaintext{Value: current.Value}}).Apply(ctx, parsed)
 	}
 	return s.PatchIf(ctx, key, current.Version, patch)
 }
@@ -123,9 +128,11 @@ func TestPatchThatRequiresOnlyExistenceIsBatched(t *testing.T) {
 
 func TestPatchReservesMemoryForItsCopies(t *testing.T) {
 	const copyCount = 120
-	for _, value := range []string{largeValue[:maxSmallBytes/2], `{"b":[],"a":"` + strings.Repeat("x", maxSmallBytes/2) + `"}`} {
+	value := `{"b":[],"a":"` + strings.Repeat("x", maxSmallBytes/2) + `"}`
+	for _, firstValue := range []string{value, "not JSON", `{"b":[]}`} {
 		f := newFixture(t)
-		f.putRecord("key", value)
+		f.putRecord("key", firstValue)
+		f.replaceAfterRead(value)
 		status, reservedBytes := f.measureCopyPatch(copyCount)
 		if expected := writeCopyCount * copyCount * maxSmallBytes / 2; status != http.StatusNoContent || reservedBytes < expected {
 			t.Errorf("status is %d with %d bytes reserved, expected 204 and at least %d", status, reservedBytes, expected)
@@ -185,12 +192,17 @@ func TestSmallCopiesInALargeRecordReserveLittleMemory(t *testing.T) {
 func TestPatchReservesMemoryForARecordThatGrew(t *testing.T) {
 	f := newFixture(t)
 	f.putRecord("key", `{"a":1,"b":[]}`)
-	f.handler.getSmallRecord = func(ctx context.Context, key string) (maskstore.Record, error) {
-		record, readErr := f.store.getSmallRecord(ctx, key)
-		_, writeErr := f.store.Put(t.Context(), key, []byte(largeValue)) // through another gateway
-		return record, errors.Join(readErr, writeErr)
-	}
+	f.replaceAfterRead(largeValue)
 	if status, reservedBytes := f.measureCopyPatch(1); status == http.StatusNoContent && reservedBytes < len(largeValue) {
 		t.Errorf("the large record was patched with %d bytes reserved, expected at least %d", reservedBytes, len(largeValue))
+	}
+}
+
+// replaceAfterRead stores value after the read by which the gateway reserves memory.
+func (f *fixture) replaceAfterRead(value string) {
+	f.handler.getSmallRecord = func(ctx context.Context, key string) (maskstore.Record, error) {
+		record, readErr := f.store.getSmallRecord(ctx, key)
+		_, writeErr := f.store.Put(f.t.Context(), key, []byte(value)) // through another gateway
+		return record, errors.Join(readErr, writeErr)
 	}
 }

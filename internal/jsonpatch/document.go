@@ -30,6 +30,9 @@ func NewDocument(text []byte, maxBytes int) (*Document, bool) {
 	return &Document{root, maxBytes}, true
 }
 
+// SetMaxBytes changes the limit for later patches.
+func (d *Document) SetMaxBytes(maxBytes int) { d.maxBytes = maxBytes }
+
 // Encode returns the document's text.
 func (d *Document) Encode() []byte { return d.root.appendText(make([]byte, 0, d.root.countBytes())) }
 

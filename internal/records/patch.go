@@ -73,7 +73,7 @@ func (d batchDocument) Apply(encoded []byte) uint16 {
 	if err != nil {
 		return uint16(jsonpatch.NewRefusal(jsonpatch.Malformed, 0))
 	}
-	refusal := d.document.Apply(patch)
+	refusal := d.document.Apply(d.codec.ctx, patch)
 	if refusal == 0 {
 		d.document.record.Writer = string(encoded[1:patchOffset])
 		if OverwritesEntries(patch) {
@@ -84,7 +84,10 @@ func (d batchDocument) Apply(encoded []byte) uint16 {
 }
 
 func (d batchDocument) Seal(successor wire.Version) ([]byte, error) {
-	next := d.document.GetPlaintext()
+	next, err := d.document.GetPlaintext()
+	if err != nil {
+		return nil, err
+	}
 	next.Key = d.codec.key
 	_, stored, err := d.codec.store.sealValue(d.codec.ctx, d.codec.id, successor, next)
 	return stored, err
@@ -94,6 +97,7 @@ func (d batchDocument) Seal(successor wire.Version) ([]byte, error) {
 type Document struct {
 	record Record
 	json   *jsonpatch.Document // nil if the record has no JSON value
+	err    error               // a patch got no memory, so the value lacks it and must not be stored
 }
 
 // NewDocument accepts any record, and refuses every patch of one that is absent or not JSON.
@@ -105,23 +109,40 @@ func NewDocument(record Record) *Document {
 	return d
 }
 
-// Apply applies all of patch, or changes nothing and returns why.
-func (d *Document) Apply(patch jsonpatch.Patch) jsonpatch.Refusal {
+// Apply applies all of patch, or changes nothing and returns why. Its copies obey the ReadLimit of ctx.
+func (d *Document) Apply(ctx context.Context, patch jsonpatch.Patch) jsonpatch.Refusal {
 	switch {
+	case d.err != nil:
+		return 0
 	case !d.record.Exists():
 		return jsonpatch.NewRefusal(jsonpatch.Absent, 0)
 	case d.json == nil:
 		return jsonpatch.NewRefusal(jsonpatch.NotJSON, 0)
 	}
+	if limit := getReadLimit(ctx); limit != nil && limit.release == nil && patch.CountCopies() > 0 {
+		d.json.SetMaxBytes(min(limit.MaxCopyResultBytes, wire.MaxValueBytes))
+		refusal := d.json.Apply(patch)
+		d.json.SetMaxBytes(wire.MaxValueBytes)
+		if refusal.GetReason() != jsonpatch.TooLarge {
+			return refusal
+		}
+		if err := limit.reserveMemory(ctx); err != nil {
+			d.err = err
+			return 0
+		}
+	}
 	return d.json.Apply(patch)
 }
 
 // GetPlaintext returns the record, including its provenance, with the patched value.
-func (d *Document) GetPlaintext() envelope.Plaintext {
+func (d *Document) GetPlaintext() (envelope.Plaintext, error) {
+	if d.err != nil {
+		return envelope.Plaintext{}, d.err
+	}
 	plaintext := d.record.Plaintext
 	plaintext.Deleted = !d.record.Exists()
 	if d.json != nil {
 		plaintext.Value = d.json.Encode()
 	}
-	return plaintext
+	return plaintext, nil
 }

@@ -14,6 +14,8 @@ import (
 type ReadLimit struct {
 	// MaxBytes is the largest stored value for which the caller has memory, and at least wire.MaxSmallValueBytes.
 	MaxBytes int
+	// MaxCopyResultBytes is the same for the result of a patch with copy operations.
+	MaxCopyResultBytes int
 	// Reserve waits for the memory of a value of any size.
 	Reserve func(context.Context) (release func(), err error)
 
@@ -30,6 +32,15 @@ func WithReadLimit(ctx context.Context, limit *ReadLimit) context.Context {
 func getReadLimit(ctx context.Context) *ReadLimit {
 	limit, _ := ctx.Value(readLimitKey{}).(*ReadLimit)
 	return limit
+}
+
+func (l *ReadLimit) reserveMemory(ctx context.Context) error {
+	release, err := l.Reserve(ctx)
+	if err != nil {
+		return fmt.Errorf("%w: no memory for a value that has outgrown its reservation: %w", register.ErrUnavailable, err)
+	}
+	l.release = release
+	return nil
 }
 
 // Release returns any memory from Reserve. l may be nil.
@@ -52,11 +63,9 @@ func ReadWithinLimit(ctx context.Context, read func(context.Context) (register.R
 	if result, err := read(limitedContext); !errors.Is(err, coordinator.ErrLargeValue) && len(result.Value) <= limit.MaxBytes {
 		return result, err
 	}
-	release, err := limit.Reserve(ctx)
-	if err != nil {
-		return register.ReadResult{}, fmt.Errorf("%w: no memory for a value that has grown beyond %d bytes: %w", register.ErrUnavailable, limit.MaxBytes, err)
+	if err := limit.reserveMemory(ctx); err != nil {
+		return register.ReadResult{}, err
 	}
-	limit.release = release
 	result, err := read(ctx)
 	if len(result.Value) <= limit.MaxBytes {
 		limit.Release()

@@ -111,4 +111,9 @@ func testGrownValueIsReadOnlyWithMemory(ctx context.Context, t *testing.T, openS
 			t.Errorf("Patch without memory returned %v for %d bytes of padding, expected %v", err, paddingBytes, expected)
 		}
 	}
+	version := must(store.Write(ctx, envelope.Plaintext{Key: "growing", Value: []byte(`{"a":1}`)}))
+	_, _, err := store.Patch(WithReadLimit(ctx, limit), "growing", "writer", []byte(`[{"op":"copy","from":"/a","path":"/b"}]`))
+	if !errors.Is(err, register.ErrUnavailable) || must(store.Read(ctx, "growing")).Version != version {
+		t.Errorf("a copy without memory returned %v, expected %v and no write", err, register.ErrUnavailable)
+	}
 }

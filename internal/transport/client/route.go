@@ -21,17 +21,20 @@ const (
 	maxStalledBytes = 48 << 20
 	// maxLagBytes finds such a connection before pollUpload does, in which time a fast client can queue hundreds of megabytes.
 	maxLagBytes = 96 << 20
+	// maxHeldBytes bounds the large values that wait for connections to all servers. It fits one value for 16 members.
+	maxHeldBytes = 64 << 20
 	// A closing route allows a dial twice the round trips that it needs, and closingDialMargin for the computation.
 	closingDialRoundTripCount = 4
 	closingDialMargin         = 100 * time.Millisecond
 )
 
 var (
-	errTooManyBytes = fmt.Errorf("%w: %d bytes are unsent", rpc.ErrQueueFull, maxUnsentBytes)
-	errStalled      = fmt.Errorf("%w: the server reads nothing, and over %d bytes wait for such servers", rpc.ErrQueueFull, maxStalledBytes)
-	errLagging      = fmt.Errorf("%w: the server has read nothing while others have read %d bytes", rpc.ErrQueueFull, maxLagBytes)
-	errWindowFull   = fmt.Errorf("%w: the server has not answered the earlier datagrams", rpc.ErrQueueFull)
-	errUnsupported  = fmt.Errorf("the server runs an older release: %w", errors.ErrUnsupported)
+	errTooManyBytes     = fmt.Errorf("%w: %d bytes are unsent", rpc.ErrQueueFull, maxUnsentBytes)
+	errStalled          = fmt.Errorf("%w: the server reads nothing, and over %d bytes wait for such servers", rpc.ErrQueueFull, maxStalledBytes)
+	errLagging          = fmt.Errorf("%w: the server has read nothing while others have read %d bytes", rpc.ErrQueueFull, maxLagBytes)
+	errTooManyHeldBytes = fmt.Errorf("%w: over %d bytes wait for connections", rpc.ErrQueueFull, maxHeldBytes)
+	errWindowFull       = fmt.Errorf("%w: the server has not answered the earlier datagrams", rpc.ErrQueueFull)
+	errUnsupported      = fmt.Errorf("the server runs an older release: %w", errors.ErrUnsupported)
 )
 
 // route implements rpc.Link. It sends each request on its connection if one is established, otherwise
@@ -125,9 +128,19 @@ func (r *route) holdLocked(now time.Duration, held heldRequest) error {
 	if r.heldBytes >= maxUnsentBytes {
 		return errTooManyBytes
 	}
+	if len(held.request.Value) > wire.MaxSmallValueBytes && r.client.countHeldBytesLocked() > maxHeldBytes {
+		return errTooManyHeldBytes
+	}
 	held.request = held.request.Clone()
 	r.held, r.heldBytes = append(r.held, held), r.heldBytes+len(held.request.Value)
 	return nil
+}
+
+func (c *Client) countHeldBytesLocked() (byteCount int) {
+	for _, r := range c.routes {
+		byteCount += r.heldBytes
+	}
+	return byteCount
 }
 
 func (r *route) takeHeldRequestsLocked() (requests []heldRequest) {
