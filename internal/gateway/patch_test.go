@@ -165,6 +165,12 @@ func TestPatchWithSmallCopiesNeverWaitsForMemory(t *testing.T) {
 		if status, _ := f.measureCopyPatch(11); status != http.StatusNoContent {
 			t.Errorf("status is %d with an exhausted write budget, expected 204", status)
 		}
+		f.putRecord("key", `{"a":"5 mg","b":[],"text":"`+strings.Repeat("x", 14_000)+`"}`)
+		moves := strings.Repeat(`,{"op":"move","from":"/text","path":"/moved"},{"op":"move","from":"/moved","path":"/text"}`, 2)
+		patch := "[" + moves[1:] + strings.Repeat(`,{"op":"copy","from":"/a","path":"/b/-"}`, 11) + "]"
+		if status := f.send(http.MethodPatch, conditionalPath, strings.NewReader(patch), "Content-Type", patchMediaType).Code; status != http.StatusNoContent {
+			t.Errorf("status is %d for a patch with large moves, expected 204", status)
+		}
 	})
 }
 

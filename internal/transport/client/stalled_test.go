@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"errors"
+	"net"
 	"testing"
 
+	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/protocol/wire"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 )
@@ -56,4 +58,22 @@ func TestLaggingConnectionRefusesLargeValuesAtOnce(t *testing.T) {
 	if !errors.Is(err, errLagging) {
 		t.Errorf("Send returned %v, expected %v", err, errLagging)
 	}
+}
+
+func TestUnconnectedServersShareOneLimitOfHeldBytes(t *testing.T) {
+	peer := newTestPeer(t, "127.0.0.1:0", func(ctx context.Context, _, _ string) (net.Conn, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	client := peer.route.client
+	client.mutex.Lock()
+	routes := client.routes
+	client.routes = []*route{peer.route, {heldBytes: maxHeldBytes + 1}} // for other paused servers
+	largeErr := peer.route.holdLocked(clock.Now(), heldRequest{request: newStore(wire.MaxStoredBytes)})
+	client.routes = routes
+	client.unlock()
+	if !errors.Is(largeErr, errTooManyHeldBytes) {
+		t.Errorf("holdLocked returned %v, expected %v", largeErr, errTooManyHeldBytes)
+	}
+	mustSend(t, peer, newStore(1), make(resultQueue, 1), 0)
 }
