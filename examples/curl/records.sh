@@ -36,7 +36,13 @@ add_allergy() {
 
 add_allergy '"penicillin"'
 add_allergy '"latex"'
-call_record --fail-with-body --write-out '\n'
+header_file=$(mktemp)
+trap 'rm -f "$header_file"' EXIT
+if ! value=$(call_record --fail-with-body --dump-header "$header_file") || ! grep -qi '^Maskstore-Writer:' "$header_file"; then
+	printf 'expected a record with the header Maskstore-Writer, got: %s\n' "$value" >&2
+	exit 1
+fi
+printf '%s\n' "$value"
 call_gateway --fail-with-body --header 'Content-Type: application/json' \
 	--data '{"keys":["Patient/1042/AllergyIntolerance","Patient/1042/MedicationRequest"]}' \
 	"$gateway_url/v1/batch-read"

@@ -49,6 +49,9 @@ public final class Records {
     if (response.statusCode() == 404 && new String(response.body(), UTF_8).contains("\"code\":\"not_found\"")) {
       return Optional.empty();
     }
+    if (response.statusCode() == 200 && response.headers().firstValue("Maskstore-Writer").isEmpty()) {
+      throw new IOException("status 200 without Maskstore-Writer, expected a response of the gateway");
+    }
     return Optional.of(new StoredValue(requireStatus(response, 200), response.headers().firstValue("ETag").orElseThrow()));
   }
 

@@ -87,8 +87,9 @@ class Gateway:
         request = Request(self._url + path, body, {"Authorization": f"Bearer {self._token}", **headers}, method=method)
         try:
             with self._opener.open(request, timeout=TIMEOUT_SECONDS) as response:
-                if path.startswith(RECORDS_PREFIX) and "ETag" not in response.headers:
-                    raise OSError(f"status {response.status} without an ETag, expected a response of the gateway")
+                header = "Maskstore-Writer" if response.status == 200 else "ETag"  # A proxy's page may have an ETag.
+                if path.startswith(RECORDS_PREFIX) and header not in response.headers:
+                    raise OSError(f"status {response.status} without {header}, expected a response of the gateway")
                 return Response(response.read(), response.headers.get("ETag", ""))
         except HTTPError as error:
             if error.headers.get_content_type() == "application/problem+json":

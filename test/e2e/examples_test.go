@@ -41,7 +41,7 @@ func checkExamples(t *testing.T, _ commandLine, cluster *devcluster.Cluster) {
 
 // requireForeignResponsesFail runs an example against a proxy that accepts its writes, and answers its GET itself.
 func requireForeignResponsesFail(t *testing.T, arguments []string, gatewayURL string) {
-	for _, status := range []int{http.StatusFound, http.StatusNotFound} {
+	for _, status := range []int{http.StatusOK, http.StatusFound, http.StatusNotFound} {
 		proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			response.Header().Set("ETag", `"1"`)
 			switch {
