@@ -45,6 +45,10 @@ func init() {
 			Test: "TestOldRemovalIsNotCopiedBehindAnUnreadableValue",
 		},
 		{
+			Name: "undecided-record-loses-its-unreadable-version", File: "internal/protocol/replica/recovery.go", Old: "r.needsUnreadableData(role, index)", New: "false",
+			Test: "TestActivationWithAnUndecidedRecordKeepsItsUnreadableVersion",
+		},
+		{
 			Name: "missing-segment-number-is-reused", File: "internal/storage/open.go", Old: "listed[len(listed)-1].number+1", New: "0",
 			Test: "TestMissingLastSegmentIsReportedAfterACrashAtEveryStepOfTheStart",
 		},

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 )
@@ -124,6 +125,17 @@ func (r *Replica) isReplaced(discard *provisionalDiscard) bool {
 func (d *discards) isUnreadable(partition int, entry *storage.Entry) bool {
 	return d.awaitsTail(partition) || slices.ContainsFunc(d.provisional, func(discard provisionalDiscard) bool {
 		return !discard.unreadable.IsZero() && discard.Record == entry.Record && discard.Version == entry.Version
+	})
+}
+
+// needsUnreadableData reports whether a partition with an undecided record must stay incomplete: its activation would give up
+// unreadable data that may hold the record's last copy. Only the administrator may do that. The caller holds controlMutex.
+func (r *Replica) needsUnreadableData(role pki.Role, partition uint32) bool {
+	if role == pki.RoleAdmin {
+		return r.partitions[partition].isOnlyUnreadable // The map of a recovery clears it.
+	}
+	return r.discards.awaitsTail(int(partition)) || slices.ContainsFunc(r.discards.provisional, func(discard provisionalDiscard) bool {
+		return !discard.unreadable.IsZero() && r.Map().GetPartition(discard.Record) == partition
 	})
 }
 

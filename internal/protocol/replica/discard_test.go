@@ -250,3 +250,30 @@ func TestUnreadableManifestsAreNotReplaced(t *testing.T) {
 		h.requireAllStates(wire.StateRecovering)
 	})
 }
+
+func TestActivationWithAnUndecidedRecordKeepsItsUnreadableVersion(t *testing.T) {
+	for _, namePart := range []string{firstSegmentName, "000000000001."} {
+		for _, hasCorruption := range []bool{false, true} {
+			f, unreadable, other := startFixture(t, newOptions(t)), newWrite(0, 1), newWrite(testPartitionCount, 1)
+			f.storeAndCommit(unreadable)
+			f.sealSegment(1)
+			f.storeAndCommit(other)
+			f.sealSegment(2)
+			expectedState := wire.StateRecovering
+			if hasCorruption {
+				f.corruptValue(other)
+				f.sendRead(pki.RoleRepair, other.record)
+				expectedState = wire.StateIncomplete
+			}
+			f.failReads(namePart)
+			f.reopen()
+			f.sendRead(pki.RoleRepair, unreadable.record)
+			f.activateAll(unreadable.record)
+			f.runFor(2 * time.Second)
+			f.getFS().SetFault(nil)
+			f.runFor(5 * time.Second)
+			f.requireRecord(unreadable.record, unreadable)
+			requireEqual(t, "record state", f.sendRead(pki.RoleRepair, unreadable.record).State, expectedState)
+		}
+	}
+}

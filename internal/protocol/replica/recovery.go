@@ -13,7 +13,7 @@ import (
 
 // handleRepairRequest executes a Summarize, List, Activate, Mark or Remove. It holds
 // controlMutex, so the states in the reply belong to the reply's boot ID.
-func (r *Replica) handleRepairRequest(now time.Duration, request *wire.Request, reply *wire.Reply) wire.Status {
+func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request *wire.Request, reply *wire.Reply) wire.Status {
 	r.controlMutex.Lock()
 	defer r.controlMutex.Unlock()
 	if status := r.checkMap(request.Map); status != wire.StatusOK {
@@ -28,7 +28,7 @@ func (r *Replica) handleRepairRequest(now time.Duration, request *wire.Request, 
 	}
 	switch {
 	case request.Kind == wire.KindActivate:
-		return r.activatePartitions(control)
+		return r.activatePartitions(role, control)
 	case request.Kind == wire.KindRemove && control.MarkNumber == 0:
 		return r.discardCopyAhead(request)
 	case request.Kind == wire.KindMark || request.Kind == wire.KindRemove:
@@ -113,7 +113,7 @@ func (p *partition) listRecords(first wire.RecordID, skipped wire.BucketSet, lim
 
 // activatePartitions applies an Activate before it persists it. That
 // is safe because a crash in between only restores the stricter states.
-func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
+func (r *Replica) activatePartitions(role pki.Role, control *wire.ControlRequest) wire.Status {
 	if control.BootID != r.bootID.Load() {
 		return wire.StatusStaleBootID
 	}
@@ -137,6 +137,9 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 	hasCompleted, hasDurableChange := false, false
 	for _, index := range control.Partitions {
 		if p := &r.partitions[index]; p.state != wire.StateActive {
+			if len(undecided[p]) > 0 && r.needsUnreadableData(role, index) {
+				continue
+			}
 			hasCompleted = hasCompleted || p.state == wire.StateIncomplete
 			hasDurableChange = hasDurableChange || !maps.Equal(p.undecided, undecided[p])
 			p.mutex.Lock()
