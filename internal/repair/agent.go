@@ -71,6 +71,7 @@ type watch struct {
 
 	checkedBootID uint64 // at the last comparison of the server's disk with the saved position
 	hasOldDisk    bool
+	replaced      replacedDirectory
 
 	openProposals []wire.ListEntry // of the last poll
 	isRepairing   bool

@@ -24,7 +24,7 @@ var errNoProgress = errors.New("the summaries differ but the listings do not")
 // runAntiEntropy compares every partition once per interval.
 func (a *Agent) runAntiEntropy() {
 	for task.Sleep(a.env, clock.AddJitter(a.options.AntiEntropyInterval, a.env.Random())); a.env.Err() == nil; {
-		a.finishOpenProposals(a.env.Store().Map())
+		a.sweepOpenProposals(a.env.Store().Map())
 		a.sweepPartitions(a.env.Store().Map())
 		task.Sleep(a.env, clock.AddJitter(a.options.AntiEntropyInterval, a.env.Random()))
 	}

@@ -32,12 +32,17 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 		return nil, err
 	}
 	a.comparePosition(server, watch, saved, reply.Control)
+	a.checkReplacement(server, &watch.replaced, reply.Control)
 	if !a.isSecondOldDisk(server) {
 		return reply, nil
 	}
-	request := &wire.Request{Kind: wire.KindStatus, Map: a.env.Store().Map().ID(), Control: &wire.ControlRequest{BootID: reply.Control.BootID}}
-	if reply, err = a.Call(server, request); err != nil {
+	control := &wire.ControlRequest{BootID: reply.Control.BootID, Partitions: watch.replaced.getCurrentPartitions(reply.Control.Position.AtOpening)}
+	if reply, err = a.Call(server, &wire.Request{Kind: wire.KindStatus, Map: a.env.Store().Map().ID(), Control: control}); err != nil {
 		return nil, err
+	}
+	if len(control.Partitions) > 0 && reply.State == wire.StateIncomplete { // The partitions that remain sources are current.
+		a.options.Positions.SetPosition(formatReplacedKey(server, saved), saved)
+		saved, watch.hasOldDisk, watch.replaced = reply.Control.Position, false, replacedDirectory{}
 	}
 	a.comparePosition(server, watch, saved, reply.Control)
 	return reply, nil
@@ -49,15 +54,21 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, saved wire.
 	isOtherDirectory := saved.OpeningID != 0 && reported.OpeningID != 0 && reported.Current.DirectoryID != saved.Current.DirectoryID
 	wasReplaced := isOtherDirectory && a.options.Positions.GetPosition(formatReplacedKey(server, reported)).OpeningID != 0
 	isBehind := wasReplaced || reported.OpeningID != saved.OpeningID && reported.AtOpening.IsBehind(saved.Current)
+	mayBeSource := status.Server.RecoveringCount+status.Server.UndecidedCount > 0 || reported.HasUnreadableData
 	// Copies advance the position, so after a further restart only the earlier verdict shows the old disk.
-	isOld := (isBehind || watch.hasOldDisk) && status.Server.RecoveringCount+status.Server.UndecidedCount > 0
+	isOld := (isBehind || watch.hasOldDisk) && mayBeSource
 	if isOld && !watch.hasOldDisk {
 		a.logger.Warn("a server has started from an old copy of its disk", "server", server.ID)
 	}
+	isComparable := reported.AtOpening.Length != wire.UnknownLength || !reported.HasUnreadableData
 	// The saved directory stays the current one until the other has served.
-	if !isOld && (!isOtherDirectory || status.Server.ActiveCount > 0) {
+	if !isOld && isComparable && (!isOtherDirectory || status.Server.ActiveCount > 0) {
 		if isOtherDirectory {
 			a.options.Positions.SetPosition(formatReplacedKey(server, saved), saved)
+			watch.replaced = replacedDirectory{position: saved.Current}
+			if !watch.hasOldDisk {
+				watch.replaced.unservedPartitions = a.env.Store().Map().GetPartitionsOf(server.ID)
+			}
 		}
 		a.options.Positions.SetPosition(server.ID, reported)
 	}

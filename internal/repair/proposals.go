@@ -24,17 +24,51 @@ type openProposal struct {
 // proposalTracker is the agent's state for the open proposals.
 type proposalTracker struct {
 	firstSeenAt map[openProposal]time.Duration // never iterated
+	isListing   bool
 	isFinishing bool
+}
+
+// maxProposalListingCount concurrent replies of up to 50 KB share the agent's link.
+const maxProposalListingCount = 2
+
+// sweepOpenProposals fetches the list of each server whose polls may omit proposals, and then calls finishOpenProposals.
+func (a *Agent) sweepOpenProposals(clusterMap *cluster.Map) {
+	if a.proposals.isListing {
+		return
+	}
+	lists := make([][]wire.ListEntry, len(clusterMap.Servers))
+	var truncated []int
+	for index, server := range clusterMap.Servers {
+		if lists[index] = a.getWatch(server.ID).openProposals; len(lists[index]) >= wire.PolledProposalCount {
+			truncated = append(truncated, index)
+		}
+	}
+	if len(truncated) == 0 {
+		a.finishOpenProposals(clusterMap, lists)
+		return
+	}
+	a.proposals.isListing = true
+	a.env.Go(func() {
+		_ = task.RunEach(task.NewSemaphore(a.env, maxProposalListingCount), truncated, func(index int) error { // It fails only when the agent stops.
+			request := &wire.Request{Kind: wire.KindStatus, Map: clusterMap.ID(), Control: &wire.ControlRequest{Limit: wire.MaxListedProposalCount}}
+			if reply, err := a.Call(clusterMap.Servers[index], request); err == nil {
+				lists[index] = reply.Control.Entries
+			}
+			return nil
+		})
+		a.proposals.isListing = false
+		a.finishOpenProposals(clusterMap, lists)
+	})
 }
 
 // finishOpenProposals starts a ballot for each proposal that b+1 servers have listed for half of
 // Options.AbandonedWriteAge. The other half is for the intervals between the calls.
-func (a *Agent) finishOpenProposals(clusterMap *cluster.Map) {
+func (a *Agent) finishOpenProposals(clusterMap *cluster.Map, listsByServer [][]wire.ListEntry) {
 	tracker, now := &a.proposals, a.env.Now()
 	firstSeenAt, listerCounts := map[openProposal]time.Duration{}, map[openProposal]int{}
 	var due []openProposal
-	for index, server := range clusterMap.Servers {
-		for _, entry := range a.getWatch(server.ID).openProposals {
+	for index, entries := range listsByServer {
+		for _, entry := range entries {
 			proposal := openProposal{entry.Record, entry.Committed}
 			if !slices.Contains(clusterMap.GetGroup(clusterMap.GetPartition(entry.Record)), uint16(index)) {
 				continue

@@ -5,8 +5,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
+
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // The manifest lists the segments, so that a missing or shortened one is detected, and holds the caller's metadata.
@@ -17,7 +18,7 @@ import (
 const (
 	formatVersion = 2
 	// unknownLength is the length of a segment that may still grow.
-	unknownLength   = math.MaxUint32
+	unknownLength   = wire.UnknownLength
 	temporarySuffix = ".new"
 )
 
@@ -186,5 +187,15 @@ func (l *Log) writeManifest(encoded []byte) error {
 			return err
 		}
 	}
+	l.reserveManifestFiles()
 	return l.fileSystem.SyncDirectory()
+}
+
+// reserveManifestFiles creates the temporary files of the next writeManifest, which then needs no free inode. VerifyFiles retries after a failure.
+func (l *Log) reserveManifestFiles() {
+	for _, name := range manifestNames {
+		if file, err := openOrCreateFile(l.fileSystem, name+temporarySuffix); err == nil {
+			_ = file.Close()
+		}
+	}
 }

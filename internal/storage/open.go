@@ -183,6 +183,7 @@ func (l *Log) Start(metadata []byte) error {
 	}
 	l.batchOffset, l.allocatedEnd = l.head.length.Load(), l.head.length.Load()
 	l.removeUnlistedFiles()
+	l.reserveManifestFiles()
 	l.recovery = nil
 	return l.measureSpace()
 }

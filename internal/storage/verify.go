@@ -28,6 +28,7 @@ func (l *Log) VerifyFiles() error {
 	if err := l.checkUnreadableTails(); err != nil {
 		return err
 	}
+	l.reserveManifestFiles()
 	if !l.indexFile.IsLinked() {
 		l.markDamaged(l.head, fmt.Errorf("%w: its index file was removed or replaced", ErrCorrupt))
 	}
@@ -66,6 +67,14 @@ func (l *Log) GetPosition() Position {
 		position.Segment, position.Length = last.number, cmp.Or(last.lengthWithTail, last.length.Load())
 	}
 	return position
+}
+
+// GetSegmentLength returns wire.UnknownLength while read errors hide the length, and 0 if there is no such segment. It is called before Start.
+func (l *Log) GetSegmentLength(number uint32) uint32 {
+	if s := l.findSegment(number); s != nil {
+		return cmp.Or(s.lengthWithTail, s.length.Load())
+	}
+	return 0
 }
 
 func (p Position) checkSuccessorOf(previous Position) error {

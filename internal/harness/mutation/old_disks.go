@@ -5,7 +5,7 @@ func init() {
 	const serverFile, agentFile = "internal/protocol/replica/recovery.go", "internal/repair/positions.go"
 	addMutations([]Mutation{
 		{
-			Name: "old-disk-stays-complete", File: serverFile, Old: "r.markAllIncomplete()", New: "",
+			Name: "old-disk-stays-complete", File: serverFile, Old: "r.markAllIncomplete(currentPartitions)", New: "",
 			Test: "TestGroupWithSeveralOldDisksServesNoOldValue", IsBeyondSeeds: true,
 		},
 		{
@@ -25,12 +25,28 @@ func init() {
 			Test: "TestStartWithEmptyDisksHidesNoOldDisk", IsBeyondSeeds: true,
 		},
 		{
-			Name: "refilled-disk-is-old-again", File: agentFile, Old: " && status.Server.RecoveringCount+status.Server.UndecidedCount > 0", New: "",
+			Name: "refilled-disk-is-old-again", File: agentFile, Old: "status.Server.RecoveringCount+status.Server.UndecidedCount > 0", New: "true",
 			Test: "TestReturningAgentLeavesRefilledDisksActive", IsBeyondSeeds: true,
 		},
 		{
 			Name: "old-disks-exclude-a-committed-version", File: "internal/protocol/register/sources.go", Old: "bound.Less(floor)", New: "false",
 			Test: "TestCommittedClaimsOutrankOldDisksForAnAgentWithoutPositions", IsBeyondSeeds: true,
+		},
+		{
+			Name: "unknown-length-replaces-the-position", File: agentFile, Old: "|| !reported.HasUnreadableData", New: "|| true",
+			Test: "TestReadErrorsAtTheStartHideNoOldDisk", IsBeyondSeeds: true,
+		},
+		{
+			Name: "unreadable-end-is-forgotten", File: "internal/protocol/replica/open.go", Old: "stored.UnreadableEnd != nil", New: "false",
+			Test: "TestReadErrorsAtTheStartHideNoOldDisk", IsBeyondSeeds: true,
+		},
+		{
+			Name: "served-partition-stays-current", File: "internal/repair/replaced_directory.go", Old: "summary.State == wire.StateIncomplete", New: "true",
+			Test: "TestReturnedDirectoryIsOldOnlyWhereItsReplacementHasServed", IsBeyondSeeds: true,
+		},
+		{
+			Name: "snapshot-of-a-replaced-directory-is-current", File: "internal/repair/replaced_directory.go", Old: "status.Position.AtOpening.IsBehind(directory.position)", New: "false",
+			Test: "TestReturnedDirectoryIsOldOnlyWhereItsReplacementHasServed", IsBeyondSeeds: true,
 		},
 	})
 }

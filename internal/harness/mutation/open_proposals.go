@@ -28,5 +28,9 @@ func init() {
 			Name: "one-server-starts-a-ballot", File: agentFile, Old: "!= clusterMap.Thresholds().Vouch", New: "!= 1",
 			Test: "TestProposalThatOnlyLiarsListCausesNoBallot", IsBeyondSeeds: true,
 		},
+		{
+			Name: "agent-uses-only-polled-proposals", File: agentFile, Old: "len(truncated) == 0", New: "true",
+			Test: "TestAgentFetchesManyOpenProposalsOncePerSweep", IsBeyondSeeds: true,
+		},
 	})
 }

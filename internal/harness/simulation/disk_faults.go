@@ -92,7 +92,7 @@ func (r *run) corruptAllDisks() {
 
 // flipBit corrupts any file, before the zeros that the log has preallocated.
 func (s *server) flipBit() {
-	names, _ := s.disk.List() // A failing disk is left as it is.
+	names := s.listDataFiles()
 	if len(names) == 0 {
 		return
 	}

@@ -20,7 +20,7 @@ func (r *run) reserveDamage(s *server) bool {
 
 // drawFile prefers the last segment, where a loss is hardest to detect. It returns "" if there is no file.
 func (s *server) drawFile() string {
-	names, _ := s.disk.List() // A failing disk is left as it is.
+	names := s.listDataFiles()
 	segments := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasSuffix(name, ".segment") })
 	if len(segments) == 0 {
 		return ""
@@ -129,4 +129,10 @@ func (r *run) fillDisks() {
 		s.hasDiskFault = true
 		s.disk.SetAvailableBytes(int64(availableBytes))
 	}
+}
+
+// listDataFiles omits the empty files that only reserve an inode, so that they attract no fault.
+func (s *server) listDataFiles() []string {
+	names, _ := s.disk.List() // A failing disk is left as it is.
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, ".new") && len(s.disk.GetContents(name)) == 0 })
 }

@@ -137,6 +137,9 @@ func TestOneFlippedBitInEveryFileAtOnceIsCorrected(t *testing.T) {
 	for offset := range manifestBytes {
 		damaged := f.openCrashedCopy(func(fileSystem *memfs.FS) {
 			for _, name := range f.listFiles() {
+				if len(fileSystem.GetContents(name)) == 0 {
+					continue
+				}
 				bitIndex := 8*offset + offset%8
 				if name != "MANIFEST" && (name != "MANIFEST.copy" || offset%4 != 0) {
 					bitIndex = random.IntN(8 * len(bytes.TrimRight(fileSystem.GetContents(name), "\x00")))

@@ -48,10 +48,14 @@ type discards struct {
 // markIncomplete records a loss that only a catch-up or a recovery repairs.
 func (p *partition) markIncomplete() { p.state, p.isOnlyUnreadable = wire.StateIncomplete, false }
 
-func (r *Replica) markAllIncomplete() {
+// markAllIncomplete skips the ascending list exempt.
+func (r *Replica) markAllIncomplete(exempt []uint32) {
 	r.lockPartitions()
 	defer r.unlockPartitions()
 	for index := range r.partitions {
+		if _, isExempt := slices.BinarySearch(exempt, uint32(index)); isExempt {
+			continue
+		}
 		r.partitions[index].markIncomplete()
 		r.partitions[index].undecided = nil // An agent takes them for a part of an old disk that is still a source.
 	}

@@ -78,13 +78,7 @@ func TestReadsAndWritesContinueWithoutFreeInodes(t *testing.T) {
 			f.requireWrite(0, 500)
 			f.maintainUntilIdle()
 		}
-		maxFileCount := len(f.listFiles()) + freeInodeCount
-		f.getFS().SetFault(func(operation memfs.Operation, name string) error {
-			if operation == memfs.OperationCreate && len(f.listFiles()) >= maxFileCount && !slices.Contains(f.listFiles(), name) {
-				return syscall.ENOSPC
-			}
-			return nil
-		})
+		f.limitFileCount(len(f.listFiles()) + freeInodeCount)
 		for index := range 20 {
 			f.requireWrite(index%3, 500)
 			f.now += time.Second
@@ -97,4 +91,26 @@ func TestReadsAndWritesContinueWithoutFreeInodes(t *testing.T) {
 		requireEqual(t, "the first segment exists", slices.Contains(f.listFiles(), firstSegmentName), false)
 		f.requireReadableAfterRestart()
 	}
+}
+
+func TestNewMapsNeedNoFreeInode(t *testing.T) {
+	f := startSpaceFixture(t, 2048, -1)
+	f.requireWrite(0, 500)
+	maxFileCount := len(f.listFiles())
+	f.limitFileCount(maxFileCount)
+	for epoch := uint64(2); epoch < 5; epoch++ {
+		f.sendMap(signMap(t, epoch, withServer, nil))
+		requireEqual(t, "file count", len(f.listFiles()), maxFileCount) // Another program would take a freed inode.
+	}
+	f.requireReadableAfterRestart()
+}
+
+// limitFileCount stands for a file system with maxFileCount inodes.
+func (f *fixture) limitFileCount(maxFileCount int) {
+	f.getFS().SetFault(func(operation memfs.Operation, name string) error {
+		if operation == memfs.OperationCreate && len(f.listFiles()) >= maxFileCount && !slices.Contains(f.listFiles(), name) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
 }

@@ -32,6 +32,8 @@ type metadata struct {
 	// A log entry could not say this, because compaction reorders entries.
 	Discarded      []discardedVersion `json:",omitempty"`
 	DiscardedTails []discardedTail    `json:",omitempty"`
+	// UnreadableEnd is the position of an earlier opening that no agent can check yet; see wire.UnknownLength.
+	UnreadableEnd *wire.LogPosition `json:",omitempty"`
 }
 
 type undecidedRecord struct {
@@ -85,6 +87,9 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 		switch {
 		case p.isOnlyUnreadable:
 			state.Unreadable = append(state.Unreadable, uint32(index))
+			if r.opening.AtOpening.Length == wire.UnknownLength && r.discards.awaitsTail(index) {
+				state.UnreadableEnd = &r.opening.AtOpening
+			}
 		case p.state == wire.StateIncomplete:
 			continue
 		default:

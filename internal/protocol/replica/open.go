@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -70,7 +71,8 @@ func (r *Replica) loadState(isNewCluster bool) error {
 		return err
 	}
 	r.savedRevocations.Store(r.Revocations())
-	r.opening = wire.DiskPosition{OpeningID: max(r.bootID.Load(), 1), AtOpening: wire.LogPosition(r.log.GetPosition())}
+	r.opening.OpeningID = max(r.bootID.Load(), 1)
+	r.opening.AtOpening = cmp.Or(r.opening.AtOpening, wire.LogPosition(r.log.GetPosition()))
 	return r.installMap(r.options.BootstrapMap)
 }
 
@@ -105,6 +107,9 @@ func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
 			p.undecided = map[wire.RecordID]wire.State{}
 		}
 		p.undecided[record] = undecided.State
+	}
+	if stored.UnreadableEnd != nil {
+		r.opening.AtOpening = *stored.UnreadableEnd
 	}
 	if stored.DeletedAt != nil {
 		r.deletedAt = stored.DeletedAt

@@ -7,18 +7,16 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// maxListedProposalCount bounds the work of one Status request. Later replies list the remaining proposals.
-const maxListedProposalCount = 512
-
 // listOpenProposals returns the lowest accepted registers whose highest version is an open proposal.
-func (r *Replica) listOpenProposals() (entries []wire.ListEntry) {
+func (r *Replica) listOpenProposals(limit uint32) (entries []wire.ListEntry) {
+	maxCount := int(min(limit, wire.MaxListedProposalCount))
 	for _, index := range *r.members.Load() {
-		if entries = r.partitions[index].appendOpenProposals(entries); len(entries) >= maxListedProposalCount {
+		if entries = r.partitions[index].appendOpenProposals(entries); len(entries) >= maxCount {
 			break
 		}
 	}
 	slices.SortFunc(entries, func(a, b wire.ListEntry) int { return a.Record.Compare(b.Record) })
-	return entries[:min(len(entries), maxListedProposalCount)]
+	return entries[:min(len(entries), maxCount)]
 }
 
 func (p *partition) appendOpenProposals(entries []wire.ListEntry) []wire.ListEntry {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -187,24 +188,29 @@ func (r *Replica) markRecordsIncomplete(records []wire.RecordID) wire.Status {
 func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.Request, reply *wire.Reply) wire.Status {
 	r.controlMutex.Lock()
 	defer r.controlMutex.Unlock()
-	if request.Control != nil && canRepair(role) && request.Control.BootID == r.bootID.Load() && r.markOldDisk() != nil {
-		return wire.StatusStorageError
+	control := cmp.Or(request.Control, &wire.ControlRequest{})
+	if request.Control != nil && canRepair(role) && control.BootID == r.bootID.Load() {
+		if r.markOldDisk(control.Partitions) != nil {
+			return wire.StatusStorageError
+		}
+		reply.State = wire.StateIncomplete // It confirms the mark.
 	}
 	reply.Map = r.Map().ID()
 	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: r.Revocations().GetVersion(), Server: r.Status()}
 	reply.Control.Accusations, reply.Control.Position = r.accusations.list(now, r.Map()), r.opening
 	reply.Control.Server.StorageFailed = r.HasStorageFailed(now)
 	reply.Control.Position.Current = wire.LogPosition(r.log.GetPosition())
+	reply.Control.Position.HasUnreadableData = slices.ContainsFunc(*r.members.Load(), func(index uint32) bool { return r.partitions[index].isOnlyUnreadable })
 	if role == pki.RoleRepair {
-		reply.Control.Entries = r.listOpenProposals()
+		reply.Control.Entries = r.listOpenProposals(cmp.Or(control.Limit, wire.PolledProposalCount))
 	}
 	return wire.StatusOK
 }
 
 // markOldDisk keeps the data, which a recovery may need. The caller holds controlMutex.
-func (r *Replica) markOldDisk() error {
+func (r *Replica) markOldDisk(currentPartitions []uint32) error {
 	r.bootID.Store(r.options.Random())
-	r.markAllIncomplete()
+	r.markAllIncomplete(currentPartitions)
 	r.options.Logger.Error("a repair agent has found that the data directory is an old copy; every partition is incomplete until it is repaired")
 	return r.saveMetadata(r.Map(), r.Revocations())
 }

@@ -42,7 +42,21 @@ func (r *Replica) replayLog() error {
 		}
 	}
 	r.verifyIndex(damage)
+	r.opening.AtOpening = r.getReplayedPosition(damage)
 	return nil
+}
+
+// getReplayedPosition returns the position before Log.Start, whose repairs would let an old copy pass a saved position.
+// It is zero after a loss, which has made every partition incomplete anyway.
+func (r *Replica) getReplayedPosition(damage storage.Damage) wire.LogPosition {
+	if damage.Loss != nil {
+		return wire.LogPosition{}
+	}
+	if earlier := r.opening.AtOpening; earlier.Length == wire.UnknownLength {
+		earlier.Length = r.log.GetSegmentLength(earlier.Segment)
+		return earlier
+	}
+	return wire.LogPosition(r.log.GetPosition())
 }
 
 // replayEntry applies an entry to its record, and returns the record's new pending list. Compaction reorders

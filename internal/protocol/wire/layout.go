@@ -27,7 +27,7 @@ func (c *codec) codeRequest(r *Request) {
 	case KindQuery:
 	case KindStatus:
 		if r.Control != nil || c.isDecoding && len(c.buffer) > 0 {
-			c.codeUint64(&getControl(c, &r.Control).BootID)
+			c.codeControlRequest(getControl(c, &r.Control))
 		}
 	case KindStore:
 		c.codeBool(&r.IsWriteBack)

@@ -7,7 +7,13 @@ type DiskPosition struct {
 	// OpeningID is drawn whenever the server opens its storage. It is zero only in the zero DiskPosition.
 	OpeningID          uint64
 	AtOpening, Current LogPosition
+	// HasUnreadableData says that an incomplete partition becomes recovering if read errors end.
+	HasUnreadableData bool
 }
+
+// UnknownLength is the Length of a DiskPosition.AtOpening that read errors hide. While
+// HasUnreadableData lasts, later openings report the same position, with its length once that is readable.
+const UnknownLength = 1<<32 - 1
 
 // LogPosition is the synced end of one data directory's log. It never falls on an intact disk.
 type LogPosition struct {
@@ -27,6 +33,7 @@ func (c *codec) codePosition(p *DiskPosition) {
 		return
 	}
 	c.codeUint64(&p.OpeningID)
+	c.codeBool(&p.HasUnreadableData)
 	for _, position := range []*LogPosition{&p.AtOpening, &p.Current} {
 		c.codeUint64(&position.DirectoryID)
 		c.codeUint64(&position.Generation)
