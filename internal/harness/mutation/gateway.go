@@ -69,25 +69,5 @@ func init() {
 			Old: "getBoundary(slot.Counter - 1)", New: "getBoundary(slot.Counter)",
 			Test: "TestDroppedSlotOfAnEarlierChainIsUnknown", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
 		},
-		{
-			Name: "withdrawal-without-tag", File: "internal/protocol/conditional/withdrawal.go",
-			Old: "getTag(getSlot(base), c.id)", New: "getTag(getSlot(base), ^c.id)",
-			Test: "TestWithdrawnPatchIsNotAppliedInItsLastSlot", IsBeyondSeeds: true,
-		},
-		{
-			Name: "withdrawal-in-a-long-log", File: "internal/protocol/conditional/withdrawal.go",
-			Old: "len(log.winners) <= maxWithdrawalLogLength", New: "len(log.winners) < maxWinnerCount",
-			Test: "TestWithdrawnPatchIsNotAppliedInItsLastSlot", IsBeyondSeeds: true,
-		},
-		{
-			Name: "withdrawal-needs-no-decision", File: "internal/protocol/conditional/withdrawal.go",
-			Old: "p.finalLog.slot == getSlot(base) && slices.Contains(p.finalLog.winners, tag)", New: "true",
-			Test: "TestPatchIsNotWithdrawnFromAProposal", IsBeyondSeeds: true,
-		},
-		{
-			Name: "withdrawal-is-an-open-proposal", File: "internal/protocol/conditional/proposal.go",
-			Old: "p.ballot.setPriority(amendmentPriority)", New: "",
-			Test: "TestRefusedPatchesKeepTheVersion", IsBeyondSeeds: true,
-		},
 	})
 }

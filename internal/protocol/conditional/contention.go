@@ -23,8 +23,6 @@ const (
 	maxRound = 1<<24 - 2
 	// priorityTick makes the priority wrap every five days, which costs one preempted attempt.
 	priorityTick = 100 * time.Microsecond
-	// amendmentPriority marks a ballot that stores no value, so that servers do not report it as an open proposal.
-	amendmentPriority = 0
 	// minStepDuration keeps a backoff from vanishing on a coarse clock.
 	minStepDuration = 100 * time.Microsecond
 	// maxBackoff keeps one step that was slow by accident from using up the call's deadline.
@@ -41,7 +39,7 @@ const (
 // at their promise, before they have proposed anything, instead of preempting it.
 func newBallot(round uint32, now time.Time, random uint64) (b ballot) {
 	binary.BigEndian.PutUint32(b[0:], round<<8)
-	b.setPriority(max(^uint32(now.UnixNano()/int64(priorityTick)), amendmentPriority+1))
+	binary.BigEndian.PutUint32(b[3:], ^uint32(now.UnixNano()/int64(priorityTick)))
 	binary.BigEndian.PutUint64(b[7:], random)
 	return b
 }
@@ -49,10 +47,6 @@ func newBallot(round uint32, now time.Time, random uint64) (b ballot) {
 func getBallot(version wire.Version) ballot { return ballot(version.Ballot[:]) }
 
 func (b ballot) getRound() uint32 { return binary.BigEndian.Uint32(b[:]) >> 8 }
-
-func (b ballot) getPriority() uint32 { return binary.BigEndian.Uint32(b[3:]) }
-
-func (b *ballot) setPriority(priority uint32) { binary.BigEndian.PutUint32(b[3:], priority) }
 
 func (b ballot) isBelow(other ballot) bool { return bytes.Compare(b[:], other[:]) < 0 }
 

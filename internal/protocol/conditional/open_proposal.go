@@ -12,11 +12,11 @@ import (
 
 var errNoProposal = errors.New("the accepted register has no value for the record's next slot")
 
-// IsProposal reports whether a ballot has stored version on an accepted register. A marker, a fence or an amendment is none.
+// IsProposal reports whether a ballot has stored version on an accepted register. A marker or a fence is none.
 func IsProposal(version wire.Version) bool {
 	_, accepted := getPair(version)
 	b := getBallot(version)
-	return registerNumber(version.Ballot[len(b)]) == accepted && b != markerBallot && b.getPriority() != amendmentPriority
+	return registerNumber(version.Ballot[len(b)]) == accepted && b != markerBallot && b != ballot{}
 }
 
 // IsOpenProposal reports whether version is a proposal for the slot after current, its record's version.

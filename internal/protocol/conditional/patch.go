@@ -104,11 +104,6 @@ func (c *patchCall) runRound() (*PatchResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	if b.outcomes[0].Refusal != 0 && c.isAnnounced {
-		if result, err := c.withdrawPatch(current.Version); result != nil || err != nil {
-			return result, err
-		}
-	}
 	if refusal := b.outcomes[0].Refusal; refusal != 0 && !c.isAnnounced {
 		return &PatchResult{Refusal: refusal}, nil
 	}

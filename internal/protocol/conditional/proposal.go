@@ -40,8 +40,6 @@ type proposal struct {
 
 	// prepare, unless nil, sets own and tag when they are first needed. Its log is final below slot.
 	prepare func(winnerLog) error
-	// amend, unless nil, changes the log that the ballot of an observer stores. It fails for a log with a value.
-	amend func(winnerLog) (winnerLog, error)
 
 	// yields makes a preempted proposal lose at once if it has not proposed, so that its caller can ask the queue.
 	yields, hasYielded bool
@@ -120,9 +118,6 @@ func (p *proposal) getFailureOutcome() error {
 func (p *proposal) runBallot(startedAt time.Time) (outcome, error) {
 	p.highestRound++
 	p.ballot = newBallot(p.highestRound, startedAt, p.env.Random())
-	if p.amend != nil {
-		p.ballot.setPriority(amendmentPriority)
-	}
 	promise, err := p.writeRegister(p.promiseRegister, promiseValue)
 	p.lastPromise, p.promiseDuration = promise.Version, p.env.Now().Sub(startedAt)
 	if err != nil || promise.IsSuperseded {
@@ -136,11 +131,6 @@ func (p *proposal) runBallot(startedAt time.Time) (outcome, error) {
 	}
 	if err != nil || p.isPreemptedBy(accepted) {
 		return outcomeOpen, err
-	}
-	if p.amend != nil {
-		if log, err = p.amend(log); err != nil {
-			return outcomeOpen, err
-		}
 	}
 	isExtended := p.ballotSlot == p.slot && log.slot != p.slot
 	if p.isUnanchored && slices.Contains(log.winners, p.tag) {
