@@ -45,6 +45,13 @@ func TestUpdateWithASlowChangeKeepsItsTurn(t *testing.T) {
 	}
 }
 
+func TestSlowChangeLeavesOtherWritersTheirDeadline(t *testing.T) {
+	s := newPatchScript(t)
+	s.newSlowUpdate(func() time.Duration { return 12 * time.Second }).start(0)
+	longest := s.runUpdatesUntil(30*time.Second, func() bool { return false })
+	s.require(longest < 6*time.Second, "another call waited for %v, expected under 6s", longest)
+}
+
 func TestChangeThatHangsLosesItsTurn(t *testing.T) {
 	s, durations := newPatchScript(t), []time.Duration{300 * time.Millisecond, time.Hour}
 	s.newSlowUpdate(func() (next time.Duration) {

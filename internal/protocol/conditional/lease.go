@@ -17,6 +17,8 @@ const (
 	maxLeaseExtension = 3 * maxPollInterval
 	// In its turn, a call renews its ticket during one step for minRenewalTime, or for twice its longest step so far.
 	minRenewalTime = 2 * time.Second
+	// maxRenewalTime leaves the writers behind it half of the default deadline.
+	maxRenewalTime = 5 * time.Second
 )
 
 // leaseState is the part of a ticket that this file uses.
@@ -48,8 +50,8 @@ func (t *ticket) getLease() time.Duration {
 	return min(max(leaseStepCount*t.stepDuration, minLease)+3*t.getPollInterval(), limit)
 }
 
-// beginStep precedes each read of the record and each write.
-func (t *ticket) beginStep(now time.Time) {
+// beginStep precedes each read of the record and each write. transferTime is the most that its value may need on a slow link.
+func (t *ticket) beginStep(now time.Time, transferTime time.Duration) {
 	if !t.stepStartedAt.IsZero() {
 		t.longestStep = max(t.longestStep, now.Sub(t.stepStartedAt))
 	}
@@ -64,7 +66,7 @@ func (t *ticket) beginStep(now time.Time) {
 		t.renewedAt = now
 		t.sendAnnounce(t.order, lease, nil)
 	}
-	count := max(minRenewalTime, 2*t.longestStep) / interval
+	count := min(max(minRenewalTime, 2*t.longestStep), maxRenewalTime+transferTime) / interval
 	t.stopRenewals = t.env.RepeatBroadcast(t.newAnnounce(t.order, lease, nil), interval, int(count))
 }
 
@@ -89,7 +91,7 @@ func (e renewingEnvironment) Write(id wire.RecordID, options register.WriteOptio
 		// An fsync is shorter than a round trip, so the next writer's read will find this write of the record.
 		t.release()
 	} else {
-		t.beginStep(now)
+		t.beginStep(now, time.Duration(len(options.Value))*maxTransferTimePerByte)
 	}
 	result, err := e.Environment.Write(id, options)
 	if err == nil {

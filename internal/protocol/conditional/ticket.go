@@ -119,7 +119,7 @@ func updateWithTicket(env QueueEnvironment, record wire.RecordID, change Change,
 // readRecord is step 0. The first one joins the queue if others wait, at no cost in time to a lone writer.
 func (t *ticket) readRecord(env Environment) (register.ReadResult, error) {
 	t.readAt = env.Now()
-	t.beginStep(t.readAt)
+	t.beginStep(t.readAt, 2*t.readDuration)
 	current, err := env.Read(t.record, register.ReadOptions{IsBase: true})
 	if err != nil {
 		return current, err
