@@ -103,7 +103,10 @@ func (c *Client) write(ctx context.Context, plaintext envelope.Plaintext) (Versi
 }
 
 // WaitUntilConnected connects to every server now, instead of in the background, and returns an
-// error that names those it could not reach. The client is usable whatever the result.
+// error that names those it could not reach. Otherwise it confirms the map. The client is usable whatever the result.
 func (c *Client) WaitUntilConnected(ctx context.Context) error {
-	return c.coordinator.WaitUntilConnected(ctx)
+	if err := c.coordinator.WaitUntilConnected(ctx); err != nil {
+		return err
+	}
+	return c.coordinator.ConfirmMap(ctx)
 }
