@@ -4,7 +4,7 @@
 - **Found by:** a model-run tester of the fixes for keys and backups.
 - **Symptom:** A revocation from a restored directory began without a network and exited with 0. A workstation that had been revoked earlier wrote again.
 - **Cause:** Those servers replace their list with any of a higher version, and the sum of hashes exceeds every counter.
-- **Fix:** The command first stages the list under its previous version. It raises the version once it has merged the lists of n-q+b+1 members of every group, or of all servers that answered within 2 s if those are more than b.
+- **Fix:** The command first stages the list under its previous version. It raises the version once it has merged the lists of n-q+b+1 members of every group.
 - **Test:** `TestListThatIsSignedWithoutServersReplacesNoOther` in internal/admin/provision; mutation `staged-list-raises-its-version`. The reproduction and its control pass.
-- **Cost:** A revocation that at most b servers answer is enforced by those that are upgraded, and reaches hosts of release 0.3.0 only after another `cert` or `bundle` command. Two later fixes cover [emptied servers](bug-emptied-servers-undo-revocations.md) and [the spread of a staged list](bug-staged-revocation-never-spreads.md). By reading, servers of release 0.3.0 can still lose an entry that both the directory and all of more than b answering servers lack.
+- **Cost:** A revocation that fewer servers answer is enforced by those that are upgraded, and reaches hosts of release 0.3.0 only after another `cert` or `bundle` command. Two later fixes cover [emptied servers](bug-emptied-servers-undo-revocations.md) and [the spread of a staged list](bug-staged-revocation-never-spreads.md). A [third](bug-partitioned-revocation-undoes-another.md) deleted a lower threshold.
 - **Failed attempts:** Offering the list to a server only after merging that server's own was rejected: every host's ordinary exchanges forward a list of a higher version.

@@ -37,7 +37,6 @@ type exchangeResult struct {
 	err         error
 	// stateErr is nil if the server has shown its map and list, and has not lost them with its disk.
 	stateErr error
-	isActive bool // a repair agent has brought the server up to date since it started
 }
 
 func (r exchangeResult) getError() error { return r.err }
@@ -74,15 +73,6 @@ func (r exchangeRound) requireCurrentState() error {
 
 func (r exchangeRound) getIntersectionSize() int {
 	return r.clusterMap.GroupSize - r.clusterMap.Thresholds().WriteQuorum + r.clusterMap.Faults + 1
-}
-
-func (r exchangeRound) countActiveServers() (count int) {
-	for _, result := range r.results {
-		if result.stateErr == nil && result.isActive {
-			count++
-		}
-	}
-	return count
 }
 
 // RefreshState learns the map and the revocations from the servers that answer, because the administrator's directory may be
@@ -257,7 +247,7 @@ func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coo
 	if err != nil {
 		return exchangeResult{server: server, err: err, stateErr: err}
 	}
-	result := exchangeResult{server: server, signedMap: reply.Control.SignedMap, isActive: status.Control.Server.ActiveCount > 0}
+	result := exchangeResult{server: server, signedMap: reply.Control.SignedMap}
 	if signed := reply.Control.SignedRevocations; len(signed) > 0 {
 		result.revocations, result.err = cluster.ParseRevocations(signed, i.store.PublicKey())
 	}

@@ -239,3 +239,16 @@ func TestRenewalDoesNotEscapeARevocation(t *testing.T) {
 		f.expectError(err, "is revoked")
 	}
 }
+
+func TestRepeatedRevocationOfASerialSparesTheReplacement(t *testing.T) {
+	f, identity := newFixture(t), pki.Identity{ID: "ward", Site: "site-1", Role: pki.RoleClient}
+	lost := f.issueWithNewKey(identity)
+	_, err := f.store.PublishRevocations([]string{lost.Serial}, nil, f.authority.Key()) // as release 0.3.0 does
+	f.check(err)
+	replacement := f.issueWithNewKey(identity)
+	_, err = f.revokeLocally(Selection{Serials: []string{lost.Serial}})
+	f.check(err)
+	if list := f.store.Revocations(); !list.IsKeyRevoked(lost.KeyHash) || list.IsRevoked(replacement.Identity) {
+		t.Errorf("the list is %s, expected only the lost key", list.Signed())
+	}
+}

@@ -153,3 +153,12 @@ func TestStagedSiteRevocationWithoutCertificatesSpreads(t *testing.T) {
 		t.Errorf("hosts compare version %d, expected one above that of a list of release 0.3.0", store.Revocations().GetVersion())
 	}
 }
+
+func TestMinorityOfServersRaisesNoListVersion(t *testing.T) {
+	c := startCluster(t)
+	c.killProcesses(c.Servers[c.Map().Faults+1:]...)
+	c.runCommand(1, "cert", "revoke", "gateway", "--timeout=8s")
+	if _, store := c.openAdminStore(); store.Revocations().Version != 1 {
+		t.Errorf("the version is %d, expected 1, which replaces the list of no stopped server", store.Revocations().Version)
+	}
+}

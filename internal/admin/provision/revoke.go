@@ -60,14 +60,10 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.D
 	defer client.Close()
 
 	// A staged list replaces no other, so the revocation need not wait for any answer.
-	pulled, err := i.pullState(ctx, client, min(pullTimeout, timeout/4))
-	if err != nil {
+	if _, err := i.pullState(ctx, client, min(pullTimeout, timeout/4)); err != nil {
 		return RevocationReport{}, err
 	}
 	revoked, err := i.revokeLocally(selection)
-	if err == nil && pulled.countActiveServers() > pulled.clusterMap.Faults {
-		err = i.publishRevocations()
-	}
 	if err != nil {
 		return RevocationReport{}, err
 	}

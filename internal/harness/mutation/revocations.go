@@ -50,8 +50,8 @@ func init() {
 			Old: "result.stateErr = errEmptyServer", New: "",
 		},
 		{
-			Name: "inactive-server-raises-the-version", File: provisionPath + "/distribute.go", Test: "TestEmptiedServersRaiseNoListVersion",
-			Old: "result.stateErr == nil && result.isActive", New: "result.err == nil",
+			Name: "minority-raises-the-version", File: provisionPath + "/distribute.go", Test: "TestMinorityOfServersRaisesNoListVersion",
+			Old: "round.requireCurrentState() == nil", New: "result.err == nil",
 		},
 		{
 			Name: "staged-list-does-not-spread", File: "internal/cluster/revocations.go", Test: "TestAgentSpreadsARevocationThatOneServerHasStored",
