@@ -43,6 +43,9 @@ func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bul
 	if err != nil || suspended.Recovery.CountSuspendedPartitions() == 0 {
 		return err
 	}
+	if a.RunTask(func() { err = repair.CheckReturnedDisks(a) }); err != nil {
+		return fmt.Errorf("the restore has finished, but the partitions stay suspended: %w", err)
+	}
 	lastExport, err := loadLastExport(configuration)
 	if err == nil {
 		err = source.CheckRecovery(suspended, counts, lastExport)

@@ -91,6 +91,11 @@ func (r *Recovery) IsPartitionSuspended(partition uint32) bool {
 	return int(partition/8) < len(r.SuspendedPartitions) && r.SuspendedPartitions[partition/8]&(1<<(partition%8)) != 0
 }
 
+// IsAwaitingRestore reports whether the suspended partitions, if any, are those of a recovery, and not of an empty cluster.
+func (r *Recovery) IsAwaitingRestore() bool {
+	return r.RecoveredEpoch != 0 && r.RecoveredEpoch >= r.ResumedEpoch
+}
+
 // CountSuspendedPartitions returns the number of bits that are set in SuspendedPartitions.
 func (r *Recovery) CountSuspendedPartitions() (count int) {
 	for _, mask := range r.SuspendedPartitions {

@@ -25,7 +25,7 @@ const (
 
 var (
 	errUndecided      = errors.New("the record is undecided")
-	errDroppedVersion = errors.New("the new member has committed a version that a recovery has dropped")
+	errDroppedVersion = errors.New("the member holds a version that a recovery has dropped")
 )
 
 // catchUpPass is one attempt of a catchUp.
@@ -74,7 +74,7 @@ func (p *catchUpPass) compareSummaries(partition uint32, row summaryRow, isFallb
 	case rule.isEnough(replied):
 		scan := p.newScan(p.clusterMap, partition, &p.target)
 		rule.isCatchUp = true
-		rule.isSuspended = p.clusterMap.Recovery.IsPartitionSuspended(partition)
+		rule.followsRecovery = p.clusterMap.Recovery.RecoveredEpoch != 0
 		// A target with few records has a short listing, or lacks a part of most buckets.
 		scan.rule, scan.comparesBuckets = rule, int(own.RecordCount) >= p.pageSize/8
 		p.waitingScans[partition] = scan

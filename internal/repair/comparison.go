@@ -160,7 +160,7 @@ func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 		isCurrent = isCurrent && found.unconfirmed.IsZero()
 	}
 	if !isCurrent || isMissed {
-		found.vouched = slices.DeleteFunc(findVouchedVersions(entries[:rule.GroupSize], rule.Vouch), func(version wire.Version) bool {
+		found.vouched = slices.DeleteFunc(findVouchedVersions(selectCompleteEntries(listings, entries[:rule.GroupSize]), rule.Vouch), func(version wire.Version) bool {
 			return holdsVersion(targetEntry.Committed, targetEntry.Pending, version) ||
 				isOvertakenByEdit(record, version, listings[:rule.GroupSize], entries, rule.Thresholds)
 		})
@@ -187,17 +187,16 @@ func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 	}
 }
 
-// findUnconfirmedVersion returns what an incomplete target has committed, if at most b complete members hold that.
-// In a suspended partition its highest pending version counts too, because that may be the last copy of an acknowledged write.
+// findUnconfirmedVersion returns the highest version of an incomplete target that at most b complete members hold.
 func findUnconfirmedVersion(targetEntry *wire.ListEntry, listings []*wire.Reply, entries []*wire.ListEntry, rule sourceRule) (unconfirmed wire.Version) {
 	pendingCount := 0
-	if rule.isSuspended {
-		pendingCount = 1
+	if rule.followsRecovery {
+		pendingCount = len(targetEntry.Pending)
 	}
 	for _, version := range listVersions(targetEntry, pendingCount) {
 		holderCount := 0
-		for member, entry := range entries[:rule.GroupSize] {
-			if entry != nil && max(listings[member].State, entry.State) != wire.StateIncomplete && holdsVersion(entry.Committed, entry.Pending, version) {
+		for _, entry := range selectCompleteEntries(listings, entries[:rule.GroupSize]) {
+			if holdsVersion(entry.Committed, entry.Pending, version) {
 				holderCount++
 			}
 		}
@@ -206,4 +205,15 @@ func findUnconfirmedVersion(targetEntry *wire.ListEntry, listings []*wire.Reply,
 		}
 	}
 	return unconfirmed
+}
+
+// selectCompleteEntries omits the entries of incomplete members, whose versions a recovery may have dropped.
+func selectCompleteEntries(listings []*wire.Reply, entries []*wire.ListEntry) []*wire.ListEntry {
+	complete := make([]*wire.ListEntry, 0, len(entries))
+	for member, entry := range entries {
+		if entry != nil && max(listings[member].State, entry.State) != wire.StateIncomplete {
+			complete = append(complete, entry)
+		}
+	}
+	return complete
 }

@@ -266,7 +266,7 @@ func mergeIDs(ids, addedIDs []string) []string {
 
 func (r *recovery) recoverPartition(group *groupSurvey) (err error) {
 	p := &partitionRecovery{groupSurvey: group, recovery: r}
-	p.awaitsRestore = r.firstMap.Recovery.IsPartitionSuspended(p.partition)
+	p.earlier = &r.firstMap.Recovery
 	for cursor, end := r.clusterMap.GetFirstRecordID(group.partition), (wire.RecordID{}); end != lastRecordID; cursor = getNextRecordID(end) {
 		if end, err = p.recoverPage(cursor); err != nil {
 			return err

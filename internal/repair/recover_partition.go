@@ -142,7 +142,7 @@ func (p *partitionRecovery) checkPages(pages []*wire.Reply) error {
 	if !isProven && (sourceRule{Thresholds: p.Thresholds, allowsRecovering: true}).isEnough(survivors) && !options.AllowsMissingRecords {
 		return ErrUncheckedSurvivors
 	}
-	p.isUnproven = p.isUnproven || !isProven || p.awaitsRestore && p.inactive != 0
+	p.isUnproven = p.isUnproven || !isProven || p.awaitsRestore() && p.inactive != 0
 	return nil
 }
 
@@ -156,7 +156,7 @@ func (p *partitionRecovery) judgeRecord(record wire.RecordID, c copies) *recordO
 			outcome.ahead.Add(member)
 		}
 	}
-	if p.awaitsRestore && outcome.inactive != 0 {
+	if p.awaitsRestore() && outcome.inactive != 0 {
 		c = c.withoutSources()
 	}
 	outcome.verdict = p.judgeVersion(c, outcome.version)

@@ -3,6 +3,7 @@ package repair
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -60,4 +61,25 @@ func ResumePartitions(suspended *cluster.Map, publish Publisher) error {
 		next.Recovery.SuspendedPartitions, next.Recovery.ResumedEpoch = nil, next.Epoch
 		return nil
 	})
+}
+
+// CheckReturnedDisks returns an error if a member has records in a suspended partition that no recovery has read.
+// An agent would discard them once the suspension has ended.
+func CheckReturnedDisks(env remote.Environment) error {
+	if !env.Store().Map().Recovery.IsAwaitingRestore() {
+		return nil
+	}
+	s := startSurvey(env, nil)
+	var ids []string
+	for partition, row := range s.summarizeAll(s.clusterMap) {
+		for member, server := range remote.GetMembers(s.clusterMap, partition) {
+			if own := row[member]; own != nil && own.State == wire.StateIncomplete && own.RecordCount > 0 && s.clusterMap.Recovery.IsPartitionSuspended(partition) {
+				ids = mergeIDs(ids, []string{server.ID})
+			}
+		}
+	}
+	if len(ids) > 0 {
+		return fmt.Errorf(`%s may have the last copies of writes; run "maskstore recover" again, and then this command`, strings.Join(ids, ", "))
+	}
+	return env.Err()
 }

@@ -37,8 +37,8 @@ type sourceRule struct {
 	// isCatchUp also finds undecidable records, and checks the versions that an incomplete target has committed.
 	// Its copy may be older than its membership, so a recovery in which it had no part may have dropped them.
 	isCatchUp bool
-	// isSuspended means that the partition of a catch-up awaits a restore.
-	isSuspended bool
+	// followsRecovery makes a catch-up check the pending versions too. Without a recovery, none has been dropped.
+	followsRecovery bool
 }
 
 func (r sourceRule) isEnough(t tally) bool {

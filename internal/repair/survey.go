@@ -111,10 +111,9 @@ type groupSurvey struct {
 	*survey
 	quorum.Thresholds
 	partition uint32
-	servers   []cluster.Server // the members, followed by the departing member if there is one, and by the earlier ones
-	joining   int              // the member that replaces the departing one, or noMember
-	// awaitsRestore means that an earlier recovery may have activated the members without their data.
-	awaitsRestore bool
+	servers   []cluster.Server  // the members, followed by the departing member if there is one, and by the earlier ones
+	joining   int               // the member that replaces the departing one, or noMember
+	earlier   *cluster.Recovery // what the commands before this one have signed
 }
 
 func (s *survey) getGroup(partition uint32) (*groupSurvey, error) {
@@ -124,7 +123,7 @@ func (s *survey) getGroup(partition uint32) (*groupSurvey, error) {
 	g := &groupSurvey{
 		survey: s, Thresholds: s.clusterMap.Thresholds(), partition: partition,
 		servers: remote.GetMembers(s.clusterMap, partition), joining: findJoiningMember(s.clusterMap, partition),
-		awaitsRestore: s.clusterMap.Recovery.IsPartitionSuspended(partition),
+		earlier: &s.clusterMap.Recovery,
 	}
 	if g.joining != noMember {
 		_, leavingIDs := s.clusterMap.GetChange(partition)
@@ -254,7 +253,7 @@ func (g *groupSurvey) hasCorrectVoter(hasVoted func(index int) bool) bool {
 // findHighestVouched returns the highest version that a correct server is known to list, or the zero version.
 func (g *groupSurvey) findHighestVouched(c copies) wire.Version {
 	for _, version := range slices.Backward(findVouchedVersions(c, g.Vouch)) {
-		if g.hasCorrectVoter(func(index int) bool { return c.lists(index, version) }) && !g.isOvertakenByEdit(c, version) && !g.wasDropped(c, version) {
+		if g.hasCorrectVoter(func(index int) bool { return c.lists(index, version) }) && !g.isOvertakenByEdit(c, version) && !g.wasDropped(c, version) && !g.isUnordered(c, version) {
 			return version
 		}
 	}

@@ -20,8 +20,27 @@ func (g *groupSurvey) wasDropped(c copies, version wire.Version) bool {
 			excluding.add(entry.State, !c.holds(member, version))
 		}
 	}
-	isCompleteHolder := func(index int) bool { return c.lists(index, version) && c[index].State != wire.StateIncomplete }
-	return !g.awaitsRestore && g.getSourceRule().isEnough(excluding) && !g.hasCorrectVoter(isCompleteHolder)
+	return !g.awaitsRestore() && g.getSourceRule().isEnough(excluding) && !g.hasCompleteVoters(c, version)
+}
+
+// awaitsRestore reports whether an earlier recovery may have activated the members without their data.
+func (g *groupSurvey) awaitsRestore() bool { return g.earlier.IsPartitionSuspended(g.partition) }
+
+func (g *groupSurvey) hasCompleteVoters(c copies, version wire.Version) bool {
+	return g.hasCorrectVoter(func(index int) bool { return c.lists(index, version) && c[index].State != wire.StateIncomplete })
+}
+
+// isUnordered reports whether some member's lower version may be the newer value. Clients may have written it after
+// a recovery had dropped version, or version may be a choice that was made while that member's disk was missing.
+func (g *groupSurvey) isUnordered(c copies, version wire.Version) bool {
+	mayBeDropped := g.earlier.RecoveredEpoch != 0 && g.earlier.ResumedEpoch != 0 && !g.hasCompleteVoters(c, version)
+	isProvisionalChoice := g.awaitsRestore() && max(version.Counter, version.Sequence) >= firstSettledNumber
+	for member, entry := range c[:g.GroupSize] {
+		if len(listVersions(entry, 1)) > 0 && !c.holds(member, version) && (mayBeDropped || isProvisionalChoice && entry.State == wire.StateIncomplete) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayHaveDroppedVersion reports whether a member is incomplete and has committed more than version.

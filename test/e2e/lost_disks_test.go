@@ -91,6 +91,19 @@ func TestOnlyTheLatestBackupEndsTheSuspensionOfARecovery(t *testing.T) {
 	c.cli.requireValue("list", "penicillin")
 }
 
+func TestSavedSuspensionBlocksNoLaterExport(t *testing.T) {
+	t.Parallel()
+	c := startEditedCluster(t, 1)
+	c.cli.putValue("list", "penicillin")
+	c.recoverFromCopies(c.copyDisks())
+	mapPath := filepath.Join(c.Directory, "admin", "state", "cluster.map")
+	suspendedMap, err := os.ReadFile(mapPath)
+	requireNoError(t, err)
+	c.cli.requireExit(0, "recover", "--accept-data-loss")
+	requireNoError(t, os.WriteFile(mapPath, suspendedMap, 0o600))
+	c.exportBackup()
+}
+
 // An edit after the first recovery has a lower version than the backup's value, which that recovery lost.
 func TestBackupFromBeforeAnAcceptedLossReplacesNoEdit(t *testing.T) {
 	t.Parallel()

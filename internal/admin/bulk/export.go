@@ -49,11 +49,11 @@ func (c *Cluster) Export(ctx context.Context, output io.Writer, options Options)
 	if c.identity.Role != pki.RoleAdmin {
 		return result, fmt.Errorf("the certificate's role is %s, and only %s may list records; use admin.toml", c.identity.Role, pki.RoleAdmin)
 	}
-	if err := c.checkSuspensionSince(c.coordinator.Map().Epoch); err != nil {
-		return result, err
-	}
 	clusterMap, err := c.learnCurrentMap(ctx, options)
 	if err != nil {
+		return result, err
+	}
+	if err := c.checkSuspensionSince(clusterMap.Epoch); err != nil {
 		return result, err
 	}
 	sourceVersions := c.readSourceVersions(ctx, options)

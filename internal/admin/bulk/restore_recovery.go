@@ -65,8 +65,8 @@ func (b *Backup) CheckRecovery(clusterMap *cluster.Map, counts Counts, lastExpor
 	if count := len(b.Summary.OmittedRecordIDs); count > 0 {
 		return fmt.Errorf("the backup lacks %d records", count)
 	}
-	switch state := &clusterMap.Recovery; {
-	case state.RecoveredEpoch == 0 || state.RecoveredEpoch < state.ResumedEpoch: // A restore has suspended the empty cluster.
+	switch {
+	case !clusterMap.Recovery.IsAwaitingRestore(): // A restore has suspended the empty cluster.
 	case b.Summary.ClusterID != clusterMap.ClusterID:
 		return errors.New("the backup is from another cluster, so it lacks the writes to this one")
 	case b.Summary.RecordCount == 0:
@@ -83,7 +83,7 @@ func (b *Backup) CheckRecovery(clusterMap *cluster.Map, counts Counts, lastExpor
 
 // checkSuspensionSince keeps an export from passing off what a recovery has left as a complete backup.
 func (c *Cluster) checkSuspensionSince(epoch uint64) error {
-	if state := &c.coordinator.Map().Recovery; state.CountSuspendedPartitions() > 0 || state.ResumedEpoch > epoch {
+	if state := &c.store.Map().Recovery; state.CountSuspendedPartitions() > 0 || state.ResumedEpoch > epoch {
 		return fmt.Errorf("%w: partitions were suspended during the export: %w", register.ErrUnavailable, cluster.ErrAwaitsRestore)
 	}
 	return nil

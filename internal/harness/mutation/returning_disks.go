@@ -9,6 +9,36 @@ func init() {
 	)
 	addMutations([]Mutation{
 		{
+			Name: "catch-up-copies-a-dropped-version", File: "internal/repair/comparison.go",
+			Old: "findVouchedVersions(selectCompleteEntries(listings, entries[:rule.GroupSize]),", New: "findVouchedVersions(entries[:rule.GroupSize],",
+			Test: "TestDroppedPendingVersionReplacesNoLaterWrite", IsBeyondSeeds: true,
+		},
+		{
+			Name: "later-recovery-selects-a-dropped-version", File: sources,
+			Old: "mayBeDropped := ", New: "mayBeDropped := false && ",
+			Test: "TestLaterRecoveryPrefersNoDroppedVersionToASurvivingWrite", IsBeyondSeeds: true,
+		},
+		{
+			Name: "choice-outranks-returned-disks", File: sources,
+			Old: "isProvisionalChoice := ", New: "isProvisionalChoice := false && ",
+			Test: "TestReturnedDisksDisputeAChoiceThatWasMadeWithoutThem", IsBeyondSeeds: true,
+		},
+		{
+			Name: "agent-overwrites-returned-disks", File: "internal/protocol/replica/lookup.go",
+			Old: "p.hadRecordsAtOpening &&", New: "false &&",
+			Test: "TestReturnedDisksDisputeAChoiceThatWasMadeWithoutThem", IsBeyondSeeds: true,
+		},
+		{
+			Name: "restore-ignores-returned-disks", File: "internal/repair/restore.go",
+			Old: "len(ids) > 0", New: "false",
+			Test: "TestRestoreWaitsForReturnedDisksButNotForEmptiedOnes", IsBeyondSeeds: true,
+		},
+		{
+			Name: "unrelated-map-ends-a-suspension", File: "internal/protocol/replica/membership.go",
+			Old: "omitsSuspension := ", New: "omitsSuspension := false && ",
+			Test: "TestMapFromBeforeARecoveryEndsNoSuspension", IsBeyondSeeds: true,
+		},
+		{
 			Name: "recover-trusts-unchecked-disks", File: sources,
 			Old: "Thresholds: g.Thresholds}", New: "Thresholds: g.Thresholds, allowsRecovering: true}",
 			Test: "TestRecoverTakesNoOldDisksForProof", IsBeyondSeeds: true,
@@ -35,12 +65,12 @@ func init() {
 		},
 		{
 			Name: "agent-excludes-a-returned-pending-write", File: "internal/repair/comparison.go",
-			Old: "if rule.isSuspended {", New: "if false {",
+			Old: "if rule.followsRecovery {", New: "if false {",
 			Test: "TestPendingWriteOnReturnedDisksDisputesARecoveredAbsence", IsBeyondSeeds: true,
 		},
 		{
 			Name: "listing-revives-a-dropped-version", File: sources,
-			Old: "return !g.awaitsRestore && ", New: "return false && ",
+			Old: "return !g.awaitsRestore() && ", New: "return false && ",
 			Test: "TestCommandsReviveNoDroppedVersionOfIncompleteMembers", IsBeyondSeeds: true,
 		},
 		{

@@ -142,7 +142,11 @@ func (r *run) checkFullProgress() {
 	}
 	// Without the liars, n-q lost disks leave enough sources, so repairing the liars must make recover unnecessary.
 	mayRecover := r.countSpareSources(0) < 0
-	if mayRecover && r.change == nil && r.lostDisks.Len() <= r.thresholds.GroupSize-r.thresholds.WriteQuorum && r.drawBool(0.5) {
+	lostDisks := r.lostDisks
+	if r.adminStore.Map().Recovery.RecoveredEpoch != 0 {
+		lostDisks |= r.oldDisks // One that has missed the recovery is incomplete.
+	}
+	if mayRecover && r.change == nil && lostDisks.Len() <= r.thresholds.GroupSize-r.thresholds.WriteQuorum && r.drawBool(0.5) {
 		r.stopLying()
 		mayRecover = false
 	}

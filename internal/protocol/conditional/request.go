@@ -20,6 +20,9 @@ func findTaggedWinner(env Environment, record wire.RecordID, base wire.Version, 
 	slot := GetSuccessor(base)
 	current, err := env.Read(record, register.ReadOptions{})
 	isInvented := slot.Sequence == 0 || slot == getChainEnd(slot)
+	if err == nil && current.Generation != 0 && current.Version != base && current.Version.Less(slot) {
+		return wire.Version{}, errWinnerUnknown // A recovery has lost base, and a restore may have brought back its successor's value.
+	}
 	if err != nil || isInvented || current.Version.Less(slot) {
 		return wire.Version{}, err
 	}

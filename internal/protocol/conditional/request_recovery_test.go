@@ -16,7 +16,7 @@ func checkRequestWithoutItsLog(t *testing.T, continueRecovery func(*atomicRegist
 	const requestID = 1 << 40
 	var record wire.RecordID
 	env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
-	base := env.writeChain(t, 1, 0)
+	base := env.writeChain(t, 2, 0)
 	if _, err := UpdateForRequest(env, record, requestID, createRandomValue); err != nil {
 		t.Fatal(err)
 	}
@@ -35,6 +35,9 @@ func TestRequestWhoseLogIsLostHasAnUnknownOutcome(t *testing.T) {
 	var record wire.RecordID
 	for name, continueRecovery := range map[string]func(*atomicRegisters, wire.Version){
 		"recover": func(*atomicRegisters, wire.Version) {},
+		"restore of the lost record": func(env *atomicRegisters, _ wire.Version) {
+			env.values[record] = register.ReadResult{Version: GetSuccessor(wire.Version{}), Generation: 3, Epoch: 4}
+		},
 		"settle in the chain": func(env *atomicRegisters, version wire.Version) {
 			_, accepted := GetPairIDs(record, version)
 			slot := addSlots(getSlot(version), 1<<62)

@@ -91,7 +91,9 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	skipsEpoch := !next.IsDerivedFrom(current)
 	followsRecovery := current.Epoch < next.Recovery.RecoveredEpoch
 	hasMissedRecovery := current.Epoch < next.Recovery.MinEpochs[r.options.ServerID]
-	entersRecovery := false
+	// A recovery from an old copy of the administrator's directory may have lower epochs than a map from before it.
+	omitsSuspension := current.Recovery.IsAwaitingRestore() && next.Recovery.RecoveredEpoch < current.Recovery.RecoveredEpoch
+	entersRecovery := omitsSuspension
 	var deleted []*partition
 	r.lockPartitions()
 	if err := r.checkMinEpoch(next); err != nil {
@@ -102,6 +104,9 @@ func (r *Replica) installMap(next *cluster.Map) error {
 		p := &r.partitions[index]
 		if followsRecovery && p.isOnlyUnreadable {
 			p.markIncomplete() // The recovery may drop the versions that are unreadable now.
+		}
+		if omitsSuspension && current.Recovery.IsPartitionSuspended(uint32(index)) {
+			p.markIncomplete()
 		}
 		if _, isUninterrupted := slices.BinarySearch(uninterrupted, uint32(index)); hasMissedRecovery || !p.isMember || !isUninterrupted {
 			_, p.isMember = slices.BinarySearch(members, uint32(index))
@@ -181,7 +186,7 @@ func (r *Replica) releaseRecords(detached *partition) {
 }
 
 // discardCopyAhead executes a Remove without a mark. It empties the partition if the record is
-// incomplete and has committed one of request.Versions, so a duplicate has no effect. The caller holds controlMutex.
+// incomplete and has one of request.Versions, so a duplicate has no effect. The caller holds controlMutex.
 //
 // To the protocol this is a lost disk. The partition's entries of earlier epochs are void at once.
 // The discards cover those that compaction has copied in this epoch.
@@ -191,7 +196,9 @@ func (r *Replica) discardCopyAhead(request *wire.Request) wire.Status {
 		return wire.StatusRecovering // The administrator has not accepted the loss of this copy.
 	}
 	p.mutex.Lock()
-	if p.getRecordState(request.Record) != wire.StateIncomplete || !slices.Contains(request.Versions, p.committed.getVersion(request.Record).version) {
+	held := p.appendPendingVersions([]wire.Version{p.committed.getVersion(request.Record).version}, request.Record)
+	isHeld := func(version wire.Version) bool { return slices.Contains(held, version) }
+	if p.getRecordState(request.Record) != wire.StateIncomplete || !slices.ContainsFunc(request.Versions, isHeld) {
 		p.mutex.Unlock()
 		return wire.StatusOK
 	}

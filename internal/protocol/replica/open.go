@@ -52,6 +52,9 @@ func openReplica(options Options, isNewCluster bool, previous storage.Position) 
 	if err := r.loadState(isNewCluster); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.Directory, err), log.Close())
 	}
+	for index := range r.partitions {
+		r.partitions[index].hadRecordsAtOpening = r.partitions[index].committed.count > 0
+	}
 	return r, nil
 }
 

@@ -38,7 +38,8 @@ type partition struct {
 	state     wire.State // StateIncomplete unless isMember
 	undecided map[wire.RecordID]wire.State
 	// isOnlyUnreadable says that read errors alone make the partition incomplete, so that an opening without any restores it.
-	isOnlyUnreadable bool
+	isOnlyUnreadable    bool
+	hadRecordsAtOpening bool
 
 	// committed has every record with a durable version, even if its committed version is zero.
 	committed recordTable

@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// In these scripts, the order of versions does not show whether a returned directory is older or newer than its group.
+
+// settleWithVersion requires that settle offers expected, and chooses it.
+func (s *script) settleWithVersion(expected wire.Version) {
+	s.t.Helper()
+	s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
+		if index := slices.IndexFunc(dispute.Candidates, func(c repair.Candidate) bool { return c.Version == expected }); index >= 0 {
+			return dispute.Candidates[index].Value
+		}
+		return nil
+	}, s.record.id))
+	s.requireValue(expected)
+}
+
+func TestDroppedPendingVersionReplacesNoLaterWrite(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.interruptLink(dropMessage, link{kinds: []wire.Kind{wire.KindCommit}})
+	s.write()
+	s.writeToAll()
+	takeSnapshots(s.servers[:4]...)
+	wipeDisks(s.servers[:10]...)
+	s.removeAllRules()
+	s.forgetLostWrites()
+	s.recoverWithoutResuming()
+	s.resumePartitions()
+	latest := s.writeToAll()
+	restoreSnapshots(s.servers[:4]...)
+	s.removeManifests(s.servers[:4]...)
+	// The first server is refilled while the other three still list the dropped version.
+	delay := s.interruptLink(refuseMessage, link{to: s.servers[1:4], kinds: []wire.Kind{wire.KindRemove}})
+	s.startDefaultAgent()
+	s.waitUntil("the first server is active", s.isServing(s.servers[0]))
+	s.require(countPending(s.record, s.servers[0]) == 0, "an active server holds a dropped version")
+	s.removeRule(delay)
+	s.runFor(2 * observationTime)
+	s.requireRecovery(latest)
+}
+
+func TestLaterRecoveryPrefersNoDroppedVersionToASurvivingWrite(t *testing.T) {
+	for _, survivorCount := range []int{1, 4} {
+		s, _ := newDetachedDisksScript(t)
+		s.recoverWithoutResuming()
+		s.resumePartitions()
+		latest := s.writeToAll()
+		wipeDisks(s.servers[:10-survivorCount]...)
+		restoreSnapshots(s.servers[:3]...)
+		s.removeManifests(s.servers[:3]...)
+		for range 2 {
+			summary := s.recoverWithoutResuming()
+			s.require(summary.UndecidedCount == 1, "%d records are undecided, expected 1", summary.UndecidedCount)
+		}
+		s.resumePartitions()
+		s.settleWithVersion(latest)
+	}
+}
+
+func TestReturnedDisksDisputeAChoiceThatWasMadeWithoutThem(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.writeToAll()
+	latest := s.writeToExactQuorum()
+	s.runFor(2 * maintenancePeriod)
+	takeSnapshots(s.holders[:5]...)
+	wipeDisks(s.servers[2:10]...)
+	s.removeAllRules()
+	s.forgetLostWrites()
+	s.recoverWithoutResuming()
+	s.requireSuccess(s.startSettle(chooseLowest, s.record.id))
+	restoreSnapshots(s.holders[:5]...)
+	s.startDefaultAgent()
+	s.runFor(observationTime)
+	summary := s.recoverWithoutResuming()
+	s.require(summary.UndecidedCount == 1, "%d records are undecided, expected 1", summary.UndecidedCount)
+	s.resumePartitions()
+	s.settleWithVersion(latest)
+}
+
+func TestRestoreWaitsForReturnedDisksButNotForEmptiedOnes(t *testing.T) {
+	s, _ := newDetachedDisksScript(t)
+	checkMembers := func() error {
+		s.runFor(observationTime)
+		return s.waitForCommand(s.startCommand(func(admin *host) error { return repair.CheckReturnedDisks(admin) }))
+	}
+	s.recoverWithoutResuming()
+	s.startDefaultAgent()
+	restoreSnapshots(s.servers[:4]...)
+	s.require(checkMembers() != nil, "a restore may end the suspension before recover has read the returned disks")
+	s.recoverWithoutResuming()
+	wipeDisks(s.servers[9])
+	err := checkMembers()
+	s.require(err == nil && s.areAllServersActive(), "the check returned %v, expected no error and a refilled server", err)
+}
+
+func TestMapFromBeforeARecoveryEndsNoSuspension(t *testing.T) {
+	s, _ := newDetachedDisksScript(t)
+	unrelated := s.initialMap
+	for range 4 {
+		next, err := cluster.SignMap(unrelated.NewSuccessor(unrelated.Servers, nil), signingKey)
+		s.require(err == nil, "cannot sign a map: %v", err)
+		unrelated = next
+	}
+	s.recoverWithoutResuming()
+	installMap(unrelated, s.servers[:10]...)
+	s.startDefaultAgent()
+	s.requireNever("a server answers clients", s.isServing(s.servers[:10]...))
+	s.requireSuccess(s.startRecover(0))
+	s.requireRecovery(wire.Version{})
+}
