@@ -1,10 +1,10 @@
-# Read errors on both manifests at a start make the server replace them
+# Read errors on both manifests at a start made the server replace them
 
-- **ID:** storage2-5. **Promises:** F3, A1. **Status:** open.
+- **ID:** storage2-5. **Promises:** F3, A1. **Status:** partly fixed.
 - **Found by:** a model-run tester of the storage fixes.
 - **Symptom:** Ten servers started while only their manifests were unreadable. No value was lost, but every partition stayed incomplete until `recover`.
-- **Cause:** If any segment is readable, the opening takes an unreadable manifest for a lost one.
-- **Fix:** None yet. Refusing to start would need a manual step after two bad sectors, which S3 and S4 exclude, so the server has to keep the old files and try them again.
-- **Test:** `TestUnreadableManifestsAreNotReplaced` in internal/protocol/replica is expected to fail.
-- **Cost:** None so far.
-- **Failed attempts:** None yet.
+- **Cause:** If any segment was readable, the opening took an unreadable manifest for a lost one.
+- **Fix:** The opening changes nothing and retries for 5 minutes. Only then does it replace the manifest.
+- **Test:** `TestUnreadableManifestsAreNotReplaced` in internal/protocol/replica and `TestStartWaitsForUnreadableManifestsUntilItsTimeout` in internal/server. `TestUnreadableManifestsAreNotReplacedAfterTheTimeout` is expected to fail.
+- **Cost:** A server with two bad sectors there is down for 5 minutes before its refill.
+- **Failed attempts:** Waiting without a limit would need a manual step after two bad sectors, which S3 and S4 exclude. Adopting the old manifest later was rejected on paper: the log has meanwhile been replayed and compacted without its discards and deletions. **Still open:** errors that outlast the 5 minutes on most of a group need `recover`.

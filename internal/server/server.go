@@ -35,7 +35,9 @@ const cookieKeyFileName = "cookie-keys"
 
 // Options holds the optional arguments of Run.
 type Options struct {
-	Logger *slog.Logger
+	// ManifestReadTimeout is how long an opening retries an unreadable manifest before it replaces it. The default is 5 minutes.
+	ManifestReadTimeout time.Duration
+	Logger              *slog.Logger
 	// WrapHandler returns the handler to use instead of next, which passes requests to the replica.
 	WrapHandler func(next transportserver.Handler) transportserver.Handler
 	// TuneCollector lets the server set the garbage collector's target for the whole process, unless GOGC is set.
@@ -81,7 +83,7 @@ func Run(ctx context.Context, configuration config.Server, options Options) (err
 		PublicKey:            store.PublicKey(),
 		Logger:               s.logger,
 	}
-	if err := s.openReplica(); err != nil {
+	if err := s.openReplica(ctx); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.replica.Load().Close()) }()

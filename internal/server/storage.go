@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -9,6 +11,7 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/protocol/replica"
+	"pickett.example/maskstore/internal/storage"
 )
 
 const (
@@ -20,10 +23,27 @@ const (
 	minReopenDelay    = 100 * time.Millisecond
 	maxReopenDelay    = 5 * time.Second
 	stableStorageTime = 30 * time.Second
+
+	defaultManifestReadTimeout = 5 * time.Minute
 )
 
-func (s *server) openReplica() error {
+// openReplica waits for an unreadable manifest, because replacing it makes every partition incomplete.
+func (s *server) openReplica(ctx context.Context) error {
+	deadline := clock.Now() + cmp.Or(s.options.ManifestReadTimeout, defaultManifestReadTimeout)
+	err := s.tryOpenReplica(false)
+	for delay := minReopenDelay; errors.Is(err, storage.ErrUnreadableManifest); delay = min(2*delay, maxReopenDelay) {
+		s.logger.Error("cannot open the storage yet", "error", err, "replacing_manifest_in", max(deadline-clock.Now(), 0).Round(time.Second))
+		if !clock.Sleep(ctx, delay) {
+			break
+		}
+		err = s.tryOpenReplica(clock.Now() >= deadline)
+	}
+	return err
+}
+
+func (s *server) tryOpenReplica(replacesUnreadableManifest bool) error {
 	options := s.replicaOptions
+	options.ReplacesUnreadableManifest = replacesUnreadableManifest
 	if s.options.ConfigureReplica != nil {
 		s.options.ConfigureReplica(&options)
 	}
@@ -60,7 +80,7 @@ func (s *server) runStorage(ctx context.Context) {
 				return
 			}
 			reopenDelay = min(2*reopenDelay, maxReopenDelay)
-			if err = s.openReplica(); err != nil {
+			if err = s.openReplica(ctx); err != nil {
 				s.logger.Error("reopening the storage failed", "error", err, "retry_in", reopenDelay)
 			}
 		}

@@ -106,6 +106,9 @@ func (l *Log) loadManifest() error {
 	if err == nil && len(copies) == 0 { // A correction can be wrong, so it never competes with an intact copy.
 		copies, err = l.readManifests(true)
 	}
+	if err == nil && len(copies) == 0 && !l.options.ReplacesUnreadableManifest {
+		err = l.checkManifestsReadable()
+	}
 	if err != nil {
 		return err
 	}

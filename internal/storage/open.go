@@ -20,7 +20,9 @@ type Options struct {
 	NewDirectoryID uint64
 	// Previous is the position of this process's last Log in the directory, if there was one. Replay reports a loss if the files are older.
 	Previous Position
-	Logger   *slog.Logger
+	// ReplacesUnreadableManifest takes a manifest with read errors for lost, instead of returning ErrUnreadableManifest.
+	ReplacesUnreadableManifest bool
+	Logger                     *slog.Logger
 }
 
 // recovery is the state between OpenLog and Start.

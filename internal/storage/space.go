@@ -41,6 +41,10 @@ const (
 	// minWriteBytes are admitted after each Maintain even above the size limit. Deleted partitions can put
 	// the log far above it, and writes then only slow down, to less than the compaction steps free.
 	minWriteBytes = 256 << 10
+	// maxInFlightBytes holds the write-backs of 32 MiB of concurrent writes that all passed their Query before the disk filled.
+	// That reserve takes at most half of the disk, and none of its first minUsableBytes.
+	maxInFlightBytes = 64 << 20
+	minUsableBytes   = 3 * minSegmentBytes
 )
 
 // space holds the limits as values of appendedBytes, so that they stay exact between measurements. Log.appendMutex guards it.
@@ -50,6 +54,7 @@ type space struct {
 	sizeLimitEnd  int64 // makes the log 2.5 times its live data, plus the retained values up to that data's size
 	maxLiveBytes  int64 // of any sealed segment
 	reserveBytes  int64 // between one priority and the next
+	inFlightBytes int64 // added to the reserve for repairs
 }
 
 // measureSpace updates the limits. The caller holds manifestMutex.
@@ -74,6 +79,8 @@ func (l *Log) measureSpace() error {
 	s := &l.space
 	// 1% holds the tombstones that make 2% of the log garbage, which the highest of maxLiveShares needs.
 	s.maxLiveBytes, s.reserveBytes = maxLiveBytes, totalBytes/100+int64(min(2*l.getMinSegmentBytes(), 1<<20))
+	capacityBytes := totalBytes + availableBytes
+	s.inFlightBytes = min(maxInFlightBytes, capacityBytes/2, max(capacityBytes-minUsableBytes, 0))
 	s.diskEnd = writtenBytes + availableBytes - l.getManifestReserve()
 	s.sizeLimitEnd = max(writtenBytes+sizeLimit-totalBytes, min(s.sizeLimitEnd, s.appendedBytes)+minWriteBytes)
 	return nil
@@ -89,6 +96,9 @@ func (l *Log) getFreeBytes(priority Priority) int64 {
 	freeBytes := l.space.diskEnd - l.space.appendedBytes
 	if priority < PriorityMaintenance {
 		freeBytes -= max(l.space.maxLiveBytes, l.head.liveBytes.Load()) + int64(PriorityMaintenance-priority)*l.space.reserveBytes
+	}
+	if priority == PriorityWrite {
+		freeBytes -= l.space.inFlightBytes
 	}
 	return freeBytes
 }

@@ -42,6 +42,22 @@ func (l *Log) checkDiskReadable() error {
 	return readErr
 }
 
+// ErrUnreadableManifest means that no copy of the manifest is valid, and that read errors may be the cause.
+var ErrUnreadableManifest = errors.New("the manifest returns read errors")
+
+func (l *Log) checkManifestsReadable() error {
+	for _, name := range manifestNames {
+		data, hasReadError, err := readFile(l.fileSystem, name, new([]byte))
+		if err != nil {
+			return err
+		}
+		if _, err := decodeManifest(data); hasReadError || err == nil { // A valid copy was unreadable a moment ago.
+			return fmt.Errorf("%w: %s", ErrUnreadableManifest, name)
+		}
+	}
+	return nil
+}
+
 // checkUnreadableTails fails the log once an unreadable tail can be read, because only Replay can apply it.
 // The caller holds manifestMutex.
 func (l *Log) checkUnreadableTails() error {

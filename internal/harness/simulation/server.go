@@ -86,7 +86,9 @@ func (s *server) start() {
 		open = s.failed.Reopen
 	}
 	s.startedAt = s.sim.now
-	s.replica, err = open(s.getOptions())
+	options := s.getOptions()
+	options.ReplacesUnreadableManifest = true // as after the server's timeout
+	s.replica, err = open(options)
 	s.sim.tracef("%s starts: %v", s.ID, err)
 	if s.handleError(err); err == nil && s.sim.mutation == SkipCatchUp {
 		s.activate()

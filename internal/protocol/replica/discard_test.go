@@ -137,6 +137,7 @@ func TestTransientReadErrorsLoseNothing(t *testing.T) {
 		for _, restarts := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%v, restart: %t", nameParts, restarts), func(t *testing.T) {
 				h := newDiskHistory(t)
+				h.options.ReplacesUnreadableManifest = true // The errors may outlast the server's timeout.
 				h.failReads(nameParts...)
 				h.sendRead(pki.RoleClient, h.writes[5].record)
 				h.now += 2 * time.Hour // The scrub visits every value.
@@ -237,18 +238,25 @@ func TestActivationGivesUpTheUnreadableEntriesOfItsPartitionOnly(t *testing.T) {
 	f.requireAllStates(wire.StateRecovering)
 }
 
+func requireCompleteAfterUnreadableManifests(t *testing.T, hasTimedOut bool) {
+	h := newDiskHistory(t)
+	requireNoError(t, h.Close())
+	h.failReads("MANIFEST")
+	h.options.ReplacesUnreadableManifest = hasTimedOut
+	if started, err := Open(h.options); err == nil {
+		requireNoError(t, started.Close())
+	}
+	h.getFS().SetFault(nil)
+	h.reopen()
+	h.requireAllStates(wire.StateRecovering)
+}
+
 func TestUnreadableManifestsAreNotReplaced(t *testing.T) {
-	knownbug.ExpectFailure(t, "storage2-5", `partition states is \[incomplete`, func(t *testing.T) {
-		h := newDiskHistory(t)
-		requireNoError(t, h.Close())
-		h.failReads("MANIFEST")
-		if started, err := Open(h.options); err == nil {
-			requireNoError(t, started.Close())
-		}
-		h.getFS().SetFault(nil)
-		h.reopen()
-		h.requireAllStates(wire.StateRecovering)
-	})
+	requireCompleteAfterUnreadableManifests(t, false)
+}
+
+func TestUnreadableManifestsAreNotReplacedAfterTheTimeout(t *testing.T) {
+	knownbug.ExpectFailure(t, "storage2-5", `partition states is \[incomplete`, func(t *testing.T) { requireCompleteAfterUnreadableManifests(t, true) })
 }
 
 func TestActivationWithAnUndecidedRecordKeepsItsUnreadableVersion(t *testing.T) {

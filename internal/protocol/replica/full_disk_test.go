@@ -114,3 +114,14 @@ func (f *fixture) limitFileCount(maxFileCount int) {
 		return nil
 	})
 }
+
+func TestWriteBacksOfConcurrentWritesFitAfterTheLastQuery(t *testing.T) {
+	const valueBytes, writerCount = 1 << 20, 24
+	f, recordCount := startSpaceFixture(t, 0, 128<<20), 0
+	for ; f.tryWrite(pki.RoleClient, recordCount, valueBytes) == wire.StatusOK; recordCount++ {
+		f.maintainUntilIdle()
+	}
+	for index := range writerCount {
+		requireEqual(t, "status of a write-back", f.tryWrite(pki.RoleRepair, recordCount+index, valueBytes), wire.StatusOK)
+	}
+}

@@ -37,7 +37,10 @@ func openReplica(options Options, isNewCluster bool, previous storage.Position) 
 		return nil, errors.New("replica options ServerID, Directory and BootstrapMap are required")
 	}
 	bootID := options.Random()
-	log, err := storage.OpenLog(options.FS, storage.Options{SegmentBytes: options.SegmentBytes, NewDirectoryID: bootID, Previous: previous, Logger: options.Logger})
+	log, err := storage.OpenLog(options.FS, storage.Options{
+		SegmentBytes: options.SegmentBytes, NewDirectoryID: bootID, Previous: previous,
+		ReplacesUnreadableManifest: options.ReplacesUnreadableManifest, Logger: options.Logger,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("data directory %s: %w", options.Directory, err)
 	}

@@ -37,6 +37,8 @@ type Options struct {
 	FS        storage.FS // replaces Directory, for simulation
 	// SegmentBytes fixes the size of the log's files, which by default grows with the data.
 	SegmentBytes int
+	// ReplacesUnreadableManifest is that of storage.Options.
+	ReplacesUnreadableManifest bool
 
 	// BootstrapMap and BootstrapRevocations apply unless the data directory has newer ones.
 	BootstrapMap         *cluster.Map
