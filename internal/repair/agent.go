@@ -68,6 +68,7 @@ type watch struct {
 	pass      *catchUpPass // the latest that has begun its scans, or nil
 	// nextEarlyCopyAt limits the work that a server can cause by changing its boot ID.
 	nextEarlyCopyAt time.Duration
+	refills         refillBudget
 
 	checkedBootID uint64 // at the last comparison of the server's disk with the saved position
 	hasOldDisk    bool
@@ -114,7 +115,7 @@ func (a *Agent) Run() {
 
 func (a *Agent) getWatch(serverID string) *watch {
 	if a.watches[serverID] == nil {
-		a.watches[serverID] = &watch{}
+		a.watches[serverID] = &watch{refills: newRefillBudget()}
 	}
 	return a.watches[serverID]
 }

@@ -85,7 +85,7 @@ func (a *Agent) repairServer(clusterMap *cluster.Map, server cluster.Server, par
 	slots := task.NewVariableSemaphore(a.env, func() int { return min(maxRepairScanCount, copier.scanSlots.GetLimit()) })
 	return task.RunEach(slots, task.RotateRandomly(a.env, partitions), func(partition uint32) error {
 		a.pace.Wait(a.env)
-		if err := copier.copyMissedRecords(partition, &a.pace, afterCopy); errors.Is(err, errTargetFailed) {
+		if err := copier.copyMissedRecords(partition, func() { a.pace.Wait(a.env) }, afterCopy); errors.Is(err, errTargetFailed) {
 			return err
 		}
 		if idleScanCount++; idleScanCount > maxIdleScanCount {

@@ -65,27 +65,32 @@ func (c *catchUp) run() {
 
 // CatchUpServers runs an agent's catch-up of each of servers. It returns those that
 // were not held back by their groups: if one of these stays inactive, the fault is its own.
+// Those in completed have also acknowledged all their data.
 //
 // A correct server can need two attempts. The first one's Activate has no effect if an agent has meanwhile
 // activated the partition with undecided records, or if the server had to discard its copy ahead.
-func CatchUpServers(env remote.Environment, servers []cluster.Server) (supplied []cluster.Server) {
+func CatchUpServers(env remote.Environment, servers []cluster.Server) (supplied, completed []cluster.Server) {
 	agent := NewAgent(env, Options{})
-	return agent.attemptCatchUps(agent.attemptCatchUps(servers))
+	supplied, _ = agent.attemptCatchUps(servers)
+	return agent.attemptCatchUps(supplied)
 }
 
-func (a *Agent) attemptCatchUps(servers []cluster.Server) (supplied []cluster.Server) {
+func (a *Agent) attemptCatchUps(servers []cluster.Server) (supplied, completed []cluster.Server) {
 	if len(servers) == 0 {
-		return nil
+		return nil, nil
 	}
 	_ = task.RunEach(task.NewSemaphore(a.env, len(servers)), servers, func(server cluster.Server) error { // It fails only when env stops.
 		err := a.catchUpOnce(server)
 		if !errors.Is(err, errUnfenced) && !errors.Is(err, errTooFewSources) && !errors.Is(err, errUndecided) {
 			supplied = append(supplied, server)
 		}
+		if err == nil {
+			completed = append(completed, server)
+		}
 		return nil
 	})
 	task.Sleep(a.env, remote.CallTimeout) // for the activations that the passes have queued
-	return supplied
+	return supplied, completed
 }
 
 func (a *Agent) catchUpOnce(server cluster.Server) error {
@@ -113,6 +118,7 @@ func (c *catchUp) copyDuringWait() {
 		if own := row[c.findTargetMember(partitions[index])]; own != nil && own.State != wire.StateActive {
 			if equal, replied := row.compareWith(own); equal.differingCount > c.clusterMap.Faults && replied.activeCount >= c.clusterMap.Thresholds().Exclusion {
 				behind = append(behind, partitions[index])
+				c.getRefillBudget().setRecordCount(partitions[index], row, c.clusterMap.Faults)
 			}
 		}
 	}
@@ -129,9 +135,11 @@ func (c *catchUp) copyDuringWait() {
 		if err := checkDeadline(wire.RecordID{}, wire.Version{}); err != nil {
 			return err
 		}
-		return copier.copyMissedRecords(partition, nil, checkDeadline)
+		return copier.copyMissedRecords(partition, func() { c.getRefillBudget().waitForCopy(env, partition) }, checkDeadline)
 	})
 }
+
+func (c *catchUp) getRefillBudget() *refillBudget { return &c.agent.getWatch(c.target.ID).refills }
 
 // findTargetMember returns the target's index in the group of one of its partitions.
 func (c *catchUp) findTargetMember(partition uint32) int {

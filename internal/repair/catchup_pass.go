@@ -78,6 +78,7 @@ func (p *catchUpPass) compareSummaries(partition uint32, row summaryRow, isFallb
 		// A target with few records has a short listing, or lacks a part of most buckets.
 		scan.rule, scan.comparesBuckets = rule, int(own.RecordCount) >= p.pageSize/8
 		p.waitingScans[partition] = scan
+		p.catchUp.getRefillBudget().setRecordCount(partition, row, p.clusterMap.Faults)
 	default:
 		p.recordFailure(errTooFewSources)
 	}
@@ -120,6 +121,9 @@ func (p *catchUpPass) runScan(scan *scan) {
 
 // catchUpPartition brings each record of one partition up to date, or names it as undecided, and activates the partition.
 func (p *catchUpPass) catchUpPartition(scan *scan) error {
+	if p.catchUp.isSinglePass && p.isActiveByNow(scan.partition) {
+		return nil
+	}
 	var unresolved unresolvedRecords
 	wasActive := false
 	if scan.comparesBuckets {
@@ -151,6 +155,12 @@ func (p *catchUpPass) catchUpPartition(scan *scan) error {
 	return p.activate(wire.ControlRequest{Partitions: []uint32{scan.partition}, Undecided: unresolved.undecided})
 }
 
+// isActiveByNow spares a command on a slow link the listings of a partition that an agent has finished during the pass.
+func (p *catchUpPass) isActiveByNow(partition uint32) bool {
+	reply, err := p.Call(p.target, newSummarizeRequest(p.clusterMap, []uint32{partition}))
+	return err == nil && isFullyActive(&reply.Control.Summaries[0])
+}
+
 // unresolvedRecords are those of one partition that a pass could not bring up to date.
 type unresolvedRecords struct {
 	undecided []wire.RecordID
@@ -179,7 +189,7 @@ func (p *catchUpPass) catchUpPage(scan *scan, page *comparison, unresolved *unre
 		}
 	}
 	return task.RunEach(p.copySlots, decidable, func(found difference) error {
-		if p.catchUp.isCanceled {
+		if p.catchUp.getRefillBudget().waitForCopy(p.env, scan.partition); p.catchUp.isCanceled {
 			return errCanceled
 		}
 		// An attempt with only the active sources would abandon a slow transfer.

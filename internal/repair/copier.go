@@ -184,9 +184,9 @@ func hasValidValue(reply *wire.Reply) bool {
 }
 
 // copyMissedRecords copies the records of partition that more than b sources have and the target lacks.
-// It never activates the target, so it need not wait for catchUpDelay. Each copy first waits for pace,
+// It never activates the target, so it need not wait for catchUpDelay. Each copy first calls beforeCopy,
 // and then calls afterCopy, whose error ends the partition.
-func (c *copier) copyMissedRecords(partition uint32, pace *task.Pacer, afterCopy func(wire.RecordID, wire.Version) error) error {
+func (c *copier) copyMissedRecords(partition uint32, beforeCopy func(), afterCopy func(wire.RecordID, wire.Version) error) error {
 	scan := c.newScan(c.clusterMap, partition, &c.target)
 	if scan.target < scan.rule.GroupSize {
 		scan.skipBuckets(scan.summarizeBuckets(nil).findUndisputedBuckets(scan))
@@ -200,7 +200,7 @@ func (c *copier) copyMissedRecords(partition uint32, pace *task.Pacer, afterCopy
 			c.reportExcluded(page.excluded)
 		}
 		err = task.RunEach(c.copySlots, page.missed, func(found difference) error {
-			pace.Wait(c.env)
+			beforeCopy()
 			version, err := c.copyRecord(found.record)
 			if err == nil && c.spreadsPartialWrites && slices.ContainsFunc(found.vouched, version.Less) {
 				// Once too few members exclude the partial write, a read completes and commits it.
@@ -253,7 +253,7 @@ func (r *Replicator) CopyAhead(clusterMap *cluster.Map, joins []Join, reportPart
 		defer copier.close()
 		err := task.RunEach(copier.scanSlots, join.Partitions, func(partition uint32) error {
 			defer reportPartition()
-			return copier.copyMissedRecords(partition, nil, func(wire.RecordID, wire.Version) error { return nil })
+			return copier.copyMissedRecords(partition, func() {}, func(wire.RecordID, wire.Version) error { return nil })
 		})
 		if errors.Is(err, errTargetFailed) {
 			failed = append(failed, join.Server)

@@ -18,6 +18,9 @@ import (
 // stallTimeout is how long new members may go without finishing a partition.
 const stallTimeout = 30 * time.Second
 
+// halvingTimeout is how long they may take for half of their remaining partitions.
+const halvingTimeout = 2 * time.Minute
+
 // ErrFaultyMembers means that a change is complete, but went on without members that failed to catch up.
 var ErrFaultyMembers = errors.New("the change is complete, but these servers failed to catch up, so repair or replace them")
 
@@ -31,18 +34,25 @@ func countSpareSources(thresholds quorum.Thresholds) int {
 // waitForNewMembers returns once the server of each of joins has caught up or is known to be faulty.
 func (c *change) waitForNewMembers(joins []repair.Join) error {
 	stallsAt := c.env.Now() + stallTimeout
+	nextCheckAt, checkedCount := c.env.Now()+halvingTimeout, countPartitions(joins)
 	return c.pollPhase(PhaseCatchUp, countPartitions(joins), func() (remainingCount int, waitingFor []string) {
 		var supplied []cluster.Server
 		previousCount, isStalled := countPartitions(joins), c.env.Now() >= stallsAt
+		isSlow := c.env.Now() >= nextCheckAt
 		if isStalled {
 			joins = c.deferUndecidedRecords(joins)
-			supplied = repair.CatchUpServers(c.env, listJoiningServers(joins))
+			supplied, _ = repair.CatchUpServers(c.env, listJoiningServers(joins))
+		} else if isSlow { // A failed request proves nothing here: an agent may have a better link to the member.
+			_, supplied = repair.CatchUpServers(c.env, listJoiningServers(joins))
 		}
 		if joins = c.replicator.FindUnfinishedJoins(c.current, joins); isStalled || countPartitions(joins) < previousCount {
 			stallsAt = c.env.Now() + stallTimeout
 		}
+		if count := countPartitions(joins); isStalled || isSlow || 2*count <= checkedCount {
+			nextCheckAt, checkedCount = c.env.Now()+halvingTimeout, count
+		}
 		// A member that does not answer shows nothing about its group, which may need the departing member's copy.
-		if isStalled && c.requireCompleteGroups(listPartitions(joins)) == nil {
+		if (isStalled || isSlow) && c.requireCompleteGroups(listPartitions(joins)) == nil {
 			c.addFaultyMembers(supplied, listJoiningServers(joins))
 		}
 		joins = slices.DeleteFunc(joins, func(join repair.Join) bool { return slices.Contains(c.faulty, join.Server) })
@@ -114,7 +124,7 @@ func (c *change) waitForSources(draft *cluster.Map) error {
 	if err := c.retryContact(checkSources); !errors.Is(err, errTooManyIncomplete) || c.current.Thresholds().CanStall() {
 		return err
 	}
-	supplied := repair.CatchUpServers(c.env, blocking)
+	supplied, _ := repair.CatchUpServers(c.env, blocking)
 	c.addFaultyMembers(supplied, c.findBlockingMembers(draft))
 	return c.retryContact(checkSources)
 }

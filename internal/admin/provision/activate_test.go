@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/devcluster"
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -98,4 +99,13 @@ func TestClusterThatHeldDataIsNeverActivatedEmpty(t *testing.T) {
 			c.runCommand(exitUnavailable, "get", "key", "--timeout", "2s", "--config", c.ClientConfigPath())
 		})
 	}
+}
+
+// The command sees the same replies as in the case "server that is down" above.
+func TestSilentLiarDoesNotBlockTheActivation(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB30", "activation needs every server", func(t *testing.T) {
+		c := openCluster(t)
+		c.startProcesses(slices.Concat(c.Servers[1:], c.RepairAgents)...)
+		c.runCommand(0, "cluster", "activate", "--timeout", "1s")
+	})
 }

@@ -16,7 +16,7 @@ func init() {
 		{
 			Name: "change-blames-after-one-attempt", File: "internal/repair/catchup.go", IsBeyondSeeds: true,
 			Test: "TestChangeDoesNotBlameAMemberThatAnAgentActivatedFirst",
-			Old:  "agent.attemptCatchUps(agent.attemptCatchUps(servers))", New: "agent.attemptCatchUps(servers)",
+			Old:  "supplied, _ = agent.attemptCatchUps(servers)", New: "supplied = servers",
 		},
 		{
 			Name: "discard-keeps-the-boot-id", File: "internal/protocol/replica/membership.go", IsBeyondSeeds: true,

@@ -210,19 +210,27 @@ func TestMemberThatJoinsLateDiscardsADroppedVersion(t *testing.T) {
 	s.require(state.committed == kept, "the new member has committed %v, expected %v", state.committed, kept)
 }
 
+// applyWithSlowMember adds a member that refuses refusedKind from the command, and activates one of 64 partitions every 20 s.
+func applyWithSlowMember(t *testing.T, refusedKind wire.Kind) {
+	const partitionCount = 64
+	s := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: partitionCount})
+	s.departing, s.joining = s.servers[9], s.servers[10]
+	s.writeToAll()
+	s.interruptLink(refuseMessage, link{to: []*server{s.joining}, kinds: []wire.Kind{wire.KindActivate, refusedKind}})
+	for partition := range uint32(partitionCount) {
+		s.schedule(time.Duration(partitionCount-partition)*20*time.Second, func() { s.joining.activatePartition(partition) })
+	}
+	s.joining.provision(false)
+	err := s.runApply(membership.Options{Target: s.getReplacedMembership()})
+	s.require(errors.Is(err, membership.ErrFaultyMembers), "Apply returned %v, expected %v", err, membership.ErrFaultyMembers)
+}
+
 func TestMemberThatReportsSlowProgressDoesNotProlongAChange(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB30", "the change still waits in epoch 2", func(t *testing.T) {
-		const partitionCount = 64
-		s := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: partitionCount})
-		s.departing, s.joining = s.servers[9], s.servers[10]
-		s.interruptLink(refuseMessage, link{to: []*server{s.joining}, kinds: []wire.Kind{wire.KindActivate}})
-		for partition := range uint32(partitionCount) {
-			s.schedule(time.Duration(partition+1)*20*time.Second, func() { s.joining.activatePartition(partition) })
-		}
-		s.joining.provision(false)
-		err := s.runApply(membership.Options{Target: s.getReplacedMembership()})
-		s.require(errors.Is(err, membership.ErrFaultyMembers), "Apply returned %v, expected %v", err, membership.ErrFaultyMembers)
-	})
+	applyWithSlowMember(t, wire.KindActivate)
+}
+
+func TestMemberThatAlsoRefusesTheCommandsStoresDoesNotProlongAChange(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB30", "the change still waits in epoch 2", func(t *testing.T) { applyWithSlowMember(t, wire.KindStore) })
 }
 
 func TestChangeDoesNotBlameAMemberWhoseSourcesFail(t *testing.T) {
