@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,7 +34,7 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 	}
 	a.comparePosition(server, watch, saved, reply.Control)
 	a.checkReplacement(server, &watch.replaced, reply.Control)
-	if !a.isSecondOldDisk(server) {
+	if !watch.isRolledBack && !a.isSecondOldDisk(server) {
 		return reply, nil
 	}
 	control := &wire.ControlRequest{BootID: reply.Control.BootID, Partitions: watch.replaced.getCurrentPartitions(reply.Control.Position.AtOpening)}
@@ -51,6 +52,9 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 // comparePosition keeps the saved position while it shows an old disk, so that the next agent process sees that too.
 func (a *Agent) comparePosition(server cluster.Server, watch *watch, saved wire.DiskPosition, status *wire.ControlReply) {
 	reported := status.Position
+	// A process that was restored from a memory image is still active, so no catch-up would mask it. The mark changes its boot ID.
+	hasFallen := reported.OpeningID == saved.OpeningID && reported.Current.IsBehind(saved.Current)
+	watch.isRolledBack = (hasFallen || watch.isRolledBack) && status.BootID == cmp.Or(watch.checkedBootID, reported.OpeningID)
 	isOtherDirectory := saved.OpeningID != 0 && reported.OpeningID != 0 && reported.Current.DirectoryID != saved.Current.DirectoryID
 	wasReplaced := isOtherDirectory && a.options.Positions.GetPosition(formatReplacedKey(server, reported)).OpeningID != 0
 	isBehind := wasReplaced || reported.OpeningID != saved.OpeningID && reported.AtOpening.IsBehind(saved.Current)

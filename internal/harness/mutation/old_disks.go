@@ -48,5 +48,9 @@ func init() {
 			Name: "snapshot-of-a-replaced-directory-is-current", File: "internal/repair/replaced_directory.go", Old: "status.Position.AtOpening.IsBehind(directory.position)", New: "false",
 			Test: "TestReturnedDirectoryIsOldOnlyWhereItsReplacementHasServed", IsBeyondSeeds: true,
 		},
+		{
+			Name: "falling-position-is-accepted", File: agentFile, Old: "!watch.isRolledBack && ", New: "",
+			Test: "TestServersRestoredFromMemoryImagesStopServing", IsBeyondSeeds: true,
+		},
 	})
 }

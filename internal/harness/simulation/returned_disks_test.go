@@ -87,3 +87,21 @@ func TestReturnedDirectoryIsOldOnlyWhereItsReplacementHasServed(t *testing.T) {
 		s.require(matchCount >= len(replaced)-1, "%d servers have the states incomplete and %v, expected all but one", matchCount, expectedState)
 	}
 }
+
+func TestServersRestoredFromMemoryImagesStopServing(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.writeToAll()
+	positions, restored := positionTable{}, s.servers[:8]
+	s.startAgent(repair.Options{Positions: positions})
+	s.runFor(2 * maintenancePeriod)
+	outage := s.interruptLink(refuseMessage, link{to: restored})
+	s.runFor(time.Second)
+	for _, server := range restored { // The running replica stands for the image, and the agent has seen a later write.
+		position := positions[server.ID]
+		position.Current.Length++
+		positions[server.ID] = position
+	}
+	s.removeRule(outage)
+	s.runFor(time.Second)
+	s.requireNever("a restored server answers clients", s.isServing(restored...))
+}
