@@ -11,7 +11,7 @@ func init() {
 		{
 			Name: "catch-up-copies-a-dropped-version", File: "internal/repair/comparison.go",
 			Old: "findVouchedVersions(selectCompleteEntries(listings, entries[:rule.GroupSize]),", New: "findVouchedVersions(entries[:rule.GroupSize],",
-			Test: "TestDroppedPendingVersionReplacesNoLaterWrite", IsBeyondSeeds: true,
+			Test: "TestRestartedGroupCopiesNoDroppedVersionToAnEmptyMember", IsBeyondSeeds: true,
 		},
 		{
 			Name: "later-recovery-selects-a-dropped-version", File: sources,
@@ -71,7 +71,12 @@ func init() {
 		{
 			Name: "listing-revives-a-dropped-version", File: sources,
 			Old: "return !g.awaitsRestore() && ", New: "return false && ",
-			Test: "TestCommandsReviveNoDroppedVersionOfIncompleteMembers", IsBeyondSeeds: true,
+			Test: "TestRecoverRevivesNoDroppedVersionOfAnAbsentRecord", IsBeyondSeeds: true,
+		},
+		{
+			Name: "catch-up-keeps-a-dropped-pending-version", File: "internal/repair/catchup_pass.go",
+			Old: "Recovery.RecoveredEpoch != 0", New: "Recovery.IsPartitionSuspended(partition)",
+			Test: "TestDroppedPendingVersionReplacesNoLaterWrite", IsBeyondSeeds: true,
 		},
 		{
 			Name: "copy-ahead-vouches-in-a-listing", File: sources,

@@ -116,3 +116,29 @@ func TestMapFromBeforeARecoveryEndsNoSuspension(t *testing.T) {
 	s.requireSuccess(s.startRecover(0))
 	s.requireRecovery(wire.Version{})
 }
+
+func TestRecoverRevivesNoDroppedVersionOfAnAbsentRecord(t *testing.T) {
+	s, _ := newDetachedDisksScript(t)
+	s.recoverWithoutResuming()
+	s.resumePartitions()
+	restoreSnapshots(s.servers[:3]...)
+	s.removeManifests(s.servers[:3]...)
+	s.recoverWithoutResuming()
+	s.requireRead(wire.Version{})
+}
+
+func TestRestartedGroupCopiesNoDroppedVersionToAnEmptyMember(t *testing.T) {
+	s, _ := newDetachedDisksScript(t)
+	s.recoverWithoutResuming()
+	s.resumePartitions()
+	s.writeToAll()
+	returned := s.servers[1:4]
+	restoreSnapshots(returned...)
+	s.removeManifests(returned...)
+	wipeDisks(s.servers[0])
+	s.restartAllServers()
+	s.interruptLink(refuseMessage, link{to: s.servers[1:], kinds: []wire.Kind{wire.KindRemove, wire.KindActivate}})
+	s.startDefaultAgent()
+	s.waitUntil("the empty member is active", s.isServing(s.servers[0]))
+	s.require(countPending(s.record, s.servers[0]) == 0, "an active server holds a dropped version")
+}
