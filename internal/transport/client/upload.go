@@ -17,6 +17,8 @@ const (
 	deadConnectionTimeout = 4 * time.Second
 	// slowUploadMemory is how long after any slow upload's progress no connection counts as dead.
 	slowUploadMemory = 10 * time.Second
+	// A slow upload delivers less than maxSlowUploadBytes in an uploadPollInterval.
+	maxSlowUploadBytes = 256 << 10
 )
 
 var errDeadConnection = fmt.Errorf("%w: the server's host has acknowledged nothing for %v", rpc.ErrTimeout, deadConnectionTimeout)
@@ -45,9 +47,13 @@ func (t *tlsConnection) pollUpload(start, end int64) {
 	if unsentBytes := t.GetUnsentBytes(); deliveredBytes <= start && waitingBytes > unsentBytes {
 		stalledBytes = unsentBytes
 	}
-	if start < deliveredBytes && deliveredBytes < end {
-		t.host.slowUplinkUntil.Store(int64(now + slowUploadMemory))
+	isPartial := start < deliveredBytes && deliveredBytes < end
+	if isPartial {
 		t.handler.HandleUploadProgress(now)
+	}
+	// The interval in which a connection dies looks slow too, so it takes two.
+	if isSlow := isPartial && deliveredBytes-start < maxSlowUploadBytes; t.wasUploadSlow.Swap(isSlow) && isSlow {
+		t.host.slowUplinkUntil.Store(int64(now + slowUploadMemory))
 	}
 	t.abortIfDead(now, deliveredBytes > start)
 	if waitingBytes > 0 {
