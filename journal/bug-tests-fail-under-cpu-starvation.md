@@ -5,12 +5,14 @@
 
 | Test | Symptom | Cause | Fix |
 |---|---|---|---|
-| `TestConcurrentSendersGetTheirOwnReplies` | With 30 copies on one core, 66 of 90 runs failed. | The senders share a process with the server, whose handshake then passed its timeout of 5 s. | The test connects before the senders start. Then 90 of 90 passed. |
+| `TestConcurrentSendersGetTheirOwnReplies` | With 30 copies on one core, 66 of 90 runs failed. | The senders share a process with the server, whose handshake then passed its timeout of 5 s. | The dial waits until half of the requests are held for it, and the rest race with it. A second pass uses the open connection. Then 30 of 30 passed. |
 | `TestServiceReturnsWithoutAnOperator` | Six recoveries took 4.0 to 5.1 s, against 5.5 s. | A catch-up waited a second for active sources. If others became active meanwhile, it spent another second on a read that they could not decide. | The agent skips that read if every member has sent its listing or failed, and the listings show that it cannot succeed. Twelve recoveries on two cores took 3.8 to 4.3 s. |
 | `TestQuarantineFailsOnlyTheSitesWorkstations` | With five copies on two cores, 9 of 10 runs had failed operations, some before the quarantine. | The cluster and its load need about 0.57 cores, and got less. With two copies, 6 of 6 passed. | None: an overloaded cluster refuses operations. |
 
 - **Test:** `TestCatchUpSkipsAReadThatActiveSourcesCannotDecide` in internal/harness/simulation; mutation `active-sources-are-awaited-twice`.
 - **Still open:** A member that neither answers nor refuses still costs the second wait. With two copies on two cores, `TestServiceReturnsWithoutAnOperator` failed 1 of 8 runs after the fix. The four timeouts of an earlier soak, at a load average near 60, were not investigated.
+- **Second diagnosis:** Neither remaining failure showed a fault of the system. With four copies of the quarantine scenario on two shared cores, 6 of 8 runs failed 1 to 797 operations. They sent 23,400 to 27,700 requests, against 28,400 with enough CPU, so nothing multiplies the load. The sampled operations had started up to 1.5 s of their 3 s late, and none had been refused a retry. Of the 5.5 s that `TestServiceReturnsWithoutAnOperator` allows, 2.2 s are the wait that safety needs, and 1 s is the wait for active sources. With three copies on two cores, the recovery under load missed the limit, and the next one, mostly without load, took 4.2 to 4.5 s. Each test needs about one core.
 - **Cost:** None known.
 - **Failed attempts:** Skipping the first wait, where the silent members are too few to be enough sources, made members activate at different times, and the later ones waited anyway: 4 of 8 runs failed with two copies.
   Without the client's congestion window, the quarantine test still failed at least 7 of 10 runs.
+  Retries that are free after a refusal by that window changed nothing: 6 of 8 runs failed.

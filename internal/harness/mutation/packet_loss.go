@@ -1,6 +1,6 @@
 package mutation
 
-// These mutations delay the repetition of a lost datagram.
+// These mutations delay the repetition of a lost datagram, or take a pause for a loss.
 func init() {
 	addMutations([]Mutation{
 		{
@@ -12,6 +12,11 @@ func init() {
 			Name: "lost-probe-is-not-repeated", File: "internal/transport/client/reachability.go", IsBeyondSeeds: true,
 			Test: "TestLostProbeCostsNeitherATimeoutNorADial",
 			Old:  "maxExtraProbeCount = 3", New: "maxExtraProbeCount = 0",
+		},
+		{
+			Name: "paused-server-gets-extra-probes", File: "internal/transport/client/reachability.go", IsBeyondSeeds: true,
+			Test: "TestPausedServerGetsOneProbeWithoutPacketLoss",
+			Old:  " && now < c.lossyUntil", New: "",
 		},
 	})
 }

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/transport/datagram"
 )
 
 func TestLostStoresAreRepeatedWithinAFewRoundTrips(t *testing.T) {
@@ -23,7 +25,7 @@ func TestLostStoresAreRepeatedWithinAFewRoundTrips(t *testing.T) {
 	s.expectAtMost("the write's duration", s.measureWrite(4500), 0.2)
 }
 
-// The write needs every running member. One of them loses its Store, both repetitions and the probe of its check.
+// The write needs every running member. One of them loses a Query, its Store, both repetitions and the probe of its check.
 func TestLostProbeCostsNeitherATimeoutNorADial(t *testing.T) {
 	runScripts(t, groupTopology, func(s *loadScript) {
 		s.runFor(time.Second)
@@ -34,9 +36,28 @@ func TestLostProbeCostsNeitherATimeoutNorADial(t *testing.T) {
 				return false
 			}
 			packetCount++
-			return packetCount > 2 && packetCount <= 6 // The first two are the Query and its reply.
+			return packetCount == 1 || (packetCount > 3 && packetCount <= 7) // The repeated Query and its reply pass.
 		}})
 		write := s.measureTraffic(func() { s.expectAtMost("the write's duration", s.measureWrite(100), 0.9) })
 		s.expectAtMost("the dial count", write.dialCount, 0)
+	})
+}
+
+// Every client's probes would wait at a paused server, and their answers would fill its link when it resumes.
+func TestPausedServerGetsOneProbeWithoutPacketLoss(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.measureWrite(100)
+		s.runFor(time.Second)
+		paused, probeCount := s.servers[:3], 0
+		s.firewalls = append(s.firewalls, &firewall{func(p *packet) bool {
+			isDropped := slices.Contains(paused, p.endpoint.server)
+			if isDropped && p.byteCount == datagram.MaxBytes {
+				probeCount++
+			}
+			return isDropped
+		}})
+		s.workstation.newWrite(s.records[0], 100).start(operationTimeout)
+		s.runFor(time.Second)
+		s.expectAtMost("the probe count", float64(probeCount), float64(len(paused)))
 	})
 }

@@ -67,6 +67,7 @@ type Client struct {
 	largeLosses  *rpc.Budget   // see recordLossLocked
 	badPathCount int           // since the last answered probe
 	contactAt    time.Duration // of the latest sign that any server runs
+	lossyUntil   time.Duration // follows a proven loss; without one, a silent server has probably paused
 	watched      []*route      // for the next tick
 	timer        clock.Timer   // nil unless a tick is due
 	stats        Stats

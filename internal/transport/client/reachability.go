@@ -60,7 +60,7 @@ func (r *route) checkReachabilityLocked(now time.Duration, hasReplies bool) {
 		r.nextCheckAt = now + recheckInterval
 		r.lookUpLocked()
 		r.sendProbeLocked(now, 0)
-	case hasReplies && r.mayHaveLostDatagramsLocked(now):
+	case hasReplies && now < c.lossyUntil && r.mayHaveLostDatagramsLocked(now):
 		r.extraProbeCount++
 		r.transmitProbeLocked(now, now+minProbeTimeout)
 	}

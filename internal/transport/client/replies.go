@@ -141,6 +141,7 @@ func (c *Client) finishMessage(m *message, transmission uint8) (sentAt time.Dura
 		// The earlier transmission was lost and not merely late. Such repetitions
 		// pay for themselves as long as half of them succeed, which none do in an outage.
 		m.retries.Deposit(2)
+		c.lossyUntil = now + recheckInterval
 		m.recordLossLocked(now, false)
 	}
 	m.isWaiting, m.expiresAt = false, now+followUpTime
