@@ -5,6 +5,6 @@
 - **Symptom:** Ten servers started while only their manifests were unreadable. No value was lost, but every partition stayed incomplete until `recover`.
 - **Cause:** If any segment was readable, the opening took an unreadable manifest for a lost one.
 - **Fix:** The opening changes nothing and retries for 5 minutes. Only then does it replace the manifest.
-- **Test:** `TestUnreadableManifestsAreNotReplaced` in internal/protocol/replica and `TestStartWaitsForUnreadableManifestsUntilItsTimeout` in internal/server. `TestUnreadableManifestsAreNotReplacedAfterTheTimeout` is expected to fail.
+- **Test:** `TestUnreadableManifestsAreNotReplaced` in internal/protocol/replica and `TestStartWaitsForUnreadableManifestsUntilItsTimeout` in internal/server. `TestUnreadableManifestsAreNotReplacedAfterTheTimeout` is expected to fail. The reproduction and its control pass.
 - **Cost:** A server with two bad sectors there is down for 5 minutes before its refill.
 - **Failed attempts:** Waiting without a limit would need a manual step after two bad sectors, which S3 and S4 exclude. Adopting the old manifest later was rejected on paper: the log has meanwhile been replayed and compacted without its discards and deletions. **Still open:** errors that outlast the 5 minutes on most of a group need `recover`.

@@ -23,6 +23,20 @@ type replacedDirectory struct {
 	nextCheckAt        time.Duration
 }
 
+// lastReplacedKeySuffix follows a server's ID in the PositionStore's key for its replacedDirectory.
+const lastReplacedKeySuffix = "/last-replaced"
+
+func (a *Agent) loadReplacedDirectory(server cluster.Server) replacedDirectory {
+	saved := a.options.Positions.GetPosition(server.ID + lastReplacedKeySuffix)
+	return replacedDirectory{position: saved.Current, unservedPartitions: saved.UnservedPartitions}
+}
+
+// saveReplacedDirectory saves no partition while a check is outstanding.
+func (a *Agent) saveReplacedDirectory(server cluster.Server, directory *replacedDirectory) {
+	saved := SavedPosition{wire.DiskPosition{Current: directory.position}, directory.getCurrentPartitions(directory.position)}
+	a.options.Positions.SetPosition(server.ID+lastReplacedKeySuffix, saved)
+}
+
 // checkReplacement updates directory.unservedPartitions if status may show a further activation.
 func (a *Agent) checkReplacement(server cluster.Server, directory *replacedDirectory, status *wire.ControlReply) {
 	if status.Position.AtOpening.IsBehind(directory.position) {
@@ -36,6 +50,7 @@ func (a *Agent) checkReplacement(server cluster.Server, directory *replacedDirec
 		return
 	}
 	directory.nextCheckAt = a.env.Now() + replacementCheckInterval
+	a.saveReplacedDirectory(server, directory) // The agent may stop during the call.
 	reply, err := a.Call(server, newSummarizeRequest(a.env.Store().Map(), directory.unservedPartitions))
 	if err != nil || reply.Control.BootID != status.BootID {
 		return

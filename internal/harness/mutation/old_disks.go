@@ -22,7 +22,7 @@ func init() {
 		},
 		{
 			Name: "empty-disk-replaces-the-position", File: agentFile, Old: " && (!isOtherDirectory || status.Server.ActiveCount > 0)", New: "",
-			Test: "TestStartWithEmptyDisksHidesNoOldDisk", IsBeyondSeeds: true,
+			Test: "TestReplacementThatNeverServedNeedsNoCheck", IsBeyondSeeds: true,
 		},
 		{
 			Name: "refilled-disk-is-old-again", File: agentFile, Old: "status.Server.RecoveringCount+status.Server.UndecidedCount > 0", New: "true",

@@ -1,12 +1,12 @@
 package simulation
 
-import "pickett.example/maskstore/internal/protocol/wire"
+import "pickett.example/maskstore/internal/repair"
 
 // positionTable is a repair.PositionStore that outlives its agents.
-type positionTable map[string]wire.DiskPosition
+type positionTable map[string]repair.SavedPosition
 
-func (t positionTable) GetPosition(serverID string) wire.DiskPosition { return t[serverID] }
+func (t positionTable) GetPosition(serverID string) repair.SavedPosition { return t[serverID] }
 
-func (t positionTable) SetPosition(serverID string, position wire.DiskPosition) {
+func (t positionTable) SetPosition(serverID string, position repair.SavedPosition) {
 	t[serverID] = position
 }

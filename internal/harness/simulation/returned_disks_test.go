@@ -54,14 +54,15 @@ func TestReadErrorsAtTheStartHideNoOldDisk(t *testing.T) {
 }
 
 func TestReturnedDirectoryIsOldOnlyWhereItsReplacementHasServed(t *testing.T) {
-	for _, isSnapshotCurrent := range []bool{true, false} {
+	for _, test := range []struct{ isSnapshotCurrent, restartsAgent bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
 		s := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 2})
-		s.startAgent(repair.Options{Positions: positionTable{}})
+		options := repair.Options{Positions: positionTable{}}
+		agent := s.startAgent(options)
 		s.writeToAll()
 		replaced := s.servers[:8]
 		takeSnapshots(replaced...)
 		expectedState := wire.StateActive
-		if !isSnapshotCurrent {
+		if !test.isSnapshotCurrent {
 			s.writeToAll()
 			expectedState = wire.StateIncomplete
 		}
@@ -75,6 +76,10 @@ func TestReturnedDirectoryIsOldOnlyWhereItsReplacementHasServed(t *testing.T) {
 		s.runFor(10 * time.Second)
 		for _, server := range replaced {
 			server.restoreLastSnapshot()
+		}
+		if test.restartsAgent {
+			agent.stop()
+			s.startAgent(options)
 		}
 		s.runFor(observationTime)
 		matchCount := 0
@@ -104,4 +109,19 @@ func TestServersRestoredFromMemoryImagesStopServing(t *testing.T) {
 	s.removeRule(outage)
 	s.runFor(time.Second)
 	s.requireNever("a restored server answers clients", s.isServing(restored...))
+}
+
+func TestReplacementThatNeverServedNeedsNoCheck(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.startAgent(repair.Options{Positions: positionTable{}})
+	latest, replaced := s.writeToAll(), s.servers[:8]
+	takeSnapshots(replaced...)
+	outage := s.interruptLink(refuseMessage, link{kinds: []wire.Kind{wire.KindSummarize}})
+	wipeDisks(replaced...)
+	s.runFor(maintenancePeriod)
+	for _, server := range replaced {
+		server.restoreLastSnapshot()
+	}
+	s.removeRule(outage)
+	s.requireRecovery(latest)
 }
