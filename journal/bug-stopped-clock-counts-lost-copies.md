@@ -6,7 +6,7 @@
 - **Cause:** Only the client's clock decided whether its acknowledgements held at the same time. The same was true of a read's pages, an agent's fence and the confirmation in `settle` and `recover`.
 - **Fix:** Servers number their [inspections](../docs/protocol.md#inspections), and a copy counts only if no inspection that the client did not know of has missed it. A fence asks twice and compares boot IDs, and its timer is deleted.
 - **Test:** internal/harness/simulation/stopped_clock_test.go; internal/harness/mutation/inspections.go. A third of the seeds stop clocks, and seed 2017 fails without the rule. The reproduction and its control pass.
-- **Cost:** One byte in a request and 24 in a reply. A write that an inspection overtakes takes a third round trip. A workstation's read of an uncommitted version usually takes a second. Programs of release 0.3.0 still depend on clocks.
+- **Cost:** 24 bytes in a reply. A write that an inspection overtakes takes a third round trip. A workstation's read of an uncommitted version usually takes a second. Programs of release 0.3.0 still depend on clocks.
   The table has the medians and ranges, in ms, of three alternated runs of `maskstore-harness run --set duration=15s --set keys=20000 scenarios/wide-area-NAME.toml` on 32 cores. 12434ad has the earlier fixes too, and its host was short of CPU in one run.
 
   | Scenario and figure | 5295b29 | 12434ad |

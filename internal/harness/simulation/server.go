@@ -169,7 +169,8 @@ func (s *server) execute(role pki.Role, request *wire.Request, responder replica
 		defer s.checkRemoval(request.Record, before)
 	}
 	if s.omitsInspections {
-		request = request.LimitToRevision(3)
+		request = new(*request)
+		request.AsksInspections = false
 	}
 	current.Handle(s.sim.now, role, request, responder)
 	switch request.Kind {

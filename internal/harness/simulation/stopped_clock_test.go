@@ -118,3 +118,24 @@ func (s *simulation) omitInspections() {
 		server.omitsInspections = true
 	}
 }
+
+func TestCookieOfAnEarlierRevisionGetsInspections(t *testing.T) {
+	s := newWorkstationScript(t, groupTopology)
+	w := s.replaceWorkstation()
+	w.loadCookies(1000 * time.Hour)
+	saved := w.client.ExportRoutes()
+	for _, route := range saved {
+		route.Grant.Revision = 3
+	}
+	w.client.LoadRoutes(saved)
+	askingCount := 0
+	s.interceptMessage = func(m message) {
+		if m.reply == nil && m.request.Kind == wire.KindStore && m.request.AsksInspections {
+			askingCount++
+		}
+	}
+	write := w.newWrite(s.records[0], 0).start(operationTimeout)
+	if !s.runUntil(operationTimeout, write.hasSucceeded) || askingCount < s.thresholds.WriteQuorum {
+		t.Errorf("the write returned %v after %d Stores that ask for inspections, expected a write quorum of them", write.err, askingCount)
+	}
+}

@@ -15,12 +15,18 @@ func (r *Reply) IsInspectedAfter(known Inspection) bool {
 	return r.MissedByNumber != 0 && (known.OpeningID != r.LatestInspection.OpeningID || known.Number < r.MissedByNumber)
 }
 
-// codeInspectionFlag codes the last field of a request, which is absent unless it is set.
-func (c *codec) codeInspectionFlag(r *Request) {
-	if c.isDecoding && len(c.buffer) > 0 || r.AsksInspections {
-		if c.codeBool(&r.AsksInspections); !r.AsksInspections {
-			c.fail("inspection flag is present and not set")
-		}
+// InspectionFlag is the bit of an encoded ID that stands for Request.AsksInspections. A server of an earlier revision
+// only repeats it in its reply. So a client need not know the revision, which a saved cookie may understate.
+const InspectionFlag = 1 << 63
+
+// codeID codes the ID of a request or a reply. The decoded ID lacks InspectionFlag.
+func (c *codec) codeID(id *uint64, hasFlag *bool) {
+	field := *id
+	if *hasFlag {
+		field |= InspectionFlag
+	}
+	if c.codeUint64(&field); c.isDecoding {
+		*id, *hasFlag = field&^InspectionFlag, field&InspectionFlag != 0
 	}
 }
 
@@ -35,5 +41,5 @@ func (c *codec) codeInspections(r *Reply) {
 	}
 }
 
-// hasInspections reports whether the requests and replies of kind k can have the fields above.
+// hasInspections reports whether the replies of kind k can have the fields above.
 func (k Kind) hasInspections() bool { return k <= KindFetch && k != KindCommit || k == KindFollowUp }

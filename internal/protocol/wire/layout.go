@@ -18,7 +18,7 @@ func getControl[T any](c *codec, control **T) *T {
 
 func (c *codec) codeRequest(r *Request) {
 	codeEnum(c, &r.Kind, KindReceipt)
-	c.codeUint64(&r.ID)
+	c.codeID(&r.ID, &r.AsksInspections)
 	c.codeTime(&r.Deadline)
 	c.codeMicroseconds(&r.QueueingDelay)
 	c.codeMapID(&r.Map)
@@ -56,9 +56,6 @@ func (c *codec) codeRequest(r *Request) {
 	default:
 		c.rejectKind(r.Kind)
 	}
-	if r.Kind.hasInspections() {
-		c.codeInspectionFlag(r)
-	}
 }
 
 func (c *codec) codeControlRequest(r *ControlRequest) {
@@ -80,7 +77,7 @@ func (c *codec) codeControlRequest(r *ControlRequest) {
 
 func (c *codec) codeReply(r *Reply) {
 	codeEnum(c, &r.Kind, KindReceipt)
-	c.codeUint64(&r.ID)
+	c.codeID(&r.ID, new(bool))
 	codeEnum(c, &r.Status, StatusStaleBootID)
 	codeEnum(c, &r.State, StateIncomplete)
 	if r.Status == StatusWrongMap || r.Kind == KindExchange || r.Kind == KindStatus {

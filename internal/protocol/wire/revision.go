@@ -46,16 +46,6 @@ func (k Kind) GetRevision() Revision {
 const maxReleaseBytes = 64
 
 // LimitToRevision returns r, or else a copy without the fields that revision lacks.
-func (r *Request) LimitToRevision(revision Revision) *Request {
-	if revision >= 4 || !r.AsksInspections {
-		return r
-	}
-	limited := *r
-	limited.AsksInspections = false
-	return &limited
-}
-
-// LimitToRevision returns r, or else a copy without the fields that revision lacks.
 func (r *Reply) LimitToRevision(revision Revision) *Reply {
 	if revision >= 4 || r.Kind != KindStatus || r.Control == nil {
 		return r

@@ -26,14 +26,16 @@ func TestOnlyRevision3HasTheRelease(t *testing.T) {
 	}
 }
 
-func TestOnlyRevision4AsksForInspections(t *testing.T) {
-	request := &Request{Kind: KindQuery, AsksInspections: true}
+func TestRevision3AcceptsARequestForInspections(t *testing.T) {
 	const revision3Bytes = HeaderBytes + 53
-	for revision, expectedBytes := range map[Revision]int{3: revision3Bytes, 4: revision3Bytes + 1} {
-		var decoded Request
-		frame := AppendRequest(nil, request.LimitToRevision(revision))
-		if err := DecodeRequest(frame[HeaderBytes:], &decoded); err != nil || len(frame) != expectedBytes || decoded.AsksInspections != (revision == 4) {
-			t.Errorf("revision %d: %d bytes decode to %+v with error %v, expected %d bytes", revision, len(frame), decoded, err, expectedBytes)
-		}
+	var request Request
+	frame := AppendRequest(nil, &Request{Kind: KindQuery, ID: 7, AsksInspections: true})
+	if err := DecodeRequest(frame[HeaderBytes:], &request); err != nil || len(frame) != revision3Bytes || !request.AsksInspections || request.ID != 7 {
+		t.Errorf("%d bytes decode to %+v with error %v, expected %d bytes and the same request", len(frame), request, err, revision3Bytes)
+	}
+	var reply Reply
+	frame = AppendReply(nil, &Reply{Kind: KindQuery, ID: 7 | InspectionFlag})
+	if err := DecodeReply(frame[HeaderBytes:], &reply); err != nil || reply.ID != 7 {
+		t.Errorf("the reply of revision 3 has the ID %d with error %v, expected 7", reply.ID, err)
 	}
 }

@@ -61,7 +61,7 @@ func (s *connection) send(request *wire.Request, attempt rpc.Attempt) error {
 	if request.Kind.GetRevision() > s.revision {
 		return errUnsupported
 	}
-	err := s.Send(request.LimitToRevision(s.revision), attempt)
+	err := s.Send(request, attempt)
 	if err == nil && request.Kind.IsRecordRequest() {
 		r.client.tlsRequestCount.Add(1)
 	}

@@ -75,7 +75,7 @@ func (r *route) sendMessageLocked(now time.Duration, request *wire.Request, atte
 	if attempt.QueueingDelay > congestionDelay {
 		r.congestedUntil = now + congestionMemory
 	}
-	numbered := *request.LimitToRevision(r.grant.Revision)
+	numbered := *request
 	numbered.ID, numbered.Deadline = attempt.ID, min(attempt.Deadline-now, datagram.MaxMessageAge)
 	if now >= r.reportsMutedUntil {
 		numbered.QueueingDelay = attempt.QueueingDelay

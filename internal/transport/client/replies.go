@@ -163,7 +163,7 @@ func (m *message) handleControlFrameLocked(now time.Duration, transmission uint8
 			return fmt.Errorf("%w: replies of at most %d bytes are said to exceed %d", wire.ErrMalformed, m.replyBytes, m.sizeLimit)
 		}
 		// A lie must not cost a handshake, so the request moves to a connection only if its operation repeats it.
-		m.needsConnection = id == m.attempt.ID
+		m.needsConnection = id&^wire.InspectionFlag == m.attempt.ID
 	} else if number, isMatch := control.ParseNumberFrame(body, control.KindDelay); isMatch {
 		delay := time.Duration(min(number, uint64(datagram.MaxMessageAge)))
 		m.repeatAfter = m.sentAt[transmission] + delay
