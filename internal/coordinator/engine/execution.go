@@ -135,6 +135,7 @@ func (e *execution) startInEpoch(now time.Duration, v *view) {
 	e.connecting, e.lossy, e.wrongMap, e.askedForMap = 0, 0, 0, 0
 	e.members = e.engine.appendMembers(e.members[:0], v, j.record)
 	group := register.Group{Map: v.clusterMap.ID(), Thresholds: v.clusterMap.Thresholds(), Sender: e, Inspections: e, Seed: options.Random()}
+	group.Deadline = j.firstDeadline
 	r := ranking{planBuffers: &e.buffers, thresholds: group.Thresholds}
 	for _, s := range e.members {
 		r.addMember(now, s.getCondition())

@@ -59,6 +59,11 @@ func init() {
 			Test: "TestInspectionsCostAWriteAtMostOneRound", IsBeyondSeeds: true,
 		},
 		{
+			Name: "fence-ignores-the-boot-id", File: "internal/repair/remote/fence.go",
+			Old: " && last.Control.BootID == reply.Control.BootID", New: "",
+			Test: "TestFenceCountsNoServerThatRestartsBetweenItsConfirmations", IsBeyondSeeds: true,
+		},
+		{
 			Name: "settle-ignores-inspections", File: "internal/repair/survey.go",
 			Old: " && g.confirmInspections(record, version)", New: "",
 			Test: "TestSettleWithAStoppedClockCountsNoLostCopy", IsBeyondSeeds: true,

@@ -82,7 +82,7 @@ func (a *adversary) handleCall(c *call) {
 		reply = a.imitateReply(c, selected)
 	}
 	reply.Kind, reply.ID, reply.State, reply.Marked = request.Kind, request.ID, wire.StateActive, 0
-	if request.AsksInspections && s.seed%4 == 0 { // Such a reply never counts, and asks for a new acknowledgement window.
+	if request.AsksInspections && s.seed%4 == 0 && a.random.IntN(2) == 0 { // Such a reply never counts, and asks for a new acknowledgement window.
 		reply.LatestInspection, reply.MissedByNumber = wire.Inspection{OpeningID: 1, Number: uint64(s.now)}, math.MaxUint64
 	} else {
 		reply.MissedByNumber = 0

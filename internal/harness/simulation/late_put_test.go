@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -68,6 +69,15 @@ func TestSlowReadDoesNotCompleteAFailedPutOverAnEdit(t *testing.T) {
 			s.requireEditSurvives(edit)
 		})
 	}
+}
+
+func TestReadWithAShortTimeoutDoesNotWaitForSilentMembers(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.newProposer(s.writeToAll()).requireResult(nil)
+	s.runFor(time.Second)
+	s.writePartially(s.servers[:4]...)
+	s.interruptLink(holdMessage, link{to: s.servers[8:]})
+	s.waitForResult(s.addClient().newRead(s.record, register.ReadOptions{}).start(500 * time.Millisecond))
 }
 
 func TestEditCompletesAFailedPutThatItCanSee(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
 )
 
 func TestWriterWithAStoppedClockCountsNoLostCopy(t *testing.T) {
@@ -110,6 +111,34 @@ func TestInspectionsCostAWriteAtMostOneRound(t *testing.T) {
 		s.schedule(0, func() { m.server.execute(pki.RoleRepair, summarize, responderFunc(func(*wire.Reply) {})) })
 	}
 	requireRounds(3)
+}
+
+// runWithBothReleases also covers the rules that only servers without inspections need. run passes its simulation to prepare.
+func runWithBothReleases(t *testing.T, run func(t *testing.T, prepare func(*simulation))) {
+	t.Run("current", func(t *testing.T) { run(t, func(*simulation) {}) })
+	t.Run("legacy", func(t *testing.T) { run(t, (*simulation).omitInspections) })
+}
+
+// A server that has restarted between two confirmations may have run under the old map meanwhile.
+func TestFenceCountsNoServerThatRestartsBetweenItsConfirmations(t *testing.T) {
+	s := newScript(t)
+	next := s.publishMap(s.getReplacedMembership())
+	installMap(next, s.servers[:9]...)
+	s.interruptLink(refuseMessage, link{to: s.lagging})
+	isFenced := func() (isFenced bool) {
+		_ = s.waitForCommand(s.startCommand(func(admin *host) error {
+			isFenced = len(remote.NewCaller(admin).FencePreviousEpoch(next, []uint32{0})) == 0
+			return nil
+		}))
+		return isFenced
+	}
+	s.require(isFenced(), "a write quorum did not fence the epoch")
+	s.interceptMessage = func(m message) {
+		if m.reply != nil && m.server == s.holders[0] {
+			s.schedule(0, func() { m.server.crash(false); m.server.start() })
+		}
+	}
+	s.require(!isFenced(), "a server that restarted after each reply completed the fence")
 }
 
 // omitInspections gives every server the replies of release 0.3.0.

@@ -32,14 +32,14 @@ func (r *Read) awaitsBaseReports() bool {
 }
 
 // awaitsExclusions reports whether c would replace a conditional write, and further pages may still exclude it.
-// It waits for the pages of a write quorum, without which no write-back succeeds, and then for each member that has not failed.
-// Meanwhile the read's retries find a write that is still in progress.
+// It waits for the pages of a write quorum, without which no write-back succeeds, and then for each member that has not failed,
+// for up to half of the read's time. Meanwhile the read's retries find a write that is still in progress.
 func (r *Read) awaitsExclusions(c *candidate) bool {
 	if c.version.Sequence > 0 || c.vouchers.Len() > r.thresholds.GroupSize-r.thresholds.Exclusion || !r.replacesEdit(c) {
 		return false
 	}
 	for member, err := range r.lastErrors {
-		if err == nil && !r.reported.Contains(member) {
+		if err == nil && !r.reported.Contains(member) && (r.group.Deadline == 0 || r.isPostponed(r.startedAt+(r.group.Deadline-r.startedAt)/2)) {
 			return true
 		}
 	}

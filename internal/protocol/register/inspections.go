@@ -33,7 +33,7 @@ type inspectionState struct {
 	window           ackWindow
 	restarters       quorum.Set    // see restartInspectedWindow
 	legacy           quorum.Set    // members that report no inspections, as before wire revision 4
-	longestRoundTrip time.Duration // of a request without a value
+	longestRoundTrip time.Duration // of a request that transfers little
 }
 
 func (o *operation) loadInspections() {
@@ -58,7 +58,7 @@ func (o *operation) recordInspections(request *sentRequest, reply *wire.Reply) {
 	if reply.LatestInspection.OpeningID == 0 {
 		o.legacy.Add(member)
 	}
-	if request.kind != wire.KindStore && len(reply.Value) == 0 {
+	if len(reply.Value) == 0 && (request.kind != wire.KindStore || len(request.target.value) <= maxUnlimitedValueBytes) {
 		o.longestRoundTrip = max(o.longestRoundTrip, o.now-request.sentAt)
 	}
 	request.isInspected = reply.IsInspectedAfter(known.beforeWindow) || o.window.isExtended && o.legacy.Contains(member)

@@ -63,6 +63,8 @@ type Group struct {
 	Plan        Plan
 	Sender      Sender
 	Inspections InspectionCache // may be nil
+	// Deadline, unless 0, is when the driver gives up. It only limits optional waits.
+	Deadline time.Duration
 	// Seed determines the jitter of retries.
 	Seed uint64
 }
