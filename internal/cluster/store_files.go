@@ -34,6 +34,10 @@ const (
 // directory. Likewise it reads a RevocationsFileName beside mapFile, if there is one.
 // It writes neither. If directory is empty, the store persists nothing.
 func OpenStore(mapFile, directory string, key ed25519.PublicKey) (*Store, error) {
+	return openStore(mapFile, directory, key, isWritableDirectory)
+}
+
+func openStore(mapFile, directory string, key ed25519.PublicKey, isWritable func(directory string) bool) (*Store, error) {
 	initial, err := loadDocument(mapFile, key, ParseMap)
 	if err != nil {
 		return nil, err
@@ -53,7 +57,7 @@ func OpenStore(mapFile, directory string, key ed25519.PublicKey) (*Store, error)
 	if err != nil {
 		return nil, err
 	}
-	if persisted.isDamaged || !isWritableDirectory(directory) {
+	if persisted.isDamaged || !isWritable(directory) {
 		state.confirmedAt = time.Time{}
 	}
 	store.state.Store(&state)

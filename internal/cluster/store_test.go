@@ -150,6 +150,18 @@ func TestUnwritableDirectoryRequiresConfirmation(t *testing.T) {
 	}
 }
 
+func TestSavedConfirmationInAnUnwritableDirectoryDoesNotCount(t *testing.T) {
+	f := newStoreFixture(t)
+	f.check(f.openStore().MarkConfirmed(time.Now()))
+	for _, isWritable := range []bool{true, false} { // Root can write to any directory.
+		store, err := openStore(f.mapFile, f.directory, testPublicKey, func(string) bool { return isWritable })
+		f.check(err)
+		if store.ConfirmedAt().IsZero() == isWritable {
+			t.Errorf("ConfirmedAt is %v with isWritable %t, expected a time only for a writable directory", store.ConfirmedAt(), isWritable)
+		}
+	}
+}
+
 func TestDamagedStateIsNeverTrusted(t *testing.T) {
 	f := newStoreFixture(t)
 	store := f.openStore()

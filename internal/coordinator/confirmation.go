@@ -1,12 +1,10 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +13,6 @@ import (
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/sentinel"
 )
 
@@ -23,10 +20,6 @@ const (
 	// confirmationLifetime is how long a client uses a map before it must hear from a majority of
 	// sites again. Servers that the administrator retired may have been breached since.
 	confirmationLifetime = 24 * time.Hour
-	// An expired confirmation asks all missing sites at once, at intervals that double up to maxRoundInterval.
-	minRoundInterval         = 250 * time.Millisecond
-	maxRoundInterval         = 8 * time.Second
-	confirmationPollInterval = 5 * time.Millisecond
 )
 
 // confirmation records which sites have shown that they have no newer map. Its times are values of clock.Now.
@@ -34,14 +27,12 @@ type confirmation struct {
 	expiresAt    atomic.Int64
 	trustedUntil atomic.Int64 // see trust.go
 
-	mutex      sync.Mutex
-	clusterMap *cluster.Map
-	askedAt    map[string]time.Duration // by site: when its latest answered request under clusterMap was sent
-	failures   map[string]error         // by server ID, under clusterMap
-	attempt    *trustAttempt            // the latest one, or nil
-	// These pace the rounds of an expired confirmation.
-	askedMap                   *cluster.Map
-	nextRoundAt, roundInterval time.Duration
+	mutex         sync.Mutex
+	clusterMap    *cluster.Map
+	askedAt       map[string]time.Duration // by site: when its latest answered request under clusterMap was sent
+	failures      map[string]error         // by server ID, under clusterMap
+	attempt       *trustAttempt            // the latest one, or nil
+	roundSchedule                          // that of the operations
 }
 
 func (f *confirmation) isValid() bool { return int64(clock.Now()) < f.expiresAt.Load() }
@@ -89,7 +80,7 @@ func (c *Coordinator) newExchangeCallback(clusterMap *cluster.Map, server cluste
 		} else {
 			delete(f.failures, server.ID)
 			f.askedAt[server.Site] = max(f.askedAt[server.Site], askedAt)
-			f.attempt.countAnswer(clusterMap, server, askedAt)
+			c.countAnswerLocked(clusterMap, server, askedAt)
 			c.confirmIfDueLocked()
 		}
 	}
@@ -102,14 +93,26 @@ func (f *confirmation) selectMapLocked(clusterMap *cluster.Map) {
 	}
 }
 
+// discardOldAnswersLocked keeps only answers that stay valid for maxAttemptDuration.
+func (f *confirmation) discardOldAnswersLocked(clusterMap *cluster.Map) {
+	f.selectMapLocked(clusterMap)
+	maps.DeleteFunc(f.askedAt, func(_ string, askedAt time.Duration) bool {
+		return clock.Now()-askedAt > confirmationLifetime-maxAttemptDuration
+	})
+}
+
+func (f *confirmation) hasMajorityLocked(clusterMap *cluster.Map) bool {
+	return f.clusterMap == clusterMap && len(f.askedAt) > len(clusterMap.GetSites())/2
+}
+
 // confirmIfDueLocked dates the confirmation from the oldest request that a majority of the sites needs.
 func (c *Coordinator) confirmIfDueLocked() {
 	f, clusterMap := &c.confirmation, c.Map()
 	majority := len(clusterMap.GetSites())/2 + 1
-	if f.clusterMap != clusterMap || len(f.askedAt) < majority {
+	if !f.hasMajorityLocked(clusterMap) {
 		return
 	}
-	if a := f.attempt; !f.isTrusted() && a != nil && a.clusterMap == clusterMap && a.asksAllServers && a.hasWriteQuorum() {
+	if a := f.attempt; !f.isTrusted() && a.isCurrent(clusterMap) && a.asksAllServers && a.hasWriteQuorum() {
 		f.extendTrust(a.startedAt + confirmationLifetime)
 	}
 	isTrusted := f.isTrusted()
@@ -136,78 +139,24 @@ func (c *Coordinator) confirmIfDueLocked() {
 	}
 }
 
-// startRoundIfDue returns the servers to ask now: one of each site that has no recent answer, or all that a write quorum may need.
-func (c *Coordinator) startRoundIfDue(ctx context.Context, needsTrust bool) (clusterMap *cluster.Map, missing []cluster.Server) {
-	f := &c.confirmation
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	clusterMap = c.Map()
-	asksAllServers := needsTrust && !f.isTrusted() && c.advanceTrustAttemptLocked(ctx, clusterMap)
-	if f.isSufficient(needsTrust) || (f.askedMap == clusterMap && clock.Now() < f.nextRoundAt) {
-		return clusterMap, nil
-	}
-	f.roundInterval = min(max(2*f.roundInterval, minRoundInterval), maxRoundInterval)
-	f.askedMap, f.nextRoundAt = clusterMap, clock.Now()+clock.AddJitter(f.roundInterval, rand.Uint64())
-	f.selectMapLocked(clusterMap)
-	maps.DeleteFunc(f.askedAt, func(_ string, askedAt time.Duration) bool { return clock.Now()-askedAt > confirmationLifetime/2 })
-	if asksAllServers {
-		missing = f.attempt.listSilentServers()
-	} else {
-		for _, site := range groupBySite(clusterMap) {
-			if f.askedAt[site[0].Site] == 0 {
-				missing = append(missing, site[rand.N(len(site))])
-			}
-		}
-	}
-	for _, server := range missing {
-		f.failures[server.ID] = cmp.Or(f.failures[server.ID], fmt.Errorf("%s: no reply", server.ID))
-	}
-	return clusterMap, missing
-}
-
-func (f *confirmation) isSufficient(needsTrust bool) bool {
-	return f.isValid() && (!needsTrust || f.isTrusted())
-}
-
 func (f *confirmation) hasRecentAnswer() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return len(f.askedAt) > 0 && clock.Now()-slices.Max(slices.Collect(maps.Values(f.askedAt))) < pollInterval
 }
 
-// askUntilConfirmed returns false if ctx ends first.
-func (c *Coordinator) askUntilConfirmed(ctx context.Context, needsTrust bool) bool {
-	f := &c.confirmation
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(c.background, cancel)()
-	for ctx.Err() == nil {
-		clusterMap, missing := c.startRoundIfDue(ctx, needsTrust)
-		// The repetitions outlast a short deadline, which would otherwise hide a blocked path for good.
-		endsAt := clock.Now() + 4*rpc.StallTime
-		isNeeded := func() bool { return !f.isSufficient(needsTrust) && (ctx.Err() == nil || clock.Now() < endsAt) }
-		for _, server := range missing {
-			c.RunExchange(server, rpc.StallTime, f.hasRecentAnswer(), isNeeded, c.newExchangeCallback(clusterMap, server))
-		}
-		if clock.Sleep(ctx, confirmationPollInterval) && f.isSufficient(needsTrust) {
-			return true
-		}
-	}
-	return false
-}
-
 // ConfirmMap is for a caller that votes on the replies of its own requests. Read and Write confirm the map themselves.
-func (c *Coordinator) ConfirmMap(ctx context.Context) error { return c.ensureMapConfirmed(ctx) }
+func (c *Coordinator) ConfirmMap(ctx context.Context) error { return c.ensureMapConfirmed(ctx, nil) }
 
-// ensureMapConfirmed returns once the map's confirmation is valid.
-func (c *Coordinator) ensureMapConfirmed(ctx context.Context) error {
+// ensureMapConfirmed returns once the map is confirmed for record, or for all records if that is nil.
+func (c *Coordinator) ensureMapConfirmed(ctx context.Context, record *wire.RecordID) error {
 	f := &c.confirmation
 	if f.isValid() {
 		return nil
 	}
 	ctx, cancel := applyDefaultTimeout(ctx)
 	defer cancel()
-	if c.askUntilConfirmed(ctx, !c.options.IsForRepair) {
+	if c.askUntilConfirmed(ctx, confirmationRequest{needsTrust: !c.options.IsForRepair, record: record, schedule: &f.roundSchedule}) {
 		return nil
 	}
 	f.mutex.Lock()

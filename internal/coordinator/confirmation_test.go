@@ -114,7 +114,7 @@ func TestOperationAfterASuspendWaitsForAMajorityOfNewAnswers(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()
 	outcome := make(chan error)
-	go func() { outcome <- f.ensureMapConfirmed(ctx) }()
+	go func() { outcome <- f.ensureMapConfirmed(ctx, nil) }()
 	var round []poll
 	for range siteCount - 1 { // They are asked at once, except the site that has just answered.
 		round = append(round, <-f.polls)
@@ -133,7 +133,7 @@ func TestExpiredConfirmationFailsWithoutAMajority(t *testing.T) {
 	f.completePolls(0, majorityCount-1)
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	if err := f.ensureMapConfirmed(ctx); !errors.Is(err, context.DeadlineExceeded) {
+	if err := f.ensureMapConfirmed(ctx, nil); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("ensureMapConfirmed returned %v, expected the deadline", err)
 	}
 }

@@ -85,7 +85,7 @@ func (c *Coordinator) run(ctx context.Context, b *blockingOperation) {
 		timeout = min(time.Until(deadline), maxTimeout)
 	}
 	b.Deadline = clock.Now() + timeout
-	if err := cmp.Or(ctx.Err(), c.ensureMapConfirmed(ctx)); err != nil {
+	if err := cmp.Or(ctx.Err(), c.ensureMapConfirmed(ctx, &b.Record)); err != nil {
 		b.Err = fmt.Errorf("%w: %w", register.ErrUnavailable, err)
 		return
 	}

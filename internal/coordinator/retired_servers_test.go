@@ -119,7 +119,7 @@ func (f *fixture) runScenario(s confirmationScenario, random *rand.Rand) error {
 			}
 		}
 	})
-	return f.ensureMapConfirmed(f.t.Context())
+	return f.ensureMapConfirmed(f.t.Context(), new(clientMap.GetFirstRecordID(0)))
 }
 
 func drawScenario(random *rand.Rand) confirmationScenario {

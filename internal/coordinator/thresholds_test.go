@@ -78,7 +78,7 @@ func TestExpiredConfirmationAsksRarelyAndKeepsAsking(t *testing.T) {
 	runWithSimulatedTime(t, func(f *fixture) {
 		ctx, cancel := context.WithTimeout(f.t.Context(), 3*time.Minute)
 		defer cancel()
-		go f.ensureMapConfirmed(ctx) //nolint:errcheck // No server answers.
+		go f.ensureMapConfirmed(ctx, nil) //nolint:errcheck // No server answers.
 		time.Sleep(10 * time.Second)
 		expectBetween(f.t, "the count of rounds in the first 10 s", len(f.polls)/siteCount, 2, 8)
 		time.Sleep(110 * time.Second)

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
@@ -10,22 +11,25 @@ import (
 
 // A map is trusted for confirmationLifetime after it was current, because its retired servers count toward b that long.
 // Only then does a majority of its sites prove anything. A host regains trust from a repair agent that has it, or else from
-// a write quorum, which is the most that a working cluster guarantees.
+// a write quorum of the average group. Without trust, an operation needs a write quorum of its own group, which is the most
+// that a working group guarantees.
 const (
 	// agentTimeout is how long a write quorum does not count, so that an agent can show a newer map first.
 	agentTimeout = 500 * time.Millisecond
 	// sampledPartitionCount bounds the groups over which the write quorum is averaged.
 	sampledPartitionCount = 256
+	maxAttemptDuration    = confirmationLifetime / 2
 )
 
 // trustAttempt collects the answers that can make a map trusted again. confirmation.mutex guards it.
 type trustAttempt struct {
-	clusterMap        *cluster.Map
-	startedAt         time.Duration
-	agentDeadline     time.Duration
-	pendingAgentCount int
-	hasAnswered       []bool // parallel to clusterMap.Servers
-	asksAllServers    bool
+	clusterMap     *cluster.Map
+	startedAt      time.Duration
+	agentDeadline  time.Duration
+	agentsAskedAt  time.Duration
+	isAgentPending []bool // parallel to Options.RepairAgents
+	hasAnswered    []bool // parallel to clusterMap.Servers
+	asksAllServers bool
 }
 
 // startTrustAttemptLocked asks every repair agent. A silent one takes at most a quarter of the time of ctx.
@@ -34,12 +38,30 @@ func (c *Coordinator) startTrustAttemptLocked(ctx context.Context, clusterMap *c
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline)/4)
 	}
-	attempt := &trustAttempt{
+	f.discardOldAnswersLocked(clusterMap)
+	f.attempt = &trustAttempt{
 		clusterMap: clusterMap, startedAt: now, agentDeadline: now + timeout,
-		pendingAgentCount: len(c.options.RepairAgents), hasAnswered: make([]bool, len(clusterMap.Servers)),
+		isAgentPending: make([]bool, len(c.options.RepairAgents)), hasAnswered: make([]bool, len(clusterMap.Servers)),
 	}
-	f.attempt = attempt
-	for _, agent := range c.options.RepairAgents {
+	c.askAgentsLocked()
+}
+
+// repeatAgentRequestsLocked asks in every round only if the agents' word is all that is missing.
+func (c *Coordinator) repeatAgentRequestsLocked() {
+	f := &c.confirmation
+	if elapsed := clock.Now() - f.attempt.agentsAskedAt; elapsed > pollInterval || elapsed > agentTimeout && f.hasMajorityLocked(f.attempt.clusterMap) {
+		c.askAgentsLocked()
+	}
+}
+
+func (c *Coordinator) askAgentsLocked() {
+	f, attempt, now := &c.confirmation, c.confirmation.attempt, clock.Now()
+	attempt.agentsAskedAt = now
+	for index, agent := range c.options.RepairAgents {
+		if attempt.isAgentPending[index] {
+			continue
+		}
+		attempt.isAgentPending[index] = true
 		c.StartTask(func(ctx context.Context) {
 			validity, err := c.fetchConfirmation(ctx, agent)
 			if err != nil {
@@ -47,7 +69,7 @@ func (c *Coordinator) startTrustAttemptLocked(ctx context.Context, clusterMap *c
 			}
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
-			attempt.pendingAgentCount--
+			attempt.isAgentPending[index] = false
 			f.extendTrust(now + validity)
 			c.confirmIfDueLocked()
 		})
@@ -57,28 +79,45 @@ func (c *Coordinator) startTrustAttemptLocked(ctx context.Context, clusterMap *c
 // advanceTrustAttemptLocked reports whether the next round must ask every server, because no agent has vouched for the map.
 func (c *Coordinator) advanceTrustAttemptLocked(ctx context.Context, clusterMap *cluster.Map) bool {
 	f := &c.confirmation
-	if f.attempt == nil || f.attempt.clusterMap != clusterMap || clock.Now()-f.attempt.startedAt > pollInterval {
+	if !f.attempt.isCurrent(clusterMap) {
 		c.startTrustAttemptLocked(ctx, clusterMap)
 	}
-	if a := f.attempt; !a.asksAllServers && (a.pendingAgentCount == 0 || clock.Now() >= a.agentDeadline) {
-		a.asksAllServers, f.nextRoundAt = true, 0
+	if a := f.attempt; !a.asksAllServers && (!slices.Contains(a.isAgentPending, true) || clock.Now() >= a.agentDeadline) {
+		a.asksAllServers = true
 		c.confirmIfDueLocked()
 	}
 	return f.attempt.asksAllServers
 }
 
-func (a *trustAttempt) countAnswer(clusterMap *cluster.Map, server cluster.Server, askedAt time.Duration) {
-	if index, isMember := clusterMap.FindServer(server.ID); isMember && a != nil && a.clusterMap == clusterMap && askedAt >= a.startedAt {
-		a.hasAnswered[index] = true
-	}
+func (a *trustAttempt) isCurrent(clusterMap *cluster.Map) bool {
+	return a != nil && a.clusterMap == clusterMap && clock.Now()-a.startedAt < maxAttemptDuration
 }
 
-// hasWriteQuorum reports whether a write quorum of the average group has answered. Requiring
-// that of every group would let the outage of one stop the operations on all others.
+// countSurplus returns by how many members the answers of the partition's group exceed a write quorum.
+func (a *trustAttempt) countSurplus(partition uint32) int {
+	return a.clusterMap.CountMembers(partition, a.hasAnswered) - a.clusterMap.Thresholds().WriteQuorum
+}
+
+func (c *Coordinator) countAnswerLocked(clusterMap *cluster.Map, server cluster.Server, askedAt time.Duration) {
+	a := c.confirmation.attempt
+	index, isMember := clusterMap.FindServer(server.ID)
+	if !isMember || !a.isCurrent(clusterMap) || askedAt < a.startedAt {
+		return
+	}
+	// A late first answer shows that this host had no network, so the agents have not had their time yet.
+	if askedAt > a.startedAt+agentTimeout && !slices.Contains(a.hasAnswered, true) {
+		a.asksAllServers, a.agentDeadline = false, clock.Now()+agentTimeout
+		clear(a.isAgentPending)
+		c.askAgentsLocked()
+	}
+	a.hasAnswered[index] = true
+}
+
+// hasWriteQuorum reports whether a write quorum of the average group has answered.
 func (a *trustAttempt) hasWriteQuorum() bool {
 	surplus := 0
 	for partition := range uint32(min(a.clusterMap.PartitionCount, sampledPartitionCount)) {
-		surplus += a.clusterMap.CountMembers(partition, a.hasAnswered) - a.clusterMap.Thresholds().WriteQuorum
+		surplus += a.countSurplus(partition)
 	}
 	return surplus >= 0
 }
@@ -95,7 +134,7 @@ func (a *trustAttempt) listSilentServers() (silent []cluster.Server) {
 // KeepMapTrusted regains trust in the map whenever it is missing, until ctx ends. A repair agent runs it for ServeConfirmation.
 func (c *Coordinator) KeepMapTrusted(ctx context.Context) {
 	for ctx.Err() == nil {
-		c.askUntilConfirmed(ctx, true)
+		c.askUntilConfirmed(ctx, confirmationRequest{needsTrust: true, schedule: new(roundSchedule)})
 		clock.Sleep(ctx, time.Second)
 	}
 }
