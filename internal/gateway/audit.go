@@ -58,13 +58,14 @@ type auditRequest struct {
 // auditLog appends entries durably. One goroutine writes all waiting entries with one fsync,
 // so that a blocked disk holds no caller beyond its timeout.
 type auditLog struct {
-	auditWriter // belongs to drainQueue
-	runID       string
-	logger      *slog.Logger
-	timeout     time.Duration // of an append
-	entryCount  atomic.Uint64
-	errorCount  atomic.Uint64
-	isFailing   atomic.Bool // no entry has been appended since the last failure
+	auditWriter   // belongs to drainQueue
+	runID         string
+	logger        *slog.Logger
+	timeout       time.Duration // of an append
+	entryCount    atomic.Uint64
+	errorCount    atomic.Uint64
+	isFailing     atomic.Bool // no entry has been appended since the last failure
+	spoolWarnedAt time.Time   // belongs to drainQueue
 
 	mutex      sync.Mutex
 	queue      []*auditRequest
@@ -164,6 +165,7 @@ func (a *auditLog) drainQueue() {
 			}
 		}
 		err := a.commitLines(lines)
+		a.reportSpoolError(a.spoolErr)
 		a.mutex.Lock()
 		var failed []*auditRequest
 		for _, request := range requests {
@@ -175,6 +177,14 @@ func (a *auditLog) drainQueue() {
 		a.queue, failedCount = append(failed, a.queue...), len(failed)
 	}
 	a.isDraining = false
+}
+
+// reportSpoolError logs at most one warning a minute.
+func (a *auditLog) reportSpoolError(err error) {
+	if err != nil && time.Since(a.spoolWarnedAt) > time.Minute {
+		a.spoolWarnedAt = time.Now()
+		a.logger.Warn("cannot keep recent audit entries in state_directory; rotate the audit log only by renaming it", "error", err)
+	}
 }
 
 func (a *auditLog) maintainPeriodically(ctx context.Context) {

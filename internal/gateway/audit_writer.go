@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -32,6 +31,7 @@ type auditWriter struct {
 	file        *auditFile
 	recentLines []recentLine
 	spool       *auditSpool // may be nil
+	spoolErr    error       // of the last commitLines
 	replayCount int         // the number of final recentLines that a truncation may have dropped
 	hasFailed   bool        // the last commitLines failed
 }
@@ -53,7 +53,8 @@ func (a *auditWriter) commitLines(lines [][]byte) (err error) {
 	}
 	spoolResult := make(chan error, 1)
 	go func() { spoolResult <- a.spool.saveLines() }()
-	return errors.Join(a.file.sync(), <-spoolResult)
+	defer func() { a.spoolErr = <-spoolResult }() // The log has the entries, so this refuses no request.
+	return a.file.sync()
 }
 
 // writeLine checks the path after the write too, because a rotation may have compressed and removed the file just before it.

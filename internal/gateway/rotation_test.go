@@ -171,3 +171,11 @@ func TestCopyAndTruncateAroundACrashLosesNoEntry(t *testing.T) {
 		}
 	}
 }
+
+func TestFailingSpoolRefusesNoEntry(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.log")
+	log := openTestLog(t, path)
+	requireNoError(t, log.openSpool(path+"-spool"))
+	requireNoError(t, errors.Join(log.spool.closeFiles(), log.append(auditEntry{}), log.checkHealth()))
+	requireEveryEntry(t, "", log)
+}

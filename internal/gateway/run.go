@@ -60,9 +60,7 @@ func Run(ctx context.Context, file config.Gateway, options Options) (err error) 
 		return err
 	}
 	if h.auditLog.file.info.Mode().IsRegular() {
-		if err := h.auditLog.openSpool(getSpoolPrefix(file)); err != nil {
-			options.Logger.Warn("cannot keep recent audit entries in state_directory; rotate the audit log only by renaming it", "error", err)
-		}
+		h.auditLog.reportSpoolError(h.auditLog.openSpool(getSpoolPrefix(file)))
 	}
 	options.Logger.Info("gateway is listening", "address", listener.Addr(), "tls", certificate != nil)
 
@@ -138,6 +136,7 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 		unauditedBytes: semaphore.NewWeighted(maxUnauditedBytes),
 		grownValues:    semaphore.NewWeighted(maxGrownValueCount),
 		uploadBudget:   newMemoryBudget(uploadBudgetBytes),
+		writeGroups:    writeGroups{groups: map[string]*writeGroup{}},
 		batchBudget:    newMemoryBudget(batchBudgetBytes),
 		valueBudget:    newMemoryBudget(valueBudgetBytes),
 		writeBudget:    newMemoryBudget(writeBudgetBytes),

@@ -11,7 +11,7 @@ func init() {
 		},
 		{
 			Name: "gateway-answers-before-audit-sync", File: "internal/gateway/audit_writer.go",
-			Old: "errors.Join(a.file.sync(), <-spoolResult)", New: "errors.Join(<-spoolResult)",
+			Old: "return a.file.sync()", New: "return nil",
 			Test: "TestReadIsAnsweredOnlyAfterItsEntryIsSynced", TestPackage: gatewayPackage, IsBeyondSeeds: true,
 		},
 		{

@@ -13,6 +13,7 @@ import (
 
 var (
 	errCopyFound     = errors.New("another copy of the request has taken effect")
+	errOvertaken     = errors.New("a blind write has replaced the record during the call")
 	errCopyUndecided = errors.New("another copy of the request has an undecided proposal")
 )
 
@@ -23,8 +24,8 @@ type unanchoredCall struct {
 	tag    proposalID
 	change Change
 
-	lastProposal *proposal
-	copyVersion  wire.Version // of the copy that took effect, or zero if that version is replaced
+	firstRead   *register.ReadResult // without its value
+	copyVersion wire.Version         // of the copy that took effect, or zero if that version is replaced
 }
 
 // UpdateOnce is Update, unless a call with the same requestID, by any client, has taken effect and is still in a log of
@@ -34,10 +35,11 @@ func UpdateOnce(env Environment, record wire.RecordID, requestID uint64, change 
 	return c.convertResult(updateWithBackoff(env, record, c.changeUnlessFound, c.configureProposal))
 }
 
-// UpdateOnceInTurn is to UpdateInTurn what UpdateOnce is to Update.
+// UpdateOnceInTurn is UpdateOnce for a change that ignores the current value, and takes turns as UpdateInTurn does. If a blind
+// write overtakes it, it takes effect just before that one: it stores nothing, not even requestID, and returns the zero version.
 func UpdateOnceInTurn(env QueueEnvironment, record wire.RecordID, requestID uint64, change Change) (wire.Version, error) {
 	c := newUnanchoredCall(env, record, requestID, change)
-	return c.convertResult(updateWithTicket(env, record, c.changeUnlessFound, c.configureProposal))
+	return c.convertResult(updateWithTicket(env, record, c.changeUnlessOvertaken, c.configureProposal))
 }
 
 func newUnanchoredCall(env Environment, record wire.RecordID, requestID uint64, change Change) *unanchoredCall {
@@ -45,14 +47,24 @@ func newUnanchoredCall(env Environment, record wire.RecordID, requestID uint64, 
 }
 
 func (c *unanchoredCall) configureProposal(p *proposal) {
-	p.tag, p.isUnanchored, c.lastProposal = c.tag, true, p
+	p.tag, p.isUnanchored = c.tag, true
 }
 
 func (c *unanchoredCall) convertResult(version wire.Version, err error) (wire.Version, error) {
-	if errors.Is(err, errCopyFound) {
+	if errors.Is(err, errCopyFound) || errors.Is(err, errOvertaken) {
 		return c.copyVersion, nil
 	}
 	return version, err
+}
+
+func (c *unanchoredCall) changeUnlessOvertaken(current register.ReadResult, successor wire.Version) ([]byte, error) {
+	if c.firstRead == nil || c.firstRead.Generation != current.Generation {
+		c.firstRead = &register.ReadResult{Version: current.Version, Generation: current.Generation}
+	}
+	if IsInLaterChain(current.Version, c.firstRead.Version) {
+		return nil, errOvertaken
+	}
+	return c.changeUnlessFound(current, successor)
 }
 
 func (c *unanchoredCall) changeUnlessFound(current register.ReadResult, successor wire.Version) ([]byte, error) {
@@ -73,11 +85,12 @@ func (c *unanchoredCall) findCopy(env Environment, current wire.Version) (hasOpe
 	successor := GetSuccessor(current)
 	for distance := range min(pairCount, successor.Counter) {
 		log, isDecided, err := readPairLog(env, c.record, wire.Version{Counter: successor.Counter - distance}, successor)
+		if err == nil && !isDecided && slices.Contains(log.winners, c.tag) && getChainEnd(log.slot).Less(successor) {
+			log, err = waitForClosedChain(env, c.record, log.slot)
+			isDecided = true
+		}
 		if err != nil {
 			return false, newStepError(err)
-		}
-		if p := c.lastProposal; distance == 0 && p != nil && p.finalLog.slot.Less(p.slot) && slices.Contains(p.finalLog.winners, c.tag) {
-			log, isDecided = p.finalLog, true
 		}
 		tagIndex, currentIndex := slices.Index(log.winners, c.tag), slices.Index(log.winners, getProposalID(current))
 		switch {

@@ -175,16 +175,54 @@ func TestCopiesTakeEffectOnceInRandomSchedules(t *testing.T) {
 func TestCopyIsFoundAfterTheLogHasDroppedIt(t *testing.T) {
 	knownbug.ExpectFailure(t, "gateway2-2", "the repetition wrote version", func(t *testing.T) {
 		env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
-		change := func(_ register.ReadResult, successor wire.Version) ([]byte, error) {
-			return []byte(successor.String()), nil
-		}
 		for requestID := range uint64(maxWinnerCount) {
-			if _, err := UpdateOnce(env, wire.RecordID{}, 1+requestID, change); err != nil {
+			if _, err := UpdateOnce(env, wire.RecordID{}, 1+requestID, formatSuccessor); err != nil {
 				t.Fatal(err)
 			}
 		}
-		if version, _ := UpdateOnce(env, wire.RecordID{}, 1, change); !version.IsZero() {
+		if version, _ := UpdateOnce(env, wire.RecordID{}, 1, formatSuccessor); !version.IsZero() {
 			t.Errorf("the repetition wrote version %v, expected no write", version)
 		}
 	})
+}
+
+// overtakenQueue stores a blind write on the zero record before each of the first 100 other writes.
+type overtakenQueue struct {
+	fixedQueue
+	blindWriteCount uint64
+}
+
+func (*overtakenQueue) Sleep(time.Duration) error { return nil }
+
+func (q *overtakenQueue) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
+	if q.blindWriteCount < 100 {
+		q.blindWriteCount++
+		q.StartWrite(wire.RecordID{}, newWrite(wire.Version{Counter: 1 + q.blindWriteCount}, []byte("blind")))
+	}
+	return q.fixedQueue.Write(id, options)
+}
+
+func formatSuccessor(_ register.ReadResult, successor wire.Version) ([]byte, error) {
+	return []byte(successor.String()), nil
+}
+
+func TestBlindWriterDoesNotStarveARequest(t *testing.T) {
+	env := &overtakenQueue{}
+	env.values = map[wire.RecordID]register.ReadResult{}
+	if version, err := UpdateOnceInTurn(env, wire.RecordID{}, 1, formatSuccessor); err != nil || !version.IsZero() || env.blindWriteCount != 1 {
+		t.Errorf("the call returned %v and %v after %d blind writes, expected the zero version after 1", version, err, env.blindWriteCount)
+	}
+}
+
+func TestCopyIsFoundBehindAnAbandonedPromise(t *testing.T) {
+	env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
+	if _, err := UpdateOnce(env, wire.RecordID{}, 1, formatSuccessor); err != nil {
+		t.Fatal(err)
+	}
+	env.writeChain(t, 1+pairCount, 0)
+	env.failingWrite = env.writeCount + 2 // the write after the promise
+	_, _ = Update(env, wire.RecordID{}, formatSuccessor)
+	if _, err := UpdateOnce(env, wire.RecordID{}, 1, func(register.ReadResult, wire.Version) ([]byte, error) { return nil, ErrConflict }); err != nil {
+		t.Errorf("the repetition with a false condition returned %v, expected success", err)
+	}
 }
