@@ -55,14 +55,24 @@ func (m *merger) mayHaveLostMark(intent Intent) bool {
 		return backupTime >= intent.WriteID // the version of a restored value says nothing about its history
 	}
 	slot := intent.Slot
-	isErasedLater := m.isProvenanceErased() && m.Version.Counter == slot.Counter && m.Version.Sequence > slot.Sequence
+	isErasedLater := m.Version.Counter == slot.Counter && uint64(m.provenance.getMark(erasureSource)) > slot.Sequence
 	return isErasedLater || m.Version.Counter > slot.Counter &&
 		!m.IsSlotUnused(wire.Version{Counter: slot.Counter, UnixNano: slot.UnixNano, Origin: slot.Origin, Sequence: slot.Sequence})
 }
 
 // isProvenanceErased reports whether a conditional write that named no version has acted as a blind one.
 func (m *merger) isProvenanceErased() bool {
-	return string(m.Record.Provenance) == envelope.ErasedProvenance
+	return m.provenance.getMark(erasureSource) != 0
+}
+
+// erasureSource is no valid name of a source. Its mark is the sequence of the last version with an erased provenance.
+const erasureSource = envelope.ErasedProvenance
+
+// markErasure keeps an erasure visible to the other sources once this one has written the record.
+func (m *merger) markErasure() {
+	if string(m.Record.Provenance) == envelope.ErasedProvenance {
+		m.provenance.setMark(erasureSource, int64(m.Version.Sequence))
+	}
 }
 
 // readBasesFromEntries requires a list that no client has edited, whose entries are therefore the bases.

@@ -135,6 +135,7 @@ func newMerger(input Input) *merger {
 		rows: map[fhir.Name]Row{}, changes: map[fhir.Name]Change{}, rewrites: map[fhir.Name]rewrite{},
 		isRevertedRun: map[int64]bool{},
 	}
+	m.markErasure()
 	maps.Copy(m.rows, input.Ledger.Rows)
 	m.result.Ledger = Ledger{Rows: m.rows, LastWriteID: input.Ledger.LastWriteID, Intents: input.Ledger.Intents}
 	m.result.Ledger.Truncated, m.result.Ledger.ConfirmingRun = input.Ledger.Truncated, input.Ledger.ConfirmingRun
