@@ -7,5 +7,5 @@
 - **Fix:** The gateway syncs its recent entries to two alternating files in `state_directory` too, with their offsets. At its start it appends those that the log lacks. [A power loss](bug-audit-entry-not-synced.md) loses none either.
   A truncation over 30 s after the copy still loses entries, and no fix exists. The gateway cannot see the copy, so any entry since the last truncation may be missing from it. If the gateway appended them all again, the file would never shrink.
 - **Test:** `TestCopyAndTruncateAroundACrashLosesNoEntry` in internal/gateway. `TestLateTruncationLosesNoEntry` is expected to fail.
-- **Cost:** A second, concurrent fsync for each group of entries, whose failure refuses requests. A start soon after a rename repeats entries. If `state_directory` is unwritable at the start, the gateway warns and keeps no copy.
+- **Cost:** A second, concurrent fsync for each group of entries. A start soon after a rename repeats entries. If `state_directory` is unwritable, the gateway warns and keeps no copy.
 - **Failed attempts:** None.

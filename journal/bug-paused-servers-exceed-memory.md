@@ -4,7 +4,7 @@
 - **Found by:** a model-run tester of the gateway and the commands.
 - **Symptom:** With eight of 40 servers paused, writes of 4 MiB took the gateway to 604 to 620 MiB.
 - **Cause:** Each connection queued up to 40 MiB, with no total for the client.
-- **Fix:** Connections that have delivered nothing for 400 ms share a limit of 48 MiB, beyond which they refuse requests. The same load takes 363 MiB. By reading, each still keeps what it got before it counted as stalled, so many dozens of paused servers could exceed the limit; that was not measured.
-- **Test:** `TestPausedServersShareOneLimitOfUnsentBytes` in internal/transport/client. Each reproduction and its control pass on real processes. Under an `RLIMIT_DATA` of 512 MiB the reproduction fails: the gateway maps 541 to 565 MiB, of which at most 363 are resident. It was not run in a memory cgroup.
+- **Fix:** Connections that have delivered nothing for 400 ms share a limit of 48 MiB. A connection also refuses large values once others have sent 96 MiB while it sent nothing. Values that wait for a connection share 64 MiB, and each large frame has a buffer of its own.
+- **Test:** `TestPausedServersShareOneLimitOfUnsentBytes`, `TestLaggingConnectionRefusesLargeValuesAtOnce` and `TestUnconnectedServersShareOneLimitOfHeldBytes` in internal/transport/client; `TestQueuedLargeFramesAreNotCopiedAgain` in internal/transport/tlsconn. The reproduction passes, also [under a limit](gateway-limits.md#under-a-limit-and-behind-nginx).
 - **Cost:** A paused server may miss more writes, which anti-entropy repairs.
-- **Failed attempts:** None.
+- **Failed attempts:** With only the first limit, 64 callers or 20 paused servers still crashed the gateway under that limit. The first run under it failed for another reason too: it was a build with cgo, and a static one passed.

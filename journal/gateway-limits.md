@@ -67,3 +67,9 @@ The limits' cost is within the noise. Batches have become slower with the client
 | Write a record | Puts probes into the data. |
 | Require a write quorum in every partition | One stalled partition would take all gateways out of their load balancer. |
 | **Query the members of 15 partitions, and require a write quorum in 8** | Covers revocation and a cut network. Expiry and a missing value key are checked locally. It does not see servers whose disks are full. |
+
+## Under a limit, and behind nginx
+
+Single runs of a static binary on a loaded machine, with an `RLIMIT_DATA` of 512 MiB on the gateway. That counts mapped memory, so it is stricter for the heap than a memory cgroup, which was not tried. No gateway crashed.
+
+TABLE
