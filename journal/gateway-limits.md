@@ -72,4 +72,14 @@ The limits' cost is within the noise. Batches have become slower with the client
 
 Single runs of a static binary on a loaded machine, with an `RLIMIT_DATA` of 512 MiB on the gateway. That counts mapped memory, so it is stricter for the heap than a memory cgroup, which was not tried. No gateway crashed.
 
-TABLE
+| Case | Peak resident MiB |
+|---|---|
+| PUTs of 4 MiB with 8 of 40 servers paused, by 3 and by 64 callers | 290; 363 |
+| The same with 20 of 100 paused and 32 callers, at once and after 6 s without traffic | 368; 360 |
+| A record grows to 3.9 MB under 200 patches (last of six attempts) | 339 |
+| 64 patches whose copies grow their records; 60 that do so after a `test` | 365; 360 |
+| 24 patches of 3.9 MB; the large-record patches of gateway-9 | 335; 185 |
+| 4,000 reads with a frozen audit disk | 255 |
+
+Behind nginx with default proxy settings, 32 callers ran the manual's edit loop on 12 lists through two gateways, with ten kills and pauses of up to 65 s.
+nginx logged 429 failed attempts of a PUT. Of 8,392 acknowledged edits, none was lost, and no entry was added twice.

@@ -3,11 +3,13 @@ package gateway
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -66,18 +68,22 @@ func (a *auditWriter) restoreLines(spool *auditSpool) error {
 	for line := range bytes.Lines(content) {
 		offsetText, text, _ := bytes.Cut(line, []byte(" "))
 		endOffset, err := strconv.ParseInt(string(offsetText), 10, 64)
-		if err != nil || !bytes.HasSuffix(text, []byte("}\n")) {
+		var entry auditEntry
+		if err != nil || !bytes.HasSuffix(text, []byte("\n")) || json.Unmarshal(text, &entry) != nil {
 			continue // A crash has cut it off before its response.
 		}
 		if _, isKnown := isInLog[string(text)]; !isKnown {
-			a.recentLines, isInLog[string(text)] = append(a.recentLines, recentLine{text, time.Now()}), false
+			a.recentLines, isInLog[string(text)] = append(a.recentLines, recentLine{text, entry.Time}), false
 		}
 		if !a.file.lacksTextBefore(endOffset, text) {
 			isInLog[string(text)] = true
 			a.file.lastLine, a.file.endOffset = text, endOffset
 		}
 	}
-	for _, line := range a.recentLines {
+	// Either file may be the newer one.
+	slices.SortStableFunc(a.recentLines, func(x, y recentLine) int { return x.writtenAt.Compare(y.writtenAt) })
+	for index, line := range a.recentLines {
+		a.recentLines[index].writtenAt = time.Now()
 		if isInLog[string(line.text)] {
 			continue
 		}

@@ -179,3 +179,21 @@ func TestFailingSpoolRefusesNoEntry(t *testing.T) {
 	requireNoError(t, errors.Join(log.spool.closeFiles(), log.append(auditEntry{}), log.checkHealth()))
 	requireEveryEntry(t, "", log)
 }
+
+func TestFullSpoolKeepsItsNewestEntry(t *testing.T) {
+	const newest = `{"id":"newest","time":"2027-01-01T00:00:01Z"}` + "\n"
+	var older []byte
+	for index := range maxReplayCount {
+		older = fmt.Appendf(older, `999 {"id":"%d","time":"2027-01-01T00:00:00Z"}`+"\n", index)
+	}
+	path := filepath.Join(t.TempDir(), "audit.log")
+	requireNoError(t, errors.Join(os.WriteFile(path+"-spool.0", []byte("999 "+newest), 0o600), os.WriteFile(path+"-spool.1", older, 0o600)))
+	log := openTestLog(t, path)
+	requireNoError(t, log.openSpool(path+"-spool"))
+	log.maintain()
+	requireNoError(t, os.Truncate(path, 0))
+	log.maintain()
+	if content, err := os.ReadFile(path); err != nil || !strings.Contains(string(content), newest) {
+		t.Errorf("the log lacks the newest entry after a truncation (error: %v)", err)
+	}
+}
