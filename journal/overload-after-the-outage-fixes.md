@@ -18,3 +18,16 @@ Each scenario ran three times, alternating between 5295b29 and a build of about 
 | `kill-all` | 2,000 operations/s | 4,563, 4,656, 4,699 | 4,011, 5,026, 5,463 |
 
 `overload-queue` offers twice the peak that each run measures, so its counts vary with the machine. Its sum is 5% higher afterwards, and that of `kill-all` 4%. Both differences are within the spread of the runs.
+
+## `congestion` after the later fixes
+
+Each build ran twelve times, beside the others, at a load average near 100. The two intermediate builds had [the further probes](bug-lost-store-is-repeated-late.md) switched off.
+
+| Build | Mean of failed operations | Range |
+|---|---|---|
+| 5295b29 | 71 | 20 to 165 |
+| 6c97408 | 66 | 44 to 86 |
+| 64f9f2f, which counts acknowledgements without a clock | 82 | 53 to 140 |
+| bf36c3d | 85 | 56 to 145 |
+
+The ranges overlap, but two other series also had a higher mean than 5295b29. Switching off the new rules of the window, the repetitions and the admission control did not lower it.
