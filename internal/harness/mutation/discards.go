@@ -41,11 +41,15 @@ func init() {
 			Test: "TestActivationGivesUpTheUnreadableEntriesOfItsPartitionOnly",
 		},
 		{
-			Name: "removal-passes-an-unreadable-value", File: "internal/protocol/replica/removal.go", Old: "r.discards.isUnreadable(int(r.Map().GetPartition(entry.Record)), &entry)", New: "false",
+			Name: "removal-passes-an-unreadable-value", File: "internal/protocol/replica/removal.go", Old: "r.isUnreadable(&entry)", New: "false",
 			Test: "TestOldRemovalIsNotCopiedBehindAnUnreadableValue",
 		},
 		{
-			Name: "undecided-record-loses-its-unreadable-version", File: "internal/protocol/replica/recovery.go", Old: "r.needsUnreadableData(role, index)", New: "false",
+			Name: "undecided-record-loses-its-unreadable-version", File: discardFile, Old: "|| mayBeReadable &&", New: "|| mayBeReadable && false &&",
+			Test: "TestActivationWithAnUndecidedRecordKeepsItsUnreadableVersion",
+		},
+		{
+			Name: "record-without-its-tail-is-a-source", File: "internal/protocol/replica/replay.go", Old: "r.markExemptRecordsUndecided()", New: "",
 			Test: "TestActivationWithAnUndecidedRecordKeepsItsUnreadableVersion",
 		},
 		{

@@ -60,7 +60,7 @@ func init() {
 		},
 		{
 			Name: "disputed-record-stays-active", File: "internal/protocol/replica/recovery.go",
-			Old: "p.undecided[record] = wire.StateIncomplete", New: "",
+			Old: "p.setUndecided(record, wire.StateIncomplete)", New: "",
 			Test: "TestTwoReturnedDisksDisputeARecoveredAbsence", IsBeyondSeeds: true,
 		},
 		{

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 )
@@ -13,7 +12,8 @@ import (
 // This file discards versions whose values are corrupt or unreadable.
 //
 // A discard is provisional while its partition is incomplete: a restart replays the version and verifies
-// it again, and an unreadable value stays in the log. The partition's activation makes the discard final.
+// it again, and an unreadable value stays in the log. The partition's activation makes the discard final,
+// except of an undecided record's unreadable version.
 
 // readRetryInterval separates the attempts to read an unreadable value.
 const readRetryInterval = time.Second
@@ -46,7 +46,9 @@ type discards struct {
 }
 
 // markIncomplete records a loss that only a catch-up or a recovery repairs.
-func (p *partition) markIncomplete() { p.state, p.isOnlyUnreadable = wire.StateIncomplete, false }
+func (p *partition) markIncomplete() {
+	p.state, p.isOnlyUnreadable, p.unreadableRecords = wire.StateIncomplete, false, nil
+}
 
 // markAllIncomplete skips the ascending list exempt.
 func (r *Replica) markAllIncomplete(exempt []uint32) {
@@ -126,20 +128,9 @@ func (r *Replica) isReplaced(discard *provisionalDiscard) bool {
 }
 
 // isUnreadable reports whether a restart may find the version of entry again. The caller holds controlMutex.
-func (d *discards) isUnreadable(partition int, entry *storage.Entry) bool {
-	return d.awaitsTail(partition) || slices.ContainsFunc(d.provisional, func(discard provisionalDiscard) bool {
+func (r *Replica) isUnreadable(entry *storage.Entry) bool {
+	return r.awaitsTailOf(entry.Record) || slices.ContainsFunc(r.discards.provisional, func(discard provisionalDiscard) bool {
 		return !discard.unreadable.IsZero() && discard.Record == entry.Record && discard.Version == entry.Version
-	})
-}
-
-// needsUnreadableData reports whether a partition with an undecided record must stay incomplete: its activation would give up
-// unreadable data that may hold the record's last copy. Only the administrator may do that. The caller holds controlMutex.
-func (r *Replica) needsUnreadableData(role pki.Role, partition uint32) bool {
-	if role == pki.RoleAdmin {
-		return r.partitions[partition].isOnlyUnreadable // The map of a recovery clears it.
-	}
-	return r.discards.awaitsTail(int(partition)) || slices.ContainsFunc(r.discards.provisional, func(discard provisionalDiscard) bool {
-		return !discard.unreadable.IsZero() && r.Map().GetPartition(discard.Record) == partition
 	})
 }
 
@@ -192,7 +183,8 @@ func (r *Replica) saveActivation() error {
 	r.discardTails()
 	var unused []storage.Location
 	d.provisional = slices.DeleteFunc(d.provisional, func(discard provisionalDiscard) bool {
-		if r.getPartition(discard.Record).state == wire.StateIncomplete {
+		p, mayBeReadable := r.getPartition(discard.Record), !discard.unreadable.IsZero() || r.awaitsTailOf(discard.Record)
+		if p.state == wire.StateIncomplete || mayBeReadable && p.undecided[discard.Record] == wire.StateIncomplete {
 			return false
 		}
 		if !r.isReplaced(&discard) {

@@ -278,10 +278,34 @@ func TestActivationWithAnUndecidedRecordKeepsItsUnreadableVersion(t *testing.T) 
 			f.sendRead(pki.RoleRepair, unreadable.record)
 			f.activateAll(unreadable.record)
 			f.runFor(2 * time.Second)
+			requireEqual(t, "partition state", f.getStates()[0], wire.StateActive)
+			requireEqual(t, "record state during the errors", f.sendRead(pki.RoleRepair, unreadable.record).State, wire.StateIncomplete)
+			if namePart != firstSegmentName {
+				f.reopen()
+				requireEqual(t, "record state after a restart", f.sendRead(pki.RoleRepair, unreadable.record).State, wire.StateIncomplete)
+			}
 			f.getFS().SetFault(nil)
 			f.runFor(5 * time.Second)
 			f.requireRecord(unreadable.record, unreadable)
 			requireEqual(t, "record state", f.sendRead(pki.RoleRepair, unreadable.record).State, expectedState)
 		}
+	}
+}
+
+func TestUnreadableVersionDoesNotReturnOnceItsRecordIsDecided(t *testing.T) {
+	for _, namePart := range []string{firstSegmentName, "000000000001."} {
+		f, later := startFixture(t, newOptions(t)), newWrite(0, 1)
+		f.storeAndCommit(newWrite(0, 4))
+		f.sealSegment(1)
+		f.failReads(namePart)
+		f.sendRead(pki.RoleClient, later.record)
+		f.runFor(5 * time.Second)
+		f.activateAll(later.record)
+		f.call(wire.Request{Kind: wire.KindActivate, Control: &wire.ControlRequest{BootID: f.getBootID(), Decided: []wire.RecordID{later.record}}})
+		f.storeAndCommit(later)
+		f.getFS().SetFault(nil)
+		f.reopen()
+		f.requireRecord(later.record, later)
+		f.requireAllStates(wire.StateRecovering)
 	}
 }

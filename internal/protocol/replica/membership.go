@@ -102,6 +102,9 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	}
 	for index := range r.partitions {
 		p := &r.partitions[index]
+		if followsRecovery {
+			p.unreadableRecords = nil
+		}
 		if followsRecovery && p.isOnlyUnreadable {
 			p.markIncomplete() // The recovery may drop the versions that are unreadable now.
 		}

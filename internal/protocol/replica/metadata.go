@@ -82,14 +82,13 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 	if len(r.discards.final)+len(r.discards.finalTails) > 0 {
 		state.FormatVersion, state.Discarded, state.DiscardedTails = metadataFormatVersion, r.discards.final, r.discards.finalTails
 	}
+	awaitsTail := false
 	for index := range r.partitions {
 		p := &r.partitions[index]
 		switch {
 		case p.isOnlyUnreadable:
 			state.Unreadable = append(state.Unreadable, uint32(index))
-			if r.opening.AtOpening.Length == wire.UnknownLength && r.discards.awaitsTail(index) {
-				state.UnreadableEnd = &r.opening.AtOpening
-			}
+			awaitsTail = awaitsTail || r.discards.awaitsTail(index)
 		case p.state == wire.StateIncomplete:
 			continue
 		default:
@@ -97,9 +96,13 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 		}
 		if len(p.undecided) > 0 {
 			for _, record := range slices.SortedFunc(maps.Keys(p.undecided), wire.RecordID.Compare) {
-				state.Undecided = append(state.Undecided, undecidedRecord{record[:], p.undecided[record]})
+				state.Undecided = append(state.Undecided, undecidedRecord{record[:], p.getStateIfReadable(record)})
+				awaitsTail = awaitsTail || p.unreadableRecords[record] && r.awaitsTailOf(record)
 			}
 		}
+	}
+	if awaitsTail && r.opening.AtOpening.Length == wire.UnknownLength {
+		state.UnreadableEnd = &r.opening.AtOpening
 	}
 	encoded, err := json.Marshal(state)
 	if err != nil {

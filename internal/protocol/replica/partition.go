@@ -40,6 +40,8 @@ type partition struct {
 	// isOnlyUnreadable says that read errors alone make the partition incomplete, so that an opening without any restores it.
 	isOnlyUnreadable    bool
 	hadRecordsAtOpening bool
+	// unreadableRecords is isOnlyUnreadable for undecided records, which the metadata then has as recovering. Replica.controlMutex guards it.
+	unreadableRecords map[wire.RecordID]bool
 
 	// committed has every record with a durable version, even if its committed version is zero.
 	committed recordTable

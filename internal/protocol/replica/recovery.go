@@ -14,7 +14,7 @@ import (
 
 // handleRepairRequest executes a Summarize, List, Activate, Mark or Remove. It holds
 // controlMutex, so the states in the reply belong to the reply's boot ID.
-func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request *wire.Request, reply *wire.Reply) wire.Status {
+func (r *Replica) handleRepairRequest(now time.Duration, request *wire.Request, reply *wire.Reply) wire.Status {
 	r.controlMutex.Lock()
 	defer r.controlMutex.Unlock()
 	if status := r.checkMap(request.Map); status != wire.StatusOK {
@@ -29,7 +29,7 @@ func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request 
 	}
 	switch {
 	case request.Kind == wire.KindActivate:
-		return r.activatePartitions(role, control)
+		return r.activatePartitions(control)
 	case request.Kind == wire.KindRemove && control.MarkNumber == 0:
 		return r.discardCopyAhead(request)
 	case request.Kind == wire.KindMark || request.Kind == wire.KindRemove:
@@ -114,7 +114,7 @@ func (p *partition) listRecords(first wire.RecordID, skipped wire.BucketSet, lim
 
 // activatePartitions applies an Activate before it persists it. That
 // is safe because a crash in between only restores the stricter states.
-func (r *Replica) activatePartitions(role pki.Role, control *wire.ControlRequest) wire.Status {
+func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 	if control.BootID != r.bootID.Load() {
 		return wire.StatusStaleBootID
 	}
@@ -127,24 +127,26 @@ func (r *Replica) activatePartitions(role pki.Role, control *wire.ControlRequest
 	if len(control.Partitions) == 0 && len(control.Undecided) > 0 {
 		return r.markRecordsIncomplete(control.Undecided)
 	}
-	undecided := map[*partition]map[wire.RecordID]wire.State{}
+	undecidedRecords := map[*partition][]wire.RecordID{}
 	for _, record := range control.Undecided {
 		p := r.getPartition(record)
-		if undecided[p] == nil {
-			undecided[p] = map[wire.RecordID]wire.State{}
-		}
-		undecided[p][record] = p.getRecordState(record)
+		undecidedRecords[p] = append(undecidedRecords[p], record)
 	}
 	hasCompleted, hasDurableChange := false, false
 	for _, index := range control.Partitions {
 		if p := &r.partitions[index]; p.state != wire.StateActive {
-			if len(undecided[p]) > 0 && r.needsUnreadableData(role, index) {
-				continue
+			var undecided map[wire.RecordID]wire.State
+			if len(undecidedRecords[p]) > 0 {
+				undecided = map[wire.RecordID]wire.State{}
 			}
+			for _, record := range undecidedRecords[p] {
+				undecided[record] = r.classifyUndecided(record)
+			}
+			maps.DeleteFunc(p.unreadableRecords, func(record wire.RecordID, _ bool) bool { return undecided[record] == wire.StateActive })
 			hasCompleted = hasCompleted || p.state == wire.StateIncomplete
-			hasDurableChange = hasDurableChange || !maps.Equal(p.undecided, undecided[p])
+			hasDurableChange = hasDurableChange || !maps.Equal(p.undecided, undecided)
 			p.mutex.Lock()
-			p.state, p.undecided, p.isOnlyUnreadable = wire.StateActive, undecided[p], false
+			p.state, p.undecided, p.isOnlyUnreadable = wire.StateActive, undecided, false
 			p.mutex.Unlock()
 		}
 	}
@@ -153,11 +155,12 @@ func (r *Replica) activatePartitions(role pki.Role, control *wire.ControlRequest
 			hasDurableChange = true
 			p.mutex.Lock()
 			delete(p.undecided, record)
+			delete(p.unreadableRecords, record)
 			p.mutex.Unlock()
 		}
 	}
 	var err error
-	if hasCompleted {
+	if hasCompleted || hasDurableChange && len(r.discards.provisional)+len(r.discards.unreadableTails) > 0 {
 		err = r.saveActivation()
 	} else if hasDurableChange {
 		err = r.saveOrDeferMetadata(r.Map(), r.Revocations())
@@ -172,12 +175,8 @@ func (r *Replica) activatePartitions(role pki.Role, control *wire.ControlRequest
 func (r *Replica) markRecordsIncomplete(records []wire.RecordID) wire.Status {
 	for _, record := range records {
 		p := r.getPartition(record)
-		p.mutex.Lock()
-		if p.undecided == nil {
-			p.undecided = map[wire.RecordID]wire.State{}
-		}
-		p.undecided[record] = wire.StateIncomplete
-		p.mutex.Unlock()
+		p.setUndecided(record, wire.StateIncomplete)
+		delete(p.unreadableRecords, record)
 	}
 	if r.saveMetadata(r.Map(), r.Revocations()) != nil {
 		return wire.StatusStorageError
@@ -200,7 +199,7 @@ func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.R
 	reply.Control.Accusations, reply.Control.Position = r.accusations.list(now, r.Map()), r.opening
 	reply.Control.Server.StorageFailed = r.HasStorageFailed(now)
 	reply.Control.Position.Current = wire.LogPosition(r.log.GetPosition())
-	reply.Control.Position.HasUnreadableData = slices.ContainsFunc(*r.members.Load(), func(index uint32) bool { return r.partitions[index].isOnlyUnreadable })
+	reply.Control.Position.HasUnreadableData = slices.ContainsFunc(*r.members.Load(), r.hasUnreadableData)
 	if role == pki.RoleRepair {
 		reply.Control.Entries = r.listOpenProposals(cmp.Or(control.Limit, wire.PolledProposalCount))
 	}

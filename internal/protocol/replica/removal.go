@@ -110,7 +110,7 @@ func (r *Replica) copyRemoval(entry storage.Entry) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	_, _, isHeld := p.findVersion(entry.Record, entry.Version)
-	isHeld = isHeld || r.discards.isUnreadable(int(r.Map().GetPartition(entry.Record)), &entry)
+	isHeld = isHeld || r.isUnreadable(&entry)
 	if !isHeld && p.committed.getVersion(entry.Record).version.Less(entry.Version) {
 		r.log.CopyRemoval(entry)
 	}

@@ -17,7 +17,7 @@ func (r *Replica) replayLog() error {
 	}
 	damage, err := r.log.Replay(func(entry storage.Entry) {
 		isVoid := slices.ContainsFunc(discarded[entry.Record], func(discard discardedVersion) bool { return discard.voidsEntry(&entry) })
-		if isVoid || r.discards.isInDiscardedTail(int(r.Map().GetPartition(entry.Record)), entry.Location) {
+		if isVoid || r.isVoidedByTail(entry.Record, entry.Location) {
 			if entry.Kind.HasValue() {
 				r.log.Release(entry.Location)
 			}
@@ -42,6 +42,7 @@ func (r *Replica) replayLog() error {
 		}
 	}
 	r.verifyIndex(damage)
+	r.markExemptRecordsUndecided()
 	r.opening.AtOpening = r.getReplayedPosition(damage)
 	return nil
 }

@@ -180,7 +180,7 @@ func (r *Replica) executeRequest(now time.Duration, role pki.Role, request *wire
 		r.accusations.add(now, r.Map(), request.Control.Accusations)
 		return r.handleExchange(request, &s.reply)
 	}
-	status := r.handleRepairRequest(now, role, request, &s.reply)
+	status := r.handleRepairRequest(now, request, &s.reply)
 	if request.Kind == wire.KindActivate && status == wire.StatusOK {
 		r.hasBeenActivated.Store(true)
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -14,13 +15,36 @@ import (
 type discardedTail struct {
 	Start      storage.Location
 	Partitions partitionSet
+	Exempt     []wire.RecordID `json:",omitempty"` // records of Partitions that were not decided without the tail
+}
+
+func (t *discardedTail) contains(partition int, location storage.Location) bool {
+	return location.Segment == t.Start.Segment && !location.IsBefore(t.Start) && t.Partitions.contains(partition)
+}
+
+// isVoidedByTail requires controlMutex.
+func (r *Replica) isVoidedByTail(record wire.RecordID, location storage.Location) bool {
+	return slices.ContainsFunc(r.discards.finalTails, func(tail discardedTail) bool {
+		return tail.contains(int(r.Map().GetPartition(record)), location) && !slices.Contains(tail.Exempt, record)
+	})
+}
+
+// awaitsTailOf reports whether an unreadable tail may have entries of record. The caller holds controlMutex.
+func (r *Replica) awaitsTailOf(record wire.RecordID) bool {
+	return slices.ContainsFunc(r.discards.unreadableTails, func(start storage.Location) bool { return !r.isVoidedByTail(record, start) })
+}
+
+// listRecordsAwaitingTails returns the exempt records of the unreadable tails. The caller holds controlMutex.
+func (r *Replica) listRecordsAwaitingTails() (records []wire.RecordID) {
+	for _, tail := range r.discards.finalTails {
+		records = append(records, tail.Exempt...)
+	}
+	return slices.DeleteFunc(records, func(record wire.RecordID) bool { return !r.getPartition(record).isMember || !r.awaitsTailOf(record) })
 }
 
 // isInDiscardedTail requires controlMutex.
 func (d *discards) isInDiscardedTail(partition int, location storage.Location) bool {
-	return slices.ContainsFunc(d.finalTails, func(tail discardedTail) bool {
-		return location.Segment == tail.Start.Segment && !location.IsBefore(tail.Start) && tail.Partitions.contains(partition)
-	})
+	return slices.ContainsFunc(d.finalTails, func(tail discardedTail) bool { return tail.contains(partition, location) })
 }
 
 // awaitsTail reports whether an unreadable tail may have entries of partition. The caller holds controlMutex.
@@ -35,11 +59,16 @@ func (r *Replica) discardTails() {
 	for _, start := range d.unreadableTails {
 		index := slices.IndexFunc(d.finalTails, func(tail discardedTail) bool { return tail.Start == start })
 		if index < 0 {
-			index, d.finalTails = len(d.finalTails), append(d.finalTails, discardedTail{start, newPartitionSet(len(r.partitions))})
+			index, d.finalTails = len(d.finalTails), append(d.finalTails, discardedTail{Start: start, Partitions: newPartitionSet(len(r.partitions))})
 		}
+		tail := &d.finalTails[index]
+		tail.Exempt = slices.DeleteFunc(tail.Exempt, func(record wire.RecordID) bool {
+			return r.getPartition(record).getRecordState(record) == wire.StateActive
+		})
 		for partition := range r.partitions {
-			if r.partitions[partition].state == wire.StateActive {
-				d.finalTails[index].Partitions.add(partition)
+			if p := &r.partitions[partition]; p.state == wire.StateActive && !tail.Partitions.contains(partition) {
+				tail.Partitions.add(partition)
+				tail.Exempt = append(tail.Exempt, slices.SortedFunc(maps.Keys(p.undecided), wire.RecordID.Compare)...)
 			}
 		}
 	}
@@ -48,7 +77,7 @@ func (r *Replica) discardTails() {
 // releaseTails lets the log delete the unreadable tails once no partition awaits them. The caller holds controlMutex, and has saved the metadata.
 func (r *Replica) releaseTails() {
 	awaitsTail := func(partition uint32) bool { return r.discards.awaitsTail(int(partition)) }
-	if len(r.discards.unreadableTails) > 0 && !slices.ContainsFunc(*r.members.Load(), awaitsTail) {
+	if len(r.discards.unreadableTails) > 0 && !slices.ContainsFunc(*r.members.Load(), awaitsTail) && len(r.listRecordsAwaitingTails()) == 0 {
 		r.discards.unreadableTails = nil
 		r.log.DiscardUnreadableTails()
 	}
