@@ -26,6 +26,11 @@ func init() {
 		},
 		{
 			Name: "request-ignores-closed-chain", File: "internal/protocol/conditional/closed_chain.go",
+			Old: "isChainClosed(slot, accepted.Version)", New: "false",
+			Test: "TestMarkerClosesAChainBehindALaterPromise", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
+		},
+		{
+			Name: "request-learns-no-log", File: "internal/protocol/conditional/closed_chain.go",
 			Old: "!p.ballotSlot.Less(end) && !p.isPreemptedBy(promised.Version)", New: "false",
 			Test: "TestChainStaysClosedAfterAnAbandonedPromise", TestPackage: "./internal/protocol/conditional", IsBeyondSeeds: true,
 		},

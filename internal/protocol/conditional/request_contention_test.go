@@ -29,6 +29,17 @@ func TestChainStaysClosedAfterAnAbandonedPromise(t *testing.T) {
 	}
 }
 
+func TestMarkerClosesAChainBehindALaterPromise(t *testing.T) {
+	env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
+	base := env.writeChain(t, 1, 0)
+	env.writeChain(t, 1+pairCount, 1)
+	env.failingWrite = env.writeCount + 2 // the write after the promise
+	_, _ = Update(env, wire.RecordID{}, formatSuccessor)
+	if requireNoRequest(t, env, base); env.writeCount != env.failingWrite {
+		t.Errorf("the lookup made %d writes, expected none", env.writeCount-env.failingWrite)
+	}
+}
+
 // remoteRegisters is atomicRegisters for concurrent callers, with a delay of roundTrip for each read and write.
 type remoteRegisters struct {
 	*atomicRegisters
