@@ -213,11 +213,11 @@ func (b *batch) attemptWrite(ctx context.Context, list *listUpdate) error {
 // mergeList sets the list's result for the record's current version.
 func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records.Record) (lookupErr error) {
 	stored, _ := b.identities.Load(path.Dir(list.Key))
-	identity, _ := stored.(merge.Identity)
+	chart, _ := stored.(chartIdentity)
 	result := merge.ApplyChanges(merge.Input{
 		Source: b.source, Key: list.Key, Version: current.Version, Record: getPlaintext(current),
 		IsUndecryptable: list.isUndecryptable, Ledger: list.ledger, Changes: list.Changes, UndoSteps: list.undoSteps,
-		Complete: list.Complete, Now: list.startedAt, Checks: list.Checks, Identity: identity,
+		Complete: list.Complete, Now: list.startedAt, Checks: list.Checks, Identity: chart.identity, DisputeRun: chart.disputeRun,
 		Snapshot: list.result.Snapshot,
 		FindMedication: func(name fhir.Name) *fhir.Entry {
 			entry, err := b.findMedication(ctx, name)

@@ -256,3 +256,15 @@ func TestOlderExportSkipsAnEntryThatOnlyARestoredListHas(t *testing.T) {
 		c.checkLists("severe soy")
 	}
 }
+
+func TestEntryWithAnotherFullURLIsNoSideOfAnUnknownHistory(t *testing.T) {
+	c := newMemoryCluster(t)
+	entry, line := newClientEntry("a", "latex"), formatAllergy("a", 0, "penicillin")
+	entry.FullURL = "https://clinic.example/AllergyIntolerance/a"
+	c.checkConflicts(c.newImport("north", line))
+	c.putText(`{"resourceType":"Bundle"}`)
+	conflicts := c.checkConflicts(c.newImport("north", line), unknownHistory)
+	c.addEntries(0, entry)
+	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts...))
+	c.checkLists("latex penicillin")
+}

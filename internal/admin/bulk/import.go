@@ -75,7 +75,7 @@ type importRun struct {
 	bar             *progress.Bar
 	// dryRunMedications has, by key, the values of the Medications' records that a dry run does not write.
 	dryRunMedications sync.Map
-	identities        sync.Map // has, by Patient/<id>, each merge.Identity that is not zero
+	identities        sync.Map // has, by Patient/<id>, each chartIdentity whose identity is not zero
 
 	legacyOnce   sync.Once
 	legacyScan   legacyScan
@@ -85,6 +85,12 @@ type importRun struct {
 	mutex        sync.Mutex // guards the following, the plan during a scan, and the calls of the callbacks
 	result       ImportResult
 	hasUnordered bool
+}
+
+// chartIdentity is what the merge of a Patient list passes to the other lists of its chart.
+type chartIdentity struct {
+	identity   merge.Identity
+	disputeRun int64
 }
 
 type shardInfo struct {

@@ -49,7 +49,7 @@ type operatorModel struct {
 	clientEntries  []listedCode
 	backup         *memoryExport // in progress, or nil
 	runIDs         []string
-	disputedCharts []int // into which this step puts the Patient of another person
+	disputedCharts []int // whose Patient this step replaces or moves
 	usedCharts     []int // by the map of any export
 }
 

@@ -26,10 +26,14 @@ func (m *operatorModel) advancePatients() {
 	}
 }
 
-// replacePatientMap expects a dispute in each chart that was in use and gets another patient.
+// replacePatientMap expects a dispute in each chart that loses its patient, or was in use and gets another.
 func (m *operatorModel) replacePatientMap(charts []int) {
 	for patient, chart := range charts {
-		if m.hasPatients && chart != m.charts[patient] && slices.Contains(m.usedCharts, chart) {
+		if !m.hasPatients || chart == m.charts[patient] {
+			continue
+		}
+		m.disputedCharts = append(m.disputedCharts, m.charts[patient])
+		if slices.Contains(m.usedCharts, chart) {
 			m.disputedCharts = append(m.disputedCharts, chart)
 		}
 	}

@@ -371,7 +371,7 @@ func init() {
 		},
 		{
 			Name: "row-forgets-its-person", File: directory + "merge/identity.go",
-			Old: "row.Person = fhir.ParsePerson(change.Text)", New: "",
+			Old: "cmp.Or(fhir.ParsePerson(change.Text), row.Person)", New: "cmp.Or(row.Person)",
 			Test: "TestClientsCorrectionOfAPatientIsAnOrdinaryEdit", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{

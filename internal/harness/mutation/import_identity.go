@@ -46,12 +46,12 @@ func init() {
 		},
 		{
 			Name: "skipped-list-ends-a-dispute", File: directory + "merge/identity.go",
-			Old: "m.result.Ledger.IsDisputed = m.Ledger.IsDisputed", New: "",
+			Old: "isCarriedOver := m.Ledger.IsDisputed", New: "isCarriedOver := false",
 			Test: "TestUnparsablePatientListEndsNoDispute", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "skipped-list-begins-no-dispute", File: directory + "merge/identity.go",
-			Old: "|| m.contradictsChart(nil, name, statement.Text)", New: "|| false && statement.IsRemapped",
+			Old: " || m.hasContradictingRow()", New: "",
 			Test: "TestUnparsablePatientListEndsNoDispute", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
@@ -63,6 +63,46 @@ func init() {
 			Name: "confirmation-releases-a-remapped-resource", File: directory + "merge/identity.go",
 			Old: "return open.IsRemapped", New: "return false",
 			Test: "TestConfirmationReleasesNothingThatTheMapContradicts", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "blank-patient-erases-the-person", File: directory + "merge/identity.go",
+			Old: "(change.Text), row.Person)", New: "(change.Text))",
+			Test: "TestChartTakesNoAllergyOfAnUnconfirmedPerson", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "dropped-text-ends-a-dispute", File: directory + "merge/unordered.go",
+			Old: "hasLostText := m.Ledger.IsDisputed", New: "hasLostText := false",
+			Test: "TestChartTakesNoAllergyOfAnUnconfirmedPerson", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "edit-keeps-an-undone-confirmation", File: directory + "merge/undo.go",
+			Old: "IsPatientKey(m.Key) && row.Person", New: "false && row.Person",
+			Test: "TestChartTakesNoAllergyOfAnUnconfirmedPerson", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "misfiled-patient-is-no-dispute", File: directory + "merge/unordered.go",
+			Old: "isMisfiled := statement.IsRemapped", New: "isMisfiled := false",
+			Test: "TestSwappedMapWithoutPatientsWithholdsTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "confirmation-overrides-keep-stored", File: directory + "merge/rows.go",
+			Old: "isKeptWithheld := m.Identity == IdentityConfirmed", New: "isKeptWithheld := false",
+			Test: "TestConfirmationRespectsKeepStored", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "confirmation-releases-the-previous-person", File: directory + "merge/identity.go",
+			Old: " || row.RunNumber < m.DisputeRun", New: "",
+			Test: "TestConfirmationReleasesNothingOfThePreviousDisputedPerson", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "dispute-withholds-an-undo", File: directory + "merge/identity.go",
+			Old: "if m.IsUndo &&", New: "if false &&",
+			Test: "TestUndoRevertsAMedicationOfADisputedChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-keeps-a-released-medication", File: directory + "merge/undo.go",
+			Old: " && !previous.IsWithheld", New: "",
+			Test: "TestUndoneConfirmationWithholdsItsMedicationAgain", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 	})
 }

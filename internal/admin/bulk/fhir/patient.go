@@ -9,10 +9,12 @@ import (
 // Person has the hashes of a Patient's name and birth date, each 0 if it is absent. It is part of the stored format.
 type Person [2]uint64
 
+var personMembers = [...]string{"name", "birthDate"}
+
 // ParsePerson returns the zero Person if patient is not JSON.
 func ParsePerson(patient []byte) (person Person) {
 	members, _, _ := canonicalizeResource(patient)
-	for index, name := range []string{"name", "birthDate"} {
+	for index, name := range personMembers {
 		if value := members.getValue(name); value != nil {
 			person[index] = xxh3.Hash(value)
 		}
@@ -36,6 +38,17 @@ func (p Person) IsOther(other Person) bool {
 // AreOtherPatients is Person.IsOther for two Patient resources.
 func AreOtherPatients(first, second []byte) bool {
 	return ParsePerson(first).IsOther(ParsePerson(second))
+}
+
+// CopyPerson returns the Patient target with the name and the birth date that source has.
+func CopyPerson(target, source []byte) []byte {
+	members := splitObject(target)
+	for _, name := range personMembers {
+		if value := splitObject(source).getValue(name); value != nil {
+			members.setValue(name, value)
+		}
+	}
+	return append(members.appendMembers([]byte{'{'}), '}')
 }
 
 // ListMergedPatients returns the references of a Patient's links by which its source has merged it with another.

@@ -47,7 +47,7 @@ func (m *merger) findEntry(change Change) *fhir.Entry {
 	base, versions := m.bases[change.Name], m.listOwnVersions(change.Name)
 	// The digest finds a Patient whose id the patient map has replaced.
 	candidates := slices.DeleteFunc(slices.Clone(m.entries.unmarked), func(entry *fhir.Entry) bool {
-		if entry.HasForeignURL() && (base.IsZero() || len(versions) == 0) {
+		if entry.HasForeignURL() && (base.IsZero() || len(versions) == 0 || base == unknownBase && !change.Digest.IsZero()) {
 			return !hasVersion(entry, appendVersion(versions, change.Digest)...)
 		}
 		return entry.GetDescription().Name != change.Name && !hasVersion(entry, versions...)

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"maps"
 	"path"
 	"slices"
@@ -50,33 +51,32 @@ func (m *merger) replacesPatient(entry *fhir.Entry, change Change) bool {
 }
 
 // contradictsChart reports whether patient, a version of the resource called name, is not the person whom the source
-// has had in this chart. If the list lacks that resource, entry is nil, and the source's other and former Patients count.
+// has had in this chart. If entry is nil or names nobody, the source's other and former Patients count.
 func (m *merger) contradictsChart(entry *fhir.Entry, name fhir.Name, patient []byte) bool {
-	if entry != nil || !IsPatientKey(m.Key) {
+	if !IsPatientKey(m.Key) || entry != nil && fhir.ParsePerson(entry.GetResource()) != (fhir.Person{}) {
 		return m.isOtherPerson(entry, name, patient)
 	}
-	person := fhir.ParsePerson(patient)
-	isSame := func(other fhir.Person) bool { return other != fhir.Person{} && !other.IsOther(person) }
-	for _, listed := range m.bundle.Entries {
-		if !m.entries.removed[listed] && isSame(fhir.ParsePerson(listed.GetResource())) {
-			return false
-		}
-	}
-	hadSame, hadOther := false, false
+	person, hadSame, hadOther := fhir.ParsePerson(patient), false, false
 	for name, row := range m.rows {
 		if !m.bases[name].IsZero() && m.isOtherPerson(m.findEntry(newRemoval(name)), name, patient) {
 			return true
 		}
-		hadSame, hadOther = hadSame || isSame(row.Person), hadOther || row.Person.IsOther(person)
+		isOther := row.Person.IsOther(person)
+		hadSame, hadOther = hadSame || row.Person != fhir.Person{} && !isOther, hadOther || isOther
 	}
 	return hadOther && !hadSame
 }
 
-// isOtherPerson compares patient with entry, and with the source's version called name, because a client may have corrected that.
+// isOtherPerson compares patient with the source's version called name. A client may have changed that in entry.
 func (m *merger) isOtherPerson(entry *fhir.Entry, name fhir.Name, patient []byte) bool {
-	known := m.rows[name].Person
-	return IsPatientKey(m.Key) && entry != nil && fhir.AreOtherPatients(entry.GetResource(), patient) &&
-		(known == fhir.Person{} || known.IsOther(fhir.ParsePerson(patient)))
+	if !IsPatientKey(m.Key) || entry == nil {
+		return false
+	}
+	isOther := fhir.AreOtherPatients(entry.GetResource(), patient)
+	if known := m.rows[name].Person; known != (fhir.Person{}) {
+		return known.IsOther(fhir.ParsePerson(patient)) && (isOther || !m.hasUneditedEntry(name))
+	}
+	return isOther && fhir.ParseDescription(fhir.CopyPerson(entry.GetResource(), patient)).Digest.Content != m.bases[name].Content
 }
 
 // recoverPersons sets each Row.Person that an earlier release has omitted, if the list still has the source's version.
@@ -94,7 +94,7 @@ func (m *merger) recoverPersons() {
 // recordPerson sets Row.Person if change is a Patient that has become the base.
 func (m *merger) recordPerson(change Change) {
 	if IsPatientKey(m.Key) && change.Text != nil && m.bases[change.Name] == change.Digest {
-		m.updateRow(change.Name, func(row *Row) { row.Person = fhir.ParsePerson(change.Text) })
+		m.updateRow(change.Name, func(row *Row) { row.Person = cmp.Or(fhir.ParsePerson(change.Text), row.Person) })
 	}
 }
 
@@ -106,24 +106,29 @@ func (m *merger) hadConflict(name fhir.Name, reason Reason) bool {
 
 // isWithheld reports whether a change may be about another person. That outlasts the dispute, unless an operator has ended it.
 func (m *merger) isWithheld(name fhir.Name) bool {
+	if m.IsUndo && m.isIncluded(name) && !m.wasWithheld(name) {
+		return false // the Medication returns to an earlier version
+	}
 	return m.Identity == IdentityDisputed || m.Identity == IdentityUndisputed && m.wasWithheld(name) || m.needsOwnResolution(name)
 }
 
 // needsOwnResolution reports whether a withheld change may be about another person than the one whom a run confirms.
 func (m *merger) needsOwnResolution(name fhir.Name) bool {
 	row := m.rows[name]
-	return row.IsWithheld && (row.HasEndedDispute || slices.ContainsFunc(row.Unordered, func(open Statement) bool { return open.IsRemapped }))
+	isRemapped := slices.ContainsFunc(row.Unordered, func(open Statement) bool { return open.IsRemapped })
+	return row.IsWithheld && (row.HasEndedDispute || isRemapped || row.RunNumber < m.DisputeRun)
 }
 
 func (m *merger) wasWithheld(name fhir.Name) bool {
 	return m.rows[name].IsWithheld || m.hadConflict(name, ReasonWithheld)
 }
 
-// mayBeCorrectedPatient reports whether a client has edited a Patient whose source's name and birth date are unknown.
-// Its ReasonPatientReplaced may then come from that edit alone.
+// mayBeCorrectedPatient reports whether a client's edit of a Patient may describe the same person as change:
+// it has that name or birth date, or the source's earlier ones are unknown.
 func (m *merger) mayBeCorrectedPatient(change Change) bool {
-	return !change.Digest.IsZero() && m.rows[change.Name].Person == fhir.Person{} &&
-		m.findEntry(change) != nil && !m.hasUneditedEntry(change.Name)
+	entry := m.findEntry(change)
+	return !change.Digest.IsZero() && entry != nil && !m.hasUneditedEntry(change.Name) &&
+		(m.rows[change.Name].Person == fhir.Person{} || change.Text != nil && !fhir.AreOtherPatients(entry.GetResource(), change.Text))
 }
 
 // restateWithheldChanges repeats the changes of earlier exports that were withheld.
@@ -148,8 +153,11 @@ func isDispute(conflict Conflict) bool {
 	return conflict.Reason == ReasonOtherPerson || conflict.Reason == ReasonPatientReplaced
 }
 
-// decideIdentity completes Ledger.IsDisputed, and sets Result.Identity.
+// decideIdentity completes Ledger.IsDisputed, and sets Result.Identity and Result.DisputeRun.
 func (m *merger) decideIdentity() {
+	for _, row := range m.rows {
+		m.result.DisputeRun = max(m.result.DisputeRun, row.DisputeRun)
+	}
 	ledger := &m.result.Ledger
 	if ledger.IsDisputed = ledger.IsDisputed || slices.ContainsFunc(ledger.Conflicts, isDispute); ledger.IsDisputed {
 		m.result.Identity = IdentityDisputed
@@ -158,17 +166,30 @@ func (m *merger) decideIdentity() {
 	}
 }
 
-// decideSkippedIdentity is decideIdentity for a record whose entries are unknown.
-func (m *merger) decideSkippedIdentity() {
-	m.result.Ledger.IsDisputed = m.Ledger.IsDisputed
+// hasContradictingRow reports whether the rows alone show a dispute.
+func (m *merger) hasContradictingRow() bool {
 	for name, row := range m.rows {
 		for _, statement := range append([]Statement{row.Statement}, row.Unordered...) {
-			m.result.Ledger.IsDisputed = m.result.Ledger.IsDisputed || m.contradictsChart(nil, name, statement.Text)
+			if m.contradictsChart(nil, name, statement.Text) {
+				return true
+			}
 		}
+	}
+	return false
+}
+
+// decideSkippedIdentity is decideIdentity for a record whose entries are unknown.
+// A dispute that only the entries have shown lasts for as long as the source has a Patient in the list.
+func (m *merger) decideSkippedIdentity() {
+	hasResource := false
+	for name, row := range m.rows {
+		hasResource = hasResource || !row.State.Digest.IsZero()
 		if m.Identity == IdentityDisputed && row.State.Digest != row.GetBase() {
 			m.updateRow(name, func(row *Row) { row.IsWithheld = true })
 		}
 	}
+	isCarriedOver := m.Ledger.IsDisputed && hasResource && !newMerger(m.Input).hasContradictingRow()
+	m.result.Ledger.IsDisputed = isCarriedOver || m.hasContradictingRow()
 	m.decideIdentity()
 }
 
@@ -178,19 +199,20 @@ func (m *merger) checkPatients() {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.bases)) {
-		entry := m.findEntry(newRemoval(name))
-		if entry == nil || m.bases[name].IsZero() {
+		if m.bases[name].IsZero() {
 			continue
 		}
-		if others := fhir.ListMergedPatients(entry.GetResource()); len(others) > 0 {
-			m.reportCondition(
-				Conflict{Resource: string(name), Reason: ReasonPatientMerged, Digests: strings.Join(others, " ")},
-			)
+		// A client's deletion of the entry does not change whose resources the source puts into the chart.
+		person, change := m.rows[name].Person, newStoredChange(name, m.bases[name], nil)
+		if entry := m.findEntry(newRemoval(name)); entry != nil {
+			person, change.Digest = fhir.ParsePerson(entry.GetResource()), getDigest(entry)
+			if others := fhir.ListMergedPatients(entry.GetResource()); len(others) > 0 {
+				m.reportCondition(Conflict{Resource: string(name), Reason: ReasonPatientMerged, Digests: strings.Join(others, " ")})
+			}
 		}
 		for _, other := range m.bundle.Entries {
-			if !m.entries.removed[other] && fhir.AreOtherPatients(entry.GetResource(), other.GetResource()) {
-				change := Change{Description: fhir.Description{Name: name, Digest: entry.GetDescription().Digest}}
-				m.reportCondition(m.newConflict(change, other.GetDescription().Digest, ReasonOtherPerson))
+			if !m.entries.removed[other] && person.IsOther(fhir.ParsePerson(other.GetResource())) {
+				m.reportCondition(m.newConflict(change, getDigest(other), ReasonOtherPerson))
 			}
 		}
 	}

@@ -43,6 +43,7 @@ type Row struct {
 	Person          fhir.Person // of the last base that was a Patient; zero if it is unknown
 	IsWithheld      bool        // the state is unmerged because of IdentityDisputed
 	HasEndedDispute bool        // that dispute has ended without a confirmation
+	DisputeRun      int64       // the number of the last run that replaced an unmerged Patient with yet another person, or 0
 	// IsFound means that the row was made from an entry in an edited list, which may be a client's version.
 	IsFound bool
 	// IsLegacy means that the list had an entry with this name which release 0.1.0 may have imported from the source.

@@ -70,8 +70,9 @@ type Input struct {
 	Complete Export
 	Now      int64 // Unix microseconds
 	Checks
-	Identity Identity  // the Result.Identity of this chart's Patient list
-	Snapshot *Snapshot // the Result.Snapshot of this run's previous merge of the list, or nil
+	Identity   Identity  // the Result.Identity of this chart's Patient list
+	DisputeRun int64     // that list's Result.DisputeRun
+	Snapshot   *Snapshot // the Result.Snapshot of this run's previous merge of the list, or nil
 
 	// Few merges need the following, so the caller supplies them on demand.
 	FindMedication  func(fhir.Name) *fhir.Entry  // the source's newest version, or nil
@@ -109,8 +110,9 @@ type Result struct {
 	KeepsEdit       bool      // a client's edit or deletion of a resource of the source stays
 	IsAheadOfLedger bool      // so Ledger must be stored even without rows, for a run with ConfirmsLedger
 	Identity        Identity
-	IsAdopted       bool // the list had entries of release 0.1.0, which are now the source's
-	HasUnordered    bool // the outcome of a Change depends on the order of exports
+	DisputeRun      int64 // the highest Row.DisputeRun; what earlier runs stated may be about another person
+	IsAdopted       bool  // the list had entries of release 0.1.0, which are now the source's
+	HasUnordered    bool  // the outcome of a Change depends on the order of exports
 }
 
 type merger struct {

@@ -30,6 +30,9 @@ func (m *merger) recordChanges() {
 			m.rows[name] = row
 			continue
 		case !change.IsUnordered:
+			if IsPatientKey(m.Key) && row.Text != nil && fhir.AreOtherPatients(row.Text, change.Text) {
+				row.DisputeRun = m.RunNumber
+			}
 			row.Statement, row.Unordered = statement, nil
 		case row.State.Digest.IsSameVersion(change.Digest): // the order makes no difference
 			row.State.Digest, row.Text = change.Digest, change.Text
@@ -100,6 +103,7 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	awaitsText := change.Text == nil && !stored.IsSameVersion(target) && isVersion(stored, base)
 	// A client has made the source's change, but not that of meta.
 	hasSameEdit := change.Text != nil && stored.HasSameContent(target) && stored.Meta == base.Meta && !isVersion(stored, base)
+	isKeptWithheld := m.Identity == IdentityConfirmed && m.Resolutions[m.newConflict(change, stored, ReasonWithheld)] == KeepStored
 	switch {
 	case isVersion(stored, target) && !awaitsText && !hasOwnPrecision(entry, base, target), hasSameEdit:
 		m.updateRow(change.Name, func(row *Row) { row.IsRetracted = entry == nil })
@@ -108,7 +112,7 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 		resolution = resolve(ReasonPatientReplaced)
 	case entry == nil && base.IsZero() && m.rows[change.Name].IsRetracted:
 		resolution = resolve(ReasonBothChanged)
-	case isVersion(stored, base) && m.isWithheld(change.Name):
+	case isVersion(stored, base) && (m.isWithheld(change.Name) || isKeptWithheld):
 		resolution = resolve(ReasonWithheld)
 	case isVersion(stored, base) && !hasOtherEdit(entry, base, target):
 		isKept := m.Resolutions[m.newConflict(change, stored, ReasonOutOfDate)] == KeepStored

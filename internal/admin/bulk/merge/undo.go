@@ -76,12 +76,12 @@ func (m *merger) revertSteps() {
 		}
 		// A prescription of a later run may need the Medication, whose version the list takes from its own record.
 		wasMissing := previous.State.Presence != NeverSeen && previous.State.Digest.IsZero()
-		keepsEntry := m.isIncluded(step.Name) && (!wasMissing || m.hasLaterReference(step))
+		keepsEntry := m.isIncluded(step.Name) && !previous.IsWithheld && (!wasMissing || m.hasLaterReference(step))
 		if keepsEntry && (m.bases != nil || previous.State.Digest.IsZero()) { // skipList reads no Medication's record
 			previous.State.Presence, previous.State.Digest, previous.Text = Present, row.State.Digest, row.Text
 		}
 		row.Statement, row.Unordered, row.RunNumber = previous.Statement, previous.Unordered, previous.RunNumber
-		row.ChangeRunNumber, row.Person = previous.ChangeRunNumber, previous.Person
+		row.ChangeRunNumber, row.Person, row.DisputeRun = previous.ChangeRunNumber, previous.Person, previous.DisputeRun
 		row.IsWithheld, row.HasEndedDispute = previous.IsWithheld, previous.HasEndedDispute
 		if step.Text != nil && row.Text == nil && isVersion(fhir.ParseDescription(step.Text).Digest, row.State.Digest) {
 			row.Text = step.Text
@@ -108,6 +108,9 @@ func (m *merger) revertEntry(step Step) {
 		change := newStoredChange(step.Name, fhir.ParseDescription(step.Text).Digest, step.Text)
 		entry := m.findEntry(change)
 		if !hasVersion(entry, step.NextBase) || hasOtherEdit(entry, step.NextBase, change.Digest) {
+			if row := m.rows[step.Name]; IsPatientKey(m.Key) && row.Person.IsOther(fhir.ParsePerson(row.Text)) {
+				m.bases[step.Name] = step.Base // the edit stays, but the confirmation must not
+			}
 			return
 		}
 		m.applyChange(entry, change)

@@ -83,7 +83,9 @@ func (m *merger) mergeUnordered(name fhir.Name) {
 	}
 	m.updateRow(name, func(row *Row) { row.Unordered = remaining })
 	for _, statement := range remaining {
-		if m.contradictsChart(m.findEntry(newRemoval(name)), name, statement.Text) {
+		hasLostText := m.Ledger.IsDisputed && statement.Text == nil && !statement.State.Digest.IsZero()
+		isMisfiled := statement.IsRemapped && IsPatientKey(m.Key) && !m.bases[name].IsZero()
+		if hasLostText || isMisfiled || m.contradictsChart(m.findEntry(newRemoval(name)), name, statement.Text) {
 			m.result.Ledger.IsDisputed = true
 		}
 	}

@@ -1,0 +1,123 @@
+package bulk
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+)
+
+// newChartOfA returns a cluster in which north-1 has given A an allergy to penicillin and a prescription of warfarin.
+func newChartOfA(t *testing.T) *testCluster {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north",
+		formatPatient(0, "A", 1940), formatAllergy("a", 0, "penicillin"), formatRequest("r", 0, "m"), formatMedication("m", "warfarin")))
+	return c
+}
+
+func (c *testCluster) editPatient(oldText, newText string) {
+	c.memory.editValue(patientKey, false, func(value []byte) []byte { return bytes.Replace(value, []byte(oldText), []byte(newText), 1) })
+}
+
+func TestChartTakesNoAllergyOfAnUnconfirmedPerson(t *testing.T) {
+	other := formatPatient(0, "B", 1990)
+	for name, runSteps := range map[string]func(*testCluster){
+		"the source blanks the Patient first": func(c *testCluster) {
+			c.checkConflicts(c.newImport("north", `{"resourceType":"Patient","id":"0"}`))
+			c.checkError(c.newImport("north", other), nil)
+		},
+		"the ledger drops an unordered text": func(c *testCluster) {
+			c.checkError(c.newImport("north", `{"photo":"`+strings.Repeat("x", maxConflictTextBytes)+`",`+other[1:]).omitExportTime(), nil)
+		},
+		"an edit precedes the undo of the confirmation": func(c *testCluster) {
+			c.checkError(c.newImport("north", other), nil)
+			c.resolveAll(merge.TakeSource)
+			c.editPatient(`"name"`, `"gender":"male","name"`)
+			c.checkUndo("north-3", 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChartOfA(t)
+			runSteps(c)
+			c.checkError(c.newImport("north", formatAllergy("b", 0, "latex")), nil)
+			c.checkLists("penicillin")
+		})
+	}
+}
+
+func TestClientsRemovalOfTheOtherPersonEndsNoDispute(t *testing.T) {
+	c := newChartOfA(t)
+	c.checkConflicts(c.newImport("south", formatPatient(0, "B", 1990)).sharePatientIDs(), merge.ReasonOtherPerson)
+	c.memory.editValue(patientKey, false, func(value []byte) []byte { return encodeEntries(parseEntries(value)[:1], false) })
+	c.checkConflicts(c.newImport("south", formatAllergy("b", 0, "latex")).sharePatientIDs(), withheld, merge.ReasonOtherPerson)
+}
+
+func TestSwappedMapOfAnotherSourceConfirmsNothing(t *testing.T) {
+	c := newMemoryCluster(t)
+	swapped := c.prepareSwap()
+	for _, swapped.input.Source = range []string{"south", "north"} {
+		c.checkError(swapped, nil)
+	}
+	c.checkLists("")
+}
+
+func TestSwappedMapWithoutPatientsWithholdsTheChart(t *testing.T) {
+	c := newMemoryCluster(t)
+	swapped := c.prepareSwap()
+	swapped.input.Paths = c.writeLines(formatAllergy("b", 8, "latex"))
+	c.checkConflicts(swapped, withheld, wrongPatient, wrongPatient)
+	c.resolveAll(merge.KeepStored)
+	c.checkLists("")
+}
+
+func TestConfirmationRespectsKeepStored(t *testing.T) {
+	c := newChartOfA(t)
+	next := c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("b", 1, "latex")).markComplete()
+	conflicts := c.checkConflicts(next, withheld, patientReplaced)
+	resolution := c.newImport("north").resolveConflicts(merge.TakeSource, conflicts[1])
+	resolution.Resolutions[conflicts[0]] = merge.KeepStored
+	c.checkConflicts(resolution)
+	c.checkLists("penicillin")
+}
+
+func TestConfirmationReleasesNothingOfThePreviousDisputedPerson(t *testing.T) {
+	c := newChartOfA(t)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("b", 0, "latex")), withheld, patientReplaced)
+	next := c.newImport("north", formatPatient(0, "C", 1950), formatAllergy("c", 0, "soy"))
+	conflicts := c.checkConflicts(next, withheld, withheld, patientReplaced)
+	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts[2]), withheld)
+	c.checkLists("penicillin soy")
+}
+
+func TestUndoRevertsAMedicationOfADisputedChart(t *testing.T) {
+	c := newChartOfA(t)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "insulin")))
+	c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990)), patientReplaced)
+	c.checkUndo("north-2", 1)
+	c.checkRequests(0, "r warfarin")
+}
+
+func TestUndoneConfirmationWithholdsItsMedicationAgain(t *testing.T) {
+	c := newChartOfA(t)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990), formatMedication("m", "insulin")), withheld, patientReplaced)
+	c.resolveAll(merge.TakeSource)
+	c.checkUndo("north-3", 2)
+	c.checkRequests(0, "r warfarin")
+}
+
+func TestUndoEndsTheDisputeOfAnUnparsablePatientList(t *testing.T) {
+	c := newChartOfA(t)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990)), patientReplaced)
+	c.editPatient("{", "#")
+	c.checkUndo("north-2", 1)
+	c.checkConflicts(c.newImport("north", formatAllergy("b", 0, "latex")), merge.ReasonNotBundle)
+}
+
+func TestBaseShowsThatOnlyAClientChangedThePerson(t *testing.T) {
+	c := newChartOfA(t)
+	c.updateRows(patientKey, func(row *merge.Row) { row.Person = fhir.Person{} }) // as release 0.3.0 stored it
+	c.editPatient(`"A"}],"birthDate":"1940"`, `"C"}],"birthDate":"1950"`)
+	c.checkConflicts(c.newImport("north", `{"gender":"female",`+formatPatient(0, "A", 1940)[1:]), bothChanged)
+}
