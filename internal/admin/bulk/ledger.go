@@ -41,6 +41,17 @@ func (s *ledgerShard) decodeFirstFormat(decoder *gob.Decoder) error {
 	return err
 }
 
+// hasDispute reports whether a patient's identity is disputed, or a resource is withheld.
+func (s *ledgerShard) hasDispute() bool {
+	isWithheld := func(conflict merge.Conflict) bool { return conflict.Reason == merge.ReasonWithheld }
+	for _, ledger := range s.Ledgers {
+		if ledger.IsDisputed || slices.ContainsFunc(ledger.Conflicts, isWithheld) {
+			return true
+		}
+	}
+	return false
+}
+
 func formatShardPrefix(source string) string { return plan.StatePrefix + source + "/ledger/" }
 
 func formatShardKey(source string, shard int) string {

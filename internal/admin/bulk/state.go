@@ -19,9 +19,11 @@ import (
 
 // The first byte of a record of import's own state is its format. A gob stream follows, which format 2
 // compresses with zstd. A program that knows only format 1 refuses the record, and so cannot drop its conflicts.
+// Format 3 has the encoding of format 2. It marks a shard that release 0.3.0 must refuse, because it would store what is withheld.
 const (
-	firstStateFormat = 1
-	stateFormat      = 2
+	firstStateFormat   = 1
+	stateFormat        = 2
+	disputeStateFormat = 3
 )
 
 // maxStateBytes limits the decompressed size of a record of import's own state.
@@ -47,15 +49,15 @@ func decodeState[T any](record envelope.Plaintext) (state T, encodedBytes int, e
 	if record.Key == "" || record.Deleted {
 		return state, 0, nil
 	}
-	if len(record.Value) == 0 || record.Value[0] != firstStateFormat && record.Value[0] != stateFormat {
+	if len(record.Value) == 0 || record.Value[0] < firstStateFormat || record.Value[0] > disputeStateFormat {
 		return state, 0, fmt.Errorf(
-			"the value does not begin with the format version %d or %d",
+			"the value does not begin with a format version from %d to %d",
 			firstStateFormat,
-			stateFormat,
+			disputeStateFormat,
 		)
 	}
 	format, encoded := record.Value[0], record.Value[1:]
-	if format == stateFormat {
+	if format != firstStateFormat {
 		encoded, err = stateDecompressor.DecodeAll(encoded, nil)
 	}
 	if err != nil {
@@ -78,7 +80,11 @@ func encodeState(state any) ([]byte, error) {
 	if encoded.Len() > maxStateBytes {
 		return nil, fmt.Errorf("the state has %d bytes, expected at most %d", encoded.Len(), maxStateBytes)
 	}
-	return stateCompressor.EncodeAll(encoded.Bytes(), []byte{stateFormat}), nil
+	format := byte(stateFormat)
+	if shard, ok := state.(*ledgerShard); ok && shard.hasDispute() {
+		format = disputeStateFormat
+	}
+	return stateCompressor.EncodeAll(encoded.Bytes(), []byte{format}), nil
 }
 
 // stateStore reads and writes import's own records.

@@ -104,5 +104,10 @@ func init() {
 			Old: " && !previous.IsWithheld", New: "",
 			Test: "TestUndoneConfirmationWithholdsItsMedicationAgain", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
+		{
+			Name: "dispute-keeps-the-second-format", File: directory + "state.go",
+			Old: "format = disputeStateFormat", New: "",
+			Test: "TestOnlyADisputeGivesAShardTheThirdFormat", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
 	})
 }
