@@ -4,7 +4,7 @@
 - **Found by:** a model-run tester of the operator's tools and runbooks.
 - **Symptom:** After a partitioned `cert revoke` from a restored directory, a workstation that had been revoked earlier read again.
 - **Cause:** The command raised the list's version after b+1 active answers, which need not include a holder of the earlier list.
-- **Fix:** That special case is deleted. The version rises only after n-q+b+1 members of every group have shown their lists.
+- **Fix:** That special case is deleted. The list gets its full version only after n-q+b+1 members of every group have shown their lists.
 - **Test:** `TestMinorityOfServersRaisesNoListVersion` in internal/admin/provision; mutation `minority-raises-the-version`. The reproduction and its control pass.
-- **Cost:** With fewer answers, only upgraded servers enforce the revocation, and the command lists the others as unconfirmed. Servers of release 0.3.0 can still replace a list that no write quorum had confirmed.
+- **Cost:** With fewer answers, the version [rises only by 1](bug-staged-list-fails-on-the-previous-release.md). Servers of release 0.3.0 can still replace a list that no write quorum had confirmed.
 - **Failed attempts:** None.

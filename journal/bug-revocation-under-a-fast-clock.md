@@ -8,5 +8,5 @@
   A new cutoff follows every cutoff of the list, so it covers such certificates even if the directory lacks them. If a server shows a later cutoff only when it gets the list, the command revokes once more.
 - **Test:** `TestFutureCutoffPostdatesNoCertificate`, `TestSiteWithAFutureCutoffCanBeReadmitted` and `TestPostdatedWorkstationWorksUntilItIsRevoked` in internal/admin/provision;
   `TestCookieKeepsAPostdatedTimeOfIssuance` in internal/transport/datagram. The reproduction and its control pass.
-- **Cost:** Hosts of release 0.3.0 ignore the separate time. Until the cutoff, they refuse the new certificates of that site, and of each site that is revoked later.
-- **Failed attempts:** The first fix refused to issue such a certificate. A cutoff cannot be lowered, because revocations only grow.
+- **Cost:** Hosts of release 0.3.0 ignore the separate time. Until the cutoff, they refuse the new certificates of that site.
+- **Failed attempts:** The first fix refused to issue such a certificate. A cutoff cannot be lowered, because revocations only grow. The second had [three gaps](bug-revocation-spares-a-postdated-certificate.md).

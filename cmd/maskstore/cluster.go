@@ -149,7 +149,7 @@ func runQuarantine(a *administration, arguments []string) error {
 	}
 	ctx, cancel := newTimeoutContext(a.command)
 	defer cancel()
-	if err := issuer.ConfirmRevocations(ctx); err != nil {
+	if err := issuer.CompleteRevocation(ctx, report); err != nil {
 		return fmt.Errorf("too few servers have the revocation of site %q; run the command again: %w", site, err)
 	}
 	return checkSiteCoverage(report)

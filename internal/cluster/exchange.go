@@ -18,10 +18,15 @@ func (s *Store) NewExchangeRequest(lastReply *wire.Reply) (request *wire.Request
 	if lastReply != nil && lastReply.Map.Epoch < clusterMap.Epoch {
 		control.SignedMap = clusterMap.Signed()
 	}
-	if lastReply != nil && lastReply.Control.RevocationVersion < control.RevocationVersion {
+	if lastReply != nil && lastReply.Control.RevocationVersion < control.RevocationVersion && (revocations.IsSingleDocument() || canMergeRevocations(lastReply)) {
 		control.SignedRevocations = revocations.Signed()
 	}
 	return &wire.Request{Kind: wire.KindExchange, Map: clusterMap.ID(), Control: control}, control.SignedMap != nil || control.SignedRevocations != nil
+}
+
+// canMergeRevocations is false for a server of release 0.3.0, which refuses an exchange with a list of several documents.
+func canMergeRevocations(reply *wire.Reply) bool {
+	return reply.State == wire.StateRecovering || reply.Control.Position != wire.DiskPosition{}
 }
 
 // InstallUpdates verifies and installs the documents in the reply to an Exchange.

@@ -74,3 +74,17 @@ func TestInvalidListDoesNotDiscardAValidMap(t *testing.T) {
 	f.check(store.Save())
 	f.expectEpoch(f.openStore(), 2, "after a restart")
 }
+
+func TestOnlyUpgradedServersAreOfferedSeveralDocuments(t *testing.T) {
+	f := newStoreFixture(t)
+	store := f.openStore()
+	for _, serial := range []string{"a", "b"} {
+		_, err := store.InstallRevocations(signRevocations(t, Revocations{Version: 1, Serials: []string{serial}}).Signed())
+		f.check(err)
+	}
+	for state, expected := range map[wire.State]bool{wire.StateActive: false, wire.StateRecovering: true} {
+		if _, hasUpdates := store.NewExchangeRequest(&wire.Reply{State: state, Map: store.Map().ID(), Control: &wire.ControlReply{}}); hasUpdates != expected {
+			t.Errorf("hasUpdates is %t after a reply with state %v, expected %t", hasUpdates, state, expected)
+		}
+	}
+}

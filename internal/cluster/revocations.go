@@ -14,8 +14,9 @@ import (
 
 // The prefixes of the elements of Revocations.Serials that are not serial numbers.
 const (
-	keyEntryPrefix = "key/"
-	idEntryPrefix  = "id/"
+	keyEntryPrefix  = "key/"
+	idEntryPrefix   = "id/"
+	siteEntryPrefix = "site/"
 	// MarkerEntry revokes nothing. Like any key or ID entry, it shows that release 0.3.0 has not signed the list.
 	MarkerEntry = idEntryPrefix + "-/1"
 )
@@ -25,15 +26,16 @@ const (
 // returned is immutable. A nil *Revocations is the empty list, with version 0.
 type Revocations struct {
 	Version uint64 `json:"version"` // at least 1; see computeVersion
-	// Serials holds serial numbers, and the results of NewKeyEntry and NewIDEntry. Release 0.3.0
+	// Serials holds serial numbers, and the results of NewKeyEntry, NewIDEntry and NewSiteEntry. Release 0.3.0
 	// refuses a list with an unknown field, but keeps and forwards such entries.
 	Serials []string         `json:"serials,omitempty"`
 	Sites   []SiteRevocation `json:"sites,omitempty"`
 
-	signed     []byte
-	documents  []*Revocations // the signed documents whose union this list is, in the order of signed
-	keyHashes  map[pki.KeyHash]bool
-	cutoffByID map[string]time.Time
+	signed      []byte
+	documents   []*Revocations // the signed documents whose union this list is, in the order of signed
+	keyHashes   map[pki.KeyHash]bool
+	cutoffByID  map[string]time.Time
+	siteCutoffs []SiteRevocation // Sites and the site entries
 	// entryVersion is computeVersion(0), or 0 for a list that release 0.3.0 may have signed.
 	entryVersion uint64
 }
@@ -52,13 +54,24 @@ func NewIDEntry(id string, issuedBefore time.Time) string {
 	return fmt.Sprintf("%s%s/%d", idEntryPrefix, id, issuedBefore.Unix())
 }
 
-// indexEntries decodes the key and ID entries.
+// NewSiteEntry returns the form of a site's revocation that release 0.3.0 ignores.
+func NewSiteEntry(site string, issuedBefore time.Time) string {
+	return fmt.Sprintf("%s%d/%s", siteEntryPrefix, issuedBefore.Unix(), site)
+}
+
+// indexEntries decodes the key, ID and site entries.
 func (r *Revocations) indexEntries() {
 	r.keyHashes, r.cutoffByID = map[pki.KeyHash]bool{}, map[string]time.Time{}
+	r.siteCutoffs = slices.Clone(r.Sites)
 	for _, entry := range r.Serials {
 		if text, isKeyEntry := strings.CutPrefix(entry, keyEntryPrefix); isKeyEntry {
 			if hash, err := hex.DecodeString(text); err == nil && len(hash) == len(pki.KeyHash{}) {
 				r.keyHashes[pki.KeyHash(hash)] = true
+			}
+		} else if text, isSiteEntry := strings.CutPrefix(entry, siteEntryPrefix); isSiteEntry {
+			secondsText, site, _ := strings.Cut(text, "/")
+			if seconds, err := strconv.ParseInt(secondsText, 10, 64); err == nil {
+				r.siteCutoffs = append(r.siteCutoffs, SiteRevocation{Site: site, IssuedBefore: time.Unix(seconds, 0).UTC()})
 			}
 		} else if text, isIDEntry := strings.CutPrefix(entry, idEntryPrefix); isIDEntry {
 			id, secondsText, _ := strings.Cut(text, "/")
@@ -108,7 +121,7 @@ func (r *Revocations) GetCutoff(identity pki.Identity) time.Time {
 		return time.Time{}
 	}
 	cutoff := r.cutoffByID[identity.ID]
-	for _, entry := range r.Sites {
+	for _, entry := range r.siteCutoffs {
 		if entry.coversSite(identity.Site, cutoff) {
 			cutoff = entry.IssuedBefore
 		}
@@ -121,7 +134,7 @@ func (r *Revocations) GetLatestCutoff() time.Time {
 	cutoffs := []time.Time{{}}
 	if r != nil {
 		cutoffs = slices.AppendSeq(cutoffs, maps.Values(r.cutoffByID))
-		for _, entry := range r.Sites {
+		for _, entry := range r.siteCutoffs {
 			cutoffs = append(cutoffs, entry.IssuedBefore)
 		}
 	}
@@ -134,7 +147,7 @@ func (r *Revocations) hasEntry(entry string) bool {
 }
 
 func (r *Revocations) coversSite(site string, issuedAt time.Time) bool {
-	return slices.ContainsFunc(r.Sites, func(entry SiteRevocation) bool { return entry.coversSite(site, issuedAt) })
+	return slices.ContainsFunc(r.siteCutoffs, func(entry SiteRevocation) bool { return entry.coversSite(site, issuedAt) })
 }
 
 func (s SiteRevocation) coversSite(site string, issuedAt time.Time) bool {

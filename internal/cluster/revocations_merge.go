@@ -108,7 +108,8 @@ func (r *Revocations) signUnion(serials []string, sites []SiteRevocation, key ed
 	spec := Revocations{Version: 1}
 	spec.addEntries(serials, sites)
 	isSigned := r == nil || r.IsSingleDocument() && (!raisesVersion || r.Version >= r.computeVersion(0))
-	if isSigned && spec.CountMissing(r) == 0 {
+	addsEntries := spec.CountMissing(r) > 0
+	if isSigned && !addsEntries {
 		return r, nil
 	}
 	spec.addEntries(r.Subtract(nil))
@@ -117,6 +118,9 @@ func (r *Revocations) signUnion(serials []string, sites []SiteRevocation, key ed
 	} else if r != nil {
 		for _, document := range r.documents {
 			spec.Version = max(spec.Version, document.Version)
+			if isPublished := document.Version >= document.entryVersion; isPublished && addsEntries {
+				spec.Version = max(spec.Version, document.Version+1)
+			}
 		}
 	}
 	return SignRevocations(spec, key)

@@ -8,7 +8,8 @@ func (s *Store) PublishRevocations(serials []string, sites []SiteRevocation, key
 	return s.updateRevocations(serials, sites, key, true)
 }
 
-// StageRevocations is like PublishRevocations, but keeps the version. It is for a store that may lack some of
+// StageRevocations is like PublishRevocations, but exceeds the last published version only by 1, as any later list does.
+// It is for a store that may lack some of
 // the servers' entries, because a host of release 0.3.0 replaces its list with any that has a higher version.
 func (s *Store) StageRevocations(serials []string, sites []SiteRevocation, key ed25519.PrivateKey) error {
 	_, err := s.updateRevocations(serials, sites, key, false)

@@ -144,7 +144,7 @@ func (i *Issuer) signCertificate(identity pki.Identity, publicKey ed25519.Public
 	issuedAt := getTimeAfter(i.store.Revocations().GetCutoff(identity))
 	identity.PostdatedTo = time.Time{}
 	if time.Until(issuedAt) > maxPostdating {
-		identity.PostdatedTo, issuedAt = issuedAt, time.Now()
+		identity.PostdatedTo, issuedAt = issuedAt, time.Now().Add(time.Second) // after the cutoff that release 0.3.0 sees
 	}
 	certificatePEM, err := i.authority.Issue(identity, publicKey, issuedAt, validity)
 	if err != nil {

@@ -37,6 +37,9 @@ type RevocationReport struct {
 	WithoutSite []Certificate `json:"without_site,omitempty"`
 	// UnlistedSites lists, if sites were selected, the sites that have valid certificates but no server. One may be a misspelling.
 	UnlistedSites []string `json:"unlisted_sites,omitempty"`
+
+	selection Selection
+	confirmed *cluster.Revocations
 }
 
 // ServerFailure says why a server did not confirm the revocation list.
@@ -60,31 +63,49 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.D
 	defer client.Close()
 
 	// A staged list replaces no other, so the revocation need not wait for any answer.
-	if _, err := i.pullState(ctx, client, min(pullTimeout, timeout/4)); err != nil {
+	pulled, err := i.pullState(ctx, client, min(pullTimeout, timeout/4))
+	if err != nil {
 		return RevocationReport{}, err
 	}
 	revoked, err := i.revokeLocally(selection)
 	if err != nil {
 		return RevocationReport{}, err
 	}
-	pushList := func() (RevocationReport, error) {
+	var report RevocationReport
+	var confirmed *cluster.Revocations
+	if pulled.requireCurrentState() == nil {
+		confirmed = i.store.Revocations()
+	}
+	err = i.sendRevocation(selection, confirmed, func() (err error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		return i.pushRevocations(ctx, client, func(server cluster.Server) bool { return selection.coversHost(server.ID, server.Site) })
-	}
-	cutoff := i.store.Revocations().GetLatestCutoff()
-	report, err := pushList()
-	// A late answer may show a later cutoff, past which a selected certificate was postdated.
-	if err == nil && i.store.Revocations().GetLatestCutoff().After(cutoff) {
-		if _, err = i.revokeLocally(selection); err == nil {
-			report, err = pushList()
-		}
-	}
+		report, err = i.pushRevocations(ctx, client, func(server cluster.Server) bool { return selection.coversHost(server.ID, server.Site) })
+		return err
+	})
+	report.selection, report.confirmed = selection, confirmed
 	report.Revoked = revoked
 	if err == nil && len(selection.Sites) > 0 {
 		report.WithoutSite, report.UnlistedSites, err = i.findUnattributed()
 	}
 	return report, err
+}
+
+// CompleteRevocation is ConfirmRevocations for the Revoke that returned report.
+func (i *Issuer) CompleteRevocation(ctx context.Context, report RevocationReport) error {
+	return i.sendRevocation(report.selection, report.confirmed, func() error { return i.ConfirmRevocations(ctx) })
+}
+
+// sendRevocation calls send. confirmed is the staged list, or nil if the servers had not shown theirs before.
+// A selected certificate may have been postdated past an entry that it lacks, so the selection is then revoked and sent once more.
+func (i *Issuer) sendRevocation(selection Selection, confirmed *cluster.Revocations, send func() error) error {
+	err := send()
+	if current := i.store.Revocations(); err != nil || current.CountMissing(confirmed) == 0 || current.GetLatestCutoff().Before(time.Now()) {
+		return err
+	}
+	if _, err := i.revokeLocally(selection); err != nil {
+		return err
+	}
+	return send()
 }
 
 // findUnattributed returns RevocationReport.WithoutSite and UnlistedSites.
@@ -132,7 +153,11 @@ func (i *Issuer) revokeLocally(selection Selection) ([]Certificate, error) {
 	}
 	var sites []cluster.SiteRevocation
 	for _, site := range selection.Sites {
-		sites = append(sites, cluster.SiteRevocation{Site: site, IssuedBefore: cutoff})
+		entry := cluster.SiteRevocation{Site: site, IssuedBefore: cutoff}
+		if time.Until(cutoff) > maxPostdating { // Hosts of release 0.3.0 would refuse the site's new certificates until then.
+			serials, entry.IssuedBefore = append(serials, cluster.NewSiteEntry(site, cutoff)), getTimeAfter(time.Time{})
+		}
+		sites = append(sites, entry)
 	}
 	if len(serials) == 0 {
 		serials = []string{cluster.MarkerEntry}
