@@ -121,3 +121,24 @@ func TestBaseShowsThatOnlyAClientChangedThePerson(t *testing.T) {
 	c.editPatient(`"A"}],"birthDate":"1940"`, `"C"}],"birthDate":"1950"`)
 	c.checkConflicts(c.newImport("north", `{"gender":"female",`+formatPatient(0, "A", 1940)[1:]), bothChanged)
 }
+
+func TestUndoneConfirmationAndExportRestoreTheFormerMedication(t *testing.T) {
+	c := newChartOfA(t)
+	c.checkError(c.newImport("north", formatPatient(0, "B", 1990), formatRequest("r", 0, "n"), formatMedication("n", "insulin")), nil)
+	c.resolveAll(merge.TakeSource)
+	c.checkUndo("north-3", 2)
+	c.checkUndo("north-2", 0)
+	c.checkRequests(0, "r warfarin")
+}
+
+func TestEditOfATakenVersionIsAConflictAfterEachUndo(t *testing.T) {
+	c := newChartOfA(t)
+	c.replaceText("penicillin", "edit")
+	c.checkError(c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("a", 0, "latex")), nil)
+	c.resolveAll(merge.TakeSource)
+	c.replaceText("latex", "latex-edit")
+	c.editPatient(`"name"`, `"gender":"male","name"`)
+	c.checkUndo("north-3", 2)
+	c.checkUndo("north-2", 2)
+	c.checkLists("latex-edit")
+}

@@ -72,9 +72,10 @@ func TestLineOfAClosedDisputeReleasesNothing(t *testing.T) {
 	closed := c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)), patientReplaced)[0]
 	c.resolveAll(merge.TakeSource)
 	other := c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("b", 0, "latex")).omitExportTime()
-	rejection := c.newImport("north").resolveConflicts(merge.KeepStored, c.checkConflicts(other, withheld, unordered)...)
+	rejection := c.newImport("north").resolveConflicts(merge.KeepStored, c.checkConflicts(other, withheld, unordered)[1])
 	rejection.Resolutions[closed] = merge.TakeSource
-	c.checkConflicts(rejection)
+	c.checkConflicts(rejection, withheld)
+	c.resolveAll(merge.KeepStored)
 	c.checkLists("")
 }
 
@@ -117,8 +118,9 @@ func TestOtherPersonsExportChangesNoDrugOfTheChart(t *testing.T) {
 func TestConfirmationReleasesNothingOfAnEarlierDispute(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.newImport("north", formatPatient(0, "Unidentified", 1900)))
-	c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("b", 0, "latex")), withheld, patientReplaced)
-	c.checkConflicts(c.newImport("north", formatPatient(0, "Unidentified", 1900)), withheld)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990)), patientReplaced)
+	c.checkConflicts(c.newImport("north", formatAllergy("b", 0, "latex")), withheld, patientReplaced)
+	c.checkUndo("north-2", 1)
 	conflicts := c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)), withheld, patientReplaced)
 	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts[1]), withheld)
 	c.checkLists("")

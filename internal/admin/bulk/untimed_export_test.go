@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -58,7 +59,8 @@ func TestOlderExportOverridesNoPipeOfAnEarlierRelease(t *testing.T) {
 			older := c.newImport("north", lines...)
 			older.ExportedAt = exportedAt
 			newer := c.newImport("north", formatAllergy("a", 0, "resumed")).markComplete()
-			c.checkError(older, nil)
+			conflictCount := len(c.listOpenConflicts("north")) + len(lines)
+			c.checkConflicts(older, slices.Repeat([]merge.Reason{unordered}, conflictCount)...)
 			c.checkLists("stopped")
 			c.checkConflicts(newer)
 			c.checkLists("resumed")

@@ -40,8 +40,8 @@ func init() {
 			Test: "TestLineOfAClosedDisputeReleasesNothing", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "undo-forgets-withholding", File: directory + "merge/identity.go",
-			Old: "m.rows[name].IsWithheld || ", New: "",
+			Name: "undo-forgets-withholding", File: directory + "merge/undo.go",
+			Old: "row.IsWithheld, row.HasEndedDispute = previous.IsWithheld, previous.HasEndedDispute", New: "",
 			Test: "TestUndoneResolutionWithholdsItsResourceAgain", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
@@ -76,7 +76,7 @@ func init() {
 		},
 		{
 			Name: "edit-keeps-an-undone-confirmation", File: directory + "merge/undo.go",
-			Old: "IsPatientKey(m.Key) && row.Person", New: "false && row.Person",
+			Old: "m.bases[step.Name] = unknownBase", New: "",
 			Test: "TestChartTakesNoAllergyOfAnUnconfirmedPerson", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
