@@ -1,6 +1,6 @@
 # The list of a failed revocation was ignored or refused by hosts of release 0.3.0
 
-- **ID:** keys5 (mixed releases). **Promises:** K5, M6, U1. **Status:** fixed.
+- **ID:** keys5-3, keys5-4. **Promises:** K5, M6, U1. **Status:** fixed.
 - **Found by:** a model-run tester of the fixes for revocations.
 - **Symptom:** An agent of release 0.3.0 never spread a revocation that four servers had stored. After a failed revocation from a restored directory, `status` and `cluster quarantine` took servers of that release for unreachable.
 - **Cause:** A staged list kept its version. Every host offered a list of several documents to any server.

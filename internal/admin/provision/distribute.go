@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +43,12 @@ type exchangeResult struct {
 func (r exchangeResult) getError() error { return r.err }
 
 func (r exchangeResult) getStateError() error { return r.stateErr }
+
+// hasAnswer also counts a TLS alert, with which a running server refuses a revoked certificate.
+func (r exchangeResult) hasAnswer() bool {
+	failure, isNetworkError := errors.AsType[*net.OpError](r.err)
+	return r.err == nil || isNetworkError && failure.Op == "remote error"
+}
 
 // exchangeRound holds a result for each server of clusterMap, in the order of remote.GetServers.
 type exchangeRound struct {
@@ -120,7 +127,7 @@ func (i *Issuer) ConfirmStateOnceInstalled(ctx context.Context) error {
 	}
 	defer client.Close()
 	round, err := i.pullState(ctx, client, pullTimeout)
-	hasAnswer := slices.ContainsFunc(round.results, func(result exchangeResult) bool { return result.err == nil })
+	hasAnswer := slices.ContainsFunc(round.results, exchangeResult.hasAnswer)
 	if err != nil || !hasAnswer && !round.clusterMap.IsActivated() {
 		return err
 	}

@@ -90,7 +90,7 @@ func TestEmptiedServersRaiseNoListVersion(t *testing.T) {
 	c := startCluster(t)
 	backup := c.copyAdminDirectory(c.Directory)
 	c.runCommand(0, "cert", "revoke", "client")
-	c.runOnlyEmptiedServers(c.Servers[:2])
+	c.runOnlyEmptiedServers(c.Servers[:3])
 	c.runCommand(1, "cert", "revoke", "gateway", "--timeout=4s", getConfigFlag(backup))
 	signed, err := os.ReadFile(getListPath(backup))
 	c.check(err)

@@ -260,6 +260,17 @@ func TestUnactivatedDirectoryBundlesNoOutdatedSecretsInAnOutage(t *testing.T) {
 	})
 }
 
+func TestServersThatRefuseTheAdministratorCountAsInstalled(t *testing.T) {
+	c := openCluster(t)
+	c.startProcesses(c.Servers[0])
+	admin, _ := c.openAdminStore()
+	backup := c.copyAdminDirectory(c.Directory)
+	serial := c.getSerial(admin.CertificateFile)
+	c.runCommand(0, "cert", "renew", "admin", "--output", admin.CertificateFile)
+	c.sendList(cluster.Revocations{Version: 1, Serials: []string{serial}})
+	c.expectText(c.runFailingCommand(exitUnavailable, "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward", getConfigFlag(backup)), "too few servers")
+}
+
 func TestBundleWorksBeforeTheServersAreInstalled(t *testing.T) {
 	openCluster(t).runCommand(0, "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward")
 }

@@ -20,6 +20,10 @@ func init() {
 			Name: "site-revocation-without-a-marker", File: directory + "/revoke.go", Test: "TestStagedSiteRevocationWithoutCertificatesSpreads",
 			Old: "len(serials) == 0", New: "false",
 		},
+		{
+			Name: "empty-server-raises-the-version", File: directory + "/distribute.go", Test: "TestEmptiedServersRaiseNoListVersion",
+			Old: "round.requireCurrentState() == nil", New: "round.requireMembers(round.getIntersectionSize(), exchangeResult.getError) == nil",
+		},
 	} {
 		mutation.TestPackage, mutation.IsBeyondSeeds = "./"+directory, true
 		addMutations([]Mutation{mutation})
