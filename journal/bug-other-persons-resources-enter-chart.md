@@ -7,5 +7,5 @@
 - **Fix:** The Patient lists are merged first. While one has `other-person` or `patient-replaced`, the source's changes in that chart
   are `withheld` conflicts. The run that resolves it merges them.
 - **Test:** `TestOtherPersonsResourcesAreWithheld` in internal/admin/bulk; mutation `disputed-chart-takes-resources`.
-- **Cost:** An export with Patients writes each ledger record in two batches. An export without Patients gives no evidence, and is not covered.
+- **Cost:** An export with Patients writes each ledger record in two batches. A source without Patients gives no evidence, and is not covered.
 - **Failed attempts:** None.
