@@ -136,8 +136,11 @@ func (r *importRun) executeRun(ctx context.Context, current run) error {
 		run := state.findRun(r.source.RunNumber)
 		run.DependsOnOrder = run.ResolvesOrder || r.hasUnordered || r.result.OutdatedCount > 0
 		state.removeProblems(isRestoredLists) // planImport has added every list
+		// A skipped resource may have yielded to a state that an interrupted undo has yet to revert.
+		needsRepetition := r.result.OutdatedCount > 0 &&
+			slices.ContainsFunc(state.Problems, func(problem sourceProblem) bool { return problem.Reason == ReasonInterruptedUndo })
 		state.removeProblems(func(problem sourceProblem) bool {
-			isFinished := current.finishesImport(problem, types)
+			isFinished := !needsRepetition && current.finishesImport(problem, types)
 			if isFinished && problem.RunNumber != run.Number {
 				run.Finished = append(run.Finished, problem)
 			}

@@ -302,3 +302,19 @@ func TestUndoRefusesAfterARepetitionOfAnOlderEqualVersion(t *testing.T) {
 	c.checkUndo("north-3", 0)
 	c.checkLists("", "soy")
 }
+
+func TestImportThatYieldsToAnUndoneStateStaysUnfinished(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "mild")), 1))
+	c.checkConflicts(c.newDeletion(3))
+	c.runBeforeWrite(getLedgerKey(formatKey(0)), func(func() error) error { return errKilled })
+	if _, err := c.undoRun("north-2"); err == nil {
+		t.Fatal("the undo finished, expected an interruption")
+	}
+	skipped := c.setDay(c.newImport("north", formatAllergy("a", 0, "severe")), 2)
+	c.checkError(skipped, nil)
+	c.checkError(c.newImport("north", formatAllergy("b", 1, "soy")), nil)
+	c.checkUndo("north-4", 1) // which finishes the first undo
+	c.checkConflicts(skipped)
+	c.checkLists("severe")
+}
