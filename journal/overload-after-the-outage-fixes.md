@@ -31,3 +31,17 @@ Each build ran twelve times, beside the others, at a load average near 100. The 
 | bf36c3d | 85 | 56 to 145 |
 
 The ranges overlap, but two other series also had a higher mean than 5295b29. Switching off the new rules of the window, the repetitions and the admission control did not lower it.
+
+## At full size
+
+Three alternated runs on 32 otherwise idle cores, and five concurrent ones of `congestion` in each. The table has the median and the range of the failed operations.
+
+| Scenario | 5295b29 | 46d565f |
+|---|---|---|
+| `congestion` | 117 (72 to 163) | 78 (52 to 133) |
+| `overload`, in millions | 7.06 (7.04 to 8.34) | 7.14 (7.09 to 7.17) |
+| `overload-queue`, in millions | 2.75 (2.56 to 2.85) | 2.71 (2.60 to 2.82) |
+| `kill-all` | 19,123 (18,275 to 19,165) | 17,939 (16,875 to 18,778) |
+| `contract-key-activate` with 24 servers, 2,000 clients and 3,300 operations/s | 0 | 0 |
+
+The median of `overload` is 1% higher, because the fixes cost 3% of its throughput: 226,000 operations/s instead of 232,000. Its sum is lower, because one run of 5295b29 fell to 111,000.
