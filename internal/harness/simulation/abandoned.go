@@ -65,7 +65,7 @@ func (r *run) scheduleRemovalRace() {
 			})
 			r.removeRule(stores)
 		})
-		r.scheduleOn(reader, holdDuration/2, func() { reader.newRead(raced, register.ReadOptions{}).start(quorum.AckWindow) })
+		r.scheduleOn(reader, holdDuration/2, func() { r.startRacedRead(reader, raced) })
 		r.scheduleFault(holdDuration, func() {
 			for _, duplicate := range marks {
 				duplicate.server.handleCall(duplicate.call)
@@ -75,4 +75,16 @@ func (r *run) scheduleRemovalRace() {
 		return true
 	})
 	writer.newWrite(raced, 0).start(r.duration)
+}
+
+// startRacedRead first makes a regular read in half of the seeds. The reader then knows the members' inspections, and counts their pages.
+func (r *run) startRacedRead(reader *host, raced *record) {
+	startRead := func() { reader.newRead(raced, register.ReadOptions{}).start(quorum.AckWindow) }
+	if r.seed%2 == 0 {
+		startRead()
+		return
+	}
+	first := reader.newRead(raced, register.ReadOptions{IsRegular: true, IsBase: true})
+	first.onDone = func() { r.scheduleOn(reader, 0, startRead) }
+	first.start(quorum.AckWindow)
 }

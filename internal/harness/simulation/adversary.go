@@ -40,8 +40,10 @@ type adversary struct {
 	period         time.Duration
 	isColluding    bool
 	feignsRecovery bool
-	source         rand.PCG
-	random         *rand.Rand
+	// inventsInspections attacks only progress, so it is off while faults need the liars' acknowledgements.
+	inventsInspections bool
+	source             rand.PCG
+	random             *rand.Rand
 }
 
 func (a *adversary) handleCall(c *call) {
@@ -82,7 +84,7 @@ func (a *adversary) handleCall(c *call) {
 		reply = a.imitateReply(c, selected)
 	}
 	reply.Kind, reply.ID, reply.State, reply.Marked = request.Kind, request.ID, wire.StateActive, 0
-	if request.AsksInspections && s.seed%4 == 0 && a.random.IntN(2) == 0 { // Such a reply never counts, and asks for a new acknowledgement window.
+	if request.AsksInspections && a.inventsInspections { // Such a reply never counts, and asks for a new acknowledgement window.
 		reply.LatestInspection, reply.MissedByNumber = wire.Inspection{OpeningID: 1, Number: uint64(s.now)}, math.MaxUint64
 	} else {
 		reply.MissedByNumber = 0

@@ -66,6 +66,7 @@ func (r *run) injectFaults() {
 		r.runUntil(2*quorum.AckWindow, r.areAllServersActive)
 	}
 	r.isFaulty, r.interceptMessage = false, nil
+	r.adversary.inventsInspections = r.seed%4 == 0
 }
 
 func (r *run) scheduleFault(delay time.Duration, inject func()) {
