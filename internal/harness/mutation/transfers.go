@@ -78,5 +78,10 @@ func init() {
 			Test: "TestLaterLargeTransfersDoNotHideTheDeadConnectionOfALargeStore", TestPackage: "./internal/rpc",
 			Old: " && !r.hasEarlierUploadLocked(c)", New: "",
 		},
+		{
+			Name: "read-retries-during-a-download", File: "internal/protocol/register/read_requests.go", IsBeyondSeeds: true,
+			Test: "TestLargeReadLeavesTheRetryBudgetToTheNextOperation",
+			Old:  " || r.awaitsLargeValue()", New: "",
+		},
 	})
 }

@@ -87,3 +87,13 @@ func TestReadOnASlowLinkDownloadsFewCopies(t *testing.T) {
 		})
 	}
 }
+
+// A surplus copy drops the replies of the next operation, which then needs the retry budget.
+func TestLargeReadLeavesTheRetryBudgetToTheNextOperation(t *testing.T) {
+	runScripts(t, slowLinkTopology, func(s *loadScript) {
+		s.measureSeconds(s.addClient().newWrite(s.records[0], contendedValueBytes))
+		s.applySlowLink(slowLinkCase{contendedValueBytes, 2000, 64 * time.Millisecond, false})
+		read := s.measureTraffic(func() { s.measureSeconds(s.workstation.newRead(s.records[0], register.ReadOptions{})) })
+		s.expectAtMost("the read's packet count for each member", read.packetCount/float64(len(s.servers)), 10)
+	})
+}

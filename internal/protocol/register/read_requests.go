@@ -178,7 +178,7 @@ func (r *Read) selectMembers(eligible quorum.Set, count int) (selected quorum.Se
 // prepareRetry lets every answered request be sent again. A restart or the end of the retention
 // period can remove the versions that the reports named, so a read may need newer reports.
 func (r *Read) prepareRetry() {
-	if r.paging.takeProgress(r.bound) || (r.hasBound && r.countAllowedProviders() <= 0) {
+	if r.paging.takeProgress(r.bound) || (r.hasBound && (r.countAllowedProviders() <= 0 || r.awaitsLargeValue())) {
 		return
 	}
 	r.asked, r.valueProviders, r.isRetried = r.awaited, 0, true

@@ -103,7 +103,7 @@ func (r *Read) fetchValue(c *candidate) {
 	}
 	request := r.prepareRequest(wire.KindFetch)
 	request.Versions = append(request.Versions, c.version)
-	isTransferring := r.largeValue.outstanding.Contains(r.largeValue.latestMember) || r.hasCorrectProvider()
+	isTransferring := r.isDownloading()
 	if r.options.SmallValueOnly && !isLargeOnlyByItsEnvelope(int(r.getStatedValueBytes())) {
 		// The stated sizes are those of the highest versions, which c may not be among.
 		if r.getStatedValueBytes() > wire.MaxSmallValueBytes || r.isRetried {
@@ -160,6 +160,17 @@ func (r *Read) getTransferTimeout() time.Duration {
 		return valueBytes * wire.SlowestTimePerByte
 	}
 	return (r.group.Plan.HedgeDelay + valueBytes*transferTimePerByte) << min(r.largeValue.timeoutCount, maxTimeoutDoublings)
+}
+
+// isDownloading reports whether a request for a value of any size may still bring it.
+func (r *Read) isDownloading() bool {
+	return r.largeValue.outstanding.Contains(r.largeValue.latestMember) || r.hasCorrectProvider()
+}
+
+// awaitsLargeValue reports whether a large value may be in transit. Retries cannot speed it up, and would use up the budget of
+// the client's next operation. fetchValue asks another voucher after one timeout, so only a read that has none left needs them.
+func (r *Read) awaitsLargeValue() bool {
+	return r.isDownloading() && r.getStatedValueBytes() > wire.MaxSmallValueBytes && r.now < r.largeValue.sentAt+2*r.getTransferTimeout()
 }
 
 // hasCorrectProvider reports whether more than b members have yet to answer a request for a large value.
