@@ -4,16 +4,6 @@ package mutation
 func init() {
 	addMutations([]Mutation{
 		{
-			Name: "first-contact-has-no-limit", File: "internal/transport/client/connection.go", IsBeyondSeeds: true,
-			Test: "TestOutageCostsAClientWithoutCookiesFewDials",
-			Old:  "c.firstContact.timedOutDialCount++", New: "",
-		},
-		{
-			Name: "rejection-ends-no-outage", File: "internal/transport/client/replies.go", IsBeyondSeeds: true,
-			Test: "TestOutageCostsAClientWithoutCookiesFewDials",
-			Old:  "c.handleContactRejectionLocked(now)", New: "",
-		},
-		{
 			Name: "outage-allows-no-dial", File: "internal/transport/client/dialer.go", IsBeyondSeeds: true,
 			Test: "TestTransportFindsAQuorumBehindAFirewallWithinAMinute",
 			Old:  "c.dialInOutageLocked(now)", New: "",

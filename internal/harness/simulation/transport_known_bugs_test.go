@@ -33,3 +33,12 @@ func TestBurstOfUpdatesMeetsTheDefaultDeadline(t *testing.T) {
 		s.expectAtMost("the count of failed Updates", float64(updateCount-s.counts[CountConditionalWrites]), 0)
 	})
 }
+
+func TestOutageCostsAClientWithoutCookiesFewDials(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB35", "the dial count .* expected at most", func(t *testing.T) {
+		s := newWorkstationScript(t, wideTopology)
+		s.disconnectServers(dropMessage, s.servers...)
+		s.runWorkload(1)
+		s.expectAtMost("the dial count of the second minute", s.runWorkload(1).dialCount, maxDialCount)
+	})
+}

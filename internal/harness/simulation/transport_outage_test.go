@@ -130,23 +130,14 @@ func TestTransportReachesAServerWhoseSiteChangesBack(t *testing.T) {
 	})
 }
 
-func TestOutageCostsAClientWithoutCookiesFewDials(t *testing.T) {
-	for blocksDatagrams, maxSeconds := range map[bool]float64{false: 1.5, true: 17} {
-		runScripts(t, wideTopology, func(s *loadScript) {
-			healthy := s.runWorkload(1)
-			if blocksDatagrams {
-				s.blockDatagrams(s.servers...)
-			}
-			s.replaceWorkstation().startMaintenance(pollInterval)
-			outage := s.disconnectServers(dropMessage, s.servers...)
-			s.expectAtMost("the dial count of the first minute", s.runWorkload(1).dialCount, 20)
-			second := s.runWorkload(1)
-			s.expectAtMost("the dial count of the second minute", second.dialCount, maxDialCount)
-			s.expectAtMost("its packets relative to a healthy minute", second.packetCount/healthy.packetCount, maxPacketRatio)
-			s.removeRule(outage)
-			startedAt := s.now
-			s.runUntil(time.Minute, s.workstation.newRead(s.records[0], register.ReadOptions{}).start(0).hasSucceeded)
-			s.expectAtMost("the read's duration afterwards", (s.now - startedAt).Seconds(), maxSeconds)
-		})
-	}
+func TestClientWithoutCookiesBehindAFirewallNoticesTheEndOfAnOutage(t *testing.T) {
+	runScripts(t, groupTopology, func(s *loadScript) {
+		s.blockDatagrams(s.servers...)
+		s.disconnectServers(dropMessage, s.servers[:2]...)
+		outage := s.disconnectServers(dropMessage, s.servers...)
+		s.schedule(6*time.Second, func() { s.removeRule(outage) })
+		s.replaceWorkstation()
+		s.measureWrite(0)
+		s.expectAtMost("the duration of the write after the outage", s.measureWrite(0), 4)
+	})
 }

@@ -62,7 +62,6 @@ type Client struct {
 	messages     map[datagram.MessageID]*message
 	dialer       dialer
 	backlog      linkBacklog
-	firstContact firstContactState
 	checks       *rpc.Budget   // see checkReachabilityLocked
 	largeLosses  *rpc.Budget   // see recordLossLocked
 	badPathCount int           // since the last answered probe
@@ -84,9 +83,8 @@ func New(environment Environment, options Options) *Client {
 	return &Client{
 		Options: options, environment: environment, dialer: newDialer(options),
 		routesByKey: map[cluster.Server]*route{}, messages: map[datagram.MessageID]*message{},
-		firstContact: firstContactState{probeID: datagram.NewMessageID()},
-		checks:       rpc.NewBudget(options.Thresholds.GroupSize, checkInterval),
-		largeLosses:  rpc.NewBudget(options.Thresholds.Faults, largeLossInterval),
+		checks:      rpc.NewBudget(options.Thresholds.GroupSize, checkInterval),
+		largeLosses: rpc.NewBudget(options.Thresholds.Faults, largeLossInterval),
 	}
 }
 

@@ -204,9 +204,6 @@ func (s *connection) HandleClose(err error, isRefused bool, firstID, lastID uint
 			r.failLocked(held.attempt.ID, held.attempt.ID, err)
 		}
 	}
-	if r.grant == nil && now-s.dialedAt >= tlsconn.HandshakeTimeout && s.dialedAt >= c.firstContact.rejectedAt {
-		c.firstContact.timedOutDialCount++
-	}
 	if s.reason == dialRejected && !s.isAccepted {
 		c.dialer.isReplacementInterrupted = s.connectedAt == 0
 	}

@@ -51,7 +51,6 @@ type dialer struct {
 	queues        [dialReasonCount][]*route // by wantedDial, each in the order of uselessDialAt
 	slowDialTime  time.Duration             // see slowDialMargin
 	nextDepositAt time.Duration             // see checkReachabilityLocked
-	dialedAt      time.Duration             // of the latest dial
 	checkDialedAt time.Duration             // see dialInOutageLocked
 	// isReplacementInterrupted means that the last dial for a rejected cookie ended before the server had seen the client's certificate.
 	isReplacementInterrupted bool
@@ -139,9 +138,6 @@ func (r *route) mayDialLocked(now time.Duration) bool {
 func (c *Client) startDialsLocked(now time.Duration) {
 	d := &c.dialer
 	isWaiting := c.serveQueueLocked(now, dialRequired)
-	if c.isAwaitingFirstContactLocked() {
-		c.seekFirstContactLocked(now)
-	}
 	c.serveQueueLocked(now, dialRejected)
 	if c.serveQueueLocked(now, dialCheck); len(d.queues[dialCheck]) > 0 {
 		c.dialInOutageLocked(now)
@@ -163,7 +159,7 @@ func (c *Client) serveQueueLocked(now time.Duration, reason dialReason) (isWaiti
 			for _, held := range r.takeHeldRequestsLocked() {
 				r.failLocked(held.attempt.ID, held.attempt.ID, errNoDialToken)
 			}
-		case !r.mayDialLocked(now) || (r.grant == nil && c.isAwaitingFirstContactLocked()):
+		case !r.mayDialLocked(now):
 			r.watchLocked()
 			index++
 		case d.budgets[reason].TryWithdraw(now):
@@ -188,7 +184,6 @@ func (r *route) dialLocked(now time.Duration, reason dialReason) {
 	s.Connection = r.client.environment.Dial(r.server, s)
 	r.dequeueLocked()
 	r.current, r.connections, r.uselessDialAt = s, append(r.connections, s), now
-	r.client.dialer.dialedAt = now
 	r.client.stats.DialCount++
 	if r.grant != nil && !r.isUsable.Load() { // If UDP works after all, the answer precedes the connection.
 		r.sendProbeLocked(now, 0)

@@ -17,13 +17,10 @@ func (c *Client) hasRecentContactLocked(now time.Duration) bool {
 	return now-c.contactAt < minProbeTimeout
 }
 
-func (c *Client) getOutageDialInterval() time.Duration {
-	return time.Minute / time.Duration(c.Thresholds.GroupSize-c.Thresholds.WriteQuorum+2)
-}
-
 // dialInOutageLocked follows a check that the budget has not admitted. It dials at most n-q+2 times a minute.
 func (c *Client) dialInOutageLocked(now time.Duration) {
-	if checkedAt := c.dialer.checkDialedAt; checkedAt != 0 && now-checkedAt < c.getOutageDialInterval() {
+	interval := time.Minute / time.Duration(c.Thresholds.GroupSize-c.Thresholds.WriteQuorum+2)
+	if checkedAt := c.dialer.checkDialedAt; checkedAt != 0 && now-checkedAt < interval {
 		return
 	}
 	if candidates := c.listStalledRoutesLocked(now); len(candidates) > 0 {

@@ -47,9 +47,6 @@ func (c *Client) EndBatch() {
 func (c *Client) openReply(packet *datagram.Packet) (m *message, payload []byte, transmission uint8) {
 	now := c.lock()
 	defer c.unlock()
-	if packet.Type == datagram.TypeRejection && packet.ID == c.firstContact.probeID {
-		c.handleContactRejectionLocked(now)
-	}
 	m = c.messages[packet.ID]
 	if m == nil || m.receivedCount >= int(m.transmissionCount)*maxReplyDatagramCount {
 		return nil, nil, 0
