@@ -14,11 +14,18 @@ const concurrentValueCount = 4
 //
 // While a value arrives slowly from any server, the other servers' replies may wait behind them. A timeout
 // would discard those replies and make the operation ask for further copies, which then delay the next ones.
-type Downlink struct{ busyUntil atomic.Int64 }
+type Downlink struct {
+	busyUntil atomic.Int64
+	// overtakenUntil is when the latest large value to arrive was requested. Input that was due before that is not behind it.
+	overtakenUntil atomic.Int64
+}
 
 // getRemainingWait returns how much longer to wait for input that was due at dueAt. It is not positive if the link is idle.
 // The whole wait is at most what the copies of one value need on the slowest supported link. replyLimit bounds that value.
 func (d *Downlink) getRemainingWait(now, dueAt time.Duration, replyLimit int32) time.Duration {
+	if int64(dueAt) < d.overtakenUntil.Load() {
+		return 0
+	}
 	maxWait := GetTransferTime(concurrentValueCount * max(int(replyLimit), wire.MaxSmallValueBytes))
 	return min(time.Duration(d.busyUntil.Load()), dueAt+maxWait) - now
 }

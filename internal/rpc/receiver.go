@@ -46,6 +46,9 @@ func (r receiver) HandleReply(now time.Duration, reply *wire.Reply) (isExpected 
 		if reply.Kind == wire.KindFollowUp {
 			isExpected = reply.Status == wire.StatusOK && r.acceptFollowUpLocked(now, c)
 		} else if isExpected = reply.Kind == c.kind && c.state != callAnswered; isExpected {
+			if len(reply.Value) > MaxSmallBytes {
+				r.downlink.overtakenUntil.Store(int64(c.queuedAt))
+			}
 			r.acceptReplyLocked(now, c)
 		}
 	}

@@ -83,5 +83,20 @@ func init() {
 			Test: "TestLargeReadLeavesTheRetryBudgetToTheNextOperation",
 			Old:  " || r.awaitsLargeValue()", New: "",
 		},
+		{
+			Name: "outage-restarts-a-slow-upload", File: "internal/transport/client/upload.go", IsBeyondSeeds: true,
+			Test: "TestSlowUploadIsAbortedOnlyIfItsServerIsReachable", TestPackage: "./internal/transport/client",
+			Old: "(!isLinkSlow || t.hasAnsweredProbe.Load())", New: "(!isLinkSlow || now-slowUploadAt >= slowUploadMemory)",
+		},
+		{
+			Name: "probe-after-an-outage-counts", File: "internal/transport/client/upload.go", IsBeyondSeeds: true,
+			Test: "TestSlowUploadIsAbortedOnlyIfItsServerIsReachable", TestPackage: "./internal/transport/client",
+			Old: "now-stalledAt < stallProbeTime && ", New: "",
+		},
+		{
+			Name: "later-download-hides-a-dead-connection", File: "internal/rpc/downlink.go", IsBeyondSeeds: true,
+			Test: "TestLaterDownloadsDoNotHideADeadConnection", TestPackage: "./internal/rpc",
+			Old: "int64(dueAt) < d.overtakenUntil.Load()", New: "false",
+		},
 	})
 }

@@ -188,6 +188,17 @@ func (s *connection) HandleInput(now time.Duration, byteCount int, hasPartialFra
 	s.hasNewReply = false
 }
 
+func (s *connection) ProbeServer(since time.Duration) (hasAnswered bool) {
+	r := s.route
+	now := r.client.lock()
+	defer r.client.unlock()
+	hasAnswered = r.lastAnsweredSentAt >= since
+	if !hasAnswered && r.isUsable.Load() && !r.isClosed {
+		r.transmitProbeLocked(now, now+stallProbeTime)
+	}
+	return hasAnswered
+}
+
 func (s *connection) HandleClose(err error, isRefused bool, firstID, lastID uint64) {
 	r, c := s.route, s.route.client
 	now := c.lock()

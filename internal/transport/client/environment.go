@@ -58,6 +58,9 @@ type ConnectionHandler interface {
 	HandleBatchEnd()
 	// HandleInput follows the replies of one read, which had byteCount bytes.
 	HandleInput(now time.Duration, byteCount int, hasPartialFrame bool)
+	// ProbeServer reports whether the server has answered a datagram that was sent at or after since. If not, it sends a probe.
+	// It may overlap any other call.
+	ProbeServer(since time.Duration) (hasAnswered bool)
 	// HandleClose takes the range of the IDs of the connection's requests.
 	// isRefused means that the dial failed at once, and cost no handshake.
 	HandleClose(err error, isRefused bool, firstID, lastID uint64)

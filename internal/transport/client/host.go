@@ -53,9 +53,9 @@ type Host struct {
 	lookups    context.Context
 	endLookups context.CancelFunc
 
-	stalledBytes    atomic.Int64 // the total of its connections
-	sentBytes       atomic.Int64 // see tlsconn.Conn.SharedBytes
-	slowUplinkUntil atomic.Int64 // see slowUploadMemory
+	stalledBytes atomic.Int64 // the total of its connections
+	sentBytes    atomic.Int64 // see tlsconn.Conn.SharedBytes
+	slowUploadAt atomic.Int64 // see slowUploadMemory
 }
 
 // Open returns a Host that has loaded its cookies and contacted no server.

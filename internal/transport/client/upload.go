@@ -15,7 +15,9 @@ const (
 	maxWriteBytes = 16 << 10
 	// deadConnectionTimeout leaves half of the default deadline for a retry.
 	deadConnectionTimeout = 4 * time.Second
-	// slowUploadMemory is how long after any slow upload's progress no connection counts as dead.
+	// The kernel doubles its intervals, so a retransmission falls between stallProbeTime and deadConnectionTimeout.
+	stallProbeTime = 1500 * time.Millisecond
+	// slowUploadMemory is how long after any slow upload's progress the link counts as slow.
 	slowUploadMemory = 10 * time.Second
 	// A slow upload delivers less than maxSlowUploadBytes in an uploadPollInterval.
 	maxSlowUploadBytes = 256 << 10
@@ -53,23 +55,31 @@ func (t *tlsConnection) pollUpload(start, end int64) {
 	}
 	// The interval in which a connection dies looks slow too, so it takes two.
 	if isSlow := isPartial && deliveredBytes-start < maxSlowUploadBytes; t.wasUploadSlow.Swap(isSlow) && isSlow {
-		t.host.slowUplinkUntil.Store(int64(now + slowUploadMemory))
+		t.host.slowUploadAt.Store(int64(now))
 	}
-	t.abortIfDead(now, deliveredBytes > start)
+	if t.isDead(now, deliveredBytes <= start && t.IsRetransmitting()) {
+		t.Abort(errDeadConnection)
+	}
 	if waitingBytes > 0 {
 		t.watchUpload()
 	}
 }
 
-// abortIfDead replaces a connection whose segments are lost. The Peer would allow a large value minutes, and the
-// requests behind it would fail. On a slow link it may only have lost its share, and a new start costs more.
-func (t *tlsConnection) abortIfDead(now time.Duration, hasProgress bool) {
-	if hasProgress || !t.IsRetransmitting() {
+// isDead finds a connection whose segments are lost. The Peer would allow a large value minutes, and the requests behind it would fail.
+//
+// On a slow link a new start costs more. There the connection may only have lost its share, or the
+// whole path may be down for a while, so the server must have answered a probe while the segments were lost.
+func (t *tlsConnection) isDead(now time.Duration, isStalled bool) bool {
+	if !isStalled {
 		t.undeliveredSince.Store(0)
-		return
+		t.hasAnsweredProbe.Store(false)
+		return false
 	}
 	t.undeliveredSince.CompareAndSwap(0, int64(now))
-	if now-time.Duration(t.undeliveredSince.Load()) >= deadConnectionTimeout && int64(now) >= t.host.slowUplinkUntil.Load() {
-		t.Abort(errDeadConnection)
+	stalledAt, slowUploadAt := time.Duration(t.undeliveredSince.Load()), time.Duration(t.host.slowUploadAt.Load())
+	if now-stalledAt < stallProbeTime && !t.hasAnsweredProbe.Load() {
+		t.hasAnsweredProbe.Store(t.handler.ProbeServer(stalledAt))
 	}
+	isLinkSlow := slowUploadAt != 0 && stalledAt-slowUploadAt < slowUploadMemory
+	return now-max(stalledAt, slowUploadAt) >= deadConnectionTimeout && (!isLinkSlow || t.hasAnsweredProbe.Load())
 }
