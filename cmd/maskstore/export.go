@@ -81,7 +81,7 @@ func runExport(command *cobra.Command, destination atomicfile.Destination, optio
 	if cause != nil {
 		cause = fmt.Errorf("%d records could not be read, so the others were saved as %s: %w", len(result.OmittedRecordIDs), destination.Path, cause)
 	}
-	if len(result.OmittedRecordIDs) == 0 {
+	if cause == nil {
 		if err := saveLastExport(command, result.Header); err != nil {
 			command.PrintErrf("Warning: the backup is complete, but restore will not know that it is the latest: %v\n", err)
 		}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
@@ -15,9 +16,10 @@ import (
 	"pickett.example/maskstore/internal/config"
 )
 
-// lastExportFile, in the state directory, has the header of the last complete backup. Unlike a record, it survives the loss of the servers' disks.
+// lastExportFile, in the state directory, has the header of the successful export that started last. Unlike a record, it survives the loss of the servers' disks.
 const lastExportFile = "last-export.json"
 
+// saveLastExport keeps the saved header if that export started later.
 func saveLastExport(command *cobra.Command, header backup.Header) error {
 	configuration, err := loadConfig(command, config.LoadClient)
 	if err != nil || configuration.StateDirectory == "" {
@@ -29,6 +31,14 @@ func saveLastExport(command *cobra.Command, header backup.Header) error {
 	}
 	if err := os.MkdirAll(configuration.StateDirectory, 0o700); err != nil {
 		return err
+	}
+	lock := flock.New(filepath.Join(configuration.StateDirectory, "last-export.lock"))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close() //nolint:errcheck // the end of the process releases the lock too
+	if saved, err := loadLastExport(configuration); err == nil && saved.ClusterID == header.ClusterID && saved.StartedAt.After(header.StartedAt) {
+		return nil
 	}
 	return atomicfile.Write(filepath.Join(configuration.StateDirectory, lastExportFile), encoded, 0o600)
 }

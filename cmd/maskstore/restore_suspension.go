@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -40,7 +41,13 @@ func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bul
 	}
 	suspended := a.Store().Map()
 	counts, err := restore()
-	if err != nil || suspended.Recovery.CountSuspendedPartitions() == 0 {
+	if suspended.Recovery.CountSuspendedPartitions() == 0 {
+		return err
+	}
+	if err != nil {
+		if command.Context().Err() == nil { // Returned disks refuse the writes of a restore, which may be the cause.
+			a.RunTask(func() { err = errors.Join(err, repair.CheckReturnedDisks(a)) })
+		}
 		return err
 	}
 	if a.RunTask(func() { err = repair.CheckReturnedDisks(a) }); err != nil {

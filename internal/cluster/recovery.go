@@ -17,7 +17,8 @@ const (
 	maxSettledRecordCount   = 16
 )
 
-// ErrMissedRecovery is why a server refuses a map whose entry in Recovery.MinEpochs is above its own epoch.
+// ErrMissedRecovery is why a server refuses a map whose entry in Recovery.MinEpochs is above its own epoch,
+// or that ends the suspension of a partition whose copies no recovery has read.
 var ErrMissedRecovery = errors.New(`the data directory has missed a "maskstore recover"; stop the server, move the directory away, and start the server again`)
 
 // ErrAwaitsRestore explains Recovery.SuspendedPartitions.
@@ -37,6 +38,8 @@ type Recovery struct {
 	MinEpochs map[string]uint64 `json:"min_epochs,omitempty"`
 	// RecoveredEpoch is the generation of the last recovery that may have lost writes.
 	RecoveredEpoch uint64 `json:"recovered_epoch,omitempty"`
+	// RecoveryIDs has a random number for each such recovery, in ascending order. Unrelated maps may share an epoch, but no ID.
+	RecoveryIDs []uint64 `json:"recovery_ids,omitempty"`
 	// SuspendedPartitions has a bit for each partition that awaits a restore. Servers refuse clients there.
 	SuspendedPartitions []byte `json:"suspended_partitions,omitempty"`
 	// ResumedEpoch is the last epoch that ended such a suspension.
@@ -94,6 +97,21 @@ func (r *Recovery) IsPartitionSuspended(partition uint32) bool {
 // IsAwaitingRestore reports whether the suspended partitions, if any, are those of a recovery, and not of an empty cluster.
 func (r *Recovery) IsAwaitingRestore() bool {
 	return r.RecoveredEpoch != 0 && r.RecoveredEpoch >= r.ResumedEpoch
+}
+
+// IncludesRecoveries reports whether r has all RecoveryIDs of other.
+func (r *Recovery) IncludesRecoveries(other *Recovery) bool {
+	return !slices.ContainsFunc(other.RecoveryIDs, func(id uint64) bool { return !slices.Contains(r.RecoveryIDs, id) })
+}
+
+// AddRecoveryIDs adds ids to RecoveryIDs.
+func (r *Recovery) AddRecoveryIDs(ids ...uint64) {
+	r.RecoveryIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.RecoveryIDs, ids))))
+}
+
+// HasIgnoredServer reports whether the last recovery that may have lost writes gave up the server's copies.
+func (r *Recovery) HasIgnoredServer(serverID string) bool {
+	return r.RecoveredEpoch != 0 && r.MinEpochs[serverID] == r.RecoveredEpoch
 }
 
 // CountSuspendedPartitions returns the number of bits that are set in SuspendedPartitions.
@@ -160,18 +178,19 @@ func (r *Recovery) mergeFork(fork *Recovery) {
 	}
 	r.RaiseMinEpochs(fork.MinEpochs)
 	switch {
-	case r.RecoveredEpoch != fork.RecoveredEpoch || r.ResumedEpoch == fork.ResumedEpoch:
+	case r.RecoveredEpoch != fork.RecoveredEpoch || !slices.Equal(r.RecoveryIDs, fork.RecoveryIDs) || r.ResumedEpoch == fork.ResumedEpoch:
 		r.SuspendedPartitions = mergeBitmaps(r.SuspendedPartitions, fork.SuspendedPartitions)
 	case r.ResumedEpoch < fork.ResumedEpoch: // The fork has ended the suspension that both maps had.
 		r.SuspendedPartitions = fork.SuspendedPartitions
 	}
+	r.AddRecoveryIDs(fork.RecoveryIDs...)
 	r.RecoveredEpoch, r.ResumedEpoch = max(r.RecoveredEpoch, fork.RecoveredEpoch), max(r.ResumedEpoch, fork.ResumedEpoch)
 }
 
 func (r *Recovery) clone() Recovery {
 	cloned := *r
 	cloned.Records, cloned.MinEpochs = slices.Clone(r.Records), maps.Clone(r.MinEpochs)
-	cloned.SuspendedPartitions = slices.Clone(r.SuspendedPartitions)
+	cloned.SuspendedPartitions, cloned.RecoveryIDs = slices.Clone(r.SuspendedPartitions), slices.Clone(r.RecoveryIDs)
 	return cloned
 }
 

@@ -113,7 +113,8 @@ func (p *catchUpPass) runScans() error {
 // runScan also ends the pass if no further scan can succeed.
 func (p *catchUpPass) runScan(scan *scan) {
 	err := p.catchUpPartition(scan)
-	if errors.Is(err, errTargetFailed) || errors.Is(err, errCanceled) {
+	// A returned disk refuses copies only in the suspended partitions.
+	if errors.Is(err, errTargetFailed) && !p.clusterMap.Recovery.IsPartitionSuspended(scan.partition) || errors.Is(err, errCanceled) {
 		clear(p.waitingScans)
 	}
 	p.recordFailure(err)

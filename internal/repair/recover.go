@@ -196,12 +196,15 @@ func (r *recovery) checkInterruption() error {
 }
 
 // findAffectedPartitions returns those that a member reports as not fully active, or that no write quorum reports at all.
+// During a suspension, every member must report.
 func (r *recovery) findAffectedPartitions() (affected []uint32) {
 	for partition, row := range r.summarizeAll(r.clusterMap) {
 		activeCount, isAffected := 0, false
 		for member, server := range remote.GetMembers(r.clusterMap, partition) {
 			switch {
-			case row[member] == nil || slices.Contains(r.options.IgnoredIDs, server.ID):
+			case slices.Contains(r.options.IgnoredIDs, server.ID):
+			case row[member] == nil:
+				isAffected = isAffected || mayHaveReturnedDisk(r.clusterMap, partition, server.ID)
 			case isFullyActive(row[member]):
 				activeCount++
 			default:
@@ -242,8 +245,12 @@ func (r *recovery) recoverBatch(partitions []uint32) (oversized []uint32) {
 		task.Sleep(r.env, r.evidenceExpiresAt-r.env.Now())
 	}
 	if !r.options.IsDryRun && r.env.Err() == nil {
-		r.addFailedServers(r.activate(r.clusterMap.Servers, func(index int) *wire.ControlRequest { return r.activations[index] }))
-		r.addFailedServers(r.activate(r.clusterMap.Servers, func(index int) *wire.ControlRequest { return r.disputes[index] }))
+		// An activation ends the protection of a returned disk, so the other members must already abstain on its records.
+		failedIDs := r.activate(r.clusterMap.Servers, func(index int) *wire.ControlRequest { return r.disputes[index] })
+		if len(failedIDs) == 0 {
+			failedIDs = r.activate(r.clusterMap.Servers, func(index int) *wire.ControlRequest { return r.activations[index] })
+		}
+		r.addFailedServers(failedIDs)
 	}
 	return oversized
 }
@@ -266,7 +273,7 @@ func mergeIDs(ids, addedIDs []string) []string {
 
 func (r *recovery) recoverPartition(group *groupSurvey) (err error) {
 	p := &partitionRecovery{groupSurvey: group, recovery: r}
-	p.earlier = &r.firstMap.Recovery
+	p.earlier, p.isRecovery = &r.firstMap.Recovery, true
 	for cursor, end := r.clusterMap.GetFirstRecordID(group.partition), (wire.RecordID{}); end != lastRecordID; cursor = getNextRecordID(end) {
 		if end, err = p.recoverPage(cursor); err != nil {
 			return err

@@ -47,6 +47,7 @@ func (r *recovery) recoverInNewGeneration(groups []*groupSurvey) error {
 	err := r.options.Publish(func(next *cluster.Map) error {
 		next.Recovery.MinGeneration = next.Epoch
 		next.Recovery.RecoveredEpoch = next.Epoch
+		next.Recovery.AddRecoveryIDs(r.env.Random())
 		next.Recovery.SuspendPartitions(partitions)
 		minEpochs := map[string]uint64{}
 		for id := range serverIDs {

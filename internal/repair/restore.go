@@ -63,23 +63,37 @@ func ResumePartitions(suspended *cluster.Map, publish Publisher) error {
 	})
 }
 
-// CheckReturnedDisks returns an error if a member has records in a suspended partition that no recovery has read.
-// An agent would discard them once the suspension has ended.
+// mayHaveReturnedDisk reports whether a silent member keeps a partition suspended.
+func mayHaveReturnedDisk(clusterMap *cluster.Map, partition uint32, serverID string) bool {
+	recovery := &clusterMap.Recovery
+	return recovery.IsAwaitingRestore() && recovery.IsPartitionSuspended(partition) && !recovery.HasIgnoredServer(serverID)
+}
+
+// CheckReturnedDisks returns an error if a member may have records in a suspended partition that no recovery has read.
+// No recovery can use them once the suspension has ended.
 func CheckReturnedDisks(env remote.Environment) error {
 	if !env.Store().Map().Recovery.IsAwaitingRestore() {
 		return nil
 	}
 	s := startSurvey(env, nil)
-	var ids []string
+	var ids, silentIDs []string
 	for partition, row := range s.summarizeAll(s.clusterMap) {
 		for member, server := range remote.GetMembers(s.clusterMap, partition) {
-			if own := row[member]; own != nil && own.State == wire.StateIncomplete && own.RecordCount > 0 && s.clusterMap.Recovery.IsPartitionSuspended(partition) {
+			switch own := row[member]; {
+			case own == nil && mayHaveReturnedDisk(s.clusterMap, partition, server.ID):
+				silentIDs = mergeIDs(silentIDs, []string{server.ID})
+			case own != nil && own.State == wire.StateIncomplete && own.RecordCount > 0 && s.clusterMap.Recovery.IsPartitionSuspended(partition):
 				ids = mergeIDs(ids, []string{server.ID})
 			}
 		}
 	}
-	if len(ids) > 0 {
+	switch {
+	case env.Err() != nil:
+	case len(ids) > 0:
 		return fmt.Errorf(`%s may have the last copies of writes; run "maskstore recover" again, and then this command`, strings.Join(ids, ", "))
+	case len(silentIDs) > 0:
+		return fmt.Errorf(`no answer from %s, whose copies may be the newest; start these servers and run this command again, `+
+			`or give up their copies with "maskstore recover --accept-data-loss --ignore ID"`, strings.Join(silentIDs, ", "))
 	}
 	return env.Err()
 }

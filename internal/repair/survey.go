@@ -110,10 +110,11 @@ func (s *survey) activate(servers []cluster.Server, getActivation func(index int
 type groupSurvey struct {
 	*survey
 	quorum.Thresholds
-	partition uint32
-	servers   []cluster.Server  // the members, followed by the departing member if there is one, and by the earlier ones
-	joining   int               // the member that replaces the departing one, or noMember
-	earlier   *cluster.Recovery // what the commands before this one have signed
+	partition  uint32
+	servers    []cluster.Server  // the members, followed by the departing member if there is one, and by the earlier ones
+	joining    int               // the member that replaces the departing one, or noMember
+	earlier    *cluster.Recovery // what the commands before this one have signed
+	isRecovery bool
 }
 
 func (s *survey) getGroup(partition uint32) (*groupSurvey, error) {
@@ -321,7 +322,9 @@ func (g *groupSurvey) storeOnGroup(c copies, record wire.RecordID, version wire.
 			case c.holdsUnmarked(member, version):
 				holders.Add(member)
 			default:
-				return remote.NewStoreRequest(g.clusterMap, record, version, value)
+				request := remote.NewStoreRequest(g.clusterMap, record, version, value)
+				request.IsRecovery = g.isRecovery && slices.Contains(g.suspendingIDs, members[member].ID) // Release 0.3.0 rejects the flag.
+				return request
 			}
 			return nil
 		},

@@ -3,6 +3,7 @@ package repair
 import (
 	"slices"
 
+	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -31,16 +32,21 @@ func (g *groupSurvey) hasCompleteVoters(c copies, version wire.Version) bool {
 }
 
 // isUnordered reports whether some member's lower version may be the newer value. Clients may have written it after
-// a recovery had dropped version, or version may be a choice that was made while that member's disk was missing.
+// a recovery had dropped version, or settle or restore may have written version while that member's disk was missing.
 func (g *groupSurvey) isUnordered(c copies, version wire.Version) bool {
 	mayBeDropped := g.earlier.RecoveredEpoch != 0 && g.earlier.ResumedEpoch != 0 && !g.hasCompleteVoters(c, version)
-	isProvisionalChoice := g.awaitsRestore() && max(version.Counter, version.Sequence) >= firstSettledNumber
+	isProvisionalChoice := g.awaitsRestore() && (version.Counter >= firstSettledNumber || mayBeRestored(version))
 	for member, entry := range c[:g.GroupSize] {
 		if len(listVersions(entry, 1)) > 0 && !c.holds(member, version) && (mayBeDropped || isProvisionalChoice && entry.State == wire.StateIncomplete) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayBeRestored reports whether version is a conditional write's or a chain fence. A listing does not show who wrote it.
+func mayBeRestored(version wire.Version) bool {
+	return version.Sequence >= firstSettledNumber || version.Sequence > 0 && !conditional.IsAuxiliary(version)
 }
 
 // mayHaveDroppedVersion reports whether a member is incomplete and has committed more than version.

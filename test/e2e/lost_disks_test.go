@@ -212,3 +212,25 @@ func checkKeylessDeletion(t *testing.T, backupIndexes ...int) {
 	target.cli.requireExit(3, "get", "prescription")
 	target.cli.requireValue("kept", "latex")
 }
+
+func TestExportThatStartedEarlierIsNotTheLatest(t *testing.T) {
+	t.Parallel()
+	c := startEditedCluster(t, 1)
+	for index := range 5 {
+		c.cli.putValue(fmt.Sprint("list-", index), "none")
+	}
+	copies, directory := c.copyDisks(), t.TempDir()
+	slowBackup := filepath.Join(directory, "slow.backup")
+	slowExport := c.cli.newCommand("export", slowBackup, "--rate", "1")
+	requireNoError(t, slowExport.Start())
+	for deadline := time.Now().Add(clustertest.StartTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+			break
+		}
+	}
+	c.cli.putValue("list-0", "penicillin")
+	c.exportBackup()
+	requireNoError(t, slowExport.Wait())
+	c.recoverFromCopies(copies)
+	c.cli.requireExit(1, "restore", slowBackup)
+}

@@ -27,7 +27,8 @@ type Backup struct {
 	sourceStates      map[string]backup.Record // by source
 	idleSources       []string                 // see backup.Reader
 	keylessTombstones []backup.Record
-	hasLegacyHistory  bool // see showsLegacyHistory
+	savedDeletions    keylessDeletions // the value of keylessDeletionsKey, unless it is damaged
+	hasLegacyHistory  bool             // see showsLegacyHistory
 }
 
 // OpenBackup verifies the backup at path with the secrets of the cluster that wrote it.
@@ -45,6 +46,9 @@ func OpenBackup(ctx context.Context, path string, keyring *envelope.Keyring, pro
 		b.hasLegacyHistory = b.hasLegacyHistory || showsLegacyHistory(record.Plaintext)
 		if source, path := parseStateKey(record.Key); path == sourceStatePath {
 			b.sourceStates[source] = record
+		}
+		if record.Key == keylessDeletionsKey {
+			b.savedDeletions, _, _ = decodeState[keylessDeletions](record.Plaintext)
 		}
 		_ = bar.Add(1)
 		return ctx.Err()
@@ -184,7 +188,7 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 			return options.OnDifference(difference)
 		}}
 	}
-	deletions, err := restorer.store.storeKeylessDeletions(ctx, source)
+	deletions, err := restorer.storeKeylessDeletions(ctx)
 	if err != nil {
 		return counts, err
 	}

@@ -51,6 +51,11 @@ func (d keylessDeletions) addTombstones(source *Backup) (hasChanged bool) {
 			d[tombstone.Key], hasChanged = order, true
 		}
 	}
+	for id, order := range source.savedDeletions {
+		if d[id].isBefore(order) {
+			d[id], hasChanged = order, true
+		}
+	}
 	return hasChanged
 }
 
@@ -64,15 +69,30 @@ func (d keylessDeletions) hasDeleted(source *Backup, record backup.Record) bool 
 }
 
 // storeKeylessDeletions adds those of source to the cluster's, and returns all of them.
-func (s *stateStore) storeKeylessDeletions(ctx context.Context, source *Backup) (keylessDeletions, error) {
-	if len(source.keylessTombstones) == 0 {
-		stored, _, err := readState[keylessDeletions](ctx, s, keylessDeletionsKey)
+// A damaged record may have held deletions, so only Overwrite replaces it.
+func (s *stateRestorer) storeKeylessDeletions(ctx context.Context) (keylessDeletions, error) {
+	current, isDamaged, err := s.readStateRecord(ctx, keylessDeletionsKey)
+	switch {
+	case err != nil, isDamaged && s.options.IsDryRun:
+		return nil, err
+	case isDamaged && !s.options.Overwrite:
+		return nil, fmt.Errorf(`record %q is damaged; remove it with "maskstore delete", and restore the newest backup last`, keylessDeletionsKey)
+	case isDamaged:
+		ctx, cancel := context.WithTimeout(ctx, s.options.getTimeout())
+		defer cancel()
+		tombstone := envelope.Plaintext{Key: keylessDeletionsKey, Writer: s.store.identity.ID, Deleted: true}
+		if err := s.restorer.replaceVersion(ctx, current.Version, tombstone); err != nil {
+			return nil, describeRecordError(keylessDeletionsKey, err)
+		}
+	}
+	if len(s.source.keylessTombstones)+len(s.source.savedDeletions) == 0 {
+		stored, _, err := readState[keylessDeletions](ctx, s.store, keylessDeletionsKey)
 		return stored, err
 	}
 	deletions := keylessDeletions{}
-	return deletions, updateState(ctx, s, keylessDeletionsKey, func(stored *keylessDeletions) error {
+	return deletions, updateState(ctx, s.store, keylessDeletionsKey, func(stored *keylessDeletions) error {
 		clear(deletions)
-		if maps.Copy(deletions, *stored); !deletions.addTombstones(source) {
+		if maps.Copy(deletions, *stored); !deletions.addTombstones(s.source) {
 			return errUnchanged
 		}
 		*stored = deletions

@@ -158,3 +158,25 @@ func TestRestoreReportsAConcurrentKeylessDeletion(t *testing.T) {
 		t.Errorf("error = %v, expected one that names the concurrent restore", err)
 	}
 }
+
+func TestOverwriteReplacesDamagedKeylessDeletions(t *testing.T) {
+	target, older, _ := newKeylessDeletion(t)
+	if _, err := target.records.Replace(t.Context(), wire.Version{}, envelope.Plaintext{Key: keylessDeletionsKey, Value: []byte("wrong")}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := target.Restore(t.Context(), older, RestoreOptions{}); err == nil || !strings.Contains(err.Error(), "maskstore delete") {
+		t.Errorf("error = %v, expected one that names the remedy", err)
+	}
+	for _, options := range []RestoreOptions{{IsDryRun: true}, {Overwrite: true}, {}} {
+		target.restoreBackups(options, older)
+	}
+	target.checkText("warfarin")
+}
+
+func TestBackupCarriesTheKeylessDeletionsOfItsCluster(t *testing.T) {
+	second, older, newer := newKeylessDeletion(t)
+	second.restoreBackups(RestoreOptions{}, newer)
+	third := newNamedCluster(t, "third")
+	third.restoreBackups(RestoreOptions{}, second.beginBackupAt(getDay(3), 1).finish(), older)
+	third.checkText("")
+}

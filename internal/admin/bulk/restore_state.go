@@ -66,6 +66,9 @@ func newStateRestorer(c *Cluster, source *Backup, options RestoreOptions) *state
 // restoreRecord overwrites one of import's own records only if it is damaged, or if the selection names its source.
 // A ledger also covers the imports since the backup, and without them a source cannot remove what they added.
 func (s *stateRestorer) restoreRecord(ctx context.Context, record backup.Record) (Difference, error) {
+	if record.Key == keylessDeletionsKey { // storeKeylessDeletions has merged it.
+		return Difference{Key: record.Key, Reason: string(OutcomeIdentical)}, nil
+	}
 	source, path := parseStateKey(record.Key)
 	overwrite := s.options.Overwrite
 	if overwrite && plan.IsStateKey(record.Key) {

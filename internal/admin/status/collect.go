@@ -107,7 +107,9 @@ func askServer(ctx context.Context, c *coordinator.Coordinator, server cluster.S
 		return result
 	}
 	result.setStatus(reply, c.Map().ID())
-	if reply.Map.Epoch < c.Map().Recovery.MinEpochs[server.ID] {
+	recovery, counts := &c.Map().Recovery, reply.Control.Server
+	isStillSuspended := recovery.RecoveredEpoch != 0 && recovery.RecoveredEpoch <= reply.Map.Epoch && reply.Map.Epoch < recovery.ResumedEpoch
+	if reply.Map.Epoch < recovery.MinEpochs[server.ID] || isStillSuspended && counts.IncompleteCount > 0 && counts.RecordCount > 0 {
 		result.Detail = cluster.ErrMissedRecovery.Error()
 	}
 	if reply.Map != c.Map().ID() {

@@ -24,18 +24,10 @@ func (r *Replica) admitRequest(p *partition, role pki.Role, kind wire.Kind, mapI
 		return wire.StatusRecovering, state
 	case !p.isMember && !isCopy:
 		return wire.StatusNotMember, state
-	case state != wire.StateActive && !canRepair(role), role == pki.RoleRepair && isCopy && r.awaitsRecovery(p, record):
+	case state != wire.StateActive && !canRepair(role), role == pki.RoleRepair && isCopy && r.awaitsRecovery(r.Map().GetPartition(record)):
 		return wire.StatusRecovering, state
 	}
 	return wire.StatusOK, state
-}
-
-// awaitsRecovery reports whether p may be on an original disk that has returned during the suspension
-// of a recovery. No agent may overwrite its copies before the next recovery has read them.
-func (r *Replica) awaitsRecovery(p *partition, record wire.RecordID) bool {
-	clusterMap := r.Map()
-	return p.state == wire.StateIncomplete && p.hadRecordsAtOpening &&
-		clusterMap.Recovery.IsAwaitingRestore() && clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(record))
 }
 
 // isSuspended reports whether the map keeps role from using the record. A restore has the admin role.

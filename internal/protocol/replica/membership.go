@@ -92,11 +92,11 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	followsRecovery := current.Epoch < next.Recovery.RecoveredEpoch
 	hasMissedRecovery := current.Epoch < next.Recovery.MinEpochs[r.options.ServerID]
 	// A recovery from an old copy of the administrator's directory may have lower epochs than a map from before it.
-	omitsSuspension := current.Recovery.IsAwaitingRestore() && next.Recovery.RecoveredEpoch < current.Recovery.RecoveredEpoch
+	omitsSuspension := current.Recovery.IsAwaitingRestore() && !next.Recovery.IncludesRecoveries(&current.Recovery)
 	entersRecovery := omitsSuspension
 	var deleted []*partition
 	r.lockPartitions()
-	if err := r.checkMinEpoch(next); err != nil {
+	if err := errors.Join(r.checkMinEpoch(next), r.checkResumption(next)); err != nil {
 		r.unlockPartitions()
 		return err
 	}
@@ -156,9 +156,14 @@ func (r *Replica) checkMinEpoch(next *cluster.Map) error {
 	if epoch >= minEpoch || awaitsRestore || !r.hasCompleteRecords() {
 		return nil
 	}
-	err := fmt.Errorf("%w: it has epoch %d, expected at least %d", cluster.ErrMissedRecovery, epoch, minEpoch)
-	if r.refusedMinEpoch != minEpoch {
-		r.refusedMinEpoch = minEpoch
+	r.refusedMinEpoch = minEpoch
+	return r.refuseMap(next, fmt.Errorf("%w: it has epoch %d, expected at least %d", cluster.ErrMissedRecovery, epoch, minEpoch))
+}
+
+// refuseMap returns err, and logs it once for each epoch.
+func (r *Replica) refuseMap(next *cluster.Map, err error) error {
+	if r.refusedEpoch != next.Epoch {
+		r.refusedEpoch = next.Epoch
 		r.options.Logger.Error("refused a cluster map", "epoch", next.Epoch, "error", err)
 	}
 	return err

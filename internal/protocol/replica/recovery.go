@@ -14,7 +14,7 @@ import (
 
 // handleRepairRequest executes a Summarize, List, Activate, Mark or Remove. It holds
 // controlMutex, so the states in the reply belong to the reply's boot ID.
-func (r *Replica) handleRepairRequest(now time.Duration, request *wire.Request, reply *wire.Reply) wire.Status {
+func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request *wire.Request, reply *wire.Reply) wire.Status {
 	r.controlMutex.Lock()
 	defer r.controlMutex.Unlock()
 	if status := r.checkMap(request.Map); status != wire.StatusOK {
@@ -28,6 +28,8 @@ func (r *Replica) handleRepairRequest(now time.Duration, request *wire.Request, 
 		r.recordInspections(control.Partitions)
 	}
 	switch {
+	case request.Kind == wire.KindActivate && !r.mayActivate(role, control):
+		return wire.StatusRecovering
 	case request.Kind == wire.KindActivate:
 		return r.activatePartitions(control)
 	case request.Kind == wire.KindRemove && control.MarkNumber == 0:

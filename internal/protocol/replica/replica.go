@@ -100,6 +100,7 @@ type Replica struct {
 	discards     discards
 	// refusedMinEpoch keeps a directory that has missed a recovery from qualifying through an earlier map.
 	refusedMinEpoch uint64
+	refusedEpoch    uint64 // of the last map whose refusal was logged
 
 	isMetadataDeferred bool // see saveOrDeferMetadata
 	savedRevocations   atomic.Pointer[cluster.Revocations]
@@ -180,7 +181,7 @@ func (r *Replica) executeRequest(now time.Duration, role pki.Role, request *wire
 		r.accusations.add(now, r.Map(), request.Control.Accusations)
 		return r.handleExchange(request, &s.reply)
 	}
-	status := r.handleRepairRequest(now, request, &s.reply)
+	status := r.handleRepairRequest(now, role, request, &s.reply)
 	if request.Kind == wire.KindActivate && status == wire.StatusOK {
 		r.hasBeenActivated.Store(true)
 	}

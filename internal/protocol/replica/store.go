@@ -37,6 +37,9 @@ func (r *Replica) handleStore(now time.Duration, role pki.Role, request *wire.Re
 	if status, reply.State = r.admitRequest(p, role, wire.KindStore, request.Map, record); status != wire.StatusOK {
 		return status
 	}
+	if !r.mayStore(role, request) {
+		return wire.StatusRecovering
+	}
 	committed, pending := p.committed.getVersion(record).version, p.pending[record]
 	index, isPending := findPending(pending, version)
 	if isPending {

@@ -16,6 +16,21 @@ func getControl[T any](c *codec, control **T) *T {
 	return empty
 }
 
+// codeStoreFlags codes IsWriteBack and IsRecovery as the two lowest bits of one byte.
+func (c *codec) codeStoreFlags(r *Request) {
+	const writeBackFlag, recoveryFlag = 1, 2
+	var flags uint8
+	if r.IsWriteBack {
+		flags |= writeBackFlag
+	}
+	if r.IsRecovery {
+		flags |= recoveryFlag
+	}
+	if codeEnum(c, &flags, writeBackFlag|recoveryFlag); c.isDecoding {
+		r.IsWriteBack, r.IsRecovery = flags&writeBackFlag != 0, flags&recoveryFlag != 0
+	}
+}
+
 func (c *codec) codeRequest(r *Request) {
 	codeEnum(c, &r.Kind, KindReceipt)
 	c.codeID(&r.ID, &r.AsksInspections)
@@ -30,7 +45,7 @@ func (c *codec) codeRequest(r *Request) {
 			c.codeControlRequest(getControl(c, &r.Control))
 		}
 	case KindStore:
-		c.codeBool(&r.IsWriteBack)
+		c.codeStoreFlags(r)
 		c.codeVersion(&r.Version)
 		c.codeBytes(&r.Value, MaxStoredBytes)
 	case KindCommit:

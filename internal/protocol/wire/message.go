@@ -119,6 +119,7 @@ type Request struct {
 	Version     Version     // Store, Commit
 	Value       []byte      // Store
 	IsWriteBack bool        // Store: it completes a write that has begun, so a full pending list admits it
+	IsRecovery  bool        // Store, from revision 4: a recovery has selected it from listings that include this server's
 	ValueChoice ValueChoice // Read, Fetch
 	Versions    []Version   // Fetch, Mark, Remove; in any order
 	// SmallValueOnly, in a Read or Fetch, omits a value above MaxSmallValueBytes.

@@ -1,0 +1,116 @@
+package simulation
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// In these scripts, original disks return during a suspension, and something other than a recovery reaches them first.
+
+// newUnreadCopiesScript returns the two members that have the only copies of detached.
+func newUnreadCopiesScript(t *testing.T) (s *script, returned []*server, detached wire.Version) {
+	s, detached = newDetachedDisksScript(t)
+	s.recoverWithoutResuming()
+	restoreSnapshots(s.servers[:2]...)
+	installMap(s.adminStore.Map(), s.servers[:2]...)
+	return s, s.servers[:2], detached
+}
+
+// storeAsRestore commits a conditional write's version with counter on each server that takes it from the administrator.
+func (s *script) storeAsRestore(counter uint64) {
+	restored := s.prepareWrites(1, 1)[0]
+	restored.Version.Counter, restored.Version.UnixNano, restored.Version.Sequence = counter, 0, 1
+	s.addGivenVersion(s.record, restored)
+	for _, server := range s.servers[:10] {
+		server.callDirectly(pki.RoleAdmin, wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: restored.Version, Value: restored.Value})
+		server.callDirectly(pki.RoleAdmin, wire.Request{Kind: wire.KindCommit, Record: s.record.id, Version: restored.Version})
+		s.require(server.replica.Sync(s.now) == nil, "%s cannot sync", server.ID)
+	}
+}
+
+func TestReturnedDisksDisputeAHigherRestoredVersion(t *testing.T) {
+	for name, returnsFirst := range map[string]bool{"before the restore": true, "after the restore": false} {
+		t.Run(name, func(t *testing.T) {
+			s, detached := newDetachedDisksScript(t)
+			s.recoverWithoutResuming()
+			if !returnsFirst {
+				s.storeAsRestore(detached.Counter + 1)
+			}
+			restoreSnapshots(s.servers[:2]...)
+			if installMap(s.adminStore.Map(), s.servers[:2]...); returnsFirst {
+				s.storeAsRestore(detached.Counter + 1)
+			}
+			for range 2 {
+				summary := s.recoverWithoutResuming()
+				s.require(summary.UndecidedCount == 1, "%d records are undecided, expected 1", summary.UndecidedCount)
+			}
+			s.resumePartitions()
+			s.settleWithVersion(detached)
+		})
+	}
+}
+
+func TestSilentMemberKeepsAPartitionSuspended(t *testing.T) {
+	s, returned, _ := newUnreadCopiesScript(t)
+	s.interruptLink(refuseMessage, link{to: returned})
+	err := s.waitForCommand(s.startCommand(func(admin *host) error { return repair.CheckReturnedDisks(admin) }))
+	s.require(err != nil, "a restore may end the suspension")
+	_, err = s.runRecover(repair.RecoverOptions{})
+	s.require(err != nil && s.adminStore.Map().Recovery.IsPartitionSuspended(0), "recover returned %v, expected an error and a suspended partition", err)
+}
+
+func TestUnreadCopiesOutlastTheSuspension(t *testing.T) {
+	s, returned, detached := newUnreadCopiesScript(t)
+	_, err := s.runRecover(repair.RecoverOptions{IgnoredIDs: []string{returned[0].ID, returned[1].ID}})
+	s.require(err == nil, "recover failed: %v", err)
+	s.startDefaultAgent()
+	s.runFor(observationTime)
+	state, _ := returned[0].readState(s.record.id, pki.RoleRepair)
+	s.require(state.committed == detached, "the returned disk has %v, expected %v", state.committed, detached)
+}
+
+func TestAgentActivatesNoUnreadCopyAsUndecided(t *testing.T) {
+	s, returned, _ := newUnreadCopiesScript(t)
+	bootID := returned[0].callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.BootID
+	activation := &wire.ControlRequest{BootID: bootID, Partitions: []uint32{0}, Undecided: []wire.RecordID{s.record.id}}
+	returned[0].callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindActivate, Control: activation})
+	s.require(returned[0].getPartitionState(0) == wire.StateIncomplete, "an agent has activated the partition")
+}
+
+func TestRecoverActivatesNoReturnedDiskBeforeTheDispute(t *testing.T) {
+	s, returned, _ := newUnreadCopiesScript(t)
+	s.interruptLink(refuseMessage, link{to: s.servers[2:], kinds: []wire.Kind{wire.KindActivate}})
+	_, err := s.runRecover(repair.RecoverOptions{})
+	s.require(err != nil && returned[0].getPartitionState(0) == wire.StateIncomplete, "recover returned %v, expected an error and an incomplete member", err)
+}
+
+func TestRecoverStoresOnAReturnedDisk(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.writeToAll()
+	takeSnapshots(s.servers[0])
+	latest := s.writeToAll()
+	wipeDisks(s.servers[:7]...)
+	s.recoverWithoutResuming()
+	restoreSnapshots(s.servers[0])
+	s.recoverWithoutResuming()
+	s.resumePartitions()
+	s.requireRecovery(latest)
+}
+
+func TestMapOfAnotherRecoveryEndsNoSuspension(t *testing.T) {
+	s, _ := newDetachedDisksScript(t)
+	s.recoverWithoutResuming()
+	suspended := s.adminStore.Map()
+	next := suspended.NewSuccessor(suspended.Servers, nil)
+	next.Recovery.RecoveryIDs, next.Recovery.SuspendedPartitions, next.Recovery.ResumedEpoch = []uint64{1}, nil, next.Epoch
+	next.ParentHash++
+	unrelated, err := cluster.SignMap(next, signingKey)
+	s.require(err == nil, "cannot sign a map: %v", err)
+	installMap(unrelated, s.servers[:10]...)
+	s.startDefaultAgent()
+	s.requireNever("a server answers clients", s.isServing(s.servers[:10]...))
+}
