@@ -102,8 +102,11 @@ func (s *stateRestorer) storeKeylessDeletions(ctx context.Context) (keylessDelet
 
 // checkKeylessDeletions returns an error unless the cluster's deletions are still those that a restore has observed.
 func (s *stateStore) checkKeylessDeletions(ctx context.Context, observed keylessDeletions) error {
+	if s.isDryRun {
+		return nil
+	}
 	stored, _, err := readState[keylessDeletions](ctx, s, keylessDeletionsKey)
-	if err == nil && !s.isDryRun && !maps.Equal(stored, observed) {
+	if err == nil && !maps.Equal(stored, observed) {
 		return errors.New("a concurrent restore has deleted records that this one may have stored again; restore the newest backup again")
 	}
 	return err

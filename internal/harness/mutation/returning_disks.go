@@ -24,7 +24,7 @@ func init() {
 			Test: "TestReturnedDisksDisputeAChoiceThatWasMadeWithoutThem", IsBeyondSeeds: true,
 		},
 		{
-			Name: "agent-overwrites-returned-disks", File: "internal/protocol/replica/lookup.go",
+			Name: "agent-overwrites-returned-disks", File: "internal/protocol/replica/returned_disk.go",
 			Old: "p.hadRecordsAtOpening &&", New: "false &&",
 			Test: "TestReturnedDisksDisputeAChoiceThatWasMadeWithoutThem", IsBeyondSeeds: true,
 		},

@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/task"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
 
@@ -47,7 +50,36 @@ func (h *host) runRecover(options repair.RecoverOptions) (repair.RecoverySummary
 		h.sim.serversByID[id].wasIgnored = true
 	}
 	h.sim.counts[CountRepeatedRecoveries] += min(h.store.Map().Recovery.CountSuspendedPartitions(), 1)
-	return repair.Recover(h, options)
+	observer := &listingObserver{host: h}
+	summary, err := repair.Recover(observer, options)
+	if errors.Is(err, repair.ErrUncheckedSurvivors) && (observer.recovering == 0 || (observer.active|observer.recovering).Len() <= h.sim.thresholds.Exclusion) {
+		h.sim.reportViolation(ViolationFailure, "recover leaves a group to the agents, although only servers %b are active and %b recovering", observer.active, observer.recovering)
+	}
+	return summary, err
+}
+
+// listingObserver records the partition states that servers have listed to a command.
+type listingObserver struct {
+	*host
+	active, recovering serverSet
+}
+
+// Send implements remote.Environment.
+func (o *listingObserver) Send(to cluster.Server, request *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
+	if request.Kind != wire.KindList {
+		o.host.Send(to, request, timeout, done)
+		return
+	}
+	o.host.Send(to, request, timeout, func(reply *wire.Reply, err error) {
+		switch {
+		case err != nil || reply.Status != wire.StatusOK:
+		case reply.State == wire.StateActive:
+			o.active.Add(o.sim.serversByID[to.ID].index)
+		case reply.State == wire.StateRecovering:
+			o.recovering.Add(o.sim.serversByID[to.ID].index)
+		}
+		done(reply, err)
+	})
 }
 
 // resumePartitions ends the suspension that an interrupted recover has left.
@@ -66,12 +98,13 @@ func newRecoverOptions(pageSize int) repair.RecoverOptions {
 }
 
 // startRecover repeats recover until it succeeds, and follows the advice in its errors: it gives
-// up a server that has failed twice, and accepts missing records.
+// up a server that has failed twice, and accepts missing records unless the agents activate the group.
 func (s *simulation) startRecover(pageSize int, ignoredIDs ...string) *command {
 	options := newRecoverOptions(pageSize)
 	options.IgnoredIDs = slices.Clone(ignoredIDs)
 	return s.startCommand(func(admin *host) (err error) {
 		var failedIDs []string
+		hasWaitedForAgents := false
 		for range maxRecoveryAttemptCount {
 			if s.hasSilentServers {
 				ignoredIDs = options.IgnoredIDs
@@ -92,6 +125,11 @@ func (s *simulation) startRecover(pageSize int, ignoredIDs ...string) *command {
 				}
 			}
 			failedIDs = append(failedIDs, summary.FailedIDs...)
+			if errors.Is(err, repair.ErrUncheckedSurvivors) && !hasWaitedForAgents {
+				hasWaitedForAgents = true
+				task.Sleep(admin, interventionDelay)
+				continue
+			}
 			options.AllowsMissingRecords = options.AllowsMissingRecords || errors.Is(err, repair.ErrTooFewSurvivors) || errors.Is(err, repair.ErrUncheckedSurvivors)
 		}
 		return err
@@ -103,13 +141,41 @@ func (s *server) hasMissedRecovery() bool {
 	return s.isRunning() && s.replica.Map().Epoch < s.sim.adminStore.Map().Recovery.MinEpochs[s.ID]
 }
 
+// hasUnreadCopies reports whether the server has records in an incomplete partition that its own map suspends.
+func (s *server) hasUnreadCopies() bool {
+	if !s.isRunning() {
+		return false
+	}
+	for partition := range uint32(s.sim.initialMap.PartitionCount) {
+		if !s.replica.Map().Recovery.IsPartitionSuspended(partition) {
+			continue
+		}
+		reply := s.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindSummarize, Control: &wire.ControlRequest{Partitions: []uint32{partition}}})
+		if reply.Status == wire.StatusOK && repair.IsIncomplete(&reply.Control.Summaries[0]) && reply.Control.Summaries[0].RecordCount > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// needsAnotherRecovery reports whether an interrupted recover has left a suspension that a server would refuse to end.
+func (r *run) needsAnotherRecovery() bool {
+	return r.adminStore.Map().Recovery.CountSuspendedPartitions() > 0 &&
+		slices.ContainsFunc(r.servers, func(s *server) bool { return !s.isLying && s.hasUnreadCopies() })
+}
+
+// refusesMap requires that the server has received the latest map.
+func (s *server) refusesMap() bool {
+	return s.hasMissedRecovery() || s.isRunning() && s.replica.Map().Epoch < s.sim.adminStore.Map().Recovery.ResumedEpoch && s.hasUnreadCopies()
+}
+
 // emptyRefusingServer follows the advice of a server that has refused a map.
 func (r *run) emptyRefusingServer(s *server) {
 	r.schedule(time.Second, func() {
-		if !s.hasMissedRecovery() {
+		if !s.refusesMap() {
 			return
 		}
-		if !s.isByzantine && !s.wasIgnored && !s.hasOldDisk {
+		if s.hasMissedRecovery() && !s.isByzantine && !s.wasIgnored && !s.hasOldDisk {
 			r.reportViolation(ViolationFailure, "%s refuses the map, although it was neither ignored nor given an old disk", s.ID)
 		}
 		r.counts[CountMissedRecoveries]++

@@ -184,7 +184,7 @@ func (s *simulation) checkOutcome(e *execution) {
 		s.checkWrite(e, e.WriteResult)
 	}
 	s.tracef("%s completes its %s of %v with %v", e.host.name, e.kind, r, e.version)
-	if !s.addLateLoss(r, e.version, e.host, e.startEpoch) && r.floor.Less(e.version) && e.kind != kindRegularRead {
+	if !s.addLateLoss(r, e.version, e.host, e.startEpoch, e.startTime) && r.floor.Less(e.version) && e.kind != kindRegularRead {
 		r.floor = e.version
 		s.markStable(r, e.version)
 	}
@@ -230,7 +230,7 @@ func (s *simulation) checkSuspects(h *host) {
 // checkCommit holds the sender of a Commit to its claim, because b liars
 // and one correct server that commits a version make a read return it.
 func (s *simulation) checkCommit(c *call) {
-	if r := s.getRecord(c.request.Record); !s.addLateLoss(r, c.request.Version, c.host, c.request.Map.Epoch) {
+	if r := s.getRecord(c.request.Record); !s.addLateLoss(r, c.request.Version, c.host, c.request.Map.Epoch, 0) {
 		s.markStable(r, c.request.Version)
 	}
 }

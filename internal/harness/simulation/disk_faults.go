@@ -47,6 +47,7 @@ func (r *run) reserveOldDisk(s *server) (isReserved bool) {
 
 // replaceDisk stops the server and gives it a copy of disk.
 func (s *server) replaceDisk(disk *memfs.FS) {
+	s.sim.sampleStability()
 	s.crash(false)
 	s.disk = disk.Clone()
 }

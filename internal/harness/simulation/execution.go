@@ -28,7 +28,8 @@ type execution struct {
 	access     *access // its entry in the history, or nil
 
 	lowerBound wire.Version // the record's floor at the start
-	startEpoch uint64       // the latest signed epoch at the start
+	startTime  time.Duration
+	startEpoch uint64 // the latest signed epoch at the start
 	// pausedUntil is the end of the last pause before a step of a conditional call, whose progress this is.
 	pausedUntil time.Duration
 
@@ -115,6 +116,7 @@ func (e *execution) start(timeout time.Duration) *execution {
 	if h.err != nil {
 		return e
 	}
+	e.startTime = h.sim.now
 	e.isStarted, e.lowerBound, e.startEpoch = true, e.record.floor, e.host.sim.adminStore.Map().Epoch
 	h.sim.tracef("%s starts a %s of %v", h.name, e.kind, e.record)
 	if e.crashAfter >= 0 {

@@ -115,10 +115,13 @@ func (r *run) countSpareSources(silent serverSet) int {
 }
 
 // checkQuorumProgress requires that q correct servers become active and finish every operation, and reports
-// whether they did. It ends early only if lost disks and silent servers together are past the fault model.
+// whether they did. It ends early only if lost disks and silent servers together are past the fault model,
+// or if an interrupted recover must be repeated, which needs every server.
 func (r *run) checkQuorumProgress() (isComplete bool) {
 	restored, silent := r.restoreQuorum()
-	needsSilentServers := func() bool { return r.countSpareSources(silent) < 0 && !r.hasEnoughSources(restored) }
+	needsSilentServers := func() bool {
+		return r.countSpareSources(silent) < 0 && !r.hasEnoughSources(restored) || r.needsAnotherRecovery()
+	}
 	isDone := r.runWithAdministrator(progressTimeout, func() *command { return r.settleRecords(restored, silent) }, func() bool {
 		return needsSilentServers() || r.areActive(restored) && r.areOperationsDone()
 	})
@@ -142,17 +145,15 @@ func (r *run) checkFullProgress() {
 	}
 	// Without the liars, n-q lost disks leave enough sources, so repairing the liars must make recover unnecessary.
 	mayRecover := r.countSpareSources(0) < 0
-	lostDisks := r.lostDisks
-	if r.adminStore.Map().Recovery.RecoveredEpoch != 0 {
-		lostDisks |= r.oldDisks // One that has missed the recovery is incomplete.
-	}
+	// An old disk that has missed a recovery is incomplete.
+	lostDisks := r.lostDisks | r.oldDisks&getServerSet(r.selectServers(func(s *server) bool { return s.hadDirectoryBeforeRecovery || s.hasMissedRecovery() })...)
 	if mayRecover && r.change == nil && lostDisks.Len() <= r.thresholds.GroupSize-r.thresholds.WriteQuorum && r.drawBool(0.5) {
 		r.stopLying()
 		mayRecover = false
 	}
 	truthful := getServerSet(r.selectServers(func(s *server) bool { return !s.isLying })...)
 	intervene := func() *command {
-		if mayRecover && !r.hasEnoughSources(truthful) {
+		if mayRecover && !r.hasEnoughSources(truthful) || r.needsAnotherRecovery() {
 			r.counts[CountRecoveries]++
 			return r.startRecover(r.agentOptions.PageSize)
 		}
@@ -189,7 +190,9 @@ func (r *run) runWithAdministrator(timeout time.Duration, intervene func() *comm
 		if r.now >= deadline || r.violation != nil {
 			return false
 		}
-		r.resumePartitions()
+		if !r.needsAnotherRecovery() {
+			r.resumePartitions()
+		}
 		if c, startedAt := intervene(), r.now; c != nil {
 			if !r.runUntil(2*progressTimeout, func() bool { return c.isDone }) {
 				return false

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"time"
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/conditional"
@@ -17,6 +18,7 @@ import (
 // loss is a write that no correct server held when a recovery ran.
 type loss struct {
 	survivor     wire.Version // the highest version that a correct server had still committed
+	at           time.Duration
 	historyClock int64
 	writeCount   int // of the record until then
 	// republishedAt, unless 0, is the historyClock at which a later proposer stored the value again, from a surviving log.
@@ -53,7 +55,7 @@ func (s *simulation) addLoss(r *record, version wire.Version, states []recordSta
 	if !slices.Contains(r.unheldVersions, version) {
 		r.unheldVersions = append(r.unheldVersions, version)
 	}
-	lost := &loss{historyClock: r.historyClock, writeCount: len(r.writes)}
+	lost := &loss{at: s.now, historyClock: r.historyClock, writeCount: len(r.writes)}
 	for _, state := range states {
 		lost.survivor = slices.MaxFunc([]wire.Version{lost.survivor, state.committed}, wire.Version.Compare)
 	}
@@ -66,23 +68,6 @@ func (s *simulation) addLoss(r *record, version wire.Version, states []recordSta
 		s.tracef("no correct server holds %v of %v", version, r)
 		r.losses[version] = lost
 	}
-}
-
-// addLateLoss reports whether h, whose clock has stood still, takes a lost version for stable on replies from epoch, before the recovery.
-// No client can tell that from a pause after its call has ended. The history must then have the version before its loss.
-func (s *simulation) addLateLoss(r *record, version wire.Version, h *host, epoch uint64) bool {
-	lost := cmp.Or(r.losses[version], r.unseenLosses[version])
-	if lost == nil || h.getStoppedTime() == 0 || epoch >= s.adminStore.Map().Recovery.RecoveredEpoch || isHeld(s.listSurvivingStates(r), version) {
-		return false
-	}
-	r.losses[version] = lost
-	return true
-}
-
-func isHeld(states []recordState, version wire.Version) bool {
-	return slices.ContainsFunc(states, func(state recordState) bool {
-		return state.committed == version || slices.Contains(state.pending, version)
-	})
 }
 
 // getSurvivor returns version or, if that is lost, the highest version that a correct server had still committed.

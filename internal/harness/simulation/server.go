@@ -37,14 +37,15 @@ type server struct {
 	startedAt              time.Duration
 	lastWriteAt            time.Duration
 
-	isByzantine      bool // for the whole run, even while it is not lying
-	isLying          bool
-	isObserved       bool // callDirectly is running
-	omitsInspections bool // like a server of release 0.3.0
-	liar             *byzantine.Liar
-	wasIgnored       bool // by some run of recover
-	hasOldDisk       bool // it has been given one at some time
-	hasDiskFault     bool // the disk may fail, so an error from the replica is no violation
+	isByzantine                bool // for the whole run, even while it is not lying
+	isLying                    bool
+	isObserved                 bool // callDirectly is running
+	omitsInspections           bool // like a server of release 0.3.0
+	liar                       *byzantine.Liar
+	wasIgnored                 bool // by some run of recover
+	hasOldDisk                 bool // it has been given one at some time
+	hadDirectoryBeforeRecovery bool // hasMissedRecovery was true at some map exchange
+	hasDiskFault               bool // the disk may fail, so an error from the replica is no violation
 }
 
 type responderFunc func(*wire.Reply)
@@ -168,6 +169,9 @@ func (s *server) execute(role pki.Role, request *wire.Request, responder replica
 		before, _ := s.readState(request.Record, pki.RoleRepair)
 		defer s.checkRemoval(request.Record, before)
 	}
+	if request.Kind == wire.KindExchange && s.hasMissedRecovery() {
+		s.hadDirectoryBeforeRecovery = true
+	}
 	if s.omitsInspections {
 		request = new(*request)
 		request.AsksInspections = false
@@ -187,7 +191,7 @@ func (s *server) execute(role pki.Role, request *wire.Request, responder replica
 			s.sim.counts[CountBucketSummaries]++
 		}
 	case wire.KindExchange:
-		if s.sim.handleRefusedMap != nil && current.Err() == nil && s.hasMissedRecovery() && bytes.Equal(request.Control.SignedMap, s.sim.adminStore.Map().Signed()) {
+		if s.sim.handleRefusedMap != nil && current.Err() == nil && s.refusesMap() && bytes.Equal(request.Control.SignedMap, s.sim.adminStore.Map().Signed()) {
 			s.sim.handleRefusedMap(s)
 		}
 		s.sim.checkAllExclusions()

@@ -109,6 +109,7 @@ type simulation struct {
 	ignoredServers  serverSet // the administrator has given up their copies
 	// hasSilentServers means that recover runs during faults, so that it may rightly advise giving up a correct server.
 	hasSilentServers bool
+	stabilitySamples []stabilitySample
 	handleRefusedMap func(*server) // nil in a script
 
 	rules []*linkRule

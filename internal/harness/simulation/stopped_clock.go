@@ -31,6 +31,7 @@ func (h *host) pause(duration time.Duration, stopsClock bool) {
 	h.pausedUntil = h.sim.now + duration
 	h.sim.tracef("%s pauses until %v, stopped clock: %t", h.name, h.pausedUntil, stopsClock)
 	if stopsClock {
+		h.sim.sampleStability()
 		h.sim.counts[CountStoppedClocks]++
 	}
 }

@@ -1,0 +1,47 @@
+package mutation
+
+// These mutations break the protection of copies that no recovery has read.
+func init() {
+	addMutations([]Mutation{
+		{
+			Name: "restore-overwrites-returned-disks", File: "internal/protocol/replica/returned_disk.go",
+			Old: " && request.IsRecovery", New: "",
+			Test: "TestReturnedDisksDisputeAHigherRestoredVersion", IsBeyondSeeds: true,
+		},
+		{
+			Name: "restored-version-outranks-returned-disks", File: "internal/repair/survey_sources.go",
+			Old: "version.Sequence > 0 &&", New: "false &&",
+			Test: "TestReturnedDisksDisputeAHigherRestoredVersion", IsBeyondSeeds: true,
+		},
+		{
+			Name: "silent-member-ends-a-suspension", File: "internal/repair/restore.go",
+			Old: "return recovery.IsAwaitingRestore()", New: "return false",
+			Test: "TestSilentMemberKeepsAPartitionSuspended", IsBeyondSeeds: true,
+		},
+		{
+			Name: "resumption-frees-unread-copies", File: "internal/protocol/replica/returned_disk.go",
+			Old: "if r.awaitsRecovery(index) &&", New: "if false &&",
+			Test: "TestUnreadCopiesOutlastTheSuspension", IsBeyondSeeds: true,
+		},
+		{
+			Name: "agent-activates-unread-copies", File: "internal/protocol/replica/returned_disk.go",
+			Old: "role == pki.RoleAdmin || !slices", New: "true || !slices",
+			Test: "TestAgentActivatesNoUnreadCopyAsUndecided", IsBeyondSeeds: true,
+		},
+		{
+			Name: "activation-follows-a-failed-dispute", File: "internal/repair/recover.go",
+			Old: "if len(failedIDs) == 0 {", New: "if true {",
+			Test: "TestRecoverActivatesNoReturnedDiskBeforeTheDispute", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recover-sends-plain-stores", File: "internal/repair/survey.go",
+			Old: "= g.isRecovery &&", New: "= false &&",
+			Test: "TestRecoverStoresOnAReturnedDisk", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recoveries-share-an-id", File: "internal/repair/recover_generation.go",
+			Old: "r.env.Random()", New: "1",
+			Test: "TestMapOfAnotherRecoveryEndsNoSuspension", IsBeyondSeeds: true,
+		},
+	})
+}
