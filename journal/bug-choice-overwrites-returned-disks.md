@@ -6,5 +6,5 @@
 - **Cause:** The choice's counter is above every client's, so an agent copied it over them.
 - **Fix:** During a recovery's suspension, an incomplete partition that had records at the server's start takes no copy from an agent. Its lower version disputes a choice, and `settle` offers both.
 - **Test:** `TestReturnedDisksDisputeAChoiceThatWasMadeWithoutThem` in internal/harness/simulation; mutations `agent-overwrites-returned-disks` and `choice-outranks-returned-disks`. The find's reproduction and its control pass.
-- **Cost:** A server that is damaged during the suspension needs another `recover`. A restore that replaces the choice before that run also overwrites the returned copies.
-- **Failed attempts:** None.
+- **Cost:** A server that is damaged during the suspension needs another `recover`.
+- **Failed attempts:** Refusing only agents left [`restore` and `settle`](bug-restore-overwrites-returned-disks.md).

@@ -146,7 +146,7 @@ func (s *server) hasUnreadCopies() bool {
 	if !s.isRunning() {
 		return false
 	}
-	for partition := range uint32(s.sim.initialMap.PartitionCount) {
+	for _, partition := range s.replica.Map().GetPartitionsOf(s.ID) {
 		if !s.replica.Map().Recovery.IsPartitionSuspended(partition) {
 			continue
 		}
@@ -171,8 +171,9 @@ func (s *server) refusesMap() bool {
 
 // emptyRefusingServer follows the advice of a server that has refused a map.
 func (r *run) emptyRefusingServer(s *server) {
+	disk := s.disk
 	r.schedule(time.Second, func() {
-		if !s.refusesMap() {
+		if s.disk != disk || !s.refusesMap() {
 			return
 		}
 		if s.hasMissedRecovery() && !s.isByzantine && !s.wasIgnored && !s.hasOldDisk {

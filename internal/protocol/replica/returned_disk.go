@@ -15,7 +15,8 @@ import (
 // suspension of a recovery. The caller holds the partition's lock or controlMutex.
 func (r *Replica) awaitsRecovery(index uint32) bool {
 	p, recovery := &r.partitions[index], &r.Map().Recovery
-	return p.state == wire.StateIncomplete && p.hadRecordsAtOpening && recovery.IsAwaitingRestore() && recovery.IsPartitionSuspended(index)
+	return p.isMember && p.state == wire.StateIncomplete && p.hadRecordsAtOpening &&
+		recovery.IsAwaitingRestore() && recovery.IsPartitionSuspended(index)
 }
 
 // mayStore reports whether a Store may run. The caller holds the partition's lock.
