@@ -36,7 +36,7 @@ func saveLastExport(command *cobra.Command, header backup.Header) error {
 	if err := lock.Lock(); err != nil {
 		return err
 	}
-	defer lock.Close() //nolint:errcheck // the end of the process releases the lock too
+	defer lock.Close()
 	if saved, err := loadLastExport(configuration); err == nil && saved.ClusterID == header.ClusterID && saved.StartedAt.After(header.StartedAt) {
 		return nil
 	}

@@ -36,7 +36,11 @@ func (r *run) checkLiveness() {
 	}
 	paused := r.removePausedOperations()
 	if isComplete := r.checkQuorumProgress(); !isComplete || r.change != nil || r.countSpareSources(0) < 0 || r.drawBool(0.1) {
-		r.checkFullProgress()
+		wasDeferred := !isComplete && r.needsAnotherRecovery()
+		if r.checkFullProgress(); wasDeferred && r.violation == nil {
+			r.checkQuorumProgress()
+			r.removeAllRules()
+		}
 	}
 	r.checkPausedOperations(paused)
 	for _, agent := range r.agents {
@@ -116,7 +120,7 @@ func (r *run) countSpareSources(silent serverSet) int {
 
 // checkQuorumProgress requires that q correct servers become active and finish every operation, and reports
 // whether they did. It ends early only if lost disks and silent servers together are past the fault model,
-// or if an interrupted recover must be repeated, which needs every server.
+// or if an interrupted recover must be repeated, which needs every server. The check then runs again after that.
 func (r *run) checkQuorumProgress() (isComplete bool) {
 	restored, silent := r.restoreQuorum()
 	needsSilentServers := func() bool {
