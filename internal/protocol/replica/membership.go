@@ -183,6 +183,7 @@ func (r *Replica) hasCompleteRecords() bool {
 func (p *partition) detachRecords() *partition {
 	detached := &partition{committed: p.committed, pending: p.pending}
 	p.committed, p.pending, p.hash, p.storedBytes = recordTable{}, nil, xxh3.Uint128{}, 0
+	p.hadRecordsAtOpening = false
 	return detached
 }
 

@@ -12,10 +12,10 @@ import (
 // This file protects the copies that no recovery has read. Only a recovery may replace them, or end their protection.
 
 // awaitsRecovery reports whether a partition may be on an original disk that has returned during the
-// suspension of a recovery. The caller holds the partition's lock or controlMutex.
+// suspension of a recovery. The caller holds the partition's lock.
 func (r *Replica) awaitsRecovery(index uint32) bool {
 	p, recovery := &r.partitions[index], &r.Map().Recovery
-	return p.isMember && p.state == wire.StateIncomplete && p.hadRecordsAtOpening &&
+	return p.isMember && p.state == wire.StateIncomplete && p.hadRecordsAtOpening && p.committed.count > 0 &&
 		recovery.IsAwaitingRestore() && recovery.IsPartitionSuspended(index)
 }
 
@@ -27,6 +27,9 @@ func (r *Replica) mayStore(role pki.Role, request *wire.Request) bool {
 // mayActivate lets an agent activate such a partition only if all its records agree with the group's.
 func (r *Replica) mayActivate(role pki.Role, control *wire.ControlRequest) bool {
 	return role == pki.RoleAdmin || !slices.ContainsFunc(control.Undecided, func(record wire.RecordID) bool {
+		p := r.getPartition(record)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
 		return r.awaitsRecovery(r.Map().GetPartition(record))
 	})
 }
