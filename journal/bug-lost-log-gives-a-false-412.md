@@ -5,8 +5,10 @@
 - **Symptom:** A write with a request ID took effect, and `recover` kept the record but lost its log. The repetition got 412.
 - **Cause:** A log without the request's tag counted as proof that the request had no effect.
 - **Fix:** The outcome is unknown if the record has reached the request's slot and the log has not, or if a recovered record is at a version that is neither the request's base nor past it. The fences of `settle` already gave that result.
-  Still open if a client or `restore` writes the record past that base before the repetition.
-- **Test:** `TestRequestWhoseLogIsLostHasAnUnknownOutcome` in internal/protocol/conditional; mutation `request-trusts-a-lost-log`. `TestRequestWhoseLogIsLostHasAnUnknownOutcomeAfterAnotherWrite` is an expected failure.
-- **Cost:** None known.
-- **Failed attempts:** On paper. A backup has no logs, so after a restore the cluster's state is the same whether this request or another one wrote the value. An `ETag` has no epoch,
-  so the only safe answer to every stale request with an ID would be 504, for good.
+  A proposer that extends a log with a missing slot adds a gap tag, and so does a restore after a recovery. A request at or below such a tag has an unknown outcome, as does one whose base a recovered record's log lacks.
+  Still open if the next write is blind (a choice of `settle` can be), or is by release 0.3.0, which adds no tag.
+- **Test:** `TestRequestWhoseLogIsLostHasAnUnknownOutcome`, `…AfterAnotherWrite` and `TestRequestInARestoredValueHasAnUnknownOutcome` in internal/protocol/conditional; mutations `request-trusts-a-lost-log`, `log-hides-a-gap` and `request-trusts-another-history`.
+  `TestRequestWhoseLogIsLostHasAnUnknownOutcomeAfterABlindWrite` is an expected failure.
+- **Cost:** A request with an ID and an `ETag` from before a restored or recovered value gets 504 instead of 412.
+- **Failed attempts:** On paper, for the blind write. It touches no log, so the cluster's state is the same as if the request had never run. An `ETag` has no epoch,
+  so after one recovery every request with an ID that loses to a blind write would have to get 504, for good.

@@ -163,7 +163,7 @@ func (s *Store) Replace(ctx context.Context, base wire.Version, plaintext envelo
 		}
 	}
 	// The caller may have read base in an earlier generation, so the record is read again.
-	return conditional.Update(env, id, func(current register.ReadResult, _ wire.Version) ([]byte, error) {
+	return conditional.UpdateForRequest(env, id, getRequestID(ctx), func(current register.ReadResult, _ wire.Version) ([]byte, error) {
 		if current.Version != base {
 			return nil, conditional.ErrConflict
 		}

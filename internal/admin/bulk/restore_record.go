@@ -120,6 +120,9 @@ func (r *recordRestorer) replaceVersion(ctx context.Context, base wire.Version, 
 		ctx, cancel = context.WithDeadline(context.WithoutCancel(ctx), deadline)
 		defer cancel()
 	}
+	if r.followsRecovery() {
+		ctx = records.WithRequestID(ctx, conditional.GapRequestID)
+	}
 	_, err := r.records.Replace(ctx, base, next)
 	return err
 }

@@ -10,7 +10,7 @@ func init() {
 		},
 		{
 			Name: "restore-misses-a-concurrent-deletion", File: directory + "restore_deletions.go", Test: "TestRestoreReportsAConcurrentKeylessDeletion",
-			Old: "!s.isDryRun", New: "false",
+			Old: "!maps.Equal(", New: "false && maps.Equal(",
 		},
 		{
 			Name: "old-backup-ends-a-suspension", File: directory + "restore_recovery.go", Test: "TestOldEmptyOrForeignBackupEndsNoSuspensionOfARecovery",

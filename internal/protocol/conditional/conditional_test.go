@@ -64,7 +64,8 @@ func TestWinnerLogFormatIsStable(t *testing.T) {
 	write := register.WriteOptions{Version: wire.Version{Counter: 1, UnixNano: 2, Origin: 3, Sequence: 4, Digest: [32]byte{7}}, Value: []byte{8}}
 	const expected = "0101" + "0000000000000001" + "0000000000000002" + "0000000000000003" + "0000000000000004" +
 		"0000000000000005" + "0000000000000006" + "0700000000000000" + "08"
-	if actual := fmt.Sprintf("%x", winnerLog{fenceCounter: 5, droppedCount: 6}.extend(proposalID{}, write).encode()); actual != expected {
+	log := winnerLog{fenceCounter: 5, droppedCount: 6, slot: wire.Version{Counter: 1, UnixNano: 2, Origin: 3, Sequence: 3}}
+	if actual := fmt.Sprintf("%x", log.extend(proposalID{}, write).encode()); actual != expected {
 		t.Errorf("encoding is %s, expected %s", actual, expected)
 	}
 }

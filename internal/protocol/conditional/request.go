@@ -42,6 +42,9 @@ func findTaggedWinner(env Environment, record wire.RecordID, base wire.Version, 
 		copy(slot.Digest[:], winners[0].id[:])
 		return slot, nil
 	}
+	if log.hasGapSince(slot) || current.Generation != 0 && log.lacksWinner(base) {
+		return wire.Version{}, errWinnerUnknown
+	}
 	// If a conditional write stored base, its entry directly precedes those of slot.
 	if !log.hasEntriesSince(slot, getProposalID(base)) {
 		return wire.Version{}, errWinnerUnknown

@@ -47,6 +47,7 @@ func (l winnerLog) extend(tag proposalID, write register.WriteOptions) winnerLog
 	if len(l.winners) > 0 && l.slot.Counter < write.Version.Counter {
 		l.winners = append(l.winners, getBoundary(l.slot.Counter))
 	}
+	l = l.addGapTag(write.Version)
 	if tag != (proposalID{}) {
 		l.winners = append(l.winners, tag)
 	}
