@@ -3,8 +3,8 @@
 - **ID:** gateway5-1. **Promises:** F5, C7. **Status:** partly fixed.
 - **Found by:** a model-run tester of the gateway's fixes.
 - **Symptom:** At a round trip of 20 ms, 273 of 400 PUTs of one record failed at ten a second. At 70 a second, reads of other records failed too.
-- **Cause:** Such a PUT [runs as a conditional write](bug-repeated-blind-write-erases-patch.md), and each took a turn of its own while it held one of the gateway's operations.
-- **Fix:** A gateway runs one such write of a record at a time. Once that is stored, those that were waiting when it began succeed: they took effect just before it. Writes through different gateways still take a turn each, about four a second at that round trip, which is the limit of KB24.
-- **Test:** `TestWaitingBlindWritesShareOneWrite` and `TestRepetitionReplacesNoWaitingWrite` in internal/gateway. `TestBurstOfUpdatesMeetsTheDefaultDeadline`, an expected failure, shows the remaining limit of the queue. The reproduction and its control pass.
-- **Cost:** A write that was replaced at once leaves no ID. Its repetition after a lost response is its only visible effect, but a copy that runs after its 204 writes too.
-- **Failed attempts:** None.
+- **Cause:** Such a PUT [runs as a conditional write](bug-repeated-blind-write-erases-patch.md) with a turn of its own. It waited for that turn until its deadline, and held one of the gateway's operations.
+- **Fix:** These writes, and those with an ID and `If-Match: *`, wait in the gateway's queue for the record, where they hold no operation. One record still accepts only about four a second, and the excess gets 503. Enough gateways together can still fill the cluster's queue, as in KB24.
+- **Test:** `TestQueuedWritesDelayNoOtherRecord` in internal/gateway; mutation `write-queue-admits-every-write`. `TestHotRecordAcceptsEveryPutWithARequestID` is an expected failure. The reproduction still fails: at 70 a second, 154 of 2,800 PUTs succeed. All 40 PATCHes of the record and all 40 reads of another succeed.
+- **Cost:** None known.
+- **Failed attempts:** One stored write acknowledged all that were waiting. That stored none of their IDs, and [lost a write](bug-late-first-copy-erases-patch.md). Storing all their IDs in one slot was not tried: a log has 255 entries, so a few bursts would drop the IDs of earlier writes.

@@ -12,25 +12,35 @@ call_gateway() {
 	printf 'Authorization: Bearer %s\n' "$token" | curl --silent --show-error --location --max-redirs 0 --header @- "$@"
 }
 
-# By these headers, the gateway notices that a proxy has repeated the request, or changed its path.
+# By this header, the gateway notices that a proxy has changed the path.
 call_record() {
-	request_id=$(od -A n -N 16 -t x1 /dev/urandom | tr -d ' \n')
-	call_gateway --header "Maskstore-Request-Id: $request_id" --header "Maskstore-Key: $encoded_key" \
-		"$@" "$gateway_url/v1/records/$encoded_key"
+	call_gateway --header "Maskstore-Key: $encoded_key" "$@" "$gateway_url/v1/records/$encoded_key"
+}
+
+# Fails unless the status matches the regular expression $1, because a proxy's outage page may have status 200.
+write_record() {
+	expected_status=$1
+	shift
+	response=$(call_record --write-out '\n%{http_code}' "$@")
+	if ! printf '%s\n' "$response" | tail -n 1 | grep -Eqx "$expected_status"; then
+		printf 'expected status %s, got: %s\n' "$expected_status" "$response" >&2
+		exit 1
+	fi
+}
+
+# By this header, the gateway notices that a proxy has repeated a conditional write.
+generate_request_id_header() {
+	printf 'Maskstore-Request-Id: %s' "$(od -A n -N 16 -t x1 /dev/urandom | tr -d ' \n')"
 }
 
 # Creates the list, unless it exists already: the gateway then responds 412.
-status=$(call_record --request PUT --header 'If-None-Match: *' --data '{"allergies":[]}' \
-	--output /dev/null --write-out '%{http_code}')
-if [ "$status" != 204 ] && [ "$status" != 412 ]; then
-	echo "creating the list ended with status $status" >&2
-	exit 1
-fi
+write_record '204|412' --request PUT --header 'If-None-Match: *' --header "$(generate_request_id_header)" \
+	--data '{"allergies":[]}'
 
 # Appends a JSON value to the list, and keeps whatever other writers add at the same time.
 # After status 504 the patch may still take effect, so repeating it can add the value twice.
 add_allergy() {
-	call_record --fail-with-body --request PATCH --header 'Content-Type: application/json-patch+json' \
+	write_record 204 --request PATCH --header 'Content-Type: application/json-patch+json' \
 		--data '[{"op":"add","path":"/allergies/-","value":'"$1"'}]'
 }
 
@@ -43,8 +53,16 @@ if ! value=$(call_record --fail-with-body --dump-header "$header_file") || ! gre
 	exit 1
 fi
 printf '%s\n' "$value"
-call_gateway --fail-with-body --header 'Content-Type: application/json' \
+results=$(call_gateway --header 'Content-Type: application/json' \
 	--data '{"keys":["Patient/1042/AllergyIntolerance","Patient/1042/MedicationRequest"]}' \
-	"$gateway_url/v1/batch-read"
-call_record --fail-with-body --request DELETE
+	"$gateway_url/v1/batch-read")
+case $results in
+'{"records":'*) printf '%s\n' "$results" ;;
+*)
+	printf 'expected the results of a batch, got: %s\n' "$results" >&2
+	exit 1
+	;;
+esac
+etag=$(grep -i '^ETag:' "$header_file" | cut -d : -f 2- | tr -d ' \r')
+write_record 204 --request DELETE --header "If-Match: ${etag:?the response has no ETag}" --header "$(generate_request_id_header)"
 call_record --output /dev/null --write-out 'after delete: %{http_code}\n'

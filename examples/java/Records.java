@@ -58,7 +58,7 @@ public final class Records {
   /** Does nothing if the record exists. */
   void createRecord(String key, String value) throws IOException, InterruptedException {
     HttpResponse<byte[]> response =
-        sendRequest(newRequest(key).header("If-None-Match", "*").PUT(BodyPublishers.ofString(value)));
+        sendRequest(newConditionalRequest(key, "If-None-Match", "*").PUT(BodyPublishers.ofString(value)));
     if (response.statusCode() != 412) {
       requireStatus(response, 204);
     }
@@ -74,7 +74,12 @@ public final class Records {
   }
 
   void deleteRecord(String key, String expectedETag) throws IOException, InterruptedException {
-    requireStatus(sendRequest(newRequest(key).header("If-Match", expectedETag).DELETE()), 204);
+    requireStatus(sendRequest(newConditionalRequest(key, "If-Match", expectedETag).DELETE()), 204);
+  }
+
+  /** Adds a request ID, by which the gateway notices that a proxy has repeated the write. */
+  private HttpRequest.Builder newConditionalRequest(String key, String conditionHeader, String eTag) {
+    return newRequest(key).header(conditionHeader, eTag).header("Maskstore-Request-Id", UUID.randomUUID().toString());
   }
 
   private HttpRequest.Builder newRequest(String key) {
@@ -82,8 +87,7 @@ public final class Records {
     String encodedKey = URLEncoder.encode(key, UTF_8).replace("+", "%20");
     return HttpRequest.newBuilder(URI.create(gatewayUrl + "/v1/records/" + encodedKey))
         .header("Authorization", "Bearer " + token)
-        // By these two, the gateway notices that a proxy has repeated the request, or changed its path.
-        .header("Maskstore-Request-Id", UUID.randomUUID().toString())
+        // By this header, the gateway notices that a proxy has changed the path.
         .header("Maskstore-Key", encodedKey)
         .timeout(TIMEOUT);
   }

@@ -11,19 +11,33 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/config"
 )
 
+// spoolTimeout is how much longer than the log's fsync that of the spool may delay a response.
+const spoolTimeout = 500 * time.Millisecond
+
+var errSpoolBlocked = fmt.Errorf("a write has been blocked for over %v", spoolTimeout)
+
+type spoolLine struct {
+	endOffset int64
+	text      []byte
+}
+
 // auditSpool is a durable copy of an auditWriter's recentLines, so that a crash does not complete a truncation's loss.
 // It alternates between two files. Each line is an entry's end offset in the log, a space, and the entry.
 type auditSpool struct {
+	unsaved  []spoolLine
+	isSaving atomic.Bool // saveLines is running in the background
+
+	// These belong to saveLines.
 	files     [2]*os.File // the first is active
 	startedAt time.Time   // of the active file
 	lineCount int         // of the active file
-	unsaved   []byte
 }
 
 // getSpoolPrefix returns a path that no other running gateway uses, because it depends on the listening address.
@@ -51,7 +65,7 @@ func (a *auditWriter) openSpool(prefix string) (err error) {
 	if err := a.restoreLines(spool); err != nil {
 		return err
 	}
-	if err := errors.Join(a.file.sync(), spool.saveLines(), atomicfile.SyncDirectory(filepath.Dir(prefix))); err != nil {
+	if err := errors.Join(a.file.sync(), spool.saveLines(spool.takeLines()), atomicfile.SyncDirectory(filepath.Dir(prefix))); err != nil {
 		return err
 	}
 	a.spool = spool
@@ -95,36 +109,71 @@ func (a *auditWriter) restoreLines(spool *auditSpool) error {
 	return nil
 }
 
-// addLine does nothing if s is nil, as do the other methods.
+// addLine does nothing if s is nil, as do startSave and closeFiles.
 func (s *auditSpool) addLine(endOffset int64, text []byte) {
 	if s != nil {
-		s.unsaved = fmt.Appendf(s.unsaved, "%d %s", endOffset, text)
+		s.unsaved = append(s.unsaved, spoolLine{endOffset, text})
+	}
+}
+
+func (s *auditSpool) takeLines() []spoolLine {
+	lines := s.unsaved
+	s.unsaved = nil
+	return lines
+}
+
+// startSave saves the added lines in the background, and wait waits for that for at most spoolTimeout.
+// While an earlier save is blocked, the last maxReplayCount lines remain for a later call, and wait fails at once.
+func (s *auditSpool) startSave() (wait func() error) {
+	if s == nil {
+		return func() error { return nil }
+	}
+	if s.isSaving.Load() {
+		s.unsaved = s.unsaved[max(0, len(s.unsaved)-maxReplayCount):]
+		return func() error { return errSpoolBlocked }
+	}
+	lines, result := s.takeLines(), make(chan error, 1)
+	s.isSaving.Store(true)
+	go func() {
+		err := s.saveLines(lines)
+		s.isSaving.Store(false)
+		result <- err
+	}()
+	return func() error {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(spoolTimeout):
+			return errSpoolBlocked
+		}
 	}
 }
 
 // saveLines empties the older file once the active one has every line that is still recent.
-func (s *auditSpool) saveLines() error {
-	if s == nil || len(s.unsaved) == 0 {
+func (s *auditSpool) saveLines(lines []spoolLine) error {
+	if len(lines) == 0 {
 		return nil
 	}
-	lines := s.unsaved
-	s.unsaved = nil
 	if time.Since(s.startedAt) > replayPeriod || s.lineCount > maxReplayCount {
 		if err := os.Truncate(s.files[1].Name(), 0); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 		s.files[0], s.files[1], s.startedAt, s.lineCount = s.files[1], s.files[0], time.Now(), 0
 	}
-	s.lineCount += bytes.Count(lines, []byte("\n"))
-	if _, err := fmt.Fprintf(s.files[0], "\n%s", lines); err != nil { // An earlier write may have been partial.
+	s.lineCount += len(lines)
+	content := []byte("\n") // An earlier write may have been partial.
+	for _, line := range lines {
+		content = fmt.Appendf(content, "%d %s", line.endOffset, line.text)
+	}
+	if _, err := s.files[0].Write(content); err != nil {
 		return err
 	}
 	return s.files[0].Sync()
 }
 
-// closeFiles keeps them, because a rotation may truncate the log while the gateway is stopped.
+// closeFiles keeps them, because a rotation may truncate the log while the gateway is stopped. It leaves blocked files open.
 func (s *auditSpool) closeFiles() error {
-	if s == nil {
+	if s == nil || s.isSaving.Load() {
 		return nil
 	}
 	return errors.Join(s.files[0].Close(), s.files[1].Close())

@@ -51,9 +51,8 @@ func (a *auditWriter) commitLines(lines [][]byte) (err error) {
 			return err
 		}
 	}
-	spoolResult := make(chan error, 1)
-	go func() { spoolResult <- a.spool.saveLines() }()
-	defer func() { a.spoolErr = <-spoolResult }() // The log has the entries, so this refuses no request.
+	waitForSpool := a.spool.startSave()
+	defer func() { a.spoolErr = waitForSpool() }() // The log has the entries, so this refuses no request.
 	return a.file.sync()
 }
 

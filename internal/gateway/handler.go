@@ -57,7 +57,7 @@ type handler struct {
 	operations     *semaphore.Weighted // of maxConcurrentOperations
 	unauditedBytes *semaphore.Weighted // of maxUnauditedBytes
 	grownValues    *semaphore.Weighted // of maxGrownValueCount
-	writeGroups    writeGroups
+	writeQueues    writeQueues
 
 	batchBudget, uploadBudget, valueBudget, writeBudget *memoryBudget
 }

@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -196,4 +197,24 @@ func TestFullSpoolKeepsItsNewestEntry(t *testing.T) {
 	if content, err := os.ReadFile(path); err != nil || !strings.Contains(string(content), newest) {
 		t.Errorf("the log lacks the newest entry after a truncation (error: %v)", err)
 	}
+}
+
+func TestBlockedSpoolRefusesNoEntry(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.log")
+	log := openTestLog(t, path)
+	requireNoError(t, log.openSpool(path+"-spool"))
+	reader, writer, err := os.Pipe()
+	requireNoError(t, errors.Join(err, log.spool.files[0].Close()))
+	log.spool.files[0], log.timeout = writer, 10*time.Second
+	log.spool.addLine(0, make([]byte, 2<<20)) // exceeds the pipe's buffer
+	defer func() { _ = reader.Close() }()
+	requireNoError(t, errors.Join(log.append(auditEntry{}), log.append(auditEntry{Client: "second"}), log.checkHealth()))
+
+	go log.maintainPeriodically(t.Context())
+	requireNoError(t, reader.SetReadDeadline(time.Now().Add(replayPeriod)))
+	for lines, line := bufio.NewReader(reader), ""; !strings.Contains(line, "second"); {
+		line, err = lines.ReadString('\n')
+		requireNoError(t, err)
+	}
+	requireEveryEntry(t, "", log)
 }

@@ -136,7 +136,7 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 		unauditedBytes: semaphore.NewWeighted(maxUnauditedBytes),
 		grownValues:    semaphore.NewWeighted(maxGrownValueCount),
 		uploadBudget:   newMemoryBudget(uploadBudgetBytes),
-		writeGroups:    writeGroups{groups: map[string]*writeGroup{}},
+		writeQueues:    writeQueues{queues: map[writeQueueKey]*writeQueue{}},
 		batchBudget:    newMemoryBudget(batchBudgetBytes),
 		valueBudget:    newMemoryBudget(valueBudgetBytes),
 		writeBudget:    newMemoryBudget(writeBudgetBytes),

@@ -48,61 +48,52 @@ func (h *handler) writeRecord(c *call, w write) (maskstore.Version, *problem) {
 }
 
 func (h *handler) executeWrite(c *call, w write) (version maskstore.Version, failure *problem) {
-	timeout := h.timeout
-	execute := func() (isStored bool) {
-		version, isStored, failure = h.sendWrite(c, w, &timeout)
-		return isStored
+	timeout, hasRequestID := h.timeout, c.request.Header.Get(requestIDHeader) != ""
+	if hasRequestID && (c.conditions.isEmpty() || c.conditions.requiresOnlyExistence()) {
+		// If the wait could use the whole timeout, every write in a long queue would start too late to finish.
+		startedAt := time.Now()
+		release, refusal := h.writeQueues.acquireTurn(c, w, timeout/2)
+		if refusal != nil {
+			return version, refusal
+		}
+		defer release()
+		timeout -= time.Since(startedAt)
 	}
-	if requestID := c.request.Header.Get(requestIDHeader); requestID == "" || !c.conditions.isEmpty() {
-		execute()
-	} else if refusal := h.writeGroups.runWrite(w.key, requestID, &timeout, execute); refusal != nil {
-		return maskstore.Version{}, refusal
-	}
-	return version, failure
-}
-
-// sendWrite sets isStored if a blind write has taken effect during the call, and not through an earlier copy.
-func (h *handler) sendWrite(c *call, w write, timeout *time.Duration) (version maskstore.Version, isStored bool, failure *problem) {
 	memory, byteCount := h.writeBudget.newReservation(c), writeCopyCount*len(w.value)
 	defer memory.release()
-	if !c.conditions.isEmpty() || c.request.Header.Get(requestIDHeader) != "" {
+	if !c.conditions.isEmpty() || hasRequestID {
 		byteCount += maskstore.MaxValueBytes // for the current value
 	}
 	reserve := func() *problem { return memory.acquire(byteCount) }
 	if len(w.value) > maxSmallBytes {
 		if refusal := reserve(); refusal != nil {
-			return version, false, refusal
+			return version, refusal
 		}
 		reserve = nil
 	}
-	failure = h.runOperation(c, timeout, reserve, func(ctx context.Context, get getFunc) (err error) {
+	failure = h.runOperation(c, &timeout, reserve, func(ctx context.Context, get getFunc) (err error) {
 		if c.conditions.isEmpty() {
-			version, isStored, err = h.writeBlindly(ctx, get, c, w)
+			version, err = h.writeBlindly(ctx, get, c, w)
 		} else {
 			version, err = h.writeConditionally(ctx, get, c, w)
 		}
 		return err
 	})
-	return version, isStored, failure
+	return version, failure
 }
 
-func (h *handler) writeBlindly(ctx context.Context, get getFunc, c *call, w write) (version maskstore.Version, isStored bool, err error) {
+func (h *handler) writeBlindly(ctx context.Context, get getFunc, c *call, w write) (maskstore.Version, error) {
 	ctx, lookupVersion := h.identifyRequest(ctx, c, w)
-	var earlierVersion maskstore.Version
 	if !lookupVersion.IsZero() {
 		// A write with a request ID reads the current value, so a large one needs its reservation first.
-		current, err := get(ctx, w.key)
-		if err != nil && !errors.Is(err, maskstore.ErrNotFound) {
-			return version, false, err
+		if _, err := get(ctx, w.key); err != nil && !errors.Is(err, maskstore.ErrNotFound) {
+			return maskstore.Version{}, err
 		}
-		earlierVersion = current.Version
 	}
 	if w.operation == operationDelete {
-		version, err = h.store.Delete(ctx, w.key)
-	} else {
-		version, err = h.store.Put(ctx, w.key, w.value)
+		return h.store.Delete(ctx, w.key)
 	}
-	return version, err == nil && earlierVersion.Less(version), err
+	return h.store.Put(ctx, w.key, w.value)
 }
 
 // writeConditionally replaces exactly the version that satisfied the conditions. After a

@@ -4,9 +4,11 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"pickett.example/maskstore/internal/devcluster"
@@ -34,6 +36,7 @@ func checkExamples(t *testing.T, _ commandLine, cluster *devcluster.Cluster) {
 			requireSubstrings(t, string(output), "penicillin", example.expectedLastLine)
 			if slices.Contains(example.arguments, url) {
 				requireForeignResponsesFail(t, example.arguments, url)
+				requireOutagePagesFail(t, example.arguments, url)
 			}
 		})
 	}
@@ -42,7 +45,7 @@ func checkExamples(t *testing.T, _ commandLine, cluster *devcluster.Cluster) {
 // requireForeignResponsesFail runs an example against a proxy that accepts its writes, and answers its GET itself.
 func requireForeignResponsesFail(t *testing.T, arguments []string, gatewayURL string) {
 	for _, status := range []int{http.StatusOK, http.StatusFound, http.StatusNotFound} {
-		proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		output, err := runExampleBehindProxy(t, arguments, gatewayURL, func(response http.ResponseWriter, request *http.Request) {
 			response.Header().Set("ETag", `"1"`)
 			switch {
 			case request.URL.Path == "/outage":
@@ -57,13 +60,39 @@ func requireForeignResponsesFail(t *testing.T, arguments []string, gatewayURL st
 			default:
 				response.WriteHeader(http.StatusNoContent)
 			}
-		}))
-		changed := slices.Clone(arguments)
-		changed[slices.Index(changed, gatewayURL)] = proxy.URL
-		output, err := exec.CommandContext(t.Context(), changed[0], changed[1:]...).CombinedOutput()
-		proxy.Close()
+		})
 		if err == nil || status == http.StatusNotFound && !strings.Contains(string(output), "no_route") {
 			t.Errorf("after the proxy's status %d the example returned %v, expected that failure:\n%s", status, err, output)
 		}
 	}
+}
+
+// requireOutagePagesFail runs an example against proxies that answer one method with a page of status 200, and forward the others.
+func requireOutagePagesFail(t *testing.T, arguments []string, gatewayURL string) {
+	forwarder := httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.Out.URL.Scheme, request.Out.URL.Host, _ = strings.Cut(gatewayURL, "://")
+	}}
+	// The last run gets no page, and deletes the record.
+	for _, method := range []string{http.MethodPut, http.MethodPatch, http.MethodPost, http.MethodDelete, http.MethodTrace} {
+		var hasSentPage atomic.Bool
+		output, err := runExampleBehindProxy(t, arguments, gatewayURL, func(response http.ResponseWriter, request *http.Request) {
+			if request.Method != method {
+				forwarder.ServeHTTP(response, request)
+				return
+			}
+			hasSentPage.Store(true)
+			_, _ = io.WriteString(response, "<p>Maintenance</p>")
+		})
+		if hasSentPage.Load() != (err != nil) {
+			t.Errorf("the example returned %v, expected a failure exactly if it got a page for %s:\n%s", err, method, output)
+		}
+	}
+}
+
+func runExampleBehindProxy(t *testing.T, arguments []string, gatewayURL string, handler http.HandlerFunc) (output []byte, err error) {
+	proxy := httptest.NewServer(handler)
+	defer proxy.Close()
+	changed := slices.Clone(arguments)
+	changed[slices.Index(changed, gatewayURL)] = proxy.URL
+	return exec.CommandContext(t.Context(), changed[0], changed[1:]...).CombinedOutput()
 }

@@ -10,6 +10,31 @@ func init() {
 			Test: "TestHalfClosedConnectionIsAnswered", TestPackage: gatewayPackage, IsBeyondSeeds: true,
 		},
 		{
+			Name: "write-queue-uses-the-whole-timeout", File: "internal/gateway/write.go",
+			Old: "timeout/2", New: "timeout",
+			Test: "TestOverloadedRecordKeepsItsThroughput", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "write-queue-admits-every-write", File: "internal/gateway/write_queues.go",
+			Old: "NewWeighted(1)", New: "NewWeighted(1 << 20)",
+			Test: "TestQueuedWritesDelayNoOtherRecord", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "write-queue-ignores-the-size", File: "internal/gateway/write_queues.go",
+			Old: "len(w.value) > maxSmallBytes", New: "false",
+			Test: "TestSmallWriteDoesNotQueueBehindAWaitForMemory", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "write-queue-keeps-closed-connections", File: "internal/gateway/write_queues.go",
+			Old: "c.request.Context()", New: "context.Background()",
+			Test: "TestClosedConnectionLeavesTheWriteQueue", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-spool-has-no-timeout", File: "internal/gateway/audit_spool.go",
+			Old: "time.After(spoolTimeout)", New: "time.After(time.Hour)",
+			Test: "TestBlockedSpoolRefusesNoEntry", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
 			Name: "gateway-answers-before-audit-sync", File: "internal/gateway/audit_writer.go",
 			Old: "return a.file.sync()", New: "return nil",
 			Test: "TestReadIsAnsweredOnlyAfterItsEntryIsSynced", TestPackage: gatewayPackage, IsBeyondSeeds: true,

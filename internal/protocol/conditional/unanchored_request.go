@@ -13,7 +13,6 @@ import (
 
 var (
 	errCopyFound     = errors.New("another copy of the request has taken effect")
-	errOvertaken     = errors.New("a blind write has replaced the record during the call")
 	errCopyUndecided = errors.New("another copy of the request has an undecided proposal")
 )
 
@@ -24,8 +23,7 @@ type unanchoredCall struct {
 	tag    proposalID
 	change Change
 
-	firstRead   *register.ReadResult // without its value
-	copyVersion wire.Version         // of the copy that took effect, or zero if that version is replaced
+	copyVersion wire.Version // of the copy that took effect, or zero if that version is replaced
 }
 
 // UpdateOnce is Update, unless a call with the same requestID, by any client, has taken effect and is still in a log of
@@ -35,11 +33,10 @@ func UpdateOnce(env Environment, record wire.RecordID, requestID uint64, change 
 	return c.convertResult(updateWithBackoff(env, record, c.changeUnlessFound, c.configureProposal))
 }
 
-// UpdateOnceInTurn is UpdateOnce for a change that ignores the current value, and takes turns as UpdateInTurn does. If a blind
-// write overtakes it, it takes effect just before that one: it stores nothing, not even requestID, and returns the zero version.
+// UpdateOnceInTurn is to UpdateInTurn what UpdateOnce is to Update.
 func UpdateOnceInTurn(env QueueEnvironment, record wire.RecordID, requestID uint64, change Change) (wire.Version, error) {
 	c := newUnanchoredCall(env, record, requestID, change)
-	return c.convertResult(updateWithTicket(env, record, c.changeUnlessOvertaken, c.configureProposal))
+	return c.convertResult(updateWithTicket(env, record, c.changeUnlessFound, c.configureProposal))
 }
 
 func newUnanchoredCall(env Environment, record wire.RecordID, requestID uint64, change Change) *unanchoredCall {
@@ -51,20 +48,10 @@ func (c *unanchoredCall) configureProposal(p *proposal) {
 }
 
 func (c *unanchoredCall) convertResult(version wire.Version, err error) (wire.Version, error) {
-	if errors.Is(err, errCopyFound) || errors.Is(err, errOvertaken) {
+	if errors.Is(err, errCopyFound) {
 		return c.copyVersion, nil
 	}
 	return version, err
-}
-
-func (c *unanchoredCall) changeUnlessOvertaken(current register.ReadResult, successor wire.Version) ([]byte, error) {
-	if c.firstRead == nil || c.firstRead.Generation != current.Generation {
-		c.firstRead = &register.ReadResult{Version: current.Version, Generation: current.Generation}
-	}
-	if IsInLaterChain(current.Version, c.firstRead.Version) {
-		return nil, errOvertaken
-	}
-	return c.changeUnlessFound(current, successor)
 }
 
 func (c *unanchoredCall) changeUnlessFound(current register.ReadResult, successor wire.Version) ([]byte, error) {

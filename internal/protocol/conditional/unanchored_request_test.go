@@ -106,8 +106,21 @@ func (s *schedule) newChange(request byte) Change {
 	}
 }
 
+// hasRequestID reports whether a complete log has the tag of requestID.
+func (s *schedule) hasRequestID(requestID uint64) bool {
+	tag := newUnanchoredCall(nil, wire.RecordID{}, requestID, nil).tag
+	for _, result := range s.complete {
+		if log, err := decodeWinnerLog(result.Value); err == nil && slices.Contains(log.winners, tag) {
+			return true
+		}
+	}
+	return false
+}
+
+type updateOnceFunc func(env Environment, record wire.RecordID, requestID uint64, change Change) (wire.Version, error)
+
 // checkSchedule runs copies of three unanchored requests beside blind writes, updates and lookups.
-func checkSchedule(seed uint64) (failure error) {
+func checkSchedule(seed uint64, update updateOnceFunc) (failure error) {
 	var record wire.RecordID
 	s := &schedule{
 		random: rand.New(rand.NewPCG(seed, 0)), published: map[wire.Version]byte{},
@@ -115,7 +128,11 @@ func checkSchedule(seed uint64) (failure error) {
 	}
 	var finalChecks []func() error
 	sendCopy := func(env Environment, request byte) {
-		version, err := UpdateOnce(env, record, uint64(request)<<40, s.newChange(request))
+		requestID := uint64(request) << 40
+		version, err := update(env, record, requestID, s.newChange(request))
+		if err == nil && !s.hasRequestID(requestID) {
+			failure = fmt.Errorf("request %d succeeded, and no log has its ID", request)
+		}
 		current := s.complete[record].Version
 		finalChecks = append(finalChecks, func() error {
 			versions := s.listPublished(request)
@@ -164,9 +181,27 @@ func checkSchedule(seed uint64) (failure error) {
 }
 
 func TestCopiesTakeEffectOnceInRandomSchedules(t *testing.T) {
-	const firstSeed, seedCount = 112000000, 5000
-	for seed := uint64(firstSeed); seed < firstSeed+seedCount; seed++ {
-		if err := checkSchedule(seed); err != nil {
+	checkSchedules(t, 112000000, UpdateOnce)
+}
+
+// emptyQueue adds to an Environment a queue that gives every call the turn.
+type emptyQueue struct {
+	Environment
+	*fixedQueue
+}
+
+func (emptyQueue) Sleep(time.Duration) error { return nil }
+
+func TestCopiesInTurnTakeEffectOnceInRandomSchedules(t *testing.T) {
+	checkSchedules(t, 117000000, func(env Environment, record wire.RecordID, requestID uint64, change Change) (wire.Version, error) {
+		return UpdateOnceInTurn(emptyQueue{env, &fixedQueue{}}, record, requestID, change)
+	})
+}
+
+func checkSchedules(t *testing.T, firstSeed uint64, update updateOnceFunc) {
+	const seedCount = 5000
+	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
+		if err := checkSchedule(seed, update); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
@@ -206,11 +241,45 @@ func formatSuccessor(_ register.ReadResult, successor wire.Version) ([]byte, err
 	return []byte(successor.String()), nil
 }
 
-func TestBlindWriterDoesNotStarveARequest(t *testing.T) {
+func newOvertakenQueue() *overtakenQueue {
 	env := &overtakenQueue{}
 	env.values = map[wire.RecordID]register.ReadResult{}
-	if version, err := UpdateOnceInTurn(env, wire.RecordID{}, 1, formatSuccessor); err != nil || !version.IsZero() || env.blindWriteCount != 1 {
-		t.Errorf("the call returned %v and %v after %d blind writes, expected the zero version after 1", version, err, env.blindWriteCount)
+	return env
+}
+
+func TestBlindWriterDoesNotStarveARequest(t *testing.T) {
+	for bugID, update := range map[string]func(QueueEnvironment) (wire.Version, error){
+		"gateway5-2": func(env QueueEnvironment) (wire.Version, error) {
+			return UpdateOnceInTurn(env, wire.RecordID{}, 1, formatSuccessor)
+		},
+		"gateway6-3": func(env QueueEnvironment) (wire.Version, error) {
+			return UpdateOnce(env, wire.RecordID{}, 1, formatSuccessor)
+		},
+	} {
+		t.Run(bugID, func(t *testing.T) {
+			knownbug.ExpectFailure(t, bugID, "returned <nil> after 100 blind writes", func(t *testing.T) {
+				env := newOvertakenQueue()
+				if _, err := update(env); err != nil || env.blindWriteCount == 100 {
+					t.Errorf("the call returned %v after %d blind writes, expected success before the last one", err, env.blindWriteCount)
+				}
+			})
+		})
+	}
+}
+
+func TestLateCopyOfAnOvertakenRequestWritesNothing(t *testing.T) {
+	env := newOvertakenQueue()
+	if _, err := UpdateOnceInTurn(env, wire.RecordID{}, 1, formatSuccessor); err != nil {
+		t.Fatal(err)
+	}
+	env.blindWriteCount = 100
+	edited, err := Update(env, wire.RecordID{}, formatSuccessor)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = UpdateOnceInTurn(env, wire.RecordID{}, 1, formatSuccessor)
+	if current := env.values[wire.RecordID{}].Version; err != nil || current != edited {
+		t.Errorf("the late copy returned %v and left version %v, expected success and %v", err, current, edited)
 	}
 }
 

@@ -1,0 +1,173 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/knownbug"
+)
+
+const turnDuration = 250 * time.Millisecond
+
+var mediumValue = strings.Repeat("x", maxSmallBytes+1)
+
+// serialStore runs the writes of the record "key" in order of arrival, each for turnDuration.
+type serialStore struct {
+	*memoryStore
+	turn *semaphore.Weighted
+}
+
+func (s serialStore) Put(ctx context.Context, key string, value []byte) (maskstore.Version, error) {
+	if key == "key" {
+		if s.turn.Acquire(ctx, 1) != nil {
+			return maskstore.Version{}, maskstore.ErrUnavailable
+		}
+		defer s.turn.Release(1)
+		if !clock.Sleep(ctx, turnDuration) {
+			return maskstore.Version{}, maskstore.ErrUnavailable
+		}
+	}
+	return s.memoryStore.Put(ctx, key, value)
+}
+
+func (s serialStore) PutIf(ctx context.Context, key string, _ maskstore.Version, value []byte) (maskstore.Version, error) {
+	return s.Put(ctx, key, value)
+}
+
+func runWithSerialStore(t *testing.T, test func(t *testing.T, f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.putRecord("key", "initial")
+		f.handler.store, f.handler.timeout = serialStore{f.store, semaphore.NewWeighted(1)}, 10*time.Second
+		test(t, f)
+	})
+}
+
+func (f *fixture) putWithRequestID(value string, headers ...string) (status int) {
+	return f.send(http.MethodPut, conditionalPath, strings.NewReader(value), slices.Concat(headers, []string{requestIDHeader, rand.Text()})...).Code
+}
+
+// startPuts calls putWithRequestID putCount times, once every interval. Its result waits for them, and counts those with status 204.
+func (f *fixture) startPuts(putCount int, interval time.Duration, value string, headers ...string) (countSuccesses func() int) {
+	var puts sync.WaitGroup
+	statuses := make([]int, putCount)
+	for index := range statuses {
+		puts.Go(func() { statuses[index] = f.putWithRequestID(value, headers...) })
+		time.Sleep(interval)
+	}
+	synctest.Wait()
+	return func() int {
+		puts.Wait()
+		return len(slices.DeleteFunc(statuses, func(status int) bool { return status != http.StatusNoContent }))
+	}
+}
+
+func TestEveryAcknowledgedWriteWithARequestIDIsStored(t *testing.T) {
+	runWithSerialStore(t, func(t *testing.T, f *fixture) {
+		if successCount := f.startPuts(10, 0, "value")(); successCount != 10 || f.store.counter-1 != 10 {
+			t.Errorf("%d PUTs succeeded and %d were stored, expected 10 and 10", successCount, f.store.counter-1)
+		}
+	})
+}
+
+func TestQueuedWriteWithARevokedTokenIsRefused(t *testing.T) {
+	runWithSerialStore(t, func(t *testing.T, f *fixture) {
+		defer f.startPuts(2, time.Millisecond, "value")()
+		time.AfterFunc(turnDuration*3/2, func() { _, _ = revokingReader{strings.NewReader(""), f.handler.tokens}.Read(nil) })
+		if status := f.putWithRequestID("revoked"); status != http.StatusUnauthorized {
+			t.Errorf("status is %d, expected 401", status)
+		}
+	})
+}
+
+func TestClosedConnectionLeavesTheWriteQueue(t *testing.T) {
+	runWithSerialStore(t, func(t *testing.T, f *fixture) {
+		defer f.startPuts(10, 0, "value")()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		response, startedAt := httptest.NewRecorder(), time.Now()
+		f.handler.ServeHTTP(response, newRequest(http.MethodDelete, conditionalPath, nil, requestIDHeader, "1").WithContext(ctx))
+		requireProblem(t, response, http.StatusBadRequest, problemConnectionClosed.Code)
+		if duration := time.Since(startedAt); duration != time.Second {
+			t.Errorf("the request ended after %v, expected 1s", duration)
+		}
+	})
+}
+
+func TestOverloadedRecordKeepsItsThroughput(t *testing.T) {
+	runWithSerialStore(t, func(t *testing.T, f *fixture) {
+		turn := f.handler.store.(serialStore).turn
+		requireNoError(t, turn.Acquire(t.Context(), 1))
+		defer f.startPuts(120, 100*time.Millisecond, "during the outage")()
+		turn.Release(1)
+		// The first turns go to the writes that arrived during the outage.
+		if successCount := f.startPuts(300, 100*time.Millisecond, "value")(); successCount < 110 {
+			t.Errorf("%d PUTs succeeded in the 120 turns after the outage, expected at least 110", successCount)
+		}
+		if successCount := f.startPuts(10, turnDuration, "value")(); successCount != 10 {
+			t.Errorf("%d PUTs succeeded after the overload, expected 10", successCount)
+		}
+	})
+}
+
+func TestQueuedWritesDelayNoOtherRecord(t *testing.T) {
+	for _, value := range []string{"small", mediumValue} {
+		for _, headers := range [][]string{nil, {"If-Match", "*"}} {
+			runWithSerialStore(t, func(t *testing.T, f *fixture) {
+				defer f.startPuts(maxConcurrentOperations+50, 0, value, headers...)()
+				startedAt := time.Now()
+				f.putRecord("other", mediumValue)
+				if duration := time.Since(startedAt); duration > 0 {
+					t.Errorf("a PUT waited %v for those of %d bytes with headers %q, expected no wait", duration, len(value), headers)
+				}
+			})
+		}
+	}
+}
+
+// requireSmallWriteNeedsNoMemory replaces currentValue while the write budget is exhausted, and a larger PUT of the record waits for it.
+func requireSmallWriteNeedsNoMemory(t *testing.T, currentValue string) {
+	runWithSerialStore(t, func(t *testing.T, f *fixture) {
+		f.putRecord("key", currentValue)
+		memory := f.handler.writeBudget.newReservation(&call{})
+		memory.overdrawBudget(writeBudgetBytes)
+		defer f.startPuts(1, 0, mediumValue)()
+		defer memory.release()
+		startedAt := time.Now()
+		if status := f.putWithRequestID("small"); status != http.StatusNoContent || time.Since(startedAt) != turnDuration {
+			t.Errorf("status is %d after %v, expected 204 after %v", status, time.Since(startedAt), turnDuration)
+		}
+	})
+}
+
+func TestSmallWriteDoesNotQueueBehindAWaitForMemory(t *testing.T) {
+	requireSmallWriteNeedsNoMemory(t, "small")
+}
+
+func TestSmallWriteOfALargeRecordNeedsNoMemory(t *testing.T) {
+	knownbug.ExpectFailure(t, "gateway-lead-4", "status is 503 after 2m0s", func(t *testing.T) {
+		requireSmallWriteNeedsNoMemory(t, strings.Repeat("x", maxSmallReadBytes+1))
+	})
+}
+
+func TestHotRecordAcceptsEveryPutWithARequestID(t *testing.T) {
+	knownbug.ExpectFailure(t, "gateway5-1", `\d+ PUTs succeeded, expected 100`, func(t *testing.T) {
+		runWithSerialStore(t, func(t *testing.T, f *fixture) {
+			if successCount := f.startPuts(100, 100*time.Millisecond, "value")(); successCount != 100 {
+				t.Errorf("%d PUTs succeeded, expected 100", successCount)
+			}
+		})
+	})
+}
