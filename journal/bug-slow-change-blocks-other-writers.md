@@ -6,5 +6,5 @@
 - **Cause:** The call renewed its ticket for twice its longest step, without a limit.
 - **Fix:** Renewals end after 5 s of one step, beside the time that its value may need on a slow link.
 - **Test:** `TestSlowChangeLeavesOtherWritersTheirDeadline` in internal/harness/simulation. The reproduction and its control pass.
-- **Cost:** A `change` of over 5 s can starve beside other writers, as in release 0.3.0, against C5. No rule serves both: a writer that arrives during a `change` longer than its own deadline must overtake it or time out.
+- **Cost:** A `change` of over 5 s [can starve](bug-change-of-over-five-seconds-starves.md) beside other writers, as in release 0.3.0.
 - **Failed attempts:** None.

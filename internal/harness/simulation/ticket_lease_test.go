@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -43,6 +44,15 @@ func TestUpdateWithASlowChangeKeepsItsTurn(t *testing.T) {
 		// It may lose once before it joins the queue, and once to a writer that began before that.
 		s.require(slow.hasSucceeded() && changeCount <= 3, "change ran %d times, expected success after at most 3", changeCount)
 	}
+}
+
+func TestUpdateWithAChangeOfSixSecondsFinishes(t *testing.T) {
+	knownbug.ExpectFailure(t, "transport-lead-3", "the Update has not succeeded", func(t *testing.T) {
+		s := newPatchScript(t)
+		slow := s.newSlowUpdate(func() time.Duration { return 6 * time.Second }).start(0).progress
+		s.runUpdatesUntil(time.Minute, slow.hasSucceeded)
+		s.require(slow.hasSucceeded(), "the Update has not succeeded within a minute")
+	})
 }
 
 func TestSlowChangeLeavesOtherWritersTheirDeadline(t *testing.T) {
