@@ -225,6 +225,10 @@ func (e *execution) Send(member int, tag uint32, request *wire.Request) (err err
 	}
 	// Adding the operation's age doubles the timeout with each attempt that used all of it.
 	timeout := min(minRequestTimeout+e.now-e.startedAt, maxRequestTimeout)
+	// An idle client asks for b+1 values of unknown size. A timeout before any has shown progress would discard them all.
+	if j.load == loadIdle && request.SmallValueOnly {
+		timeout = max(timeout, minRequestTimeout+rpc.GetTransferTime(wire.MaxSmallValueBytes))
+	}
 	// The copies for all members share the client's link. The Peer allows for one, if it is large.
 	copyCount, uploadFactor := len(e.members), time.Duration(1)
 	if len(request.Value) > rpc.MaxSmallBytes {

@@ -98,5 +98,15 @@ func init() {
 			Test: "TestLaterDownloadsDoNotHideADeadConnection", TestPackage: "./internal/rpc",
 			Old: "int64(dueAt) < d.overtakenUntil.Load()", New: "false",
 		},
+		{
+			Name: "first-requests-get-no-transfer-time", File: "internal/coordinator/engine/execution.go", IsBeyondSeeds: true,
+			Test: "TestReadOnASlowLinkDownloadsFewCopies",
+			Old:  "if j.load == loadIdle && request.SmallValueOnly {", New: "if false {",
+		},
+		{
+			Name: "missing-reports-allow-further-copies", File: "internal/protocol/register/read_values.go", IsBeyondSeeds: true,
+			Test: "TestReadOnASlowLinkDownloadsFewCopies",
+			Old:  "if r.reported != 0 {", New: "if r.reported == 0 {\n\t\treturn r.thresholds.GroupSize\n\t} else {",
+		},
 	})
 }

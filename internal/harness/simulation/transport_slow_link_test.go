@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // slowLinkCase is a value and a link whose queue holds queueTime of traffic.
@@ -75,7 +76,11 @@ func TestReadOnASlowLinkDownloadsFewCopies(t *testing.T) {
 		{1 << 20, 2000, 64 * time.Millisecond, false},
 		{1 << 20, 550, 300 * time.Millisecond, false},
 	} {
-		runScripts(t, groupTopology, func(s *loadScript) {
+		seedCount := uint64(4)
+		if test.kilobitsPerSecond < 1000 && test.valueBytes <= wire.MaxSmallValueBytes { // The order of the copies' segments matters.
+			seedCount = 40
+		}
+		runScriptsForSeeds(t, seedCount, groupTopology, func(s *loadScript) {
 			s.measureSeconds(s.addClient().newWrite(s.records[0], test.valueBytes))
 			copyTime := s.applySlowLink(test)
 			read := s.workstation.newRead(s.records[0], register.ReadOptions{})

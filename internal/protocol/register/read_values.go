@@ -138,11 +138,10 @@ func (r *Read) fetchValue(c *candidate) {
 // countAllowedProviders returns how many more members may be asked for a small value. Once b+1 have
 // yet to send it, one of them is correct, and further copies would only share a slow link with that one.
 func (r *Read) countAllowedProviders() int {
-	if r.reported == 0 {
-		return r.thresholds.GroupSize
-	}
-	if valueBytes := r.getStatedValueBytes(); valueBytes <= maxUnlimitedValueBytes || valueBytes > wire.MaxSmallValueBytes {
-		return r.thresholds.GroupSize
+	if r.reported != 0 { // Otherwise the reports may wait behind the values.
+		if valueBytes := r.getStatedValueBytes(); valueBytes <= maxUnlimitedValueBytes || valueBytes > wire.MaxSmallValueBytes {
+			return r.thresholds.GroupSize
+		}
 	}
 	var providers quorum.Set
 	for _, request := range r.requests {

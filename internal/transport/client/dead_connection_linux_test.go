@@ -2,11 +2,13 @@ package client
 
 import (
 	"errors"
+	"math"
 	"net"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 )
@@ -41,4 +43,23 @@ func TestDeadConnectionOfTheLargestValueIsReplacedWithinSeconds(t *testing.T) {
 	if err := results.receive(t).err; err != nil {
 		t.Errorf("the next request failed with %v, expected a reply", err)
 	}
+}
+
+func TestSmallReadOvertakesAStalledUpload(t *testing.T) {
+	knownbug.ExpectFailure(t, "transport5-4", "the Read failed with timeout", func(t *testing.T) {
+		f := newDatagramFixture(t, respond)
+		for isPinned := false; !isPinned; {
+			mustExchange(t, f.peer, newStore(wire.MaxSmallValueBytes))
+			f.editRoute(func(r *route) {
+				if established := r.established.Load(); established != nil {
+					established.openUntil, isPinned = math.MaxInt64, true
+				}
+			})
+		}
+		dropInput(t, f.peer.getConnection().NetConn.(*net.TCPConn))
+		mustSend(t, f.peer, newStore(wire.MaxStoredBytes), make(resultQueue, 1), 0)
+		if _, err := exchange(t, f.peer, newRead(0)); err != nil {
+			t.Errorf("the Read failed with %v, expected a reply in a datagram", err)
+		}
+	})
 }
