@@ -89,5 +89,6 @@ Running only every 25th seed found four errors of the checker, and none of the p
 |---|---|---|---|
 | 110223025 | b1be401, without its cap on pauses | No progress | A call stayed paused until the end of the progress check. Such a call now has its own deadline. |
 | 110316850 | 4b76787 | A server refused the map | It had stopped on a full disk, which no longer counts as a refusal. |
-| 110378975 | 4b76787 | No progress | The checker forbade a second `recover`, although an old disk had missed the first one and was incomplete, beside a lost one. It now counts as lost. |
-| 110320900, 110335675 | 4b76787 | A stable version was excluded | A read had its replies before every correct disk was lost, and its clock then stood still until after `recover`. It returned a version that was current during the call. That version now counts as lost, and the history must place it before the loss. |
+| 110378975 | 4b76787 | No progress | The checker forbade a second `recover`, although an old disk had missed the first one and was incomplete, beside a lost one. An old disk that has missed a recovery now counts as lost. |
+| 110320900, 110335675 | 4b76787 | A stable version was excluded | A read had its replies before every correct disk was lost, and its clock then stood still until after `recover`. It returned a version that was current during the call. That version now counts as lost, and the history must place it before the loss. The checker requires that it was stable or at a write quorum during the call, and that the clock has since stopped and run for less than 10 s. |
+| 115029450, 115029850, 115128350 | Before 8b139c2 | A server refused the map; no progress | Two faults of [the rule for unread copies](bug-silent-returned-disks-are-erased.md), fixed in the server. |
