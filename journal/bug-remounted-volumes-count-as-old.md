@@ -1,10 +1,12 @@
-# Intact volumes counted as old in every partition after one start without them
+# Intact volumes count as old in every partition after one start without them
 
-- **ID:** core4-3. **Promises:** A1, F5. **Status:** fixed.
-- **Found by:** a model-run tester of the core.
+- **ID:** core4-3, storage5-5. **Promises:** A1, F5. **Status:** open.
+- **Found by:** model-run testers of the core and of storage.
 - **Symptom:** Eleven of 20 servers ran for 10 s on empty directories, and then on their volumes again. Half of the records needed `recover`.
-- **Cause:** The fix of [storage2-3](bug-empty-start-hides-old-disks.md) took a directory for replaced as a whole once its replacement had one active partition.
-- **Fix:** The agent saves the partitions that the replacement has not served. If the directory returns at its saved position, the mark leaves those `recovering`.
-- **Test:** `TestReturnedDirectoryIsOldOnlyWhereItsReplacementHasServed` in internal/harness/simulation; mutations `served-partition-stays-current` and `snapshot-of-a-replaced-directory-is-current`. The reproduction and its control pass.
-- **Cost:** At most one Summarize every 5 s during a refill. An agent that has not checked the last activation still marks the whole directory, which is safe but can need `recover`.
-- **Failed attempts:** None.
+- **Cause:** The fix of [storage2-3](bug-empty-start-hides-old-disks.md) takes a directory for replaced as a whole once its replacement had one active partition.
+- **Fix:** None. The volumes keep their data, which `recover` returns to service.
+- **Test:** `TestReturnedDirectoryIsOldOnlyWhereItsReplacementHasServed` in internal/harness/simulation is an expected failure.
+- **Cost:** An outage that release 0.3.0 did not have. That release served the volumes even if they had missed writes.
+- **Failed attempts:** The agent saved the partitions that the replacement had not served, and left those `recovering` when the volume returned.
+  That caused [stale reads](bug-outdated-partition-list-hides-old-disks.md), and was removed. It also failed when volumes returned a second apart (storage5-5): each let the agent activate more partitions on the other empty directories.
+  Only the replacement knows what it has served, and it is gone when the volume returns. A safe rule needs each activation recorded elsewhere first.

@@ -73,7 +73,6 @@ type watch struct {
 	checkedBootID uint64 // at the last comparison of the server's disk with the saved position
 	hasOldDisk    bool
 	isRolledBack  bool // its position has fallen without a restart
-	replaced      replacedDirectory
 
 	openProposals []wire.ListEntry // of the last poll
 	isRepairing   bool

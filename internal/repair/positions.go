@@ -17,14 +17,8 @@ var errUncheckedDisk = errors.New("the server has restarted, and its disk may be
 // PositionStore keeps the last position that each server has reported, also across the agent's restarts. It must not block.
 type PositionStore interface {
 	// GetPosition returns the zero position for an unknown server.
-	GetPosition(serverID string) SavedPosition
-	SetPosition(serverID string, position SavedPosition)
-}
-
-// SavedPosition is an entry of a PositionStore.
-type SavedPosition struct {
-	wire.DiskPosition
-	UnservedPartitions []uint32 `json:",omitempty"` // see replacedDirectory; never modified
+	GetPosition(serverID string) wire.DiskPosition
+	SetPosition(serverID string, position wire.DiskPosition)
 }
 
 // pollAndCheckDisk is PollServer, and compares the server's disk with the saved position. A catch-up masks
@@ -33,27 +27,18 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 	if a.options.Positions == nil {
 		return a.PollServer(server)
 	}
-	saved := a.options.Positions.GetPosition(server.ID).DiskPosition // It must be older than the reply, also if agents share the store.
+	saved := a.options.Positions.GetPosition(server.ID) // It must be older than the reply, also if agents share the store.
 	reply, err := a.PollServer(server)
 	if err != nil {
 		return nil, err
 	}
-	if watch.checkedBootID == 0 {
-		watch.replaced = a.loadReplacedDirectory(server)
-	}
-	defer a.saveReplacedDirectory(server, &watch.replaced)
 	a.comparePosition(server, watch, saved, reply.Control)
-	a.checkReplacement(server, &watch.replaced, reply.Control)
 	if !watch.isRolledBack && !a.isSecondOldDisk(server) {
 		return reply, nil
 	}
-	control := &wire.ControlRequest{BootID: reply.Control.BootID, Partitions: watch.replaced.getCurrentPartitions(reply.Control.Position.AtOpening)}
+	control := &wire.ControlRequest{BootID: reply.Control.BootID}
 	if reply, err = a.Call(server, &wire.Request{Kind: wire.KindStatus, Map: a.env.Store().Map().ID(), Control: control}); err != nil {
 		return nil, err
-	}
-	if len(control.Partitions) > 0 && reply.State == wire.StateIncomplete { // The partitions that remain sources are current.
-		a.options.Positions.SetPosition(formatReplacedKey(server, saved), SavedPosition{DiskPosition: saved})
-		saved, watch.hasOldDisk, watch.replaced = reply.Control.Position, false, replacedDirectory{}
 	}
 	a.comparePosition(server, watch, saved, reply.Control)
 	return reply, nil
@@ -78,13 +63,9 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, saved wire.
 	// The saved directory stays the current one until the other has served.
 	if !isOld && isComparable && (!isOtherDirectory || status.Server.ActiveCount > 0) {
 		if isOtherDirectory {
-			a.options.Positions.SetPosition(formatReplacedKey(server, saved), SavedPosition{DiskPosition: saved})
-			watch.replaced = replacedDirectory{position: saved.Current}
-			if !watch.hasOldDisk {
-				watch.replaced.unservedPartitions = a.env.Store().Map().GetPartitionsOf(server.ID)
-			}
+			a.options.Positions.SetPosition(formatReplacedKey(server, saved), saved)
 		}
-		a.options.Positions.SetPosition(server.ID, SavedPosition{DiskPosition: reported})
+		a.options.Positions.SetPosition(server.ID, reported)
 	}
 	watch.hasOldDisk, watch.checkedBootID = isOld, status.BootID
 }

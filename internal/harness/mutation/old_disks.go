@@ -5,7 +5,7 @@ func init() {
 	const serverFile, agentFile = "internal/protocol/replica/recovery.go", "internal/repair/positions.go"
 	addMutations([]Mutation{
 		{
-			Name: "old-disk-stays-complete", File: serverFile, Old: "r.markAllIncomplete(currentPartitions)", New: "",
+			Name: "old-disk-stays-complete", File: serverFile, Old: "r.markAllIncomplete()", New: "",
 			Test: "TestGroupWithSeveralOldDisksServesNoOldValue", IsBeyondSeeds: true,
 		},
 		{
@@ -22,7 +22,7 @@ func init() {
 		},
 		{
 			Name: "empty-disk-replaces-the-position", File: agentFile, Old: " && (!isOtherDirectory || status.Server.ActiveCount > 0)", New: "",
-			Test: "TestReplacementThatNeverServedNeedsNoCheck", IsBeyondSeeds: true,
+			Test: "TestStartWithEmptyDisksHidesNoOldDisk", IsBeyondSeeds: true,
 		},
 		{
 			Name: "refilled-disk-is-old-again", File: agentFile, Old: "status.Server.RecoveringCount+status.Server.UndecidedCount > 0", New: "true",
@@ -39,14 +39,6 @@ func init() {
 		{
 			Name: "unreadable-end-is-forgotten", File: "internal/protocol/replica/open.go", Old: "stored.UnreadableEnd != nil", New: "false",
 			Test: "TestReadErrorsAtTheStartHideNoOldDisk", IsBeyondSeeds: true,
-		},
-		{
-			Name: "served-partition-stays-current", File: "internal/repair/replaced_directory.go", Old: "summary.State == wire.StateIncomplete", New: "true",
-			Test: "TestReturnedDirectoryIsOldOnlyWhereItsReplacementHasServed", IsBeyondSeeds: true,
-		},
-		{
-			Name: "snapshot-of-a-replaced-directory-is-current", File: "internal/repair/replaced_directory.go", Old: "status.Position.AtOpening.IsBehind(directory.position)", New: "false",
-			Test: "TestReturnedDirectoryIsOldOnlyWhereItsReplacementHasServed", IsBeyondSeeds: true,
 		},
 		{
 			Name: "falling-position-is-accepted", File: agentFile, Old: "!watch.isRolledBack && ", New: "",

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
@@ -53,44 +54,73 @@ func TestReadErrorsAtTheStartHideNoOldDisk(t *testing.T) {
 	}
 }
 
-func TestReturnedDirectoryIsOldOnlyWhereItsReplacementHasServed(t *testing.T) {
-	for _, test := range []struct{ isSnapshotCurrent, restartsAgent bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
-		s := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 2})
-		options := repair.Options{Positions: positionTable{}}
-		agent := s.startAgent(options)
-		s.writeToAll()
-		replaced := s.servers[:8]
-		takeSnapshots(replaced...)
-		expectedState := wire.StateActive
-		if !test.isSnapshotCurrent {
-			s.writeToAll()
-			expectedState = wire.StateIncomplete
-		}
-		unserved := s.initialMap.GetPartition(s.record.id)
-		served := (unserved + 1) % uint32(s.initialMap.PartitionCount)
-		wipeDisks(replaced...)
-		for _, server := range replaced { // as in a group with enough sources
-			bootID := server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.BootID
-			server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindActivate, Control: &wire.ControlRequest{Partitions: []uint32{served}, BootID: bootID}})
-		}
-		s.runFor(10 * time.Second)
-		for _, server := range replaced {
-			server.restoreLastSnapshot()
-		}
-		if test.restartsAgent {
-			agent.stop()
-			s.startAgent(options)
-		}
-		s.runFor(observationTime)
-		matchCount := 0
-		for _, server := range replaced {
-			request := wire.Request{Kind: wire.KindSummarize, Control: &wire.ControlRequest{Partitions: []uint32{served, unserved}}}
-			if summaries := server.callDirectly(pki.RoleRepair, request).Control.Summaries; summaries[0].State == wire.StateIncomplete && summaries[1].State == expectedState {
-				matchCount++
-			}
-		}
-		s.require(matchCount >= len(replaced)-1, "%d servers have the states incomplete and %v, expected all but one", matchCount, expectedState)
+// activatePartition stands for a catch-up in a group with enough sources.
+func activatePartition(servers []*server, partition uint32) {
+	for _, server := range servers {
+		bootID := server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.BootID
+		server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindActivate, Control: &wire.ControlRequest{Partitions: []uint32{partition}, BootID: bootID}})
 	}
+}
+
+func (s *script) requireStateOnAllButOne(servers []*server, partition uint32, expected wire.State) {
+	matchCount := 0
+	for _, server := range servers {
+		request := wire.Request{Kind: wire.KindSummarize, Control: &wire.ControlRequest{Partitions: []uint32{partition}}}
+		if server.callDirectly(pki.RoleRepair, request).Control.Summaries[0].State == expected {
+			matchCount++
+		}
+	}
+	s.require(matchCount >= len(servers)-1, "%d servers have the state %v, expected all but one", matchCount, expected)
+}
+
+// remountScenario runs eight servers on empty directories, which serve one of two partitions, and then on their volumes again.
+type remountScenario struct {
+	isSnapshotOld, restartsAgent bool
+	// servesBothPartitions activates the other partition too, after the agent's last poll.
+	servesBothPartitions bool
+}
+
+func (scenario remountScenario) requireOtherPartitionState(t *testing.T, expected wire.State) {
+	s := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 2})
+	options := repair.Options{Positions: positionTable{}}
+	agent := s.startAgent(options)
+	s.writeToAll()
+	replaced := s.servers[:8]
+	takeSnapshots(replaced...)
+	if scenario.isSnapshotOld {
+		s.writeToAll()
+	}
+	other := s.initialMap.GetPartition(s.record.id)
+	served := (other + 1) % uint32(s.initialMap.PartitionCount)
+	wipeDisks(replaced...)
+	activatePartition(replaced, served)
+	s.runFor(10 * time.Second)
+	if scenario.servesBothPartitions {
+		activatePartition(replaced, other)
+	}
+	for _, server := range replaced {
+		server.restoreLastSnapshot()
+	}
+	if scenario.restartsAgent {
+		agent.stop()
+		s.startAgent(options)
+	}
+	s.runFor(observationTime)
+	s.requireStateOnAllButOne(replaced, served, wire.StateIncomplete)
+	s.requireStateOnAllButOne(replaced, other, expected)
+}
+
+func TestReturnedDirectoryIsOldWhereItMayHaveMissedWrites(t *testing.T) {
+	for _, restartsAgent := range []bool{false, true} {
+		remountScenario{restartsAgent: restartsAgent, isSnapshotOld: true}.requireOtherPartitionState(t, wire.StateIncomplete)
+		remountScenario{restartsAgent: restartsAgent, servesBothPartitions: true}.requireOtherPartitionState(t, wire.StateIncomplete)
+	}
+}
+
+func TestReturnedDirectoryIsOldOnlyWhereItsReplacementHasServed(t *testing.T) {
+	knownbug.ExpectFailure(t, "core4-3", "0 servers have the state active", func(t *testing.T) {
+		remountScenario{}.requireOtherPartitionState(t, wire.StateActive)
+	})
 }
 
 func TestServersRestoredFromMemoryImagesStopServing(t *testing.T) {

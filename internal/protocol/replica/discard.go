@@ -50,14 +50,10 @@ func (p *partition) markIncomplete() {
 	p.state, p.isOnlyUnreadable, p.unreadableRecords = wire.StateIncomplete, false, nil
 }
 
-// markAllIncomplete skips the ascending list exempt.
-func (r *Replica) markAllIncomplete(exempt []uint32) {
+func (r *Replica) markAllIncomplete() {
 	r.lockPartitions()
 	defer r.unlockPartitions()
 	for index := range r.partitions {
-		if _, isExempt := slices.BinarySearch(exempt, uint32(index)); isExempt {
-			continue
-		}
 		r.partitions[index].markIncomplete()
 		r.partitions[index].undecided = nil // An agent takes them for a part of an old disk that is still a source.
 	}

@@ -191,10 +191,9 @@ func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.R
 	defer r.controlMutex.Unlock()
 	control := cmp.Or(request.Control, &wire.ControlRequest{})
 	if request.Control != nil && canRepair(role) && control.BootID == r.bootID.Load() {
-		if r.markOldDisk(control.Partitions) != nil {
+		if r.markOldDisk() != nil {
 			return wire.StatusStorageError
 		}
-		reply.State = wire.StateIncomplete // It confirms the mark.
 	}
 	reply.Map = r.Map().ID()
 	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: r.Revocations().GetVersion(), Server: r.Status()}
@@ -209,9 +208,9 @@ func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.R
 }
 
 // markOldDisk keeps the data, which a recovery may need. The caller holds controlMutex.
-func (r *Replica) markOldDisk(currentPartitions []uint32) error {
+func (r *Replica) markOldDisk() error {
 	r.bootID.Store(r.options.Random())
-	r.markAllIncomplete(currentPartitions)
+	r.markAllIncomplete()
 	r.options.Logger.Error("a repair agent has found that the data directory is an old copy; every partition is incomplete until it is repaired")
 	return r.saveMetadata(r.Map(), r.Revocations())
 }

@@ -170,13 +170,13 @@ type ControlRequest struct {
 	RevocationVersion uint64       // Exchange: the version that the sender has
 	Accusations       []Accusation // Exchange: the sender's new ones
 
-	Partitions []uint32 // Summarize, Activate; List: exactly one; Status: ascending, see BootID
+	Partitions []uint32 // Summarize, Activate; List: exactly one
 	Limit      uint32   // List, Status: the most entries to return; Activate: the most forked memberships that the map may have, as the sender has fenced them
 	// IsByBucket makes a Summarize of exactly one partition return the summary of each of its buckets.
 	IsByBucket     bool
 	SkippedBuckets BucketSet // List: their records are left out
 
-	BootID    uint64     // Activate, Remove; Status: the disk is an old copy, so all but Partitions must become incomplete
+	BootID    uint64     // Activate, Remove; Status: the disk is an old copy, so every partition must become incomplete
 	Undecided []RecordID // Activate: records of Partitions that keep their state; without Partitions, records that become incomplete
 	Decided   []RecordID // Activate: undecided records of any active partition that become active
 

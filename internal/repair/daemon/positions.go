@@ -10,7 +10,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"reflect"
 	"sync"
 	"time"
 
@@ -18,7 +17,7 @@ import (
 
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (
@@ -33,17 +32,17 @@ type positionFile struct {
 	logger *slog.Logger
 
 	mutex     sync.Mutex
-	positions map[string]repair.SavedPosition
+	positions map[string]wire.DiskPosition
 }
 
 type positionDocument struct {
 	FormatVersion int
-	Servers       map[string]repair.SavedPosition
+	Servers       map[string]wire.DiskPosition
 }
 
 // openPositionFile starts without positions if the file is damaged, because no restarted server serves without an agent.
 func openPositionFile(stateDirectory string, logger *slog.Logger) *positionFile {
-	f := &positionFile{path: filepath.Join(stateDirectory, positionFileName), logger: logger, positions: map[string]repair.SavedPosition{}}
+	f := &positionFile{path: filepath.Join(stateDirectory, positionFileName), logger: logger, positions: map[string]wire.DiskPosition{}}
 	if err := f.loadPositions(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Error("cannot read the servers' disk positions, so a disk that was restored before now is not detected", "file", f.path, "error", err)
 	}
@@ -66,13 +65,13 @@ func (f *positionFile) loadPositions() error {
 	return nil
 }
 
-func (f *positionFile) GetPosition(serverID string) repair.SavedPosition {
+func (f *positionFile) GetPosition(serverID string) wire.DiskPosition {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.positions[serverID]
 }
 
-func (f *positionFile) SetPosition(serverID string, position repair.SavedPosition) {
+func (f *positionFile) SetPosition(serverID string, position wire.DiskPosition) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.positions[serverID] = position
@@ -80,14 +79,14 @@ func (f *positionFile) SetPosition(serverID string, position repair.SavedPositio
 
 // saveUntilDone saves the positions after each interval in which they have changed, and when ctx ends.
 func (f *positionFile) saveUntilDone(ctx context.Context) {
-	saved := map[string]repair.SavedPosition{}
+	var saved map[string]wire.DiskPosition
 	failureReports := rate.Sometimes{Interval: time.Minute}
 	for isRunning := true; isRunning; {
 		isRunning = clock.Sleep(ctx, positionSaveInterval)
 		f.mutex.Lock()
 		positions := maps.Clone(f.positions)
 		f.mutex.Unlock()
-		if reflect.DeepEqual(positions, saved) {
+		if maps.Equal(positions, saved) {
 			continue
 		}
 		if err := f.savePositions(positions); err != nil {
@@ -98,7 +97,7 @@ func (f *positionFile) saveUntilDone(ctx context.Context) {
 	}
 }
 
-func (f *positionFile) savePositions(positions map[string]repair.SavedPosition) error {
+func (f *positionFile) savePositions(positions map[string]wire.DiskPosition) error {
 	data, err := json.Marshal(positionDocument{positionFormatVersion, positions})
 	if err != nil {
 		return err
