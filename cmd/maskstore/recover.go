@@ -39,6 +39,7 @@ Partitions that may have lost writes refuse clients until "maskstore restore" ha
 	flags.StringSliceVar(&options.IgnoredIDs, "ignore", nil, "give up the copies on this dead or lying `SERVER`; empty its data directory before it returns")
 	flags.BoolVar(&options.AllowsMissingRecords, "allow-missing-records", false, "also recover partitions that at most b servers still have, or whose disks no repair agent has checked")
 	flags.BoolVar(&options.AcceptsDataLoss, "accept-data-loss", false, "serve clients without a restore, although records may be stale or read as not found")
+	addDiscardUnreadableFlag(command, &options.DiscardsUnreadable)
 	flags.BoolVar(&isJSON, "json", false, "print one JSON object for each record, and a last one with the totals")
 	return command
 }
@@ -80,6 +81,17 @@ func runRecover(a *administration, options repair.RecoverOptions, isJSON bool) e
 		return fmt.Errorf("%w\nstart or repair these servers, or give up their copies with --ignore: %v", err, summary.BlockingIDs)
 	case len(summary.FailedIDs) > 0:
 		return fmt.Errorf("%w\nkeep the data of these servers, repair them unless they only restarted, and run the command again: %v", err, summary.FailedIDs)
+	}
+	return explainReadErrors(err)
+}
+
+func addDiscardUnreadableFlag(command *cobra.Command, discardsUnreadable *bool) {
+	command.Flags().BoolVar(discardsUnreadable, "discard-unreadable", false, "give up the versions that servers cannot read, if their read errors are permanent")
+}
+
+func explainReadErrors(err error) error {
+	if errors.Is(err, repair.ErrReadErrors) {
+		return fmt.Errorf("%w\nrepair the disks of these servers; only if the errors are permanent, pass --discard-unreadable", err)
 	}
 	return err
 }

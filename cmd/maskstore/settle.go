@@ -36,6 +36,7 @@ that is, name the record with --key.`,
 	command.Flags().StringArrayVar(&keys, "key", nil, "settle the record with this `KEY`; repeat it for several records")
 	command.Flags().StringSliceVar(&choice.CandidateIDs, "choose", nil, "store the value of this `CANDIDATE`; repeat it for several records")
 	command.Flags().BoolVar(&choice.IsDeletion, "delete", false, "reject every candidate, so that the record reads as not found")
+	addDiscardUnreadableFlag(command, &choice.DiscardsUnreadable)
 	command.Flags().BoolVar(&showValues, "values", false, "also show the decrypted values")
 	command.MarkFlagsMutuallyExclusive("choose", "delete")
 	addJSONFlag(command)
@@ -73,7 +74,7 @@ func runSettle(a *administration, arguments, keys []string, choice recovery.Choi
 			settlement.RemoveValues()
 		}
 	}
-	return errors.Join(err, printReport(a.command, settlements, func() error {
+	return errors.Join(explainReadErrors(err), printReport(a.command, settlements, func() error {
 		for _, settlement := range settlements {
 			if _, err := fmt.Fprintln(a.command.OutOrStdout(), settlement); err != nil {
 				return err

@@ -52,14 +52,15 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, saved wire.
 	watch.isRolledBack = (hasFallen || watch.isRolledBack) && status.BootID == cmp.Or(watch.checkedBootID, reported.OpeningID)
 	isOtherDirectory := saved.OpeningID != 0 && reported.OpeningID != 0 && reported.Current.DirectoryID != saved.Current.DirectoryID
 	wasReplaced := isOtherDirectory && a.options.Positions.GetPosition(formatReplacedKey(server, reported)).OpeningID != 0
-	isBehind := wasReplaced || reported.OpeningID != saved.OpeningID && reported.AtOpening.IsBehind(saved.Current)
+	wasBehind := reported.BeforeRepair != saved.BeforeRepair && reported.BeforeRepair.IsBehind(saved.Current)
+	isBehind := wasReplaced || wasBehind || reported.OpeningID != saved.OpeningID && reported.AtOpening.IsBehind(saved.Current)
 	mayBeSource := status.Server.RecoveringCount+status.Server.UndecidedCount > 0 || reported.HasUnreadableData
 	// Copies advance the position, so after a further restart only the earlier verdict shows the old disk.
 	isOld := (isBehind || watch.hasOldDisk) && mayBeSource
 	if isOld && !watch.hasOldDisk {
 		a.logger.Warn("a server has started from an old copy of its disk", "server", server.ID)
 	}
-	isComparable := reported.AtOpening.Length != wire.UnknownLength || !reported.HasUnreadableData
+	isComparable := reported.AtOpening.Length != wire.UnknownLength && reported.BeforeRepair.Length != wire.UnknownLength || !reported.HasUnreadableData
 	// The saved directory stays the current one until the other has served.
 	if !isOld && isComparable && (!isOtherDirectory || status.Server.ActiveCount > 0) {
 		if isOtherDirectory {

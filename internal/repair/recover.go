@@ -56,6 +56,8 @@ type RecoverOptions struct {
 	IgnoredIDs []string
 	// AllowsMissingRecords recovers the partitions that would otherwise fail with ErrTooFewSurvivors or ErrUncheckedSurvivors.
 	AllowsMissingRecords bool
+	// DiscardsUnreadable recovers the partitions that would otherwise fail with ErrReadErrors.
+	DiscardsUnreadable bool
 	// AcceptsDataLoss ends the suspension of the partitions that may have lost writes, without a restore.
 	AcceptsDataLoss bool
 	// ReportRecord receives each record that is not proven current. Its error fails the record's

@@ -69,6 +69,9 @@ func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID
 		return outcome.inactive != 0 && outcome.verdict == VerdictMayBeStale
 	}
 	if p.isUnproven || slices.ContainsFunc(outcomes, mayBeStale) {
+		if err := p.checkReadErrors(pages); err != nil {
+			return end, err
+		}
 		if err := p.requireGeneration(); err != nil {
 			return end, err
 		}
@@ -136,13 +139,21 @@ func (p *partitionRecovery) checkPages(pages []*wire.Reply) error {
 		return fmt.Errorf("%w: %d members are not ignored, expected at least %d", errNoWriteQuorum, memberCount, p.WriteQuorum)
 	}
 	if survivorCount := survivors.activeCount + survivors.recoveringCount; survivorCount < p.Vouch && !options.AllowsMissingRecords {
-		return fmt.Errorf("%w: %d, expected at least %d", ErrTooFewSurvivors, survivorCount, p.Vouch)
+		return cmp.Or(p.checkReadErrors(pages), fmt.Errorf("%w: %d, expected at least %d", ErrTooFewSurvivors, survivorCount, p.Vouch))
 	}
 	isProven := p.getSourceRule().isEnough(survivors)
 	if !isProven && (sourceRule{Thresholds: p.Thresholds, allowsRecovering: true}).isEnough(survivors) && !options.AllowsMissingRecords {
 		return ErrUncheckedSurvivors
 	}
 	p.isUnproven = p.isUnproven || !isProven || p.awaitsRestore() && p.inactive != 0
+	return nil
+}
+
+// checkReadErrors applies where too few sources exclude the versions that pages lack.
+func (p *partitionRecovery) checkReadErrors(pages []*wire.Reply) error {
+	if ids := p.findUnreadableIDs(pages); len(ids) > 0 && !p.recovery.options.DiscardsUnreadable {
+		return fmt.Errorf("%w on %s", ErrReadErrors, strings.Join(ids, ", "))
+	}
 	return nil
 }
 

@@ -52,6 +52,8 @@ type Dispute struct {
 	// Choose then only consents to their rejection, and its result is not stored.
 	IsForged  bool
 	SilentIDs []string
+	// UnreadableIDs have read errors in the record's partition, which may hide further candidates. A choice discards those.
+	UnreadableIDs []string
 }
 
 // writeChoice stores the administrator's choice as a blind write.
@@ -118,7 +120,7 @@ func listVersions(entry *wire.ListEntry, pendingCount int) []wire.Version {
 
 func (s *settlement) newDispute(candidates []Candidate) Dispute {
 	silentIDs := s.selectIDs(func(index int) bool { return s.pages[index] == nil })
-	return Dispute{Record: s.record, Candidates: candidates, SilentIDs: silentIDs}
+	return Dispute{Record: s.record, Candidates: candidates, SilentIDs: silentIDs, UnreadableIDs: s.findUnreadableIDs(s.pages)}
 }
 
 // fetchCandidates returns the highest vouched version of id and the listed versions above it, the highest first.

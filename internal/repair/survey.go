@@ -21,6 +21,9 @@ var (
 	errUnfenced      = errors.New("a write quorum of the previous group has not confirmed the cluster map")
 )
 
+// ErrReadErrors means that a decision would give up versions that may become readable again.
+var ErrReadErrors = errors.New("read errors may hide an acknowledged write")
+
 // Publisher signs the successor of the current map as edit has changed it, makes it durable, and sends it to the servers.
 // It calls edit again if another process has signed that epoch first.
 type Publisher func(edit func(next *cluster.Map) error) error
@@ -191,6 +194,11 @@ func (g *groupSurvey) selectIDs(isSelected func(index int) bool) []string {
 	}
 	slices.Sort(ids)
 	return ids
+}
+
+// findUnreadableIDs returns the servers whose pages may lack versions because of read errors.
+func (g *groupSurvey) findUnreadableIDs(pages []*wire.Reply) []string {
+	return g.selectIDs(func(index int) bool { return pages[index] != nil && pages[index].Control.HasReadErrors })
 }
 
 // copies has each server's entry for one record, or nil for a server that did not answer.

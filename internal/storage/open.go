@@ -204,16 +204,24 @@ func (s scannedSegment) finishTail(hasLoss bool) error {
 	return replaceTail(s.file, offset, batch)
 }
 
+// HasDamagedEnd reports, between Replay and Start, whether damage keeps Start from continuing the last segment.
+func (l *Log) HasDamagedEnd() bool {
+	if segments := *l.segments.Load(); len(segments) > 0 && segments[len(segments)-1].lengthWithTail != 0 {
+		return true
+	}
+	return slices.ContainsFunc(l.recovery.scans, func(s scannedSegment) bool { return !s.wasSealed && s.contents.isDamaged() })
+}
+
 // startHead continues the last segment if it is intact, or else adds one, and saves the manifest if it has changed.
 func (l *Log) startHead(metadata []byte) (err error) {
 	r, segments := l.recovery, *l.segments.Load()
-	isIntact := r.loss == nil && !slices.ContainsFunc(r.scans, func(s scannedSegment) bool { return !s.wasSealed && s.contents.isDamaged() })
+	isIntact := r.loss == nil && !l.HasDamagedEnd()
 	isUnchanged := bytes.Equal(metadata, l.manifest.metadata) && l.findChangedManifest() == ""
 	l.manifest.metadata = metadata
 	if l.manifest.formatVersion != formatVersion {
 		l.manifest.directoryID, isIntact = l.options.NewDirectoryID, false
 	}
-	if !isIntact || segments[len(segments)-1].lengthWithTail != 0 {
+	if !isIntact {
 		l.head, l.indexFile, err = l.addSegment()
 		return err
 	}

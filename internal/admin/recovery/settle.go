@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"pickett.example/maskstore/internal/envelope"
@@ -33,6 +34,8 @@ type Choice struct {
 	CandidateIDs []string // at most one for each record
 	IsDeletion   bool
 	Writer       string // the administrator's ID
+	// DiscardsUnreadable permits a choice despite repair.Dispute.UnreadableIDs.
+	DiscardsUnreadable bool
 }
 
 // resolveFor returns the choice that applies to dispute.
@@ -41,6 +44,13 @@ func (c Choice) resolveFor(dispute repair.Dispute) Choice {
 		c.CandidateIDs, c.IsDeletion = []string{getCandidateID(dispute.Current)}, dispute.Current.IsZero()
 	}
 	return c
+}
+
+func (c Choice) checkReadErrors(dispute repair.Dispute) error {
+	if len(dispute.UnreadableIDs) > 0 && !c.DiscardsUnreadable {
+		return fmt.Errorf("%w on %s", repair.ErrReadErrors, strings.Join(dispute.UnreadableIDs, ", "))
+	}
+	return nil
 }
 
 func (c Choice) namesVouched(candidate Candidate) bool {
@@ -55,10 +65,11 @@ type Settlement struct {
 	IsDecided bool   `json:"decided"`
 	Version   string `json:"version,omitempty"`
 	// IsValueKnown and IsForged have the meaning that they have in repair.Dispute.
-	IsValueKnown bool        `json:"value_known,omitempty"`
-	IsForged     bool        `json:"forged,omitempty"`
-	Candidates   []Candidate `json:"candidates,omitempty"`
-	SilentIDs    []string    `json:"silent_servers,omitempty"`
+	IsValueKnown  bool        `json:"value_known,omitempty"`
+	IsForged      bool        `json:"forged,omitempty"`
+	Candidates    []Candidate `json:"candidates,omitempty"`
+	SilentIDs     []string    `json:"silent_servers,omitempty"`
+	UnreadableIDs []string    `json:"unreadable_servers,omitempty"`
 }
 
 // Candidate is a decrypted repair.Candidate. Its writer and time are claims unless IsVouched.
@@ -108,6 +119,9 @@ func Settle(
 		Choose: func(dispute repair.Dispute, version wire.Version) ([]byte, error) {
 			settlement := getSettlement(dispute.Record)
 			settlement.setDispute(keyring, dispute)
+			if err := choice.checkReadErrors(dispute); err != nil {
+				return nil, err
+			}
 			chosen, err := settlement.applyChoice(choice.resolveFor(dispute))
 			if dispute.HasChanged && !slices.ContainsFunc(settlement.Candidates, choice.namesVouched) {
 				return nil, errChanged
@@ -143,8 +157,8 @@ func formatVersion(version wire.Version) string {
 }
 
 func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute repair.Dispute) {
-	s.IsValueKnown, s.IsForged = dispute.IsValueKnown, dispute.IsForged
-	s.SilentIDs, s.Candidates = dispute.SilentIDs, []Candidate{}
+	s.IsValueKnown, s.IsForged = dispute.IsValueKnown, dispute.IsForged && len(dispute.UnreadableIDs) == 0
+	s.SilentIDs, s.UnreadableIDs, s.Candidates = dispute.SilentIDs, dispute.UnreadableIDs, []Candidate{}
 	for _, found := range dispute.Candidates {
 		candidate := Candidate{
 			ID: getCandidateID(found.Version), Version: found.Version.String(),

@@ -32,7 +32,9 @@ func (s *Settlement) String() string {
 	if len(s.SilentIDs) > 0 {
 		fmt.Fprintf(&text, " No answer from %s.", strings.Join(s.SilentIDs, ", "))
 	}
-	if len(s.Candidates) == 0 {
+	if len(s.UnreadableIDs) > 0 {
+		fmt.Fprintf(&text, " Read errors may hide versions on %s.", strings.Join(s.UnreadableIDs, ", "))
+	} else if len(s.Candidates) == 0 {
 		text.WriteString(" No server holds a version of it.")
 	}
 	for _, candidate := range s.Candidates {

@@ -125,6 +125,7 @@ func (s *Server) setStatus(reply *wire.Reply, expectedMap wire.MapID) {
 	s.RecordCount, s.StoredBytes, s.UndecidedCount = status.RecordCount, status.StoredBytes, status.UndecidedCount
 	s.Release, s.isDiskFull = formatRelease(status.Release), status.DiskFull
 	s.needsCatchUp = status.RecoveringCount > 0 || status.IncompleteCount > 0
+	s.hasUnreadableData = reply.Control.Position.HasUnreadableData
 	s.accusations = reply.Control.Accusations
 	s.State, s.Detail = classifyServer(reply, expectedMap)
 	if s.servesAllPartitions = s.State == StateActive; s.servesAllPartitions && s.UndecidedCount > 0 {

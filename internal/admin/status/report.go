@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
@@ -73,6 +74,7 @@ type Server struct {
 	accusations         []wire.Accusation // that the server relays
 	hasForkedMap        bool
 	isDiskFull          bool
+	hasUnreadableData   bool
 	needsCatchUp        bool // some of its partitions are not active
 	servesAllPartitions bool // although perhaps not all of their records
 }
@@ -109,6 +111,9 @@ func (r *Report) Err() error {
 		return errors.New("the stop is not safe: " + r.StopCheck.Reason)
 	case len(r.SuspendedRecords) > 0:
 		return fmt.Errorf(`%d records are suspended; unless "maskstore settle" is still running, run it again on each`, len(r.SuspendedRecords))
+	case len(r.Undecided) > 0 && len(r.listUnreadableIDs()) > 0:
+		return fmt.Errorf(`%s records are undecided; repair the read errors of %s, start every server, and run "maskstore settle" on the records that remain`,
+			r.formatUndecidedCount(), strings.Join(r.listUnreadableIDs(), ", "))
 	case len(r.Undecided) > 0:
 		return fmt.Errorf(`%s records are undecided; start every server, and run "maskstore settle" on those that remain`, r.formatUndecidedCount())
 	case r.SuspendedPartitionCount > 0:
@@ -130,4 +135,13 @@ func (r *Report) countServers(state string) (count int) {
 		}
 	}
 	return count
+}
+
+func (r *Report) listUnreadableIDs() (ids []string) {
+	for _, server := range r.Servers {
+		if server.hasUnreadableData {
+			ids = append(ids, server.ID)
+		}
+	}
+	return ids
 }

@@ -37,8 +37,16 @@ func init() {
 			Test: "TestReadErrorsAtTheStartHideNoOldDisk", IsBeyondSeeds: true,
 		},
 		{
-			Name: "unreadable-end-is-forgotten", File: "internal/protocol/replica/open.go", Old: "stored.UnreadableEnd != nil", New: "false",
+			Name: "unreadable-end-is-forgotten", File: "internal/protocol/replica/open.go", Old: "= stored.BeforeRepair", New: "= wire.LogPosition{}",
 			Test: "TestReadErrorsAtTheStartHideNoOldDisk", IsBeyondSeeds: true,
+		},
+		{
+			Name: "restart-forgets-the-position-before-a-repair", File: "internal/protocol/replica/metadata.go", Old: "!r.wasActivated", New: "false",
+			Test: "TestRestartsAfterARepairHideNoOldDisk", IsBeyondSeeds: true,
+		},
+		{
+			Name: "accepted-position-before-a-repair-is-old", File: agentFile, Old: "reported.BeforeRepair != saved.BeforeRepair && ", New: "",
+			Test: "TestRestartsAfterARepairHideNoOldDisk", IsBeyondSeeds: true,
 		},
 		{
 			Name: "falling-position-is-accepted", File: agentFile, Old: "!watch.isRolledBack && ", New: "",

@@ -94,7 +94,7 @@ func (s *simulation) resumePartitions() {
 }
 
 func newRecoverOptions(pageSize int) repair.RecoverOptions {
-	return repair.RecoverOptions{PageSize: pageSize, ReportRecord: func(repair.RecoveredRecord) error { return nil }}
+	return repair.RecoverOptions{PageSize: pageSize, DiscardsUnreadable: true, ReportRecord: func(repair.RecoveredRecord) error { return nil }}
 }
 
 // startRecover repeats recover until it succeeds, and follows the advice in its errors: it gives

@@ -54,6 +54,32 @@ func TestReadErrorsAtTheStartHideNoOldDisk(t *testing.T) {
 	}
 }
 
+func TestRestartsAfterARepairHideNoOldDisk(t *testing.T) {
+	for _, isOld := range []bool{false, true} {
+		t.Run(fmt.Sprint("old disks: ", isOld), func(t *testing.T) {
+			s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+			var restored []*server
+			if isOld {
+				restored = s.servers[2:10]
+			}
+			latest := s.restoreAfterAWrite(options, restored...)
+			for _, readErr := range []error{syscall.EIO, nil, nil, syscall.EIO, nil} {
+				restartWithReadErrors(s.servers[2:10], readErr)
+			}
+			outage := s.interruptLink(refuseMessage, link{kinds: []wire.Kind{wire.KindActivate}})
+			s.startAgent(options)
+			s.runFor(5 * time.Second)
+			s.restartAllServers() // The agent has saved a position after the repair.
+			s.removeRule(outage)
+			if isOld {
+				s.requireNever("a server answers clients", s.isServing(s.servers...))
+				return
+			}
+			s.requireRecovery(latest)
+		})
+	}
+}
+
 // activatePartition stands for a catch-up in a group with enough sources.
 func activatePartition(servers []*server, partition uint32) {
 	for _, server := range servers {

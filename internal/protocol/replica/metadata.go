@@ -32,8 +32,8 @@ type metadata struct {
 	// A log entry could not say this, because compaction reorders entries.
 	Discarded      []discardedVersion `json:",omitempty"`
 	DiscardedTails []discardedTail    `json:",omitempty"`
-	// UnreadableEnd is the position of an earlier opening that no agent can check yet; see wire.UnknownLength.
-	UnreadableEnd *wire.LogPosition `json:",omitempty"`
+	// BeforeRepair is wire.DiskPosition.BeforeRepair for the next opening.
+	BeforeRepair wire.LogPosition `json:",omitzero"`
 }
 
 type undecidedRecord struct {
@@ -101,8 +101,9 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 			}
 		}
 	}
-	if awaitsTail && r.opening.AtOpening.Length == wire.UnknownLength {
-		state.UnreadableEnd = &r.opening.AtOpening
+	// An agent checks the position before it activates a partition, unless the length is unknown.
+	if isUnknown := r.opening.BeforeRepair.Length == wire.UnknownLength; isUnknown && awaitsTail || !isUnknown && !r.wasActivated {
+		state.BeforeRepair = r.opening.BeforeRepair
 	}
 	encoded, err := json.Marshal(state)
 	if err != nil {

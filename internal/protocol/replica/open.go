@@ -114,9 +114,7 @@ func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
 		}
 		p.undecided[record] = undecided.State
 	}
-	if stored.UnreadableEnd != nil {
-		r.opening.AtOpening = *stored.UnreadableEnd
-	}
+	r.opening.BeforeRepair = stored.BeforeRepair
 	if stored.DeletedAt != nil {
 		r.deletedAt = stored.DeletedAt
 	}

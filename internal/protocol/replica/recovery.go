@@ -45,7 +45,7 @@ func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request 
 		}
 	case request.Kind == wire.KindList && len(control.Partitions) == 1 && control.Limit > 0:
 		p := &r.partitions[control.Partitions[0]]
-		reply.State, reply.Control = p.state, &wire.ControlReply{BootID: r.bootID.Load()}
+		reply.State, reply.Control = p.state, &wire.ControlReply{BootID: r.bootID.Load(), HasReadErrors: r.hasReadErrors(control.Partitions[0])}
 		reply.Control.Entries, reply.Control.More = p.listRecords(
 			request.Record, control.SkippedBuckets, int(min(control.Limit, wire.MaxListEntryCount)), min(r.options.MaxPendingCount, wire.MaxListPendingCount))
 	default:
@@ -134,7 +134,8 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 		p := r.getPartition(record)
 		undecidedRecords[p] = append(undecidedRecords[p], record)
 	}
-	hasCompleted, hasDurableChange := false, false
+	hasCompleted, hasDurableChange := false, !r.wasActivated && r.opening.BeforeRepair != wire.LogPosition{}
+	r.wasActivated = true
 	for _, index := range control.Partitions {
 		if p := &r.partitions[index]; p.state != wire.StateActive {
 			var undecided map[wire.RecordID]wire.State

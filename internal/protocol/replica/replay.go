@@ -43,21 +43,24 @@ func (r *Replica) replayLog() error {
 	}
 	r.verifyIndex(damage)
 	r.markExemptRecordsUndecided()
-	r.opening.AtOpening = r.getReplayedPosition(damage)
+	r.opening.AtOpening, r.opening.BeforeRepair = r.getReplayedPositions(damage)
 	return nil
 }
 
-// getReplayedPosition returns the position before Log.Start, whose repairs would let an old copy pass a saved position.
-// It is zero after a loss, which has made every partition incomplete anyway.
-func (r *Replica) getReplayedPosition(damage storage.Damage) wire.LogPosition {
+// getReplayedPositions precedes Log.Start, whose repairs would let an old copy pass a saved position.
+// The positions are zero after a loss, which has made every partition incomplete anyway.
+func (r *Replica) getReplayedPositions(damage storage.Damage) (atOpening, beforeRepair wire.LogPosition) {
 	if damage.Loss != nil {
-		return wire.LogPosition{}
+		return wire.LogPosition{}, wire.LogPosition{}
 	}
-	if earlier := r.opening.AtOpening; earlier.Length == wire.UnknownLength {
-		earlier.Length = r.log.GetSegmentLength(earlier.Segment)
-		return earlier
+	atOpening, beforeRepair = wire.LogPosition(r.log.GetPosition()), r.opening.BeforeRepair
+	switch {
+	case beforeRepair.Length == wire.UnknownLength:
+		beforeRepair.Length = r.log.GetSegmentLength(beforeRepair.Segment)
+	case beforeRepair == wire.LogPosition{} && r.log.HasDamagedEnd():
+		beforeRepair = atOpening
 	}
-	return wire.LogPosition(r.log.GetPosition())
+	return atOpening, beforeRepair
 }
 
 // replayEntry applies an entry to its record, and returns the record's new pending list. Compaction reorders

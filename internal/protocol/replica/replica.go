@@ -103,6 +103,7 @@ type Replica struct {
 	refusedEpoch    uint64 // of the last map whose refusal was logged
 
 	isMetadataDeferred bool // see saveOrDeferMetadata
+	wasActivated       bool // since the opening
 	savedRevocations   atomic.Pointer[cluster.Revocations]
 
 	waiterMutex   sync.Mutex

@@ -59,6 +59,17 @@ func (p *partition) setUndecided(record wire.RecordID, state wire.State) {
 	p.undecided[record] = state
 }
 
+// hasReadErrors is wire.ControlReply.HasReadErrors. The caller holds controlMutex.
+func (r *Replica) hasReadErrors(partition uint32) bool {
+	isInPartition := func(record wire.RecordID) bool { return r.Map().GetPartition(record) == partition }
+	if r.discards.awaitsTail(int(partition)) || slices.ContainsFunc(r.listRecordsAwaitingTails(), isInPartition) {
+		return true
+	}
+	return slices.ContainsFunc(r.discards.provisional, func(discard provisionalDiscard) bool {
+		return isInPartition(discard.Record) && !discard.unreadable.IsZero() && !r.isReplaced(&discard)
+	})
+}
+
 // hasUnreadableData is wire.DiskPosition.HasUnreadableData for one partition. The caller holds controlMutex.
 func (r *Replica) hasUnreadableData(partition uint32) bool {
 	p := &r.partitions[partition]

@@ -196,6 +196,7 @@ func (c *codec) codeControlReply(kind Kind, r *ControlReply) {
 	case KindList:
 		c.codeEntries(&r.Entries)
 		c.codeBool(&r.More)
+		c.codeTrailingFlag(&r.HasReadErrors)
 	case KindMark:
 		c.codeUint64(&r.MarkNumber)
 	}

@@ -241,6 +241,8 @@ type ControlReply struct {
 	// accepted registers that have an open proposal, each with that version as Committed.
 	Entries []ListEntry
 	More    bool // List: the partition has records above the last entry
+	// HasReadErrors, in a List from revision 4, says that unreadable data of the partition may have further versions.
+	HasReadErrors bool
 
 	MarkNumber uint64 // Mark: rises with each Mark under one BootID; 0 if no version is marked
 }

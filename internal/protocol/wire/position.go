@@ -7,12 +7,15 @@ type DiskPosition struct {
 	// OpeningID is drawn whenever the server opens its storage. It is zero only in the zero DiskPosition.
 	OpeningID          uint64
 	AtOpening, Current LogPosition
+	// BeforeRepair is the AtOpening of the first opening since the last activation that has added a segment, or zero.
+	// That segment puts the later openings of an old copy ahead of the position that an agent has saved.
+	BeforeRepair LogPosition
 	// HasUnreadableData says that an incomplete partition becomes recovering if read errors end.
 	HasUnreadableData bool
 }
 
 // UnknownLength is the Length of a DiskPosition.AtOpening that read errors hide. While
-// HasUnreadableData lasts, later openings report the same position, with its length once that is readable.
+// HasUnreadableData lasts, later openings report that position as BeforeRepair, with its length once that is readable.
 const UnknownLength = 1<<32 - 1
 
 // LogPosition is the synced end of one data directory's log. It never falls on an intact disk.
@@ -34,7 +37,7 @@ func (c *codec) codePosition(p *DiskPosition) {
 	}
 	c.codeUint64(&p.OpeningID)
 	c.codeBool(&p.HasUnreadableData)
-	for _, position := range []*LogPosition{&p.AtOpening, &p.Current} {
+	for _, position := range []*LogPosition{&p.AtOpening, &p.Current, &p.BeforeRepair} {
 		c.codeUint64(&position.DirectoryID)
 		c.codeUint64(&position.Generation)
 		c.codeUint32(&position.Segment)

@@ -47,15 +47,28 @@ const maxReleaseBytes = 64
 
 // LimitToRevision returns r, or else a copy without the fields that revision lacks.
 func (r *Reply) LimitToRevision(revision Revision) *Reply {
-	if revision >= 4 || r.Kind != KindStatus || r.Control == nil {
+	if revision >= 4 || r.Control == nil || r.Kind != KindStatus && !r.Control.HasReadErrors {
 		return r
 	}
 	limited, control := *r, *r.Control
-	limited.Control, control.Position, control.Entries = &control, DiskPosition{}, nil
+	limited.Control, control.HasReadErrors = &control, false
+	if r.Kind == KindStatus {
+		control.Position, control.Entries = DiskPosition{}, nil
+	}
 	if revision < 3 {
 		control.Server.Release = ""
 	}
 	return &limited
+}
+
+// codeTrailingFlag codes a last field that is absent if it is false.
+func (c *codec) codeTrailingFlag(flag *bool) {
+	if (c.isDecoding && len(c.buffer) == 0) || (!c.isDecoding && !*flag) {
+		return
+	}
+	if c.codeBool(flag); !*flag {
+		c.fail("trailing flag is present and false")
+	}
 }
 
 // codeRelease codes a field of a Status reply that is absent if it is empty and the last.
