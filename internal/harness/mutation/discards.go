@@ -49,6 +49,10 @@ func init() {
 			Test: "TestActivationWithAnUndecidedRecordKeepsItsUnreadableVersion",
 		},
 		{
+			Name: "undecided-record-loses-its-unreadable-tail", File: "internal/protocol/replica/tails.go", Old: " && !slices.Contains(tail.Exempt, record)", New: "",
+			Test: "TestActivationWithAnUndecidedRecordKeepsItsUnreadableVersion",
+		},
+		{
 			Name: "record-without-its-tail-is-a-source", File: "internal/protocol/replica/replay.go", Old: "r.markExemptRecordsUndecided()", New: "",
 			Test: "TestActivationWithAnUndecidedRecordKeepsItsUnreadableVersion",
 		},

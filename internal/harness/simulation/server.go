@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
@@ -10,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/storage"
 	"pickett.example/maskstore/internal/storage/memfs"
 )
 
@@ -88,8 +90,10 @@ func (s *server) start() {
 	}
 	s.startedAt = s.sim.now
 	options := s.getOptions()
-	options.ReplacesUnreadableManifest = true // as after the server's timeout
-	s.replica, err = open(options)
+	if s.replica, err = open(options); errors.Is(err, storage.ErrUnreadableManifest) {
+		options.ReplacesUnreadableManifest = true // as after the server's timeout
+		s.replica, err = open(options)
+	}
 	s.sim.tracef("%s starts: %v", s.ID, err)
 	if s.handleError(err); err == nil && s.sim.mutation == SkipCatchUp {
 		s.activate()

@@ -261,14 +261,14 @@ func TestUnreadableManifestsAreNotReplacedAfterTheTimeout(t *testing.T) {
 
 func TestActivationWithAnUndecidedRecordKeepsItsUnreadableVersion(t *testing.T) {
 	for _, namePart := range []string{firstSegmentName, "000000000001."} {
-		for _, hasCorruption := range []bool{false, true} {
+		for _, test := range []struct{ hasCorruption, restarts bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 			f, unreadable, other := startFixture(t, newOptions(t)), newWrite(0, 1), newWrite(testPartitionCount, 1)
 			f.storeAndCommit(unreadable)
 			f.sealSegment(1)
 			f.storeAndCommit(other)
 			f.sealSegment(2)
 			expectedState := wire.StateRecovering
-			if hasCorruption {
+			if test.hasCorruption {
 				f.corruptValue(other)
 				f.sendRead(pki.RoleRepair, other.record)
 				expectedState = wire.StateIncomplete
@@ -280,12 +280,15 @@ func TestActivationWithAnUndecidedRecordKeepsItsUnreadableVersion(t *testing.T) 
 			f.runFor(2 * time.Second)
 			requireEqual(t, "partition state", f.getStates()[0], wire.StateActive)
 			requireEqual(t, "record state during the errors", f.sendRead(pki.RoleRepair, unreadable.record).State, wire.StateIncomplete)
-			if namePart != firstSegmentName {
+			if test.restarts && namePart != firstSegmentName {
 				f.reopen()
 				requireEqual(t, "record state after a restart", f.sendRead(pki.RoleRepair, unreadable.record).State, wire.StateIncomplete)
 			}
+			listRequest := wire.Request{Kind: wire.KindList, Control: &wire.ControlRequest{Partitions: []uint32{0}, Limit: 1}}
+			requireEqual(t, "HasReadErrors during the errors", f.call(listRequest).Control.HasReadErrors, true)
 			f.getFS().SetFault(nil)
 			f.runFor(5 * time.Second)
+			requireEqual(t, "HasReadErrors", f.call(listRequest).Control.HasReadErrors, false)
 			f.requireRecord(unreadable.record, unreadable)
 			requireEqual(t, "record state", f.sendRead(pki.RoleRepair, unreadable.record).State, expectedState)
 		}

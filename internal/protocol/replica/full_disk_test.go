@@ -72,11 +72,21 @@ func TestQueryReportsExactlyWhatAStoreMayHave(t *testing.T) {
 }
 
 func TestReadsAndWritesContinueWithoutFreeInodes(t *testing.T) {
+	t.Run("with reserved files", func(t *testing.T) { requireServiceWithoutFreeInodes(t, nil) })
+	t.Run("without reserved files", func(t *testing.T) {
+		requireServiceWithoutFreeInodes(t, []string{"MANIFEST.new", "MANIFEST.copy.new"})
+	})
+}
+
+func requireServiceWithoutFreeInodes(t *testing.T, removedNames []string) {
 	for freeInodeCount := range 4 { // A rotation creates four files.
 		f := startSpaceFixture(t, 2048, -1)
 		for range 10 {
 			f.requireWrite(0, 500)
 			f.maintainUntilIdle()
+		}
+		for _, name := range removedNames {
+			requireNoError(t, f.getFS().Remove(name))
 		}
 		f.limitFileCount(len(f.listFiles()) + freeInodeCount)
 		for index := range 20 {

@@ -39,3 +39,14 @@ func TestRevision3AcceptsARequestForInspections(t *testing.T) {
 		t.Errorf("the reply of revision 3 has the ID %d with error %v, expected 7", reply.ID, err)
 	}
 }
+
+func TestOnlyRevision4ListsReadErrors(t *testing.T) {
+	reply := &Reply{Kind: KindList, Control: &ControlReply{Entries: []ListEntry{{}}, HasReadErrors: true}}
+	for revision, expected := range map[Revision]bool{2: false, 3: false, 4: true} {
+		var decoded Reply
+		err := DecodeReply(AppendReply(nil, reply.LimitToRevision(revision))[HeaderBytes:], &decoded)
+		if err != nil || decoded.Control.HasReadErrors != expected || len(decoded.Control.Entries) != 1 {
+			t.Errorf("revision %d: decoded %+v with error %v, expected one entry and HasReadErrors %t", revision, decoded.Control, err, expected)
+		}
+	}
+}
