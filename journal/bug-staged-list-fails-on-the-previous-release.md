@@ -6,5 +6,5 @@
 - **Cause:** A staged list kept its version. Every host offered a list of several documents to any server.
 - **Fix:** A staged list exceeds the last published version by 1, however often it is staged. Any list that the directory has missed has at least that version, so none is replaced. Only upgraded servers are offered several documents.
 - **Test:** `TestStagedListsExceedThePublishedVersionByOne` in internal/admin/provision, and `TestOnlyUpgradedServersAreOfferedSeveralDocuments` in internal/cluster. The three reproductions and their controls pass.
-- **Cost:** A second revocation in the same outage reaches hosts of release 0.3.0 only when it is repeated.
+- **Cost:** [A second revocation in the same outage](bug-second-revocation-of-an-outage-does-not-spread.md) reaches hosts of release 0.3.0 only when it is repeated.
 - **Failed attempts:** None.

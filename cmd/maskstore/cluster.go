@@ -123,13 +123,20 @@ func runQuarantine(a *administration, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	// The revocation does not wait for the lock, so a running change cannot delay it.
 	site := arguments[0]
-	report, err := issuer.RevokeSite(a.command.Context(), site, getTimeout(a.command))
-	if err != nil {
-		return err
+	var report provision.RevocationReport
+	// A revocation in an outage is repeated at the next step. A final one is not, so it spares the site's later certificates.
+	revokeUnlessFinal := func() (err error) {
+		if report.IsFinal() {
+			return nil
+		}
+		if report, err = issuer.RevokeSite(a.command.Context(), site, getTimeout(a.command)); err != nil {
+			return err
+		}
+		return printRevocationReport(a.command.OutOrStdout(), report)
 	}
-	if err := printRevocationReport(a.command.OutOrStdout(), report); err != nil {
+	// The revocation does not wait for the lock, so a running change cannot delay it.
+	if err := revokeUnlessFinal(); err != nil {
 		return err
 	}
 	err = a.applyChange(nil, func() ([]cluster.Server, error) {
@@ -140,6 +147,9 @@ func runQuarantine(a *administration, arguments []string) error {
 			}
 			servers = a.Store().Map().Servers
 		}
+		if err := revokeUnlessFinal(); err != nil {
+			return nil, err
+		}
 		return slices.DeleteFunc(slices.Clone(servers), func(server cluster.Server) bool {
 			return cluster.GetSiteKey(server.Site) == cluster.GetSiteKey(site)
 		}), nil
@@ -147,10 +157,13 @@ func runQuarantine(a *administration, arguments []string) error {
 	if err != nil {
 		return fmt.Errorf("the revocation of site %q is signed, but its records are not re-replicated yet: %w", site, err)
 	}
+	if err := revokeUnlessFinal(); err != nil {
+		return err
+	}
 	ctx, cancel := newTimeoutContext(a.command)
 	defer cancel()
 	if err := issuer.CompleteRevocation(ctx, report); err != nil {
-		return fmt.Errorf("too few servers have the revocation of site %q; run the command again: %w", site, err)
+		return fmt.Errorf("the revocation of site %q is incomplete; run the command again: %w", site, err)
 	}
 	return checkSiteCoverage(report)
 }

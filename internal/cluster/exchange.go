@@ -18,8 +18,12 @@ func (s *Store) NewExchangeRequest(lastReply *wire.Reply) (request *wire.Request
 	if lastReply != nil && lastReply.Map.Epoch < clusterMap.Epoch {
 		control.SignedMap = clusterMap.Signed()
 	}
-	if lastReply != nil && lastReply.Control.RevocationVersion < control.RevocationVersion && (revocations.IsSingleDocument() || canMergeRevocations(lastReply)) {
-		control.SignedRevocations = revocations.Signed()
+	if lastReply != nil && lastReply.Control.RevocationVersion < control.RevocationVersion {
+		if revocations.IsSingleDocument() || canMergeRevocations(lastReply) {
+			control.SignedRevocations = revocations.Signed()
+		} else if newest := revocations.getNewestDocument(); lastReply.Control.RevocationVersion < newest.Version {
+			control.SignedRevocations = newest.Signed()
+		}
 	}
 	return &wire.Request{Kind: wire.KindExchange, Map: clusterMap.ID(), Control: control}, control.SignedMap != nil || control.SignedRevocations != nil
 }

@@ -78,13 +78,19 @@ func TestInvalidListDoesNotDiscardAValidMap(t *testing.T) {
 func TestOnlyUpgradedServersAreOfferedSeveralDocuments(t *testing.T) {
 	f := newStoreFixture(t)
 	store := f.openStore()
-	for _, serial := range []string{"a", "b"} {
-		_, err := store.InstallRevocations(signRevocations(t, Revocations{Version: 1, Serials: []string{serial}}).Signed())
+	newest := signRevocations(t, Revocations{Version: 2, Serials: []string{"b"}}).Signed()
+	for _, signed := range [][]byte{signRevocations(t, Revocations{Version: 1, Serials: []string{"a"}}).Signed(), newest} {
+		_, err := store.InstallRevocations(signed)
 		f.check(err)
 	}
-	for state, expected := range map[wire.State]bool{wire.StateActive: false, wire.StateRecovering: true} {
-		if _, hasUpdates := store.NewExchangeRequest(&wire.Reply{State: state, Map: store.Map().ID(), Control: &wire.ControlReply{}}); hasUpdates != expected {
-			t.Errorf("hasUpdates is %t after a reply with state %v, expected %t", hasUpdates, state, expected)
+	for _, test := range []struct {
+		state    wire.State
+		version  uint64
+		expected []byte
+	}{{wire.StateRecovering, 0, store.Revocations().Signed()}, {wire.StateActive, 0, newest}, {wire.StateActive, 2, nil}} {
+		request, hasUpdates := store.NewExchangeRequest(&wire.Reply{State: test.state, Map: store.Map().ID(), Control: &wire.ControlReply{RevocationVersion: test.version}})
+		if actual := request.Control.SignedRevocations; string(actual) != string(test.expected) || hasUpdates != (test.expected != nil) {
+			t.Errorf("state %v, version %d: hasUpdates is %t with list %q, expected %q", test.state, test.version, hasUpdates, actual, test.expected)
 		}
 	}
 }

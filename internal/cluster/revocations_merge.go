@@ -84,6 +84,11 @@ func (r *Revocations) SelectSignedDocument(random uint64) []byte {
 	return r.documents[random%uint64(len(r.documents))].signed
 }
 
+// getNewestDocument returns the signed document that a host of release 0.3.0 would keep.
+func (r *Revocations) getNewestDocument() *Revocations {
+	return slices.MaxFunc(r.documents, func(a, b *Revocations) int { return cmp.Compare(a.Version, b.Version) })
+}
+
 func (r *Revocations) supersedesDocument(other *Revocations) bool {
 	return r.Version >= other.Version && other.CountMissing(r) == 0
 }

@@ -46,18 +46,19 @@ func (c *Coordinator) isConfirmedLocked(request confirmationRequest) bool {
 	if f.isValid() && (!request.needsTrust || f.isTrusted()) {
 		return true
 	}
-	return request.record != nil && f.hasMajorityLocked(clusterMap) && f.attempt.isCurrent(clusterMap) && f.attempt.asksAllServers &&
-		f.attempt.countSurplus(clusterMap.GetPartition(*request.record)) >= 0
+	return request.record != nil && f.hasMajorityLocked(clusterMap) && f.attempt.isCurrent(clusterMap) && c.checkQuorumLocked(func(hasAnswered []bool) bool {
+		return f.attempt.countSurplus(hasAnswered, clusterMap.GetPartition(*request.record)) >= 0
+	})
 }
 
 // startRoundIfDue returns the servers to ask now.
-func (c *Coordinator) startRoundIfDue(ctx context.Context, request confirmationRequest) (clusterMap *cluster.Map, missing []cluster.Server) {
+func (c *Coordinator) startRoundIfDue(request confirmationRequest, agentTimeout time.Duration) (clusterMap *cluster.Map, missing []cluster.Server) {
 	f, s := &c.confirmation, request.schedule
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	clusterMap = c.Map()
 	lacksTrust := request.needsTrust && !f.isTrusted()
-	asksAllServers := lacksTrust && c.advanceTrustAttemptLocked(ctx, clusterMap)
+	asksAllServers := lacksTrust && c.advanceTrustAttemptLocked(clusterMap, agentTimeout)
 	if c.isConfirmedLocked(request) || (s.askedMap == clusterMap && s.hasAskedAllServers == asksAllServers && clock.Now() < s.nextRoundAt) {
 		return clusterMap, nil
 	}
@@ -100,12 +101,12 @@ func (c *Coordinator) askUntilConfirmed(ctx context.Context, request confirmatio
 	if c.isConfirmed(request) {
 		return true
 	}
-	f := &c.confirmation
+	f, timeout := &c.confirmation, getAgentTimeout(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.background, cancel)()
 	for ctx.Err() == nil {
-		clusterMap, missing := c.startRoundIfDue(ctx, request)
+		clusterMap, missing := c.startRoundIfDue(request, timeout)
 		// The repetitions outlast a short deadline, which would otherwise hide a blocked path for good.
 		endsAt := clock.Now() + 4*rpc.StallTime
 		isNeeded := func() bool { return !c.isConfirmed(request) && (ctx.Err() == nil || clock.Now() < endsAt) }

@@ -26,21 +26,30 @@ type trustAttempt struct {
 	clusterMap     *cluster.Map
 	startedAt      time.Duration
 	agentDeadline  time.Duration
+	agentTimeout   time.Duration // that of the latest caller
 	agentsAskedAt  time.Duration
 	isAgentPending []bool // parallel to Options.RepairAgents
 	hasAnswered    []bool // parallel to clusterMap.Servers
 	asksAllServers bool
+	// isCounted is hasAnswered as it was before the latest finished check of the agents.
+	isCounted        []bool
+	isCheckingAgents bool
 }
 
-// startTrustAttemptLocked asks every repair agent. A silent one takes at most a quarter of the time of ctx.
-func (c *Coordinator) startTrustAttemptLocked(ctx context.Context, clusterMap *cluster.Map) {
-	f, now, timeout := &c.confirmation, clock.Now(), agentTimeout
+// getAgentTimeout gives a silent agent at most a quarter of the time of ctx.
+func getAgentTimeout(ctx context.Context) time.Duration {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(timeout, time.Until(deadline)/4)
+		return min(agentTimeout, time.Until(deadline)/4)
 	}
+	return agentTimeout
+}
+
+// startTrustAttemptLocked asks every repair agent.
+func (c *Coordinator) startTrustAttemptLocked(clusterMap *cluster.Map, timeout time.Duration) {
+	f, now := &c.confirmation, clock.Now()
 	f.discardOldAnswersLocked(clusterMap)
 	f.attempt = &trustAttempt{
-		clusterMap: clusterMap, startedAt: now, agentDeadline: now + timeout,
+		clusterMap: clusterMap, startedAt: now, agentDeadline: now + timeout, isCounted: make([]bool, len(clusterMap.Servers)),
 		isAgentPending: make([]bool, len(c.options.RepairAgents)), hasAnswered: make([]bool, len(clusterMap.Servers)),
 	}
 	c.askAgentsLocked()
@@ -55,33 +64,78 @@ func (c *Coordinator) repeatAgentRequestsLocked() {
 }
 
 func (c *Coordinator) askAgentsLocked() {
-	f, attempt, now := &c.confirmation, c.confirmation.attempt, clock.Now()
-	attempt.agentsAskedAt = now
+	attempt := c.confirmation.attempt
+	attempt.agentsAskedAt = clock.Now()
 	for index, agent := range c.options.RepairAgents {
-		if attempt.isAgentPending[index] {
-			continue
+		if !attempt.isAgentPending[index] {
+			attempt.isAgentPending[index] = true
+			c.askAgent(agent, func() { attempt.isAgentPending[index] = false })
 		}
-		attempt.isAgentPending[index] = true
+	}
+}
+
+// askAgent starts a request, and calls done with confirmation.mutex held when it ends.
+func (c *Coordinator) askAgent(agent cluster.Server, done func()) {
+	f, askedAt := &c.confirmation, clock.Now()
+	c.StartTask(func(ctx context.Context) {
+		validity, err := c.fetchConfirmation(ctx, agent)
+		if err != nil {
+			c.options.Logger.Debug("repair agent did not confirm the map", "agent", agent.ID, "error", err)
+		}
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		done()
+		f.extendTrust(askedAt + validity)
+		c.confirmIfDueLocked()
+	})
+}
+
+// checkQuorumLocked reports whether isQuorum accepts the answers that count. An answer counts only once a later request to every
+// agent has ended or timed out, because this host may have had no network before. It starts those requests if only they are missing.
+func (c *Coordinator) checkQuorumLocked(isQuorum func(hasAnswered []bool) bool) bool {
+	a := c.confirmation.attempt
+	if isQuorum(a.isCounted) {
+		return true
+	}
+	if !a.isCheckingAgents && isQuorum(a.hasAnswered) {
+		a.isCheckingAgents = true
+		hasAnswered, timeout := slices.Clone(a.hasAnswered), a.agentTimeout
 		c.StartTask(func(ctx context.Context) {
-			validity, err := c.fetchConfirmation(ctx, agent)
-			if err != nil {
-				c.options.Logger.Debug("repair agent did not confirm the map", "agent", agent.ID, "error", err)
+			c.waitForAgents(ctx, timeout)
+			c.confirmation.mutex.Lock()
+			defer c.confirmation.mutex.Unlock()
+			if ctx.Err() == nil {
+				a.isCounted, a.isCheckingAgents = hasAnswered, false
+				c.confirmIfDueLocked()
 			}
-			f.mutex.Lock()
-			defer f.mutex.Unlock()
-			attempt.isAgentPending[index] = false
-			f.extendTrust(now + validity)
-			c.confirmIfDueLocked()
 		})
+	}
+	return false
+}
+
+// waitForAgents sends a new request to every agent, and returns when all have ended, or after timeout.
+func (c *Coordinator) waitForAgents(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	finished := make(chan struct{}, len(c.options.RepairAgents))
+	for _, agent := range c.options.RepairAgents {
+		c.askAgent(agent, func() { finished <- struct{}{} })
+	}
+	for range c.options.RepairAgents {
+		select {
+		case <-finished:
+		case <-ctx.Done():
+		}
 	}
 }
 
 // advanceTrustAttemptLocked reports whether the next round must ask every server, because no agent has vouched for the map.
-func (c *Coordinator) advanceTrustAttemptLocked(ctx context.Context, clusterMap *cluster.Map) bool {
+func (c *Coordinator) advanceTrustAttemptLocked(clusterMap *cluster.Map, timeout time.Duration) bool {
 	f := &c.confirmation
 	if !f.attempt.isCurrent(clusterMap) {
-		c.startTrustAttemptLocked(ctx, clusterMap)
+		c.startTrustAttemptLocked(clusterMap, timeout)
 	}
+	f.attempt.agentTimeout = timeout
 	if a := f.attempt; !a.asksAllServers && (!slices.Contains(a.isAgentPending, true) || clock.Now() >= a.agentDeadline) {
 		a.asksAllServers = true
 		c.confirmIfDueLocked()
@@ -94,8 +148,8 @@ func (a *trustAttempt) isCurrent(clusterMap *cluster.Map) bool {
 }
 
 // countSurplus returns by how many members the answers of the partition's group exceed a write quorum.
-func (a *trustAttempt) countSurplus(partition uint32) int {
-	return a.clusterMap.CountMembers(partition, a.hasAnswered) - a.clusterMap.Thresholds().WriteQuorum
+func (a *trustAttempt) countSurplus(hasAnswered []bool, partition uint32) int {
+	return a.clusterMap.CountMembers(partition, hasAnswered) - a.clusterMap.Thresholds().WriteQuorum
 }
 
 func (c *Coordinator) countAnswerLocked(clusterMap *cluster.Map, server cluster.Server, askedAt time.Duration) {
@@ -104,20 +158,14 @@ func (c *Coordinator) countAnswerLocked(clusterMap *cluster.Map, server cluster.
 	if !isMember || !a.isCurrent(clusterMap) || askedAt < a.startedAt {
 		return
 	}
-	// A late first answer shows that this host had no network, so the agents have not had their time yet.
-	if askedAt > a.startedAt+agentTimeout && !slices.Contains(a.hasAnswered, true) {
-		a.asksAllServers, a.agentDeadline = false, clock.Now()+agentTimeout
-		clear(a.isAgentPending)
-		c.askAgentsLocked()
-	}
 	a.hasAnswered[index] = true
 }
 
 // hasWriteQuorum reports whether a write quorum of the average group has answered.
-func (a *trustAttempt) hasWriteQuorum() bool {
+func (a *trustAttempt) hasWriteQuorum(hasAnswered []bool) bool {
 	surplus := 0
 	for partition := range uint32(min(a.clusterMap.PartitionCount, sampledPartitionCount)) {
-		surplus += a.countSurplus(partition)
+		surplus += a.countSurplus(hasAnswered, partition)
 	}
 	return surplus >= 0
 }

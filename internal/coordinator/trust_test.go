@@ -68,15 +68,21 @@ func (f *fixture) connectAgentAt(agent *fixture, startsAt time.Duration) {
 }
 
 func TestAgentPrecedesRetiredServersWhenTheNetworkReturns(t *testing.T) {
-	runWithSimulatedTime(t, func(f *fixture) {
-		agent, startsAt := newFixture(f.t), clock.Now()+2*time.Second
-		f.check(agent.options.Store.PublishMap(f.signNextMap()))
-		f.connectAgentAt(agent, startsAt)
-		f.startAfterReboot(func(int) bool { return clock.Now() >= startsAt })
-		if err := f.ensureMapConfirmed(f.t.Context(), &wire.RecordID{}); f.Map().ID() != agent.Map().ID() {
-			f.t.Errorf("the confirmation returned %v under epoch %d, expected the agent's map", err, f.Map().Epoch)
+	for outage := 100 * time.Millisecond; outage <= 2*time.Second; outage += 100 * time.Millisecond {
+		for localServerCount := range 2 { // These answer during the outage.
+			for _, record := range []*wire.RecordID{nil, {}} {
+				runWithSimulatedTime(t, func(f *fixture) {
+					agent, startsAt := newFixture(f.t), clock.Now()+outage
+					f.check(agent.options.Store.PublishMap(f.signNextMap()))
+					f.connectAgentAt(agent, startsAt)
+					f.startAfterReboot(func(index int) bool { return index < localServerCount || clock.Now() >= startsAt })
+					if err := f.ensureMapConfirmed(f.t.Context(), record); f.Map().ID() != agent.Map().ID() {
+						f.t.Errorf("outage of %v with %d local servers: the confirmation returned %v under epoch %d, expected the agent's map", outage, localServerCount, err, f.Map().Epoch)
+					}
+				})
+			}
 		}
-	})
+	}
 }
 
 func TestRestartedAgentIsAskedAgainSoon(t *testing.T) {

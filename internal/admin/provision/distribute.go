@@ -78,6 +78,13 @@ func (r exchangeRound) requireCurrentState() error {
 	return r.requireMembers(r.getIntersectionSize(), exchangeResult.getStateError)
 }
 
+func (r exchangeRound) getCoverage() listCoverage {
+	if r.requireCurrentState() != nil {
+		return coverageNone
+	}
+	return coverageQuorum
+}
+
 func (r exchangeRound) getIntersectionSize() int {
 	return r.clusterMap.GroupSize - r.clusterMap.Thresholds().WriteQuorum + r.clusterMap.Faults + 1
 }
@@ -159,7 +166,7 @@ func (i *Issuer) pullState(ctx context.Context, client *coordinator.Coordinator,
 
 // pushRevocations sends the list to all servers. The report omits a server that presents a revoked certificate, or that
 // isSelected accepts. Any other one may have a valid certificate that this directory does not know.
-func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordinator, isSelected func(cluster.Server) bool) (RevocationReport, error) {
+func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordinator, isSelected func(cluster.Server) bool) (RevocationReport, listCoverage, error) {
 	isRevoked := func(result exchangeResult) bool {
 		return isSelected(result.server) || errors.Is(result.err, pki.ErrRevoked)
 	}
@@ -171,6 +178,9 @@ func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordi
 		}
 		return nil
 	})
+	if err != nil {
+		return RevocationReport{}, coverageNone, err
+	}
 	report := RevocationReport{Version: i.store.Revocations().GetVersion(), Unconfirmed: []ServerFailure{}}
 	for _, result := range slices.DeleteFunc(round.results, isRevoked) {
 		if result.err == nil {
@@ -179,7 +189,10 @@ func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordi
 			report.Unconfirmed = append(report.Unconfirmed, ServerFailure{ID: result.server.ID, Error: result.err.Error()})
 		}
 	}
-	return report, err
+	if len(report.Unconfirmed) == 0 {
+		return report, coverageAll, nil
+	}
+	return report, round.getCoverage(), nil
 }
 
 // exchangeWithAll installs the maps and lists of all servers, and sends them the local list if sendsList is true. It starts again when the map
@@ -192,6 +205,12 @@ func (i *Issuer) exchangeWithAll(ctx context.Context, client *coordinator.Coordi
 		var offered *cluster.Revocations
 		if sendsList {
 			offered = i.store.Revocations()
+		}
+		if offered != nil && !offered.IsSingleDocument() { // A server of release 0.3.0 would refuse the exchange.
+			if err := i.store.StageRevocations(nil, nil, i.authority.Key()); err != nil {
+				return exchangeRound{}, err
+			}
+			continue
 		}
 		round, err := i.runRound(ctx, client, offered, checkRound)
 		if err != nil || !i.isRoundOutdated(round, offered) {

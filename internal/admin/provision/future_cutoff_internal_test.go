@@ -1,10 +1,12 @@
 package provision
 
 import (
+	"crypto/ed25519"
 	"testing"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -12,17 +14,72 @@ import (
 func TestRevocationWithoutAnswersFollowsAnEqualCutoff(t *testing.T) {
 	f, selection := newFixture(t), Selection{Sites: []string{"site-2"}}
 	f.revokeSiteWithFastClock("site-3")
-	_, err := f.revokeLocally(selection)
-	f.check(err)
-	postdated := pki.Identity{ID: "ward", Site: "site-2", PostdatedTo: f.store.Revocations().GetLatestCutoff().Add(time.Second)}
+	postdated := pki.Identity{ID: "ward", Site: "site-2"}
 	var sent *cluster.Revocations
-	f.check(f.sendRevocation(selection, nil, func() error {
+	_, err := f.signAndSend(selection, coverageNone, func() (RevocationReport, listCoverage, error) {
+		if sent == nil {
+			postdated.PostdatedTo = f.store.Revocations().GetLatestCutoff().Add(time.Second)
+		}
 		sent = f.store.Revocations()
-		return nil
-	}))
+		return RevocationReport{}, coverageAll, nil
+	})
+	f.check(err)
 	if !sent.IsRevoked(postdated) {
 		t.Errorf("the sent list %s spares %+v", sent.Signed(), postdated)
 	}
+}
+
+// Each send that reaches more servers shows a later cutoff, past which a certificate was postdated.
+func TestRevocationFollowsTheCutoffsOfLateAnswers(t *testing.T) {
+	for _, step := range []time.Duration{time.Minute, 24 * time.Hour} {
+		f, coverage, postdated := newFixture(t), coverageNone, pki.Identity{ID: "ward", Site: "site-2"}
+		var sent *cluster.Revocations
+		report, err := f.signAndSend(Selection{Sites: []string{postdated.Site}}, coverage, func() (RevocationReport, listCoverage, error) {
+			if sent = f.store.Revocations(); coverage < coverageAll {
+				coverage++
+				cutoff := sent.GetLatestCutoff().Add(step)
+				postdated.PostdatedTo = cutoff.Add(time.Second)
+				f.check(f.store.StageRevocations([]string{cluster.NewIDEntry(postdated.ID, cutoff)}, nil, f.authority.Key()))
+			}
+			return RevocationReport{}, coverage, nil
+		})
+		if err != nil || !sent.IsRevoked(postdated) || len(report.Revoked) == 0 {
+			t.Errorf("got report %+v, error %v and list %s, expected the revocation of %+v", report, err, sent.Signed(), postdated)
+		}
+	}
+}
+
+// The certificate was issued after the backup, by a clock that was 20 minutes ahead.
+func TestRestoredDirectoryRevokesACertificateOfAFastClock(t *testing.T) {
+	knownbug.ExpectFailure(t, "keys-lead-4", "the revocation spares", func(t *testing.T) {
+		f := newFixture(t)
+		publicKey, _, err := ed25519.GenerateKey(nil)
+		f.check(err)
+		certificatePEM, err := f.authority.Issue(pki.Identity{ID: "ward", Site: "site-2", Role: pki.RoleClient}, publicKey, time.Now().Add(20*time.Minute), 24*time.Hour)
+		f.check(err)
+		issued, err := f.parseCertificate(certificatePEM)
+		f.check(err)
+		_, err = f.revokeLocally(Selection{Sites: []string{issued.Site}})
+		f.check(err)
+		if !f.store.Revocations().IsRevoked(issued.Identity) {
+			t.Errorf("the revocation spares %+v", issued.Identity)
+		}
+	})
+}
+
+// An agent of release 0.3.0 passes a list on only if its version is higher.
+func TestPreviousReleaseSpreadsTheSecondRevocationOfAnOutage(t *testing.T) {
+	knownbug.ExpectFailure(t, "keys6-5", "the list that revokes gateway has version", func(t *testing.T) {
+		f := openPreviousDirectory(t)
+		for _, id := range []string{"client", "gateway"} {
+			previous := f.store.Revocations().Version
+			_, err := f.revokeLocally(Selection{IDs: []string{id}})
+			f.check(err)
+			if version := f.store.Revocations().Version; version <= previous {
+				t.Errorf("the list that revokes %s has version %d, expected more than %d", id, version, previous)
+			}
+		}
+	})
 }
 
 func TestPreviousReleaseSeesNoFutureCutoffOfAnotherSite(t *testing.T) {

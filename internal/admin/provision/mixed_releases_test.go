@@ -1,14 +1,14 @@
 package provision_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
-	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -57,11 +57,7 @@ func TestRevocationThatStartsInAnOutageLeavesOneDocument(t *testing.T) {
 	c.check(c.WaitUntilActive(t.Context()))
 
 	// This sends the list without asking first, as the command does if the outage ends in time.
-	admin, err := config.LoadClient(filepath.Join(backup, "admin.toml"))
-	c.check(err)
-	issuer, err := provision.OpenIssuer(admin)
-	c.check(err)
-	c.check(issuer.ConfirmRevocations(t.Context()))
+	c.check(c.openIssuerIn(backup).ConfirmRevocations(t.Context()))
 	currentCount := 0
 	for index := range c.Servers {
 		if list := c.readServerList(index); list.IsSingleDocument() && list.Version > previous.Version && previous.CountMissing(list) == 0 {
@@ -101,17 +97,36 @@ func TestEmptiedServersRaiseNoListVersion(t *testing.T) {
 
 func TestAgentSpreadsARevocationThatOneServerHasStored(t *testing.T) {
 	c := startCluster(t)
+	c.createWorkstation("ward")
 	c.runCommand(0, "cert", "revoke", "client")
-	c.killProcesses(c.Servers[1:]...)
-	c.runCommand(1, "cert", "revoke", "gateway", "--timeout=1s")
-	signed, err := os.ReadFile(getListPath(c.Directory))
-	c.check(err)
-	// The command's timeout may expire first on a loaded machine.
-	c.callServer(0, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: signed}}, wire.StatusOK)
-	staged := c.parseList(signed)
-	c.startProcesses(c.Servers[1:]...)
-	for index, server := range c.Servers {
-		c.waitUntil(server.ID+" had the revocation", func() bool { return staged.CountMissing(c.readServerList(index)) == 0 })
+	for _, id := range []string{"gateway", "ward"} { // Both staged documents have the same version.
+		c.killProcesses(c.Servers[1:]...)
+		c.runCommand(1, "cert", "revoke", id, "--timeout=1s")
+		signed, err := os.ReadFile(getListPath(c.Directory))
+		c.check(err)
+		// The command's timeout may expire first on a loaded machine.
+		c.callServer(0, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: signed}}, wire.StatusOK)
+		staged := c.parseList(signed)
+		c.startProcesses(c.Servers[1:]...)
+		for index, server := range c.Servers {
+			c.waitUntil(server.ID+" had the revocation of "+id, func() bool { return staged.CountMissing(c.readServerList(index)) == 0 })
+		}
+	}
+}
+
+// A membership change saves the union of the directory's list and the servers'. No answer can merge it here, as with servers that refuse it.
+func TestSavedUnionIsSentAsOneDocument(t *testing.T) {
+	c := startCluster(t)
+	c.sendList(cluster.Revocations{Version: 1, Serials: []string{"a"}})
+	c.sendList(cluster.Revocations{Version: 2, Serials: []string{"b"}})
+	c.check(os.WriteFile(getListPath(c.Directory), c.readServerList(0).Signed(), 0o600))
+	c.killProcesses(c.Servers...)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	err := c.openIssuerIn(c.Directory).ConfirmRevocations(ctx)
+	_, store := c.openAdminStore()
+	if list := store.Revocations(); err == nil || !list.IsSingleDocument() || list.Version != 2 || len(list.Serials) != 2 {
+		t.Errorf("got error %v and list %s, expected an error and one document of version 2 with both entries", err, list.Signed())
 	}
 }
 

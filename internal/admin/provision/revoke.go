@@ -38,9 +38,21 @@ type RevocationReport struct {
 	// UnlistedSites lists, if sites were selected, the sites that have valid certificates but no server. One may be a misspelling.
 	UnlistedSites []string `json:"unlisted_sites,omitempty"`
 
-	selection Selection
-	confirmed *cluster.Revocations
+	// signedAfter says whose lists the directory had when it chose the cutoff.
+	signedAfter listCoverage
 }
+
+// IsFinal reports whether the cutoff follows that of every revocation that a write quorum had confirmed.
+func (r RevocationReport) IsFinal() bool { return r.signedAfter != coverageNone }
+
+// listCoverage says which servers have shown their revocation lists.
+type listCoverage int
+
+const (
+	coverageNone   listCoverage = iota
+	coverageQuorum              // exchangeRound.requireCurrentState has passed
+	coverageAll
+)
 
 // ServerFailure says why a server did not confirm the revocation list.
 type ServerFailure struct {
@@ -67,45 +79,47 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.D
 	if err != nil {
 		return RevocationReport{}, err
 	}
-	revoked, err := i.revokeLocally(selection)
-	if err != nil {
-		return RevocationReport{}, err
-	}
-	var report RevocationReport
-	var confirmed *cluster.Revocations
-	if pulled.requireCurrentState() == nil {
-		confirmed = i.store.Revocations()
-	}
-	err = i.sendRevocation(selection, confirmed, func() (err error) {
+	report, err := i.signAndSend(selection, pulled.getCoverage(), func() (RevocationReport, listCoverage, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		report, err = i.pushRevocations(ctx, client, func(server cluster.Server) bool { return selection.coversHost(server.ID, server.Site) })
-		return err
+		return i.pushRevocations(ctx, client, func(server cluster.Server) bool { return selection.coversHost(server.ID, server.Site) })
 	})
-	report.selection, report.confirmed = selection, confirmed
-	report.Revoked = revoked
 	if err == nil && len(selection.Sites) > 0 {
 		report.WithoutSite, report.UnlistedSites, err = i.findUnattributed()
 	}
 	return report, err
 }
 
-// CompleteRevocation is ConfirmRevocations for the Revoke that returned report.
-func (i *Issuer) CompleteRevocation(ctx context.Context, report RevocationReport) error {
-	return i.sendRevocation(report.selection, report.confirmed, func() error { return i.ConfirmRevocations(ctx) })
+// signAndSend revokes selection and calls send. A selected certificate may be postdated past a cutoff that only the servers have.
+// So it starts again if send raises the coverage, unless a quorum had already shown every entry. That happens at most twice.
+func (i *Issuer) signAndSend(selection Selection, coverage listCoverage, send func() (RevocationReport, listCoverage, error)) (RevocationReport, error) {
+	allRevoked := []Certificate{}
+	for {
+		revoked, err := i.revokeLocally(selection)
+		if err != nil {
+			return RevocationReport{}, err
+		}
+		allRevoked = append(allRevoked, revoked...)
+		staged := i.store.Revocations()
+		report, nextCoverage, err := send()
+		if err != nil || nextCoverage <= coverage || coverage == coverageQuorum && i.store.Revocations().CountMissing(staged) == 0 {
+			report.Revoked, report.signedAfter = allRevoked, coverage
+			return report, err
+		}
+		coverage = nextCoverage
+	}
 }
 
-// sendRevocation calls send. confirmed is the staged list, or nil if the servers had not shown theirs before.
-// A selected certificate may have been postdated past an entry that it lacks, so the selection is then revoked and sent once more.
-func (i *Issuer) sendRevocation(selection Selection, confirmed *cluster.Revocations, send func() error) error {
-	err := send()
-	if current := i.store.Revocations(); err != nil || current.CountMissing(confirmed) == 0 || current.GetLatestCutoff().Before(time.Now()) {
-		return err
+// CompleteRevocation is ConfirmRevocations for the Revoke that returned report. It also fails if that chose its cutoff without a quorum's lists.
+// It signs no later cutoff, which would revoke the certificates that were issued since.
+func (i *Issuer) CompleteRevocation(ctx context.Context, report RevocationReport) error {
+	if err := i.ConfirmRevocations(ctx); err != nil {
+		return fmt.Errorf("too few servers have the revocation: %w", err)
 	}
-	if _, err := i.revokeLocally(selection); err != nil {
-		return err
+	if !report.IsFinal() {
+		return errors.New("it was signed while too few servers answered, so it may spare a certificate that this directory lacks")
 	}
-	return send()
+	return nil
 }
 
 // findUnattributed returns RevocationReport.WithoutSite and UnlistedSites.
