@@ -77,7 +77,7 @@ func TestTransportShrinksItsWindowBehindAFullLink(t *testing.T) {
 			s.runFor(time.Second / 30)
 			maxBacklog = max(maxBacklog, s.workstation.uplink.freeAt-s.now)
 		}
-		s.expectAtMost("the link's longest backlog in seconds", maxBacklog.Seconds(), 1)
+		s.expectAtMost("the link's longest backlog in seconds", maxBacklog.Seconds(), 0.75)
 		s.expectAtMost("the count of unfinished writes", float64(300-(s.counts[CountWrites]-writeCount)), 270)
 	})
 }
