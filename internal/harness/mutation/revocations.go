@@ -54,7 +54,7 @@ func init() {
 			Old: "round.requireCurrentState() == nil", New: "result.err == nil",
 		},
 		{
-			Name: "staged-list-does-not-spread", File: "internal/cluster/revocations.go", Test: "TestStagedSiteRevocationWithoutCertificatesSpreads",
+			Name: "staged-list-does-not-spread", File: "internal/cluster/revocations.go", Test: "TestAgentSpreadsARevocationThatOneServerHasStored",
 			Old: "max(r.Version, r.entryVersion)", New: "r.Version",
 		},
 		{
