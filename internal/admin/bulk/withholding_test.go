@@ -1,0 +1,148 @@
+package bulk
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/knownbug"
+)
+
+// confirmThirdPerson imports C into chart 0, which has one withheld resource, and takes only the Patient.
+func (c *testCluster) confirmThirdPerson() {
+	conflicts := c.checkConflicts(c.newImport("north", formatPatient(0, "C", 1950)), withheld, patientReplaced)
+	c.checkError(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts[1]), nil)
+}
+
+func TestKnownBugUndoStoresNoMedicationOfADisputedPerson(t *testing.T) {
+	knownbug.ExpectFailure(t, "import6-1", `has "insulin r"`, func(t *testing.T) {
+		c := newChartOfA(t)
+		deletion := c.newImport("north")
+		deletion.input.DeletedPaths = c.writeLines(`{"resourceType":"Bundle","entry":[{"request":{"method":"DELETE","url":"MedicationRequest/r"}}]}`)
+		c.checkConflicts(deletion)
+		c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990), formatMedication("m", "insulin")), patientReplaced)
+		_, err := c.undoRun("north-2")
+		requireNoError(t, err)
+		c.checkRequests(0, "r")
+		c.checkConflicts(c.newImport("north"), withheld, patientReplaced)
+		c.checkUndo("north-3", 1)
+		c.resolveAll(merge.TakeSource)
+		c.checkRequests(0, "r warfarin")
+	})
+}
+
+func TestKnownBugUndoneConfirmationOfADeletedPatientIsADispute(t *testing.T) {
+	knownbug.ExpectFailure(t, "import6-2", `has "latex"`, func(t *testing.T) {
+		c := newChartOfA(t)
+		c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990)), patientReplaced)
+		c.resolveAll(merge.TakeSource)
+		c.memory.editValue(patientKey, false, func([]byte) []byte { return encodeEntries([]clientEntry{}, false) })
+		_, err := c.undoRun("north-3")
+		requireNoError(t, err)
+		c.checkError(c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("b", 0, "latex")).markComplete(), nil)
+		c.checkLists("penicillin")
+	})
+}
+
+func TestKnownBugConfirmationReleasesNothingOfAnUndatedPerson(t *testing.T) {
+	knownbug.ExpectFailure(t, "import6-3", `has "latex penicillin"`, func(t *testing.T) {
+		c := newChartOfA(t)
+		c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("b", 0, "latex")).omitExportTime(), withheld, unordered)
+		c.confirmThirdPerson()
+		c.checkLists("penicillin")
+	})
+}
+
+func TestKnownBugWrongMapWithoutPatientsFillsNoChartOfAnotherSource(t *testing.T) {
+	knownbug.ExpectFailure(t, "import6-4", `has "latex penicillin"`, func(t *testing.T) {
+		c := newChartOfA(t)
+		c.checkConflicts(c.addPatientMap(c.newImport("south", formatPatient(8, "B", 1990)), "8,1"))
+		c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("b", 8, "latex")), "8,0"), nil)
+		c.checkLists("penicillin")
+	})
+}
+
+func TestKnownBugRejectedMapWithholdsTheNextImport(t *testing.T) {
+	knownbug.ExpectFailure(t, "import6-5", `has "soy"`, func(t *testing.T) {
+		c := newMemoryCluster(t)
+		swapped := c.prepareSwap()
+		swapped.input.Paths = c.writeLines(formatAllergy("b", 8, "latex"))
+		c.checkConflicts(swapped, withheld, wrongPatient, wrongPatient)
+		c.resolveAll(merge.KeepStored)
+		c.checkError(c.addPatientMap(c.newImport("north", formatAllergy("c", 8, "soy")), "7,1", "8,0"), nil)
+		c.checkLists("")
+		next := c.addPatientMap(c.newImport("north", formatAllergy("d", 8, "egg")), "7,1", "8,0")
+		c.checkError(next.resolveConflicts(merge.KeepStored, c.listOpenConflicts("north")...), nil)
+		c.checkLists("")
+	})
+}
+
+func TestKnownBugUndoneExportLeavesNoConfirmedPerson(t *testing.T) {
+	knownbug.ExpectFailure(t, "import6-6", `has "latex penicillin"`, func(t *testing.T) {
+		c := newChartOfA(t)
+		c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990)), patientReplaced)
+		c.resolveAll(merge.TakeSource)
+		if _, err := c.undoRun("north-2"); err != nil { // a refusal is correct too
+			c.checkUndo("north-3", 1)
+			c.checkUndo("north-2", 0)
+		}
+		c.checkError(c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("b", 0, "latex")), nil)
+		c.checkLists("penicillin")
+	})
+}
+
+func TestKnownBugKeepStoredOfANamelessPatientConfirmsNothing(t *testing.T) {
+	knownbug.ExpectFailure(t, "import6-7", `has "latex"`, func(t *testing.T) {
+		c := newChartOfA(t)
+		c.editPatient(`,"name":[{"text":"A"}],"birthDate":"1940"`, "")
+		next := c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("b", 0, "latex")).markComplete()
+		conflicts := c.checkConflicts(next, withheld, withheld, patientReplaced)
+		c.checkError(c.newImport("north").resolveConflicts(merge.KeepStored, conflicts[2]), nil)
+		c.checkLists("penicillin")
+	})
+}
+
+func TestKnownBugBlankPatientEndsNoDisputeBetweenSources(t *testing.T) {
+	knownbug.ExpectFailure(t, "import6-8", `has "latex penicillin"`, func(t *testing.T) {
+		c := newChartOfA(t)
+		c.checkConflicts(c.newImport("south", formatPatient(0, "B", 1990)).sharePatientIDs(), merge.ReasonOtherPerson)
+		c.checkError(c.newImport("south", `{"resourceType":"Patient","id":"0"}`, formatAllergy("b", 0, "latex")).sharePatientIDs(), nil)
+		c.checkLists("penicillin")
+	})
+}
+
+func TestKnownBugEditedMedicationOfAnUndoneConfirmationIsAConflict(t *testing.T) {
+	knownbug.ExpectFailure(t, "import6-9", `the undo left 1 conflicts, error <nil>`, func(t *testing.T) {
+		c := newChartOfA(t)
+		c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990), formatMedication("m", "insulin")), withheld, patientReplaced)
+		c.resolveAll(merge.TakeSource)
+		c.memory.editValue(formatListKey(0, requestType), false, func(value []byte) []byte {
+			return bytes.Replace(value, []byte(`"insulin"`), []byte(`"insulin","status":"active"`), 1)
+		})
+		c.checkUndo("north-3", 2)
+		c.checkUndo("north-2", 1)
+	})
+}
+
+func TestKnownBugConfirmationReleasesNothingOfAPersonWhoseTextWasDropped(t *testing.T) {
+	knownbug.ExpectFailure(t, "import6-10", `has "latex penicillin"`, func(t *testing.T) {
+		c := newChartOfA(t)
+		other := `{"photo":"` + strings.Repeat("x", maxConflictTextBytes) + `",` + formatPatient(0, "B", 1990)[1:]
+		c.checkConflicts(c.newImport("north", other, formatAllergy("b", 0, "latex")), withheld, patientReplaced)
+		c.confirmThirdPerson()
+		c.checkLists("penicillin")
+	})
+}
+
+func TestKnownBugCorrectedMapRemovesAMisfiledAllergy(t *testing.T) {
+	knownbug.ExpectFailure(t, "import6-11", `patient 0 has "latex"`, func(t *testing.T) {
+		c := newMemoryCluster(t)
+		patient, allergy := formatPatient(8, "B", 1990), formatAllergy("b", 8, "latex")
+		c.checkConflicts(c.addPatientMap(c.newImport("north", patient, allergy), "8,0"))
+		c.checkError(c.addPatientMap(c.newImport("north", allergy).markComplete(), "8,1"), nil)
+		c.checkLists("", "latex")
+		c.checkConflicts(c.addPatientMap(c.newImport("north", patient).markComplete(), "8,1"))
+		c.checkCodes(patientKey)
+	})
+}
