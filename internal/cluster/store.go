@@ -29,6 +29,7 @@ type Store struct {
 	publicKey ed25519.PublicKey
 	directory string // empty for a store in memory
 
+	diskMutex sync.Mutex // serializes updateState, and is locked before mutex
 	mutex     sync.Mutex // serializes changes to state
 	state     atomic.Pointer[storeState]
 	isUnsaved bool // see Save
@@ -127,11 +128,17 @@ func (s *Store) PublishMap(next *Map) error {
 }
 
 // updateState applies change to the newest of the states in memory and on disk, persists the
-// result and publishes it. If requireDurable is false, it publishes the result even if the disk fails.
+// result and publishes it. If requireDurable is false, it publishes the result even if the disk fails,
+// and InstallUpdatesInMemory does not wait for its disk I/O.
 func (s *Store) updateState(requireDurable bool, change func(*storeState) error) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	next := *s.state.Load()
+	s.diskMutex.Lock()
+	defer s.diskMutex.Unlock()
+	if requireDurable { // The state that change has checked must stay current.
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+	}
+	initial := s.state.Load()
+	next := *initial
 	var persisted storeState
 	var diskErr error
 	if s.directory != "" {
@@ -150,8 +157,23 @@ func (s *Store) updateState(requireDurable bool, change func(*storeState) error)
 	if diskErr != nil && requireDurable {
 		return fmt.Errorf("state directory %s: %w", s.directory, diskErr)
 	}
+	if !requireDurable {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+	}
+	current := s.state.Load()
+	if current != initial { // InstallUpdatesInMemory ran during the disk I/O.
+		merged := *current
+		merged.mergeRevocations(next.revocations)
+		if err := merged.mergeMap(next.clusterMap); err != nil {
+			diskErr = errors.Join(diskErr, err)
+		} else {
+			merged.confirmedAt = next.confirmedAt
+		}
+		next = merged
+	}
 	s.state.Store(&next)
-	s.isUnsaved = diskErr != nil
+	s.isUnsaved = diskErr != nil || current != initial
 	if diskErr != nil {
 		return fmt.Errorf("%w in %s (set state_directory to a writable directory): %w", ErrNotPersisted, s.directory, diskErr)
 	}

@@ -34,10 +34,27 @@ func (c *Coordinator) runMaintenance(ctx context.Context) {
 	for _, index := range rand.Perm(len(servers)) {
 		c.GetPeer(servers[index]).Connect()
 	}
-	cookieSaves := rate.Sometimes{Interval: time.Hour}
+	saveRequests := make(chan struct{}, 1)
+	c.StartTask(func(ctx context.Context) { c.runSaves(ctx, saveRequests) })
 	for turn := rand.N(1 << 20); clock.Sleep(ctx, clock.AddJitter(pollInterval, rand.Uint64())); turn++ {
 		c.pollSite(turn)
 		c.transport.Maintain(c.Map().Servers)
+		select {
+		case saveRequests <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// runSaves saves the client's state at each request until ctx ends. It has its own goroutine, so that a blocked disk stops no poll.
+func (c *Coordinator) runSaves(ctx context.Context, requests <-chan struct{}) {
+	cookieSaves := rate.Sometimes{Interval: time.Hour}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-requests:
+		}
 		cookieSaves.Do(func() { c.logSaveError(c.transport.SaveState()) })
 		_ = c.saveStore()
 	}

@@ -23,10 +23,11 @@ const turnDuration = 250 * time.Millisecond
 
 var mediumValue = strings.Repeat("x", maxSmallBytes+1)
 
-// serialStore runs the writes of the record "key" in order of arrival, each for turnDuration.
+// serialStore runs the writes of the record "key" in order of arrival, each for writeDuration.
 type serialStore struct {
 	*memoryStore
-	turn *semaphore.Weighted
+	turn          *semaphore.Weighted
+	writeDuration time.Duration
 }
 
 func (s serialStore) Put(ctx context.Context, key string, value []byte) (maskstore.Version, error) {
@@ -35,7 +36,7 @@ func (s serialStore) Put(ctx context.Context, key string, value []byte) (masksto
 			return maskstore.Version{}, maskstore.ErrUnavailable
 		}
 		defer s.turn.Release(1)
-		if !clock.Sleep(ctx, turnDuration) {
+		if !clock.Sleep(ctx, s.writeDuration) {
 			return maskstore.Version{}, maskstore.ErrUnavailable
 		}
 	}
@@ -50,7 +51,7 @@ func runWithSerialStore(t *testing.T, test func(t *testing.T, f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.putRecord("key", "initial")
-		f.handler.store, f.handler.timeout = serialStore{f.store, semaphore.NewWeighted(1)}, 10*time.Second
+		f.handler.store, f.handler.timeout = serialStore{f.store, semaphore.NewWeighted(1), turnDuration}, 10*time.Second
 		test(t, f)
 	})
 }
@@ -118,6 +119,30 @@ func TestOverloadedRecordKeepsItsThroughput(t *testing.T) {
 		}
 		if successCount := f.startPuts(10, turnDuration, "value")(); successCount != 10 {
 			t.Errorf("%d PUTs succeeded after the overload, expected 10", successCount)
+		}
+	})
+}
+
+func TestOverloadedRecordWithSlowWritesKeepsItsThroughput(t *testing.T) {
+	knownbug.ExpectFailure(t, "gateway7-1", `\b1 of 16 PUTs succeeded`, func(t *testing.T) {
+		runWithSerialStore(t, func(t *testing.T, f *fixture) {
+			f.handler.store = serialStore{f.store, semaphore.NewWeighted(1), 6900 * time.Millisecond}
+			if successCount := f.startPuts(16, 3*time.Second, "value")(); successCount < 5 {
+				t.Errorf("%d of 16 PUTs succeeded, expected at least 5", successCount)
+			}
+		})
+	})
+}
+
+func TestWritesBehindAStalledWriteSucceed(t *testing.T) {
+	runWithSerialStore(t, func(t *testing.T, f *fixture) {
+		turn := f.handler.store.(serialStore).turn
+		requireNoError(t, turn.Acquire(t.Context(), 1))
+		defer f.startPuts(1, 6*time.Second, "stalled")()
+		countSuccesses := f.startPuts(6, 500*time.Millisecond, "value")
+		turn.Release(1)
+		if successCount := countSuccesses(); successCount != 6 {
+			t.Errorf("%d PUTs succeeded behind a write that stalled for 9s, expected 6", successCount)
 		}
 	})
 }

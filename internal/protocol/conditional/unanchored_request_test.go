@@ -259,8 +259,8 @@ func TestBlindWriterDoesNotStarveARequest(t *testing.T) {
 		t.Run(bugID, func(t *testing.T) {
 			knownbug.ExpectFailure(t, bugID, "returned <nil> after 100 blind writes", func(t *testing.T) {
 				env := newOvertakenQueue()
-				if _, err := update(env); err != nil || env.blindWriteCount == 100 {
-					t.Errorf("the call returned %v after %d blind writes, expected success before the last one", err, env.blindWriteCount)
+				if _, err := update(env); err != nil || env.blindWriteCount != 1 {
+					t.Errorf("the call returned %v after %d blind writes, expected success after 1", err, env.blindWriteCount)
 				}
 			})
 		})

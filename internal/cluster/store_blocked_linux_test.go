@@ -1,0 +1,69 @@
+package cluster
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// installDuringSave installs reply in memory while save is blocked in the read of a FIFO, and returns the error of save.
+func (f storeFixture) installDuringSave(store *Store, reply *wire.Reply, save func() error) error {
+	f.Helper()
+	path := filepath.Join(f.directory, confirmedFileName)
+	f.check(syscall.Mkfifo(path, 0o600))
+	result := make(chan error, 1)
+	go func() { result <- save() }()
+	fifo, err := os.OpenFile(path, os.O_WRONLY, 0) // It returns once save has opened the FIFO.
+	f.check(err)
+	f.check(os.Remove(path))
+	timeout := time.AfterFunc(10*time.Second, func() { _ = fifo.Close() })
+	_, err = store.InstallUpdatesInMemory(reply)
+	if !timeout.Stop() {
+		f.Fatal("InstallUpdatesInMemory waited for the directory, expected no wait")
+	}
+	f.check(errors.Join(err, fifo.Close()))
+	return <-result
+}
+
+func TestBlockedDirectoryDelaysNoUpdateInMemory(t *testing.T) {
+	for _, save := range []func(*Store) error{(*Store).Save, func(store *Store) error { return store.MarkConfirmed(time.Now()) }} {
+		f := newStoreFixture(t)
+		store := f.openStore()
+		f.installInMemory(store, 2, true)
+		_, err := f.openStore().InstallRevocations(signRevocations(t, Revocations{Version: 1, Serials: []string{"a"}}).Signed())
+		f.check(err)
+		reply := newExchangeReply(signMap(t, newSpec(3)).Signed(), signRevocations(t, Revocations{Version: 2, Serials: []string{"b"}}).Signed())
+		f.check(f.installDuringSave(store, reply, func() error { return save(store) }))
+		f.expectEpoch(store, 3, "in memory after the blocked save")
+		f.check(store.Save())
+		f.expectEpoch(f.openStore(), 3, "on disk after the next Save")
+		if entryCount := f.openStore().Revocations().CountMissing(nil); entryCount != 2 {
+			t.Errorf("the saved list has %d entries, expected 2", entryCount)
+		}
+	}
+}
+
+func TestBlockedSaveMergesTheMapOfAnotherProcess(t *testing.T) {
+	forked := newSpec(3)
+	forked.CreatedAt = time.Now()
+	for _, spec := range []Map{forked, newSpec(4)} {
+		f := newStoreFixture(t)
+		store, saved, received := f.openStore(), signMap(t, spec), signMap(t, newSpec(3))
+		_, err := f.openStore().InstallMap(saved.Signed())
+		f.check(err)
+		f.installInMemory(store, 2, true)
+		err = f.installDuringSave(store, newExchangeReply(received.Signed(), nil), store.Save)
+		expected, isFork := saved, saved.Epoch == received.Epoch
+		if isFork {
+			expected = received
+		}
+		if store.Map().ID() != expected.ID() || errors.Is(err, ErrConflict) != isFork {
+			t.Errorf("the map is %v and the error %v, expected %v and ErrConflict only for a fork", store.Map().ID(), err, expected.ID())
+		}
+	}
+}
