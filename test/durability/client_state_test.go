@@ -6,6 +6,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -73,6 +74,8 @@ func testCookiesNeedNoHandshake(t *testing.T, r release) {
 	configPath := filepath.Join(root, "bundles", "ward", "client.toml")
 	f.startReleasedCluster(previousBinary)
 	for f.countCookies(configPath) < len(f.Servers) {
+		// With the cookies of a quorum, the release's command may exit before any further handshake.
+		requireNoError(t, os.Remove(filepath.Join(filepath.Dir(configPath), "state", "cookies")))
 		if output, err := exec.CommandContext(f.ctx, previousBinary, "get", "--config", configPath, "gateway").CombinedOutput(); err != nil {
 			t.Fatalf("get: %v\n%s", err, output)
 		}
