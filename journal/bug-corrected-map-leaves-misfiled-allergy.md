@@ -1,10 +1,11 @@
 # A corrected map does not remove a misfiled allergy
 
-- **ID:** import6-11. **Promises:** I7. **Status:** open.
+- **ID:** import6-11. **Promises:** I7. **Status:** fixed.
 - **Found by:** a model-run tester of the fixes to import.
 - **Symptom:** If the complete allergies are imported before the Patients, each entry stays in the former chart as `withheld`, also after the dispute.
 - **Cause:** A regression of the fix of import5-13. The Patient's `wrong-patient` also withholds the removals that the move itself makes.
-- **Fix:** None yet.
-- **Test:** `TestKnownBugCorrectedMapRemovesAMisfiledAllergy` in internal/admin/bulk, an expected failure.
-- **Cost:** None.
+- **Fix:** That conflict is no dispute in a run whose map gives the chart to no patient, since no resource can enter it.
+- **Test:** `TestCorrectedMapRemovesAMisfiledAllergy` in internal/admin/bulk; mutation `vacated-chart-is-disputed`. The find's reproduction and its
+  control pass.
+- **Cost:** A complete export with a wrong map can empty such a chart, as one with the Patients can. An undo restores it.
 - **Failed attempts:** None.

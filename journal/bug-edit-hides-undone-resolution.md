@@ -4,7 +4,8 @@
 - **Found by:** a model-run tester of the fixes to import.
 - **Symptom:** The chart stayed the other person's, and took his allergies.
 - **Cause:** The undo kept the base of an edited entry. A resolution does not change the source's state, so no difference remained.
-- **Fix:** That entry's base becomes unknown, for any type of resource but an included Medication.
+- **Fix:** That entry's base becomes unknown. See also bug-deletion-hides-undone-confirmation.md and
+  bug-edited-medication-hides-undone-confirmation.md.
 - **Test:** `TestEditOfATakenVersionIsAConflictAfterEachUndo` and `TestChartTakesNoAllergyOfAnUnconfirmedPerson` in internal/admin/bulk; mutation
   `edit-keeps-an-undone-confirmation`. The find's reproduction and its control pass.
 - **Cost:** None known.

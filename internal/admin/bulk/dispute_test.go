@@ -126,6 +126,26 @@ func TestConfirmationReleasesNothingOfAnEarlierDispute(t *testing.T) {
 	c.checkLists("")
 }
 
+func TestConfirmationReleasesNothingAfterTheFirstPersonHasReturned(t *testing.T) {
+	c := newChartOfA(t)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("b", 0, "latex")), withheld, patientReplaced)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)), withheld)
+	c.confirmThirdPerson()
+	c.checkLists("penicillin")
+}
+
+// The list has no withheld conflict while it is unparsable, so only the row records the dispute.
+func TestRepairedListTakesNoResourceOfAnEndedDispute(t *testing.T) {
+	c := newChartOfA(t)
+	c.replaceText("{", "#")
+	allergy := formatAllergy("b", 0, "latex")
+	c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990), allergy), merge.ReasonNotBundle, patientReplaced)
+	c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)), merge.ReasonNotBundle)
+	c.replaceText("#", "{")
+	c.checkConflicts(c.newImport("north", allergy), withheld)
+	c.checkLists("penicillin")
+}
+
 func TestConfirmationReleasesNothingThatTheMapContradicts(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkError(c.prepareSwap(), nil)

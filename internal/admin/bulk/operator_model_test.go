@@ -49,8 +49,8 @@ type operatorModel struct {
 	clientEntries  []listedCode
 	backup         *memoryExport // in progress, or nil
 	runIDs         []string
-	disputedCharts []int // whose Patient this step replaces or moves
-	usedCharts     []int // by the map of any export
+	disputedCharts []int                     // whose Patient this step replaces or moves
+	chartPersons   [operatorChartCount][]int // that the map of any export has put into each chart
 }
 
 func formatListKey(chart int, resourceType string) string {
@@ -98,7 +98,9 @@ func (m *operatorModel) createExport(isComplete bool) testImport {
 		m.resources[name] = resource
 	}
 	m.advancePatients()
-	m.usedCharts = append(m.usedCharts, m.charts...)
+	for patient, chart := range m.charts {
+		m.chartPersons[chart] = append(m.chartPersons[chart], m.getPerson(patient))
+	}
 	var lines, rows []string
 	for _, name := range slices.Sorted(maps.Keys(m.resources)) {
 		if isComplete || m.resources[name].day == m.day {

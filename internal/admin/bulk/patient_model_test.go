@@ -26,14 +26,17 @@ func (m *operatorModel) advancePatients() {
 	}
 }
 
-// replacePatientMap expects a dispute in each chart that loses its patient, or was in use and gets another.
+func (m *operatorModel) getPerson(patient int) int {
+	return m.resources[fmt.Sprint(patientType, "/p", patient)].person
+}
+
+// replacePatientMap expects a dispute in each chart that gets a patient after it has had another person.
 func (m *operatorModel) replacePatientMap(charts []int) {
 	for patient, chart := range charts {
 		if !m.hasPatients || chart == m.charts[patient] {
 			continue
 		}
-		m.disputedCharts = append(m.disputedCharts, m.charts[patient])
-		if slices.Contains(m.usedCharts, chart) {
+		if slices.ContainsFunc(m.chartPersons[chart], func(person int) bool { return person != m.getPerson(patient) }) {
 			m.disputedCharts = append(m.disputedCharts, chart)
 		}
 	}

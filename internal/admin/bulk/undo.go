@@ -48,7 +48,7 @@ func (c *Cluster) Undo(
 	if err := r.beginCommand(ctx, markUndone); err != nil {
 		return r.result, err
 	}
-	if err := r.planUndo(ctx); err != nil {
+	if err := r.planUndo(ctx, number); err != nil {
 		return r.result, err
 	}
 	if err := r.updateSource(ctx, markUndone); err != nil {
@@ -70,7 +70,7 @@ func (c *Cluster) Undo(
 }
 
 // planUndo visits each list that has a step, a conflict, or a Medication whose update is undone.
-func (r *importRun) planUndo(ctx context.Context) error {
+func (r *importRun) planUndo(ctx context.Context, number int64) error {
 	medications, wasDeleted := map[fhir.Name]bool{}, map[fhir.Name]bool{}
 	err := visitShards(ctx, r.options.Options, r.state.Shards, func(ctx context.Context, shard int) error {
 		state, _, err := r.readShard(ctx, shard)
@@ -99,6 +99,9 @@ func (r *importRun) planUndo(ctx context.Context) error {
 	}
 	r.needsFence = false
 	return r.scanLedgers(ctx, func(key string, ledger merge.Ledger) error {
+		if err := r.checkLaterConfirmation(key, ledger, number); err != nil {
+			return err
+		}
 		needsVisit := ledger.NeedsVisit()
 		for name := range ledger.Rows {
 			needsVisit = needsVisit || medications[name]
@@ -113,4 +116,20 @@ func (r *importRun) planUndo(ctx context.Context) error {
 		}
 		return r.plan.AddVisit(key)
 	})
+}
+
+// checkLaterConfirmation refuses the undo of run number while a later run's confirmation of its Patient is in force.
+// Only that run's log can restore the former Patient.
+func (r *importRun) checkLaterConfirmation(key string, ledger merge.Ledger, number int64) error {
+	later := r.state.findRun(ledger.ConfirmingRun)
+	if later == nil || later.Number <= number || later.isUndone() {
+		return nil
+	}
+	for _, row := range ledger.Rows {
+		if row.RunNumber == number && row.ChangeRunNumber >= later.Number {
+			return fmt.Errorf("run %s has confirmed the identity of a Patient of run %s in %s; undo it first",
+				formatRunID(r.source.Name, later.Number), formatRunID(r.source.Name, number), key)
+		}
+	}
+	return nil
 }

@@ -82,7 +82,7 @@ func init() {
 		{
 			Name: "misfiled-patient-is-no-dispute", File: directory + "merge/unordered.go",
 			Old: "isMisfiled := statement.IsRemapped", New: "isMisfiled := false",
-			Test: "TestSwappedMapWithoutPatientsWithholdsTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
+			Test: "TestMapThatReassignsAChartWithholdsItDespiteKeepStored", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "confirmation-overrides-keep-stored", File: directory + "merge/rows.go",
@@ -108,6 +108,71 @@ func init() {
 			Name: "dispute-keeps-the-second-format", File: directory + "state.go",
 			Old: "format = disputeStateFormat", New: "",
 			Test: "TestOnlyADisputeGivesAShardTheThirdFormat", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "row-forgets-withholding", File: directory + "merge/identity.go",
+			Old: "m.rows[name].IsWithheld || ", New: "",
+			Test: "TestRepairedListTakesNoResourceOfAnEndedDispute", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-releases-any-medication", File: directory + "merge/identity.go",
+			Old: " && m.restoresBase(name)", New: "",
+			Test: "TestUndoStoresNoMedicationOfADisputedPerson", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "deletion-keeps-an-undone-confirmation", File: directory + "merge/undo.go",
+			Old: "row.State.Digest == step.NextBase", New: "entry != nil && row.State.Digest == step.NextBase",
+			Test: "TestUndoneConfirmationOfADeletedPatientIsADispute", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "unordered-person-is-not-superseded", File: directory + "merge/identity.go",
+			Old: " || slices.ContainsFunc(row.Unordered, mayBeOther)", New: "",
+			Test: "TestConfirmationReleasesNothingOfAnUndatedPerson", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "remapped-patient-enters-any-chart", File: directory + "merge/identity.go",
+			Old: " || m.receivesOtherPerson()", New: "",
+			Test: "TestWrongMapWithoutPatientsFillsNoChartOfAnotherSource", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "rejected-map-is-forgotten", File: directory + "merge/unordered.go",
+			Old: " && !IsPatientKey(m.Key)", New: "",
+			Test: "TestRejectedMapWithholdsTheNextImport", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "rejection-accepts-its-own-map", File: directory + "merge/conflict.go",
+			Old: "m.isReassignedPatient(change.Name)", New: "false",
+			Test: "TestMapThatReassignsAChartWithholdsItDespiteKeepStored", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "nameless-patient-matches", File: directory + "merge/identity.go",
+			Old: "fhir.ParsePerson(entry.GetResource()).IsSame(", New: "!fhir.ParsePerson(entry.GetResource()).IsOther(",
+			Test: "TestKeepStoredOfANamelessPatientConfirmsNothing", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "blank-patient-ends-other-person", File: directory + "merge/identity.go",
+			Old: "(entry.GetResource()), person)", New: "(entry.GetResource()))",
+			Test: "TestBlankPatientEndsNoDisputeBetweenSources", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "edited-medication-keeps-a-confirmation", File: directory + "merge/undo.go",
+			Old: " || row.IsWithheld)", New: ")",
+			Test: "TestEditedMedicationOfAnUndoneConfirmationIsAConflict", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "dropped-person-is-not-superseded", File: directory + "merge/identity.go",
+			Old: "return m.Ledger.IsDisputed &&", New: "return false &&",
+			Test: "TestConfirmationReleasesNothingOfAPersonWhoseTextWasDropped", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "vacated-chart-is-disputed", File: directory + "merge/unordered.go",
+			Old: " && !m.IsVacated", New: "",
+			Test: "TestCorrectedMapRemovesAMisfiledAllergy", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-passes-a-confirmation", File: directory + "undo.go",
+			Old: "row.RunNumber == number", New: "false",
+			Test: "TestUndoneExportLeavesNoConfirmedPerson", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 	})
 }

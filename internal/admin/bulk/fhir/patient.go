@@ -35,6 +35,11 @@ func (p Person) IsOther(other Person) bool {
 	return isComparable
 }
 
+// IsSame reports whether p and other have their name or their birth date in common.
+func (p Person) IsSame(other Person) bool {
+	return p[0] != 0 && p[0] == other[0] || p[1] != 0 && p[1] == other[1]
+}
+
 // AreOtherPatients is Person.IsOther for two Patient resources.
 func AreOtherPatients(first, second []byte) bool {
 	return ParsePerson(first).IsOther(ParsePerson(second))

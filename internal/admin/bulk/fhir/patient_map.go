@@ -67,10 +67,27 @@ func getListPatientID(key string) string {
 
 // HasPatient reports whether the map gives an ID to patient, who has a resource in the list with key.
 func (m *PatientMap) HasPatient(patient SourcePatient, key string) bool {
+	return m == nil || m.GetTargetID(patient, key) != ""
+}
+
+// GetTargetID returns the ID of patient, who has a resource in the list with key, or "" if the map has no such row.
+func (m *PatientMap) GetTargetID(patient SourcePatient, key string) string {
+	if m == nil {
+		return ""
+	}
 	if patient == UnmappedPatient {
 		patient = hashPatientID(getListPatientID(key))
 	}
-	return m == nil || m.getPatientID(patient) != ""
+	return m.getPatientID(patient)
+}
+
+// HasTarget reports whether the map gives the ID of the list with key to any patient.
+func (m *PatientMap) HasTarget(key string) bool {
+	if m == nil {
+		return true
+	}
+	_, isTarget := slices.BinarySearch(m.targets, hashPatientID(getListPatientID(key)))
+	return isTarget
 }
 
 // ContradictsKey reports whether a resource about patient no longer belongs in the list with key:
@@ -87,8 +104,7 @@ func (m *PatientMap) ContradictsKey(patient SourcePatient, key string) bool {
 	if id := m.getPatientID(patient); id != "" {
 		return id != listID
 	}
-	_, isTarget := slices.BinarySearch(m.targets, listPatient)
-	return isTarget
+	return m.HasTarget(key)
 }
 
 // LoadPatientMap reads a CSV file with the columns source_id, patient_id and, optionally, same_as.

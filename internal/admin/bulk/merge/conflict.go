@@ -91,7 +91,8 @@ func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
 	switch resolution := m.getResolution(conflict); {
 	case conflict.Reason == ReasonWithheld && m.Identity == IdentityDisputed:
 	case resolution == KeepStored && conflict.Reason == ReasonPatientReplaced && !m.mayBeCorrectedPatient(change):
-		// That would admit another person's resources.
+		// That would admit another person's resources, and so would the next case.
+	case resolution == KeepStored && conflict.Reason == ReasonWrongPatient && m.isReassignedPatient(change.Name):
 	case resolution == KeepStored:
 		m.recordConfirmation(conflict)
 		return KeepStored

@@ -106,10 +106,29 @@ func (m *merger) hadConflict(name fhir.Name, reason Reason) bool {
 
 // isWithheld reports whether a change may be about another person. That outlasts the dispute, unless an operator has ended it.
 func (m *merger) isWithheld(name fhir.Name) bool {
-	if m.IsUndo && m.isIncluded(name) && !m.wasWithheld(name) {
-		return false // the Medication returns to an earlier version
+	if m.IsUndo && m.isIncluded(name) && !m.wasWithheld(name) && m.restoresBase(name) {
+		return false
 	}
 	return m.Identity == IdentityDisputed || m.Identity == IdentityUndisputed && m.wasWithheld(name) || m.needsOwnResolution(name)
+}
+
+// restoresBase reports whether the row's state is the version that the list had before the undone run.
+// A Medication's own record may have that of a later run instead.
+func (m *merger) restoresBase(name fhir.Name) bool {
+	digest := m.rows[name].State.Digest
+	return slices.ContainsFunc(m.UndoSteps, func(step Step) bool { return step.Name == name && step.Base.IsSameVersion(digest) })
+}
+
+// supersedesOtherPerson reports whether change discards an unmerged version in row that may describe another person.
+func (m *merger) supersedesOtherPerson(row Row, change Change) bool {
+	mayBeOther := func(statement Statement) bool {
+		if statement.Text != nil {
+			return fhir.AreOtherPatients(statement.Text, change.Text)
+		}
+		digest := statement.State.Digest
+		return m.Ledger.IsDisputed && !digest.IsZero() && !digest.HasSameContent(row.GetBase()) && !digest.HasSameContent(change.Digest)
+	}
+	return mayBeOther(row.Statement) || slices.ContainsFunc(row.Unordered, mayBeOther)
 }
 
 // needsOwnResolution reports whether a withheld change may be about another person than the one whom a run confirms.
@@ -128,7 +147,7 @@ func (m *merger) wasWithheld(name fhir.Name) bool {
 func (m *merger) mayBeCorrectedPatient(change Change) bool {
 	entry := m.findEntry(change)
 	return !change.Digest.IsZero() && entry != nil && !m.hasUneditedEntry(change.Name) &&
-		(m.rows[change.Name].Person == fhir.Person{} || change.Text != nil && !fhir.AreOtherPatients(entry.GetResource(), change.Text))
+		(m.rows[change.Name].Person == fhir.Person{} || fhir.ParsePerson(entry.GetResource()).IsSame(fhir.ParsePerson(change.Text)))
 }
 
 // restateWithheldChanges repeats the changes of earlier exports that were withheld.
@@ -159,11 +178,34 @@ func (m *merger) decideIdentity() {
 		m.result.DisputeRun = max(m.result.DisputeRun, row.DisputeRun)
 	}
 	ledger := &m.result.Ledger
-	if ledger.IsDisputed = ledger.IsDisputed || slices.ContainsFunc(ledger.Conflicts, isDispute); ledger.IsDisputed {
+	ledger.IsDisputed = ledger.IsDisputed || slices.ContainsFunc(ledger.Conflicts, isDispute)
+	if ledger.IsDisputed || m.receivesOtherPerson() {
 		m.result.Identity = IdentityDisputed
 	} else if ledger.ConfirmingRun != 0 && ledger.ConfirmingRun == m.RunNumber {
 		m.result.Identity = IdentityConfirmed
 	}
+}
+
+// receivesOtherPerson reports whether the list names only other people than one of m.IncomingPersons.
+// If the export has a Patient for the list, the merge of that Patient decides instead.
+func (m *merger) receivesOtherPerson() bool {
+	if len(m.IncomingPersons) == 0 || slices.ContainsFunc(m.Changes, func(change Change) bool { return change.Text != nil }) {
+		return false
+	}
+	var listed []fhir.Person
+	for _, entry := range m.bundle.Entries {
+		if person := fhir.ParsePerson(entry.GetResource()); !m.entries.removed[entry] && person != (fhir.Person{}) {
+			listed = append(listed, person)
+		}
+	}
+	isUnlisted := func(person fhir.Person) bool { return !slices.ContainsFunc(listed, person.IsSame) }
+	return len(listed) > 0 && slices.ContainsFunc(m.IncomingPersons, isUnlisted)
+}
+
+// isReassignedPatient reports whether this run's patient map gives the chart of the Patient called name to another patient.
+func (m *merger) isReassignedPatient(name fhir.Name) bool {
+	isRemapped := func(change Change) bool { return change.Name == name && change.IsRemapped }
+	return IsPatientKey(m.Key) && !m.IsVacated && slices.ContainsFunc(m.Changes, isRemapped)
 }
 
 // hasContradictingRow reports whether the rows alone show a dispute.
@@ -205,7 +247,7 @@ func (m *merger) checkPatients() {
 		// A client's deletion of the entry does not change whose resources the source puts into the chart.
 		person, change := m.rows[name].Person, newStoredChange(name, m.bases[name], nil)
 		if entry := m.findEntry(newRemoval(name)); entry != nil {
-			person, change.Digest = fhir.ParsePerson(entry.GetResource()), getDigest(entry)
+			person, change.Digest = cmp.Or(fhir.ParsePerson(entry.GetResource()), person), getDigest(entry)
 			if others := fhir.ListMergedPatients(entry.GetResource()); len(others) > 0 {
 				m.reportCondition(Conflict{Resource: string(name), Reason: ReasonPatientMerged, Digests: strings.Join(others, " ")})
 			}

@@ -38,6 +38,10 @@ type Change struct {
 type Checks struct {
 	ConfirmedNames []fhir.Name // of the remapped rows that the patient map puts in the list again
 	IsOversized    bool        // the export's resources alone exceed a value, so the changes have no texts
+	// IsVacated means that the patient map moves a row out of the list, and gives its chart to no patient.
+	IsVacated bool
+	// IncomingPersons has the Row.Person of each Patient that the patient map moves to this list from another.
+	IncomingPersons []fhir.Person
 	// TakenMedications have a TakeSource in their own records. StaleMedications differ from those for another cause.
 	TakenMedications, StaleMedications []fhir.Name
 }

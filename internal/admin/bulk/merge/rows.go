@@ -30,7 +30,7 @@ func (m *merger) recordChanges() {
 			m.rows[name] = row
 			continue
 		case !change.IsUnordered:
-			if IsPatientKey(m.Key) && row.Text != nil && fhir.AreOtherPatients(row.Text, change.Text) {
+			if IsPatientKey(m.Key) && m.supersedesOtherPerson(row, change) {
 				row.DisputeRun = m.RunNumber
 			}
 			row.Statement, row.Unordered = statement, nil

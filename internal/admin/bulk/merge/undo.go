@@ -108,7 +108,7 @@ func (m *merger) revertEntry(step Step) {
 		change := newStoredChange(step.Name, fhir.ParseDescription(step.Text).Digest, step.Text)
 		entry := m.findEntry(change)
 		if !hasVersion(entry, step.NextBase) || hasOtherEdit(entry, step.NextBase, change.Digest) {
-			if entry != nil && !m.isIncluded(step.Name) && m.rows[step.Name].State.Digest == step.NextBase {
+			if row := m.rows[step.Name]; (!m.isIncluded(step.Name) || row.IsWithheld) && row.State.Digest == step.NextBase {
 				m.bases[step.Name] = unknownBase // a resolution leaves the state as it is, so nothing else makes the edit a conflict
 			}
 			return

@@ -77,14 +77,14 @@ func (m *merger) mergeUnordered(name fhir.Name) {
 			m.recordPerson(change)
 			return
 		}
-		if statement.IsRemapped {
+		if statement.IsRemapped && !IsPatientKey(m.Key) { // a Patient's row must go on detecting a wrong map
 			m.updateRow(name, func(row *Row) { row.State.Patient = 0 }) // no map contradicts it any more
 		}
 	}
 	m.updateRow(name, func(row *Row) { row.Unordered = remaining })
 	for _, statement := range remaining {
 		hasLostText := m.Ledger.IsDisputed && statement.Text == nil && !statement.State.Digest.IsZero()
-		isMisfiled := statement.IsRemapped && IsPatientKey(m.Key) && !m.bases[name].IsZero()
+		isMisfiled := statement.IsRemapped && IsPatientKey(m.Key) && !m.bases[name].IsZero() && !m.IsVacated
 		if hasLostText || isMisfiled || m.contradictsChart(m.findEntry(newRemoval(name)), name, statement.Text) {
 			m.result.Ledger.IsDisputed = true
 		}

@@ -24,13 +24,15 @@ const (
 	kindConfirmed
 	kindTakenMedication
 	kindStaleMedication
+	kindIncomingPerson // its text is from encodePerson
 )
 
 type itemFlags uint8
 
 const (
-	flagLegacy itemFlags = 1 << iota // see merge.Row
-	flagListed                       // a removal of this row's resource would remove an entry
+	flagLegacy  itemFlags = 1 << iota // see merge.Row
+	flagListed                        // a removal of this row's resource would remove an entry
+	flagVacated                       // see merge.Checks
 )
 
 // item is the value of a sorter's entry. The entry's key has the resource's name.
@@ -61,6 +63,14 @@ func (i item) encode() []byte {
 	encoded = append(append(encoded, state.Digest.Content[:]...), state.Digest.Meta[:]...)
 	encoded = append(binary.BigEndian.AppendUint32(encoded, state.Digest.Notation), byte(i.flags))
 	return append(append(encoded, names...), i.text...)
+}
+
+func encodePerson(person fhir.Person) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, person[0]), person[1])
+}
+
+func decodePerson(encoded []byte) fhir.Person {
+	return fhir.Person{binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])}
 }
 
 // decodeItem needs no validation, because the temporary files are authenticated.

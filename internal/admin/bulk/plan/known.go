@@ -56,8 +56,18 @@ func (p *Plan) checkPatientMap(key string, name fhir.Name, row merge.Row) error 
 		patient = state.SameAs
 	}
 	if patientMap.ContradictsKey(patient, key) {
+		if id := patientMap.GetTargetID(patient, key); id != "" && merge.IsPatientKey(key) {
+			incoming := item{kind: kindIncomingPerson, text: encodePerson(row.Person)}
+			if err := p.addToList("Patient/"+id+"/Patient", "", incoming, 0); err != nil {
+				return err
+			}
+		}
 		state.Presence, state.Digest = merge.Moved, fhir.Digest{}
-		return p.addToList(key, name, item{kind: kindRemapped, order: merge.Unordered, state: state}, 0)
+		remapped := item{kind: kindRemapped, order: merge.Unordered, state: state}
+		if !patientMap.HasTarget(key) {
+			remapped.flags = flagVacated
+		}
+		return p.addToList(key, name, remapped, 0)
 	}
 	if len(row.Unordered) > 0 && patientMap.HasPatient(patient, key) {
 		return p.addToList(key, name, item{kind: kindConfirmed}, 0)
