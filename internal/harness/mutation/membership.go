@@ -65,6 +65,11 @@ func init() {
 			Old: "!isSameBoot ||", New: "false && !isSameBoot ||",
 		},
 		{
+			Name: "timeout-discards-all-summaries", File: "internal/repair/remote/summaries.go", IsBeyondSeeds: true,
+			Old: "isRepeated := ", New: "isRepeated := false && ",
+			Test: "TestTimeoutOfOneBatchDiscardsNoSummaries",
+		},
+		{
 			Name: "summaries-in-one-request", File: "internal/repair/remote/summaries.go", IsBeyondSeeds: true,
 			Test: "TestSummariesPassASlowLink",
 			Old:  "if request.Kind != ", New: "if true || request.Kind != ",

@@ -91,3 +91,21 @@ func TestLargeValuesPassASlowLinkInACatchUp(t *testing.T) {
 	h.Go(repair.NewAgent(h, repair.Options{}).Run)
 	s.requireActivation(2*time.Minute, s.departing)
 }
+
+// Connections share a full link unevenly, so a batch can time out although its server answers.
+func TestTimeoutOfOneBatchDiscardsNoSummaries(t *testing.T) {
+	s := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 1 << 14})
+	restarted, batchCount := s.servers[0], 0
+	s.addBottleneck(1, func(m message) bool { return m.server == restarted })
+	s.addRule(dropMessage, func(m message) bool {
+		if m.server != restarted || m.reply != nil || m.request.Kind != wire.KindSummarize {
+			return false
+		}
+		batchCount++
+		return batchCount%3 == 0
+	})
+	restarted.crash(false)
+	restarted.start()
+	s.startDefaultAgent()
+	s.requireActivation(time.Minute, restarted)
+}

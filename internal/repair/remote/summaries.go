@@ -27,6 +27,7 @@ type summaryTransfer struct {
 	mapID     wire.MapID
 	remaining []uint32
 	merged    *wire.Reply
+	mayRepeat bool // the previous batch succeeded
 	isNeeded  func() bool
 	done      func(*wire.Reply, error)
 }
@@ -45,12 +46,18 @@ func (t *summaryTransfer) sendBatch() {
 	env, peer := t.caller.env, t.caller.getPeer(t.server.ID)
 	limit, sentAt := cmp.Or(peer.batchSize, initialBatchSize), env.Now()
 	batch := t.remaining[:min(limit, len(t.remaining))]
-	t.remaining = t.remaining[len(batch):]
 	request := &wire.Request{Kind: wire.KindSummarize, Map: t.mapID, Control: &wire.ControlRequest{Partitions: batch}}
 	t.caller.send(t.server, request, func(reply *wire.Reply, err error) {
 		if elapsed := env.Now() - sentAt; elapsed > batchDuration || err == nil && len(batch) == limit {
 			peer.batchSize = max(minBatchSize, int(time.Duration(len(batch))*batchDuration/max(elapsed, batchDuration/maxBatchGrowth)))
 		}
+		// Connections share a full link unevenly, so one timeout must not discard the batches so far.
+		isRepeated := err != nil && t.mayRepeat && env.Now()-sentAt > batchDuration && t.isNeeded()
+		if t.mayRepeat = err == nil; isRepeated {
+			t.sendBatch()
+			return
+		}
+		t.remaining = t.remaining[len(batch):]
 		t.handleBatch(reply, err)
 	})
 }
