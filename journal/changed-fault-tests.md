@@ -175,6 +175,11 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | The mutation `query` needs a rebuild, and left `TestEveryMutationIsCaught` | **Weaker.** `.ci/run` now runs it. |
 | The tests of `Write` and of admission script seven Query replies instead of five | As strict. In two unchanged tests, "no Store after six replies" now follows from that wait alone. |
 | The mutations of discarded copies, removals and damaged values | The same flaws in the new text |
+| The mutations of the 2 s window run against servers without inspections | As strict |
+| Inspections masked three mutations of the removal, and no test needed the fence's comparison of boot IDs | **Weaker. Restored** (9c991ba, 60debcb) |
+| In a quarter of the seeds, the liars' acknowledgements did not count | **Weaker. Restored** (60debcb): they invent inspections only after the faults. |
+| The tests of unreadable tails and of missing inodes covered less | **Narrower. Restored**, except that no seed waits 5 minutes for a manifest |
+| The availability case of `TestReturnedDirectoryIsOldOnlyWhereItsReplacementHasServed` is an expected failure | **Weaker.** It is the test of core4-3, whose fix was undone. |
 
 ### `settle`, `recover` and membership
 
@@ -183,19 +188,23 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | The exemptions of recovered records and of lost receipts | Stricter. They now cover single lost versions, and need a cause. |
 | `listSurvivingStates` and `emptyRefusingServer` trusted the product's minimum epochs | **Weaker. Tightened** (fb2dc07): a refusal is a violation unless the simulator has given that server an old disk or ignored it. They had hidden core2-1 and core2-2. |
 | Lost writes are forgotten at each activation; `ErrCannotStore` may blame any server beside a lying outsider | Slightly weaker, and accepted. Disks can now be lost during a recovery. |
-| `settle` may run for a suspended record; a pause before a step lasts at most 40 s | **Slightly weaker, and left** |
+| `settle` may run for a suspended record | **Slightly weaker, and left** |
+| A pause before a step lasted at most 40 s | **Slightly weaker. Removed** (8b64d25): a longer one must finish within 20 s of its end. |
 | The simulated `recover` accepts data loss | As strict. No seed can notice a needless suspension. |
 | The scripts of `settle` and of expired proposers use clients without generations | As strict. Generations would hide the fences that they test. `TestSettleKeepsADecidedValueWhoseWriterIsPaused` no longer checks the class of the proposer's error. |
 | `TestSettleKeepsABlindWriteThatIsInFlight`, `TestSettleExceedsTheSlotOfAnInterruptedRun`, `TestRecoverNamesNoServerAfterAMapChange`, `TestNewMemberDiscardsAVersionThatARecoveryDropped`, the set-up of forks | As strict |
 | `TestUninterruptedPartitionsMatchEveryEpoch` | Nearly as strict. Beyond 64 epochs it relies on the product's first entry. |
 | `TestStaleVersionMatchesNothingAfterRecover` passes `--allow-missing-records` | **Slightly weaker, and left.** Its assertions are the same. |
-| Four mutations of `settle`'s counter were deleted | Three went with their code. `settle-has-no-margin` went although the margin remains. |
+| Four mutations of `settle`'s counter were deleted | Three went with their code. `settle-has-no-margin` is back (76880ac). |
 | `TestReconcileEndsAFork` expects epoch 8; the mutation `change-blames-a-member-for-its-group` has another test | As strict |
 | The mutation `reconcile-without-catch-up` removed three rules at once; `TestMemberThatJoinsLateDiscardsADroppedVersion` no longer ran `Apply` | **Weaker. Restored** beside the new ones (b44fb5a) |
 | `TestEmptyClusterIsSuspendedUntilItsRestoreHasFinished` had only a cluster with a tombstone | **Weaker. Restored:** it has both cases. |
-| `TestCopyAheadAndLiarsReviveNoDroppedVersion` no longer requires that the copy is deleted (fb2dc07) | **Weaker, and not yet replaced.** It does not test the rule that replaced the deletion; `TestIncompleteMemberAndLiarsReviveNoDroppedVersion` does. |
+| `TestCopyAheadAndLiarsReviveNoDroppedVersion` no longer requires that the copy is deleted (fb2dc07) | **Weaker. Replaced** (76880ac): no correct server may store the version. |
 | A lost conditional write may return if a proposer stores it again (72e315f) | **Too wide. Narrowed.** It had also excused a read between the loss and the republication. |
 | `recoverFromCopies` repeats `recover` once after a restart (b2b00ac) | Slightly weaker, and accepted |
+| `addLateLoss` excused any host whose clock had ever stopped; every old disk counted as lost after a recovery; the administrator overrode `ErrUncheckedSurvivors` | **Too wide. Narrowed** (257bc1e) |
+| A server that has stopped on a full disk does not count as refusing a map | Justified |
+| After an interrupted `recover` with unread copies, progress with q servers is checked only after another run (`needsAnotherRecovery`) | **Weaker for progress, and left** |
 
 ### Keys, backup and import
 
@@ -207,6 +216,9 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | `TestEveryFormOfMedicationReferenceResolves` gave every form a base URL; a helper dismissed `restored-ledger` unchecked | **Slightly weaker. Tightened** (532eb87) |
 | `TestAdminDirectoryOfThePreviousReleaseWorks` no longer showed a rising version | **Weaker. Tightened** (b44fb5a) |
 | `TestLaterServerBundleHasRevocationsButNoData` compares the signed bytes (b44fb5a) | As strict, by a second model's reading: equal bytes imply equal versions. |
+| `TestUnwritableDirectoryRequiresConfirmation`, `TestEmptiedServersRaiseNoListVersion` and `TestAgentSpreadsARevocationThatOneServerHasStored` passed without their rules | **Weaker. Restored** (759a67d, 14c2b28 and the fixes of keys6) |
+| `ExpiredMapNeedsMajorityOfSites` needs an agent for a read with five of nine servers | Stricter for safety, and weaker for progress, as the fix of network-5 is |
+| Import's model allows a dispute in any chart that was in use and gets another patient | **Looser than needed** |
 
 ### The gateway and patches
 
@@ -214,6 +226,8 @@ Each verdict is from a model-run tester that had written none of the code, and t
 |---|---|
 | `TestHalfClosedConnectionIsAnswered` expects a write to be refused; `TestTokenFile` expects the valid lines to apply | As strict for the new rules |
 | The mutation `patch-test-ignores-shift` | A coarser flaw, because the shifting code is gone. Its test is unchanged. |
+| `TestRecentBaseOfAnEarlierChainIsKnown` has one write fewer; `TestSmallValueOnlyReadTransfersNoLargeValue` allows 8 KiB more | Looser, by exactly what the fixes need |
+| `TestBlindWriterDoesNotStarveARequest` is an expected failure; `TestWaitingBlindWritesShareOneWrite` is deleted | **Weaker.** They required the shortcuts that lost a write in gateway6-1. |
 
 ### The transport and the upgrades
 
@@ -222,8 +236,9 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | The simulated firewalls; `TestLargeReadOnASlowLinkAsksFewMembersForTheValue`; `TestReadOnASlowLinkDownloadsFewCopies`; the tests of released data | Stricter |
 | `TestListenerDelaysTheQueriesOfADominantRecord`, `TestCongestionRefusesLookupsButNoStore` | The same assertions. Their former triggers were edits-10 and history-6. |
 | The simulated connection and queue | No check changed. The connection reports no upload progress, and no crash interrupts a ticket's renewal. |
-| `TestContendingLargeValuesFinishOnSlowLinks` no longer catches its three mutations | **Weaker.** A unit test catches them, but checks only the length of a wait. |
-| `TestConcurrentSendersGetTheirOwnReplies` connects first | **Slightly weaker, and left.** Its senders starved the handshake of a server in the same process. They no longer race with the first dial. |
+| `TestContendingLargeValuesFinishOnSlowLinks` no longer catches its three mutations | **Weaker. Restored** (669ef29), and then judged as strict |
+| `TestConcurrentSendersGetTheirOwnReplies` connects first | **Slightly weaker. Restored** (01977f7), and then judged as strict |
+| `TestLostProbeCostsNeitherATimeoutNorADial`, which is new, was narrowed by bf36c3d | **Narrower, and left** |
 | `TestThreeLargeUpdatesOnSlowLinksFinishWithinAMinute` became an expected failure when its fix was undone | **Weaker.** It is KB19's test. A passing one bounds that time at 75 s. |
 | The real-time fixture turns the congestion window off again | No assertion is weaker, but these tests cannot notice a false congestion. |
 | `TestOutageIsNeverNotFound` expects exit code 4 instead of 5 | As strict. It now also requires that the put had no effect. |

@@ -17,8 +17,24 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | agents3 | a7b6b56 | Later fixes of agents, membership, revocation and restore | 8 | `cluster reconcile` from either directory, also around a recovery |
 | gateway3 | 63f1ab4 | Later fixes of the gateway | 4 | No lost write or wrong answer |
 | core3 | 308d389 | Later fixes of `settle` and `recover` | 5 | A restore suspends a new cluster beside two liars. |
+| core4 | 7a2ead1 | The core, and histories | 6 | 455,645 recorded operations beside liars, both releases, disk faults and `recover` |
+| clients4 | 7a2ead1 | Clients and import | 18 | 30,815 operations of the gateway and the commands under faults |
+| tools4 | 7a2ead1 | The operator's commands | 14 | 153,534 checked operations beside random commands; an upgrade under load |
+| clock5 | ddeca26 | Inspections, and the confirmation of maps | 6 | 83,508 recorded operations beside liars and both releases |
+| gateway5 | 47a4a27 | Request IDs and the audit log | 6 | 4,754 contended writes under kills and pauses |
+| recovery5 | be2bb50 | Returned disks and suspensions | 7 | Agents restore the service after a failed `reconcile`. |
+| import5 | 9c991ba | Disputed charts | 15 | 60 seeds of the fuzzer |
+| keys5 | 9c991ba | Revocations and bundles | 6 | |
+| transport5 | 46d565f | Dead connections and dials | 4 | 72 loads with both releases |
+| gateway6 | 751800e | Fixes of gateway5 | 7 | |
+| storage5 | 751800e | Fixes of core4 | 5 | 11,101 operations under random read errors |
+| keys6 | 323aa3b | Fixes of clock5 and keys5 | 6 | A rebooted client uses every group that has a write quorum. |
+| gateway7 | 128b951 | Fixes of gateway6 | 3 | 7,885 writes with repeated copies, beside liars, kills and pauses |
+| import6 | 117993b | Fixes of import5 | 11 | 18 seeds of the fuzzer |
+| recovery6 | 117993b | Fixes of recovery5 and storage5 | 7 | Three recoveries beside two liars |
+| transport6 | 117993b | Fixes of transport5 | 3 | 819 reads under firewalls, outages, pauses and lies |
 
-No tester has yet tried the fixes of the finds of storage2, import2, transport2, agents3, gateway3 and core3, or those of tools1-3, -14, -16, -18, -19 and core1-3.
+No tester has yet tried the fixes of the finds of keys6, gateway7, import6, recovery6 and transport6, or the repetition of summaries. Those of KB28, KB30, KB12 to KB15 and storage-lead-1 were only read.
 
 ## Seeds
 
@@ -31,17 +47,24 @@ Each range was new. Every failure has a file `bug-*.md`.
 | 104000000 | 30,000 | 0cb8307 | 1 unexpected error |
 | 105000000 | 12,000 | With the agents' ballots | 0 |
 | 106000000 | 42,000 | 787436c | 0 |
-| 107000000 | 42,000 | With the fixes of core3 | 1 false suspect, still open (core3-2) |
+| 107000000 | 42,000 | With the fixes of core3 | 1 false suspect |
 | 108100000 | 84,000, of which 30,000 with `--patches` | 9802c28 | 0 |
+| 109000000 | 25,500 | With inspections and stopped clocks | 0 |
+| 110000000 | 28,000, of which 14,000 lose a group | With the fixes of core3 and tools4 | 5 stalls, and 5 [verdicts of the checker that were changed](simulation-campaigns.md) |
+| 112000000 | 10,000 with `--patches` | With request IDs | 1 stall |
+| 114000000 | 44,000 | With the fixes of core4 | 1 stall, and 2 violations by a fix of gateway-7 that was undone |
+| 115000000 | 12,000, of which 6,500 lose a group | 8b139c2 | 0 |
+| 113000000, 116000000 | 13,000 | With the fixes of the transport | 0 |
+| 118000000 | 12,000 | With the fixes of storage5 | 0 |
 
-From 106000000 on, a range consists of the first 6,000 or 7,000 of every 10,000 seeds.
+From 106000000 on, a range has gaps.
 
-A run of the mutations at 0fb4a9c was stopped after the first 89 of about 400. One was not caught: `marked-version-counts-in-a-listing`, probably because the epoch that `recover` now signs voids the marks.
+All 531 mutations ran at 49f9860, and 530 were caught. For `queued-stores-start-no-limit`, the limit of its test was then lowered from 1 s to 0.75 s.
 
 ## The reproductions of release 0.3.0
 
-At 63f1ab4, 144 of the 159 unchanged reproductions passed in one run, without their controls. Five stopped in their set-up, because they need an adapted step.
-Ten showed a bug that is open at least in part: edits-3, gateway-2, gateway-7, gateway-21, history-7, import-24, network-5, network-20, KB7 and KB8.
+At 117993b, 149 of the 159 unchanged reproductions passed in one run on a busy machine, without their controls. Five stopped in their set-up, because they need an adapted step,
+and one more passed its set-up only in two later runs. Three showed a bug that is open at least in part: edits-3, gateway-2 and gateway-7. That of disks-6 failed, and its fix was then completed.
 
 | Reproductions | Adapted step |
 |---|---|
@@ -49,8 +72,9 @@ Ten showed a bug that is open at least in part: edits-3, gateway-2, gateway-7, g
 | edits-3 | Pass the version that `Get` returns for the absent record. |
 | gateway-2 | Send `Maskstore-Request-Id`. |
 | backup-9 | The repeated import may exit with 6. |
-| tools1-9 | Reboot the workstation, and write first on the cluster's second day. |
-| Import's fuzzer; the gateway's checker of audit entries | Accept a dry run's pending writes, and the `ETag` of a 404. |
+| tools1-9 | Reboot the workstation. |
+| The gateway's checker of audit entries | Accept the `ETag` of a 404. |
+| agents3's second recovery | An older backup no longer ends the suspension, so add `--accept-data-loss`. |
 
 ## Leads that nobody has followed
 
@@ -58,26 +82,16 @@ They come from reading or from a single observation.
 
 | Area | Lead |
 |---|---|
-| Recovery | `recover` with liars has not run on real processes. |
-| Recovery | Any whole backup ends the suspension after `recover`, also an old or an empty one. |
-| Recovery | A record that is undecided in an otherwise proven partition is not suspended, so a restore keeps its `settle --delete`. |
-| Recovery | A request ID whose log was lost in `recover`, `settle` or a restore may get a false 412. |
-| Recovery | `recover` can activate a member with a version above its result, which one liar could then spread. |
-| Recovery | Three full disks in an unrelated group should block `settle`, and the end of a suspension. |
-| Recovery | One failed read makes `restore` skip the suspension of a cluster that has only tombstones. |
-| Membership | `cluster reconcile` can suspend partitions again that a restore has resumed. |
-| Storage | One server exited with 1 at a restart in a soak with two releases, after a repaired segment. Release 0.3.0 may have refused its metadata. |
-| Storage | A server that is restored from a memory image keeps its opening ID, so agents accept its falling position. |
-| Agents | After the upgrade, agents complete every proposal that clients of release 0.3.0 have left open, however old. |
-| Agents | Status replies with 512 open proposals may fill an agent's slow link. |
-| Client | A value well above 120 KB on a dead connection misses the default deadline. |
-| Client | A batch read returns no version for an absent record. |
-| Client | A `change` of over 10 s holds its turn, and should make other writers' deadlines expire. |
-| Client | A poll that dials a liar may exceed the four dials a minute. |
-| Keys | After a restored directory has revoked an ID whose key it never had, `cert issue` accepts that key. |
-| Keys | A failed revocation from a restored directory can leave a list that release 0.3.0 cannot parse, until it is repeated. |
-| Keys | Servers of release 0.3.0 can lose a revocation that the admin directory and all answering servers lack. A failed `--site` revocation without any key entry does not spread. |
-| Import | import2-5 and import2-13 remain for some ledgers that release 0.3.0 wrote. |
-| Import | While `patient-replaced` is open, the other person's export still removes the chart's allergies. |
-| Import | An undo that meets an unparsable list keeps the undone Medication's digest. |
-| Gateway | An audit entry whose append times out still reaches the file, so a refused read may be logged as `ok`. |
+| Recovery | Three full disks in an unrelated group block `settle` and the end of a suspension, because both sign an epoch. |
+| Recovery | `settle` and `recover` need a confirmation within 2 s, so they should fail at a longer round trip. |
+| Recovery | A liar or a full disk may refuse a dispute. Returned disks under servers of release 0.3.0 have not run. |
+| Membership | `cluster apply` may blame a correct member that restarts at the end of the command's own catch-up. |
+| Storage | A snapshot from between a repair and the next activation may pass as current. |
+| Storage | While a server has unreadable data of an unknown length, agents save no position for it. |
+| Agents | 512 proposals of a stalled group may hide those of higher partitions. The limit on refills counts records, not bytes. |
+| Agents | A fleet's start may evict confirmations from an agent's 128 connections. It has not been measured with the new confirmation. |
+| Client | A liar's reply above 32 KiB may end the postponement of all timeouts on a slow link. |
+| Client | At 4 Mbit/s, a read of 1 MB missed the default deadline beside reads of 40 KB, as in release 0.3.0. |
+| Client | `Open` and `Close` wait for a blocked state directory. |
+| Import | After a killed undo, an import can stay `interrupted-import` and block the undo, until the import is undone first. |
+| Gateway | `/readyz` does not confirm the map, so a ready gateway's first call may fail. |
