@@ -115,16 +115,6 @@ func TestKnownBugKeepStoredConfirmsAnEditedPatientWithoutARecordedPerson(t *test
 	})
 }
 
-func TestKnownBugBlankPatientOfAnotherSourceEndsADispute(t *testing.T) {
-	knownbug.ExpectFailure(t, "identity-lead-1", `patient 0 has "latex penicillin"`, func(t *testing.T) {
-		c := newChartOfA(t)
-		c.checkConflicts(c.newImport("south", formatPatient(0, "B", 1990)).sharePatientIDs(), merge.ReasonOtherPerson)
-		c.checkError(c.newImport("north", `{"resourceType":"Patient","id":"0"}`), nil)
-		c.checkError(c.newImport("south", formatAllergy("b", 0, "latex")).sharePatientIDs(), nil)
-		c.checkLists("penicillin")
-	})
-}
-
 // checkListsUnlessReported accepts a refusal or a conflict in place of the expected list of patient 0.
 func (c *testCluster) checkListsUnlessReported(next testImport, expected string) {
 	if _, conflicts, err := c.runImport(c.t.Context(), next); err == nil && len(conflicts) == 0 {

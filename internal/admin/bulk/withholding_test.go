@@ -134,3 +134,11 @@ func TestMapThatReassignsAChartWithholdsItDespiteKeepStored(t *testing.T) {
 	c.checkConflicts(next.resolveConflicts(merge.KeepStored, conflicts[1]), withheld, withheld, wrongPatient)
 	c.checkLists("")
 }
+
+func TestBlankPatientOfAnotherSourceEndsNoDispute(t *testing.T) {
+	c := newChartOfA(t)
+	c.checkConflicts(c.newImport("south", formatPatient(0, "B", 1990)).sharePatientIDs(), merge.ReasonOtherPerson)
+	c.checkError(c.newImport("north", `{"resourceType":"Patient","id":"0"}`), nil)
+	c.checkError(c.newImport("south", formatAllergy("b", 0, "latex")).sharePatientIDs(), nil)
+	c.checkLists("penicillin")
+}

@@ -174,5 +174,10 @@ func init() {
 			Old: "row.RunNumber == number", New: "false",
 			Test: "TestUndoneExportLeavesNoConfirmedPerson", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
+		{
+			Name: "other-sources-person-is-ignored", File: directory + "merge/identity.go",
+			Old: "m.findPerson(other)", New: "fhir.ParsePerson(other.GetResource())",
+			Test: "TestBlankPatientOfAnotherSourceEndsNoDispute", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
 	})
 }

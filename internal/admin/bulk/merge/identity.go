@@ -235,6 +235,20 @@ func (m *merger) decideSkippedIdentity() {
 	m.decideIdentity()
 }
 
+// findPerson returns the person of a Patient entry. If another source has blanked that, its Ledger supplies it.
+func (m *merger) findPerson(entry *fhir.Entry) fhir.Person {
+	person := fhir.ParsePerson(entry.GetResource())
+	if person != (fhir.Person{}) || m.getEntryName(entry) != "" {
+		return person
+	}
+	for source, ledger := range m.GetOtherLedgers() {
+		if name, ok := strings.CutPrefix(entry.GetSourceURL(), fhir.FormatFullURL(source, "")); ok {
+			return ledger.Rows[fhir.Name(name)].Person
+		}
+	}
+	return person
+}
+
 // checkPatients reports the source's Patient resources that show a split chart, or one of two people.
 func (m *merger) checkPatients() {
 	if !IsPatientKey(m.Key) {
@@ -253,7 +267,7 @@ func (m *merger) checkPatients() {
 			}
 		}
 		for _, other := range m.bundle.Entries {
-			if !m.entries.removed[other] && person.IsOther(fhir.ParsePerson(other.GetResource())) {
+			if !m.entries.removed[other] && person.IsOther(m.findPerson(other)) {
 				m.reportCondition(m.newConflict(change, getDigest(other), ReasonOtherPerson))
 			}
 		}
