@@ -6,5 +6,5 @@
 - **Cause:** The export that ended last was saved, and none with `--omit-undecryptable`.
 - **Fix:** Every successful export is saved, under a lock, unless the saved one started later.
 - **Test:** `TestExportThatStartedEarlierIsNotTheLatest` in test/e2e. The find's reproduction and its control pass.
-- **Cost:** After an export under a clock that was ahead, a restore may need `recover --accept-data-loss`.
-- **Failed attempts:** None.
+- **Cost:** None known.
+- **Failed attempts:** Ordering exports by the wall clock caused [another bug](bug-clock-setback-reorders-exports.md).

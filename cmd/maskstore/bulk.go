@@ -70,6 +70,11 @@ func connectBulkCluster(command *cobra.Command, options bulk.Options) (*bulk.Clu
 	if err != nil {
 		return nil, err
 	}
+	return s.openBulkCluster(command, options)
+}
+
+// openBulkCluster passes the session's coordinator to the result, or closes it after an error.
+func (s *session) openBulkCluster(command *cobra.Command, options bulk.Options) (*bulk.Cluster, error) {
 	keyring, err := s.config.LoadKeyring(s.store.Map())
 	if err != nil {
 		return nil, errors.Join(err, s.coordinator.Close())

@@ -47,7 +47,11 @@ func newFileExistsError(path string) error {
 }
 
 func runExport(command *cobra.Command, destination atomicfile.Destination, options bulk.Options, omitUndecryptable bool) error {
-	cluster, err := connectBulkCluster(command, options)
+	s, err := openSession(command)
+	if err != nil {
+		return err
+	}
+	cluster, err := s.openBulkCluster(command, options)
 	if err != nil {
 		return err
 	}
@@ -59,6 +63,7 @@ func runExport(command *cobra.Command, destination atomicfile.Destination, optio
 		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
 		defer stop()
 	}
+	number := reserveExportNumber(s.config)
 	var result bulk.ExportResult
 	var cause error // of an incomplete backup
 	err = atomicfile.WriteToDestination(&destination, 0o600, func(output io.Writer) (err error) {
@@ -82,7 +87,7 @@ func runExport(command *cobra.Command, destination atomicfile.Destination, optio
 		cause = fmt.Errorf("%d records could not be read, so the others were saved as %s: %w", len(result.OmittedRecordIDs), destination.Path, cause)
 	}
 	if cause == nil {
-		if err := saveLastExport(command, result.Header); err != nil {
+		if err := saveLastExport(s.config, result.Header, number); err != nil {
 			command.PrintErrf("Warning: the backup is complete, but restore will not know that it is the latest: %v\n", err)
 		}
 	}

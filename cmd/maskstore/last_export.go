@@ -9,25 +9,43 @@ import (
 	"path/filepath"
 
 	"github.com/gofrs/flock"
-	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/config"
 )
 
-// lastExportFile, in the state directory, has the header of the successful export that started last. Unlike a record, it survives the loss of the servers' disks.
+// lastExportFile, in the state directory, has a bulk.ExportHistory. Unlike a record, it survives the loss of the servers' disks.
 const lastExportFile = "last-export.json"
 
-// saveLastExport keeps the saved header if that export started later.
-func saveLastExport(command *cobra.Command, header backup.Header) error {
-	configuration, err := loadConfig(command, config.LoadClient)
-	if err != nil || configuration.StateDirectory == "" {
-		return err
-	}
-	encoded, err := json.Marshal(header)
+// reserveExportNumber returns 0 if it cannot use the file. That must not prevent a backup, and saveLastExport reports a lasting error.
+func reserveExportNumber(configuration config.Client) (number uint64) {
+	err := updateLastExport(configuration, func(history *bulk.ExportHistory, loadErr error) error {
+		number = history.ReserveNumber()
+		return loadErr
+	})
 	if err != nil {
-		return err
+		return 0
+	}
+	return number
+}
+
+// saveLastExport records a successful export, and replaces a damaged file.
+func saveLastExport(configuration config.Client, header backup.Header, number uint64) error {
+	return updateLastExport(configuration, func(history *bulk.ExportHistory, _ error) error {
+		if number == 0 {
+			number = history.ReserveNumber()
+		}
+		history.AddExport(header, number)
+		return nil
+	})
+}
+
+// updateLastExport rewrites the file under its lock, unless edit returns an error.
+func updateLastExport(configuration config.Client, edit func(history *bulk.ExportHistory, loadErr error) error) error {
+	if configuration.StateDirectory == "" {
+		return nil
 	}
 	if err := os.MkdirAll(configuration.StateDirectory, 0o700); err != nil {
 		return err
@@ -37,21 +55,26 @@ func saveLastExport(command *cobra.Command, header backup.Header) error {
 		return err
 	}
 	defer lock.Close()
-	if saved, err := loadLastExport(configuration); err == nil && saved.ClusterID == header.ClusterID && saved.StartedAt.After(header.StartedAt) {
-		return nil
+	history, err := loadLastExport(configuration)
+	if err := edit(&history, err); err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(history)
+	if err != nil {
+		return err
 	}
 	return atomicfile.Write(filepath.Join(configuration.StateDirectory, lastExportFile), encoded, 0o600)
 }
 
-// loadLastExport returns the zero header if no export has used the state directory.
-func loadLastExport(configuration config.Client) (header backup.Header, err error) {
+// loadLastExport returns the zero history if no export has used the state directory.
+func loadLastExport(configuration config.Client) (history bulk.ExportHistory, err error) {
 	path := filepath.Join(configuration.StateDirectory, lastExportFile)
 	encoded, err := os.ReadFile(path)
 	if err == nil {
-		err = json.Unmarshal(encoded, &header)
+		err = json.Unmarshal(encoded, &history)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return header, fmt.Errorf("read the time of the last export from %s: %w", path, err)
+		return history, fmt.Errorf("read the time of the last export from %s: %w", path, err)
 	}
-	return header, nil
+	return history, nil
 }

@@ -50,12 +50,13 @@ func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bul
 		}
 		return err
 	}
-	if a.RunTask(func() { err = repair.CheckReturnedDisks(a) }); err != nil {
-		return fmt.Errorf("the restore has finished, but the partitions stay suspended: %w", err)
-	}
 	lastExport, err := loadLastExport(configuration)
 	if err == nil {
 		err = source.CheckRecovery(suspended, counts, lastExport)
+	}
+	var disksErr error
+	if a.RunTask(func() { disksErr = repair.CheckReturnedDisks(a) }); disksErr != nil {
+		return fmt.Errorf("the restore has finished, but the partitions stay suspended: %w", errors.Join(err, disksErr))
 	}
 	if err != nil {
 		return fmt.Errorf(`the restore has finished, but %d partitions stay suspended until "maskstore recover --accept-data-loss": %w`,

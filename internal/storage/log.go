@@ -42,6 +42,7 @@ type Log struct {
 
 	manifestMutex    sync.Mutex
 	manifest         manifest                   // as last saved
+	stagedMetadata   []byte                     // see StageMetadata
 	retainedBytes    int64                      // as last passed to Maintain
 	syncedIndexBytes int64                      // of the head's index file
 	segments         atomic.Pointer[[]*segment] // ascending; the last is the head. Copied on write.

@@ -140,13 +140,22 @@ func (l *Log) Metadata() []byte { return l.manifest.metadata }
 func (l *Log) SaveMetadata(metadata []byte) error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
-	previous := l.manifest.metadata
-	l.manifest.metadata = metadata
+	previous, staged := l.manifest.metadata, l.stagedMetadata
+	l.manifest.metadata, l.stagedMetadata = metadata, nil
 	err := l.saveSegments(*l.segments.Load())
 	if err != nil {
-		l.manifest.metadata = previous
+		l.manifest.metadata, l.stagedMetadata = previous, staged
 	}
 	return err
+}
+
+// StageMetadata writes nothing. It sets the metadata of the next manifest that the log saves by itself; nil keeps
+// the saved metadata. It reports whether it has replaced staged metadata, in which case no manifest was saved since that call.
+func (l *Log) StageMetadata(metadata []byte) (wasStaged bool) {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	wasStaged, l.stagedMetadata = l.stagedMetadata != nil, metadata
+	return wasStaged
 }
 
 // saveSegments replaces the manifest, and then the list in memory. The caller holds manifestMutex.
@@ -155,6 +164,9 @@ func (l *Log) saveSegments(segments []*segment) error {
 		return err
 	}
 	next := manifest{formatVersion, l.manifest.directoryID, l.manifest.generation + 1, make([]manifestEntry, len(segments)), l.manifest.metadata}
+	if l.stagedMetadata != nil {
+		next.metadata = l.stagedMetadata
+	}
 	for index, s := range segments {
 		next.segments[index] = manifestEntry{s.number, unknownLength}
 		if s.isSealed {
@@ -164,7 +176,7 @@ func (l *Log) saveSegments(segments []*segment) error {
 	if err := l.writeManifest(encodeManifest(next)); err != nil {
 		return l.recordFailure(err)
 	}
-	l.manifest = next
+	l.manifest, l.stagedMetadata = next, nil
 	l.segments.Store(&segments)
 	return nil
 }

@@ -234,3 +234,18 @@ func TestExportThatStartedEarlierIsNotTheLatest(t *testing.T) {
 	c.recoverFromCopies(copies)
 	c.cli.requireExit(1, "restore", slowBackup)
 }
+
+func TestSilentServerHidesNoLaterBackup(t *testing.T) {
+	t.Parallel()
+	c := startEditedCluster(t, 1)
+	c.cli.putValue("list", "none")
+	firstBackup, copies := c.exportBackup(), c.copyDisks()
+	c.cli.putValue("list", "penicillin")
+	c.exportBackup()
+	c.recoverFromCopies(copies)
+	requireNoError(t, c.Servers[0].Stop())
+	message := c.cli.requireExit(1, "restore", firstBackup).stderr
+	if !strings.Contains(message, "a later backup") || !strings.Contains(message, "no answer from") {
+		t.Errorf("restore printed %q, expected the later backup and the silent server", message)
+	}
+}

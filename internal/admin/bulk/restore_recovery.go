@@ -61,7 +61,7 @@ func (r *recordRestorer) isStale(current records.Record, record backup.Record) b
 // CheckRecovery returns an error unless a finished restore of all of b, which began under
 // clusterMap, has left every record at least as new as it was when the backup began.
 // After a recovery, b must also be the cluster's latest backup, as far as lastExport shows; that may be zero.
-func (b *Backup) CheckRecovery(clusterMap *cluster.Map, counts Counts, lastExport backup.Header) error {
+func (b *Backup) CheckRecovery(clusterMap *cluster.Map, counts Counts, lastExport ExportHistory) error {
 	if count := len(b.Summary.OmittedRecordIDs); count > 0 {
 		return fmt.Errorf("the backup lacks %d records", count)
 	}
@@ -71,7 +71,7 @@ func (b *Backup) CheckRecovery(clusterMap *cluster.Map, counts Counts, lastExpor
 		return errors.New("the backup is from another cluster, so it lacks the writes to this one")
 	case b.Summary.RecordCount == 0:
 		return errors.New("the backup has no record")
-	case lastExport.ClusterID == clusterMap.ClusterID && b.Summary.StartedAt.Before(lastExport.StartedAt):
+	case lastExport.hasLaterExport(b.Summary.Header):
 		return fmt.Errorf("a later backup was exported at %s; restore that one too", lastExport.StartedAt.Format(time.RFC3339))
 	}
 	hasWholeVersions := b.Summary.Epoch != 0

@@ -10,6 +10,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -107,14 +108,16 @@ func TestOldEmptyOrForeignBackupEndsNoSuspensionOfARecovery(t *testing.T) {
 	other.putText("latex")
 	latest := own.beginBackupAt(getDay(2), 1).finish()
 	recovered := &cluster.Map{ClusterID: "own", Recovery: cluster.Recovery{RecoveredEpoch: 3}}
-	requireNoError(t, latest.CheckRecovery(recovered, Counts{}, latest.Summary.Header))
+	var history ExportHistory
+	history.AddExport(latest.Summary.Header, history.ReserveNumber())
+	requireNoError(t, latest.CheckRecovery(recovered, Counts{}, history))
 	for name, source := range map[string]*Backup{
 		"old": own.beginBackupAt(getDay(1), 1).finish(), "empty": empty, "foreign": other.beginBackupAt(getDay(3), 1).finish(),
 	} {
-		if source.CheckRecovery(recovered, Counts{}, latest.Summary.Header) == nil {
+		if source.CheckRecovery(recovered, Counts{}, history) == nil {
 			t.Errorf("the %s backup ends the suspension", name)
 		}
-		requireNoError(t, source.CheckRecovery(&cluster.Map{ClusterID: "own"}, Counts{}, latest.Summary.Header))
+		requireNoError(t, source.CheckRecovery(&cluster.Map{ClusterID: "own"}, Counts{}, history))
 	}
 }
 
@@ -179,4 +182,35 @@ func TestBackupCarriesTheKeylessDeletionsOfItsCluster(t *testing.T) {
 	third := newNamedCluster(t, "third")
 	third.restoreBackups(RestoreOptions{}, second.beginBackupAt(getDay(3), 1).finish(), older)
 	third.checkText("")
+}
+
+func TestCarriedKeylessDeletionAppliesAfterAnOlderBackup(t *testing.T) {
+	knownbug.ExpectFailure(t, "recovery6-7", `warfarin`, func(t *testing.T) {
+		second, older, newer := newKeylessDeletion(t)
+		second.restoreBackups(RestoreOptions{}, newer)
+		third := newNamedCluster(t, "third")
+		third.restoreBackups(RestoreOptions{}, older, second.beginBackupAt(getDay(3), 1).finish())
+		third.checkText("")
+	})
+}
+
+func TestClockSetbackKeepsTheOrderOfExports(t *testing.T) {
+	c := newNamedCluster(t, "own")
+	c.putText("none")
+	older := c.beginBackupAt(getDay(3), 1).finish()
+	c.putText("penicillin")
+	later, unrecorded := c.beginBackupAt(getDay(2), 1).finish(), c.beginBackupAt(getDay(4), 1).finish()
+	recovered := &cluster.Map{ClusterID: "own", Recovery: cluster.Recovery{RecoveredEpoch: 3}}
+	for _, completionOrder := range [][]*Backup{{older, later}, {later, older}} {
+		var history ExportHistory
+		numbers := map[*Backup]uint64{older: history.ReserveNumber(), later: history.ReserveNumber()}
+		for _, source := range completionOrder {
+			history.AddExport(source.Summary.Header, numbers[source])
+		}
+		if older.CheckRecovery(recovered, Counts{}, history) == nil {
+			t.Error("the older backup ends the suspension")
+		}
+		requireNoError(t, later.CheckRecovery(recovered, Counts{}, history))
+		requireNoError(t, unrecorded.CheckRecovery(recovered, Counts{}, history))
+	}
 }

@@ -138,6 +138,9 @@ func (c *change) findUnwritableDepartures() (unwritable []cluster.Server) {
 }
 
 func (c *change) startStep(draft *cluster.Map) error {
+	if err := c.checkRecoverySuspension(draft.Servers, draft.PreviousServers); err != nil {
+		return err
+	}
 	if err := c.contactServers(subtractServers(draft.Servers, c.current.Servers), "a new server must be running, with a valid certificate, before it joins"); err != nil {
 		return err
 	}
@@ -220,6 +223,9 @@ func (c *change) publish(servers, previous []cluster.Server) error {
 		return err
 	}
 	if err := c.checkConflict(); err != nil {
+		return err
+	}
+	if err := c.checkRecoverySuspension(servers, previous); err != nil {
 		return err
 	}
 	if err := c.signAndSend(c.current.NewSuccessor(servers, previous)); !errors.Is(err, cluster.ErrConflict) {

@@ -76,3 +76,15 @@ func (c *change) requireCompleteGroups(partitions []uint32) error {
 	}
 	return nil
 }
+
+// checkRecoverySuspension lets an epoch change only addresses while a recovery suspends partitions.
+// Their members may be active without data, and a departing one may have the last copies on a returned disk.
+func (c *change) checkRecoverySuspension(servers, previous []cluster.Server) error {
+	recovery := &c.current.Recovery
+	isSameMember := func(a, b cluster.Server) bool { return a.ID == b.ID && a.Site == b.Site }
+	keepsMembers := slices.EqualFunc(servers, c.current.Servers, isSameMember) && slices.EqualFunc(previous, c.current.PreviousServers, isSameMember)
+	if keepsMembers || !recovery.IsAwaitingRestore() || recovery.CountSuspendedPartitions() == 0 {
+		return nil
+	}
+	return fmt.Errorf("the membership cannot change while a recovery suspends partitions: %w", cluster.ErrAwaitsRestore)
+}

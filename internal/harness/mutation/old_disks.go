@@ -49,6 +49,10 @@ func init() {
 			Test: "TestRestartsAfterARepairHideNoOldDisk", IsBeyondSeeds: true,
 		},
 		{
+			Name: "first-opening-is-forgotten", File: "internal/protocol/replica/open.go", Old: "r.opening.BeforeRepair = r.opening.AtOpening", New: "",
+			Test: "TestRepairAfterTheStartHidesNoOldDisk", IsBeyondSeeds: true,
+		},
+		{
 			Name: "falling-position-is-accepted", File: agentFile, Old: "!watch.isRolledBack && ", New: "",
 			Test: "TestServersRestoredFromMemoryImagesStopServing", IsBeyondSeeds: true,
 		},

@@ -14,7 +14,7 @@ func init() {
 		},
 		{
 			Name: "old-backup-ends-a-suspension", File: directory + "restore_recovery.go", Test: "TestOldEmptyOrForeignBackupEndsNoSuspensionOfARecovery",
-			Old: "b.Summary.StartedAt.Before(lastExport.StartedAt)", New: "false",
+			Old: "lastExport.hasLaterExport(b.Summary.Header)", New: "false",
 		},
 		{
 			Name: "empty-backup-ends-a-suspension", File: directory + "restore_recovery.go", Test: "TestOldEmptyOrForeignBackupEndsNoSuspensionOfARecovery",

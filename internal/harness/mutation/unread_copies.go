@@ -25,8 +25,23 @@ func init() {
 		},
 		{
 			Name: "agent-activates-unread-copies", File: "internal/protocol/replica/returned_disk.go",
-			Old: "role == pki.RoleAdmin || !slices", New: "true || !slices",
-			Test: "TestAgentActivatesNoUnreadCopyAsUndecided", IsBeyondSeeds: true,
+			Old: "role != pki.RoleAdmin &&", New: "false &&",
+			Test: "TestAgentActivatesNoUnreadCopy", IsBeyondSeeds: true,
+		},
+		{
+			Name: "unreadable-copies-are-unprotected", File: "internal/protocol/replica/returned_disk.go",
+			Old: " || p.hadReadErrors", New: "",
+			Test: "TestUnreadableCopiesOnReturnedDisksAwaitARecovery", IsBeyondSeeds: true,
+		},
+		{
+			Name: "summary-omits-unreadable-copies", File: "internal/protocol/replica/returned_disk.go",
+			Old: "summary.RecordCount = 1", New: "summary.RecordCount = 0",
+			Test: "TestUnreadableCopiesOnReturnedDisksAwaitARecovery", IsBeyondSeeds: true,
+		},
+		{
+			Name: "membership-changes-during-a-suspension", File: "internal/admin/membership/guards.go",
+			Old: "if keepsMembers ||", New: "if true || keepsMembers ||",
+			Test: "TestOnlyAddressesChangeDuringTheSuspensionOfARecovery", IsBeyondSeeds: true,
 		},
 		{
 			Name: "activation-follows-a-failed-dispute", File: "internal/repair/recover.go",

@@ -17,7 +17,7 @@ import (
 // This file and settle.go run the production recover and settle commands. The simulated administrator sees
 // only their output, and so cannot tell a forgery from a client's value, or a liar from a correct server.
 
-// maxRecoveryAttemptCount allows for two failures of each liar, and for one refusal.
+// maxRecoveryAttemptCount allows for two failures of each liar, and for two refusals.
 const maxRecoveryAttemptCount = 10
 
 // One in lostGroupSeedInterval seeds runs scheduleLostGroup.
@@ -94,11 +94,11 @@ func (s *simulation) resumePartitions() {
 }
 
 func newRecoverOptions(pageSize int) repair.RecoverOptions {
-	return repair.RecoverOptions{PageSize: pageSize, DiscardsUnreadable: true, ReportRecord: func(repair.RecoveredRecord) error { return nil }}
+	return repair.RecoverOptions{PageSize: pageSize, ReportRecord: func(repair.RecoveredRecord) error { return nil }}
 }
 
 // startRecover repeats recover until it succeeds, and follows the advice in its errors: it gives
-// up a server that has failed twice, and accepts missing records unless the agents activate the group.
+// up unreadable data and a server that has failed twice, and accepts missing records unless the agents activate the group.
 func (s *simulation) startRecover(pageSize int, ignoredIDs ...string) *command {
 	options := newRecoverOptions(pageSize)
 	options.IgnoredIDs = slices.Clone(ignoredIDs)
@@ -129,6 +129,12 @@ func (s *simulation) startRecover(pageSize int, ignoredIDs ...string) *command {
 				hasWaitedForAgents = true
 				task.Sleep(admin, interventionDelay)
 				continue
+			}
+			if errors.Is(err, repair.ErrReadErrors) {
+				if !slices.ContainsFunc(s.servers, func(server *server) bool { return server.isByzantine || server.hasDiskFault }) {
+					s.reportViolation(ViolationFailure, "recover reports read errors, although no disk had a fault: %v", err)
+				}
+				options.DiscardsUnreadable = true
 			}
 			options.AllowsMissingRecords = options.AllowsMissingRecords || errors.Is(err, repair.ErrTooFewSurvivors) || errors.Is(err, repair.ErrUncheckedSurvivors)
 		}
@@ -176,7 +182,7 @@ func (r *run) emptyRefusingServer(s *server) {
 		if s.disk != disk || !s.refusesMap() {
 			return
 		}
-		if s.hasMissedRecovery() && !s.isByzantine && !s.wasIgnored && !s.hasOldDisk {
+		if !s.isByzantine && !s.wasIgnored && !s.hasOldDisk {
 			r.reportViolation(ViolationFailure, "%s refuses the map, although it was neither ignored nor given an old disk", s.ID)
 		}
 		r.counts[CountMissedRecoveries]++

@@ -12,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/task"
 )
 
 // membershipChange is one run of the administrator's command.
@@ -36,6 +37,10 @@ func (s *simulation) startChange(target []cluster.Server) *membershipChange {
 		err := register.ErrUnavailable
 		for errors.Is(err, register.ErrUnavailable) && change.host.err == nil {
 			err = membership.Apply(change.host, membership.Options{Target: target, SigningKey: signingKey})
+			if errors.Is(err, cluster.ErrAwaitsRestore) && s.adminStore.Map().Recovery.RecoveredEpoch != 0 {
+				task.Sleep(change.host, time.Second)
+				err = register.ErrUnavailable
+			}
 			if (errors.Is(err, membership.ErrNoAnswer) || errors.Is(err, membership.ErrCannotStore)) && slices.ContainsFunc(target, s.isLyingOutsider) {
 				target = s.adminStore.Map().Servers // A server that refuses the map cannot be added.
 			}

@@ -80,6 +80,38 @@ func TestRestartsAfterARepairHideNoOldDisk(t *testing.T) {
 	}
 }
 
+func TestRepairAfterTheStartHidesNoOldDisk(t *testing.T) {
+	for _, isOld := range []bool{false, true} {
+		t.Run(fmt.Sprint("old disks: ", isOld), func(t *testing.T) {
+			s, options := newDefaultSizeScript(t), repair.Options{Positions: positionTable{}}
+			var restored []*server
+			if isOld {
+				restored = s.servers[2:10]
+			}
+			latest := s.restoreAfterAWrite(options, restored...)
+			for _, server := range s.servers[2:10] {
+				server.hasDiskFault = true
+				server.disk.SetFault(func(operation memfs.Operation, name string) error {
+					if operation == memfs.OperationRead && strings.HasSuffix(name, ".segment") {
+						return syscall.EIO
+					}
+					return nil
+				})
+				server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindRead, Record: s.record.id, ValueChoice: wire.ValueCommitted})
+				server.scheduleMaintenance(0)
+			}
+			s.runFor(2 * maintenancePeriod)
+			restartWithReadErrors(s.servers[2:10], nil)
+			s.startAgent(options)
+			if isOld {
+				s.requireNever("a server answers clients", s.isServing(s.servers...))
+				return
+			}
+			s.requireRecovery(latest)
+		})
+	}
+}
+
 // activatePartition stands for a catch-up in a group with enough sources.
 func activatePartition(servers []*server, partition uint32) {
 	for _, server := range servers {

@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"errors"
+	"syscall"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -113,4 +116,50 @@ func TestMapOfAnotherRecoveryEndsNoSuspension(t *testing.T) {
 	installMap(unrelated, s.servers[:10]...)
 	s.startDefaultAgent()
 	s.requireNever("a server answers clients", s.isServing(s.servers[:10]...))
+}
+
+// An agent of release 0.3.0 sends this Activate although the member's copy is ahead of the group's.
+func TestAgentActivatesNoUnreadCopy(t *testing.T) {
+	s, returned, _ := newUnreadCopiesScript(t)
+	activatePartition(returned, 0)
+	s.require(returned[0].getPartitionState(0) == wire.StateIncomplete, "an agent has activated the partition")
+}
+
+func TestUnreadableCopiesOnReturnedDisksAwaitARecovery(t *testing.T) {
+	s, returned, detached := newUnreadCopiesScript(t)
+	restartWithReadErrors(returned, syscall.EIO)
+	s.startDefaultAgent()
+	s.runFor(observationTime)
+	err := s.waitForCommand(s.startCommand(func(admin *host) error { return repair.CheckReturnedDisks(admin) }))
+	s.require(err != nil, "a restore may end the suspension")
+	_, err = s.runRecover(repair.RecoverOptions{AllowsMissingRecords: true})
+	s.require(errors.Is(err, repair.ErrReadErrors), "recover returned %v, expected ErrReadErrors", err)
+	restartWithReadErrors(returned, nil)
+	summary := s.recoverWithoutResuming()
+	s.require(summary.UndecidedCount == 1, "%d records are undecided, expected 1", summary.UndecidedCount)
+	s.resumePartitions()
+	s.settleWithVersion(detached)
+}
+
+func TestAdministratorCanDiscardUnreadableCopiesOnReturnedDisks(t *testing.T) {
+	s, returned, _ := newUnreadCopiesScript(t)
+	restartWithReadErrors(returned, syscall.EIO)
+	_, err := s.runRecover(repair.RecoverOptions{DiscardsUnreadable: true})
+	s.require(err == nil, "recover failed: %v", err)
+	s.requireRecovery(wire.Version{})
+}
+
+func TestOnlyAddressesChangeDuringTheSuspensionOfARecovery(t *testing.T) {
+	s, _, _ := newUnreadCopiesScript(t)
+	s.startDefaultAgent()
+	for _, target := range [][]cluster.Server{s.moveServers(s.servers[9]), s.initialMap.Servers} {
+		err := s.runApply(membership.Options{Target: target})
+		s.require(err == nil, "the address change failed: %v", err)
+	}
+	_, target := s.replaceFirstServers()
+	epoch := s.adminStore.Map().Epoch
+	err := s.runApply(membership.Options{Target: target})
+	s.require(errors.Is(err, cluster.ErrAwaitsRestore) && s.adminStore.Map().Epoch == epoch, "Apply returned %v, expected ErrAwaitsRestore and no epoch", err)
+	summary := s.recoverWithoutResuming()
+	s.require(summary.UndecidedCount == 1, "%d records are undecided, expected 1", summary.UndecidedCount)
 }

@@ -61,6 +61,7 @@ func (r *Replica) markAllIncomplete() {
 
 // markUnreadable is markIncomplete for a loss that ends with the read errors.
 func (p *partition) markUnreadable() {
+	p.hadReadErrors = true
 	if p.state != wire.StateIncomplete {
 		p.state, p.isOnlyUnreadable = wire.StateIncomplete, true
 	}

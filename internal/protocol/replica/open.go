@@ -56,7 +56,8 @@ func openReplica(options Options, isNewCluster bool, previous storage.Position) 
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.Directory, err), log.Close())
 	}
 	for index := range r.partitions {
-		r.partitions[index].hadRecordsAtOpening = r.partitions[index].committed.count > 0
+		p := &r.partitions[index]
+		p.hadRecordsAtOpening = p.committed.count > 0 || p.hadReadErrors && p.isMember
 	}
 	return r, nil
 }
@@ -79,6 +80,11 @@ func (r *Replica) loadState(isNewCluster bool) error {
 	r.savedRevocations.Store(r.Revocations())
 	r.opening.OpeningID = max(r.bootID.Load(), 1)
 	r.opening.AtOpening = cmp.Or(r.opening.AtOpening, wire.LogPosition(r.log.GetPosition()))
+	if r.opening.BeforeRepair == (wire.LogPosition{}) {
+		// The manifest of a later repair saves this position. The opening does not, because the disk may be full.
+		r.opening.BeforeRepair = r.opening.AtOpening
+		r.log.StageMetadata(r.encodeMetadata(r.Map(), r.Revocations()))
+	}
 	return r.installMap(r.options.BootstrapMap)
 }
 

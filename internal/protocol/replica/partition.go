@@ -39,7 +39,8 @@ type partition struct {
 	undecided map[wire.RecordID]wire.State
 	// isOnlyUnreadable says that read errors alone make the partition incomplete, so that an opening without any restores it.
 	isOnlyUnreadable    bool
-	hadRecordsAtOpening bool
+	hadRecordsAtOpening bool // or unreadable data, which may have some
+	hadReadErrors       bool // since the opening or the last activation
 	// unreadableRecords is isOnlyUnreadable for undecided records, which the metadata then has as recovering. Replica.controlMutex guards it.
 	unreadableRecords map[wire.RecordID]bool
 

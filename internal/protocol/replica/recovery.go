@@ -28,10 +28,8 @@ func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request 
 		r.recordInspections(control.Partitions)
 	}
 	switch {
-	case request.Kind == wire.KindActivate && !r.mayActivate(role, control):
-		return wire.StatusRecovering
 	case request.Kind == wire.KindActivate:
-		return r.activatePartitions(control)
+		return r.handleActivate(role, *control)
 	case request.Kind == wire.KindRemove && control.MarkNumber == 0:
 		return r.discardCopyAhead(request)
 	case request.Kind == wire.KindMark || request.Kind == wire.KindRemove:
@@ -41,7 +39,7 @@ func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request 
 	case request.Kind == wire.KindSummarize && !control.IsByBucket:
 		reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), Summaries: make([]wire.Summary, len(control.Partitions))}
 		for position, index := range control.Partitions {
-			reply.Control.Summaries[position] = r.partitions[index].getSummary()
+			reply.Control.Summaries[position] = r.summarizePartition(index)
 		}
 	case request.Kind == wire.KindList && len(control.Partitions) == 1 && control.Limit > 0:
 		p := &r.partitions[control.Partitions[0]]
@@ -134,7 +132,10 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 		p := r.getPartition(record)
 		undecidedRecords[p] = append(undecidedRecords[p], record)
 	}
-	hasCompleted, hasDurableChange := false, !r.wasActivated && r.opening.BeforeRepair != wire.LogPosition{}
+	hasCompleted, hasDurableChange := false, false
+	if !r.wasActivated && r.opening.BeforeRepair != (wire.LogPosition{}) {
+		hasDurableChange = !r.log.StageMetadata(nil) // A manifest has BeforeRepair, which must be removed.
+	}
 	r.wasActivated = true
 	for _, index := range control.Partitions {
 		if p := &r.partitions[index]; p.state != wire.StateActive {
@@ -150,6 +151,7 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 			hasDurableChange = hasDurableChange || !maps.Equal(p.undecided, undecided)
 			p.mutex.Lock()
 			p.state, p.undecided, p.isOnlyUnreadable = wire.StateActive, undecided, false
+			p.hadReadErrors = false
 			p.mutex.Unlock()
 		}
 	}
@@ -201,6 +203,10 @@ func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.R
 	reply.Control.Accusations, reply.Control.Position = r.accusations.list(now, r.Map()), r.opening
 	reply.Control.Server.StorageFailed = r.HasStorageFailed(now)
 	reply.Control.Position.Current = wire.LogPosition(r.log.GetPosition())
+	// A copy from before the activation has the same BeforeRepair, which an agent must then no longer accept.
+	if r.wasActivated && !r.isMetadataDeferred && r.Err() == nil && r.opening.BeforeRepair.Length != wire.UnknownLength {
+		reply.Control.Position.BeforeRepair = wire.LogPosition{}
+	}
 	reply.Control.Position.HasUnreadableData = slices.ContainsFunc(*r.members.Load(), r.hasUnreadableData)
 	if role == pki.RoleRepair {
 		reply.Control.Entries = r.listOpenProposals(cmp.Or(control.Limit, wire.PolledProposalCount))

@@ -15,8 +15,8 @@ import (
 // suspension of a recovery. The caller holds the partition's lock.
 func (r *Replica) awaitsRecovery(index uint32) bool {
 	p, recovery := &r.partitions[index], &r.Map().Recovery
-	return p.isMember && p.state == wire.StateIncomplete && p.hadRecordsAtOpening && p.committed.count > 0 &&
-		recovery.IsAwaitingRestore() && recovery.IsPartitionSuspended(index)
+	mayHaveCopies := p.hadRecordsAtOpening && (p.committed.count > 0 || p.hadReadErrors)
+	return p.isMember && p.state == wire.StateIncomplete && mayHaveCopies && recovery.IsAwaitingRestore() && recovery.IsPartitionSuspended(index)
 }
 
 // mayStore reports whether a Store may run. The caller holds the partition's lock.
@@ -24,14 +24,35 @@ func (r *Replica) mayStore(role pki.Role, request *wire.Request) bool {
 	return role == pki.RoleAdmin && request.IsRecovery || !r.awaitsRecovery(r.Map().GetPartition(request.Record))
 }
 
-// mayActivate lets an agent activate such a partition only if all its records agree with the group's.
-func (r *Replica) mayActivate(role pki.Role, control *wire.ControlRequest) bool {
-	return role == pki.RoleAdmin || !slices.ContainsFunc(control.Undecided, func(record wire.RecordID) bool {
-		p := r.getPartition(record)
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		return r.awaitsRecovery(r.Map().GetPartition(record))
-	})
+// handleActivate omits such partitions from an agent's Activate, and refuses it if nothing remains. The caller holds controlMutex.
+func (r *Replica) handleActivate(role pki.Role, control wire.ControlRequest) wire.Status {
+	if role != pki.RoleAdmin && len(control.Partitions) > 0 {
+		control.Partitions = slices.DeleteFunc(slices.Clone(control.Partitions), r.hasUnreadCopies)
+		if len(control.Partitions) == 0 {
+			if len(control.Decided) == 0 {
+				return wire.StatusRecovering
+			}
+			control.Undecided = nil
+		}
+	}
+	return r.activatePartitions(&control)
+}
+
+// summarizePartition counts at least one record in such a partition, even if none is readable, so that a restore notices it.
+func (r *Replica) summarizePartition(index uint32) wire.Summary {
+	summary := r.partitions[index].getSummary()
+	if summary.RecordCount == 0 && r.hasUnreadCopies(index) {
+		summary.RecordCount = 1
+	}
+	return summary
+}
+
+// hasUnreadCopies is awaitsRecovery for a caller that does not hold the partition's lock.
+func (r *Replica) hasUnreadCopies(index uint32) bool {
+	p := &r.partitions[index]
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return r.awaitsRecovery(index)
 }
 
 // checkResumption refuses a map that ends the suspension of such a partition. The caller holds every lock.

@@ -7,8 +7,8 @@ type DiskPosition struct {
 	// OpeningID is drawn whenever the server opens its storage. It is zero only in the zero DiskPosition.
 	OpeningID          uint64
 	AtOpening, Current LogPosition
-	// BeforeRepair is the AtOpening of the first opening since the last activation that has added a segment, or zero.
-	// That segment puts the later openings of an old copy ahead of the position that an agent has saved.
+	// BeforeRepair is the AtOpening of the first opening since the last activation, or zero.
+	// A repair adds a segment, which puts the later openings of an old copy ahead of the position that an agent has saved.
 	BeforeRepair LogPosition
 	// HasUnreadableData says that an incomplete partition becomes recovering if read errors end.
 	HasUnreadableData bool
