@@ -268,3 +268,21 @@ func TestEntryWithAnotherFullURLIsNoSideOfAnUnknownHistory(t *testing.T) {
 	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts...))
 	c.checkLists("latex penicillin")
 }
+
+func TestRestoredEntryOfAKilledImportIsAConflictAfterItsRemoval(t *testing.T) {
+	c := newNamedCluster(t, "old")
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "pollen")))
+	c.addEntries(0, newClientEntry("x", "latex"))
+	misfiled, moved := c.newImport("north", formatAllergy("c", 0, "soy")), c.newImport("north", formatAllergy("c", 1, "soy"))
+	export := c.beginBackup()
+	c.runBeforeWrite(formatKey(0), func(write func() error) error { return errors.Join(errKilled, write()) })
+	c.checkError(misfiled, errKilled)
+	export.addRecords(formatKey(0))
+	c.checkConflicts(misfiled)
+	c.checkConflicts(moved)
+	c = export.restoreIntoNewCluster()
+	c.checkError(misfiled, nil)
+	c.checkConflicts(moved, unknownHistory, ReasonRestoredLedger)
+	c.resolveAll(merge.TakeSource, ReasonRestoredLedger)
+	c.checkLists("latex pollen", "soy")
+}

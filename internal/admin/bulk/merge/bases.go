@@ -111,10 +111,18 @@ func (m *merger) checkFoundEntries() {
 		row := m.rows[name]
 		_, isStated := m.changes[name]
 		isFirstStatement := isStated && row.IsFound && row.State.Export.Sequence == 0
-		if isFirstStatement || m.bases[name].IsZero() && len(row.History) == 0 && len(m.Ledger.Intents) == 0 {
+		if isFirstStatement || m.bases[name].IsZero() && len(row.History) == 0 && len(m.Ledger.Intents) == 0 || m.isAddedAfterMark(name) {
 			m.bases[name] = unknownBase
 		}
 	}
+}
+
+// isAddedAfterMark reports whether the Ledger attributes a resource only to later writes than that of a restored record.
+// The record may have it all the same, because CommitIntent attributes an interrupted write to its repetition.
+func (m *merger) isAddedAfterMark(name fhir.Name) bool {
+	mark := m.provenance.getMark(m.Name)
+	isLater := func(revision Revision) bool { return revision.WriteID > mark && !revision.Base.IsZero() }
+	return mark != 0 && m.bases[name].IsZero() && slices.ContainsFunc(m.rows[name].History, isLater)
 }
 
 // addFoundRow records an entry of the source that the Ledger lacks, and returns its base. If a complete
