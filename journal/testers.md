@@ -85,13 +85,15 @@ They come from reading or from a single observation.
 | Recovery | Three full disks in an unrelated group block `settle` and the end of a suspension, because both sign an epoch. |
 | Recovery | `settle` and `recover` need a confirmation within 2 s, so they should fail at a longer round trip. |
 | Recovery | A liar or a full disk may refuse a dispute. Returned disks under servers of release 0.3.0 have not run. |
-| Membership | `cluster apply` may blame a correct member that restarts at the end of the command's own catch-up. |
-| Storage | A snapshot from between a repair and the next activation may pass as current. |
+| Membership | `cluster apply` may blame a correct member that restarts at the end of the command's own catch-up. That of release 0.3.0 can delete a returned disk's copies. |
+| Storage | A snapshot from between a repair and the next activation, or with an interrupted compaction, may pass as current. |
 | Storage | While a server has unreadable data of an unknown length, agents save no position for it. |
 | Agents | 512 proposals of a stalled group may hide those of higher partitions. The limit on refills counts records, not bytes. |
 | Agents | A fleet's start may evict confirmations from an agent's 128 connections. It has not been measured with the new confirmation. |
 | Client | A liar's reply above 32 KiB may end the postponement of all timeouts on a slow link. |
 | Client | At 4 Mbit/s, a read of 1 MB missed the default deadline beside reads of 40 KB, as in release 0.3.0. |
 | Client | `Open` and `Close` wait for a blocked state directory. |
+| Import | Four testers in a row found holes in the withholding of disputed charts, because each merge infers the dispute anew. Binding each chart to one person, which only a confirmation changes, may close them all. |
+| Import | A client that blanks or deletes the first person's Patient may end `other-person`. A complete export with a wrong map empties a chart that the map gives to nobody. |
 | Import | After a killed undo, an import can stay `interrupted-import` and block the undo, until the import is undone first. |
 | Gateway | `/readyz` does not confirm the map, so a ready gateway's first call may fail. |
