@@ -1,6 +1,6 @@
 # `settle` completed a failed put that acknowledged edits had passed
 
-- **ID:** core2-8. **Promises:** C4, P1. **Status:** partly fixed.
+- **ID:** core2-8. **Promises:** C4, P1. **Status:** partly fixed. The rest is a case of KB7.
 - **Found by:** a model-run tester of the fixes of `settle` and `recover`.
 - **Symptom:** `settle --key` on a readable record erased two patches.
 - **Cause:** A listed version with b+1 holders overrode the result of the vote.

@@ -34,7 +34,7 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | recovery6 | 117993b | Fixes of recovery5 and storage5 | 7 | Three recoveries beside two liars |
 | transport6 | 117993b | Fixes of transport5 | 3 | 819 reads under firewalls, outages, pauses and lies |
 
-No tester has yet tried the fixes of the finds of keys6, gateway7, import6, recovery6 and transport6, or the repetition of summaries. Those of KB28, KB30, KB12 to KB15 and storage-lead-1 were only read.
+No tester has yet tried the fixes of the finds of keys6, gateway7, import6, recovery6 and transport6, the repetition of summaries, or the fix of simulator-1. Those of KB28, KB30, KB12 to KB15 and storage-lead-1 were only read.
 
 ## Seeds
 
@@ -50,6 +50,7 @@ Each range was new. Every failure has a file `bug-*.md`.
 | 107000000 | 42,000 | With the fixes of core3 | 1 false suspect |
 | 108100000 | 84,000, of which 30,000 with `--patches` | 9802c28 | 0 |
 | 109000000 | 25,500 | With inspections and stopped clocks | 0 |
+| 109300000 | 120,000, of which 56,000 with `--patches` | 69dbded | 1 stall |
 | 110000000 | 28,000, of which 14,000 lose a group | With the fixes of core3 and tools4 | 5 stalls, and 5 [verdicts of the checker that were changed](simulation-campaigns.md) |
 | 112000000 | 10,000 with `--patches` | With request IDs | 1 stall |
 | 114000000 | 44,000 | With the fixes of core4 | 1 stall, and 2 violations by a fix of gateway-7 that was undone |

@@ -135,11 +135,8 @@ func (l *Log) replaySegment(listed manifestEntry, buffer *[]byte, apply func(Ent
 	s := &segment{number: listed.number, file: file, isSealed: true}
 	segments := append(*l.segments.Load(), s)
 	l.segments.Store(&segments)
-	if contents, err = s.readContents(l.fileSystem, listed.length, buffer); err != nil {
+	if contents, err = l.readSegment(s, listed.length, buffer); err != nil {
 		return contents, err
-	}
-	if contents.length == 0 && listed.length != 0 && l.manifest.formatVersion > 1 {
-		contents.loss = newLossError(s.number, 0) // addSegment wrote an empty batch.
 	}
 	s.length.Store(contents.length)
 	s.indexBytes.Store(int64(len(contents.index)))
@@ -158,6 +155,15 @@ func (l *Log) replaySegment(listed manifestEntry, buffer *[]byte, apply func(Ent
 		l.recovery.scans = append(l.recovery.scans, scannedSegment{s, contents, listed.length != unknownLength})
 	}
 	return contents, nil
+}
+
+// readSegment is readContents, and also reports the loss of the empty batch that addSegment wrote.
+func (l *Log) readSegment(s *segment, listedLength uint32, buffer *[]byte) (segmentContents, error) {
+	contents, err := s.readContents(l.fileSystem, listedLength, buffer)
+	if err == nil && contents.length == 0 && listedLength != 0 && l.manifest.formatVersion > 1 {
+		contents.loss = newLossError(s.number, 0)
+	}
+	return contents, err
 }
 
 // Start makes metadata and everything that Replay reported durable, and permits writes. The

@@ -65,7 +65,7 @@ func (l *Log) checkUnreadableTails() error {
 		if s.lengthWithTail == 0 {
 			return false
 		}
-		contents, err := s.readContents(l.fileSystem, s.lengthWithTail, new([]byte))
+		contents, err := l.readSegment(s, s.lengthWithTail, new([]byte))
 		return err == nil && !contents.hasUnreadableTail()
 	})
 	if isReadable {

@@ -29,3 +29,25 @@ func TestLostLastBlocksCauseNoStaleRead(t *testing.T) {
 	s.removeRule(rule)
 	s.requireRecovery(expected)
 }
+
+func TestZeroedSegmentWithAnUnreadableIndexIsRefilled(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	damaged := s.servers[0]
+	damaged.hasDiskFault = true
+	damaged.crash(true)
+	damaged.disk.OverwriteRange("000000000001.segment", 0, make([]byte, 512))
+	damaged.disk.SetUnreadableRange("000000000001.index", 0, 4096)
+	damaged.disk.OverwriteRange("000000000001.index", 0, make([]byte, 4096))
+	damaged.start()
+	version := s.write()
+	var keepMaintaining func()
+	keepMaintaining = func() {
+		if damaged.isRunning() {
+			damaged.scheduleMaintenance(0)
+		}
+		s.schedule(reopenDelay, keepMaintaining)
+	}
+	keepMaintaining()
+	s.startDefaultAgent()
+	s.requireRecovery(version)
+}
