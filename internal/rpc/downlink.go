@@ -10,13 +10,17 @@ import (
 // concurrentValueCount allows for the b+1 copies of a value that a read may request at once.
 const concurrentValueCount = 4
 
+// minDownloadBytes is the size from which a value sets overtakenUntil. It is just below the size
+// from which a reply in datagrams sets busyUntil, so that a series of those cannot prolong a wait.
+const minDownloadBytes = 4 << 10
+
 // Downlink is what the Peers of one client know of the link that their replies share. The zero value is idle.
 //
 // While a value arrives slowly from any server, the other servers' replies may wait behind them. A timeout
 // would discard those replies and make the operation ask for further copies, which then delay the next ones.
 type Downlink struct {
 	busyUntil atomic.Int64
-	// overtakenUntil is when the latest large value to arrive was requested. Input that was due before that is not behind it.
+	// overtakenUntil is when the latest download to finish was requested. Input that was due before that is not behind it.
 	overtakenUntil atomic.Int64
 }
 

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -8,12 +9,18 @@ import (
 )
 
 func TestLaterDownloadsDoNotHideADeadConnection(t *testing.T) {
+	for _, valueBytes := range []int{5_000, 30_000, 1 << 20} {
+		t.Run(strconv.Itoa(valueBytes), func(t *testing.T) { checkDeadConnectionBesideDownloads(t, valueBytes) })
+	}
+}
+
+func checkDeadConnectionBesideDownloads(t *testing.T, valueBytes int) {
 	dead, working := newFixture(t), newFixture(t)
 	working.peer.downlink = dead.peer.downlink
 	downloadValues := func(count int) {
 		for range count {
 			reply := working.sendRequest(wire.Request{Kind: wire.KindRead, ValueChoice: wire.ValueHighest}, time.Second)
-			reply.Value = make([]byte, 1<<20)
+			reply.Value = make([]byte, valueBytes)
 			working.receiver.HandleDownloadProgress(working.now, len(reply.Value))
 			working.advanceClock(400 * time.Millisecond)
 			dead.advanceClock(400 * time.Millisecond)

@@ -99,6 +99,11 @@ func init() {
 			Old: "int64(dueAt) < d.overtakenUntil.Load()", New: "false",
 		},
 		{
+			Name: "download-of-30-kb-hides-a-dead-connection", File: "internal/rpc/receiver.go", IsBeyondSeeds: true,
+			Test: "TestLaterDownloadsDoNotHideADeadConnection", TestPackage: "./internal/rpc",
+			Old: ">= minDownloadBytes", New: "> MaxSmallBytes",
+		},
+		{
 			Name: "first-requests-get-no-transfer-time", File: "internal/coordinator/engine/execution.go", IsBeyondSeeds: true,
 			Test: "TestReadOnASlowLinkDownloadsFewCopies",
 			Old:  "if j.load == loadIdle && request.SmallValueOnly {", New: "if false {",
