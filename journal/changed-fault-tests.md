@@ -203,6 +203,8 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | A lost conditional write may return if a proposer stores it again (72e315f) | **Too wide. Narrowed.** It had also excused a read between the loss and the republication. |
 | `recoverFromCopies` repeats `recover` once after a restart (b2b00ac) | Slightly weaker, and accepted |
 | `addLateLoss` excused any host whose clock had ever stopped; every old disk counted as lost after a recovery; the administrator overrode `ErrUncheckedSurvivors` | **Too wide. Narrowed** (257bc1e) |
+| Any server that refused the end of a suspension was emptied without a violation; every seed discarded unreadable data | **Too wide. Narrowed** (3de792e), which exposed simulator-2 |
+| `startChange` repeated a refused change also after the suspension | **Slightly weaker. Narrowed** as its reviewer proposed |
 | A server that has stopped on a full disk does not count as refusing a map | Justified |
 | After an interrupted `recover` with unread copies, progress with q servers is checked only after another run (`needsAnotherRecovery`) | **Weaker for progress, and left** |
 
@@ -218,7 +220,9 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | `TestLaterServerBundleHasRevocationsButNoData` compares the signed bytes (b44fb5a) | As strict, by a second model's reading: equal bytes imply equal versions. |
 | `TestUnwritableDirectoryRequiresConfirmation`, `TestEmptiedServersRaiseNoListVersion` and `TestAgentSpreadsARevocationThatOneServerHasStored` passed without their rules | **Weaker. Restored** (759a67d, 14c2b28 and the fixes of keys6) |
 | `ExpiredMapNeedsMajorityOfSites` needs an agent for a read with five of nine servers | Stricter for safety, and weaker for progress, as the fix of network-5 is |
-| Import's model allows a dispute in any chart that was in use and gets another patient | **Looser than needed** |
+| Import's model allowed a dispute in any chart that was in use and got another patient; the mutation `undo-forgets-withholding` became a larger flaw | **Looser. Tightened** with the fixes of import6 |
+| `TestSwappedMapWithoutPatientsWithholdsTheChart` no longer catches `misfiled-patient-is-no-dispute` | A new test catches it. |
+| `TestCompletionOfARevocationCoversAPostdatedWorkstation` repeats the revocation itself | **Weaker for progress, and left** |
 
 ### The gateway and patches
 

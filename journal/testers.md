@@ -33,6 +33,7 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | import6 | 117993b | Fixes of import5 | 11 | 18 seeds of the fuzzer |
 | recovery6 | 117993b | Fixes of recovery5 and storage5 | 7 | Three recoveries beside two liars |
 | transport6 | 117993b | Fixes of transport5 | 3 | 819 reads under firewalls, outages, pauses and lies |
+| history7 | 06ffc3d | Histories of reads, writes and patches | 0 | 205,218 recorded operations beside liars, faults and both releases |
 
 No tester has yet tried the fixes of the finds of keys6, gateway7, import6, recovery6 and transport6, the repetition of summaries, or the fix of simulator-1. Those of KB28, KB30, KB12 to KB15 and storage-lead-1 were only read.
 
@@ -51,6 +52,7 @@ Each range was new. Every failure has a file `bug-*.md`.
 | 108100000 | 84,000, of which 30,000 with `--patches` | 9802c28 | 0 |
 | 109000000 | 25,500 | With inspections and stopped clocks | 0 |
 | 109300000 | 120,000, of which 56,000 with `--patches` | 69dbded | 1 stall |
+| 109500000 | 44,000, of which 20,000 with `--patches` | f297ae4 | 1 refused map, still open (simulator-2) |
 | 110000000 | 28,000, of which 14,000 lose a group | With the fixes of core3 and tools4 | 5 stalls, and 5 [verdicts of the checker that were changed](simulation-campaigns.md) |
 | 112000000 | 10,000 with `--patches` | With request IDs | 1 stall |
 | 114000000 | 44,000 | With the fixes of core4 | 1 stall, and 2 violations by a fix of gateway-7 that was undone |
@@ -92,7 +94,6 @@ They come from reading or from a single observation.
 | Agents | 512 proposals of a stalled group may hide those of higher partitions. The limit on refills counts records, not bytes. |
 | Agents | A fleet's start may evict confirmations from an agent's 128 connections. It has not been measured with the new confirmation. |
 | Client | A liar's reply above 32 KiB may end the postponement of all timeouts on a slow link. |
-| Client | At 4 Mbit/s, a read of 1 MB missed the default deadline beside reads of 40 KB, as in release 0.3.0. |
 | Client | `Open` and `Close` wait for a blocked state directory. |
 | Import | Four testers in a row found holes in the withholding of disputed charts, because each merge infers the dispute anew. Binding each chart to one person, which only a confirmation changes, may close them all. |
 | Import | A client that blanks or deletes the first person's Patient may end `other-person`. A complete export with a wrong map empties a chart that the map gives to nobody. |

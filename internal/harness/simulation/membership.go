@@ -37,7 +37,7 @@ func (s *simulation) startChange(target []cluster.Server) *membershipChange {
 		err := register.ErrUnavailable
 		for errors.Is(err, register.ErrUnavailable) && change.host.err == nil {
 			err = membership.Apply(change.host, membership.Options{Target: target, SigningKey: signingKey})
-			if errors.Is(err, cluster.ErrAwaitsRestore) && s.adminStore.Map().Recovery.RecoveredEpoch != 0 {
+			if errors.Is(err, cluster.ErrAwaitsRestore) && s.adminStore.Map().Recovery.IsAwaitingRestore() {
 				task.Sleep(change.host, time.Second)
 				err = register.ErrUnavailable
 			}

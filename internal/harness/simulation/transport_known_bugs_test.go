@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/protocol/register"
 )
 
 func newWorkstationScript(t *testing.T, layout topology) *loadScript {
@@ -40,5 +41,27 @@ func TestOutageCostsAClientWithoutCookiesFewDials(t *testing.T) {
 		s.disconnectServers(dropMessage, s.servers...)
 		s.runWorkload(1)
 		s.expectAtMost("the dial count of the second minute", s.runWorkload(1).dialCount, maxDialCount)
+	})
+}
+
+func TestLargeReadMeetsItsDeadlineBesideSmallerReads(t *testing.T) {
+	knownbug.ExpectFailure(t, "transport-lead-4", "the large read did not succeed", func(t *testing.T) {
+		s := newWorkstationScript(t, groupTopology)
+		s.measureSeconds(s.workstation.newWrite(s.records[0], 1_000_000))
+		s.measureSeconds(s.workstation.newWrite(s.records[1], 40_000))
+		s.limitLink(3, 40_000)
+		var readRepeatedly func()
+		readRepeatedly = func() {
+			read := s.workstation.newRead(s.records[1], register.ReadOptions{})
+			read.onDone = func() { s.schedule(0, readRepeatedly) }
+			read.start(operationTimeout)
+		}
+		readRepeatedly()
+		s.runFor(time.Second)
+		for range 3 {
+			if read := s.workstation.newRead(s.records[0], register.ReadOptions{}).start(operationTimeout); !s.runUntil(operationTimeout, read.hasSucceeded) {
+				t.Fatalf("the large read did not succeed: %v", read.err)
+			}
+		}
 	})
 }
