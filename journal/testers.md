@@ -53,6 +53,7 @@ Each range was new. Every failure has a file `bug-*.md`.
 | 109000000 | 25,500 | With inspections and stopped clocks | 0 |
 | 109300000 | 120,000, of which 56,000 with `--patches` | 69dbded | 1 stall |
 | 109500000 | 44,000, of which 20,000 with `--patches` | f297ae4 | 1 refused map, still open (simulator-2) |
+| 109700000 | 48,000 | 0384e63 | 0 |
 | 110000000 | 28,000, of which 14,000 lose a group | With the fixes of core3 and tools4 | 5 stalls, and 5 [verdicts of the checker that were changed](simulation-campaigns.md) |
 | 112000000 | 10,000 with `--patches` | With request IDs | 1 stall |
 | 114000000 | 44,000 | With the fixes of core4 | 1 stall, and 2 violations by a fix of gateway-7 that was undone |
@@ -68,6 +69,7 @@ All 531 mutations ran at 49f9860, and 530 were caught. For `queued-stores-start-
 
 At 117993b, 149 of the 159 unchanged reproductions passed in one run on a busy machine, without their controls. Five stopped in their set-up, because they need an adapted step,
 and one more passed its set-up only in two later runs. Three showed a bug that is open at least in part: edits-3, gateway-2 and gateway-7. That of disks-6 failed, and its fix was then completed.
+At 0384e63, 155 unchanged controls passed, and the other four need the adapted step. All five adapted reproductions and their controls passed.
 
 | Reproductions | Adapted step |
 |---|---|
