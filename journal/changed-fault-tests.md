@@ -242,6 +242,7 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | The simulated connection and queue | No check changed. The connection reports no upload progress, and no crash interrupts a ticket's renewal. |
 | `TestContendingLargeValuesFinishOnSlowLinks` no longer catches its three mutations | **Weaker. Restored** (669ef29), and then judged as strict |
 | `TestConcurrentSendersGetTheirOwnReplies` connects first | **Slightly weaker. Restored** (01977f7), and then judged as strict |
+| `TestTransportShrinksItsWindowBehindAFullLink` allows a backlog of 0.75 s instead of 1 s (10689f7) | Lowered while it passed, so that it catches a mutation. No second reader has judged that. |
 | `TestLostProbeCostsNeitherATimeoutNorADial`, which is new, was narrowed by bf36c3d | **Narrower, and left** |
 | `TestThreeLargeUpdatesOnSlowLinksFinishWithinAMinute` became an expected failure when its fix was undone | **Weaker.** It is KB19's test. A passing one bounds that time at 75 s. |
 | The real-time fixture turns the congestion window off again | No assertion is weaker, but these tests cannot notice a false congestion. |

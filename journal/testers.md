@@ -100,4 +100,9 @@ They come from reading or from a single observation.
 | Import | Four testers in a row found holes in the withholding of disputed charts, because each merge infers the dispute anew. Binding each chart to one person, which only a confirmation changes, may close them all. |
 | Import | A client that blanks or deletes the first person's Patient may end `other-person`. A complete export with a wrong map empties a chart that the map gives to nobody. |
 | Import | After a killed undo, an import can stay `interrupted-import` and block the undo, until the import is undone first. |
+| Client | A pause counts as a long round trip, and may then exclude servers of release 0.3.0 from a write for seconds. |
+| Storage | A supervisor that restarts a server resets its 5 minutes of waiting for a manifest. |
+| Recovery | A returned disk does not protect a partition that has only pending versions. |
+| Import | Nobody has tried a kill during a confirmation, a dispute across a restore, or an importer of release 0.3.0 after writes with request IDs. |
+| Gateway | Gateways that share a certificate ID also share one client's part of the writers' queue. |
 | Gateway | `/readyz` does not confirm the map, so a ready gateway's first call may fail. |
