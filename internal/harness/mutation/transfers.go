@@ -86,12 +86,32 @@ func init() {
 		{
 			Name: "outage-restarts-a-slow-upload", File: "internal/transport/client/upload.go", IsBeyondSeeds: true,
 			Test: "TestSlowUploadIsAbortedOnlyIfItsServerIsReachable", TestPackage: "./internal/transport/client",
-			Old: "(!isLinkSlow || t.hasAnsweredProbe.Load())", New: "(!isLinkSlow || now-slowUploadAt >= slowUploadMemory)",
+			Old: "t.handler.WasServerReachable(now-retransmission.Age)", New: "now-slowUploadAt >= slowUploadMemory",
 		},
 		{
-			Name: "probe-after-an-outage-counts", File: "internal/transport/client/upload.go", IsBeyondSeeds: true,
+			Name: "probe-after-an-outage-counts", File: "internal/transport/client/connection.go", IsBeyondSeeds: true,
 			Test: "TestSlowUploadIsAbortedOnlyIfItsServerIsReachable", TestPackage: "./internal/transport/client",
-			Old: "now-stalledAt < stallProbeTime && ", New: "",
+			Old: "r.reachableSince <= at && ", New: "",
+		},
+		{
+			Name: "probe-before-an-outage-counts", File: "internal/transport/client/connection.go", IsBeyondSeeds: true,
+			Test: "TestSlowUploadSurvivesTwoOutages", TestPackage: "./internal/transport/client",
+			Old: "at <= r.lastAnsweredSentAt", New: "at <= r.lastAnsweredSentAt+maxProbeGap",
+		},
+		{
+			Name: "no-probe-precedes-a-retransmission", File: "internal/transport/client/upload.go", IsBeyondSeeds: true,
+			Test: "TestSlowUploadReplacesAConnectionThatDiedInAnOutage", TestPackage: "./internal/transport/client",
+			Old: " || retransmission.Timeout-retransmission.Age < maxProbeGap", New: "",
+		},
+		{
+			Name: "stalled-upload-probes-at-every-poll", File: "internal/transport/client/upload.go", IsBeyondSeeds: true,
+			Test: "TestProbesOfAStalledUploadBackOff", TestPackage: "./internal/transport/client",
+			Old: "if retransmission.Age < maxProbeGap ||", New: "if true ||",
+		},
+		{
+			Name: "link-counts-as-fast-after-an-outage", File: "internal/transport/client/upload.go", IsBeyondSeeds: true,
+			Test: "TestSlowUploadSurvivesAnOutageJustAfterItResumes", TestPackage: "./internal/transport/client",
+			Old: "t.slowStallAt.Store(int64(now))", New: "",
 		},
 		{
 			Name: "later-download-hides-a-dead-connection", File: "internal/rpc/downlink.go", IsBeyondSeeds: true,

@@ -188,15 +188,20 @@ func (s *connection) HandleInput(now time.Duration, byteCount int, hasPartialFra
 	s.hasNewReply = false
 }
 
-func (s *connection) ProbeServer(since time.Duration) (hasAnswered bool) {
+func (s *connection) ProbeServer() {
 	r := s.route
 	now := r.client.lock()
 	defer r.client.unlock()
-	hasAnswered = r.lastAnsweredSentAt >= since
-	if !hasAnswered && r.isUsable.Load() && !r.isClosed {
-		r.transmitProbeLocked(now, now+stallProbeTime)
+	if r.isUsable.Load() && !r.isClosed {
+		r.transmitProbeLocked(now, now+deadConnectionTimeout)
 	}
-	return hasAnswered
+}
+
+func (s *connection) WasServerReachable(at time.Duration) bool {
+	r := s.route
+	r.client.lock()
+	defer r.client.unlock()
+	return r.reachableSince <= at && at <= r.lastAnsweredSentAt
 }
 
 func (s *connection) HandleClose(err error, isRefused bool, firstID, lastID uint64) {

@@ -58,9 +58,11 @@ type ConnectionHandler interface {
 	HandleBatchEnd()
 	// HandleInput follows the replies of one read, which had byteCount bytes.
 	HandleInput(now time.Duration, byteCount int, hasPartialFrame bool)
-	// ProbeServer reports whether the server has answered a datagram that was sent at or after since. If not, it sends a probe.
-	// It may overlap any other call.
-	ProbeServer(since time.Duration) (hasAnswered bool)
+	// ProbeServer sends a probe if the server can be reached by datagrams. It may overlap any other call.
+	ProbeServer()
+	// WasServerReachable reports whether the server's latest series of answered datagrams, each sent
+	// within maxProbeGap of the previous one, began before at and ended after it. It may overlap any other call.
+	WasServerReachable(at time.Duration) bool
 	// HandleClose takes the range of the IDs of the connection's requests.
 	// isRefused means that the dial failed at once, and cost no handshake.
 	HandleClose(err error, isRefused bool, firstID, lastID uint64)

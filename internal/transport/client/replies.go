@@ -76,6 +76,9 @@ func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fra
 	c.isDirty = c.isDirty || (r.stalledAt != 0 && r.lastReplyAt == 0) // see ExportRoutes
 	c.contactAt, r.silentAloneSince = now, 0
 	r.lastReplyAt, r.storeTime, r.repeatCount, r.extraProbeCount, r.isRejected = now, fragment.StoreTime, 0, 0, false
+	if sentAt := m.sentAt[fragment.Transmission]; sentAt-r.lastAnsweredSentAt > maxProbeGap {
+		r.reachableSince = sentAt
+	}
 	r.lastAnsweredSentAt = max(r.lastAnsweredSentAt, m.sentAt[fragment.Transmission])
 	if c.backlog.recordAnswer(now, m.firstOffset); fragment.Transmission == m.transmissionCount-1 {
 		c.backlog.recordAnswer(now, m.backlog.offset)

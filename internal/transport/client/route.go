@@ -64,6 +64,7 @@ type route struct {
 	lastReplyAt, lastExpiryAt           time.Duration
 	demandSince, congestedUntil         time.Duration
 	lastAnsweredSentAt, lastLargeLossAt time.Duration
+	reachableSince                      time.Duration // see WasServerReachable
 	reportsMutedUntil                   time.Duration // see control.KindDelay
 	repeatCount                         int           // since the last reply
 	isRejected                          bool          // a rejection, which anyone can forge, is the latest answer

@@ -46,7 +46,7 @@ type tlsConnection struct {
 	isRetired            atomic.Bool  // written under mutex
 	stalledBytes         atomic.Int64 // the unsent bytes if the last pollUpload saw no progress, and otherwise 0
 	undeliveredSince     atomic.Int64 // 0 unless the latest calls of pollUpload saw retransmissions and no progress
-	hasAnsweredProbe     atomic.Bool  // soon after undeliveredSince
+	slowStallAt          atomic.Int64 // the latest such call while the link counted as slow
 	wasUploadSlow        atomic.Bool  // at the last pollUpload
 	isUploadWatched      atomic.Bool
 	hasLargePartialFrame atomic.Bool

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/datagram"
@@ -92,37 +91,4 @@ func TestIncompleteReplyMovesAStalledReadToTLS(t *testing.T) {
 	})
 	f.runFor(2 * rpc.StallTime)
 	f.expectBetween("the dial count", s.dialCount, 1, 1)
-}
-
-// probeResponder is a server that answers probes while isReachable is set.
-type probeResponder struct {
-	ConnectionHandler
-	isReachable bool
-}
-
-func (r *probeResponder) ProbeServer(time.Duration) bool { return r.isReachable }
-
-func TestSlowUploadIsAbortedOnlyIfItsServerIsReachable(t *testing.T) {
-	const stalledAt = time.Hour
-	for outageTime, expected := range map[time.Duration]time.Duration{0: deadConnectionTimeout, 3 * time.Second: time.Minute, 11 * time.Second: time.Minute} {
-		server := new(probeResponder)
-		stalled := &tlsConnection{host: new(Host), handler: server}
-		stalled.host.slowUploadAt.Store(int64(stalledAt))
-		var elapsed time.Duration
-		for ; elapsed < time.Minute && !stalled.isDead(stalledAt+elapsed, true); elapsed += uploadPollInterval {
-			server.isReachable = elapsed >= outageTime
-		}
-		if elapsed != expected {
-			t.Errorf("with an outage of %v, the connection lasted %v, expected %v", outageTime, elapsed, expected)
-		}
-	}
-}
-
-func TestProbeServerReportsOnlyLaterAnswers(t *testing.T) {
-	f := newDatagramFixture(t, respond)
-	handler, since := &connection{route: f.route}, clock.Now()
-	if handler.ProbeServer(since) {
-		t.Error("ProbeServer returned true before its first probe")
-	}
-	waitUntil(t, "the server has answered a probe", func() bool { return handler.ProbeServer(since) })
 }

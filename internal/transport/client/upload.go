@@ -6,6 +6,7 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/tlsconn"
 )
 
 const (
@@ -15,9 +16,9 @@ const (
 	maxWriteBytes = 16 << 10
 	// deadConnectionTimeout leaves half of the default deadline for a retry.
 	deadConnectionTimeout = 4 * time.Second
-	// The kernel doubles its intervals, so a retransmission falls between stallProbeTime and deadConnectionTimeout.
-	stallProbeTime = 1500 * time.Millisecond
-	// slowUploadMemory is how long after any slow upload's progress the link counts as slow.
+	// maxProbeGap is the longest time between the probes of two consecutive polls.
+	maxProbeGap = uploadPollInterval * 3 / 2
+	// slowUploadMemory is how long the link counts as slow after any slow upload's progress, or after the connection's stall on a slow link.
 	slowUploadMemory = 10 * time.Second
 	// A slow upload delivers less than maxSlowUploadBytes in an uploadPollInterval.
 	maxSlowUploadBytes = 256 << 10
@@ -57,7 +58,11 @@ func (t *tlsConnection) pollUpload(start, end int64) {
 	if isSlow := isPartial && deliveredBytes-start < maxSlowUploadBytes; t.wasUploadSlow.Swap(isSlow) && isSlow {
 		t.host.slowUploadAt.Store(int64(now))
 	}
-	if t.isDead(now, deliveredBytes <= start && t.IsRetransmitting()) {
+	var retransmission tlsconn.RetransmissionState
+	if deliveredBytes <= start {
+		retransmission = t.GetRetransmissionState()
+	}
+	if t.isDead(now, retransmission) {
 		t.Abort(errDeadConnection)
 	}
 	if waitingBytes > 0 {
@@ -67,19 +72,23 @@ func (t *tlsConnection) pollUpload(start, end int64) {
 
 // isDead finds a connection whose segments are lost. The Peer would allow a large value minutes, and the requests behind it would fail.
 //
-// On a slow link a new start costs more. There the connection may only have lost its share, or the
-// whole path may be down for a while, so the server must have answered a probe while the segments were lost.
-func (t *tlsConnection) isDead(now time.Duration, isStalled bool) bool {
-	if !isStalled {
+// On a slow link a new start costs more. There the connection may only have lost its share, or the whole
+// path may have been down, so the server must have answered probes just before and after the latest retransmission.
+func (t *tlsConnection) isDead(now time.Duration, retransmission tlsconn.RetransmissionState) bool {
+	if !retransmission.IsActive {
 		t.undeliveredSince.Store(0)
-		t.hasAnsweredProbe.Store(false)
 		return false
 	}
 	t.undeliveredSince.CompareAndSwap(0, int64(now))
 	stalledAt, slowUploadAt := time.Duration(t.undeliveredSince.Load()), time.Duration(t.host.slowUploadAt.Load())
-	if now-stalledAt < stallProbeTime && !t.hasAnsweredProbe.Load() {
-		t.hasAnsweredProbe.Store(t.handler.ProbeServer(stalledAt))
+	isOverdue := now-max(stalledAt, slowUploadAt) >= deadConnectionTimeout
+	if slowAt := max(slowUploadAt, time.Duration(t.slowStallAt.Load())); slowAt == 0 || stalledAt-slowAt >= slowUploadMemory {
+		return isOverdue
 	}
-	isLinkSlow := slowUploadAt != 0 && stalledAt-slowUploadAt < slowUploadMemory
-	return now-max(stalledAt, slowUploadAt) >= deadConnectionTimeout && (!isLinkSlow || t.hasAnsweredProbe.Load())
+	t.slowStallAt.Store(int64(now))
+	// The probes back off with the kernel. At every poll, those of n connections would take half of the slowest link.
+	if retransmission.Age < maxProbeGap || retransmission.Timeout-retransmission.Age < maxProbeGap {
+		t.handler.ProbeServer()
+	}
+	return isOverdue && t.handler.WasServerReachable(now-retransmission.Age)
 }

@@ -4,59 +4,98 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/transport/tlsconn"
 )
 
-// intermittentResponder is a server that answers the probes which are sent while isReachable returns true.
-type intermittentResponder struct {
-	ConnectionHandler
-	isReachable        func(elapsed time.Duration) bool
-	stalledAt, elapsed time.Duration
-	lastAnsweredSentAt time.Duration
+// initialRetransmissionTimeout gives retransmissions 0.25, 0.75, 1.75, 3.75, 7.75 and 15.75 s after the last progress.
+const initialRetransmissionTimeout = 250 * time.Millisecond
+
+// stallFixture is a slow upload whose probes go through a real route, with a model of the kernel's retransmissions.
+type stallFixture struct {
+	*scriptedFixture
+	stalled    *tlsConnection
+	probeCount int
 }
 
-func (r *intermittentResponder) ProbeServer(since time.Duration) bool {
-	hasAnswered := r.lastAnsweredSentAt >= since
-	if !hasAnswered && r.isReachable(r.elapsed) {
-		r.lastAnsweredSentAt = r.stalledAt + r.elapsed
-	}
-	return hasAnswered
+func newStallFixture(t *testing.T) *stallFixture {
+	f := &stallFixture{scriptedFixture: newScriptedFixture(t)}
+	f.stalled = &tlsConnection{host: new(Host), handler: &connection{route: f.client.routes[0]}}
+	f.stalled.host.slowUploadAt.Store(int64(f.now))
+	return f
 }
 
-// simulateSlowUploadStall polls a slow upload that delivers nothing for stallTime, until isDead returns true.
-func simulateSlowUploadStall(stallTime time.Duration, isReachable func(elapsed time.Duration) bool) (elapsed time.Duration, isAborted bool) {
-	server := &intermittentResponder{isReachable: isReachable, stalledAt: time.Hour}
-	stalled := &tlsConnection{host: new(Host), handler: server}
-	stalled.host.slowUploadAt.Store(int64(server.stalledAt))
-	for ; server.elapsed < stallTime; server.elapsed += uploadPollInterval {
-		if stalled.isDead(server.stalledAt+server.elapsed, true) {
-			return server.elapsed, true
+// runStall polls until isDead returns true, or a retransmission of a live connection arrives, for at most a minute.
+// The server answers the probes that are sent while isReachable returns true. Times count from the last progress.
+func (f *stallFixture) runStall(isLive bool, isReachable func(elapsed time.Duration) bool) (elapsed time.Duration, isAborted bool) {
+	server, transmittedAt, timeout := f.servers[0], time.Duration(0), initialRetransmissionTimeout
+	for elapsed < time.Minute {
+		f.runFor(uploadPollInterval)
+		elapsed += uploadPollInterval
+		if elapsed >= transmittedAt+timeout {
+			if transmittedAt, timeout = transmittedAt+timeout, 2*timeout; isLive && isReachable(transmittedAt) {
+				return elapsed, f.stalled.isDead(f.now, tlsconn.RetransmissionState{})
+			}
+		}
+		server.received = nil
+		if f.stalled.isDead(f.now, tlsconn.RetransmissionState{IsActive: true, Age: elapsed - transmittedAt, Timeout: timeout}) {
+			return elapsed, true
+		}
+		for _, probe := range server.received {
+			if f.probeCount++; isReachable(elapsed) {
+				probe.answerWith(f.client.messages[probe.id].payload, 0)
+			}
 		}
 	}
-	return stallTime, false
+	return elapsed, false
+}
+
+func TestSlowUploadIsAbortedOnlyIfItsServerIsReachable(t *testing.T) {
+	const expected = uploadPollInterval + deadConnectionTimeout // The first poll notices the stall.
+	if elapsed, _ := newStallFixture(t).runStall(false, func(time.Duration) bool { return true }); elapsed != expected {
+		t.Errorf("without an outage, a dead connection lasted %v, expected %v", elapsed, expected)
+	}
+	for _, outageTime := range []time.Duration{3 * time.Second, 11 * time.Second, time.Minute} {
+		if elapsed, isAborted := newStallFixture(t).runStall(true, func(elapsed time.Duration) bool { return elapsed >= outageTime }); isAborted {
+			t.Errorf("with an outage of %v, a live connection was aborted after %v", outageTime, elapsed)
+		}
+	}
 }
 
 func TestSlowUploadSurvivesTwoOutages(t *testing.T) {
-	knownbug.ExpectFailure(t, "transport6-1", "a live connection was aborted after 4s", func(t *testing.T) {
-		// The kernel's retransmissions at 0.25, 0.75, 1.75 and 3.75 s are lost, and the next one arrives.
-		// pollUpload notices the stall one interval after the first outage begins.
-		const stallTime = 7750*time.Millisecond - uploadPollInterval
-		elapsed, isAborted := simulateSlowUploadStall(stallTime, func(elapsed time.Duration) bool {
-			sinceOutage := elapsed + uploadPollInterval
-			return (sinceOutage >= time.Second && sinceOutage < 1500*time.Millisecond) || sinceOutage >= 6*time.Second
-		})
-		if isAborted {
-			t.Errorf("a live connection was aborted after %v, expected it to resume after %v", elapsed, stallTime)
+	const step, secondOutageTime = 250 * time.Millisecond, 4500 * time.Millisecond
+	for upAt := 2 * step; upAt <= 5*time.Second; upAt += step {
+		for downAt := upAt + step; downAt <= upAt+3*time.Second; downAt += step {
+			elapsed, isAborted := newStallFixture(t).runStall(true, func(elapsed time.Duration) bool {
+				return (elapsed >= upAt && elapsed < downAt) || elapsed >= downAt+secondOutageTime
+			})
+			if isAborted {
+				t.Errorf("with the link up from %v to %v, a live connection was aborted after %v", upAt, downAt, elapsed)
+			}
 		}
-	})
+	}
+}
+
+func TestSlowUploadSurvivesAnOutageJustAfterItResumes(t *testing.T) {
+	f := newStallFixture(t)
+	for index := range 2 {
+		if elapsed, isAborted := f.runStall(true, func(elapsed time.Duration) bool { return elapsed > slowUploadMemory }); isAborted {
+			t.Errorf("a live connection was aborted %v into outage %d", elapsed, index)
+		}
+	}
 }
 
 func TestSlowUploadReplacesAConnectionThatDiedInAnOutage(t *testing.T) {
-	knownbug.ExpectFailure(t, "transport6-3", "a dead connection is still open after 15s", func(t *testing.T) {
-		const outageTime = 3 * time.Second
-		elapsed, isAborted := simulateSlowUploadStall(15*time.Second, func(elapsed time.Duration) bool { return elapsed >= outageTime })
-		if !isAborted {
-			t.Errorf("a dead connection is still open after %v, although the outage ended after %v", elapsed, outageTime)
+	// Each limit is two polls after the first retransmission that follows the outage.
+	for outageTime, limit := range map[time.Duration]time.Duration{3 * time.Second: 4400 * time.Millisecond, 11 * time.Second: 16400 * time.Millisecond} {
+		if elapsed, _ := newStallFixture(t).runStall(false, func(elapsed time.Duration) bool { return elapsed >= outageTime }); elapsed > limit {
+			t.Errorf("with an outage of %v, a dead connection lasted %v, expected at most %v", outageTime, elapsed, limit)
 		}
-	})
+	}
+}
+
+func TestProbesOfAStalledUploadBackOff(t *testing.T) {
+	const retransmissionCount = 7
+	f := newStallFixture(t)
+	f.runStall(true, func(time.Duration) bool { return false })
+	f.expectBetween("the probe count of a minute", f.probeCount, retransmissionCount, 3*retransmissionCount)
 }

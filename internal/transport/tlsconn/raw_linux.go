@@ -52,9 +52,15 @@ func (c *Conn) GetInputAge() time.Duration {
 	return time.Duration(c.getTCPInfo().Last_data_recv) * time.Millisecond
 }
 
-// IsRetransmitting reports whether the kernel's retransmission timer has expired since the last acknowledgement of new data.
-// That is false if it is unknown, and for a receiver that only reads nothing.
-func (c *Conn) IsRetransmitting() bool { return c.getTCPInfo().Retransmits > 0 }
+// GetRetransmissionState returns the zero value if the state is unknown.
+func (c *Conn) GetRetransmissionState() RetransmissionState {
+	info := c.getTCPInfo()
+	return RetransmissionState{
+		IsActive: info.Retransmits > 0,
+		Age:      time.Duration(info.Last_data_sent) * time.Millisecond,
+		Timeout:  time.Duration(info.Rto) * time.Microsecond,
+	}
+}
 
 // getTCPInfo returns the zero value if the state is unknown.
 func (c *Conn) getTCPInfo() (info unix.TCPInfo) {

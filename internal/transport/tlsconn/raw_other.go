@@ -16,8 +16,8 @@ func newRawSocket(net.Conn) *rawSocket { return nil }
 // GetInputAge returns 0, which stands for an unknown age.
 func (*Conn) GetInputAge() time.Duration { return 0 }
 
-// IsRetransmitting returns false, because the kernel's state is unknown.
-func (*Conn) IsRetransmitting() bool { return false }
+// GetRetransmissionState returns the zero value, because the kernel's state is unknown.
+func (*Conn) GetRetransmissionState() RetransmissionState { return RetransmissionState{} }
 
 func (*rawSocket) getUnacknowledgedBytes() int { return 0 }
 

@@ -53,6 +53,14 @@ func (c *Conn) Enqueue(id uint64, deadline time.Duration, appendFrame func([]byt
 // GetUnsentBytes returns the size of the queue.
 func (c *Conn) GetUnsentBytes() int64 { return c.unsentBytes.Load() }
 
+// RetransmissionState describes the kernel's retransmission timer.
+type RetransmissionState struct {
+	// IsActive says that the timer has expired since the last acknowledgement of new data. It is false for a receiver that only reads nothing.
+	IsActive bool
+	// Age is the time since the latest transmission. The next one follows soon after Age reaches Timeout.
+	Age, Timeout time.Duration
+}
+
 // GetUploadState returns the total of the bytes that have been delivered, and the count of those that still wait.
 // Unless the kernel tells what the other end has acknowledged, every written byte counts as delivered.
 func (c *Conn) GetUploadState() (deliveredBytes, waitingBytes int64) {
