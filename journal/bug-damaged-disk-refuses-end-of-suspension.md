@@ -1,10 +1,11 @@
-# A disk that is damaged during a suspension keeps its server out of service
+# A disk that was damaged during a suspension kept its server out of service
 
-- **ID:** simulator-2. **Promises:** A1, F5. **Status:** open.
-- **Found by:** the simulator, in seed 109532425, which still fails.
-- **Symptom:** A server lost a file just after `recover` had activated it. It then refused the map that ended the suspension, until its directory was emptied.
-- **Cause:** Any incomplete partition with records counts as a returned disk whose copies no recovery has read. That rule, which fixed recovery5-2, cannot tell a directory that the recovery has read.
-- **Fix:** None yet. The metadata could name the recovery that has activated the partition, but the damage may destroy that too.
-- **Test:** `TestDiskThatIsDamagedDuringASuspensionNeedsNoOperator` in internal/harness/simulation is expected to fail.
-- **Cost:** None so far.
-- **Failed attempts:** None yet.
+- **ID:** simulator-2. **Promises:** A1, F5. **Status:** fixed.
+- **Found by:** the simulator, in seed 109532425.
+- **Symptom:** A server lost a file just after `recover` had read it. It then refused the map that ended the suspension, until its directory was emptied.
+- **Cause:** The fix of recovery5-2 refused that map for any incomplete partition with records.
+- **Fix:** A server refuses it only for a directory that had complete records when it learned that it had missed the recovery. The metadata lists those partitions until they are activated.
+  These are the directories that the minimum epoch refuses after the suspension, so the moment of a disk's return no longer matters. The checks of `restore` and `recover`, and the other protections, still cover every incomplete partition.
+- **Test:** `TestDiskThatIsDamagedDuringASuspensionNeedsNoOperator`, `TestDiskThatARecoveryHasReadNeedsNoOperatorAfterDamage` and `TestUnreadCopiesOutlastARestartAndTheSuspension` in internal/harness/simulation; a mutation for each. The seed passes.
+- **Cost:** An optional field in the metadata. A returned disk without any complete partition is refilled if the administrator ends the suspension with `--ignore` for its server.
+- **Failed attempts:** None. Naming the recovery in the metadata of each participant was rejected on paper, because the damage may destroy that too.

@@ -24,6 +24,26 @@ func init() {
 			Test: "TestUnreadCopiesOutlastTheSuspension", IsBeyondSeeds: true,
 		},
 		{
+			Name: "damaged-disk-refuses-the-resumption", File: "internal/protocol/replica/returned_disk.go",
+			Old: "!r.partitions[index].isReturned &&", New: "false &&",
+			Test: "TestDiskThatIsDamagedDuringASuspensionNeedsNoOperator", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recovered-disk-stays-returned", File: "internal/protocol/replica/recovery.go",
+			Old: "p.hadReadErrors, p.isReturned = false, false", New: "p.hadReadErrors = false",
+			Test: "TestDiskThatARecoveryHasReadNeedsNoOperatorAfterDamage", IsBeyondSeeds: true,
+		},
+		{
+			Name: "restart-forgets-a-returned-disk", File: "internal/protocol/replica/metadata.go",
+			Old: "if p.isReturned {", New: "if false {",
+			Test: "TestUnreadCopiesOutlastARestartAndTheSuspension", IsBeyondSeeds: true,
+		},
+		{
+			Name: "unreadable-disk-is-not-returned", File: "internal/protocol/replica/membership.go",
+			Old: " || p.isOnlyUnreadable {", New: " {",
+			Test: "TestUnreadableDirectoryThatMissedARecoveryKeepsItsCopies", IsBeyondSeeds: true,
+		},
+		{
 			Name: "agent-activates-unread-copies", File: "internal/protocol/replica/returned_disk.go",
 			Old: "role != pki.RoleAdmin &&", New: "false &&",
 			Test: "TestAgentActivatesNoUnreadCopy", IsBeyondSeeds: true,

@@ -23,19 +23,3 @@ func TestSmallestGroupDecidesEveryRecordWithAWriteQuorum(t *testing.T) {
 		s.waitForResult(s.startRead(s.addClient()))
 	})
 }
-
-func TestDiskThatIsDamagedDuringASuspensionNeedsNoOperator(t *testing.T) {
-	knownbug.ExpectFailure(t, "simulator-2", "timeout until the damaged server is active", func(t *testing.T) {
-		s := newDefaultSizeScript(t)
-		s.writeToAll()
-		wipeDisks(s.servers[:6]...)
-		s.recoverWithoutResuming()
-		damaged := s.servers[9]
-		damaged.hasDiskFault = true
-		s.removeManifests(damaged)
-		installMap(s.adminStore.Map(), damaged)
-		s.resumePartitions()
-		s.startDefaultAgent()
-		s.waitUntil("the damaged server is active", s.isServing(damaged))
-	})
-}

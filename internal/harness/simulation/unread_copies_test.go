@@ -163,3 +163,89 @@ func TestOnlyAddressesChangeDuringTheSuspensionOfARecovery(t *testing.T) {
 	summary := s.recoverWithoutResuming()
 	s.require(summary.UndecidedCount == 1, "%d records are undecided, expected 1", summary.UndecidedCount)
 }
+
+func TestDiskThatIsDamagedDuringASuspensionNeedsNoOperator(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.writeToAll()
+	wipeDisks(s.servers[:6]...)
+	s.recoverWithoutResuming()
+	damaged := s.servers[9]
+	damaged.hasDiskFault = true
+	s.removeManifests(damaged)
+	installMap(s.adminStore.Map(), damaged)
+	s.resumePartitions()
+	s.startDefaultAgent()
+	s.waitUntil("the damaged server is active", s.isServing(damaged))
+}
+
+func TestDiskThatARecoveryHasReadNeedsNoOperatorAfterDamage(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	latest := s.writeToAll()
+	takeSnapshots(s.servers[0])
+	wipeDisks(s.servers[:6]...)
+	s.recoverWithoutResuming()
+	restoreSnapshots(s.servers[0])
+	s.recoverWithoutResuming()
+	for _, server := range []*server{s.servers[0], s.servers[9]} {
+		server.hasDiskFault = true
+		server.crash(false)
+		server.disk.ReplaceFile("000000000001.segment", []byte{}, false)
+		server.start()
+		s.require(server.hasUnreadCopies(), "%s has no incomplete partition with records", server.ID)
+	}
+	s.resumePartitions()
+	s.startDefaultAgent()
+	s.requireRecovery(latest)
+}
+
+func TestUnreadCopiesOutlastARestartAndTheSuspension(t *testing.T) {
+	for name, readErr := range map[string]error{"readable": nil, "unreadable at the return": syscall.EIO} {
+		t.Run(name, func(t *testing.T) {
+			s, detached := newDetachedDisksScript(t)
+			s.recoverWithoutResuming()
+			returned := s.servers[:2]
+			restoreSnapshots(returned...)
+			restartWithReadErrors(returned, readErr)
+			installMap(s.adminStore.Map(), returned...)
+			restartWithReadErrors(returned, nil)
+			s.resumePartitions()
+			s.startDefaultAgent()
+			s.runFor(observationTime)
+			state, _ := returned[0].readState(s.record.id, pki.RoleRepair)
+			s.require(state.committed == detached, "the returned disk has %v, expected %v", state.committed, detached)
+		})
+	}
+}
+
+func TestPendingVersionsOnReturnedDisksAwaitARecovery(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.interruptLink(dropMessage, link{kinds: []wire.Kind{wire.KindCommit}})
+	detached, returned := s.writeToAll(), s.servers[:2]
+	takeSnapshots(returned...)
+	wipeDisks(s.servers[:10]...)
+	s.removeAllRules()
+	s.forgetLostWrites()
+	s.recoverWithoutResuming()
+	restoreSnapshots(returned...)
+	s.startDefaultAgent()
+	s.runFor(observationTime)
+	err := s.waitForCommand(s.startCommand(func(admin *host) error { return repair.CheckReturnedDisks(admin) }))
+	s.require(err != nil, "a restore may end the suspension")
+	s.recoverWithoutResuming()
+	s.resumePartitions()
+	s.settleWithVersion(detached)
+}
+
+func TestUnreadableDirectoryThatMissedARecoveryKeepsItsCopies(t *testing.T) {
+	s, detached := newDetachedDisksScript(t)
+	s.recoverWithoutResuming()
+	s.resumePartitions()
+	returned := s.servers[:1]
+	restoreSnapshots(returned...)
+	restartWithReadErrors(returned, syscall.EIO)
+	s.startDefaultAgent()
+	s.runFor(observationTime)
+	restartWithReadErrors(returned, nil)
+	state, _ := returned[0].readState(s.record.id, pki.RoleRepair)
+	s.require(state.committed == detached, "the returned disk has %v, expected %v", state.committed, detached)
+}

@@ -96,12 +96,14 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	entersRecovery := omitsSuspension
 	var deleted []*partition
 	r.lockPartitions()
-	if err := errors.Join(r.checkMinEpoch(next), r.checkResumption(next)); err != nil {
+	if err := errors.Join(r.checkMinEpoch(next), r.checkResumption(next, omitsSuspension)); err != nil {
 		r.unlockPartitions()
 		return err
 	}
+	isReturned := hasMissedRecovery && r.hasCompleteRecords()
 	for index := range r.partitions {
 		p := &r.partitions[index]
+		p.isReturned = p.isReturned || isReturned && p.hadRecordsAtOpening
 		if followsRecovery {
 			p.unreadableRecords = nil
 		}
@@ -169,10 +171,11 @@ func (r *Replica) refuseMap(next *cluster.Map, err error) error {
 	return err
 }
 
-// hasCompleteRecords reports whether a partition that is not incomplete has a record. It requires every partition's lock.
+// hasCompleteRecords reports whether a partition that is not incomplete has a record, or would be complete without its read errors.
+// It requires every partition's lock.
 func (r *Replica) hasCompleteRecords() bool {
 	for index := range r.partitions {
-		if p := &r.partitions[index]; p.state != wire.StateIncomplete && p.committed.count+len(p.pending) > 0 {
+		if p := &r.partitions[index]; p.state != wire.StateIncomplete && p.committed.count+len(p.pending) > 0 || p.isOnlyUnreadable {
 			return true
 		}
 	}
@@ -183,7 +186,7 @@ func (r *Replica) hasCompleteRecords() bool {
 func (p *partition) detachRecords() *partition {
 	detached := &partition{committed: p.committed, pending: p.pending}
 	p.committed, p.pending, p.hash, p.storedBytes = recordTable{}, nil, xxh3.Uint128{}, 0
-	p.hadRecordsAtOpening = false
+	p.hadRecordsAtOpening, p.isReturned = false, false
 	return detached
 }
 

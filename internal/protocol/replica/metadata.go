@@ -28,6 +28,8 @@ type metadata struct {
 	DeletedAt map[uint32]uint64 `json:",omitempty"`
 	// Unreadable lists, in ascending order, the partitions that are complete if all of their data can be read.
 	Unreadable []uint32 `json:",omitempty"`
+	// Returned lists, in ascending order, the partitions with isReturned.
+	Returned []uint32 `json:",omitempty"`
 	// Discarded lists the versions without which a partition was activated, until compaction has deleted their entries.
 	// A log entry could not say this, because compaction reorders entries.
 	Discarded      []discardedVersion `json:",omitempty"`
@@ -85,6 +87,9 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 	awaitsTail := false
 	for index := range r.partitions {
 		p := &r.partitions[index]
+		if p.isReturned {
+			state.Returned = append(state.Returned, uint32(index))
+		}
 		switch {
 		case p.isOnlyUnreadable:
 			state.Unreadable = append(state.Unreadable, uint32(index))

@@ -110,6 +110,7 @@ func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
 			p.state = wire.StateRecovering
 		}
 		_, p.isOnlyUnreadable = slices.BinarySearch(stored.Unreadable, index)
+		_, p.isReturned = slices.BinarySearch(stored.Returned, index)
 	}
 	r.discards.final, r.discards.finalTails = stored.Discarded, stored.DiscardedTails
 	for _, undecided := range stored.Undecided {

@@ -151,7 +151,7 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 			hasDurableChange = hasDurableChange || !maps.Equal(p.undecided, undecided)
 			p.mutex.Lock()
 			p.state, p.undecided, p.isOnlyUnreadable = wire.StateActive, undecided, false
-			p.hadReadErrors = false
+			p.hadReadErrors, p.isReturned = false, false
 			p.mutex.Unlock()
 		}
 	}

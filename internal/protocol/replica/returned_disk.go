@@ -55,9 +55,14 @@ func (r *Replica) hasUnreadCopies(index uint32) bool {
 	return r.awaitsRecovery(index)
 }
 
-// checkResumption refuses a map that ends the suspension of such a partition. The caller holds every lock.
-func (r *Replica) checkResumption(next *cluster.Map) error {
+// checkResumption refuses a map that ends the suspension of such a partition, if checkMinEpoch would have refused it as the
+// directory's first map, or if its signer did not know of the suspension. Any other directory may just have been
+// damaged since the signer checked it. The caller holds every lock.
+func (r *Replica) checkResumption(next *cluster.Map, omitsSuspension bool) error {
 	for index := range uint32(len(r.partitions)) {
+		if !r.partitions[index].isReturned && !omitsSuspension {
+			continue
+		}
 		if r.awaitsRecovery(index) && !next.Recovery.IsPartitionSuspended(index) {
 			return r.refuseMap(next, fmt.Errorf("%w: no recovery has read its partition %d", cluster.ErrMissedRecovery, index))
 		}
