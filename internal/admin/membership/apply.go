@@ -110,7 +110,11 @@ func Apply(env remote.Environment, options Options) error {
 		if err := c.finishStep(); err != nil {
 			return err
 		}
-		draft, err := planStep(c.current, c.Target, env.Store().Revocations(), c.findUnwritableDepartures()...)
+		unwritable := c.findUnwritableDepartures()
+		if err := c.checkConflict(); err != nil { // A suspension may have ended during those requests.
+			return err
+		}
+		draft, err := planStep(c.current, c.Target, env.Store().Revocations(), unwritable...)
 		if err != nil {
 			return err
 		}

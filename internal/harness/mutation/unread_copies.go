@@ -64,6 +64,11 @@ func init() {
 			Test: "TestOnlyAddressesChangeDuringTheSuspensionOfARecovery", IsBeyondSeeds: true,
 		},
 		{
+			Name: "change-misses-the-end-of-a-suspension", File: "internal/admin/membership/apply.go",
+			Old: "if err := c.checkConflict(); err != nil { // A suspension", New: "if err := error(nil); err != nil { // A suspension",
+			Test: "TestChangeContinuesIfTheSuspensionEndsBeforeItsFirstStep", IsBeyondSeeds: true,
+		},
+		{
 			Name: "activation-follows-a-failed-dispute", File: "internal/repair/recover.go",
 			Old: "if len(failedIDs) == 0 {", New: "if true {",
 			Test: "TestRecoverActivatesNoReturnedDiskBeforeTheDispute", IsBeyondSeeds: true,
