@@ -1,10 +1,13 @@
-# A keyless deletion in a second cluster's backup deletes no record that is already restored
+# A keyless deletion applied only to backups with its own cluster's secrets
 
-- **ID:** recovery6-7. **Promises:** X7. **Status:** open.
-- **Found by:** a model-run tester of the recovery's fixes.
-- **Symptom:** Cluster A's backup with a keyless deletion is restored into B. Cluster C gets A's older backup, and then B's. The restore exits with 0, and the deleted record remains.
-- **Cause:** `findTombstoneKeys` ignores the deletions that B has saved. Their record IDs need A's secret, which that restore lacks.
-- **Fix:** None. A restore could refuse carried deletions that are new to a cluster with values, unless it also gets their cluster's secrets. Restoring the newest backup first, or giving `settle` the key, avoids the bug.
-- **Test:** `TestCarriedKeylessDeletionAppliesAfterAnOlderBackup` in internal/admin/bulk, an expected failure.
-- **Cost:** None.
-- **Failed attempts:** None.
+- **ID:** recovery6-7. **Promises:** X7. **Status:** fixed.
+- **Found by:** a model-run tester of the recovery's fixes. The two variants were found by reading.
+- **Symptom:** Cluster A's backup with a keyless deletion was restored into B. Cluster C got A's older backup, and then B's. The restore exited with 0, and the deleted record remained.
+  It also returned with an older backup of A's predecessor, and survived a `--prefix` of A's newer backup.
+- **Cause:** Such a deletion has only a record ID, which needs A's secret, and a restore had only the secrets of its own backup. A selection skipped every keyless deletion.
+- **Fix:** The record of keyless deletions also holds their clusters' record ID secrets, each encrypted once more under the value key. Every restore can so match any key.
+  It applies a carried deletion in the order of the backup that first had it, unless the restored backup has a record with that key.
+- **Test:** `TestCarriedKeylessDeletionAppliesAfterAnOlderBackup` and restore_deletions_test.go in internal/admin/bulk; mutations `restore-ignores-a-carried-deletion`, `carried-deletion-replaces-a-record`,
+  `carried-deletion-hides-a-record` and `keyless-deletion-keeps-a-stale-value`. On real processes, all three cases failed before the fix and pass with it. The control passes on both.
+- **Cost:** Every later backup of B carries the deletion, so its restore needs `admin.toml` and first reads the whole target, unless it has only `--key`. Whoever holds B's secrets learns A's record ID secret, but no value key of A.
+- **Failed attempts:** A refusal was rejected on paper. Without A's secret it cannot tell the deleted record from one that a recovery has lost, and it would have to refuse every older backup of another cluster.

@@ -48,7 +48,7 @@ func OpenBackup(ctx context.Context, path string, keyring *envelope.Keyring, pro
 			b.sourceStates[source] = record
 		}
 		if record.Key == keylessDeletionsKey {
-			b.savedDeletions, _, _ = decodeState[keylessDeletions](record.Plaintext)
+			b.savedDeletions, _ = decodeKeylessDeletions(record.Plaintext, keyring)
 		}
 		_ = bar.Add(1)
 		return ctx.Err()
@@ -188,12 +188,7 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 			return options.OnDifference(difference)
 		}}
 	}
-	deletions, err := restorer.storeKeylessDeletions(ctx)
-	if err != nil {
-		return counts, err
-	}
-	restorer.deletions = deletions
-	tombstones, err := c.findTombstoneKeys(ctx, source, options)
+	err := restorer.prepareDeletions(ctx)
 	if err == nil {
 		err = restorer.store.storeLegacyMarker(ctx, source)
 	}
@@ -211,8 +206,8 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 	})
 	if err == nil {
 		err = runTasks(ctx, options.Options, func(ctx context.Context, submit submitFunc) error {
-			for _, tombstone := range tombstones {
-				if err := submit(newTask(tombstone)); err != nil {
+			for key := range restorer.tombstoneOrders {
+				if err := submit(newTask(backup.Record{Plaintext: envelope.Plaintext{Key: key, Deleted: true}})); err != nil {
 					return err
 				}
 			}

@@ -4,79 +4,40 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"sync"
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
-	"pickett.example/maskstore/internal/admin/bulk/merge"
-	"pickett.example/maskstore/internal/admin/bulk/plan"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
 )
 
 // This file restores the tombstones that settle has written without knowing their keys.
 
-// keylessDeletionsKey is the key of the cluster's keylessDeletions.
-const keylessDeletionsKey = plan.StatePrefix + "keyless-deletions"
+var errDamagedDeletions = fmt.Errorf(`record %q is damaged; remove it with "maskstore delete", and restore the newest backup last`, keylessDeletionsKey)
 
-// keylessDeletions stand in for the restored tombstones that the cluster cannot store, because their keys are unknown.
-// Each is under its record's ID in the backup's cluster.
-type keylessDeletions map[string]backupOrder
-
-// backupOrder has what orders the copies of one record in several backups.
-type backupOrder struct {
-	ClusterID  string
-	Epoch      uint64
-	Slot       wire.Version
-	BackupTime int64
-}
-
-func (b *Backup) getOrder(record backup.Record) backupOrder {
-	return backupOrder{b.Summary.ClusterID, b.Summary.Epoch, record.Slot, b.Summary.StartedAt.UnixMicro()}
-}
-
-func (o backupOrder) newProvenance() (provenance merge.Provenance) {
-	provenance.BackupTime, provenance.BackupPosition = o.BackupTime, merge.NewBackupPosition(o.ClusterID, o.Epoch, o.Slot)
-	return provenance
-}
-
-func (o backupOrder) isBefore(other backupOrder) bool {
-	return o.newProvenance().CompareBackups(other.newProvenance()) < 0
-}
-
-// addTombstones adds those of source, and reports whether that changed d.
-func (d keylessDeletions) addTombstones(source *Backup) (hasChanged bool) {
-	for _, tombstone := range source.keylessTombstones {
-		if order := source.getOrder(tombstone); d[tombstone.Key].isBefore(order) {
-			d[tombstone.Key], hasChanged = order, true
-		}
+// prepareDeletions sets s.deletions and s.tombstoneOrders.
+func (s *stateRestorer) prepareDeletions(ctx context.Context) (err error) {
+	added := s.source.listDeletions()
+	// Each of options.Keys has a record in the backup, so it needs no deletion.
+	needsScan := len(added) > 0 && (len(s.options.Keys) == 0 || len(s.options.Prefixes) > 0)
+	if needsScan && s.store.scanRecords == nil {
+		return errors.New("the backup has deletions without a key, for which restore must list the records; use admin.toml")
 	}
-	for id, order := range source.savedDeletions {
-		if d[id].isBefore(order) {
-			d[id], hasChanged = order, true
-		}
+	if s.deletions, err = s.storeKeylessDeletions(ctx, added); err == nil && needsScan {
+		s.tombstoneOrders, err = s.findTombstoneKeys(ctx, added)
 	}
-	return hasChanged
+	return err
 }
 
-// hasDeleted reports whether a newer backup than source has deleted record.
-func (d keylessDeletions) hasDeleted(source *Backup, record backup.Record) bool {
-	if len(d) == 0 || record.Deleted {
-		return false
-	}
-	deletion, isDeleted := d[source.keyring.GetRecordID(record.Key).String()]
-	return isDeleted && source.getOrder(record).isBefore(deletion)
-}
-
-// storeKeylessDeletions adds those of source to the cluster's, and returns all of them.
+// storeKeylessDeletions merges added into the cluster's deletions, and returns all of them.
 // A damaged record may have held deletions, so only Overwrite replaces it.
-func (s *stateRestorer) storeKeylessDeletions(ctx context.Context) (keylessDeletions, error) {
+func (s *stateRestorer) storeKeylessDeletions(ctx context.Context, added keylessDeletions) (keylessDeletions, error) {
 	current, isDamaged, err := s.readStateRecord(ctx, keylessDeletionsKey)
 	switch {
 	case err != nil, isDamaged && s.options.IsDryRun:
 		return nil, err
 	case isDamaged && !s.options.Overwrite:
-		return nil, fmt.Errorf(`record %q is damaged; remove it with "maskstore delete", and restore the newest backup last`, keylessDeletionsKey)
+		return nil, errDamagedDeletions
 	case isDamaged:
 		ctx, cancel := context.WithTimeout(ctx, s.options.getTimeout())
 		defer cancel()
@@ -84,55 +45,80 @@ func (s *stateRestorer) storeKeylessDeletions(ctx context.Context) (keylessDelet
 		if err := s.restorer.replaceVersion(ctx, current.Version, tombstone); err != nil {
 			return nil, describeRecordError(keylessDeletionsKey, err)
 		}
+		current.Plaintext = tombstone
 	}
-	if len(s.source.keylessTombstones)+len(s.source.savedDeletions) == 0 {
-		stored, _, err := readState[keylessDeletions](ctx, s.store, keylessDeletionsKey)
-		return stored, err
+	if len(added) == 0 {
+		return decodeKeylessDeletions(current.Plaintext, s.store.keyring)
 	}
-	deletions := keylessDeletions{}
-	return deletions, updateState(ctx, s.store, keylessDeletionsKey, func(stored *keylessDeletions) error {
-		clear(deletions)
-		if maps.Copy(deletions, *stored); !deletions.addTombstones(s.source) {
-			return errUnchanged
+	var union keylessDeletions
+	err = s.store.updateRecord(ctx, keylessDeletionsKey, func(current records.Record) (next envelope.Plaintext, err error) {
+		stored, err := decodeKeylessDeletions(current.Plaintext, s.store.keyring)
+		if err != nil {
+			return next, err
 		}
-		*stored = deletions
-		return nil
+		if union = mergeDeletions(stored, added); union.isEqual(stored) {
+			return next, errUnchanged
+		}
+		next.Value, err = s.store.encodeKeylessDeletions(union)
+		return next, err
 	})
+	return union, err
 }
 
-// checkKeylessDeletions returns an error unless the cluster's deletions are still those that a restore has observed.
-func (s *stateStore) checkKeylessDeletions(ctx context.Context, observed keylessDeletions) error {
-	if s.isDryRun {
+// checkKeylessDeletions returns an error unless the cluster's deletions are still s.deletions.
+func (s *stateRestorer) checkKeylessDeletions(ctx context.Context) error {
+	if s.options.IsDryRun {
 		return nil
 	}
-	stored, _, err := readState[keylessDeletions](ctx, s, keylessDeletionsKey)
-	if err == nil && !maps.Equal(stored, observed) {
+	current, isDamaged, err := s.readStateRecord(ctx, keylessDeletionsKey)
+	if isDamaged {
+		return errDamagedDeletions
+	}
+	if stored, _ := decodeKeylessDeletions(current.Plaintext, s.store.keyring); err == nil && !stored.isEqual(s.deletions) {
 		return errors.New("a concurrent restore has deleted records that this one may have stored again; restore the newest backup again")
 	}
 	return err
 }
 
-// findTombstoneKeys returns those of source's keyless tombstones whose records have a value in the cluster, with their keys.
-func (c *Cluster) findTombstoneKeys(ctx context.Context, source *Backup, options RestoreOptions) (tombstones []backup.Record, err error) {
-	if len(source.keylessTombstones) == 0 || options.hasSelection() {
-		return nil, nil
-	}
-	if c.scanRecords == nil {
-		return nil, fmt.Errorf("the backup has %d deletions without a key, for which restore must list the records; use admin.toml", len(source.keylessTombstones))
-	}
-	byID := map[string]backup.Record{}
-	for _, tombstone := range source.keylessTombstones {
-		byID[tombstone.Key] = tombstone
-	}
+// findTombstoneKeys returns, by key, those of deletions whose records are selected, have a value in the cluster, and are not in the backup.
+func (s *stateRestorer) findTombstoneKeys(ctx context.Context, deletions keylessDeletions) (map[string]backupOrder, error) {
+	orders, isSelected := map[string]backupOrder{}, s.options.getSelector()
 	var mutex sync.Mutex
-	err = c.scanRecords(ctx, options.Options, func(record envelope.Plaintext) error {
-		if tombstone, isDeleted := byID[source.keyring.GetRecordID(record.Key).String()]; isDeleted {
+	err := s.store.scanRecords(ctx, s.options.Options, func(record envelope.Plaintext) error {
+		if order, isDeleted := deletions.findDeletion(record.Key); isDeleted && isSelected(record.Key) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			tombstone.Key, tombstone.IsKeyless = record.Key, false
-			tombstones = append(tombstones, tombstone)
+			orders[record.Key] = order
 		}
 		return nil
 	})
-	return tombstones, err
+	if err != nil || len(orders) == 0 {
+		return nil, err
+	}
+	_, err = s.source.visitRecords(func(record backup.Record) error {
+		delete(orders, record.Key)
+		return ctx.Err()
+	})
+	return orders, err
+}
+
+// restoreUnlessDeleted skips record if the tombstone of a newer keyless deletion would now be in its place.
+func (s *stateRestorer) restoreUnlessDeleted(ctx context.Context, record backup.Record, overwrite bool) (Difference, error) {
+	if order, isKeyless := s.tombstoneOrders[record.Key]; isKeyless {
+		return restoreTombstone(ctx, s.restorer, record.Key, order, overwrite)
+	}
+	if order, isDeleted := s.deletions.findLaterDeletion(s.source, record); isDeleted && !overwrite && !record.Deleted {
+		dryRun := s.restorer
+		dryRun.isDryRun = true
+		if difference, err := restoreTombstone(ctx, dryRun, record.Key, order, false); err != nil || difference.IsReplaced || difference.IsDeleted {
+			return Difference{Key: record.Key, Reason: "restored", IsDeleted: true}, err
+		}
+	}
+	return s.restorer.restoreRecord(ctx, record, overwrite)
+}
+
+// restoreTombstone restores a deletion of key as a record of the backup that order describes.
+func restoreTombstone(ctx context.Context, restorer recordRestorer, key string, order backupOrder, overwrite bool) (Difference, error) {
+	restorer.header = order.getHeader()
+	return restorer.restoreRecord(ctx, backup.Record{Plaintext: envelope.Plaintext{Key: key, Writer: order.Writer, Deleted: true}, Slot: order.Slot}, overwrite)
 }

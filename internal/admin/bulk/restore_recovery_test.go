@@ -10,7 +10,6 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -185,13 +184,11 @@ func TestBackupCarriesTheKeylessDeletionsOfItsCluster(t *testing.T) {
 }
 
 func TestCarriedKeylessDeletionAppliesAfterAnOlderBackup(t *testing.T) {
-	knownbug.ExpectFailure(t, "recovery6-7", `warfarin`, func(t *testing.T) {
-		second, older, newer := newKeylessDeletion(t)
-		second.restoreBackups(RestoreOptions{}, newer)
-		third := newNamedCluster(t, "third")
-		third.restoreBackups(RestoreOptions{}, older, second.beginBackupAt(getDay(3), 1).finish())
-		third.checkText("")
-	})
+	second, older, newer := newKeylessDeletion(t)
+	second.restoreBackups(RestoreOptions{}, newer)
+	third := newNamedCluster(t, "third")
+	third.restoreBackups(RestoreOptions{}, older, second.beginBackupAt(getDay(3), 1).finish())
+	third.checkText("")
 }
 
 func TestClockSetbackKeepsTheOrderOfExports(t *testing.T) {

@@ -39,7 +39,9 @@ type stateRestorer struct {
 	store     *stateStore
 	source    *Backup
 	options   RestoreOptions
-	deletions keylessDeletions
+	deletions keylessDeletions // of the cluster and the backup
+	// tombstoneOrders has the result of findTombstoneKeys.
+	tombstoneOrders map[string]backupOrder
 
 	hasSkippedList atomic.Bool // that differs from the backup, and so may differ from a copied ledger
 
@@ -97,13 +99,6 @@ func (s *stateRestorer) restoreRecord(ctx context.Context, record backup.Record)
 	return difference, err
 }
 
-func (s *stateRestorer) restoreUnlessDeleted(ctx context.Context, record backup.Record, overwrite bool) (Difference, error) {
-	if !overwrite && s.deletions.hasDeleted(s.source, record) {
-		return Difference{Key: record.Key, Reason: "restored", IsDeleted: true}, nil
-	}
-	return s.restorer.restoreRecord(ctx, record, overwrite)
-}
-
 // isFromBackup reports whether state was restored from this backup, and no import has written it since.
 func (s *stateRestorer) isFromBackup(state records.Record) bool {
 	return merge.DecodeProvenance(getPlaintext(state)).BackupTime == s.source.Summary.StartedAt.UnixMicro()
@@ -122,7 +117,8 @@ func (s *stateRestorer) readStateRecord(ctx context.Context, key string) (curren
 	case strings.HasPrefix(path, "undo/"), strings.HasPrefix(path, "unlisted/"):
 		return current, false, nil // import replaces the first, and reports a conflict for the second
 	case key == keylessDeletionsKey:
-		return current, !isDecodable[keylessDeletions](current.Plaintext), nil
+		_, err := decodeKeylessDeletions(current.Plaintext, s.store.keyring)
+		return current, err != nil, nil
 	case key == registryKey:
 		return current, current.Deleted || !isDecodable[registry](current.Plaintext), nil
 	}
@@ -267,7 +263,7 @@ func (s *stateRestorer) finishRestore(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.store.checkKeylessDeletions(ctx, s.deletions)
+	return s.checkKeylessDeletions(ctx)
 }
 
 // updateSource applies change to the state of source, which a newer backup can then still replace. saved is

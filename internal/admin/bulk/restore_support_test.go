@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"os"
@@ -22,8 +23,14 @@ func (s *memoryStore) IsSlotPromised(context.Context, string, wire.Version) (boo
 
 func newNamedCluster(t *testing.T, clusterID string) *testCluster {
 	c := newMemoryCluster(t)
-	c.clusterID = clusterID
+	c.clusterID, c.keyring = clusterID, generateKeyring(t)
 	return c
+}
+
+func generateKeyring(t *testing.T) *envelope.Keyring {
+	keyring, err := envelope.NewKeyring(envelope.GenerateSecrets())
+	requireNoError(t, err)
+	return keyring
 }
 
 // memoryExport is an export of a memoryStore, in which the test decides when each record is read.
@@ -39,8 +46,7 @@ type memoryExport struct {
 func (c *testCluster) beginBackup() *memoryExport { return c.beginBackupAt(time.Now(), 1) }
 
 func (c *testCluster) beginBackupAt(startedAt time.Time, epoch uint64) *memoryExport {
-	keyring, err := envelope.NewKeyring(envelope.GenerateSecrets())
-	requireNoError(c.t, err)
+	keyring := cmp.Or(c.keyring, generateKeyring(c.t))
 	file, err := os.Create(filepath.Join(c.t.TempDir(), "backup"))
 	requireNoError(c.t, err)
 	writer, err := backup.NewWriter(file, keyring, nil, backup.Header{ClusterID: c.clusterID, StartedAt: startedAt, Epoch: epoch})

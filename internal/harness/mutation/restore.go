@@ -6,11 +6,27 @@ func init() {
 	mutations := []Mutation{
 		{
 			Name: "restore-forgets-a-keyless-deletion", File: directory + "restore_deletions.go", Test: "TestKeylessDeletionYieldsOnlyToOverwrite",
-			Old: "return isDeleted && ", New: "return false && isDeleted && ",
+			Old: "isDeleted && !overwrite", New: "false && isDeleted && !overwrite",
 		},
 		{
 			Name: "restore-misses-a-concurrent-deletion", File: directory + "restore_deletions.go", Test: "TestRestoreReportsAConcurrentKeylessDeletion",
-			Old: "!maps.Equal(", New: "false && maps.Equal(",
+			Old: "!stored.isEqual(", New: "false && stored.isEqual(",
+		},
+		{
+			Name: "restore-ignores-a-carried-deletion", File: directory + "restore_deletions.go", Test: "TestCarriedKeylessDeletionAppliesAfterAnOlderBackup",
+			Old: "len(added) > 0", New: "len(s.source.keylessTombstones) > 0",
+		},
+		{
+			Name: "carried-deletion-replaces-a-record", File: directory + "restore_deletions.go", Test: "TestCarriedKeylessDeletionKeepsLaterValues",
+			Old: "delete(orders, record.Key)", New: "",
+		},
+		{
+			Name: "carried-deletion-hides-a-record", File: directory + "keyless_deletions.go", Test: "TestCarriedKeylessDeletionKeepsLaterValues",
+			Old: "deletion != carried", New: "(true || deletion != carried)",
+		},
+		{
+			Name: "keyless-deletion-keeps-a-stale-value", File: directory + "restore_deletions.go", Test: "TestKeylessDeletionOfAnotherClusterKeepsNoStaleValue",
+			Old: "|| difference.IsDeleted", New: "|| true",
 		},
 		{
 			Name: "old-backup-ends-a-suspension", File: directory + "restore_recovery.go", Test: "TestOldEmptyOrForeignBackupEndsNoSuspensionOfARecovery",
