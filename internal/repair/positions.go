@@ -21,13 +21,23 @@ type PositionStore interface {
 	SetPosition(serverID string, position wire.DiskPosition)
 }
 
+// savedPositions are those of one server. They differ while read errors hide the end of the log with which it started.
+type savedPositions struct {
+	latest, lastComparable wire.DiskPosition
+}
+
+func (a *Agent) getSavedPositions(server cluster.Server) savedPositions {
+	lastComparable := a.options.Positions.GetPosition(server.ID)
+	return savedPositions{cmp.Or(a.options.Positions.GetPosition(formatUnreadableKey(server)), lastComparable), lastComparable}
+}
+
 // pollAndCheckDisk is PollServer, and compares the server's disk with the saved position. A catch-up masks
 // one old disk in a group. If two sites have one, they become incomplete, so that they are no sources.
 func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Reply, error) {
 	if a.options.Positions == nil {
 		return a.PollServer(server)
 	}
-	saved := a.options.Positions.GetPosition(server.ID) // It must be older than the reply, also if agents share the store.
+	saved := a.getSavedPositions(server) // It must be older than the reply, also if agents share the store.
 	reply, err := a.PollServer(server)
 	if err != nil {
 		return nil, err
@@ -45,14 +55,14 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 }
 
 // comparePosition keeps the saved position while it shows an old disk, so that the next agent process sees that too.
-func (a *Agent) comparePosition(server cluster.Server, watch *watch, saved wire.DiskPosition, status *wire.ControlReply) {
-	reported := status.Position
+func (a *Agent) comparePosition(server cluster.Server, watch *watch, positions savedPositions, status *wire.ControlReply) {
+	reported, saved := status.Position, positions.latest
 	// A process that was restored from a memory image is still active, so no catch-up would mask it. The mark changes its boot ID.
 	hasFallen := reported.OpeningID == saved.OpeningID && reported.Current.IsBehind(saved.Current)
 	watch.isRolledBack = (hasFallen || watch.isRolledBack) && status.BootID == cmp.Or(watch.checkedBootID, reported.OpeningID)
 	isOtherDirectory := saved.OpeningID != 0 && reported.OpeningID != 0 && reported.Current.DirectoryID != saved.Current.DirectoryID
 	wasReplaced := isOtherDirectory && a.options.Positions.GetPosition(formatReplacedKey(server, reported)).OpeningID != 0
-	wasBehind := reported.BeforeRepair != saved.BeforeRepair && reported.BeforeRepair.IsBehind(saved.Current)
+	wasBehind := reported.BeforeRepair != saved.BeforeRepair && reported.BeforeRepair.IsBehind(positions.lastComparable.Current)
 	isBehind := wasReplaced || wasBehind || reported.OpeningID != saved.OpeningID && reported.AtOpening.IsBehind(saved.Current)
 	mayBeSource := status.Server.RecoveringCount+status.Server.UndecidedCount > 0 || reported.HasUnreadableData
 	// Copies advance the position, so after a further restart only the earlier verdict shows the old disk.
@@ -62,14 +72,28 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, saved wire.
 	}
 	isComparable := reported.AtOpening.Length != wire.UnknownLength && reported.BeforeRepair.Length != wire.UnknownLength || !reported.HasUnreadableData
 	// The saved directory stays the current one until the other has served.
-	if !isOld && isComparable && (!isOtherDirectory || status.Server.ActiveCount > 0) {
+	if !isOld && (!isOtherDirectory || status.Server.ActiveCount > 0) {
 		if isOtherDirectory {
 			a.options.Positions.SetPosition(formatReplacedKey(server, saved), saved)
 		}
-		a.options.Positions.SetPosition(server.ID, reported)
+		a.savePosition(server, reported, isComparable)
 	}
 	watch.hasOldDisk, watch.checkedBootID = isOld, status.BootID
 }
+
+func (a *Agent) savePosition(server cluster.Server, position wire.DiskPosition, isComparable bool) {
+	store, unreadableKey := a.options.Positions, formatUnreadableKey(server)
+	if !isComparable {
+		store.SetPosition(unreadableKey, position)
+		return
+	}
+	if store.SetPosition(server.ID, position); store.GetPosition(unreadableKey).OpeningID != 0 {
+		store.SetPosition(unreadableKey, wire.DiskPosition{})
+	}
+}
+
+// formatUnreadableKey returns the PositionStore's key for a savedPositions.latest that is not comparable.
+func formatUnreadableKey(server cluster.Server) string { return server.ID + "/unreadable" }
 
 // formatReplacedKey returns the PositionStore's key for a directory that server has had before its current one.
 func formatReplacedKey(server cluster.Server, position wire.DiskPosition) string {
@@ -89,7 +113,7 @@ func (a *Agent) checkSource(server cluster.Server, reply *wire.Reply) error {
 		return nil
 	}
 	isChecked := reply.Control.BootID == a.getWatch(server.ID).checkedBootID && !a.isSecondOldDisk(server)
-	if isChecked || a.options.Positions.GetPosition(server.ID).OpeningID == 0 {
+	if isChecked || a.getSavedPositions(server).latest.OpeningID == 0 {
 		return nil
 	}
 	isRecovering := func(summary wire.Summary) bool { return summary.State == wire.StateRecovering }

@@ -134,6 +134,11 @@ func (l *Log) DrainSegment() ([]Entry, error) {
 	if s == nil {
 		return nil, nil
 	}
+	if l.stagedMetadata != nil { // It must be durable before the copies advance the position.
+		if err := l.saveSegments(*l.segments.Load()); err != nil {
+			return nil, err
+		}
+	}
 	contents, err := s.readContents(l.fileSystem, s.length.Load(), new([]byte))
 	if err := cmp.Or(err, contents.loss); err != nil {
 		return nil, l.recordFailure(err)

@@ -149,7 +149,7 @@ func (l *Log) SaveMetadata(metadata []byte) error {
 	return err
 }
 
-// StageMetadata writes nothing. It sets the metadata of the next manifest that the log saves by itself; nil keeps
+// StageMetadata writes nothing. It sets the metadata of the next manifest that the log saves by itself, at the latest before a compaction; nil keeps
 // the saved metadata. It reports whether it has replaced staged metadata, in which case no manifest was saved since that call.
 func (l *Log) StageMetadata(metadata []byte) (wasStaged bool) {
 	l.manifestMutex.Lock()

@@ -53,6 +53,18 @@ func init() {
 			Test: "TestRepairAfterTheStartHidesNoOldDisk", IsBeyondSeeds: true,
 		},
 		{
+			Name: "compaction-precedes-the-first-position", File: "internal/storage/compaction.go", Old: "l.stagedMetadata != nil", New: "false",
+			Test: "TestInterruptedCompactionHidesNoOldDisk", IsBeyondSeeds: true,
+		},
+		{
+			Name: "activation-keeps-the-position-before-a-repair", File: serverFile, Old: "r.clearPositionBeforeRepair()", New: "",
+			Test: "TestStorageFailureAtTheLastPollHidesNoOldDisk", IsBeyondSeeds: true,
+		},
+		{
+			Name: "read-errors-freeze-the-saved-position", File: agentFile, Old: "store.SetPosition(unreadableKey, position)", New: "",
+			Test: "TestLastingReadErrorsHideNoOldDisk", IsBeyondSeeds: true,
+		},
+		{
 			Name: "falling-position-is-accepted", File: agentFile, Old: "!watch.isRolledBack && ", New: "",
 			Test: "TestServersRestoredFromMemoryImagesStopServing", IsBeyondSeeds: true,
 		},

@@ -74,6 +74,11 @@ func init() {
 			Test: "TestRecoverActivatesNoReturnedDiskBeforeTheDispute", IsBeyondSeeds: true,
 		},
 		{
+			Name: "agent-ends-a-dispute", File: "internal/protocol/replica/returned_disk.go",
+			Old: "r.keepDisputes(&control)", New: "",
+			Test: "TestLateActivationOfAnAgentEndsNoDispute", IsBeyondSeeds: true,
+		},
+		{
 			Name: "recover-sends-plain-stores", File: "internal/repair/survey.go",
 			Old: "= g.isRecovery &&", New: "= false &&",
 			Test: "TestRecoverStoresOnAReturnedDisk", IsBeyondSeeds: true,

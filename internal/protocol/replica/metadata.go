@@ -138,8 +138,17 @@ func (r *Replica) saveOrDeferMetadata(clusterMap *cluster.Map, revocations *clus
 	}
 	if err == nil {
 		r.savedRevocations.Store(revocations)
+		r.clearPositionBeforeRepair()
 	}
 	return r.recordFailure(err)
+}
+
+// clearPositionBeforeRepair requires that the manifest is current. A copy from before the activation
+// has the same BeforeRepair, which an agent must then no longer accept. The caller holds controlMutex.
+func (r *Replica) clearPositionBeforeRepair() {
+	if r.wasActivated && r.opening.BeforeRepair.Length != wire.UnknownLength {
+		r.opening.BeforeRepair = wire.LogPosition{}
+	}
 }
 
 func (r *Replica) saveDeferredMetadata() error {

@@ -136,7 +136,9 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 	if !r.wasActivated && r.opening.BeforeRepair != (wire.LogPosition{}) {
 		hasDurableChange = !r.log.StageMetadata(nil) // A manifest has BeforeRepair, which must be removed.
 	}
-	r.wasActivated = true
+	if r.wasActivated = true; !hasDurableChange && !r.isMetadataDeferred {
+		r.clearPositionBeforeRepair()
+	}
 	for _, index := range control.Partitions {
 		if p := &r.partitions[index]; p.state != wire.StateActive {
 			var undecided map[wire.RecordID]wire.State
@@ -203,10 +205,6 @@ func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.R
 	reply.Control.Accusations, reply.Control.Position = r.accusations.list(now, r.Map()), r.opening
 	reply.Control.Server.StorageFailed = r.HasStorageFailed(now)
 	reply.Control.Position.Current = wire.LogPosition(r.log.GetPosition())
-	// A copy from before the activation has the same BeforeRepair, which an agent must then no longer accept.
-	if r.wasActivated && !r.isMetadataDeferred && r.Err() == nil && r.opening.BeforeRepair.Length != wire.UnknownLength {
-		reply.Control.Position.BeforeRepair = wire.LogPosition{}
-	}
 	reply.Control.Position.HasUnreadableData = slices.ContainsFunc(*r.members.Load(), r.hasUnreadableData)
 	if role == pki.RoleRepair {
 		reply.Control.Entries = r.listOpenProposals(cmp.Or(control.Limit, wire.PolledProposalCount))

@@ -14,9 +14,14 @@ import (
 // awaitsRecovery reports whether a partition may be on an original disk that has returned during the
 // suspension of a recovery. The caller holds the partition's lock.
 func (r *Replica) awaitsRecovery(index uint32) bool {
-	p, recovery := &r.partitions[index], &r.Map().Recovery
+	p := &r.partitions[index]
 	mayHaveCopies := p.hadRecordsAtOpening && (p.committed.count > 0 || p.hadReadErrors)
-	return p.isMember && p.state == wire.StateIncomplete && mayHaveCopies && recovery.IsAwaitingRestore() && recovery.IsPartitionSuspended(index)
+	return p.isMember && p.state == wire.StateIncomplete && mayHaveCopies && r.isSuspendedByRecovery(index)
+}
+
+func (r *Replica) isSuspendedByRecovery(index uint32) bool {
+	recovery := &r.Map().Recovery
+	return recovery.IsAwaitingRestore() && recovery.IsPartitionSuspended(index)
 }
 
 // mayStore reports whether a Store may run. The caller holds the partition's lock.
@@ -35,7 +40,26 @@ func (r *Replica) handleActivate(role pki.Role, control wire.ControlRequest) wir
 			control.Undecided = nil
 		}
 	}
+	if role == pki.RoleRepair {
+		r.keepDisputes(&control)
+	}
 	return r.activatePartitions(&control)
+}
+
+// keepDisputes changes an agent's Activate so that it decides no record that a recovery may have disputed.
+// The agent's sources may have answered before they had the dispute. The caller holds controlMutex.
+func (r *Replica) keepDisputes(control *wire.ControlRequest) {
+	isDisputed := func(record wire.RecordID) bool {
+		return r.getPartition(record).undecided[record] == wire.StateIncomplete && r.isSuspendedByRecovery(r.Map().GetPartition(record))
+	}
+	control.Decided, control.Undecided = slices.DeleteFunc(slices.Clone(control.Decided), isDisputed), slices.Clip(control.Undecided)
+	for _, index := range control.Partitions {
+		for record := range r.partitions[index].undecided {
+			if isDisputed(record) {
+				control.Undecided = append(control.Undecided, record)
+			}
+		}
+	}
 }
 
 // summarizePartition counts at least one record in such a partition, even if none is readable, so that a restore notices it.
