@@ -99,6 +99,10 @@ func (a *Agent) catchUpOnce(server cluster.Server) error {
 		return err
 	}
 	c := &catchUp{agent: a, clusterMap: a.env.Store().Map(), target: server, bootID: status.Control.BootID, isSinglePass: true}
+	// Servers take this command's Activate for that of a recovery, and the active members may lack their data.
+	if recovery := &c.clusterMap.Recovery; recovery.IsAwaitingRestore() && recovery.CountSuspendedPartitions() > 0 {
+		return errTooFewSources
+	}
 	c.unfenced = GetJoinedPartitions(c.clusterMap, server.ID)
 	if c.fenceJoinedPartitions(); len(c.unfenced) > 0 {
 		return errUnfenced

@@ -26,6 +26,9 @@ type proposalTracker struct {
 	firstSeenAt map[openProposal]time.Duration // never iterated
 	isListing   bool
 	isFinishing bool
+
+	firstPartition uint32        // of the lists
+	rotatesAt      time.Duration // or 0 while no list is full
 }
 
 // maxProposalListingCount concurrent replies of up to 50 KB share the agent's link.
@@ -50,7 +53,8 @@ func (a *Agent) sweepOpenProposals(clusterMap *cluster.Map) {
 	a.proposals.isListing = true
 	a.env.Go(func() {
 		_ = task.RunEach(task.NewSemaphore(a.env, maxProposalListingCount), truncated, func(index int) error { // It fails only when the agent stops.
-			request := &wire.Request{Kind: wire.KindStatus, Map: clusterMap.ID(), Control: &wire.ControlRequest{Limit: wire.MaxListedProposalCount}}
+			control := &wire.ControlRequest{Limit: wire.MaxListedProposalCount, Partitions: []uint32{a.proposals.firstPartition}}
+			request := &wire.Request{Kind: wire.KindStatus, Map: clusterMap.ID(), Control: control}
 			if reply, err := a.Call(clusterMap.Servers[index], request); err == nil {
 				lists[index] = reply.Control.Entries
 			}
@@ -58,7 +62,22 @@ func (a *Agent) sweepOpenProposals(clusterMap *cluster.Map) {
 		})
 		a.proposals.isListing = false
 		a.finishOpenProposals(clusterMap, lists)
+		a.rotateProposalLists(clusterMap, lists)
 	})
+}
+
+// rotateProposalLists draws another first partition once a list has been full for Options.AbandonedWriteAge,
+// so that proposals whose ballots cannot finish hide no others for good.
+func (a *Agent) rotateProposalLists(clusterMap *cluster.Map, lists [][]wire.ListEntry) {
+	tracker := &a.proposals
+	switch isFull := func(list []wire.ListEntry) bool { return len(list) >= wire.MaxListedProposalCount }; {
+	case !slices.ContainsFunc(lists, isFull):
+		tracker.rotatesAt = 0
+	case tracker.rotatesAt == 0:
+		tracker.rotatesAt = a.env.Now() + a.options.AbandonedWriteAge
+	case a.env.Now() >= tracker.rotatesAt:
+		tracker.firstPartition, tracker.rotatesAt = uint32(a.env.Random()%uint64(clusterMap.PartitionCount)), 0
+	}
 }
 
 // finishOpenProposals starts a ballot for each proposal that b+1 servers have listed for half of

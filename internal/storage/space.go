@@ -150,3 +150,12 @@ func (l *Log) getPressureAt(remainingBytes int64) Pressure {
 	}
 	return PressureNone
 }
+
+// HasSpaceForMetadata reports whether most of the manifest's reserve is free. Only another program can use it up.
+func (l *Log) HasSpaceForMetadata() bool {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	return l.getFreeBytes(PriorityMaintenance) >= -l.getManifestReserve()/4
+}

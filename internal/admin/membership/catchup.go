@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 )
 
@@ -41,9 +42,9 @@ func (c *change) waitForNewMembers(joins []repair.Join) error {
 		isSlow := c.env.Now() >= nextCheckAt
 		if isStalled {
 			joins = c.deferUndecidedRecords(joins)
-			supplied, _ = repair.CatchUpServers(c.env, listJoiningServers(joins))
+			supplied, _ = c.catchUpServers(listJoiningServers(joins))
 		} else if isSlow { // A failed request proves nothing here: an agent may have a better link to the member.
-			_, supplied = repair.CatchUpServers(c.env, listJoiningServers(joins))
+			_, supplied = c.catchUpServers(listJoiningServers(joins))
 		}
 		if joins = c.replicator.FindUnfinishedJoins(c.current, joins); isStalled || countPartitions(joins) < previousCount {
 			stallsAt = c.env.Now() + stallTimeout
@@ -61,6 +62,19 @@ func (c *change) waitForNewMembers(joins []repair.Join) error {
 		}
 		return countPartitions(joins), waitingFor
 	})
+}
+
+// catchUpServers is repair.CatchUpServers. It runs again if a server has restarted meanwhile, but only once, because a liar can always claim that.
+func (c *change) catchUpServers(servers []cluster.Server) (supplied, completed []cluster.Server) {
+	before := c.replicator.ExchangeMaps(servers)
+	supplied, completed = repair.CatchUpServers(c.env, servers)
+	hasSameBootID := func(a, b *wire.Reply) bool {
+		return a == b || a != nil && b != nil && a.Control.BootID == b.Control.BootID
+	}
+	if slices.EqualFunc(before, c.replicator.ExchangeMaps(servers), hasSameBootID) {
+		return supplied, completed
+	}
+	return repair.CatchUpServers(c.env, servers)
 }
 
 // deferUndecidedRecords drops the joins that lack only undecided records, unless this is the last step.
@@ -124,7 +138,7 @@ func (c *change) waitForSources(draft *cluster.Map) error {
 	if err := c.retryContact(checkSources); !errors.Is(err, errTooManyIncomplete) || c.current.Thresholds().CanStall() {
 		return err
 	}
-	supplied, _ := repair.CatchUpServers(c.env, blocking)
+	supplied, _ := c.catchUpServers(blocking)
 	c.addFaultyMembers(supplied, c.findBlockingMembers(draft))
 	return c.retryContact(checkSources)
 }

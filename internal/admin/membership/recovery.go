@@ -43,10 +43,12 @@ func (c *change) canSaveMap() bool {
 		return requireWriteQuorums(c.current, c.current.Servers, func(index int) bool { return hasRoom[index] }) == nil
 	}
 	c.replicator.RunFanOut(remote.FanOut{
-		Servers:     c.current.Servers,
-		GetRequest:  func(int) *wire.Request { return &wire.Request{Kind: wire.KindStatus, Map: c.current.ID()} },
-		HandleReply: func(index int, reply *wire.Reply) { hasRoom[index] = reply != nil && canStore(&reply.Control.Server) },
-		IsComplete:  hasQuorums,
+		Servers:    c.current.Servers,
+		GetRequest: func(int) *wire.Request { return &wire.Request{Kind: wire.KindStatus, Map: c.current.ID()} },
+		HandleReply: func(index int, reply *wire.Reply) {
+			hasRoom[index] = reply != nil && (canStore(&reply.Control.Server) || reply.Control.HasSpaceForMap)
+		},
+		IsComplete: hasQuorums,
 	})
 	return hasQuorums()
 }

@@ -187,7 +187,7 @@ func init() {
 		},
 		{
 			Name: "settle-signs-for-full-disks", File: "internal/admin/membership/recovery.go",
-			Old: " && canStore(&reply.Control.Server)", New: "",
+			Old: "canStore(&reply.Control.Server)", New: "true",
 			Test: "TestSettleSignsNoMapThatFullDisksCannotStore", IsBeyondSeeds: true,
 		},
 	})

@@ -66,7 +66,7 @@ func init() {
 		{
 			Name: "agent-excludes-a-returned-pending-write", File: "internal/repair/comparison.go",
 			Old: "if rule.followsRecovery {", New: "if false {",
-			Test: "TestPendingWriteOnReturnedDisksDisputesARecoveredAbsence", IsBeyondSeeds: true,
+			Test: "TestDroppedPendingVersionReplacesNoLaterWrite", IsBeyondSeeds: true,
 		},
 		{
 			Name: "listing-revives-a-dropped-version", File: sources,

@@ -79,6 +79,11 @@ func init() {
 			Test: "TestLateActivationOfAnAgentEndsNoDispute", IsBeyondSeeds: true,
 		},
 		{
+			Name: "change-activates-unread-copies", File: "internal/repair/catchup.go",
+			Old: "recovery.CountSuspendedPartitions() > 0", New: "false",
+			Test: "TestChangeActivatesNoUnreadCopy", IsBeyondSeeds: true,
+		},
+		{
 			Name: "recover-sends-plain-stores", File: "internal/repair/survey.go",
 			Old: "= g.isRecovery &&", New: "= false &&",
 			Test: "TestRecoverStoresOnAReturnedDisk", IsBeyondSeeds: true,

@@ -249,3 +249,13 @@ func TestUnreadableDirectoryThatMissedARecoveryKeepsItsCopies(t *testing.T) {
 	state, _ := returned[0].readState(s.record.id, pki.RoleRepair)
 	s.require(state.committed == detached, "the returned disk has %v, expected %v", state.committed, detached)
 }
+
+func TestChangeActivatesNoUnreadCopy(t *testing.T) {
+	s, returned, _ := newUnreadCopiesScript(t)
+	s.interruptLink(refuseMessage, link{kinds: []wire.Kind{wire.KindRead}}) // The record stays undecided.
+	s.requireSuccess(s.startCommand(func(admin *host) error {
+		repair.CatchUpServers(admin, s.initialMap.Servers[:1])
+		return nil
+	}))
+	s.require(returned[0].getPartitionState(0) == wire.StateIncomplete, "the catch-up of a membership change has activated the partition")
+}

@@ -1,22 +1,30 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// listOpenProposals returns the lowest accepted registers whose highest version is an open proposal.
-func (r *Replica) listOpenProposals(limit uint32) (entries []wire.ListEntry) {
-	maxCount := int(min(limit, wire.MaxListedProposalCount))
-	for _, index := range *r.members.Load() {
-		if entries = r.partitions[index].appendOpenProposals(entries); len(entries) >= maxCount {
-			break
-		}
+// listOpenProposals returns the accepted registers whose highest version is an open proposal.
+// Beyond the limit it prefers those from the request's partition on, in cyclic order.
+func (r *Replica) listOpenProposals(control *wire.ControlRequest) (entries []wire.ListEntry) {
+	maxCount := int(min(cmp.Or(control.Limit, wire.PolledProposalCount), wire.MaxListedProposalCount))
+	members, firstIndex := *r.members.Load(), 0
+	if len(control.Partitions) > 0 {
+		firstIndex, _ = slices.BinarySearch(members, control.Partitions[0])
 	}
-	slices.SortFunc(entries, func(a, b wire.ListEntry) int { return a.Record.Compare(b.Record) })
-	return entries[:min(len(entries), maxCount)]
+	compareEntries := func(a, b wire.ListEntry) int { return a.Record.Compare(b.Record) }
+	for offset := 0; offset < len(members) && len(entries) < maxCount; offset++ {
+		previousCount := len(entries)
+		entries = r.partitions[members[(firstIndex+offset)%len(members)]].appendOpenProposals(entries)
+		slices.SortFunc(entries[previousCount:], compareEntries)
+	}
+	entries = entries[:min(len(entries), maxCount)]
+	slices.SortFunc(entries, compareEntries)
+	return entries
 }
 
 func (p *partition) appendOpenProposals(entries []wire.ListEntry) []wire.ListEntry {

@@ -204,10 +204,11 @@ func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.R
 	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: r.Revocations().GetVersion(), Server: r.Status()}
 	reply.Control.Accusations, reply.Control.Position = r.accusations.list(now, r.Map()), r.opening
 	reply.Control.Server.StorageFailed = r.HasStorageFailed(now)
+	reply.Control.HasSpaceForMap = reply.Control.Server.DiskFull && !reply.Control.Server.StorageFailed && r.log.HasSpaceForMetadata()
 	reply.Control.Position.Current = wire.LogPosition(r.log.GetPosition())
 	reply.Control.Position.HasUnreadableData = slices.ContainsFunc(*r.members.Load(), r.hasUnreadableData)
 	if role == pki.RoleRepair {
-		reply.Control.Entries = r.listOpenProposals(cmp.Or(control.Limit, wire.PolledProposalCount))
+		reply.Control.Entries = r.listOpenProposals(control)
 	}
 	return wire.StatusOK
 }

@@ -190,6 +190,7 @@ func (c *codec) codeControlReply(kind Kind, r *ControlReply) {
 		c.codeRelease(&r.Server.Release, r.Position.OpeningID == 0)
 		if c.codePosition(&r.Position); r.Position.OpeningID != 0 {
 			c.codeEntries(&r.Entries)
+			c.codeTrailingFlag(&r.HasSpaceForMap)
 		}
 	case KindSummarize:
 		c.codeSummaries(&r.Summaries)

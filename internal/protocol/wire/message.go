@@ -234,6 +234,8 @@ type ControlReply struct {
 	Server      ServerStatus // Status
 	Accusations []Accusation // Status: the sums of those that clients have sent
 	Position    DiskPosition // Status: zero before revision 4
+	// HasSpaceForMap, in a Status from revision 4, says that a new map fits although Server.DiskFull is set.
+	HasSpaceForMap bool
 
 	Summaries []Summary // Summarize: one for each of ControlRequest.Partitions or each bucket, in order
 

@@ -53,7 +53,7 @@ func (r *Reply) LimitToRevision(revision Revision) *Reply {
 	limited, control := *r, *r.Control
 	limited.Control, control.HasReadErrors = &control, false
 	if r.Kind == KindStatus {
-		control.Position, control.Entries = DiskPosition{}, nil
+		control.Position, control.Entries, control.HasSpaceForMap = DiskPosition{}, nil, false
 	}
 	if revision < 3 {
 		control.Server.Release = ""

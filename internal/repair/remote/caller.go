@@ -14,7 +14,7 @@ import (
 const (
 	CallTimeout    = 3 * time.Second
 	ValueTimeout   = 10 * time.Second // of a request that may carry wire.MaxStoredBytes
-	SilenceTimeout = time.Second      // a server that leaves requests unanswered this long is silent
+	SilenceTimeout = time.Second      // a server that leaves requests unanswered this long, and for two round trips, is silent
 )
 
 const (
@@ -38,6 +38,8 @@ var errUnresponsive = errors.New("too many requests are unanswered")
 type Caller struct {
 	env   Environment
 	peers map[string]*peer // by server ID; never iterated
+	// minRoundTrip is the shortest time that any reply has taken, or 0. A liar can only lower it.
+	minRoundTrip time.Duration
 
 	// CheckReply, if set, may turn a valid reply into a failure.
 	CheckReply func(cluster.Server, *wire.Reply) error
@@ -54,8 +56,8 @@ type peer struct {
 	batchSize        int // of the next Summarize request, or 0
 }
 
-func (p *peer) isSilent(now time.Duration) bool {
-	return p.isWaiting && now-p.waitingSince >= SilenceTimeout
+func (c *Caller) isSilent(p *peer, now time.Duration) bool {
+	return p.isWaiting && now-p.waitingSince >= max(SilenceTimeout, 2*c.minRoundTrip)
 }
 
 func (c *Caller) getPeer(serverID string) *peer {
@@ -81,7 +83,7 @@ func (c *Caller) send(server cluster.Server, request *wire.Request, done func(*w
 		}
 		done(reply, err)
 	}
-	isThrottled := peer.isSilent(now) && peer.outstandingCount >= maxSilentOutstandingCount && request.Kind != wire.KindStatus
+	isThrottled := c.isSilent(peer, now) && peer.outstandingCount >= maxSilentOutstandingCount && request.Kind != wire.KindStatus
 	if isThrottled || peer.outstandingCount >= maxOutstandingCount {
 		finish(nil, errUnresponsive)
 		return
@@ -98,6 +100,9 @@ func (c *Caller) send(server cluster.Server, request *wire.Request, done func(*w
 		peer.outstandingCount--
 		if err == nil {
 			peer.isWaiting, peer.waitingSince = peer.outstandingCount > 0, c.env.Now()
+			if roundTrip := c.env.Now() - now; c.minRoundTrip == 0 || roundTrip < c.minRoundTrip {
+				c.minRoundTrip = max(roundTrip, 1)
+			}
 		}
 		finish(reply, err)
 	})
@@ -193,7 +198,7 @@ func (c *Caller) RunFanOut(f FanOut) {
 func (c *Caller) areAllSilent(servers []cluster.Server, isOutstanding []bool) bool {
 	now := c.env.Now()
 	for index, server := range servers {
-		if isOutstanding[index] && !c.getPeer(server.ID).isSilent(now) {
+		if isOutstanding[index] && !c.isSilent(c.getPeer(server.ID), now) {
 			return false
 		}
 	}
