@@ -8,3 +8,6 @@
 - **Test:** `TestUnreadableManifestsAreNotReplaced` in internal/protocol/replica and `TestStartWaitsForUnreadableManifestsUntilItsTimeout` in internal/server. `TestUnreadableManifestsAreNotReplacedAfterTheTimeout` is expected to fail. The reproduction and its control pass.
 - **Cost:** A server with two bad sectors there is down for 5 minutes before its refill.
 - **Failed attempts:** Waiting without a limit would need a manual step after two bad sectors, which S3 and S4 exclude. Adopting the old manifest later was rejected on paper: the log has meanwhile been replayed and compacted without its discards and deletions. **Still open:** errors that outlast the 5 minutes on most of a group need `recover`.
+- **Why it stays open:** At any timeout, errors that will end look like two bad sectors, and a server cannot ask whether its group could refill it. So it must open without its manifest, and then it confirms maps and stores copies.
+  Returning to the old manifest would undo those confirmations on most of a group at once. Keeping only its list of complete partitions would trust a log that was replayed without its discards, and whose missing segments nobody could detect.
+  `recover` reads every value of such a directory, so none is lost.

@@ -54,6 +54,7 @@ type Options struct {
 	MaxRetainedBytes int           // memory for superseded versions; default 32 MiB
 	MaxUnsyncedBytes int           // Stores that await fsync; default 32 MiB
 	MaxPendingCount  int           // versions of one record beyond which only write-backs are admitted; default 65,536
+	MaxPendingBytes  int           // likewise, for the total of their values; default 256 MiB
 	ScrubInterval    time.Duration // time to verify every value once; default 1 hour
 }
 
@@ -62,6 +63,7 @@ func (o *Options) applyDefaults() {
 	o.MaxRetainedBytes = cmp.Or(o.MaxRetainedBytes, 32<<20)
 	o.MaxUnsyncedBytes = cmp.Or(o.MaxUnsyncedBytes, 32<<20)
 	o.MaxPendingCount = cmp.Or(o.MaxPendingCount, 1<<16)
+	o.MaxPendingBytes = cmp.Or(o.MaxPendingBytes, 256<<20)
 	o.ScrubInterval = cmp.Or(o.ScrubInterval, time.Hour)
 	if o.FS == nil {
 		o.FS = storage.DirectoryFS(o.Directory)

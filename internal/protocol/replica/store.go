@@ -52,7 +52,7 @@ func (r *Replica) handleStore(now time.Duration, role pki.Role, request *wire.Re
 		return r.acknowledgeStore(p, record, version, request.AsksInspections, reply)
 	}
 	// No pending version is ever evicted, because it may be acknowledged. Only a Commit shortens the list, and that needs a write-back.
-	isListFull := !isPending && len(pending) >= r.options.MaxPendingCount && !isWriteBack(role, request)
+	isListFull := !isPending && r.isPendingListFull(pending) && !isWriteBack(role, request)
 	if isListFull || r.unsyncedBytes.Load() >= int64(r.options.MaxUnsyncedBytes) {
 		return wire.StatusOverloaded
 	}
@@ -67,6 +67,14 @@ func (r *Replica) handleStore(now time.Duration, role pki.Role, request *wire.Re
 	// The waiter follows the append, so a Sync that finds the waiter also covers the entry.
 	r.addWaiter(waiter{recordVersion{record, stored}, responder, request.Map, request.ID, role, request.AsksInspections})
 	return statusDeferred
+}
+
+func (r *Replica) isPendingListFull(pending []pendingVersion) bool {
+	var totalBytes int64
+	for index := range pending {
+		totalBytes += int64(pending[index].location.ValueBytes)
+	}
+	return len(pending) >= r.options.MaxPendingCount || totalBytes >= int64(r.options.MaxPendingBytes)
 }
 
 // isWriteBack includes every Store of a repair agent or an administrator's command.
