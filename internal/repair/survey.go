@@ -363,7 +363,7 @@ func (g *groupSurvey) commitOnGroup(c copies, record wire.RecordID, version wire
 	return holders, err
 }
 
-// confirmWriteQuorum reports whether a write quorum holds version. Members without inspections must list it within one acknowledgement window.
+// confirmWriteQuorum reports whether a write quorum lists version within one acknowledgement window, or two round trips if it reports inspections.
 // The acknowledgements themselves do not show that, because sending a large value can outlast the window.
 func (g *groupSurvey) confirmWriteQuorum(record wire.RecordID, version wire.Version) bool {
 	isAtQuorum := func(pages []*wire.Reply) bool {
@@ -373,5 +373,6 @@ func (g *groupSurvey) confirmWriteQuorum(record wire.RecordID, version wire.Vers
 		})) >= g.WriteQuorum
 	}
 	expiresAt := g.env.Now() + quorum.AckWindow
-	return isAtQuorum(g.listPages(record, 1, isAtQuorum)) && g.confirmInspections(record, version, g.env.Now() < expiresAt)
+	extendedExpiresAt := max(expiresAt, g.env.Now()+2*g.GetMinRoundTrip())
+	return isAtQuorum(g.listPages(record, 1, isAtQuorum)) && g.env.Now() < extendedExpiresAt && g.confirmInspections(record, version, g.env.Now() < expiresAt)
 }

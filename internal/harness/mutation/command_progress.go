@@ -12,6 +12,10 @@ func init() {
 			Test: "TestSettleFinishesAtALongRoundTrip", IsBeyondSeeds: true,
 		},
 		{
+			Name: "late-confirmation-counts-legacy-members", File: "internal/repair/survey_inspections.go", Old: "(countsLegacyMembers ||", New: "(true ||",
+			Test: "TestSettleCountsNoLegacyServerAtALongRoundTrip", IsBeyondSeeds: true,
+		},
+		{
 			Name: "full-disk-has-no-space-for-a-map", File: "internal/admin/membership/recovery.go", Old: " || reply.Control.HasSpaceForMap", New: "",
 			Test: "TestDisksThatRefuseOnlyNewDataBlockNoEpoch", IsBeyondSeeds: true,
 		},

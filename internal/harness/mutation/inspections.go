@@ -65,7 +65,7 @@ func init() {
 		},
 		{
 			Name: "settle-ignores-inspections", File: "internal/repair/survey.go",
-			Old: "g.confirmInspections(record, version, g.env.Now() < expiresAt)", New: "g.env.Now() < expiresAt",
+			Old: " && g.confirmInspections(record, version, g.env.Now() < expiresAt)", New: "",
 			Test: "TestSettleWithAStoppedClockCountsNoLostCopy", IsBeyondSeeds: true,
 		},
 	})

@@ -48,6 +48,9 @@ type Caller struct {
 // NewCaller returns a Caller over env.
 func NewCaller(env Environment) *Caller { return &Caller{env: env, peers: map[string]*peer{}} }
 
+// GetMinRoundTrip returns 0 before the first reply.
+func (c *Caller) GetMinRoundTrip() time.Duration { return c.minRoundTrip }
+
 // peer is what a Caller knows about one server's responsiveness.
 type peer struct {
 	outstandingCount int
