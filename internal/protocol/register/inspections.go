@@ -33,6 +33,7 @@ type inspectionState struct {
 	window           ackWindow
 	restarters       quorum.Set    // see restartInspectedWindow
 	legacy           quorum.Set    // members that report no inspections, as before wire revision 4
+	reporting        quorum.Set    // members that have reported an inspection to this operation, and not failed since
 	longestRoundTrip time.Duration // of a request that transfers little
 }
 
@@ -57,6 +58,8 @@ func (o *operation) recordInspections(request *sentRequest, reply *wire.Reply) {
 	}
 	if reply.LatestInspection.OpeningID == 0 {
 		o.legacy.Add(member)
+	} else {
+		o.reporting.Add(member)
 	}
 	if len(reply.Value) == 0 && (request.kind != wire.KindStore || len(request.target.value) <= maxUnlimitedValueBytes) {
 		o.longestRoundTrip = max(o.longestRoundTrip, o.now-request.sentAt)
@@ -110,11 +113,12 @@ func (r *Read) prepareWriteBackWindow() {
 
 // expireAcknowledgements starts a new window if the current one has ended. A window outlasts
 // quorum.AckWindow only at a long round trip, and then without the members that report no inspections.
+// A pause looks like a long round trip, so a write quorum of the others must be answering.
 func (o *operation) expireAcknowledgements() {
 	age := o.now - o.ackWindowStart
 	switch {
 	case age < quorum.AckWindow:
-	case age < min(2*o.longestRoundTrip, quorum.EvidenceWindow) && o.thresholds.GroupSize-o.legacy.Len() >= o.thresholds.WriteQuorum:
+	case age < min(2*o.longestRoundTrip, quorum.EvidenceWindow) && (o.reporting&^o.legacy).Len() >= o.thresholds.WriteQuorum:
 		o.window.isExtended = true
 		for _, c := range o.candidates {
 			c.recentHolders &^= o.legacy

@@ -175,6 +175,7 @@ func (o *operation) findRequest(tag uint32) *sentRequest {
 func (o *operation) recordFailure(member int, err error) {
 	o.lastErrors[member] = err
 	o.backingOff.Add(member)
+	o.reporting.Remove(member)
 }
 
 // acceptOutcome matches a reply, or else err, to its request. request is nil if there
