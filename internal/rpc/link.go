@@ -46,6 +46,9 @@ type Attempt struct {
 	Deadline time.Duration
 	// QueueingDelay replaces Request.QueueingDelay.
 	QueueingDelay time.Duration
+	// IsBehindUpload marks a lookup that a connection would deliver only after over wire.MaxSmallValueBytes of unanswered values.
+	// The Link may send it in a datagram, even in LinkConnected.
+	IsBehindUpload bool
 }
 
 // Link carries requests to one server, and that server's authenticated replies to a Receiver.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
@@ -50,6 +51,7 @@ type Peer struct {
 	onBatchEnd     func()
 	onMalformed    func()
 	health         healthEstimator // written under mutex and read without it
+	isUploading    atomic.Bool     // likewise; see Attempt.IsBehindUpload
 	timerCallbacks sync.WaitGroup
 
 	mutex         sync.Mutex // acquired before the Link's locks
@@ -104,6 +106,7 @@ func (p *Peer) SendValue(request *wire.Request, handler ReplyHandler, tag uint64
 	defer p.mutex.Unlock()
 	timeout += GetTransferTime(p.largeBytes + largeBytes)
 	attempt := Attempt{QueuedAt: now, Deadline: now + max(timeout, maxTimeout), QueueingDelay: p.health.getQueueingDelay(now)}
+	attempt.IsBehindUpload = IsLookup(request.Kind) && p.isUploading.Load()
 	if request.Kind == wire.KindStore || request.Kind == wire.KindCommit {
 		attempt.Deadline += writeGracePeriod
 	}
@@ -131,7 +134,7 @@ func (p *Peer) SendValue(request *wire.Request, handler ReplyHandler, tag uint64
 	if p.largeBytes == 0 {
 		p.uploadSilentSince = now
 	}
-	p.largeBytes += largeBytes
+	p.addLargeBytesLocked(largeBytes)
 	p.silentSince = cmp.Or(p.silentSince, now)
 	if p.health.waitingSince.Load() == 0 {
 		p.health.waitingSince.Store(int64(now))
@@ -139,6 +142,16 @@ func (p *Peer) SendValue(request *wire.Request, handler ReplyHandler, tag uint64
 	p.scheduleCheckLocked(now, min(timeout, silenceTimeout))
 	return nil
 }
+
+func (p *Peer) addLargeBytesLocked(byteCount int) {
+	if byteCount != 0 {
+		p.largeBytes += byteCount
+		p.isUploading.Store(p.largeBytes > wire.MaxSmallValueBytes)
+	}
+}
+
+// IsUploading reports whether a lookup gets Attempt.IsBehindUpload, and so may need Repeat. It takes no lock.
+func (p *Peer) IsUploading() bool { return p.isUploading.Load() }
 
 // Health takes no lock.
 func (p *Peer) Health() Health { return p.health.getHealth(p.State()) }
@@ -161,7 +174,7 @@ func (p *Peer) setStateLocked(c *call, state callState) {
 	switch c.state {
 	case callWaiting:
 		p.waitingCount--
-		p.largeBytes -= int(c.largeBytes)
+		p.addLargeBytesLocked(-int(c.largeBytes))
 	case callTimedOut:
 		p.timedOutCount--
 	}

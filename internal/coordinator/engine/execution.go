@@ -219,8 +219,7 @@ func (e *execution) Send(member int, tag uint32, request *wire.Request) (err err
 	if health := s.peer.Health(); !health.Connected {
 		e.connecting.Add(member)
 	} else if health.IsLossy {
-		e.lossy.Add(member)
-		e.repeatAt = rpc.GetEarlierTime(e.repeatAt, e.now+e.hedgeDelay)
+		e.scheduleRepetition(member)
 		e.hasStores = e.hasStores || request.Kind == wire.KindStore
 	}
 	// Adding the operation's age doubles the timeout with each attempt that used all of it.
@@ -236,12 +235,21 @@ func (e *execution) Send(member int, tag uint32, request *wire.Request) (err err
 	}
 	timeout += rpc.GetTransferTime(copyCount * len(request.Value))
 	remainingTime, peerTag := j.lastDeadline-e.now, e.phase<<phaseShift|uint64(member)<<memberShift|uint64(tag)
+	wasUploading := s.peer.IsUploading() // Another operation's upload may start or end during SendValue.
 	err = s.peer.SendValue(request, j, peerTag, min(timeout, remainingTime), min(uploadFactor*timeout, remainingTime))
 	if err == nil {
 		e.requestCount++
 		e.engine.scheduler.markUnflushed(s)
 	}
+	if rpc.IsLookup(request.Kind) && (wasUploading || s.peer.IsUploading()) {
+		e.scheduleRepetition(member)
+	}
 	return err
+}
+
+func (e *execution) scheduleRepetition(member int) {
+	e.lossy.Add(member)
+	e.repeatAt = rpc.GetEarlierTime(e.repeatAt, e.now+e.hedgeDelay)
 }
 
 // GetInspection implements register.InspectionCache.

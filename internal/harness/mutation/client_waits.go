@@ -8,5 +8,20 @@ func init() {
 			Test: "TestWriteCountsALegacyMemberSoonAfterPauses", TestPackage: "./internal/protocol/register",
 			Old: "o.reporting.Remove(member)", New: "",
 		},
+		{
+			Name: "lookup-waits-behind-an-upload", File: "internal/rpc/peer.go", IsBeyondSeeds: true,
+			Test: "TestSmallReadOvertakesAnUploadOnALiveConnection", TestPackage: "./internal/transport/client",
+			Old: "IsLookup(request.Kind) && p.isUploading.Load()", New: "false",
+		},
+		{
+			Name: "lookup-beside-an-upload-is-not-repeated", File: "internal/coordinator/engine/execution.go", IsBeyondSeeds: true,
+			Test: "TestReadBesideAnUploadSurvivesANewFirewall",
+			Old:  "rpc.IsLookup(request.Kind) && (wasUploading", New: "false && (wasUploading",
+		},
+		{
+			Name: "lookup-outlasts-its-message", File: "internal/transport/client/message.go", IsBeyondSeeds: true,
+			Test: "TestLookupBehindAnUploadTakesAConnectionWhenItsMessageExpires", TestPackage: "./internal/transport/client",
+			Old: "m.attempt.IsBehindUpload &&", New: "false &&",
+		},
 	})
 }

@@ -12,11 +12,12 @@ import (
 // quorum needs it, because members 6 and 8 are silent. Their requests fail from timeoutAt on.
 func (f *fixture) answerWithLegacyMember(timeoutAt time.Duration) {
 	for _, m := range slices.Clone(f.unanswered) {
-		if m.member < 6 {
+		switch {
+		case m.member < 6:
 			f.answer(m.Kind, makeInspectedReply(1, 1), m.member)
-		} else if m.member == 7 {
+		case m.member == 7:
 			f.answer(m.Kind, wire.Reply{Versions: makeVersions(1)}, m.member)
-		} else if f.now >= timeoutAt {
+		case f.now >= timeoutAt:
 			f.operation.HandleFailure(f.now, m.tag, errNoReply)
 		}
 	}

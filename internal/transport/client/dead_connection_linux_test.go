@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 	transportserver "pickett.example/maskstore/internal/transport/server"
 )
@@ -60,41 +59,37 @@ func (f *datagramFixture) pinConnection() {
 }
 
 func TestSmallReadOvertakesAnUploadOnALiveConnection(t *testing.T) {
-	knownbug.ExpectFailure(t, "gateway7-3", "the Read has no result", func(t *testing.T) {
-		var blocksStores atomic.Bool
-		f := newDatagramFixture(t, func(client transportserver.Responder, request *wire.Request) {
-			if request.Kind == wire.KindStore && blocksStores.Load() {
-				<-t.Context().Done() // The server reads no further, so the second upload stays incomplete.
-			}
-			respond(client, request)
-		})
-		f.pinConnection()
-		blocksStores.Store(true)
-		for range 2 {
-			mustSend(t, f.peer, newStore(wire.MaxStoredBytes), make(resultQueue, 1), 0)
+	var blocksStores atomic.Bool
+	f := newDatagramFixture(t, func(client transportserver.Responder, request *wire.Request) {
+		if request.Kind == wire.KindStore && blocksStores.Load() {
+			<-t.Context().Done() // The server reads no further, so the second upload stays incomplete.
 		}
-		results := make(resultQueue, 1)
-		mustSend(t, f.peer, newRead(0), results, 0)
-		f.peer.flushAndRepeat(results)
-		select {
-		case received := <-results:
-			if received.err != nil {
-				t.Errorf("the Read failed with %v, expected a reply in a datagram", received.err)
-			}
-		case <-time.After(2 * time.Second):
-			t.Error("the Read has no result after 2s, expected a reply in a datagram")
-		}
+		respond(client, request)
 	})
+	f.pinConnection()
+	blocksStores.Store(true)
+	for range 2 {
+		mustSend(t, f.peer, newStore(wire.MaxStoredBytes), make(resultQueue, 1), 0)
+	}
+	results := make(resultQueue, 1)
+	mustSend(t, f.peer, newRead(0), results, 0)
+	f.peer.flushAndRepeat(results)
+	select {
+	case received := <-results:
+		if received.err != nil {
+			t.Errorf("the Read failed with %v, expected a reply in a datagram", received.err)
+		}
+	case <-time.After(2 * time.Second):
+		t.Error("the Read has no result after 2s, expected a reply in a datagram")
+	}
 }
 
 func TestSmallReadOvertakesAStalledUpload(t *testing.T) {
-	knownbug.ExpectFailure(t, "transport5-4", "the Read failed with timeout", func(t *testing.T) {
-		f := newDatagramFixture(t, respond)
-		f.pinConnection()
-		dropInput(t, f.peer.getConnection().NetConn.(*net.TCPConn))
-		mustSend(t, f.peer, newStore(wire.MaxStoredBytes), make(resultQueue, 1), 0)
-		if _, err := exchange(t, f.peer, newRead(0)); err != nil {
-			t.Errorf("the Read failed with %v, expected a reply in a datagram", err)
-		}
-	})
+	f := newDatagramFixture(t, respond)
+	f.pinConnection()
+	dropInput(t, f.peer.getConnection().NetConn.(*net.TCPConn))
+	mustSend(t, f.peer, newStore(wire.MaxStoredBytes), make(resultQueue, 1), 0)
+	if _, err := exchange(t, f.peer, newRead(0)); err != nil {
+		t.Errorf("the Read failed with %v, expected a reply in a datagram", err)
+	}
 }

@@ -155,13 +155,17 @@ func (m *message) failLocked(err error) {
 // expireMessagesLocked frees the window. The Peer reports the timeouts.
 func (r *route) expireMessagesLocked(now time.Duration) {
 	for _, m := range slices.Backward(r.messages) {
-		if now >= m.expiresAt && m.isWaiting {
+		switch {
+		case now < m.expiresAt:
+		case !m.isWaiting:
+			m.removeLocked()
+		case m.attempt.IsBehindUpload && now < m.attempt.Deadline: // Its timeout allows for the upload, and so outlasts the message.
+			m.moveLocked(now, true)
+		default:
 			m.isWaiting, m.expiresAt, r.lastExpiryAt = false, now+lateReplyTime, now
 			if r.silentAloneSince == 0 && r.lastReplyAt < m.sentAt[0] && r.client.contactAt > m.sentAt[0] {
 				r.silentAloneSince = now
 			}
-		} else if now >= m.expiresAt {
-			m.removeLocked()
 		}
 	}
 }

@@ -77,7 +77,7 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	if isOvertaken || (isStalled && m.replyFragmentBytes > smallMessageBytes) {
 		m.recordLossLocked(now, isStalled)
 	}
-	if m.needsConnection || r.established.Load() != nil || m.getSize() > r.client.getSizeLimit(now) {
+	if m.needsConnection || (r.established.Load() != nil && !repetition.IsBehindUpload) || m.getSize() > r.client.getSizeLimit(now) {
 		m.moveLocked(now, true)
 		return 0
 	}

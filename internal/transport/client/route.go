@@ -38,7 +38,8 @@ var (
 )
 
 // route implements rpc.Link. It sends each request on its connection if one is established, otherwise
-// in a datagram if it can, and otherwise holds it. An idle route has no goroutine, timer, cipher or connection.
+// in a datagram if it can, and otherwise holds it. Only a lookup behind an upload prefers a datagram.
+// An idle route has no goroutine, timer, cipher or connection.
 type route struct {
 	client         *Client
 	server         cluster.Server
@@ -46,10 +47,11 @@ type route struct {
 	savedRoundTrip time.Duration
 
 	// These are read without the client's mutex.
-	established       atomic.Pointer[connection]
-	isUsable          atomic.Bool // there is a grant, and its path has answered a probe
-	hasLostConnection atomic.Bool
-	demand            atomic.Int32 // see isBusyLocked
+	established         atomic.Pointer[connection]
+	isUsable            atomic.Bool // there is a grant, and its path has answered a probe
+	hasLostConnection   atomic.Bool
+	hasUnflushedMessage atomic.Bool  // beside an established connection
+	demand              atomic.Int32 // see isBusyLocked
 
 	grant       *Grant
 	clockOffset time.Duration // the server's wall clock minus the client's uptime
@@ -81,7 +83,7 @@ type heldRequest struct {
 
 func (r *route) Send(request *wire.Request, attempt rpc.Attempt) error {
 	// The requests of a busy client do not contend for the client's mutex.
-	if s := r.established.Load(); s != nil {
+	if s := r.established.Load(); s != nil && !attempt.IsBehindUpload {
 		if err := s.send(request, attempt); !errors.Is(err, ErrRetired) {
 			return err
 		}
@@ -98,6 +100,11 @@ func (r *route) Send(request *wire.Request, attempt rpc.Attempt) error {
 func (r *route) placeLocked(now time.Duration, held heldRequest) error {
 	request := held.request
 	if s := r.established.Load(); s != nil {
+		if r.canOvertakeUploadLocked(now, held) {
+			r.sendMessageLocked(now, request, held.attempt)
+			r.hasUnflushedMessage.Store(true)
+			return nil
+		}
 		if err := s.send(request, held.attempt); !errors.Is(err, ErrRetired) {
 			return err
 		}
@@ -120,6 +127,15 @@ func (r *route) placeLocked(now time.Duration, held heldRequest) error {
 		return errWindowFull
 	}
 	return r.holdLocked(now, held) // A burst to a server that answers shows a busy client.
+}
+
+// canOvertakeUploadLocked reports whether held takes a datagram although a connection is established.
+func (r *route) canOvertakeUploadLocked(now time.Duration, held heldRequest) bool {
+	if !held.attempt.IsBehindUpload || held.needsConnection {
+		return false
+	}
+	r.checkGrantLocked()
+	return r.canUseDatagramLocked(now, held.request) && !r.isWindowFullLocked(false)
 }
 
 func (r *route) holdLocked(now time.Duration, held heldRequest) error {
@@ -190,10 +206,12 @@ func (r *route) State() rpc.LinkState {
 
 func (r *route) Flush() {
 	if s := r.established.Load(); s != nil {
-		s.Flush()
-		return
+		if s.Flush(); !r.hasUnflushedMessage.Load() {
+			return
+		}
 	}
 	r.client.mutex.Lock()
+	r.hasUnflushedMessage.Store(false)
 	r.client.unlock()
 }
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/rpc"
+	"pickett.example/maskstore/internal/transport/datagram"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 )
 
@@ -98,4 +100,14 @@ func TestProbesOfAStalledUploadBackOff(t *testing.T) {
 	f := newStallFixture(t)
 	f.runStall(true, func(time.Duration) bool { return false })
 	f.expectBetween("the probe count of a minute", f.probeCount, retransmissionCount, 3*retransmissionCount)
+}
+
+func TestLookupBehindAnUploadTakesAConnectionWhenItsMessageExpires(t *testing.T) {
+	f := newScriptedFixture(t)
+	if err := f.client.routes[0].Send(newRead(0), rpc.Attempt{ID: 1, Deadline: f.now + time.Minute, IsBehindUpload: true}); err != nil {
+		t.Fatal(err)
+	}
+	f.servers[0].Flush()
+	f.runFor(datagram.MaxMessageAge + tickInterval)
+	f.expectBetween("the dial count", f.servers[0].dialCount, 1, 1)
 }
