@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +24,16 @@ type Downlink struct {
 	busyUntil atomic.Int64
 	// overtakenUntil is when the latest download to finish was requested. Input that was due before that is not behind it.
 	overtakenUntil atomic.Int64
+
+	mutex   sync.Mutex        // no other lock is acquired under it
+	sources []*downloadSource // those with recent progress
+}
+
+// downloadSource is one server's part of a Downlink.
+type downloadSource struct {
+	busyUntil time.Duration // guarded by Downlink.mutex
+	// requestedSince precedes the requests of the server's unfinished downloads.
+	requestedSince atomic.Int64
 }
 
 // getRemainingWait returns how much longer to wait for input that was due at dueAt. It is not positive if the link is idle.
@@ -30,13 +42,41 @@ func (d *Downlink) getRemainingWait(now, dueAt time.Duration, replyLimit int32) 
 	if int64(dueAt) < d.overtakenUntil.Load() {
 		return 0
 	}
-	maxWait := GetTransferTime(concurrentValueCount * max(int(replyLimit), wire.MaxSmallValueBytes))
+	maxWait := getMaxWait(replyLimit)
 	return min(time.Duration(d.busyUntil.Load()), dueAt+maxWait) - now
 }
 
+// getRemainingRequestWait is getRemainingWait for a request. An overtaking value, which a liar
+// can invent, does not end the wait for another server's download that was requested before dueAt.
+// A connection does not get that time, because a liar could then keep a dead one open for minutes.
+func (d *Downlink) getRemainingRequestWait(now, dueAt time.Duration, replyLimit int32) time.Duration {
+	remaining := d.getRemainingWait(now, dueAt, replyLimit)
+	if remaining > 0 || d.busyUntil.Load() <= int64(now) {
+		return remaining
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, source := range d.sources {
+		if source.requestedSince.Load() <= int64(dueAt) {
+			remaining = max(remaining, min(source.busyUntil, dueAt+getMaxWait(replyLimit))-now)
+		}
+	}
+	return remaining
+}
+
+func getMaxWait(replyLimit int32) time.Duration {
+	return GetTransferTime(concurrentValueCount * max(int(replyLimit), wire.MaxSmallValueBytes))
+}
+
 // HandleDownloadProgress gives time in proportion to byteCount, so that a server which sends a few bytes at a time gains nothing.
-// It may lose a concurrent update, which only shortens a wait.
 func (r receiver) HandleDownloadProgress(now time.Duration, byteCount int) {
-	busyUntil := max(time.Duration(r.downlink.busyUntil.Load()), now) + GetTransferTime(concurrentValueCount*byteCount)
-	r.downlink.busyUntil.Store(int64(min(busyUntil, now+maxTransferGap)))
+	extend := func(busyUntil time.Duration) time.Duration {
+		return min(max(busyUntil, now)+GetTransferTime(concurrentValueCount*byteCount), now+maxTransferGap)
+	}
+	d, own := r.downlink, &r.downloads
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.busyUntil.Store(int64(extend(time.Duration(d.busyUntil.Load()))))
+	own.busyUntil = extend(own.busyUntil)
+	d.sources = append(slices.DeleteFunc(d.sources, func(source *downloadSource) bool { return source == own || source.busyUntil <= now }), own)
 }

@@ -34,3 +34,23 @@ func checkDeadConnectionBesideDownloads(t *testing.T, valueBytes int) {
 		t.Errorf("abortCount is %d after 6.8 s, expected 1", dead.abortCount)
 	}
 }
+
+func TestLiarsValueDoesNotEndTheWaitBehindAnEarlierDownload(t *testing.T) {
+	waiting, provider, liar := newFixture(t), newFixture(t), newFixture(t)
+	provider.peer.downlink, liar.peer.downlink = waiting.peer.downlink, waiting.peer.downlink
+	request := wire.Request{Kind: wire.KindRead, ValueChoice: wire.ValueHighest}
+	provider.sendRequest(request, time.Minute)
+	waiting.sendRead(time.Second)
+	for range 8 {
+		invented := liar.sendRequest(request, time.Second)
+		invented.Value = make([]byte, minDownloadBytes)
+		liar.deliverReply(invented)
+		provider.receiver.HandleDownloadProgress(provider.now, MaxSmallBytes)
+		for _, f := range []*fixture{waiting, provider, liar} {
+			f.advanceClock(maxTransferGap / 2)
+		}
+	}
+	waiting.expectEvents()
+	waiting.advanceClock(maxTransferGap)
+	waiting.expectEvents("timeout")
+}

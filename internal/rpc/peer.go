@@ -48,6 +48,7 @@ type Peer struct {
 	Link           // its Flush, Connect, Abort and Identity are the Peer's
 	clock          clock.Clock
 	downlink       *Downlink
+	downloads      downloadSource
 	onBatchEnd     func()
 	onMalformed    func()
 	health         healthEstimator // written under mutex and read without it
@@ -138,6 +139,7 @@ func (p *Peer) SendValue(request *wire.Request, handler ReplyHandler, tag uint64
 	p.silentSince = cmp.Or(p.silentSince, now)
 	if p.health.waitingSince.Load() == 0 {
 		p.health.waitingSince.Store(int64(now))
+		p.downloads.requestedSince.Store(int64(now))
 	}
 	p.scheduleCheckLocked(now, min(timeout, silenceTimeout))
 	return nil

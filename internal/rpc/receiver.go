@@ -48,6 +48,7 @@ func (r receiver) HandleReply(now time.Duration, reply *wire.Reply) (isExpected 
 		} else if isExpected = reply.Kind == c.kind && c.state != callAnswered; isExpected {
 			if len(reply.Value) >= minDownloadBytes {
 				r.downlink.overtakenUntil.Store(int64(c.queuedAt))
+				r.downloads.requestedSince.Store(int64(c.queuedAt))
 			}
 			r.acceptReplyLocked(now, c)
 		}

@@ -115,7 +115,7 @@ func (p *Peer) expireCallsLocked(now time.Duration) (failed []call, delay, maxSi
 		c := &p.calls.slots[index]
 		remaining := c.expiresAt - timeoutTime
 		if c.state == callWaiting && remaining <= 0 {
-			remaining = p.downlink.getRemainingWait(now, now+remaining, c.replyLimit)
+			remaining = p.downlink.getRemainingRequestWait(now, now+remaining, c.replyLimit)
 		}
 		switch {
 		case c.state == callFree:

@@ -23,5 +23,15 @@ func init() {
 			Test: "TestLookupBehindAnUploadTakesAConnectionWhenItsMessageExpires", TestPackage: "./internal/transport/client",
 			Old: "m.attempt.IsBehindUpload &&", New: "false &&",
 		},
+		{
+			Name: "liars-value-ends-every-wait", File: "internal/rpc/downlink.go", IsBeyondSeeds: true,
+			Test: "TestLiarsValueDoesNotEndTheWaitBehindAnEarlierDownload", TestPackage: "./internal/rpc",
+			Old: "source.requestedSince.Load() <= int64(dueAt)", New: "false",
+		},
+		{
+			Name: "later-download-postpones-a-request", File: "internal/rpc/downlink.go", IsBeyondSeeds: true,
+			Test: "TestLaterDownloadsDoNotHideADeadConnection", TestPackage: "./internal/rpc",
+			Old: "source.requestedSince.Load() <= int64(dueAt)", New: "true",
+		},
 	})
 }
