@@ -16,11 +16,15 @@ import (
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/repair"
+	transportserver "pickett.example/maskstore/internal/transport/server"
 )
 
 const (
 	reportPath    = "/v1/report"
 	reportTimeout = 10 * time.Second
+	// maxConnectionCount allows for 5,000 confirmations a second, whose handshakes take 200 ms each.
+	// The listener gets fewer if they would take over a quarter of the process's descriptors.
+	maxConnectionCount = 1024
 )
 
 // serveReport answers over mutual TLS until ctx ends. Each request has its own
@@ -34,7 +38,8 @@ func (d *daemon) serveReport(ctx context.Context, listener net.Listener, logger 
 	mux.Handle("POST "+mapPath, newMapHandler(store))
 	mux.HandleFunc("GET "+coordinator.ConfirmationPath, d.coordinator.ServeConfirmation)
 	server := &http.Server{Handler: mux, ReadTimeout: reportTimeout, WriteTimeout: reportTimeout, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
-	server.ConnState = (&connectionlimit.Limit{MaxCount: connectionlimit.MaxAuxiliaryCount}).RecordState
+	maxCount := min(max(transportserver.GetDescriptorLimit()/4, connectionlimit.MaxAuxiliaryCount), maxConnectionCount)
+	server.ConnState = (&connectionlimit.Limit{MaxCount: maxCount}).RecordState
 	server.SetKeepAlivesEnabled(false)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(tls.NewListener(listener, credentials.NewServerTLSConfig(store.IsRevoked))); !errors.Is(err, http.ErrServerClosed) {

@@ -54,8 +54,8 @@ func (l *Listener) removeEvictedConnections(maxCount int) []*acceptedConnection 
 	return evicted
 }
 
-// getDescriptorLimit returns the soft limit. Without procfs, connections are evicted only once accept reports EMFILE.
-func getDescriptorLimit() int {
+// GetDescriptorLimit returns the soft limit. Without procfs, connections are evicted only once accept reports EMFILE.
+func GetDescriptorLimit() int {
 	process, _ := procfs.Self()
 	limits, err := process.Limits()
 	if err != nil {

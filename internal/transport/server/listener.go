@@ -103,7 +103,7 @@ func NewListener(netListener net.Listener, options ListenerOptions) *Listener {
 	tlsconn.ConfigureTLS(options.TLSConfig)
 	if options.MaxConnectionCount == 0 {
 		// The reserve is for handshakes and storage files.
-		limit := getDescriptorLimit()
+		limit := GetDescriptorLimit()
 		options.MaxConnectionCount = limit - min(limit-limit/4, 2*maxHandshakeCount)
 	}
 	l := &Listener{
