@@ -9,6 +9,7 @@ package maskstore
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 
@@ -34,8 +35,31 @@ type Client struct {
 }
 
 // Open checks the files that config names and returns a client that connects in the background.
-// It does not wait for any server. ctx does not affect the client once Open has returned.
+// It does not wait for any server, and waits for those files until ctx ends. ctx does not affect the client once Open has returned.
 func Open(ctx context.Context, config Config) (*Client, error) {
+	config.RepairAgents = slices.Clone(config.RepairAgents)
+	var client *Client
+	var err error
+	opened := make(chan struct{})
+	go func() { // A system call on a blocked file system cannot be canceled.
+		client, err = newClient(ctx, config)
+		select {
+		case opened <- struct{}{}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = client.Close()
+			}
+		}
+	}()
+	select {
+	case <-opened:
+		return client, err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("read the client's files and its state directory %q: %w", config.StateDirectory, ctx.Err())
+	}
+}
+
+func newClient(ctx context.Context, config Config) (*Client, error) {
 	files := config.getFiles()
 	credentials, store, err := files.Open()
 	if err != nil {
@@ -48,7 +72,7 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	logger := cmp.Or(config.Logger, slog.Default())
 	c := &Client{credentials: credentials}
 	c.coordinator, err = coordinator.Open(ctx, coordinator.Options{
-		Credentials: credentials, Store: store, Logger: logger, RepairAgents: slices.Clone(config.RepairAgents),
+		Credentials: credentials, Store: store, Logger: logger, RepairAgents: config.RepairAgents,
 		Dialer: config.Dialer, ListenPacket: config.ListenPacket, StateDirectory: config.StateDirectory,
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ type probeSocket struct {
 	net.PacketConn
 	replies chan []byte
 	closed  chan struct{}
+	closing sync.Once
 }
 
 func (s *probeSocket) WriteTo(data []byte, _ net.Addr) (int, error) {
@@ -48,7 +50,7 @@ func (s *probeSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 }
 
 func (s *probeSocket) Close() error {
-	close(s.closed)
+	s.closing.Do(func() { close(s.closed) })
 	return nil
 }
 

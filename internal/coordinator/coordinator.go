@@ -83,13 +83,15 @@ func Open(ctx context.Context, options Options) (*Coordinator, error) {
 }
 
 // Close fails the operations in progress, writes the requests that are still queued, such as
-// the Commit of the last write, and closes the connections.
+// the Commit of the last write, and closes the connections. It waits for the state directory for at most engine.DefaultTimeout.
 func (c *Coordinator) Close() error {
 	c.mutex.Lock()
 	c.stopBackground()
 	c.mutex.Unlock()
 	peers := c.Stop()
-	c.tasks.Wait()
+	saving, stopSaving := applyDefaultTimeout(context.Background())
+	defer stopSaving()
+	runUntilDone(saving, c.tasks.Wait)
 
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
@@ -98,9 +100,29 @@ func (c *Coordinator) Close() error {
 		closing.Go(func() { peer.Close(ctx) })
 	}
 	closing.Wait()
-	c.logSaveError(c.transport.Close())
-	_ = c.saveStore()
+	isSaved := runUntilDone(saving, func() {
+		c.logSaveError(c.transport.Close())
+		_ = c.saveStore()
+	})
+	if !isSaved {
+		c.options.Logger.Warn("closed without waiting longer for the state directory", "timeout", engine.DefaultTimeout)
+	}
 	return nil
+}
+
+// runUntilDone starts task, and waits until it returns or ctx ends. A system call on a blocked file system cannot be canceled.
+func runUntilDone(ctx context.Context, task func()) (hasReturned bool) {
+	returned := make(chan struct{})
+	go func() {
+		defer close(returned)
+		task()
+	}()
+	select {
+	case <-returned:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // Map returns the current cluster map.

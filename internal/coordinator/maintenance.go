@@ -100,6 +100,6 @@ func (c *Coordinator) WaitUntilConnected(ctx context.Context) error {
 	if c.background.Err() != nil {
 		return engine.ErrClosed
 	}
-	c.logSaveError(c.transport.SaveState())
+	runUntilDone(ctx, func() { c.logSaveError(c.transport.SaveState()) })
 	return errors.Join(failures...)
 }

@@ -33,5 +33,10 @@ func init() {
 			Test: "TestLaterDownloadsDoNotHideADeadConnection", TestPackage: "./internal/rpc",
 			Old: "source.requestedSince.Load() <= int64(dueAt)", New: "true",
 		},
+		{
+			Name: "close-waits-for-a-blocked-save", File: "internal/coordinator/coordinator.go", IsBeyondSeeds: true,
+			Test: "TestBlockedSaveOutlastsNoCall", TestPackage: "./internal/coordinator",
+			Old: "case <-ctx.Done():", New: "case <-context.Background().Done():",
+		},
 	})
 }
