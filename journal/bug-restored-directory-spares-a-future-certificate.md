@@ -7,4 +7,5 @@
 - **Fix:** None. The directory and the servers are in the same state as without that certificate, and its time can be any. Only an unlimited cutoff covers it, which would forbid the ID or site for good.
 - **Test:** `TestRestoredDirectoryRevokesACertificateOfAFastClock` in internal/admin/provision is expected to fail.
 - **Cost:** None known.
-- **Failed attempts:** None.
+- **Failed attempts:** A cutoff one hour ahead passes the test, because hosts accept a time of issuance only that far ahead. It was not kept. It covers only a restore and a revocation within an hour of the issuance,
+  and a certificate of a clock that was further ahead still becomes valid later. It also postdates every replacement certificate, and hosts of release 0.3.0 then see a site's cutoff that no longer follows the earlier ones.
