@@ -1,6 +1,7 @@
 package provision_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -8,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -17,8 +19,8 @@ import (
 )
 
 var (
-	firstCommandSeed = flag.Uint64("first-command-seed", 1, "first seed of TestRandomCommandsKeepKeysAndRevocations")
-	commandSeedCount = flag.Uint64("command-seeds", 8, "number of seeds of TestRandomCommandsKeepKeysAndRevocations")
+	firstCommandSeed = flag.Uint64("first-command-seed", 1, "first seed of each TestRandomCommands test")
+	commandSeedCount = flag.Uint64("command-seeds", 0, "number of seeds of each TestRandomCommands test; 0 means its default")
 )
 
 const (
@@ -35,6 +37,7 @@ type adminCommand struct {
 
 type modelHost struct {
 	id, site         string
+	keyPath          string
 	certificatePaths []string
 	isRevoked        bool
 }
@@ -84,13 +87,17 @@ func (s *commandSequence) drawCommand() adminCommand {
 func (s *commandSequence) newBundleCommand(id, site string) adminCommand {
 	expectedKeyIDs := s.activatedKeyIDs
 	return adminCommand{[]string{"bundle", "client", "--id", id, "--site", site, "--dir", id}, func([]byte) {
-		secrets, err := os.ReadFile(s.getPath(id + "/secrets.toml"))
-		s.check(err)
-		for _, keyID := range expectedKeyIDs {
-			s.expectText(secrets, keyID)
-		}
-		s.hosts = append(s.hosts, &modelHost{id: id, site: site, certificatePaths: []string{s.getPath(id + "/client.crt")}})
+		s.expectBundledKeys(id, expectedKeyIDs)
+		s.hosts = append(s.hosts, &modelHost{id: id, site: site, keyPath: s.getPath(id + "/client.key"), certificatePaths: []string{s.getPath(id + "/client.crt")}})
 	}}
+}
+
+func (s *commandSequence) expectBundledKeys(id string, expectedKeyIDs []string) {
+	secrets, err := os.ReadFile(s.getPath(id + "/secrets.toml"))
+	s.check(err)
+	for _, keyID := range expectedKeyIDs {
+		s.expectText(secrets, keyID)
+	}
 }
 
 // writeRequest writes a signing request for the key of the host's bundle.
@@ -156,8 +163,9 @@ func (s *commandSequence) expectRevokedHostsRefused() (revokedCount int) {
 			continue
 		}
 		revokedCount++
-		files, err := config.LoadClient(s.getPath(host.id + "/client.toml"))
+		files, err := config.LoadClient(s.getPath("first/client.toml"))
 		s.check(err)
+		files.KeyFile = host.keyPath
 		for _, files.CertificateFile = range host.certificatePaths {
 			for _, server := range s.Servers[:len(s.Servers)-1] {
 				s.expectReply(s.dialServer(server, s.newHostTLSConfig(files.Host, server)), queryRequest, false)
@@ -169,8 +177,16 @@ func (s *commandSequence) expectRevokedHostsRefused() (revokedCount int) {
 
 // A seed selects the commands and the faults. The point at which a command is killed also depends on the machine.
 func TestRandomCommandsKeepKeysAndRevocations(t *testing.T) {
+	checkRandomCommands(t, 8, func(s *commandSequence) {
+		s.runStep()
+		// This completes the delivery of a killed command's map. It exits with 1 while a server is revoked or recovering.
+		_ = s.newCommand(s.Context(), "status").Run()
+	})
+}
+
+func checkRandomCommands(t *testing.T, defaultSeedCount uint64, runStep func(*commandSequence)) {
 	t.Parallel()
-	for seed := *firstCommandSeed; seed < *firstCommandSeed+*commandSeedCount; seed++ {
+	for seed := *firstCommandSeed; seed < *firstCommandSeed+cmp.Or(*commandSeedCount, defaultSeedCount); seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := &commandSequence{liveCluster: startWithSpareSites(t), random: rand.New(rand.NewPCG(seed, 0))}
 			writerFlag := "--config=" + s.createWorkstation("writer")
@@ -184,16 +200,19 @@ func TestRandomCommandsKeepKeysAndRevocations(t *testing.T) {
 					t.Logf("step %d restores the directory of step %d", step, backupIndex)
 					s.adminDirectory = s.copyAdminDirectory(backups[backupIndex])
 				}
-				s.runStep()
-				// This completes the delivery of a killed command's map. It exits with 1 while a server is revoked or recovering.
-				_ = s.newCommand(t.Context(), "status").Run()
+				runStep(s)
 				if key := fmt.Sprint(step); s.newCommand(t.Context(), "put", key, "--allow-empty", writerFlag).Run() == nil {
 					s.recordKeys = append(s.recordKeys, key)
 				}
 			}
+			// Every drawn revocation may have named a host that its directory lacks. Otherwise another one could hide a lost entry.
+			if !slices.ContainsFunc(s.hosts, func(host *modelHost) bool { return host.isRevoked }) {
+				s.runConcurrently(waitTimeout, adminCommand{[]string{"cert", "revoke", s.hosts[0].id}, func([]byte) { s.hosts[0].isRevoked = true }})
+			}
 			for _, key := range s.recordKeys {
 				s.runCommand(0, "get", key, "--timeout", waitTimeout.String(), writerFlag)
 			}
+			s.expectAccess(s.getPath("writer/client.toml"), s.Servers[0], true)
 			if revokedCount := s.expectRevokedHostsRefused(); revokedCount == 0 || len(s.recordKeys) == 0 {
 				t.Errorf("the sequence revoked %d hosts and wrote %d records, expected some of each", revokedCount, len(s.recordKeys))
 			}
