@@ -63,19 +63,30 @@ type batchDocument struct {
 	codec    *patchCodec
 }
 
-func (d batchDocument) Apply(encoded []byte) uint16 {
-	// Another client has encoded it, and its defect must not crash every proposer.
+// decodePatch accepts any bytes: another client may have encoded them, and its defect must not crash every proposer.
+func decodePatch(encoded []byte) (writer string, patch jsonpatch.Patch, isValid bool) {
 	if len(encoded) == 0 || len(encoded) <= int(encoded[0]) {
-		return uint16(jsonpatch.NewRefusal(jsonpatch.Malformed, 0))
+		return "", patch, false
 	}
 	patchOffset := 1 + int(encoded[0])
 	patch, err := jsonpatch.Parse(encoded[patchOffset:])
-	if err != nil {
+	return string(encoded[1:patchOffset]), patch, err == nil
+}
+
+// IsRepeatable does not try a patch with copies, which could wait for memory.
+func (d batchDocument) IsRepeatable(encoded []byte) bool {
+	_, patch, isValid := decodePatch(encoded)
+	return isValid && patch.CountCopies() == 0 && d.document.Apply(d.codec.ctx, patch) == 0
+}
+
+func (d batchDocument) Apply(encoded []byte) uint16 {
+	writer, patch, isValid := decodePatch(encoded)
+	if !isValid {
 		return uint16(jsonpatch.NewRefusal(jsonpatch.Malformed, 0))
 	}
 	refusal := d.document.Apply(d.codec.ctx, patch)
 	if refusal == 0 {
-		d.document.record.Writer = string(encoded[1:patchOffset])
+		d.document.record.Writer = writer
 		if OverwritesEntries(patch) {
 			d.document.record.Provenance = eraseProvenance(d.document.record.Provenance)
 		}

@@ -17,6 +17,16 @@ func init() {
 			Test: "TestReplayedPatchIsNotAppliedAgain",
 		},
 		{
+			Name: "patch-never-deferred", File: patch,
+			Old: "!b.document.IsRepeatable(c.ownPatch)", New: "false",
+			Test: "TestPatchThatItsCompetitorInvalidatesKeepsTheVersion", IsBeyondSeeds: true,
+		},
+		{
+			Name: "patch-deferred-forever", File: patch,
+			Old: "!c.hasDeferred && ", New: "",
+			Test: "TestDeferredPatchSucceedsIfItsCompetitorCrashes", IsBeyondSeeds: true,
+		},
+		{
 			Name: "patch-trusts-missing-receipt", File: batch,
 			Old: "return !isKnown || ", New: "return isKnown && ",
 			Test: "TestReplayedPatchIsNotAppliedAgain", IsBeyondSeeds: true,

@@ -161,6 +161,11 @@ func (b *batch) Apply(patch []byte) (refusal uint16) {
 	return refusal
 }
 
+// IsRepeatable implements conditional.Document.
+func (b *batch) IsRepeatable(patch []byte) bool {
+	return !b.proposer.isRefused(xxh3.HashSeed(patch, b.state))
+}
+
 // Seal implements conditional.Document.
 func (b *batch) Seal(successor wire.Version) ([]byte, error) {
 	r := b.proposer.record

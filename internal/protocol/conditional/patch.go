@@ -24,6 +24,9 @@ type Codec interface {
 type Document interface {
 	// Apply returns 0, or leaves the document unchanged and returns a number that tells the patch's caller why.
 	Apply(patch []byte) (refusal uint16)
+	// IsRepeatable reports whether patch, which the document has, would apply again. It affects only when
+	// the patch is announced. The document is not used afterwards.
+	IsRepeatable(patch []byte) bool
 	// Seal is the Change that stores the document.
 	Seal(successor wire.Version) (stored []byte, err error)
 }
@@ -40,6 +43,8 @@ type patchCall struct {
 	registers Environment // repeats refused steps while the patch is announced
 	codec     Codec
 	ownPatch  []byte
+
+	hasDeferred bool // see deferAnnouncement
 
 	// While isAnnounced, other writers may apply the patch in the range of own, so only a decided log gives its outcome.
 	isAnnounced  bool
@@ -115,6 +120,12 @@ func (c *patchCall) runRound() (*PatchResult, error) {
 	if c.isAnnounced || c.hasTurn {
 		return nil, nil
 	}
+	if !c.hasDeferred && len(c.ownPatch) <= maxAnnouncedPatchBytes && !b.document.IsRepeatable(c.ownPatch) {
+		if err := c.deferAnnouncement(current.Version); err != nil {
+			return nil, newStepError(err)
+		}
+		return c.runRound()
+	}
 	return nil, c.announcePatch(current.Version, current.Generation)
 }
 
@@ -169,7 +180,7 @@ func (c *patchCall) waitForResult() (result *PatchResult, err error) {
 	pollCount := 0
 	err = c.waitForTurn(func(replies []*wire.Reply) bool {
 		result = c.findFinalResult(replies)
-		committed := selectVouched(c.env, replies, func(r *wire.Reply) wire.Version { return r.Committed }, wire.Version.Compare)
+		committed := c.getCommittedVersion(replies)
 		hasRangeEnded := c.isAnnounced && c.own.hasEndedBefore(GetSuccessor(committed))
 		canAnnounce := !c.isAnnounced && len(c.ownPatch) <= maxAnnouncedPatchBytes
 		// The second poll follows a sleep, so a round that cannot make progress yet does not spin.

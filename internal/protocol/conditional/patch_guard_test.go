@@ -44,6 +44,7 @@ func (disconnectedCodec) SealMessage(message []byte) ([]byte, error)           {
 func (disconnectedCodec) OpenMessage(sealed []byte) []byte                     { return sealed }
 func (disconnectedCodec) CheckWriteGuard() error                               { return errCallerDisconnected }
 func (disconnectedCodec) Apply([]byte) uint16                                  { return 0 }
+func (disconnectedCodec) IsRepeatable([]byte) bool                             { return true }
 func (c disconnectedCodec) Seal(wire.Version) ([]byte, error)                  { return nil, c.CheckWriteGuard() }
 
 func requireGuardError(t *testing.T, turnCount uint32) {

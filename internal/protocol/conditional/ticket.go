@@ -166,8 +166,8 @@ func (t *ticket) runProposal(p *proposal) (isWon bool, err error) {
 
 // waitForTurn polls the group until hasTurn is set, or until isDone accepts the replies to a poll.
 func (t *ticket) waitForTurn(isDone func([]*wire.Reply) bool) error {
-	if releaser, isReleaser := t.env.(ValueReleaser); isReleaser && !t.hasTurn {
-		releaser.ReleaseValues()
+	if !t.hasTurn {
+		t.releaseValues()
 	}
 	for !t.hasTurn {
 		t.stopRenewing()
@@ -203,6 +203,12 @@ func (t *ticket) waitForTurn(isDone func([]*wire.Reply) bool) error {
 		}
 	}
 	return nil
+}
+
+func (t *ticket) releaseValues() {
+	if releaser, isReleaser := t.env.(ValueReleaser); isReleaser {
+		releaser.ReleaseValues()
+	}
 }
 
 // waitForPoll waits for x replies, or for q if only some have a receipt, which needs the votes of b+1.
