@@ -14,7 +14,7 @@ import (
 const healthSampleCount = 15
 
 // CheckHealth returns nil if the client has a valid certificate and the active value key, and a write quorum
-// serves it in most of a sample of partitions. It changes no record, and suits a readiness probe. A few
+// serves it under a confirmed map in most of a sample of partitions. It changes no record, and suits a readiness probe. A few
 // unavailable partitions do not fail it, because they would take every client out of service at once.
 func (c *Client) CheckHealth(ctx context.Context) error {
 	if expiry := c.credentials.Identity().NotAfter; time.Now().After(expiry) {
@@ -37,17 +37,21 @@ func (c *Client) CheckHealth(ctx context.Context) error {
 }
 
 func (c *Client) checkPartition(ctx context.Context, clusterMap *cluster.Map, partition uint32) error {
-	group := clusterMap.GetGroup(partition)
+	group, record := clusterMap.GetGroup(partition), clusterMap.GetFirstRecordID(partition)
 	failures := runChecks(len(group), clusterMap.Thresholds().WriteQuorum, func(member int) error {
 		server := clusterMap.Servers[group[member]]
-		query := &wire.Request{Kind: wire.KindQuery, Map: clusterMap.ID(), Record: clusterMap.GetFirstRecordID(partition)}
+		query := &wire.Request{Kind: wire.KindQuery, Map: clusterMap.ID(), Record: record}
 		if err := c.checkServer(ctx, server, query); err != nil {
 			return fmt.Errorf("%s: %w", server.ID, err)
 		}
 		return nil
 	})
-	if failures != nil {
-		return fmt.Errorf("partition %d: %w", partition, errors.Join(failures...))
+	err := errors.Join(failures...)
+	if err == nil {
+		err = c.coordinator.ConfirmMapForRecord(ctx, record)
+	}
+	if err != nil {
+		return fmt.Errorf("partition %d: %w", partition, err)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package maskstore_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/harness/network"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -62,4 +64,31 @@ func TestCheckHealth(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	requireFailure(admin, "recovering")
+}
+
+// The only group has a write quorum, but its sites are a minority, so they cannot confirm the map.
+func TestCheckHealthRequiresAConfirmedMap(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Options{Faults: new(1), GroupSize: 6, ServerCount: 12, PartitionCount: 1})
+	config := must(maskstore.LoadConfig(cluster.ClientConfigPath()))
+	links := network.New(cluster.Map().Servers, network.Options{})
+	for index := range cluster.Servers {
+		links.SetCondition(index, network.Condition{CutsRequests: true})
+	}
+	for _, index := range cluster.Map().GetGroup(0) {
+		links.SetCondition(int(index), network.Condition{})
+	}
+	config.StateDirectory, config.Dialer = t.TempDir(), links.NewDialer(0)
+	client := openClient(t, config)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	err := client.CheckHealth(ctx)
+	if checkError(t, err, maskstore.ErrUnavailable); !strings.Contains(fmt.Sprint(err), "of 12 sites answered") {
+		t.Errorf("error is %v, expected the count of sites that answered", err)
+	}
+	for index := range cluster.Servers {
+		links.SetCondition(index, network.Condition{})
+	}
+	ctx, cancel = context.WithTimeout(t.Context(), clustertest.StartTimeout)
+	defer cancel()
+	checkError(t, client.CheckHealth(ctx), nil)
 }

@@ -148,6 +148,11 @@ func (f *confirmation) hasRecentAnswer() bool {
 // ConfirmMap is for a caller that votes on the replies of its own requests. Read and Write confirm the map themselves.
 func (c *Coordinator) ConfirmMap(ctx context.Context) error { return c.ensureMapConfirmed(ctx, nil) }
 
+// ConfirmMapForRecord returns nil once the map is confirmed as an operation on record requires.
+func (c *Coordinator) ConfirmMapForRecord(ctx context.Context, record wire.RecordID) error {
+	return c.ensureMapConfirmed(ctx, &record)
+}
+
 // ensureMapConfirmed returns once the map is confirmed for record, or for all records if that is nil.
 func (c *Coordinator) ensureMapConfirmed(ctx context.Context, record *wire.RecordID) error {
 	f := &c.confirmation

@@ -30,6 +30,11 @@ func init() {
 			Test: "TestClosedConnectionLeavesTheWriteQueue", TestPackage: gatewayPackage, IsBeyondSeeds: true,
 		},
 		{
+			Name: "health-check-skips-the-confirmation", File: "health.go",
+			Old: "c.coordinator.ConfirmMapForRecord(ctx, record)", New: "ctx.Err()",
+			Test: "TestCheckHealthRequiresAConfirmedMap", TestPackage: ".", IsBeyondSeeds: true,
+		},
+		{
 			Name: "audit-spool-has-no-timeout", File: "internal/gateway/audit_spool.go",
 			Old: "time.After(spoolTimeout)", New: "time.After(time.Hour)",
 			Test: "TestBlockedSpoolRefusesNoEntry", TestPackage: gatewayPackage, IsBeyondSeeds: true,
