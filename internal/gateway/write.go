@@ -50,14 +50,12 @@ func (h *handler) writeRecord(c *call, w write) (maskstore.Version, *problem) {
 func (h *handler) executeWrite(c *call, w write) (version maskstore.Version, failure *problem) {
 	timeout, hasRequestID := h.timeout, c.request.Header.Get(requestIDHeader) != ""
 	if hasRequestID && (c.conditions.isEmpty() || c.conditions.requiresOnlyExistence()) {
-		// If the wait could use the whole timeout, every write in a long queue would start too late to finish.
-		startedAt := time.Now()
+		// If the wait counted toward the timeout, each write could start too late to finish, and delay the next one as long.
 		release, refusal := h.writeQueues.acquireTurn(c, w, timeout/2)
 		if refusal != nil {
 			return version, refusal
 		}
 		defer release()
-		timeout -= time.Since(startedAt)
 	}
 	memory, byteCount := h.writeBudget.newReservation(c), writeCopyCount*len(w.value)
 	defer memory.release()

@@ -124,13 +124,25 @@ func TestOverloadedRecordKeepsItsThroughput(t *testing.T) {
 }
 
 func TestOverloadedRecordWithSlowWritesKeepsItsThroughput(t *testing.T) {
-	knownbug.ExpectFailure(t, "gateway7-1", `\b1 of 16 PUTs succeeded`, func(t *testing.T) {
+	// At the second interval only one write waits at a time, so no order of the queue would help.
+	for interval, minSuccessCount := range map[time.Duration]int{3 * time.Second: 5, 6 * time.Second: 13} {
 		runWithSerialStore(t, func(t *testing.T, f *fixture) {
 			f.handler.store = serialStore{f.store, semaphore.NewWeighted(1), 6900 * time.Millisecond}
-			if successCount := f.startPuts(16, 3*time.Second, "value")(); successCount < 5 {
-				t.Errorf("%d of 16 PUTs succeeded, expected at least 5", successCount)
+			if successCount := f.startPuts(16, interval, "value")(); successCount < minSuccessCount {
+				t.Errorf("%d of 16 PUTs succeeded at an interval of %v, expected at least %d", successCount, interval, minSuccessCount)
 			}
 		})
+	}
+}
+
+func TestWriteWaitsInTheQueueForHalfOfTheTimeout(t *testing.T) {
+	runWithSerialStore(t, func(t *testing.T, f *fixture) {
+		requireNoError(t, f.handler.store.(serialStore).turn.Acquire(t.Context(), 1))
+		defer f.startPuts(1, 0, "stalled")()
+		startedAt := time.Now()
+		if status := f.putWithRequestID("value"); status != http.StatusServiceUnavailable || time.Since(startedAt) != f.handler.timeout/2 {
+			t.Errorf("status is %d after %v, expected 503 after %v", status, time.Since(startedAt), f.handler.timeout/2)
+		}
 	})
 }
 

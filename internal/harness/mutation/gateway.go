@@ -12,7 +12,13 @@ func init() {
 		{
 			Name: "write-queue-uses-the-whole-timeout", File: "internal/gateway/write.go",
 			Old: "timeout/2", New: "timeout",
-			Test: "TestOverloadedRecordKeepsItsThroughput", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+			Test: "TestWriteWaitsInTheQueueForHalfOfTheTimeout", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "write-queue-shortens-the-timeout", File: "internal/gateway/write.go",
+			Old:  "release, refusal := h.writeQueues.acquireTurn(c, w, timeout/2)",
+			New:  "queuedAt := time.Now(); release, refusal := h.writeQueues.acquireTurn(c, w, timeout/2); timeout -= time.Since(queuedAt)",
+			Test: "TestOverloadedRecordWithSlowWritesKeepsItsThroughput", TestPackage: gatewayPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "write-queue-admits-every-write", File: "internal/gateway/write_queues.go",
