@@ -119,7 +119,7 @@ func newFixture(t *testing.T) *fixture {
 	f.handler.getSmallRecord = f.store.getSmallRecord
 	t.Cleanup(func() {
 		_ = f.handler.auditLog.close()
-		for _, budget := range []*memoryBudget{f.handler.batchBudget, f.handler.uploadBudget, f.handler.valueBudget, f.handler.writeBudget} {
+		for _, budget := range []*memoryBudget{f.handler.batchBudget, f.handler.uploadBudget, f.handler.valueBudget, f.handler.writeBudget, f.handler.spareBudget} {
 			if len(budget.heldBytes) > 0 || budget.waiters.Len() > 0 {
 				t.Errorf("a budget has %d holders and %d waiters after the last request", len(budget.heldBytes), budget.waiters.Len())
 			}

@@ -59,7 +59,7 @@ type handler struct {
 	grownValues    *semaphore.Weighted // of maxGrownValueCount
 	writeQueues    writeQueues
 
-	batchBudget, uploadBudget, valueBudget, writeBudget *memoryBudget
+	batchBudget, uploadBudget, valueBudget, writeBudget, spareBudget *memoryBudget
 }
 
 func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {

@@ -15,6 +15,7 @@ const (
 	uploadBudgetBytes = 80 << 20  // the share of the next budget that uploads may hold, so that they block no read
 	valueBudgetBytes  = 96 << 20  // large values, from or for callers
 	writeBudgetBytes  = 160 << 20 // the client's copies of the large values that it is writing
+	spareBudgetBytes  = 18 << 20  // four small writes that read a large current value; nothing waits for it
 
 	// A body up to maxSmallBytes and a read up to maxSmallReadBytes need no reservation, and so never
 	// wait for one. maxConnectionBytes and maxConcurrentOperations bound their total.

@@ -140,6 +140,7 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 		batchBudget:    newMemoryBudget(batchBudgetBytes),
 		valueBudget:    newMemoryBudget(valueBudgetBytes),
 		writeBudget:    newMemoryBudget(writeBudgetBytes),
+		spareBudget:    newMemoryBudget(spareBudgetBytes),
 	}, nil
 }
 

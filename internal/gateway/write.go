@@ -59,10 +59,17 @@ func (h *handler) executeWrite(c *call, w write) (version maskstore.Version, fai
 	}
 	memory, byteCount := h.writeBudget.newReservation(c), writeCopyCount*len(w.value)
 	defer memory.release()
+	spareMemory := h.spareBudget.newReservation(c)
+	defer spareMemory.release()
 	if !c.conditions.isEmpty() || hasRequestID {
 		byteCount += maskstore.MaxValueBytes // for the current value
 	}
-	reserve := func() *problem { return memory.acquire(byteCount) }
+	reserve := func() *problem {
+		if len(w.value) <= maxSmallBytes && spareMemory.tryAcquire(byteCount) {
+			return nil
+		}
+		return memory.acquire(byteCount)
+	}
 	if len(w.value) > maxSmallBytes {
 		if refusal := reserve(); refusal != nil {
 			return version, refusal

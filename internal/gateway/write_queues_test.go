@@ -194,8 +194,29 @@ func TestSmallWriteDoesNotQueueBehindAWaitForMemory(t *testing.T) {
 }
 
 func TestSmallWriteOfALargeRecordNeedsNoMemory(t *testing.T) {
-	knownbug.ExpectFailure(t, "gateway-lead-4", "status is 503 after 2m0s", func(t *testing.T) {
-		requireSmallWriteNeedsNoMemory(t, strings.Repeat("x", maxSmallReadBytes+1))
+	requireSmallWriteNeedsNoMemory(t, strings.Repeat("x", maxSmallReadBytes+1))
+}
+
+// requireSmallWritesNeedNoMemory replaces a large value with putCount concurrent PUTs while the write budget is exhausted.
+func requireSmallWritesNeedNoMemory(t *testing.T, putCount int) {
+	runWithSerialStore(t, func(t *testing.T, f *fixture) {
+		f.putRecord("key", strings.Repeat("x", maxSmallReadBytes+1))
+		memory := f.handler.writeBudget.newReservation(&call{})
+		memory.overdrawBudget(writeBudgetBytes)
+		defer memory.release()
+		if successCount := f.startPuts(putCount, 0, mediumValue[:maxSmallBytes], "If-None-Match", `"other"`)(); successCount != putCount {
+			t.Errorf("%d of %d PUTs succeeded, expected all", successCount, putCount)
+		}
+	})
+}
+
+func TestFourSmallWritesOfALargeRecordNeedNoMemory(t *testing.T) {
+	requireSmallWritesNeedNoMemory(t, 4)
+}
+
+func TestFiveSmallWritesOfALargeRecordNeedNoMemory(t *testing.T) {
+	knownbug.ExpectFailure(t, "gateway-lead-4", "4 of 5 PUTs succeeded", func(t *testing.T) {
+		requireSmallWritesNeedNoMemory(t, 5)
 	})
 }
 
