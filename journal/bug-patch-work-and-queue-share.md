@@ -6,5 +6,5 @@
 - **Cause:** Each copy parsed its value into syntax trees, and a batch had no limit in time. The replica knows a request's role, but not its client.
 - **Fix:** That patch takes 0.11 s on the [indexed text](bug-patch-syntax-tree-memory.md), and a proposer adds no further patch after 250 ms. A client gets no further ticket once it holds as many of a record's tickets, or as much of the memory of all queues, as is still free.
 - **Test:** `TestAllocationsAreASmallMultipleOfTheText` in internal/jsonpatch, `TestBatchTakesNoPatchAfter250Milliseconds` in internal/protocol/conditional, and `TestOneClientCannotFillTheQueue` in internal/protocol/replica.
-- **Cost:** One certificate ID has at most 2,048 tickets for a record. Its further writers contend with a random backoff.
+- **Cost:** One certificate ID has at most 2,048 tickets for a record. Its further writers [wait without one](bug-writers-beyond-the-queue-preempt-it.md).
 - **Failed attempts:** None.

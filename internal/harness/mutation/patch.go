@@ -27,6 +27,11 @@ func init() {
 			Test: "TestDeferredPatchSucceedsIfItsCompetitorCrashes", IsBeyondSeeds: true,
 		},
 		{
+			Name: "full-queue-refuses-every-writer", File: "internal/protocol/replica/queue.go",
+			Old: "reply.TurnCount > 0", New: "false",
+			Test: "TestWriterWithoutATicketWaitsBehindAFullQueue", TestPackage: "./internal/protocol/replica", IsBeyondSeeds: true,
+		},
+		{
 			Name: "patch-trusts-missing-receipt", File: batch,
 			Old: "return !isKnown || ", New: "return isKnown && ",
 			Test: "TestReplayedPatchIsNotAppliedAgain", IsBeyondSeeds: true,

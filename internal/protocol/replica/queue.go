@@ -119,10 +119,11 @@ func (t *queueTable) announceTicket(now time.Duration, clientID string, request 
 	if len(request.Value) > 0 {
 		own.patch = bytes.Clone(request.Value)
 	}
-	if t.ticketBytes+own.getCost()-freedBytes > maxTicketBytes || !isQueued && len(queue) == maxTicketCount {
-		return wire.StatusOverloaded
-	}
-	if own.getCost() > freedBytes && t.hasUsedShare(own.clientID, queue) {
+	isFull := t.ticketBytes+own.getCost()-freedBytes > maxTicketBytes || !isQueued && len(queue) == maxTicketCount
+	if isFull || own.getCost() > freedBytes && t.hasUsedShare(own.clientID, queue) {
+		if reply.TurnCount > 0 {
+			return wire.StatusOK // The writer asks again. After a refusal it would contend, and preempt the one that has the turn.
+		}
 		return wire.StatusOverloaded
 	}
 	if t.tickets == nil {

@@ -68,7 +68,7 @@ func TestQueueStateAndRepliesAreBounded(t *testing.T) {
 	f := startFixture(t, newOptions(t))
 	for _, patch := range [][]byte{{1}, make([]byte, wire.MaxAnnouncementBytes)} {
 		count := uint64(0)
-		for f.announce(1, count, time.Second, patch).Status == wire.StatusOK {
+		for f.announce(1, count, time.Second, patch).Queue.HasPatch {
 			count++
 		}
 		requireEqual(t, "the admitted tickets", int(count), min(maxTicketCount, maxTicketBytes/(ticketOverheadBytes+len(patch))))
