@@ -286,3 +286,17 @@ func TestRestoredEntryOfAKilledImportIsAConflictAfterItsRemoval(t *testing.T) {
 	c.resolveAll(merge.TakeSource, ReasonRestoredLedger)
 	c.checkLists("latex pollen", "soy")
 }
+
+func TestEntryThatARestoredLedgerOnlyAnnouncesIsAConflictAfterItsRemoval(t *testing.T) {
+	c := newNamedCluster(t, "old")
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "pollen")))
+	c.addEntries(0, newClientEntry("x", "latex"))
+	misfiled, export := c.newImport("north", formatAllergy("c", 0, "soy")), c.beginBackup()
+	c.killBeforeWrite(misfiled, formatKey(0))
+	export.addRecords(getLedgerKey(formatKey(0)))
+	c.checkConflicts(misfiled)
+	c = export.restoreIntoNewCluster()
+	c.checkConflicts(c.newImport("north", formatAllergy("c", 1, "soy")), unknownHistory, ReasonRestoredLedger)
+	c.resolveAll(merge.TakeSource, ReasonRestoredLedger)
+	c.checkLists("latex pollen", "soy")
+}

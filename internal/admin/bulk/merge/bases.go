@@ -111,7 +111,8 @@ func (m *merger) checkFoundEntries() {
 		row := m.rows[name]
 		_, isStated := m.changes[name]
 		isFirstStatement := isStated && row.IsFound && row.State.Export.Sequence == 0
-		if isFirstStatement || m.bases[name].IsZero() && len(row.History) == 0 && len(m.Ledger.Intents) == 0 || m.isAddedAfterMark(name) {
+		isUnrecorded := len(row.History) == 0 && len(m.Ledger.Intents) == 0 || m.isAheadOfLedger()
+		if isFirstStatement || m.bases[name].IsZero() && isUnrecorded || m.isAddedAfterMark(name) {
 			m.bases[name] = unknownBase
 		}
 	}
