@@ -58,6 +58,8 @@ type run struct {
 	DependsOnOrder bool
 	ResolvesOrder  bool            // an operator has decided the order of exports, which implies DependsOnOrder
 	Finished       []sourceProblem // the interrupted imports that the run has finished
+	// AwaitsUndo means that the run only skipped resources during an interrupted undo, and must be repeated after that.
+	AwaitsUndo bool
 	// FollowsLostRun means that a restored ledger already had changes of an export that the state lacks.
 	FollowsLostRun bool
 	UndoneAfter    int64 // the source's LastRunNumber at the undo, or 0
@@ -135,6 +137,7 @@ func (s *sourceState) addRun(next run, fingerprint uint64, minNumber int64) int6
 		hasSameInput := last.Export == next.Export && last.ResolutionHash == next.ResolutionHash
 		if !last.isUndone() && hasSameInput && slices.Equal(last.CompleteTypes, next.CompleteTypes) {
 			last.DependsOnOrder, last.ResolvesOrder = true, last.ResolvesOrder || next.ResolvesOrder
+			last.AwaitsUndo = false
 			return last.Number
 		}
 	}
@@ -212,7 +215,7 @@ func (s *sourceState) markUndone(source string, number int64) error {
 		if later.Number <= number || later.isUndone() {
 			continue
 		}
-		if later.DependsOnOrder {
+		if later.DependsOnOrder && (!later.AwaitsUndo || !undone.isUndone()) {
 			return fmt.Errorf(
 				"run %s was interrupted, or dealt with exports out of order, so it may depend on run %s; "+
 					"undo it first, and import its files again afterwards",

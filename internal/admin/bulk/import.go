@@ -139,6 +139,7 @@ func (r *importRun) executeRun(ctx context.Context, current run) error {
 		// A skipped resource may have yielded to a state that an interrupted undo has yet to revert.
 		needsRepetition := r.result.OutdatedCount > 0 &&
 			slices.ContainsFunc(state.Problems, func(problem sourceProblem) bool { return problem.Reason == ReasonInterruptedUndo })
+		run.AwaitsUndo = needsRepetition && !run.ResolvesOrder && !r.hasUnordered
 		state.removeProblems(func(problem sourceProblem) bool {
 			isFinished := !needsRepetition && current.finishesImport(problem, types)
 			if isFinished && problem.RunNumber != run.Number {

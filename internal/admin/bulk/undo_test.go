@@ -318,3 +318,27 @@ func TestImportThatYieldsToAnUndoneStateStaysUnfinished(t *testing.T) {
 	c.checkConflicts(skipped)
 	c.checkLists("severe")
 }
+
+func TestKilledUndoCanFinishAfterAnImportThatWaitsForIt(t *testing.T) {
+	for _, isUnordered := range []bool{false, true} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "mild")), 1))
+		c.checkConflicts(c.newDeletion(3))
+		c.runBeforeWrite(getLedgerKey(formatKey(0)), func(func() error) error { return errKilled })
+		c.checkUndoRefusal("north-2", errKilled.Error())
+		next := c.newImport("north", formatAllergy("a", 0, "severe"))
+		if isUnordered {
+			c.checkConflicts(next.omitExportTime(), unordered, ReasonInterruptedUndo)
+			c.checkUndoRefusal("north-2", "undo it first")
+			continue
+		}
+		next = c.setDay(next, 2)
+		c.checkConflicts(next, ReasonInterruptedUndo, ReasonInterruptedImport)
+		c.checkUndoRefusal("north-1", "undo it first")
+		c.checkUndo("north-2", 1)
+		c.checkConflicts(next)
+		c.checkLists("severe")
+		c.checkUndo("north-3", 0)
+		c.checkLists("mild")
+	}
+}
