@@ -7,5 +7,5 @@
 - **Fix:** That conflict is no dispute in a run whose map gives the chart to no patient, since no resource can enter it.
 - **Test:** `TestCorrectedMapRemovesAMisfiledAllergy` in internal/admin/bulk; mutation `vacated-chart-is-disputed`. The find's reproduction and its
   control pass.
-- **Cost:** A complete export with a wrong map can empty such a chart, as one with the Patients can. An undo restores it.
+- **Cost:** A complete export with a wrong map can empty such a chart, unless the new chart is disputed (bug-wrong-map-empties-chart.md). An undo restores it.
 - **Failed attempts:** None.

@@ -5,7 +5,7 @@
 - **Symptom:** The only accepted resolution erased the correction.
 - **Cause:** The fix of import-1 compared the source's Patient only with the edited entry.
 - **Fix:** A row records hashes of the source's name and birth date. While one of them stays, a difference is an ordinary `both-changed`. A row of an
-  earlier release has none, so its edited entry is still `patient-replaced`, but `--keep-stored` keeps the correction and stores the withheld
+  earlier release has none, so its edited entry is still `patient-replaced`, but `--confirm-identity` keeps the correction and stores the withheld
   resources.
 - **Test:** `TestClientsCorrectionOfAPatientIsAnOrdinaryEdit`, `TestCorrectionOfAPatientFromAnUnorderedExportIsAnOrdinaryEdit` and
   `TestCorrectionOfAPatientWithoutARecordedPersonCanBeKept` in internal/admin/bulk; mutations `row-forgets-its-person` and

@@ -4,8 +4,8 @@
 - **Found by:** a model-run tester of the fixes to import.
 - **Symptom:** The other person's complete export replaces the chart's allergies, with exit code 0.
 - **Cause:** `mayBeCorrectedPatient` takes two Patients that cannot be compared for a match.
-- **Fix:** It requires an equal name or birth date.
-- **Test:** `TestKeepStoredOfANamelessPatientConfirmsNothing` in internal/admin/bulk; mutation `nameless-patient-matches`. The find's reproduction and
+- **Fix:** That flag confirms no identity; see bug-keep-stored-admits-other-person.md.
+- **Test:** `TestKeepStoredOfANamelessPatientConfirmsNothing` in internal/admin/bulk; mutation `keep-stored-confirms-an-identity`. The find's reproduction and
   its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -19,12 +19,12 @@ var sourcePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
 
 type importFlags struct {
 	bulkFlags
-	input                          plan.Options
-	isDryRun, sharesPatientIDs     bool
-	patientMapPath                 string
-	exportedAt                     time.Time
-	keepStoredPath, takeSourcePath string
-	maxRemovals                    int64
+	input                      plan.Options
+	isDryRun, sharesPatientIDs bool
+	patientMapPath             string
+	exportedAt                 time.Time
+	resolutionPaths            bulk.ResolutionPaths
+	maxRemovals                int64
 }
 
 func newImportCommand() *cobra.Command {
@@ -67,10 +67,12 @@ conflict, and each import of that source exits with 6 until the conflict is reso
 	set.BoolVar(&flags.sharesPatientIDs, "shared-patient-ids", false, "declare that the source's patient IDs are the cluster's")
 	set.StringVar(&flags.conflictsPath, "conflicts", "",
 		"list the source's open conflicts in the new `FILE`, as JSON lines")
-	set.StringVar(&flags.keepStoredPath, "keep-stored", "",
+	set.StringVar(&flags.resolutionPaths.KeepStored, "keep-stored", "",
 		"resolve the conflicts in `FILE`, lines from import conflicts --json, in favor of the cluster")
-	set.StringVar(&flags.takeSourcePath, "take-source", "",
+	set.StringVar(&flags.resolutionPaths.TakeSource, "take-source", "",
 		"resolve the conflicts in `FILE`, lines from import conflicts --json, in favor of the export")
+	set.StringVar(&flags.resolutionPaths.ConfirmIdentity, "confirm-identity", "",
+		"declare that the two Patients of each conflict in `FILE` are one person, and keep the stored ones")
 	set.BoolVar(&flags.isDryRun, "dry-run", false,
 		"list the entries that would be added, updated and removed, and write nothing")
 	set.Int64Var(&flags.maxRemovals, "max-removals", 0, fmt.Sprintf(
@@ -88,8 +90,8 @@ func (f *importFlags) prepareInput(command *cobra.Command, paths []string) error
 	if !sourcePattern.MatchString(f.input.Source) {
 		return newUsageError("--source is %q, expected the name of the exporting system: 1 to 64 letters, digits, '-', '.' or '_'", f.input.Source)
 	}
-	if len(paths)+len(f.input.DeletedPaths)+len(f.input.EmptyTypes) == 0 && f.keepStoredPath+f.takeSourcePath == "" {
-		return newUsageError("expected at least one FILE, or --deleted, --keep-stored or --take-source")
+	if len(paths)+len(f.input.DeletedPaths)+len(f.input.EmptyTypes) == 0 && f.resolutionPaths == (bulk.ResolutionPaths{}) {
+		return newUsageError("expected at least one FILE, or --deleted, --keep-stored, --take-source or --confirm-identity")
 	}
 	f.input.BaseURL = strings.TrimRight(f.input.BaseURL, "/")
 	if command.Flags().Changed("base-url") && !fhir.IsBaseURL(f.input.BaseURL) {
@@ -149,7 +151,7 @@ func checkImport(command *cobra.Command, flags importFlags) error {
 }
 
 func runImport(command *cobra.Command, flags importFlags) error {
-	resolutions, err := bulk.LoadResolutions(flags.input.Source, flags.keepStoredPath, flags.takeSourcePath)
+	resolutions, err := bulk.LoadResolutions(flags.input.Source, flags.resolutionPaths)
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ type importConflictError int64
 
 func (e importConflictError) Error() string {
 	return fmt.Sprintf("open conflicts: %d; list them with 'maskstore import conflicts --json', "+
-		"and resolve them with --keep-stored or --take-source", int64(e))
+		"and resolve them with --keep-stored, --take-source or, if two Patients are one person, --confirm-identity", int64(e))
 }
 
 func (importConflictError) Unwrap() error { return maskstore.ErrConflict }

@@ -20,7 +20,7 @@ func newImportConflictsCommand() *cobra.Command {
 		Use:   "conflicts",
 		Short: "List the open conflicts of imports",
 		Long: `Conflicts lists what imports could not decide, and exits with 6 if there is any. With --json
-it prints the lines that import's --keep-stored and --take-source read.`,
+it prints the lines that import's --keep-stored, --take-source and --confirm-identity read.`,
 		Example: "  maskstore import conflicts --source north --json > conflicts.jsonl",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -212,8 +212,7 @@ func (b *batch) attemptWrite(ctx context.Context, list *listUpdate) error {
 
 // mergeList sets the list's result for the record's current version.
 func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records.Record) (lookupErr error) {
-	stored, _ := b.identities.Load(path.Dir(list.Key))
-	chart, _ := stored.(chartIdentity)
+	chart := b.getListIdentity(list.List)
 	result := merge.ApplyChanges(merge.Input{
 		Source: b.source, Key: list.Key, Version: current.Version, Record: getPlaintext(current),
 		IsUndecryptable: list.isUndecryptable, Ledger: list.ledger, Changes: list.Changes, UndoSteps: list.undoSteps,
@@ -254,6 +253,24 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 	}
 	list.version, list.result, list.needsWrite = current.Version, result, result.Record != nil
 	return nil
+}
+
+// getListIdentity returns the identity of the list's chart. A list that the patient map moves to a disputed chart
+// is disputed too, because its resources would otherwise be in no chart.
+func (r *importRun) getListIdentity(list plan.List) chartIdentity {
+	loadIdentity := func(chart string) chartIdentity {
+		stored, _ := r.identities.Load(chart)
+		identity, _ := stored.(chartIdentity)
+		return identity
+	}
+	identity := loadIdentity(path.Dir(list.Key))
+	for _, target := range list.Checks.TargetCharts {
+		// The Patient lists are merged concurrently, so none can depend on another.
+		if !merge.IsPatientKey(list.Key) && loadIdentity(target).identity == merge.IdentityDisputed {
+			identity.identity = merge.IdentityDisputed
+		}
+	}
+	return identity
 }
 
 // findMedication returns nil if the source has no Medication called name.

@@ -142,3 +142,48 @@ func TestEditOfATakenVersionIsAConflictAfterEachUndo(t *testing.T) {
 	c.checkUndo("north-2", 2)
 	c.checkLists("latex-edit")
 }
+
+func TestKeepStoredConfirmsNoIdentity(t *testing.T) {
+	for _, source := range []string{"north", "south"} {
+		for name, change := range map[string]func([]clientEntry) []clientEntry{
+			"edit": func(entries []clientEntry) []clientEntry {
+				entries[0].Resource["gender"] = "female"
+				return entries
+			},
+			"deletion": deleteFirstEntry, "blanking": blankFirstPatient,
+		} {
+			t.Run(source+"/"+name, func(t *testing.T) {
+				c := newChartOfA(t)
+				if source == "north" {
+					c.updateRows(patientKey, func(row *merge.Row) { row.Person = fhir.Person{} }) // as release 0.3.0 stored it
+				}
+				c.editPatients(change)
+				c.checkError(c.newImport(source, formatPatient(0, "B", 1990)).sharePatientIDs(), nil)
+				conflicts := c.listOpenConflicts(source)
+				c.checkError(c.newImport(source).resolveConflicts(merge.KeepStored, conflicts...), nil)
+				c.checkError(c.newImport(source, formatAllergy("b", 0, "latex")).sharePatientIDs(), nil)
+				c.checkLists("penicillin")
+				edited := c.memory.records[patientKey].Value
+				c.checkConflicts(c.newImport(source).resolveConflicts(merge.ConfirmIdentity, conflicts...))
+				c.checkLists("latex penicillin")
+				if actual := c.memory.records[patientKey].Value; !bytes.Equal(actual, edited) {
+					t.Errorf("the Patient list is %s, expected %s", actual, edited)
+				}
+			})
+		}
+	}
+}
+
+func TestKeepStoredEndsNoDisputeOfAnUnorderedPatient(t *testing.T) {
+	for _, firstSource := range []string{"north", "south"} {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newSharedImport(formatPatient(1, "C", 1950)).markComplete())
+		c.checkConflicts(c.newImport(firstSource, formatPatient(0, "A", 1940), formatAllergy("a", 0, "penicillin")).sharePatientIDs())
+		conflicts := c.checkConflicts(c.newSharedImport(formatPatient(0, "B", 1990)).omitExportTime(), unordered)
+		c.checkChartIsWithheld()
+		c.checkConflicts(c.newImport("north").resolveConflicts(merge.ConfirmIdentity, conflicts...), withheld, withheld)
+		c.resolveAll(merge.TakeSource)
+		c.checkLists("egg penicillin soy")
+		c.checkCodes(patientKey, "A")
+	}
+}

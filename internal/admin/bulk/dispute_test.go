@@ -36,7 +36,7 @@ func TestSwappedMapChangesNoChartWithoutAConfirmation(t *testing.T) {
 		},
 		"the export is undated": func(c *testCluster, swapped testImport) {
 			c.checkError(swapped.omitExportTime(), nil)
-			c.resolveAll(merge.KeepStored)
+			c.resolveAll(merge.KeepStored, withheld, unordered, unordered)
 		},
 		"the map is rejected and corrected": func(c *testCluster, swapped testImport) {
 			c.checkError(swapped, nil)
@@ -72,7 +72,7 @@ func TestLineOfAClosedDisputeReleasesNothing(t *testing.T) {
 	closed := c.checkConflicts(c.newImport("north", formatPatient(0, "A", 1940)), patientReplaced)[0]
 	c.resolveAll(merge.TakeSource)
 	other := c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("b", 0, "latex")).omitExportTime()
-	rejection := c.newImport("north").resolveConflicts(merge.KeepStored, c.checkConflicts(other, withheld, unordered)[1])
+	rejection := c.newImport("north").resolveConflicts(merge.ConfirmIdentity, c.checkConflicts(other, withheld, unordered)[1])
 	rejection.Resolutions[closed] = merge.TakeSource
 	c.checkConflicts(rejection, withheld)
 	c.resolveAll(merge.KeepStored)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/admin/bulk/plan"
 )
 
 // setDay makes next an export of day, which was downloaded at once.
@@ -129,8 +130,12 @@ func (c *testCluster) setRowExports(export merge.Export) {
 
 // updateRows applies change to each of north's rows of the list with key.
 func (c *testCluster) updateRows(key string, change func(*merge.Row)) {
+	c.updateSourceRows("north", key, change)
+}
+
+func (c *testCluster) updateSourceRows(source, key string, change func(*merge.Row)) {
 	store := &stateStore{Cluster: c.Cluster}
-	requireNoError(c.t, updateState(c.t.Context(), store, getLedgerKey(key), func(shard *ledgerShard) error {
+	requireNoError(c.t, updateState(c.t.Context(), store, formatShardKey(source, plan.GetShard(key)), func(shard *ledgerShard) error {
 		rows := shard.Ledgers[key].Rows
 		for name, row := range rows {
 			change(&row)

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/admin/bulk/fhir"
-	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/knownbug"
 )
 
@@ -100,18 +98,6 @@ func TestKnownBugSkippedIncrementalExportIsUnnoticed(t *testing.T) {
 func TestKnownBugOnlyListOfTheFirstReleaseGetsARemovedEntryBack(t *testing.T) {
 	knownbug.ExpectFailure(t, "KB15", `patient 0 has "latex refuted", expected "latex"`, func(t *testing.T) {
 		newMemoryCluster(t).checkBlindlyEditedLegacyList()
-	})
-}
-
-func TestKnownBugKeepStoredConfirmsAnEditedPatientWithoutARecordedPerson(t *testing.T) {
-	knownbug.ExpectFailure(t, "import5-1", `patient 0 has "latex penicillin"`, func(t *testing.T) {
-		c := newChartOfA(t)
-		c.updateRows(patientKey, func(row *merge.Row) { row.Person = fhir.Person{} }) // as release 0.3.0 stored it
-		c.editPatient(`"name"`, `"gender":"female","name"`)
-		conflicts := c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990)), patientReplaced)
-		c.checkError(c.newImport("north").resolveConflicts(merge.KeepStored, conflicts...), nil)
-		c.checkError(c.newImport("north", formatAllergy("b", 0, "latex")), nil)
-		c.checkLists("penicillin")
 	})
 }
 

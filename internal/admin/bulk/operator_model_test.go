@@ -50,6 +50,7 @@ type operatorModel struct {
 	backup         *memoryExport // in progress, or nil
 	runIDs         []string
 	disputedCharts []int                     // whose Patient this step replaces or moves
+	vacatedCharts  []int                     // that this step's map gives to nobody, and whose patient it moves to one of disputedCharts
 	chartPersons   [operatorChartCount][]int // that the map of any export has put into each chart
 }
 
@@ -280,9 +281,10 @@ func (m *operatorModel) undoRuns(previous map[listedCode]int) {
 
 // changePatientMap imports an incremental export with a new map, and a complete one with either map.
 func (m *operatorModel) changePatientMap() {
-	previous := m.charts
+	previous, previousEntries := m.charts, m.readEntries()
 	m.replacePatientMap(m.random.Perm(operatorChartCount)[:modelPatientCount])
 	conflicts := m.importFiles(m.createExport(false), wrongPatient)
+	m.checkVacatedCharts(previous, previousEntries, conflicts)
 	for name, resource := range m.resources {
 		isMisfiled := path.Dir(name) != "Medication" && resource.day < m.day && previous[resource.patient] != m.charts[resource.patient]
 		isReported := slices.ContainsFunc(conflicts, func(c merge.Conflict) bool { return c.Reason == wrongPatient && c.Resource == name })
@@ -344,7 +346,7 @@ func TestOperatorGetsOnlyExpectedConflictsAndCorrectCharts(t *testing.T) {
 		}
 		m.hasPatients = random.IntN(2) == 0
 		for range 10 {
-			switch m.disputedCharts = nil; {
+			switch m.disputedCharts, m.vacatedCharts = nil, nil; {
 			case m.day > 0 && m.hasPatients && random.IntN(6) == 0:
 				m.importOtherPerson()
 			case m.day > 0 && random.IntN(8) == 0:

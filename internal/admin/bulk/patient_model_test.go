@@ -31,6 +31,7 @@ func (m *operatorModel) getPerson(patient int) int {
 }
 
 // replacePatientMap expects a dispute in each chart that gets a patient after it has had another person.
+// If the map gives that patient's former chart to nobody, its changes are withheld too.
 func (m *operatorModel) replacePatientMap(charts []int) {
 	for patient, chart := range charts {
 		if !m.hasPatients || chart == m.charts[patient] {
@@ -38,6 +39,9 @@ func (m *operatorModel) replacePatientMap(charts []int) {
 		}
 		if slices.ContainsFunc(m.chartPersons[chart], func(person int) bool { return person != m.getPerson(patient) }) {
 			m.disputedCharts = append(m.disputedCharts, chart)
+			if !slices.Contains(charts, m.charts[patient]) {
+				m.vacatedCharts = append(m.vacatedCharts, m.charts[patient])
+			}
 		}
 	}
 	m.charts = charts
@@ -46,8 +50,25 @@ func (m *operatorModel) replacePatientMap(charts []int) {
 func isInChart(key string, chart int) bool { return key == formatListKey(chart, path.Base(key)) }
 
 func (m *operatorModel) isExpectedDispute(conflict merge.Conflict) bool {
-	return (conflict.Reason == patientReplaced || conflict.Reason == withheld) &&
-		slices.ContainsFunc(m.disputedCharts, func(chart int) bool { return isInChart(conflict.Key, chart) })
+	hasConflict := func(chart int) bool { return isInChart(conflict.Key, chart) }
+	return (conflict.Reason == patientReplaced || conflict.Reason == withheld) && slices.ContainsFunc(m.disputedCharts, hasConflict) ||
+		conflict.Reason == withheld && slices.ContainsFunc(m.vacatedCharts, hasConflict)
+}
+
+// checkVacatedCharts requires that the first import with a new map removes nothing whose new chart is in dispute.
+func (m *operatorModel) checkVacatedCharts(previousCharts []int, previousEntries map[listedCode]int, conflicts []merge.Conflict) {
+	entries := m.readEntries()
+	for _, chart := range m.vacatedCharts {
+		target := m.charts[slices.Index(previousCharts, chart)]
+		isDisputed := slices.ContainsFunc(conflicts, func(conflict merge.Conflict) bool {
+			return (conflict.Reason == patientReplaced || conflict.Reason == withheld) && isInChart(conflict.Key, target)
+		})
+		for entry := range previousEntries {
+			if isDisputed && isInChart(entry.key, chart) && !merge.IsPatientKey(entry.key) && entries[entry] == 0 {
+				m.t.Fatalf("%v was removed, expected it to stay while chart %d is disputed", entry, target)
+			}
+		}
+	}
 }
 
 func (m *operatorModel) readChart(chart int) map[listedCode]int {

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,9 +69,9 @@ func TestUndoRevertsAnAcceptance(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.newImport("south", formatPatient(0, "A", 1940)))
 	c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990)).sharePatientIDs(), merge.ReasonOtherPerson)
-	c.resolveAll(merge.KeepStored)
+	c.resolveAll(merge.ConfirmIdentity)
 	c.checkUndo("north-2", 1)
-	c.resolveAll(merge.KeepStored)
+	c.resolveAll(merge.ConfirmIdentity)
 	c.checkUndo("north-2", 0)
 }
 
@@ -123,8 +124,16 @@ func TestRestoredListTakesAResolutionAgain(t *testing.T) {
 func TestLineOfAnotherSourceResolvesNothing(t *testing.T) {
 	path := newMemoryCluster(t).writeLines(`{"source":"south","key":"a","reason":"too-large"}`,
 		`{"source":"north","key":"b","reason":"too-large"}`, `{"key":"c","reason":"too-large"}`)[0]
-	resolutions, err := LoadResolutions("north", path, "")
+	resolutions, err := LoadResolutions("north", ResolutionPaths{KeepStored: path})
 	if err != nil || len(resolutions) != 2 || resolutions[merge.Conflict{Key: "a", Reason: merge.ReasonTooLarge}] != merge.Unresolved {
 		t.Errorf("resolutions = %v, error %v; expected those of the keys b and c", resolutions, err)
+	}
+}
+
+func TestConfirmIdentityRefusesALineWithAnotherReason(t *testing.T) {
+	path := newMemoryCluster(t).writeLines(`{"key":"a","reason":"other-person"}`, `{"key":"b","reason":"patient-replaced"}`,
+		`{"key":"c","reason":"withheld"}`)[0]
+	if _, err := LoadResolutions("north", ResolutionPaths{ConfirmIdentity: path}); err == nil || !strings.Contains(err.Error(), "conflict 3") {
+		t.Errorf("error = %v, expected one about conflict 3", err)
 	}
 }

@@ -19,13 +19,18 @@ type ConflictLine struct {
 	merge.Conflict
 }
 
-// LoadResolutions reads two files of conflicts in JSON. An empty path means no file.
-// It skips the lines of other sources.
-func LoadResolutions(source, keepStoredPath, takeSourcePath string) (map[merge.Conflict]merge.Resolution, error) {
+// ResolutionPaths name files of conflicts in JSON. An empty path means no file.
+type ResolutionPaths struct {
+	KeepStored, TakeSource, ConfirmIdentity string
+}
+
+// LoadResolutions reads the files of paths. It skips the lines of other sources.
+func LoadResolutions(source string, paths ResolutionPaths) (map[merge.Conflict]merge.Resolution, error) {
 	resolutions := map[merge.Conflict]merge.Resolution{}
 	return resolutions, errors.Join(
-		addResolutions(resolutions, source, keepStoredPath, merge.KeepStored),
-		addResolutions(resolutions, source, takeSourcePath, merge.TakeSource),
+		addResolutions(resolutions, source, paths.KeepStored, merge.KeepStored),
+		addResolutions(resolutions, source, paths.TakeSource, merge.TakeSource),
+		addResolutions(resolutions, source, paths.ConfirmIdentity, merge.ConfirmIdentity),
 	)
 }
 
@@ -56,9 +61,12 @@ func addResolutions(resolutions map[merge.Conflict]merge.Resolution, source, pat
 			)
 		case line.Source != "" && line.Source != source:
 			continue
+		case resolution == merge.ConfirmIdentity && !conflict.MayConcernIdentity():
+			return fmt.Errorf("%s: conflict %d has the reason %.40q, expected %s, %s or a Patient's %s for --confirm-identity",
+				path, number, conflict.Reason, merge.ReasonOtherPerson, merge.ReasonPatientReplaced, merge.ReasonUnknownOrder)
 		case resolutions[conflict] != merge.Unresolved && resolutions[conflict] != resolution:
 			return fmt.Errorf(
-				"%s: conflict %d, in %q, is in the files of both --keep-stored and --take-source",
+				"%s: conflict %d, in %q, is in both this file and that of another flag, expected one resolution",
 				path,
 				number,
 				conflict.Key,

@@ -142,3 +142,17 @@ func TestBlankPatientOfAnotherSourceEndsNoDispute(t *testing.T) {
 	c.checkError(c.newImport("south", formatAllergy("b", 0, "latex")).sharePatientIDs(), nil)
 	c.checkLists("penicillin")
 }
+
+func TestMapIntoADisputedChartRemovesNothing(t *testing.T) {
+	patient, allergy := formatPatient(8, "B", 1990), formatAllergy("b", 8, "latex")
+	for _, lines := range [][]string{{allergy}, {patient, allergy}} {
+		c := newChartOfA(t)
+		c.checkConflicts(c.addPatientMap(c.newImport("south", patient, allergy), "8,1"))
+		for range 2 {
+			c.checkError(c.addPatientMap(c.newImport("south", lines...).markComplete(), "8,0"), nil)
+			c.checkLists("penicillin", "latex")
+		}
+		c.checkConflicts(c.addPatientMap(c.newImport("south", lines...).markComplete(), "8,1"))
+		c.checkLists("penicillin", "latex")
+	}
+}

@@ -25,7 +25,7 @@ func init() {
 			Test: "TestSeparateResolutionsAreSeparateRuns", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "undo-keeps-acceptance", File: directory + "merge/conflict.go",
+			Name: "undo-keeps-acceptance", File: directory + "merge/other_person.go",
 			Old: "step.RunNumber == runNumber", New: "false",
 			Test: "TestUndoRevertsAnAcceptance", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
@@ -376,7 +376,7 @@ func init() {
 		},
 		{
 			Name: "corrected-patient-cannot-be-kept", File: directory + "merge/conflict.go",
-			Old: " && !m.mayBeCorrectedPatient(change)", New: "",
+			Old: "ConfirmIdentity && change.Digest.IsZero()", New: "ConfirmIdentity",
 			Test: "TestCorrectionOfAPatientWithoutARecordedPersonCanBeKept", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{

@@ -12,7 +12,7 @@ func init() {
 		{
 			Name: "unordered-new-patient-is-no-dispute", File: directory + "merge/unordered.go",
 			Old: "m.contradictsChart(", New: "m.isOtherPerson(",
-			Test: "TestSwappedMapChangesNoChartWithoutAConfirmation", TestPackage: testPackage, IsBeyondSeeds: true,
+			Test: "TestUnorderedPatientIsComparedWithAFormerOne", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "leaving-patient-is-not-compared", File: directory + "merge/identity.go",
@@ -47,7 +47,7 @@ func init() {
 		{
 			Name: "skipped-list-ends-a-dispute", File: directory + "merge/identity.go",
 			Old: "isCarriedOver := m.Ledger.IsDisputed", New: "isCarriedOver := false",
-			Test: "TestUnparsablePatientListEndsNoDispute", TestPackage: testPackage, IsBeyondSeeds: true,
+			Test: "TestUnparsablePatientListEndsNoDisputeWhoseTextWasDropped", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "skipped-list-begins-no-dispute", File: directory + "merge/identity.go",
@@ -145,13 +145,14 @@ func init() {
 			Test: "TestMapThatReassignsAChartWithholdsItDespiteKeepStored", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "nameless-patient-matches", File: directory + "merge/identity.go",
-			Old: "fhir.ParsePerson(entry.GetResource()).IsSame(", New: "!fhir.ParsePerson(entry.GetResource()).IsOther(",
+			Name: "keep-stored-confirms-an-identity", File: directory + "merge/conflict.go",
+			Old: "if isDispute(conflict) ||", New: "if false ||",
 			Test: "TestKeepStoredOfANamelessPatientConfirmsNothing", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "blank-patient-ends-other-person", File: directory + "merge/identity.go",
-			Old: "(entry.GetResource()), person)", New: "(entry.GetResource()))",
+			Name: "blank-patient-ends-other-person", File: directory + "merge/other_person.go",
+			Old:  "cmp.Or(fhir.ParsePerson(entry.GetResource()), person), getDigest(entry)",
+			New:  "fhir.ParsePerson(entry.GetResource()), getDigest(entry); row.Person = person",
 			Test: "TestBlankPatientEndsNoDisputeBetweenSources", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
@@ -166,7 +167,7 @@ func init() {
 		},
 		{
 			Name: "vacated-chart-is-disputed", File: directory + "merge/unordered.go",
-			Old: " && !m.IsVacated", New: "",
+			Old: " && !m.isVacated()", New: "",
 			Test: "TestCorrectedMapRemovesAMisfiledAllergy", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
@@ -175,9 +176,84 @@ func init() {
 			Test: "TestUndoneExportLeavesNoConfirmedPerson", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "other-sources-person-is-ignored", File: directory + "merge/identity.go",
-			Old: "m.findPerson(other)", New: "fhir.ParsePerson(other.GetResource())",
-			Test: "TestBlankPatientOfAnotherSourceEndsNoDispute", TestPackage: testPackage, IsBeyondSeeds: true,
+			Name: "other-sources-person-is-ignored", File: directory + "merge/other_person.go",
+			Old: "patient.Person = m.getRecordedPatients()[patient.SourceURL].Person", New: "",
+			Test: "TestPatientThatAClientRemovedEarlierIsStillCompared", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "deleted-patient-is-not-compared", File: directory + "merge/other_person.go",
+			Old: "if m.provenance.IsImported {", New: "if len(listed) >= 0 {",
+			Test: "TestPatientThatAClientRemovedEarlierIsStillCompared", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "client-ends-other-person", File: directory + "merge/other_person.go",
+			Old: "(person), row.OtherPatients,", New: "(person), nil,",
+			Test: "TestNoWriteOfAClientEndsOtherPerson", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "withdrawn-patient-stays-disputed", File: directory + "merge/other_person.go",
+			Old: "isRemoved := hasRow", New: "isRemoved := false",
+			Test: "TestOtherPersonEndsWhenTheOtherSourceWithdrawsItsPatient", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-keeps-a-confirmed-patient", File: directory + "merge/undo.go",
+			Old: "m.revertConfirmations()", New: "",
+			Test: "TestNoWriteOfAClientEndsOtherPerson", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-forgets-other-patients", File: directory + "merge/undo.go",
+			Old: "row.OtherPatients = previous.OtherPatients", New: "",
+			Test: "TestUndoneCorrectionReopensOtherPerson", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "restore-ends-other-person", File: directory + "merge/other_person.go",
+			Old: "|| !m.rows[name].State.Digest.IsZero() &&", New: "|| false &&",
+			Test: "TestDisputeOutlastsARestore", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "unordered-first-patient-is-no-dispute", File: directory + "merge/unordered.go",
+			Old: "!m.claimsChart(change.Name)", New: "false",
+			Test: "TestUnorderedFirstPatientOfAnotherPersonWithholdsTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "lost-person-matches-anyone", File: directory + "merge/identity.go",
+			Old: "if m.hasLostPerson(entry, name, patient)", New: "if false",
+			Test: "TestKeepStoredConfirmsNoIdentity", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "disputed-move-empties-a-chart", File: directory + "batch.go",
+			Old: "identity.identity = merge.IdentityDisputed", New: "",
+			Test: "TestMapIntoADisputedChartRemovesNothing", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "waiting-import-blocks-the-undo", File: directory + "import.go",
+			Old: "run.AwaitsUndo = needsRepetition", New: "run.AwaitsUndo = false",
+			Test: "TestKilledUndoCanFinishAfterAnImportThatWaitsForIt", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "restored-intent-hides-an-entry", File: directory + "merge/bases.go",
+			Old: "== 0 || m.isAheadOfLedger()", New: "== 0",
+			Test: "TestEntryThatARestoredLedgerOnlyAnnouncesIsAConflictAfterItsRemoval", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "keep-stored-ends-an-unordered-dispute", File: directory + "merge/conflict.go",
+			Old: "m.mayBeOtherPerson(change)", New: "false",
+			Test: "TestKeepStoredEndsNoDisputeOfAnUnorderedPatient", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "restore-repeats-a-confirmation", File: directory + "merge/rows.go",
+			Old: "if m.contradictsRecordedPerson(name, change.Text)", New: "if false",
+			Test: "TestDisputeOutlastsARestore", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "client-repeats-a-confirmation", File: directory + "merge/rows.go",
+			Old: "case entry != nil && m.contradictsRecordedPerson", New: "case false && m.contradictsRecordedPerson",
+			Test: "TestStaleWriteOfAClientRepeatsNoUndoneConfirmation", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "skipped-list-ignores-other-patients", File: directory + "merge/identity.go",
+			Old: "return other.ConfirmingRun == 0", New: "return false",
+			Test: "TestUndoneConfirmationDisputesAnUnparsablePatientList", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 	})
 }

@@ -49,6 +49,7 @@ const (
 	Unresolved Resolution = iota
 	KeepStored
 	TakeSource
+	ConfirmIdentity // two Patients are one person; the list keeps its entries
 )
 
 func (m *merger) newConflict(change Change, stored fhir.Digest, reason Reason) Conflict {
@@ -73,13 +74,30 @@ func (m *merger) listClosedConflicts() (closed []Conflict) {
 	return closed
 }
 
+// MayConcernIdentity reports whether ConfirmIdentity can apply to c.
+func (c Conflict) MayConcernIdentity() bool {
+	return isDispute(c) || c.Reason == ReasonUnknownOrder && IsPatientKey(c.Key)
+}
+
+// getAcceptance returns the Resolution that closes conflict and leaves the list as it is.
+// That is not KeepStored if the chart would then take the resources of another person.
+func (m *merger) getAcceptance(conflict Conflict, change Change) Resolution {
+	if isDispute(conflict) || conflict.Reason == ReasonUnknownOrder && m.mayBeOtherPerson(change) {
+		return ConfirmIdentity
+	}
+	return KeepStored
+}
+
 // getResolution also returns the decision of an interrupted run, whose conflict may have had another reason.
-func (m *merger) getResolution(conflict Conflict) Resolution {
+func (m *merger) getResolution(conflict Conflict, acceptance Resolution) Resolution {
 	for _, closed := range m.Ledger.Closed {
 		isSame := closed.Resource == conflict.Resource && closed.Digests == conflict.Digests
-		isRepeatable := m.Resolutions[closed] == TakeSource || closed.Reason == ReasonPatientReplaced && m.Resolutions[closed] == KeepStored
-		if isSame && isRepeatable && len(m.rows[fhir.Name(conflict.Resource)].Unordered) == 0 {
-			return cmp.Or(m.Resolutions[conflict], m.Resolutions[closed])
+		switch {
+		case !isSame || len(m.rows[fhir.Name(conflict.Resource)].Unordered) > 0:
+		case m.Resolutions[closed] == TakeSource:
+			return cmp.Or(m.Resolutions[conflict], TakeSource)
+		case m.Resolutions[closed] == ConfirmIdentity && closed.Reason == ReasonPatientReplaced:
+			return cmp.Or(m.Resolutions[conflict], acceptance)
 		}
 	}
 	return m.Resolutions[conflict]
@@ -88,12 +106,13 @@ func (m *merger) getResolution(conflict Conflict) Resolution {
 // resolveConflict applies and returns the operator's decision about change, and reports the conflict if there is none.
 // TakeSource is no decision if neither the export nor the ledger has the text, or if the entry is ambiguous.
 func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
-	switch resolution := m.getResolution(conflict); {
+	acceptance := m.getAcceptance(conflict, change)
+	switch resolution := m.getResolution(conflict, acceptance); {
 	case conflict.Reason == ReasonWithheld && m.Identity == IdentityDisputed:
-	case resolution == KeepStored && conflict.Reason == ReasonPatientReplaced && !m.mayBeCorrectedPatient(change):
-		// That would admit another person's resources, and so would the next case.
+	case resolution == ConfirmIdentity && change.Digest.IsZero(): // the line of the Patient's successor decides
 	case resolution == KeepStored && conflict.Reason == ReasonWrongPatient && m.isReassignedPatient(change.Name):
-	case resolution == KeepStored:
+		// That would admit another person's resources.
+	case resolution == acceptance:
 		m.recordConfirmation(conflict)
 		return KeepStored
 	case resolution == TakeSource && (change.Text != nil || change.Digest.IsZero()):
@@ -111,10 +130,9 @@ func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
 func (m *merger) reportCondition(conflict Conflict) {
 	conflict.Key = m.Key
 	runNumber, ledger := m.Ledger.AcceptingRuns[conflict], &m.result.Ledger
-	isUndone := slices.ContainsFunc(m.UndoSteps, func(step Step) bool { return step.RunNumber == runNumber })
 	switch {
-	case slices.Contains(m.Ledger.Accepted, conflict) && !isUndone:
-	case m.Resolutions[conflict] == KeepStored:
+	case slices.Contains(m.Ledger.Accepted, conflict) && !m.isUndone(runNumber):
+	case m.Resolutions[conflict] == m.getAcceptance(conflict, Change{}):
 		runNumber = m.RunNumber
 		m.recordConfirmation(conflict)
 		m.result.Steps = append(m.result.Steps, Step{Key: m.Key, RunNumber: runNumber})

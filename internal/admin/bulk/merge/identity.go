@@ -2,7 +2,6 @@ package merge
 
 import (
 	"cmp"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -56,6 +55,9 @@ func (m *merger) contradictsChart(entry *fhir.Entry, name fhir.Name, patient []b
 	if !IsPatientKey(m.Key) || entry != nil && fhir.ParsePerson(entry.GetResource()) != (fhir.Person{}) {
 		return m.isOtherPerson(entry, name, patient)
 	}
+	if m.hasLostPerson(entry, name, patient) {
+		return true
+	}
 	person, hadSame, hadOther := fhir.ParsePerson(patient), false, false
 	for name, row := range m.rows {
 		if !m.bases[name].IsZero() && m.isOtherPerson(m.findEntry(newRemoval(name)), name, patient) {
@@ -67,16 +69,35 @@ func (m *merger) contradictsChart(entry *fhir.Entry, name fhir.Name, patient []b
 	return hadOther && !hadSame
 }
 
+// hasLostPerson reports whether nothing shows if patient is the source's earlier person: release 0.3.0 has not
+// recorded that, and a client has deleted or blanked entry.
+func (m *merger) hasLostPerson(entry *fhir.Entry, name fhir.Name, patient []byte) bool {
+	row, versions := m.rows[name], m.Ledger.listVersions(name)
+	if row.Person != (fhir.Person{}) || row.GetBase().IsZero() || len(versions) == 0 || m.hasUneditedEntry(name) {
+		return false
+	}
+	if entry != nil && isVersion(fhir.ParseDescription(fhir.CopyPerson(entry.GetResource(), patient)).Digest, versions...) {
+		return false
+	}
+	return fhir.ParsePerson(patient) != fhir.Person{} && !slices.ContainsFunc(versions, fhir.ParseDescription(patient).Digest.HasSameContent)
+}
+
 // isOtherPerson compares patient with the source's version called name. A client may have changed that in entry.
 func (m *merger) isOtherPerson(entry *fhir.Entry, name fhir.Name, patient []byte) bool {
 	if !IsPatientKey(m.Key) || entry == nil {
 		return false
 	}
-	isOther := fhir.AreOtherPatients(entry.GetResource(), patient)
-	if known := m.rows[name].Person; known != (fhir.Person{}) {
-		return known.IsOther(fhir.ParsePerson(patient)) && (isOther || !m.hasUneditedEntry(name))
+	if m.rows[name].Person != (fhir.Person{}) {
+		return m.contradictsRecordedPerson(name, patient)
 	}
-	return isOther && fhir.ParseDescription(fhir.CopyPerson(entry.GetResource(), patient)).Digest.Content != m.bases[name].Content
+	return fhir.AreOtherPatients(entry.GetResource(), patient) &&
+		fhir.ParseDescription(fhir.CopyPerson(entry.GetResource(), patient)).Digest.Content != m.bases[name].Content
+}
+
+// contradictsRecordedPerson reports whether patient is another person than Row.Person, which only a resolution may replace with one.
+func (m *merger) contradictsRecordedPerson(name fhir.Name, patient []byte) bool {
+	recorded := m.rows[name].Person
+	return recorded != fhir.Person{} && recorded.IsOther(fhir.ParsePerson(patient))
 }
 
 // recoverPersons sets each Row.Person that an earlier release has omitted, if the list still has the source's version.
@@ -142,14 +163,6 @@ func (m *merger) wasWithheld(name fhir.Name) bool {
 	return m.rows[name].IsWithheld || m.hadConflict(name, ReasonWithheld)
 }
 
-// mayBeCorrectedPatient reports whether a client's edit of a Patient may describe the same person as change:
-// it has that name or birth date, or the source's earlier ones are unknown.
-func (m *merger) mayBeCorrectedPatient(change Change) bool {
-	entry := m.findEntry(change)
-	return !change.Digest.IsZero() && entry != nil && !m.hasUneditedEntry(change.Name) &&
-		(m.rows[change.Name].Person == fhir.Person{} || fhir.ParsePerson(entry.GetResource()).IsSame(fhir.ParsePerson(change.Text)))
-}
-
 // restateWithheldChanges repeats the changes of earlier exports that were withheld.
 func (m *merger) restateWithheldChanges() {
 	for name, row := range m.rows {
@@ -205,12 +218,16 @@ func (m *merger) receivesOtherPerson() bool {
 // isReassignedPatient reports whether this run's patient map gives the chart of the Patient called name to another patient.
 func (m *merger) isReassignedPatient(name fhir.Name) bool {
 	isRemapped := func(change Change) bool { return change.Name == name && change.IsRemapped }
-	return IsPatientKey(m.Key) && !m.IsVacated && slices.ContainsFunc(m.Changes, isRemapped)
+	return IsPatientKey(m.Key) && !m.isVacated() && slices.ContainsFunc(m.Changes, isRemapped)
 }
 
 // hasContradictingRow reports whether the rows alone show a dispute.
 func (m *merger) hasContradictingRow() bool {
 	for name, row := range m.rows {
+		isOpen := func(other ChartPatient) bool { return other.ConfirmingRun == 0 }
+		if !row.State.Digest.IsZero() && slices.ContainsFunc(row.OtherPatients, isOpen) {
+			return true
+		}
 		for _, statement := range append([]Statement{row.Statement}, row.Unordered...) {
 			if m.contradictsChart(nil, name, statement.Text) {
 				return true
@@ -233,43 +250,4 @@ func (m *merger) decideSkippedIdentity() {
 	isCarriedOver := m.Ledger.IsDisputed && hasResource && !newMerger(m.Input).hasContradictingRow()
 	m.result.Ledger.IsDisputed = isCarriedOver || m.hasContradictingRow()
 	m.decideIdentity()
-}
-
-// findPerson returns the person of a Patient entry. If another source has blanked that, its Ledger supplies it.
-func (m *merger) findPerson(entry *fhir.Entry) fhir.Person {
-	person := fhir.ParsePerson(entry.GetResource())
-	if person != (fhir.Person{}) || m.getEntryName(entry) != "" {
-		return person
-	}
-	for source, ledger := range m.GetOtherLedgers() {
-		if name, ok := strings.CutPrefix(entry.GetSourceURL(), fhir.FormatFullURL(source, "")); ok {
-			return ledger.Rows[fhir.Name(name)].Person
-		}
-	}
-	return person
-}
-
-// checkPatients reports the source's Patient resources that show a split chart, or one of two people.
-func (m *merger) checkPatients() {
-	if !IsPatientKey(m.Key) {
-		return
-	}
-	for _, name := range slices.Sorted(maps.Keys(m.bases)) {
-		if m.bases[name].IsZero() {
-			continue
-		}
-		// A client's deletion of the entry does not change whose resources the source puts into the chart.
-		person, change := m.rows[name].Person, newStoredChange(name, m.bases[name], nil)
-		if entry := m.findEntry(newRemoval(name)); entry != nil {
-			person, change.Digest = cmp.Or(fhir.ParsePerson(entry.GetResource()), person), getDigest(entry)
-			if others := fhir.ListMergedPatients(entry.GetResource()); len(others) > 0 {
-				m.reportCondition(Conflict{Resource: string(name), Reason: ReasonPatientMerged, Digests: strings.Join(others, " ")})
-			}
-		}
-		for _, other := range m.bundle.Entries {
-			if !m.entries.removed[other] && person.IsOther(m.findPerson(other)) {
-				m.reportCondition(m.newConflict(change, getDigest(other), ReasonOtherPerson))
-			}
-		}
-	}
 }

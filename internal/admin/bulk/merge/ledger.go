@@ -16,7 +16,7 @@ type Ledger struct {
 	LastWriteID int64      // of the last write of the record that is known to have taken effect, or 0
 	Intents     []Intent   // the later writes, which may have taken effect; oldest first
 	Conflicts   []Conflict // that the last merge left open
-	Accepted    []Conflict // that still apply, and that an operator has resolved with KeepStored
+	Accepted    []Conflict // that still apply, and that an operator has resolved with KeepStored or ConfirmIdentity
 	// AcceptingRuns has the number of the run that resolved each of Accepted, if that is known.
 	AcceptingRuns map[Conflict]int64
 	// Truncated is the last export whose new resources a list could not take, and Rows had no room for.
@@ -44,6 +44,8 @@ type Row struct {
 	IsWithheld      bool        // the state is unmerged because of IdentityDisputed
 	HasEndedDispute bool        // that dispute has ended without a confirmation
 	DisputeRun      int64       // the number of the last run that replaced an unmerged Patient with yet another person, or 0
+	// OtherPatients are those with which this Patient has had ReasonOtherPerson, so that no client's write ends that conflict.
+	OtherPatients []ChartPatient
 	// IsFound means that the row was made from an entry in an edited list, which may be a client's version.
 	IsFound bool
 	// IsLegacy means that the list had an entry with this name which release 0.1.0 may have imported from the source.

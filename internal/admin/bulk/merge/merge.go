@@ -38,13 +38,16 @@ type Change struct {
 type Checks struct {
 	ConfirmedNames []fhir.Name // of the remapped rows that the patient map puts in the list again
 	IsOversized    bool        // the export's resources alone exceed a value, so the changes have no texts
-	// IsVacated means that the patient map moves a row out of the list, and gives its chart to no patient.
-	IsVacated bool
+	// TargetCharts has each Patient/<id> to which the patient map moves a row, if it gives the list's chart to no patient.
+	TargetCharts []string
 	// IncomingPersons has the Row.Person of each Patient that the patient map moves to this list from another.
 	IncomingPersons []fhir.Person
 	// TakenMedications have a TakeSource in their own records. StaleMedications differ from those for another cause.
 	TakenMedications, StaleMedications []fhir.Name
 }
+
+// isVacated reports whether the patient map moves a row out of the list, and gives its chart to no patient.
+func (c Checks) isVacated() bool { return len(c.TargetCharts) > 0 }
 
 // Source is the part of Input that is the same for every list of a run.
 type Source struct {

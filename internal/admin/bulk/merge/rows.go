@@ -69,6 +69,9 @@ func (m *merger) mergeRow(name fhir.Name) {
 	if !isStated {
 		change = newStoredChange(name, row.State.Digest, row.Text)
 	}
+	if m.contradictsRecordedPerson(name, change.Text) && m.bases[name].HasSameContent(change.Digest) {
+		m.bases[name] = unknownBase // a restore has brought back a Patient whose confirmation was undone
+	}
 	isMerged := m.bases[name] == change.Digest || !isStated && m.bases[name].IsSameVersion(change.Digest)
 	if !isMerged {
 		m.mergeResource(change, isStated)
@@ -105,6 +108,8 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	hasSameEdit := change.Text != nil && stored.HasSameContent(target) && stored.Meta == base.Meta && !isVersion(stored, base)
 	isKeptWithheld := m.Identity == IdentityConfirmed && m.Resolutions[m.newConflict(change, stored, ReasonWithheld)] == KeepStored
 	switch {
+	case entry != nil && m.contradictsRecordedPerson(change.Name, change.Text): // even if the entry agrees
+		resolution = resolve(ReasonPatientReplaced)
 	case isVersion(stored, target) && !awaitsText && !hasOwnPrecision(entry, base, target), hasSameEdit:
 		m.updateRow(change.Name, func(row *Row) { row.IsRetracted = entry == nil })
 		m.applyChange(entry, change)

@@ -83,6 +83,9 @@ func (m *merger) revertSteps() {
 		row.Statement, row.Unordered, row.RunNumber = previous.Statement, previous.Unordered, previous.RunNumber
 		row.ChangeRunNumber, row.Person, row.DisputeRun = previous.ChangeRunNumber, previous.Person, previous.DisputeRun
 		row.IsWithheld, row.HasEndedDispute = previous.IsWithheld, previous.HasEndedDispute
+		if len(row.OtherPatients) == 0 {
+			row.OtherPatients = previous.OtherPatients
+		}
 		if step.Text != nil && row.Text == nil && isVersion(fhir.ParseDescription(step.Text).Digest, row.State.Digest) {
 			row.Text = step.Text
 		}
@@ -92,6 +95,7 @@ func (m *merger) revertSteps() {
 		}
 		m.updateRow(step.Name, func(row *Row) { row.IsRetracted = row.IsRetracted || previous.IsRetracted })
 	}
+	m.revertConfirmations()
 }
 
 func (m *merger) revertEntry(step Step) {

@@ -83,10 +83,19 @@ func (m *merger) mergeUnordered(name fhir.Name) {
 	}
 	m.updateRow(name, func(row *Row) { row.Unordered = remaining })
 	for _, statement := range remaining {
-		hasLostText := m.Ledger.IsDisputed && statement.Text == nil && !statement.State.Digest.IsZero()
-		isMisfiled := statement.IsRemapped && IsPatientKey(m.Key) && !m.bases[name].IsZero() && !m.IsVacated
-		if hasLostText || isMisfiled || m.contradictsChart(m.findEntry(newRemoval(name)), name, statement.Text) {
+		isMisfiled := statement.IsRemapped && IsPatientKey(m.Key) && !m.bases[name].IsZero() && !m.isVacated()
+		if isMisfiled || m.mayBeOtherPerson(newStoredChange(name, statement.State.Digest, statement.Text)) {
 			m.result.Ledger.IsDisputed = true
 		}
 	}
+}
+
+// mayBeOtherPerson reports whether change, an unordered version, may be a Patient who is not the chart's person.
+func (m *merger) mayBeOtherPerson(change Change) bool {
+	if !IsPatientKey(m.Key) {
+		return false
+	}
+	hasLostText := m.Ledger.IsDisputed && change.Text == nil && !change.Digest.IsZero()
+	return hasLostText || m.contradictsChart(m.findEntry(newRemoval(change.Name)), change.Name, change.Text) ||
+		!m.claimsChart(change.Name) && len(m.listOtherPatients(fhir.ParsePerson(change.Text))) > 0
 }

@@ -56,7 +56,8 @@ func (p *Plan) checkPatientMap(key string, name fhir.Name, row merge.Row) error 
 		patient = state.SameAs
 	}
 	if patientMap.ContradictsKey(patient, key) {
-		if id := patientMap.GetTargetID(patient, key); id != "" && merge.IsPatientKey(key) {
+		id := patientMap.GetTargetID(patient, key)
+		if id != "" && merge.IsPatientKey(key) {
 			incoming := item{kind: kindIncomingPerson, text: encodePerson(row.Person)}
 			if err := p.addToList("Patient/"+id+"/Patient", "", incoming, 0); err != nil {
 				return err
@@ -65,7 +66,7 @@ func (p *Plan) checkPatientMap(key string, name fhir.Name, row merge.Row) error 
 		state.Presence, state.Digest = merge.Moved, fhir.Digest{}
 		remapped := item{kind: kindRemapped, order: merge.Unordered, state: state}
 		if !patientMap.HasTarget(key) {
-			remapped.flags = flagVacated
+			remapped.keys = []string{"Patient/" + id}
 		}
 		return p.addToList(key, name, remapped, 0)
 	}

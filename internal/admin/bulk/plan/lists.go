@@ -54,7 +54,9 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 // A remapping also counts after an item that is outdated.
 func (p *Plan) addItem(list *List, name fhir.Name, next item, isFirst bool) {
 	hasChange := len(list.Changes) > 0 && list.Changes[len(list.Changes)-1].Name == name
-	list.Checks.IsVacated = list.Checks.IsVacated || next.flags&flagVacated != 0
+	if next.kind == kindRemapped && len(next.keys) > 0 && !slices.Contains(list.Checks.TargetCharts, next.keys[0]) {
+		list.Checks.TargetCharts = append(list.Checks.TargetCharts, next.keys[0])
+	}
 	switch checks := &list.Checks; {
 	case next.kind == kindIncomingPerson:
 		checks.IncomingPersons = append(checks.IncomingPersons, decodePerson(next.text))
