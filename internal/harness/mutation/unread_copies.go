@@ -84,6 +84,11 @@ func init() {
 			Test: "TestChangeActivatesNoUnreadCopy", IsBeyondSeeds: true,
 		},
 		{
+			Name: "recover-accepts-the-previous-release", File: "internal/repair/recover_generation.go",
+			Old: "cmp.Or(p.checkReleases(), ", New: "cmp.Or(",
+			Test: "TestLossyRecoveryRefusesAMemberOfThePreviousRelease", IsBeyondSeeds: true,
+		},
+		{
 			Name: "recover-sends-plain-stores", File: "internal/repair/survey.go",
 			Old: "= g.isRecovery &&", New: "= false &&",
 			Test: "TestRecoverStoresOnAReturnedDisk", IsBeyondSeeds: true,
