@@ -34,7 +34,8 @@ type record struct {
 	// and losses are those of them that were stable.
 	unheldVersions []wire.Version
 	losses         map[wire.Version]*loss
-	unseenLosses   map[wire.Version]*loss // the others of them
+	unseenLosses   map[wire.Version]*loss     // the others of them
+	sampledHolders map[wire.Version]serverSet // see listStableVersions
 
 	choices  []wire.Version // what the administrator chose, whether or not settle went on to store it
 	patches  []*patchCall

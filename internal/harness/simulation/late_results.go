@@ -32,19 +32,22 @@ func (s *simulation) sampleStability() {
 	s.stabilitySamples = append(s.stabilitySamples, sample)
 }
 
-// listStableVersions counts a liar toward every write quorum.
+// listStableVersions counts a liar toward every write quorum. A member that held a version at the previous
+// sample counts until it answers clients without it, because its acknowledgement is valid until its catch-up.
 func (s *simulation) listStableVersions(r *record) (versions []wire.Version) {
-	holderCounts := make([]int, len(r.writes))
+	holders := map[wire.Version]serverSet{}
 	for _, member := range s.getMembers(s.adminStore.Map(), r.id) {
 		state, isMember := member.readState(r.id, pki.RoleRepair)
-		for index, w := range r.writes {
-			if member.isByzantine || isMember && !state.excludes(w.version) {
-				holderCounts[index]++
+		for _, w := range r.writes {
+			awaitsCatchUp := r.sampledHolders[w.version].Contains(member.index) && (!isMember || state.state != wire.StateActive)
+			if member.isByzantine || isMember && !state.excludes(w.version) || awaitsCatchUp {
+				holders[w.version] |= getServerSet(member)
 			}
 		}
 	}
-	for index, w := range r.writes {
-		if holderCounts[index] >= s.thresholds.WriteQuorum || !r.stable.Less(w.version) {
+	r.sampledHolders = holders
+	for _, w := range r.writes {
+		if holders[w.version].Len() >= s.thresholds.WriteQuorum || !r.stable.Less(w.version) {
 			versions = append(versions, w.version)
 		}
 	}
