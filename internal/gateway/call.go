@@ -28,6 +28,7 @@ type call struct {
 
 	isBlockingOthers func(*call) bool
 	isStalled        atomic.Bool
+	queueDuration    time.Duration // of its waits for memory so far
 }
 
 // Read fills up to one chunk from the request's body.

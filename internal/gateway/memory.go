@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"container/list"
+	"net/http"
 	"sync"
 	"time"
 
@@ -100,14 +101,18 @@ func (r *reservation) acquire(byteCount int) *problem {
 	b.grantLocked(b.waiters.Front)
 	b.mutex.Unlock()
 
+	startedAt := time.Now()
 	select {
 	case <-w.granted:
-	case <-time.After(maxQueueTime):
+	case <-time.After(maxQueueTime - r.call.queueDuration):
 	case <-r.call.request.Context().Done():
 		select {
 		case <-w.granted:
 		case <-time.After(maxQueueTimeAfterEOF):
 		}
+	}
+	if r.call.request.Method != http.MethodPost { // Each read of a batch has a limit of its own.
+		r.call.queueDuration += time.Since(startedAt)
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
