@@ -43,7 +43,7 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 		return nil, err
 	}
 	a.comparePosition(server, watch, saved, reply.Control)
-	if !watch.isRolledBack && !a.isSecondOldDisk(server) {
+	if !watch.needsMark && !a.isSecondOldDisk(server) {
 		return reply, nil
 	}
 	control := &wire.ControlRequest{BootID: reply.Control.BootID}
@@ -57,14 +57,17 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 // comparePosition keeps the saved position while it shows an old disk, so that the next agent process sees that too.
 func (a *Agent) comparePosition(server cluster.Server, watch *watch, positions savedPositions, status *wire.ControlReply) {
 	reported, saved := status.Position, positions.latest
-	// A process that was restored from a memory image is still active, so no catch-up would mask it. The mark changes its boot ID.
-	hasFallen := reported.OpeningID == saved.OpeningID && reported.Current.IsBehind(saved.Current)
-	watch.isRolledBack = (hasFallen || watch.isRolledBack) && status.BootID == cmp.Or(watch.checkedBootID, reported.OpeningID)
 	isOtherDirectory := saved.OpeningID != 0 && reported.OpeningID != 0 && reported.Current.DirectoryID != saved.Current.DirectoryID
 	wasReplaced := isOtherDirectory && a.options.Positions.GetPosition(formatReplacedKey(server, reported)).OpeningID != 0
 	wasBehind := reported.BeforeRepair != saved.BeforeRepair && reported.BeforeRepair.IsBehind(positions.lastComparable.Current)
 	isBehind := wasReplaced || wasBehind || reported.OpeningID != saved.OpeningID && reported.AtOpening.IsBehind(saved.Current)
 	mayBeSource := status.Server.RecoveringCount+status.Server.UndecidedCount > 0 || reported.HasUnreadableData
+	// A process that was restored from a memory image is still active, so no catch-up would mask it.
+	hasFallen := reported.OpeningID == saved.OpeningID && (wasReplaced || reported.Current.IsBehind(saved.Current))
+	// An incomplete copy loses nothing by the mark, which gives it a new directory ID.
+	isIncompleteCopy := isBehind && !mayBeSource && status.Server.ActiveCount == 0
+	watch.needsMark = hasFallen || isIncompleteCopy || watch.isRolledBack && reported.Current.DirectoryID == watch.directoryID
+	watch.isRolledBack, watch.directoryID = watch.needsMark && !isIncompleteCopy, reported.Current.DirectoryID
 	// Copies advance the position, so after a further restart only the earlier verdict shows the old disk.
 	isOld := (isBehind || watch.hasOldDisk) && mayBeSource
 	if isOld && !watch.hasOldDisk {
@@ -72,7 +75,7 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, positions s
 	}
 	isComparable := reported.AtOpening.Length != wire.UnknownLength && reported.BeforeRepair.Length != wire.UnknownLength || !reported.HasUnreadableData
 	// The saved directory stays the current one until the other has served.
-	if !isOld && (!isOtherDirectory || status.Server.ActiveCount > 0) {
+	if !isOld && !watch.needsMark && (!isOtherDirectory || status.Server.ActiveCount > 0) {
 		if isOtherDirectory {
 			a.options.Positions.SetPosition(formatReplacedKey(server, saved), saved)
 		}

@@ -149,6 +149,19 @@ func (l *Log) SaveMetadata(metadata []byte) error {
 	return err
 }
 
+// ChangeDirectoryID durably makes the log's positions incomparable with those of its copies. After an error the ID is unchanged.
+func (l *Log) ChangeDirectoryID(id uint64) error {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	previous := l.manifest.directoryID
+	l.manifest.directoryID = id
+	err := l.saveSegments(*l.segments.Load())
+	if err != nil {
+		l.manifest.directoryID = previous
+	}
+	return err
+}
+
 // StageMetadata writes nothing. It sets the metadata of the next manifest that the log saves by itself, at the latest before a compaction; nil keeps
 // the saved metadata. It reports whether it has replaced staged metadata, in which case no manifest was saved since that call.
 func (l *Log) StageMetadata(metadata []byte) (wasStaged bool) {

@@ -65,7 +65,19 @@ func init() {
 			Test: "TestLastingReadErrorsHideNoOldDisk", IsBeyondSeeds: true,
 		},
 		{
-			Name: "falling-position-is-accepted", File: agentFile, Old: "!watch.isRolledBack && ", New: "",
+			Name: "marked-disk-keeps-its-directory-id", File: serverFile, Old: " || r.changeDirectoryID() != nil", New: "",
+			Test: "TestOldDisksWithUndecidedRecordsCatchUp", IsBeyondSeeds: true,
+		},
+		{
+			Name: "incomplete-snapshot-replaces-the-position", File: agentFile, Old: "isIncompleteCopy := isBehind", New: "isIncompleteCopy := false",
+			Test: "TestFirstSnapshotReplacesNoSavedPosition", IsBeyondSeeds: true,
+		},
+		{
+			Name: "memory-image-of-a-replaced-directory-is-current", File: agentFile, Old: "(wasReplaced || reported.Current", New: "(reported.Current",
+			Test: "TestMemoryImageOfAReplacedDirectoryStopsServing", IsBeyondSeeds: true,
+		},
+		{
+			Name: "falling-position-is-accepted", File: agentFile, Old: "!watch.needsMark && !a.isSecondOldDisk", New: "!a.isSecondOldDisk",
 			Test: "TestServersRestoredFromMemoryImagesStopServing", IsBeyondSeeds: true,
 		},
 	})

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"syscall"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/storage/memfs"
 )
 
 // In these scripts, eight servers return to snapshots whose positions are not behind the one that an agent would compare.
@@ -91,4 +93,113 @@ func TestLastingReadErrorsHideNoOldDisk(t *testing.T) {
 			s.requireRecovery(latest)
 		})
 	}
+}
+
+func TestFirstSnapshotReplacesNoSavedPosition(t *testing.T) {
+	for _, test := range []struct{ isOld, isFirstIncomplete bool }{{false, false}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			s := newDefaultSizeScript(t)
+			restored := s.servers[2:10]
+			s.startAgent(repair.Options{Positions: positionTable{}})
+			s.writeToAll()
+			takeSnapshots(restored...)
+			for range 3 { // Each map raises the manifest's generation.
+				installMap(s.publishMap(s.initialMap.Servers), s.servers[:10]...)
+			}
+			s.writeToAll()
+			takeSnapshots(restored...)
+			latest := s.writeToExactQuorum()
+			s.runFor(2 * maintenancePeriod)
+			takeSnapshots(restored...)
+			restoreByIndex := func(index int) {
+				for _, server := range restored {
+					server.replaceDisk(server.snapshots[index])
+					server.start()
+				}
+			}
+			if restoreByIndex(1); test.isFirstIncomplete {
+				s.corruptLastValue(restored)
+			}
+			s.runFor(time.Second)
+			if test.isOld {
+				restoreByIndex(2)
+				s.requireNever("a restored server answers clients", s.isServing(restored...))
+				return
+			}
+			restoreByIndex(2)
+			s.runFor(time.Second)
+			restoreByIndex(3)
+			s.requireRecovery(latest)
+		})
+	}
+}
+
+// corruptLastValue makes the record's partition incomplete on servers whose first segment ends with its first version.
+func (s *script) corruptLastValue(servers []*server) {
+	const name = "000000000001.segment"
+	for _, server := range servers {
+		value := s.record.writes[0].value
+		server.disk.OverwriteRange(name, bytes.Index(server.disk.GetContents(name), value), bytes.Repeat([]byte{0xee}, len(value)))
+		server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindRead, Record: s.record.id, ValueChoice: wire.ValueCommitted})
+		s.require(server.getPartitionState(0) == wire.StateIncomplete, "%s is complete", server.ID)
+	}
+}
+
+// As in TestServersRestoredFromMemoryImagesStopServing, the running replicas stand for the images.
+func TestNewBootIDHidesNoMemoryImage(t *testing.T) {
+	for _, restartsAgent := range []bool{false, true} {
+		t.Run(fmt.Sprint("agent restarts: ", restartsAgent), func(t *testing.T) {
+			s, positions := newDefaultSizeScript(t), positionTable{}
+			restored := s.servers[:8]
+			s.writeToAll()
+			agent := s.startAgent(repair.Options{Positions: positions})
+			s.runFor(time.Second)
+			outage := s.interruptLink(refuseMessage, link{from: agent})
+			s.runFor(time.Second)
+			s.publishMap(s.initialMap.Servers)
+			installMap(s.publishMap(s.initialMap.Servers), s.servers[:10]...) // The skipped epoch changes the boot ID.
+			for _, server := range restored {
+				position := positions[server.ID]
+				position.Current.Length++
+				positions[server.ID] = position
+			}
+			if s.removeRule(outage); restartsAgent {
+				agent.stop()
+				s.startAgent(repair.Options{Positions: positions})
+			}
+			s.requireNever("a restored server answers clients", s.isServing(restored...))
+		})
+	}
+}
+
+func TestMemoryImageOfAReplacedDirectoryStopsServing(t *testing.T) {
+	s, positions := newDefaultSizeScript(t), positionTable{}
+	restored := s.servers[:8]
+	for _, server := range restored { // The image was restored before, and its directory was marked and refilled.
+		position := server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.Position
+		positions[fmt.Sprintf("%s/%x", server.ID, position.Current.DirectoryID)] = position
+		position.Current.DirectoryID++
+		positions[server.ID] = position
+	}
+	s.startAgent(repair.Options{Positions: positions})
+	s.runFor(time.Second)
+	s.requireNever("a restored server answers clients", s.isServing(restored...))
+}
+
+func TestEndOfReadErrorsMakesNoDiskOld(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.startAgent(repair.Options{Positions: positionTable{}})
+	latest := s.writeToAll()
+	s.skipsMaintenance = true
+	for _, server := range s.servers[:10] {
+		server.hasDiskFault = true
+		server.disk.SetFault(func(operation memfs.Operation, _ string) error {
+			return map[memfs.Operation]error{memfs.OperationRead: syscall.EIO}[operation]
+		})
+		server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindRead, Record: s.record.id, ValueChoice: wire.ValueCommitted})
+		server.disk.SetFault(nil)
+		// The storage stays failed until it has answered the agent's next request.
+		s.require(server.replica.Maintain(s.now) != nil, "the storage of %s has not failed", server.ID)
+	}
+	s.requireRecovery(latest)
 }

@@ -196,7 +196,7 @@ func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.R
 	defer r.controlMutex.Unlock()
 	control := cmp.Or(request.Control, &wire.ControlRequest{})
 	if request.Control != nil && canRepair(role) && control.BootID == r.bootID.Load() {
-		if r.markOldDisk() != nil {
+		if r.markOldDisk() != nil || r.changeDirectoryID() != nil {
 			return wire.StatusStorageError
 		}
 	}
@@ -219,6 +219,19 @@ func (r *Replica) markOldDisk() error {
 	r.markAllIncomplete()
 	r.options.Logger.Error("a repair agent has found that the data directory is an old copy; every partition is incomplete until it is repaired")
 	return r.saveMetadata(r.Map(), r.Revocations())
+}
+
+// changeDirectoryID follows markOldDisk. Agents then treat the directory as a replacement,
+// so they keep the saved position until it has served. The caller holds controlMutex.
+func (r *Replica) changeDirectoryID() error {
+	id := r.bootID.Load()
+	if err := r.log.ChangeDirectoryID(id); err != nil {
+		return r.recordFailure(err)
+	}
+	if r.opening.AtOpening.DirectoryID = id; r.opening.BeforeRepair != (wire.LogPosition{}) {
+		r.opening.BeforeRepair.DirectoryID = id
+	}
+	return nil
 }
 
 // Status counts the partitions, records and undecided records of the server's current groups.
