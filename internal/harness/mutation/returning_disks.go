@@ -64,6 +64,11 @@ func init() {
 			Test: "TestTwoReturnedDisksDisputeARecoveredAbsence", IsBeyondSeeds: true,
 		},
 		{
+			Name: "dropped-version-is-a-claim", File: "internal/protocol/register/stabilize.go",
+			Old: "isSuperseded := reply.State == wire.StateIncomplete", New: "isSuperseded := false",
+			Test: "TestDroppedVersionAndLiarsProveNoStability", IsBeyondSeeds: true,
+		},
+		{
 			Name: "agent-excludes-a-returned-pending-write", File: "internal/repair/comparison.go",
 			Old: "if rule.followsRecovery {", New: "if false {",
 			Test: "TestDroppedPendingVersionReplacesNoLaterWrite", IsBeyondSeeds: true,

@@ -142,3 +142,20 @@ func TestRestartedGroupCopiesNoDroppedVersionToAnEmptyMember(t *testing.T) {
 	s.waitUntil("the empty member is active", s.isServing(s.servers[0]))
 	s.require(countPending(s.record, s.servers[0]) == 0, "an active server holds a dropped version")
 }
+
+// The Fetch that renews the incomplete member's acknowledgement shows its dropped version as committed.
+func TestDroppedVersionAndLiarsProveNoStability(t *testing.T) {
+	s, _ := newDetachedDisksScript(t)
+	s.recoverWithoutResuming()
+	s.resumePartitions()
+	holders := s.servers[7:10]
+	s.writePartially(holders...)
+	restoreSnapshots(s.servers[0])
+	s.removeManifests(s.servers[0])
+	s.startLying(commitNewest, commitNewest)
+	s.dropStores(s.servers[1], s.servers[4], s.servers[5], s.servers[6])
+	renewals, removals := s.collectReplies(s.servers[0], wire.KindFetch), s.interruptLink(holdMessage, link{kinds: []wire.Kind{wire.KindRemove}})
+	s.startDefaultAgent()
+	s.requireNever("a catch-up's read has finished without a write quorum", func() bool { return len(removals.held) > 0 })
+	s.require(len(*renewals) > 0, "no read has renewed the member's acknowledgement")
+}

@@ -61,7 +61,9 @@ func (o *operation) handleHoldings(request *sentRequest, reply *wire.Reply) {
 			o.recordFailure(request.member, refusalError(wire.StatusRecovering))
 		}
 	}
-	if request.kind == wire.KindStore {
+	// A recovery may have dropped an incomplete member's higher version, so that version only acknowledges the target.
+	isSuperseded := reply.State == wire.StateIncomplete && request.target != nil && request.target.version.Less(reply.Committed)
+	if request.kind == wire.KindStore || isSuperseded {
 		o.addVote(request.target, request, reply.State)
 	} else {
 		o.addHoldings(request, reply)
