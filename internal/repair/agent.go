@@ -54,6 +54,8 @@ type Agent struct {
 	pace      task.Pacer    // of anti-entropy
 	proposals proposalTracker
 	forkFence forkFence
+	// usesOnlyActiveSources is set in a command, which has no saved positions and so cannot detect an old disk.
+	usesOnlyActiveSources bool
 
 	activatedPartitionCount uint64
 	removedVersionCount     uint64

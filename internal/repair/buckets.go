@@ -28,7 +28,7 @@ func (s *scan) summarizeBuckets(shared remote.SharedCalls) bucketSummaries {
 			}
 		},
 		IsSufficient: func() bool { return hasTargetAnswered && s.rule.isEnough(replied) },
-		GracePeriod:  s.getGracePeriod(),
+		GracePeriod:  s.gracePeriod,
 	})
 	return summaries
 }

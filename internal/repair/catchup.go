@@ -63,7 +63,7 @@ func (c *catchUp) run() {
 	}
 }
 
-// CatchUpServers runs an agent's catch-up of each of servers. It returns those that
+// CatchUpServers runs an agent's catch-up of each of servers, from active sources only. It returns those that
 // were not held back by their groups: if one of these stays inactive, the fault is its own.
 // Those in completed have also acknowledged all their data.
 //
@@ -71,6 +71,7 @@ func (c *catchUp) run() {
 // activated the partition with undecided records, or if the server had to discard its copy ahead.
 func CatchUpServers(env remote.Environment, servers []cluster.Server) (supplied, completed []cluster.Server) {
 	agent := NewAgent(env, Options{})
+	agent.usesOnlyActiveSources = true
 	supplied, _ = agent.attemptCatchUps(servers)
 	return agent.attemptCatchUps(supplied)
 }

@@ -60,7 +60,7 @@ func (p *catchUpPass) compareSummaries(partition uint32, row summaryRow, isFallb
 	own := row[p.catchUp.findTargetMember(partition)]
 	equal, replied := row.compareWith(own)
 	rule := sourceRule{Thresholds: p.clusterMap.Thresholds()}
-	fallbackRule := sourceRule{Thresholds: rule.Thresholds, allowsRecovering: true}
+	fallbackRule := sourceRule{Thresholds: rule.Thresholds, allowsRecovering: !p.catchUp.agent.usesOnlyActiveSources}
 	// If every member has answered, waiting for the active sources would add no reply.
 	if isFallbackDue || !slices.Contains(row, nil) && (replied.recoveringCount > 1 || replied.activeCount < rule.Exclusion) {
 		rule = fallbackRule
@@ -77,6 +77,9 @@ func (p *catchUpPass) compareSummaries(partition uint32, row summaryRow, isFallb
 		rule.followsRecovery = p.clusterMap.Recovery.RecoveredEpoch != 0
 		// A target with few records has a short listing, or lacks a part of most buckets.
 		scan.rule, scan.comparesBuckets = rule, int(own.RecordCount) >= p.pageSize/8
+		if rule.allowsRecovering || p.catchUp.isSinglePass { // No later pass has more sources.
+			scan.gracePeriod = activeSourceTimeout
+		}
 		p.waitingScans[partition] = scan
 		p.catchUp.getRefillBudget().setRecordCount(partition, row, p.clusterMap.Faults)
 	default:
@@ -226,14 +229,15 @@ func (p *catchUpPass) getReadTimeout(page *comparison, record wire.RecordID, und
 
 // catchUpRecord runs an ordinary read, with all four conditions, and stores its result on the target.
 func (p *catchUpPass) catchUpRecord(scan *scan, hasActiveSources bool, found difference, timeout time.Duration) error {
-	triesActiveSources := hasActiveSources && !p.needsRecoveringSources
+	allowsRecovering := !p.catchUp.agent.usesOnlyActiveSources
+	triesActiveSources := allowsRecovering && hasActiveSources && !p.needsRecoveringSources
 	rule := newCatchUpRule(p.clusterMap, scan.partition, scan.target)
 	if triesActiveSources {
 		if result, err := scan.shared.readRecord(p.copier, found.record, rule, activeSourceTimeout); err == nil {
 			return p.commitResult(found, result)
 		}
 	}
-	rule.RecoveringSources = true
+	rule.RecoveringSources = allowsRecovering
 	result, err := scan.shared.readRecord(p.copier, found.record, rule, timeout)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUndecided, err)

@@ -38,6 +38,8 @@ type scan struct {
 	rule       sourceRule
 	servers    []cluster.Server // the group, followed by the target if it is not a member
 	target     int              // an index into servers, or noMember to compare with an empty partition
+	// gracePeriod is the wait for further replies once enough sources have sent theirs.
+	gracePeriod time.Duration
 	// awaitsAll also waits for the listings that only show incomplete writes.
 	awaitsAll bool
 	// comparesBuckets makes a catch-up request the summaries of the buckets first.
@@ -54,7 +56,7 @@ func (r *Replicator) newScan(clusterMap *cluster.Map, partition uint32, target *
 	scan := &scan{
 		replicator: r, clusterMap: clusterMap, partition: partition, pageSize: r.pageSize, target: noMember,
 		rule: sourceRule{Thresholds: clusterMap.Thresholds()}, servers: remote.GetMembers(clusterMap, partition),
-		cursor: clusterMap.GetFirstRecordID(partition),
+		cursor: clusterMap.GetFirstRecordID(partition), gracePeriod: listGracePeriod,
 	}
 	if target != nil {
 		scan.target = slices.IndexFunc(scan.servers, func(member cluster.Server) bool { return member.ID == target.ID })
@@ -118,16 +120,9 @@ func (s *scan) collectListings() (listings []*wire.Reply, hasAllReplies bool) {
 			page := compare(s.rule)
 			return page != nil && page.makesProgress() && page.openCount <= maxOpenCount
 		},
-		GracePeriod: s.getGracePeriod(),
+		GracePeriod: s.gracePeriod,
 	})
 	return listings, replyCount == len(s.servers)
-}
-
-func (s *scan) getGracePeriod() time.Duration {
-	if s.rule.allowsRecovering {
-		return activeSourceTimeout
-	}
-	return listGracePeriod
 }
 
 func newListRequest(clusterMap *cluster.Map, partition uint32, cursor wire.RecordID, limit int) *wire.Request {

@@ -1,0 +1,12 @@
+package mutation
+
+// These mutations break the rules for old disks outside an agent's catch-up.
+func init() {
+	addMutations([]Mutation{
+		{
+			Name: "change-compares-unchecked-disks", File: "internal/repair/catchup_pass.go",
+			Old: "allowsRecovering: !p.catchUp.agent.usesOnlyActiveSources", New: "allowsRecovering: true",
+			Test: "TestChangeActivatesNoMemberFromUncheckedDisks", IsBeyondSeeds: true,
+		},
+	})
+}
