@@ -8,5 +8,10 @@ func init() {
 			Old: "allowsRecovering: !p.catchUp.agent.usesOnlyActiveSources", New: "allowsRecovering: true",
 			Test: "TestChangeActivatesNoMemberFromUncheckedDisks", IsBeyondSeeds: true,
 		},
+		{
+			Name: "mark-lifts-the-minimum-epoch", File: "internal/protocol/replica/recovery.go",
+			Old: "r.markAllReturned()", New: "",
+			Test: "TestOldDisksThatMissedARecoveryKeepTheirCopies", IsBeyondSeeds: true,
+		},
 	})
 }

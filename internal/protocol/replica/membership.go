@@ -171,15 +171,22 @@ func (r *Replica) refuseMap(next *cluster.Map, err error) error {
 	return err
 }
 
-// hasCompleteRecords reports whether a partition that is not incomplete has a record, or would be complete without its read errors.
-// It requires every partition's lock.
+// hasCompleteRecords requires every partition's lock.
 func (r *Replica) hasCompleteRecords() bool {
 	for index := range r.partitions {
-		if p := &r.partitions[index]; p.state != wire.StateIncomplete && p.committed.count+len(p.pending) > 0 || p.isOnlyUnreadable {
+		if r.partitions[index].hasCompleteRecords() {
 			return true
 		}
 	}
 	return false
+}
+
+// hasCompleteRecords reports whether p has a record and is not incomplete, or is incomplete only through read errors or its directory's age.
+func (p *partition) hasCompleteRecords() bool {
+	if p.isReturned || p.isOnlyUnreadable {
+		return true
+	}
+	return p.state != wire.StateIncomplete && p.committed.count+len(p.pending) > 0
 }
 
 // detachRecords empties p and returns a partition that has its records.

@@ -41,7 +41,8 @@ type partition struct {
 	isOnlyUnreadable    bool
 	hadRecordsAtOpening bool // or unreadable data, which may have some
 	hadReadErrors       bool // since the opening or the last activation
-	// isReturned says that the copies are those of a directory that checkMinEpoch has admitted only for the next recovery.
+	// isReturned says that the copies are undamaged, and incomplete only because the directory is old:
+	// an agent has marked it, or checkMinEpoch has admitted it for the next recovery.
 	isReturned bool
 	// unreadableRecords is isOnlyUnreadable for undecided records, which the metadata then has as recovering. Replica.controlMutex guards it.
 	unreadableRecords map[wire.RecordID]bool

@@ -216,6 +216,7 @@ func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.R
 // markOldDisk keeps the data, which a recovery may need. The caller holds controlMutex.
 func (r *Replica) markOldDisk() error {
 	r.bootID.Store(r.options.Random())
+	r.markAllReturned()
 	r.markAllIncomplete()
 	r.options.Logger.Error("a repair agent has found that the data directory is an old copy; every partition is incomplete until it is repaired")
 	return r.saveMetadata(r.Map(), r.Revocations())

@@ -24,6 +24,16 @@ func (r *Replica) isSuspendedByRecovery(index uint32) bool {
 	return recovery.IsAwaitingRestore() && recovery.IsPartitionSuspended(index)
 }
 
+// markAllReturned precedes an agent's mark, so that the minimum epoch still applies to the directory. The caller holds controlMutex.
+func (r *Replica) markAllReturned() {
+	r.lockPartitions()
+	defer r.unlockPartitions()
+	for index := range r.partitions {
+		p := &r.partitions[index]
+		p.isReturned = p.hasCompleteRecords()
+	}
+}
+
 // mayStore reports whether a Store may run. The caller holds the partition's lock.
 func (r *Replica) mayStore(role pki.Role, request *wire.Request) bool {
 	return role == pki.RoleAdmin && request.IsRecovery || !r.awaitsRecovery(r.Map().GetPartition(request.Record))
