@@ -34,7 +34,7 @@ func (a *Agent) runAntiEntropy() {
 func (a *Agent) sweepPartitions(clusterMap *cluster.Map) {
 	differing := make([][]uint32, len(clusterMap.Servers)) // partitions, by server
 	var populated []uint32
-	for partition, row := range a.summarizeAll(clusterMap) {
+	for partition, row := range a.summarizeAll(clusterMap, nil) {
 		for member, server := range clusterMap.GetGroup(partition) {
 			if row.isOutvoted(member, clusterMap.Thresholds()) {
 				differing[server] = append(differing[server], partition)

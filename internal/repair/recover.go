@@ -200,7 +200,7 @@ func (r *recovery) checkInterruption() error {
 // findAffectedPartitions returns those that a member reports as not fully active, or that no write quorum reports at all.
 // During a suspension, every member must report.
 func (r *recovery) findAffectedPartitions() (affected []uint32) {
-	for partition, row := range r.summarizeAll(r.clusterMap) {
+	for partition, row := range r.summarizeMembers(r.options.IgnoredIDs) {
 		activeCount, isAffected := 0, false
 		for member, server := range remote.GetMembers(r.clusterMap, partition) {
 			switch {

@@ -3,6 +3,8 @@ package repair
 import (
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"strings"
 
 	"pickett.example/maskstore/internal/cluster"
@@ -69,6 +71,18 @@ func mayHaveReturnedDisk(clusterMap *cluster.Map, partition uint32, serverID str
 	return recovery.IsAwaitingRestore() && recovery.IsPartitionSuspended(partition) && !recovery.HasIgnoredServer(serverID)
 }
 
+// summarizeMembers is summarizeAll, and waits for each member that would keep a partition suspended, except those in ignoredIDs.
+func (s *survey) summarizeMembers(ignoredIDs []string) iter.Seq2[uint32, summaryRow] {
+	return s.summarizeAll(s.clusterMap, func(partition uint32, row summaryRow) bool {
+		for member, server := range s.clusterMap.GetGroup(partition) {
+			if id := s.clusterMap.Servers[server].ID; row[member] == nil && mayHaveReturnedDisk(s.clusterMap, partition, id) && !slices.Contains(ignoredIDs, id) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
 // CheckReturnedDisks returns an error if a member may have records in a suspended partition that no recovery has read.
 // No recovery can use them once the suspension has ended.
 func CheckReturnedDisks(env remote.Environment) error {
@@ -77,7 +91,7 @@ func CheckReturnedDisks(env remote.Environment) error {
 	}
 	s := startSurvey(env, nil)
 	var ids, silentIDs []string
-	for partition, row := range s.summarizeAll(s.clusterMap) {
+	for partition, row := range s.summarizeMembers(nil) {
 		for member, server := range remote.GetMembers(s.clusterMap, partition) {
 			switch own := row[member]; {
 			case own == nil && mayHaveReturnedDisk(s.clusterMap, partition, server.ID):

@@ -22,13 +22,16 @@ const (
 // summaryRow holds one partition's summary from each member, or nil where a member did not reply.
 type summaryRow []*wire.Summary
 
-// summarize returns a row for each of partitions, with one request to each server involved.
+// rowCondition reports whether row has every summary that the caller needs. Further summaries never make it false.
+type rowCondition func(partition uint32, row summaryRow) bool
+
+// summarize returns a row for each of partitions, with one request to each server involved. It may omit slow members.
 func (r *Replicator) summarize(clusterMap *cluster.Map, partitions []uint32) []summaryRow {
-	return r.collectSummaries(clusterMap, partitions, clusterMap.Thresholds().GetRecoveryExclusion())
+	return r.collectSummaries(clusterMap, partitions, nil)
 }
 
-// collectSummaries waits only briefly for further members once each row has sufficientCount summaries.
-func (r *Replicator) collectSummaries(clusterMap *cluster.Map, partitions []uint32, sufficientCount int) []summaryRow {
+// collectSummaries waits only briefly for further members once each row has x+1 summaries and meets isSufficient, which may be nil.
+func (r *Replicator) collectSummaries(clusterMap *cluster.Map, partitions []uint32, isSufficient rowCondition) []summaryRow {
 	type cell struct{ row, member int32 }
 	rule := sourceRule{Thresholds: clusterMap.Thresholds()}
 	rows := make([]summaryRow, len(partitions))
@@ -40,7 +43,7 @@ func (r *Replicator) collectSummaries(clusterMap *cluster.Map, partitions []uint
 			cellsByServer[server] = append(cellsByServer[server], cell{int32(row), int32(member)})
 		}
 	}
-	replyCounts, shortRowCount := make([]int, len(rows)), len(rows)
+	firstShortRow := 0
 	r.RunFanOut(remote.FanOut{
 		Servers: clusterMap.Servers,
 		GetRequest: func(server int) *wire.Request {
@@ -59,26 +62,31 @@ func (r *Replicator) collectSummaries(clusterMap *cluster.Map, partitions []uint
 			}
 			for index, cell := range cellsByServer[server] {
 				rows[cell.row][cell.member] = &reply.Control.Summaries[index]
-				if replyCounts[cell.row]++; replyCounts[cell.row] == sufficientCount {
-					shortRowCount--
-				}
 			}
 		},
-		IsSufficient: func() bool { return shortRowCount == 0 },
-		GracePeriod:  remote.SilenceTimeout,
+		IsSufficient: func() bool {
+			for ; firstShortRow < len(rows); firstShortRow++ {
+				row := rows[firstShortRow]
+				if row.countReplies() < rule.GetRecoveryExclusion() || isSufficient != nil && !isSufficient(partitions[firstShortRow], row) {
+					return false
+				}
+			}
+			return true
+		},
+		GracePeriod: remote.SilenceTimeout,
 	})
 	return rows
 }
 
-// summarizeAll iterates over the rows of all partitions, which it requests in batches.
-func (r *Replicator) summarizeAll(clusterMap *cluster.Map) iter.Seq2[uint32, summaryRow] {
+// summarizeAll iterates over the rows of all partitions, which it requests in batches. isSufficient may be nil.
+func (r *Replicator) summarizeAll(clusterMap *cluster.Map, isSufficient rowCondition) iter.Seq2[uint32, summaryRow] {
 	return func(yield func(uint32, summaryRow) bool) {
 		for first := 0; first < clusterMap.PartitionCount && r.env.Err() == nil; first += summaryBatchSize {
 			partitions := make([]uint32, min(summaryBatchSize, clusterMap.PartitionCount-first))
 			for index := range partitions {
 				partitions[index] = uint32(first + index)
 			}
-			for index, row := range r.summarize(clusterMap, partitions) {
+			for index, row := range r.collectSummaries(clusterMap, partitions, isSufficient) {
 				if !yield(partitions[index], row) {
 					return
 				}
@@ -151,14 +159,18 @@ func (r *Replicator) filterJoins(clusterMap *cluster.Map, joins []Join, matches 
 }
 
 // FindFullyActiveMembers returns, for each of partitions, the members that report it as active and without undecided records.
-func (r *Replicator) FindFullyActiveMembers(clusterMap *cluster.Map, partitions []uint32) [][]cluster.Server {
-	return r.FindMembers(clusterMap, partitions, isFullyActive)
+func (r *Replicator) FindFullyActiveMembers(clusterMap *cluster.Map, expectedCount int, partitions []uint32) [][]cluster.Server {
+	return r.FindMembers(clusterMap, expectedCount, partitions, isFullyActive)
 }
 
 // FindMembers returns, for each of partitions, the members that answer with a summary that matches.
-func (r *Replicator) FindMembers(clusterMap *cluster.Map, partitions []uint32, matches func(*wire.Summary) bool) [][]cluster.Server {
+// It waits for slow members until q have answered and expectedCount match.
+func (r *Replicator) FindMembers(clusterMap *cluster.Map, expectedCount int, partitions []uint32, matches func(*wire.Summary) bool) [][]cluster.Server {
 	members := make([][]cluster.Server, len(partitions))
-	for index, row := range r.collectSummaries(clusterMap, partitions, clusterMap.Thresholds().WriteQuorum) {
+	isSufficient := func(_ uint32, row summaryRow) bool {
+		return row.countReplies() >= clusterMap.Thresholds().WriteQuorum && row.countMatches(matches) >= expectedCount
+	}
+	for index, row := range r.collectSummaries(clusterMap, partitions, isSufficient) {
 		for member, server := range clusterMap.GetGroup(partitions[index]) {
 			if row[member] != nil && matches(row[member]) {
 				members[index] = append(members[index], clusterMap.Servers[server])
@@ -193,13 +205,29 @@ func (r summaryRow) isOutvoted(member int, thresholds quorum.Thresholds) bool {
 }
 
 // countPopulated returns the number of members that report records.
-func (r summaryRow) countPopulated() (count int) {
+func (r summaryRow) countPopulated() int {
+	return r.countMatches(func(summary *wire.Summary) bool { return summary.RecordCount > 0 })
+}
+
+func (r summaryRow) countReplies() int {
+	return r.countMatches(func(*wire.Summary) bool { return true })
+}
+
+func (r summaryRow) countMatches(matches func(*wire.Summary) bool) (count int) {
 	for _, summary := range r {
-		if summary != nil && summary.RecordCount > 0 {
+		if summary != nil && matches(summary) {
 			count++
 		}
 	}
 	return count
+}
+
+// awaitsSources reports whether the row has too few sources for rule, and the missing members may supply them.
+func (r summaryRow) awaitsSources(rule sourceRule) bool {
+	_, replied := r.compareWith(&wire.Summary{})
+	possible := replied
+	possible.activeCount += len(r) - r.countReplies()
+	return !rule.isEnough(replied) && rule.isEnough(possible)
 }
 
 // summaryRound is one summarize call that several targets share. When a whole cluster
@@ -245,7 +273,9 @@ func (a *Agent) runSummaryRound(round *summaryRound) {
 	slices.Sort(round.partitions)
 	round.partitions = slices.Compact(round.partitions)
 	a.lastRound = round
-	if round.rows = a.summarize(round.clusterMap, round.partitions); a.lastRound == round {
+	rule := sourceRule{Thresholds: round.clusterMap.Thresholds(), allowsRecovering: !a.usesOnlyActiveSources}
+	isSufficient := func(_ uint32, row summaryRow) bool { return !row.awaitsSources(rule) }
+	if round.rows = a.collectSummaries(round.clusterMap, round.partitions, isSufficient); a.lastRound == round {
 		a.lastRound = nil
 	}
 	for _, signal := range round.waiters {

@@ -84,8 +84,9 @@ func (c *change) deferUndecidedRecords(joins []repair.Join) (remaining []repair.
 		return joins
 	}
 	// Any x members include a correct holder of every completed write. The closing epoch still needs q.
-	lacksSources := func(members []cluster.Server) bool { return len(members) < c.current.Thresholds().Exclusion }
-	if slices.ContainsFunc(c.replicator.FindFullyActiveMembers(c.current, listPartitions(joins)), lacksSources) {
+	sourceCount := c.current.Thresholds().Exclusion
+	lacksSources := func(members []cluster.Server) bool { return len(members) < sourceCount }
+	if slices.ContainsFunc(c.replicator.FindFullyActiveMembers(c.current, sourceCount, listPartitions(joins)), lacksSources) {
 		return joins
 	}
 	for index, status := range c.replicator.FetchStatuses(listJoiningServers(joins)) {
@@ -148,7 +149,7 @@ func (c *change) findBlockingMembers(draft *cluster.Map) (blocking []cluster.Ser
 	spareCount, partitions := max(0, countSpareSources(c.current.Thresholds())), listPartitions(findJoins(draft))
 	// A new member that finishStep did not wait for counts until it reports that it has every record.
 	unfinished := c.replicator.FindUnfinishedJoins(c.current, findJoins(c.current))
-	for index, incomplete := range c.replicator.FindMembers(c.current, partitions, repair.IsIncomplete) {
+	for index, incomplete := range c.replicator.FindMembers(c.current, 0, partitions, repair.IsIncomplete) {
 		for _, join := range unfinished {
 			if _, isUnfinished := slices.BinarySearch(join.Partitions, partitions[index]); isUnfinished && !slices.Contains(incomplete, join.Server) {
 				incomplete = append(incomplete, join.Server)

@@ -51,7 +51,7 @@ func (c *change) requireWritableGroups(draft *cluster.Map, failed []cluster.Serv
 	isWorking := func(id string) bool { return failedByID[id].ID == "" }
 	partitions := listPartitions(slices.DeleteFunc(findJoins(draft), func(join repair.Join) bool { return isWorking(join.Server.ID) }))
 	isActive := func(summary *wire.Summary) bool { return summary.State == wire.StateActive }
-	for index, active := range c.replicator.FindMembers(c.current, partitions, isActive) {
+	for index, active := range c.replicator.FindMembers(c.current, c.current.Thresholds().WriteQuorum, partitions, isActive) {
 		writable := slices.DeleteFunc(active, func(server cluster.Server) bool { return !isWorking(server.ID) })
 		joining, leaving := draft.GetChange(partitions[index])
 		isLeaving := func(server cluster.Server) bool { return slices.Contains(leaving, server.ID) }
@@ -68,8 +68,9 @@ func canStore(status *wire.ServerStatus) bool { return !status.DiskFull && !stat
 // requireCompleteGroups returns an error unless a write quorum of each of partitions is active and has no
 // undecided record. Then b+1 correct members hold every completed write, and no former member's copy is needed.
 func (c *change) requireCompleteGroups(partitions []uint32) error {
-	for index, complete := range c.replicator.FindFullyActiveMembers(c.current, partitions) {
-		if writeQuorum := c.current.Thresholds().WriteQuorum; len(complete) < writeQuorum {
+	writeQuorum := c.current.Thresholds().WriteQuorum
+	for index, complete := range c.replicator.FindFullyActiveMembers(c.current, writeQuorum, partitions) {
+		if len(complete) < writeQuorum {
 			return fmt.Errorf(`former members keep their copies while only %d members of partition %d serve every record, expected %d; see "maskstore status"`,
 				len(complete), partitions[index], writeQuorum)
 		}
