@@ -109,6 +109,8 @@ type recovery struct {
 	firstMap    *cluster.Map           // from before this run has suspended any partition
 	err         error                  // of the first partition that failed
 
+	confirmations map[string]*wire.ControlRequest // of the current batch, by server ID; see addConfirmations
+
 	maxUndecidedCount     int  // of each partition of the current batch
 	hasOversizedPartition bool // one has failed with errOversized
 
@@ -165,6 +167,7 @@ func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, e
 func (r *recovery) restartSurvey() {
 	previous := r.survey
 	r.survey = startSurvey(r.env, r.options.IgnoredIDs)
+	r.unreadCopies = previous.unreadCopies
 	for _, server := range r.allServers {
 		bootID, takesPart := r.bootIDs[server.ID]
 		r.hasRestarted[server.ID] = previous.hasRestarted[server.ID] || takesPart && bootID != previous.bootIDs[server.ID]
@@ -198,10 +201,11 @@ func (r *recovery) checkInterruption() error {
 }
 
 // findAffectedPartitions returns those that a member reports as not fully active, or that no write quorum reports at all.
-// During a suspension, every member must report.
+// During a suspension, every member must report, and no former member may have unread copies.
 func (r *recovery) findAffectedPartitions() (affected []uint32) {
+	r.findUnreadCopies(r.options.IgnoredIDs)
 	for partition, row := range r.summarizeMembers(r.options.IgnoredIDs) {
-		activeCount, isAffected := 0, false
+		activeCount, isAffected := 0, r.hasUnreadCopies(partition)
 		for member, server := range remote.GetMembers(r.clusterMap, partition) {
 			switch {
 			case slices.Contains(r.options.IgnoredIDs, server.ID):
@@ -226,6 +230,7 @@ func (r *recovery) recoverBatch(partitions []uint32) (oversized []uint32) {
 	r.maxUndecidedCount = maxBatchUndecidedCount / len(partitions)
 	r.activations = make([]*wire.ControlRequest, len(r.clusterMap.Servers))
 	r.disputes = make([]*wire.ControlRequest, len(r.clusterMap.Servers))
+	r.confirmations = map[string]*wire.ControlRequest{}
 	_ = task.RunEach(task.NewSemaphore(r.env, recoveryBatchSize), partitions, func(partition uint32) error { // It fails only when env stops.
 		group, err := r.getGroup(partition)
 		if err == nil {
@@ -251,6 +256,7 @@ func (r *recovery) recoverBatch(partitions []uint32) (oversized []uint32) {
 		failedIDs := r.activate(r.clusterMap.Servers, func(index int) *wire.ControlRequest { return r.disputes[index] })
 		if len(failedIDs) == 0 {
 			failedIDs = r.activate(r.clusterMap.Servers, func(index int) *wire.ControlRequest { return r.activations[index] })
+			r.addFailedServers(r.activate(r.allServers, func(index int) *wire.ControlRequest { return r.confirmations[r.allServers[index].ID] }))
 		}
 		r.addFailedServers(failedIDs)
 	}

@@ -39,6 +39,11 @@ type recordOutcome struct {
 	claims []wire.Version
 }
 
+// needsVerdict reports whether this run judges a record or partition that is not active on the members in inactive.
+func (p *partitionRecovery) needsVerdict(inactive quorum.Set) bool {
+	return inactive != 0 || p.hasUnreadCopies(p.partition)
+}
+
 // recoverPage recovers the records from cursor to end, which is as far as every server's page reaches.
 func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID, err error) {
 	pages := p.listAllPages(cursor)
@@ -66,7 +71,7 @@ func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID
 		}
 	}
 	mayBeStale := func(outcome *recordOutcome) bool {
-		return outcome.inactive != 0 && outcome.verdict == VerdictMayBeStale
+		return p.needsVerdict(outcome.inactive) && outcome.verdict == VerdictMayBeStale
 	}
 	if p.isUnproven || slices.ContainsFunc(outcomes, mayBeStale) {
 		if err := p.checkReadErrors(pages); err != nil {
@@ -78,7 +83,7 @@ func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID
 	}
 	p.outcomes = append(p.outcomes, outcomes...)
 	return end, task.RunEach(p.recovery.copySlots, outcomes, func(outcome *recordOutcome) error {
-		if outcome.inactive == 0 {
+		if !p.needsVerdict(outcome.inactive) {
 			return nil
 		}
 		return p.recoverRecord(outcome, getCopies(pages, outcome.record))
@@ -145,7 +150,7 @@ func (p *partitionRecovery) checkPages(pages []*wire.Reply) error {
 	if !isProven && (sourceRule{Thresholds: p.Thresholds, allowsRecovering: true}).isEnough(survivors) && !options.AllowsMissingRecords {
 		return ErrUncheckedSurvivors
 	}
-	p.isUnproven = p.isUnproven || !isProven || p.awaitsRestore() && p.inactive != 0
+	p.isUnproven = p.isUnproven || !isProven || p.awaitsRestore() && p.needsVerdict(p.inactive)
 	return nil
 }
 
@@ -167,7 +172,7 @@ func (p *partitionRecovery) judgeRecord(record wire.RecordID, c copies) *recordO
 			outcome.ahead.Add(member)
 		}
 	}
-	if p.awaitsRestore() && outcome.inactive != 0 {
+	if p.awaitsRestore() && p.needsVerdict(outcome.inactive) {
 		c = c.withoutSources()
 	}
 	outcome.verdict = p.judgeVersion(c, outcome.version)
@@ -254,7 +259,7 @@ func (p *partitionRecovery) markOwner(id wire.RecordID, version wire.Version) er
 func (p *partitionRecovery) addActivations() error {
 	counts, summary := map[Verdict]int{}, &p.recovery.summary
 	for _, outcome := range p.outcomes {
-		if outcome.inactive != 0 && (outcome.verdict == VerdictUndecided || !conditional.IsAuxiliary(outcome.version)) {
+		if p.needsVerdict(outcome.inactive) && (outcome.verdict == VerdictUndecided || !conditional.IsAuxiliary(outcome.version)) {
 			counts[outcome.verdict]++
 		}
 	}
@@ -268,6 +273,7 @@ func (p *partitionRecovery) addActivations() error {
 		summary.UnprovenPartitionCount++
 	}
 	p.recovery.addFailedServers(p.selectIDs(p.failed.Contains))
+	p.addConfirmations()
 	for member, server := range p.clusterMap.GetGroup(p.partition) {
 		if p.addDisputes(member, server); p.failed.Contains(member) {
 			continue
@@ -303,7 +309,7 @@ func (p *partitionRecovery) addDisputes(member int, server uint16) {
 		return
 	}
 	for _, outcome := range p.outcomes {
-		if outcome.verdict == VerdictUndecided && outcome.inactive != 0 {
+		if outcome.verdict == VerdictUndecided && p.needsVerdict(outcome.inactive) {
 			dispute := cmp.Or(p.recovery.disputes[server], &wire.ControlRequest{})
 			dispute.Undecided = append(dispute.Undecided, outcome.record)
 			p.recovery.disputes[server] = dispute

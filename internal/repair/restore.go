@@ -83,14 +83,14 @@ func (s *survey) summarizeMembers(ignoredIDs []string) iter.Seq2[uint32, summary
 	})
 }
 
-// CheckReturnedDisks returns an error if a member may have records in a suspended partition that no recovery has read.
+// CheckReturnedDisks returns an error if a member or former member may have records in a suspended partition that no recovery has read.
 // No recovery can use them once the suspension has ended.
 func CheckReturnedDisks(env remote.Environment) error {
 	if !env.Store().Map().Recovery.IsAwaitingRestore() {
 		return nil
 	}
 	s := startSurvey(env, nil)
-	var ids, silentIDs []string
+	ids, silentIDs := s.findUnreadCopies(nil)
 	for partition, row := range s.summarizeMembers(nil) {
 		for member, server := range remote.GetMembers(s.clusterMap, partition) {
 			switch own := row[member]; {

@@ -41,6 +41,8 @@ type survey struct {
 	unfenced     []uint32
 	// suspendingIDs are the servers that have confirmed that they enforce the map's suspensions.
 	suspendingIDs []string
+	// unreadCopies holds, by partition, the IDs of the former members whose copies no recovery is known to have read.
+	unreadCopies map[uint32][]string
 }
 
 // startSurvey installs the latest map. The servers that answer take part, except those in ignoredIDs.
@@ -124,25 +126,29 @@ func (s *survey) getGroup(partition uint32) (*groupSurvey, error) {
 	if slices.Contains(s.unfenced, partition) {
 		return nil, errUnfenced
 	}
-	g := &groupSurvey{
+	return &groupSurvey{
 		survey: s, Thresholds: s.clusterMap.Thresholds(), partition: partition,
-		servers: remote.GetMembers(s.clusterMap, partition), joining: findJoiningMember(s.clusterMap, partition),
+		servers: s.listGroupServers(partition), joining: findJoiningMember(s.clusterMap, partition),
 		earlier: &s.clusterMap.Recovery,
-	}
-	if g.joining != noMember {
-		_, leavingIDs := s.clusterMap.GetChange(partition)
+	}, nil
+}
+
+// listGroupServers returns groupSurvey.servers for partition.
+func (s *survey) listGroupServers(partition uint32) []cluster.Server {
+	servers := remote.GetMembers(s.clusterMap, partition)
+	if _, leavingIDs := s.clusterMap.GetChange(partition); len(leavingIDs) > 0 {
 		departing, _ := findServer(s.clusterMap, leavingIDs[0])
-		g.servers = append(g.servers, departing)
+		servers = append(servers, departing)
 	}
 	for _, former := range s.former {
 		for _, index := range former.GetPreviousGroup(partition) {
 			server, _ := s.findServer(former.PreviousServers[index].ID)
-			if !slices.Contains(g.servers, server) {
-				g.servers = append(g.servers, server)
+			if !slices.Contains(servers, server) {
+				servers = append(servers, server)
 			}
 		}
 	}
-	return g, nil
+	return servers
 }
 
 // checkSuspension returns an error unless too few members still answer clients for a read or a write.

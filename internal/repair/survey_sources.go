@@ -33,10 +33,14 @@ func (g *groupSurvey) hasCompleteVoters(c copies, version wire.Version) bool {
 
 // isUnordered reports whether some member's lower version may be the newer value. Clients may have written it after
 // a recovery had dropped version, or settle or restore may have written version while that member's disk was missing.
+// A former member always lags, so its version counts only while it is unread, or while the record is disputed.
 func (g *groupSurvey) isUnordered(c copies, version wire.Version) bool {
 	mayBeDropped := g.earlier.RecoveredEpoch != 0 && g.earlier.ResumedEpoch != 0 && !g.hasCompleteVoters(c, version)
 	isProvisionalChoice := g.awaitsRestore() && (version.Counter >= firstSettledNumber || mayBeRestored(version))
-	for member, entry := range c[:g.GroupSize] {
+	for member, entry := range c {
+		if member >= g.GroupSize && !slices.Contains(g.unreadCopies[g.partition], g.servers[member].ID) && g.hasCompleteVoters(c, version) {
+			continue
+		}
 		if len(listVersions(entry, 1)) > 0 && !c.holds(member, version) && (mayBeDropped || isProvisionalChoice && entry.State == wire.StateIncomplete) {
 			return true
 		}

@@ -152,12 +152,17 @@ func (s *server) hasUnreadCopies() bool {
 	if !s.isRunning() {
 		return false
 	}
-	for _, partition := range s.replica.Map().GetPartitionsOf(s.ID) {
+	members := s.replica.Map().GetPartitionsOf(s.ID)
+	for partition := range uint32(s.replica.Map().PartitionCount) {
 		if !s.replica.Map().Recovery.IsPartitionSuspended(partition) {
 			continue
 		}
 		reply := s.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindSummarize, Control: &wire.ControlRequest{Partitions: []uint32{partition}}})
-		if reply.Status == wire.StatusOK && repair.IsIncomplete(&reply.Control.Summaries[0]) && reply.Control.Summaries[0].RecordCount > 0 {
+		if reply.Status != wire.StatusOK {
+			continue
+		}
+		summary := &reply.Control.Summaries[0]
+		if repair.IsIncomplete(summary) && summary.RecordCount > 0 && (slices.Contains(members, partition) || repair.IsUnreadFormerCopy(summary)) {
 			return true
 		}
 	}

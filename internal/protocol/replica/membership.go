@@ -132,7 +132,7 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	err := r.saveMetadata(next, r.Revocations())
 	if err == nil {
 		r.members.Store(&members)
-		r.clusterMap.Store(next)
+		r.setMap(next)
 	}
 	r.unlockPartitions()
 	if err != nil {
@@ -171,10 +171,11 @@ func (r *Replica) refuseMap(next *cluster.Map, err error) error {
 	return err
 }
 
-// hasCompleteRecords requires every partition's lock.
+// hasCompleteRecords also counts the copies of a former member. It requires every partition's lock.
 func (r *Replica) hasCompleteRecords() bool {
 	for index := range r.partitions {
-		if r.partitions[index].hasCompleteRecords() {
+		p := &r.partitions[index]
+		if p.hasCompleteRecords() || p.mayHaveRecords() && r.isFormerMember(uint32(index)) {
 			return true
 		}
 	}

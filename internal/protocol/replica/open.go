@@ -57,7 +57,7 @@ func openReplica(options Options, isNewCluster bool, previous storage.Position) 
 	}
 	for index := range r.partitions {
 		p := &r.partitions[index]
-		p.hadRecordsAtOpening = p.committed.count > 0 || p.hadReadErrors && p.isMember
+		p.hadRecordsAtOpening = p.committed.count > 0 || p.hadReadErrors && (p.isMember || r.isFormerMember(uint32(index)))
 	}
 	return r, nil
 }
@@ -100,6 +100,7 @@ func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
 	}
 	for index := range r.partitions {
 		r.partitions[index].state = wire.StateIncomplete
+		_, r.partitions[index].isReturned = slices.BinarySearch(stored.Returned, uint32(index))
 	}
 	members := r.Map().GetPartitionsOf(r.options.ServerID)
 	r.members.Store(&members)
@@ -110,7 +111,6 @@ func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
 			p.state = wire.StateRecovering
 		}
 		_, p.isOnlyUnreadable = slices.BinarySearch(stored.Unreadable, index)
-		_, p.isReturned = slices.BinarySearch(stored.Returned, index)
 	}
 	r.discards.final, r.discards.finalTails = stored.Discarded, stored.DiscardedTails
 	for _, undecided := range stored.Undecided {
@@ -143,7 +143,7 @@ func (r *Replica) loadSignedState(stored metadata) (err error) {
 		}
 		revocations = parsed.Merge(revocations)
 	}
-	r.clusterMap.Store(clusterMap)
+	r.setMap(clusterMap)
 	r.revocations.Store(revocations)
 	return nil
 }

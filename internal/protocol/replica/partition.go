@@ -39,7 +39,7 @@ type partition struct {
 	undecided map[wire.RecordID]wire.State
 	// isOnlyUnreadable says that read errors alone make the partition incomplete, so that an opening without any restores it.
 	isOnlyUnreadable    bool
-	hadRecordsAtOpening bool // or unreadable data, which may have some
+	hadRecordsAtOpening bool // or unreadable data, which may have some; false once a recovery has read a former member's copies
 	hadReadErrors       bool // since the opening or the last activation
 	// isReturned says that the copies are undamaged, and incomplete only because the directory is old:
 	// an agent has marked it, or checkMinEpoch has admitted it for the next recovery.

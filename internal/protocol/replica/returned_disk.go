@@ -15,9 +15,11 @@ import (
 // suspension of a recovery. The caller holds the partition's lock.
 func (r *Replica) awaitsRecovery(index uint32) bool {
 	p := &r.partitions[index]
-	mayHaveCopies := p.hadRecordsAtOpening && (p.committed.count > 0 || p.hadReadErrors)
-	return p.isMember && p.state == wire.StateIncomplete && mayHaveCopies && r.isSuspendedByRecovery(index)
+	mayHaveCopies := p.hadRecordsAtOpening && p.mayHaveRecords()
+	return p.state == wire.StateIncomplete && mayHaveCopies && r.isSuspendedByRecovery(index) && (p.isMember || r.isFormerMember(index))
 }
+
+func (p *partition) mayHaveRecords() bool { return p.committed.count > 0 || p.hadReadErrors }
 
 func (r *Replica) isSuspendedByRecovery(index uint32) bool {
 	recovery := &r.Map().Recovery
@@ -41,6 +43,9 @@ func (r *Replica) mayStore(role pki.Role, request *wire.Request) bool {
 
 // handleActivate omits such partitions from an agent's Activate, and refuses it if nothing remains. The caller holds controlMutex.
 func (r *Replica) handleActivate(role pki.Role, control wire.ControlRequest) wire.Status {
+	if role == pki.RoleAdmin && r.confirmsFormerCopies(&control) {
+		return r.markCopiesRead(&control)
+	}
 	if role != pki.RoleAdmin && len(control.Partitions) > 0 {
 		control.Partitions = slices.DeleteFunc(slices.Clone(control.Partitions), r.hasUnreadCopies)
 		if len(control.Partitions) == 0 {
@@ -73,10 +78,14 @@ func (r *Replica) keepDisputes(control *wire.ControlRequest) {
 }
 
 // summarizePartition counts at least one record in such a partition, even if none is readable, so that a restore notices it.
+// A former member is always incomplete, so it also counts an undecided record. The caller holds controlMutex.
 func (r *Replica) summarizePartition(index uint32) wire.Summary {
 	summary := r.partitions[index].getSummary()
 	if summary.RecordCount == 0 && r.hasUnreadCopies(index) {
 		summary.RecordCount = 1
+	}
+	if !r.partitions[index].isMember && r.hasUnreadCopies(index) {
+		summary.UndecidedCount = 1
 	}
 	return summary
 }
