@@ -59,7 +59,7 @@ func (c *Client) checkPartition(ctx context.Context, clusterMap *cluster.Map, pa
 func (c *Client) checkServer(ctx context.Context, server cluster.Server, query *wire.Request) error {
 	reply, err := c.coordinator.Call(ctx, server, query)
 	if err == nil && reply.Status == wire.StatusWrongMap {
-		if _, err = c.coordinator.Exchange(ctx, server); err == nil {
+		if _, err = c.coordinator.ExchangeWithoutSaving(ctx, server); err == nil {
 			reply, err = c.coordinator.Call(ctx, server, query)
 		}
 	}

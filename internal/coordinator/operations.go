@@ -114,13 +114,18 @@ func (c *Coordinator) Call(ctx context.Context, description cluster.Server, requ
 
 // Exchange is the blocking form of Engine.Exchange. It also saves the store.
 func (c *Coordinator) Exchange(ctx context.Context, description cluster.Server) (*wire.Reply, error) {
-	reply, err := waitForReply(ctx, func(isNeeded func() bool, done func(*wire.Reply, error)) {
-		c.Engine.Exchange(description, isNeeded, done)
-	})
+	reply, err := c.ExchangeWithoutSaving(ctx, description)
 	if saveErr := c.saveStore(); saveErr != nil {
 		return nil, saveErr
 	}
 	return reply, err
+}
+
+// ExchangeWithoutSaving is Exchange for a caller that must not wait for the state directory.
+func (c *Coordinator) ExchangeWithoutSaving(ctx context.Context, description cluster.Server) (*wire.Reply, error) {
+	return waitForReply(ctx, func(isNeeded func() bool, done func(*wire.Reply, error)) {
+		c.Engine.Exchange(description, isNeeded, done)
+	})
 }
 
 func waitForReply(ctx context.Context, start func(isNeeded func() bool, done func(*wire.Reply, error))) (*wire.Reply, error) {

@@ -41,6 +41,11 @@ func init() {
 			Test: "TestCheckHealthRequiresAConfirmedMap", TestPackage: ".", IsBeyondSeeds: true,
 		},
 		{
+			Name: "health-check-waits-for-the-save", File: "health.go",
+			Old: "ExchangeWithoutSaving", New: "Exchange",
+			Test: "TestCheckHealthDoesNotWaitForTheStateDirectory", TestPackage: ".", IsBeyondSeeds: true,
+		},
+		{
 			Name: "audit-spool-has-no-timeout", File: "internal/gateway/audit_spool.go",
 			Old: "time.After(spoolTimeout)", New: "time.After(time.Hour)",
 			Test: "TestBlockedSpoolRefusesNoEntry", TestPackage: gatewayPackage, IsBeyondSeeds: true,
