@@ -25,21 +25,22 @@ func (h *handler) servePatch(c *call, key string) *problem {
 }
 
 // validatePatch reserves memory for a large text, because the parser keeps the names of each object's members.
-func (h *handler) validatePatch(c *call, text []byte) *problem {
+func (h *handler) validatePatch(c *call, text []byte) (pathTokenCount int, failure *problem) {
 	memory := h.writeBudget.newReservation(c)
 	defer memory.release()
 	if len(text) > maxSmallBytes {
 		if refusal := memory.acquire(parsedSizeRatio * len(text)); refusal != nil {
-			return refusal
+			return 0, refusal
 		}
 	}
-	_, err := jsonpatch.Parse(text)
-	return convertError(err)
+	patch, err := jsonpatch.Parse(text)
+	return patch.CountPathTokens(), convertError(err)
 }
 
 // executePatch first reads the record, because its size and not the patch's determines the memory of the write.
 func (h *handler) executePatch(c *call, w write) (version maskstore.Version, failure *problem) {
-	if failure = h.validatePatch(c, w.value); failure != nil {
+	pathTokenCount, failure := h.validatePatch(c, w.value)
+	if failure != nil {
 		return version, failure
 	}
 	memory, valueBytes := h.writeBudget.newReservation(c), len(w.value)
@@ -56,7 +57,8 @@ func (h *handler) executePatch(c *call, w write) (version maskstore.Version, fai
 	})
 	memory.release()
 	if failure == nil && valueBytes > maxSmallBytes {
-		failure = memory.acquire(min((writeCopyCount+parsedSizeRatio)*valueBytes, writeBudgetBytes))
+		pathBytes := jsonpatch.NodeBytes * pathTokenCount
+		failure = memory.acquire(min((writeCopyCount+parsedSizeRatio)*valueBytes+pathBytes, writeBudgetBytes))
 	}
 	if failure != nil {
 		return version, failure

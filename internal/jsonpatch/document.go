@@ -10,12 +10,16 @@ import (
 // maxDepth keeps every result within the nesting that parsers accept, since each copy can double it.
 const maxDepth = 1000
 
+// NodeBytes is about the memory that one token of a path takes while its patch is applied.
+const NodeBytes = 320
+
 var tokenUnescaper = strings.NewReplacer("~1", "/", "~0", "~")
 
 // Document is a JSON value that patches change.
 type Document struct {
-	root     member // its prefix includes any byte order mark
-	maxBytes int
+	root       member // its prefix includes any byte order mark
+	maxBytes   int
+	visitCount int // the tokens of all paths since root was parsed; each may have added a node
 }
 
 // NewDocument returns false unless text is JSON with unique member names. With a repeated name,
@@ -27,7 +31,7 @@ func NewDocument(text []byte, maxBytes int) (*Document, bool) {
 	}
 	value := parseValue(body)
 	root := member{prefix: text[:len(text)-len(body)+value.start], suffix: body[value.getEnd():], value: newNode(value)}
-	return &Document{root, maxBytes}, true
+	return &Document{root: root, maxBytes: maxBytes}, true
 }
 
 // SetMaxBytes changes the limit for later patches.
@@ -35,6 +39,14 @@ func (d *Document) SetMaxBytes(maxBytes int) { d.maxBytes = maxBytes }
 
 // Encode returns the document's text.
 func (d *Document) Encode() []byte { return d.root.appendText(make([]byte, 0, d.root.countBytes())) }
+
+// compactNodes replaces the nodes with their text once they take several times its memory.
+func (d *Document) compactNodes() {
+	const maxSizeRatio = 4
+	if d.visitCount*NodeBytes > maxSizeRatio*d.root.countBytes() {
+		d.root.value, d.visitCount = newNode(parseValue(d.root.value.encodeText())), 0
+	}
+}
 
 // location is what a pointer refers to.
 type location struct {
@@ -54,12 +66,13 @@ func (d *Document) findLocation(pointer string) *location {
 		if l.target == nil {
 			return nil
 		}
+		d.visitCount++
 		parent := l.target.value
 		l.ancestors, l.name, l.target = append(l.ancestors, parent), tokenUnescaper.Replace(token), nil
 		if l.index = parent.findIndex(l.name); l.index < 0 {
 			return nil
 		}
-		if l.index < len(parent.entries) {
+		if l.index < parent.entries.count {
 			l.target = parent.getMember(l.index)
 		}
 	}

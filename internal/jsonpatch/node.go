@@ -12,14 +12,8 @@ type node struct {
 	original  span
 	byteCount int // of the current text
 
-	entries []entry   // nil until expandEntries
-	members []*member // every item that has been visited, also if it is removed by now
-}
-
-// entry is one item of a composite. It is small, because a value can have two million.
-type entry struct {
-	reference int32  // the item's start in the source or, if negative, the complement of its index in members
-	nameHash  uint32 // zero for an element
+	entries *entryList // nil until a path leads into the node
+	members []*member  // every item that has been visited, also if it is removed by now
 }
 
 // member is a visited item. prefix and suffix are its text around value: whitespace, and a name with its colon.
@@ -35,37 +29,25 @@ func hashName(name string) uint32 { return uint32(maphash.String(nameHashSeed, n
 
 func (n *node) isArray() bool { return n.original.getKind() == '[' }
 
-func (n *node) expandEntries() {
-	if n.entries != nil {
-		return
-	}
-	n.entries = make([]entry, 0, n.original.countItems()+1)
-	for item := range n.original.listItems() {
-		next := entry{reference: int32(item.start)}
-		if !n.isArray() {
-			next.nameHash = hashName(item.name.decodeString())
-		}
-		n.entries = append(n.entries, next)
-	}
-}
-
 // findIndex returns the index that name, an unescaped token of a pointer, refers to. That
 // is the number of entries for a new member or element, and -1 if name can refer to nothing.
 func (n *node) findIndex(name string) int {
 	if !n.original.isComposite() {
 		return -1
 	}
-	n.expandEntries()
+	if n.entries == nil {
+		n.entries = newEntryList(n.original)
+	}
 	if n.isArray() {
-		return parseIndex(name, len(n.entries))
+		return parseIndex(name, n.entries.count)
 	}
 	nameHash := hashName(name)
-	for index, candidate := range n.entries {
+	for index, candidate := range n.entries.listEntries {
 		if candidate.nameHash == nameHash && n.getMember(index).name == name {
 			return index
 		}
 	}
-	return len(n.entries)
+	return n.entries.count
 }
 
 // parseIndex accepts only the syntax of RFC 6901, section 4, which has no sign and no leading zero.
@@ -81,15 +63,16 @@ func parseIndex(token string, elementCount int) int {
 }
 
 func (n *node) getMember(index int) *member {
-	if start := n.entries[index].reference; start >= 0 {
+	found := n.entries.getEntry(index)
+	if start := found.reference; start >= 0 {
 		item, text := n.original.readItem(int(start)), n.original.source.text
 		visited := &member{prefix: text[item.start:item.value.start], suffix: text[item.value.getEnd():item.end], value: newNode(item.value)}
 		if !n.isArray() {
 			visited.name = item.name.decodeString()
 		}
-		n.entries[index] = n.registerMember(visited)
+		*found = n.registerMember(visited)
 	}
-	return n.members[^n.entries[index].reference]
+	return n.members[^found.reference]
 }
 
 func (n *node) registerMember(visited *member) entry {
@@ -102,7 +85,7 @@ func (n *node) appendText(output []byte) []byte {
 		return append(output, n.original.getText()...)
 	}
 	output = append(output, byte(n.original.getKind()))
-	for index, next := range n.entries {
+	for index, next := range n.entries.listEntries {
 		if index > 0 {
 			output = append(output, ',')
 		}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -110,6 +111,17 @@ func (p Patch) CountCopies() (count int) {
 	for _, next := range p {
 		if next.Op == "copy" {
 			count++
+		}
+	}
+	return count
+}
+
+// CountPathTokens returns the number of tokens in all pointers.
+func (p Patch) CountPathTokens() (count int) {
+	for _, next := range p {
+		count += strings.Count(*next.Path, "/")
+		if next.From != nil {
+			count += strings.Count(*next.From, "/")
 		}
 	}
 	return count

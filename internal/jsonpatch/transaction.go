@@ -25,6 +25,7 @@ type transaction struct {
 
 // Apply applies all of patch, or leaves the document unchanged and returns why.
 func (d *Document) Apply(patch Patch) Refusal {
+	defer d.compactNodes()
 	t := &transaction{Document: d, coverage: coverage{marks: map[*node]mark{}}}
 	for index, next := range patch {
 		t.step = index + 1
@@ -99,11 +100,10 @@ func (t *transaction) removeValue(l *location) Reason {
 		return UntestedIndex
 	}
 	parent := l.getParent()
-	removed := parent.entries[l.index]
-	parent.entries = slices.Delete(parent.entries, l.index, l.index+1)
-	commaCount := min(len(parent.entries), 1)
-	t.recordChange(l, -l.target.countBytes()-commaCount, func() { parent.entries = slices.Insert(parent.entries, l.index, removed) })
-	if l.index > 0 && l.index == len(parent.entries) { // The whitespace before the last comma goes with it.
+	removed := parent.entries.removeEntry(l.index)
+	commaCount := min(parent.entries.count, 1)
+	t.recordChange(l, -l.target.countBytes()-commaCount, func() { parent.entries.insertEntry(l.index, removed) })
+	if l.index > 0 && l.index == parent.entries.count { // The whitespace before the last comma goes with it.
 		last := parent.getMember(l.index - 1)
 		suffix := last.suffix
 		last.suffix = nil
@@ -152,10 +152,10 @@ func (t *transaction) insertValue(l *location, value *node) {
 		quotedName, _ := jsontext.AppendQuote(nil, l.name) // Parse has refused invalid UTF-8.
 		inserted.prefix = slices.Concat(quotedName, []byte(":"))
 	}
-	commaCount := min(len(parent.entries), 1)
-	parent.entries = slices.Insert(parent.entries, l.index, parent.registerMember(inserted))
+	commaCount := min(parent.entries.count, 1)
+	parent.entries.insertEntry(l.index, parent.registerMember(inserted))
 	t.recordChange(l, inserted.countBytes()+commaCount, func() {
-		parent.entries = slices.Delete(parent.entries, l.index, l.index+1)
+		parent.entries.removeEntry(l.index)
 		inserted.value = nil
 	})
 }
