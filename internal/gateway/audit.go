@@ -49,10 +49,10 @@ func (e auditEntry) withResult(version maskstore.Version, failure *problem) audi
 
 // auditRequest is one call that waits for the audit log's writer.
 type auditRequest struct {
-	line       []byte // nil for a check of the file
-	isRetained bool   // the request stays in the queue until its line is on disk
-	isOverdue  bool   // the call timed out while its line was being written
-	result     chan error
+	line         []byte      // nil for a check of the file
+	isRetained   bool        // the request stays in the queue until its line is on disk
+	mayBeWritten atomic.Bool // the call has failed, but its line may be in the file
+	result       chan error
 }
 
 // auditLog appends entries durably. One goroutine writes all waiting entries with one fsync,
@@ -96,7 +96,7 @@ func (a *auditLog) submitEntry(entry auditEntry, isRetained bool, timeout time.D
 	if err == nil {
 		a.isFailing.Store(false)
 	}
-	if request.isOverdue && !isRetained && entry.Record != "" {
+	if request.mayBeWritten.Load() && !isRetained && entry.Record != "" {
 		entry.CorrectedID, entry.Version, entry.Outcome = entry.ID, "", problemAuditUnavailable.Code
 		a.enqueueRequest(&auditRequest{line: a.encodeEntry(&entry), isRetained: true})
 	}
@@ -137,7 +137,7 @@ func (a *auditLog) submitRequest(request *auditRequest, timeout time.Duration) (
 	case <-time.After(timeout):
 		err = fmt.Errorf("%s has been blocked for %v: %w", a.path, timeout, os.ErrDeadlineExceeded)
 		a.mutex.Lock()
-		request.isOverdue = !slices.Contains(a.queue, request)
+		request.mayBeWritten.Store(!slices.Contains(a.queue, request))
 		a.queue = slices.DeleteFunc(a.queue, func(queued *auditRequest) bool { return queued == request && !queued.isRetained })
 		a.mutex.Unlock()
 	}
@@ -168,7 +168,12 @@ func (a *auditLog) drainQueue() {
 		a.reportSpoolError(a.spoolErr)
 		a.mutex.Lock()
 		var failed []*auditRequest
+		partial, _ := errors.AsType[partialWriteError](err)
 		for _, request := range requests {
+			if request.line != nil && partial.writtenCount > 0 {
+				request.mayBeWritten.Store(true)
+				partial.writtenCount--
+			}
 			request.result <- err
 			if err != nil && request.isRetained {
 				failed = append(failed, &auditRequest{line: request.line, isRetained: true, result: make(chan error, 1)})

@@ -25,6 +25,14 @@ type recentLine struct {
 	writtenAt time.Time
 }
 
+// partialWriteError is a failure of commitLines after writtenCount lines have reached the file.
+type partialWriteError struct {
+	error
+	writtenCount int
+}
+
+func (e partialWriteError) Unwrap() error { return e.error }
+
 // auditWriter writes lines to whichever file is at a path. One goroutine uses it at a time, and its disk may block that for ever.
 type auditWriter struct {
 	path        string
@@ -46,9 +54,9 @@ func (a *auditWriter) commitLines(lines [][]byte) (err error) {
 	if a.file.info.Mode().Type() == fs.ModeNamedPipe && hasPeerClosed(a.file.file) {
 		return fmt.Errorf("the pipe %s has no reader: %w", a.path, syscall.EPIPE)
 	}
-	for _, line := range lines {
+	for index, line := range lines {
 		if err := a.writeLine(recentLine{line, time.Now()}); err != nil {
-			return err
+			return partialWriteError{err, index}
 		}
 	}
 	waitForSpool := a.spool.startSave()
