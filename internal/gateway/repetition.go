@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"strings"
 
 	"pickett.example/maskstore"
@@ -29,8 +28,7 @@ func (h *handler) identifyRequest(ctx context.Context, c *call, w write) (_ cont
 		return ctx, maskstore.Version{}
 	}
 	// The content keeps a reused ID from acknowledging another edit. Servers see the result, so it is an HMAC, of a text that is no valid key.
-	eTags := strings.Join(slices.Concat(c.conditions.ifMatch, c.conditions.ifNoneMatch), " ")
-	digest := h.getRecordID(fmt.Sprintf("\xff%q %s %s %x", requestID, w.operation, eTags, sha256.Sum256(w.value)))
+	digest := h.getRecordID(fmt.Sprintf("\xff%q %s %q %q %x", requestID, w.operation, c.conditions.ifMatch, c.conditions.ifNoneMatch, sha256.Sum256(w.value)))
 	id := binary.BigEndian.Uint64(digest[:])
 	if len(c.conditions.ifMatch) == 1 {
 		if expected, err := ParseETag(c.conditions.ifMatch[0]); err == nil && !expected.IsZero() {
