@@ -5,7 +5,8 @@
 - **Symptom:** The other person's next complete export replaces the chart's allergies, with exit code 0.
 - **Cause:** `revertEntry` makes the base unknown only for an edited entry, and not for a deleted one.
 - **Fix:** A deleted entry's base becomes unknown too.
-- **Test:** `TestUndoneConfirmationOfADeletedPatientIsADispute` in internal/admin/bulk; mutation `deletion-keeps-an-undone-confirmation`. The find's
+- **Test:** `TestUndoneConfirmationOfADeletedPatientIsADispute` and `TestDeletionOfATakenVersionIsAConflictAfterTheUndo`
+  in internal/admin/bulk; mutation `deletion-keeps-an-undone-confirmation`. The find's
   reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

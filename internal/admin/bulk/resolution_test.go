@@ -137,3 +137,12 @@ func TestConfirmIdentityRefusesALineWithAnotherReason(t *testing.T) {
 		t.Errorf("error = %v, expected one about conflict 3", err)
 	}
 }
+
+func TestDeletionOfATakenVersionIsAConflictAfterTheUndo(t *testing.T) {
+	c := newChartOfA(t)
+	c.replaceText("penicillin", "edit")
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")), bothChanged)
+	c.resolveAll(merge.TakeSource)
+	c.replaceCode("latex", "")
+	c.checkUndo("north-3", 1)
+}

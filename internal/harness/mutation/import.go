@@ -52,7 +52,7 @@ func init() {
 		{
 			Name: "patient-is-replaced-silently", File: directory + "merge/rows.go",
 			Old: "m.replacesPatient(entry, change)", New: "false",
-			Test: "TestReplacedPatientIsAConflictThatWithholdsTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
+			Test: "TestReusedPatientIDIsAConflict", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "disputed-chart-takes-resources", File: directory + "pipeline.go",

@@ -77,7 +77,7 @@ func init() {
 		{
 			Name: "edit-keeps-an-undone-confirmation", File: directory + "merge/undo.go",
 			Old: "m.bases[step.Name] = unknownBase", New: "",
-			Test: "TestChartTakesNoAllergyOfAnUnconfirmedPerson", TestPackage: testPackage, IsBeyondSeeds: true,
+			Test: "TestEditOfATakenVersionIsAConflictAfterEachUndo", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "misfiled-patient-is-no-dispute", File: directory + "merge/unordered.go",
@@ -122,7 +122,7 @@ func init() {
 		{
 			Name: "deletion-keeps-an-undone-confirmation", File: directory + "merge/undo.go",
 			Old: "row.State.Digest == step.NextBase", New: "entry != nil && row.State.Digest == step.NextBase",
-			Test: "TestUndoneConfirmationOfADeletedPatientIsADispute", TestPackage: testPackage, IsBeyondSeeds: true,
+			Test: "TestDeletionOfATakenVersionIsAConflictAfterTheUndo", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "unordered-person-is-not-superseded", File: directory + "merge/identity.go",
