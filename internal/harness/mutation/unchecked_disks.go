@@ -13,5 +13,10 @@ func init() {
 			Old: "r.markAllReturned()", New: "",
 			Test: "TestOldDisksThatMissedARecoveryKeepTheirCopies", IsBeyondSeeds: true,
 		},
+		{
+			Name: "change-reads-unchecked-disks", File: "internal/repair/catchup_pass.go",
+			Old: "rule.RecoveringSources = allowsRecovering", New: "rule.RecoveringSources = true",
+			Test: "TestChangeDecidesNoRecordWithUncheckedDisks", IsBeyondSeeds: true,
+		},
 	})
 }

@@ -26,3 +26,21 @@ func TestChangeActivatesNoMemberFromUncheckedDisks(t *testing.T) {
 		})
 	}
 }
+
+func TestChangeDecidesNoRecordWithUncheckedDisks(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	restored, wiped := s.holders[:4], s.holders[4]
+	s.writeToAll()
+	takeSnapshots(restored...)
+	s.writeToExactQuorum()
+	s.removeAllRules()
+	s.startLying(imitateOldest, imitateOldest)
+	restoreSnapshots(restored...)
+	wipeDisks(wiped)
+	var supplied []cluster.Server
+	s.requireSuccess(s.startCommand(func(admin *host) error {
+		supplied, _ = repair.CatchUpServers(admin, []cluster.Server{wiped.Server})
+		return nil
+	}))
+	s.require(len(supplied) == 0, "the change has decided a record of which only one active member has the latest version")
+}
