@@ -98,6 +98,11 @@ func init() {
 			Test: "TestSettleKeepsADecidedValueWhoseWriterIsPaused", IsBeyondSeeds: true,
 		},
 		{
+			Name: "chain-fence-allows-ballots", File: fence,
+			Old: "slot, markerBallot,", New: "slot, ballot{},",
+			Test: "TestChainFenceAdmitsNoBallot", IsBeyondSeeds: true,
+		},
+		{
 			Name: "conflict-on-chain-fence", File: fence,
 			Old: "droppedCount: slot.Sequence, ", New: "",
 			Test: "TestProposalThatSettleOmitsDoesNotSucceed", IsBeyondSeeds: true,

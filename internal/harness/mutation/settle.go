@@ -69,6 +69,16 @@ func init() {
 			Test: "TestDepartingMemberExcludesNothing", IsBeyondSeeds: true,
 		},
 		{
+			Name: "recover-skips-the-wait", File: "internal/repair/survey.go",
+			Old: "task.Sleep(s.env, catchUpDelay)", New: "task.Sleep(s.env, 0)",
+			Test: "TestRecoverActivatesNoServerBeforeEarlierRepliesExpire", IsBeyondSeeds: true,
+		},
+		{
+			Name: "recover-skips-the-expiry", File: "internal/repair/recover.go",
+			Old: "r.evidenceExpiresAt-r.env.Now()", New: "0",
+			Test: "TestRecoverActivatesNoServerBeforeEarlierRepliesExpire", IsBeyondSeeds: true,
+		},
+		{
 			Name: "recover-skips-the-fence", File: "internal/repair/survey.go",
 			Old: "slices.Contains(s.unfenced, partition)", New: "false",
 			Test: "TestRecoverActivatesNoNewMemberWhileTheOldGroupCanAnswer", IsBeyondSeeds: true,

@@ -54,6 +54,18 @@ func (s *simulation) listStableVersions(r *record) (versions []wire.Version) {
 	return versions
 }
 
+// expireSampledCopies follows an Activate, because the server may restart before the next sample.
+func (s *server) expireSampledCopies() {
+	for _, r := range s.sim.listRegisters() {
+		state, isMember := s.readState(r.id, pki.RoleRepair)
+		for version := range r.sampledHolders {
+			if isMember && state.state == wire.StateActive && state.excludes(version) {
+				r.sampledHolders[version] &^= getServerSet(s)
+			}
+		}
+	}
+}
+
 // addLateLoss reports whether h takes a lost version for stable on replies from epoch, before the recovery, and is right to.
 // The version must have been stable after startedAt and before its loss. Since then the clock of h must have stood still,
 // and run for less than the evidence window. The history must then have the version before its loss.

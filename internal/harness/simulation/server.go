@@ -189,6 +189,7 @@ func (s *server) execute(role pki.Role, request *wire.Request, responder replica
 	case wire.KindActivate:
 		s.sim.counts[CountActivations]++
 		s.sim.counts[CountUndecided] += len(request.Control.Undecided)
+		s.expireSampledCopies()
 		s.sim.checkAllExclusions()
 	case wire.KindSummarize:
 		if request.Control.IsByBucket {
