@@ -111,7 +111,7 @@ func runRestore(command *cobra.Command, source *bulk.Backup, flags bulkFlags, op
 			return addLine(difference)
 		}
 		report.Counts, err = cluster.Restore(command.Context(), source, options)
-		if errors.Is(err, bulk.ErrUnknownHistory) {
+		if errors.Is(err, bulk.ErrUnknownHistory) || errors.Is(err, bulk.ErrUnappliedDeletions) {
 			historyErr, err = err, nil
 		}
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -31,4 +32,31 @@ func (s *Store) ReadOpenProposal(ctx context.Context, key string, current wire.V
 		return Record{}, err
 	}
 	return s.openRecord(ctx, id, key, result)
+}
+
+// FirstWrite describes a conditional write that may create a record.
+type FirstWrite struct {
+	IsPromised bool // see conditional.IsSlotPromised
+	RecordID   wire.RecordID
+	Key        string // empty unless a proposed value is readable
+}
+
+// ReadFirstWrite inspects the first slot of the record to which registerID belongs.
+func (s *Store) ReadFirstWrite(ctx context.Context, registerID wire.RecordID) (write FirstWrite, err error) {
+	env, cancel := s.newEnvironment(ctx)
+	defer cancel()
+	result, err := env.Read(registerID, register.ReadOptions{IsRegular: true})
+	if err != nil || !conditional.IsAuxiliary(result.Version) {
+		return write, err
+	}
+	write.RecordID = conditional.GetRecordID(registerID, result.Version)
+	if write.IsPromised, err = conditional.IsSlotPromised(env, write.RecordID, conditional.GetSuccessor(wire.Version{})); !write.IsPromised {
+		return write, err
+	}
+	if result, err = conditional.ReadOpenProposal(env, write.RecordID, wire.Version{}); err != nil {
+		return write, err
+	}
+	proposal, err := s.openRecord(ctx, write.RecordID, "", result)
+	write.Key = proposal.Key
+	return write, err
 }

@@ -22,6 +22,7 @@ type recordStore interface {
 	IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error)
 	IsSlotPromised(ctx context.Context, key string, slot wire.Version) (bool, error)
 	ReadOpenProposal(ctx context.Context, key string, current wire.Version) (records.Record, error)
+	ReadFirstWrite(ctx context.Context, registerID wire.RecordID) (records.FirstWrite, error)
 	Close() error
 }
 

@@ -1,7 +1,9 @@
 package bulk
 
 import (
+	"context"
 	"maps"
+	"strings"
 	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
@@ -20,11 +22,14 @@ type keylessDeletions map[string]clusterDeletions
 
 // clusterDeletions include their cluster's record ID secret, because a later restore may have only another cluster's secrets.
 type clusterDeletions struct {
-	Orders map[string]backupOrder // by record ID
+	Orders map[string]prefixOrders // by record ID
 	// SealedSecret has its own encryption, because a gateway's callers can read the record but hold no secrets.
 	SealedSecret []byte
 	keyring      *envelope.Keyring // has that secret
 }
+
+// prefixOrders has a record's deletions by the --prefix of their restores, which its key must have. A whole restore's is empty.
+type prefixOrders map[string]backupOrder
 
 // backupOrder has what orders the copies of one record in several backups.
 type backupOrder struct {
@@ -82,13 +87,43 @@ func (c *Cluster) encodeKeylessDeletions(deletions keylessDeletions) (value []by
 	return encodeState(sealed)
 }
 
-// addDeletion keeps the later of two deletions of recordID, which keyring has derived.
-func (d keylessDeletions) addDeletion(keyring *envelope.Keyring, recordID string, order backupOrder) {
-	if _, exists := d[order.ClusterID]; !exists {
-		d[order.ClusterID] = clusterDeletions{Orders: map[string]backupOrder{}, keyring: keyring}
+// deletion is one element of keylessDeletions.
+type deletion struct {
+	clusterID string
+	keyring   *envelope.Keyring // of that cluster; has derived recordID
+	recordID  string
+	prefix    string
+	order     backupOrder
+}
+
+// visitDeletions is an iter.Seq.
+func (d keylessDeletions) visitDeletions(yield func(deletion) bool) {
+	for clusterID, group := range d {
+		for recordID, orders := range group.Orders {
+			for prefix, order := range orders {
+				if !yield(deletion{clusterID, group.keyring, recordID, prefix, order}) {
+					return
+				}
+			}
+		}
 	}
-	if orders := d[order.ClusterID].Orders; orders[recordID].isBefore(order) {
-		orders[recordID] = order
+}
+
+// addDeletion keeps the later of two deletions with the same record ID and prefix.
+func (d keylessDeletions) addDeletion(added deletion) {
+	if _, exists := d[added.clusterID]; !exists {
+		d[added.clusterID] = clusterDeletions{Orders: map[string]prefixOrders{}, keyring: added.keyring}
+	}
+	if orders := d[added.clusterID].Orders; orders[added.recordID] == nil {
+		orders[added.recordID] = prefixOrders{added.prefix: added.order}
+	} else if orders[added.recordID][added.prefix].isBefore(added.order) {
+		orders[added.recordID][added.prefix] = added.order
+	}
+}
+
+func (d keylessDeletions) removeKey(key string) {
+	for _, group := range d {
+		delete(group.Orders, group.keyring.GetRecordID(key).String())
 	}
 }
 
@@ -96,42 +131,77 @@ func (d keylessDeletions) addDeletion(keyring *envelope.Keyring, recordID string
 func mergeDeletions(sets ...keylessDeletions) keylessDeletions {
 	union := keylessDeletions{}
 	for _, deletions := range sets {
-		for _, group := range deletions {
-			for recordID, order := range group.Orders {
-				union.addDeletion(group.keyring, recordID, order)
-			}
+		for element := range deletions.visitDeletions {
+			union.addDeletion(element)
 		}
 	}
 	return union
 }
 
-// listDeletions returns b's own keyless tombstones, and those that restores have brought into its cluster.
-func (b *Backup) listDeletions() keylessDeletions {
-	deletions := mergeDeletions(b.savedDeletions)
+// selectDeletions restricts d to options.Prefixes. Each of options.Keys has a record in the backup, and so no deletion.
+func (d keylessDeletions) selectDeletions(options RestoreOptions) keylessDeletions {
+	if !options.hasSelection() {
+		return d
+	}
+	selected := keylessDeletions{}
+	for element := range d.visitDeletions {
+		for _, prefix := range options.Prefixes {
+			if narrowed := element; strings.HasPrefix(prefix, element.prefix) || strings.HasPrefix(element.prefix, prefix) {
+				narrowed.prefix = max(prefix, element.prefix) // the longer one
+				selected.addDeletion(narrowed)
+			}
+		}
+	}
+	return selected
+}
+
+// listSettledDeletions returns the keyless tombstones that settle wrote in b's cluster.
+func (b *Backup) listSettledDeletions() keylessDeletions {
+	deletions := keylessDeletions{}
 	for _, tombstone := range b.keylessTombstones {
-		deletions.addDeletion(b.keyring, tombstone.Key, b.getOrder(tombstone))
+		deletions.addDeletion(deletion{clusterID: b.Summary.ClusterID, keyring: b.keyring, recordID: tombstone.Key, order: b.getOrder(tombstone)})
 	}
 	return deletions
 }
 
+// listCarriedDeletions returns those of b.savedDeletions for which b has no record, as tombstones of b.
+func (b *Backup) listCarriedDeletions(ctx context.Context) (keylessDeletions, error) {
+	carried := keylessDeletions{}
+	for element := range b.savedDeletions.visitDeletions {
+		// Each has the lowest position, because it precedes every write of its record in b's cluster.
+		element.order = backupOrder{ClusterID: b.Summary.ClusterID, Epoch: 1, BackupTime: b.Summary.StartedAt.UnixMicro(), Writer: element.order.Writer}
+		carried.addDeletion(element)
+	}
+	if len(carried) == 0 {
+		return nil, nil
+	}
+	_, err := b.visitRecords(func(record backup.Record) error {
+		carried.removeKey(record.Key)
+		return ctx.Err()
+	})
+	return carried, err
+}
+
 func (d keylessDeletions) isEqual(other keylessDeletions) bool {
-	return maps.EqualFunc(d, other, func(a, b clusterDeletions) bool { return maps.Equal(a.Orders, b.Orders) })
+	return maps.EqualFunc(d, other, func(a, b clusterDeletions) bool { return maps.EqualFunc(a.Orders, b.Orders, maps.Equal) })
 }
 
 // findDeletion returns the latest deletion of key.
 func (d keylessDeletions) findDeletion(key string) (latest backupOrder, isDeleted bool) {
 	for _, group := range d {
-		if order, exists := group.Orders[group.keyring.GetRecordID(key).String()]; exists && latest.isBefore(order) {
-			latest, isDeleted = order, true
+		for prefix, order := range group.Orders[group.keyring.GetRecordID(key).String()] {
+			if strings.HasPrefix(key, prefix) && latest.isBefore(order) {
+				latest, isDeleted = order, true
+			}
 		}
 	}
 	return latest, isDeleted
 }
 
 // findLaterDeletion returns the deletion of record by a newer backup than source.
-func (d keylessDeletions) findLaterDeletion(source *Backup, record backup.Record) (deletion backupOrder, isDeleted bool) {
-	deletion, isDeleted = d.findDeletion(record.Key)
+func (d keylessDeletions) findLaterDeletion(source *Backup, record backup.Record) (backupOrder, bool) {
+	order, isDeleted := d.findDeletion(record.Key)
 	// Whatever the clocks showed, a backup that carries a deletion is newer than it.
 	carried, _ := source.savedDeletions.findDeletion(record.Key)
-	return deletion, isDeleted && deletion != carried && source.getOrder(record).isBefore(deletion)
+	return order, isDeleted && order != carried && source.getOrder(record).isBefore(order)
 }

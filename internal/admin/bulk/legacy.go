@@ -158,8 +158,13 @@ func (c *Cluster) visitRecords(ctx context.Context, options Options, visit func(
 			return submit(task{estimate.getBytes(), func(context.Context) error {
 				record, err := c.readRegisters(ctx, ids, options.getTimeout())
 				estimate.addSample(len(record.Value))
-				if err == nil && record.Key != "" && !record.Deleted {
+				if err == nil && record.Key != "" && (!record.Deleted || options.includesTombstones && !record.IsKeyless) {
 					return visit(record.Plaintext)
+				}
+				for _, id := range ids {
+					if err == nil && record.Key == "" && options.visitOrphanRegister != nil {
+						err = options.visitOrphanRegister(ctx, id)
+					}
 				}
 				if errors.Is(err, records.ErrUndecryptable) && !options.requiresDecryption {
 					return nil

@@ -35,6 +35,9 @@ type Options struct {
 	Progress         io.Writer     // receives progress bars; may be nil
 
 	requiresDecryption bool // visitRecords fails at a record that it cannot decrypt
+	includesTombstones bool // visitRecords also visits the tombstones that have a key
+	// visitOrphanRegister, if not nil, is called by visitRecords for each listed register of a record without a version.
+	visitOrphanRegister func(context.Context, wire.RecordID) error
 }
 
 func (o Options) getTimeout() time.Duration { return cmp.Or(o.Timeout, DefaultTimeout) }

@@ -22,13 +22,14 @@ import (
 type Backup struct {
 	Summary BackupSummary
 
-	file              *os.File
-	keyring           *envelope.Keyring
-	sourceStates      map[string]backup.Record // by source
-	idleSources       []string                 // see backup.Reader
-	keylessTombstones []backup.Record
-	savedDeletions    keylessDeletions // the value of keylessDeletionsKey, unless it is damaged
-	hasLegacyHistory  bool             // see showsLegacyHistory
+	file                *os.File
+	keyring             *envelope.Keyring
+	sourceStates        map[string]backup.Record // by source
+	idleSources         []string                 // see backup.Reader
+	keylessTombstones   []backup.Record
+	savedDeletions      keylessDeletions // the value of keylessDeletionsKey, unless it is damaged
+	hasDamagedDeletions bool
+	hasLegacyHistory    bool // see showsLegacyHistory
 }
 
 // OpenBackup verifies the backup at path with the secrets of the cluster that wrote it.
@@ -48,7 +49,8 @@ func OpenBackup(ctx context.Context, path string, keyring *envelope.Keyring, pro
 			b.sourceStates[source] = record
 		}
 		if record.Key == keylessDeletionsKey {
-			b.savedDeletions, _ = decodeKeylessDeletions(record.Plaintext, keyring)
+			deletions, err := decodeKeylessDeletions(record.Plaintext, keyring)
+			b.savedDeletions, b.hasDamagedDeletions = deletions, err != nil
 		}
 		_ = bar.Add(1)
 		return ctx.Err()
@@ -206,7 +208,7 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 	})
 	if err == nil {
 		err = runTasks(ctx, options.Options, func(ctx context.Context, submit submitFunc) error {
-			for key := range restorer.tombstoneOrders {
+			for key := range restorer.scan.orders {
 				if err := submit(newTask(backup.Record{Plaintext: envelope.Plaintext{Key: key, Deleted: true}})); err != nil {
 					return err
 				}

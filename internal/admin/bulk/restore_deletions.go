@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/envelope"
@@ -15,23 +15,50 @@ import (
 
 var errDamagedDeletions = fmt.Errorf(`record %q is damaged; remove it with "maskstore delete", and restore the newest backup last`, keylessDeletionsKey)
 
-// prepareDeletions sets s.deletions and s.tombstoneOrders.
-func (s *stateRestorer) prepareDeletions(ctx context.Context) (err error) {
-	added := s.source.listDeletions()
-	// Each of options.Keys has a record in the backup, so it needs no deletion.
-	needsScan := len(added) > 0 && (len(s.options.Keys) == 0 || len(s.options.Prefixes) > 0)
-	if needsScan && s.store.scanRecords == nil {
-		return errors.New("the backup has deletions without a key, for which restore must list the records; use admin.toml")
+// ErrUnappliedDeletions means that a restore has finished, but a deleted value may remain or return.
+var ErrUnappliedDeletions = errors.New("the backup's records are restored, but possibly not all of its deletions without a key")
+
+// prepareDeletions sets s.scan, s.deletions and s.deletionsErr. The cluster lists only the deletions whose keys the scan does not find.
+func (s *stateRestorer) prepareDeletions(ctx context.Context) error {
+	carried, err := s.source.listCarriedDeletions(ctx)
+	if err != nil {
+		return err
 	}
-	if s.deletions, err = s.storeKeylessDeletions(ctx, added); err == nil && needsScan {
-		s.tombstoneOrders, err = s.findTombstoneKeys(ctx, added)
+	applied, listed := carried, carried
+	switch omittedIDs := s.source.Summary.OmittedRecordIDs; {
+	case s.restorer.isOwnBackup():
+		listed = s.source.savedDeletions
+		if !s.options.Overwrite {
+			applied = nil // every record of the cluster was written after them
+		}
+	case len(s.options.Keys) > 0 && len(s.options.Prefixes) == 0: // selects no deletion
+	case s.source.hasDamagedDeletions || slices.Contains(omittedIDs, s.source.keyring.GetRecordID(keylessDeletionsKey).String()):
+		s.deletionsErr = fmt.Errorf("%w: its record %q is damaged or omitted; restore another backup that has them", ErrUnappliedDeletions, keylessDeletionsKey)
+	case len(omittedIDs) > 0 && len(mergeDeletions(carried)) > 0:
+		// Only a key shows whether an omitted record has replaced a deletion, because their IDs have different secrets.
+		listed = nil
+		s.deletionsErr = fmt.Errorf("%w: it omits records that may have replaced them; restore a complete backup too", ErrUnappliedDeletions)
+	}
+	settled := s.source.listSettledDeletions()
+	applied, listed = mergeDeletions(settled, applied).selectDeletions(s.options), mergeDeletions(settled, listed).selectDeletions(s.options)
+	if s.scan, err = s.scanForDeletions(ctx, applied); err != nil {
+		return err
+	}
+	for key := range s.scan.orders {
+		listed.removeKey(key)
+	}
+	previous, err := s.readKeylessDeletions(ctx)
+	if s.deletions = mergeDeletions(previous, listed); err != nil || s.options.IsDryRun || s.deletions.isEqual(previous) {
+		return err
+	}
+	if s.deletions, err = s.storeKeylessDeletions(ctx, listed); err == nil {
+		s.scan, err = s.scanForDeletions(ctx, applied) // A concurrent restore may have finished during the first scan.
 	}
 	return err
 }
 
-// storeKeylessDeletions merges added into the cluster's deletions, and returns all of them.
-// A damaged record may have held deletions, so only Overwrite replaces it.
-func (s *stateRestorer) storeKeylessDeletions(ctx context.Context, added keylessDeletions) (keylessDeletions, error) {
+// readKeylessDeletions returns the cluster's deletions. A damaged record may have held some, so only Overwrite deletes it.
+func (s *stateRestorer) readKeylessDeletions(ctx context.Context) (keylessDeletions, error) {
 	current, isDamaged, err := s.readStateRecord(ctx, keylessDeletionsKey)
 	switch {
 	case err != nil, isDamaged && s.options.IsDryRun:
@@ -47,10 +74,11 @@ func (s *stateRestorer) storeKeylessDeletions(ctx context.Context, added keyless
 		}
 		current.Plaintext = tombstone
 	}
-	if len(added) == 0 {
-		return decodeKeylessDeletions(current.Plaintext, s.store.keyring)
-	}
-	var union keylessDeletions
+	return decodeKeylessDeletions(current.Plaintext, s.store.keyring)
+}
+
+// storeKeylessDeletions merges added into the cluster's deletions, and returns all of them.
+func (s *stateRestorer) storeKeylessDeletions(ctx context.Context, added keylessDeletions) (union keylessDeletions, err error) {
 	err = s.store.updateRecord(ctx, keylessDeletionsKey, func(current records.Record) (next envelope.Plaintext, err error) {
 		stored, err := decodeKeylessDeletions(current.Plaintext, s.store.keyring)
 		if err != nil {
@@ -80,38 +108,25 @@ func (s *stateRestorer) checkKeylessDeletions(ctx context.Context) error {
 	return err
 }
 
-// findTombstoneKeys returns, by key, those of deletions whose records are selected, have a value in the cluster, and are not in the backup.
-func (s *stateRestorer) findTombstoneKeys(ctx context.Context, deletions keylessDeletions) (map[string]backupOrder, error) {
-	orders, isSelected := map[string]backupOrder{}, s.options.getSelector()
-	var mutex sync.Mutex
-	err := s.store.scanRecords(ctx, s.options.Options, func(record envelope.Plaintext) error {
-		if order, isDeleted := deletions.findDeletion(record.Key); isDeleted && isSelected(record.Key) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			orders[record.Key] = order
-		}
-		return nil
-	})
-	if err != nil || len(orders) == 0 {
-		return nil, err
-	}
-	_, err = s.source.visitRecords(func(record backup.Record) error {
-		delete(orders, record.Key)
-		return ctx.Err()
-	})
-	return orders, err
-}
-
-// restoreUnlessDeleted skips record if the tombstone of a newer keyless deletion would now be in its place.
+// restoreUnlessDeleted restores record as if the cluster's keyless deletions had been tombstones.
 func (s *stateRestorer) restoreUnlessDeleted(ctx context.Context, record backup.Record, overwrite bool) (Difference, error) {
-	if order, isKeyless := s.tombstoneOrders[record.Key]; isKeyless {
+	if order, isKeyless := s.scan.orders[record.Key]; isKeyless {
 		return restoreTombstone(ctx, s.restorer, record.Key, order, overwrite)
 	}
-	if order, isDeleted := s.deletions.findLaterDeletion(s.source, record); isDeleted && !overwrite && !record.Deleted {
+	if order, isDeleted := s.deletions.findLaterDeletion(s.source, record); isDeleted && (!overwrite || record.Deleted) {
 		dryRun := s.restorer
 		dryRun.isDryRun = true
-		if difference, err := restoreTombstone(ctx, dryRun, record.Key, order, false); err != nil || difference.IsReplaced || difference.IsDeleted {
-			return Difference{Key: record.Key, Reason: "restored", IsDeleted: true}, err
+		switch difference, err := restoreTombstone(ctx, dryRun, record.Key, order, false); {
+		case err != nil, difference.Reason == string(OutcomeImported): // The import has followed the deletion.
+			difference.IsReplaced = false
+			return difference, err
+		case difference.Reason != ReasonAbsent:
+		case s.options.IsDryRun:
+			return Difference{Key: record.Key, Reason: "restored", Writer: order.Writer, IsDeleted: true}, nil
+		default:
+			if _, err := restoreTombstone(ctx, s.restorer, record.Key, order, false); err != nil {
+				return difference, err
+			}
 		}
 	}
 	return s.restorer.restoreRecord(ctx, record, overwrite)

@@ -1,9 +1,14 @@
 package bulk
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
+
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 func TestKeylessDeletionCoversAnOlderBackupOfAnotherCluster(t *testing.T) {
@@ -76,4 +81,91 @@ func TestCarriedKeylessDeletionNeedsTheAdminRole(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "admin.toml") || len(third.memory.records) > 0 {
 		t.Errorf("error = %v after %d writes, expected one that names admin.toml and no write", err, len(third.memory.records))
 	}
+}
+
+func TestImportAfterAKeylessDeletionSurvivesEarlierBackups(t *testing.T) {
+	target, older, newer := newKeylessDeletion(t)
+	target.scanRecords = target.memory.visitRecords
+	target.restoreBackups(RestoreOptions{}, newer)
+	own := target.beginBackup().finish()
+	target.checkConflicts(target.newImport("north", formatAllergy("1", 0, "penicillin")))
+	target.restoreBackups(RestoreOptions{}, own, older)
+	target.checkLists("penicillin")
+}
+
+func TestOwnBackupRestoresARecordThatFollowedAKeylessDeletion(t *testing.T) {
+	for _, day := range []int{1, 3} { // On day 1, the clock is behind that of the deletion's backup.
+		target, _, newer := newKeylessDeletion(t)
+		target.scanRecords = target.memory.visitRecords
+		target.restoreBackups(RestoreOptions{}, newer)
+		target.putText("penicillin")
+		own := target.beginBackupAt(getDay(day), 1).finish()
+		newer.Summary.StartedAt = getDay(4) // another export of the same deletion
+		target.restoreBackups(RestoreOptions{}, newer)
+		delete(target.memory.records, formatKey(0))
+		afterLoss := target.beginBackupAt(getDay(5), 3).finish()
+		target.restoreBackups(RestoreOptions{}, own)
+		target.checkText("penicillin")
+
+		third := newNamedCluster(t, "third")
+		third.restoreBackups(RestoreOptions{}, own, afterLoss)
+		third.checkText("penicillin")
+	}
+}
+
+func TestOwnBackupRestoresLostKeylessDeletions(t *testing.T) {
+	target, older, newer := newKeylessDeletion(t)
+	target.restoreBackups(RestoreOptions{}, newer)
+	own := target.beginBackup().finish()
+	clear(target.memory.records)
+	target.scanRecords = nil
+	target.restoreBackups(RestoreOptions{}, own, older)
+	target.checkText("")
+}
+
+func TestRestoreReportsDamagedDeletionsInABackup(t *testing.T) {
+	source, target := newNamedCluster(t, "source"), newNamedCluster(t, "target")
+	source.putText("latex")
+	source.memory.editValue(keylessDeletionsKey, true, func([]byte) []byte { return []byte("wrong") })
+	if _, err := target.Restore(t.Context(), source.beginBackup().finish(), RestoreOptions{}); err == nil || !strings.Contains(err.Error(), keylessDeletionsKey) {
+		t.Errorf("error = %v, expected one that names the damaged record", err)
+	}
+	target.checkText("latex")
+}
+
+func TestKeylessDeletionCoversARestoreDuringItsScan(t *testing.T) {
+	target, older, newer := newKeylessDeletion(t)
+	target.scanRecords = func(context.Context, Options, func(envelope.Plaintext) error) error {
+		target.scanRecords = target.memory.visitRecords
+		target.restoreBackups(RestoreOptions{}, older)
+		return nil
+	}
+	target.restoreBackups(RestoreOptions{}, newer)
+	target.checkText("")
+}
+
+func TestKeylessDeletionDecidesAnInterruptedFirstWrite(t *testing.T) {
+	t.Parallel()
+	_, _, newer := newKeylessDeletion(t)
+	target := startCluster(t, 1)
+	target.abandonProposal(0, "warfarin")
+	target.restoreBackups(RestoreOptions{Overwrite: true}, newer)
+	requireNoError(t, target.appendEntry(0, "latex"))
+	target.checkLists("latex")
+}
+
+func TestKeylessDeletionReportsAFirstWriteWithoutAReadableKey(t *testing.T) {
+	t.Parallel()
+	_, older, newer := newKeylessDeletion(t)
+	target := startCluster(t, 1)
+	id := target.keyring.GetRecordID(formatKey(0))
+	_, acceptedID := conditional.GetPairIDs(id, wire.Version{})
+	if _, err := conditional.Replace(killedProposer{cluster: target, record: acceptedID}, id, wire.Version{}, []byte("unsent")); err == nil {
+		t.Fatal("Replace succeeded, expected an unknown outcome")
+	}
+	if _, err := target.Restore(t.Context(), newer, RestoreOptions{}); err == nil || !strings.Contains(err.Error(), id.String()) {
+		t.Errorf("error = %v, expected one that names record %s", err, id)
+	}
+	target.restoreBackups(RestoreOptions{}, older, newer)
+	target.checkText("")
 }

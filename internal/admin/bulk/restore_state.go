@@ -40,8 +40,9 @@ type stateRestorer struct {
 	source    *Backup
 	options   RestoreOptions
 	deletions keylessDeletions // of the cluster and the backup
-	// tombstoneOrders has the result of findTombstoneKeys.
-	tombstoneOrders map[string]backupOrder
+	scan      deletionScan
+	// deletionsErr wraps ErrUnappliedDeletions, or is nil. It is returned after the last write.
+	deletionsErr error
 
 	hasSkippedList atomic.Bool // that differs from the backup, and so may differ from a copied ledger
 
@@ -263,7 +264,7 @@ func (s *stateRestorer) finishRestore(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.checkKeylessDeletions(ctx)
+	return errors.Join(s.checkKeylessDeletions(ctx), s.checkPromisedRecords(ctx), s.deletionsErr)
 }
 
 // updateSource applies change to the state of source, which a newer backup can then still replace. saved is

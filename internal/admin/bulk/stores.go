@@ -74,3 +74,7 @@ func (s storePool) IsSlotPromised(ctx context.Context, key string, slot wire.Ver
 func (s storePool) ReadOpenProposal(ctx context.Context, key string, current wire.Version) (records.Record, error) {
 	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).ReadOpenProposal(ctx, key, current) })
 }
+
+func (s storePool) ReadFirstWrite(ctx context.Context, registerID wire.RecordID) (records.FirstWrite, error) {
+	return retryWhile(ctx, register.ErrUnavailable, func() (records.FirstWrite, error) { return s.selectStore(ctx).ReadFirstWrite(ctx, registerID) })
+}

@@ -6,7 +6,7 @@ func init() {
 	mutations := []Mutation{
 		{
 			Name: "restore-forgets-a-keyless-deletion", File: directory + "restore_deletions.go", Test: "TestKeylessDeletionYieldsOnlyToOverwrite",
-			Old: "isDeleted && !overwrite", New: "false && isDeleted && !overwrite",
+			Old: "isDeleted && (!overwrite", New: "false && isDeleted && (!overwrite",
 		},
 		{
 			Name: "restore-misses-a-concurrent-deletion", File: directory + "restore_deletions.go", Test: "TestRestoreReportsAConcurrentKeylessDeletion",
@@ -14,19 +14,47 @@ func init() {
 		},
 		{
 			Name: "restore-ignores-a-carried-deletion", File: directory + "restore_deletions.go", Test: "TestCarriedKeylessDeletionAppliesAfterAnOlderBackup",
-			Old: "len(added) > 0", New: "len(s.source.keylessTombstones) > 0",
+			Old: ":= carried, carried", New: ":= keylessDeletions{}, carried",
 		},
 		{
-			Name: "carried-deletion-replaces-a-record", File: directory + "restore_deletions.go", Test: "TestCarriedKeylessDeletionKeepsLaterValues",
-			Old: "delete(orders, record.Key)", New: "",
+			Name: "carried-deletion-replaces-a-record", File: directory + "keyless_deletions.go", Test: "TestCarriedKeylessDeletionKeepsLaterValues",
+			Old: "carried.removeKey(record.Key)", New: "",
 		},
 		{
 			Name: "carried-deletion-hides-a-record", File: directory + "keyless_deletions.go", Test: "TestCarriedKeylessDeletionKeepsLaterValues",
-			Old: "deletion != carried", New: "(true || deletion != carried)",
+			Old: "order != carried", New: "(true || order != carried)",
 		},
 		{
 			Name: "keyless-deletion-keeps-a-stale-value", File: directory + "restore_deletions.go", Test: "TestKeylessDeletionOfAnotherClusterKeepsNoStaleValue",
-			Old: "|| difference.IsDeleted", New: "|| true",
+			Old: "difference.Reason == string(OutcomeImported)", New: "difference.Reason != ReasonAbsent",
+		},
+		{
+			Name: "deleted-value-replaces-an-import", File: directory + "restore_deletions.go", Test: "TestImportAfterAKeylessDeletionSurvivesEarlierBackups",
+			Old: "difference.Reason == string(OutcomeImported)", New: "false",
+		},
+		{
+			Name: "carried-deletion-replaces-an-omitted-record", File: directory + "restore_scan.go", Test: "TestRandomRestoresMatchTheModel",
+			Old: "isDeleted && !slices", New: "isDeleted || false && !slices",
+		},
+		{
+			Name: "keyless-deletion-ignores-its-prefix", File: directory + "keyless_deletions.go", Test: "TestRandomRestoresMatchTheModel",
+			Old: "strings.HasPrefix(key, prefix)", New: "strings.HasPrefix(key, prefix[:0])",
+		},
+		{
+			Name: "restore-lists-a-deletion-of-a-written-record", File: directory + "restore_deletions.go", Test: "TestOwnBackupRestoresARecordThatFollowedAKeylessDeletion",
+			Old: "listed.removeKey(key)", New: "_ = key",
+		},
+		{
+			Name: "carried-deletion-outranks-its-cluster", File: directory + "keyless_deletions.go", Test: "TestOwnBackupRestoresARecordThatFollowedAKeylessDeletion",
+			Old: "Epoch: 1,", New: "Epoch: b.Summary.Epoch,",
+		},
+		{
+			Name: "keyless-deletion-misses-a-proposal", File: directory + "restore_scan.go", Test: "TestKeylessDeletionDecidesAnInterruptedFirstWrite",
+			Old: "return visitKey(write.Key)", New: "return nil",
+		},
+		{
+			Name: "keyless-deletion-ignores-a-promise", File: directory + "restore_scan.go", Test: "TestKeylessDeletionReportsAFirstWriteWithoutAReadableKey",
+			Old: " || record.Version.IsZero()", New: "",
 		},
 		{
 			Name: "old-backup-ends-a-suspension", File: directory + "restore_recovery.go", Test: "TestOldEmptyOrForeignBackupEndsNoSuspensionOfARecovery",
