@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
 )
 
@@ -40,6 +41,21 @@ func saveLastExport(configuration config.Client, header backup.Header, number ui
 		history.AddExport(header, number)
 		return nil
 	})
+}
+
+// saveRestore records the start or the end of a restore under the map suspended.
+// It keeps a damaged file, which must not prevent the restore, but does prevent the end of the suspension.
+func saveRestore(configuration config.Client, suspended *cluster.Map, header backup.Header, isFinished bool) error {
+	isDamaged := false
+	err := updateLastExport(configuration, func(history *bulk.ExportHistory, loadErr error) error {
+		history.Restores.AddRestore(suspended, header, isFinished)
+		isDamaged = loadErr != nil
+		return loadErr
+	})
+	if isDamaged {
+		return nil
+	}
+	return err
 }
 
 // updateLastExport rewrites the file under its lock, unless edit returns an error.

@@ -40,9 +40,16 @@ func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bul
 		return err
 	}
 	suspended := a.Store().Map()
-	counts, err := restore()
 	if suspended.Recovery.CountSuspendedPartitions() == 0 {
+		_, err := restore()
 		return err
+	}
+	if err := saveRestore(configuration, suspended, source.Summary.Header, false); err != nil {
+		return err
+	}
+	counts, err := restore()
+	if err == nil || errors.Is(err, bulk.ErrUnappliedDeletions) {
+		err = errors.Join(err, saveRestore(configuration, suspended, source.Summary.Header, true))
 	}
 	if err != nil {
 		if command.Context().Err() == nil { // Returned disks refuse the writes of a restore, which may be the cause.

@@ -15,6 +15,8 @@ type ExportHistory struct {
 	StartedCount uint64 `json:"startedCount"`
 	// MaxStartedAt is the highest StartedAt of the cluster's successful exports.
 	MaxStartedAt time.Time `json:"maxStartedAt"`
+
+	Restores RestoreHistory `json:"restores,omitzero"`
 }
 
 // ReserveNumber returns the number of an export that starts now.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
@@ -60,18 +61,21 @@ func (r *recordRestorer) isStale(current records.Record, record backup.Record) b
 
 // CheckRecovery returns an error unless a finished restore of all of b, which began under
 // clusterMap, has left every record at least as new as it was when the backup began.
-// After a recovery, b must also be the cluster's latest backup, as far as lastExport shows; that may be zero.
+// After a recovery, the cluster's latest backup must also be restored, as far as lastExport shows; that may be zero.
 func (b *Backup) CheckRecovery(clusterMap *cluster.Map, counts Counts, lastExport ExportHistory) error {
 	if count := len(b.Summary.OmittedRecordIDs); count > 0 {
 		return fmt.Errorf("the backup lacks %d records", count)
 	}
-	switch {
+	restores := lastExport.Restores.selectSuspension(clusterMap)
+	switch later, isUnfinished := restores.findUnfinishedRestore(b.Summary.Header); {
+	case isUnfinished:
+		return fmt.Errorf("the restore of a later backup, exported at %s, has not finished; repeat it", later.StartedAt.UTC().Format(time.RFC3339))
 	case !clusterMap.Recovery.IsAwaitingRestore(): // A restore has suspended the empty cluster.
 	case b.Summary.ClusterID != clusterMap.ClusterID:
 		return errors.New("the backup is from another cluster, so it lacks the writes to this one")
 	case b.Summary.RecordCount == 0:
 		return errors.New("the backup has no record")
-	case lastExport.hasLaterExport(b.Summary.Header):
+	case lastExport.hasLaterExport(b.Summary.Header) && !slices.Contains(restores.Finished, getHeaderOrder(lastExport.Header)):
 		return fmt.Errorf("a later backup was exported at %s; restore that one too", lastExport.StartedAt.Format(time.RFC3339))
 	}
 	hasWholeVersions := b.Summary.Epoch != 0

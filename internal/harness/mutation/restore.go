@@ -57,6 +57,10 @@ func init() {
 			Old: " || record.Version.IsZero()", New: "",
 		},
 		{
+			Name: "older-backup-ends-an-unfinished-restore", File: directory + "restore_recovery.go", Test: "TestOlderBackupEndsASuspensionOnlyAfterTheLaterRestore",
+			Old: "case isUnfinished:", New: "case false && isUnfinished:",
+		},
+		{
 			Name: "old-backup-ends-a-suspension", File: directory + "restore_recovery.go", Test: "TestOldEmptyOrForeignBackupEndsNoSuspensionOfARecovery",
 			Old: "lastExport.hasLaterExport(b.Summary.Header)", New: "false",
 		},

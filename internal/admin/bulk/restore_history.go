@@ -1,0 +1,54 @@
+package bulk
+
+import (
+	"slices"
+
+	"pickett.example/maskstore/internal/admin/bulk/backup"
+	"pickett.example/maskstore/internal/cluster"
+)
+
+// RestoreHistory lists the whole restores of one state directory during the latest suspension.
+type RestoreHistory struct {
+	Suspension suspensionID  `json:"suspension"`
+	Started    []backupOrder `json:"started"`
+	Finished   []backupOrder `json:"finished"`
+}
+
+type suspensionID struct {
+	ClusterID                    string
+	RecoveredEpoch, ResumedEpoch uint64
+}
+
+func getHeaderOrder(header backup.Header) backupOrder {
+	return backupOrder{ClusterID: header.ClusterID, Epoch: header.Epoch, BackupTime: header.StartedAt.UnixMicro()}
+}
+
+// selectSuspension returns h if it belongs to the suspension of clusterMap, and otherwise an empty history that does.
+func (h *RestoreHistory) selectSuspension(clusterMap *cluster.Map) RestoreHistory {
+	if id := (suspensionID{clusterMap.ClusterID, clusterMap.Recovery.RecoveredEpoch, clusterMap.Recovery.ResumedEpoch}); id != h.Suspension {
+		return RestoreHistory{Suspension: id}
+	}
+	return *h
+}
+
+// AddRestore records the start or the end of a restore that began under clusterMap.
+func (h *RestoreHistory) AddRestore(clusterMap *cluster.Map, header backup.Header, isFinished bool) {
+	*h = h.selectSuspension(clusterMap)
+	orders := &h.Started
+	if isFinished {
+		orders = &h.Finished
+	}
+	if order := getHeaderOrder(header); !slices.Contains(*orders, order) {
+		*orders = append(*orders, order)
+	}
+}
+
+// findUnfinishedRestore returns a later backup than header whose restore has started, but not finished.
+func (h *RestoreHistory) findUnfinishedRestore(header backup.Header) (backup.Header, bool) {
+	for _, order := range h.Started {
+		if getHeaderOrder(header).isBefore(order) && !slices.Contains(h.Finished, order) {
+			return order.getHeader(), true
+		}
+	}
+	return backup.Header{}, false
+}

@@ -1,0 +1,32 @@
+package bulk
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/cluster"
+)
+
+func TestOlderBackupEndsASuspensionOnlyAfterTheLaterRestore(t *testing.T) {
+	c := newNamedCluster(t, "source")
+	c.putText("latex")
+	older, newer := c.beginBackupAt(getDay(1), 1).finish(), c.beginBackupAt(getDay(2), 1).finish()
+	for name, suspended := range map[string]*cluster.Map{
+		"new cluster": {ClusterID: "target"}, "recovery": {ClusterID: "source", Recovery: cluster.Recovery{RecoveredEpoch: 3}},
+	} {
+		var history ExportHistory
+		checkResult := func(source *Backup, step string, isAccepted bool) {
+			if err := source.CheckRecovery(suspended, Counts{}, history); (err == nil) != isAccepted {
+				t.Errorf("%s, %s: error = %v, expected acceptance: %t", name, step, err, isAccepted)
+			}
+		}
+		history.AddExport(newer.Summary.Header, history.ReserveNumber())
+		history.Restores.AddRestore(suspended, older.Summary.Header, false)
+		checkResult(newer, "after an interrupted older restore", true)
+		history.Restores.AddRestore(suspended, newer.Summary.Header, false)
+		checkResult(older, "after an interrupted newer restore", false)
+		history.Restores.AddRestore(suspended, newer.Summary.Header, true)
+		checkResult(older, "after a finished newer restore", true)
+		suspended = &cluster.Map{ClusterID: "source", Recovery: cluster.Recovery{RecoveredEpoch: 5}}
+		checkResult(older, "after another recovery", false)
+	}
+}
