@@ -21,7 +21,7 @@ func init() {
 			Old: "carried.removeKey(record.Key)", New: "",
 		},
 		{
-			Name: "carried-deletion-hides-a-record", File: directory + "keyless_deletions.go", Test: "TestCarriedKeylessDeletionKeepsLaterValues",
+			Name: "carried-deletion-hides-a-record", File: directory + "keyless_deletions.go", Test: "TestOwnBackupRestoresARecordThatFollowedAKeylessDeletion",
 			Old: "order != carried", New: "(true || order != carried)",
 		},
 		{
