@@ -74,12 +74,22 @@ Single runs of a static binary on a loaded machine, with an `RLIMIT_DATA` of 512
 
 | Case | Peak resident MiB |
 |---|---|
-| PUTs of 4 MiB with 8 of 40 servers paused, by 3 and by 64 callers | 290; 363 |
-| The same with 20 of 100 paused and 32 callers, at once and after 6 s without traffic | 368; 360 |
-| A record grows to 3.9 MB under 200 patches (last of six attempts) | 339 |
-| 64 patches whose copies grow their records; 60 that do so after a `test` | 365; 360 |
-| 24 patches of 3.9 MB; the large-record patches of gateway-9 | 335; 185 |
+| **At 95a70ca, with 40 servers** | |
+| The large-record patches of gateway-9 | 181 |
+| PUTs of 4 MiB with 8 servers paused, by 3 and by 64 callers | 331; 364 |
+| 4,096 stalled connections with full headers | 356 |
+| A record grows to 4 MB under 200 callers' patches | 330 |
+| 64 patches whose copies grow their records | 358 |
+| 24 patches of 3.9 MB | 346 |
+| 500 patches with paths of 51 tokens; four with 1,000 paths of 991 | 326; 333 |
+| 48 DELETEs of large records, with request IDs, beside 48 PUTs of 4 MiB | 361 |
+| **Only on earlier code** | |
+| PUTs of 4 MiB with 20 of 100 servers paused and 32 callers, at once and after 6 s without traffic | 368; 360 |
+| 60 patches whose copies follow a `test` | 360 |
 | 4,000 reads with a frozen audit disk | 255 |
 
-Behind nginx with default proxy settings, 32 callers ran the manual's edit loop on 12 lists through two gateways, with ten kills and pauses of up to 65 s.
-nginx logged 429 failed attempts of a PUT. Of 8,392 acknowledged edits, none was lost, and no entry was added twice.
+Only four writes at a time may outgrow their reservations, so two cases had timeouts: 185 of 600 requests on the growing record, and 34 of the 64 patches with copies. A second run had 92 and none.
+
+Behind nginx with Debian's `http` settings and default proxy settings, at 95a70ca, 28 callers ran the manual's edit loop on 12 lists through two gateways. Four more sent patches, and four plain PUTs.
+The gateways were killed seven times, and paused five times for up to 65 s. nginx logged 93 failed attempts of a PUT.
+Of 12,944 acknowledged edits, 4,950 patches and 5,807 plain PUTs, none was lost, no entry was added twice, and no read was stale. Without request IDs, six kills at 81f021f gave ten violations, among them [duplicates](bug-repeated-write-gets-412.md).
