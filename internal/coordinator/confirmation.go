@@ -112,7 +112,7 @@ func (c *Coordinator) confirmIfDueLocked() {
 	if !f.hasMajorityLocked(clusterMap) {
 		return
 	}
-	if a := f.attempt; !f.isTrusted() && a.isCurrent(clusterMap) && c.checkQuorumLocked(a.hasWriteQuorum) {
+	if a := f.attempt; !f.isTrusted() && a.isCurrent(clusterMap) && c.checkQuorumLocked(agentTimeout, a.hasWriteQuorum) {
 		f.extendTrust(a.startedAt + confirmationLifetime)
 	}
 	isTrusted := f.isTrusted()

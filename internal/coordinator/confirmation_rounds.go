@@ -30,9 +30,10 @@ type roundSchedule struct {
 
 // confirmationRequest is what one caller waits for.
 type confirmationRequest struct {
-	needsTrust bool
-	record     *wire.RecordID // nil for all records
-	schedule   *roundSchedule
+	needsTrust   bool
+	record       *wire.RecordID // nil for all records
+	schedule     *roundSchedule
+	agentTimeout time.Duration // set by askUntilConfirmed
 }
 
 func (c *Coordinator) isConfirmed(request confirmationRequest) bool {
@@ -46,19 +47,25 @@ func (c *Coordinator) isConfirmedLocked(request confirmationRequest) bool {
 	if f.isValid() && (!request.needsTrust || f.isTrusted()) {
 		return true
 	}
-	return request.record != nil && f.hasMajorityLocked(clusterMap) && f.attempt.isCurrent(clusterMap) && c.checkQuorumLocked(func(hasAnswered []bool) bool {
+	if !f.hasMajorityLocked(clusterMap) || !f.attempt.isCurrent(clusterMap) {
+		return false
+	}
+	if request.record == nil && request.agentTimeout < agentTimeout { // confirmIfDueLocked waits longer.
+		return c.checkQuorumLocked(request.agentTimeout, f.attempt.hasWriteQuorum)
+	}
+	return request.record != nil && c.checkQuorumLocked(request.agentTimeout, func(hasAnswered []bool) bool {
 		return f.attempt.countSurplus(hasAnswered, clusterMap.GetPartition(*request.record)) >= 0
 	})
 }
 
 // startRoundIfDue returns the servers to ask now.
-func (c *Coordinator) startRoundIfDue(request confirmationRequest, agentTimeout time.Duration) (clusterMap *cluster.Map, missing []cluster.Server) {
+func (c *Coordinator) startRoundIfDue(request confirmationRequest) (clusterMap *cluster.Map, missing []cluster.Server) {
 	f, s := &c.confirmation, request.schedule
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	clusterMap = c.Map()
 	lacksTrust := request.needsTrust && !f.isTrusted()
-	asksAllServers := lacksTrust && c.advanceTrustAttemptLocked(clusterMap, agentTimeout)
+	asksAllServers := lacksTrust && c.advanceTrustAttemptLocked(clusterMap, request.agentTimeout)
 	if c.isConfirmedLocked(request) || (s.askedMap == clusterMap && s.hasAskedAllServers == asksAllServers && clock.Now() < s.nextRoundAt) {
 		return clusterMap, nil
 	}
@@ -98,15 +105,16 @@ func (f *confirmation) listMissingServersLocked(record *wire.RecordID, lacksTrus
 
 // askUntilConfirmed returns false if ctx ends first.
 func (c *Coordinator) askUntilConfirmed(ctx context.Context, request confirmationRequest) bool {
+	request.agentTimeout = getAgentTimeout(ctx)
 	if c.isConfirmed(request) {
 		return true
 	}
-	f, timeout := &c.confirmation, getAgentTimeout(ctx)
+	f := &c.confirmation
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.background, cancel)()
 	for ctx.Err() == nil {
-		clusterMap, missing := c.startRoundIfDue(request, timeout)
+		clusterMap, missing := c.startRoundIfDue(request)
 		// The repetitions outlast a short deadline, which would otherwise hide a blocked path for good.
 		endsAt := clock.Now() + 4*rpc.StallTime
 		isNeeded := func() bool { return !c.isConfirmed(request) && (ctx.Err() == nil || clock.Now() < endsAt) }

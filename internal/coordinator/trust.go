@@ -26,14 +26,19 @@ type trustAttempt struct {
 	clusterMap     *cluster.Map
 	startedAt      time.Duration
 	agentDeadline  time.Duration
-	agentTimeout   time.Duration // that of the latest caller
 	agentsAskedAt  time.Duration
 	isAgentPending []bool // parallel to Options.RepairAgents
 	hasAnswered    []bool // parallel to clusterMap.Servers
 	asksAllServers bool
 	// isCounted is hasAnswered as it was before the latest finished check of the agents.
-	isCounted        []bool
-	isCheckingAgents bool
+	isCounted     []bool
+	runningChecks []*agentCheck // in the order of their starts
+}
+
+// agentCheck is a request to every agent, with the answers of the servers that preceded it.
+type agentCheck struct {
+	startedAt   time.Duration
+	hasAnswered []bool
 }
 
 // getAgentTimeout gives a silent agent at most a quarter of the time of ctx.
@@ -92,20 +97,29 @@ func (c *Coordinator) askAgent(agent cluster.Server, done func()) {
 
 // checkQuorumLocked reports whether isQuorum accepts the answers that count. An answer counts only once a later request to every
 // agent has ended or timed out, because this host may have had no network before. It starts those requests if only they are missing.
-func (c *Coordinator) checkQuorumLocked(isQuorum func(hasAnswered []bool) bool) bool {
+// timeout applies only to this caller.
+func (c *Coordinator) checkQuorumLocked(timeout time.Duration, isQuorum func(hasAnswered []bool) bool) bool {
 	a := c.confirmation.attempt
 	if isQuorum(a.isCounted) {
 		return true
 	}
-	if !a.isCheckingAgents && isQuorum(a.hasAnswered) {
-		a.isCheckingAgents = true
-		hasAnswered, timeout := slices.Clone(a.hasAnswered), a.agentTimeout
+	for _, check := range a.runningChecks {
+		if clock.Now() < check.startedAt+timeout {
+			return false
+		}
+		if isQuorum(check.hasAnswered) {
+			return true
+		}
+	}
+	if isQuorum(a.hasAnswered) {
+		check := &agentCheck{startedAt: clock.Now(), hasAnswered: slices.Clone(a.hasAnswered)}
+		a.runningChecks = append(a.runningChecks, check)
 		c.StartTask(func(ctx context.Context) {
-			c.waitForAgents(ctx, timeout)
+			c.waitForAgents(ctx, agentTimeout)
 			c.confirmation.mutex.Lock()
 			defer c.confirmation.mutex.Unlock()
-			if ctx.Err() == nil {
-				a.isCounted, a.isCheckingAgents = hasAnswered, false
+			if index := slices.Index(a.runningChecks, check); ctx.Err() == nil && index >= 0 {
+				a.isCounted, a.runningChecks = check.hasAnswered, a.runningChecks[index+1:]
 				c.confirmIfDueLocked()
 			}
 		})
@@ -135,7 +149,6 @@ func (c *Coordinator) advanceTrustAttemptLocked(clusterMap *cluster.Map, timeout
 	if !f.attempt.isCurrent(clusterMap) {
 		c.startTrustAttemptLocked(clusterMap, timeout)
 	}
-	f.attempt.agentTimeout = timeout
 	if a := f.attempt; !a.asksAllServers && (!slices.Contains(a.isAgentPending, true) || clock.Now() >= a.agentDeadline) {
 		a.asksAllServers = true
 		c.confirmIfDueLocked()

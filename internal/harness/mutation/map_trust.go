@@ -11,10 +11,10 @@ func init() {
 			Old: "!isTrusted && !c.options.IsForRepair", New: "false",
 		},
 		{Name: "trust-without-a-write-quorum", File: directory + "trust.go", Old: "surplus >= 0", New: "surplus >= -1"},
-		{Name: "write-quorum-overtakes-the-agents", File: directory + "trust.go", Old: "c.waitForAgents(ctx, timeout)", New: "c.waitForAgents(ctx, 0*timeout)"},
+		{Name: "write-quorum-overtakes-the-agents", File: directory + "trust.go", Old: "c.waitForAgents(ctx, agentTimeout)", New: "c.waitForAgents(ctx, 0*agentTimeout)"},
 		{
 			Name: "agents-are-asked-only-before-the-quorum", File: directory + "trust.go", Test: "TestAgentPrecedesRetiredServersWhenTheNetworkReturns",
-			Old: "c.waitForAgents(ctx, timeout)", New: "clock.Sleep(ctx, a.startedAt+timeout-clock.Now())",
+			Old: "c.waitForAgents(ctx, agentTimeout)", New: "clock.Sleep(ctx, a.startedAt+agentTimeout-clock.Now())",
 		},
 		{Name: "agent-vouches-for-an-untrusted-map", File: directory + "agents.go", Old: "confirmation.trustedUntil", New: "confirmation.expiresAt"},
 		{Name: "group-confirms-without-a-write-quorum", File: directory + "confirmation_rounds.go", Old: "record)) >= 0", New: "record)) >= -1"},
