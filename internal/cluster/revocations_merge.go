@@ -22,7 +22,10 @@ const (
 func SignRevocations(spec Revocations, key ed25519.PrivateKey) (*Revocations, error) {
 	document := Revocations{Version: spec.Version}
 	document.addEntries(spec.Serials, spec.Sites)
-	signed, err := signDocument(revocationsHeader, document, key)
+	signed, _, err := document.encodeMessage()
+	if err == nil {
+		signed, err = appendSignature(signed, key)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("revocation list: %w", err)
 	}
@@ -31,8 +34,8 @@ func SignRevocations(spec Revocations, key ed25519.PrivateKey) (*Revocations, er
 
 // ParseRevocations verifies and decodes one or more signed documents. The result does not alias signed.
 func ParseRevocations(signed []byte, key ed25519.PublicKey) (*Revocations, error) {
-	if len(signed) == 0 || len(signed) > MaxDocumentBytes {
-		return nil, fmt.Errorf("revocation list has %d bytes, expected 1 to %d", len(signed), MaxDocumentBytes)
+	if len(signed) == 0 || len(signed) > maxRevocationsBytes {
+		return nil, fmt.Errorf("revocation list has %d bytes, expected 1 to %d", len(signed), maxRevocationsBytes)
 	}
 	var documents []*Revocations
 	for lines := range slices.Chunk(bytes.SplitAfterN(signed, []byte("\n"), maxMergedDocumentCount*documentLineCount), documentLineCount) {
@@ -40,8 +43,8 @@ func ParseRevocations(signed []byte, key ed25519.PublicKey) (*Revocations, error
 		if len(document.signed) == 0 {
 			break
 		}
-		var decoded Revocations
-		if err := parseDocument(revocationsHeader, document.signed, key, &decoded); err != nil {
+		decoded, err := decodeRevocations(document.signed, key)
+		if err != nil {
 			return nil, fmt.Errorf("revocation list: %w", err)
 		}
 		if decoded.Version == 0 {
@@ -70,7 +73,7 @@ func (r *Revocations) Merge(other *Revocations) *Revocations {
 	if slices.Equal(documents, r.documents) || len(documents) > maxMergedDocumentCount {
 		return r
 	}
-	if union := uniteDocuments(documents); len(union.signed) <= MaxDocumentBytes {
+	if union := uniteDocuments(documents); len(union.signed) <= maxRevocationsBytes {
 		return union
 	}
 	return r
@@ -87,6 +90,15 @@ func (r *Revocations) SelectSignedDocument(random uint64) []byte {
 // getNewestDocument returns the signed document that a host of release 0.3.0 would keep.
 func (r *Revocations) getNewestDocument() *Revocations {
 	return slices.MaxFunc(r.documents, func(a, b *Revocations) int { return cmp.Compare(a.Version, b.Version) })
+}
+
+// SplitForStorage returns the signed document that release 0.3.0 would keep and, if r has several, all of them.
+// That release cannot parse a union, so a host stores it where a rollback ignores it.
+func (r *Revocations) SplitForStorage() (newest, union []byte) {
+	if r == nil || r.IsSingleDocument() {
+		return r.Signed(), nil
+	}
+	return r.getNewestDocument().signed, r.signed
 }
 
 func (r *Revocations) supersedesDocument(other *Revocations) bool {
@@ -163,7 +175,7 @@ func compareSiteRevocations(a, b SiteRevocation) int {
 
 // Subtract returns the entries of r that other lacks.
 func (r *Revocations) Subtract(other *Revocations) (serials []string, sites []SiteRevocation) {
-	if r == nil {
+	if r == nil || r == other {
 		return nil, nil
 	}
 	other = cmp.Or(other, &Revocations{})

@@ -22,6 +22,8 @@ const (
 	version1MapHeader = "maskstore-map/1\n" // lacks only optional fields
 	revocationsHeader = "maskstore-revocations/1\n"
 
+	revocationsDeltaHeader = "maskstore-revocations-delta/1\n"
+
 	signatureLineBytes = 88 + 1
 	// MaxDocumentBytes lets one frame carry both a map and a revocation list.
 	MaxDocumentBytes = 3 << 20
@@ -32,19 +34,39 @@ var ErrSignature = errors.New("signature is not from this cluster's authority")
 
 var signatureEncoding = base64.StdEncoding.Strict()
 
-func signDocument(header string, contents any, key ed25519.PrivateKey, extensions ...any) ([]byte, error) {
-	signed := []byte(header)
+func getMaxDocumentBytes(signed []byte) int {
+	if bytes.HasPrefix(signed, []byte(revocationsHeader)) {
+		return maxRevocationsBytes
+	}
+	return MaxDocumentBytes
+}
+
+// encodeDocument returns the lines that the signature covers.
+func encodeDocument(header string, contents any, extensions ...any) ([]byte, error) {
+	message := []byte(header)
 	for _, line := range append([]any{contents}, extensions...) {
 		encoded, err := json.Marshal(line)
 		if err != nil {
 			return nil, err
 		}
-		signed = append(append(signed, encoded...), '\n')
+		message = append(append(message, encoded...), '\n')
 	}
-	if size := len(signed) + signatureLineBytes; size > MaxDocumentBytes {
-		return nil, fmt.Errorf("document has %d bytes, expected at most %d", size, MaxDocumentBytes)
+	return message, nil
+}
+
+func signDocument(header string, contents any, key ed25519.PrivateKey, extensions ...any) ([]byte, error) {
+	message, err := encodeDocument(header, contents, extensions...)
+	if err != nil {
+		return nil, err
 	}
-	return append(signatureEncoding.AppendEncode(signed, ed25519.Sign(key, signed)), '\n'), nil
+	return appendSignature(message, key)
+}
+
+func appendSignature(message []byte, key ed25519.PrivateKey) ([]byte, error) {
+	if size, maxBytes := len(message)+signatureLineBytes, getMaxDocumentBytes(message); size > maxBytes {
+		return nil, fmt.Errorf("document has %d bytes, expected at most %d", size, maxBytes)
+	}
+	return append(signatureEncoding.AppendEncode(message, ed25519.Sign(key, message)), '\n'), nil
 }
 
 // parseDocument verifies the signature before it decodes anything. No two byte strings carry the
@@ -53,8 +75,8 @@ func parseDocument(header string, signed []byte, key ed25519.PublicKey, contents
 	if len(key) != ed25519.PublicKeySize {
 		return fmt.Errorf("public key has %d bytes, expected %d", len(key), ed25519.PublicKeySize)
 	}
-	if minBytes := len(header) + signatureLineBytes; len(signed) < minBytes || len(signed) > MaxDocumentBytes {
-		return fmt.Errorf("document has %d bytes, expected %d to %d", len(signed), minBytes, MaxDocumentBytes)
+	if minBytes, maxBytes := len(header)+signatureLineBytes, getMaxDocumentBytes(signed); len(signed) < minBytes || len(signed) > maxBytes {
+		return fmt.Errorf("document has %d bytes, expected %d to %d", len(signed), minBytes, maxBytes)
 	}
 	if !bytes.HasPrefix(signed, []byte(header)) {
 		return fmt.Errorf("document starts with %q, expected %q", signed[:len(header)], header)

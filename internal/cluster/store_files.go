@@ -23,6 +23,7 @@ import (
 const (
 	mapFileName         = "cluster.map"
 	RevocationsFileName = "revocations.list"
+	unionFileName       = "revocations.union" // see Revocations.SplitForStorage
 	confirmedFileName   = "confirmed-at"
 	lockFileName        = "state.lock"
 
@@ -107,11 +108,14 @@ func (s *Store) mergeDirectory(state *storeState) (persisted storeState, err err
 	if persisted.clusterMap != nil && persisted.confirmedAt.After(state.confirmedAt) {
 		state.confirmedAt = persisted.confirmedAt
 	}
-	persisted.revocations, err = loadDocument(filepath.Join(s.directory, RevocationsFileName), s.publicKey, ParseRevocations)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		if persisted.isDamaged = s.isDamagedFile(RevocationsFileName); !persisted.isDamaged {
-			return persisted, err
+	for _, name := range []string{unionFileName, RevocationsFileName} { // A writer removes the first after it has replaced the second.
+		list, err := loadDocument(filepath.Join(s.directory, name), s.publicKey, ParseRevocations)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if persisted.isDamaged = s.isDamagedFile(name); !persisted.isDamaged {
+				return persisted, err
+			}
 		}
+		persisted.mergeRevocations(list)
 	}
 	state.mergeRevocations(persisted.revocations)
 	return persisted, nil
@@ -119,7 +123,7 @@ func (s *Store) mergeDirectory(state *storeState) (persisted storeState, err err
 
 // CheckFiles returns an error if the store's directory has a damaged document, which OpenStore treats as missing.
 func (s *Store) CheckFiles() error {
-	for _, name := range []string{mapFileName, RevocationsFileName} {
+	for _, name := range []string{mapFileName, RevocationsFileName, unionFileName} {
 		if s.directory != "" && s.isDamagedFile(name) {
 			return fmt.Errorf("%s is damaged", filepath.Join(s.directory, name))
 		}
@@ -163,8 +167,8 @@ func (s *Store) writeDirectory(persisted, next storeState) error {
 			return err
 		}
 	}
-	if merged := persisted.revocations.Merge(next.revocations); merged != persisted.revocations {
-		if err := s.writeFile(RevocationsFileName, merged.signed); err != nil {
+	if merged := persisted.revocations.Merge(next.revocations); merged != persisted.revocations || merged != nil && persisted.isDamaged {
+		if err := s.writeRevocations(merged); err != nil {
 			return err
 		}
 	}
@@ -172,6 +176,19 @@ func (s *Store) writeDirectory(persisted, next storeState) error {
 		return nil
 	}
 	return s.writeFile(confirmedFileName, formatConfirmation(next.confirmedAt))
+}
+
+func (s *Store) writeRevocations(list *Revocations) error {
+	newest, union := list.SplitForStorage()
+	if union != nil {
+		if err := s.writeFile(unionFileName, union); err != nil {
+			return err
+		}
+	}
+	if err := s.writeFile(RevocationsFileName, newest); err != nil || union != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(s.directory, unionFileName))
 }
 
 func (s *Store) writeFile(name string, data []byte) error {

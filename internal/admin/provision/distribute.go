@@ -2,6 +2,7 @@ package provision
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -234,6 +235,7 @@ func (i *Issuer) runRound(ctx context.Context, client *coordinator.Coordinator, 
 	defer exchanges.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	i.cacheList(cmp.Or(offered, i.store.Revocations()))
 	round := exchangeRound{clusterMap: i.store.Map()}
 	servers := remote.GetServers(round.clusterMap)
 	finished := make(chan exchangeResult, len(servers))
@@ -261,22 +263,19 @@ func (i *Issuer) runRound(ctx context.Context, client *coordinator.Coordinator, 
 	return round, nil
 }
 
-// exchangeWithServer fails unless the server's list has the entries of offered. Its version would prove nothing.
+// exchangeWithServer fails unless the server's list has the entries of offered.
 func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coordinator, server cluster.Server, mapID wire.MapID, offered *cluster.Revocations) exchangeResult {
 	status, err := callServer(ctx, client, server, &wire.Request{Kind: wire.KindStatus, Map: mapID})
 	if err != nil {
 		return exchangeResult{server: server, err: err, stateErr: err}
 	}
-	// RevocationVersion is 0, so the reply carries the server's list.
-	control := &wire.ControlRequest{SignedRevocations: offered.Signed()}
-	reply, err := callServer(ctx, client, server, &wire.Request{Kind: wire.KindExchange, Map: mapID, Control: control})
-	if err != nil {
+	reply, revocations, err := i.exchangeLists(ctx, func(control *wire.ControlRequest) (*wire.Reply, error) {
+		return callServer(ctx, client, server, &wire.Request{Kind: wire.KindExchange, Map: mapID, Control: control})
+	}, status, offered)
+	if reply == nil {
 		return exchangeResult{server: server, err: err, stateErr: err}
 	}
-	result := exchangeResult{server: server, signedMap: reply.Control.SignedMap}
-	if signed := reply.Control.SignedRevocations; len(signed) > 0 {
-		result.revocations, result.err = cluster.ParseRevocations(signed, i.store.PublicKey())
-	}
+	result := exchangeResult{server: server, signedMap: reply.Control.SignedMap, revocations: revocations, err: err}
 	if offered == nil && reply.Map.Epoch == mapID.Epoch && reply.Map != mapID { // A fork must not block a revocation.
 		result.err = cluster.ErrFork
 	}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"pickett.example/maskstore/internal/atomicfile"
@@ -26,10 +27,15 @@ const (
 type Issuer struct {
 	// AllowsUnlistedSite permits certificates for a site that has no server, such as a clinic with only workstations.
 	AllowsUnlistedSite bool
+	// CompressesList makes Revoke add cluster.CompressionEntry, which cannot be undone.
+	CompressesList bool
 
 	authority *pki.Authority
 	store     *cluster.Store
 	admin     config.Client
+
+	listByVersion     sync.Map // see cacheList
+	downloadByVersion sync.Map // see waitForFirstDownload
 }
 
 // Certificate is an issued certificate.

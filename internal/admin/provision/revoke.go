@@ -152,46 +152,26 @@ func (i *Issuer) revokeLocally(selection Selection) ([]Certificate, error) {
 		return nil, err
 	}
 	revoked := []Certificate{}
-	var serials []string
 	for _, certificate := range selected {
-		serials = append(serials, cluster.NewKeyEntry(certificate.KeyHash), certificate.Serial) // Hosts and cookies of release 0.3.0 know no key hash.
 		if !certificate.IsRevoked {
 			certificate.IsRevoked = true
 			revoked = append(revoked, certificate)
 		}
 	}
-	// A certificate may be postdated past the cutoff of its ID or of its site.
-	cutoff := getTimeAfter(i.store.Revocations().GetLatestCutoff())
-	for _, id := range selection.IDs {
-		serials = append(serials, cluster.NewIDEntry(id, cutoff))
-	}
-	var sites []cluster.SiteRevocation
-	for _, site := range selection.Sites {
-		entry := cluster.SiteRevocation{Site: site, IssuedBefore: cutoff}
-		if time.Until(cutoff) > maxPostdating { // Hosts of release 0.3.0 would refuse the site's new certificates until then.
-			serials, entry.IssuedBefore = append(serials, cluster.NewSiteEntry(site, cutoff)), getTimeAfter(time.Time{})
-		}
-		sites = append(sites, entry)
-	}
-	if len(serials) == 0 {
-		serials = []string{cluster.MarkerEntry}
-	}
-	return revoked, i.store.StageRevocations(serials, sites, i.authority.Key())
+	return revoked, i.stageEntries(selection, selected)
 }
 
-// selectCertificates fails if an element of selection matches no certificate and no server, which is probably a typing error.
+// selectCertificates fails if an element of selection matches no certificate, server or revoked site, which is probably a typing error.
 // It also selects the keys of the revoked certificates, which release 0.3.0 did not list.
 func (i *Issuer) selectCertificates(selection Selection) ([]Certificate, error) {
 	issued, err := i.ListCertificates()
 	if err != nil {
 		return nil, err
 	}
-	selectedKeys := map[string]bool{}
+	known, selectedKeys := i.listKnownIdentities(), map[string]bool{}
 	selectBy := func(field string, values []string, matches func(Certificate, string) bool) {
 		for _, value := range values {
-			hasMatch := slices.ContainsFunc(remote.GetServers(i.store.Map()), func(server cluster.Server) bool {
-				return value != "" && matches(Certificate{Identity: pki.Identity{ID: server.ID, Site: server.Site}}, value)
-			})
+			hasMatch := value != "" && slices.ContainsFunc(known, func(identity pki.Identity) bool { return matches(Certificate{Identity: identity}, value) })
 			for _, certificate := range issued {
 				if matches(certificate, value) {
 					selectedKeys[string(certificate.PublicKey)], hasMatch = true, true
@@ -228,6 +208,19 @@ func (i *Issuer) selectCertificates(selection Selection) ([]Certificate, error) 
 		}
 	}
 	return slices.DeleteFunc(issued, func(c Certificate) bool { return !selectedKeys[string(c.PublicKey)] }), nil
+}
+
+// listKnownIdentities returns the servers of the map and the revoked sites, whose certificates this directory may lack.
+func (i *Issuer) listKnownIdentities() (identities []pki.Identity) {
+	for _, server := range remote.GetServers(i.store.Map()) {
+		identities = append(identities, pki.Identity{ID: server.ID, Site: server.Site})
+	}
+	if list := i.store.Revocations(); list != nil {
+		for _, entry := range list.Sites {
+			identities = append(identities, pki.Identity{Site: entry.Site})
+		}
+	}
+	return identities
 }
 
 func containsSite(sites []string, site string) bool {

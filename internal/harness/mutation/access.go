@@ -17,7 +17,7 @@ func init() {
 			Old: "!r.Revocations().IsSingleDocument()", New: "false",
 		},
 		{
-			Name: "site-revocation-without-a-marker", File: directory + "/revoke.go", Test: "TestStagedSiteRevocationWithoutCertificatesSpreads",
+			Name: "site-revocation-without-a-marker", File: directory + "/revocation_entries.go", Test: "TestStagedSiteRevocationWithoutCertificatesSpreads",
 			Old: "len(serials) == 0", New: "false",
 		},
 		{

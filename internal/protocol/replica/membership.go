@@ -36,7 +36,7 @@ func (r *Replica) handleExchange(request *wire.Request, reply *wire.Reply) wire.
 
 func (r *Replica) installSignedState(control *wire.ControlRequest) error {
 	if len(control.SignedRevocations) > 0 && !bytes.Equal(control.SignedRevocations, r.Revocations().Signed()) {
-		revocations, err := cluster.ParseRevocations(control.SignedRevocations, r.options.PublicKey)
+		revocations, err := r.Revocations().ParseUpdate(control.SignedRevocations, r.options.PublicKey)
 		if err != nil {
 			return err
 		}

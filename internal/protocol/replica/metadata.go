@@ -21,6 +21,8 @@ type metadata struct {
 	ServerID          string
 	SignedMap         []byte
 	SignedRevocations []byte `json:",omitempty"`
+	// RevocationsUnion is the second result of cluster.Revocations.SplitForStorage.
+	RevocationsUnion []byte `json:",omitempty"`
 	// Complete has one bit for each partition, set unless it is incomplete.
 	Complete  partitionSet
 	Undecided []undecidedRecord `json:",omitempty"`
@@ -73,11 +75,13 @@ func decodeMetadata(encoded []byte, serverID string) (metadata, error) {
 // encodeMetadata takes the map and the revocations as parameters, because
 // a new one must be durable before it is visible. The caller holds controlMutex.
 func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.Revocations) []byte {
+	newestList, union := revocations.SplitForStorage()
 	state := metadata{
 		FormatVersion:     1,
 		ServerID:          r.options.ServerID,
 		SignedMap:         clusterMap.Signed(),
-		SignedRevocations: revocations.Signed(),
+		SignedRevocations: newestList,
+		RevocationsUnion:  union,
 		Complete:          newPartitionSet(len(r.partitions)),
 		DeletedAt:         r.deletedAt,
 	}

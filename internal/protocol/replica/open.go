@@ -136,6 +136,9 @@ func (r *Replica) loadSignedState(stored metadata) (err error) {
 			return fmt.Errorf("stored map: %w", err)
 		}
 	}
+	if stored.RevocationsUnion != nil {
+		stored.SignedRevocations = stored.RevocationsUnion
+	}
 	if stored.SignedRevocations != nil {
 		parsed, err := cluster.ParseRevocations(stored.SignedRevocations, r.options.PublicKey)
 		if err != nil {

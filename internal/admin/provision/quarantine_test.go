@@ -1,0 +1,60 @@
+package provision_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
+)
+
+// The directory is older than the site, so it has none of the site's certificates.
+func TestQuarantineIsRepeatableWithoutTheSitesCertificates(t *testing.T) {
+	c := startWithSpareSites(t)
+	admin, _ := c.openAdminStore()
+	c.check(os.RemoveAll(admin.Admin.IssuedDirectory))
+	c.check(os.Mkdir(admin.Admin.IssuedDirectory, 0o700))
+	for range 2 {
+		c.runCommand(0, "cluster", "quarantine", c.Servers[0].Site)
+	}
+	c.expectText(c.runFailingCommand(1, "cluster", "quarantine", "unknown"), "no issued certificate has site")
+}
+
+func TestQuarantineRepeatsARevocationThatItSignedInAnOutage(t *testing.T) {
+	c := startWithSpareSites(t)
+	backup := c.copyAdminDirectory(c.Directory)
+	issuer, publicKey := c.openIssuerIn(backup), pki.GenerateKey().Public().(ed25519.PublicKey)
+	for index := range 600 { // Their report exceeds a pipe's 64 KiB.
+		_, err := issuer.Issue(pki.Identity{ID: fmt.Sprintf("%064d", index), Site: c.Servers[0].Site, Role: pki.RoleClient}, publicKey, time.Hour)
+		c.check(err)
+	}
+	c.sendList(cluster.Revocations{Version: 1, Serials: []string{cluster.NewIDEntry("ward", time.Now().AddDate(0, 0, 30))}})
+	c.runCommand(0, "cert", "revoke", "gateway")
+	configPath := c.createWorkstation("ward") // It is postdated past any cutoff that backup can choose alone.
+	c.expectAccess(configPath, c.Servers[1], true)
+
+	c.killProcesses(c.Servers...)
+	var standardError bytes.Buffer
+	quarantine := c.newCommand(t.Context(), "cluster", "quarantine", c.Servers[0].Site, getConfigFlag(backup))
+	quarantine.Stderr = &standardError
+	output, err := quarantine.StdoutPipe()
+	c.check(err)
+	c.check(quarantine.Start())
+	_, err = output.Read(make([]byte, 1)) // The first revocation has ended, and the rest of its report blocks the command.
+	c.check(err)
+	c.startProcesses(c.Servers...)
+	c.check(c.WaitUntilActive(t.Context()))
+	_, err = io.Copy(io.Discard, output)
+	c.check(err)
+	if err := quarantine.Wait(); err != nil {
+		t.Fatalf("cluster quarantine returned %v:\n%s", err, &standardError)
+	}
+	for _, server := range c.Servers[1:] {
+		c.expectAccess(configPath, server, false)
+	}
+}

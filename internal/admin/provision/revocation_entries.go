@@ -1,0 +1,78 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
+)
+
+// A list never shrinks, so other revocations must leave capacity for those of sites.
+const (
+	// siteReserveBytes is available only to revocations of sites.
+	siteReserveBytes = 256 << 10
+	// cutoffReserveBytes is the part of siteReserveBytes that is not available to the keys of the certificates that a cutoff covers.
+	cutoffReserveBytes = 64 << 10
+)
+
+// stageEntries adds the entries that revoke selection, whose known certificates are selected.
+func (i *Issuer) stageEntries(selection Selection, selected []Certificate) error {
+	list := i.store.Revocations()
+	// A certificate may be postdated past the cutoff of its ID or of its site.
+	cutoff := getTimeAfter(list.GetLatestCutoff())
+	serials, sites := newCutoffEntries(selection, cutoff)
+	isCompressed := i.CompressesList || list.HasCompressionEntry()
+	if isCompressed {
+		serials = append(serials, cluster.CompressionEntry)
+	}
+	var coveredEntries []string // of the certificates that every host refuses without them
+	for _, certificate := range selected {
+		entries := []string{cluster.NewKeyEntry(certificate.KeyHash), certificate.Serial} // Hosts and cookies of release 0.3.0 know no key hash.
+		issuedAt := certificate.IssuedAt()
+		hasCutoff := selection.coversHost(certificate.ID, certificate.Site) && !issuedAt.After(cutoff) || !issuedAt.After(list.GetCutoff(certificate.Identity))
+		if isCompressed && hasCutoff {
+			entries = entries[:1]
+		}
+		if hasCutoff && issuedAt.Before(time.Now()) || list.IsRevoked(pki.Identity{Serial: certificate.Serial}) {
+			coveredEntries = append(coveredEntries, entries...)
+		} else {
+			serials = append(serials, entries...)
+		}
+	}
+	reservedBytes, hasOnlySites := siteReserveBytes, len(selection.IDs)+len(selection.Serials) == 0
+	if hasOnlySites {
+		reservedBytes = cutoffReserveBytes
+	}
+	allEntries := slices.Concat(serials, coveredEntries)
+	switch err := list.CheckCapacity(allEntries, sites, reservedBytes); {
+	case err == nil:
+		serials = allEntries
+	case hasOnlySites: // Issue still refuses the omitted keys, because their certificates are revoked.
+	case errors.Is(err, cluster.ErrListFull) && !isCompressed:
+		return fmt.Errorf("%w; once no host runs release 0.3.0, repeat the command with --compress-list", err)
+	default:
+		return err
+	}
+	if len(serials) == 0 {
+		serials = []string{cluster.MarkerEntry}
+	}
+	return i.store.StageRevocations(serials, sites, i.authority.Key())
+}
+
+// newCutoffEntries returns the entries for the IDs and the sites of selection.
+func newCutoffEntries(selection Selection, cutoff time.Time) (serials []string, sites []cluster.SiteRevocation) {
+	for _, id := range selection.IDs {
+		serials = append(serials, cluster.NewIDEntry(id, cutoff))
+	}
+	for _, site := range selection.Sites {
+		entry := cluster.SiteRevocation{Site: site, IssuedBefore: cutoff}
+		if time.Until(cutoff) > maxPostdating { // Hosts of release 0.3.0 would refuse the site's new certificates until then.
+			serials, entry.IssuedBefore = append(serials, cluster.NewSiteEntry(site, cutoff)), getTimeAfter(time.Time{})
+		}
+		sites = append(sites, entry)
+	}
+	return serials, sites
+}

@@ -1,0 +1,76 @@
+package provision
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
+)
+
+// newHostEntries returns the entries of the workstations from firstIndex up to endIndex, which were revoked by ID at different times.
+func newHostEntries(firstIndex, endIndex int, hasSerials bool) (entries []string) {
+	for index := firstIndex; index < endIndex; index++ {
+		id := fmt.Sprintf("north-ws-%05d", index)
+		digest := sha256.Sum256([]byte(id))
+		entries = append(entries, cluster.NewKeyEntry(pki.KeyHash(digest[:])), cluster.NewIDEntry(id, time.Unix(1e9+int64(index)*997, 0)))
+		if hasSerials {
+			entries = append(entries, hex.EncodeToString(digest[len(digest)-pki.SerialBytes:]))
+		}
+	}
+	return entries
+}
+
+func TestFullListStillRevokesSites(t *testing.T) {
+	t.Parallel()
+	const hostBytes = 89
+	for _, freeBytes := range []int{siteReserveBytes, 1000} {
+		f := newFixture(t)
+		var issued Certificate
+		for index := range 20 {
+			issued = f.issueWithNewKey(pki.Identity{ID: fmt.Sprint("ward-", index), Site: "site-2", Role: pki.RoleClient})
+		}
+		f.check(f.store.StageRevocations(newHostEntries(0, (cluster.MaxDocumentBytes-freeBytes)/hostBytes, true), nil, f.authority.Key()))
+		_, err := f.revokeLocally(Selection{IDs: []string{"gateway"}})
+		f.expectError(err, "--compress-list")
+		_, err = f.revokeLocally(Selection{Sites: []string{issued.Site}})
+		f.check(err)
+		list := f.store.Revocations()
+		if !list.IsRevoked(issued.Identity) || list.IsKeyRevoked(issued.KeyHash) != (freeBytes > cutoffReserveBytes) {
+			t.Errorf("with %d free bytes, IsRevoked is %t and IsKeyRevoked is %t", freeBytes, list.IsRevoked(issued.Identity), list.IsKeyRevoked(issued.KeyHash))
+		}
+		_, err = f.Issue(issued.Identity, issued.PublicKey, time.Hour)
+		f.expectError(err, "revoked")
+	}
+}
+
+func TestCompressedListHoldsThreeFleets(t *testing.T) {
+	t.Parallel()
+	const plainHostCount, hostCount = 33_000, 120_000
+	f := newFixture(t)
+	first := f.issueWithNewKey(pki.Identity{ID: "first", Site: "site-2", Role: pki.RoleClient})
+	last := f.issueWithNewKey(pki.Identity{ID: "last", Site: "site-2", Role: pki.RoleClient})
+	plain := f.publishEntries(newHostEntries(0, plainHostCount, true))
+	f.CompressesList = true
+	_, err := f.revokeLocally(Selection{IDs: []string{first.ID}})
+	f.check(err)
+	f.CompressesList = false
+	f.check(f.store.StageRevocations(newHostEntries(plainHostCount, hostCount, false), nil, f.authority.Key()))
+	_, err = f.revokeLocally(Selection{Serials: []string{last.Serial}})
+	f.check(err)
+	list := f.store.Revocations()
+	t.Logf("the list of %d hosts has %d bytes", hostCount, len(list.Signed()))
+	if count := plain.CountMissing(list); count > 0 {
+		t.Errorf("the compressed list lacks %d entries", count)
+	}
+	for _, certificate := range []Certificate{first, last} {
+		cookieIdentity := certificate.Identity
+		cookieIdentity.KeyHash = pki.KeyHash{}
+		if !list.IsKeyRevoked(certificate.KeyHash) || !list.IsRevoked(cookieIdentity) {
+			t.Errorf("the list spares the key or a cookie of %s", certificate.ID)
+		}
+	}
+}

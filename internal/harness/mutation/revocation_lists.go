@@ -1,0 +1,48 @@
+package mutation
+
+// The simulator revokes nothing and confirms no map, so only tests catch these flaws.
+func init() {
+	const directory = "internal/admin/provision"
+	for _, mutation := range []Mutation{
+		{
+			Name: "full-list-blocks-a-quarantine", File: directory + "/revocation_entries.go", Test: "TestFullListStillRevokesSites",
+			Old: "case hasOnlySites:", New: "case false:",
+		},
+		{
+			Name: "compressed-list-omits-every-serial", File: directory + "/revocation_entries.go", Test: "TestCompressedListHoldsThreeFleets",
+			Old: "isCompressed && hasCutoff", New: "isCompressed",
+		},
+		{
+			Name: "administrator-transfers-whole-lists", File: directory + "/list_exchange.go", Test: "TestExchangeTransfersOnlyNewEntries",
+			Old: "if list.HasContentVersion()", New: "if false",
+		},
+		{
+			Name: "any-version-identifies-a-list", File: "internal/cluster/revocations_delta.go", Test: "TestVersionOfThePreviousReleaseIdentifiesNoList",
+			Old: " && r.Version <= r.entryVersion+2", New: "",
+		},
+		{
+			Name: "quarantine-revokes-only-once", File: "cmd/maskstore/cluster.go", Test: "TestQuarantineRepeatsARevocationThatItSignedInAnOutage",
+			Old: "if report.IsFinal()", New: "if report.Version > 0",
+		},
+		{
+			Name: "revoked-site-is-unknown", File: directory + "/revoke.go", Test: "TestQuarantineIsRepeatableWithoutTheSitesCertificates",
+			Old: "range list.Sites", New: "range list.Sites[:0]",
+		},
+		{
+			Name: "bundle-has-several-lists", File: directory + "/bundle.go", Test: "TestBundleHasOneRevocationDocument",
+			Old: "!list.IsSingleDocument()", New: "false",
+		},
+	} {
+		mutation.TestPackage, mutation.IsBeyondSeeds = "./"+directory, true
+		addMutations([]Mutation{mutation})
+	}
+	addMutations([]Mutation{{
+		Name: "previous-release-finds-a-union", File: "internal/cluster/revocations_merge.go", IsBeyondSeeds: true,
+		Test: "TestPreviousReleaseOpensMetadataWithAUnion", TestPackage: "./internal/protocol/replica",
+		Old: "r.getNewestDocument().signed, r.signed", New: "r.signed, nil",
+	}, {
+		Name: "short-deadline-confirms-for-all-callers", File: "internal/coordinator/trust.go", IsBeyondSeeds: true,
+		Test: "TestShortDeadlineShortensOnlyItsOwnWaitForAgents", TestPackage: "./internal/coordinator",
+		Old: "c.waitForAgents(ctx, agentTimeout)", New: "c.waitForAgents(ctx, timeout)",
+	}})
+}

@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+func signList(t *testing.T, version uint64, serials ...string) *cluster.Revocations {
+	list, err := cluster.SignRevocations(cluster.Revocations{Version: version, Serials: serials}, signingKey)
+	requireNoError(t, err)
+	return list
+}
+
+func (f *fixture) sendListUpdate(signed []byte) wire.Status {
+	return f.send(pki.RoleAdmin, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: signed}}).reply.Status
+}
+
+func TestPreviousReleaseOpensMetadataWithAUnion(t *testing.T) {
+	f, newest := startFixture(t, newOptions(t)), signList(t, 2, "a")
+	f.sendListUpdate(newest.Signed())
+	f.sendListUpdate(signList(t, 1, "b").Signed())
+	f.reopen()
+	stored, err := decodeMetadata(f.log.Metadata(), f.options.ServerID)
+	requireNoError(t, err)
+	requireEqual(t, "list of release 0.3.0", stored.SignedRevocations, newest.Signed())
+	requireEqual(t, "entries", f.Revocations().Serials, []string{"a", "b"})
+}
+
+func TestDeltaReconstructsOnlyTheSignedList(t *testing.T) {
+	base, next := signList(t, 1, "a"), signList(t, 2, "a", "b")
+	delta, err := next.SignDelta(base, signingKey)
+	requireNoError(t, err)
+	fork, later := signList(t, 1, "c"), signList(t, 3, "c")
+	for initial, expected := range map[*cluster.Revocations]*cluster.Revocations{base: next, next: next, fork: fork, later: later} {
+		f := startFixture(t, newOptions(t))
+		f.sendListUpdate(initial.Signed())
+		requireEqual(t, "refusal", f.sendListUpdate(delta) == wire.StatusInvalid, initial == fork)
+		f.reopen()
+		requireEqual(t, "list", f.Revocations().Signed(), expected.Signed())
+	}
+}
