@@ -43,6 +43,6 @@ func init() {
 	}, {
 		Name: "short-deadline-confirms-for-all-callers", File: "internal/coordinator/trust.go", IsBeyondSeeds: true,
 		Test: "TestShortDeadlineShortensOnlyItsOwnWaitForAgents", TestPackage: "./internal/coordinator",
-		Old: "c.waitForAgents(ctx, agentTimeout)", New: "c.waitForAgents(ctx, timeout)",
+		Old: "if isQuorum(check.hasAnswered)", New: "if a.isCounted = check.hasAnswered; isQuorum(a.isCounted)",
 	}})
 }
