@@ -166,6 +166,7 @@ Another model instance, which had written none of the code, checked these change
 ## Changes since release 0.3.0
 
 Each verdict is from a model-run tester that had written none of the code, and that read the commits of one area since 5295b29. Tests that only gained cases are omitted.
+One more model read every removed line of the 90 files that had one at 8a8e6f4, agreed with the verdicts, and supplied the missing ones.
 
 ### Storage and the register
 
@@ -207,6 +208,13 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | `startChange` repeated a refused change also after the suspension | **Slightly weaker. Narrowed** as its reviewer proposed |
 | A server that has stopped on a full disk does not count as refusing a map | Justified |
 | After an interrupted `recover` with unread copies, progress with q servers is checked only after another run (`needsAnotherRecovery`) | **Weaker for progress, and left** |
+| The mutations `chain-fence-allows-ballots`, `recover-skips-the-wait` and `recover-skips-the-expiry` were deleted although their rules remained (58728f6) | **Weaker. Restored** (4fd23fc) |
+| Two mutations went with their code; five name new tests; `TestProposalThatSettleOmitsDoesNotSucceed` and two tests of `settle` require the suspension | As strict |
+| Only a change of servers extends the progress deadline; a patch's unknown outcome needs a cause; stopped clocks and lost groups | Stricter |
+| The simulated administrator takes a changed record's vouched candidate and ends an interrupted suspension; disk faults skip empty `.new` files | As strict |
+| In the check of late results, a lost copy counts until its member's catch-up (b514dd3, after seed 121155325) | The checker was wrong. **Slightly too wide. Narrowed** by its reviewer (4fd23fc) |
+| Liars confirm a suspension in two thirds of the seeds (4bdf498) | Stricter. An unignored liar takes part in 308 of 557 lossy recoveries, instead of 92 of 505. |
+| Four mutations of returned disks, positions and `settle` follow the code or name a new test | As strict |
 
 ### Keys, backup and import
 
@@ -223,6 +231,10 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | Import's model allowed a dispute in any chart that was in use and got another patient; the mutation `undo-forgets-withholding` became a larger flaw | **Looser. Tightened** with the fixes of import6 |
 | `TestSwappedMapWithoutPatientsWithholdsTheChart` no longer catches `misfiled-patient-is-no-dispute` | A new test catches it. |
 | `TestCompletionOfARevocationCoversAPostdatedWorkstation` repeats the revocation itself | **Weaker for progress, and left** |
+| The coordinator's fixture starts with a trusted map; two tests expect no initial confirmation; a test of ledgers uses a real backup | As strict |
+| A random sequence of key commands that has revoked nobody ends with a revocation (7433e1b, after two such seeds) | As strict for safety. **Slightly weaker, and left:** it no longer shows that a drawn revocation succeeded. |
+| Import's model expects `withheld` in a chart that a map vacates for a disputed one (3b19f20, after seed 4) | Justified, but it missed the rule's removal for complete exports. |
+| Five tests of import confirm with `--confirm-identity`; ten mutations follow the code or have new tests | As strict, except two mutations that each disabled two checks |
 
 ### The gateway and patches
 
@@ -242,11 +254,12 @@ Each verdict is from a model-run tester that had written none of the code, and t
 | The simulated connection and queue | No check changed. The connection reports no upload progress, and no crash interrupts a ticket's renewal. |
 | `TestContendingLargeValuesFinishOnSlowLinks` no longer catches its three mutations | **Weaker. Restored** (669ef29), and then judged as strict |
 | `TestConcurrentSendersGetTheirOwnReplies` connects first | **Slightly weaker. Restored** (01977f7), and then judged as strict |
-| `TestTransportShrinksItsWindowBehindAFullLink` allows a backlog of 0.75 s instead of 1 s (10689f7) | Lowered while it passed, so that it catches a mutation. No second reader has judged that. |
+| `TestTransportShrinksItsWindowBehindAFullLink` allows a backlog of 0.75 s instead of 1 s (10689f7) | Stricter. 40 seeds give at most 0.59 s. |
 | `TestLostProbeCostsNeitherATimeoutNorADial`, which is new, was narrowed by bf36c3d | **Narrower, and left** |
 | `TestThreeLargeUpdatesOnSlowLinksFinishWithinAMinute` became an expected failure when its fix was undone | **Weaker.** It is KB19's test. A passing one bounds that time at 75 s. |
 | The real-time fixture turns the congestion window off again | No assertion is weaker, but these tests cannot notice a false congestion. |
 | `TestOutageIsNeverNotFound` expects exit code 4 instead of 5 | As strict. It now also requires that the put had no effect. |
+| The tests of slow uploads model the kernel's retransmissions (371df1e) | As strict or stricter |
 
 ## What the simulator still allows
 

@@ -31,5 +31,5 @@ verify and preserve without decoding it. A field on the first line would make th
 
 ## Mutations
 
-The epochs and the suspension now mask three older rules, so no test catches their mutations, and those are removed: the two waits of `recover`, and the highest ballot of a chain fence.
-The rules stay for clients of earlier releases. Three mutations of the clock-based counter went with its code.
+The epochs and the suspension mask three older rules: the two waits of `recover`, and the highest ballot of a chain fence.
+The rules stay for clients of earlier releases. Their mutations were removed, and after a review restored with tests that use such clients. Three mutations of the clock-based counter went with its code.

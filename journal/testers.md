@@ -34,6 +34,13 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | recovery6 | 117993b | Fixes of recovery5 and storage5 | 7 | Three recoveries beside two liars |
 | transport6 | 117993b | Fixes of transport5 | 3 | 819 reads under firewalls, outages, pauses and lies |
 | history7 | 06ffc3d | Histories of reads, writes and patches | 0 | 205,218 recorded operations beside liars, faults and both releases |
+| core8 | 8a8e6f4 | The core; fixes of recovery6 | 7 | 72,832 recorded operations beside two liars; 216 cases of damaged files |
+| clients8 | 8a8e6f4 | Clients, and histories | 6 | 109,001 recorded operations under faults, beside exports, restores, imports, key rotations and revocations |
+| tools8 | 8a8e6f4 | The operator's commands; fixes of keys6 | 5 | 89,715 checked operations beside both releases; 280 revocations |
+| restore8 | 7433e1b | The fix of recovery6-7 | 4 | Eight orders of restores through three clusters |
+| transport8 | 4bdf498 | Fixes of transport6 and of leads | 7 | 10,219 recorded operations; writes at a round trip of 3 s |
+| import8 | 442d3f3 | Fixes of import5-1 and import6 | 9 | 891 writes beside killed importers and two liars |
+| recovery8 | 5522915 | Fixes of core8 and of leads | 3 | 84,095 operations under ordinary faults; nine runs of the runbook for lost disks |
 
 No tester has yet tried the fixes of the finds of keys6, gateway7, import6, recovery6 and transport6, the repetition of summaries, or the fix of simulator-1. Those of KB28, KB30, KB12 to KB15 and storage-lead-1 were only read.
 
@@ -52,7 +59,7 @@ Each range was new. Every failure has a file `bug-*.md`.
 | 108100000 | 84,000, of which 30,000 with `--patches` | 9802c28 | 0 |
 | 109000000 | 25,500 | With inspections and stopped clocks | 0 |
 | 109300000 | 120,000, of which 56,000 with `--patches` | 69dbded | 1 stall |
-| 109500000 | 44,000, of which 20,000 with `--patches` | f297ae4 | 1 refused map, still open (simulator-2) |
+| 109500000 | 44,000, of which 20,000 with `--patches` | f297ae4 | 1 refused map |
 | 109700000 | 48,000 | 0384e63 | 0 |
 | 110000000 | 28,000, of which 14,000 lose a group | With the fixes of core3 and tools4 | 5 stalls, and 5 [verdicts of the checker that were changed](simulation-campaigns.md) |
 | 112000000 | 10,000 with `--patches` | With request IDs | 1 stall |
@@ -60,6 +67,10 @@ Each range was new. Every failure has a file `bug-*.md`.
 | 115000000 | 12,000, of which 6,500 lose a group | 8b139c2 | 0 |
 | 113000000, 116000000 | 13,000 | With the fixes of the transport | 0 |
 | 118000000 | 12,000 | With the fixes of storage5 | 0 |
+| 121000000 | 302,000, half with `--patches` | 8a8e6f4 | 3 refused changes, 1 refused map, 2 stalls, and 1 [verdict of the checker that was changed](simulation-campaigns.md) |
+| 122000000 | 38,000, of which 4,000 lose a group | c64d49b to 7ab4055 | 1 false suspect |
+| 123000000, 125000000 | 32,100 | With the later fixes of the transport and of patches | 1 refused map and 1 refused change, which pass with the fixes of simulator-2 and simulator-3 |
+| 126000000 | 9,000 | With the fixes of core8 | 0 |
 
 From 106000000 on, a range has gaps.
 
@@ -87,22 +98,8 @@ They come from reading or from a single observation.
 
 | Area | Lead |
 |---|---|
-| Recovery | Three full disks in an unrelated group block `settle` and the end of a suspension, because both sign an epoch. |
-| Recovery | `settle` and `recover` need a confirmation within 2 s, so they should fail at a longer round trip. |
-| Recovery | A liar or a full disk may refuse a dispute. Returned disks under servers of release 0.3.0 have not run. |
-| Membership | `cluster apply` may blame a correct member that restarts at the end of the command's own catch-up. That of release 0.3.0 can delete a returned disk's copies. |
-| Storage | A snapshot from between a repair and the next activation, or with an interrupted compaction, may pass as current. |
-| Storage | While a server has unreadable data of an unknown length, agents save no position for it. |
-| Agents | 512 proposals of a stalled group may hide those of higher partitions. The limit on refills counts records, not bytes. |
-| Agents | A fleet's start may evict confirmations from an agent's 128 connections. It has not been measured with the new confirmation. |
-| Client | A liar's reply above 32 KiB may end the postponement of all timeouts on a slow link. |
-| Client | `Open` and `Close` wait for a blocked state directory. |
-| Import | Four testers in a row found holes in the withholding of disputed charts, because each merge infers the dispute anew. Binding each chart to one person, which only a confirmation changes, may close them all. |
-| Import | A client that blanks or deletes the first person's Patient may end `other-person`. A complete export with a wrong map empties a chart that the map gives to nobody. |
-| Import | After a killed undo, an import can stay `interrupted-import` and block the undo, until the import is undone first. |
-| Client | A pause counts as a long round trip, and may then exclude servers of release 0.3.0 from a write for seconds. |
+| Membership | `cluster apply` of release 0.3.0 can delete a returned disk's copies. A server that returns to that release during a suspension does not protect them. |
+| Agents | The limit on refills counts records, not bytes. |
+| Agents | A fleet's start may evict confirmations from an agent's 1,024 connections. It has not been measured with the new confirmation. |
 | Storage | A supervisor that restarts a server resets its 5 minutes of waiting for a manifest. |
-| Recovery | A returned disk does not protect a partition that has only pending versions. |
-| Import | Nobody has tried a kill during a confirmation, a dispute across a restore, or an importer of release 0.3.0 after writes with request IDs. |
-| Gateway | Gateways that share a certificate ID also share one client's part of the writers' queue. |
-| Gateway | `/readyz` does not confirm the map, so a ready gateway's first call may fail. |
+| Import | Nobody has tried two interrupted undos, disputes under faults of servers, or an importer of release 0.3.0 after a confirmation or writes with request IDs. |
