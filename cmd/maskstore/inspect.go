@@ -30,13 +30,13 @@ func runInspect(command *cobra.Command, key string, showValues bool) error {
 	if err != nil {
 		return err
 	}
-	defer session.coordinator.Close()
+	ctx, cancel := newTimeoutContext(command)
+	defer cancel()
+	defer closeWithinDeadline(ctx, session.coordinator)
 	keyring, err := session.config.LoadKeyring(session.coordinator.Map())
 	if err != nil {
 		return err
 	}
-	ctx, cancel := newTimeoutContext(command)
-	defer cancel()
 	report := inspect.Inspect(ctx, session.coordinator, keyring, key)
 	if !showValues {
 		report.RemoveValues()

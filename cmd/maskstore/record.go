@@ -161,7 +161,7 @@ func runWithClient(command *cobra.Command, operation func(context.Context, *mask
 	if err != nil {
 		return err
 	}
-	defer client.Close()
+	defer closeWithinDeadline(ctx, client)
 	return operation(ctx, client)
 }
 

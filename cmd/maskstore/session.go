@@ -1,6 +1,10 @@
 package main
 
 import (
+	"context"
+	"io"
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/cluster"
@@ -8,6 +12,9 @@ import (
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
 )
+
+// minCloseTime allows a second for the queued requests, and another for the state directory.
+const minCloseTime = 2 * time.Second
 
 // session is a connection to the cluster for a command that needs more than the public client offers.
 type session struct {
@@ -29,4 +36,18 @@ func openSession(command *cobra.Command) (s session, err error) {
 		Credentials: s.credentials, Store: s.store, RepairAgents: s.config.RepairAgents, Logger: newWarningLogger(command),
 	})
 	return s, err
+}
+
+// closeWithinDeadline waits for client.Close, which a locked state directory delays, until the deadline of ctx, but allows it at least minCloseTime.
+func closeWithinDeadline(ctx context.Context, client io.Closer) {
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		_ = client.Close()
+	}()
+	deadline, _ := ctx.Deadline()
+	select {
+	case <-closed:
+	case <-time.After(max(time.Until(deadline), minCloseTime)):
+	}
 }

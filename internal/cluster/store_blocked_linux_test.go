@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -66,4 +67,18 @@ func TestBlockedSaveMergesTheMapOfAnotherProcess(t *testing.T) {
 			t.Errorf("the map is %v and the error %v, expected %v and ErrConflict only for a fork", store.Map().ID(), err, expected.ID())
 		}
 	}
+}
+
+// A write to a frozen file system keeps the process from exiting. Freezing one needs root, so this test only detects the write.
+func TestOpenStoreWritesNothing(t *testing.T) {
+	knownbug.ExpectFailure(t, "transport8-6", "OpenStore modified its directory", func(t *testing.T) {
+		f, modifiedAt := newStoreFixture(t), time.Unix(1e9, 0)
+		f.openStore()
+		f.check(os.Chtimes(f.directory, modifiedAt, modifiedAt))
+		f.openStore()
+		info, err := os.Stat(f.directory)
+		if f.check(err); !info.ModTime().Equal(modifiedAt) {
+			t.Error("OpenStore modified its directory")
+		}
+	})
 }

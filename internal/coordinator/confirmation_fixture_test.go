@@ -32,6 +32,12 @@ type fixture struct {
 	polls chan poll
 	// handleRepeat, if set, replaces every link's Repeat.
 	handleRepeat func(rpc.Repetition) (nextAt time.Duration)
+	isClosed     bool
+}
+
+func (f *fixture) Close() error {
+	f.isClosed = true
+	return f.Coordinator.Close()
 }
 
 // poll is an Exchange that a mock server has received.

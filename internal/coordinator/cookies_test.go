@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
@@ -25,7 +24,6 @@ type probeSocket struct {
 	net.PacketConn
 	replies chan []byte
 	closed  chan struct{}
-	closing sync.Once
 }
 
 func (s *probeSocket) WriteTo(data []byte, _ net.Addr) (int, error) {
@@ -50,7 +48,7 @@ func (s *probeSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 }
 
 func (s *probeSocket) Close() error {
-	s.closing.Do(func() { close(s.closed) })
+	close(s.closed)
 	return nil
 }
 
@@ -63,7 +61,9 @@ func (f *fixture) loadCookies(isUsable bool) {
 	f.transport = openTransport(f.t.Context(), f.options)
 	f.t.Cleanup(func() {
 		f.tasks.Wait()
-		_ = f.transport.Close()
+		if !f.isClosed {
+			_ = f.transport.Close()
+		}
 	})
 	var routes []transportclient.SavedRoute
 	for index, server := range f.Map().Servers {

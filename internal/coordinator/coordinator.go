@@ -89,10 +89,6 @@ func (c *Coordinator) Close() error {
 	c.stopBackground()
 	c.mutex.Unlock()
 	peers := c.Stop()
-	saving, stopSaving := applyDefaultTimeout(context.Background())
-	defer stopSaving()
-	runUntilDone(saving, c.tasks.Wait)
-
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	var closing sync.WaitGroup
@@ -100,6 +96,10 @@ func (c *Coordinator) Close() error {
 		closing.Go(func() { peer.Close(ctx) })
 	}
 	closing.Wait()
+
+	saving, stopSaving := applyDefaultTimeout(context.Background())
+	defer stopSaving()
+	runUntilDone(saving, c.tasks.Wait)
 	isSaved := runUntilDone(saving, func() {
 		c.logSaveError(c.transport.Close())
 		_ = c.saveStore()
