@@ -1,8 +1,6 @@
 package rpc
 
 import (
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,67 +14,61 @@ const concurrentValueCount = 4
 // from which a reply in datagrams sets busyUntil, so that a series of those cannot prolong a wait.
 const minDownloadBytes = 4 << 10
 
+// maxSmallReplyBytes bounds a reply whose value has at most wire.MaxSmallValueBytes.
+var maxSmallReplyBytes = (&wire.Request{Kind: wire.KindRead, ValueChoice: wire.ValueHighest, SmallValueOnly: true}).GetReplyLimit()
+
 // Downlink is what the Peers of one client know of the link that their replies share. The zero value is idle.
 //
 // While a value arrives slowly from any server, the other servers' replies may wait behind them. A timeout
 // would discard those replies and make the operation ask for further copies, which then delay the next ones.
-type Downlink struct {
+//
+// Replies above maxSmallReplyBytes count separately. A smaller reply overtakes them,
+// so it does not wait for them, and its arrival proves nothing about those that do.
+type Downlink struct{ small, large downloadState }
+
+// downloadState describes the downloads of one size class.
+type downloadState struct {
 	busyUntil atomic.Int64
 	// overtakenUntil is when the latest download to finish was requested. Input that was due before that is not behind it.
 	overtakenUntil atomic.Int64
-
-	mutex   sync.Mutex        // no other lock is acquired under it
-	sources []*downloadSource // those with recent progress
 }
 
-// downloadSource is one server's part of a Downlink.
-type downloadSource struct {
-	busyUntil time.Duration // guarded by Downlink.mutex
-	// requestedSince precedes the requests of the server's unfinished downloads.
-	requestedSince atomic.Int64
+// getWaitEnd returns until when input that was due at dueAt may be behind these downloads, or 0.
+func (s *downloadState) getWaitEnd(dueAt time.Duration) time.Duration {
+	if int64(dueAt) < s.overtakenUntil.Load() {
+		return 0
+	}
+	return time.Duration(s.busyUntil.Load())
 }
 
 // getRemainingWait returns how much longer to wait for input that was due at dueAt. It is not positive if the link is idle.
 // The whole wait is at most what the copies of one value need on the slowest supported link. replyLimit bounds that value.
 func (d *Downlink) getRemainingWait(now, dueAt time.Duration, replyLimit int32) time.Duration {
-	if int64(dueAt) < d.overtakenUntil.Load() {
-		return 0
+	waitEnd := d.small.getWaitEnd(dueAt)
+	if int(replyLimit) > maxSmallReplyBytes {
+		waitEnd = max(waitEnd, d.large.getWaitEnd(dueAt))
 	}
-	maxWait := getMaxWait(replyLimit)
-	return min(time.Duration(d.busyUntil.Load()), dueAt+maxWait) - now
+	maxWait := GetTransferTime(concurrentValueCount * max(int(replyLimit), wire.MaxSmallValueBytes))
+	return min(waitEnd, dueAt+maxWait) - now
 }
 
-// getRemainingRequestWait is getRemainingWait for a request. An overtaking value, which a liar
-// can invent, does not end the wait for another server's download that was requested before dueAt.
-// A connection does not get that time, because a liar could then keep a dead one open for minutes.
-func (d *Downlink) getRemainingRequestWait(now, dueAt time.Duration, replyLimit int32) time.Duration {
-	remaining := d.getRemainingWait(now, dueAt, replyLimit)
-	if remaining > 0 || d.busyUntil.Load() <= int64(now) {
-		return remaining
+// recordValue follows the arrival of a value of valueBytes.
+func (d *Downlink) recordValue(requestedAt time.Duration, valueBytes int) {
+	if valueBytes >= minDownloadBytes {
+		d.small.overtakenUntil.Store(int64(requestedAt))
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, source := range d.sources {
-		if source.requestedSince.Load() <= int64(dueAt) {
-			remaining = max(remaining, min(source.busyUntil, dueAt+getMaxWait(replyLimit))-now)
-		}
+	if valueBytes > wire.MaxSmallValueBytes {
+		d.large.overtakenUntil.Store(int64(requestedAt))
 	}
-	return remaining
-}
-
-func getMaxWait(replyLimit int32) time.Duration {
-	return GetTransferTime(concurrentValueCount * max(int(replyLimit), wire.MaxSmallValueBytes))
 }
 
 // HandleDownloadProgress gives time in proportion to byteCount, so that a server which sends a few bytes at a time gains nothing.
-func (r receiver) HandleDownloadProgress(now time.Duration, byteCount int) {
-	extend := func(busyUntil time.Duration) time.Duration {
-		return min(max(busyUntil, now)+GetTransferTime(concurrentValueCount*byteCount), now+maxTransferGap)
+// It may lose a concurrent update, which only shortens a wait.
+func (r receiver) HandleDownloadProgress(now time.Duration, byteCount, replyBytes int) {
+	s := &r.downlink.small
+	if replyBytes > maxSmallReplyBytes {
+		s = &r.downlink.large
 	}
-	d, own := r.downlink, &r.downloads
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.busyUntil.Store(int64(extend(time.Duration(d.busyUntil.Load()))))
-	own.busyUntil = extend(own.busyUntil)
-	d.sources = append(slices.DeleteFunc(d.sources, func(source *downloadSource) bool { return source == own || source.busyUntil <= now }), own)
+	busyUntil := max(time.Duration(s.busyUntil.Load()), now) + GetTransferTime(concurrentValueCount*byteCount)
+	s.busyUntil.Store(int64(min(busyUntil, now+maxTransferGap)))
 }

@@ -8,6 +8,8 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
+var largeRead = wire.Request{Kind: wire.KindRead, ValueChoice: wire.ValueHighest}
+
 func TestLaterDownloadsDoNotHideADeadConnection(t *testing.T) {
 	for _, valueBytes := range []int{5_000, 30_000, 1 << 20} {
 		t.Run(strconv.Itoa(valueBytes), func(t *testing.T) { checkDeadConnectionBesideDownloads(t, valueBytes) })
@@ -21,36 +23,54 @@ func checkDeadConnectionBesideDownloads(t *testing.T, valueBytes int) {
 		for range count {
 			reply := working.sendRequest(wire.Request{Kind: wire.KindRead, ValueChoice: wire.ValueHighest}, time.Second)
 			reply.Value = make([]byte, valueBytes)
-			working.receiver.HandleDownloadProgress(working.now, len(reply.Value))
+			working.receiver.HandleDownloadProgress(working.now, valueBytes, valueBytes)
 			working.advanceClock(400 * time.Millisecond)
 			dead.advanceClock(400 * time.Millisecond)
 			working.deliverReply(reply)
 		}
 	}
 	dead.sendRead(time.Second)
+	dead.sendRequest(largeRead, time.Second)
 	downloadValues(7)
-	dead.expectEvents("timeout")
+	dead.expectEvents("timeout", "timeout")
 	if downloadValues(10); dead.abortCount != 1 {
 		t.Errorf("abortCount is %d after 6.8 s, expected 1", dead.abortCount)
 	}
 }
 
-func TestLiarsValueDoesNotEndTheWaitBehindAnEarlierDownload(t *testing.T) {
-	waiting, provider, liar := newFixture(t), newFixture(t), newFixture(t)
-	provider.peer.downlink, liar.peer.downlink = waiting.peer.downlink, waiting.peer.downlink
-	request := wire.Request{Kind: wire.KindRead, ValueChoice: wire.ValueHighest}
-	provider.sendRequest(request, time.Minute)
-	waiting.sendRead(time.Second)
-	for range 8 {
-		invented := liar.sendRequest(request, time.Second)
-		invented.Value = make([]byte, minDownloadBytes)
-		liar.deliverReply(invented)
-		provider.receiver.HandleDownloadProgress(provider.now, MaxSmallBytes)
-		for _, f := range []*fixture{waiting, provider, liar} {
-			f.advanceClock(maxTransferGap / 2)
+// downloadLargeValue runs another server's large download for 8 s. A third server keeps sending values of otherValueBytes.
+func (f *fixture) downloadLargeValue(otherValueBytes int) {
+	provider, other := newFixture(f.T), newFixture(f.T)
+	provider.peer.downlink, other.peer.downlink = f.peer.downlink, f.peer.downlink
+	provider.sendRequest(largeRead, time.Minute)
+	for range 16 {
+		reply := other.sendRequest(largeRead, time.Second)
+		reply.Value = make([]byte, otherValueBytes)
+		other.deliverReply(reply)
+		provider.receiver.HandleDownloadProgress(provider.now, MaxSmallBytes, 1<<20)
+		for _, current := range []*fixture{f, provider, other} {
+			current.advanceClock(maxTransferGap / 2)
 		}
 	}
-	waiting.expectEvents()
-	waiting.advanceClock(maxTransferGap)
-	waiting.expectEvents("timeout")
+}
+
+func TestSmallValueDoesNotEndTheWaitBehindALargeDownload(t *testing.T) {
+	for _, valueBytes := range []int{minDownloadBytes, wire.MaxSmallValueBytes} {
+		f := newFixture(t)
+		f.sendRequest(largeRead, time.Second)
+		f.downloadLargeValue(valueBytes)
+		f.expectEvents()
+		f.advanceClock(maxTransferGap)
+		f.expectEvents("timeout")
+	}
+}
+
+func TestLargeDownloadPostponesNoSmallRequest(t *testing.T) {
+	f, request := newFixture(t), largeRead
+	request.SmallValueOnly = true
+	f.sendRequest(request, time.Second)
+	f.downloadLargeValue(0)
+	if f.expectEvents("timeout"); f.abortCount != 1 {
+		t.Errorf("abortCount is %d, expected 1", f.abortCount)
+	}
 }

@@ -85,8 +85,8 @@ type Receiver interface {
 	HandleProgress(now time.Duration, partialBytes int)
 	// HandleUploadProgress reports that the server has received more of the requests that wait for a slow link.
 	HandleUploadProgress(now time.Duration)
-	// HandleDownloadProgress reports input that belongs to a reply which is slow to arrive. It takes no lock, so the Link may hold its own.
-	HandleDownloadProgress(now time.Duration, byteCount int)
+	// HandleDownloadProgress reports input that belongs to a reply of replyBytes which is slow to arrive. It takes no lock, so the Link may hold its own.
+	HandleDownloadProgress(now time.Duration, byteCount, replyBytes int)
 	// HandleFailure reports that the requests with IDs from firstID to lastID will get no reply.
 	// If err wraps ErrMalformedReply, it counts as evidence against the server.
 	HandleFailure(firstID, lastID uint64, err error)

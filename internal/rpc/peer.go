@@ -48,7 +48,6 @@ type Peer struct {
 	Link           // its Flush, Connect, Abort and Identity are the Peer's
 	clock          clock.Clock
 	downlink       *Downlink
-	downloads      downloadSource
 	onBatchEnd     func()
 	onMalformed    func()
 	health         healthEstimator // written under mutex and read without it
@@ -86,11 +85,12 @@ func NewPeer(options PeerOptions) *Peer {
 // The request fails with ErrTimeout after timeout. That does not count the time in which
 // a large reply arrives, nor what this and earlier large values may need on a slow link.
 func (p *Peer) Send(request *wire.Request, handler ReplyHandler, tag uint64, timeout time.Duration) error {
-	return p.SendValue(request, handler, tag, timeout, timeout)
+	return p.SendValue(request, handler, tag, timeout, timeout, IsLookup(request.Kind))
 }
 
 // SendValue is Send for a request that may take up to maxTimeout as long as its upload progresses.
-func (p *Peer) SendValue(request *wire.Request, handler ReplyHandler, tag uint64, timeout, maxTimeout time.Duration) error {
+// mayOvertake allows Attempt.IsBehindUpload, and requires a lookup.
+func (p *Peer) SendValue(request *wire.Request, handler ReplyHandler, tag uint64, timeout, maxTimeout time.Duration, mayOvertake bool) error {
 	switch {
 	case request.Kind == wire.KindCommit:
 	case handler == nil:
@@ -107,7 +107,7 @@ func (p *Peer) SendValue(request *wire.Request, handler ReplyHandler, tag uint64
 	defer p.mutex.Unlock()
 	timeout += GetTransferTime(p.largeBytes + largeBytes)
 	attempt := Attempt{QueuedAt: now, Deadline: now + max(timeout, maxTimeout), QueueingDelay: p.health.getQueueingDelay(now)}
-	attempt.IsBehindUpload = IsLookup(request.Kind) && p.isUploading.Load()
+	attempt.IsBehindUpload = mayOvertake && p.isUploading.Load()
 	if request.Kind == wire.KindStore || request.Kind == wire.KindCommit {
 		attempt.Deadline += writeGracePeriod
 	}
@@ -139,7 +139,6 @@ func (p *Peer) SendValue(request *wire.Request, handler ReplyHandler, tag uint64
 	p.silentSince = cmp.Or(p.silentSince, now)
 	if p.health.waitingSince.Load() == 0 {
 		p.health.waitingSince.Store(int64(now))
-		p.downloads.requestedSince.Store(int64(now))
 	}
 	p.scheduleCheckLocked(now, min(timeout, silenceTimeout))
 	return nil

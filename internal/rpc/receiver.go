@@ -46,10 +46,7 @@ func (r receiver) HandleReply(now time.Duration, reply *wire.Reply) (isExpected 
 		if reply.Kind == wire.KindFollowUp {
 			isExpected = reply.Status == wire.StatusOK && r.acceptFollowUpLocked(now, c)
 		} else if isExpected = reply.Kind == c.kind && c.state != callAnswered; isExpected {
-			if len(reply.Value) >= minDownloadBytes {
-				r.downlink.overtakenUntil.Store(int64(c.queuedAt))
-				r.downloads.requestedSince.Store(int64(c.queuedAt))
-			}
+			r.downlink.recordValue(c.queuedAt, len(reply.Value))
 			r.acceptReplyLocked(now, c)
 		}
 	}

@@ -19,8 +19,6 @@ type Repetition struct {
 	StallsAt time.Duration
 	// HasReplies says that some server has answered the operation.
 	HasReplies bool
-	// IsBehindDownload says that replies may wait behind a slow value, or be dropped by its queue. The Peer sets it.
-	IsBehindDownload bool
 	// IsBehindUpload says that Attempt.IsBehindUpload still holds, and that one of those values precedes the request. The Peer sets it.
 	IsBehindUpload bool
 	// OnlyStores leaves the other requests alone.
@@ -32,11 +30,10 @@ type Repetition struct {
 func (p *Peer) Repeat(handler ReplyHandler, repetition Repetition) (nextAt time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now, timeout := p.clock.Now(), p.Health().GetTimeout()
+	timeout := p.Health().GetTimeout()
 	for index := range p.calls.slots {
 		c := &p.calls.slots[index]
 		if c.state == callWaiting && c.handler == handler && (c.kind == wire.KindStore || !repetition.OnlyStores) {
-			repetition.IsBehindDownload = p.downlink.getRemainingWait(now, c.queuedAt, c.replyLimit) > 0
 			repetition.IsBehindUpload = IsLookup(c.kind) && p.IsUploading() && receiver{p}.hasEarlierUploadLocked(c)
 			nextAt = GetEarlierTime(nextAt, p.Link.Repeat(c.id, timeout, repetition))
 		}

@@ -90,7 +90,8 @@ func (p *Peer) checkTimeouts() {
 			silentSince = min(silentSince, p.uploadSilentSince)
 		}
 		silenceEnd := max(silentSince, p.timeouts.stoppedUntil) + maxSilence
-		if remaining := max(silenceEnd-now, p.downlink.getRemainingWait(now, silenceEnd, wire.MaxStoredBytes)); remaining > 0 {
+		// A large download does not count, because it would keep a dead connection open for minutes.
+		if remaining := max(silenceEnd-now, p.downlink.getRemainingWait(now, silenceEnd, wire.MaxSmallValueBytes)); remaining > 0 {
 			delay = min(delay, remaining)
 		} else {
 			p.silentSince, p.uploadSilentSince, p.hasAbortedUpload = 0, now, p.largeBytes > 0
@@ -115,7 +116,7 @@ func (p *Peer) expireCallsLocked(now time.Duration) (failed []call, delay, maxSi
 		c := &p.calls.slots[index]
 		remaining := c.expiresAt - timeoutTime
 		if c.state == callWaiting && remaining <= 0 {
-			remaining = p.downlink.getRemainingRequestWait(now, now+remaining, c.replyLimit)
+			remaining = p.downlink.getRemainingWait(now, now+remaining, c.replyLimit)
 		}
 		switch {
 		case c.state == callFree:

@@ -235,13 +235,15 @@ func (e *execution) Send(member int, tag uint32, request *wire.Request) (err err
 	}
 	timeout += rpc.GetTransferTime(copyCount * len(request.Value))
 	remainingTime, peerTag := j.lastDeadline-e.now, e.phase<<phaseShift|uint64(member)<<memberShift|uint64(tag)
+	// A write waits behind an upload while it has no effect. If its Store timed out there, its outcome would be unknown.
+	mayOvertake := rpc.IsLookup(request.Kind) && j.writeOptions == nil
 	wasUploading := s.peer.IsUploading() // Another operation's upload may start or end during SendValue.
-	err = s.peer.SendValue(request, j, peerTag, min(timeout, remainingTime), min(uploadFactor*timeout, remainingTime))
+	err = s.peer.SendValue(request, j, peerTag, min(timeout, remainingTime), min(uploadFactor*timeout, remainingTime), mayOvertake)
 	if err == nil {
 		e.requestCount++
 		e.engine.scheduler.markUnflushed(s)
 	}
-	if rpc.IsLookup(request.Kind) && (wasUploading || s.peer.IsUploading()) {
+	if mayOvertake && (wasUploading || s.peer.IsUploading()) {
 		e.scheduleRepetition(member)
 	}
 	return err

@@ -86,7 +86,7 @@ func init() {
 		{
 			Name: "outage-restarts-a-slow-upload", File: "internal/transport/client/upload.go", IsBeyondSeeds: true,
 			Test: "TestSlowUploadIsAbortedOnlyIfItsServerIsReachable", TestPackage: "./internal/transport/client",
-			Old: "t.handler.WasServerReachable(now-retransmission.Age)", New: "now-slowUploadAt >= slowUploadMemory",
+			Old: "t.handler.WasServerReachable(now-age)", New: "now-slowUploadAt >= slowUploadMemory",
 		},
 		{
 			Name: "probe-after-an-outage-counts", File: "internal/transport/client/connection.go", IsBeyondSeeds: true,
@@ -101,12 +101,12 @@ func init() {
 		{
 			Name: "no-probe-precedes-a-retransmission", File: "internal/transport/client/upload.go", IsBeyondSeeds: true,
 			Test: "TestSlowUploadReplacesAConnectionThatDiedInAnOutage", TestPackage: "./internal/transport/client",
-			Old: " || retransmission.Timeout-retransmission.Age < maxProbeGap", New: "",
+			Old: " || retransmission.Timeout-age <= maxProbeGap", New: "",
 		},
 		{
 			Name: "stalled-upload-probes-at-every-poll", File: "internal/transport/client/upload.go", IsBeyondSeeds: true,
 			Test: "TestProbesOfAStalledUploadBackOff", TestPackage: "./internal/transport/client",
-			Old: "if retransmission.Age < maxProbeGap ||", New: "if true ||",
+			Old: "if age < maxProbeGap ||", New: "if true ||",
 		},
 		{
 			Name: "link-counts-as-fast-after-an-outage", File: "internal/transport/client/upload.go", IsBeyondSeeds: true,
@@ -116,10 +116,10 @@ func init() {
 		{
 			Name: "later-download-hides-a-dead-connection", File: "internal/rpc/downlink.go", IsBeyondSeeds: true,
 			Test: "TestLaterDownloadsDoNotHideADeadConnection", TestPackage: "./internal/rpc",
-			Old: "int64(dueAt) < d.overtakenUntil.Load()", New: "false",
+			Old: "int64(dueAt) < s.overtakenUntil.Load()", New: "false",
 		},
 		{
-			Name: "download-of-30-kb-hides-a-dead-connection", File: "internal/rpc/receiver.go", IsBeyondSeeds: true,
+			Name: "download-of-30-kb-hides-a-dead-connection", File: "internal/rpc/downlink.go", IsBeyondSeeds: true,
 			Test: "TestLaterDownloadsDoNotHideADeadConnection", TestPackage: "./internal/rpc",
 			Old: ">= minDownloadBytes", New: "> MaxSmallBytes",
 		},

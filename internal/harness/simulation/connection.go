@@ -234,7 +234,7 @@ func (c *connection) handleInput(data []byte) {
 		c.inputBudget.AddFrame(len(body), isExpected, reply.Kind == wire.KindFollowUp, c.requestCount)
 	}
 	c.handler.HandleBatchEnd()
-	c.handler.HandleInput(c.workstation.Now(), len(data), len(c.input) > 0)
+	c.handler.HandleInput(c.workstation.Now(), len(data), frameBytes)
 	isFlooded := c.inputBudget.SettleBatch(len(c.input))
 	switch {
 	case err != nil:

@@ -176,11 +176,11 @@ func (s *connection) HandleReply(now time.Duration, reply *wire.Reply) (isExpect
 	return true
 }
 
-func (s *connection) HandleInput(now time.Duration, byteCount int, hasPartialFrame bool) {
+func (s *connection) HandleInput(now time.Duration, byteCount, frameBytes int) {
 	if s.partialFrameSince != 0 && now-s.partialFrameSince > slowReplyTime {
-		s.HandleDownloadProgress(now, byteCount)
+		s.HandleDownloadProgress(now, byteCount, frameBytes)
 	}
-	if !hasPartialFrame {
+	if frameBytes == 0 {
 		s.partialFrameSince = 0
 	} else if s.hasNewReply || s.partialFrameSince == 0 {
 		s.partialFrameSince = now

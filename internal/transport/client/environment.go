@@ -56,8 +56,8 @@ type ConnectionHandler interface {
 	HandleProgress(now time.Duration, partialBytes int)
 	HandleUploadProgress(now time.Duration)
 	HandleBatchEnd()
-	// HandleInput follows the replies of one read, which had byteCount bytes.
-	HandleInput(now time.Duration, byteCount int, hasPartialFrame bool)
+	// HandleInput follows the replies of one read, which had byteCount bytes. frameBytes is the whole size of the frame that it left incomplete, or 0.
+	HandleInput(now time.Duration, byteCount, frameBytes int)
 	// ProbeServer sends a probe if the server can be reached by datagrams. It may overlap any other call.
 	ProbeServer()
 	// WasServerReachable reports whether the server's latest series of answered datagrams, each sent

@@ -87,6 +87,7 @@ func (r *route) sendMessageLocked(now time.Duration, request *wire.Request, atte
 	m.payload = wire.AppendRequest(make([]byte, 0, typicalFrameBytes+len(request.Value)), &numbered)
 	m.attempt, m.kind, m.record, m.expiresAt = attempt, request.Kind, request.Record, now+numbered.Deadline
 	m.replyBytes, m.hasFollowUps, m.isWaiting = request.GetReplyLimit(), request.Window > 0, true
+	m.sizeLimit = m.getSizeLimit(now)
 	m.transmitLocked(now)
 	if request.Kind.IsRecordRequest() {
 		r.client.stats.DatagramRequestCount++

@@ -32,6 +32,14 @@ func (c *Client) getSizeLimit(now time.Duration) int {
 	return datagram.MaxPayloadBytes
 }
 
+// getSizeLimit exempts a lookup behind an upload, for which a connection is no faster than lossy datagrams.
+func (m *message) getSizeLimit(now time.Duration) int {
+	if m.attempt.IsBehindUpload {
+		return datagram.MaxPayloadBytes
+	}
+	return m.route.client.getSizeLimit(now)
+}
+
 // getValueLimit returns the size above which a value needs a connection.
 func (c *Client) getValueLimit(now time.Duration) int {
 	return c.getSizeLimit(now) - maxRequestOverheadBytes
@@ -77,11 +85,11 @@ func (r *route) Repeat(id uint64, timeout time.Duration, repetition rpc.Repetiti
 	if isOvertaken || (isStalled && m.replyFragmentBytes > smallMessageBytes) {
 		m.recordLossLocked(now, isStalled)
 	}
-	if m.needsConnection || (r.established.Load() != nil && !repetition.IsBehindUpload) || m.getSize() > r.client.getSizeLimit(now) {
+	if m.needsConnection || (r.established.Load() != nil && !repetition.IsBehindUpload) || m.getSize() > m.getSizeLimit(now) {
 		m.moveLocked(now, true)
 		return 0
 	}
-	if isStalled && !repetition.IsBehindDownload {
+	if isStalled {
 		r.checkReachabilityLocked(now, repetition.HasReplies)
 	}
 	nextAt = now + max(timeout, min((now-m.sentAt[0])/2, rpc.StallTime))
@@ -103,7 +111,7 @@ func (m *message) getSize() int { return max(len(m.payload), m.replyFragmentByte
 // or only a part of its reply has arrived. A delay in the network never gives that proof.
 func (m *message) recordLossLocked(now time.Duration, isStalled bool) (exceedsLimit bool) {
 	r, c := m.route, m.route.client
-	if m.getSize() <= smallMessageBytes {
+	if m.getSize() <= smallMessageBytes || m.attempt.IsBehindUpload { // An upload's queue drops requests of any size.
 		return false
 	}
 	if isStalled || (now-r.lastLargeLossAt > largeLossInterval && !c.largeLosses.TryWithdraw(now)) {

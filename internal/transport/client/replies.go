@@ -89,7 +89,7 @@ func (m *message) recordFragmentLocked(now time.Duration, fragment *datagram.Fra
 	if !m.isProbe() && int(fragment.Count)*datagram.MaxBytes > smallMessageBytes {
 		c.backlog.downloadingAt = now
 		if now-m.sentAt[fragment.Transmission] > r.receiver.Health().BaseRoundTrip+slowReplyTime {
-			r.receiver.HandleDownloadProgress(now, datagram.MaxBytes)
+			r.receiver.HandleDownloadProgress(now, datagram.MaxBytes, m.sizeLimit)
 		}
 	}
 

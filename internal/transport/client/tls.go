@@ -47,6 +47,8 @@ type tlsConnection struct {
 	stalledBytes         atomic.Int64 // the unsent bytes if the last pollUpload saw no progress, and otherwise 0
 	undeliveredSince     atomic.Int64 // 0 unless the latest calls of pollUpload saw retransmissions and no progress
 	slowStallAt          atomic.Int64 // the latest such call while the link counted as slow
+	backoffTimeout       atomic.Int64 // RetransmissionState.Timeout at the last pollUpload
+	backedOffAt          atomic.Int64 // the pollUpload that first saw it in this stall
 	wasUploadSlow        atomic.Bool  // at the last pollUpload
 	isUploadWatched      atomic.Bool
 	hasLargePartialFrame atomic.Bool
@@ -175,7 +177,7 @@ func (t *tlsConnection) EndBatch(ciphertextBytes, recordCount int) {
 	}
 	t.handler.HandleBatchEnd()
 	_, frameBytes, _ := wire.SplitFrame(partialFrame)
-	t.handler.HandleInput(t.batchTime, ciphertextBytes, len(partialFrame) > 0)
+	t.handler.HandleInput(t.batchTime, ciphertextBytes, frameBytes)
 	t.hasLargePartialFrame.Store(frameBytes > rpc.MaxSmallBytes)
 	if frameBytes > rpc.MaxSmallBytes {
 		// The header suffices to refuse a frame, before its megabytes delay the other servers' replies.

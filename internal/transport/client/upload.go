@@ -79,16 +79,20 @@ func (t *tlsConnection) isDead(now time.Duration, retransmission tlsconn.Retrans
 		t.undeliveredSince.Store(0)
 		return false
 	}
-	t.undeliveredSince.CompareAndSwap(0, int64(now))
+	isNewStall := t.undeliveredSince.CompareAndSwap(0, int64(now))
+	if timeout := int64(retransmission.Timeout); t.backoffTimeout.Swap(timeout) != timeout || isNewStall {
+		t.backedOffAt.Store(int64(now))
+	}
 	stalledAt, slowUploadAt := time.Duration(t.undeliveredSince.Load()), time.Duration(t.host.slowUploadAt.Load())
 	isOverdue := now-max(stalledAt, slowUploadAt) >= deadConnectionTimeout
 	if slowAt := max(slowUploadAt, time.Duration(t.slowStallAt.Load())); slowAt == 0 || stalledAt-slowAt >= slowUploadMemory {
 		return isOverdue
 	}
 	t.slowStallAt.Store(int64(now))
+	age := now - time.Duration(t.backedOffAt.Load()) + uploadPollInterval/2 // of the latest retransmission
 	// The probes back off with the kernel. At every poll, those of n connections would take half of the slowest link.
-	if retransmission.Age < maxProbeGap || retransmission.Timeout-retransmission.Age < maxProbeGap {
+	if age < maxProbeGap || retransmission.Timeout-age <= maxProbeGap {
 		t.handler.ProbeServer()
 	}
-	return isOverdue && t.handler.WasServerReachable(now-retransmission.Age)
+	return isOverdue && t.handler.WasServerReachable(now-age)
 }

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 	"pickett.example/maskstore/internal/transport/datagram"
 	"pickett.example/maskstore/internal/transport/tlsconn"
@@ -39,7 +42,7 @@ func (f *stallFixture) runStall(isLive bool, isReachable func(elapsed time.Durat
 			}
 		}
 		server.received = nil
-		if f.stalled.isDead(f.now, tlsconn.RetransmissionState{IsActive: true, Age: elapsed - transmittedAt, Timeout: timeout}) {
+		if f.stalled.isDead(f.now, tlsconn.RetransmissionState{IsActive: true, Timeout: timeout}) {
 			return elapsed, true
 		}
 		for _, probe := range server.received {
@@ -110,4 +113,46 @@ func TestLookupBehindAnUploadTakesAConnectionWhenItsMessageExpires(t *testing.T)
 	f.servers[0].Flush()
 	f.runFor(datagram.MaxMessageAge + tickInterval)
 	f.expectBetween("the dial count", f.servers[0].dialCount, 1, 1)
+}
+
+func TestLossBehindAnUploadKeepsTheSizeLimit(t *testing.T) {
+	for isBehindUpload, expected := range map[bool]int{false: smallMessageBytes, true: datagram.MaxPayloadBytes} {
+		f := newScriptedFixture(t)
+		for index, r := range f.client.routes {
+			if err := r.Send(newRead(8000), rpc.Attempt{ID: 1, Deadline: f.now + time.Minute, IsBehindUpload: isBehindUpload}); err != nil {
+				t.Fatal(err)
+			}
+			f.servers[index].Flush()
+		}
+		f.runFor(3 * time.Second)
+		for index, r := range f.client.routes {
+			r.Repeat(1, time.Millisecond, rpc.Repetition{Budget: f.retries, IsBehindUpload: isBehindUpload})
+			latest := f.servers[index].getLatest()
+			latest.answerWith(wire.AppendReply(nil, setReply(new(wire.Reply), &latest.request)), 0)
+		}
+		f.expectBetween("the size limit", f.client.getSizeLimit(f.now), expected, expected)
+	}
+}
+
+func TestProbeServerReportsOnlyLaterAnswers(t *testing.T) {
+	handler := &connection{route: newDatagramFixture(t, respond).route}
+	if handler.WasServerReachable(clock.Now()) {
+		t.Error("WasServerReachable returned true before the first probe")
+	}
+	var probeTimes []time.Duration
+	waitUntil(t, "the server has answered two consecutive probes", func() bool {
+		probeTimes = append(probeTimes, clock.Now())
+		handler.ProbeServer()
+		return slices.ContainsFunc(probeTimes, handler.WasServerReachable)
+	})
+}
+
+func TestLookupBehindAnUploadIgnoresTheSizeLimit(t *testing.T) {
+	f := newScriptedFixture(t)
+	f.client.limitedUntil.Store(int64(f.now + limitTime))
+	r := f.client.routes[0]
+	if err := r.Send(newRead(8000), rpc.Attempt{ID: 1, Deadline: f.now + time.Minute, IsBehindUpload: true}); err != nil {
+		t.Fatal(err)
+	}
+	f.expectBetween("the reply's size limit", r.messages[0].sizeLimit, datagram.MaxPayloadBytes, datagram.MaxPayloadBytes)
 }

@@ -57,7 +57,6 @@ func (c *Conn) GetRetransmissionState() RetransmissionState {
 	info := c.getTCPInfo()
 	return RetransmissionState{
 		IsActive: info.Retransmits > 0,
-		Age:      time.Duration(info.Last_data_sent) * time.Millisecond,
 		Timeout:  time.Duration(info.Rto) * time.Microsecond,
 	}
 }

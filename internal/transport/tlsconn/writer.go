@@ -57,8 +57,8 @@ func (c *Conn) GetUnsentBytes() int64 { return c.unsentBytes.Load() }
 type RetransmissionState struct {
 	// IsActive says that the timer has expired since the last acknowledgement of new data. It is false for a receiver that only reads nothing.
 	IsActive bool
-	// Age is the time since the latest transmission. The next one follows soon after Age reaches Timeout.
-	Age, Timeout time.Duration
+	// Timeout is the time from the latest retransmission to the next. It doubles with each, even with one that fails for lack of a route.
+	Timeout time.Duration
 }
 
 // GetUploadState returns the total of the bytes that have been delivered, and the count of those that still wait.
