@@ -215,6 +215,7 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 | In the check of late results, a lost copy counts until its member's catch-up (b514dd3, after seed 121155325) | The checker was wrong. **Slightly too wide. Narrowed** by its reviewer (4fd23fc) |
 | Liars confirm a suspension in two thirds of the seeds (4bdf498) | Stricter. An unignored liar takes part in 308 of 557 lossy recoveries, instead of 92 of 505. |
 | Four mutations of returned disks, positions and `settle` follow the code or name a new test | As strict |
+| `hasUnreadCopies` also counts former members (aa3784c) | **Slightly weaker, and left:** it trusts the product's flag. |
 
 ### Keys, backup and import
 
@@ -244,6 +245,7 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 | The mutation `patch-test-ignores-shift` | A coarser flaw, because the shifting code is gone. Its test is unchanged. |
 | `TestRecentBaseOfAnEarlierChainIsKnown` has one write fewer; `TestSmallValueOnlyReadTransfersNoLargeValue` allows 8 KiB more | Looser, by exactly what the fixes need |
 | `TestBlindWriterDoesNotStarveARequest` is an expected failure; `TestWaitingBlindWritesShareOneWrite` is deleted | **Weaker.** They required the shortcuts that lost a write in gateway6-1. |
+| `TestQueueStateAndRepliesAreBounded`, `TestOneClientCannotFillTheQueue` and the mutation `write-queue-uses-the-whole-timeout` follow the new rules of the queues | As strict or stricter |
 
 ### The transport and the upgrades
 
@@ -260,6 +262,7 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 | The real-time fixture turns the congestion window off again | No assertion is weaker, but these tests cannot notice a false congestion. |
 | `TestOutageIsNeverNotFound` expects exit code 4 instead of 5 | As strict. It now also requires that the put had no effect. |
 | The tests of slow uploads model the kernel's retransmissions (371df1e) | As strict or stricter |
+| `TestProbeServerReportsOnlyLaterAnswers` was deleted; a mock socket allowed a second `Close` | **Slightly weaker. Restored** |
 
 ## What the simulator still allows
 

@@ -41,6 +41,8 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | transport8 | 4bdf498 | Fixes of transport6 and of leads | 7 | 10,219 recorded operations; writes at a round trip of 3 s |
 | import8 | 442d3f3 | Fixes of import5-1 and import6 | 9 | 891 writes beside killed importers and two liars |
 | recovery8 | 5522915 | Fixes of core8 and of leads | 3 | 84,095 operations under ordinary faults; nine runs of the runbook for lost disks |
+| gateway8 | 738b4c0 | Fixes of clients8, gateway7 and leads | 2 | 12,622 random patches and 13,801 recorded operations beside liars |
+| returned8 | 36b8271 | Further fixes of core8 | 0 | Returned disks of members and former members after a power loss |
 
 No tester has yet tried the fixes of the finds of keys6, gateway7, import6, recovery6 and transport6, the repetition of summaries, or the fix of simulator-1. Those of KB28, KB30, KB12 to KB15 and storage-lead-1 were only read.
 
@@ -88,6 +90,7 @@ At 0384e63, 155 unchanged controls passed, and the other four need the adapted s
 | edits-3 | Pass the version that `Get` returns for the absent record. |
 | gateway-2 | Send `Maskstore-Request-Id`. |
 | backup-9 | The repeated import may exit with 6. |
+| Import's undo of an accepted `other-person` | Pass that line to `--confirm-identity`, and require that conflict after the undo. |
 | tools1-9 | Reboot the workstation. |
 | The gateway's checker of audit entries | Accept the `ETag` of a 404. |
 | agents3's second recovery | An older backup no longer ends the suspension, so add `--accept-data-loss`. |
