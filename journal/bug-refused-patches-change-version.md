@@ -8,7 +8,7 @@
   A patch that a write invalidates after its announcement still needs a slot. That takes a busy record, or a competing write that outlasts the wait. No value is lost.
 - **Test:** `TestPatchThatItsCompetitorInvalidatesKeepsTheVersion` and `TestDeferredPatchSucceedsIfItsCompetitorCrashes` in internal/harness/simulation; mutations `patch-never-deferred` and `patch-deferred-forever`. `TestRefusedPatchesKeepTheVersion` is expected to fail.
   The reproduction has no 412 in 40 trials. Of 20,000 seeds from 125001000 with `--patches`, only 125019025 failed, in a membership change, as it does without the fix.
-- **Cost:** Under contention, such a patch, or one with a `copy`, takes one more read, and waits for up to ten round trips and 250 ms.
+- **Cost:** Under contention or after a writer's crash, such a patch, or one with a `copy`, takes one more read, and waits for up to ten round trips and 250 ms, [within about 1 s](bug-deferred-patch-times-out.md).
 - **Failed attempts:** Returning the refusal without a ballot is the mutation `patch-refused-alone-while-announced`: another proposer then applies a patch whose caller was told "no effect".
   Commit fad80dc withdrew the patch by a ballot without a value, which put its tag into the log. The reproduction passed, with no 412 in 120 trials, and so did 2,000 seeds. But at 8c3a4bc, seeds 111100881 and 111102307 with `--patches` decided a withdrawn patch again, and the first applied it.
   A proposer builds its batch once, and after a preemption proposes it again without looking for tags. Release 0.3.0 does so too, so the commit was reverted. It also worked only for logs of up to 126 entries, and up to 8 waiting patches.
