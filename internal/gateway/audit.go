@@ -51,7 +51,8 @@ func (e auditEntry) withResult(version maskstore.Version, failure *problem) audi
 type auditRequest struct {
 	line         []byte      // nil for a check of the file
 	isRetained   bool        // the request stays in the queue until its line is on disk
-	mayBeWritten atomic.Bool // the call has failed, but its line may be in the file
+	mayBeWritten atomic.Bool // line may be in the file, even if the call has failed
+	isDurable    atomic.Bool // line is on disk, even if a later line of its batch has failed
 	result       chan error
 }
 
@@ -95,6 +96,9 @@ func (a *auditLog) submitEntry(entry auditEntry, isRetained bool, timeout time.D
 	err := a.submitRequest(request, timeout)
 	if err == nil {
 		a.isFailing.Store(false)
+	}
+	if request.isDurable.Load() {
+		return nil
 	}
 	if request.mayBeWritten.Load() && !isRetained && entry.Record != "" {
 		entry.CorrectedID, entry.Version, entry.Outcome = entry.ID, "", problemAuditUnavailable.Code
@@ -164,18 +168,19 @@ func (a *auditLog) drainQueue() {
 				lines = append(lines, request.line)
 			}
 		}
-		err := a.commitLines(lines)
+		progress, err := a.commitLines(lines)
 		a.reportSpoolError(a.spoolErr)
 		a.mutex.Lock()
 		var failed []*auditRequest
-		partial, _ := errors.AsType[partialWriteError](err)
+		lineIndex := 0
 		for _, request := range requests {
-			if request.line != nil && partial.writtenCount > 0 {
-				request.mayBeWritten.Store(true)
-				partial.writtenCount--
+			if request.line != nil {
+				request.mayBeWritten.Store(lineIndex < progress.writtenCount)
+				request.isDurable.Store(lineIndex < progress.durableCount)
+				lineIndex++
 			}
 			request.result <- err
-			if err != nil && request.isRetained {
+			if request.isRetained && !request.isDurable.Load() {
 				failed = append(failed, &auditRequest{line: request.line, isRetained: true, result: make(chan error, 1)})
 			}
 		}

@@ -3,15 +3,17 @@ package gateway
 import (
 	"encoding/json"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 )
 
-func TestWrittenEntriesOfAFailedBatchAreCorrected(t *testing.T) {
+func TestFullPipeGetsOnlyTheEntriesOfAnsweredReads(t *testing.T) {
 	const entryCount = 1000 // exceeds the capacity of a pipe
 	path := filepath.Join(t.TempDir(), "pipe")
 	requireNoError(t, syscall.Mkfifo(path, 0o600))
@@ -22,10 +24,14 @@ func TestWrittenEntriesOfAFailedBatchAreCorrected(t *testing.T) {
 	requireNoError(t, err)
 	log.isDraining = true // All entries form one batch.
 	var tasks sync.WaitGroup
-	for range entryCount {
+	var mutex sync.Mutex
+	answeredCounts := map[string]int{}
+	for index := range entryCount {
 		tasks.Go(func() {
-			if log.append(auditEntry{Operation: operationGet, Record: "record", Outcome: outcomeOK}) == nil {
-				t.Error("append succeeded, expected an error")
+			if record := strconv.Itoa(index); log.append(auditEntry{Operation: operationGet, Record: record, Outcome: outcomeOK}) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				answeredCounts[record]++
 			}
 		})
 	}
@@ -36,19 +42,18 @@ func TestWrittenEntriesOfAFailedBatchAreCorrected(t *testing.T) {
 	}
 	log.drainQueue()
 	tasks.Wait()
+	if !log.isFailing.Load() {
+		t.Error("isFailing is false after a partly written batch")
+	}
 
-	uncorrectedIDs, writtenCount := map[string]bool{}, 0
+	lineCounts := map[string]int{}
 	tasks.Go(func() {
 		for decoder := json.NewDecoder(reader); ; {
 			var entry auditEntry
 			if decoder.Decode(&entry) != nil {
 				return
 			}
-			if entry.Outcome == outcomeOK {
-				uncorrectedIDs[entry.ID] = true
-				writtenCount++
-			}
-			delete(uncorrectedIDs, entry.CorrectedID)
+			lineCounts[entry.Record]++
 		}
 	})
 	for deadline := time.Now().Add(time.Minute); log.submitRequest(&auditRequest{}, time.Minute) != nil && time.Now().Before(deadline); {
@@ -56,7 +61,7 @@ func TestWrittenEntriesOfAFailedBatchAreCorrected(t *testing.T) {
 	}
 	requireNoError(t, log.close())
 	tasks.Wait()
-	if writtenCount == 0 || len(uncorrectedIDs) > 0 {
-		t.Errorf("%d of %d entries have no correction, expected 0 of at least 1", len(uncorrectedIDs), writtenCount)
+	if len(lineCounts) == 0 || len(lineCounts) == entryCount || !maps.Equal(lineCounts, answeredCounts) {
+		t.Errorf("%d of %d reads have lines, expected one line for each of the %d answered ones, and some refusals", len(lineCounts), entryCount, len(answeredCounts))
 	}
 }

@@ -39,6 +39,7 @@ func TestReadIsAnsweredOnlyAfterItsEntryIsSynced(t *testing.T) {
 	f.putRecord("key", "value")
 	f.handler.auditLog.file.syncFile = func() error { return syscall.EIO }
 	requireProblem(t, f.send(http.MethodGet, recordsPrefix+"key", nil), 503, "audit_log_unavailable")
+	f.handler.auditLog.maintain() // waits for the attempt to write the correction
 
 	var synced []byte
 	f.handler.auditLog.file.syncFile = func() (err error) {

@@ -22,10 +22,12 @@ const (
 // auditFile is one open file of the audit log. Other processes may append to it, truncate it,
 // rename it and remove it. It may also be a pipe or a terminal.
 type auditFile struct {
-	file     *os.File
-	info     fs.FileInfo
-	syncFile func() error
+	file      *os.File
+	info      fs.FileInfo
+	syncFile  func() error
+	writeFile func(*os.File, []byte) (int, error)
 
+	writtenBytes int64  // by this process, including those of short writes
 	hasFailed    bool   // the last write failed
 	isDirty      bool   // a write to a regular file followed the last fsync
 	hasLostPages bool   // an fsync has failed since the last write
@@ -49,7 +51,7 @@ func openAuditFile(path string, creationFlag int) (*auditFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &auditFile{file: file, info: info, syncFile: file.Sync}, nil
+	return &auditFile{file: file, info: info, syncFile: file.Sync, writeFile: (*os.File).Write}, nil
 }
 
 // syncFileName keeps a power loss from removing a new file together with its synced entries.
@@ -76,13 +78,13 @@ func (f *auditFile) writeLine(line []byte) error {
 	}
 	f.isDirty = true
 	if f.hasLostPages { // On disk they read as NUL bytes, which would otherwise be the start of line.
-		if _, err := f.file.WriteString("\n"); err != nil {
+		if err := f.writeText([]byte("\n")); err != nil {
 			return err
 		}
 		f.hasLostPages = false
 	}
 	for {
-		if _, err := f.file.Write(line); err != nil {
+		if err := f.writeText(line); err != nil {
 			return err
 		}
 		endOffset, err := f.file.Seek(0, io.SeekCurrent)
@@ -107,8 +109,14 @@ func (f *auditFile) writeToStream(line []byte) error {
 		timeout = pipeRetryTimeout
 	}
 	_ = f.file.SetWriteDeadline(time.Now().Add(timeout)) // Not every device supports deadlines.
-	_, err := f.file.Write(line)
+	err := f.writeText(line)
 	f.hasFailed = err != nil
+	return err
+}
+
+func (f *auditFile) writeText(text []byte) error {
+	byteCount, err := f.writeFile(f.file, text)
+	f.writtenBytes += int64(byteCount)
 	return err
 }
 

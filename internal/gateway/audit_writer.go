@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -25,13 +26,11 @@ type recentLine struct {
 	writtenAt time.Time
 }
 
-// partialWriteError is a failure of commitLines after writtenCount lines have reached the file.
-type partialWriteError struct {
-	error
-	writtenCount int
+// commitProgress counts the first lines of a batch.
+type commitProgress struct {
+	durableCount int // are on disk, or in the pipe
+	writtenCount int // may be in the file, in whole or in part; at least durableCount
 }
-
-func (e partialWriteError) Unwrap() error { return e.error }
 
 // auditWriter writes lines to whichever file is at a path. One goroutine uses it at a time, and its disk may block that for ever.
 type auditWriter struct {
@@ -44,21 +43,61 @@ type auditWriter struct {
 	hasFailed   bool        // the last commitLines failed
 }
 
-// commitLines returns nil once lines are on disk. Without lines, it follows a rotation and checks the file.
-func (a *auditWriter) commitLines(lines [][]byte) (err error) {
+// commitLines returns a nil error once lines are on disk. Without lines, it follows a rotation and checks the file.
+func (a *auditWriter) commitLines(lines [][]byte) (total commitProgress, err error) {
 	defer func() { a.hasFailed = err != nil }()
+	for {
+		startIndex := total.durableCount
+		endIndex := startIndex + a.getChunkLength(startIndex, len(lines)-startIndex)
+		chunk, err := a.commitChunk(lines[startIndex:endIndex])
+		total = commitProgress{startIndex + chunk.durableCount, startIndex + chunk.writtenCount}
+		if err != nil || endIndex == len(lines) {
+			return total, err
+		}
+	}
+}
+
+// getChunkLength returns how many lines share the next fsync. After a failure those are 1, 2, 4 and so on,
+// because each line of a failed fsync must be repeated or corrected.
+func (a *auditWriter) getChunkLength(durableCount, remainingCount int) int {
+	if a.hasFailed {
+		return min(durableCount+1, remainingCount)
+	}
+	return remainingCount
+}
+
+// commitChunk writes lines up to the first that fails, and syncs them once.
+func (a *auditWriter) commitChunk(lines [][]byte) (progress commitProgress, err error) {
 	if err := a.followRotation(); err != nil {
-		return err
+		return progress, err
 	}
 	a.pruneRecentLines(time.Now())
 	if a.file.info.Mode().Type() == fs.ModeNamedPipe && hasPeerClosed(a.file.file) {
-		return fmt.Errorf("the pipe %s has no reader: %w", a.path, syscall.EPIPE)
+		return progress, fmt.Errorf("the pipe %s has no reader: %w", a.path, syscall.EPIPE)
 	}
-	for index, line := range lines {
-		if err := a.writeLine(recentLine{line, time.Now()}); err != nil {
-			return partialWriteError{err, index}
+	firstFile, completeCount := a.file, 0
+	for _, line := range lines {
+		var mayBeWritten bool
+		if mayBeWritten, err = a.writeLine(recentLine{line, time.Now()}); mayBeWritten {
+			progress.writtenCount++
 		}
+		if err != nil {
+			break
+		}
+		completeCount++
 	}
+	// After a rotation, err may be that of the previous file's fsync, or of the replay of the complete lines.
+	if err != nil && (completeCount == 0 || a.file != firstFile || a.replayCount > 0) {
+		return progress, err
+	}
+	if syncErr := a.syncLines(); syncErr != nil {
+		return progress, errors.Join(err, syncErr)
+	}
+	progress.durableCount = completeCount
+	return progress, err
+}
+
+func (a *auditWriter) syncLines() error {
 	waitForSpool := a.spool.startSave()
 	defer func() { a.spoolErr = waitForSpool() }() // The log has the entries, so this refuses no request.
 	return a.file.sync()
@@ -66,19 +105,22 @@ func (a *auditWriter) commitLines(lines [][]byte) (err error) {
 
 // writeLine checks the path after the write too, because a rotation may have compressed and removed the file just before it.
 // Each further iteration takes another rotation.
-func (a *auditWriter) writeLine(line recentLine) error {
+func (a *auditWriter) writeLine(line recentLine) (mayBeWritten bool, err error) {
 	for {
 		if err := a.followRotation(); err != nil {
-			return err
+			return mayBeWritten, err
 		}
-		if err := a.file.writeLine(line.text); err != nil {
-			return err
+		previousBytes := a.file.writtenBytes
+		err := a.file.writeLine(line.text)
+		mayBeWritten = mayBeWritten || a.file.writtenBytes > previousBytes
+		if err != nil {
+			return mayBeWritten, err
 		}
 		if a.file.isAt(a.path) && !a.file.isTruncated() {
 			a.recentLines = append(a.recentLines, line)
 			a.spool.addLine(a.file.endOffset, line.text)
 			a.pruneRecentLines(line.writtenAt)
-			return nil
+			return true, nil
 		}
 	}
 }
@@ -106,12 +148,26 @@ func (a *auditWriter) followRotation() error {
 			return err
 		}
 	}
-	for ; a.replayCount > 0; a.replayCount-- {
-		if err := a.file.writeLine(a.recentLines[len(a.recentLines)-a.replayCount].text); err != nil {
-			return err
+	return a.replayLines()
+}
+
+// replayLines reduces replayCount only by lines that are on disk.
+func (a *auditWriter) replayLines() (err error) {
+	for durableCount := 0; a.replayCount > 0 && err == nil; {
+		completeCount := 0
+		for _, line := range a.recentLines[len(a.recentLines)-a.replayCount:][:a.getChunkLength(durableCount, a.replayCount)] {
+			if err = a.file.writeLine(line.text); err != nil {
+				break
+			}
+			completeCount++
 		}
+		if syncErr := a.file.sync(); syncErr != nil {
+			return errors.Join(err, syncErr)
+		}
+		durableCount += completeCount
+		a.replayCount -= completeCount
 	}
-	return nil
+	return err
 }
 
 func (a *auditWriter) openNextFile() (*auditFile, error) {

@@ -51,6 +51,26 @@ func init() {
 			Test: "TestBlockedSpoolRefusesNoEntry", TestPackage: gatewayPackage, IsBeyondSeeds: true,
 		},
 		{
+			Name: "audit-repeats-durable-lines", File: "internal/gateway/audit.go",
+			Old: "request.isRetained && !request.isDurable.Load()", New: "request.isRetained && err != nil",
+			Test: "TestRetainedEntriesUseFreedSpaceOnce", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-ignores-short-write", File: "internal/gateway/audit_writer.go",
+			Old: "a.file.writtenBytes > previousBytes", New: "err == nil && a.file.writtenBytes > previousBytes",
+			Test: "TestEntryWithoutItsNewlineIsCorrected", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-retries-whole-batch", File: "internal/gateway/audit_writer.go",
+			Old: "min(durableCount+1, remainingCount)", New: "remainingCount",
+			Test: "TestFailedSyncsAreCorrectedWithBoundedOutput", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-replay-is-not-synced", File: "internal/gateway/audit_writer.go",
+			Old: "syncErr := a.file.sync()", New: "syncErr := error(nil)",
+			Test: "TestReplayIsRepeatedAfterAFailedSync", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
 			Name: "gateway-answers-before-audit-sync", File: "internal/gateway/audit_writer.go",
 			Old: "return a.file.sync()", New: "return nil",
 			Test: "TestReadIsAnsweredOnlyAfterItsEntryIsSynced", TestPackage: gatewayPackage, IsBeyondSeeds: true,
