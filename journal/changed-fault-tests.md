@@ -236,6 +236,7 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 | A random sequence of key commands that has revoked nobody ends with a revocation (7433e1b, after two such seeds) | As strict for safety. **Slightly weaker, and left:** it no longer shows that a drawn revocation succeeded. |
 | Import's model expects `withheld` in a chart that a map vacates for a disputed one (3b19f20, after seed 4) | Justified, but it missed the rule's removal for complete exports. |
 | Five tests of import confirm with `--confirm-identity`; ten mutations follow the code or have new tests | As strict, except two mutations that each disabled two checks |
+| Five mutations of restore and three of revocations follow the code | As strict |
 
 ### The gateway and patches
 
@@ -263,6 +264,8 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 | `TestOutageIsNeverNotFound` expects exit code 4 instead of 5 | As strict. It now also requires that the put had no effect. |
 | The tests of slow uploads model the kernel's retransmissions (371df1e) | As strict or stricter |
 | `TestProbeServerReportsOnlyLaterAnswers` was deleted; a mock socket allowed a second `Close` | **Slightly weaker. Restored** |
+| The new test and mutation of a liar's value beside a download now cover only values up to 128 KiB (bfcc03c) | **Weaker, and left.** The wider fix caused transport8-3. |
+| Seven mutations and two fixtures of large transfers follow the code | As strict or stricter |
 
 ## What the simulator still allows
 

@@ -43,6 +43,10 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | recovery8 | 5522915 | Fixes of core8 and of leads | 3 | 84,095 operations under ordinary faults; nine runs of the runbook for lost disks |
 | gateway8 | 738b4c0 | Fixes of clients8, gateway7 and leads | 2 | 12,622 random patches and 13,801 recorded operations beside liars |
 | returned8 | 36b8271 | Further fixes of core8 | 0 | Returned disks of members and former members after a power loss |
+| restore9 | 738b4c0 | Fixes of restore8 and tools8 | 3 | The reproductions of restore8 |
+| keys8 | 11684ce | Large revocation lists | 2 | 42 revocations beside both releases and restored directories |
+| transport9 | 76b0fd3 | Fixes of transport8 | 2 | 8,100 recorded operations; 1,892 reads beside uploads under faults |
+| upgrade9 | 76b0fd3 | The upgrade and the formats | 2 | 22,239 recorded operations during two upgrades with ten rollbacks; the data of three releases |
 
 No tester has yet tried the fixes of the finds of keys6, gateway7, import6, recovery6 and transport6, the repetition of summaries, or the fix of simulator-1. Those of KB28, KB30, KB12 to KB15 and storage-lead-1 were only read.
 
