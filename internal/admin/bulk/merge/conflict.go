@@ -107,7 +107,11 @@ func (m *merger) getResolution(conflict Conflict, acceptance Resolution) Resolut
 // TakeSource is no decision if neither the export nor the ledger has the text, or if the entry is ambiguous.
 func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
 	acceptance := m.getAcceptance(conflict, change)
-	switch resolution := m.getResolution(conflict, acceptance); {
+	resolution := m.getResolution(conflict, acceptance)
+	if resolution == ConfirmIdentity && conflict.Reason == ReasonPatientReplaced && m.bases[change.Name].IsZero() && m.findEntry(change) == nil {
+		resolution = TakeSource // a Patient with a new source ID has no entry to keep, and a base without one means a client's deletion
+	}
+	switch {
 	case conflict.Reason == ReasonWithheld && m.Identity == IdentityDisputed:
 	case resolution == ConfirmIdentity && change.Digest.IsZero(): // the line of the Patient's successor decides
 	case resolution == KeepStored && conflict.Reason == ReasonWrongPatient && m.isReassignedPatient(change.Name):
