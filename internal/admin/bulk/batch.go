@@ -6,6 +6,7 @@ import (
 	"errors"
 	"path"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -212,7 +213,7 @@ func (b *batch) attemptWrite(ctx context.Context, list *listUpdate) error {
 
 // mergeList sets the list's result for the record's current version.
 func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records.Record) (lookupErr error) {
-	chart := b.getListIdentity(list.List)
+	chart := b.getListIdentity(list)
 	result := merge.ApplyChanges(merge.Input{
 		Source: b.source, Key: list.Key, Version: current.Version, Record: getPlaintext(current),
 		IsUndecryptable: list.isUndecryptable, Ledger: list.ledger, Changes: list.Changes, UndoSteps: list.undoSteps,
@@ -257,14 +258,17 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 
 // getListIdentity returns the identity of the list's chart. A list that the patient map moves to a disputed chart
 // is disputed too, because its resources would otherwise be in no chart.
-func (r *importRun) getListIdentity(list plan.List) chartIdentity {
+func (r *importRun) getListIdentity(list *listUpdate) chartIdentity {
 	loadIdentity := func(chart string) chartIdentity {
 		stored, _ := r.identities.Load(chart)
 		identity, _ := stored.(chartIdentity)
 		return identity
 	}
 	identity := loadIdentity(path.Dir(list.Key))
-	for _, target := range list.Checks.TargetCharts {
+	if identity.identity == merge.IdentityConfirmed {
+		return identity // the chart is now another person's, so the former one's resources must leave it
+	}
+	for _, target := range slices.Concat(list.Checks.TargetCharts, list.ledger.ListTargetCharts()) {
 		// The Patient lists are merged concurrently, so none can depend on another.
 		if !merge.IsPatientKey(list.Key) && loadIdentity(target).identity == merge.IdentityDisputed {
 			identity.identity = merge.IdentityDisputed

@@ -75,7 +75,7 @@ func TestEntryThatARestoredLedgerLacksFollowsItsSource(t *testing.T) {
 	export.addRecords(formatKey(0))
 	c.checkConflicts(moved)
 	c = export.restoreIntoNewCluster()
-	c.checkConflicts(misfiled, ReasonRestoredLedger)
+	c.checkConflicts(misfiled, unknownHistory, ReasonRestoredLedger)
 	c.checkConflicts(moved, unknownHistory, ReasonRestoredLedger)
 	c.resolveAll(merge.TakeSource, ReasonRestoredLedger)
 	c.checkLists("latex pollen", "pollen soy")

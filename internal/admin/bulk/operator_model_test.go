@@ -297,7 +297,16 @@ func (m *operatorModel) changePatientMap() {
 	} else if isReverted {
 		m.charts = previous
 	}
-	m.takeSource(m.importFiles(m.createExport(true)))
+	previousEntries = m.readEntries()
+	conflicts = m.importFiles(m.createExport(true))
+	if !slices.Equal(m.charts, previous) {
+		// A list may have nothing left to move, and its Medications then follow the source's updates.
+		maps.DeleteFunc(previousEntries, func(entry listedCode, _ int) bool {
+			return strings.HasPrefix(entry.code, "Medication/") && entry.code != m.formatCode(getResourceName(entry.code))
+		})
+		m.checkVacatedCharts(previous, previousEntries, conflicts)
+	}
+	m.takeSource(conflicts)
 }
 
 // restoreOverlappingBackup follows the runbook for a new cluster.
@@ -364,5 +373,6 @@ func TestOperatorGetsOnlyExpectedConflictsAndCorrectCharts(t *testing.T) {
 				m.editList()
 			}
 		}
+		m.importCompleteExportWithNewMap()
 	})
 }

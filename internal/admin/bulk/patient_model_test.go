@@ -55,7 +55,7 @@ func (m *operatorModel) isExpectedDispute(conflict merge.Conflict) bool {
 		conflict.Reason == withheld && slices.ContainsFunc(m.vacatedCharts, hasConflict)
 }
 
-// checkVacatedCharts requires that the first import with a new map removes nothing whose new chart is in dispute.
+// checkVacatedCharts requires that an import with a new map removes nothing whose new chart is in dispute.
 func (m *operatorModel) checkVacatedCharts(previousCharts []int, previousEntries map[listedCode]int, conflicts []merge.Conflict) {
 	entries := m.readEntries()
 	for _, chart := range m.vacatedCharts {
@@ -97,4 +97,15 @@ func (m *operatorModel) importOtherPerson() {
 	}
 	m.disputedCharts = nil // the confirmation must release what was withheld
 	m.takeSource(slices.DeleteFunc(conflicts, func(conflict merge.Conflict) bool { return conflict.Reason == merge.ReasonWithheld }))
+}
+
+// importCompleteExportWithNewMap is changePatientMap without the incremental export, whose withheld moves
+// would keep the vacated chart disputed whatever the complete export does.
+func (m *operatorModel) importCompleteExportWithNewMap() {
+	previous, previousEntries := m.charts, m.readEntries()
+	m.disputedCharts, m.vacatedCharts = nil, nil
+	m.replacePatientMap(m.random.Perm(operatorChartCount)[:modelPatientCount])
+	conflicts := m.importFiles(m.createExport(true))
+	m.checkVacatedCharts(previous, previousEntries, conflicts)
+	m.takeSource(conflicts)
 }

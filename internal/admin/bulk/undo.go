@@ -83,6 +83,9 @@ func (r *importRun) planUndo(ctx context.Context, number int64) error {
 		defer r.mutex.Unlock()
 		for key, steps := range stepsByKey {
 			for _, step := range steps {
+				if err == nil && step.RunNumber == number {
+					err = r.checkRestatedPatient(state.Ledgers[key], step)
+				}
 				if step.Name.IsMedication() && step.IsRewritten && plan.IsStateKey(key) {
 					medications[step.Name] = true
 					wasDeleted[step.Name] = wasDeleted[step.Name] || step.Row != nil && step.Row.State.Presence == merge.Deleted
@@ -116,6 +119,21 @@ func (r *importRun) planUndo(ctx context.Context, number int64) error {
 		}
 		return r.plan.AddVisit(key)
 	})
+}
+
+// checkRestatedPatient refuses the undo of step if that has confirmed a new person, whom a later run keeps in the chart.
+func (r *importRun) checkRestatedPatient(ledger merge.Ledger, step merge.Step) error {
+	row := ledger.Rows[step.Name]
+	hasNewPerson := step.Row != nil && step.Base != step.NextBase && step.Row.Person != row.Person
+	if ledger.ConfirmingRun != step.RunNumber || !hasNewPerson || !merge.IsChangedLater(row, step) {
+		return nil
+	}
+	later := r.state.findRun(max(row.RunNumber, row.ChangeRunNumber))
+	if later == nil || later.isUndone() {
+		return nil
+	}
+	return fmt.Errorf("run %s has imported the Patient in %s whose identity run %s confirmed; undo it first",
+		formatRunID(r.source.Name, later.Number), step.Key, formatRunID(r.source.Name, step.RunNumber))
 }
 
 // checkLaterConfirmation refuses the undo of run number while a later run's confirmation of its Patient is in force.

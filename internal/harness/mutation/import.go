@@ -25,8 +25,8 @@ func init() {
 			Test: "TestSeparateResolutionsAreSeparateRuns", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "undo-keeps-acceptance", File: directory + "merge/other_person.go",
-			Old: "step.RunNumber == runNumber", New: "false",
+			Name: "undo-keeps-acceptance", File: directory + "merge/conflict.go",
+			Old: " && !m.isUndone(runNumber)", New: "",
 			Test: "TestUndoRevertsAnAcceptance", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{

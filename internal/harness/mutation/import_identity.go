@@ -152,8 +152,8 @@ func init() {
 		{
 			Name: "blank-patient-ends-other-person", File: directory + "merge/other_person.go",
 			Old:  "cmp.Or(fhir.ParsePerson(entry.GetResource()), person), getDigest(entry)",
-			New:  "fhir.ParsePerson(entry.GetResource()), getDigest(entry); row.Person = person",
-			Test: "TestBlankPatientEndsNoDisputeBetweenSources", TestPackage: testPackage, IsBeyondSeeds: true,
+			New:  "fhir.ParsePerson(entry.GetResource()), getDigest(entry)",
+			Test: "TestBlankedPatientIsComparedWithALaterOne", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "edited-medication-keeps-a-confirmation", File: directory + "merge/undo.go",
@@ -167,7 +167,7 @@ func init() {
 		},
 		{
 			Name: "vacated-chart-is-disputed", File: directory + "merge/unordered.go",
-			Old: " && !m.isVacated()", New: "",
+			Old: " && !m.IsVacated", New: "",
 			Test: "TestCorrectedMapRemovesAMisfiledAllergy", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
@@ -182,7 +182,7 @@ func init() {
 		},
 		{
 			Name: "deleted-patient-is-not-compared", File: directory + "merge/other_person.go",
-			Old: "if m.provenance.IsImported {", New: "if len(listed) >= 0 {",
+			Old: "if m.showsAllPatients() {", New: "if len(listed) >= 0 {",
 			Test: "TestPatientThatAClientRemovedEarlierIsStillCompared", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
@@ -212,7 +212,7 @@ func init() {
 		},
 		{
 			Name: "unordered-first-patient-is-no-dispute", File: directory + "merge/unordered.go",
-			Old: "!m.claimsChart(change.Name)", New: "false",
+			Old: "len(m.listUnconfirmedPatients(change.Name, change.Text)) > 0", New: "false",
 			Test: "TestUnorderedFirstPatientOfAnotherPersonWithholdsTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{

@@ -81,6 +81,14 @@ func (m *PatientMap) GetTargetID(patient SourcePatient, key string) string {
 	return m.getPatientID(patient)
 }
 
+// GetChartID returns the cluster's ID of the patient with sourceID, or "" if the map has no such row.
+func (m *PatientMap) GetChartID(sourceID string) string {
+	if m == nil {
+		return sourceID
+	}
+	return m.getPatientID(hashPatientID(sourceID))
+}
+
 // HasTarget reports whether the map gives the ID of the list with key to any patient.
 func (m *PatientMap) HasTarget(key string) bool {
 	if m == nil {
@@ -208,10 +216,7 @@ func (m *PatientMap) checkDuplicates(rows []mapRow) error {
 // formatKeys returns the sorted keys of the patients' lists of resourceType, and the patient of each.
 func (m *PatientMap) formatKeys(patients []reference, resourceType string) (keys []string, owners []SourcePatient, err error) {
 	for _, patient := range patients {
-		id := patient.getID()
-		if m != nil {
-			id = m.getPatientID(hashPatientID(id))
-		}
+		id := m.GetChartID(patient.getID())
 		if id == "" {
 			return nil, nil, fmt.Errorf("the patient map has no source_id %q", patient.getID())
 		}

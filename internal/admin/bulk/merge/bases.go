@@ -110,6 +110,11 @@ func (m *merger) checkFoundEntries() {
 		}
 		row := m.rows[name]
 		_, isStated := m.changes[name]
+		if row.IsFound && row.State.Export.Sequence == 0 && row.State.Presence == Present && m.OutdatedNames[name] {
+			// A newer export has moved or removed the resource while the Ledger lacked this entry.
+			m.updateRow(name, func(row *Row) { row.State = SourceState{Presence: Moved} })
+			m.bases[name] = unknownBase
+		}
 		isFirstStatement := isStated && row.IsFound && row.State.Export.Sequence == 0
 		isUnrecorded := len(row.History) == 0 && len(m.Ledger.Intents) == 0 || m.isAheadOfLedger()
 		if isFirstStatement || m.bases[name].IsZero() && isUnrecorded || m.isAddedAfterMark(name) {

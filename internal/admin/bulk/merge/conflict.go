@@ -113,7 +113,7 @@ func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
 	}
 	switch {
 	case conflict.Reason == ReasonWithheld && m.Identity == IdentityDisputed:
-	case resolution == ConfirmIdentity && change.Digest.IsZero(): // the line of the Patient's successor decides
+	case resolution == ConfirmIdentity && change.Digest.IsZero() && m.hasUnresolvedSuccessor():
 	case resolution == KeepStored && conflict.Reason == ReasonWrongPatient && m.isReassignedPatient(change.Name):
 		// That would admit another person's resources.
 	case resolution == acceptance:

@@ -49,6 +49,14 @@ func (m *merger) replacesPatient(entry *fhir.Entry, change Change) bool {
 	return false
 }
 
+// hasUnresolvedSuccessor reports whether this run leaves the ReasonPatientReplaced of a Patient that the source has open.
+func (m *merger) hasUnresolvedSuccessor() bool {
+	return slices.ContainsFunc(m.Ledger.Conflicts, func(open Conflict) bool {
+		isResolved := m.Resolutions[open] == ConfirmIdentity || m.Resolutions[open] == TakeSource
+		return open.Reason == ReasonPatientReplaced && !isResolved && !m.rows[fhir.Name(open.Resource)].State.Digest.IsZero()
+	})
+}
+
 // contradictsChart reports whether patient, a version of the resource called name, is not the person whom the source
 // has had in this chart. If entry is nil or names nobody, the source's other and former Patients count.
 func (m *merger) contradictsChart(entry *fhir.Entry, name fhir.Name, patient []byte) bool {
@@ -199,7 +207,7 @@ func (m *merger) decideIdentity() {
 	}
 }
 
-// receivesOtherPerson reports whether the list names only other people than one of m.IncomingPersons.
+// receivesOtherPerson reports whether the list or its ledgers name only other people than one of m.IncomingPersons.
 // If the export has a Patient for the list, the merge of that Patient decides instead.
 func (m *merger) receivesOtherPerson() bool {
 	if len(m.IncomingPersons) == 0 || slices.ContainsFunc(m.Changes, func(change Change) bool { return change.Text != nil }) {
@@ -211,6 +219,19 @@ func (m *merger) receivesOtherPerson() bool {
 			listed = append(listed, person)
 		}
 	}
+	var recorded []fhir.Person
+	if !m.showsAllPatients() {
+		for _, patient := range m.getRecordedPatients() {
+			if !patient.Digest.IsZero() && patient.Person != (fhir.Person{}) {
+				recorded = append(recorded, patient.Person)
+			}
+		}
+	}
+	return m.lacksIncomingPerson(listed) || m.lacksIncomingPerson(recorded)
+}
+
+// lacksIncomingPerson reports whether listed is not empty, and has no match for one of m.IncomingPersons.
+func (m *merger) lacksIncomingPerson(listed []fhir.Person) bool {
 	isUnlisted := func(person fhir.Person) bool { return !slices.ContainsFunc(listed, person.IsSame) }
 	return len(listed) > 0 && slices.ContainsFunc(m.IncomingPersons, isUnlisted)
 }
@@ -218,10 +239,10 @@ func (m *merger) receivesOtherPerson() bool {
 // isReassignedPatient reports whether this run's patient map gives the chart of the Patient called name to another patient.
 func (m *merger) isReassignedPatient(name fhir.Name) bool {
 	isRemapped := func(change Change) bool { return change.Name == name && change.IsRemapped }
-	return IsPatientKey(m.Key) && !m.isVacated() && slices.ContainsFunc(m.Changes, isRemapped)
+	return IsPatientKey(m.Key) && !m.IsVacated && slices.ContainsFunc(m.Changes, isRemapped)
 }
 
-// hasContradictingRow reports whether the rows alone show a dispute.
+// hasContradictingRow reports whether the ledgers alone show a dispute.
 func (m *merger) hasContradictingRow() bool {
 	for name, row := range m.rows {
 		isOpen := func(other ChartPatient) bool { return other.ConfirmingRun == 0 }
@@ -229,7 +250,7 @@ func (m *merger) hasContradictingRow() bool {
 			return true
 		}
 		for _, statement := range append([]Statement{row.Statement}, row.Unordered...) {
-			if m.contradictsChart(nil, name, statement.Text) {
+			if m.contradictsChart(nil, name, statement.Text) || len(m.listUnconfirmedPatients(name, statement.Text)) > 0 {
 				return true
 			}
 		}

@@ -44,8 +44,10 @@ type Row struct {
 	IsWithheld      bool        // the state is unmerged because of IdentityDisputed
 	HasEndedDispute bool        // that dispute has ended without a confirmation
 	DisputeRun      int64       // the number of the last run that replaced an unmerged Patient with yet another person, or 0
-	// OtherPatients are those with which this Patient has had ReasonOtherPerson, so that no client's write ends that conflict.
+	// OtherPatients are those that a version of this Patient has contradicted, so that no client's write ends that dispute.
 	OtherPatients []ChartPatient
+	// HasRejectedMove means that KeepStored has resolved a withheld move, so the base is zero although the source has the resource.
+	HasRejectedMove bool
 	// IsFound means that the row was made from an entry in an edited list, which may be a client's version.
 	IsFound bool
 	// IsLegacy means that the list had an entry with this name which release 0.1.0 may have imported from the source.
@@ -59,6 +61,8 @@ type Statement struct {
 	IsRemapped bool   // the patient map implies the state, and no export has it
 	// IsContradicted means that an export which arrived after this unordered statement had the row's state again.
 	IsContradicted bool
+	// TargetCharts is the Checks.TargetCharts of a move that was withheld, for the runs that have no patient map.
+	TargetCharts []string
 }
 
 // Revision is a resource's base from one write of the record on.
@@ -116,6 +120,21 @@ func (l Ledger) NeedsVisit() bool {
 		}
 	}
 	return len(l.Intents)+len(l.Conflicts) > 0 || l.IsDisputed
+}
+
+// ListTargetCharts returns the TargetCharts of the withheld rows.
+func (l Ledger) ListTargetCharts() (charts []string) {
+	for _, row := range l.Rows {
+		if row.IsWithheld {
+			charts = append(charts, row.TargetCharts...)
+		}
+	}
+	return charts
+}
+
+// IsRemovedAtSource reports whether the source has deleted or omitted the resource, as opposed to moving it.
+func (r Row) IsRemovedAtSource() bool {
+	return r.State.Presence == Deleted || r.State.Presence == Omitted
 }
 
 // HasSameIntent reports whether other differs at most in the clients' versions, which every merge finds again.

@@ -38,16 +38,15 @@ type Change struct {
 type Checks struct {
 	ConfirmedNames []fhir.Name // of the remapped rows that the patient map puts in the list again
 	IsOversized    bool        // the export's resources alone exceed a value, so the changes have no texts
-	// TargetCharts has each Patient/<id> to which the patient map moves a row, if it gives the list's chart to no patient.
-	TargetCharts []string
+	// TargetCharts has each Patient/<id> to which the patient map moves a row.
+	TargetCharts  []string
+	IsVacated     bool               // the patient map moves a row out of the list, and gives its chart to no patient
+	OutdatedNames map[fhir.Name]bool // of the export's resources of which the ledgers have a newer state
 	// IncomingPersons has the Row.Person of each Patient that the patient map moves to this list from another.
 	IncomingPersons []fhir.Person
 	// TakenMedications have a TakeSource in their own records. StaleMedications differ from those for another cause.
 	TakenMedications, StaleMedications []fhir.Name
 }
-
-// isVacated reports whether the patient map moves a row out of the list, and gives its chart to no patient.
-func (c Checks) isVacated() bool { return len(c.TargetCharts) > 0 }
 
 // Source is the part of Input that is the same for every list of a run.
 type Source struct {
@@ -146,6 +145,7 @@ func newMerger(input Input) *merger {
 	}
 	m.markErasure()
 	maps.Copy(m.rows, input.Ledger.Rows)
+	m.recoverDisputes()
 	m.result.Ledger = Ledger{Rows: m.rows, LastWriteID: input.Ledger.LastWriteID, Intents: input.Ledger.Intents}
 	m.result.Ledger.Truncated, m.result.Ledger.ConfirmingRun = input.Ledger.Truncated, input.Ledger.ConfirmingRun
 	for _, change := range input.Changes {

@@ -11,10 +11,46 @@ import (
 
 // ChartPatient is a Patient that a chart has, or had until a client removed it. It is part of the stored format.
 type ChartPatient struct {
-	SourceURL     string // see fhir.Entry.GetSourceURL; empty for a client's own
-	Person        fhir.Person
+	SourceURL     string      // see fhir.Entry.GetSourceURL; empty for a client's own
+	Person        fhir.Person // zero if it is unknown; see recoverDisputes
 	Digest        fhir.Digest
 	ConfirmingRun int64 // in Row.OtherPatients, the number of the run that said that both are one person, or 0
+}
+
+func (p ChartPatient) isConfirmed() bool { return p.ConfirmingRun != 0 }
+
+func (p ChartPatient) isSamePatient(other ChartPatient) bool {
+	return p.SourceURL == other.SourceURL && p.Person == other.Person
+}
+
+// recoverDisputes records an unknown Patient for each ReasonOtherPerson of release 0.3.0 in a list that a client has written.
+// That release recorded no persons, and the list may no longer have both.
+func (m *merger) recoverDisputes() {
+	for _, conflict := range m.Ledger.Conflicts {
+		name := fhir.Name(conflict.Resource)
+		if conflict.Reason == ReasonOtherPerson && len(m.rows[name].OtherPatients) == 0 && !m.provenance.IsImported {
+			m.updateRow(name, func(row *Row) { row.OtherPatients = []ChartPatient{{}} })
+		}
+	}
+}
+
+// listUnconfirmedPatients returns the Patients that contradict text, an unmerged version of the one called name.
+// It omits that Patient's own entry, and those that an operator has confirmed to be the same person.
+func (m *merger) listUnconfirmedPatients(name fhir.Name, text []byte) []ChartPatient {
+	person, earlier := fhir.ParsePerson(text), m.rows[name].OtherPatients
+	if !IsPatientKey(m.Key) || person == (fhir.Person{}) {
+		return nil
+	}
+	return slices.DeleteFunc(m.addEarlierPatients(m.listOtherPatients(person), earlier, person), func(other ChartPatient) bool {
+		return other.SourceURL == fhir.FormatFullURL(m.Name, name) ||
+			!other.Digest.IsZero() && other.Digest == getDigest(m.findEntry(newRemoval(name))) ||
+			slices.ContainsFunc(earlier, func(known ChartPatient) bool { return known.isConfirmed() && known.isSamePatient(other) })
+	})
+}
+
+// showsAllPatients reports whether the entries were read, and no client has removed or replaced one.
+func (m *merger) showsAllPatients() bool {
+	return m.provenance.IsImported && !m.isReplaced && m.bases != nil
 }
 
 // checkPatients reports the source's Patient resources that show a split chart, or one of two people.
@@ -26,6 +62,15 @@ func (m *merger) checkPatients() {
 		var others []ChartPatient
 		if m.claimsChart(name) {
 			others = m.checkPatient(name)
+		} else if row := m.rows[name]; row.IsRemovedAtSource() { // the source may still export that person's resources
+			others = slices.DeleteFunc(m.addEarlierPatients(nil, row.OtherPatients, row.Person), ChartPatient.isConfirmed)
+		}
+		for _, statement := range m.rows[name].Unordered {
+			for _, other := range m.listUnconfirmedPatients(name, statement.Text) {
+				if !slices.ContainsFunc(others, other.isSamePatient) {
+					others = append(others, other)
+				}
+			}
 		}
 		m.updateRow(name, func(row *Row) { row.OtherPatients = others })
 	}
@@ -78,8 +123,8 @@ func (m *merger) listOtherPatients(person fhir.Person) (others []ChartPatient) {
 			others = append(others, patient)
 		}
 	}
-	if m.provenance.IsImported {
-		return others // no client has removed an entry
+	if m.showsAllPatients() {
+		return others
 	}
 	recorded := m.getRecordedPatients()
 	for _, sourceURL := range slices.Sorted(maps.Keys(recorded)) {
@@ -93,6 +138,7 @@ func (m *merger) listOtherPatients(person fhir.Person) (others []ChartPatient) {
 }
 
 // addEarlierPatients adds those of earlier that others lacks, unless a source has removed one or made it agree with person.
+// An unknown Patient stays until a known one replaces it.
 func (m *merger) addEarlierPatients(others, earlier []ChartPatient, person fhir.Person) []ChartPatient {
 	for _, patient := range earlier {
 		recorded, hasRow := m.getRecordedPatients()[patient.SourceURL]
@@ -100,7 +146,8 @@ func (m *merger) addEarlierPatients(others, earlier []ChartPatient, person fhir.
 		isIncluded := slices.ContainsFunc(others, func(other ChartPatient) bool {
 			return other.SourceURL == patient.SourceURL && (hasRow || other.Person.IsSame(patient.Person))
 		})
-		if !isRemoved && !isIncluded && person.IsOther(cmp.Or(recorded.Person, patient.Person)) {
+		isUnknown := patient.Person == fhir.Person{} && len(others) == 0
+		if isUnknown || !isRemoved && !isIncluded && person.IsOther(cmp.Or(recorded.Person, patient.Person)) {
 			others = append(others, patient)
 		}
 	}

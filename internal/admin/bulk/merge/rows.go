@@ -33,6 +33,9 @@ func (m *merger) recordChanges() {
 			if IsPatientKey(m.Key) && m.supersedesOtherPerson(row, change) {
 				row.DisputeRun = m.RunNumber
 			}
+			if m.Identity == IdentityDisputed && change.State.Presence == Moved {
+				statement.TargetCharts = m.TargetCharts
+			}
 			row.Statement, row.Unordered = statement, nil
 		case row.State.Digest.IsSameVersion(change.Digest): // the order makes no difference
 			row.State.Digest, row.Text = change.Digest, change.Text
@@ -71,6 +74,9 @@ func (m *merger) mergeRow(name fhir.Name) {
 	}
 	if m.contradictsRecordedPerson(name, change.Text) && m.bases[name].HasSameContent(change.Digest) {
 		m.bases[name] = unknownBase // a restore has brought back a Patient whose confirmation was undone
+	}
+	if row.HasRejectedMove && row.IsRemovedAtSource() && m.bases[name].IsZero() && m.findEntry(change) != nil {
+		m.bases[name] = unknownBase // the move and the removal have the same digest
 	}
 	isMerged := m.bases[name] == change.Digest || !isStated && m.bases[name].IsSameVersion(change.Digest)
 	if !isMerged {
@@ -135,7 +141,10 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	}
 	if resolution == KeepStored {
 		m.provenance.IsImported = false // the entry no longer shows the base
-		m.updateRow(change.Name, func(row *Row) { row.IsRetracted = row.IsRetracted || target.IsZero() })
+		m.updateRow(change.Name, func(row *Row) {
+			row.IsRetracted = row.IsRetracted || target.IsZero()
+			row.HasRejectedMove = row.State.Presence == Moved && m.wasWithheld(change.Name)
+		})
 	}
 	if resolution != Unresolved {
 		m.bases[change.Name] = target

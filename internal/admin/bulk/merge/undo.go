@@ -60,14 +60,18 @@ func (m *merger) recordSteps(previousRows map[fhir.Name]Row, previousBases map[f
 	}
 }
 
+// IsChangedLater reports whether a later run keeps an undo from reverting step.
+// A later resolution does not protect the statement that it was about.
+func IsChangedLater(row Row, step Step) bool {
+	return row.RunNumber != step.RunNumber && max(row.RunNumber, row.ChangeRunNumber) > step.RunNumber
+}
+
 // revertSteps restores each row that no later run has stated. An entry that a client has edited since stays, and
 // so differs from the restored state like any other conflict. Repeating a step has no further effect.
 func (m *merger) revertSteps() {
 	for _, step := range m.UndoSteps {
 		row, ok := m.rows[step.Name]
-		// A later resolution does not protect the statement that it was about.
-		isChangedLater := row.RunNumber != step.RunNumber && max(row.RunNumber, row.ChangeRunNumber) > step.RunNumber
-		if !ok || isChangedLater {
+		if !ok || IsChangedLater(row, step) {
 			continue
 		}
 		var previous Row
@@ -83,6 +87,7 @@ func (m *merger) revertSteps() {
 		row.Statement, row.Unordered, row.RunNumber = previous.Statement, previous.Unordered, previous.RunNumber
 		row.ChangeRunNumber, row.Person, row.DisputeRun = previous.ChangeRunNumber, previous.Person, previous.DisputeRun
 		row.IsWithheld, row.HasEndedDispute = previous.IsWithheld, previous.HasEndedDispute
+		row.HasRejectedMove = row.HasRejectedMove || previous.HasRejectedMove
 		if len(row.OtherPatients) == 0 {
 			row.OtherPatients = previous.OtherPatients
 		}

@@ -83,7 +83,7 @@ func (m *merger) mergeUnordered(name fhir.Name) {
 	}
 	m.updateRow(name, func(row *Row) { row.Unordered = remaining })
 	for _, statement := range remaining {
-		isMisfiled := statement.IsRemapped && IsPatientKey(m.Key) && !m.bases[name].IsZero() && !m.isVacated()
+		isMisfiled := statement.IsRemapped && IsPatientKey(m.Key) && !m.bases[name].IsZero() && !m.IsVacated
 		if isMisfiled || m.mayBeOtherPerson(newStoredChange(name, statement.State.Digest, statement.Text)) {
 			m.result.Ledger.IsDisputed = true
 		}
@@ -97,5 +97,5 @@ func (m *merger) mayBeOtherPerson(change Change) bool {
 	}
 	hasLostText := m.Ledger.IsDisputed && change.Text == nil && !change.Digest.IsZero()
 	return hasLostText || m.contradictsChart(m.findEntry(newRemoval(change.Name)), change.Name, change.Text) ||
-		!m.claimsChart(change.Name) && len(m.listOtherPatients(fhir.ParsePerson(change.Text))) > 0
+		len(m.listUnconfirmedPatients(change.Name, change.Text)) > 0
 }

@@ -157,6 +157,9 @@ func (p *Plan) addDecision(group *resourceGroup, decision item) error {
 			continue
 		} else if !isOwn && !isMedication && listed.state.Presence == merge.Present {
 			listed.state.Presence, listed.state.Digest = merge.Moved, fhir.Digest{}
+			if slices.Contains(group.remappedKeys, key) {
+				listed.keys = ownKeys
+			}
 		}
 		if listed.state.Presence != merge.Present && listed.order != merge.Older &&
 			slices.Contains(group.listedKeys, key) {

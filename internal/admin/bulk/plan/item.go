@@ -15,7 +15,7 @@ type itemKind uint8
 const (
 	kindDecision    itemKind = iota // the outcome of a comparison with the ledgers
 	kindResource                    // a line of the export
-	kindRemapped                    // a resource that the patient map no longer puts in its list; keys may have a target chart
+	kindRemapped                    // a resource that the patient map no longer puts in its list; keys may have its new list
 	kindLedgerRow                   // what earlier imports recorded for one list
 	kindOpenState                   // a state of an earlier export whose order is an open conflict
 	kindLegacyEntry                 // an entry that release 0.1.0 may have imported
@@ -30,8 +30,10 @@ const (
 type itemFlags uint8
 
 const (
-	flagLegacy itemFlags = 1 << iota // see merge.Row
-	flagListed                       // a removal of this row's resource would remove an entry
+	flagLegacy   itemFlags = 1 << iota // see merge.Row
+	flagRemapped                       // see Plan.mayBeRemapped
+	flagVacated                        // see merge.Checks.IsVacated
+	flagListed                         // a removal of this row's resource would remove an entry
 )
 
 // item is the value of a sorter's entry. The entry's key has the resource's name.

@@ -1,8 +1,10 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"path"
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
@@ -25,6 +27,9 @@ func (p *Plan) AddLedger(key string, ledger merge.Ledger) error {
 		if isPresent || !row.GetBase().IsZero() && !conflicting[string(name)] {
 			recorded.flags |= flagListed
 		}
+		if p.mayBeRemapped(key, row) {
+			recorded.flags |= flagRemapped
+		}
 		if row.IsLegacy {
 			recorded.flags |= flagLegacy
 		}
@@ -44,11 +49,35 @@ func (p *Plan) AddLedger(key string, ledger merge.Ledger) error {
 	return nil
 }
 
+// mayBeRemapped reports whether a move of row out of the list with key may be due to the patient map,
+// although checkPatientMap cannot derive its target. The export's keys then supply that.
+func (p *Plan) mayBeRemapped(key string, row merge.Row) bool {
+	if row.State.Presence != merge.Present {
+		return row.IsWithheld && len(row.TargetCharts) > 0
+	}
+	patientMap := p.Options.PatientMap
+	return !IsStateKey(key) && (row.State.Patient == 0 || patientMap == nil && patientMap.ContradictsKey(row.State.Patient, key))
+}
+
+// addIncomingPerson makes the chart with id compare its Patients with person. It does nothing if id is empty.
+func (p *Plan) addIncomingPerson(id string, person fhir.Person) error {
+	if id == "" {
+		return nil
+	}
+	return p.addToList("Patient/"+id+"/Patient", "", item{kind: kindIncomingPerson, text: encodePerson(person)}, 0)
+}
+
 // checkPatientMap opens or closes the wrong-patient conflict of a row of the list with key.
 func (p *Plan) checkPatientMap(key string, name fhir.Name, row merge.Row) error {
 	patientMap, state := p.Options.PatientMap, row.State
 	// A run without resources needs no patient map, so the absence of one says nothing.
-	if state.Presence != merge.Present || patientMap == nil && p.Summary.ResourceCount == 0 {
+	if patientMap == nil && p.Summary.ResourceCount == 0 {
+		return nil
+	}
+	if row.IsRemovedAtSource() && len(row.OtherPatients) > 0 {
+		return p.addIncomingPerson(patientMap.GetChartID(path.Base(string(name))), row.Person)
+	}
+	if state.Presence != merge.Present {
 		return nil
 	}
 	patient := state.Patient
@@ -57,16 +86,19 @@ func (p *Plan) checkPatientMap(key string, name fhir.Name, row merge.Row) error 
 	}
 	if patientMap.ContradictsKey(patient, key) {
 		id := patientMap.GetTargetID(patient, key)
-		if id != "" && merge.IsPatientKey(key) {
-			incoming := item{kind: kindIncomingPerson, text: encodePerson(row.Person)}
-			if err := p.addToList("Patient/"+id+"/Patient", "", incoming, 0); err != nil {
+		if merge.IsPatientKey(key) {
+			id = cmp.Or(id, patientMap.GetChartID(path.Base(string(name))))
+			if err := p.addIncomingPerson(id, row.Person); err != nil {
 				return err
 			}
 		}
 		state.Presence, state.Digest = merge.Moved, fhir.Digest{}
 		remapped := item{kind: kindRemapped, order: merge.Unordered, state: state}
+		if id != "" {
+			remapped.keys = []string{path.Join("Patient", id, path.Base(key))}
+		}
 		if !patientMap.HasTarget(key) {
-			remapped.keys = []string{"Patient/" + id}
+			remapped.flags = flagVacated
 		}
 		return p.addToList(key, name, remapped, 0)
 	}
@@ -105,6 +137,7 @@ type resourceGroup struct {
 	openStates         []merge.SourceState // that may be newer than known
 	keys               []string            // of every list that has a ledger row or a line for the resource
 	listedKeys         []string            // of the rows with flagListed
+	remappedKeys       []string            // of the rows with flagRemapped
 	legacyKeys         []string            // of the legacy entries that have no ledger row
 	hasLegacyRow       bool
 	medicationRows     []*item // the ledger rows, if the resource is a Medication
@@ -126,6 +159,9 @@ func (g *resourceGroup) addItem(next *item, position fhir.Position, problems *fh
 		g.hasLegacyRow = g.hasLegacyRow || next.flags&flagLegacy != 0
 		if g.name.IsMedication() {
 			g.medicationRows = append(g.medicationRows, next)
+		}
+		if next.flags&flagRemapped != 0 {
+			g.remappedKeys = append(g.remappedKeys, next.keys...)
 		}
 		if next.flags&flagListed != 0 {
 			g.listedKeys = append(g.listedKeys, next.keys...)

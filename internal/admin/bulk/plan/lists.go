@@ -50,12 +50,29 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 	return finishList()
 }
 
+// addChecks takes an item of kindRemapped or kindDecision, whose keys are those to which the patient map moves name.
+func addChecks(checks *merge.Checks, name fhir.Name, next item) {
+	if next.order == merge.Older {
+		if checks.OutdatedNames == nil {
+			checks.OutdatedNames = map[fhir.Name]bool{}
+		}
+		checks.OutdatedNames[name] = true
+		return
+	}
+	checks.IsVacated = checks.IsVacated || next.flags&flagVacated != 0
+	for _, key := range next.keys {
+		if chart := path.Dir(key); !slices.Contains(checks.TargetCharts, chart) {
+			checks.TargetCharts = append(checks.TargetCharts, chart)
+		}
+	}
+}
+
 // addItem takes the change from the first item of a name, and its text from the first resource that has its digest.
 // A remapping also counts after an item that is outdated.
 func (p *Plan) addItem(list *List, name fhir.Name, next item, isFirst bool) {
 	hasChange := len(list.Changes) > 0 && list.Changes[len(list.Changes)-1].Name == name
-	if next.kind == kindRemapped && len(next.keys) > 0 && !slices.Contains(list.Checks.TargetCharts, next.keys[0]) {
-		list.Checks.TargetCharts = append(list.Checks.TargetCharts, next.keys[0])
+	if next.kind == kindRemapped || next.kind == kindDecision {
+		addChecks(&list.Checks, name, next)
 	}
 	switch checks := &list.Checks; {
 	case next.kind == kindIncomingPerson:

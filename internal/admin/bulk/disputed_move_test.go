@@ -1,0 +1,85 @@
+package bulk
+
+import (
+	"slices"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+)
+
+// newExportOfB returns south's complete export of B, whose source ID is 0. Without mapRows it shares the patient IDs.
+func (c *testCluster) newExportOfB(mapRows ...string) testImport {
+	next := c.newImport("south", formatPatient(0, "B", 1990), formatAllergy("b", 0, "latex")).markComplete()
+	if len(mapRows) == 0 {
+		return next.sharePatientIDs()
+	}
+	return c.addPatientMap(next, mapRows...)
+}
+
+// newChartsOfAAndB returns a cluster with north's A in chart 0, and south's B in chart 1.
+func newChartsOfAAndB(t *testing.T) *testCluster {
+	c := newChartOfA(t)
+	c.checkConflicts(c.newExportOfB("0,1"))
+	return c
+}
+
+// resolveSource passes all of the source's open conflicts to resolution.
+func (c *testCluster) resolveSource(source string, resolution merge.Resolution) {
+	c.checkError(c.newImport(source).resolveConflicts(resolution, c.listOpenConflicts(source)...), nil)
+}
+
+func TestDisputedMoveKeepsTheFormerChart(t *testing.T) {
+	for name, runSteps := range map[string]func(*testCluster){
+		"TakeSource": func(c *testCluster) {
+			for range 2 {
+				c.checkError(c.newExportOfB("0,0"), nil)
+				c.resolveSource("south", merge.TakeSource)
+			}
+		},
+		"KeepStored before a complete export": func(c *testCluster) {
+			c.checkError(c.addPatientMap(c.newImport("south", formatPatient(0, "B", 1990)), "0,0"), nil)
+			c.resolveSource("south", merge.KeepStored)
+			c.checkError(c.newExportOfB("0,0"), nil)
+		},
+		"shared IDs":       func(c *testCluster) { c.checkError(c.newExportOfB(), nil) },
+		"reassigned chart": func(c *testCluster) { c.checkError(c.newExportOfB("0,0", "9,1"), nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChartsOfAAndB(t)
+			runSteps(c)
+			c.checkLists("penicillin", "latex")
+		})
+	}
+}
+
+func TestDeletionAfterARejectedMoveIsAConflict(t *testing.T) {
+	for resolution, expected := range map[merge.Resolution]string{merge.TakeSource: "", merge.KeepStored: "latex"} {
+		c := newChartsOfAAndB(t)
+		c.checkError(c.newExportOfB("0,0"), nil)
+		c.checkError(c.addPatientMap(c.newImport("south", formatPatient(0, "B", 1990)), "0,1"), nil)
+		c.resolveSource("south", merge.KeepStored)
+		deletion := c.newImport("south")
+		c.addDeletions(&deletion, "b")
+		c.killBeforeWrite(deletion, formatKey(1))
+		c.checkConflicts(deletion, unknownHistory)
+		c.resolveSource("south", resolution)
+		c.checkConflicts(deletion)
+		c.checkLists("penicillin", expected)
+	}
+}
+
+func TestOutdatedReplayReportsAMovedEntry(t *testing.T) {
+	c := newChartOfA(t)
+	c.replaceText("penicillin", "edit")
+	saved := c.beginBackup().finish()
+	lost := c.newImport("north", formatAllergy("c", 0, "soy"))
+	c.checkConflicts(lost)
+	c.restoreBackups(RestoreOptions{Overwrite: true, Prefixes: []string{"maskstore/import/north/"}}, saved)
+	c.checkError(c.newImport("north", formatAllergy("c", 1, "soy")), nil)
+	c.checkError(lost, nil)
+	if !slices.ContainsFunc(c.listOpenConflicts("north"), func(open merge.Conflict) bool { return open.Reason == unknownHistory }) {
+		t.Fatalf("the conflicts are %v, expected %s", c.listOpenConflicts("north"), unknownHistory)
+	}
+	c.resolveAll(merge.TakeSource, ReasonRestoredLedger)
+	c.checkLists("edit", "soy")
+}

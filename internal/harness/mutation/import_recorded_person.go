@@ -1,0 +1,83 @@
+package mutation
+
+// These mutations break the rules by which import's ledgers keep a dispute or a withheld move open.
+func init() {
+	const directory, testPackage = "internal/admin/bulk/", "./internal/admin/bulk"
+	addMutations([]Mutation{
+		{
+			Name: "upgrade-forgets-a-dispute", File: directory + "merge/merge.go",
+			Old: "m.recoverDisputes()", New: "",
+			Test: "TestDeletionEndsNoDisputeOfThePreviousRelease", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "confirmed-successor-is-not-added", File: directory + "merge/conflict.go",
+			Old: "resolution = TakeSource //", New: "//",
+			Test: "TestConfirmedPatientWithANewSourceIDEntersTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "predecessor-is-confirmed-alone", File: directory + "merge/conflict.go",
+			Old: "m.hasUnresolvedSuccessor()", New: "false",
+			Test: "TestConfirmedPatientWithANewSourceIDEntersTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "rejected-move-hides-a-deletion", File: directory + "merge/rows.go",
+			Old: "if row.HasRejectedMove &&", New: "if false &&",
+			Test: "TestDeletionAfterARejectedMoveIsAConflict", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "withheld-move-forgets-its-target", File: directory + "merge/rows.go",
+			Old: "statement.TargetCharts = m.TargetCharts", New: "",
+			Test: "TestDisputedMoveKeepsTheFormerChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "export-supplies-no-target-chart", File: directory + "plan/decide.go",
+			Old: "listed.keys = ownKeys", New: "",
+			Test: "TestDisputedMoveKeepsTheFormerChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "shared-ids-have-no-target-chart", File: directory + "plan/known.go",
+			Old: "cmp.Or(id, patientMap.GetChartID(path.Base(string(name))))", New: "cmp.Or(id)",
+			Test: "TestExportWithoutPatientsIsComparedWithTheLedgers", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "incoming-person-ignores-ledgers", File: directory + "merge/identity.go",
+			Old: "m.lacksIncomingPerson(recorded)", New: "false",
+			Test: "TestExportWithoutPatientsIsComparedWithTheLedgers", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "skipped-list-ignores-other-ledgers", File: directory + "merge/identity.go",
+			Old: " || len(m.listUnconfirmedPatients(name, statement.Text)) > 0", New: "",
+			Test: "TestBarePatientAdmitsNoOtherPerson", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "replaced-list-ignores-other-ledgers", File: directory + "merge/other_person.go",
+			Old: " && !m.isReplaced", New: "",
+			Test: "TestBarePatientAdmitsNoOtherPerson", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-skips-a-restated-patient", File: directory + "undo.go",
+			Old: "err == nil && step.RunNumber == number", New: "false",
+			Test: "TestUndoOfARestatedConfirmationIsRefused", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "unordered-patient-records-no-other", File: directory + "merge/other_person.go",
+			Old: "!slices.ContainsFunc(others, other.isSamePatient)", New: "false",
+			Test: "TestUnorderedOrOmittedPatientStaysDisputed", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "omitted-patient-ends-a-dispute", File: directory + "plan/known.go",
+			Old: "row.IsRemovedAtSource()", New: "false",
+			Test: "TestUnorderedOrOmittedPatientStaysDisputed", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "outdated-replay-keeps-a-found-entry", File: directory + "merge/bases.go",
+			Old: "m.OutdatedNames[name]", New: "false",
+			Test: "TestOutdatedReplayReportsAMovedEntry", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-keeps-a-confirming-run", File: directory + "merge/other_person.go",
+			Old: "m.isUndone(patient.ConfirmingRun)", New: "false",
+			Test: "TestUndoRevertsTheConfirmationOfAnUnlistedPatient", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+	})
+}
