@@ -10,3 +10,4 @@
 - **Cost:** One more field in the ledger. The former list takes no change until the dispute ends. Confirming a new person in the former chart still
   removes the resources, because they would otherwise be that person's.
 - **Failed attempts:** Always taking the target from the export also withheld the source's own moves (operator model, seed 822000102).
+  In a chain of moves, the middle chart withheld without being disputed (seed 822000143), so incoming persons are compared with former Patients too.

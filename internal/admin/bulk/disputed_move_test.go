@@ -23,9 +23,9 @@ func newChartsOfAAndB(t *testing.T) *testCluster {
 	return c
 }
 
-// resolveSource passes all of the source's open conflicts to resolution.
-func (c *testCluster) resolveSource(source string, resolution merge.Resolution) {
-	c.checkError(c.newImport(source).resolveConflicts(resolution, c.listOpenConflicts(source)...), nil)
+// resolveSouthConflicts passes all of south's open conflicts to resolution.
+func (c *testCluster) resolveSouthConflicts(resolution merge.Resolution) {
+	c.checkError(c.newImport("south").resolveConflicts(resolution, c.listOpenConflicts("south")...), nil)
 }
 
 func TestDisputedMoveKeepsTheFormerChart(t *testing.T) {
@@ -33,12 +33,12 @@ func TestDisputedMoveKeepsTheFormerChart(t *testing.T) {
 		"TakeSource": func(c *testCluster) {
 			for range 2 {
 				c.checkError(c.newExportOfB("0,0"), nil)
-				c.resolveSource("south", merge.TakeSource)
+				c.resolveSouthConflicts(merge.TakeSource)
 			}
 		},
 		"KeepStored before a complete export": func(c *testCluster) {
 			c.checkError(c.addPatientMap(c.newImport("south", formatPatient(0, "B", 1990)), "0,0"), nil)
-			c.resolveSource("south", merge.KeepStored)
+			c.resolveSouthConflicts(merge.KeepStored)
 			c.checkError(c.newExportOfB("0,0"), nil)
 		},
 		"shared IDs":       func(c *testCluster) { c.checkError(c.newExportOfB(), nil) },
@@ -57,12 +57,12 @@ func TestDeletionAfterARejectedMoveIsAConflict(t *testing.T) {
 		c := newChartsOfAAndB(t)
 		c.checkError(c.newExportOfB("0,0"), nil)
 		c.checkError(c.addPatientMap(c.newImport("south", formatPatient(0, "B", 1990)), "0,1"), nil)
-		c.resolveSource("south", merge.KeepStored)
+		c.resolveSouthConflicts(merge.KeepStored)
 		deletion := c.newImport("south")
 		c.addDeletions(&deletion, "b")
 		c.killBeforeWrite(deletion, formatKey(1))
 		c.checkConflicts(deletion, unknownHistory)
-		c.resolveSource("south", resolution)
+		c.resolveSouthConflicts(resolution)
 		c.checkConflicts(deletion)
 		c.checkLists("penicillin", expected)
 	}

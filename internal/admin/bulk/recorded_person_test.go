@@ -76,7 +76,7 @@ func TestBarePatientAdmitsNoOtherPerson(t *testing.T) {
 	c.memory.editValue(patientKey, true, func([]byte) []byte { return []byte(formatPatient(0, "A", 1940)) })
 	c.checkConflicts(c.newExportOfB(), withheld, merge.ReasonNotBundle)
 	for range 2 {
-		c.resolveSource("south", merge.TakeSource)
+		c.resolveSouthConflicts(merge.TakeSource)
 		c.checkLists("penicillin")
 	}
 }
@@ -136,6 +136,6 @@ func TestUndoRevertsTheConfirmationOfAnUnlistedPatient(t *testing.T) {
 	c := newChartOfA(t)
 	c.editPatients(deleteFirstEntry)
 	c.checkConflicts(c.newSouthImport(formatPatient(0, "B", 1990)), merge.ReasonOtherPerson)
-	c.resolveSource("south", merge.ConfirmIdentity)
+	c.resolveSouthConflicts(merge.ConfirmIdentity)
 	c.checkUndo("south-2", 1)
 }

@@ -76,7 +76,7 @@ func init() {
 		},
 		{
 			Name: "undo-keeps-a-confirming-run", File: directory + "merge/other_person.go",
-			Old: "m.isUndone(patient.ConfirmingRun)", New: "false",
+			Old: "m.isUndone(patient.ConfirmingRun)", New: "patient.ConfirmingRun < 0",
 			Test: "TestUndoRevertsTheConfirmationOfAnUnlistedPatient", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 	})

@@ -227,7 +227,13 @@ func (m *merger) receivesOtherPerson() bool {
 			}
 		}
 	}
-	return m.lacksIncomingPerson(listed) || m.lacksIncomingPerson(recorded)
+	var own []fhir.Person // as in contradictsChart, the source's former Patients count too
+	for _, row := range m.rows {
+		if row.Person != (fhir.Person{}) {
+			own = append(own, row.Person)
+		}
+	}
+	return m.lacksIncomingPerson(listed) || m.lacksIncomingPerson(recorded) || m.lacksIncomingPerson(own)
 }
 
 // lacksIncomingPerson reports whether listed is not empty, and has no match for one of m.IncomingPersons.
