@@ -33,6 +33,8 @@ type fixture struct {
 	// handleRepeat, if set, replaces every link's Repeat.
 	handleRepeat func(rpc.Repetition) (nextAt time.Duration)
 	isClosed     bool
+	// observeRequest, if set, receives every request that a link sends.
+	observeRequest func(*wire.Request)
 }
 
 func (f *fixture) Close() error {
@@ -56,6 +58,9 @@ type mockLink struct {
 }
 
 func (l *mockLink) Send(request *wire.Request, attempt rpc.Attempt) error {
+	if l.fixture.observeRequest != nil {
+		l.fixture.observeRequest(request)
+	}
 	reply := wire.Reply{Kind: request.Kind, ID: attempt.ID, Map: request.Map, Control: &wire.ControlReply{}}
 	l.fixture.polls <- poll{l.server, l.receiver, reply}
 	return nil
