@@ -87,7 +87,7 @@ func runExport(command *cobra.Command, destination atomicfile.Destination, optio
 		cause = fmt.Errorf("%d records could not be read, so the others were saved as %s: %w", len(result.OmittedRecordIDs), destination.Path, cause)
 	}
 	if cause == nil {
-		if err := saveLastExport(s.config, result.Header, number); err != nil {
+		if err := saveLastExport(s.config, result.Header, number, result.OmittedRecordIDs); err != nil {
 			command.PrintErrf("Warning: the backup is complete, but restore will not know that it is the latest: %v\n", err)
 		}
 	}

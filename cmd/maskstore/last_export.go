@@ -33,12 +33,12 @@ func reserveExportNumber(configuration config.Client) (number uint64) {
 }
 
 // saveLastExport records a successful export, and replaces a damaged file.
-func saveLastExport(configuration config.Client, header backup.Header, number uint64) error {
+func saveLastExport(configuration config.Client, header backup.Header, number uint64, omittedIDs []string) error {
 	return updateLastExport(configuration, func(history *bulk.ExportHistory, _ error) error {
 		if number == 0 {
 			number = history.ReserveNumber()
 		}
-		history.AddExport(header, number)
+		history.AddExport(header, number, omittedIDs...)
 		return nil
 	})
 }

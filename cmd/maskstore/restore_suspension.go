@@ -48,8 +48,8 @@ func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bul
 		return err
 	}
 	counts, err := restore()
-	if err == nil || errors.Is(err, bulk.ErrUnappliedDeletions) {
-		err = errors.Join(err, saveRestore(configuration, suspended, source.Summary.Header, true))
+	if err == nil {
+		err = saveRestore(configuration, suspended, source.Summary.Header, true)
 	}
 	if err != nil {
 		if command.Context().Err() == nil { // Returned disks refuse the writes of a restore, which may be the cause.

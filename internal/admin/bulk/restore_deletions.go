@@ -37,7 +37,7 @@ func (s *stateRestorer) prepareDeletions(ctx context.Context) error {
 	case len(omittedIDs) > 0 && len(mergeDeletions(carried)) > 0:
 		// Only a key shows whether an omitted record has replaced a deletion, because their IDs have different secrets.
 		listed = nil
-		s.deletionsErr = fmt.Errorf("%w: it omits records that may have replaced them; restore a complete backup too", ErrUnappliedDeletions)
+		s.deletionsErr = fmt.Errorf("%w: it omits records that may have replaced them; restore a complete backup that has them too", ErrUnappliedDeletions)
 	}
 	settled := s.source.listSettledDeletions()
 	applied, listed = mergeDeletions(settled, applied).selectDeletions(s.options), mergeDeletions(settled, listed).selectDeletions(s.options)

@@ -44,8 +44,11 @@ func (h *RestoreHistory) AddRestore(clusterMap *cluster.Map, header backup.Heade
 }
 
 // findUnfinishedRestore returns a later backup than header whose restore has started, but not finished.
-func (h *RestoreHistory) findUnfinishedRestore(header backup.Header) (backup.Header, bool) {
+func (h *RestoreHistory) findUnfinishedRestore(header backup.Header, requiresSameCluster bool) (backup.Header, bool) {
 	for _, order := range h.Started {
+		if requiresSameCluster && order.ClusterID != header.ClusterID {
+			continue
+		}
 		if getHeaderOrder(header).isBefore(order) && !slices.Contains(h.Finished, order) {
 			return order.getHeader(), true
 		}

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"strings"
 	"testing"
 
 	"pickett.example/maskstore/internal/cluster"
@@ -28,5 +29,22 @@ func TestOlderBackupEndsASuspensionOnlyAfterTheLaterRestore(t *testing.T) {
 		checkResult(older, "after a finished newer restore", true)
 		suspended = &cluster.Map{ClusterID: "source", Recovery: cluster.Recovery{RecoveredEpoch: 5}}
 		checkResult(older, "after another recovery", false)
+	}
+}
+
+func TestRecoveryDoesNotDemandTheRepetitionOfAForeignRestore(t *testing.T) {
+	c := newNamedCluster(t, "source")
+	c.putText("latex")
+	older, latest := c.beginBackupAt(getDay(1), 1).finish(), c.beginBackupAt(getDay(2), 1).finish()
+	foreign := newNamedCluster(t, "other").beginBackupAt(getDay(3), 1).finish()
+	suspended := &cluster.Map{ClusterID: "source", Recovery: cluster.Recovery{RecoveredEpoch: 3}}
+	var history ExportHistory
+	history.AddExport(latest.Summary.Header, history.ReserveNumber())
+	history.Restores.AddRestore(suspended, foreign.Summary.Header, false)
+	for expected, source := range map[string]*Backup{"a later backup was exported": older, "--overwrite": latest} {
+		err := source.CheckRecovery(suspended, Counts{}, history)
+		if err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "repeat it") {
+			t.Errorf("error = %v, expected %q and no demand to repeat the foreign restore", err, expected)
+		}
 	}
 }

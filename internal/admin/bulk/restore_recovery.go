@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
@@ -67,16 +66,23 @@ func (b *Backup) CheckRecovery(clusterMap *cluster.Map, counts Counts, lastExpor
 		return fmt.Errorf("the backup lacks %d records", count)
 	}
 	restores := lastExport.Restores.selectSuspension(clusterMap)
-	switch later, isUnfinished := restores.findUnfinishedRestore(b.Summary.Header); {
+	switch later, isUnfinished := restores.findUnfinishedRestore(b.Summary.Header, clusterMap.Recovery.IsAwaitingRestore()); {
 	case isUnfinished:
-		return fmt.Errorf("the restore of a later backup, exported at %s, has not finished; repeat it", later.StartedAt.UTC().Format(time.RFC3339))
+		return fmt.Errorf("the restore of a later backup, exported at %s, has not finished or has unapplied deletions; repeat it, or restore a complete backup that follows it",
+			later.StartedAt.UTC().Format(time.RFC3339))
 	case !clusterMap.Recovery.IsAwaitingRestore(): // A restore has suspended the empty cluster.
 	case b.Summary.ClusterID != clusterMap.ClusterID:
 		return errors.New("the backup is from another cluster, so it lacks the writes to this one")
 	case b.Summary.RecordCount == 0:
 		return errors.New("the backup has no record")
-	case lastExport.hasLaterExport(b.Summary.Header) && !slices.Contains(restores.Finished, getHeaderOrder(lastExport.Header)):
-		return fmt.Errorf("a later backup was exported at %s; restore that one too", lastExport.StartedAt.Format(time.RFC3339))
+	case lastExport.hasLaterExport(b.Summary.Header):
+		if err := lastExport.checkRequiredExports(restores); err != nil {
+			return err
+		}
+	}
+	if foreign, isFound := restores.findUnfinishedRestore(b.Summary.Header, false); isFound {
+		return fmt.Errorf("an unfinished restore may have written records of the other cluster %s; if it was a mistake, restore this backup with --overwrite, "+
+			"end the suspension, and delete the records that only that cluster has; otherwise finish that restore, and then restore this backup again", foreign.ClusterID)
 	}
 	hasWholeVersions := b.Summary.Epoch != 0
 	if count := counts.SkippedEdited + counts.SkippedImported; count > 0 && (!hasWholeVersions || !hasComparableVersions(b.Summary.Header, clusterMap)) {
