@@ -8,6 +8,7 @@ import (
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 )
@@ -271,4 +272,25 @@ func TestLossyRecoveryRefusesAMemberOfThePreviousRelease(t *testing.T) {
 	s.require(err != nil && s.adminStore.Map().Recovery.RecoveredEpoch == 0, "recover returned %v, expected an error and no generation", err)
 	_, err = s.runRecover(repair.RecoverOptions{AllowsMissingRecords: true, IgnoredIDs: []string{s.servers[0].ID}})
 	s.require(err == nil, "recover failed: %v", err)
+}
+
+func TestNewBundleKeepsUnreadCopies(t *testing.T) {
+	for name, isLate := range map[string]bool{"during the suspension": false, "after the suspension": true} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := newDetachedDisksScript(t)
+			s.recoverWithoutResuming()
+			returned := s.servers[0]
+			if !isLate {
+				returned.bootstrapMap = s.adminStore.Map()
+			}
+			restoreSnapshots(returned)
+			installMap(s.adminStore.Map(), returned)
+			returned.crash(false)
+			s.resumePartitions()
+			options := returned.getOptions()
+			options.BootstrapMap = s.adminStore.Map()
+			_, err := replica.Open(options)
+			s.require(errors.Is(err, cluster.ErrMissedRecovery), "Open returned %v, expected ErrMissedRecovery", err)
+		})
+	}
 }

@@ -55,10 +55,6 @@ func openReplica(options Options, isNewCluster bool, previous storage.Position) 
 	if err := r.loadState(isNewCluster); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.Directory, err), log.Close())
 	}
-	for index := range r.partitions {
-		p := &r.partitions[index]
-		p.hadRecordsAtOpening = p.committed.count > 0 || p.hadReadErrors && (p.isMember || r.isFormerMember(uint32(index)))
-	}
 	return r, nil
 }
 
@@ -84,6 +80,10 @@ func (r *Replica) loadState(isNewCluster bool) error {
 		// The manifest of a later repair saves this position. The opening does not, because the disk may be full.
 		r.opening.BeforeRepair = r.opening.AtOpening
 		r.log.StageMetadata(r.encodeMetadata(r.Map(), r.Revocations()))
+	}
+	for index := range r.partitions {
+		p := &r.partitions[index]
+		p.hadRecordsAtOpening = p.committed.count > 0 || p.hadReadErrors && (p.isMember || r.isFormerMember(uint32(index)))
 	}
 	return r.installMap(r.options.BootstrapMap)
 }
