@@ -18,7 +18,7 @@ func (p *partitionRecovery) requireGeneration() error {
 	restartedIDs := p.selectIDs(func(index int) bool { return !p.isParticipant(index) })
 	switch {
 	case p.recovery.options.IsDryRun:
-		return nil
+		return p.checkReleases()
 	case len(restartedIDs) > 0:
 		// It may have changed its disk, and the former one would return with this run's epoch.
 		p.recovery.addFailedServers(restartedIDs)
@@ -30,11 +30,11 @@ func (p *partitionRecovery) requireGeneration() error {
 	return errNeedsGeneration
 }
 
-// checkReleases returns an error if a member that takes part would not protect its original disk after a return.
+// checkReleases returns an error if a member or former member that takes part would not protect its original disk after a return.
 func (p *partitionRecovery) checkReleases() error {
 	ids := p.selectIDs(func(index int) bool {
 		_, takesPart := p.bootIDs[p.servers[index].ID]
-		return takesPart && index < p.GroupSize && !slices.Contains(p.suspendingIDs, p.servers[index].ID)
+		return takesPart && !slices.Contains(p.suspendingIDs, p.servers[index].ID)
 	})
 	if len(ids) == 0 {
 		return nil
