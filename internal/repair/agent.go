@@ -75,7 +75,6 @@ type watch struct {
 	checkedBootID uint64 // at the last comparison of the server's disk with the saved position
 	directoryID   uint64 // likewise
 	hasOldDisk    bool
-	needsMark     bool // even if no other site has an old disk
 	isRolledBack  bool // its position has fallen without a restart
 
 	openProposals []wire.ListEntry // of the last poll

@@ -42,11 +42,15 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 	if err != nil {
 		return nil, err
 	}
-	a.comparePosition(server, watch, saved, reply.Control)
-	if !watch.needsMark && !a.isSecondOldDisk(server) {
+	control := &wire.ControlRequest{}
+	switch needsNewID := a.comparePosition(server, watch, saved, reply.Control); {
+	case watch.isRolledBack || a.isSecondOldDisk(server):
+		control.BootID = reply.Control.BootID
+	case needsNewID:
+		control.OldDirectoryID = reply.Control.Position.Current.DirectoryID
+	default:
 		return reply, nil
 	}
-	control := &wire.ControlRequest{BootID: reply.Control.BootID}
 	if reply, err = a.Call(server, &wire.Request{Kind: wire.KindStatus, Map: a.env.Store().Map().ID(), Control: control}); err != nil {
 		return nil, err
 	}
@@ -55,7 +59,8 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 }
 
 // comparePosition keeps the saved position while it shows an old disk, so that the next agent process sees that too.
-func (a *Agent) comparePosition(server cluster.Server, watch *watch, positions savedPositions, status *wire.ControlReply) {
+// An old disk that has caught up needs a new directory ID, because later snapshots with its ID may be ahead of its position.
+func (a *Agent) comparePosition(server cluster.Server, watch *watch, positions savedPositions, status *wire.ControlReply) (needsNewID bool) {
 	reported, saved := status.Position, positions.latest
 	isOtherDirectory := saved.OpeningID != 0 && reported.OpeningID != 0 && reported.Current.DirectoryID != saved.Current.DirectoryID
 	wasReplaced := isOtherDirectory && a.options.Positions.GetPosition(formatReplacedKey(server, reported)).OpeningID != 0
@@ -64,10 +69,9 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, positions s
 	mayBeSource := status.Server.RecoveringCount+status.Server.UndecidedCount > 0 || reported.HasUnreadableData
 	// A process that was restored from a memory image is still active, so no catch-up would mask it.
 	hasFallen := reported.OpeningID == saved.OpeningID && (wasReplaced || reported.Current.IsBehind(saved.Current))
-	// An incomplete copy loses nothing by the mark, which gives it a new directory ID.
-	isIncompleteCopy := isBehind && !mayBeSource && status.Server.ActiveCount == 0
-	watch.needsMark = hasFallen || isIncompleteCopy || watch.isRolledBack && reported.Current.DirectoryID == watch.directoryID
-	watch.isRolledBack, watch.directoryID = watch.needsMark && !isIncompleteCopy, reported.Current.DirectoryID
+	keepsDirectoryID := reported.Current.DirectoryID == watch.directoryID
+	watch.isRolledBack, watch.directoryID = hasFallen || watch.isRolledBack && keepsDirectoryID, reported.Current.DirectoryID
+	needsNewID = (isBehind || watch.hasOldDisk && keepsDirectoryID) && !mayBeSource
 	// Copies advance the position, so after a further restart only the earlier verdict shows the old disk.
 	isOld := (isBehind || watch.hasOldDisk) && mayBeSource
 	if isOld && !watch.hasOldDisk {
@@ -75,13 +79,14 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, positions s
 	}
 	isComparable := reported.AtOpening.Length != wire.UnknownLength && reported.BeforeRepair.Length != wire.UnknownLength || !reported.HasUnreadableData
 	// The saved directory stays the current one until the other has served.
-	if !isOld && !watch.needsMark && (!isOtherDirectory || status.Server.ActiveCount > 0) {
+	if !isOld && !needsNewID && !watch.isRolledBack && (!isOtherDirectory || status.Server.ActiveCount > 0) {
 		if isOtherDirectory {
 			a.options.Positions.SetPosition(formatReplacedKey(server, saved), saved)
 		}
 		a.savePosition(server, reported, isComparable)
 	}
 	watch.hasOldDisk, watch.checkedBootID = isOld, status.BootID
+	return needsNewID
 }
 
 func (a *Agent) savePosition(server cluster.Server, position wire.DiskPosition, isComparable bool) {

@@ -69,7 +69,7 @@ func init() {
 			Test: "TestOldDisksWithUndecidedRecordsCatchUp", IsBeyondSeeds: true,
 		},
 		{
-			Name: "incomplete-snapshot-replaces-the-position", File: agentFile, Old: "isIncompleteCopy := isBehind", New: "isIncompleteCopy := false",
+			Name: "incomplete-snapshot-replaces-the-position", File: agentFile, Old: "&& !mayBeSource", New: "&& !mayBeSource && status.Server.ActiveCount > 0",
 			Test: "TestFirstSnapshotReplacesNoSavedPosition", IsBeyondSeeds: true,
 		},
 		{
@@ -77,8 +77,12 @@ func init() {
 			Test: "TestMemoryImageOfAReplacedDirectoryStopsServing", IsBeyondSeeds: true,
 		},
 		{
-			Name: "falling-position-is-accepted", File: agentFile, Old: "!watch.needsMark && !a.isSecondOldDisk", New: "!a.isSecondOldDisk",
+			Name: "falling-position-is-accepted", File: agentFile, Old: "watch.isRolledBack || a.isSecondOldDisk", New: "a.isSecondOldDisk",
 			Test: "TestServersRestoredFromMemoryImagesStopServing", IsBeyondSeeds: true,
+		},
+		{
+			Name: "masked-disk-keeps-its-directory-id", File: agentFile, Old: "&& !mayBeSource", New: "&& !mayBeSource && status.Server.ActiveCount == 0",
+			Test: "TestMaskedOldDiskHidesNoLaterOldDisk", IsBeyondSeeds: true,
 		},
 	})
 }

@@ -203,3 +203,27 @@ func TestEndOfReadErrorsMakesNoDiskOld(t *testing.T) {
 	}
 	s.requireRecovery(latest)
 }
+
+func TestMaskedOldDiskHidesNoLaterOldDisk(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	restored := s.servers[2:10]
+	s.startAgent(repair.Options{Positions: positionTable{}})
+	latest := s.writeToAll()
+	takeSnapshots(restored...)
+	for range 8 { // Maps and writes advance the position, and a catch-up repeats only the last of each.
+		installMap(s.publishMap(s.initialMap.Servers), s.servers[:10]...)
+		latest = s.writeToAll()
+	}
+	s.runFor(2 * maintenancePeriod)
+	takeSnapshots(restored...)
+	for _, server := range restored {
+		server.replaceDisk(server.snapshots[1])
+		server.start()
+		s.requireRecovery(latest)
+		s.runFor(time.Second)
+	}
+	s.writeToExactQuorum()
+	s.runFor(2 * maintenancePeriod)
+	restoreSnapshots(restored...)
+	s.requireNever("a restored server answers clients", s.isServing(restored...))
+}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/storage"
 )
 
 // handleRepairRequest executes a Summarize, List, Activate, Mark or Remove. It holds
@@ -200,6 +202,12 @@ func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.R
 			return wire.StatusStorageError
 		}
 	}
+	if control.OldDirectoryID != 0 && canRepair(role) && control.OldDirectoryID == r.log.GetPosition().DirectoryID {
+		// On a full disk reads continue, and the agent repeats its request.
+		if err := r.setDirectoryID(r.options.Random()); !errors.Is(err, storage.ErrDiskFull) && r.recordFailure(err) != nil {
+			return wire.StatusStorageError
+		}
+	}
 	reply.Map = r.Map().ID()
 	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: r.Revocations().GetVersion(), Server: r.Status()}
 	reply.Control.Accusations, reply.Control.Position = r.accusations.list(now, r.Map()), r.opening
@@ -225,9 +233,12 @@ func (r *Replica) markOldDisk() error {
 // changeDirectoryID follows markOldDisk. Agents then treat the directory as a replacement,
 // so they keep the saved position until it has served. The caller holds controlMutex.
 func (r *Replica) changeDirectoryID() error {
-	id := r.bootID.Load()
+	return r.recordFailure(r.setDirectoryID(r.bootID.Load()))
+}
+
+func (r *Replica) setDirectoryID(id uint64) error {
 	if err := r.log.ChangeDirectoryID(id); err != nil {
-		return r.recordFailure(err)
+		return err
 	}
 	if r.opening.AtOpening.DirectoryID = id; r.opening.BeforeRepair != (wire.LogPosition{}) {
 		r.opening.BeforeRepair.DirectoryID = id

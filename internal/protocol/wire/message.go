@@ -181,6 +181,8 @@ type ControlRequest struct {
 	Decided   []RecordID // Activate: undecided records of any active partition that become active
 
 	MarkNumber uint64 // Remove: from the reply to the Mark, like BootID
+
+	OldDirectoryID uint64 // Status: a directory with this ID must take a new one, and keeps its states
 }
 
 // Reply is any reply. Each field's comment names the kinds that use it.

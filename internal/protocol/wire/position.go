@@ -47,3 +47,13 @@ func (c *codec) codePosition(p *DiskPosition) {
 		c.fail("disk position is present and has opening ID 0")
 	}
 }
+
+// codeOldDirectoryID codes the last field of a Status request, which is absent if it is zero.
+func (c *codec) codeOldDirectoryID(id *uint64) {
+	if (c.isDecoding && len(c.buffer) == 0) || (!c.isDecoding && *id == 0) {
+		return
+	}
+	if c.codeUint64(id); *id == 0 {
+		c.fail("old directory ID is present and 0")
+	}
+}
