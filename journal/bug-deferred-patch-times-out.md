@@ -1,6 +1,6 @@
 # A patch that waits for a crashed writer times out at a long round trip
 
-- **ID:** gateway8-2. **Promises:** F5. **Status:** fixed.
+- **ID:** gateway8-2. **Promises:** F5. **Status:** partly fixed.
 - **Found by:** a model-run tester of the gateway.
 - **Symptom:** At a round trip of 350 ms, 4 of 16 patches got 504 after a gateway had crashed during conditional writes of their records.
 - **Cause:** The [wait for the competing write](bug-refused-patches-change-version.md) was bounded only in round trips.

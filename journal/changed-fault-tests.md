@@ -267,6 +267,14 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 | The new test and mutation of a liar's value beside a download now cover only values up to 128 KiB (bfcc03c) | **Weaker, and left.** The wider fix caused transport8-3. |
 | Seven mutations and two fixtures of large transfers follow the code | As strict or stricter |
 
+### Without a second reader
+
+| Commit | Change |
+|---|---|
+| 1af8167, 267bc13 | Import's model also checks vacated charts after complete exports. `TestEntryThatARestoredLedgerLacksFollowsItsSource` expects its conflict one import earlier. Two mutations inject one flaw each, and three follow the code. No test caught the new mutation `undo-keeps-a-confirming-run`, which is deleted, so that rule needs a test. |
+| fd8850e | `TestFullPipeGetsOnlyTheEntriesOfAnsweredReads` replaces a test that required the refusal of a whole batch. `TestReadIsAnsweredOnlyAfterItsEntryIsSynced` waits for a correction. |
+| fd517ca | Two mutations of disk positions follow the code, and are caught. |
+
 ## What the simulator still allows
 
 No seed ends in an excused stall, and `settle` and `recover` get nothing from the checker: the administrator takes the IDs that `status` prints, and draws any candidate. The checker's knowledge only forbids commands. These allowances remain:

@@ -48,7 +48,7 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | transport9 | 76b0fd3 | Fixes of transport8 | 2 | 8,100 recorded operations; 1,892 reads beside uploads under faults |
 | upgrade9 | 76b0fd3 | The upgrade and the formats | 2 | 22,239 recorded operations during two upgrades with ten rollbacks; the data of three releases |
 
-No tester has yet tried the fixes of the finds of keys6, gateway7, import6, recovery6 and transport6, the repetition of summaries, or the fix of simulator-1. Those of KB28, KB30, KB12 to KB15 and storage-lead-1 were only read.
+No tester has yet tried the fixes of the finds of import8, restore9, gateway8 and recovery8. Those of KB12 to KB15 were only read.
 
 ## Seeds
 
@@ -77,6 +77,9 @@ Each range was new. Every failure has a file `bug-*.md`.
 | 122000000 | 38,000, of which 4,000 lose a group | c64d49b to 7ab4055 | 1 false suspect |
 | 123000000, 125000000 | 32,100 | With the later fixes of the transport and of patches | 1 refused map and 1 refused change, which pass with the fixes of simulator-2 and simulator-3 |
 | 126000000 | 9,000 | With the fixes of core8 | 0 |
+| 130000000 | 338,000, half with `--patches` | 738b4c0 | 1 stall, still open |
+| 131000000 | 646,000, half with `--patches` | 76b0fd3 | 3 violations of safety, 1 false suspect and 4 stalls, all still open |
+| 132000000 | 16,000 | With the fixes of recovery8 | 0 |
 
 From 106000000 on, a range has gaps.
 
@@ -110,3 +113,9 @@ They come from reading or from a single observation.
 | Agents | A fleet's start may evict confirmations from an agent's 1,024 connections. It has not been measured with the new confirmation. |
 | Storage | A supervisor that restarts a server resets its 5 minutes of waiting for a manifest. |
 | Import | Nobody has tried two interrupted undos, disputes under faults of servers, or an importer of release 0.3.0 after a confirmation or writes with request IDs. |
+| Recovery | An intact former member that restarts during a suspension makes `restore` fail, and `recover` then leaves an edited record undecided (seen in 2 of 2 runs). A lying one may do so at will. |
+| Recovery | `recover --ignore` records nothing if no partition is affected. A second recovery, a reverted change or a return on release 0.3.0 may end an ignored server's minimum epoch. |
+| Recovery | The allowance for long round trips may fail if one server is near. `HasSpaceForMap` ignores hidden quotas. A command's Activate may hide an old disk from the agents. |
+| Restore | A restore that is refused for possibly older values counts as finished. The search for keyless deletions skips undecryptable records. A clock that is set back may hide an unfinished restore. |
+| Import | A chain of moves into a disputed chart, or confirming only one of two swapped charts, may leave a resource in no chart while a conflict is open. |
+| Keys | `--compress-list` is accepted beside a server of release 0.3.0. Deltas have not run beside liars. |

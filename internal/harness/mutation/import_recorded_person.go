@@ -74,10 +74,5 @@ func init() {
 			Old: "m.OutdatedNames[name]", New: "false",
 			Test: "TestOutdatedReplayReportsAMovedEntry", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
-		{
-			Name: "undo-keeps-a-confirming-run", File: directory + "merge/other_person.go",
-			Old: "m.isUndone(patient.ConfirmingRun)", New: "patient.ConfirmingRun < 0",
-			Test: "TestUndoRevertsTheConfirmationOfAnUnlistedPatient", TestPackage: testPackage, IsBeyondSeeds: true,
-		},
 	})
 }

@@ -1,0 +1,34 @@
+package simulation
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/knownbug"
+)
+
+// Any change of the random draws can make one of these seeds pass. That is no fix: its bug then needs a scripted test.
+func TestKnownFailingSeeds(t *testing.T) {
+	for _, test := range []struct {
+		bugID, symptom string
+		seed           uint64
+		hasPatches     bool
+	}{
+		{"simulator-20", "not linearizable", 131204700, false},
+		{"simulator-21", "lost write", 131099975, true},
+		{"simulator-22", "stable version excluded", 131030200, true},
+		{"simulator-30", "false accusation", 131184650, false},
+		{"simulator-31", "no progress", 131316475, false},
+		{"simulator-32", "no progress", 131251628, true},
+		{"simulator-33", "no progress", 130310275, true},
+		{"simulator-34", "no progress", 131379030, true},
+		{"simulator-35", "no progress", 131528707, false},
+	} {
+		t.Run(test.bugID, func(t *testing.T) {
+			knownbug.ExpectFailure(t, test.bugID, test.symptom, func(t *testing.T) {
+				if violation := Run(test.seed, Options{HasPatches: test.hasPatches}).Violation; violation != nil {
+					t.Errorf("%v", violation)
+				}
+			})
+		})
+	}
+}
