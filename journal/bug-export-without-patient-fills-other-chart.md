@@ -1,13 +1,19 @@
 # An export without Patients filled another person's chart
 
-- **ID:** import8-5. **Promises:** I7. **Status:** fixed if a ledger has the chart's person, and otherwise open.
+- **ID:** import8-5. **Promises:** I7. **Status:** fixed, except for a Patient that a client has erased before any import was compared with it.
 - **Found by:** a model-run tester of import.
-- **Symptom:** The allergy entered with `--shared-patient-ids` in place of the map, or once a client had blanked or deleted the chart's Patient.
+- **Symptom:** The allergy entered with `--shared-patient-ids` in place of the map, once a client had blanked or deleted the chart's Patient, or if that had no Bundle.
 - **Cause:** A run without a map named no incoming person, and the comparison read only the list's entries.
-- **Fix:** No map is the identity map, and the comparison also reads every source's ledger. Open: a client blanks or deletes a Patient whom no ledger
-  has recorded. If that precedes the first wrong import, the list and the ledgers equal those of a chart whose Patient never had a name, which must
-  take the import. If it follows, a fix is possible but untried: the source needs a ledger for a Patient list in which it has no row.
-- **Test:** `TestExportWithoutPatientsIsComparedWithTheLedgers`, and the expected failure `TestKnownBugBlankedClientPatientEndsTheDisputeOfAMap`, in
-  internal/admin/bulk. The mutations are in internal/harness/mutation/import_recorded_person.go.
-- **Cost:** A changed map reads the other sources' ledgers of each edited target.
+- **Fix:** No map is the identity map. The comparison also reads a bare value and every source's ledger. `Ledger.ClientPatients` keeps a client's
+  Patient that has contradicted an import, even in a list where the source has no row.
+- **Test:** `TestExportWithoutPatientsIsComparedWithTheLedgers` and client_patient_test.go, in internal/admin/bulk.
+  The mutations are in internal/harness/mutation/import_recorded_person.go.
+- **Cost:** A changed map reads the other sources' ledgers of each edited target. If the client's Patient was the wrong one, each source needs `--confirm-identity`.
 - **Failed attempts:** None.
+
+## Why the exception has no fix
+
+In one history a client stores A in a chart, and in another B. In both it then blanks or deletes that Patient, and a source maps B to the chart.
+Import can read only a record's current value, so the list, the ledgers, the export and the map are equal, although the map is wrong in the first
+history and right in the second. Import must treat both alike, and a conflict in both would break the second: the manual says that a new resource
+is added, also to a deleted record. A chart that names nobody therefore relies on the map, like one that has never had a Patient.

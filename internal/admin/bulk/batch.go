@@ -93,8 +93,9 @@ func (b *batch) storeResults(ctx context.Context) error {
 			writes = append(writes, list)
 		}
 		list.storedLedger = list.result.Ledger
+		hasContent := len(list.result.Ledger.Rows)+len(list.result.Ledger.ClientPatients) > 0
 		if list.needsWrite || list.result.IsAheadOfLedger ||
-			len(list.result.Ledger.Rows) > 0 && !reflect.DeepEqual(list.result.Ledger, list.ledger) {
+			hasContent && !reflect.DeepEqual(list.result.Ledger, list.ledger) {
 			ledgers[list.Key], steps = list.result.Ledger, append(steps, list.result.Steps...)
 		}
 	}

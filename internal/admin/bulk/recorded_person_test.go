@@ -6,7 +6,6 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
-	"pickett.example/maskstore/internal/knownbug"
 )
 
 func (c *testCluster) newSouthImport(lines ...string) testImport {
@@ -57,18 +56,6 @@ func TestExportWithoutPatientsIsComparedWithTheLedgers(t *testing.T) {
 		c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("c", 0, "soy")), "0,0"), nil)
 		c.checkLists("penicillin", "latex")
 	}
-}
-
-func TestKnownBugBlankedClientPatientEndsTheDisputeOfAMap(t *testing.T) {
-	knownbug.ExpectFailure(t, "import8-5", `patient 0 has "soy", expected ""`, func(t *testing.T) {
-		c := newMemoryCluster(t)
-		c.storeClientPatient()
-		c.checkConflicts(c.newExportOfB("0,1"))
-		c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("c", 0, "egg")), "0,0"), nil)
-		c.editPatients(blankFirstPatient)
-		c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("d", 0, "soy")), "0,0"), nil)
-		c.checkLists("", "latex")
-	})
 }
 
 func TestBarePatientAdmitsNoOtherPerson(t *testing.T) {

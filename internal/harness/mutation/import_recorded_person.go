@@ -74,5 +74,40 @@ func init() {
 			Old: "m.OutdatedNames[name]", New: "false",
 			Test: "TestOutdatedReplayReportsAMovedEntry", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
+		{
+			Name: "undo-keeps-a-confirming-run", File: directory + "merge/other_person.go",
+			Old: "m.isUndone(patient.ConfirmingRun)", New: "m.isUndone(patient.ConfirmingRun) && false",
+			Test: "TestUndoRevertsAConfirmationInASkippedList", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "client-patient-is-not-recorded", File: directory + "merge/identity.go",
+			Old: "m.recordClientPatients()", New: "",
+			Test: "TestClientsWriteEndsNoDisputeOfAMap", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "ledger-without-rows-is-not-stored", File: directory + "batch.go",
+			Old: "+len(list.result.Ledger.ClientPatients)", New: "",
+			Test: "TestClientsWriteEndsNoDisputeOfAMap", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "skipped-list-ignores-incoming-persons", File: directory + "merge/skip.go",
+			Old: "m.decideIdentity()", New: "",
+			Test: "TestClientsWriteEndsNoDisputeOfAMap", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "other-sources-client-patient-is-ignored", File: directory + "merge/client_patient.go",
+			Old: "!m.showsAllPatients()", New: "false",
+			Test: "TestClientsWriteEndsNoDisputeOfAMap", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "bare-patient-is-not-compared", File: directory + "merge/other_person.go",
+			Old: "earlier = slices.Concat(earlier, m.listClientPatients())", New: "",
+			Test: "TestBareClientPatientAdmitsNoOtherPerson", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "recorded-client-patient-is-no-conflict", File: directory + "merge/other_person.go",
+			Old: "(others, m.listClientPatients(),", New: "(others, nil,",
+			Test: "TestDisputeWithADeletedClientPatientCanBeConfirmed", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
 	})
 }

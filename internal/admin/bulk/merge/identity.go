@@ -202,6 +202,7 @@ func (m *merger) decideIdentity() {
 	ledger.IsDisputed = ledger.IsDisputed || slices.ContainsFunc(ledger.Conflicts, isDispute)
 	if ledger.IsDisputed || m.receivesOtherPerson() {
 		m.result.Identity = IdentityDisputed
+		m.recordClientPatients()
 	} else if ledger.ConfirmingRun != 0 && ledger.ConfirmingRun == m.RunNumber {
 		m.result.Identity = IdentityConfirmed
 	}
@@ -231,6 +232,11 @@ func (m *merger) receivesOtherPerson() bool {
 	for _, row := range m.rows {
 		if row.Person != (fhir.Person{}) {
 			own = append(own, row.Person)
+		}
+	}
+	for _, person := range m.IncomingPersons { // checkPatient decides for a person who has a row
+		if !slices.ContainsFunc(own, person.IsSame) && len(m.addEarlierPatients(nil, m.listClientPatients(), person)) > 0 {
+			return true
 		}
 	}
 	return m.lacksIncomingPerson(listed) || m.lacksIncomingPerson(recorded) || m.lacksIncomingPerson(own)

@@ -25,6 +25,9 @@ type Ledger struct {
 	// IsDisputed means that the last merge of this Patient list found IdentityDisputed.
 	IsDisputed    bool
 	ConfirmingRun int64 // the number of the last run that said that two Patients of this list are one person, or 0
+	// ClientPatients are clients' Patients that the list had during a dispute about a patient map or a value that is no Bundle.
+	// Later versions of the source's Patients are compared with them, so that no client's write ends that dispute.
+	ClientPatients []ChartPatient
 }
 
 // Row is one resource of a Ledger. While its base differs from State.Digest, it has an open conflict.

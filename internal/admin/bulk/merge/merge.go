@@ -148,6 +148,7 @@ func newMerger(input Input) *merger {
 	m.recoverDisputes()
 	m.result.Ledger = Ledger{Rows: m.rows, LastWriteID: input.Ledger.LastWriteID, Intents: input.Ledger.Intents}
 	m.result.Ledger.Truncated, m.result.Ledger.ConfirmingRun = input.Ledger.Truncated, input.Ledger.ConfirmingRun
+	m.result.Ledger.ClientPatients = input.Ledger.ClientPatients
 	for _, change := range input.Changes {
 		m.changes[change.Name] = change
 	}

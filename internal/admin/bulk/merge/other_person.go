@@ -41,6 +41,7 @@ func (m *merger) listUnconfirmedPatients(name fhir.Name, text []byte) []ChartPat
 	if !IsPatientKey(m.Key) || person == (fhir.Person{}) {
 		return nil
 	}
+	earlier = slices.Concat(earlier, m.listClientPatients())
 	return slices.DeleteFunc(m.addEarlierPatients(m.listOtherPatients(person), earlier, person), func(other ChartPatient) bool {
 		return other.SourceURL == fhir.FormatFullURL(m.Name, name) ||
 			!other.Digest.IsZero() && other.Digest == getDigest(m.findEntry(newRemoval(name))) ||
@@ -94,6 +95,7 @@ func (m *merger) checkPatient(name fhir.Name) []ChartPatient {
 		}
 	}
 	others := m.addEarlierPatients(m.listOtherPatients(person), row.OtherPatients, cmp.Or(row.Person, person))
+	others = m.addEarlierPatients(others, m.listClientPatients(), cmp.Or(row.Person, person))
 	for index, other := range others {
 		if other.ConfirmingRun == 0 {
 			conflict := m.newConflict(change, other.Digest, ReasonOtherPerson)

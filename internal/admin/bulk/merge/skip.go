@@ -30,6 +30,7 @@ func (m *merger) reportSkippedList(reason Reason) {
 		for name := range m.rows {
 			m.updateRow(name, func(row *Row) { row.Text = nil })
 		}
+		m.decideIdentity() // the patient map may move a person to this chart
 	}
 	m.result.KeepsEdit = true
 }
