@@ -93,7 +93,8 @@ func (b *batch) storeResults(ctx context.Context) error {
 			writes = append(writes, list)
 		}
 		list.storedLedger = list.result.Ledger
-		hasContent := len(list.result.Ledger.Rows)+len(list.result.Ledger.ClientPatients) > 0
+		hasContent := len(list.result.Ledger.Rows)+len(list.result.Ledger.ClientPatients) > 0 ||
+			len(list.result.Ledger.IncomingPersons)+len(list.ledger.IncomingPersons) > 0
 		if list.needsWrite || list.result.IsAheadOfLedger ||
 			hasContent && !reflect.DeepEqual(list.result.Ledger, list.ledger) {
 			ledgers[list.Key], steps = list.result.Ledger, append(steps, list.result.Steps...)
@@ -219,7 +220,7 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 		Source: b.source, Key: list.Key, Version: current.Version, Record: getPlaintext(current),
 		IsUndecryptable: list.isUndecryptable, Ledger: list.ledger, Changes: list.Changes, UndoSteps: list.undoSteps,
 		Complete: list.Complete, Now: list.startedAt, Checks: list.Checks, Identity: chart.identity, DisputeRun: chart.disputeRun,
-		Snapshot: list.result.Snapshot,
+		Snapshot: list.result.Snapshot, HasDisputedTarget: chart.hasDisputedTarget,
 		FindMedication: func(name fhir.Name) *fhir.Entry {
 			entry, err := b.findMedication(ctx, name)
 			lookupErr = cmp.Or(lookupErr, err)
@@ -273,6 +274,7 @@ func (r *importRun) getListIdentity(list *listUpdate) chartIdentity {
 		// The Patient lists are merged concurrently, so none can depend on another.
 		if !merge.IsPatientKey(list.Key) && loadIdentity(target).identity == merge.IdentityDisputed {
 			identity.identity = merge.IdentityDisputed
+			identity.hasDisputedTarget = true
 		}
 	}
 	return identity

@@ -89,8 +89,9 @@ type importRun struct {
 
 // chartIdentity is what the merge of a Patient list passes to the other lists of its chart.
 type chartIdentity struct {
-	identity   merge.Identity
-	disputeRun int64
+	identity          merge.Identity
+	disputeRun        int64
+	hasDisputedTarget bool // only getListIdentity sets it
 }
 
 type shardInfo struct {
@@ -163,10 +164,12 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 		next.Export = r.state.placeExport(r.plan.Export, r.options.ExportedAt)
 		next.CompleteTypes = slices.Sorted(maps.Keys(r.plan.CompleteTypes))
 	}
+	r.source.HasPatientIDs = r.plan.HasPatientIDs()
 	takenKeys := map[string]bool{}
 	isResolved := map[string]bool{} // by key; a restore may have brought back a conflict that the ledger has closed
 	for conflict, resolution := range r.options.Resolutions {
 		isResolved[conflict.Key] = true
+		r.source.HasTakeSource = r.source.HasTakeSource || resolution == merge.TakeSource
 		takenKeys[conflict.Key] = takenKeys[conflict.Key] || resolution == merge.TakeSource
 		if !r.plan.HasExport() {
 			next.ResolutionHash += xxh3.HashString(fmt.Sprint(conflict, resolution))

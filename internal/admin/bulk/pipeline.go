@@ -104,7 +104,7 @@ func (r *importRun) reportResult(list *listUpdate) error {
 	merged := list.result
 	r.hasUnordered = r.hasUnordered || merged.HasUnordered
 	if merged.Identity != merge.IdentityUndisputed {
-		r.identities.Store(path.Dir(list.Key), chartIdentity{merged.Identity, merged.DisputeRun})
+		r.identities.Store(path.Dir(list.Key), chartIdentity{identity: merged.Identity, disputeRun: merged.DisputeRun})
 	}
 	for _, conflict := range merged.Ledger.Conflicts {
 		if r.isLegacyScan && slices.Contains(list.oldConflicts, conflict) {

@@ -109,5 +109,20 @@ func init() {
 			Old: "(others, m.listClientPatients(),", New: "(others, nil,",
 			Test: "TestDisputeWithADeletedClientPatientCanBeConfirmed", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
+		{
+			Name: "resolution-forgets-incoming-persons", File: directory + "merge/merge.go",
+			Old: "m.IncomingPersons = input.Ledger.IncomingPersons", New: "",
+			Test: "TestTakeSourceMakesNoDisputedMoveOfAnIncrementalExport", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "take-source-removes-a-disputed-remapping", File: directory + "merge/conflict.go",
+			Old: "m.HasDisputedTarget", New: "false",
+			Test: "TestTakeSourceMakesNoDisputedMoveOfAnIncrementalExport", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "line-ignores-entry-members", File: directory + "merge/conflict.go",
+			Old: "xxh3.Hash(entry.EncodeOtherMembers())", New: "0",
+			Test: "TestOutdatedLineKeepsAChangedEntryMember", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
 	})
 }

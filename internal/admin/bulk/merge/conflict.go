@@ -53,12 +53,18 @@ const (
 )
 
 func (m *merger) newConflict(change Change, stored fhir.Digest, reason Reason) Conflict {
-	return Conflict{
+	conflict := Conflict{
 		Key:      m.Key,
 		Resource: string(change.Name),
 		Reason:   reason,
 		Digests:  stored.String() + "-" + change.Digest.String(),
 	}
+	if change.Digest.IsZero() { // a removal also discards what a client has put beside the resource
+		if entry := m.findEntry(change); entry != nil && entry.EncodeOtherMembers() != nil {
+			conflict.Digests = strconv.FormatUint(xxh3.Hash(entry.EncodeOtherMembers()), 16) + conflict.Digests
+		}
+	}
+	return conflict
 }
 
 func (m *merger) listClosedConflicts() (closed []Conflict) {
@@ -113,6 +119,7 @@ func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
 	}
 	switch {
 	case conflict.Reason == ReasonWithheld && m.Identity == IdentityDisputed:
+	case resolution == TakeSource && conflict.Reason == ReasonWrongPatient && m.HasDisputedTarget:
 	case resolution == ConfirmIdentity && change.Digest.IsZero() && m.hasUnresolvedSuccessor():
 	case resolution == KeepStored && conflict.Reason == ReasonWrongPatient && m.isReassignedPatient(change.Name):
 		// That would admit another person's resources.

@@ -203,6 +203,9 @@ func (m *merger) decideIdentity() {
 	if ledger.IsDisputed || m.receivesOtherPerson() {
 		m.result.Identity = IdentityDisputed
 		m.recordClientPatients()
+		if m.receivesOtherPerson() {
+			ledger.IncomingPersons = m.IncomingPersons
+		}
 	} else if ledger.ConfirmingRun != 0 && ledger.ConfirmingRun == m.RunNumber {
 		m.result.Identity = IdentityConfirmed
 	}

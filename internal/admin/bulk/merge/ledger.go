@@ -28,6 +28,8 @@ type Ledger struct {
 	// ClientPatients are clients' Patients that the list had during a dispute about a patient map or a value that is no Bundle.
 	// Later versions of the source's Patients are compared with them, so that no client's write ends that dispute.
 	ClientPatients []ChartPatient
+	// IncomingPersons is the Checks.IncomingPersons of the last run with HasPatientIDs, if they disputed the chart.
+	IncomingPersons []fhir.Person
 }
 
 // Row is one resource of a Ledger. While its base differs from State.Digest, it has an open conflict.
@@ -122,14 +124,17 @@ func (l Ledger) NeedsVisit() bool {
 			return true
 		}
 	}
-	return len(l.Intents)+len(l.Conflicts) > 0 || l.IsDisputed
+	return len(l.Intents)+len(l.Conflicts) > 0 || l.IsDisputed || len(l.IncomingPersons) > 0
 }
 
-// ListTargetCharts returns the TargetCharts of the withheld rows.
+// ListTargetCharts returns the TargetCharts of the withheld rows and of the remapped statements.
 func (l Ledger) ListTargetCharts() (charts []string) {
 	for _, row := range l.Rows {
 		if row.IsWithheld {
 			charts = append(charts, row.TargetCharts...)
+		}
+		for _, statement := range row.Unordered {
+			charts = append(charts, statement.TargetCharts...)
 		}
 	}
 	return charts

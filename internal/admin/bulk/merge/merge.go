@@ -60,6 +60,8 @@ type Source struct {
 	RunNumber        int64
 	ConfirmsLedger   bool // an operator says that a restored Ledger has had every import again
 	IsUndo           bool
+	HasPatientIDs    bool // the run has a patient map, or resources without one
+	HasTakeSource    bool // one of Resolutions is TakeSource
 }
 
 // Input is the argument of ApplyChanges, which does not modify it.
@@ -79,6 +81,8 @@ type Input struct {
 	Identity   Identity  // the Result.Identity of this chart's Patient list
 	DisputeRun int64     // that list's Result.DisputeRun
 	Snapshot   *Snapshot // the Result.Snapshot of this run's previous merge of the list, or nil
+	// HasDisputedTarget means that the patient map moves a row of the list to a disputed chart.
+	HasDisputedTarget bool
 
 	// Few merges need the following, so the caller supplies them on demand.
 	FindMedication  func(fhir.Name) *fhir.Entry  // the source's newest version, or nil
@@ -149,6 +153,12 @@ func newMerger(input Input) *merger {
 	m.result.Ledger = Ledger{Rows: m.rows, LastWriteID: input.Ledger.LastWriteID, Intents: input.Ledger.Intents}
 	m.result.Ledger.Truncated, m.result.Ledger.ConfirmingRun = input.Ledger.Truncated, input.Ledger.ConfirmingRun
 	m.result.Ledger.ClientPatients = input.Ledger.ClientPatients
+	if !input.HasPatientIDs {
+		m.result.Ledger.IncomingPersons = input.Ledger.IncomingPersons
+		if input.HasTakeSource { // nothing else in such a run makes a withheld change
+			m.IncomingPersons = input.Ledger.IncomingPersons
+		}
+	}
 	for _, change := range input.Changes {
 		m.changes[change.Name] = change
 	}

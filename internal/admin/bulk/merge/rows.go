@@ -42,6 +42,9 @@ func (m *merger) recordChanges() {
 			row.Unordered = contradictStatements(row, change.State.Export)
 		default:
 			delete(m.changes, name)
+			if change.IsRemapped && m.HasDisputedTarget {
+				statement.TargetCharts = slices.Clone(m.TargetCharts)
+			}
 			row.Unordered = addStatement(row.Unordered, statement)
 		}
 		// Even an equal version depends on the order once an undo brings back an earlier state.

@@ -67,11 +67,16 @@ func (p *Plan) addIncomingPerson(id string, person fhir.Person) error {
 	return p.addToList("Patient/"+id+"/Patient", "", item{kind: kindIncomingPerson, text: encodePerson(person)}, 0)
 }
 
+// HasPatientIDs reports whether the run says which chart each patient has.
+// A run without resources needs no patient map, so the absence of one says nothing.
+func (p *Plan) HasPatientIDs() bool {
+	return p.Options.PatientMap != nil || p.Summary.ResourceCount > 0
+}
+
 // checkPatientMap opens or closes the wrong-patient conflict of a row of the list with key.
 func (p *Plan) checkPatientMap(key string, name fhir.Name, row merge.Row) error {
 	patientMap, state := p.Options.PatientMap, row.State
-	// A run without resources needs no patient map, so the absence of one says nothing.
-	if patientMap == nil && p.Summary.ResourceCount == 0 {
+	if !p.HasPatientIDs() {
 		return nil
 	}
 	if row.IsRemovedAtSource() && len(row.OtherPatients) > 0 {
