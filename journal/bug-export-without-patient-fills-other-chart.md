@@ -17,3 +17,4 @@ In one history a client stores A in a chart, and in another B. In both it then b
 Import can read only a record's current value, so the list, the ledgers, the export and the map are equal, although the map is wrong in the first
 history and right in the second. Import must treat both alike, and a conflict in both would break the second: the manual says that a new resource
 is added, also to a deleted record. A chart that names nobody therefore relies on the map, like one that has never had a Patient.
+The expected failure `TestKnownBugErasedClientPatientAdmitsAWrongMap` shows it.
