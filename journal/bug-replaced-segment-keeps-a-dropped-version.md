@@ -1,10 +1,10 @@
 # A server reports a version that `recover` has dropped
 
-- **ID:** simulator-30. **Promises:** A9, T7. **Status:** open.
+- **ID:** simulator-30. **Promises:** B5, A9, T7. **Status:** fixed.
 - **Found by:** the simulator, in seed 131184650 at 76b0fd3.
-- **Symptom:** After a recovery, a fault replaced one of a server's segments. The server was activated, reported the dropped version as committed, and became a suspect.
-- **Cause:** Probably the segment is from before the recovery, and the catch-up keeps its version. Nobody has checked whether that server and a liar can make a read return it.
-- **Fix:** None yet.
-- **Test:** `TestKnownFailingSeeds` in internal/harness/simulation runs the seed as an expected failure.
-- **Cost:** None so far.
-- **Failed attempts:** None yet.
+- **Symptom:** After a recovery, a server's last segment was replaced with that of its lost disk. The server was activated, reported a dropped version as committed, and became a suspect. In a script, b liars and that server made an agent's read return the version.
+- **Cause:** A segment's checksums do not name its directory, and the minimum epoch applies only to the manifest. The index file had no entry that contradicted the old segment, so the directory opened as complete.
+- **Fix:** The metadata records where the log ended when the directory got a recovery's map. A later value with an earlier epoch makes every partition incomplete. The catch-up then counts none of the server's versions, and discards a partition that has a dropped one.
+- **Test:** `TestSegmentFromBeforeARecoveryRevivesNoDroppedVersion` in internal/harness/simulation; `TestSegmentFromBeforeARecoveryMakesTheDirectoryIncomplete` and `TestSurvivorOfRecoveriesStaysComplete` in internal/protocol/replica.
+- **Cost:** The optional metadata field `RecoveryBoundaries`, with about 60 bytes for each recovery. Release 0.3.0 ignores it.
+- **Failed attempts:** None.

@@ -16,7 +16,6 @@ func TestKnownFailingSeeds(t *testing.T) {
 		{"simulator-20", "not linearizable", 131204700, false},
 		{"simulator-21", "lost write", 131099975, true},
 		{"simulator-22", "stable version excluded", 131030200, true},
-		{"simulator-30", "false accusation", 131184650, false},
 		{"simulator-31", "no progress", 131316475, false},
 		{"simulator-32", "no progress", 131251628, true},
 		{"simulator-33", "no progress", 130310275, true},

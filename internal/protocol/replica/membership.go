@@ -129,6 +129,7 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	if entersRecovery {
 		r.bootID.Store(r.options.Random())
 	}
+	r.addRecoveryBoundary(next)
 	err := r.saveMetadata(next, r.Revocations())
 	if err == nil {
 		r.members.Store(&members)

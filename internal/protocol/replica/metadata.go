@@ -38,6 +38,8 @@ type metadata struct {
 	DiscardedTails []discardedTail    `json:",omitempty"`
 	// BeforeRepair is wire.DiskPosition.BeforeRepair for the next opening.
 	BeforeRepair wire.LogPosition `json:",omitzero"`
+	// RecoveryBoundaries has one element for each recovery whose map the directory has installed.
+	RecoveryBoundaries []recoveryBoundary `json:",omitempty"`
 }
 
 type undecidedRecord struct {
@@ -85,6 +87,7 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 		Complete:          newPartitionSet(len(r.partitions)),
 		DeletedAt:         r.deletedAt,
 	}
+	state.RecoveryBoundaries = r.recoveryBoundaries
 	if len(r.discards.final)+len(r.discards.finalTails) > 0 {
 		state.FormatVersion, state.Discarded, state.DiscardedTails = metadataFormatVersion, r.discards.final, r.discards.finalTails
 	}

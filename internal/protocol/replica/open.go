@@ -70,6 +70,7 @@ func (r *Replica) loadState(isNewCluster bool) error {
 	if err := r.replayLog(); err != nil {
 		return err
 	}
+	r.addRecoveryBoundary(r.Map())
 	if err := r.log.Start(r.encodeMetadata(r.Map(), r.Revocations())); err != nil {
 		return err
 	}
@@ -122,6 +123,7 @@ func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
 		p.undecided[record] = undecided.State
 	}
 	r.opening.BeforeRepair = stored.BeforeRepair
+	r.recoveryBoundaries = stored.RecoveryBoundaries
 	if stored.DeletedAt != nil {
 		r.deletedAt = stored.DeletedAt
 	}

@@ -15,7 +15,11 @@ func (r *Replica) replayLog() error {
 	for _, discard := range r.discards.final {
 		discarded[discard.Record] = append(discarded[discard.Record], discard)
 	}
+	var epochErr error
 	damage, err := r.log.Replay(func(entry storage.Entry) {
+		if epochErr == nil {
+			epochErr = r.checkEntryEpoch(&entry)
+		}
 		isVoid := slices.ContainsFunc(discarded[entry.Record], func(discard discardedVersion) bool { return discard.voidsEntry(&entry) })
 		if isVoid || r.isVoidedByTail(entry.Record, entry.Location) {
 			if entry.Kind.HasValue() {
@@ -31,6 +35,9 @@ func (r *Replica) replayLog() error {
 	})
 	if err != nil {
 		return err
+	}
+	if epochErr != nil { // The opening adds a boundary after these entries, so the next one accepts them.
+		damage.Loss, r.recoveryBoundaries = epochErr, nil
 	}
 	for record, pending := range pendingLists {
 		r.getPartition(record).setPending(record, pending)

@@ -100,6 +100,8 @@ type Replica struct {
 	deletedAt    map[uint32]uint64 // see metadata.DeletedAt
 	markCount    uint64
 	discards     discards
+	// recoveryBoundaries are in ascending order of their epochs.
+	recoveryBoundaries []recoveryBoundary
 	// getFormerPartitions returns the server's partitions in the earlier epochs of an unfinished change. Any partition's lock guards it.
 	getFormerPartitions func() partitionSet
 	// refusedMinEpoch keeps a directory that has missed a recovery from qualifying through an earlier map.

@@ -1,0 +1,37 @@
+package mutation
+
+// These mutations break the detection of a segment from before a recovery.
+func init() {
+	const (
+		replicaPackage = "./internal/protocol/replica"
+		detectionTest  = "TestSegmentFromBeforeARecoveryMakesTheDirectoryIncomplete"
+		survivorTest   = "TestSurvivorOfRecoveriesStaysComplete"
+	)
+	addMutations([]Mutation{
+		{
+			Name: "recovery-map-adds-no-boundary", File: "internal/protocol/replica/membership.go", IsBeyondSeeds: true,
+			Test: "TestSegmentFromBeforeARecoveryRevivesNoDroppedVersion",
+			Old:  "r.addRecoveryBoundary(next)", New: "",
+		},
+		{
+			Name: "opening-adds-no-recovery-boundary", File: "internal/protocol/replica/open.go", IsBeyondSeeds: true,
+			Test: detectionTest, TestPackage: replicaPackage,
+			Old: "r.addRecoveryBoundary(r.Map())", New: "",
+		},
+		{
+			Name: "old-segment-is-reported-at-every-opening", File: "internal/protocol/replica/replay.go", IsBeyondSeeds: true,
+			Test: detectionTest, TestPackage: replicaPackage,
+			Old: "damage.Loss, r.recoveryBoundaries = epochErr, nil", New: "damage.Loss = epochErr",
+		},
+		{
+			Name: "recovery-boundary-covers-earlier-entries", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
+			Test: survivorTest, TestPackage: replicaPackage,
+			Old: " && !entry.Location.IsBefore(boundary.End)", New: "",
+		},
+		{
+			Name: "recovery-boundary-covers-copied-commits", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
+			Test: survivorTest, TestPackage: replicaPackage,
+			Old: " && entry.Kind.HasValue()", New: "",
+		},
+	})
+}
