@@ -253,12 +253,30 @@ func (p *catchUpPass) catchUpRecord(scan *scan, hasActiveSources bool, found dif
 // commitResult returns once the target has committed the result of a read.
 func (p *catchUpPass) commitResult(found difference, result register.ReadResult) error {
 	if result.Version.Less(found.unconfirmed) {
-		return errDroppedVersion
+		if err := p.checkTargetComplete(found); err != nil {
+			return err
+		}
 	}
 	if err := p.storeResult(found.record, result); err != nil || result.Version.IsZero() {
 		return err
 	}
 	return p.confirmCommit(p.clusterMap, p.target, found.record, result.Version)
+}
+
+// checkTargetComplete returns errDroppedVersion if the record is incomplete on the target. A complete
+// target ignores discardCopyAhead, and its unconfirmed versions are abandoned writes, which anti-entropy removes.
+func (p *catchUpPass) checkTargetComplete(found difference) error {
+	if !found.mayBeTruncated {
+		return errDroppedVersion
+	}
+	reply, err := p.Call(p.target, &wire.Request{Kind: wire.KindFetch, Map: p.clusterMap.ID(), Record: found.record, Versions: []wire.Version{found.unconfirmed}})
+	if err != nil {
+		return fmt.Errorf("%w: %w", errTargetFailed, err)
+	}
+	if reply.State == wire.StateIncomplete {
+		return errDroppedVersion
+	}
+	return nil
 }
 
 // discardCopyAhead empties the partition of a new member whose committed version a later read did not return. The member

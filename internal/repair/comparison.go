@@ -33,6 +33,8 @@ type difference struct {
 	unconfirmed wire.Version   // see findUnconfirmedVersion
 
 	isUndecidable bool
+	// mayBeTruncated means that targetState may be incomplete only because the target's listing omits pending versions.
+	mayBeTruncated bool
 	// needsRecoveringSources means that the rule allows them, and that the active ones that sent listings cannot decide the record.
 	needsRecoveringSources bool
 }
@@ -158,6 +160,7 @@ func (c *comparison) compareRecord(record wire.RecordID, listings []*wire.Reply,
 	if rule.isCatchUp && targetState == wire.StateIncomplete {
 		found.unconfirmed = findUnconfirmedVersion(targetEntry, listings, entries, rule)
 		isCurrent = isCurrent && found.unconfirmed.IsZero()
+		found.mayBeTruncated = c.targetState != wire.StateIncomplete && len(targetEntry.Pending) > 0
 	}
 	if !isCurrent || isMissed {
 		found.vouched = slices.DeleteFunc(findVouchedVersions(selectCompleteEntries(listings, entries[:rule.GroupSize]), rule.Vouch), func(version wire.Version) bool {

@@ -18,7 +18,6 @@ func TestKnownFailingSeeds(t *testing.T) {
 		{"simulator-22", "stable version excluded", 131030200, true},
 		{"simulator-31", "no progress", 131316475, false},
 		{"simulator-32", "no progress", 131251628, true},
-		{"simulator-33", "no progress", 130310275, true},
 		{"simulator-34", "no progress", 131379030, true},
 		{"simulator-35", "no progress", 131528707, false},
 	} {
