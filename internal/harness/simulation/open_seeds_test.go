@@ -15,7 +15,6 @@ func TestKnownFailingSeeds(t *testing.T) {
 	}{
 		{"simulator-20", "not linearizable", 131204700, false},
 		{"simulator-21", "lost write", 131099975, true},
-		{"simulator-22", "stable version excluded", 131030200, true},
 		{"simulator-31", "no progress", 131316475, false},
 		{"simulator-32", "no progress", 131251628, true},
 		{"simulator-34", "no progress", 131379030, true},
