@@ -32,7 +32,7 @@ func runInspect(command *cobra.Command, key string, showValues bool) error {
 	}
 	ctx, cancel := newTimeoutContext(command)
 	defer cancel()
-	defer closeWithinDeadline(ctx, session.coordinator)
+	defer closeWithinDeadline(ctx, session.coordinator, newWarningLogger(command))
 	keyring, err := session.config.LoadKeyring(session.coordinator.Map())
 	if err != nil {
 		return err

@@ -161,7 +161,7 @@ func runWithClient(command *cobra.Command, operation func(context.Context, *mask
 	if err != nil {
 		return err
 	}
-	defer closeWithinDeadline(ctx, client)
+	defer closeWithinDeadline(ctx, client, config.Logger)
 	return operation(ctx, client)
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"io"
+	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,7 +40,7 @@ func openSession(command *cobra.Command) (s session, err error) {
 }
 
 // closeWithinDeadline waits for client.Close, which a locked state directory delays, until the deadline of ctx, but allows it at least minCloseTime.
-func closeWithinDeadline(ctx context.Context, client io.Closer) {
+func closeWithinDeadline(ctx context.Context, client io.Closer, logger *slog.Logger) {
 	closed := make(chan struct{})
 	go func() {
 		defer close(closed)
@@ -49,5 +50,6 @@ func closeWithinDeadline(ctx context.Context, client io.Closer) {
 	select {
 	case <-closed:
 	case <-time.After(max(time.Until(deadline), minCloseTime)):
+		logger.Warn("exiting before the state directory was saved, so a new map or revocation list may be lost: check for a held state.lock or a slow disk, or raise --timeout")
 	}
 }

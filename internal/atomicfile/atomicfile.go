@@ -10,12 +10,16 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 )
 
 const (
 	exclusiveCreateFlags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
+
+	temporarySuffixLength   = 10
+	temporarySuffixAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567" // that of rand.Text
 
 	inUseTimeout       = 2 * time.Second
 	inUseRetryInterval = 10 * time.Millisecond
@@ -60,7 +64,7 @@ type Destination struct {
 // WriteToDestination is like WriteStream. writeContent may change destination within its directory.
 func WriteToDestination(destination *Destination, mode fs.FileMode, writeContent func(io.Writer) error) error {
 	path := destination.Path
-	temporaryPath := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"."+rand.Text()[:10])
+	temporaryPath := filepath.Join(filepath.Dir(path), getTemporaryPrefix(path)+rand.Text()[:temporarySuffixLength])
 	// A file without a name disappears however the process ends.
 	file, link := createUnnamedFile(temporaryPath)
 	var err error
@@ -80,6 +84,24 @@ func WriteToDestination(destination *Destination, mode fs.FileMode, writeContent
 		return fmt.Errorf("write %s: %w", destination.Path, err)
 	}
 	return SyncDirectory(filepath.Dir(path))
+}
+
+func getTemporaryPrefix(path string) string { return "." + filepath.Base(path) + "." }
+
+// RemoveTemporaryFiles removes the files that interrupted writes of path have left at least minAge ago, and ignores errors.
+// A concurrent write of path that has lasted minAge fails.
+func RemoveTemporaryFiles(path string, minAge time.Duration) {
+	directory := filepath.Dir(path)
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		suffix, hasPrefix := strings.CutPrefix(entry.Name(), getTemporaryPrefix(path))
+		if !hasPrefix || len(suffix) != temporarySuffixLength || strings.Trim(suffix, temporarySuffixAlphabet) != "" {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()).Abs() >= minAge {
+			_ = os.Remove(filepath.Join(directory, entry.Name()))
+		}
+	}
 }
 
 // publishFile gives the file at temporaryPath the name d.Path. The caller removes temporaryPath.

@@ -191,8 +191,11 @@ func (s *Store) writeRevocations(list *Revocations) error {
 	return os.RemoveAll(filepath.Join(s.directory, unionFileName))
 }
 
+// writeFile requires the directory's lock.
 func (s *Store) writeFile(name string, data []byte) error {
-	return atomicfile.Write(filepath.Join(s.directory, name), data, 0o644)
+	path := filepath.Join(s.directory, name)
+	atomicfile.RemoveTemporaryFiles(path, 0)
+	return atomicfile.Write(path, data, 0o644)
 }
 
 func loadDocument[T any](path string, key ed25519.PublicKey, parse func([]byte, ed25519.PublicKey) (*T, error)) (*T, error) {

@@ -150,5 +150,6 @@ func (h *Host) SaveState() error {
 		return err
 	}
 	sealed := h.options.Credentials.NewFileCipher(stateFilePurpose).Seal(nil, nil, encoded.Bytes(), nil)
+	atomicfile.RemoveTemporaryFiles(h.options.StateFile, time.Hour) // Other processes write StateFile without a lock.
 	return atomicfile.Write(h.options.StateFile, sealed, 0o600)
 }
