@@ -2,6 +2,7 @@ package remote
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
@@ -21,7 +22,8 @@ func GetServers(clusterMap *cluster.Map) []cluster.Server {
 }
 
 // PollServer returns server's Status reply, after bringing whichever side
-// is behind up to date on the map and the revocation list.
+// is behind up to date on the map and the revocation list. It fails for a server that
+// awaits activation and still lacks a revocation, so that no catch-up starts.
 func (c *Caller) PollServer(server cluster.Server) (*wire.Reply, error) {
 	store := c.env.Store()
 	status, err := c.Call(server, &wire.Request{Kind: wire.KindStatus, Map: store.Map().ID()})
@@ -36,7 +38,39 @@ func (c *Caller) PollServer(server cluster.Server) (*wire.Reply, error) {
 	if err := store.InstallUpdates(reply); errors.Is(err, cluster.ErrInvalidUpdate) {
 		return nil, err
 	}
-	return c.Call(server, &wire.Request{Kind: wire.KindStatus, Map: store.Map().ID()})
+	if status, err = c.Call(server, &wire.Request{Kind: wire.KindStatus, Map: store.Map().ID()}); err != nil {
+		return nil, err
+	}
+	if counts := &status.Control.Server; (counts.RecoveringCount > 0 || counts.IncompleteCount > 0) && cluster.CanMergeRevocations(reply) {
+		if err := c.ensureRevocations(server, reply); err != nil {
+			return nil, err
+		}
+	}
+	return status, nil
+}
+
+// ensureRevocations fails if server lacks an entry of this host's list after another Exchange.
+// It compares the entries, because different versions do not show which list contains the other.
+func (c *Caller) ensureRevocations(server cluster.Server, lastReply *wire.Reply) error {
+	store := c.env.Store()
+	expected := store.Revocations()
+	if lastReply.Control.RevocationVersion == expected.GetVersion() || expected == nil {
+		return nil
+	}
+	request, _ := store.NewExchangeRequest(lastReply)
+	request.Control.RevocationVersion = 0
+	reply, err := c.Call(server, request)
+	if err != nil {
+		return err
+	}
+	actual, err := cluster.ParseRevocations(reply.Control.SignedRevocations, store.PublicKey())
+	if err != nil {
+		return fmt.Errorf("%w: %w", cluster.ErrInvalidUpdate, err)
+	}
+	if count := expected.CountMissing(actual); count > 0 {
+		return fmt.Errorf("%w: the list lacks %d entries; repeat `cert revoke` to sign the union", cluster.ErrInvalidUpdate, count)
+	}
+	return nil
 }
 
 // ExchangeMaps brings servers and this host up to date with each other on the map and the

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/task"
 )
@@ -81,13 +80,11 @@ func checkPoll(t *testing.T, agentList, serverList *cluster.Revocations, expecte
 }
 
 func TestPollRefusesARecoveringServerThatLacksARevocation(t *testing.T) {
-	knownbug.ExpectFailure(t, "keys8-1", "returned <nil> for a server that lacks 1", func(t *testing.T) {
-		const largeCount = 100_000 // Two such lists exceed the size of a union.
-		for _, serverVersion := range []uint64{1, 3} {
-			checkPoll(t, signList(t, 2, largeCount, 1), signList(t, serverVersion, largeCount, 2), 1)
-			checkPoll(t, signList(t, 2, 0, 1), signList(t, serverVersion, 0, 2), 0)
-		}
-		checkPoll(t, signList(t, 1, 0, 1), nil, 0)
-		checkPoll(t, signList(t, 1, 0, 1).Merge(signList(t, 2, 0, 2)), signList(t, 3, 0, 1, 2), 0)
-	})
+	const largeCount = 100_000 // Two such lists exceed the size of a union.
+	for _, serverVersion := range []uint64{1, 3} {
+		checkPoll(t, signList(t, 2, largeCount, 1), signList(t, serverVersion, largeCount, 2), 1)
+		checkPoll(t, signList(t, 2, 0, 1), signList(t, serverVersion, 0, 2), 0)
+	}
+	checkPoll(t, signList(t, 1, 0, 1), nil, 0)
+	checkPoll(t, signList(t, 1, 0, 1).Merge(signList(t, 2, 0, 2)), signList(t, 3, 0, 1, 2), 0)
 }
