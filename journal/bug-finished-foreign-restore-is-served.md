@@ -1,9 +1,10 @@
-# A suspension ends although a foreign restore has finished
+# A suspension ended although a foreign restore had finished
 
-- **ID:** tools10-6. **Promises:** the runbook for lost disks. **Status:** open.
+- **ID:** tools10-6. **Promises:** the runbook for lost disks. **Status:** fixed.
 - **Found by:** a model-run tester of import and restore.
-- **Symptom:** After `recover` and a restore of another cluster's later backup, a restore of the own one exits with 0, and the foreign values are served.
-- **Cause:** `CheckRecovery` looks only for an unfinished foreign restore.
-- **Fix:** Untried: refuse after a finished one too.
-- **Test:** The expected failure `TestKnownBugFinishedForeignRestoreIsServed` in internal/admin/bulk.
+- **Symptom:** After `recover` and a restore of another cluster's later backup, a restore of the own one exited with 0, and the foreign values were served.
+- **Cause:** `CheckRecovery` looked only for an unfinished restore of a later foreign backup.
+- **Fix:** Any restore of another cluster's backup during a recovery's suspension keeps that suspension.
+- **Test:** `TestForeignRestoreKeepsARecoverysSuspension` in internal/admin/bulk; mutation `foreign-restore-ends-a-suspension`.
+- **Cost:** If the foreign restore was intended, the operator ends the suspension with `recover --accept-data-loss`. The check knows only the whole restores with the same `admin.toml` since the last `recover`.
 - **Failed attempts:** None.

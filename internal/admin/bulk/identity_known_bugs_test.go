@@ -6,7 +6,6 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
-	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/knownbug"
 )
 
@@ -60,19 +59,4 @@ func (c *testCluster) updateSouthLedger(change func(*merge.Ledger)) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-}
-
-func TestKnownBugFinishedForeignRestoreIsServed(t *testing.T) {
-	knownbug.ExpectFailure(t, "tools10-6", "expected a refusal", func(t *testing.T) {
-		c := newNamedCluster(t, "source")
-		c.putText("latex")
-		own, foreign := c.beginBackupAt(getDay(1), 1).finish(), newNamedCluster(t, "other").beginBackupAt(getDay(2), 1).finish()
-		suspended := &cluster.Map{ClusterID: "source", Recovery: cluster.Recovery{RecoveredEpoch: 3}}
-		var history ExportHistory
-		history.Restores.AddRestore(suspended, foreign.Summary.Header, false)
-		history.Restores.AddRestore(suspended, foreign.Summary.Header, true)
-		if own.CheckRecovery(suspended, Counts{SkippedEdited: 1}, history) == nil {
-			t.Fatal("CheckRecovery = nil after a foreign restore, expected a refusal")
-		}
-	})
 }

@@ -55,3 +55,13 @@ func (h *RestoreHistory) findUnfinishedRestore(header backup.Header, requiresSam
 	}
 	return backup.Header{}, false
 }
+
+// findForeignCluster returns the ID of another cluster than the suspended one if the restore of one of its backups has started.
+func (h *RestoreHistory) findForeignCluster() (string, bool) {
+	for _, order := range h.Started {
+		if order.ClusterID != h.Suspension.ClusterID {
+			return order.ClusterID, true
+		}
+	}
+	return "", false
+}

@@ -48,3 +48,24 @@ func TestRecoveryDoesNotDemandTheRepetitionOfAForeignRestore(t *testing.T) {
 		}
 	}
 }
+
+func TestForeignRestoreKeepsARecoverysSuspension(t *testing.T) {
+	c := newNamedCluster(t, "source")
+	c.putText("latex")
+	own := c.beginBackupAt(getDay(2), 1).finish()
+	for _, day := range []int{1, 3} {
+		foreign := newNamedCluster(t, "other").beginBackupAt(getDay(day), 1).finish()
+		suspended := &cluster.Map{ClusterID: "source", Recovery: cluster.Recovery{RecoveredEpoch: 3}}
+		var history ExportHistory
+		for _, isFinished := range []bool{false, true} {
+			history.Restores.AddRestore(suspended, foreign.Summary.Header, isFinished)
+			if err := own.CheckRecovery(suspended, Counts{}, history); err == nil || !strings.Contains(err.Error(), "the other cluster") {
+				t.Errorf("foreign backup of day %d, isFinished %t: error = %v, expected a refusal", day, isFinished, err)
+			}
+		}
+		suspended.Recovery.RecoveredEpoch, suspended.Recovery.ResumedEpoch = 5, 4
+		if err := own.CheckRecovery(suspended, Counts{}, history); err != nil {
+			t.Errorf("in a later suspension, error = %v, expected none", err)
+		}
+	}
+}

@@ -80,9 +80,9 @@ func (b *Backup) CheckRecovery(clusterMap *cluster.Map, counts Counts, lastExpor
 			return err
 		}
 	}
-	if foreign, isFound := restores.findUnfinishedRestore(b.Summary.Header, false); isFound {
-		return fmt.Errorf("an unfinished restore may have written records of the other cluster %s; if it was a mistake, restore this backup with --overwrite, "+
-			"end the suspension, and delete the records that only that cluster has; otherwise finish that restore, and then restore this backup again", foreign.ClusterID)
+	if clusterID, isFound := restores.findForeignCluster(); isFound && clusterMap.Recovery.IsAwaitingRestore() {
+		return fmt.Errorf("a restore may have written records of the other cluster %s; if it was a mistake, restore this backup with --overwrite, "+
+			"end the suspension, and delete the records that only that cluster has; otherwise finish that restore, and end the suspension", clusterID)
 	}
 	hasWholeVersions := b.Summary.Epoch != 0
 	if count := counts.SkippedEdited + counts.SkippedImported; count > 0 && (!hasWholeVersions || !hasComparableVersions(b.Summary.Header, clusterMap)) {
