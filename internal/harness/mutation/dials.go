@@ -19,6 +19,11 @@ func init() {
 			Old:  "max(r.uselessDialAt, r.silentAloneSince)", New: "r.uselessDialAt",
 		},
 		{
+			Name: "silence-dates-from-the-expiry", File: "internal/transport/client/message.go", IsBeyondSeeds: true,
+			Test: "TestNewClientBehindAFirewallDialsEachStoppedServerOnce",
+			Old:  "r.silentAloneSince = m.sentAt[0]", New: "r.silentAloneSince = now",
+		},
+		{
 			Name: "refused-dial-counts-as-a-revocation", File: "internal/transport/client/connection.go", IsBeyondSeeds: true,
 			Test: "TestTransportReplacesCookiesSoonAfterRefusedDials",
 			Old:  "isReplacementInterrupted = s.connectedAt == 0", New: "isReplacementInterrupted = false",

@@ -17,7 +17,6 @@ func TestKnownFailingSeeds(t *testing.T) {
 		{"simulator-21", "lost write", 131099975, true},
 		{"simulator-31", "no progress", 131316475, false},
 		{"simulator-32", "no progress", 131251628, true},
-		{"simulator-34", "no progress", 131379030, true},
 		{"simulator-35", "no progress", 131528707, false},
 	} {
 		t.Run(test.bugID, func(t *testing.T) {

@@ -165,7 +165,7 @@ func (r *route) expireMessagesLocked(now time.Duration) {
 		default:
 			m.isWaiting, m.expiresAt, r.lastExpiryAt = false, now+lateReplyTime, now
 			if r.silentAloneSince == 0 && r.lastReplyAt < m.sentAt[0] && r.client.contactAt > m.sentAt[0] {
-				r.silentAloneSince = now
+				r.silentAloneSince = m.sentAt[0] // The expiry time would rank r behind the servers whose dials have failed since.
 			}
 		}
 	}
