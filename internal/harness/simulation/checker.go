@@ -21,6 +21,8 @@ type record struct {
 	// floor is the highest version that an operation has returned. If no operation returns less than
 	// the floor at its start, then version order agrees with real-time order, and the history is linearizable.
 	floor wire.Version
+	// formerFloors are the versions to which floor has risen. A loss can lower it below one that a server still holds.
+	formerFloors []wire.Version
 	// stable is the highest version that an operation has returned or sent a Commit for.
 	stable wire.Version
 
@@ -186,9 +188,13 @@ func (s *simulation) checkOutcome(e *execution) {
 	}
 	s.tracef("%s completes its %s of %v with %v", e.host.name, e.kind, r, e.version)
 	if !s.addLateLoss(r, e.version, e.host, e.startEpoch, e.startTime) && r.floor.Less(e.version) && e.kind != kindRegularRead {
-		r.floor = e.version
-		s.markStable(r, e.version)
+		s.raiseFloor(r, e.version)
 	}
+}
+
+func (s *simulation) raiseFloor(r *record, version wire.Version) {
+	r.floor, r.formerFloors = version, append(r.formerFloors, version)
+	s.markStable(r, version)
 }
 
 func (s *simulation) checkRead(e *execution) {

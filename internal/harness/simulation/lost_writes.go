@@ -61,7 +61,7 @@ func (s *simulation) addLoss(r *record, version wire.Version, states []recordSta
 	}
 	switch {
 	case r.losses[version] != nil:
-	case r.stable.Less(version): // No operation has seen it, and it may still complete.
+	case r.stable.Less(version) && !slices.Contains(r.formerFloors, version): // No operation has seen it, and it may still complete.
 		r.unseenLosses[version] = cmp.Or(r.unseenLosses[version], lost)
 	default:
 		s.counts[CountLostWrites]++

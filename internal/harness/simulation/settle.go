@@ -118,8 +118,7 @@ func (s *simulation) startSettleWithKeys(choose func(repair.Dispute) []byte, ids
 					)
 				}
 				if r.floor.Less(version) {
-					r.floor = version
-					s.markStable(r, version)
+					s.raiseFloor(r, version)
 				}
 			},
 		})
