@@ -290,5 +290,8 @@ func (r *recovery) recoverPartition(group *groupSurvey) (err error) {
 	if err := p.markLostConditionalWrites(); err != nil {
 		return err
 	}
+	if err := p.markAmbiguousProposals(); err != nil {
+		return err
+	}
 	return p.addActivations()
 }

@@ -44,6 +44,10 @@ func (p *partitionRecovery) needsVerdict(inactive quorum.Set) bool {
 	return inactive != 0 || p.hasUnreadCopies(p.partition)
 }
 
+func (p *partitionRecovery) mayBeStale(outcome *recordOutcome) bool {
+	return p.needsVerdict(outcome.inactive) && outcome.verdict == VerdictMayBeStale
+}
+
 // recoverPage recovers the records from cursor to end, which is as far as every server's page reaches.
 func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID, err error) {
 	pages := p.listAllPages(cursor)
@@ -70,10 +74,7 @@ func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID
 				errOversized, p.unvouchedPageCount, strings.Join(ids, ", "), p.Vouch)
 		}
 	}
-	mayBeStale := func(outcome *recordOutcome) bool {
-		return p.needsVerdict(outcome.inactive) && outcome.verdict == VerdictMayBeStale
-	}
-	if p.isUnproven || slices.ContainsFunc(outcomes, mayBeStale) {
+	if p.isUnproven || slices.ContainsFunc(outcomes, p.mayBeStale) {
 		if err := p.checkReadErrors(pages); err != nil {
 			return end, err
 		}
@@ -232,27 +233,55 @@ func (p *partitionRecovery) markLostConditionalWrites() error {
 
 // markOwner leaves the record undecided to which version of the register id belongs, if version is ahead of it.
 func (p *partitionRecovery) markOwner(id wire.RecordID, version wire.Version) error {
-	record := conditional.GetRecordID(id, version)
-	if related := conditional.ListRelatedIDs(record); !slices.Contains(related[:], id) {
-		return nil
-	}
-	index, isListed := slices.BinarySearchFunc(p.outcomes, record, func(o *recordOutcome, id wire.RecordID) int {
-		return o.record.Compare(id)
-	})
-	owner := &recordOutcome{record: record, inactive: p.inactive}
-	if isListed {
-		owner = p.outcomes[index]
-	} else if !p.isUnproven {
-		owner.verdict = VerdictCurrent
-	}
-	if owner.verdict == VerdictUndecided || owner.verdict == VerdictCurrent || !conditional.IsAheadOf(version, owner.version) {
+	owner, index, isListed := p.findOwnerOutcome(id, version)
+	if owner == nil || owner.verdict != VerdictMayBeStale || !conditional.IsAheadOf(version, owner.version) {
 		return nil
 	}
 	owner.verdict = VerdictUndecided
 	if !isListed {
 		p.outcomes = slices.Insert(p.outcomes, index, owner)
 	}
-	return p.recovery.options.ReportRecord(RecoveredRecord{Record: record, Verdict: VerdictUndecided, Version: owner.version})
+	return p.recovery.options.ReportRecord(RecoveredRecord{Record: owner.record, Verdict: VerdictUndecided, Version: owner.version})
+}
+
+// findOwnerOutcome returns the outcome of the record to which version of the register id belongs, or nil if version is
+// no auxiliary register's. Unless isListed, no server has the record, and index is where p.outcomes would have it.
+func (p *partitionRecovery) findOwnerOutcome(id wire.RecordID, version wire.Version) (owner *recordOutcome, index int, isListed bool) {
+	record := conditional.GetRecordID(id, version)
+	if related := conditional.ListRelatedIDs(record); !slices.Contains(related[:], id) {
+		return nil, 0, false
+	}
+	index, isListed = slices.BinarySearchFunc(p.outcomes, record, func(o *recordOutcome, id wire.RecordID) int {
+		return o.record.Compare(id)
+	})
+	owner = &recordOutcome{record: record, inactive: p.inactive, verdict: VerdictMayBeStale}
+	if isListed {
+		owner = p.outcomes[index]
+	} else if !p.isUnproven {
+		owner.verdict = VerdictCurrent
+	}
+	return owner, index, isListed
+}
+
+// markAmbiguousProposals leaves each accepted register undecided whose open proposal may expect a lost version.
+// The next ballot would publish it on the surviving version. Settle offers its value to the administrator instead.
+func (p *partitionRecovery) markAmbiguousProposals() error {
+	for _, accepted := range p.outcomes {
+		owner, _, _ := p.findOwnerOutcome(accepted.record, accepted.version)
+		if owner == nil || accepted.verdict == VerdictUndecided || !conditional.HasAmbiguousBase(accepted.version, owner.version) {
+			continue
+		}
+		// A repeated run finds the record in service, and only the register without sources.
+		if !p.mayBeStale(owner) && !p.mayBeStale(accepted) {
+			continue
+		}
+		accepted.verdict = VerdictUndecided
+		accepted.inactive |= owner.inactive // addDisputes skips a register that is active on every member.
+		if err := p.recovery.options.ReportRecord(RecoveredRecord{Record: accepted.record, Verdict: VerdictUndecided, Version: accepted.version}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addActivations counts the outcomes, and adds the partition to the activations of the members that have every record.

@@ -13,7 +13,6 @@ func TestKnownFailingSeeds(t *testing.T) {
 		seed           uint64
 		hasPatches     bool
 	}{
-		{"simulator-20", "not linearizable", 131204700, false},
 		{"simulator-31", "no progress", 131316475, false},
 		{"simulator-32", "no progress", 131251628, true},
 		{"simulator-35", "no progress", 131528707, false},
