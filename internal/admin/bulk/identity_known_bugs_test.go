@@ -3,9 +3,7 @@ package bulk
 import (
 	"testing"
 
-	"pickett.example/maskstore/internal/admin/bulk/fhir"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
-	"pickett.example/maskstore/internal/admin/bulk/plan"
 	"pickett.example/maskstore/internal/knownbug"
 )
 
@@ -31,32 +29,4 @@ func TestKnownBugUpdateReopensAConfirmedIdentity(t *testing.T) {
 		c := newConfirmedChart(t)
 		c.checkConflicts(c.newSouthImport(`{"active":true,` + formatPatient(0, "B", 1990)[1:]))
 	})
-}
-
-func TestKnownBugPreviousImporterMakesAConfirmationPermanent(t *testing.T) {
-	knownbug.ExpectFailure(t, "tools10-4", "the undo left 0 conflicts", func(t *testing.T) {
-		c := newConfirmedChart(t)
-		// Release 0.3.0 rewrites the shard without the fields that it does not know.
-		c.updateSouthLedger(func(ledger *merge.Ledger) {
-			ledger.AcceptingRuns, ledger.ConfirmingRun = nil, 0
-			for name, row := range ledger.Rows {
-				row.Person, row.OtherPatients = fhir.Person{}, nil
-				ledger.Rows[name] = row
-			}
-		})
-		c.checkUndo("south-2", 1)
-	})
-}
-
-func (c *testCluster) updateSouthLedger(change func(*merge.Ledger)) {
-	key := formatShardKey("south", plan.GetShard(patientKey))
-	err := updateState(c.t.Context(), &stateStore{Cluster: c.Cluster}, key, func(shard *ledgerShard) error {
-		ledger := shard.Ledgers[patientKey]
-		change(&ledger)
-		shard.Ledgers[patientKey] = ledger
-		return nil
-	})
-	if err != nil {
-		c.t.Fatal(err)
-	}
 }

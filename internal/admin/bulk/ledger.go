@@ -41,11 +41,11 @@ func (s *ledgerShard) decodeFirstFormat(decoder *gob.Decoder) error {
 	return err
 }
 
-// hasDispute reports whether a patient's identity is disputed, or a resource is withheld.
+// hasDispute reports whether a patient's identity is disputed or was confirmed after a dispute, or a resource is withheld.
 func (s *ledgerShard) hasDispute() bool {
 	isWithheld := func(conflict merge.Conflict) bool { return conflict.Reason == merge.ReasonWithheld }
 	for _, ledger := range s.Ledgers {
-		if ledger.IsDisputed || slices.ContainsFunc(ledger.Conflicts, isWithheld) {
+		if ledger.IsDisputed || ledger.ConfirmingRun != 0 || slices.ContainsFunc(ledger.Conflicts, isWithheld) {
 			return true
 		}
 	}

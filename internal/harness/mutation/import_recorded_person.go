@@ -75,6 +75,11 @@ func init() {
 			Test: "TestOutdatedReplayReportsAMovedEntry", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
+			Name: "confirmed-shard-has-the-previous-format", File: directory + "ledger.go",
+			Old: " || ledger.ConfirmingRun != 0", New: "",
+			Test: "TestShardWithAConfirmationKeepsTheDisputeFormat", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
 			Name: "undo-keeps-a-confirming-run", File: directory + "merge/other_person.go",
 			Old: "m.isUndone(patient.ConfirmingRun)", New: "m.isUndone(patient.ConfirmingRun) && false",
 			Test: "TestUndoRevertsAConfirmationInASkippedList", TestPackage: testPackage, IsBeyondSeeds: true,

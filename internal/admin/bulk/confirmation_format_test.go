@@ -1,0 +1,34 @@
+package bulk
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/admin/bulk/plan"
+)
+
+// Release 0.3.0 would rewrite a shard of stateFormat without the fields that the undo of a confirmation needs.
+func TestShardWithAConfirmationKeepsTheDisputeFormat(t *testing.T) {
+	for source, reason := range map[string]merge.Reason{"south": merge.ReasonOtherPerson, "north": merge.ReasonPatientReplaced} {
+		t.Run(string(reason), func(t *testing.T) {
+			c, patient := newChartOfA(t), formatPatient(0, "B", 1990)
+			c.checkPatientShardFormat("north", stateFormat)
+			c.checkConflicts(c.newImport(source, patient).sharePatientIDs(), reason)
+			c.checkConflicts(c.newImport(source).resolveConflicts(merge.ConfirmIdentity, c.listOpenConflicts(source)...))
+			c.checkPatientShardFormat(source, disputeStateFormat)
+			c.checkConflicts(c.newImport(source, patient).sharePatientIDs())
+			c.checkPatientShardFormat(source, disputeStateFormat)
+		})
+	}
+}
+
+func (c *testCluster) checkPatientShardFormat(source string, expected byte) {
+	c.t.Helper()
+	record, err := c.Cluster.records.Read(c.t.Context(), formatShardKey(source, plan.GetShard(patientKey)))
+	if err != nil || len(record.Value) == 0 {
+		c.t.Fatalf("the shard of source %q has %d bytes, error %v", source, len(record.Value), err)
+	}
+	if record.Value[0] != expected {
+		c.t.Fatalf("the shard of source %q has format %d, expected %d", source, record.Value[0], expected)
+	}
+}
