@@ -267,13 +267,16 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 | The new test and mutation of a liar's value beside a download now cover only values up to 128 KiB (bfcc03c) | **Weaker, and left.** The wider fix caused transport8-3. |
 | Seven mutations and two fixtures of large transfers follow the code | As strict or stricter |
 
-### Without a second reader
+### Later changes
 
-| Commit | Change |
-|---|---|
-| 1af8167, 267bc13 | Import's model also checks vacated charts after complete exports. `TestEntryThatARestoredLedgerLacksFollowsItsSource` expects its conflict one import earlier. Two mutations inject one flaw each, and three follow the code. No test caught the new mutation `undo-keeps-a-confirming-run`, which is deleted, so that rule needs a test. |
-| fd8850e | `TestFullPipeGetsOnlyTheEntriesOfAnsweredReads` replaces a test that required the refusal of a whole batch. `TestReadIsAnsweredOnlyAfterItsEntryIsSynced` waits for a correction. |
-| fd517ca | Two mutations of disk positions follow the code, and are caught. |
+| Commit | Change | Verdict |
+|---|---|---|
+| 1af8167, 267bc13 | Import's model also checks vacated charts. One test expects its conflict earlier, and five mutations changed. | Not weaker (tools10). The new mutation `undo-keeps-a-confirming-run` was not caught and is deleted, so that rule has no test. |
+| fd8850e | The test of a full audit pipe was replaced, and another waits for a correction. | Stricter, and as strict (clients10). The first no longer covers corrections. |
+| fd517ca | Two mutations of disk positions follow the code. | Stricter, and as strict (recovery9, core10) |
+| bc6aca5 | The checker [counts an ignored server's copy toward a late result](bug-late-store-completes-after-a-loss.md). It accepts more runs. | No tester's verdict |
+| The fix of simulator-21 | The checker [counts the second loss of a returned version](bug-write-below-a-version-after-recover.md). It accepts more runs. | No tester's verdict |
+| 0652835, 5654b78 | Two expected failures became passing tests. | No tester's verdict |
 
 ## What the simulator still allows
 

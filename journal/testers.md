@@ -47,8 +47,13 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | keys8 | 11684ce | Large revocation lists | 2 | 42 revocations beside both releases and restored directories |
 | transport9 | 76b0fd3 | Fixes of transport8 | 2 | 8,100 recorded operations; 1,892 reads beside uploads under faults |
 | upgrade9 | 76b0fd3 | The upgrade and the formats | 2 | 22,239 recorded operations during two upgrades with ten rollbacks; the data of three releases |
+| recovery9 | fd517ca | Fixes of recovery8 | 0 | 15 single runs |
+| core10 | f2be897 | The core; only nine runs | 2 | An agent detects nine old disks. |
+| clients10 | f2be897 | Clients, and histories, with earlier testers' checkers | 0 | 159,505 requests behind nginx; 66,797 recorded operations beside liars and faults |
+| tools10 | f2be897 | Import and restore; fixes of import8 and restore9 | 6 | 222 undos in 155 seeds; the fixed parts of KB12, KB13 and KB15 |
 
-No tester has yet tried the fixes of the finds of import8, restore9, gateway8 and recovery8. Those of KB12 to KB15 were only read.
+No tester has reported on the fixes after f2be897, and those of gateway8 ran only under general load.
+The final code has had neither an independent check of a history, nor the 30-minute soak, nor a million seeds.
 
 ## Seeds
 
@@ -77,9 +82,12 @@ Each range was new. Every failure has a file `bug-*.md`.
 | 122000000 | 38,000, of which 4,000 lose a group | c64d49b to 7ab4055 | 1 false suspect |
 | 123000000, 125000000 | 32,100 | With the later fixes of the transport and of patches | 1 refused map and 1 refused change, which pass with the fixes of simulator-2 and simulator-3 |
 | 126000000 | 9,000 | With the fixes of core8 | 0 |
-| 130000000 | 338,000, half with `--patches` | 738b4c0 | 1 stall, still open |
-| 131000000 | 646,000, half with `--patches` | 76b0fd3 | 3 violations of safety, 1 false suspect and 4 stalls, all still open |
+| 130000000 | 338,000, half with `--patches` | 738b4c0 | 1 stall |
+| 131000000 | 646,000, half with `--patches` | 76b0fd3 | 3 violations of safety, 1 false suspect and 4 stalls |
 | 132000000 | 16,000 | With the fixes of recovery8 | 0 |
+| 133000000 | 40,000 that lose a group, half with `--patches` | f2be897 | 2 histories that were not linearizable and 1 false suspect, with the causes of simulator-20, -21 and -30 |
+| 135000000 | 7,968 such seeds | With the fixes of simulator-30 and -33 | 1 history that was not linearizable, which passes with the fixes of simulator-20 and -21 |
+| 138000000 | 16,000 such seeds | 807e65f with the fixes of simulator-20 and -21 | 1 false suspect and 1 stall, both open |
 
 From 106000000 on, a range has gaps.
 
@@ -113,9 +121,11 @@ They come from reading or from a single observation.
 | Agents | A fleet's start may evict confirmations from an agent's 1,024 connections. It has not been measured with the new confirmation. |
 | Storage | A supervisor that restarts a server resets its 5 minutes of waiting for a manifest. |
 | Import | Nobody has tried two interrupted undos, disputes under faults of servers, or an importer of release 0.3.0 after a confirmation or writes with request IDs. |
-| Recovery | An intact former member that restarts during a suspension makes `restore` fail, and `recover` then leaves an edited record undecided (seen in 2 of 2 runs). A lying one may do so at will. |
 | Recovery | `recover --ignore` records nothing if no partition is affected. A second recovery, a reverted change or a return on release 0.3.0 may end an ignored server's minimum epoch. |
-| Recovery | The allowance for long round trips may fail if one server is near. `HasSpaceForMap` ignores hidden quotas. A command's Activate may hide an old disk from the agents. |
-| Restore | A restore that is refused for possibly older values counts as finished. The search for keyless deletions skips undecryptable records. A clock that is set back may hide an unfinished restore. |
+| Recovery | The allowance for long round trips may fail if one server is near. `HasSpaceForMap` ignores hidden quotas. `settle`, `cluster apply` or a partial catch-up may hide old disks as in core10-1. |
+| Restore | `restore --overwrite` silently skipped a keyless deletion of an undecryptable record (seen once). A clock that is set back may hide an unfinished restore. |
 | Import | A chain of moves into a disputed chart, or confirming only one of two swapped charts, may leave a resource in no chart while a conflict is open. |
 | Keys | `--compress-list` is accepted beside a server of release 0.3.0. Deltas have not run beside liars. |
+| Import | A nameless Patient, or a later export without Patients, may escape the check for another person. An undo did not restore an empty value that was no Bundle (seen once). |
+| Gateway | SIGTERM beside a slow collector may drop retained audit entries. |
+| Commands | 182 record commands exited with 1 under faults, for reasons that nobody examined. |
