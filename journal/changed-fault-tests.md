@@ -271,12 +271,12 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 
 | Commit | Change | Verdict |
 |---|---|---|
-| 1af8167, 267bc13 | Import's model also checks vacated charts. One test expects its conflict earlier, and five mutations changed. | Not weaker (tools10). The new mutation `undo-keeps-a-confirming-run` was not caught and is deleted, so that rule has no test. |
+| 1af8167, 267bc13 | Import's model also checks vacated charts. One test expects its conflict earlier, and five mutations changed. | Not weaker (tools10). |
 | fd8850e | The test of a full audit pipe was replaced, and another waits for a correction. | Stricter, and as strict (clients10). The first no longer covers corrections. |
 | fd517ca | Two mutations of disk positions follow the code. | Stricter, and as strict (recovery9, core10) |
-| bc6aca5 | The checker [counts an ignored server's copy toward a late result](bug-late-store-completes-after-a-loss.md). It accepts more runs. | No tester's verdict |
+| bc6aca5 | The checker [counts an ignored server's copy toward a late result](bug-late-store-completes-after-a-loss.md). | **Weaker** (recovery11): it requires no sync of that copy, and counts a server that any recovery has ignored. **Undone.** |
 | The fix of simulator-21 | The checker [counts the second loss of a returned version](bug-write-below-a-version-after-recover.md). It accepts more runs. | No tester's verdict |
-| 0652835, 5654b78 | Two expected failures became passing tests. | No tester's verdict |
+| 0652835, 5654b78 | Two expected failures became passing tests. | 5654b78 is stricter (recovery11). The other has no tester's verdict. |
 
 ## What the simulator still allows
 

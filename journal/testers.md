@@ -52,7 +52,7 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | clients10 | f2be897 | Clients, and histories, with earlier testers' checkers | 0 | 159,505 requests behind nginx; 66,797 recorded operations beside liars and faults |
 | tools10 | f2be897 | Import and restore; fixes of import8 and restore9 | 6 | 222 undos in 155 seeds; the fixed parts of KB12, KB13 and KB15 |
 
-No tester has reported on the fixes after f2be897, and those of gateway8 ran only under general load.
+No tester has reported a trial of the fixes after f2be897, and those of gateway8 ran only under general load.
 The final code has had neither an independent check of a history, nor the 30-minute soak, nor a million seeds.
 
 ## Seeds

@@ -24,7 +24,7 @@ func TestShardWithAConfirmationKeepsTheDisputeFormat(t *testing.T) {
 
 func (c *testCluster) checkPatientShardFormat(source string, expected byte) {
 	c.t.Helper()
-	record, err := c.Cluster.records.Read(c.t.Context(), formatShardKey(source, plan.GetShard(patientKey)))
+	record, err := c.records.Read(c.t.Context(), formatShardKey(source, plan.GetShard(patientKey)))
 	if err != nil || len(record.Value) == 0 {
 		c.t.Fatalf("the shard of source %q has %d bytes, error %v", source, len(record.Value), err)
 	}

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -19,22 +18,16 @@ type stabilitySample struct {
 	at           time.Duration
 	versions     map[*record][]wire.Version
 	stoppedTimes map[*host]time.Duration
-	// holders are the record's sampledHolders, and ignoredHolders the result of findIgnoredHolders.
-	holders, ignoredHolders map[*record]map[wire.Version]serverSet
 }
 
 // sampleStability precedes each loss of a disk and each stop of a clock.
 func (s *simulation) sampleStability() {
-	sample := stabilitySample{
-		at: s.now, versions: map[*record][]wire.Version{}, stoppedTimes: map[*host]time.Duration{},
-		holders: map[*record]map[wire.Version]serverSet{}, ignoredHolders: map[*record]map[wire.Version]serverSet{},
-	}
+	sample := stabilitySample{s.now, map[*record][]wire.Version{}, map[*host]time.Duration{}}
 	for _, h := range s.hosts {
 		sample.stoppedTimes[h] = h.getStoppedTime()
 	}
 	for _, r := range s.listRegisters() {
 		sample.versions[r] = s.listStableVersions(r)
-		sample.holders[r], sample.ignoredHolders[r] = maps.Clone(r.sampledHolders), s.findIgnoredHolders(r)
 	}
 	s.stabilitySamples = append(s.stabilitySamples, sample)
 }
@@ -61,32 +54,6 @@ func (s *simulation) listStableVersions(r *record) (versions []wire.Version) {
 	return versions
 }
 
-// findIgnoredHolders returns, by version, the holders that a recovery has ignored and that still have a map from before it.
-func (s *simulation) findIgnoredHolders(r *record) map[wire.Version]serverSet {
-	holders := map[wire.Version]serverSet{}
-	for _, server := range s.selectServers(func(server *server) bool { return server.wasIgnored && server.hasMissedRecovery() }) {
-		state, isMember := server.readState(r.id, pki.RoleRepair)
-		for _, w := range r.writes {
-			if isMember && isHeld([]recordState{state}, w.version) {
-				holders[w.version] |= getServerSet(server)
-			}
-		}
-	}
-	return holders
-}
-
-// isStableInSample also counts the copies that ignored servers have stored since the sample. The recovery
-// has read none of them, so no client or administrator can tell such a copy from one that precedes the loss.
-func (s *simulation) isStableInSample(sample stabilitySample, r *record, version wire.Version) bool {
-	holders := sample.holders[r][version] | s.findIgnoredHolders(r)[version]
-	for _, later := range s.stabilitySamples {
-		if later.at >= sample.at {
-			holders |= later.ignoredHolders[r][version]
-		}
-	}
-	return slices.Contains(sample.versions[r], version) || holders.Len() >= s.thresholds.WriteQuorum
-}
-
 // expireSampledCopies follows an Activate, because the server may restart before the next sample.
 func (s *server) expireSampledCopies() {
 	for _, r := range s.sim.listRegisters() {
@@ -108,8 +75,8 @@ func (s *simulation) addLateLoss(r *record, version wire.Version, h *host, epoch
 		earlierStoppedTime, hasExisted := sample.stoppedTimes[h]
 		stoppedTime := h.getStoppedTime() - earlierStoppedTime
 		clockTime := (s.now - sample.at - stoppedTime) * h.clockRate / nominalClockRate
-		return hasExisted && startedAt <= sample.at && sample.at <= lost.at &&
-			stoppedTime > 0 && clockTime < quorum.EvidenceWindow && s.isStableInSample(sample, r, version)
+		return hasExisted && startedAt <= sample.at && sample.at <= lost.at && slices.Contains(sample.versions[r], version) &&
+			stoppedTime > 0 && clockTime < quorum.EvidenceWindow
 	}
 	if lost == nil || epoch >= s.adminStore.Map().Recovery.RecoveredEpoch ||
 		!slices.ContainsFunc(s.stabilitySamples, isEvidence) || isHeld(s.listSurvivingStates(r), version) {
