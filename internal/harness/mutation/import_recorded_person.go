@@ -91,7 +91,7 @@ func init() {
 		},
 		{
 			Name: "ledger-without-rows-is-not-stored", File: directory + "batch.go",
-			Old: "+len(list.result.Ledger.ClientPatients)", New: "",
+			Old: "hasContent &&", New: "hasContent && len(list.result.Ledger.Rows) > 0 &&",
 			Test: "TestClientsWriteEndsNoDisputeOfAMap", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
