@@ -86,8 +86,8 @@ func (e *Engine) recordObservations(now time.Duration, x *execution) {
 	}
 	for member := range observations.Unconfirmed.All {
 		if s, claim := x.members[member], x.read.GetClaim(member); claimInterval(&s.nextAuditAt, now, auditInterval) {
-			expiresAt := x.startedAt + quorum.EvidenceWindow
-			e.options.Go(func() { e.auditClaim(s, j.record, claim, expiresAt) })
+			epoch, expiresAt := x.view.clusterMap.Epoch, x.startedAt+quorum.EvidenceWindow
+			e.options.Go(func() { e.auditClaim(s, j.record, claim, epoch, expiresAt) })
 		}
 	}
 }
@@ -107,11 +107,12 @@ func (e *Engine) recordMisses(now time.Duration, members []*server, missed quoru
 
 // auditClaim tests a server's claim that a version was committed. A correct server learns that only
 // once the version is stable, so no read that starts after the claim returns a lower version.
-// After expiresAt that proves nothing, because a recovery from lost disks may have dropped the version.
-func (e *Engine) auditClaim(s *server, record wire.RecordID, claim wire.Version, expiresAt time.Duration) {
+// That proves nothing in a generation after the claim's epoch, because a recovery from lost disks may have
+// dropped the version. expiresAt covers a recovery by release 0.3.0, which signs no generation.
+func (e *Engine) auditClaim(s *server, record wire.RecordID, claim wire.Version, epoch uint64, expiresAt time.Duration) {
 	audit := &Operation{Record: record, Deadline: e.options.Clock.Now() + DefaultTimeout}
 	audit.OnDone = func() {
-		if audit.Err == nil && audit.ReadResult.Version.Less(claim) && e.options.Clock.Now() < expiresAt {
+		if audit.Err == nil && audit.ReadResult.Version.Less(claim) && audit.ReadResult.Generation <= epoch && e.options.Clock.Now() < expiresAt {
 			e.recordForgery(s, record, wire.ForgeryFalseCommit)
 		}
 	}

@@ -39,6 +39,11 @@ func init() {
 		{
 			Name: "audit-of-an-expired-claim", File: "internal/coordinator/engine/evidence.go",
 			Old: " && e.options.Clock.Now() < expiresAt", New: "",
+			Test: "TestAuditAcrossARecoveryWithoutAGenerationAccusesNobody", IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-across-a-generation", File: "internal/coordinator/engine/evidence.go",
+			Old: " && audit.ReadResult.Generation <= epoch", New: "",
 			Test: "TestAuditAcrossARecoveryAccusesNobody", IsBeyondSeeds: true,
 		},
 	})

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
@@ -76,8 +78,9 @@ func checkLostVersionIsNotWrittenBack(t *testing.T, loseData func(*script)) {
 	s.waitForResult(read)
 }
 
-func TestAuditAcrossARecoveryAccusesNobody(t *testing.T) {
-	s := newScript(t)
+// pauseBeforeAudit pauses a client whose read has ended below a version that one correct server reported as committed.
+func (s *script) pauseBeforeAudit(stopsClock bool) {
+	s.t.Helper()
 	reader := s.addClient()
 	firstDelay := s.interruptLink(holdMessage, link{from: reader, to: s.servers[:1]})
 	s.interruptLink(dropMessage, link{from: reader, to: s.servers[1:4]})
@@ -88,13 +91,44 @@ func TestAuditAcrossARecoveryAccusesNobody(t *testing.T) {
 	s.write()
 	s.removeRule(firstDelay)
 	s.runFor(10 * time.Millisecond)
-	read.onDone = func() { reader.pausedUntil = s.now + observationTime }
+	read.onDone = func() { reader.pause(observationTime, stopsClock) }
 	s.removeRule(lastDelay)
 	s.require(s.waitForResult(read).IsZero(), "the read returned the concurrent write")
+}
 
-	s.recoverWithoutData()
+func TestAuditAcrossARecoveryAccusesNobody(t *testing.T) {
+	for name, stopsClock := range map[string]bool{"running clock": false, "stopped clock": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.pauseBeforeAudit(stopsClock)
+			s.recoverWithoutData()
+			s.removeAllRules()
+			s.runFor(observationTime) // The checker examines the client's evidence when the script ends.
+		})
+	}
+}
+
+// The recover of release 0.3.0 signs no generation.
+func TestAuditAcrossARecoveryWithoutAGenerationAccusesNobody(t *testing.T) {
+	s := newScript(t)
+	s.pauseBeforeAudit(false)
+	wipeDisks(slices.Concat(s.lagging, s.liars, s.holders)...)
+	s.forgetLostWrites()
+	s.requireSuccess(s.startCommand(func(admin *host) error {
+		options := newRecoverOptions(0)
+		options.AllowsMissingRecords, options.AcceptsDataLoss = true, true
+		options.Publish = func(change func(*cluster.Map) error) error {
+			return membership.NewPublisher(admin, signingKey)(func(next *cluster.Map) error {
+				err := change(next)
+				next.Recovery.MinGeneration = 0
+				return err
+			})
+		}
+		_, err := repair.Recover(admin, options)
+		return err
+	}))
 	s.removeAllRules()
-	s.runFor(observationTime) // The checker examines the client's evidence when the script ends.
+	s.runFor(observationTime)
 }
 
 func TestProposerStopsWhenARecoveryHasLostItsPromise(t *testing.T) {

@@ -16,7 +16,6 @@ func TestKnownFailingSeeds(t *testing.T) {
 		{"simulator-31", "no progress", 131316475, false},
 		{"simulator-32", "no progress", 131251628, true},
 		{"simulator-35", "no progress", 131528707, false},
-		{"simulator-36", "false accusation", 138017500, true},
 		{"simulator-37", "no progress", 138388300, false},
 		{"simulator-22", "stable version excluded", 131030200, true},
 	} {
