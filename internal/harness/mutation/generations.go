@@ -86,6 +86,11 @@ func init() {
 			Test: "TestDirectoryThatMissedARecoveryStaysOutOfService", IsBeyondSeeds: true,
 		},
 		{
+			Name: "refusing-server-answers-clients", File: "internal/protocol/replica/lookup.go",
+			Old: "mapID.Epoch < r.refusedMinEpoch", New: "false",
+			Test: "TestServerThatKnowsOfAMissedRecoveryCompletesNoWrite", IsBeyondSeeds: true,
+		},
+		{
 			Name: "server-forgets-its-refusal", File: server,
 			Old: "max(r.refusedMinEpoch, ", New: "max(0, ",
 			Test: "TestDirectoryThatMissedARecoveryStaysOutOfService", IsBeyondSeeds: true,

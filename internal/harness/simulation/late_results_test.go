@@ -3,7 +3,9 @@ package simulation
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -33,4 +35,65 @@ func TestCheckerCountsALostCopyOnlyUntilItsCatchUp(t *testing.T) {
 			s.require(isStable != isCaughtUp, "the version counts as stable: %t, expected %t", isStable, !isCaughtUp)
 		})
 	}
+}
+
+// pauseWriteBeforeItsQuorum stops a writer's clock at q-1 acknowledgements.
+// stores holds its Store to last, which no other host reaches.
+func (s *script) pauseWriteBeforeItsQuorum(last *server) (write *execution, stores *linkRule) {
+	s.writeToAll()
+	writer := s.addClient()
+	s.interruptLink(dropMessage, link{from: writer, to: s.lagging})
+	stores = s.interruptLink(holdMessage, link{from: writer, to: []*server{last}, kinds: []wire.Kind{wire.KindStore}})
+	s.addRule(refuseMessage, func(m message) bool { return m.server == last && m.host != writer })
+	write = s.startWrite(writer)
+	s.runFor(50 * time.Millisecond)
+	writer.pause(observationTime, true)
+	return write, stores
+}
+
+func TestServerThatKnowsOfAMissedRecoveryCompletesNoWrite(t *testing.T) {
+	s := newScript(t)
+	ignored := s.servers[8]
+	write, stores := s.pauseWriteBeforeItsQuorum(ignored)
+	wipeDisks(s.servers[:8]...)
+	s.requireSuccess(s.startRecover(0, ignored.ID))
+	installMap(s.adminStore.Map(), ignored)
+	s.removeRule(stores)
+	s.runFor(observationTime)
+	s.requireNever("the write succeeds", write.hasSucceeded)
+}
+
+// runWriteAcrossALoss leaves the last acknowledgement, from a server that recover ignores, waiting at the paused writer.
+// Neither the writer nor the administrator can observe isStoredBeforeLoss.
+func (s *script) runWriteAcrossALoss(isStoredBeforeLoss bool) *execution {
+	s.t.Helper()
+	ignored := s.servers[8]
+	write, stores := s.pauseWriteBeforeItsQuorum(ignored)
+	if isStoredBeforeLoss {
+		s.removeRule(stores)
+	}
+	s.runFor(10 * time.Millisecond)
+	wipeDisks(s.servers[:8]...)
+	if !isStoredBeforeLoss {
+		s.removeRule(stores)
+	}
+	s.runFor(10 * time.Millisecond)
+	s.require(countPending(s.record, ignored) == 1, "%s has not stored the write", ignored.ID)
+	s.requireSuccess(s.startRecover(0, ignored.ID))
+	s.require(!write.isDone, "the write ended before the recovery")
+	s.runFor(observationTime)
+	s.requireRead(wire.Version{})
+	return write
+}
+
+func TestWriteAtAQuorumBeforeALossPrecedesIt(t *testing.T) {
+	s := newScript(t)
+	version := s.waitForResult(s.runWriteAcrossALoss(true))
+	s.require(s.record.losses[version] != nil, "the checker does not count %v as lost", version)
+}
+
+func TestIgnoredServerCompletesNoWriteAfterALoss(t *testing.T) {
+	knownbug.ExpectFailure(t, "simulator-22", "stable version excluded", func(t *testing.T) {
+		newScript(t).runWriteAcrossALoss(false)
+	})
 }

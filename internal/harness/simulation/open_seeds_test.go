@@ -17,7 +17,6 @@ func TestKnownFailingSeeds(t *testing.T) {
 		{"simulator-32", "no progress", 131251628, true},
 		{"simulator-35", "no progress", 131528707, false},
 		{"simulator-37", "no progress", 138388300, false},
-		{"simulator-22", "stable version excluded", 131030200, true},
 	} {
 		t.Run(test.bugID, func(t *testing.T) {
 			knownbug.ExpectFailure(t, test.bugID, test.symptom, func(t *testing.T) {

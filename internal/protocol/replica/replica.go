@@ -104,7 +104,8 @@ type Replica struct {
 	recoveryBoundaries []recoveryBoundary
 	// getFormerPartitions returns the server's partitions in the earlier epochs of an unfinished change. Any partition's lock guards it.
 	getFormerPartitions func() partitionSet
-	// refusedMinEpoch keeps a directory that has missed a recovery from qualifying through an earlier map.
+	// refusedMinEpoch keeps a directory that has missed a recovery from qualifying through an earlier map,
+	// and from answering clients. Any partition's lock guards it.
 	refusedMinEpoch uint64
 	refusedEpoch    uint64 // of the last map whose refusal was logged
 
