@@ -76,6 +76,8 @@ type watch struct {
 	directoryID   uint64 // likewise
 	hasOldDisk    bool
 	isRolledBack  bool // its position has fallen without a restart
+	// acceptance is sent with the next poll, so that the server may drop its BeforeRepair. It may be nil.
+	acceptance *wire.ControlRequest
 
 	openProposals []wire.ListEntry // of the last poll
 	isRepairing   bool

@@ -95,7 +95,7 @@ func (a *Agent) attemptCatchUps(servers []cluster.Server) (supplied, completed [
 }
 
 func (a *Agent) catchUpOnce(server cluster.Server) error {
-	status, err := a.PollServer(server)
+	status, err := a.PollServer(server, nil)
 	if err != nil {
 		return err
 	}

@@ -35,10 +35,11 @@ func (a *Agent) getSavedPositions(server cluster.Server) savedPositions {
 // one old disk in a group. If two sites have one, they become incomplete, so that they are no sources.
 func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Reply, error) {
 	if a.options.Positions == nil {
-		return a.PollServer(server)
+		return a.PollServer(server, nil)
 	}
 	saved := a.getSavedPositions(server) // It must be older than the reply, also if agents share the store.
-	reply, err := a.PollServer(server)
+	reply, err := a.PollServer(server, watch.acceptance)
+	watch.acceptance = nil // The server may have returned to release 0.3.0, which rejects it.
 	if err != nil {
 		return nil, err
 	}
@@ -84,6 +85,9 @@ func (a *Agent) comparePosition(server cluster.Server, watch *watch, positions s
 			a.options.Positions.SetPosition(formatReplacedKey(server, saved), saved)
 		}
 		a.savePosition(server, reported, isComparable)
+	}
+	if watch.acceptance = nil; !isOld && reported.BeforeRepair != (wire.LogPosition{}) {
+		watch.acceptance = &wire.ControlRequest{AcceptedOpeningID: reported.OpeningID}
 	}
 	watch.hasOldDisk, watch.checkedBootID = isOld, status.BootID
 	return needsNewID

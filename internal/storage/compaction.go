@@ -134,10 +134,8 @@ func (l *Log) DrainSegment() ([]Entry, error) {
 	if s == nil {
 		return nil, nil
 	}
-	if l.stagedMetadata != nil { // It must be durable before the copies advance the position.
-		if err := l.saveSegments(*l.segments.Load()); err != nil {
-			return nil, err
-		}
+	if err := l.saveStagedMetadata(); err != nil { // It must be durable before the copies advance the position.
+		return nil, err
 	}
 	contents, err := s.readContents(l.fileSystem, s.length.Load(), new([]byte))
 	if err := cmp.Or(err, contents.loss); err != nil {

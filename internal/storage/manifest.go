@@ -171,6 +171,20 @@ func (l *Log) StageMetadata(metadata []byte) (wasStaged bool) {
 	return wasStaged
 }
 
+// SaveStagedMetadata saves a manifest if metadata is staged. After ErrDiskFull it stays staged, and the log remains usable.
+func (l *Log) SaveStagedMetadata() error {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	return l.saveStagedMetadata()
+}
+
+func (l *Log) saveStagedMetadata() error {
+	if l.stagedMetadata == nil {
+		return nil
+	}
+	return l.saveSegments(*l.segments.Load())
+}
+
 // saveSegments replaces the manifest, and then the list in memory. The caller holds manifestMutex.
 func (l *Log) saveSegments(segments []*segment) error {
 	if err := l.getFailure(); err != nil {

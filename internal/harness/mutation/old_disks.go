@@ -3,6 +3,7 @@ package mutation
 // These mutations break the detection of old disks, which random runs do not need: they draw too few.
 func init() {
 	const serverFile, agentFile = "internal/protocol/replica/recovery.go", "internal/repair/positions.go"
+	const firstPositionFile, replicaPackage = "internal/protocol/replica/first_position.go", "./internal/protocol/replica"
 	addMutations([]Mutation{
 		{
 			Name: "old-disk-stays-complete", File: serverFile, Old: "r.markAllIncomplete()", New: "",
@@ -41,7 +42,7 @@ func init() {
 			Test: "TestReadErrorsAtTheStartHideNoOldDisk", IsBeyondSeeds: true,
 		},
 		{
-			Name: "restart-forgets-the-position-before-a-repair", File: "internal/protocol/replica/metadata.go", Old: "!r.wasActivated", New: "false",
+			Name: "restart-forgets-the-position-before-a-repair", File: "internal/protocol/replica/metadata.go", Old: "!r.isFirstPositionReleased", New: "false",
 			Test: "TestRestartsAfterARepairHideNoOldDisk", IsBeyondSeeds: true,
 		},
 		{
@@ -53,11 +54,11 @@ func init() {
 			Test: "TestRepairAfterTheStartHidesNoOldDisk", IsBeyondSeeds: true,
 		},
 		{
-			Name: "compaction-precedes-the-first-position", File: "internal/storage/compaction.go", Old: "l.stagedMetadata != nil", New: "false",
+			Name: "compaction-precedes-the-first-position", File: "internal/storage/compaction.go", Old: "l.saveStagedMetadata()", New: "error(nil)",
 			Test: "TestInterruptedCompactionHidesNoOldDisk", IsBeyondSeeds: true,
 		},
 		{
-			Name: "activation-keeps-the-position-before-a-repair", File: serverFile, Old: "r.clearPositionBeforeRepair()", New: "",
+			Name: "activation-keeps-the-position-before-a-repair", File: firstPositionFile, Old: "r.clearPositionBeforeRepair()", New: "",
 			Test: "TestStorageFailureAtTheLastPollHidesNoOldDisk", IsBeyondSeeds: true,
 		},
 		{
@@ -83,6 +84,30 @@ func init() {
 		{
 			Name: "masked-disk-keeps-its-directory-id", File: agentFile, Old: "&& !mayBeSource", New: "&& !mayBeSource && status.Server.ActiveCount == 0",
 			Test: "TestMaskedOldDiskHidesNoLaterOldDisk", IsBeyondSeeds: true,
+		},
+		{
+			Name: "partial-activation-drops-the-first-position", File: firstPositionFile, Old: "p.state == wire.StateRecovering || ", New: "",
+			Test: "TestPartialActivationHidesNoOldDisk", IsBeyondSeeds: true,
+		},
+		{
+			Name: "undecided-record-drops-the-first-position", File: firstPositionFile, Old: "len(p.undecided) > 0 || ", New: "",
+			Test: "TestFirstPositionOutlastsACrashWhileTheDiskIsAnUncheckedSource", TestPackage: replicaPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "append-precedes-the-first-position", File: firstPositionFile, Old: "!r.mustSaveFirstPosition.Load()", New: "true",
+			Test: "TestFirstPositionOutlastsACrashWhileTheDiskIsAnUncheckedSource", TestPackage: replicaPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "full-activation-keeps-the-first-position", File: firstPositionFile, Old: "p.state == wire.StateRecovering", New: "p.isMember",
+			Test: "TestFirstPositionEndsWithTheLastRecoveringPartition", TestPackage: replicaPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "agent-accepts-an-old-disk", File: agentFile, Old: "!isOld && reported.BeforeRepair", New: "reported.BeforeRepair",
+			Test: "TestPartialCatchUpHidesNoOldDiskFromTheNextAgentProcess", IsBeyondSeeds: true,
+		},
+		{
+			Name: "accepted-disk-keeps-the-first-position", File: serverFile, Old: "r.acceptDisk()", New: "",
+			Test: "TestAcceptedDiskDropsItsFirstPositionAtAPartialActivation", IsBeyondSeeds: true,
 		},
 	})
 }

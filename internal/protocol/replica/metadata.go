@@ -113,8 +113,8 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 			}
 		}
 	}
-	// An agent checks the position before it activates a partition, unless the length is unknown.
-	if isUnknown := r.opening.BeforeRepair.Length == wire.UnknownLength; isUnknown && awaitsTail || !isUnknown && !r.wasActivated {
+	// An agent cannot compare a position whose length is unknown.
+	if isUnknown := r.opening.BeforeRepair.Length == wire.UnknownLength; isUnknown && awaitsTail || !isUnknown && !r.isFirstPositionReleased {
 		state.BeforeRepair = r.opening.BeforeRepair
 	}
 	encoded, err := json.Marshal(state)
@@ -148,14 +148,6 @@ func (r *Replica) saveOrDeferMetadata(clusterMap *cluster.Map, revocations *clus
 		r.clearPositionBeforeRepair()
 	}
 	return r.recordFailure(err)
-}
-
-// clearPositionBeforeRepair requires that the manifest is current. A copy from before the activation
-// has the same BeforeRepair, which an agent must then no longer accept. The caller holds controlMutex.
-func (r *Replica) clearPositionBeforeRepair() {
-	if r.wasActivated && r.opening.BeforeRepair.Length != wire.UnknownLength {
-		r.opening.BeforeRepair = wire.LogPosition{}
-	}
 }
 
 func (r *Replica) saveDeferredMetadata() error {

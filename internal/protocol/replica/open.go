@@ -78,9 +78,10 @@ func (r *Replica) loadState(isNewCluster bool) error {
 	r.opening.OpeningID = max(r.bootID.Load(), 1)
 	r.opening.AtOpening = cmp.Or(r.opening.AtOpening, wire.LogPosition(r.log.GetPosition()))
 	if r.opening.BeforeRepair == (wire.LogPosition{}) {
-		// The manifest of a later repair saves this position. The opening does not, because the disk may be full.
+		// The manifest of a later repair or append saves this position. The opening does not, because the disk may be full.
 		r.opening.BeforeRepair = r.opening.AtOpening
 		r.log.StageMetadata(r.encodeMetadata(r.Map(), r.Revocations()))
+		r.mustSaveFirstPosition.Store(true)
 	}
 	for index := range r.partitions {
 		p := &r.partitions[index]

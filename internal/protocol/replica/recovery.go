@@ -135,12 +135,6 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 		undecidedRecords[p] = append(undecidedRecords[p], record)
 	}
 	hasCompleted, hasDurableChange := false, false
-	if !r.wasActivated && r.opening.BeforeRepair != (wire.LogPosition{}) {
-		hasDurableChange = !r.log.StageMetadata(nil) // A manifest has BeforeRepair, which must be removed.
-	}
-	if r.wasActivated = true; !hasDurableChange && !r.isMetadataDeferred {
-		r.clearPositionBeforeRepair()
-	}
 	for _, index := range control.Partitions {
 		if p := &r.partitions[index]; p.state != wire.StateActive {
 			var undecided map[wire.RecordID]wire.State
@@ -168,6 +162,8 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 			p.mutex.Unlock()
 		}
 	}
+	r.wasActivated = true
+	hasDurableChange = r.releaseFirstPosition() || hasDurableChange
 	var err error
 	if hasCompleted || hasDurableChange && len(r.discards.provisional)+len(r.discards.unreadableTails) > 0 {
 		err = r.saveActivation()
@@ -207,6 +203,9 @@ func (r *Replica) handleStatus(now time.Duration, role pki.Role, request *wire.R
 		if err := r.setDirectoryID(r.options.Random()); !errors.Is(err, storage.ErrDiskFull) && r.recordFailure(err) != nil {
 			return wire.StatusStorageError
 		}
+	}
+	if role == pki.RoleRepair && control.AcceptedOpeningID == r.opening.OpeningID {
+		r.acceptDisk()
 	}
 	reply.Map = r.Map().ID()
 	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: r.Revocations().GetVersion(), Server: r.Status()}

@@ -64,7 +64,7 @@ func (r *Replica) removeMarkedVersions(p *partition, request *wire.Request) wire
 		if !found || pending[index].markNumber == 0 || pending[index].markNumber > request.Control.MarkNumber {
 			continue
 		}
-		if !r.hasSpaceForCommit() {
+		if !r.admitCommit() {
 			return wire.StatusStorageError
 		}
 		removed := pending[index].storedVersion

@@ -110,8 +110,11 @@ type Replica struct {
 	refusedEpoch    uint64 // of the last map whose refusal was logged
 
 	isMetadataDeferred bool // see saveOrDeferMetadata
-	wasActivated       bool // since the opening
 	savedRevocations   atomic.Pointer[cluster.Revocations]
+
+	// These describe the current opening; see first_position.go.
+	wasActivated, isDiskAccepted, isFirstPositionReleased bool
+	mustSaveFirstPosition                                 atomic.Bool
 
 	waiterMutex   sync.Mutex
 	waiters       []waiter

@@ -32,6 +32,8 @@ func (r *Replica) admitValue(p *partition, role pki.Role, request *wire.Request)
 		return wire.StatusStorageError
 	case err != nil:
 		return wire.StatusOverloaded
+	case r.saveFirstPosition() != nil:
+		return wire.StatusStorageError
 	}
 	return wire.StatusOK
 }
@@ -47,9 +49,10 @@ func (r *Replica) getRefusedValueBytes(p *partition, record wire.RecordID) uint3
 	return uint32(max(maxBytes, maxDeletionBytes, 0) + 1)
 }
 
-// hasSpaceForCommit is false only if another program has filled the disk. The Commit then counts as lost on the network.
-func (r *Replica) hasSpaceForCommit() bool {
-	return r.log.CheckSpace(0, storage.PriorityMaintenance) == nil
+// admitCommit precedes an entry without a value. It is false only if another program has filled the disk.
+// A Commit then counts as lost on the network.
+func (r *Replica) admitCommit() bool {
+	return r.log.CheckSpace(0, storage.PriorityMaintenance) == nil && r.saveFirstPosition() == nil
 }
 
 // IsDiskFull reports whether a client's Store of the largest value would be refused for lack of space, or the log cannot add a file.

@@ -111,7 +111,7 @@ func (r *Replica) handleCommit(now time.Duration, role pki.Role, request *wire.R
 	defer p.mutex.Unlock()
 	status, _ := r.admitRequest(p, role, wire.KindCommit, request.Map, request.Record)
 	pending := p.pending[request.Record]
-	if index, found := findPending(pending, request.Version); found && status == wire.StatusOK && r.hasSpaceForCommit() {
+	if index, found := findPending(pending, request.Version); found && status == wire.StatusOK && r.admitCommit() {
 		pending[index].commitRequested = true
 		if pending[index].isDurable {
 			r.commitPending(now, p, request.Record, index)

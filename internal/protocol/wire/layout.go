@@ -43,7 +43,7 @@ func (c *codec) codeRequest(r *Request) {
 	case KindStatus:
 		if r.Control != nil || c.isDecoding && len(c.buffer) > 0 {
 			c.codeControlRequest(getControl(c, &r.Control))
-			c.codeOldDirectoryID(&r.Control.OldDirectoryID)
+			c.codeDiskIDs(r.Control)
 		}
 	case KindStore:
 		c.codeStoreFlags(r)

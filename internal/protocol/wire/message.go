@@ -182,7 +182,8 @@ type ControlRequest struct {
 
 	MarkNumber uint64 // Remove: from the reply to the Mark, like BootID
 
-	OldDirectoryID uint64 // Status: a directory with this ID must take a new one, and keeps its states
+	OldDirectoryID    uint64 // Status: a directory with this ID must take a new one, and keeps its states
+	AcceptedOpeningID uint64 // Status: an agent has compared the DiskPosition with this ID, and has found no old disk
 }
 
 // Reply is any reply. Each field's comment names the kinds that use it.

@@ -7,8 +7,9 @@ type DiskPosition struct {
 	// OpeningID is drawn whenever the server opens its storage. It is zero only in the zero DiskPosition.
 	OpeningID          uint64
 	AtOpening, Current LogPosition
-	// BeforeRepair is the AtOpening of the first opening since the last activation, or zero.
-	// A repair adds a segment, which puts the later openings of an old copy ahead of the position that an agent has saved.
+	// BeforeRepair is the AtOpening of the first opening since the last activation, or zero. An activation counts once
+	// an agent has accepted the disk, or once no partition or record is left that could be a recovering source.
+	// A repair adds a segment, which like any write puts the later openings of an old copy ahead of the position that an agent has saved.
 	BeforeRepair LogPosition
 	// HasUnreadableData says that an incomplete partition becomes recovering if read errors end.
 	HasUnreadableData bool
@@ -48,12 +49,13 @@ func (c *codec) codePosition(p *DiskPosition) {
 	}
 }
 
-// codeOldDirectoryID codes the last field of a Status request, which is absent if it is zero.
-func (c *codec) codeOldDirectoryID(id *uint64) {
-	if (c.isDecoding && len(c.buffer) == 0) || (!c.isDecoding && *id == 0) {
+// codeDiskIDs codes the last fields of a Status request, which are absent if both are zero.
+func (c *codec) codeDiskIDs(r *ControlRequest) {
+	if (c.isDecoding && len(c.buffer) == 0) || (!c.isDecoding && r.OldDirectoryID|r.AcceptedOpeningID == 0) {
 		return
 	}
-	if c.codeUint64(id); *id == 0 {
-		c.fail("old directory ID is present and 0")
+	c.codeUint64(&r.OldDirectoryID)
+	if c.codeUint64(&r.AcceptedOpeningID); r.OldDirectoryID|r.AcceptedOpeningID == 0 {
+		c.fail("old directory ID and accepted opening ID are present and 0")
 	}
 }

@@ -23,10 +23,10 @@ func GetServers(clusterMap *cluster.Map) []cluster.Server {
 
 // PollServer returns server's Status reply, after bringing whichever side
 // is behind up to date on the map and the revocation list. It fails for a server that
-// awaits activation and still lacks a revocation, so that no catch-up starts.
-func (c *Caller) PollServer(server cluster.Server) (*wire.Reply, error) {
+// awaits activation and still lacks a revocation, so that no catch-up starts. control may be nil.
+func (c *Caller) PollServer(server cluster.Server, control *wire.ControlRequest) (*wire.Reply, error) {
 	store := c.env.Store()
-	status, err := c.Call(server, &wire.Request{Kind: wire.KindStatus, Map: store.Map().ID()})
+	status, err := c.Call(server, &wire.Request{Kind: wire.KindStatus, Map: store.Map().ID(), Control: control})
 	if err != nil || status.Map == store.Map().ID() && status.Control.RevocationVersion == store.Revocations().GetVersion() {
 		return status, err
 	}

@@ -73,7 +73,7 @@ func checkPoll(t *testing.T, agentList, serverList *cluster.Revocations, expecte
 	if _, err := env.store.InstallRevocations(agentList.Signed()); err != nil {
 		t.Fatal(err)
 	}
-	_, err = NewCaller(env).PollServer(clusterMap.Servers[0])
+	_, err = NewCaller(env).PollServer(clusterMap.Servers[0], nil)
 	if count := agentList.CountMissing(env.serverList); count != expectedMissingCount || (err == nil) != (count == 0) {
 		t.Errorf("PollServer returned %v for a server that lacks %d entries", err, count)
 	}
