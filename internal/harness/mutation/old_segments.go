@@ -19,9 +19,14 @@ func init() {
 			Old: "r.addRecoveryBoundary(r.Map())", New: "",
 		},
 		{
-			Name: "old-segment-is-reported-at-every-opening", File: "internal/protocol/replica/replay.go", IsBeyondSeeds: true,
+			Name: "old-segment-is-reported-at-every-opening", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
 			Test: detectionTest, TestPackage: replicaPackage,
-			Old: "damage.Loss, r.recoveryBoundaries = epochErr, nil", New: "damage.Loss = epochErr",
+			Old: "r.oldSegments = append(r.oldSegments, entry.Location.Segment)", New: "",
+		},
+		{
+			Name: "old-segment-exempts-the-others", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
+			Test: "TestSecondSegmentFromBeforeARecoveryIsDetectedToo", TestPackage: replicaPackage,
+			Old: "slices.Contains(r.oldSegments, entry.Location.Segment)", New: "slices.Contains(r.oldSegments, 2)",
 		},
 		{
 			Name: "recovery-boundary-covers-earlier-entries", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,

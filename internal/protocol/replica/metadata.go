@@ -40,6 +40,8 @@ type metadata struct {
 	BeforeRepair wire.LogPosition `json:",omitzero"`
 	// RecoveryBoundaries has one element for each recovery whose map the directory has installed.
 	RecoveryBoundaries []recoveryBoundary `json:",omitempty"`
+	// OldSegments lists the segments from before a recovery that have already made the directory incomplete.
+	OldSegments []uint32 `json:",omitempty"`
 }
 
 type undecidedRecord struct {
@@ -87,7 +89,7 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 		Complete:          newPartitionSet(len(r.partitions)),
 		DeletedAt:         r.deletedAt,
 	}
-	state.RecoveryBoundaries = r.recoveryBoundaries
+	state.RecoveryBoundaries, state.OldSegments = r.recoveryBoundaries, r.oldSegments
 	if len(r.discards.final)+len(r.discards.finalTails) > 0 {
 		state.FormatVersion, state.Discarded, state.DiscardedTails = metadataFormatVersion, r.discards.final, r.discards.finalTails
 	}

@@ -124,7 +124,7 @@ func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
 		p.undecided[record] = undecided.State
 	}
 	r.opening.BeforeRepair = stored.BeforeRepair
-	r.recoveryBoundaries = stored.RecoveryBoundaries
+	r.recoveryBoundaries, r.oldSegments = stored.RecoveryBoundaries, stored.OldSegments
 	if stored.DeletedAt != nil {
 		r.deletedAt = stored.DeletedAt
 	}

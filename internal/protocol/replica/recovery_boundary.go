@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/storage"
@@ -28,9 +29,14 @@ func (r *Replica) addRecoveryBoundary(clusterMap *cluster.Map) {
 }
 
 // checkEntryEpoch fails if this directory cannot have appended entry. Compaction keeps the epoch of an entry without a value.
+// It adds the segment to oldSegments, so that the openings after the repair accept it.
 func (r *Replica) checkEntryEpoch(entry *storage.Entry) error {
+	if slices.Contains(r.oldSegments, entry.Location.Segment) {
+		return nil
+	}
 	for _, boundary := range r.recoveryBoundaries {
 		if entry.Epoch < boundary.Epoch && entry.Kind.HasValue() && !entry.Location.IsBefore(boundary.End) {
+			r.oldSegments = append(r.oldSegments, entry.Location.Segment)
 			return fmt.Errorf("%w: segment %d is a copy from before a recovery: its entry at offset %d has epoch %d, expected at least %d",
 				storage.ErrCorrupt, entry.Location.Segment, entry.Location.Offset, entry.Epoch, boundary.Epoch)
 		}

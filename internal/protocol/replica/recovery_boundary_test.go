@@ -62,3 +62,45 @@ func TestSurvivorOfRecoveriesStaysComplete(t *testing.T) {
 		f.requireRecord(w.record, w, newWrite(recordNumber, 2))
 	}
 }
+
+// fillSegments gives f three segments. Their lengths do not depend on counter or on the epoch.
+func (f *fixture) fillSegments(counter uint64) {
+	for recordNumber := range 2 {
+		f.store(newWriteWithValue(recordNumber, counter, make([]byte, f.options.SegmentBytes)))
+		f.maintainUntilIdle()
+	}
+}
+
+func TestSecondSegmentFromBeforeARecoveryIsDetectedToo(t *testing.T) {
+	original := startFixture(t, newOptions(t))
+	original.fillSegments(5)
+	f := openFixture(t, newOptions(t))
+	f.sendMap(signRecoveredMap(t, original.Map()))
+	f.activateAll()
+	f.fillSegments(1)
+	for _, prefix := range []string{"000000000002", "000000000001"} {
+		requireNoError(t, f.Close())
+		for _, name := range []string{prefix + ".segment", prefix + ".index"} {
+			f.getFS().ReplaceFile(name, original.getFS().GetContents(name), false)
+		}
+		f.reopen()
+		f.requireAllStates(wire.StateIncomplete)
+		f.activateAll()
+		f.reopen()
+		f.requireAllStates(wire.StateRecovering)
+	}
+}
+
+func TestUnsavedRecoveryMapLeavesNoBoundary(t *testing.T) {
+	f := startFixture(t, newOptions(t))
+	recovered, freeDisk := signRecoveredMap(t, f.Map()), f.keepDiskFull()
+	exchange := wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedMap: recovered.Signed()}}
+	requireEqual(t, "Exchange status", f.send(pki.RoleAdmin, exchange).reply.Status, wire.StatusStorageError)
+	freeDisk()
+	requireEqual(t, "saving the deferred metadata fails", f.saveDeferredMetadata() != nil, true)
+	f.reopen()
+	f.storeAndCommit(newWrite(0, 1)) // It has the earlier epoch.
+	f.sendMap(recovered)
+	f.reopen()
+	f.requireAllStates(wire.StateRecovering)
+}

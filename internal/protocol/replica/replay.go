@@ -17,8 +17,8 @@ func (r *Replica) replayLog() error {
 	}
 	var epochErr error
 	damage, err := r.log.Replay(func(entry storage.Entry) {
-		if epochErr == nil {
-			epochErr = r.checkEntryEpoch(&entry)
+		if err := r.checkEntryEpoch(&entry); epochErr == nil {
+			epochErr = err
 		}
 		isVoid := slices.ContainsFunc(discarded[entry.Record], func(discard discardedVersion) bool { return discard.voidsEntry(&entry) })
 		if isVoid || r.isVoidedByTail(entry.Record, entry.Location) {
@@ -36,8 +36,8 @@ func (r *Replica) replayLog() error {
 	if err != nil {
 		return err
 	}
-	if epochErr != nil { // The opening adds a boundary after these entries, so the next one accepts them.
-		damage.Loss, r.recoveryBoundaries = epochErr, nil
+	if epochErr != nil {
+		damage.Loss = epochErr
 	}
 	for record, pending := range pendingLists {
 		r.getPartition(record).setPending(record, pending)

@@ -102,6 +102,7 @@ type Replica struct {
 	discards     discards
 	// recoveryBoundaries are in ascending order of their epochs.
 	recoveryBoundaries []recoveryBoundary
+	oldSegments        []uint32 // see metadata.OldSegments
 	// getFormerPartitions returns the server's partitions in the earlier epochs of an unfinished change. Any partition's lock guards it.
 	getFormerPartitions func() partitionSet
 	// refusedMinEpoch keeps a directory that has missed a recovery from qualifying through an earlier map,
