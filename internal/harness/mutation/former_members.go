@@ -33,5 +33,20 @@ func init() {
 			Old: " && !slices.Contains(g.unreadCopies[g.partition], g.servers[member].ID)", New: "",
 			Test: "TestFormerMembersReturnedDiskDisputesAHigherRestoredVersion", IsBeyondSeeds: true,
 		},
+		{
+			Name: "restart-makes-a-former-member-unread", File: "internal/protocol/replica/open.go",
+			Old: "!p.wasRead", New: "true",
+			Test: "TestFormerMembersRestartDisputesNoRecord", IsBeyondSeeds: true,
+		},
+		{
+			Name: "former-member-stays-read-after-a-missed-recovery", File: "internal/protocol/replica/membership.go",
+			Old: "(hasMissedRecovery || omitsSuspension", New: "(omitsSuspension",
+			Test: "TestFormerMembersCopiesAreUnreadAfterItMissesARecovery", IsBeyondSeeds: true,
+		},
+		{
+			Name: "unreadable-former-copies-stay-read", File: "internal/protocol/replica/former_member.go",
+			Old: " && !p.hadReadErrors", New: "",
+			Test: "TestFormerMembersDiscardedUnreadableCopiesAreUnreadAfterARestart", IsBeyondSeeds: true,
+		},
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 )
@@ -122,4 +123,48 @@ func TestReturnedDiskOfAnEarlierEpochsMemberAwaitsARecovery(t *testing.T) {
 	s.require(s.checkReturnedDisks() != nil, "a restore may end the suspension")
 	s.requireVerdict(repair.RecoverOptions{}, repair.VerdictUndecided, wire.Version{})
 	s.settleWithVersion(detached)
+}
+
+// newReadFormerMemberScript suspends the partition with a restored version, after a recovery has read the lower one
+// of s.departing, which then restarts.
+func newReadFormerMemberScript(t *testing.T) *script {
+	s := newDefaultSizeScript(t)
+	lagging := s.writeToAll()
+	installMap(s.publishMap(s.getReplacedMembership()), s.servers[:11]...)
+	wipeDisks(s.servers[:6]...)
+	s.recoverWithoutResuming()
+	takeSnapshots(s.departing)
+	s.storeAsRestore(lagging.Counter + 1)
+	restoreSnapshots(s.departing) // A restore writes only to members.
+	return s
+}
+
+func TestFormerMembersRestartDisputesNoRecord(t *testing.T) {
+	s := newReadFormerMemberScript(t)
+	err, summary := s.checkReturnedDisks(), s.recoverWithoutResuming()
+	s.require(err == nil && summary.UndecidedCount == 0, "the check returned %v and %d records are undecided, expected nil and 0", err, summary.UndecidedCount)
+}
+
+func TestFormerMembersCopiesAreUnreadAfterItMissesARecovery(t *testing.T) {
+	s := newReadFormerMemberScript(t)
+	takeSnapshots(s.departing)
+	wipeDisks(s.servers[:11]...)
+	s.forgetLostWrites()
+	s.recoverWithoutResuming()
+	restoreSnapshots(s.departing)
+	s.require(s.checkReturnedDisks() != nil, "a restore may end the suspension")
+}
+
+func TestFormerMembersDiscardedUnreadableCopiesAreUnreadAfterARestart(t *testing.T) {
+	s, _ := newFormerMemberScript(t, true)
+	restoreSnapshots(s.departing)
+	restartWithReadErrors([]*server{s.departing}, syscall.EIO)
+	s.requireSuccess(s.startCommand(func(admin *host) error {
+		options := newRecoverOptions(0)
+		options.AllowsMissingRecords, options.DiscardsUnreadable, options.Publish = true, true, membership.NewPublisher(admin, signingKey)
+		_, err := repair.Recover(admin, options)
+		return err
+	}))
+	restartWithReadErrors([]*server{s.departing}, nil)
+	s.require(s.checkReturnedDisks() != nil, "a restore may end the suspension")
 }

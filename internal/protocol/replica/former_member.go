@@ -45,15 +45,17 @@ func (r *Replica) markCopiesRead(control *wire.ControlRequest) wire.Status {
 	if control.BootID != r.bootID.Load() {
 		return wire.StatusStaleBootID
 	}
-	wasReturned := false
+	hasDurableChange := false
 	for _, index := range control.Partitions {
 		p := &r.partitions[index]
 		p.mutex.Lock()
-		wasReturned = wasReturned || p.isReturned
+		wasRead := p.wasRead || p.mayHaveRecords() && !p.hadReadErrors // A restart may make further copies readable.
+		hasDurableChange = hasDurableChange || p.isReturned || wasRead != p.wasRead
+		p.wasRead = wasRead
 		p.isReturned, p.hadRecordsAtOpening = false, false
 		p.mutex.Unlock()
 	}
-	if wasReturned && r.saveMetadata(r.Map(), r.Revocations()) != nil {
+	if hasDurableChange && r.saveMetadata(r.Map(), r.Revocations()) != nil {
 		return wire.StatusStorageError
 	}
 	return wire.StatusOK

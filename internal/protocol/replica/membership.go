@@ -103,6 +103,10 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	isReturned := hasMissedRecovery && r.hasCompleteRecords()
 	for index := range r.partitions {
 		p := &r.partitions[index]
+		_, isNextMember := slices.BinarySearch(members, uint32(index))
+		if p.wasRead && (hasMissedRecovery || omitsSuspension || isNextMember || len(next.PreviousServers) == 0) {
+			p.wasRead, p.hadRecordsAtOpening = false, p.mayHaveRecords()
+		}
 		p.isReturned = p.isReturned || isReturned && p.hadRecordsAtOpening
 		if followsRecovery {
 			p.unreadableRecords = nil
@@ -114,7 +118,7 @@ func (r *Replica) installMap(next *cluster.Map) error {
 			p.markIncomplete()
 		}
 		if _, isUninterrupted := slices.BinarySearch(uninterrupted, uint32(index)); hasMissedRecovery || !p.isMember || !isUninterrupted {
-			_, p.isMember = slices.BinarySearch(members, uint32(index))
+			p.isMember = isNextMember
 			p.markIncomplete()
 			p.undecided = nil
 			entersRecovery = entersRecovery || p.isMember

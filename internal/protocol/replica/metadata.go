@@ -32,6 +32,8 @@ type metadata struct {
 	Unreadable []uint32 `json:",omitempty"`
 	// Returned lists, in ascending order, the partitions with isReturned.
 	Returned []uint32 `json:",omitempty"`
+	// Read lists, in ascending order, the partitions with wasRead.
+	Read []uint32 `json:",omitempty"`
 	// Discarded lists the versions without which a partition was activated, until compaction has deleted their entries.
 	// A log entry could not say this, because compaction reorders entries.
 	Discarded      []discardedVersion `json:",omitempty"`
@@ -98,6 +100,9 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 		p := &r.partitions[index]
 		if p.isReturned {
 			state.Returned = append(state.Returned, uint32(index))
+		}
+		if p.wasRead {
+			state.Read = append(state.Read, uint32(index))
 		}
 		switch {
 		case p.isOnlyUnreadable:

@@ -84,8 +84,9 @@ func (r *Replica) loadState(isNewCluster bool) error {
 		r.mustSaveFirstPosition.Store(true)
 	}
 	for index := range r.partitions {
-		p := &r.partitions[index]
-		p.hadRecordsAtOpening = p.committed.count > 0 || p.hadReadErrors && (p.isMember || r.isFormerMember(uint32(index)))
+		if p := &r.partitions[index]; !p.wasRead {
+			p.hadRecordsAtOpening = p.committed.count > 0 || p.hadReadErrors && (p.isMember || r.isFormerMember(uint32(index)))
+		}
 	}
 	return r.installMap(r.options.BootstrapMap)
 }
@@ -103,6 +104,7 @@ func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
 	for index := range r.partitions {
 		r.partitions[index].state = wire.StateIncomplete
 		_, r.partitions[index].isReturned = slices.BinarySearch(stored.Returned, uint32(index))
+		_, r.partitions[index].wasRead = slices.BinarySearch(stored.Read, uint32(index))
 	}
 	members := r.Map().GetPartitionsOf(r.options.ServerID)
 	r.members.Store(&members)

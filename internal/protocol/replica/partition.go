@@ -41,6 +41,8 @@ type partition struct {
 	isOnlyUnreadable    bool
 	hadRecordsAtOpening bool // or unreadable data, which may have some; false once a recovery has read a former member's copies
 	hadReadErrors       bool // since the opening or the last activation
+	// wasRead says that a recovery has read all of a former member's copies, so that an opening does not set hadRecordsAtOpening.
+	wasRead bool
 	// isReturned says that the copies are undamaged, and incomplete only because the directory is old:
 	// an agent has marked it, or checkMinEpoch has admitted it for the next recovery.
 	isReturned bool
