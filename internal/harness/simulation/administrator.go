@@ -147,6 +147,10 @@ func (s *server) hasMissedRecovery() bool {
 	return s.isRunning() && s.replica.Map().Epoch < s.sim.adminStore.Map().Recovery.MinEpochs[s.ID]
 }
 
+func (s *server) hasEverMissedRecovery() bool {
+	return s.hadDirectoryBeforeRecovery || s.hasMissedRecovery()
+}
+
 // hasUnreadCopies reports whether the server has records in an incomplete partition that its own map suspends.
 func (s *server) hasUnreadCopies() bool {
 	if !s.isRunning() {

@@ -107,10 +107,16 @@ func (r *run) startUpdateProbe(write *execution) {
 	}
 }
 
+// getLostDisks adds to r.lostDisks the servers whose copies a signed recovery has given up. One that has
+// records refuses the map and is emptied, and one without records becomes incomplete by itself.
+func (r *run) getLostDisks() serverSet {
+	return r.lostDisks | getServerSet(r.selectServers(func(s *server) bool { return s.wasIgnored && s.hasEverMissedRecovery() })...)
+}
+
 // countSpareSources returns how many members beyond x+1 are certainly correct, reachable and complete, given the
 // faults that the run has injected. Below b a record may need settle. Below 0 the run is past the fault model.
 func (r *run) countSpareSources(silent serverSet) int {
-	faulty, joiningCount := silent|r.lostDisks|getServerSet(r.selectServers(func(s *server) bool { return s.isByzantine })...), 0
+	faulty, joiningCount := silent|r.getLostDisks()|getServerSet(r.selectServers(func(s *server) bool { return s.isByzantine })...), 0
 	if r.change != nil {
 		// An old disk may be from before its server joined the group.
 		faulty, joiningCount = faulty|r.oldDisks, 1+r.redirectedChangeCount
@@ -150,7 +156,7 @@ func (r *run) checkFullProgress() {
 	// Without the liars, n-q lost disks leave enough sources, so repairing the liars must make recover unnecessary.
 	mayRecover := r.countSpareSources(0) < 0
 	// An old disk that has missed a recovery is incomplete.
-	lostDisks := r.lostDisks | r.oldDisks&getServerSet(r.selectServers(func(s *server) bool { return s.hadDirectoryBeforeRecovery || s.hasMissedRecovery() })...)
+	lostDisks := r.getLostDisks() | r.oldDisks&getServerSet(r.selectServers((*server).hasEverMissedRecovery)...)
 	if mayRecover && r.change == nil && lostDisks.Len() <= r.thresholds.GroupSize-r.thresholds.WriteQuorum && r.drawBool(0.5) {
 		r.stopLying()
 		mayRecover = false

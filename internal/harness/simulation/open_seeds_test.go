@@ -16,7 +16,6 @@ func TestKnownFailingSeeds(t *testing.T) {
 		{"simulator-31", "no progress", 131316475, false},
 		{"simulator-32", "no progress", 131251628, true},
 		{"simulator-35", "no progress", 131528707, false},
-		{"simulator-37", "no progress", 138388300, false},
 	} {
 		t.Run(test.bugID, func(t *testing.T) {
 			knownbug.ExpectFailure(t, test.bugID, test.symptom, func(t *testing.T) {
