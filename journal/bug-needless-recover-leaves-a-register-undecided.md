@@ -1,10 +1,10 @@
 # A needless `recover` leaves a register undecided
 
-- **ID:** simulator-32. **Promises:** F5. **Status:** open.
+- **ID:** simulator-32. **Promises:** F5. **Status:** fixed.
 - **Found by:** the simulator, in seed 131251628 with `--patches` at 76b0fd3.
-- **Symptom:** With one liar and one old disk, all five correct members stay incomplete for a register, although they have the same committed version. A conditional write stalls.
-- **Cause:** From the trace and the code: a server lists a record as incomplete if it has more pending versions than a listing holds, which is one in this seed. `recover` takes four such active members for members without data, so too few sources exclude the liar's forgery. It suspends the partition and makes the register incomplete on every member, which leaves an agent no source. In diagnostic builds, the stall outlasts 300 s, and one `settle` ends it. The checker forbids `settle` with so few faults.
-- **Fix:** None yet.
-- **Test:** `TestKnownFailingSeeds` in internal/harness/simulation runs the seed as an expected failure.
-- **Cost:** None so far.
-- **Failed attempts:** None yet.
+- **Symptom:** With one liar and one old disk, all five correct members stayed incomplete for a register, although they had the same committed version. A conditional write stalled.
+- **Cause:** A server lists a record as incomplete if it has more pending versions than a listing holds: 4,096, or one in this seed. `recover` took four such active members for members without data, so too few sources excluded the liar's forgery. It suspended the partition and made the register incomplete on every member, which left an agent no source. Without a liar, it suspended the partition and reported the record as possibly stale.
+- **Fix:** For each such entry of an active partition, `recover` sends a Read. If the record is active, the verdict uses the reply's highest versions. It still selects the version from the listings, in which a truncated entry excludes nothing. `settle` is unchanged: it asks for a choice if too few members have a complete listing of the record.
+- **Test:** `TestRecoverCountsAnActiveMemberWithATruncatedListingAsASource` and `TestRecoverCountsNoIncompleteRecordOfAnActivePartitionAsASource` in internal/harness/simulation; mutations `recover-takes-a-truncated-listing-for-lost-data` and `recover-takes-an-incomplete-record-for-a-source`.
+- **Cost:** One Read for each such record and member. If it fails, the member is no source, as before.
+- **Failed attempts:** None.

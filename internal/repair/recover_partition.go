@@ -60,10 +60,14 @@ func (p *partitionRecovery) recoverPage(cursor wire.RecordID) (end wire.RecordID
 			end = getListingEnd(page)
 		}
 	}
+	reread, err := p.rereadTruncatedRecords(pages, end)
+	if err != nil {
+		return end, err
+	}
 	var outcomes []*recordOutcome
 	makesProgress := end == lastRecordID
 	for record := range iterateRecords(pages, end) {
-		outcome := p.judgeRecord(record, getCopies(pages, record))
+		outcome := p.judgeRecord(record, getCopies(pages, record), reread[record])
 		outcomes, makesProgress = append(outcomes, outcome), makesProgress || !outcome.version.IsZero()
 	}
 	if !makesProgress {
@@ -163,8 +167,12 @@ func (p *partitionRecovery) checkReadErrors(pages []*wire.Reply) error {
 	return nil
 }
 
-func (p *partitionRecovery) judgeRecord(record wire.RecordID, c copies) *recordOutcome {
+// judgeRecord selects the version from c. The verdict needs only states and highest versions, which reread has unless it is nil.
+func (p *partitionRecovery) judgeRecord(record wire.RecordID, c, reread copies) *recordOutcome {
 	outcome := &recordOutcome{record: record, version: p.findHighestVouched(c)}
+	if reread != nil {
+		c = reread
+	}
 	for member, entry := range c[:p.GroupSize] {
 		if entry == nil || entry.State == wire.StateActive {
 			continue

@@ -14,7 +14,6 @@ func TestKnownFailingSeeds(t *testing.T) {
 		hasPatches     bool
 	}{
 		{"simulator-31", "no progress", 131316475, false},
-		{"simulator-32", "no progress", 131251628, true},
 		{"simulator-35", "no progress", 131528707, false},
 	} {
 		t.Run(test.bugID, func(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
 )
 
 // A listing marks a record as incomplete if it omits some of its pending versions.
@@ -36,4 +37,48 @@ func TestIncompleteRecordOfAnActivePartitionLosesItsUnconfirmedVersion(t *testin
 	s.startDefaultAgent()
 	s.requireRecovery(latest)
 	s.require(countPending(s.record, target) == 0, "an active server holds a version that a recovery may have dropped")
+}
+
+// newTruncatedListingScript leaves more pending versions on every server than a listing holds, and restarts servers[0].
+func newTruncatedListingScript(t *testing.T) (s *script, highest wire.Version) {
+	s = newScriptWithTopology(t, topology{faults: 1, groupSize: 6, serverCount: 6, partitionCount: 1})
+	s.maxPendingCount = wire.PageSize + 1
+	s.restartAllServers()
+	agent := s.startDefaultAgent()
+	s.waitUntil("all servers are active", s.areAllServersActive)
+	agent.stop()
+	s.writeToAll()
+	for index := range s.maxPendingCount + 1 {
+		highest = s.storeDirectly(s.record, uint64(2+index), 0, s.servers[:6]...)
+	}
+	s.servers[0].crash(false)
+	s.servers[0].start()
+	return s, highest
+}
+
+func TestRecoverCountsAnActiveMemberWithATruncatedListingAsASource(t *testing.T) {
+	for _, hasForgery := range []bool{false, true} {
+		s, highest := newTruncatedListingScript(t)
+		if liar := s.servers[1]; hasForgery {
+			forged := forgeWrite(s.record.id, 100, nil)
+			s.makeByzantine(liar)
+			liar.isLying = false
+			liar.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStore, Record: s.record.id, Version: forged.version, Value: forged.value})
+			s.require(liar.replica.Sync(s.now) == nil, "%s cannot store the forgery", liar.ID)
+		}
+		summary, err := s.runRecoverForSummary()
+		if recoveredEpoch := s.adminStore.Map().Recovery.RecoveredEpoch; err != nil || summary.CurrentCount != 1 || recoveredEpoch != 0 {
+			t.Fatalf("hasForgery=%t: recover returned %+v, %v with RecoveredEpoch %d; expected a current record and no suspension", hasForgery, summary, err, recoveredEpoch)
+		}
+		s.requireRead(highest)
+	}
+}
+
+func TestRecoverCountsNoIncompleteRecordOfAnActivePartitionAsASource(t *testing.T) {
+	s, highest := newTruncatedListingScript(t)
+	for _, server := range s.servers[1:4] {
+		bootID := server.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.BootID
+		server.callDirectly(pki.RoleAdmin, wire.Request{Kind: wire.KindActivate, Control: &wire.ControlRequest{BootID: bootID, Undecided: []wire.RecordID{s.record.id}}})
+	}
+	s.requireVerdict(repair.RecoverOptions{IsDryRun: true}, repair.VerdictMayBeStale, highest)
 }
