@@ -67,6 +67,10 @@ type RecoverOptions struct {
 	PageSize int
 }
 
+func (o *RecoverOptions) isRequired(serverID string) bool {
+	return !slices.Contains(o.IgnoredIDs, serverID)
+}
+
 // RecoveredRecord is a record that may be stale or is undecided.
 type RecoveredRecord struct {
 	Record  wire.RecordID
@@ -127,7 +131,7 @@ type recovery struct {
 // undecided if any server lists a higher version that the sources do not exclude. So it loses an acknowledged
 // write only if no correct server that takes part holds it.
 func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, error) {
-	r := &recovery{survey: startSurvey(env, options.IgnoredIDs), options: options, summary: RecoverySummary{FailedIDs: []string{}}}
+	r := &recovery{survey: startSurvey(env, options.isRequired), options: options, summary: RecoverySummary{FailedIDs: []string{}}}
 	r.firstMap = r.clusterMap
 	r.copySlots = task.NewVariableSemaphore(env, func() int { return min(maxCopyCountPerTarget, r.values.getCopyLimit()) })
 	for _, id := range options.IgnoredIDs {
@@ -166,7 +170,7 @@ func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, e
 // restartSurvey follows a new epoch. A restart counts from the run's first survey.
 func (r *recovery) restartSurvey() {
 	previous := r.survey
-	r.survey = startSurvey(r.env, r.options.IgnoredIDs)
+	r.survey = startSurvey(r.env, r.options.isRequired)
 	r.unreadCopies = previous.unreadCopies
 	for _, server := range r.allServers {
 		bootID, takesPart := r.bootIDs[server.ID]

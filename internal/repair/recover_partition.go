@@ -110,7 +110,7 @@ func (p *partitionRecovery) listAllPages(cursor wire.RecordID) []*wire.Reply {
 
 // admitLateServers sends the map to the group again, and lets the servers list their copies that missed the survey's start.
 func (p *partitionRecovery) admitLateServers() {
-	for index, reply := range p.ExchangeMaps(p.servers) {
+	for index, reply := range p.ExchangeMapsWithRequired(p.servers, p.recovery.options.isRequired) {
 		id := p.servers[index].ID
 		if _, takesPart := p.bootIDs[id]; reply != nil && !takesPart && !slices.Contains(p.recovery.options.IgnoredIDs, id) {
 			p.hasRestarted[id] = true

@@ -45,8 +45,9 @@ type survey struct {
 	unreadCopies map[uint32][]string
 }
 
-// startSurvey installs the latest map. The servers that answer take part, except those in ignoredIDs.
-func startSurvey(env remote.Environment, ignoredIDs []string) *survey {
+// startSurvey installs the latest map. The servers that answer take part, except those that isRequired rejects.
+// If isRequired is nil, all may take part, and the survey starts without the slow ones.
+func startSurvey(env remote.Environment, isRequired func(id string) bool) *survey {
 	s := &survey{Replicator: NewReplicator(env), hasRestarted: map[string]bool{}}
 	for s.clusterMap != env.Store().Map() {
 		s.clusterMap, s.bootIDs, s.suspendingIDs = env.Store().Map(), map[string]uint64{}, nil
@@ -58,8 +59,8 @@ func startSurvey(env remote.Environment, ignoredIDs []string) *survey {
 				}
 			}
 		}
-		for index, reply := range s.ExchangeMaps(s.allServers) {
-			if id := s.allServers[index].ID; reply != nil && reply.Map == s.clusterMap.ID() && !slices.Contains(ignoredIDs, id) {
+		for index, reply := range s.ExchangeMapsWithRequired(s.allServers, isRequired) {
+			if id := s.allServers[index].ID; reply != nil && reply.Map == s.clusterMap.ID() && (isRequired == nil || isRequired(id)) {
 				s.bootIDs[id] = reply.Control.BootID
 				if reply.State != wire.StateActive {
 					s.suspendingIDs = append(s.suspendingIDs, id)

@@ -13,7 +13,6 @@ func TestKnownFailingSeeds(t *testing.T) {
 		seed           uint64
 		hasPatches     bool
 	}{
-		{"simulator-31", "no progress", 131316475, false},
 		{"simulator-35", "no progress", 131528707, false},
 	} {
 		t.Run(test.bugID, func(t *testing.T) {

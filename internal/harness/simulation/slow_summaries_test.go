@@ -12,10 +12,14 @@ import (
 
 // delaySummaries delays the Summarize replies of servers by more than the grace period, and less than the timeout.
 func (s *script) delaySummaries(servers ...*server) {
+	s.delayReplies(2*time.Second, func(m message) bool { return m.request.Kind == wire.KindSummarize && slices.Contains(servers, m.server) })
+}
+
+func (s *script) delayReplies(delay time.Duration, matches func(message) bool) {
 	s.addRule(dropMessage, func(m message) bool {
-		isDelayed := m.reply != nil && m.request.Kind == wire.KindSummarize && slices.Contains(servers, m.server)
+		isDelayed := m.reply != nil && matches(m)
 		if isDelayed {
-			s.schedule(2*time.Second, func() { s.scheduleDelivery(m) })
+			s.schedule(delay, func() { s.scheduleDelivery(m) })
 		}
 		return isDelayed
 	})

@@ -76,18 +76,31 @@ func (c *Caller) ensureRevocations(server cluster.Server, lastReply *wire.Reply)
 // ExchangeMaps brings servers and this host up to date with each other on the map and the
 // revocation list. It returns each server's last reply, or nil for one that did not answer in time.
 func (c *Caller) ExchangeMaps(servers []cluster.Server) []*wire.Reply {
+	return c.ExchangeMapsWithRequired(servers, nil)
+}
+
+// ExchangeMapsWithRequired is ExchangeMaps if isRequired is nil. Otherwise it waits
+// for the servers whose ID isRequired accepts until their requests end, and for no other.
+func (c *Caller) ExchangeMapsWithRequired(servers []cluster.Server, isRequired func(id string) bool) []*wire.Reply {
 	replies := make([]*wire.Reply, len(servers))
 	for round := range 2 {
-		c.RunFanOut(FanOut{
+		requiredCount := 0 // of the outstanding requests
+		fanOut := FanOut{
 			Servers: servers,
 			GetRequest: func(index int) *wire.Request {
 				request, hasUpdates := c.env.Store().NewExchangeRequest(replies[index])
 				if round > 0 && !hasUpdates {
 					return nil
 				}
+				if isRequired != nil && isRequired(servers[index].ID) {
+					requiredCount++
+				}
 				return request
 			},
 			HandleReply: func(index int, reply *wire.Reply) {
+				if isRequired != nil && isRequired(servers[index].ID) {
+					requiredCount--
+				}
 				// A server whose update fails verification counts as one that did not answer.
 				if reply != nil && !errors.Is(c.env.Store().InstallUpdates(reply), cluster.ErrInvalidUpdate) {
 					reply.Control.SignedMap, reply.Control.SignedRevocations = nil, nil
@@ -96,7 +109,11 @@ func (c *Caller) ExchangeMaps(servers []cluster.Server) []*wire.Reply {
 			},
 			IsSufficient: func() bool { return slices.ContainsFunc(replies, func(reply *wire.Reply) bool { return reply != nil }) },
 			GracePeriod:  quorum.AckWindow,
-		})
+		}
+		if isRequired != nil {
+			fanOut.IsSufficient, fanOut.IsComplete = nil, func() bool { return requiredCount == 0 }
+		}
+		c.RunFanOut(fanOut)
 	}
 	return replies
 }
