@@ -65,3 +65,18 @@ func TestLargeReadMeetsItsDeadlineBesideSmallerReads(t *testing.T) {
 		}
 	})
 }
+
+func TestReadMeetsItsDeadlineBehindANewFirewallWithAStoppedMember(t *testing.T) {
+	knownbug.ExpectFailure(t, "simulator-35", "the read's duration .* expected at most", func(t *testing.T) {
+		for _, layout := range []topology{{faults: 1, groupSize: 5, serverCount: 5, partitionCount: 8}, groupTopology} {
+			runScripts(t, layout, func(s *loadScript) {
+				s.runFor(2 * time.Second)
+				s.blockDatagrams(s.servers...)
+				s.stopFirstDialedServers(refuseMessage, 1)
+				startedAt := s.now
+				s.runUntil(time.Minute, s.workstation.newRead(s.records[0], register.ReadOptions{}).start(0).hasSucceeded)
+				s.expectAtMost("the read's duration", (s.now - startedAt).Seconds(), operationTimeout.Seconds())
+			})
+		}
+	})
+}
