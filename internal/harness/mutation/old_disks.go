@@ -67,7 +67,7 @@ func init() {
 		},
 		{
 			Name: "marked-disk-keeps-its-directory-id", File: serverFile, Old: " || r.changeDirectoryID() != nil", New: "",
-			Test: "TestOldDisksWithUndecidedRecordsCatchUp", IsBeyondSeeds: true,
+			Test: "TestMarkedDiskTakesANewDirectoryIDInTheSameRequest", TestPackage: replicaPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "incomplete-snapshot-replaces-the-position", File: agentFile, Old: "&& !mayBeSource", New: "&& !mayBeSource && status.Server.ActiveCount > 0",

@@ -78,3 +78,13 @@ func TestUncheckedDiskRefusesAStoreUnlessItCanSaveItsFirstPosition(t *testing.T)
 	f.activateAsAdmin(wire.ControlRequest{Partitions: allPartitions[3:]})
 	f.requireWrite(0, 500)
 }
+
+// The agent that has marked a disk may stop before its next request.
+func TestMarkedDiskTakesANewDirectoryIDInTheSameRequest(t *testing.T) {
+	f := startFixture(t, newOptions(t))
+	oldID := f.getPosition().Current.DirectoryID
+	f.call(wire.Request{Kind: wire.KindStatus, Control: &wire.ControlRequest{BootID: f.getBootID()}})
+	reopened := f.openCrashedCopy(func(*memfs.FS) {})
+	reopened.requireAllStates(wire.StateIncomplete)
+	requireEqual(t, "the directory ID has changed", reopened.getPosition().Current.DirectoryID != oldID, true)
+}
