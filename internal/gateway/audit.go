@@ -21,6 +21,7 @@ import (
 const (
 	auditFormatVersion = 1
 	auditCheckInterval = time.Second
+	closeRetryInterval = 10 * time.Millisecond
 	runIDLength        = 12
 )
 
@@ -65,6 +66,7 @@ type auditLog struct {
 	timeout       time.Duration // of an append
 	entryCount    atomic.Uint64
 	errorCount    atomic.Uint64
+	durableCount  atomic.Int64
 	isFailing     atomic.Bool // no entry has been appended since the last failure
 	spoolWarnedAt time.Time   // belongs to drainQueue
 
@@ -159,8 +161,13 @@ func (a *auditLog) drainQueue() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for failedCount := 0; len(a.queue) > failedCount; {
-		requests := a.queue
-		a.queue = nil
+		// A stream has no fsync to share. Its requests stay queued, so that those that time out need no line and no correction.
+		isStream, batchLength := !a.file.info.Mode().IsRegular(), len(a.queue)
+		if isStream {
+			batchLength = 1
+		}
+		requests := slices.Clone(a.queue[:batchLength])
+		a.queue = a.queue[batchLength:]
 		a.mutex.Unlock()
 		var lines [][]byte
 		for _, request := range requests {
@@ -170,7 +177,11 @@ func (a *auditLog) drainQueue() {
 		}
 		progress, err := a.commitLines(lines)
 		a.reportSpoolError(a.spoolErr)
+		a.durableCount.Add(int64(progress.durableCount))
 		a.mutex.Lock()
+		if isStream && err != nil {
+			requests, a.queue = append(requests, a.queue...), nil
+		}
 		var failed []*auditRequest
 		lineIndex := 0
 		for _, request := range requests {
@@ -184,7 +195,7 @@ func (a *auditLog) drainQueue() {
 				failed = append(failed, &auditRequest{line: request.line, isRetained: true, result: make(chan error, 1)})
 			}
 		}
-		a.queue, failedCount = append(failed, a.queue...), len(failed)
+		a.queue, failedCount = slices.Insert(a.queue, 0, failed...), len(failed)
 	}
 	a.isDraining = false
 }
@@ -220,9 +231,22 @@ func (a *auditLog) checkHealth() (err error) {
 	return nil
 }
 
+// flushQueue writes the retained entries. It waits for a slow file until that has accepted no line for a.timeout.
+func (a *auditLog) flushQueue() error {
+	for durableCount, progressAt := a.durableCount.Load(), time.Now(); ; time.Sleep(closeRetryInterval) {
+		err := a.submitRequest(&auditRequest{}, a.timeout)
+		if count := a.durableCount.Load(); count > durableCount {
+			durableCount, progressAt = count, time.Now()
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(progressAt) >= a.timeout {
+			return err
+		}
+	}
+}
+
 // close writes the retained entries. It leaves a blocked file open.
 func (a *auditLog) close() error {
-	err := a.submitRequest(&auditRequest{}, a.timeout)
+	err := a.flushQueue()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.isClosed = true

@@ -51,6 +51,16 @@ func init() {
 			Test: "TestBlockedSpoolRefusesNoEntry", TestPackage: gatewayPackage, IsBeyondSeeds: true,
 		},
 		{
+			Name: "audit-close-drops-retained-entries", File: "internal/gateway/audit.go",
+			Old: "time.Since(progressAt) >= a.timeout", New: "time.Since(progressAt) >= 0",
+			Test: "TestCloseWritesRetainedEntriesToASlowCollector", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-pipe-gets-expired-entries", File: "internal/gateway/audit.go",
+			Old: "batchLength = 1", New: "batchLength = len(a.queue)",
+			Test: "TestReadsThatTimeOutBehindASlowWriteGetNoLines", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
 			Name: "audit-repeats-durable-lines", File: "internal/gateway/audit.go",
 			Old: "request.isRetained && !request.isDurable.Load()", New: "request.isRetained && err != nil",
 			Test: "TestRetainedEntriesUseFreedSpaceOnce", TestPackage: gatewayPackage, IsBeyondSeeds: true,
