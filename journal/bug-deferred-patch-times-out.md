@@ -7,5 +7,6 @@
 - **Fix:** It starts no poll that it expects to end after 1 s.
 - **Test:** `TestDeferralIsBoundedAtALongRoundTrip` in internal/protocol/conditional. The reproduction has no failure in 32 patches, which take at most 8.2 s.
   With three callers on one record at 450 ms, 8 of 72 patches still exceed the default timeout in one run, against 21 and 23 before, and 2 and 4 without any wait.
+  `TestConcurrentPatchesMeetTheDefaultDeadline` in internal/harness/simulation is an expected failure. Three patches follow a writer that has stopped: all fail at 450 ms and none at 150 ms, in each of 40 seeds.
 - **Cost:** Above a round trip of about 100 ms the wait has fewer polls. If the competing write outlasts it and invalidates the patch, the refusal changes the version (gateway-7).
 - **Failed attempts:** None.
