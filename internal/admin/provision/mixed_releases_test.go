@@ -177,3 +177,11 @@ func TestMinorityOfServersRaisesNoListVersion(t *testing.T) {
 		t.Errorf("the version is %d, expected 1, which replaces the list of no stopped server", store.Revocations().Version)
 	}
 }
+
+func TestUpgradedServersAcceptACompressedList(t *testing.T) {
+	c := startCluster(t)
+	c.runCommand(0, "cert", "revoke", "gateway", "--compress-list")
+	if !c.readServerList(0).HasCompressionEntry() {
+		t.Error("the server's list is plain, expected a compressed one")
+	}
+}

@@ -74,3 +74,15 @@ func TestCompressedListHoldsThreeFleets(t *testing.T) {
 		}
 	}
 }
+
+func TestCompressionIsRefusedBesideThePreviousRelease(t *testing.T) {
+	round := exchangeRound{results: []exchangeResult{
+		{server: cluster.Server{ID: "upgraded", Site: "site-1"}},
+		{server: cluster.Server{ID: "silent", Site: "site-2"}, err: errNoReply},
+		{server: cluster.Server{ID: "previous", Site: "site-3"}, runsPreviousRelease: true},
+	}}
+	f := newFixture(t)
+	f.expectError(round.requireCompressionSupport(Selection{IDs: []string{"gateway"}}), "server previous runs release 0.3.0")
+	f.check(round.requireCompressionSupport(Selection{IDs: []string{"gateway", "previous"}}))
+	f.check(round.requireCompressionSupport(Selection{Sites: []string{"site-3"}}))
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/repair/remote"
 )
@@ -79,6 +80,11 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.D
 	if err != nil {
 		return RevocationReport{}, err
 	}
+	if i.CompressesList && !i.store.Revocations().HasCompressionEntry() {
+		if err := i.checkServerReleases(ctx, client, selection, min(pullTimeout, timeout/4)); err != nil {
+			return RevocationReport{}, err
+		}
+	}
 	report, err := i.signAndSend(selection, pulled.getCoverage(), func() (RevocationReport, listCoverage, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
@@ -88,6 +94,25 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.D
 		report.WithoutSite, report.UnlistedSites, err = i.findUnattributed()
 	}
 	return report, err
+}
+
+// checkServerReleases waits up to timeout for every server, and returns the result of requireCompressionSupport.
+func (i *Issuer) checkServerReleases(ctx context.Context, client *coordinator.Coordinator, selection Selection, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	round, err := i.exchangeWithAll(ctx, client, false, func(exchangeRound) error { return errNoReply })
+	return cmp.Or(err, round.requireCompressionSupport(selection))
+}
+
+// requireCompressionSupport fails for a server of release 0.3.0, which would accept no later revocation.
+// It exempts the servers of selection, so that a liar cannot block the conversion.
+func (r exchangeRound) requireCompressionSupport(selection Selection) error {
+	for _, result := range r.results {
+		if result.runsPreviousRelease && !selection.coversHost(result.server.ID, result.server.Site) {
+			return fmt.Errorf("nothing was revoked, because server %s runs release 0.3.0, which cannot read a compressed list; upgrade it or omit --compress-list", result.server.ID)
+		}
+	}
+	return nil
 }
 
 // signAndSend revokes selection and calls send. A selected certificate may be postdated past a cutoff that only the servers have.
