@@ -145,10 +145,13 @@ func (a *Agent) watchServer(server cluster.Server, watch *watch) {
 		} else if remainingPollCount--; remainingPollCount < 0 {
 			break
 		}
+		offeredVersion := a.env.Store().Revocations().GetVersion()
 		reply, err := a.pollAndCheckDisk(server, watch)
 		if err == nil {
 			watch.status, watch.mapID, watch.openProposals = &reply.Control.Server, reply.Map, reply.Control.Entries
-			a.updateCatchUp(watch, server, reply)
+			if a.updateCatchUp(watch, server, reply); watch.catchUp != nil {
+				watch.catchUp.deliveredVersion = offeredVersion
+			}
 		} else {
 			if watch.status != nil && a.env.Err() == nil {
 				a.logger.Warn("server is unreachable", "server", server.ID, "error", err)

@@ -34,6 +34,8 @@ type catchUp struct {
 	isCanceled bool
 	// isSinglePass means that no later pass retries an undecided record.
 	isSinglePass bool
+	// deliveredVersion is that of the agent's revocation list before the target's last successful poll.
+	deliveredVersion uint64
 
 	unfenced   []uint32      // joined partitions whose previous group may still answer under the old map
 	fallbackAt time.Duration // when recovering sources begin to count
@@ -95,11 +97,13 @@ func (a *Agent) attemptCatchUps(servers []cluster.Server) (supplied, completed [
 }
 
 func (a *Agent) catchUpOnce(server cluster.Server) error {
+	deliveredVersion := a.env.Store().Revocations().GetVersion()
 	status, err := a.PollServer(server, nil)
 	if err != nil {
 		return err
 	}
 	c := &catchUp{agent: a, clusterMap: a.env.Store().Map(), target: server, bootID: status.Control.BootID, isSinglePass: true}
+	c.deliveredVersion = deliveredVersion
 	// Servers take this command's Activate for that of a recovery, and the active members may lack their data.
 	if recovery := &c.clusterMap.Recovery; recovery.IsAwaitingRestore() && recovery.CountSuspendedPartitions() > 0 {
 		return errTooFewSources
@@ -119,7 +123,8 @@ func (c *catchUp) copyDuringWait() {
 	deadline := env.Now() + catchUpDelay
 	partitions := c.clusterMap.GetPartitionsOf(c.target.ID)
 	var behind []uint32
-	for index, row := range c.agent.summarizeShared(c.clusterMap, partitions) {
+	rows, _ := c.agent.summarizeShared(c.clusterMap, partitions)
+	for index, row := range rows {
 		if own := row[c.findTargetMember(partitions[index])]; own != nil && own.State != wire.StateActive {
 			if equal, replied := row.compareWith(own); equal.differingCount > c.clusterMap.Faults && replied.activeCount >= c.clusterMap.Thresholds().Exclusion {
 				behind = append(behind, partitions[index])
@@ -197,16 +202,31 @@ func (c *catchUp) runPass(attempt int) error {
 		c.agent.waitForRound(c.agent.lastRound)
 	}
 	isFallbackDue := c.agent.env.Now() >= c.fallbackAt
-	rows := c.agent.summarizeShared(c.clusterMap, partitions)
+	rows, revocationVersions := c.agent.summarizeShared(c.clusterMap, partitions)
 	pass := newCatchUpPass(c, attempt)
 	defer pass.close()
 	for index, row := range rows {
+		row = c.omitSourcesWithOtherLists(partitions[index], row, revocationVersions, reply.Control.RevocationVersion)
 		// The shared round does not wait for a target whose link is slower than those of its sources.
 		if member := c.findTargetMember(partitions[index]); row[member] == nil {
-			row = slices.Clone(row)
 			row[member] = &ownSummaries[index]
 		}
 		pass.compareSummaries(partitions[index], row, isFallbackDue)
 	}
 	return pass.runScans()
+}
+
+// omitSourcesWithOtherLists returns a copy of row without the sources whose revocation list the target may lack.
+// Enough sources include a correct member of every write quorum, so the target then has every confirmed revocation.
+// targetVersion is the one that the target reported before the round.
+func (c *catchUp) omitSourcesWithOtherLists(partition uint32, row summaryRow, revocationVersions []uint64, targetVersion uint64) summaryRow {
+	group := c.clusterMap.GetGroup(partition)
+	heldVersions := []uint64{0, c.deliveredVersion, targetVersion, revocationVersions[group[c.findTargetMember(partition)]]}
+	row = slices.Clone(row)
+	for member, server := range group {
+		if !slices.Contains(heldVersions, revocationVersions[server]) {
+			row[member] = nil
+		}
+	}
+	return row
 }

@@ -38,10 +38,11 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 		return a.PollServer(server, nil)
 	}
 	saved := a.getSavedPositions(server) // It must be older than the reply, also if agents share the store.
-	reply, err := a.PollServer(server, watch.acceptance)
+	reply, pollErr := a.PollServer(server, watch.acceptance)
 	watch.acceptance = nil // The server may have returned to release 0.3.0, which rejects it.
-	if err != nil {
-		return nil, err
+	// A server that lacks a revocation may have active partitions, so its position still counts.
+	if reply == nil {
+		return nil, pollErr
 	}
 	control := &wire.ControlRequest{}
 	switch needsNewID := a.comparePosition(server, watch, saved, reply.Control); {
@@ -50,13 +51,14 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 	case needsNewID:
 		control.OldDirectoryID = reply.Control.Position.Current.DirectoryID
 	default:
-		return reply, nil
+		return reply, pollErr
 	}
-	if reply, err = a.Call(server, &wire.Request{Kind: wire.KindStatus, Map: a.env.Store().Map().ID(), Control: control}); err != nil {
+	reply, err := a.Call(server, &wire.Request{Kind: wire.KindStatus, Map: a.env.Store().Map().ID(), Control: control})
+	if err != nil {
 		return nil, err
 	}
 	a.comparePosition(server, watch, saved, reply.Control)
-	return reply, nil
+	return reply, pollErr
 }
 
 // comparePosition keeps the saved position while it shows an old disk, so that the next agent process sees that too.

@@ -27,11 +27,12 @@ type rowCondition func(partition uint32, row summaryRow) bool
 
 // summarize returns a row for each of partitions, with one request to each server involved. It may omit slow members.
 func (r *Replicator) summarize(clusterMap *cluster.Map, partitions []uint32) []summaryRow {
-	return r.collectSummaries(clusterMap, partitions, nil)
+	return r.collectSummaries(clusterMap, partitions, nil, nil)
 }
 
 // collectSummaries waits only briefly for further members once each row has x+1 summaries and meets isSufficient, which may be nil.
-func (r *Replicator) collectSummaries(clusterMap *cluster.Map, partitions []uint32, isSufficient rowCondition) []summaryRow {
+// Unless revocationVersions is nil, it receives the RevocationVersion of each reply at the server's index.
+func (r *Replicator) collectSummaries(clusterMap *cluster.Map, partitions []uint32, isSufficient rowCondition, revocationVersions []uint64) []summaryRow {
 	type cell struct{ row, member int32 }
 	rule := sourceRule{Thresholds: clusterMap.Thresholds()}
 	rows := make([]summaryRow, len(partitions))
@@ -60,6 +61,9 @@ func (r *Replicator) collectSummaries(clusterMap *cluster.Map, partitions []uint
 			if reply == nil {
 				return
 			}
+			if revocationVersions != nil {
+				revocationVersions[server] = reply.Control.RevocationVersion
+			}
 			for index, cell := range cellsByServer[server] {
 				rows[cell.row][cell.member] = &reply.Control.Summaries[index]
 			}
@@ -86,7 +90,7 @@ func (r *Replicator) summarizeAll(clusterMap *cluster.Map, isSufficient rowCondi
 			for index := range partitions {
 				partitions[index] = uint32(first + index)
 			}
-			for index, row := range r.collectSummaries(clusterMap, partitions, isSufficient) {
+			for index, row := range r.collectSummaries(clusterMap, partitions, isSufficient, nil) {
 				if !yield(partitions[index], row) {
 					return
 				}
@@ -170,7 +174,7 @@ func (r *Replicator) FindMembers(clusterMap *cluster.Map, expectedCount int, par
 	isSufficient := func(_ uint32, row summaryRow) bool {
 		return row.countReplies() >= clusterMap.Thresholds().WriteQuorum && row.countMatches(matches) >= expectedCount
 	}
-	for index, row := range r.collectSummaries(clusterMap, partitions, isSufficient) {
+	for index, row := range r.collectSummaries(clusterMap, partitions, isSufficient, nil) {
 		for member, server := range clusterMap.GetGroup(partitions[index]) {
 			if row[member] != nil && matches(row[member]) {
 				members[index] = append(members[index], clusterMap.Servers[server])
@@ -237,26 +241,29 @@ type summaryRound struct {
 	partitions []uint32
 	rows       []summaryRow
 	waiters    []task.Signal
+
+	revocationVersions []uint64 // parallel to clusterMap.Servers
 }
 
 // summarizeShared returns a row for each of partitions, from requests sent after the call, or nil if the agent stops.
-func (a *Agent) summarizeShared(clusterMap *cluster.Map, partitions []uint32) []summaryRow {
+// revocationVersions is parallel to clusterMap.Servers.
+func (a *Agent) summarizeShared(clusterMap *cluster.Map, partitions []uint32) (rows []summaryRow, revocationVersions []uint64) {
 	round := a.openRound
 	if round == nil || round.clusterMap != clusterMap {
-		round = &summaryRound{clusterMap: clusterMap}
+		round = &summaryRound{clusterMap: clusterMap, revocationVersions: make([]uint64, len(clusterMap.Servers))}
 		a.openRound = round
 		a.env.Go(func() { a.runSummaryRound(round) })
 	}
 	round.partitions = append(round.partitions, partitions...)
 	if a.waitForRound(round); round.rows == nil {
-		return nil
+		return nil, nil
 	}
-	rows := make([]summaryRow, len(partitions))
+	rows = make([]summaryRow, len(partitions))
 	for index, partition := range partitions {
 		row, _ := slices.BinarySearch(round.partitions, partition)
 		rows[index] = round.rows[row]
 	}
-	return rows
+	return rows, round.revocationVersions
 }
 
 func (a *Agent) waitForRound(round *summaryRound) {
@@ -275,7 +282,7 @@ func (a *Agent) runSummaryRound(round *summaryRound) {
 	a.lastRound = round
 	rule := sourceRule{Thresholds: round.clusterMap.Thresholds(), allowsRecovering: !a.usesOnlyActiveSources}
 	isSufficient := func(_ uint32, row summaryRow) bool { return !row.awaitsSources(rule) }
-	if round.rows = a.collectSummaries(round.clusterMap, round.partitions, isSufficient); a.lastRound == round {
+	if round.rows = a.collectSummaries(round.clusterMap, round.partitions, isSufficient, round.revocationVersions); a.lastRound == round {
 		a.lastRound = nil
 	}
 	for _, signal := range round.waiters {

@@ -29,6 +29,10 @@ func init() {
 			Old: "range list.Sites", New: "range list.Sites[:0]",
 		},
 		{
+			Name: "list-is-compressed-beside-the-previous-release", File: directory + "/revoke.go", Test: "TestCompressionIsRefusedBesideThePreviousRelease",
+			Old: "if result.runsPreviousRelease &&", New: "if false &&",
+		},
+		{
 			Name: "bundle-has-several-lists", File: directory + "/bundle.go", Test: "TestBundleHasOneRevocationDocument",
 			Old: "!list.IsSingleDocument()", New: "false",
 		},
@@ -44,5 +48,17 @@ func init() {
 		Name: "short-deadline-confirms-for-all-callers", File: "internal/coordinator/trust.go", IsBeyondSeeds: true,
 		Test: "TestShortDeadlineShortensOnlyItsOwnWaitForAgents", TestPackage: "./internal/coordinator",
 		Old: "if isQuorum(check.hasAnswered)", New: "if a.isCounted = check.hasAnswered; isQuorum(a.isCounted)",
+	}, {
+		Name: "poll-ignores-a-missing-revocation", File: "internal/repair/remote/exchange.go", IsBeyondSeeds: true,
+		Test: "TestPollRefusesARecoveringServerThatLacksARevocation", TestPackage: "./internal/repair/remote",
+		Old: "expected.CountMissing(actual); count > 0", New: "expected.CountMissing(actual); count < 0",
+	}, {
+		Name: "source-with-another-list-counts", File: "internal/repair/catchup.go", IsBeyondSeeds: true,
+		Test: "TestAgentThatLacksARevocationActivatesNoServer",
+		Old:  "!slices.Contains(heldVersions, revocationVersions[server])", New: "!slices.Contains(heldVersions, revocationVersions[server]) && false",
+	}, {
+		Name: "missing-revocation-hides-a-position", File: "internal/repair/positions.go", IsBeyondSeeds: true,
+		Test: "TestAgentSavesThePositionOfAServerThatLacksARevocation",
+		Old:  "if reply == nil {", New: "if pollErr != nil {",
 	}})
 }

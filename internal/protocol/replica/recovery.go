@@ -40,6 +40,7 @@ func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request 
 		reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), Summaries: r.partitions[control.Partitions[0]].summarizeBuckets()}
 	case request.Kind == wire.KindSummarize && !control.IsByBucket:
 		reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), Summaries: make([]wire.Summary, len(control.Partitions))}
+		reply.Control.RevocationVersion = r.Revocations().GetVersion()
 		for position, index := range control.Partitions {
 			reply.Control.Summaries[position] = r.summarizePartition(index)
 		}

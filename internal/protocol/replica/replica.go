@@ -155,7 +155,7 @@ func (r *Replica) Handle(now time.Duration, role pki.Role, request *wire.Request
 	if isPermitted(role, request.Kind) {
 		status = r.executeRequest(now, role, request, responder, s)
 	}
-	if role == pki.RoleAdmin && reply.Control != nil {
+	if role == pki.RoleAdmin && reply.Control != nil && request.Kind != wire.KindSummarize {
 		r.hideUnsavedRevocations(reply.Control)
 	}
 	if role != pki.RoleAdmin && reply.Control != nil && len(reply.Control.SignedRevocations) > 0 && !r.Revocations().IsSingleDocument() {

@@ -232,7 +232,7 @@ type ControlReply struct {
 
 	SignedMap         []byte // Exchange: the server's map, if it is newer than Request.Map
 	SignedRevocations []byte // Exchange: the server's list, if it is newer than the sender's
-	RevocationVersion uint64 // Exchange, Status
+	RevocationVersion uint64 // Exchange, Status; Summarize of partitions, where release 0.3.0 sends 0
 
 	Server      ServerStatus // Status
 	Accusations []Accusation // Status: the sums of those that clients have sent

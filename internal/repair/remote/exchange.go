@@ -23,7 +23,7 @@ func GetServers(clusterMap *cluster.Map) []cluster.Server {
 
 // PollServer returns server's Status reply, after bringing whichever side
 // is behind up to date on the map and the revocation list. It fails for a server that
-// awaits activation and still lacks a revocation, so that no catch-up starts. control may be nil.
+// awaits activation and still lacks a revocation, so that no catch-up starts, and then returns the reply too. control may be nil.
 func (c *Caller) PollServer(server cluster.Server, control *wire.ControlRequest) (*wire.Reply, error) {
 	store := c.env.Store()
 	status, err := c.Call(server, &wire.Request{Kind: wire.KindStatus, Map: store.Map().ID(), Control: control})
@@ -42,9 +42,7 @@ func (c *Caller) PollServer(server cluster.Server, control *wire.ControlRequest)
 		return nil, err
 	}
 	if counts := &status.Control.Server; (counts.RecoveringCount > 0 || counts.IncompleteCount > 0) && cluster.CanMergeRevocations(reply) {
-		if err := c.ensureRevocations(server, reply); err != nil {
-			return nil, err
-		}
+		return status, c.ensureRevocations(server, reply)
 	}
 	return status, nil
 }

@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+// unmergeableEntryCount entries make two lists exceed the size of a union.
+const unmergeableEntryCount = 100_000
+
+// signRevocations returns a list of serial and sharedCount further serials.
+func (s *script) signRevocations(version uint64, sharedCount int, serial string) *cluster.Revocations {
+	spec := cluster.Revocations{Version: version, Serials: []string{serial}}
+	for index := range sharedCount {
+		spec.Serials = append(spec.Serials, fmt.Sprintf("%024x", index))
+	}
+	list, err := cluster.SignRevocations(spec, signingKey)
+	s.require(err == nil, "sign the list: %v", err)
+	return list
+}
+
+func installRevocations(list *cluster.Revocations, servers ...*server) {
+	for _, server := range servers {
+		server.callDirectly(pki.RoleAdmin, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: list.Signed()}})
+	}
+}
+
+func (s *script) startAgentWithRevocations(options repair.Options, list *cluster.Revocations) {
+	_, err := s.startAgent(options).store.InstallRevocations(list.Signed())
+	s.require(err == nil, "install the agent's list: %v", err)
+}
+
+func TestAgentThatLacksARevocationActivatesNoServer(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	latest, target, sources := s.writeToAll(), s.servers[0], s.servers[1:10]
+	target.crash(true)
+	confirmed := s.signRevocations(1, 0, "stolen")
+	installRevocations(confirmed, sources...)
+	target.start()
+	s.interruptLink(dropMessage, link{to: sources, kinds: []wire.Kind{wire.KindExchange}}) // as a slow download
+	s.startDefaultAgent()
+	lacksRevocation := func() bool { return s.isServing(target)() && confirmed.CountMissing(target.replica.Revocations()) > 0 }
+	s.requireNever("the server answers clients without the revocation", lacksRevocation)
+	s.removeAllRules()
+	s.requireNever("the server answers clients without the revocation", lacksRevocation)
+	s.requireRecovery(latest)
+}
+
+func TestAgentWithTheListOfAMinorityActivatesNoServer(t *testing.T) {
+	for _, minorityVersion := range []uint64{1, 3} {
+		s := newDefaultSizeScript(t)
+		s.writeToAll()
+		target, minorityList := s.servers[0], s.signRevocations(minorityVersion, unmergeableEntryCount, "other")
+		installRevocations(s.signRevocations(2, unmergeableEntryCount, "stolen"), s.servers[1:10]...)
+		installRevocations(minorityList, target)
+		target.crash(true)
+		target.start()
+		s.startAgentWithRevocations(repair.Options{PollInterval: 4 * time.Second}, minorityList) // Each poll verifies megabytes.
+		s.require(!s.runUntil(6*time.Second, s.isServing(target)), "the server answers clients with the minority's list of version %d", minorityVersion)
+	}
+}
+
+func TestAgentSavesThePositionOfAServerThatLacksARevocation(t *testing.T) {
+	s, positions := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 2}), positionTable{}
+	target, confirmed := s.servers[0], s.signRevocations(2, unmergeableEntryCount, "stolen")
+	installRevocations(confirmed, s.servers[1:10]...)
+	installRevocations(s.signRevocations(1, unmergeableEntryCount, "other"), target)
+	target.crash(true)
+	target.start()
+	activatePartition([]*server{target}, s.initialMap.GetPartition(s.record.id))
+	s.startAgentWithRevocations(repair.Options{Positions: positions}, confirmed)
+	s.writeToAll()
+	expected := target.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.Position.Current
+	s.waitUntil("the agent saves the position", func() bool { return positions[target.ID].Current == expected })
+	s.require(!s.areAllServersActive(), "the server is active without the revocation")
+}
