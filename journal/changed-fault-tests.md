@@ -275,8 +275,9 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 | fd8850e | The test of a full audit pipe was replaced, and another waits for a correction. | Stricter, and as strict (clients10). The first no longer covers corrections. |
 | fd517ca | Two mutations of disk positions follow the code. | Stricter, and as strict (recovery9, core10) |
 | bc6aca5 | The checker [counts an ignored server's copy toward a late result](bug-late-store-completes-after-a-loss.md). | **Weaker** (recovery11): it requires no sync of that copy, and counts a server that any recovery has ignored. **Undone.** |
-| The fix of simulator-21 | The checker [counts the second loss of a returned version](bug-write-below-a-version-after-recover.md). It accepts more runs. | No tester's verdict |
-| 0652835, 5654b78 | Two expected failures became passing tests. | 5654b78 is stricter (recovery11). The other has no tester's verdict. |
+| The fix of simulator-21 | The checker [counts the second loss of a returned version](bug-write-below-a-version-after-recover.md). It accepts more runs. | Accepted (core12): it excuses only losses that T6 allows, and its test bounds it on both sides. It does not check why the last copy vanished. |
+| 0652835, 5654b78 | Two expected failures became passing tests. | Both are stricter (core12, recovery11). |
+| e887d5f | A test of the shard's format replaced an expected failure that no refusal could pass. | Acceptable, but **narrower** (tools12): it runs no undo, and missed tools12-3. |
 
 ## What the simulator still allows
 

@@ -51,6 +51,9 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | core10 | f2be897 | The core; only nine runs | 2 | An agent detects nine old disks. |
 | clients10 | f2be897 | Clients, and histories, with earlier testers' checkers | 0 | 159,505 requests behind nginx; 66,797 recorded operations beside liars and faults |
 | tools10 | f2be897 | Import and restore; fixes of import8 and restore9 | 6 | 222 undos in 155 seeds; the fixed parts of KB12, KB13 and KB15 |
+| recovery11 | About 807e65f | Fixes after f2be897; only read | 0 | |
+| core12 | d6734d9 | The core; fixes after f2be897 | 5 | 205,948 operations in 36 recoveries, 18 changes of membership and a soak with two liars |
+| tools12 | d6734d9 | The operator's commands; fixes of tools10 and keys8 | 8 | 33,376 operations and 36 restored exports during upgrades; 26 revocations beside both releases |
 
 No tester has reported a trial of the fixes after f2be897, and those of gateway8 ran only under general load.
 The final code has had neither an independent check of a history, nor the 30-minute soak, nor a million seeds.
@@ -88,6 +91,8 @@ Each range was new. Every failure has a file `bug-*.md`.
 | 133000000 | 40,000 that lose a group, half with `--patches` | f2be897 | 2 histories that were not linearizable and 1 false suspect, with the causes of simulator-20, -21 and -30 |
 | 135000000 | 7,968 such seeds | With the fixes of simulator-30 and -33 | 1 history that was not linearizable, which passes with the fixes of simulator-20 and -21 |
 | 138000000 | 16,000 such seeds | 807e65f with the fixes of simulator-20 and -21 | 1 false suspect and 1 stall, both open |
+| 136000000, 139000000 | 21,500 | Up to 622d9d8 | 0 |
+| 141000000 to 143000000 | 28,500 | With the fixes of core10 and of simulator-22 to -37 | 0 |
 
 From 106000000 on, a range has gaps.
 
@@ -122,7 +127,7 @@ They come from reading or from a single observation.
 | Storage | A supervisor that restarts a server resets its 5 minutes of waiting for a manifest. |
 | Import | Nobody has tried two interrupted undos, disputes under faults of servers, or an importer of release 0.3.0 after a confirmation or writes with request IDs. |
 | Recovery | `recover --ignore` records nothing if no partition is affected. A second recovery, a reverted change or a return on release 0.3.0 may end an ignored server's minimum epoch. |
-| Recovery | The allowance for long round trips may fail if one server is near. `HasSpaceForMap` ignores hidden quotas. `settle`, `cluster apply` or a partial catch-up may hide old disks as in core10-1. |
+| Recovery | The allowance for long round trips may fail if one server is near. `HasSpaceForMap` ignores hidden quotas. |
 | Restore | `restore --overwrite` silently skipped a keyless deletion of an undecryptable record (seen once). A clock that is set back may hide an unfinished restore. |
 | Import | A chain of moves into a disputed chart, or confirming only one of two swapped charts, may leave a resource in no chart while a conflict is open. |
 | Keys | `--compress-list` is accepted beside a server of release 0.3.0. Deltas have not run beside liars. |
