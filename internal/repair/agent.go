@@ -153,7 +153,7 @@ func (a *Agent) watchServer(server cluster.Server, watch *watch) {
 				watch.catchUp.deliveredVersion = offeredVersion
 			}
 		} else {
-			if watch.status != nil && a.env.Err() == nil {
+			if (watch.status != nil || errors.Is(err, cluster.ErrInvalidUpdate)) && a.env.Err() == nil {
 				a.logger.Warn("server is unreachable", "server", server.ID, "error", err)
 			}
 			watch.status, watch.openProposals = nil, nil

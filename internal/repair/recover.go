@@ -139,6 +139,10 @@ func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, e
 			return r.summary, fmt.Errorf("ignored server %q is not in the cluster map", id)
 		}
 	}
+	// The servers would be activated with this host's list.
+	if err := r.CheckMergeableRevocations(r.serversWithOtherLists); err != nil {
+		return r.summary, err
+	}
 	partitions := r.findAffectedPartitions()
 	if len(partitions) > 0 && !options.IsDryRun {
 		// From now on, the epoch of a data directory shows whether it takes part.

@@ -60,5 +60,13 @@ func init() {
 		Name: "missing-revocation-hides-a-position", File: "internal/repair/positions.go", IsBeyondSeeds: true,
 		Test: "TestAgentSavesThePositionOfAServerThatLacksARevocation",
 		Old:  "if reply == nil {", New: "if pollErr != nil {",
+	}, {
+		Name: "recover-ignores-an-unmerged-list", File: "internal/repair/recover.go", IsBeyondSeeds: true,
+		Test: "TestRecoverRefusesAListThatItCannotMerge",
+		Old:  "r.CheckMergeableRevocations(r.serversWithOtherLists)", New: "r.CheckMergeableRevocations(nil)",
+	}, {
+		Name: "agent-hides-a-missing-revocation", File: "internal/repair/agent.go", IsBeyondSeeds: true,
+		Test: "TestAgentLogsWhyItActivatesNoServer",
+		Old:  "watch.status != nil || errors.Is(err, cluster.ErrInvalidUpdate)", New: "watch.status != nil",
 	}})
 }

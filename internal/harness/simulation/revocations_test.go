@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"fmt"
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,4 +81,31 @@ func TestAgentSavesThePositionOfAServerThatLacksARevocation(t *testing.T) {
 	expected := target.callDirectly(pki.RoleRepair, wire.Request{Kind: wire.KindStatus}).Control.Position.Current
 	s.waitUntil("the agent saves the position", func() bool { return positions[target.ID].Current == expected })
 	s.require(!s.areAllServersActive(), "the server is active without the revocation")
+}
+
+func TestRecoverRefusesAListThatItCannotMerge(t *testing.T) {
+	for _, restoredVersion := range []uint64{1, 3} {
+		s := newDefaultSizeScript(t)
+		s.writeToAll()
+		emptied, restoredList := s.servers[:7], s.signRevocations(restoredVersion, unmergeableEntryCount, "other")
+		installRevocations(s.signRevocations(2, unmergeableEntryCount, "stolen"), s.servers[7:10]...)
+		wipeDisks(emptied...)
+		_, err := s.adminStore.InstallRevocations(restoredList.Signed())
+		s.require(err == nil, "install the administrator's list: %v", err)
+		_, err = s.runRecoverForSummary()
+		s.require(err != nil && strings.Contains(err.Error(), "cert revoke"), "recover returned %v, expected an error that names cert revoke", err)
+		s.require(!s.isServing(emptied...)(), "a server answers clients without the revocation")
+	}
+}
+
+func TestAgentLogsWhyItActivatesNoServer(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	target, confirmed := s.servers[0], s.signRevocations(2, unmergeableEntryCount, "stolen")
+	installRevocations(confirmed, s.servers[1:10]...)
+	installRevocations(s.signRevocations(1, unmergeableEntryCount, "other"), target)
+	target.crash(true)
+	target.start()
+	var log strings.Builder
+	s.startAgentWithRevocations(repair.Options{Logger: slog.New(slog.NewTextHandler(&log, nil))}, confirmed)
+	s.waitUntil("the agent logs the remedy", func() bool { return strings.Contains(log.String(), "cert revoke") })
 }

@@ -115,3 +115,25 @@ func (c *Caller) ExchangeMapsWithRequired(servers []cluster.Server, isRequired f
 	}
 	return replies
 }
+
+// CheckMergeableRevocations downloads the lists of servers, and fails if one has signed entries that this host's list cannot take in.
+func (c *Caller) CheckMergeableRevocations(servers []cluster.Server) (err error) {
+	store := c.env.Store()
+	c.RunFanOut(FanOut{
+		Servers: servers,
+		GetRequest: func(int) *wire.Request {
+			return &wire.Request{Kind: wire.KindExchange, Map: store.Map().ID(), Control: &wire.ControlRequest{}}
+		},
+		HandleReply: func(index int, reply *wire.Reply) {
+			if reply == nil {
+				return
+			}
+			list, parseErr := cluster.ParseRevocations(reply.Control.SignedRevocations, store.PublicKey())
+			if parseErr == nil && list.CountMissing(store.Revocations().Merge(list)) > 0 {
+				err = fmt.Errorf("server %s has a revocation list that is too large to merge with this one; repeat `cert revoke` to sign the union", servers[index].ID)
+			}
+		},
+		IsComplete: func() bool { return err != nil },
+	})
+	return err
+}

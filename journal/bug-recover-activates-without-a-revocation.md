@@ -1,0 +1,10 @@
+# `recover` activated servers that lacked a confirmed revocation
+
+- **ID:** tools12-6. **Promises:** K4, K6. **Status:** fixed.
+- **Found by:** a model-run tester of the operator's tools.
+- **Symptom:** The list had 2.5 MB, and four emptied servers had only a restored directory's. `recover` exited with 0, and a revoked workstation read a record.
+- **Cause:** `Revocations.Merge` keeps its own list if the union is too large, and only the agents checked for that.
+- **Fix:** `recover` downloads the list of each server that reports another version. It fails before any change if one has signed entries that the command's list cannot take in.
+- **Test:** `TestRecoverRefusesAListThatItCannotMerge` in internal/harness/simulation; mutation `recover-ignores-an-unmerged-list`. In the reproduction `recover` succeeds after a repeated `cert revoke`, and every server refuses the workstation.
+- **Cost:** Those downloads. One that fails does not stop the recovery.
+- **Failed attempts:** None.
