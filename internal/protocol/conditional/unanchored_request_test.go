@@ -295,3 +295,30 @@ func TestCopyIsFoundBehindAnAbandonedPromise(t *testing.T) {
 		t.Errorf("the repetition with a false condition returned %v, expected success", err)
 	}
 }
+
+func TestRepeatedCreationIsNotRefused(t *testing.T) {
+	errExists := errors.New("the record exists")
+	createRecord := func(current register.ReadResult, successor wire.Version) ([]byte, error) {
+		if !current.Version.IsZero() {
+			return nil, errExists
+		}
+		return formatSuccessor(current, successor)
+	}
+	checkRepetition := func(t *testing.T, laterWriteCount uint64) {
+		env := &atomicRegisters{values: map[wire.RecordID]register.ReadResult{}}
+		_, err := UpdateOnce(env, wire.RecordID{}, 1, createRecord)
+		for index := uint64(0); index < laterWriteCount && err == nil; index++ {
+			_, err = UpdateOnce(env, wire.RecordID{}, 2+index, formatSuccessor)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := UpdateOnce(env, wire.RecordID{}, 1, createRecord); errors.Is(err, errExists) {
+			t.Error("the repetition was refused, although the request has taken effect")
+		}
+	}
+	t.Run("remembered", func(t *testing.T) { checkRepetition(t, 50) })
+	t.Run("forgotten", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "clients12-4", "the repetition was refused", func(t *testing.T) { checkRepetition(t, maxWinnerCount) })
+	})
+}
