@@ -47,10 +47,11 @@ func getSpoolPrefix(file config.Gateway) string {
 }
 
 // openSpool first appends each entry of an earlier run's spool that the log lacks. It must precede every append.
+// What the log does not accept now is replayed before the next entry. Only a spool that cannot be opened or read stays off.
 func (a *auditWriter) openSpool(prefix string) (err error) {
 	spool := &auditSpool{startedAt: time.Now()}
 	defer func() {
-		if err != nil {
+		if a.spool == nil {
 			_, _ = spool.files[0].Close(), spool.files[1].Close() // Either may be nil.
 		}
 	}()
@@ -65,11 +66,11 @@ func (a *auditWriter) openSpool(prefix string) (err error) {
 	if err := a.restoreLines(spool); err != nil {
 		return err
 	}
-	if err := errors.Join(a.file.sync(), spool.saveLines(spool.takeLines()), atomicfile.SyncDirectory(filepath.Dir(prefix))); err != nil {
-		return err
+	if a.file.sync() != nil {
+		a.replayCount = len(a.recentLines)
 	}
 	a.spool = spool
-	return nil
+	return errors.Join(spool.saveLines(spool.takeLines()), atomicfile.SyncDirectory(filepath.Dir(prefix)))
 }
 
 // restoreLines also makes the lines recent, because a rotation that has copied the log may yet truncate it.
@@ -98,11 +99,12 @@ func (a *auditWriter) restoreLines(spool *auditSpool) error {
 	slices.SortStableFunc(a.recentLines, func(x, y recentLine) int { return x.writtenAt.Compare(y.writtenAt) })
 	for index, line := range a.recentLines {
 		a.recentLines[index].writtenAt = time.Now()
-		if isInLog[string(line.text)] {
+		if isInLog[string(line.text)] || a.replayCount > 0 {
 			continue
 		}
-		if err := a.file.writeLine(line.text); err != nil {
-			return err
+		if a.file.writeLine(line.text) != nil {
+			a.replayCount = len(a.recentLines) - index
+			continue
 		}
 		spool.addLine(a.file.endOffset, line.text)
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -169,15 +170,31 @@ func readBatchKeys(c *call, memory *reservation) ([]string, *problem) {
 	return keys, refusal
 }
 
+// skippedValue is a JSON value that takes no memory.
+type skippedValue struct{}
+
+func (*skippedValue) UnmarshalJSON([]byte) error { return nil }
+
+// keyList counts its elements first, because a body of tiny keys would decode to many times its reservation.
+type keyList []string
+
+func (l *keyList) UnmarshalJSON(text []byte) error {
+	var elements []skippedValue
+	if json.Unmarshal(text, &elements) == nil && len(elements) > maxBatchKeyCount {
+		return fmt.Errorf("keys has %d elements, expected 1 to %d", len(elements), maxBatchKeyCount)
+	}
+	return json.Unmarshal(text, (*[]string)(l))
+}
+
 func parseBatchKeys(body []byte) ([]string, *problem) {
 	var request struct {
-		Keys []string `json:"keys"`
+		Keys keyList `json:"keys"`
 	}
 	if err := json.Unmarshal(bytes.TrimPrefix(body, []byte(byteOrderMark)), &request); err != nil {
 		return nil, problemInvalidRequest.withDetail(`expected a JSON body {"keys": ["KEY", ...]}: %v`, err)
 	}
-	if len(request.Keys) == 0 || len(request.Keys) > maxBatchKeyCount {
-		return nil, problemInvalidRequest.withDetail("keys has %d elements, expected 1 to %d", len(request.Keys), maxBatchKeyCount)
+	if len(request.Keys) == 0 {
+		return nil, problemInvalidRequest.withDetail("keys has 0 elements, expected 1 to %d", maxBatchKeyCount)
 	}
 	for index, key := range request.Keys {
 		// encoding/json replaces invalid text with U+FFFD, which would name another record and yield "not found".

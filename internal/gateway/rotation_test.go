@@ -218,3 +218,17 @@ func TestBlockedSpoolRefusesNoEntry(t *testing.T) {
 	}
 	requireEveryEntry(t, "", log)
 }
+
+func TestFullLogAtTheStartKeepsTheSpool(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.log")
+	first := openTestLog(t, path)
+	requireNoError(t, errors.Join(first.openSpool(path+"-spool"), first.append(auditEntry{}), os.Truncate(path, 0)))
+	crashed := openTestLog(t, path)
+	crashed.file.writeFile = func(*os.File, []byte) (int, error) { return 0, errors.New("the disk is full") }
+	_ = crashed.openSpool(path + "-spool") // Run only logs this error.
+	crashed.file.writeFile = (*os.File).Write
+	requireNoError(t, crashed.append(auditEntry{}))
+	requireEveryEntry(t, "", first, crashed)
+	requireNoError(t, errors.Join(os.Truncate(path, 0), openTestLog(t, path).openSpool(path+"-spool")))
+	requireEveryEntry(t, "", first, crashed)
+}

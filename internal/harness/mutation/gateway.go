@@ -61,6 +61,16 @@ func init() {
 			Test: "TestReadsThatTimeOutBehindASlowWriteGetNoLines", TestPackage: gatewayPackage, IsBeyondSeeds: true,
 		},
 		{
+			Name: "audit-start-forgets-unrestored-entries", File: "internal/gateway/audit_spool.go",
+			Old: "a.replayCount = len(a.recentLines) - index", New: "a.replayCount = 0",
+			Test: "TestFullLogAtTheStartKeepsTheSpool", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "batch-decodes-excess-keys", File: "internal/gateway/batch.go",
+			Old: "var elements []skippedValue", New: "var elements []string",
+			Test: "TestExcessKeysAreRefusedWithoutDecoding", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
 			Name: "audit-repeats-durable-lines", File: "internal/gateway/audit.go",
 			Old: "request.isRetained && !request.isDurable.Load()", New: "request.isRetained && err != nil",
 			Test: "TestRetainedEntriesUseFreedSpaceOnce", TestPackage: gatewayPackage, IsBeyondSeeds: true,
