@@ -129,5 +129,25 @@ func init() {
 			Old: "xxh3.Hash(entry.EncodeOtherMembers())", New: "0",
 			Test: "TestOutdatedLineKeepsAChangedEntryMember", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
+		{
+			Name: "update-ends-a-confirmation", File: directory + "merge/other_person.go",
+			Old: "return row.OtherPatients[index].ConfirmingRun", New: "return 0",
+			Test: "TestConfirmationOutlastsAnUpdateOfTheSamePersons", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "confirmation-covers-a-renamed-entry", File: directory + "merge/other_person.go",
+			Old: " || person != row.Person", New: "",
+			Test: "TestConfirmationEndsWhenEitherPersonChanges", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "confirmation-covers-a-changed-person", File: directory + "merge/other_person.go",
+			Old: " || row.Person != m.Ledger.Rows[name].Person", New: "",
+			Test: "TestConfirmationEndsWhenEitherPersonChanges", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "confirmation-covers-any-other-patient", File: directory + "merge/other_person.go",
+			Old: "slices.IndexFunc(row.OtherPatients, other.isSamePatient)", New: "slices.IndexFunc(row.OtherPatients, ChartPatient.isConfirmed)",
+			Test: "TestConfirmationEndsWhenEitherPersonChanges", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
 	})
 }

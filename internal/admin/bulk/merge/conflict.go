@@ -151,6 +151,12 @@ func (m *merger) reportCondition(conflict Conflict) {
 		ledger.Conflicts = append(ledger.Conflicts, conflict)
 		return
 	}
+	m.acceptCondition(conflict, runNumber)
+}
+
+// acceptCondition records that the run with runNumber has accepted conflict.
+func (m *merger) acceptCondition(conflict Conflict, runNumber int64) {
+	ledger := &m.result.Ledger
 	if ledger.AcceptingRuns == nil {
 		ledger.AcceptingRuns = map[Conflict]int64{}
 	}

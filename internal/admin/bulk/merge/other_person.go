@@ -99,11 +99,26 @@ func (m *merger) checkPatient(name fhir.Name) []ChartPatient {
 	for index, other := range others {
 		if other.ConfirmingRun == 0 {
 			conflict := m.newConflict(change, other.Digest, ReasonOtherPerson)
-			m.reportCondition(conflict)
+			if runNumber := m.findConfirmingRun(name, person, other); runNumber != 0 {
+				m.acceptCondition(conflict, runNumber)
+			} else {
+				m.reportCondition(conflict)
+			}
 			others[index].ConfirmingRun = m.result.Ledger.AcceptingRuns[conflict]
 		}
 	}
 	return others
+}
+
+// findConfirmingRun returns the number of the run that confirmed other for the Patient called name, whose entry shows person.
+// It returns 0 if there is none, or if the name or the birth date of either Patient has changed.
+func (m *merger) findConfirmingRun(name fhir.Name, person fhir.Person, other ChartPatient) int64 {
+	row := m.rows[name]
+	index := slices.IndexFunc(row.OtherPatients, other.isSamePatient)
+	if index < 0 || person != row.Person || row.Person != m.Ledger.Rows[name].Person {
+		return 0
+	}
+	return row.OtherPatients[index].ConfirmingRun
 }
 
 // listOtherPatients returns the chart's Patients that are not person. The ledgers supply those that the list no longer shows.
