@@ -48,7 +48,8 @@ func (m *PatientMap) getSourcePatient(sourceID string) SourcePatient {
 	return hashPatientID(sourceID)
 }
 
-func (m *PatientMap) isDuplicate(sourceID string) bool {
+// IsDuplicate reports whether the row of sourceID has a same_as. m may be nil.
+func (m *PatientMap) IsDuplicate(sourceID string) bool {
 	return m.GetSameAs(hashPatientID(sourceID)) != 0
 }
 
@@ -201,7 +202,7 @@ func (m *PatientMap) addRow(row mapRow, targetLines map[SourcePatient]uint32) er
 
 func (m *PatientMap) checkDuplicates(rows []mapRow) error {
 	for _, row := range rows {
-		if m.getPatientID(hashPatientID(row.sameAs)) != row.patientID || m.isDuplicate(row.sameAs) {
+		if m.getPatientID(hashPatientID(row.sameAs)) != row.patientID || m.IsDuplicate(row.sameAs) {
 			return fmt.Errorf(
 				"line %d: same_as is %.64q, expected the source_id of a row with the patient_id %q and no same_as",
 				row.line,

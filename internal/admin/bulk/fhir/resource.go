@@ -139,7 +139,7 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 	if resource.Keys, resource.Patients, err = options.PatientMap.formatKeys(patients, resourceType); err != nil {
 		return Resource{}, err
 	}
-	if resourceType == patientType && options.PatientMap.isDuplicate(id) {
+	if resourceType == patientType && options.PatientMap.IsDuplicate(id) {
 		resource.Keys = nil // the list has the Patient that same_as names
 	}
 	isRewritten := resource.rewriteMedication(members, medication.name)

@@ -160,6 +160,17 @@ func (m *merger) supersedesOtherPerson(row Row, change Change) bool {
 	return mayBeOther(row.Statement) || slices.ContainsFunc(row.Unordered, mayBeOther)
 }
 
+// hidesOtherPerson returns Statement.HidesOtherPerson for change, which supersedes the statements of row.
+func (m *merger) hidesOtherPerson(row Row, change Change) bool {
+	if !m.Ledger.IsDisputed || change.State.Presence == Moved || fhir.ParsePerson(change.Text) != (fhir.Person{}) {
+		return false
+	}
+	return row.HidesOtherPerson || slices.ContainsFunc(append([]Statement{row.Statement}, row.Unordered...), func(statement Statement) bool {
+		isMerged := statement.State.Digest.HasSameContent(row.GetBase())
+		return !isMerged && m.mayBeOtherPerson(newStoredChange(change.Name, statement.State.Digest, statement.Text))
+	})
+}
+
 // needsOwnResolution reports whether a withheld change may be about another person than the one whom a run confirms.
 func (m *merger) needsOwnResolution(name fhir.Name) bool {
 	row := m.rows[name]
@@ -212,9 +223,13 @@ func (m *merger) decideIdentity() {
 }
 
 // receivesOtherPerson reports whether the list or its ledgers name only other people than one of m.IncomingPersons.
-// If the export has a Patient for the list, the merge of that Patient decides instead.
+// If the export has a Patient for the list, the merge of that Patient decides instead, unless only the ledgers have a person for it.
 func (m *merger) receivesOtherPerson() bool {
-	if len(m.IncomingPersons) == 0 || slices.ContainsFunc(m.Changes, func(change Change) bool { return change.Text != nil }) {
+	hasKnownPerson := slices.ContainsFunc(m.IncomingPersons, func(person fhir.Person) bool { return person != fhir.Person{} })
+	isDecisive := func(change Change) bool {
+		return change.Text != nil && (!hasKnownPerson || fhir.ParsePerson(change.Text) != fhir.Person{})
+	}
+	if len(m.IncomingPersons) == 0 || slices.ContainsFunc(m.Changes, isDecisive) {
 		return false
 	}
 	var listed []fhir.Person
@@ -261,7 +276,7 @@ func (m *merger) isReassignedPatient(name fhir.Name) bool {
 func (m *merger) hasContradictingRow() bool {
 	for name, row := range m.rows {
 		isOpen := func(other ChartPatient) bool { return other.ConfirmingRun == 0 }
-		if !row.State.Digest.IsZero() && slices.ContainsFunc(row.OtherPatients, isOpen) {
+		if row.HidesOtherPerson || !row.State.Digest.IsZero() && slices.ContainsFunc(row.OtherPatients, isOpen) {
 			return true
 		}
 		for _, statement := range append([]Statement{row.Statement}, row.Unordered...) {

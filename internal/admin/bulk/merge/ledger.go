@@ -66,6 +66,9 @@ type Statement struct {
 	IsRemapped bool   // the patient map implies the state, and no export has it
 	// IsContradicted means that an export which arrived after this unordered statement had the row's state again.
 	IsContradicted bool
+	// HidesOtherPerson means that this state of a Patient has no name or birth date, or is its removal, and has
+	// superseded an unmerged version of another person. It is a ReasonPatientReplaced until an operator resolves it.
+	HidesOtherPerson bool
 	// TargetCharts is the Checks.TargetCharts of a move that was withheld, for the runs that have no patient map.
 	TargetCharts []string
 }

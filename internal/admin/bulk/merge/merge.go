@@ -42,7 +42,7 @@ type Checks struct {
 	TargetCharts  []string
 	IsVacated     bool               // the patient map moves a row out of the list, and gives its chart to no patient
 	OutdatedNames map[fhir.Name]bool // of the export's resources of which the ledgers have a newer state
-	// IncomingPersons has the Row.Person of each Patient that the patient map moves to this list from another.
+	// IncomingPersons has the Row.Person of each present or former Patient of another list that the patient map puts in this one.
 	IncomingPersons []fhir.Person
 	// TakenMedications have a TakeSource in their own records. StaleMedications differ from those for another cause.
 	TakenMedications, StaleMedications []fhir.Name

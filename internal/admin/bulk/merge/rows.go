@@ -30,7 +30,8 @@ func (m *merger) recordChanges() {
 			m.rows[name] = row
 			continue
 		case !change.IsUnordered:
-			if IsPatientKey(m.Key) && m.supersedesOtherPerson(row, change) {
+			statement.HidesOtherPerson = m.hidesOtherPerson(row, change)
+			if IsPatientKey(m.Key) && m.supersedesOtherPerson(row, change) || statement.HidesOtherPerson != row.HidesOtherPerson {
 				row.DisputeRun = m.RunNumber
 			}
 			if m.Identity == IdentityDisputed && change.State.Presence == Moved {
@@ -82,7 +83,7 @@ func (m *merger) mergeRow(name fhir.Name) {
 		m.bases[name] = unknownBase // the move and the removal have the same digest
 	}
 	isMerged := m.bases[name] == change.Digest || !isStated && m.bases[name].IsSameVersion(change.Digest)
-	if !isMerged {
+	if isMerged = isMerged && !row.HidesOtherPerson; !isMerged {
 		m.mergeResource(change, isStated)
 	}
 	m.recordPerson(change)
@@ -92,7 +93,7 @@ func (m *merger) mergeRow(name fhir.Name) {
 		row.IsWithheld = isWithheld
 	})
 	// A text that only the ledger has must stay until the write has succeeded.
-	if isMerged || !change.isStored && m.bases[name] == change.Digest {
+	if isMerged || !change.isStored && m.bases[name] == change.Digest && !m.rows[name].HidesOtherPerson {
 		m.updateRow(name, func(row *Row) { row.Text = nil })
 	}
 	if len(row.Unordered) > 0 {
@@ -117,7 +118,7 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	hasSameEdit := change.Text != nil && stored.HasSameContent(target) && stored.Meta == base.Meta && !isVersion(stored, base)
 	isKeptWithheld := m.Identity == IdentityConfirmed && m.Resolutions[m.newConflict(change, stored, ReasonWithheld)] == KeepStored
 	switch {
-	case entry != nil && m.contradictsRecordedPerson(change.Name, change.Text): // even if the entry agrees
+	case m.rows[change.Name].HidesOtherPerson, entry != nil && m.contradictsRecordedPerson(change.Name, change.Text): // even if the entry agrees
 		resolution = resolve(ReasonPatientReplaced)
 	case isVersion(stored, target) && !awaitsText && !hasOwnPrecision(entry, base, target), hasSameEdit:
 		m.updateRow(change.Name, func(row *Row) { row.IsRetracted = entry == nil })
@@ -151,6 +152,7 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	}
 	if resolution != Unresolved {
 		m.bases[change.Name] = target
+		m.updateRow(change.Name, func(row *Row) { row.HidesOtherPerson = false })
 	}
 }
 

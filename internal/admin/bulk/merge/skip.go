@@ -21,7 +21,7 @@ func skipList(input Input, reason Reason) Result {
 func (m *merger) reportSkippedList(reason Reason) {
 	needsList := len(m.Ledger.Intents) > 0 || m.result.Ledger.Truncated.Sequence != 0
 	for _, row := range m.rows {
-		needsList = needsList || !row.State.Digest.IsZero() || len(row.Unordered) > 0 || !row.GetBase().IsZero()
+		needsList = needsList || !row.State.Digest.IsZero() || len(row.Unordered) > 0 || !row.GetBase().IsZero() || row.HidesOtherPerson
 	}
 	if needsList {
 		m.reportCondition(m.newListConflict(reason))

@@ -42,7 +42,7 @@ func (m *merger) recordSteps(previousRows map[fhir.Name]Row, previousBases map[f
 		previous, hadRow := previousRows[name]
 		step := Step{Key: m.Key, Name: name, RunNumber: m.RunNumber, Base: previousBases[name], NextBase: m.bases[name]}
 		if step.Base == step.NextBase && row.RunNumber == previous.RunNumber && row.State == previous.State &&
-			slices.EqualFunc(row.Unordered, previous.Unordered, isSameState) {
+			row.HidesOtherPerson == previous.HidesOtherPerson && slices.EqualFunc(row.Unordered, previous.Unordered, isSameState) {
 			continue
 		}
 		if row.RunNumber < m.RunNumber {

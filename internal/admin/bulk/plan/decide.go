@@ -46,7 +46,7 @@ func (p *Plan) DecideChanges(ctx context.Context, history History) (Comparison, 
 }
 
 func (p *Plan) decideResource(group *resourceGroup) error {
-	if err := p.decideLegacyEntries(group); err != nil {
+	if err := cmp.Or(p.decideLegacyEntries(group), p.decideFormerPersons(group)); err != nil {
 		return err
 	}
 	var decision item
@@ -121,6 +121,19 @@ func (p *Plan) checkMedicationCopies(group *resourceGroup) error {
 			err = p.addToList(row.keys[0], group.name, item{kind: kindStaleMedication}, 0)
 		}
 		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decideFormerPersons makes a Patient's list compare its former persons, until that list's ledger has its own person for it.
+func (p *Plan) decideFormerPersons(group *resourceGroup) error {
+	for _, former := range group.formerPersons {
+		if slices.Contains(group.personKeys, former.keys[0]) {
+			continue
+		}
+		if err := p.addToList(former.keys[0], "", item{kind: kindIncomingPerson, text: former.text}, 0); err != nil {
 			return err
 		}
 	}

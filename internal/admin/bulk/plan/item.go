@@ -25,15 +25,17 @@ const (
 	kindTakenMedication
 	kindStaleMedication
 	kindIncomingPerson // its text is from encodePerson
+	kindFormerPerson   // the same for a Patient that has left its list; keys has the list that the patient map gives it
 )
 
 type itemFlags uint8
 
 const (
-	flagLegacy   itemFlags = 1 << iota // see merge.Row
-	flagRemapped                       // see Plan.mayBeRemapped
-	flagVacated                        // see merge.Checks.IsVacated
-	flagListed                         // a removal of this row's resource would remove an entry
+	flagLegacy    itemFlags = 1 << iota // see merge.Row
+	flagRemapped                        // see Plan.mayBeRemapped
+	flagVacated                         // see merge.Checks.IsVacated
+	flagListed                          // a removal of this row's resource would remove an entry
+	flagHasPerson                       // the row has a Person, and its Patient has not moved to another list
 )
 
 // item is the value of a sorter's entry. The entry's key has the resource's name.

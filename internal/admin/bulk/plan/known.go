@@ -33,6 +33,9 @@ func (p *Plan) AddLedger(key string, ledger merge.Ledger) error {
 		if row.IsLegacy {
 			recorded.flags |= flagLegacy
 		}
+		if row.Person != (fhir.Person{}) && row.State.Presence != merge.Moved {
+			recorded.flags |= flagHasPerson
+		}
 		if err := p.byName.Add(spill.Entry{Key: string(name), Value: recorded.encode()}); err != nil {
 			return err
 		}
@@ -64,8 +67,24 @@ func (p *Plan) addIncomingPerson(id string, person fhir.Person) error {
 	if id == "" {
 		return nil
 	}
-	return p.addToList("Patient/"+id+"/Patient", "", item{kind: kindIncomingPerson, text: encodePerson(person)}, 0)
+	return p.addToList(formatPatientKey(id), "", item{kind: kindIncomingPerson, text: encodePerson(person)}, 0)
 }
+
+// addFormerPerson passes person, whose Patient has left the list with key, to decideFormerPersons.
+func (p *Plan) addFormerPerson(key string, name fhir.Name, person fhir.Person) error {
+	patientMap, sourceID := p.Options.PatientMap, path.Base(string(name))
+	if person == (fhir.Person{}) || patientMap.IsDuplicate(sourceID) {
+		return nil
+	}
+	id := patientMap.GetChartID(sourceID)
+	former := item{kind: kindFormerPerson, keys: []string{formatPatientKey(id)}, text: encodePerson(person)}
+	if id == "" || former.keys[0] == key {
+		return nil
+	}
+	return p.byName.Add(spill.Entry{Key: string(name), Value: former.encode()})
+}
+
+func formatPatientKey(id string) string { return "Patient/" + id + "/Patient" }
 
 // HasPatientIDs reports whether the run says which chart each patient has.
 // A run without resources needs no patient map, so the absence of one says nothing.
@@ -83,7 +102,7 @@ func (p *Plan) checkPatientMap(key string, name fhir.Name, row merge.Row) error 
 		return p.addIncomingPerson(patientMap.GetChartID(path.Base(string(name))), row.Person)
 	}
 	if state.Presence != merge.Present {
-		return nil
+		return p.addFormerPerson(key, name, row.Person)
 	}
 	patient := state.Patient
 	if state.SameAs != 0 && !patientMap.HasPatient(patient, key) {
@@ -144,6 +163,8 @@ type resourceGroup struct {
 	listedKeys         []string            // of the rows with flagListed
 	remappedKeys       []string            // of the rows with flagRemapped
 	legacyKeys         []string            // of the legacy entries that have no ledger row
+	personKeys         []string            // of the rows with flagHasPerson
+	formerPersons      []*item             // of kindFormerPerson
 	hasLegacyRow       bool
 	medicationRows     []*item // the ledger rows, if the resource is a Medication
 }
@@ -153,6 +174,10 @@ func (g *resourceGroup) addItem(next *item, position fhir.Position, problems *fh
 		if !slices.Contains(g.keys, next.keys[0]) {
 			g.legacyKeys = append(g.legacyKeys, next.keys[0])
 		}
+		return
+	}
+	if next.kind == kindFormerPerson {
+		g.formerPersons = append(g.formerPersons, next)
 		return
 	}
 	g.keys = append(g.keys, next.keys...)
@@ -167,6 +192,9 @@ func (g *resourceGroup) addItem(next *item, position fhir.Position, problems *fh
 		}
 		if next.flags&flagRemapped != 0 {
 			g.remappedKeys = append(g.remappedKeys, next.keys...)
+		}
+		if next.flags&flagHasPerson != 0 {
+			g.personKeys = append(g.personKeys, next.keys...)
 		}
 		if next.flags&flagListed != 0 {
 			g.listedKeys = append(g.listedKeys, next.keys...)

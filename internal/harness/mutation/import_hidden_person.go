@@ -1,0 +1,38 @@
+package mutation
+
+// These mutations break the comparisons of a person whom the export does not name.
+func init() {
+	const directory, testPackage = "internal/admin/bulk/", "./internal/admin/bulk"
+	addMutations([]Mutation{
+		{
+			Name: "nameless-state-ends-a-dispute", File: directory + "merge/rows.go",
+			Old: "= m.hidesOtherPerson(row, change)", New: "= false",
+			Test: "TestStateWithoutANameEndsNoDispute", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "skipped-list-ignores-a-hidden-person", File: directory + "merge/identity.go",
+			Old: "if row.HidesOtherPerson || ", New: "if ",
+			Test: "TestStateWithoutANameEndsNoDispute", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "resolution-releases-a-hidden-person", File: directory + "merge/rows.go",
+			Old: " || statement.HidesOtherPerson != row.HidesOtherPerson", New: "",
+			Test: "TestResolutionOfAStateWithoutANameReleasesNothingOfTheOtherPerson", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "former-patient-is-not-compared", File: directory + "plan/known.go",
+			Old: "return p.addFormerPerson(key, name, row.Person)", New: "return nil",
+			Test: "TestWrongMapIsComparedWithAFormerPatient", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "nameless-patient-disables-the-comparison", File: directory + "merge/identity.go",
+			Old: "(!hasKnownPerson ||", New: "(true || !hasKnownPerson ||",
+			Test: "TestWrongMapIsComparedWithAFormerPatient", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "former-duplicate-disputes-its-chart", File: directory + "plan/known.go",
+			Old: " || patientMap.IsDuplicate(sourceID)", New: "",
+			Test: "TestFormerPatientDisputesNoChartOfACorrectMap", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+	})
+}
