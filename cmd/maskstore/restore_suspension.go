@@ -21,7 +21,7 @@ func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bul
 	if err != nil {
 		return err
 	}
-	if configuration.Admin == nil || options.IsDryRun || len(options.Keys)+len(options.Prefixes) > 0 {
+	if configuration.Admin == nil || options.IsDryRun {
 		_, err := restore()
 		return err
 	}
@@ -31,8 +31,9 @@ func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bul
 	}
 	defer connection.Close()
 	a := &administration{connection, command, configuration}
+	hasSelection := len(options.Keys)+len(options.Prefixes) > 0
 	a.RunTask(func() {
-		if a.refreshMap(); a.Store().Map().Recovery.CountSuspendedPartitions() == 0 {
+		if a.refreshMap(); !hasSelection && a.Store().Map().Recovery.CountSuspendedPartitions() == 0 {
 			err = repair.SuspendEmptyCluster(a, a.publishInTurn, func() (bool, error) { return a.hasValue(options.Timeout) })
 		}
 	})
@@ -40,7 +41,8 @@ func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bul
 		return err
 	}
 	suspended := a.Store().Map()
-	if suspended.Recovery.CountSuspendedPartitions() == 0 {
+	isForeign := suspended.Recovery.IsAwaitingRestore() && source.Summary.ClusterID != suspended.ClusterID
+	if suspended.Recovery.CountSuspendedPartitions() == 0 || hasSelection && !isForeign {
 		_, err := restore()
 		return err
 	}
@@ -48,6 +50,9 @@ func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bul
 		return err
 	}
 	counts, err := restore()
+	if hasSelection {
+		return err
+	}
 	if err == nil {
 		err = saveRestore(configuration, suspended, source.Summary.Header, true)
 	}

@@ -22,6 +22,18 @@ func TestShardWithAConfirmationKeepsTheDisputeFormat(t *testing.T) {
 	}
 }
 
+// Release 0.3.0 would drop Ledger.AcceptingRuns, without which an undo keeps the acceptance.
+func TestShardWithAnAcceptedConflictHasTheDisputeFormat(t *testing.T) {
+	c := newMemoryCluster(t)
+	patient := `{"link":[{"type":"replaces","other":{"reference":"Patient/1"}}],` + formatPatient(0, "A", 1940)[1:]
+	c.checkConflicts(c.newImport("north", patient), merge.ReasonPatientMerged)
+	c.checkPatientShardFormat("north", stateFormat)
+	c.resolveAll(merge.KeepStored)
+	c.checkPatientShardFormat("north", disputeStateFormat)
+	c.checkUndo("north-2", 1)
+	c.checkPatientShardFormat("north", stateFormat)
+}
+
 func (c *testCluster) checkPatientShardFormat(source string, expected byte) {
 	c.t.Helper()
 	record, err := c.records.Read(c.t.Context(), formatShardKey(source, plan.GetShard(patientKey)))

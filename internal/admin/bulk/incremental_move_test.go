@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/bulk/merge"
@@ -39,4 +40,41 @@ func TestOutdatedLineKeepsAChangedEntryMember(t *testing.T) {
 	c.checkLists("latex", "soy")
 	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts...))
 	c.checkLists("", "soy")
+}
+
+func TestTakeSourceChangesNoDisputedChartWhateverTheReason(t *testing.T) {
+	for name, openConflict := range map[string]func(*testCluster){
+		"unordered move": func(c *testCluster) {
+			c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("b", 0, "latex")), "0,0").omitExportTime(), nil)
+		},
+		"unordered update": func(c *testCluster) {
+			c.checkError(c.newSharedImport(formatPatient(0, "C", 1950)), nil)
+			c.checkError(c.newSharedImport(formatAllergy("a", 0, "soy")).omitExportTime(), nil)
+		},
+		"both changed": func(c *testCluster) {
+			c.replaceText(`"note"`, `"criticality":"high","note"`)
+			c.checkError(c.newSharedImport(formatPatient(0, "C", 1950), formatAllergy("a", 0, "soy")), nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChartsOfAAndB(t)
+			openConflict(c)
+			for _, source := range []string{"north", "south", "north", "south"} {
+				conflicts := slices.DeleteFunc(c.listOpenConflicts(source), func(open merge.Conflict) bool { return merge.IsPatientKey(open.Key) })
+				c.checkError(c.newImport(source).resolveConflicts(merge.TakeSource, conflicts...), nil)
+				c.checkLists("penicillin", "latex")
+			}
+		})
+	}
+}
+
+func TestUnmergedPatientIsNotMovedToTheChartOfABarePatient(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.storeBarePatient()
+	c.memory.editValue("Patient/1/Patient", true, func([]byte) []byte { return []byte(formatPatient(1, "B", 1990)) })
+	c.checkConflicts(c.newExportOfB("0,1"), merge.ReasonNotBundle)
+	c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("b", 0, "latex")), "0,0"), nil)
+	c.checkLists("", "latex")
+	c.checkError(c.newExportOfB("0,1"), nil)
+	c.checkLists("", "latex")
 }

@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -196,6 +197,19 @@ func (d keylessDeletions) findDeletion(key string) (latest backupOrder, isDelete
 		}
 	}
 	return latest, isDeleted
+}
+
+// mayDeleteRecord reports whether d may have a deletion of the record among ids, which keyring has derived from an unknown key.
+// The IDs of a cluster with another record ID secret cannot be compared with them.
+func (d keylessDeletions) mayDeleteRecord(keyring *envelope.Keyring, ids []wire.RecordID) bool {
+	for _, group := range d {
+		hasOtherSecret := group.keyring.GetRecordID(keylessDeletionsKey) != keyring.GetRecordID(keylessDeletionsKey)
+		isDeleted := func(id wire.RecordID) bool { return group.Orders[id.String()] != nil }
+		if hasOtherSecret && len(group.Orders) > 0 || slices.ContainsFunc(ids, isDeleted) {
+			return true
+		}
+	}
+	return false
 }
 
 // findLaterDeletion returns the deletion of record by a newer backup than source.

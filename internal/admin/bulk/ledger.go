@@ -41,12 +41,18 @@ func (s *ledgerShard) decodeFirstFormat(decoder *gob.Decoder) error {
 	return err
 }
 
-// hasDispute reports whether a patient's identity is disputed or was confirmed after a dispute, or a resource is withheld.
+// hasDispute reports whether a patient's identity is disputed or was confirmed after a dispute, a resource is withheld,
+// or a known run has accepted a conflict.
 func (s *ledgerShard) hasDispute() bool {
 	isWithheld := func(conflict merge.Conflict) bool { return conflict.Reason == merge.ReasonWithheld }
 	for _, ledger := range s.Ledgers {
 		if ledger.IsDisputed || ledger.ConfirmingRun != 0 || slices.ContainsFunc(ledger.Conflicts, isWithheld) {
 			return true
+		}
+		for _, runNumber := range ledger.AcceptingRuns {
+			if runNumber != 0 {
+				return true
+			}
 		}
 	}
 	return false

@@ -167,6 +167,9 @@ func (c *Cluster) visitRecords(ctx context.Context, options Options, visit func(
 					}
 				}
 				if errors.Is(err, records.ErrUndecryptable) && !options.requiresDecryption {
+					if options.visitUndecryptableRecord != nil {
+						options.visitUndecryptableRecord(ids)
+					}
 					return nil
 				}
 				return err

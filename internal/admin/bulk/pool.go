@@ -38,6 +38,8 @@ type Options struct {
 	includesTombstones bool // visitRecords also visits the tombstones that have a key
 	// visitOrphanRegister, if not nil, is called by visitRecords for each listed register of a record without a version.
 	visitOrphanRegister func(context.Context, wire.RecordID) error
+	// visitUndecryptableRecord, if not nil, is called by visitRecords with the listed registers of each record that it cannot decrypt.
+	visitUndecryptableRecord func([]wire.RecordID)
 }
 
 func (o Options) getTimeout() time.Duration { return cmp.Or(o.Timeout, DefaultTimeout) }

@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -168,4 +169,43 @@ func TestKeylessDeletionReportsAFirstWriteWithoutAReadableKey(t *testing.T) {
 	}
 	target.restoreBackups(RestoreOptions{}, older, newer)
 	target.checkText("")
+}
+
+func (c *testCluster) writeUndecryptableValue(key string) {
+	_, err := c.coordinator.Write(c.t.Context(), c.keyring.GetRecordID(key), register.WriteOptions{Seal: func(counter uint64) (wire.Version, []byte) {
+		return c.keyring.Seal(wire.RecordID{}, counter, 1, envelope.Plaintext{Key: key}) // for another record ID
+	}})
+	requireNoError(c.t, err)
+}
+
+func TestKeylessDeletionReportsAnUndecryptableRecord(t *testing.T) {
+	t.Parallel()
+	_, older, newer := newKeylessDeletion(t)
+	target := startCluster(t, 1)
+	target.writeUndecryptableValue(formatKey(0))
+	id := target.keyring.GetRecordID(formatKey(0))
+	for _, options := range []RestoreOptions{{}, {Overwrite: true}} {
+		if _, err := target.Restore(t.Context(), newer, options); !errors.Is(err, ErrUnappliedDeletions) || !strings.Contains(err.Error(), id.String()) {
+			t.Errorf("error = %v, expected ErrUnappliedDeletions with record %s", err, id)
+		}
+	}
+	target.restoreBackups(RestoreOptions{Overwrite: true}, older)
+	target.writeUndecryptableValue(formatKey(1)) // cannot be the deleted record, whose key the scan now finds
+	target.restoreBackups(RestoreOptions{Overwrite: true}, newer)
+	target.checkText("")
+}
+
+func TestOwnKeylessDeletionReportsOnlyItsUndecryptableRecord(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	own := c.exportBackup()
+	_, _, deletion := newKeylessDeletion(t)
+	own.keylessTombstones = deletion.keylessTombstones
+	own.keylessTombstones[0].Key = c.keyring.GetRecordID(formatKey(0)).String()
+	c.writeUndecryptableValue(formatKey(1))
+	c.restoreBackups(RestoreOptions{Overwrite: true}, own)
+	c.writeUndecryptableValue(formatKey(0))
+	if _, err := c.Restore(t.Context(), own, RestoreOptions{Overwrite: true}); !errors.Is(err, ErrUnappliedDeletions) {
+		t.Errorf("error = %v, expected ErrUnappliedDeletions", err)
+	}
 }

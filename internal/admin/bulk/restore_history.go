@@ -8,6 +8,7 @@ import (
 )
 
 // RestoreHistory lists the whole restores of one state directory during the latest suspension.
+// During that of a recovery, Started also has the restores of a selection from another cluster's backup.
 type RestoreHistory struct {
 	Suspension suspensionID  `json:"suspension"`
 	Started    []backupOrder `json:"started"`
@@ -23,12 +24,18 @@ func getHeaderOrder(header backup.Header) backupOrder {
 	return backupOrder{ClusterID: header.ClusterID, Epoch: header.Epoch, BackupTime: header.StartedAt.UnixMicro()}
 }
 
-// selectSuspension returns h if it belongs to the suspension of clusterMap, and otherwise an empty history that does.
+// selectSuspension returns h if it belongs to the suspension of clusterMap, and otherwise a new history that does.
+// That keeps the foreign restores if a recovery has only renewed the suspension, because their values may have survived.
 func (h *RestoreHistory) selectSuspension(clusterMap *cluster.Map) RestoreHistory {
-	if id := (suspensionID{clusterMap.ClusterID, clusterMap.Recovery.RecoveredEpoch, clusterMap.Recovery.ResumedEpoch}); id != h.Suspension {
-		return RestoreHistory{Suspension: id}
+	id := suspensionID{clusterMap.ClusterID, clusterMap.Recovery.RecoveredEpoch, clusterMap.Recovery.ResumedEpoch}
+	if id == h.Suspension {
+		return *h
 	}
-	return *h
+	next := RestoreHistory{Suspension: id}
+	if id.ClusterID == h.Suspension.ClusterID && id.ResumedEpoch == h.Suspension.ResumedEpoch {
+		next.Started = slices.DeleteFunc(slices.Clone(h.Started), func(order backupOrder) bool { return order.ClusterID == id.ClusterID })
+	}
+	return next
 }
 
 // AddRestore records the start or the end of a restore that began under clusterMap.

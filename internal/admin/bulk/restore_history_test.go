@@ -69,3 +69,47 @@ func TestForeignRestoreKeepsARecoverysSuspension(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondRecoveryKeepsTheRecordOfAForeignRestore(t *testing.T) {
+	c := newNamedCluster(t, "source")
+	c.putText("latex")
+	own, foreign := c.beginBackupAt(getDay(1), 1).finish(), newNamedCluster(t, "other").beginBackupAt(getDay(2), 1).finish()
+	suspended := &cluster.Map{ClusterID: "source", Recovery: cluster.Recovery{RecoveredEpoch: 3}}
+	var history ExportHistory
+	history.Restores.AddRestore(suspended, foreign.Summary.Header, false)
+	suspended.Recovery.RecoveredEpoch = 5
+	history.Restores.AddRestore(suspended, own.Summary.Header, false)
+	if err := own.CheckRecovery(suspended, Counts{}, history); err == nil || !strings.Contains(err.Error(), "the other cluster") {
+		t.Errorf("error = %v, expected a refusal", err)
+	}
+}
+
+func TestAdviceAfterAForeignRestoreKeepsTheSurvivingWrites(t *testing.T) {
+	c, other := newNamedCluster(t, "own"), newNamedCluster(t, "other")
+	c.putText("none")
+	other.memory.editValue(formatKey(1), true, func([]byte) []byte { return []byte("foreign") })
+	c.memory.editValue(formatKey(1), true, func([]byte) []byte { return []byte("latex") })
+	own, foreign := c.beginBackupAt(getDay(1), 1).finish(), other.beginBackupAt(getDay(2), 1).finish()
+	c.putText("penicillin")
+	delete(c.memory.records, formatKey(1))
+	suspended := &cluster.Map{ClusterID: "own", Epoch: 2, PartitionCount: 16, Recovery: cluster.Recovery{RecoveredEpoch: 2}}
+	c.store = cluster.NewMemoryStore(suspended)
+	var history ExportHistory
+	history.Restores.AddRestore(suspended, foreign.Summary.Header, false)
+	c.restoreBackups(RestoreOptions{}, foreign)
+	if err := own.CheckRecovery(suspended, Counts{}, history); err == nil || !strings.Contains(err.Error(), "--overwrite --key") {
+		t.Errorf("error = %v, expected advice with a selection", err)
+	}
+	var keys []string
+	c.restoreBackups(RestoreOptions{IsDryRun: true, OnDifference: func(difference Difference) error {
+		if difference.Reason == "restored" {
+			keys = append(keys, difference.Key)
+		}
+		return nil
+	}}, own)
+	c.restoreBackups(RestoreOptions{Overwrite: true, Keys: keys}, own)
+	c.checkText("penicillin")
+	if value := c.memory.records[formatKey(1)].Value; string(value) != "latex" {
+		t.Errorf("value = %q, expected %q", value, "latex")
+	}
+}

@@ -133,6 +133,9 @@ func (r *recordRestorer) compareRecords(current records.Record, record backup.Re
 	if stored.IsImported {
 		reason = string(OutcomeImported)
 	}
+	if r.followsRecovery() && stored.BackupTime != 0 && !stored.BackupPosition.HasSameCluster(restored.BackupPosition) {
+		reason = "restored" // possibly from another cluster's backup; see CheckRecovery
+	}
 	switch unverified := merge.DecodeProvenance(current.Plaintext); {
 	case current.Version.IsZero():
 		reason, isOutdated = ReasonAbsent, true

@@ -81,8 +81,9 @@ func (b *Backup) CheckRecovery(clusterMap *cluster.Map, counts Counts, lastExpor
 		}
 	}
 	if clusterID, isFound := restores.findForeignCluster(); isFound && clusterMap.Recovery.IsAwaitingRestore() {
-		return fmt.Errorf("a restore may have written records of the other cluster %s; if it was a mistake, restore this backup with --overwrite, "+
-			"end the suspension, and delete the records that only that cluster has; otherwise finish that restore, and end the suspension", clusterID)
+		return fmt.Errorf("a restore may have written records of the other cluster %s; if it was a mistake, run this command with --dry-run --json, "+
+			`replace only the records with the reason "restored" with --overwrite --key KEY, end the suspension while clients are stopped, `+
+			"and delete the records that only that cluster has; otherwise finish that restore, and end the suspension", clusterID)
 	}
 	hasWholeVersions := b.Summary.Epoch != 0
 	if count := counts.SkippedEdited + counts.SkippedImported; count > 0 && (!hasWholeVersions || !hasComparableVersions(b.Summary.Header, clusterMap)) {

@@ -18,6 +18,8 @@ type deletionScan struct {
 	orders    map[string]backupOrder // by key
 	// promisedIDs are the records without a version whose first write has begun, but shows no key.
 	promisedIDs []wire.RecordID
+	// undecryptableIDs has the listed registers of each record whose key is unknown because its value does not decrypt.
+	undecryptableIDs [][]wire.RecordID
 }
 
 // scanForDeletions finds the keys of deletions in the cluster's values, tombstones and proposals of first writes.
@@ -56,6 +58,11 @@ func (s *stateRestorer) scanForDeletions(ctx context.Context, deletions keylessD
 		scan.promisedIDs = append(scan.promisedIDs, write.RecordID)
 		return nil
 	}
+	options.visitUndecryptableRecord = func(ids []wire.RecordID) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		scan.undecryptableIDs = append(scan.undecryptableIDs, slices.Clone(ids))
+	}
 	err := s.store.scanRecords(ctx, options, func(record envelope.Plaintext) error { return visitKey(record.Key) })
 	return scan, err
 }
@@ -74,6 +81,28 @@ func (s *stateRestorer) checkPromisedRecords(ctx context.Context) error {
 		}
 		if _, isDeleted := s.scan.deletions.findDeletion(record.Key); isDeleted || record.Version.IsZero() {
 			return fmt.Errorf("%w: record %s has an interrupted write whose key was not readable; repeat that restore or write, and then this restore", ErrUnappliedDeletions, id)
+		}
+	}
+	return nil
+}
+
+// checkUndecryptableRecords returns an error if one of s.scan.undecryptableIDs still does not decrypt, and may be a deleted record.
+func (s *stateRestorer) checkUndecryptableRecords(ctx context.Context) error {
+	if s.options.IsDryRun {
+		return nil // the restore itself may replace those that the backup has
+	}
+	unmatched := mergeDeletions(s.scan.deletions)
+	for key := range s.scan.orders {
+		unmatched.removeKey(key)
+	}
+	for _, ids := range s.scan.undecryptableIDs {
+		if !unmatched.mayDeleteRecord(s.store.keyring, ids) {
+			continue
+		}
+		if _, err := s.store.readRegisters(ctx, ids, s.options.getTimeout()); errors.Is(err, records.ErrUndecryptable) {
+			return fmt.Errorf("%w: %w; install its value key or delete it, and repeat this restore", ErrUnappliedDeletions, err)
+		} else if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -265,7 +265,7 @@ func (s *stateRestorer) finishRestore(ctx context.Context) error {
 			return err
 		}
 	}
-	return cmp.Or(s.checkKeylessDeletions(ctx), s.checkPromisedRecords(ctx), s.deletionsErr)
+	return cmp.Or(s.checkKeylessDeletions(ctx), s.checkPromisedRecords(ctx), s.checkUndecryptableRecords(ctx), s.deletionsErr)
 }
 
 // updateSource applies change to the state of source, which a newer backup can then still replace. saved is

@@ -20,7 +20,7 @@ import (
 // The first byte of a record of import's own state is its format. A gob stream follows, which format 2
 // compresses with zstd. A program that knows only format 1 refuses the record, and so cannot drop its conflicts.
 // Format 3 has the encoding of format 2. It marks a shard that release 0.3.0 must refuse, because it would store what is withheld,
-// or drop the fields that the undo of a confirmation needs.
+// or drop the fields that the undo of a confirmation or an acceptance needs.
 const (
 	firstStateFormat   = 1
 	stateFormat        = 2

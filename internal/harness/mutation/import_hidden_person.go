@@ -34,5 +34,20 @@ func init() {
 			Old: " || patientMap.IsDuplicate(sourceID)", New: "",
 			Test: "TestFormerPatientDisputesNoChartOfACorrectMap", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
+		{
+			Name: "take-source-changes-a-disputed-chart", File: directory + "merge/conflict.go",
+			Old: "conflict.Reason != ReasonWrongPatient &&", New: "false &&",
+			Test: "TestTakeSourceChangesNoDisputedChartWhateverTheReason", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "unordered-move-forgets-its-target", File: directory + "merge/rows.go",
+			Old: "if change.State.Presence == Moved && m.HasDisputedTarget", New: "if change.IsRemapped && m.HasDisputedTarget",
+			Test: "TestTakeSourceChangesNoDisputedChartWhateverTheReason", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "unknown-person-matches-a-bare-patient", File: directory + "merge/identity.go",
+			Old: "len(m.listClientPatients()) > 0", New: "false",
+			Test: "TestUnmergedPatientIsNotMovedToTheChartOfABarePatient", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
 	})
 }

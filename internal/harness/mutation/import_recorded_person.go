@@ -149,5 +149,15 @@ func init() {
 			Old: "slices.IndexFunc(row.OtherPatients, other.isSamePatient)", New: "slices.IndexFunc(row.OtherPatients, ChartPatient.isConfirmed)",
 			Test: "TestConfirmationEndsWhenEitherPersonChanges", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
+		{
+			Name: "accepted-conflict-has-the-previous-format", File: directory + "ledger.go",
+			Old: "if runNumber != 0 {", New: "if runNumber < 0 {",
+			Test: "TestShardWithAnAcceptedConflictHasTheDisputeFormat", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "undo-ignores-an-empty-value", File: directory + "merge/undo.go",
+			Old: "if step.HasEmptyValue {", New: "if false {",
+			Test: "TestUndoRestoresAnEmptyValue", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
 	})
 }

@@ -253,6 +253,9 @@ func (m *merger) receivesOtherPerson() bool {
 		}
 	}
 	for _, person := range m.IncomingPersons { // checkPatient decides for a person who has a row
+		if person == (fhir.Person{}) && len(m.listClientPatients()) > 0 { // as in lacksIncomingPerson, an unknown person matches nobody
+			return true
+		}
 		if !slices.ContainsFunc(own, person.IsSame) && len(m.addEarlierPatients(nil, m.listClientPatients(), person)) > 0 {
 			return true
 		}

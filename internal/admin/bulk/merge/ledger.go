@@ -130,7 +130,7 @@ func (l Ledger) NeedsVisit() bool {
 	return len(l.Intents)+len(l.Conflicts) > 0 || l.IsDisputed || len(l.IncomingPersons) > 0
 }
 
-// ListTargetCharts returns the TargetCharts of the withheld rows and of the remapped statements.
+// ListTargetCharts returns the TargetCharts of the withheld rows and of the unordered moves.
 func (l Ledger) ListTargetCharts() (charts []string) {
 	for _, row := range l.Rows {
 		if row.IsWithheld {

@@ -43,7 +43,7 @@ func (m *merger) recordChanges() {
 			row.Unordered = contradictStatements(row, change.State.Export)
 		default:
 			delete(m.changes, name)
-			if change.IsRemapped && m.HasDisputedTarget {
+			if change.State.Presence == Moved && m.HasDisputedTarget {
 				statement.TargetCharts = slices.Clone(m.TargetCharts)
 			}
 			row.Unordered = addStatement(row.Unordered, statement)
@@ -118,7 +118,9 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	hasSameEdit := change.Text != nil && stored.HasSameContent(target) && stored.Meta == base.Meta && !isVersion(stored, base)
 	isKeptWithheld := m.Identity == IdentityConfirmed && m.Resolutions[m.newConflict(change, stored, ReasonWithheld)] == KeepStored
 	switch {
-	case m.rows[change.Name].HidesOtherPerson, entry != nil && m.contradictsRecordedPerson(change.Name, change.Text): // even if the entry agrees
+	case m.rows[change.Name].HidesOtherPerson:
+		resolution = resolve(ReasonPatientReplaced)
+	case entry != nil && m.contradictsRecordedPerson(change.Name, change.Text): // even if the entry agrees
 		resolution = resolve(ReasonPatientReplaced)
 	case isVersion(stored, target) && !awaitsText && !hasOwnPrecision(entry, base, target), hasSameEdit:
 		m.updateRow(change.Name, func(row *Row) { row.IsRetracted = entry == nil })

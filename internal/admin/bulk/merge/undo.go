@@ -21,6 +21,7 @@ type Step struct {
 	Text           []byte // of the entry before it was rewritten; nil if the list lacked it
 	RemovedMembers []byte // that a client had put beside the resource of a removed entry
 	ReplacedValue  []byte // of a record that was not a Bundle
+	HasEmptyValue  bool   // ReplacedValue is empty, which gob decodes as nil
 }
 
 // decidesEdit reports whether the merge kept or replaced another version than the base, such as a client's.
@@ -34,7 +35,8 @@ func (m *merger) recordSteps(previousRows map[fhir.Name]Row, previousBases map[f
 		return
 	}
 	if m.isReplaced {
-		m.result.Steps = append(m.result.Steps, Step{Key: m.Key, RunNumber: m.RunNumber, ReplacedValue: m.Record.Value})
+		step := Step{Key: m.Key, RunNumber: m.RunNumber, ReplacedValue: m.Record.Value, HasEmptyValue: len(m.Record.Value) == 0}
+		m.result.Steps = append(m.result.Steps, step)
 	}
 	isSameState := func(a, b Statement) bool { return a.State == b.State }
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
@@ -142,6 +144,9 @@ func (m *merger) revertEntry(step Step) {
 func (m *merger) findReplacedValue() []byte {
 	hasEntry := slices.ContainsFunc(m.bundle.Entries, func(entry *fhir.Entry) bool { return !m.entries.removed[entry] })
 	for _, step := range m.UndoSteps {
+		if step.HasEmptyValue {
+			step.ReplacedValue = []byte{}
+		}
 		if step.ReplacedValue != nil && !hasEntry && m.isRevertedRun[step.RunNumber] {
 			return step.ReplacedValue
 		}
