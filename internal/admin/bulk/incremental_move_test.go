@@ -78,3 +78,18 @@ func TestUnmergedPatientIsNotMovedToTheChartOfABarePatient(t *testing.T) {
 	c.checkError(c.newExportOfB("0,1"), nil)
 	c.checkLists("", "latex")
 }
+
+func TestWithheldMoveFollowsASecondWrongMap(t *testing.T) {
+	c := newChartsOfAAndB(t)
+	c.checkConflicts(c.newImport("north", formatPatient(2, "C", 1950)))
+	c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("b", 0, "latex")), "0,0"), nil)
+	c.checkError(c.addPatientMap(c.newImport("south", formatPatient(0, "B", 1990)), "0,2"), nil)
+	for range 2 {
+		c.resolveSouthConflicts(merge.TakeSource)
+		c.checkLists("penicillin", "latex", "")
+	}
+	c.checkError(c.newExportOfB("0,1"), nil)
+	c.resolveSouthConflicts(merge.TakeSource)
+	c.checkConflicts(c.newExportOfB("0,1"))
+	c.checkLists("penicillin", "latex", "")
+}

@@ -49,5 +49,10 @@ func init() {
 			Old: "len(m.listClientPatients()) > 0", New: "false",
 			Test: "TestUnmergedPatientIsNotMovedToTheChartOfABarePatient", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
+		{
+			Name: "withheld-move-keeps-its-first-target", File: directory + "merge/rows.go",
+			Old: "\tm.recordTargetCharts()", New: "",
+			Test: "TestWithheldMoveFollowsASecondWrongMap", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
 	})
 }

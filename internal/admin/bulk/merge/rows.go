@@ -12,8 +12,19 @@ func (m *merger) updateRow(name fhir.Name, change func(*Row)) {
 	m.rows[name] = row
 }
 
+// recordTargetCharts adds m.TargetCharts to the withheld moves, whose resources a later patient map may move again.
+func (m *merger) recordTargetCharts() {
+	for name, row := range m.rows {
+		if m.HasDisputedTarget && row.IsWithheld && len(row.TargetCharts) > 0 {
+			row.TargetCharts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(row.TargetCharts, m.TargetCharts))))
+			m.rows[name] = row
+		}
+	}
+}
+
 // recordChanges puts what the export says into the rows.
 func (m *merger) recordChanges() {
+	m.recordTargetCharts()
 	for _, name := range m.ConfirmedNames {
 		m.updateRow(name, func(row *Row) {
 			row.Unordered = slices.DeleteFunc(slices.Clone(row.Unordered), func(open Statement) bool { return open.IsRemapped })

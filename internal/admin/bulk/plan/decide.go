@@ -46,7 +46,7 @@ func (p *Plan) DecideChanges(ctx context.Context, history History) (Comparison, 
 }
 
 func (p *Plan) decideResource(group *resourceGroup) error {
-	if err := cmp.Or(p.decideLegacyEntries(group), p.decideFormerPersons(group)); err != nil {
+	if err := cmp.Or(p.decideLegacyEntries(group), p.decideFormerPersons(group), p.decideWithheldMoves(group)); err != nil {
 		return err
 	}
 	var decision item
@@ -134,6 +134,19 @@ func (p *Plan) decideFormerPersons(group *resourceGroup) error {
 			continue
 		}
 		if err := p.addToList(former.keys[0], "", item{kind: kindIncomingPerson, text: former.text}, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decideWithheldMoves tells each list with a withheld move where the patient map moves the resource next.
+func (p *Plan) decideWithheldMoves(group *resourceGroup) error {
+	if len(group.targetKeys) == 0 {
+		return nil
+	}
+	for _, key := range group.withheldKeys {
+		if err := p.addToList(key, "", item{kind: kindTargetChart, keys: group.targetKeys}, 0); err != nil {
 			return err
 		}
 	}

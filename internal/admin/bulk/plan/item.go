@@ -24,6 +24,7 @@ const (
 	kindConfirmed
 	kindTakenMedication
 	kindStaleMedication
+	kindTargetChart    // keys has the lists to which the patient map moves the resource from another list
 	kindIncomingPerson // its text is from encodePerson
 	kindFormerPerson   // the same for a Patient that has left its list; keys has the list that the patient map gives it
 )

@@ -120,6 +120,10 @@ func (p *Plan) checkPatientMap(key string, name fhir.Name, row merge.Row) error 
 		remapped := item{kind: kindRemapped, order: merge.Unordered, state: state}
 		if id != "" {
 			remapped.keys = []string{path.Join("Patient", id, path.Base(key))}
+			target := item{kind: kindTargetChart, keys: remapped.keys}
+			if err := p.byName.Add(spill.Entry{Key: string(name), Value: target.encode()}); err != nil {
+				return err
+			}
 		}
 		if !patientMap.HasTarget(key) {
 			remapped.flags = flagVacated
@@ -163,6 +167,8 @@ type resourceGroup struct {
 	listedKeys         []string            // of the rows with flagListed
 	remappedKeys       []string            // of the rows with flagRemapped
 	legacyKeys         []string            // of the legacy entries that have no ledger row
+	targetKeys         []string            // of the items of kindTargetChart
+	withheldKeys       []string            // of the rows whose move is withheld
 	personKeys         []string            // of the rows with flagHasPerson
 	formerPersons      []*item             // of kindFormerPerson
 	hasLegacyRow       bool
@@ -174,6 +180,10 @@ func (g *resourceGroup) addItem(next *item, position fhir.Position, problems *fh
 		if !slices.Contains(g.keys, next.keys[0]) {
 			g.legacyKeys = append(g.legacyKeys, next.keys[0])
 		}
+		return
+	}
+	if next.kind == kindTargetChart {
+		g.targetKeys = append(g.targetKeys, next.keys...)
 		return
 	}
 	if next.kind == kindFormerPerson {
@@ -192,6 +202,9 @@ func (g *resourceGroup) addItem(next *item, position fhir.Position, problems *fh
 		}
 		if next.flags&flagRemapped != 0 {
 			g.remappedKeys = append(g.remappedKeys, next.keys...)
+			if next.state.Presence == merge.Moved {
+				g.withheldKeys = append(g.withheldKeys, next.keys...)
+			}
 		}
 		if next.flags&flagHasPerson != 0 {
 			g.personKeys = append(g.personKeys, next.keys...)

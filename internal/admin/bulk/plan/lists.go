@@ -50,7 +50,7 @@ func (p *Plan) VisitLists(ctx context.Context, visit func(List) error) error {
 	return finishList()
 }
 
-// addChecks takes an item of kindRemapped or kindDecision, whose keys are those to which the patient map moves name.
+// addChecks takes an item of kindRemapped, kindDecision or kindTargetChart, whose keys are those to which the patient map moves name.
 func addChecks(checks *merge.Checks, name fhir.Name, next item) {
 	if next.order == merge.Older {
 		if checks.OutdatedNames == nil {
@@ -75,6 +75,8 @@ func (p *Plan) addItem(list *List, name fhir.Name, next item, isFirst bool) {
 		addChecks(&list.Checks, name, next)
 	}
 	switch checks := &list.Checks; {
+	case next.kind == kindTargetChart:
+		addChecks(checks, name, next)
 	case next.kind == kindIncomingPerson:
 		checks.IncomingPersons = append(checks.IncomingPersons, decodePerson(next.text))
 	case next.kind == kindConfirmed:
