@@ -278,6 +278,9 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 | The fix of simulator-21 | The checker [counts the second loss of a returned version](bug-write-below-a-version-after-recover.md). It accepts more runs. | Accepted (core12): it excuses only losses that T6 allows, and its test bounds it on both sides. It does not check why the last copy vanished. |
 | 0652835, 5654b78 | Two expected failures became passing tests. | Both are stricter (core12, recovery11). |
 | e887d5f | A test of the shard's format replaced an expected failure that no refusal could pass. | Acceptable, but **narrower** (tools12): it runs no undo, and missed tools12-3. |
+| 807e65f | An expected failure became a test of four cases. | Stricter (a reader of the manual) |
+| d916f3a, 0183d19, 4912d0f, e5fa083 | A script replaces each one's failing seed. | As strict (the same reader). Each seed passes. |
+| d6734d9 | The mutation `ledger-without-rows-is-not-stored`, which no test caught, removes more. | **Slightly weaker** (the same reader): nothing shows that the term for `ClientPatients` alone is needed. |
 
 ## What the simulator still allows
 

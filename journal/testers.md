@@ -53,6 +53,7 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | tools10 | f2be897 | Import and restore; fixes of import8 and restore9 | 6 | 222 undos in 155 seeds; the fixed parts of KB12, KB13 and KB15 |
 | recovery11 | About 807e65f | Fixes after f2be897; only read | 0 | |
 | core12 | d6734d9 | The core; fixes after f2be897 | 5 | 205,948 operations in 36 recoveries, 18 changes of membership and a soak with two liars |
+| clients12 | d6734d9 | The gateway and the commands; fixes of gateway8 | 5 | 60,184 operations and 247 faults of gateways behind nginx; 135,865 audited requests under disk faults; 12 memory cases |
 | tools12 | d6734d9 | The operator's commands; fixes of tools10 and keys8 | 8 | 33,376 operations and 36 restored exports during upgrades; 26 revocations beside both releases |
 
 No tester has reported a trial of the fixes after f2be897, and those of gateway8 ran only under general load.
