@@ -162,11 +162,15 @@ func (r *recordRestorer) compareRecords(current records.Record, record backup.Re
 	}
 	isReplaced := isOutdated || overwrite
 	result := comparison{Difference{record.Key, reason, current.Writer, current.Deleted, isReplaced}, isOutdated, isReplaced}
-	if reason != ReasonAbsent && current.Deleted == record.Deleted && bytes.Equal(current.Value, record.Value) {
+	if reason != ReasonAbsent && hasSameValue(current, record) {
 		result.Reason, result.IsReplaced = string(OutcomeIdentical), false
 		result.needsWrite = isOutdated || overwrite && reason == ReasonUnknownHistory
 	}
 	return result
+}
+
+func hasSameValue(current records.Record, record backup.Record) bool {
+	return current.Deleted == record.Deleted && bytes.Equal(current.Value, record.Value)
 }
 
 // precedesRecord reports whether version is known to be below that of record, which is from this cluster's own backup.

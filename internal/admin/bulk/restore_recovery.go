@@ -48,14 +48,17 @@ func (r *recordRestorer) hasReplacedRecord(current records.Record, stored merge.
 		!r.precedesRecord(recovery.GetSourceVersion(current.Plaintext, current.Version), record)
 }
 
-// isStale reports whether a recovery has returned the record to a value from before the backup's.
+// isStale reports whether a recovery has returned the record to a value from before the backup's, or has published a losing proposal.
 func (r *recordRestorer) isStale(current records.Record, record backup.Record) bool {
 	if !r.isOwnBackup() || r.store == nil {
 		return false
 	}
 	clusterMap := r.store.Map()
 	isSuspended := clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(r.keyring.GetRecordID(record.Key)))
-	return isSuspended && hasComparableVersions(r.header, clusterMap) && r.precedesRecord(recovery.GetSourceVersion(current.Plaintext, current.Version), record)
+	source := recovery.GetSourceVersion(current.Plaintext, current.Version)
+	// A slot has one winner, which the export has read. The survivors may hold only the proposal of a loser.
+	hasLostSlot := getSlot(source) == record.Slot && !hasSameValue(current, record)
+	return isSuspended && hasComparableVersions(r.header, clusterMap) && (hasLostSlot || r.precedesRecord(source, record))
 }
 
 // CheckRecovery returns an error unless a finished restore of all of b, which began under

@@ -70,6 +70,8 @@ type Settlement struct {
 	Candidates    []Candidate `json:"candidates,omitempty"`
 	SilentIDs     []string    `json:"silent_servers,omitempty"`
 	UnreadableIDs []string    `json:"unreadable_servers,omitempty"`
+
+	hasCurrentVersion bool // the record is in service and not absent
 }
 
 // Candidate is a decrypted repair.Candidate. Its writer and time are claims unless IsVouched.
@@ -158,6 +160,7 @@ func formatVersion(version wire.Version) string {
 
 func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute repair.Dispute) {
 	s.IsValueKnown, s.IsForged = dispute.IsValueKnown, dispute.IsForged && len(dispute.UnreadableIDs) == 0
+	s.hasCurrentVersion = dispute.IsValueKnown && !dispute.Current.IsZero()
 	s.SilentIDs, s.UnreadableIDs, s.Candidates = dispute.SilentIDs, dispute.UnreadableIDs, []Candidate{}
 	for _, found := range dispute.Candidates {
 		candidate := Candidate{
@@ -209,7 +212,7 @@ func (s *Settlement) applyChoice(choice Choice) (Candidate, error) {
 	})
 	vouchedIndex := slices.IndexFunc(s.Candidates, func(c Candidate) bool { return c.IsVouched })
 	switch {
-	case choice.IsDeletion && s.IsValueKnown && vouchedIndex >= 0:
+	case choice.IsDeletion && s.hasCurrentVersion && vouchedIndex >= 0:
 		return Candidate{}, fmt.Errorf("it has a value, so --delete does not apply: pass --choose %s",
 			s.Candidates[vouchedIndex].ID)
 	case choice.IsDeletion:

@@ -1,0 +1,34 @@
+package recovery
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
+)
+
+func TestDeletionRejectsAVouchedProposalOnlyOnAnAbsentRecord(t *testing.T) {
+	keyring, err := envelope.NewKeyring(envelope.GenerateSecrets())
+	if err != nil {
+		t.Fatal(err)
+	}
+	record := keyring.GetRecordID("key")
+	for _, current := range []wire.Version{{}, {Counter: 1, UnixNano: 1}} {
+		version, stored, err := keyring.SealVersion(nil, record, conditional.GetSuccessor(current), envelope.Plaintext{Key: "key", Value: []byte("refused")})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var settlement Settlement
+		settlement.setDispute(keyring, repair.Dispute{
+			Record: record, IsValueKnown: true, Current: current, Candidates: []repair.Candidate{{Version: version, Value: stored, IsVouched: true}},
+		})
+		switch chosen, err := settlement.applyChoice(Choice{IsDeletion: true}); {
+		case !current.IsZero() && err == nil:
+			t.Errorf("--delete of a record with version %s succeeded, expected an error", current)
+		case current.IsZero() && (err != nil || !chosen.plaintext.Deleted || chosen.plaintext.Key != "key" || !chosen.source.IsZero()):
+			t.Errorf("--delete of an absent record chose %+v with error %v, expected a tombstone with its key and no source", chosen, err)
+		}
+	}
+}

@@ -1,0 +1,25 @@
+package mutation
+
+// These mutations keep a conditional write that lost its slot before a recovery, or take another write for one.
+func init() {
+	const restore, settle = "internal/admin/bulk/restore_recovery.go", "internal/admin/recovery/settle.go"
+	const bulkPackage, recoveryPackage = "./internal/admin/bulk/", "./internal/admin/recovery/"
+	addMutations([]Mutation{
+		{
+			Name: "restore-keeps-a-losing-proposal", File: restore, Old: "(hasLostSlot ||", New: "(false && hasLostSlot ||",
+			TestPackage: bulkPackage, Test: "TestRestoreReplacesALosingProposal", IsBeyondSeeds: true,
+		},
+		{
+			Name: "restore-rewrites-the-winner", File: restore, Old: " && !hasSameValue(current, record)", New: "",
+			TestPackage: bulkPackage, Test: "TestRestoreKeepsASurvivorFromTheBackupsSlotOrALaterOne", IsBeyondSeeds: true,
+		},
+		{
+			Name: "restore-takes-a-later-write-for-a-loser", File: restore, Old: "return isSuspended &&", New: "return hasLostSlot || isSuspended &&",
+			TestPackage: bulkPackage, Test: "TestRestoreKeepsAWriteInTheBackupsSlotAfterTheSuspension", IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-cannot-reject-a-creation", File: settle, Old: " && !dispute.Current.IsZero()", New: "",
+			TestPackage: recoveryPackage, Test: "TestDeletionRejectsAVouchedProposalOnlyOnAnAbsentRecord", IsBeyondSeeds: true,
+		},
+	})
+}
