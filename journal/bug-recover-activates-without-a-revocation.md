@@ -5,6 +5,7 @@
 - **Symptom:** The list had 2.5 MB, and four emptied servers had only a restored directory's. `recover` exited with 0, and a revoked workstation read a record.
 - **Cause:** `Revocations.Merge` keeps its own list if the union is too large, and only the agents checked for that.
 - **Fix:** `recover` downloads the list of each server that reports another version. It fails before any change if one has signed entries that the command's list cannot take in.
-- **Test:** `TestRecoverRefusesAListThatItCannotMerge` in internal/harness/simulation; mutation `recover-ignores-an-unmerged-list`. In the reproduction `recover` succeeds after a repeated `cert revoke`, and every server refuses the workstation.
+  `settle` does the same. `cluster apply` activates through a catch-up, which has [its own rule](bug-agent-without-the-list-activates-a-server.md).
+- **Test:** `TestRecoverRefusesAListThatItCannotMerge`, `TestSettleRefusesAListThatItCannotMerge` and `TestCommandWithTheListOfAMinorityActivatesNoServer` in internal/harness/simulation; mutations `recover-ignores-an-unmerged-list` and `settle-ignores-an-unmerged-list`. In the reproduction `recover` succeeds after a repeated `cert revoke`, which still exits with 1 for the two survivors, and every server refuses the workstation.
 - **Cost:** Those downloads. One that fails does not stop the recovery.
 - **Failed attempts:** None.

@@ -64,6 +64,10 @@ func Settle(env remote.Environment, ids []wire.RecordID, options SettleOptions) 
 // may belong to one record, so they take turns, and an error ends the sequence.
 func runSettlements(env remote.Environment, sequences [][]wire.RecordID, options SettleOptions, settle func(*settlement) error) error {
 	s := startSurvey(env, nil)
+	// After any Activate a server accepts every admin certificate that its list spares.
+	if err := s.CheckMergeableRevocations(s.serversWithOtherLists); err != nil {
+		return err
+	}
 	var partitions []uint32
 	for _, sequence := range sequences {
 		partitions = append(partitions, s.clusterMap.GetPartition(sequence[0]))

@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/membership"
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
@@ -108,4 +111,34 @@ func TestAgentLogsWhyItActivatesNoServer(t *testing.T) {
 	var log strings.Builder
 	s.startAgentWithRevocations(repair.Options{Logger: slog.New(slog.NewTextHandler(&log, nil))}, confirmed)
 	s.waitUntil("the agent logs the remedy", func() bool { return strings.Contains(log.String(), "cert revoke") })
+}
+
+func TestCommandWithTheListOfAMinorityActivatesNoServer(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.writeToAll()
+	target := s.servers[0]
+	installRevocations(s.signRevocations(2, unmergeableEntryCount, "stolen"), s.servers[1:10]...)
+	wipeDisks(target)
+	_, err := s.adminStore.InstallRevocations(s.signRevocations(1, unmergeableEntryCount, "other").Signed())
+	s.require(err == nil, "install the administrator's list: %v", err)
+	s.requireSuccess(s.startCommand(func(admin *host) error {
+		repair.CatchUpServers(admin, []cluster.Server{target.Server}) // as cluster apply does
+		return nil
+	}))
+	s.require(!s.isServing(target)(), "the server answers clients without the revocation")
+}
+
+func TestSettleRefusesAListThatItCannotMerge(t *testing.T) {
+	s := newDefaultSizeScript(t)
+	s.writeToAll()
+	installRevocations(s.signRevocations(2, unmergeableEntryCount, "stolen"), s.servers[1:10]...)
+	_, err := s.adminStore.InstallRevocations(s.signRevocations(1, unmergeableEntryCount, "other").Signed())
+	s.require(err == nil, "install the administrator's list: %v", err)
+	keyring, err := envelope.NewKeyring(envelope.GenerateSecrets())
+	s.require(err == nil, "create the keyring: %v", err)
+	err = s.waitForCommand(s.startCommand(func(admin *host) error {
+		_, err := recovery.Settle(admin, membership.NewPublisher(admin, signingKey), keyring, []wire.RecordID{s.record.id}, nil, recovery.Choice{})
+		return err
+	}))
+	s.require(err != nil && strings.Contains(err.Error(), "cert revoke"), "settle returned %v, expected an error that names cert revoke", err)
 }
