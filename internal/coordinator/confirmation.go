@@ -32,7 +32,8 @@ type confirmation struct {
 	askedAt       map[string]time.Duration // by site: when its latest answered request under clusterMap was sent
 	failures      map[string]error         // by server ID, under clusterMap
 	attempt       *trustAttempt            // the latest one, or nil
-	roundSchedule                          // that of the operations
+	download      listDownload
+	roundSchedule // that of the operations
 }
 
 func (f *confirmation) isValid() bool { return int64(clock.Now()) < f.expiresAt.Load() }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -47,6 +48,8 @@ type poll struct {
 	server   cluster.Server
 	receiver rpc.Receiver
 	reply    wire.Reply // that of a server with the client's map
+
+	revocationVersion uint64 // of the request
 }
 
 // mockLink implements only the methods that an Exchange needs.
@@ -62,7 +65,7 @@ func (l *mockLink) Send(request *wire.Request, attempt rpc.Attempt) error {
 		l.fixture.observeRequest(request)
 	}
 	reply := wire.Reply{Kind: request.Kind, ID: attempt.ID, Map: request.Map, Control: &wire.ControlReply{}}
-	l.fixture.polls <- poll{l.server, l.receiver, reply}
+	l.fixture.polls <- poll{l.server, l.receiver, reply, cmp.Or(request.Control, &wire.ControlRequest{}).RevocationVersion}
 	return nil
 }
 

@@ -109,7 +109,6 @@ func (c *Coordinator) askUntilConfirmed(ctx context.Context, request confirmatio
 	if c.isConfirmed(request) {
 		return true
 	}
-	f := &c.confirmation
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.background, cancel)()
@@ -119,7 +118,7 @@ func (c *Coordinator) askUntilConfirmed(ctx context.Context, request confirmatio
 		endsAt := clock.Now() + 4*rpc.StallTime
 		isNeeded := func() bool { return !c.isConfirmed(request) && (ctx.Err() == nil || clock.Now() < endsAt) }
 		for _, server := range missing {
-			c.RunExchange(server, rpc.StallTime, f.hasRecentAnswer(), isNeeded, c.newExchangeCallback(clusterMap, server))
+			c.askServer(clusterMap, server, getDownloadTimeout(ctx), isNeeded)
 		}
 		if clock.Sleep(ctx, confirmationPollInterval) && c.isConfirmed(request) {
 			return true

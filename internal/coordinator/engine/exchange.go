@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
@@ -35,12 +36,7 @@ func (e *Engine) PollServer(description cluster.Server, done func(*wire.Reply, e
 // RunExchange is an Exchange that counts as stalled after stallTime. hasReplies is that of rpc.Repetition.
 func (e *Engine) RunExchange(description cluster.Server, stallTime time.Duration, hasReplies bool, isNeeded func() bool, done func(*wire.Reply, error)) {
 	send := func(request *wire.Request, done func(*wire.Reply, error)) {
-		e.callWithStallTime(description, request, stallTime, hasReplies, isNeeded, func(reply *wire.Reply, err error) {
-			if err == nil && reply.Status != wire.StatusOK {
-				reply, err = nil, fmt.Errorf("map exchange refused: %v", reply.Status)
-			}
-			done(reply, err)
-		})
+		e.callWithStallTime(description, request, stallTime, hasReplies, isNeeded, convertRefusal(done))
 	}
 	request, _ := e.options.Store.NewExchangeRequest(nil)
 	request.Control.Accusations = e.takeAccusations()
@@ -63,6 +59,29 @@ func (e *Engine) RunExchange(description cluster.Server, stallTime time.Duration
 			}
 		})
 	})
+}
+
+// FetchRevocationVersion calls done once, with the version of the server's list. It transfers no list. The other arguments are those of RunExchange.
+func (e *Engine) FetchRevocationVersion(description cluster.Server, hasReplies bool, isNeeded func() bool, done func(uint64, error)) {
+	request, _ := e.options.Store.NewExchangeRequest(nil)
+	request.Control.RevocationVersion = math.MaxUint64
+	e.callWithStallTime(description, request, rpc.StallTime, hasReplies, isNeeded, convertRefusal(func(reply *wire.Reply, err error) {
+		if err != nil {
+			done(0, err)
+			return
+		}
+		done(reply.Control.RevocationVersion, nil)
+	}))
+}
+
+// convertRefusal returns a callback for an Exchange that passes a refusal to done as an error.
+func convertRefusal(done func(*wire.Reply, error)) func(*wire.Reply, error) {
+	return func(reply *wire.Reply, err error) {
+		if err == nil && reply.Status != wire.StatusOK {
+			reply, err = nil, fmt.Errorf("map exchange refused: %v", reply.Status)
+		}
+		done(reply, err)
+	}
 }
 
 // exchangeMaps starts an exchange with one of the members that have refused the operation's map, and

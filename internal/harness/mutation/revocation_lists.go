@@ -65,6 +65,14 @@ func init() {
 		Test: "TestRecoverRefusesAListThatItCannotMerge",
 		Old:  "r.CheckMergeableRevocations(r.serversWithOtherLists)", New: "r.CheckMergeableRevocations(nil)",
 	}, {
+		Name: "settle-ignores-an-unmerged-list", File: "internal/repair/settle.go", IsBeyondSeeds: true,
+		Test: "TestSettleRefusesAListThatItCannotMerge",
+		Old:  "s.CheckMergeableRevocations(s.serversWithOtherLists)", New: "s.CheckMergeableRevocations(nil)",
+	}, {
+		Name: "every-site-sends-a-large-list", File: "internal/coordinator/list_download.go", IsBeyondSeeds: true,
+		Test: "TestConfirmationDownloadsALargeListOnce", TestPackage: "./internal/coordinator",
+		Old: "if version > list.GetVersion()", New: "if version < list.GetVersion()",
+	}, {
 		Name: "agent-hides-a-missing-revocation", File: "internal/repair/agent.go", IsBeyondSeeds: true,
 		Test: "TestAgentLogsWhyItActivatesNoServer",
 		Old:  "watch.status != nil || errors.Is(err, cluster.ErrInvalidUpdate)", New: "watch.status != nil",
