@@ -24,12 +24,14 @@ const (
 
 	// batchBufferBytes is the size of a batch's output buffer.
 	batchBufferBytes = 32 << 10
+	// keyChunkBytes is how much of a key is encoded at once. An escape takes up to 6 times its text.
+	keyChunkBytes = 4 << 10
 )
 
 // batchResult is the result for one key. It has either Value, Version and Writer, or Code and Detail.
 // An absent record has a Version too, which is the ETag of its 404 without the quotes.
 type batchResult struct {
-	Key     string `json:"key"`
+	Key     string `json:"key,omitempty"`
 	Status  int    `json:"status"`
 	Version string `json:"version,omitempty"`
 	Writer  string `json:"writer,omitempty"`
@@ -127,16 +129,19 @@ func (b *batch) readKey(key string, read batchRead, earlierReserved <-chan struc
 	read.result <- result
 }
 
-// writeBatchResult encodes the value separately, because encoding/json would buffer all of it.
+// writeBatchResult encodes the key and the value separately, because encoding/json would buffer all of each.
 // A bufio.Writer keeps its first error, so the last write reports any.
 func writeBatchResult(output *bufio.Writer, result batchResult) error {
-	value := result.Value
-	result.Value = nil
+	key, value := result.Key, result.Value
+	result.Key, result.Value = "", nil
 	object, err := json.Marshal(result)
 	if err != nil {
 		return err
 	}
-	_, _ = output.Write(bytes.TrimSuffix(object, []byte("}")))
+	_, _ = output.WriteString(`{"key":"`)
+	writeEscapedKey(output, key)
+	_, _ = output.WriteString(`",`)
+	_, _ = output.Write(object[1 : len(object)-1])
 	if result.Status == http.StatusOK {
 		_, _ = output.WriteString(`,"value":"`)
 		encoder := base64.NewEncoder(base64.StdEncoding, output)
@@ -146,6 +151,19 @@ func writeBatchResult(output *bufio.Writer, result batchResult) error {
 	}
 	_, err = output.WriteString("}\n")
 	return err
+}
+
+// writeEscapedKey writes key as a JSON string without the quotes. An invalid key may be as long as the request's body.
+func writeEscapedKey(output *bufio.Writer, key string) {
+	for key != "" {
+		endIndex := min(len(key), keyChunkBytes)
+		for endIndex < len(key) && !utf8.RuneStart(key[endIndex]) {
+			endIndex++
+		}
+		quoted, _ := json.Marshal(key[:endIndex]) // It never fails for a string.
+		_, _ = output.Write(quoted[1 : len(quoted)-1])
+		key = key[endIndex:]
+	}
 }
 
 // estimateBatchBytes returns the most memory that a batch needs beside its large values.
@@ -187,10 +205,14 @@ func (l *keyList) UnmarshalJSON(text []byte) error {
 }
 
 func parseBatchKeys(body []byte) ([]string, *problem) {
+	body = bytes.TrimPrefix(body, []byte(byteOrderMark))
+	if !utf8.Valid(body) && json.Valid(body) { // Decoding such a string allocates over 10 times its text.
+		return nil, problemInvalidKey.withDetail("the body contains invalid UTF-8")
+	}
 	var request struct {
 		Keys keyList `json:"keys"`
 	}
-	if err := json.Unmarshal(bytes.TrimPrefix(body, []byte(byteOrderMark)), &request); err != nil {
+	if err := json.Unmarshal(body, &request); err != nil {
 		return nil, problemInvalidRequest.withDetail(`expected a JSON body {"keys": ["KEY", ...]}: %v`, err)
 	}
 	if len(request.Keys) == 0 {

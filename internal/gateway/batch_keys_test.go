@@ -8,7 +8,17 @@ import (
 
 func TestExcessKeysAreRefusedWithoutDecoding(t *testing.T) {
 	keys := `"keys":[""` + strings.Repeat(`,""`, maxBatchBodyBytes/4) + `]`
-	for _, text := range []string{"{" + keys + "}", "{" + keys + `,"keys":["a"]}`} {
+	requireRefusalWithoutDecoding(t, "{"+keys+"}", "{"+keys+`,"keys":["a"]}`)
+}
+
+func TestInvalidUTF8IsRefusedWithoutDecoding(t *testing.T) {
+	text := strings.Repeat("\xff", maxBatchBodyBytes-100)
+	requireRefusalWithoutDecoding(t, `{"keys":["`+text+`"]}`, `{"`+text+`":0}`)
+}
+
+func requireRefusalWithoutDecoding(t *testing.T, texts ...string) {
+	t.Helper()
+	for _, text := range texts {
 		body := []byte(text)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"reflect"
 	"slices"
@@ -101,5 +104,28 @@ func TestBatchRefusesInvalidBodies(t *testing.T) {
 		"{\"keys\":[\"M\xfcller\"]}":                                     "invalid_key", `{"keys":["\ud800"]}`: "invalid_key",
 	} {
 		requireProblem(t, newFixture(t).send(http.MethodPost, batchReadPath, strings.NewReader(body)), 400, expectedCode)
+	}
+}
+
+// maxWriteRecorder records the length of the longest write.
+type maxWriteRecorder struct {
+	bytes.Buffer
+	maxWriteBytes int
+}
+
+func (r *maxWriteRecorder) Write(data []byte) (int, error) {
+	r.maxWriteBytes = max(r.maxWriteBytes, len(data))
+	return r.Buffer.Write(data)
+}
+
+func TestBatchResultDoesNotBufferALongKey(t *testing.T) {
+	expected := batchResult{Key: "<<" + strings.Repeat("<€", maxBatchBodyBytes/5), Status: 400, Code: "invalid_key"} // A character spans keyChunkBytes.
+	var recorder maxWriteRecorder
+	output := bufio.NewWriterSize(&recorder, batchBufferBytes)
+	requireNoError(t, errors.Join(writeBatchResult(output, expected), output.Flush()))
+	var actual batchResult
+	requireNoError(t, json.Unmarshal(recorder.Bytes(), &actual))
+	if isEqual := reflect.DeepEqual(actual, expected); !isEqual || recorder.maxWriteBytes > batchBufferBytes {
+		t.Errorf("isEqual is %t and the longest write has %d bytes, expected true and at most %d", isEqual, recorder.maxWriteBytes, batchBufferBytes)
 	}
 }
