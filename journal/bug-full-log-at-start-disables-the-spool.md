@@ -3,8 +3,9 @@
 - **ID:** clients12-5. **Promises:** H13. **Status:** fixed.
 - **Found by:** a model-run tester of the clients and the gateway.
 - **Symptom:** Long after the disk had space again, `copytruncate` and a crash lost the entries of an acknowledged write.
-- **Cause:** `openSpool` gave up if it could not append the earlier run's entries to the log.
-- **Fix:** It keeps the spool, and leaves those entries to the replay that precedes the next one. A spool whose files cannot be opened or read at the start still stays off, with a warning (KB17).
-- **Test:** `TestFullLogAtTheStartKeepsTheSpool` in internal/gateway; mutation `audit-start-forgets-unrestored-entries`. The reproduction passes.
-- **Cost:** That replay may repeat entries that the log has.
-- **Failed attempts:** None.
+- **Cause:** `openSpool` gave up if it could not append the earlier run's entries to the log. A `state_directory` that was unwritable only at the start had the same effect.
+- **Fix:** The spool always exists. Each commit first appends the entries that are not yet restored, and the spool empties neither file until they are. Each save opens the files if they are not open.
+  The earlier run's spool is read only at the start. If that read fails, the gateway warns, and does not restore those entries.
+- **Test:** `TestFullLogAtTheStartKeepsTheSpool`, `TestSpoolKeepsEntriesUntilAFullLogAcceptsThem` and `TestSpoolOpensOnceItsDirectoryIsWritable` in internal/gateway; the mutations `audit-start-*` and `audit-spool-*`. The reproduction passes.
+- **Cost:** While `state_directory` is unwritable, each commit tries to open the files in the background, and the warning recurs once a minute.
+- **Failed attempts:** The first fix left those entries to the replay after a truncation. That does not add them to the spool, which could drop them just after they had reached the log.

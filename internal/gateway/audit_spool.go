@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,11 +30,13 @@ type spoolLine struct {
 // auditSpool is a durable copy of an auditWriter's recentLines, so that a crash does not complete a truncation's loss.
 // It alternates between two files. Each line is an entry's end offset in the log, a space, and the entry.
 type auditSpool struct {
-	unsaved  []spoolLine
-	isSaving atomic.Bool // saveLines is running in the background
+	prefix      string
+	unsaved     []spoolLine
+	isRestoring atomic.Bool // the files have lines that the log lacks
+	isSaving    atomic.Bool // saveLines is running in the background
 
 	// These belong to saveLines.
-	files     [2]*os.File // the first is active
+	files     [2]*os.File // the first is active; nil until openFiles succeeds
 	startedAt time.Time   // of the active file
 	lineCount int         // of the active file
 }
@@ -47,38 +48,48 @@ func getSpoolPrefix(file config.Gateway) string {
 }
 
 // openSpool first appends each entry of an earlier run's spool that the log lacks. It must precede every append.
-// What the log does not accept now is replayed before the next entry. Only a spool that cannot be opened or read stays off.
-func (a *auditWriter) openSpool(prefix string) (err error) {
-	spool := &auditSpool{startedAt: time.Now()}
+// The spool is in use even after an error, and commitLines repeats whatever could not be opened or appended.
+func (a *auditWriter) openSpool(prefix string) error {
+	a.spool = &auditSpool{prefix: prefix, startedAt: time.Now()}
+	err := errors.Join(a.restoreLines(), a.spool.openFiles())
+	_ = a.commitUnrestoredLines() // The next request reports an error of the log.
+	return err
+}
+
+func (s *auditSpool) getPath(index int) string { return fmt.Sprintf("%s.%d", s.prefix, index) }
+
+// openFiles does nothing once it has succeeded.
+func (s *auditSpool) openFiles() (err error) {
+	if s.files[0] != nil {
+		return nil
+	}
 	defer func() {
-		if a.spool == nil {
-			_, _ = spool.files[0].Close(), spool.files[1].Close() // Either may be nil.
+		if err != nil {
+			_, _ = s.files[0].Close(), s.files[1].Close() // Either may be nil.
+			clear(s.files[:])
 		}
 	}()
-	if err := os.MkdirAll(filepath.Dir(prefix), 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Dir(s.prefix), 0o700); err != nil {
 		return err
 	}
-	for index := range spool.files {
-		if spool.files[index], err = os.OpenFile(fmt.Sprintf("%s.%d", prefix, index), os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
+	for index := range s.files {
+		if s.files[index], err = os.OpenFile(s.getPath(index), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
 			return err
 		}
 	}
-	if err := a.restoreLines(spool); err != nil {
-		return err
-	}
-	if a.file.sync() != nil {
-		a.replayCount = len(a.recentLines)
-	}
-	a.spool = spool
-	return errors.Join(spool.saveLines(spool.takeLines()), atomicfile.SyncDirectory(filepath.Dir(prefix)))
+	return atomicfile.SyncDirectory(filepath.Dir(s.prefix))
 }
 
-// restoreLines also makes the lines recent, because a rotation that has copied the log may yet truncate it.
-func (a *auditWriter) restoreLines(spool *auditSpool) error {
-	content, err := io.ReadAll(io.MultiReader(spool.files[0], spool.files[1]))
-	if err != nil {
-		return err
+// restoreLines sets unrestoredLines. It makes the other lines recent, because a rotation that has copied the log may yet truncate it.
+func (a *auditWriter) restoreLines() (readErr error) {
+	var content []byte
+	for index := range a.spool.files {
+		text, err := os.ReadFile(a.spool.getPath(index))
+		if content = append(content, text...); !errors.Is(err, os.ErrNotExist) {
+			readErr = errors.Join(readErr, err)
+		}
 	}
+	var lines []recentLine
 	isInLog := map[string]bool{} // An entry that was restored before has several offsets.
 	for line := range bytes.Lines(content) {
 		offsetText, text, _ := bytes.Cut(line, []byte(" "))
@@ -88,7 +99,7 @@ func (a *auditWriter) restoreLines(spool *auditSpool) error {
 			continue // A crash has cut it off before its response.
 		}
 		if _, isKnown := isInLog[string(text)]; !isKnown {
-			a.recentLines, isInLog[string(text)] = append(a.recentLines, recentLine{text, entry.Time}), false
+			lines, isInLog[string(text)] = append(lines, recentLine{text, entry.Time}), false
 		}
 		if !a.file.lacksTextBefore(endOffset, text) {
 			isInLog[string(text)] = true
@@ -96,19 +107,29 @@ func (a *auditWriter) restoreLines(spool *auditSpool) error {
 		}
 	}
 	// Either file may be the newer one.
-	slices.SortStableFunc(a.recentLines, func(x, y recentLine) int { return x.writtenAt.Compare(y.writtenAt) })
-	for index, line := range a.recentLines {
-		a.recentLines[index].writtenAt = time.Now()
-		if isInLog[string(line.text)] || a.replayCount > 0 {
-			continue
+	slices.SortStableFunc(lines, func(x, y recentLine) int { return x.writtenAt.Compare(y.writtenAt) })
+	for _, line := range lines {
+		if isInLog[string(line.text)] {
+			a.recentLines = append(a.recentLines, recentLine{line.text, time.Now()})
+		} else {
+			a.unrestoredLines = append(a.unrestoredLines, line.text)
 		}
-		if a.file.writeLine(line.text) != nil {
-			a.replayCount = len(a.recentLines) - index
-			continue
-		}
-		spool.addLine(a.file.endOffset, line.text)
 	}
-	return nil
+	return readErr
+}
+
+// commitUnrestoredLines keeps both files of the spool until it has succeeded, because they have the only copy of those lines.
+func (a *auditWriter) commitUnrestoredLines() error {
+	if len(a.unrestoredLines) == 0 {
+		return nil
+	}
+	a.spool.isRestoring.Store(true)
+	progress, err := a.commitChunks(a.unrestoredLines)
+	if a.unrestoredLines = a.unrestoredLines[progress.durableCount:]; len(a.unrestoredLines) == 0 {
+		a.unrestoredLines = nil
+		a.spool.isRestoring.Store(false)
+	}
+	return err
 }
 
 // addLine does nothing if s is nil, as do startSave and closeFiles.
@@ -153,10 +174,10 @@ func (s *auditSpool) startSave() (wait func() error) {
 
 // saveLines empties the older file once the active one has every line that is still recent.
 func (s *auditSpool) saveLines(lines []spoolLine) error {
-	if len(lines) == 0 {
-		return nil
+	if err := s.openFiles(); err != nil || len(lines) == 0 {
+		return err
 	}
-	if time.Since(s.startedAt) > replayPeriod || s.lineCount > maxReplayCount {
+	if !s.isRestoring.Load() && (time.Since(s.startedAt) > replayPeriod || s.lineCount > maxReplayCount) {
 		if err := os.Truncate(s.files[1].Name(), 0); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
@@ -175,7 +196,7 @@ func (s *auditSpool) saveLines(lines []spoolLine) error {
 
 // closeFiles keeps them, because a rotation may truncate the log while the gateway is stopped. It leaves blocked files open.
 func (s *auditSpool) closeFiles() error {
-	if s == nil || s.isSaving.Load() {
+	if s == nil || s.isSaving.Load() || s.files[0] == nil {
 		return nil
 	}
 	return errors.Join(s.files[0].Close(), s.files[1].Close())

@@ -40,11 +40,20 @@ type auditWriter struct {
 	spool       *auditSpool // may be nil
 	spoolErr    error       // of the last commitLines
 	replayCount int         // the number of final recentLines that a truncation may have dropped
-	hasFailed   bool        // the last commitLines failed
+	hasFailed   bool        // the last commitChunks failed
+
+	unrestoredLines [][]byte // of an earlier run's spool, which the log lacks
 }
 
 // commitLines returns a nil error once lines are on disk. Without lines, it follows a rotation and checks the file.
-func (a *auditWriter) commitLines(lines [][]byte) (total commitProgress, err error) {
+func (a *auditWriter) commitLines(lines [][]byte) (commitProgress, error) {
+	if err := a.commitUnrestoredLines(); err != nil {
+		return commitProgress{}, err
+	}
+	return a.commitChunks(lines)
+}
+
+func (a *auditWriter) commitChunks(lines [][]byte) (total commitProgress, err error) {
 	defer func() { a.hasFailed = err != nil }()
 	for {
 		startIndex := total.durableCount

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -231,4 +232,59 @@ func TestFullLogAtTheStartKeepsTheSpool(t *testing.T) {
 	requireEveryEntry(t, "", first, crashed)
 	requireNoError(t, errors.Join(os.Truncate(path, 0), openTestLog(t, path).openSpool(path+"-spool")))
 	requireEveryEntry(t, "", first, crashed)
+}
+
+// requireSpooledEntry appends an entry, and requires that a restart restores every entry of logs after a crash and a truncation.
+func requireSpooledEntry(t *testing.T, spoolPrefix string, logs ...*auditLog) {
+	t.Helper()
+	requireNoError(t, errors.Join(logs[0].append(auditEntry{}), os.Truncate(logs[0].path, 0)))
+	requireNoError(t, openTestLog(t, logs[0].path).openSpool(spoolPrefix))
+	requireEveryEntry(t, "", logs...)
+}
+
+func TestSpoolKeepsEntriesUntilAFullLogAcceptsThem(t *testing.T) {
+	for _, isFreed := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "audit.log")
+			crashed := openTestLog(t, path)
+			requireNoError(t, errors.Join(crashed.openSpool(path+"-spool"), crashed.append(auditEntry{})))
+			crashed.spool.startedAt = time.Time{} // The next entry goes to the other file.
+			requireNoError(t, errors.Join(crashed.append(auditEntry{}), os.Truncate(path, 0)))
+
+			restarted, freeLineCount := openTestLog(t, path), 0
+			restarted.file.writeFile = func(file *os.File, text []byte) (int, error) {
+				if freeLineCount == 0 {
+					return 0, syscall.ENOSPC
+				}
+				freeLineCount--
+				return file.Write(text)
+			}
+			if err := restarted.openSpool(path + "-spool"); err != nil {
+				t.Errorf("openSpool returns the log's error: %v", err)
+			}
+			time.Sleep(2 * replayPeriod)
+			freeLineCount = 1
+			restarted.maintain()
+			if isFreed {
+				freeLineCount = unlimitedBytes
+				requireSpooledEntry(t, path+"-spool", restarted, crashed)
+			} else {
+				requireNoError(t, openTestLog(t, path).openSpool(path+"-spool"))
+				requireEveryEntry(t, "", crashed)
+			}
+		})
+	}
+}
+
+func TestSpoolOpensOnceItsDirectoryIsWritable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "audit.log")
+		log, directory := openTestLog(t, path), path+"-state"
+		requireNoError(t, os.WriteFile(directory, nil, 0o600))
+		if log.openSpool(filepath.Join(directory, "spool")) == nil {
+			t.Fatal("openSpool returns no error for a directory that is a regular file")
+		}
+		requireNoError(t, os.Remove(directory))
+		requireSpooledEntry(t, filepath.Join(directory, "spool"), log)
+	})
 }
