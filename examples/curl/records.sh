@@ -57,7 +57,7 @@ results=$(call_gateway --header 'Content-Type: application/json' \
 	--data '{"keys":["Patient/1042/AllergyIntolerance","Patient/1042/MedicationRequest"]}' \
 	"$gateway_url/v1/batch-read")
 case $results in
-'{"records":'*) printf '%s\n' "$results" ;;
+'{"records":'*']}') printf '%s\n' "$results" ;;
 *)
 	printf 'expected the results of a batch, got: %s\n' "$results" >&2
 	exit 1

@@ -36,6 +36,7 @@ func checkExamples(t *testing.T, _ commandLine, cluster *devcluster.Cluster) {
 			requireSubstrings(t, string(output), "penicillin", example.expectedLastLine)
 			if slices.Contains(example.arguments, url) {
 				requireForeignResponsesFail(t, example.arguments, url)
+				requireTruncatedBatchFails(t, example.arguments, url)
 				requireOutagePagesFail(t, example.arguments, url)
 			}
 		})
@@ -67,11 +68,31 @@ func requireForeignResponsesFail(t *testing.T, arguments []string, gatewayURL st
 	}
 }
 
-// requireOutagePagesFail runs an example against proxies that answer one method with a page of status 200, and forward the others.
-func requireOutagePagesFail(t *testing.T, arguments []string, gatewayURL string) {
-	forwarder := httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+func newForwarder(gatewayURL string) *httputil.ReverseProxy {
+	return &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		request.Out.URL.Scheme, request.Out.URL.Host, _ = strings.Cut(gatewayURL, "://")
 	}}
+}
+
+// requireTruncatedBatchFails runs an example against a proxy that takes a gateway's crash for the end of a batch, as with HTTP/1.0.
+func requireTruncatedBatchFails(t *testing.T, arguments []string, gatewayURL string) {
+	var hasTruncated atomic.Bool
+	output, err := runExampleBehindProxy(t, arguments, gatewayURL, func(response http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodPost {
+			newForwarder(gatewayURL).ServeHTTP(response, request)
+			return
+		}
+		hasTruncated.Store(true)
+		_, _ = io.WriteString(response, `{"records":[{"key":"a","status":404}`+"\n")
+	})
+	if hasTruncated.Load() != (err != nil) {
+		t.Errorf("the example returned %v, expected a failure exactly if it got a truncated batch:\n%s", err, output)
+	}
+}
+
+// requireOutagePagesFail runs an example against proxies that answer one method with a page of status 200, and forward the others.
+func requireOutagePagesFail(t *testing.T, arguments []string, gatewayURL string) {
+	forwarder := newForwarder(gatewayURL)
 	// The last run gets no page, and deletes the record.
 	for _, method := range []string{http.MethodPut, http.MethodPatch, http.MethodPost, http.MethodDelete, http.MethodTrace} {
 		var hasSentPage atomic.Bool
