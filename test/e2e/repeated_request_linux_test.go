@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -140,5 +141,24 @@ func TestRepeatedWriteWithoutAnETagTakesEffectOnce(t *testing.T) {
 			}
 		}
 		commandLine{t, cluster.ClientConfigPath()}.requireValue(key, "later")
+	}
+}
+
+func TestNewCreationOfABusyRecordGets412(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, devcluster.Options{})
+	createRecord := func(requestID string) int {
+		return callGateway(t, cluster, http.MethodPut, "key", "first", "If-None-Match", "*", "Maskstore-Request-Id", requestID).status
+	}
+	if status := createRecord("a"); status != http.StatusNoContent {
+		t.Fatalf("the creation has status %d, expected 204", status)
+	}
+	for index := range 128 {
+		if response := callGateway(t, cluster, http.MethodPut, "key", "later", "Maskstore-Request-Id", strconv.Itoa(index)); response.status != http.StatusNoContent {
+			t.Fatalf("write %d returned %+v, expected status 204", index, response)
+		}
+	}
+	if status := createRecord("b"); status != http.StatusPreconditionFailed {
+		t.Errorf("a new request has status %d, expected 412", status)
 	}
 }
