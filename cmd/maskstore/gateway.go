@@ -23,7 +23,7 @@ so run it on the workstation or application host, never on a storage server.`,
 				return err
 			}
 			if os.Getenv("GOMEMLIMIT") == "" {
-				debug.SetMemoryLimit(gateway.HeapLimitBytes)
+				debug.SetMemoryLimit(gateway.GetHeapLimit())
 			}
 			return gateway.Run(command.Context(), file, gateway.Options{Logger: isolateDaemon(command), Timeout: getTimeout(command)})
 		},

@@ -20,6 +20,8 @@ const (
 	maxConnectionBytes = 96 << 20
 	// headerLineBytes is what a parsed header field takes beside its text.
 	headerLineBytes = 128
+	// stringHeaderBytes is what a parsed ETag takes beside its text.
+	stringHeaderBytes = 16
 )
 
 // meteredListener accepts connections that charge their requests' memory to limit.

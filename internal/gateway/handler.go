@@ -126,6 +126,7 @@ func (h *handler) routeRecord(c *call, key string) *problem {
 	if c.conditions, refusal = parseConditions(c.request); refusal != nil {
 		return refusal
 	}
+	c.chargeBytes(stringHeaderBytes * (cap(c.conditions.ifMatch) + cap(c.conditions.ifNoneMatch)))
 	return serve(c, key)
 }
 

@@ -26,14 +26,21 @@ const (
 	// maxUnauditedBytes bounds the small values that wait for their audit entry after their operation has ended.
 	maxUnauditedBytes = 32 << 20
 
-	// HeapLimitBytes is the memory limit for the Go runtime. It leaves room for connections beside
+	// maxHeapBytes is the highest memory limit for the Go runtime. It leaves room for connections beside
 	// the budgets, and keeps garbage from doubling the total.
-	HeapLimitBytes = 352 << 20
+	maxHeapBytes = 352 << 20
 
 	maxQueueTime = 2 * time.Minute
 	// maxQueueTimeAfterEOF applies once a caller has closed its connection, or only its sending half.
 	maxQueueTimeAfterEOF = 10 * time.Second
 )
+
+// GetHeapLimit returns the memory limit for the Go runtime, in bytes.
+func GetHeapLimit() int64 { return computeHeapLimit(getDataLimit()) }
+
+// computeHeapLimit leaves half of dataLimitBytes for pages that the runtime has released but not unmapped, which
+// RLIMIT_DATA counts too. Small objects fragment the heap, so that large values need new mappings.
+func computeHeapLimit(dataLimitBytes uint64) int64 { return int64(min(maxHeapBytes, dataLimitBytes/2)) }
 
 // memoryBudget is a semaphore of bytes that knows which callers hold them, so that it can tell who blocks its queue.
 type memoryBudget struct {

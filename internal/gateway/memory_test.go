@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -273,4 +274,30 @@ func requireNoDelayBySlowUploads(t *testing.T, request string, expectedStatus in
 
 func TestSlowUploadsDoNotDelayALargeRead(t *testing.T) {
 	requireNoDelayBySlowUploads(t, formatRequest("GET", recordsPrefix+"large", 0, ""), http.StatusOK)
+}
+
+func TestEntityTagsCountTowardTheConnectionLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tagCount = 7500
+		const maxOpenCount = maxConnectionBytes / (tagCount * stringHeaderBytes)
+		listener := startPipeServer(t)
+		request := strings.Replace(formatRequest("PUT", conditionalPath, 1, ""), "\r\n", "\r\nIf-Match: "+strings.Repeat(`"1",`, tagCount)+"\r\n", 1)
+		var closedCount atomic.Int64
+		for range maxOpenCount + 1 {
+			connection := listener.openConnection(request)
+			go func() { _, _ = io.Copy(io.Discard, connection); closedCount.Add(1) }()
+			synctest.Wait()
+		}
+		if closedCount.Load() == 0 {
+			t.Errorf("%d connections with %d ETags each are open, expected at most %d", maxOpenCount+1, tagCount, maxOpenCount)
+		}
+	})
+}
+
+func TestHeapLimitLeavesRoomUnderADataLimit(t *testing.T) {
+	for dataLimitBytes, expected := range map[uint64]int64{512 << 20: 256 << 20, 1 << 30: maxHeapBytes, math.MaxUint64: maxHeapBytes} {
+		if actual := computeHeapLimit(dataLimitBytes); actual != expected {
+			t.Errorf("computeHeapLimit(%d) is %d, expected %d", dataLimitBytes, actual, expected)
+		}
+	}
 }

@@ -46,6 +46,36 @@ func init() {
 			Test: "TestCheckHealthDoesNotWaitForTheStateDirectory", TestPackage: ".", IsBeyondSeeds: true,
 		},
 		{
+			Name: "batch-decodes-invalid-text", File: "internal/gateway/batch.go",
+			Old: "!utf8.Valid(body) && json.Valid(body)", New: "false",
+			Test: "TestInvalidUTF8IsRefusedWithoutDecoding", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "batch-buffers-a-long-key", File: "internal/gateway/batch.go",
+			Old: "min(len(key), keyChunkBytes)", New: "len(key)",
+			Test: "TestBatchResultDoesNotBufferALongKey", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-spool-drops-unrestored-lines", File: "internal/gateway/audit_spool.go",
+			Old: "a.spool.isRestoring.Store(true)", New: "",
+			Test: "TestSpoolKeepsEntriesUntilAFullLogAcceptsThem", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-spool-opens-only-at-start", File: "internal/gateway/audit_spool.go",
+			Old: "err := s.openFiles()", New: "err := error(nil)",
+			Test: "TestSpoolOpensOnceItsDirectoryIsWritable", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "heap-limit-ignores-data-limit", File: "internal/gateway/memory.go",
+			Old: "dataLimitBytes/2", New: "dataLimitBytes",
+			Test: "TestHeapLimitLeavesRoomUnderADataLimit", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "entity-tags-are-not-charged", File: "internal/gateway/handler.go",
+			Old: "c.chargeBytes(stringHeaderBytes *", New: "c.chargeBytes(0 *",
+			Test: "TestEntityTagsCountTowardTheConnectionLimit", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
 			Name: "audit-spool-has-no-timeout", File: "internal/gateway/audit_spool.go",
 			Old: "time.After(spoolTimeout)", New: "time.After(time.Hour)",
 			Test: "TestBlockedSpoolRefusesNoEntry", TestPackage: gatewayPackage, IsBeyondSeeds: true,
@@ -61,8 +91,8 @@ func init() {
 			Test: "TestReadsThatTimeOutBehindASlowWriteGetNoLines", TestPackage: gatewayPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "audit-start-forgets-unrestored-entries", File: "internal/gateway/audit_spool.go",
-			Old: "a.replayCount = len(a.recentLines) - index", New: "a.replayCount = 0",
+			Name: "audit-start-forgets-unrestored-entries", File: "internal/gateway/audit_writer.go",
+			Old: "err := a.commitUnrestoredLines()", New: "err := error(nil)",
 			Test: "TestFullLogAtTheStartKeepsTheSpool", TestPackage: gatewayPackage, IsBeyondSeeds: true,
 		},
 		{
