@@ -131,7 +131,6 @@ They come from reading or from a single observation.
 | Recovery | The allowance for long round trips may fail if one server is near. `HasSpaceForMap` ignores hidden quotas. |
 | Restore | `restore --overwrite` silently skipped a keyless deletion of an undecryptable record (seen once). A clock that is set back may hide an unfinished restore. |
 | Import | A chain of moves into a disputed chart, or confirming only one of two swapped charts, may leave a resource in no chart while a conflict is open. |
-| Keys | `--compress-list` is accepted beside a server of release 0.3.0. Deltas have not run beside liars. |
+| Keys | Deltas have not run beside liars. |
 | Import | A nameless Patient, or a later export without Patients, may escape the check for another person. An undo did not restore an empty value that was no Bundle (seen once). |
-| Gateway | SIGTERM beside a slow collector may drop retained audit entries. |
 | Commands | 182 record commands exited with 1 under faults, for reasons that nobody examined. |
