@@ -63,6 +63,11 @@ type Entry struct {
 	Location Location // set by the log
 }
 
+// GetFingerprint identifies the version of an entry that has a value. Manifests store sums of it, so it is part of the disk format.
+func (e *Entry) GetFingerprint() uint64 {
+	return byteOrder.Uint64(e.Version.Digest[:]) ^ byteOrder.Uint64(e.Record[:]) ^ uint64(e.Version.UnixNano) ^ e.Version.Counter
+}
+
 // Damage is the corruption that Replay found.
 type Damage struct {
 	Values []Entry // replayed entries whose values fail their checksums

@@ -71,7 +71,7 @@ func (l *Log) Append(entry Entry, value []byte) Location {
 	l.batch = append(appendEntryHeader(l.batch, &entry, valueChecksum), value...)
 	l.space.appendedBytes += int64(2*getEntryHeaderBytes(l.batch[entry.Location.Offset-l.batchOffset:]) + offsetBytes + len(value))
 	if entry.Kind.HasValue() {
-		l.head.liveBytes.Add(entry.Location.GetCost())
+		l.head.addValue(&entry)
 	}
 	return entry.Location
 }
@@ -88,6 +88,15 @@ func (l *Log) GetEnd() (end Location) {
 		end = Location{Segment: last.number, Offset: max(last.length.Load(), last.lengthWithTail)}
 	}
 	return end
+}
+
+// GetFingerprints returns, by segment number, the sum of Entry.GetFingerprint of the replayed and appended values.
+func (l *Log) GetFingerprints() map[uint32]uint64 {
+	fingerprints := map[uint32]uint64{}
+	for _, s := range *l.segments.Load() {
+		fingerprints[s.number] = s.fingerprint.Load()
+	}
+	return fingerprints
 }
 
 // HasSegment reports false once compaction has deleted that segment.

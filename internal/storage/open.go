@@ -145,7 +145,7 @@ func (l *Log) replaySegment(listed manifestEntry, buffer *[]byte, apply func(Ent
 	}
 	for entry := range decodeEntries(contents.index, s.number) {
 		if entry.Kind.HasValue() {
-			s.liveBytes.Add(entry.Location.GetCost())
+			s.addValue(&entry)
 		}
 		apply(entry)
 	}

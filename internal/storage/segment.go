@@ -18,10 +18,11 @@ type segment struct {
 
 	length            atomic.Uint32 // of the synced batches
 	indexBytes        atomic.Int64
-	liveBytes         atomic.Int64 // the cost of the values that are not released
-	releasedBytes     atomic.Int64 // the cost of the others
-	copiedCommitBytes atomic.Int64 // the cost of the entries from CopyCommit
-	isDamaged         atomic.Bool  // either file has lost data or redundancy, so the segment is compacted first
+	liveBytes         atomic.Int64  // the cost of the values that are not released
+	releasedBytes     atomic.Int64  // the cost of the others
+	copiedCommitBytes atomic.Int64  // the cost of the entries from CopyCommit
+	fingerprint       atomic.Uint64 // the sum of Entry.GetFingerprint
+	isDamaged         atomic.Bool   // either file has lost data or redundancy, so the segment is compacted first
 
 	// Log.manifestMutex guards these.
 	isSealed  bool // its length is final
@@ -31,6 +32,12 @@ type segment struct {
 }
 
 func (s *segment) getDiskBytes() int64 { return int64(s.length.Load()) + s.indexBytes.Load() }
+
+// addValue accounts for a replayed or appended entry that has a value.
+func (s *segment) addValue(entry *Entry) {
+	s.liveBytes.Add(entry.Location.GetCost())
+	s.fingerprint.Add(entry.GetFingerprint())
+}
 
 func newLossError(segmentNumber, offset uint32) error {
 	return fmt.Errorf("%w: %s is unreadable from offset %d", ErrCorrupt, formatFileName(segmentNumber, segmentSuffix), offset)

@@ -3,9 +3,12 @@ package mutation
 // These mutations break the detection of a segment from before a recovery.
 func init() {
 	const (
-		replicaPackage = "./internal/protocol/replica"
-		detectionTest  = "TestSegmentFromBeforeARecoveryMakesTheDirectoryIncomplete"
-		survivorTest   = "TestSurvivorOfRecoveriesStaysComplete"
+		replicaPackage  = "./internal/protocol/replica"
+		detectionTest   = "TestSegmentFromBeforeARecoveryMakesTheDirectoryIncomplete"
+		survivorTest    = "TestSurvivorOfRecoveriesStaysComplete"
+		fingerprintTest = "TestOldSegmentBeforeTheBoundaryMakesTheDirectoryIncomplete"
+		tailTest        = "TestUnreadableTailIsNoOldSegment"
+		formatTest      = "TestPreviousReleaseOpensNoMetadataWhoseFieldsItMustKeep"
 	)
 	addMutations([]Mutation{
 		{
@@ -37,6 +40,56 @@ func init() {
 			Name: "recovery-boundary-covers-copied-commits", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
 			Test: survivorTest, TestPackage: replicaPackage,
 			Old: " && entry.Kind.HasValue()", New: "",
+		},
+		{
+			Name: "old-segment-before-the-boundary-is-accepted", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
+			Test: fingerprintTest, TestPackage: replicaPackage,
+			Old: "replayed[segment] == expected[segment]", New: "true",
+		},
+		{
+			Name: "fingerprint-mismatch-is-reported-at-every-opening", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
+			Test: fingerprintTest, TestPackage: replicaPackage,
+			Old: "r.oldSegments = append(r.oldSegments, segment)", New: "",
+		},
+		{
+			Name: "fingerprint-covers-unsynced-values", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
+			Test: "TestPowerLossAfterARecoveryMapLeavesTheDirectoryComplete", TestPackage: replicaPackage,
+			Old: "_ = r.recordFailure(r.log.Sync())", New: "",
+		},
+		{
+			Name: "fingerprint-covers-compacted-segments", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
+			Test: "TestCompactionAfterARecoveryLeavesTheDirectoryComplete", TestPackage: replicaPackage,
+			Old: " || !r.log.HasSegment(segment)", New: "",
+		},
+		{
+			Name: "fingerprint-covers-an-unreadable-tail", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
+			Test: tailTest, TestPackage: replicaPackage,
+			Old: "return start.Segment == segment", New: "return false",
+		},
+		{
+			Name: "fingerprint-outlasts-a-discarded-tail", File: "internal/protocol/replica/tails.go", IsBeyondSeeds: true,
+			Test: tailTest, TestPackage: replicaPackage,
+			Old: "r.deleteFingerprintsOfTails()", New: "",
+		},
+		{
+			Name: "boundary-has-fingerprint-of-an-unreadable-tail", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
+			Test: tailTest, TestPackage: replicaPackage,
+			Old: "r.deleteFingerprintsOfTails()", New: "",
+		},
+		{
+			Name: "rollback-drops-recovery-boundaries", File: "internal/protocol/replica/metadata.go", IsBeyondSeeds: true,
+			Test: formatTest, TestPackage: replicaPackage,
+			Old: "+len(m.RecoveryBoundaries)", New: "",
+		},
+		{
+			Name: "rollback-drops-returned-partitions", File: "internal/protocol/replica/metadata.go", IsBeyondSeeds: true,
+			Test: formatTest, TestPackage: replicaPackage,
+			Old: "+len(m.Returned)", New: "",
+		},
+		{
+			Name: "rollback-drops-unreadable-partitions", File: "internal/protocol/replica/metadata.go", IsBeyondSeeds: true,
+			Test: formatTest, TestPackage: replicaPackage,
+			Old: "+len(m.Unreadable)", New: "",
 		},
 	})
 }

@@ -12,7 +12,7 @@ import (
 	"pickett.example/maskstore/internal/storage"
 )
 
-// Version 2 adds Discarded and DiscardedTails, which a reader must not ignore. Metadata without them is written as version 1.
+// Release 0.3.0 opens only version 1, and saves it without the fields that it does not know. See selectFormatVersion.
 const metadataFormatVersion = 2
 
 // metadata is the durable state besides the records. The log replaces it atomically.
@@ -44,6 +44,16 @@ type metadata struct {
 	RecoveryBoundaries []recoveryBoundary `json:",omitempty"`
 	// OldSegments lists the segments from before a recovery that have already made the directory incomplete.
 	OldSegments []uint32 `json:",omitempty"`
+}
+
+// selectFormatVersion returns 2 if the loss of a field could revive a dropped version, or expose the last copy of one to deletion.
+// OldSegments occurs only with RecoveryBoundaries. The loss of Read only requires another recovery. BeforeRepair is saved by
+// every catch-up, and agents detect no old disk of release 0.3.0 anyway.
+func (m *metadata) selectFormatVersion() int {
+	if len(m.Discarded)+len(m.DiscardedTails)+len(m.RecoveryBoundaries)+len(m.Returned)+len(m.Unreadable) > 0 {
+		return metadataFormatVersion
+	}
+	return 1
 }
 
 type undecidedRecord struct {
@@ -83,7 +93,6 @@ func decodeMetadata(encoded []byte, serverID string) (metadata, error) {
 func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.Revocations) []byte {
 	newestList, union := revocations.SplitForStorage()
 	state := metadata{
-		FormatVersion:     1,
 		ServerID:          r.options.ServerID,
 		SignedMap:         clusterMap.Signed(),
 		SignedRevocations: newestList,
@@ -92,9 +101,7 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 		DeletedAt:         r.deletedAt,
 	}
 	state.RecoveryBoundaries, state.OldSegments = r.recoveryBoundaries, r.oldSegments
-	if len(r.discards.final)+len(r.discards.finalTails) > 0 {
-		state.FormatVersion, state.Discarded, state.DiscardedTails = metadataFormatVersion, r.discards.final, r.discards.finalTails
-	}
+	state.Discarded, state.DiscardedTails = r.discards.final, r.discards.finalTails
 	awaitsTail := false
 	for index := range r.partitions {
 		p := &r.partitions[index]
@@ -124,6 +131,7 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 	if isUnknown := r.opening.BeforeRepair.Length == wire.UnknownLength; isUnknown && awaitsTail || !isUnknown && !r.isFirstPositionReleased {
 		state.BeforeRepair = r.opening.BeforeRepair
 	}
+	state.FormatVersion = state.selectFormatVersion()
 	encoded, err := json.Marshal(state)
 	if err != nil {
 		panic(err) // every field type is encodable

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
@@ -79,10 +80,7 @@ func TestSecondSegmentFromBeforeARecoveryIsDetectedToo(t *testing.T) {
 	f.activateAll()
 	f.fillSegments(1)
 	for _, prefix := range []string{"000000000002", "000000000001"} {
-		requireNoError(t, f.Close())
-		for _, name := range []string{prefix + ".segment", prefix + ".index"} {
-			f.getFS().ReplaceFile(name, original.getFS().GetContents(name), false)
-		}
+		f.replaceSegment(original, prefix)
 		f.reopen()
 		f.requireAllStates(wire.StateIncomplete)
 		f.activateAll()
@@ -101,6 +99,100 @@ func TestUnsavedRecoveryMapLeavesNoBoundary(t *testing.T) {
 	f.reopen()
 	f.storeAndCommit(newWrite(0, 1)) // It has the earlier epoch.
 	f.sendMap(recovered)
+	f.reopen()
+	f.requireAllStates(wire.StateRecovering)
+}
+
+// replaceSegment stops f, and replaces the segment and the index file named prefix with those of source.
+func (f *fixture) replaceSegment(source *fixture, prefix string) {
+	requireNoError(f.t, f.Close())
+	for _, name := range []string{prefix + ".segment", prefix + ".index"} {
+		f.getFS().ReplaceFile(name, source.getFS().GetContents(name), false)
+	}
+}
+
+// The directory has a long log at the recovery, as after the refill of its other groups.
+func TestOldSegmentBeforeTheBoundaryMakesTheDirectoryIncomplete(t *testing.T) {
+	for name, prefix := range map[string]string{"sealed segment of equal length": "000000000001", "shorter last segment": "000000000003"} {
+		t.Run(name, func(t *testing.T) {
+			original, f := startFixture(t, newOptions(t)), startFixture(t, newOptions(t))
+			original.fillSegments(5)
+			original.store(newWrite(0, 6))
+			f.fillSegments(1)
+			f.store(newWrite(2, 1))
+			f.store(newWrite(3, 1))
+			for range 2 {
+				f.sendMap(signRecoveredMap(t, f.Map()))
+			}
+			f.replaceSegment(original, prefix)
+			for range 2 {
+				f.reopen()
+				f.requireAllStates(wire.StateIncomplete)
+			}
+			f.activateAll()
+			f.reopen()
+			f.requireAllStates(wire.StateRecovering)
+		})
+	}
+}
+
+func TestPowerLossAfterARecoveryMapLeavesTheDirectoryComplete(t *testing.T) {
+	f := startFixture(t, newOptions(t))
+	f.storeAndCommit(newWrite(0, 1))
+	f.sendStore(pki.RoleRepair, newWrite(1, 1)) // It is not synced before the map.
+	f.sendMap(signRecoveredMap(t, f.Map()))
+	disk := f.getFS().Clone()
+	disk.Crash(nil)
+	f.options.FS = disk
+	f.reopen()
+	f.requireAllStates(wire.StateRecovering)
+}
+
+func TestUnreadableTailIsNoOldSegment(t *testing.T) {
+	for _, order := range []string{"errors end", "activation discards the tail", "recovery during the errors"} {
+		t.Run(order, func(t *testing.T) {
+			f := startFixture(t, newOptions(t))
+			f.storeAndCommit(newWrite(0, 1))
+			for recordNumber := range 200 { // One batch, whose headers end after the first block of both files.
+				f.sendStore(pki.RoleRepair, newWrite(recordNumber+1, 1))
+			}
+			f.sealSegment(1000)
+			recovered := signRecoveredMap(t, f.Map())
+			if order != "recovery during the errors" {
+				f.sendMap(recovered)
+			}
+			setUnreadableBytes := func(byteCount int) {
+				for _, name := range []string{"000000000001.segment", "000000000001.index"} {
+					f.getFS().SetUnreadableRange(name, 8192, byteCount)
+				}
+			}
+			setUnreadableBytes(1 << 20)
+			f.reopen()
+			requireEqual(t, "unreadable tail count", len(f.discards.unreadableTails), 1)
+			f.sendMap(recovered)
+			if order == "activation discards the tail" {
+				f.activateAll()
+				requireNoError(t, f.saveMetadata(f.Map(), f.Revocations())) // The manifest now has the shorter length.
+			}
+			setUnreadableBytes(0)
+			f.reopen()
+			requireEqual(t, "old segments", f.oldSegments, nil)
+		})
+	}
+}
+
+func TestCompactionAfterARecoveryLeavesTheDirectoryComplete(t *testing.T) {
+	f := startFixture(t, newOptions(t))
+	f.fillSegments(1)
+	f.sendMap(signRecoveredMap(t, f.Map()))
+	for counter := uint64(2); counter < 20; counter++ {
+		for recordNumber := range 2 {
+			f.storeAndCommit(newWriteWithValue(recordNumber, counter, make([]byte, f.options.SegmentBytes)))
+		}
+		f.now += time.Minute
+		f.maintainUntilIdle()
+	}
+	requireEqual(t, "presence of segment 1", f.log.HasSegment(1), false)
 	f.reopen()
 	f.requireAllStates(wire.StateRecovering)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -16,10 +17,12 @@ func (r *Replica) replayLog() error {
 		discarded[discard.Record] = append(discarded[discard.Record], discard)
 	}
 	var epochErr error
+	fingerprints := map[uint32]uint64{}
 	damage, err := r.log.Replay(func(entry storage.Entry) {
 		if err := r.checkEntryEpoch(&entry); epochErr == nil {
 			epochErr = err
 		}
+		r.addFingerprint(fingerprints, &entry)
 		isVoid := slices.ContainsFunc(discarded[entry.Record], func(discard discardedVersion) bool { return discard.voidsEntry(&entry) })
 		if isVoid || r.isVoidedByTail(entry.Record, entry.Location) {
 			if entry.Kind.HasValue() {
@@ -36,9 +39,7 @@ func (r *Replica) replayLog() error {
 	if err != nil {
 		return err
 	}
-	if epochErr != nil {
-		damage.Loss = epochErr
-	}
+	damage.Loss = cmp.Or(epochErr, damage.Loss, r.checkFingerprints(fingerprints, damage.UnreadableTails))
 	for record, pending := range pendingLists {
 		r.getPartition(record).setPending(record, pending)
 	}

@@ -56,6 +56,7 @@ func (d *discards) awaitsTail(partition int) bool {
 func (r *Replica) discardTails() {
 	d := &r.discards
 	d.finalTails = slices.DeleteFunc(d.finalTails, func(tail discardedTail) bool { return !r.log.HasSegment(tail.Start.Segment) })
+	r.deleteFingerprintsOfTails()
 	for _, start := range d.unreadableTails {
 		index := slices.IndexFunc(d.finalTails, func(tail discardedTail) bool { return tail.Start == start })
 		if index < 0 {

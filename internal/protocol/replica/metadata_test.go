@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// Release 0.3.0 opens only format 1, and saves it again without the fields that it does not know.
+func TestPreviousReleaseOpensNoMetadataWhoseFieldsItMustKeep(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		prepare                      func(t *testing.T, f *fixture)
+		hasField                     func(stored metadata) bool
+		expectedFormat, activeFormat int
+	}{
+		"RecoveryBoundaries": {
+			func(t *testing.T, f *fixture) { f.sendMap(signRecoveredMap(t, f.Map())) },
+			func(stored metadata) bool { return len(stored.RecoveryBoundaries) > 0 }, 2, 2,
+		},
+		"Returned": {
+			func(_ *testing.T, f *fixture) {
+				f.call(wire.Request{Kind: wire.KindStatus, Control: &wire.ControlRequest{BootID: f.getBootID()}})
+			},
+			func(stored metadata) bool { return len(stored.Returned) > 0 }, 2, 1,
+		},
+		"Unreadable": {
+			func(_ *testing.T, f *fixture) {
+				f.getFS().SetUnreadableRange("000000000001.segment", 0, 1024)
+				f.sendRead(pki.RoleRepair, newWrite(0, 1).record)
+				f.getFS().SetUnreadableRange("000000000001.segment", 0, 0)
+			},
+			func(stored metadata) bool { return len(stored.Unreadable) > 0 }, 2, 1,
+		},
+		"BeforeRepair": { // Every catch-up saves it, so it must permit the rollback of a server that does not become active.
+			func(_ *testing.T, f *fixture) {
+				f.reopen()
+				f.store(newWrite(1, 1))
+			},
+			func(stored metadata) bool { return stored.BeforeRepair != wire.LogPosition{} }, 1, 1,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, newOptions(t))
+			f.storeAndCommit(newWrite(0, 1))
+			testCase.prepare(t, f)
+			stored := f.decodeSavedMetadata()
+			requireEqual(t, "presence of the field", testCase.hasField(stored), true)
+			requireEqual(t, "format version", stored.FormatVersion, testCase.expectedFormat)
+			f.storeAndCommit(newWrite(0, 2))
+			f.activateAll()
+			requireEqual(t, "format version after the activation", f.decodeSavedMetadata().FormatVersion, testCase.activeFormat)
+		})
+	}
+}
+
+func (f *fixture) decodeSavedMetadata() metadata {
+	f.t.Helper()
+	stored, err := decodeMetadata(f.log.Metadata(), f.options.ServerID)
+	requireNoError(f.t, err)
+	return stored
+}
