@@ -281,6 +281,10 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 | 807e65f | An expected failure became a test of four cases. | Stricter (a reader of the manual) |
 | d916f3a, 0183d19, 4912d0f, e5fa083 | A script replaces each one's failing seed. | As strict (the same reader). Each seed passes. |
 | d6734d9 | The mutation `ledger-without-rows-is-not-stored`, which no test caught, removes more. | **Slightly weaker** (the same reader): nothing shows that the term for `ClientPatients` alone is needed. |
+| 89f2c61, 3072420 | Two tests keep their steps and gain cases. | Stricter (core13) |
+| 43dee3d, 04c52fa, 896651d, cdf434f, 3354d08 | Scripts replace failing seeds, and mutations follow the code. | As strict (core13) |
+| f5d2189 | After seed 138388300 stalled, the progress check [counts an ignored server without records as a lost disk](bug-run-stalls-with-all-servers-after-a-loss.md). That permits another `recover`, `settle`, and an early end of the check with q servers. | **Weaker for progress**, but justified by F6, and accepted (core13). The counts of 500 seeds are unchanged. |
+| 4630050 | The expected failure of tools10-3 became a passing test. | As strict (the reader of the manual) |
 
 ## What the simulator still allows
 

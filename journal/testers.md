@@ -55,6 +55,8 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | core12 | d6734d9 | The core; fixes after f2be897 | 5 | 205,948 operations in 36 recoveries, 18 changes of membership and a soak with two liars |
 | clients12 | d6734d9 | The gateway and the commands; fixes of gateway8 | 5 | 60,184 operations and 247 faults of gateways behind nginx; 135,865 audited requests under disk faults; 12 memory cases |
 | tools12 | d6734d9 | The operator's commands; fixes of tools10 and keys8 | 8 | 33,376 operations and 36 restored exports during upgrades; 26 revocations beside both releases |
+| core13 | 805f7ed | Fixes of core10 and of simulator-22 to -37 | 2 | 74,138 operations in 21 recoveries and 120 revocations, beside liars, full disks and both releases |
+| scripts13 | 805f7ed | The adapted reproductions, KB32 under Wine, the fix of keys-lead-11, and the README in a fresh clone | 2 | Each adapted copy shows its bug at 5295b29. Every secret got its restricted access list. |
 
 No tester has reported a trial of the fixes after f2be897, and those of gateway8 ran only under general load.
 The final code has had neither an independent check of a history, nor the 30-minute soak, nor a million seeds.
