@@ -3,6 +3,7 @@ package bulk
 import (
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/bulk/fhir"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
 )
@@ -32,6 +33,18 @@ func TestShardWithAnAcceptedConflictHasTheDisputeFormat(t *testing.T) {
 	c.checkPatientShardFormat("north", disputeStateFormat)
 	c.checkUndo("north-2", 1)
 	c.checkPatientShardFormat("north", stateFormat)
+}
+
+func TestShardWithTheRecordedPersonsOfADisputeHasTheDisputeFormat(t *testing.T) {
+	for name, ledger := range map[string]merge.Ledger{
+		"ClientPatients": {ClientPatients: []merge.ChartPatient{{}}}, "IncomingPersons": {IncomingPersons: []fhir.Person{{}}},
+	} {
+		value, err := encodeState(&ledgerShard{Ledgers: map[string]merge.Ledger{patientKey: ledger}})
+		requireNoError(t, err)
+		if value[0] != disputeStateFormat {
+			t.Errorf("a shard with %s has format %d, expected %d", name, value[0], disputeStateFormat)
+		}
+	}
 }
 
 func (c *testCluster) checkPatientShardFormat(source string, expected byte) {

@@ -51,7 +51,8 @@ func TestStateWithoutANameEndsNoDispute(t *testing.T) {
 	runHiddenPersonCases(t, func(c *testCluster, _ merge.Conflict) {
 		c.checkChartIsWithheld()
 		c.memory.editValue(patientKey, false, func([]byte) []byte { return []byte("text") })
-		c.checkChartIsWithheld()
+		c.checkError(c.newSharedImport(formatAllergy("e", 0, "dust")), nil)
+		c.checkLists("penicillin")
 	})
 }
 

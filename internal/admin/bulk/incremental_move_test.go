@@ -93,3 +93,34 @@ func TestWithheldMoveFollowsASecondWrongMap(t *testing.T) {
 	c.checkConflicts(c.newExportOfB("0,1"))
 	c.checkLists("penicillin", "latex", "")
 }
+
+func TestTakeSourceMakesNoMoveOfACorrectedMap(t *testing.T) {
+	c := newChartsOfAAndB(t)
+	c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("b", 0, "latex")), "0,0"), nil)
+	c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("c", 0, "soy")), "0,1"), nil)
+	for range 2 {
+		c.resolveSouthConflicts(merge.TakeSource)
+		c.checkLists("penicillin", "latex soy")
+	}
+	c.checkConflicts(c.addPatientMap(c.newImport("south", formatAllergy("b", 0, "latex")), "0,1"))
+	c.checkLists("penicillin", "latex soy")
+}
+
+func TestFormerRowDisablesNoComparisonWithAClientPatient(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.storeBarePatient()
+	c.checkError(c.addPatientMap(c.newImport("south", formatPatient(0, "B", 1990)), "0,0"), nil)
+	c.resolveSouthConflicts(merge.TakeSource)
+	c.checkConflicts(c.newExportOfB("0,1"))
+	c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("c", 0, "soy")), "0,0"), nil)
+	c.checkLists("", "latex")
+}
+
+func TestTakeSourceMakesNoDisputedMoveOfAnUndatedExport(t *testing.T) {
+	c := newChartsOfAAndB(t)
+	c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("b", 0, "latex")), "0,0").omitExportTime(), nil)
+	for range 2 {
+		c.resolveSouthConflicts(merge.TakeSource)
+		c.checkLists("penicillin", "latex")
+	}
+}

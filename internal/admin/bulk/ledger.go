@@ -42,11 +42,14 @@ func (s *ledgerShard) decodeFirstFormat(decoder *gob.Decoder) error {
 }
 
 // hasDispute reports whether a patient's identity is disputed or was confirmed after a dispute, a resource is withheld,
-// or a known run has accepted a conflict.
+// a ledger has the persons of a dispute, or a known run has accepted a conflict.
 func (s *ledgerShard) hasDispute() bool {
 	isWithheld := func(conflict merge.Conflict) bool { return conflict.Reason == merge.ReasonWithheld }
 	for _, ledger := range s.Ledgers {
 		if ledger.IsDisputed || ledger.ConfirmingRun != 0 || slices.ContainsFunc(ledger.Conflicts, isWithheld) {
+			return true
+		}
+		if len(ledger.ClientPatients)+len(ledger.IncomingPersons) > 0 {
 			return true
 		}
 		for _, runNumber := range ledger.AcceptingRuns {

@@ -20,7 +20,7 @@ func init() {
 			Test: "TestResolutionOfAStateWithoutANameReleasesNothingOfTheOtherPerson", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "former-patient-is-not-compared", File: directory + "plan/known.go",
+			Name: "wrong-map-ignores-a-former-patient", File: directory + "plan/known.go",
 			Old: "return p.addFormerPerson(key, name, row.Person)", New: "return nil",
 			Test: "TestWrongMapIsComparedWithAFormerPatient", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
@@ -36,13 +36,13 @@ func init() {
 		},
 		{
 			Name: "take-source-changes-a-disputed-chart", File: directory + "merge/conflict.go",
-			Old: "conflict.Reason != ReasonWrongPatient &&", New: "false &&",
+			Old: "conflict.Reason != ReasonWrongPatient && m.Identity", New: "false && m.Identity",
 			Test: "TestTakeSourceChangesNoDisputedChartWhateverTheReason", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "unordered-move-forgets-its-target", File: directory + "merge/rows.go",
 			Old: "if change.State.Presence == Moved && m.HasDisputedTarget", New: "if change.IsRemapped && m.HasDisputedTarget",
-			Test: "TestTakeSourceChangesNoDisputedChartWhateverTheReason", TestPackage: testPackage, IsBeyondSeeds: true,
+			Test: "TestTakeSourceMakesNoDisputedMoveOfAnUndatedExport", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "unknown-person-matches-a-bare-patient", File: directory + "merge/identity.go",
@@ -53,6 +53,21 @@ func init() {
 			Name: "withheld-move-keeps-its-first-target", File: directory + "merge/rows.go",
 			Old: "\tm.recordTargetCharts()", New: "",
 			Test: "TestWithheldMoveFollowsASecondWrongMap", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "take-source-follows-a-former-map", File: directory + "merge/conflict.go",
+			Old: "m.followsFormerMap(change)", New: "false",
+			Test: "TestTakeSourceMakesNoMoveOfACorrectedMap", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "former-row-hides-a-client-patient", File: directory + "merge/identity.go",
+			Old: "(current, person.IsSame)", New: "(append(own, current...), person.IsSame)",
+			Test: "TestFormerRowDisablesNoComparisonWithAClientPatient", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "recorded-persons-have-the-previous-format", File: directory + "ledger.go",
+			Old: "len(ledger.ClientPatients)+len(ledger.IncomingPersons) > 0", New: "false",
+			Test: "TestShardWithTheRecordedPersonsOfADisputeHasTheDisputeFormat", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 	})
 }

@@ -121,6 +121,7 @@ func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
 	case conflict.Reason == ReasonWithheld && m.Identity == IdentityDisputed:
 	case resolution == TakeSource && conflict.Reason == ReasonWrongPatient && m.HasDisputedTarget:
 	case resolution == TakeSource && conflict.Reason != ReasonWrongPatient && m.Identity == IdentityDisputed && !IsPatientKey(m.Key):
+	case resolution == TakeSource && conflict.Reason != ReasonWrongPatient && m.followsFormerMap(change):
 	case resolution == ConfirmIdentity && change.Digest.IsZero() && m.hasUnresolvedSuccessor():
 	case resolution == KeepStored && conflict.Reason == ReasonWrongPatient && m.isReassignedPatient(change.Name):
 		// That would admit another person's resources.

@@ -174,8 +174,21 @@ func (m *merger) hidesOtherPerson(row Row, change Change) bool {
 // needsOwnResolution reports whether a withheld change may be about another person than the one whom a run confirms.
 func (m *merger) needsOwnResolution(name fhir.Name) bool {
 	row := m.rows[name]
-	isRemapped := slices.ContainsFunc(row.Unordered, func(open Statement) bool { return open.IsRemapped })
-	return row.IsWithheld && (row.HasEndedDispute || isRemapped || row.RunNumber < m.DisputeRun)
+	return row.IsWithheld && (row.HasEndedDispute || row.isRemapped() || row.RunNumber < m.DisputeRun)
+}
+
+func (r Row) isRemapped() bool {
+	return slices.ContainsFunc(r.Unordered, func(open Statement) bool { return open.IsRemapped })
+}
+
+// followsFormerMap reports whether change is half of a withheld move that a later patient map contradicts:
+// that map moves the resource out of this list, or back into it.
+func (m *merger) followsFormerMap(change Change) bool {
+	row := m.rows[change.Name]
+	if change.Digest.IsZero() {
+		return slices.Contains(row.TargetCharts, path.Dir(m.Key))
+	}
+	return row.IsWithheld && row.isRemapped()
 }
 
 func (m *merger) wasWithheld(name fhir.Name) bool {
@@ -246,17 +259,20 @@ func (m *merger) receivesOtherPerson() bool {
 			}
 		}
 	}
-	var own []fhir.Person // as in contradictsChart, the source's former Patients count too
-	for _, row := range m.rows {
+	var own, current []fhir.Person // as in contradictsChart, own has the source's former Patients too
+	for name, row := range m.rows {
 		if row.Person != (fhir.Person{}) {
 			own = append(own, row.Person)
 		}
+		if m.claimsChart(name) {
+			current = append(current, row.Person)
+		}
 	}
-	for _, person := range m.IncomingPersons { // checkPatient decides for a person who has a row
+	for _, person := range m.IncomingPersons { // checkPatient decides for a person in current
 		if person == (fhir.Person{}) && len(m.listClientPatients()) > 0 { // as in lacksIncomingPerson, an unknown person matches nobody
 			return true
 		}
-		if !slices.ContainsFunc(own, person.IsSame) && len(m.addEarlierPatients(nil, m.listClientPatients(), person)) > 0 {
+		if !slices.ContainsFunc(current, person.IsSame) && len(m.addEarlierPatients(nil, m.listClientPatients(), person)) > 0 {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"path"
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
@@ -14,8 +15,11 @@ func (m *merger) updateRow(name fhir.Name, change func(*Row)) {
 
 // recordTargetCharts adds m.TargetCharts to the withheld moves, whose resources a later patient map may move again.
 func (m *merger) recordTargetCharts() {
+	if !m.HasDisputedTarget && !slices.Contains(m.TargetCharts, path.Dir(m.Key)) {
+		return
+	}
 	for name, row := range m.rows {
-		if m.HasDisputedTarget && row.IsWithheld && len(row.TargetCharts) > 0 {
+		if row.IsWithheld && len(row.TargetCharts) > 0 {
 			row.TargetCharts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(row.TargetCharts, m.TargetCharts))))
 			m.rows[name] = row
 		}
