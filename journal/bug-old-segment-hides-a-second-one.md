@@ -6,5 +6,5 @@
 - **Cause:** The detection moved the recovery's boundary to the end of the log, so that the next opening would accept the first segment. That exempted every earlier segment.
 - **Fix:** The boundaries stay, and the metadata lists the segments that were detected.
 - **Test:** `TestSecondSegmentFromBeforeARecoveryIsDetectedToo` in internal/protocol/replica. `TestUnsavedRecoveryMapLeavesNoBoundary` refutes the reader's other lead: a failed save fails the replica, so its boundary is never written.
-- **Cost:** The optional metadata field `OldSegments`. Release 0.3.0 [refuses it](bug-rollback-erases-recovery-boundary.md).
+- **Cost:** The optional metadata field `OldSegments`, which [the fix of core13-1](bug-detected-segment-accepts-another-copy.md) has replaced.
 - **Failed attempts:** None.

@@ -6,5 +6,5 @@
 - **Cause:** A segment's checksums do not name its directory, and the minimum epoch applies only to the manifest. The index file had no entry that contradicted the old segment, so the directory opened as complete.
 - **Fix:** The metadata records where the log ended when the directory got a recovery's map. A later value with an earlier epoch makes every partition incomplete. The catch-up then counts none of the server's versions, and discards a partition that has a dropped one.
 - **Test:** `TestSegmentFromBeforeARecoveryRevivesNoDroppedVersion` in internal/harness/simulation; `TestSegmentFromBeforeARecoveryMakesTheDirectoryIncomplete` and `TestSurvivorOfRecoveriesStaysComplete` in internal/protocol/replica.
-- **Cost:** The optional metadata field `RecoveryBoundaries`, with about 60 bytes for each recovery. Release 0.3.0 [refuses it](bug-rollback-erases-recovery-boundary.md).
+- **Cost:** The optional metadata field `RecoveryBoundary`. Release 0.3.0 [refuses it](bug-rollback-erases-recovery-boundary.md).
 - **Failed attempts:** None.

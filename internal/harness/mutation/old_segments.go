@@ -22,14 +22,14 @@ func init() {
 			Old: "r.addRecoveryBoundary(r.Map())", New: "",
 		},
 		{
-			Name: "old-segment-is-reported-at-every-opening", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
+			Name: "old-segment-is-reported-at-every-opening", File: "internal/protocol/replica/replay.go", IsBeyondSeeds: true,
 			Test: detectionTest, TestPackage: replicaPackage,
-			Old: "r.oldSegments = append(r.oldSegments, entry.Location.Segment)", New: "",
+			Old: "r.setRecoveryBoundary(r.recoveryBoundary.Epoch)", New: "",
 		},
 		{
-			Name: "old-segment-exempts-the-others", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
+			Name: "old-segment-exempts-the-others", File: "internal/protocol/replica/replay.go", IsBeyondSeeds: true,
 			Test: "TestSecondSegmentFromBeforeARecoveryIsDetectedToo", TestPackage: replicaPackage,
-			Old: "slices.Contains(r.oldSegments, entry.Location.Segment)", New: "slices.Contains(r.oldSegments, 2)",
+			Old: "r.setRecoveryBoundary(r.recoveryBoundary.Epoch)", New: "r.recoveryBoundary.End, r.recoveryBoundary.Fingerprints = r.log.GetEnd(), nil",
 		},
 		{
 			Name: "recovery-boundary-covers-earlier-entries", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
@@ -47,9 +47,9 @@ func init() {
 			Old: "replayed[segment] == expected[segment]", New: "true",
 		},
 		{
-			Name: "fingerprint-mismatch-is-reported-at-every-opening", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
+			Name: "fingerprint-mismatch-is-reported-at-every-opening", File: "internal/protocol/replica/replay.go", IsBeyondSeeds: true,
 			Test: fingerprintTest, TestPackage: replicaPackage,
-			Old: "r.oldSegments = append(r.oldSegments, segment)", New: "",
+			Old: "oldSegmentErr != nil", New: "epochErr != nil",
 		},
 		{
 			Name: "fingerprint-covers-unsynced-values", File: "internal/protocol/replica/recovery_boundary.go", IsBeyondSeeds: true,
@@ -79,7 +79,7 @@ func init() {
 		{
 			Name: "rollback-drops-recovery-boundaries", File: "internal/protocol/replica/metadata.go", IsBeyondSeeds: true,
 			Test: formatTest, TestPackage: replicaPackage,
-			Old: "+len(m.RecoveryBoundaries)", New: "",
+			Old: " || m.RecoveryBoundary.Epoch != 0", New: "",
 		},
 		{
 			Name: "rollback-drops-returned-partitions", File: "internal/protocol/replica/metadata.go", IsBeyondSeeds: true,
@@ -90,6 +90,11 @@ func init() {
 			Name: "rollback-drops-unreadable-partitions", File: "internal/protocol/replica/metadata.go", IsBeyondSeeds: true,
 			Test: formatTest, TestPackage: replicaPackage,
 			Old: "+len(m.Unreadable)", New: "",
+		},
+		{
+			Name: "detected-segment-accepts-another-copy", File: "internal/protocol/replica/replay.go", IsBeyondSeeds: true,
+			Test: "TestSecondCopyOfADetectedSegmentIsDetectedToo", TestPackage: replicaPackage,
+			Old: "r.setRecoveryBoundary(r.recoveryBoundary.Epoch)", New: "r.setRecoveryBoundary(r.recoveryBoundary.Epoch); delete(r.recoveryBoundary.Fingerprints, 1)",
 		},
 	})
 }

@@ -40,17 +40,14 @@ type metadata struct {
 	DiscardedTails []discardedTail    `json:",omitempty"`
 	// BeforeRepair is wire.DiskPosition.BeforeRepair for the next opening.
 	BeforeRepair wire.LogPosition `json:",omitzero"`
-	// RecoveryBoundaries has one element for each recovery whose map the directory has installed.
-	RecoveryBoundaries []recoveryBoundary `json:",omitempty"`
-	// OldSegments lists the segments from before a recovery that have already made the directory incomplete.
-	OldSegments []uint32 `json:",omitempty"`
+	// RecoveryBoundary is zero until the directory has installed the map of a recovery.
+	RecoveryBoundary recoveryBoundary `json:",omitzero"`
 }
 
 // selectFormatVersion returns 2 if the loss of a field could revive a dropped version, or expose the last copy of one to deletion.
-// OldSegments occurs only with RecoveryBoundaries. The loss of Read only requires another recovery. BeforeRepair is saved by
-// every catch-up, and agents detect no old disk of release 0.3.0 anyway.
+// The loss of Read only requires another recovery. Every catch-up saves BeforeRepair, and agents detect no old disk of release 0.3.0 anyway.
 func (m *metadata) selectFormatVersion() int {
-	if len(m.Discarded)+len(m.DiscardedTails)+len(m.RecoveryBoundaries)+len(m.Returned)+len(m.Unreadable) > 0 {
+	if len(m.Discarded)+len(m.DiscardedTails)+len(m.Returned)+len(m.Unreadable) > 0 || m.RecoveryBoundary.Epoch != 0 {
 		return metadataFormatVersion
 	}
 	return 1
@@ -99,8 +96,8 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 		RevocationsUnion:  union,
 		Complete:          newPartitionSet(len(r.partitions)),
 		DeletedAt:         r.deletedAt,
+		RecoveryBoundary:  r.recoveryBoundary,
 	}
-	state.RecoveryBoundaries, state.OldSegments = r.recoveryBoundaries, r.oldSegments
 	state.Discarded, state.DiscardedTails = r.discards.final, r.discards.finalTails
 	awaitsTail := false
 	for index := range r.partitions {

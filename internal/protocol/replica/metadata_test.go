@@ -14,9 +14,9 @@ func TestPreviousReleaseOpensNoMetadataWhoseFieldsItMustKeep(t *testing.T) {
 		hasField                     func(stored metadata) bool
 		expectedFormat, activeFormat int
 	}{
-		"RecoveryBoundaries": {
+		"RecoveryBoundary": {
 			func(t *testing.T, f *fixture) { f.sendMap(signRecoveredMap(t, f.Map())) },
-			func(stored metadata) bool { return len(stored.RecoveryBoundaries) > 0 }, 2, 2,
+			func(stored metadata) bool { return stored.RecoveryBoundary.Epoch != 0 }, 2, 2,
 		},
 		"Returned": {
 			func(_ *testing.T, f *fixture) {

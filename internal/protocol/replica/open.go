@@ -126,7 +126,7 @@ func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
 		p.undecided[record] = undecided.State
 	}
 	r.opening.BeforeRepair = stored.BeforeRepair
-	r.recoveryBoundaries, r.oldSegments = stored.RecoveryBoundaries, stored.OldSegments
+	r.recoveryBoundary = stored.RecoveryBoundary
 	if stored.DeletedAt != nil {
 		r.deletedAt = stored.DeletedAt
 	}

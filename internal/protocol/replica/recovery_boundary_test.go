@@ -169,6 +169,9 @@ func TestUnreadableTailIsNoOldSegment(t *testing.T) {
 			setUnreadableBytes(1 << 20)
 			f.reopen()
 			requireEqual(t, "unreadable tail count", len(f.discards.unreadableTails), 1)
+			if order == "recovery during the errors" {
+				f.call(wire.Request{Kind: wire.KindActivate, Control: &wire.ControlRequest{Partitions: []uint32{0}, BootID: f.getBootID()}})
+			}
 			f.sendMap(recovered)
 			if order == "activation discards the tail" {
 				f.activateAll()
@@ -176,7 +179,7 @@ func TestUnreadableTailIsNoOldSegment(t *testing.T) {
 			}
 			setUnreadableBytes(0)
 			f.reopen()
-			requireEqual(t, "old segments", f.oldSegments, nil)
+			requireEqual(t, "state of partition 0", f.getStates()[0], wire.StateRecovering)
 		})
 	}
 }
@@ -195,4 +198,26 @@ func TestCompactionAfterARecoveryLeavesTheDirectoryComplete(t *testing.T) {
 	requireEqual(t, "presence of segment 1", f.log.HasSegment(1), false)
 	f.reopen()
 	f.requireAllStates(wire.StateRecovering)
+}
+
+func TestSecondCopyOfADetectedSegmentIsDetectedToo(t *testing.T) {
+	for name, counters := range map[string][]uint64{"longer copy": {5, 6}, "copy of equal length": {6}} {
+		t.Run(name, func(t *testing.T) {
+			f := openFixture(t, newOptions(t))
+			f.sendMap(signRecoveredMap(t, f.Map()))
+			for _, storedCounters := range [][]uint64{{5}, counters} {
+				original := startFixture(t, newOptions(t))
+				for _, counter := range storedCounters {
+					original.store(newWrite(0, counter))
+				}
+				f.activateAll()
+				f.store(newWrite(1, 1))
+				f.reopen()
+				f.requireAllStates(wire.StateRecovering)
+				f.replaceSegment(original, "000000000001")
+				f.reopen()
+				f.requireAllStates(wire.StateIncomplete)
+			}
+		})
+	}
 }

@@ -39,7 +39,8 @@ func (r *Replica) replayLog() error {
 	if err != nil {
 		return err
 	}
-	damage.Loss = cmp.Or(epochErr, damage.Loss, r.checkFingerprints(fingerprints, damage.UnreadableTails))
+	oldSegmentErr := cmp.Or(epochErr, r.checkFingerprints(fingerprints, damage.UnreadableTails))
+	damage.Loss = cmp.Or(damage.Loss, oldSegmentErr)
 	for record, pending := range pendingLists {
 		r.getPartition(record).setPending(record, pending)
 	}
@@ -50,6 +51,9 @@ func (r *Replica) replayLog() error {
 		}
 	}
 	r.verifyIndex(damage)
+	if oldSegmentErr != nil { // Every partition is now incomplete, so its repair checks the replayed values.
+		r.setRecoveryBoundary(r.recoveryBoundary.Epoch)
+	}
 	r.markExemptRecordsUndecided()
 	r.opening.AtOpening, r.opening.BeforeRepair = r.getReplayedPositions(damage)
 	return nil

@@ -92,17 +92,15 @@ type Replica struct {
 	inspectionCount atomic.Uint64
 
 	// controlMutex serializes changes to the fields below, to partition states and to the metadata.
-	controlMutex sync.Mutex
-	clusterMap   atomic.Pointer[cluster.Map] // changes only while every partition is locked
-	members      atomic.Pointer[[]uint32]    // the partitions with isMember
-	revocations  atomic.Pointer[cluster.Revocations]
-	bootID       atomic.Uint64
-	deletedAt    map[uint32]uint64 // see metadata.DeletedAt
-	markCount    uint64
-	discards     discards
-	// recoveryBoundaries are in ascending order of their epochs.
-	recoveryBoundaries []recoveryBoundary
-	oldSegments        []uint32 // see metadata.OldSegments
+	controlMutex     sync.Mutex
+	clusterMap       atomic.Pointer[cluster.Map] // changes only while every partition is locked
+	members          atomic.Pointer[[]uint32]    // the partitions with isMember
+	revocations      atomic.Pointer[cluster.Revocations]
+	bootID           atomic.Uint64
+	deletedAt        map[uint32]uint64 // see metadata.DeletedAt
+	markCount        uint64
+	discards         discards
+	recoveryBoundary recoveryBoundary
 	// getFormerPartitions returns the server's partitions in the earlier epochs of an unfinished change. Any partition's lock guards it.
 	getFormerPartitions func() partitionSet
 	// refusedMinEpoch keeps a directory that has missed a recovery from qualifying through an earlier map,
