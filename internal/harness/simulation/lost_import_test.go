@@ -73,7 +73,7 @@ func TestProposalOnALostImportIsLeftForSettle(t *testing.T) {
 
 			var proposed []byte
 			s.requireSuccess(s.startSettle(func(dispute repair.Dispute) []byte {
-				proposed = chooseLowest(dispute)
+				proposed = dispute.Candidates[0].Value
 				return proposed
 			}, accepted))
 			log := s.record.getRegister(accepted).writes[0].value
