@@ -271,12 +271,12 @@ func (p *partitionRecovery) findOwnerOutcome(id wire.RecordID, version wire.Vers
 	return owner, index, isListed
 }
 
-// markAmbiguousProposals leaves each accepted register undecided whose open proposal may expect a lost version.
-// The next ballot would publish it on the surviving version. Settle offers its value to the administrator instead.
+// markAmbiguousProposals leaves each accepted register undecided whose open proposal may have lost its slot to a lost
+// write, or may expect a lost import. The next ballot would publish it. Settle offers its value to the administrator instead.
 func (p *partitionRecovery) markAmbiguousProposals() error {
 	for _, accepted := range p.outcomes {
 		owner, _, _ := p.findOwnerOutcome(accepted.record, accepted.version)
-		if owner == nil || accepted.verdict == VerdictUndecided || !conditional.HasAmbiguousBase(accepted.version, owner.version) {
+		if owner == nil || accepted.verdict == VerdictUndecided || !conditional.IsOpenProposal(accepted.version, owner.version) {
 			continue
 		}
 		// A repeated run finds the record in service, and only the register without sources.

@@ -93,9 +93,11 @@ func (s *settlement) writeSlot(accepted wire.RecordID, slot wire.Version) (wire.
 
 // newChainDispute offers the values that logs, the accepted register's candidates, propose as the successor of
 // current. It offers current too, unless a proposal is vouched: that one may be decided, and its writer may return.
+// After a recovery that may have lost writes it always offers current, because a vouched proposal may have lost its slot.
 func (s *settlement) newChainDispute(current register.ReadResult, logs []Candidate) Dispute {
 	dispute := s.newDispute(nil)
 	dispute.IsValueKnown, dispute.Current = true, current.Version
+	isVouched := false
 	for _, candidate := range logs {
 		proposal, isFound := conditional.FindProposal(candidate.Value, current.Version)
 		if !isFound {
@@ -108,11 +110,11 @@ func (s *settlement) newChainDispute(current register.ReadResult, logs []Candida
 		)
 		candidate.Version, candidate.Value, candidate.CommitterIDs = proposal.Version, proposal.Value, nil
 		dispute.Candidates = append(dispute.Candidates, candidate)
-		if candidate.IsVouched {
-			return dispute
+		if isVouched = candidate.IsVouched; isVouched {
+			break
 		}
 	}
-	if !current.Version.IsZero() {
+	if !current.Version.IsZero() && (!isVouched || s.clusterMap.Recovery.RecoveredEpoch != 0) {
 		dispute.Candidates = append(dispute.Candidates, s.newVotedCandidate(s.record, current))
 	}
 	return dispute

@@ -81,6 +81,8 @@ type Candidate struct {
 	IsVouched    bool     `json:"vouched"`
 	HolderIDs    []string `json:"holders"`
 	CommitterIDs []string `json:"committed_on"`
+	// IsProposal means that the record is readable and has another version: a conditional write only proposed this one.
+	IsProposal bool `json:"proposal,omitempty"`
 	// Problem says why the candidate cannot be chosen.
 	Problem    string `json:"problem,omitempty"`
 	Writer     string `json:"writer,omitempty"`
@@ -166,6 +168,7 @@ func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute repair.Disput
 		candidate := Candidate{
 			ID: getCandidateID(found.Version), Version: found.Version.String(),
 			IsVouched: found.IsVouched, HolderIDs: found.HolderIDs, CommitterIDs: found.CommitterIDs,
+			IsProposal: dispute.IsValueKnown && found.Version != dispute.Current,
 		}
 		if plaintext, err := openValue(keyring, dispute.Record, found.Version, found.Value); err != nil {
 			candidate.Problem = err.Error()
@@ -210,11 +213,11 @@ func (s *Settlement) applyChoice(choice Choice) (Candidate, error) {
 	chosen := slices.DeleteFunc(slices.Clone(s.Candidates), func(c Candidate) bool {
 		return c.Problem != "" || !slices.Contains(choice.CandidateIDs, c.ID)
 	})
-	vouchedIndex := slices.IndexFunc(s.Candidates, func(c Candidate) bool { return c.IsVouched })
 	switch {
-	case choice.IsDeletion && s.hasCurrentVersion && vouchedIndex >= 0:
+	case choice.IsDeletion && s.hasCurrentVersion && slices.ContainsFunc(s.Candidates, func(c Candidate) bool { return c.IsVouched }):
+		// The last candidate is the current version or, if that is not offered, the vouched proposal.
 		return Candidate{}, fmt.Errorf("it has a value, so --delete does not apply: pass --choose %s",
-			s.Candidates[vouchedIndex].ID)
+			s.Candidates[len(s.Candidates)-1].ID)
 	case choice.IsDeletion:
 		return Candidate{plaintext: envelope.Plaintext{Key: s.Key, Deleted: true}}, nil
 	case len(choice.CandidateIDs) == 0:

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"strings"
 	"testing"
 
 	"pickett.example/maskstore/internal/envelope"
@@ -30,5 +31,23 @@ func TestDeletionRejectsAVouchedProposalOnlyOnAnAbsentRecord(t *testing.T) {
 		case current.IsZero() && (err != nil || !chosen.plaintext.Deleted || chosen.plaintext.Key != "key" || !chosen.source.IsZero()):
 			t.Errorf("--delete of an absent record chose %+v with error %v, expected a tombstone with its key and no source", chosen, err)
 		}
+	}
+}
+
+func TestSettlementDistinguishesAProposalFromTheCurrentVersion(t *testing.T) {
+	current := wire.Version{Counter: 1, UnixNano: 1, Digest: [32]byte{1}}
+	var settlement Settlement
+	settlement.setDispute(nil, repair.Dispute{
+		IsValueKnown: true, Current: current,
+		Candidates: []repair.Candidate{{Version: conditional.GetSuccessor(current), IsVouched: true}, {Version: current, IsVouched: true}},
+	})
+	for index, expected := range []bool{true, false} {
+		text := strings.Join(settlement.Candidates[index].formatLines(), "\n")
+		if actual := strings.Contains(text, "proposed by a conditional write"); actual != expected {
+			t.Errorf("candidate %d is shown as a proposal: %t, expected %t", index, actual, expected)
+		}
+	}
+	if _, err := settlement.applyChoice(Choice{IsDeletion: true}); err == nil || !strings.Contains(err.Error(), getCandidateID(current)) {
+		t.Errorf("error = %v, expected it to name the current version's candidate", err)
 	}
 }

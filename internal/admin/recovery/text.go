@@ -49,6 +49,9 @@ func (c Candidate) formatLines() []string {
 		evidence = "enough holders to prove that a client wrote it"
 	}
 	lines := []string{"Candidate " + c.ID, "version " + c.Version, fmt.Sprintf("held by %s: %s", strings.Join(c.HolderIDs, ", "), evidence)}
+	if c.IsProposal {
+		lines = append(lines, "proposed by a conditional write, which may have succeeded or failed")
+	}
 	if len(c.CommitterIDs) > 0 {
 		lines = append(lines, "reported as acknowledged by "+strings.Join(c.CommitterIDs, ", "))
 	}

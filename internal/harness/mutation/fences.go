@@ -89,7 +89,7 @@ func init() {
 		},
 		{
 			Name: "rewrite-rejects-a-vouched-proposal", File: registers,
-			Old: "if candidate.IsVouched {", New: "if false {",
+			Old: "isVouched = candidate.IsVouched;", New: "isVouched = false;",
 			Test: "TestSettleKeepsADecidedValueWhoseWriterIsPaused", IsBeyondSeeds: true,
 		},
 		{

@@ -21,5 +21,15 @@ func init() {
 			Name: "settle-cannot-reject-a-creation", File: settle, Old: " && !dispute.Current.IsZero()", New: "",
 			TestPackage: recoveryPackage, Test: "TestDeletionRejectsAVouchedProposalOnlyOnAnAbsentRecord", IsBeyondSeeds: true,
 		},
+		{
+			Name: "recover-activates-a-losing-proposal", File: "internal/repair/recover_partition.go",
+			Old: "!conditional.IsOpenProposal(", New: "owner.version.Counter != 0 || !conditional.IsOpenProposal(",
+			Test: "TestLosingProposalIsLeftForSettle", IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-offers-only-the-losing-proposal", File: "internal/repair/settle_registers.go",
+			Old: " || s.clusterMap.Recovery.RecoveredEpoch != 0", New: "",
+			Test: "TestLosingProposalIsLeftForSettle", IsBeyondSeeds: true,
+		},
 	})
 }

@@ -12,10 +12,5 @@ func init() {
 			Name: "second-recover-activates-an-ambiguous-proposal", File: partition, Old: " && !p.mayBeStale(accepted)", New: "",
 			Test: test, IsBeyondSeeds: true,
 		},
-		{
-			Name: "only-absence-is-an-ambiguous-base", File: "internal/protocol/conditional/open_proposal.go",
-			Old: "current.Counter == 0 &&", New: "current.IsZero() &&",
-			Test: test, IsBeyondSeeds: true,
-		},
 	})
 }

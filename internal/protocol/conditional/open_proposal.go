@@ -24,12 +24,6 @@ func IsOpenProposal(version, current wire.Version) bool {
 	return IsProposal(version) && getSlot(version) == GetSuccessor(current)
 }
 
-// HasAmbiguousBase reports whether version is an open proposal whose proposer may have read another version than current.
-// Only absence and the versions with counter 0 share a successor.
-func HasAmbiguousBase(version, current wire.Version) bool {
-	return current.Counter == 0 && IsOpenProposal(version, current)
-}
-
 // FinishProposal runs one ballot for the open proposal of record, if it has one. It adds no value and so needs
 // no secret. If a competitor preempts the ballot, it returns nil and leaves the slot to that competitor.
 func FinishProposal(env Environment, record wire.RecordID) error {
