@@ -1,11 +1,14 @@
 package bulk
 
 import (
+	"context"
 	"errors"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -112,5 +115,39 @@ func TestRestoreKeepsAWriteInTheBackupsSlotAfterTheSuspension(t *testing.T) {
 			t.Errorf("error = %v, expected ErrUnknownHistory", err)
 		}
 		c.checkText("acknowledged")
+	}
+}
+
+// promisedStore reports every slot as promised, as after a restore that was killed before its proposal.
+type promisedStore struct{ *memoryStore }
+
+func (promisedStore) IsSlotPromised(context.Context, string, wire.Version) (bool, error) {
+	return true, nil
+}
+
+func TestRestoreReplacesAStaleValueThatAnOlderBackupHasRewritten(t *testing.T) {
+	for _, name := range []string{"survivor", "settled survivor", "loser"} {
+		t.Run(name, func(t *testing.T) {
+			c := newNamedCluster(t, "own")
+			c.putText("base")
+			survivor, older := c.memory.records[formatKey(0)], c.beginBackupAt(getDay(1), 1).finish()
+			winner := c.putTextConditionally("acknowledged")
+			latest := c.beginBackupAt(getDay(2), 1).finish()
+			switch source := survivor.Version; name {
+			case "settled survivor":
+				survivor.Version.Sequence = 1 << 62
+				survivor.Provenance = recovery.EncodeProvenance(survivor.Version, source)
+			case "loser":
+				survivor.Version, survivor.Value = winner.Version, []byte("refused")
+			}
+			c.setRecovery(survivor, true)
+			c.records = promisedStore{c.memory}
+			c.restoreBackups(RestoreOptions{}, older, older)
+			if version := c.memory.records[formatKey(0)].Version; !survivor.Version.Less(version) {
+				t.Fatalf("version = %s, expected a rewrite above %s", version, survivor.Version)
+			}
+			c.restoreBackups(RestoreOptions{}, latest)
+			c.checkText("acknowledged")
+		})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
@@ -93,11 +94,21 @@ func (r *recordRestorer) decideProposal(ctx context.Context, current records.Rec
 	case err != nil || !isPromised:
 	case !r.isDryRun:
 		current.Key = difference.Key // a tombstone of settle has none
-		err = r.replaceVersion(ctx, current.Version, newSuccessorWithOrigin(current, current.Value))
+		err = r.replaceVersion(ctx, current.Version, r.newCopy(current))
 	case difference.Reason == string(OutcomeIdentical):
 		difference.Reason, difference.IsReplaced = "pending", overwrite
 	}
 	return difference, err
+}
+
+// newCopy returns a successor of current with the same value. After a recovery it names the value's source version,
+// because the slot of the copy would hide from a later backup that the value is stale. It keeps the marks of imports instead, if any.
+func (r *recordRestorer) newCopy(current records.Record) envelope.Plaintext {
+	next, source := newSuccessorWithOrigin(current, current.Value), recovery.GetSourceVersion(current.Plaintext, current.Version)
+	if r.followsRecovery() && (len(next.Provenance) == 0 || source != current.Version) {
+		next.Provenance = recovery.EncodeProvenance(conditional.GetSuccessor(current.Version), source)
+	}
+	return next
 }
 
 // newSuccessorWithOrigin returns a successor of current that has value, and does not count as a client's edit.

@@ -17,13 +17,14 @@ func getProvenancePrefix(choice wire.Version) []byte {
 	return binary.BigEndian.AppendUint64(prefix, choice.Sequence)
 }
 
-func encodeProvenance(choice, candidate wire.Version) []byte {
+// EncodeProvenance returns the provenance of a write with the version choice that copies the value of the version candidate.
+func EncodeProvenance(choice, candidate wire.Version) []byte {
 	encoded, _ := binary.Append(getProvenancePrefix(choice), binary.BigEndian, candidate) // A version has a fixed size.
 	return encoded
 }
 
 // GetSourceVersion returns the version that shows the age of a record's value. That is its own,
-// unless settle wrote it before a restore: then it is the chosen candidate's, or zero after --delete.
+// unless settle or restore copied it after a recovery: then it is the copied version, or zero after settle --delete.
 func GetSourceVersion(plaintext envelope.Plaintext, version wire.Version) wire.Version {
 	var source wire.Version
 	encoded, isChoice := bytes.CutPrefix(plaintext.Provenance, getProvenancePrefix(version))

@@ -135,7 +135,7 @@ func Settle(
 			}
 			clusterMap, plaintext := env.Store().Map(), chosen.plaintext
 			if plaintext.Writer = choice.Writer; clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(dispute.Record)) {
-				plaintext.Provenance = encodeProvenance(version, chosen.source)
+				plaintext.Provenance = EncodeProvenance(version, chosen.source)
 			}
 			_, stored, err := keyring.SealVersion(clusterMap.ValueKeyID, dispute.Record, version, plaintext)
 			return stored, err

@@ -31,5 +31,10 @@ func init() {
 			Old: " || s.clusterMap.Recovery.RecoveredEpoch != 0", New: "",
 			Test: "TestLosingProposalIsLeftForSettle", IsBeyondSeeds: true,
 		},
+		{
+			Name: "restore-copy-hides-a-stale-value", File: "internal/admin/bulk/restore_record.go",
+			Old: "r.newCopy(current))", New: "newSuccessorWithOrigin(current, current.Value))",
+			TestPackage: bulkPackage, Test: "TestRestoreReplacesAStaleValueThatAnOlderBackupHasRewritten", IsBeyondSeeds: true,
+		},
 	})
 }
