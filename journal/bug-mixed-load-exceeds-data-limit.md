@@ -6,7 +6,7 @@
 - **Cause:** Go's memory limit excludes the pages that the runtime has released, but `RLIMIT_DATA` counts them. With at most 261 MiB live, this load had 366 MiB resident and 557 MiB mapped.
   A similar fault: each parsed ETag of a condition took 16 bytes that no limit counted, or four times the header for a list of short ones.
 - **Fix:** On Linux, Go's memory limit is at most half of `RLIMIT_DATA`. Parsed ETags count toward the limit of their connection.
-  The margin is measured, not proven: the limits of the manual's table add up to more than 512 MiB if all are reached at once.
+  The margin is measured, not proven: the limits of the manual's table add up to [more than 512 MiB](bug-combined-limits-exceed-data-limit.md) if all are reached at once.
 - **Test:** `TestHeapLimitLeavesRoomUnderADataLimit`, `TestDataLimitIsTheSoftLimit` and `TestEntityTagsCountTowardTheConnectionLimit` in internal/gateway. None of them runs the load. The reproduction maps 440 to 461 MiB in three runs, and 464 MiB in one run with batch reads added.
 - **Cost:** Under that limit and load, garbage collection takes 14 to 18% of the CPU time instead of 10%. There is no cost without a data limit.
 - **Failed attempts:** Rejected by reasoning: a budget for small patches, because H8 promises that they never wait for memory. If they overdrew the write budget instead, a steady load of them would starve large writes.

@@ -1,0 +1,17 @@
+# Stalled uploads, small patches and large values together exceed a data limit of 512 MiB
+
+- **ID:** clients12-lead-2. **Promises:** H8. **Status:** open.
+- **Found by:** a model-run tester of the gateway, as a lead, and reproduced after the fix of [clients12-2](bug-mixed-load-exceeds-data-limit.md).
+- **Symptom:** 3,000 callers with a token stall in uploads of 32 KiB, beside the load of clients12-2. Under `ulimit -d` of 512 MiB the gateway crashes.
+  Without the limit, one run had 466 MiB resident and 569 MiB mapped. Without the large values it survives.
+- **Cause:** The gateway's limits are independent, and add up to more than its heap limit. Small patches reserve nothing. This load keeps about 380 MiB live.
+- **Fix:** None. Give such a gateway more memory.
+- **Test:** `TestFullConnectionsAndLargeWritesFitInTheHeapLimit` in internal/gateway, an expected failure. It has the stalled and the large uploads, without the patches.
+- **Failed attempts:** Each crashed in every run, and was undone.
+
+  | Change | Runs | Most MiB live |
+  |---|---|---|
+  | The memory of connections counts toward the write budget | 2 | 372 |
+  | It counts toward every budget | 2 | 329 |
+  | Small bodies are allocated once, at their declared size | 1 | 330 |
+  | The last two together | 2 | 293 |
