@@ -278,9 +278,13 @@ func TestSlowUploadsDoNotDelayALargeRead(t *testing.T) {
 
 func TestEntityTagsCountTowardTheConnectionLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const tagCount = 7500
-		const maxOpenCount = maxConnectionBytes / (tagCount * stringHeaderBytes)
+		const tagCount, uploadCount = 7500, 2900 // Uploads fill most of the limit, because parsing the lists is slow.
+		const maxOpenCount = (maxConnectionBytes - uploadCount*maxSmallBytes) / (tagCount * stringHeaderBytes)
 		listener := startPipeServer(t)
+		for range uploadCount {
+			listener.openConnection(formatRequest("PUT", conditionalPath, maxSmallBytes, ""))
+		}
+		synctest.Wait()
 		request := strings.Replace(formatRequest("PUT", conditionalPath, 1, ""), "\r\n", "\r\nIf-Match: "+strings.Repeat(`"1",`, tagCount)+"\r\n", 1)
 		var closedCount atomic.Int64
 		for range maxOpenCount + 1 {
