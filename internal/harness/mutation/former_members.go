@@ -9,6 +9,11 @@ func init() {
 			Test: "TestFormerMembersReturnedDiskAwaitsARecovery", IsBeyondSeeds: true,
 		},
 		{
+			Name: "full-former-member-fails-its-storage", File: "internal/protocol/replica/former_member.go",
+			Old: "false, r.saveOrDeferMetadata", New: "false, r.saveMetadata",
+			Test: "TestFormerMemberOnAFullDiskSavesReadPartitionsLater", TestPackage: "./internal/protocol/replica", IsBeyondSeeds: true,
+		},
+		{
 			Name: "former-member-stays-unread", File: "internal/protocol/replica/former_member.go",
 			Old: "p.isReturned, p.hadRecordsAtOpening = false, false", New: "p.isReturned = false",
 			Test: "TestSurvivingFormerMemberNeedsNoSecondRecovery", IsBeyondSeeds: true,

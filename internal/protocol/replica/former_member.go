@@ -45,17 +45,20 @@ func (r *Replica) markCopiesRead(control *wire.ControlRequest) wire.Status {
 	if control.BootID != r.bootID.Load() {
 		return wire.StatusStaleBootID
 	}
-	hasDurableChange := false
+	hasDurableChange, save := false, r.saveOrDeferMetadata
 	for _, index := range control.Partitions {
 		p := &r.partitions[index]
 		p.mutex.Lock()
 		wasRead := p.wasRead || p.mayHaveRecords() && !p.hadReadErrors // A restart may make further copies readable.
 		hasDurableChange = hasDurableChange || p.isReturned || wasRead != p.wasRead
+		if p.isReturned { // After a restart the directory would refuse the end of the suspension.
+			save = r.saveMetadata
+		}
 		p.wasRead = wasRead
 		p.isReturned, p.hadRecordsAtOpening = false, false
 		p.mutex.Unlock()
 	}
-	if hasDurableChange && r.saveMetadata(r.Map(), r.Revocations()) != nil {
+	if hasDurableChange && save(r.Map(), r.Revocations()) != nil {
 		return wire.StatusStorageError
 	}
 	return wire.StatusOK

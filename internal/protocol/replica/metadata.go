@@ -32,8 +32,8 @@ type metadata struct {
 	Unreadable []uint32 `json:",omitempty"`
 	// Returned lists, in ascending order, the partitions with isReturned.
 	Returned []uint32 `json:",omitempty"`
-	// Read lists, in ascending order, the partitions with wasRead.
-	Read []uint32 `json:",omitempty"`
+	// ReadPartitions has one bit for each partition with wasRead, or is empty.
+	ReadPartitions partitionSet `json:",omitempty"`
 	// Discarded lists the versions without which a partition was activated, until compaction has deleted their entries.
 	// A log entry could not say this, because compaction reorders entries.
 	Discarded      []discardedVersion `json:",omitempty"`
@@ -45,7 +45,7 @@ type metadata struct {
 }
 
 // selectFormatVersion returns 2 if the loss of a field could revive a dropped version, or expose the last copy of one to deletion.
-// The loss of Read only requires another recovery. Every catch-up saves BeforeRepair, and agents detect no old disk of release 0.3.0 anyway.
+// The loss of ReadPartitions only requires another recovery. Every catch-up saves BeforeRepair, and agents detect no old disk of release 0.3.0 anyway.
 func (m *metadata) selectFormatVersion() int {
 	if len(m.Discarded)+len(m.DiscardedTails)+len(m.Returned)+len(m.Unreadable) > 0 || m.RecoveryBoundary.Epoch != 0 {
 		return metadataFormatVersion
@@ -106,7 +106,10 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 			state.Returned = append(state.Returned, uint32(index))
 		}
 		if p.wasRead {
-			state.Read = append(state.Read, uint32(index))
+			if state.ReadPartitions == nil {
+				state.ReadPartitions = newPartitionSet(len(r.partitions))
+			}
+			state.ReadPartitions.add(index)
 		}
 		switch {
 		case p.isOnlyUnreadable:
@@ -144,7 +147,7 @@ func (r *Replica) saveMetadata(clusterMap *cluster.Map, revocations *cluster.Rev
 	return r.recordFailure(storage.ErrDiskFull)
 }
 
-// saveOrDeferMetadata is saveMetadata for a change that a repair agent repeats after a restart.
+// saveOrDeferMetadata is saveMetadata for a change that a repair agent or a recovery repeats after a restart.
 // On a full disk it leaves the change to saveDeferredMetadata, so that reads continue.
 func (r *Replica) saveOrDeferMetadata(clusterMap *cluster.Map, revocations *cluster.Revocations) error {
 	if err := r.Err(); err != nil {

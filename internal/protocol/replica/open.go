@@ -104,7 +104,7 @@ func (r *Replica) loadMetadata(isNewCluster bool) (err error) {
 	for index := range r.partitions {
 		r.partitions[index].state = wire.StateIncomplete
 		_, r.partitions[index].isReturned = slices.BinarySearch(stored.Returned, uint32(index))
-		_, r.partitions[index].wasRead = slices.BinarySearch(stored.Read, uint32(index))
+		r.partitions[index].wasRead = stored.ReadPartitions.contains(index)
 	}
 	members := r.Map().GetPartitionsOf(r.options.ServerID)
 	r.members.Store(&members)
