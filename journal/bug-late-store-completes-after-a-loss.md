@@ -4,8 +4,8 @@
 - **Found by:** the simulator, in seed 131030200 with `--patches` at 76b0fd3.
 - **Symptom:** A store to a conditional write's register completed in epoch 1, 20 s after five disks were lost. After `recover`, two active servers excluded it.
 - **Cause:** The client had four of five acknowledgements when its clock stopped and the disks were lost. The fifth came from a server that `recover` had ignored, and whose sync had ended after the loss. That server had refused the recovery's map, but still answered clients in epoch 1.
-- **Fix:** A server that has refused a map for its minimum epoch answers no client. The seed passes. An acknowledgement from before that refusal still counts.
-- **Test:** `TestServerThatKnowsOfAMissedRecoveryCompletesNoWrite` in internal/harness/simulation, and the mutation `refusing-server-answers-clients`. `TestIgnoredServerCompletesNoWriteAfterALoss` is the expected failure.
+- **Fix:** A server that has refused a map for its minimum epoch answers no client, and counts as recovering for a writer that uses `admin.toml`, which a model-run tester of the core found missing. The seed passes. An acknowledgement from before that refusal still counts.
+- **Test:** `TestServerThatKnowsOfAMissedRecoveryCompletesNoWrite` and `TestServerThatKnowsOfAMissedRecoveryCompletesNoWriteOfTheAdministrator` in internal/harness/simulation, and the mutation `refusing-server-answers-clients`. `TestIgnoredServerCompletesNoWriteAfterALoss` is the expected failure.
 - **Cost:** None. A write quorum gets the recovery's map, so no operation could finish under the old one.
 - **Failed attempts:** A checker that counted the ignored server's later copy was [judged weaker](changed-fault-tests.md), and undone.
   A round that confirms the q acknowledgements made the seed and the expected failure pass, and was discarded. A blind write took three round trips, which breaks C7.

@@ -91,6 +91,11 @@ func init() {
 			Test: "TestServerThatKnowsOfAMissedRecoveryCompletesNoWrite", IsBeyondSeeds: true,
 		},
 		{
+			Name: "refusing-server-answers-the-administrator", File: "internal/protocol/replica/lookup.go",
+			Old: "role != pki.RoleRepair && mapID.Epoch", New: "role == pki.RoleClient && mapID.Epoch",
+			Test: "TestServerThatKnowsOfAMissedRecoveryCompletesNoWriteOfTheAdministrator", IsBeyondSeeds: true,
+		},
+		{
 			Name: "server-forgets-its-refusal", File: server,
 			Old: "max(r.refusedMinEpoch, ", New: "max(0, ",
 			Test: "TestDirectoryThatMissedARecoveryStaysOutOfService", IsBeyondSeeds: true,

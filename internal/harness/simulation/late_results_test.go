@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -39,9 +40,7 @@ func TestCheckerCountsALostCopyOnlyUntilItsCatchUp(t *testing.T) {
 
 // pauseWriteBeforeItsQuorum stops a writer's clock at q-1 acknowledgements.
 // stores holds its Store to last, which no other host reaches.
-func (s *script) pauseWriteBeforeItsQuorum(last *server) (write *execution, stores *linkRule) {
-	s.writeToAll()
-	writer := s.addClient()
+func (s *script) pauseWriteBeforeItsQuorum(writer *host, last *server) (write *execution, stores *linkRule) {
 	s.interruptLink(dropMessage, link{from: writer, to: s.lagging})
 	stores = s.interruptLink(holdMessage, link{from: writer, to: []*server{last}, kinds: []wire.Kind{wire.KindStore}})
 	s.addRule(refuseMessage, func(m message) bool { return m.server == last && m.host != writer })
@@ -52,9 +51,18 @@ func (s *script) pauseWriteBeforeItsQuorum(last *server) (write *execution, stor
 }
 
 func TestServerThatKnowsOfAMissedRecoveryCompletesNoWrite(t *testing.T) {
+	requireRefusingServerCompletesNoWrite(t, pki.RoleClient)
+}
+
+func TestServerThatKnowsOfAMissedRecoveryCompletesNoWriteOfTheAdministrator(t *testing.T) {
+	requireRefusingServerCompletesNoWrite(t, pki.RoleAdmin)
+}
+
+func requireRefusingServerCompletesNoWrite(t *testing.T, role pki.Role) {
 	s := newScript(t)
 	ignored := s.servers[8]
-	write, stores := s.pauseWriteBeforeItsQuorum(ignored)
+	s.writeToAll()
+	write, stores := s.pauseWriteBeforeItsQuorum(s.startWorkstation(s.addHost(role, cluster.NewMemoryStore(s.initialMap))), ignored)
 	wipeDisks(s.servers[:8]...)
 	s.requireSuccess(s.startRecover(0, ignored.ID))
 	installMap(s.adminStore.Map(), ignored)
@@ -68,7 +76,8 @@ func TestServerThatKnowsOfAMissedRecoveryCompletesNoWrite(t *testing.T) {
 func (s *script) runWriteAcrossALoss(isStoredBeforeLoss bool) *execution {
 	s.t.Helper()
 	ignored := s.servers[8]
-	write, stores := s.pauseWriteBeforeItsQuorum(ignored)
+	s.writeToAll()
+	write, stores := s.pauseWriteBeforeItsQuorum(s.addClient(), ignored)
 	if isStoredBeforeLoss {
 		s.removeRule(stores)
 	}

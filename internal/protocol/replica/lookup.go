@@ -15,7 +15,7 @@ func (r *Replica) admitRequest(p *partition, role pki.Role, kind wire.Kind, mapI
 		return status, state
 	}
 	// A server that knows of a missed recovery would complete a paused client's write, which that recovery lacks.
-	if r.isSuspended(record, role) || role == pki.RoleClient && mapID.Epoch < r.refusedMinEpoch {
+	if r.isSuspended(record, role) || role != pki.RoleRepair && mapID.Epoch < r.refusedMinEpoch {
 		state = max(state, wire.StateRecovering)
 	}
 	// A repair agent copies data to a server before a map makes it a member, and a recovery copies from a departing one.
