@@ -49,7 +49,6 @@ func ExchangeWithAgents(ctx context.Context, credentials *pki.Credentials, store
 
 // forEachHost calls contact concurrently, and returns the failures with the hosts' IDs.
 func forEachHost(hosts []cluster.Server, contact func(index int, host cluster.Server) error) error {
-	const maxListedCount = 10
 	failures := make([]error, len(hosts))
 	var contacting sync.WaitGroup
 	for index, host := range hosts {
@@ -60,6 +59,12 @@ func forEachHost(hosts []cluster.Server, contact func(index int, host cluster.Se
 		})
 	}
 	contacting.Wait()
+	return joinHostFailures(failures)
+}
+
+// joinHostFailures is errors.Join, but only counts the failures after the first maxListedCount.
+func joinHostFailures(failures []error) error {
+	const maxListedCount = 10
 	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > maxListedCount {
 		failures = append(failures[:maxListedCount], fmt.Errorf("and %d more hosts", len(failures)-maxListedCount))
 	}

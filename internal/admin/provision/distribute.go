@@ -27,8 +27,9 @@ const (
 )
 
 var (
-	errNoReply     = errors.New("no reply")
-	errEmptyServer = errors.New("the server has no records and no active partition")
+	errNoReply         = errors.New("no reply")
+	errEmptyServer     = errors.New("the server has no records and no active partition")
+	errPreviousRelease = errors.New("the server runs release 0.3.0")
 )
 
 // exchangeResult is one server's durable revocation list, and its map if that is newer.
@@ -39,8 +40,8 @@ type exchangeResult struct {
 	err         error
 	// stateErr is nil if the server has shown its map and list, and has not lost them with its disk.
 	stateErr error
-	// runsPreviousRelease is set if the server has answered as one of release 0.3.0.
-	runsPreviousRelease bool
+	// supportsCompression is set if the server has answered as one of a release after 0.3.0.
+	supportsCompression bool
 }
 
 func (r exchangeResult) getError() error { return r.err }
@@ -278,7 +279,7 @@ func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coo
 		return exchangeResult{server: server, err: err, stateErr: err}
 	}
 	result := exchangeResult{server: server, signedMap: reply.Control.SignedMap, revocations: revocations, err: err}
-	result.runsPreviousRelease = !cluster.CanMergeRevocations(reply)
+	result.supportsCompression = cluster.CanMergeRevocations(reply)
 	if offered == nil && reply.Map.Epoch == mapID.Epoch && reply.Map != mapID { // A fork must not block a revocation.
 		result.err = cluster.ErrFork
 	}

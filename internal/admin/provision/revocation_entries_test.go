@@ -77,12 +77,13 @@ func TestCompressedListHoldsThreeFleets(t *testing.T) {
 
 func TestCompressionIsRefusedBesideThePreviousRelease(t *testing.T) {
 	round := exchangeRound{results: []exchangeResult{
-		{server: cluster.Server{ID: "upgraded", Site: "site-1"}},
+		{server: cluster.Server{ID: "upgraded", Site: "site-1"}, supportsCompression: true},
 		{server: cluster.Server{ID: "silent", Site: "site-2"}, err: errNoReply},
-		{server: cluster.Server{ID: "previous", Site: "site-3"}, runsPreviousRelease: true},
+		{server: cluster.Server{ID: "previous", Site: "site-3"}},
 	}}
 	f := newFixture(t)
-	f.expectError(round.requireCompressionSupport(Selection{IDs: []string{"gateway"}}), "server previous runs release 0.3.0")
-	f.check(round.requireCompressionSupport(Selection{IDs: []string{"gateway", "previous"}}))
-	f.check(round.requireCompressionSupport(Selection{Sites: []string{"site-3"}}))
+	f.expectError(round.requireCompressionSupport(Selection{IDs: []string{"gateway", "silent"}}), "previous: the server runs release 0.3.0")
+	f.expectError(round.requireCompressionSupport(Selection{IDs: []string{"gateway", "previous"}}), "silent: no reply")
+	f.check(round.requireCompressionSupport(Selection{IDs: []string{"gateway", "previous", "silent"}}))
+	f.check(round.requireCompressionSupport(Selection{Sites: []string{"site-2", "site-3"}}))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"time"
@@ -68,8 +69,9 @@ func (i *Issuer) RevokeSite(ctx context.Context, site string, timeout time.Durat
 
 // Revoke revokes the selected certificates and all others with the same keys. It persists the list
 // and then sends it to all servers, for up to timeout. That excludes the reading of the issued certificates, which can take seconds.
+// A conversion to the compressed form first waits up to timeout for checkCompressionSupport.
 func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.Duration) (RevocationReport, error) {
-	_, client, err := i.connect(ctx)
+	credentials, client, err := i.connect(ctx)
 	if err != nil {
 		return RevocationReport{}, err
 	}
@@ -81,7 +83,7 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.D
 		return RevocationReport{}, err
 	}
 	if i.CompressesList && !i.store.Revocations().HasCompressionEntry() {
-		if err := i.checkServerReleases(ctx, client, selection, min(pullTimeout, timeout/4)); err != nil {
+		if err := i.checkCompressionSupport(ctx, credentials, client, selection, timeout); err != nil {
 			return RevocationReport{}, err
 		}
 	}
@@ -96,23 +98,41 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.D
 	return report, err
 }
 
-// checkServerReleases waits up to timeout for every server, and returns the result of requireCompressionSupport.
-func (i *Issuer) checkServerReleases(ctx context.Context, client *coordinator.Coordinator, selection Selection, timeout time.Duration) error {
+// checkCompressionSupport fails unless every server and repair agent shows within timeout that it can read a compressed list.
+// A host of release 0.3.0 would accept no later revocation. The hosts of selection are exempt, so that a liar or a dead host cannot block the conversion.
+func (i *Issuer) checkCompressionSupport(ctx context.Context, credentials *pki.Credentials, client *coordinator.Coordinator, selection Selection, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	round, err := i.exchangeWithAll(ctx, client, false, func(exchangeRound) error { return errNoReply })
-	return cmp.Or(err, round.requireCompressionSupport(selection))
-}
-
-// requireCompressionSupport fails for a server of release 0.3.0, which would accept no later revocation.
-// It exempts the servers of selection, so that a liar cannot block the conversion.
-func (r exchangeRound) requireCompressionSupport(selection Selection) error {
-	for _, result := range r.results {
-		if result.runsPreviousRelease && !selection.coversHost(result.server.ID, result.server.Site) {
-			return fmt.Errorf("nothing was revoked, because server %s runs release 0.3.0, which cannot read a compressed list; upgrade it or omit --compress-list", result.server.ID)
-		}
+	round, err := i.exchangeWithAll(ctx, client, false, func(round exchangeRound) error { return round.requireCompressionSupport(selection) })
+	if err != nil {
+		return err
+	}
+	if err = round.requireCompressionSupport(selection); err == nil {
+		err = forEachHost(i.admin.RepairAgents, func(_ int, agent cluster.Server) error {
+			if selection.coversHost(agent.ID, agent.Site) {
+				return nil
+			}
+			// An agent of release 0.3.0 responds with HTTP status 404.
+			_, err := coordinator.CallAgent(ctx, coordinator.Options{Credentials: credentials, Store: i.store}, agent, http.MethodGet, coordinator.ConfirmationPath, nil)
+			return err
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was revoked, because these hosts did not show within %v that they run a release after 0.3.0; "+
+			"upgrade or start them, raise --timeout, add their IDs to revoke them too, or omit --compress-list:\n%s", timeout, err.Error())
 	}
 	return nil
+}
+
+// requireCompressionSupport names the servers outside selection that have not shown that they can read a compressed list.
+func (r exchangeRound) requireCompressionSupport(selection Selection) error {
+	var failures []error
+	for _, result := range r.results {
+		if !result.supportsCompression && !selection.coversHost(result.server.ID, result.server.Site) {
+			failures = append(failures, fmt.Errorf("%s: %w", result.server.ID, cmp.Or(result.err, errPreviousRelease)))
+		}
+	}
+	return joinHostFailures(failures)
 }
 
 // signAndSend revokes selection and calls send. A selected certificate may be postdated past a cutoff that only the servers have.

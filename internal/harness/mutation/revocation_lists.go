@@ -30,7 +30,19 @@ func init() {
 		},
 		{
 			Name: "list-is-compressed-beside-the-previous-release", File: directory + "/revoke.go", Test: "TestCompressionIsRefusedBesideThePreviousRelease",
-			Old: "if result.runsPreviousRelease &&", New: "if false &&",
+			Old: "if !result.supportsCompression &&", New: "if result.err != nil &&",
+		},
+		{
+			Name: "list-is-compressed-beside-a-silent-server", File: directory + "/revoke.go", Test: "TestCompressionIsRefusedBesideAStoppedServer",
+			Old: "if !result.supportsCompression &&", New: "if !result.supportsCompression && result.err == nil &&",
+		},
+		{
+			Name: "list-is-compressed-beside-a-previous-agent", File: directory + "/revoke.go", Test: "TestCompressionIsRefusedBesideAnAgentOfThePreviousRelease",
+			Old: "coordinator.ConfirmationPath", New: `"/v1/report"`,
+		},
+		{
+			Name: "compression-check-ignores-the-timeout", File: directory + "/revoke.go", Test: "TestCompressionWaitsForASlowHost",
+			Old: "client, selection, timeout)", New: "client, selection, pullTimeout)",
 		},
 		{
 			Name: "bundle-has-several-lists", File: directory + "/bundle.go", Test: "TestBundleHasOneRevocationDocument",
