@@ -376,7 +376,7 @@ func init() {
 		},
 		{
 			Name: "corrected-patient-cannot-be-kept", File: directory + "merge/conflict.go",
-			Old: "ConfirmIdentity && change.Digest.IsZero()", New: "ConfirmIdentity",
+			Old: "ConfirmIdentity && change.Digest.IsZero() && m.hasUnresolvedSuccessor()", New: "ConfirmIdentity",
 			Test: "TestCorrectionOfAPatientWithoutARecordedPersonCanBeKept", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
