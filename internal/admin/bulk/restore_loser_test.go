@@ -1,12 +1,15 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/records"
@@ -145,6 +148,39 @@ func TestRestoreReplacesAStaleValueThatAnOlderBackupHasRewritten(t *testing.T) {
 			c.restoreBackups(RestoreOptions{}, older, older)
 			if version := c.memory.records[formatKey(0)].Version; !survivor.Version.Less(version) {
 				t.Fatalf("version = %s, expected a rewrite above %s", version, survivor.Version)
+			}
+			c.restoreBackups(RestoreOptions{}, latest)
+			c.checkText("acknowledged")
+		})
+	}
+}
+
+func TestRestoreReplacesAStaleImportThatAnOlderBackupHasRewritten(t *testing.T) {
+	for name, editRecord := range map[string]func(*testCluster){
+		"unedited": func(*testCluster) {},
+		"edited":   func(c *testCluster) { c.replaceCode("latex", "egg") },
+		"erased provenance": func(c *testCluster) {
+			record := c.memory.records[formatKey(0)]
+			record.Provenance = []byte(envelope.ErasedProvenance)
+			c.memory.records[formatKey(0)] = record
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newNamedCluster(t, "own")
+			c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+			editRecord(c)
+			survivor, older := c.memory.records[formatKey(0)], c.beginBackupAt(getDay(1), 1).finish()
+			c.putTextConditionally("acknowledged")
+			latest := c.beginBackupAt(getDay(2), 1).finish()
+			c.setRecovery(survivor, true)
+			c.records = promisedStore{c.memory}
+			c.restoreBackups(RestoreOptions{}, older, older, older)
+			// encodeProvenance returns what import decodes from record, apart from the sequence.
+			encodeProvenance := func(record records.Record) []byte {
+				return merge.DecodeProvenance(getPlaintext(record)).AttachToSuccessor(record.Plaintext, survivor.Version).Provenance
+			}
+			if actual, expected := encodeProvenance(c.memory.records[formatKey(0)]), encodeProvenance(survivor); !bytes.Equal(actual, expected) {
+				t.Errorf("provenance of the copy = %x, expected %x", actual, expected)
 			}
 			c.restoreBackups(RestoreOptions{}, latest)
 			c.checkText("acknowledged")

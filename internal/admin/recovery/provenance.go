@@ -10,10 +10,16 @@ import (
 
 // The version of a choice is above that of every backup, although its value may be older. In a partition that
 // awaits a restore, its provenance therefore names the chosen candidate. Import takes that for a blind write's.
+// A copy by restore has the same encoding as a suffix of the provenance that it inherits.
+
+const provenanceTag = "settled/1"
+
+// encodedProvenanceBytes is the length of every result of EncodeProvenance.
+var encodedProvenanceBytes = len(EncodeProvenance(wire.Version{}, wire.Version{}))
 
 // getProvenancePrefix binds the provenance to the choice's version, because a patch keeps a record's provenance.
 func getProvenancePrefix(choice wire.Version) []byte {
-	prefix := binary.BigEndian.AppendUint64([]byte("settled/1"), choice.Counter)
+	prefix := binary.BigEndian.AppendUint64([]byte(provenanceTag), choice.Counter)
 	return binary.BigEndian.AppendUint64(prefix, choice.Sequence)
 }
 
@@ -23,11 +29,20 @@ func EncodeProvenance(choice, candidate wire.Version) []byte {
 	return encoded
 }
 
+// TrimSourceVersion returns provenance without a trailing result of EncodeProvenance.
+func TrimSourceVersion(provenance []byte) []byte {
+	if offset := len(provenance) - encodedProvenanceBytes; offset >= 0 && bytes.HasPrefix(provenance[offset:], []byte(provenanceTag)) {
+		return provenance[:offset]
+	}
+	return provenance
+}
+
 // GetSourceVersion returns the version that shows the age of a record's value. That is its own,
 // unless settle or restore copied it after a recovery: then it is the copied version, or zero after settle --delete.
 func GetSourceVersion(plaintext envelope.Plaintext, version wire.Version) wire.Version {
 	var source wire.Version
-	encoded, isChoice := bytes.CutPrefix(plaintext.Provenance, getProvenancePrefix(version))
+	suffix := plaintext.Provenance[len(TrimSourceVersion(plaintext.Provenance)):]
+	encoded, isChoice := bytes.CutPrefix(suffix, getProvenancePrefix(version))
 	if _, err := binary.Decode(encoded, binary.BigEndian, &source); !isChoice || err != nil {
 		return version
 	}

@@ -36,5 +36,15 @@ func init() {
 			Old: "r.newCopy(current))", New: "newSuccessorWithOrigin(current, current.Value))",
 			TestPackage: bulkPackage, Test: "TestRestoreReplacesAStaleValueThatAnOlderBackupHasRewritten", IsBeyondSeeds: true,
 		},
+		{
+			Name: "restore-copy-drops-import-marks", File: "internal/admin/bulk/restore_record.go",
+			Old: "slices.Concat(recovery.TrimSourceVersion(next.Provenance), suffix)", New: "slices.Concat(suffix)",
+			TestPackage: bulkPackage, Test: "TestRestoreReplacesAStaleImportThatAnOlderBackupHasRewritten", IsBeyondSeeds: true,
+		},
+		{
+			Name: "import-decodes-a-source-version-as-marks", File: "internal/admin/bulk/merge/provenance.go",
+			Old: "= recovery.TrimSourceVersion(plaintext.Provenance)", New: "= append(plaintext.Provenance, recovery.TrimSourceVersion(nil)...)",
+			TestPackage: bulkPackage, Test: "TestRestoreReplacesAStaleImportThatAnOlderBackupHasRewritten", IsBeyondSeeds: true,
+		},
 	})
 }

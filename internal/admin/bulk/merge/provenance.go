@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -64,6 +65,7 @@ func hashValue(plaintext envelope.Plaintext) uint64 {
 // DecodeProvenance returns the zero Provenance, as after a blind write, unless plaintext has one of a known format.
 func DecodeProvenance(plaintext envelope.Plaintext) Provenance {
 	var header provenanceHeader
+	plaintext.Provenance = recovery.TrimSourceVersion(plaintext.Provenance)
 	headerBytes, err := binary.Decode(plaintext.Provenance, binary.BigEndian, &header)
 	p, encodedMarks := Provenance{DefaultWriteID: header.DefaultWriteID}, plaintext.Provenance[headerBytes:]
 	switch {
