@@ -271,8 +271,12 @@ func (r *importRun) getListIdentity(list *listUpdate) chartIdentity {
 		return identity // the chart is now another person's, so the former one's resources must leave it
 	}
 	for _, target := range slices.Concat(list.Checks.TargetCharts, list.ledger.ListTargetCharts()) {
-		// The Patient lists are merged concurrently, so none can depend on another.
-		if !merge.IsPatientKey(list.Key) && loadIdentity(target).identity == merge.IdentityDisputed {
+		switch isDisputed := loadIdentity(target).identity == merge.IdentityDisputed; {
+		case r.deferredKeys[list.Key]:
+			// Another deferred list is merged concurrently. Its own wrong-patient conflict counts as its dispute.
+			targetKey := path.Join(target, "Patient")
+			identity.hasDisputedTarget = identity.hasDisputedTarget || targetKey != list.Key && (isDisputed || r.deferredKeys[targetKey])
+		case !merge.IsPatientKey(list.Key) && isDisputed: // the other Patient lists are merged concurrently too
 			identity.identity = merge.IdentityDisputed
 			identity.hasDisputedTarget = true
 		}

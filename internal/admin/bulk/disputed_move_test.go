@@ -83,3 +83,65 @@ func TestOutdatedReplayReportsAMovedEntry(t *testing.T) {
 	c.resolveAll(merge.TakeSource, ReasonRestoredLedger)
 	c.checkLists("edit", "soy")
 }
+
+func TestTakeSourceKeepsThePatientOfADisputedMove(t *testing.T) {
+	newWrongImport := func(c *testCluster) testImport {
+		return c.addPatientMap(c.newImport("south", formatAllergy("c", 0, "soy")), "0,0")
+	}
+	for name, runSteps := range map[string]func(*testCluster){
+		"without a map": func(c *testCluster) {
+			c.checkError(newWrongImport(c), nil)
+			c.resolveSouthConflicts(merge.TakeSource)
+		},
+		"with the first import of the map": func(c *testCluster) {
+			dryRun := newWrongImport(c)
+			dryRun.IsDryRun = true
+			_, conflicts, err := c.runImport(c.t.Context(), dryRun)
+			requireNoError(c.t, err)
+			c.checkError(newWrongImport(c).resolveConflicts(merge.TakeSource, conflicts...), nil)
+		},
+		"swapped charts": func(c *testCluster) {
+			c.checkConflicts(c.addPatientMap(c.newImport("south", formatPatient(2, "C", 1950)), "0,1", "2,2"))
+			c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("c", 0, "soy")), "0,2", "2,1"), nil)
+			c.resolveSouthConflicts(merge.TakeSource)
+			c.checkCodes("Patient/2/Patient", "C")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChartsOfAAndB(t)
+			runSteps(c)
+			c.checkCodes("Patient/1/Patient", "B")
+			c.checkLists("penicillin", "latex")
+		})
+	}
+}
+
+func TestTakeSourceRemovesThePatientOfAnUndisputedMove(t *testing.T) {
+	c := newChartsOfAAndB(t)
+	c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("c", 0, "soy")), "0,2"), nil)
+	c.resolveSouthConflicts(merge.TakeSource)
+	c.checkCodes("Patient/1/Patient")
+}
+
+func TestNamelessPatientIsWithheldFromAnotherPersonsChart(t *testing.T) {
+	for name, correctImport := range map[string]func(*testCluster){
+		"correct map": func(c *testCluster) {
+			c.checkConflicts(c.addPatientMap(c.newImport("south", namelessPatient), "0,1"))
+			c.checkCodes("Patient/1/Patient", "nameless")
+		},
+		"named version": func(c *testCluster) {
+			c.checkConflicts(c.addPatientMap(c.newImport("south", formatPatient(0, "A", 1940)), "0,0"))
+			c.checkCodes(patientKey, "A", "A")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChartOfA(t)
+			c.checkConflicts(c.addPatientMap(c.newImport("south", formatPatient(0, "B", 1990)), "0,1"))
+			conflicts := c.checkConflicts(c.addPatientMap(c.newImport("south", namelessPatient), "0,0"), withheld)
+			c.checkConflicts(c.newImport("south"), withheld)
+			c.checkConflicts(c.newImport("south").resolveConflicts(merge.TakeSource, conflicts...), withheld)
+			c.checkCodes(patientKey, "A")
+			correctImport(c)
+		})
+	}
+}

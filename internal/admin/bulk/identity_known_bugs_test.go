@@ -3,7 +3,6 @@ package bulk
 import (
 	"testing"
 
-	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/knownbug"
 )
 
@@ -14,14 +13,5 @@ func TestKnownBugErasedClientPatientAdmitsAWrongMap(t *testing.T) {
 		c.editPatients(blankFirstPatient)
 		c.checkError(c.newExportOfB("0,0"), nil)
 		c.checkLists("")
-	})
-}
-
-func TestKnownBugTakeSourceRemovesThePatientOfADisputedMove(t *testing.T) {
-	knownbug.ExpectFailure(t, "core12-1", `Patient/1/Patient has [], expected ["B"]`, func(t *testing.T) {
-		c := newChartsOfAAndB(t)
-		c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("c", 0, "soy")), "0,0"), nil)
-		c.resolveSouthConflicts(merge.TakeSource)
-		c.checkCodes("Patient/1/Patient", "B")
 	})
 }

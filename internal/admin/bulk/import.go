@@ -76,6 +76,8 @@ type importRun struct {
 	// dryRunMedications has, by key, the values of the Medications' records that a dry run does not write.
 	dryRunMedications sync.Map
 	identities        sync.Map // has, by Patient/<id>, each chartIdentity whose identity is not zero
+	// deferredKeys is true for each Patient list with a TakeSource of a wrong-patient conflict; see visitLists.
+	deferredKeys map[string]bool
 
 	legacyOnce   sync.Once
 	legacyScan   legacyScan
@@ -166,11 +168,15 @@ func (r *importRun) planImport(ctx context.Context) (next run, err error) {
 	}
 	r.source.HasPatientIDs = r.plan.HasPatientIDs()
 	takenKeys := map[string]bool{}
+	r.deferredKeys = map[string]bool{}
 	isResolved := map[string]bool{} // by key; a restore may have brought back a conflict that the ledger has closed
 	for conflict, resolution := range r.options.Resolutions {
 		isResolved[conflict.Key] = true
 		r.source.HasTakeSource = r.source.HasTakeSource || resolution == merge.TakeSource
 		takenKeys[conflict.Key] = takenKeys[conflict.Key] || resolution == merge.TakeSource
+		if resolution == merge.TakeSource && conflict.Reason == merge.ReasonWrongPatient && merge.IsPatientKey(conflict.Key) {
+			r.deferredKeys[conflict.Key] = true
+		}
 		if !r.plan.HasExport() {
 			next.ResolutionHash += xxh3.HashString(fmt.Sprint(conflict, resolution))
 		}

@@ -69,9 +69,11 @@ func (r *importRun) runBatches(ctx context.Context, submitTask submitFunc) error
 		})
 		return nil
 	}
-	var phase byte
-	err := r.plan.VisitLists(ctx, func(list plan.List) error {
-		shard, isNextPhase := plan.GetShard(list.Key), plan.GetPhase(list.Key) != phase
+	var previousKey string
+	err := r.visitLists(ctx, func(list plan.List) error {
+		shard := plan.GetShard(list.Key)
+		isNextPhase := plan.GetPhase(list.Key) != plan.GetPhase(previousKey) || r.deferredKeys[list.Key] != r.deferredKeys[previousKey]
+		previousKey = list.Key
 		if next != nil && (next.shard != shard || nextBytes >= pipelineBytes/pipelineDepth || isNextPhase) {
 			if err := startBatch(); err != nil {
 				return err
@@ -82,7 +84,6 @@ func (r *importRun) runBatches(ctx context.Context, submitTask submitFunc) error
 				return err
 			}
 			capacity.Release(pipelineBytes)
-			phase = plan.GetPhase(list.Key)
 		}
 		if next == nil {
 			next = &batch{importRun: r, submit: submit, shard: shard}
@@ -96,6 +97,33 @@ func (r *importRun) runBatches(ctx context.Context, submitTask submitFunc) error
 		err = startBatch()
 	}
 	return cmp.Or(group.Wait(), err)
+}
+
+// visitLists is Plan.VisitLists, except that r.deferredKeys follow the other Patient lists, on whose identities they depend.
+func (r *importRun) visitLists(ctx context.Context, visit func(plan.List) error) error {
+	var deferred []plan.List
+	visitDeferred := func() (err error) {
+		for ; err == nil && len(deferred) > 0; deferred = deferred[1:] {
+			err = visit(deferred[0])
+		}
+		return err
+	}
+	err := r.plan.VisitLists(ctx, func(list plan.List) error {
+		if r.deferredKeys[list.Key] {
+			deferred = append(deferred, list)
+			return nil
+		}
+		if !merge.IsPatientKey(list.Key) {
+			if err := visitDeferred(); err != nil {
+				return err
+			}
+		}
+		return visit(list)
+	})
+	if err != nil {
+		return err
+	}
+	return visitDeferred()
 }
 
 func (r *importRun) reportResult(list *listUpdate) error {

@@ -119,6 +119,7 @@ func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
 	}
 	switch {
 	case conflict.Reason == ReasonWithheld && m.Identity == IdentityDisputed:
+	case conflict.Reason == ReasonWithheld && resolution == TakeSource && m.receivesOtherPerson():
 	case resolution == TakeSource && conflict.Reason == ReasonWrongPatient && m.HasDisputedTarget:
 	case resolution == TakeSource && conflict.Reason != ReasonWrongPatient && m.Identity == IdentityDisputed && !IsPatientKey(m.Key):
 	case resolution == TakeSource && conflict.Reason != ReasonWrongPatient && m.followsFormerMap(change):

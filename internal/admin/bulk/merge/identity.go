@@ -191,8 +191,16 @@ func (m *merger) followsFormerMap(change Change) bool {
 	return row.IsWithheld && row.isRemapped()
 }
 
+// wasWithheld is false for a Patient; see isWithheldPatient.
 func (m *merger) wasWithheld(name fhir.Name) bool {
-	return m.rows[name].IsWithheld || m.hadConflict(name, ReasonWithheld)
+	return !IsPatientKey(m.Key) && (m.rows[name].IsWithheld || m.hadConflict(name, ReasonWithheld))
+}
+
+// isWithheldPatient reports whether change adds a Patient without a name or birth date to a chart that the patient map disputes.
+// checkPatient cannot compare such a Patient, so no other conflict would report it.
+func (m *merger) isWithheldPatient(change Change) bool {
+	return IsPatientKey(m.Key) && m.bases[change.Name].IsZero() && fhir.ParsePerson(change.Text) == fhir.Person{} &&
+		(m.receivesOtherPerson() || m.hadConflict(change.Name, ReasonWithheld))
 }
 
 // restateWithheldChanges repeats the changes of earlier exports that were withheld.

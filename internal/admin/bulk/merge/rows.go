@@ -58,7 +58,8 @@ func (m *merger) recordChanges() {
 			row.Unordered = contradictStatements(row, change.State.Export)
 		default:
 			delete(m.changes, name)
-			if change.State.Presence == Moved && m.HasDisputedTarget {
+			// The merge of a Patient list learns of a disputed target only in a run with its TakeSource.
+			if change.State.Presence == Moved && m.HasDisputedTarget || change.IsRemapped && IsPatientKey(m.Key) {
 				statement.TargetCharts = slices.Clone(m.TargetCharts)
 			}
 			row.Unordered = addStatement(row.Unordered, statement)
@@ -144,7 +145,7 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 		resolution = resolve(ReasonPatientReplaced)
 	case entry == nil && base.IsZero() && m.rows[change.Name].IsRetracted:
 		resolution = resolve(ReasonBothChanged)
-	case isVersion(stored, base) && (m.isWithheld(change.Name) || isKeptWithheld):
+	case isVersion(stored, base) && (m.isWithheld(change.Name) || isKeptWithheld), entry == nil && m.isWithheldPatient(change):
 		resolution = resolve(ReasonWithheld)
 	case isVersion(stored, base) && !hasOtherEdit(entry, base, target):
 		isKept := m.Resolutions[m.newConflict(change, stored, ReasonOutOfDate)] == KeepStored
