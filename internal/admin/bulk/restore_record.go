@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
@@ -103,15 +102,11 @@ func (r *recordRestorer) decideProposal(ctx context.Context, current records.Rec
 }
 
 // newCopy returns a successor of current with the same value. After a recovery it names the value's source version,
-// because the slot of the copy would hide from a later backup that the value is stale. The marks of imports stay if both fit.
+// because the slot of the copy would hide from a later backup that the value is stale.
 func (r *recordRestorer) newCopy(current records.Record) envelope.Plaintext {
 	next, source := newSuccessorWithOrigin(current, current.Value), recovery.GetSourceVersion(current.Plaintext, current.Version)
 	if r.followsRecovery() {
-		suffix := recovery.EncodeProvenance(conditional.GetSuccessor(current.Version), source)
-		next.Provenance = slices.Concat(recovery.TrimSourceVersion(next.Provenance), suffix)
-		if len(next.Provenance) > envelope.MaxProvenanceBytes {
-			next.Provenance = suffix
-		}
+		next.Provenance = recovery.AppendSourceVersion(next.Provenance, conditional.GetSuccessor(current.Version), source)
 	}
 	return next
 }

@@ -3,14 +3,14 @@ package recovery
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // The version of a choice is above that of every backup, although its value may be older. In a partition that
-// awaits a restore, its provenance therefore names the chosen candidate. Import takes that for a blind write's.
-// A copy by restore has the same encoding as a suffix of the provenance that it inherits.
+// awaits a restore, a suffix of its provenance therefore names the chosen candidate. The rest is the candidate's provenance.
 
 const provenanceTag = "settled/1"
 
@@ -27,6 +27,15 @@ func getProvenancePrefix(choice wire.Version) []byte {
 func EncodeProvenance(choice, candidate wire.Version) []byte {
 	encoded, _ := binary.Append(getProvenancePrefix(choice), binary.BigEndian, candidate) // A version has a fixed size.
 	return encoded
+}
+
+// AppendSourceVersion returns provenance with EncodeProvenance(choice, candidate) in place of any earlier one.
+// If that exceeds envelope.MaxProvenanceBytes, envelope.ErasedProvenance replaces provenance.
+func AppendSourceVersion(provenance []byte, choice, candidate wire.Version) []byte {
+	if provenance = TrimSourceVersion(provenance); len(provenance)+encodedProvenanceBytes > envelope.MaxProvenanceBytes {
+		provenance = []byte(envelope.ErasedProvenance)
+	}
+	return slices.Concat(provenance, EncodeProvenance(choice, candidate))
 }
 
 // TrimSourceVersion returns provenance without a trailing result of EncodeProvenance.

@@ -94,6 +94,15 @@ type Candidate struct {
 	source    wire.Version // see GetSourceVersion
 }
 
+// newPlaintext returns what settle writes with version if it chooses c.
+func (c Candidate) newPlaintext(version wire.Version, writer string, isSuspended bool) envelope.Plaintext {
+	plaintext := c.plaintext
+	if plaintext.Writer = writer; isSuspended {
+		plaintext.Provenance = AppendSourceVersion(plaintext.Provenance, version, c.source)
+	}
+	return plaintext
+}
+
 // Settle runs repair.Settle for ids and keys.
 // It returns the outcome of every record that it could examine, even with an error.
 func Settle(
@@ -133,10 +142,8 @@ func Settle(
 			if err != nil || version.IsZero() {
 				return nil, err
 			}
-			clusterMap, plaintext := env.Store().Map(), chosen.plaintext
-			if plaintext.Writer = choice.Writer; clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(dispute.Record)) {
-				plaintext.Provenance = EncodeProvenance(version, chosen.source)
-			}
+			clusterMap := env.Store().Map()
+			plaintext := chosen.newPlaintext(version, choice.Writer, clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(dispute.Record)))
 			_, stored, err := keyring.SealVersion(clusterMap.ValueKeyID, dispute.Record, version, plaintext)
 			return stored, err
 		},

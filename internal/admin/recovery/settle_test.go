@@ -51,3 +51,22 @@ func TestSettlementDistinguishesAProposalFromTheCurrentVersion(t *testing.T) {
 		t.Errorf("error = %v, expected it to name the current version's candidate", err)
 	}
 }
+
+func TestChoiceKeepsTheCandidatesProvenance(t *testing.T) {
+	source := wire.Version{Counter: 1, UnixNano: 1, Sequence: 1}
+	for provenance, expected := range map[string]string{
+		"": "", "import marks": "import marks", strings.Repeat("m", envelope.MaxProvenanceBytes): envelope.ErasedProvenance,
+	} {
+		candidate, version := Candidate{plaintext: envelope.Plaintext{Provenance: []byte(provenance)}, source: source}, source
+		for range 2 { // a second recovery settles the first choice
+			version = conditional.GetSuccessor(version)
+			candidate.plaintext = candidate.newPlaintext(version, "admin", true)
+			if actual := string(TrimSourceVersion(candidate.plaintext.Provenance)); actual != expected {
+				t.Errorf("provenance = %q, expected %q", actual, expected)
+			}
+			if actual := GetSourceVersion(candidate.plaintext, version); actual != source {
+				t.Errorf("source version = %s, expected %s", actual, source)
+			}
+		}
+	}
+}

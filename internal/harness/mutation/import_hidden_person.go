@@ -45,6 +45,26 @@ func init() {
 			Test: "TestTakeSourceMakesNoDisputedMoveOfAnUndatedExport", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
+			Name: "take-source-removes-the-patient-of-a-disputed-move", File: directory + "import.go",
+			Old: "r.deferredKeys[conflict.Key] = true", New: "r.deferredKeys[conflict.Key] = false",
+			Test: "TestTakeSourceKeepsThePatientOfADisputedMove", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "take-source-removes-swapped-patients", File: directory + "batch.go",
+			Old: "isDisputed || r.deferredKeys[targetKey]", New: "isDisputed",
+			Test: "TestTakeSourceKeepsThePatientOfADisputedMove", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "nameless-patient-enters-a-disputed-chart", File: directory + "merge/rows.go",
+			Old: "entry == nil && m.isWithheldPatient(change)", New: "false",
+			Test: "TestNamelessPatientIsWithheldFromAnotherPersonsChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "take-source-adds-a-nameless-patient", File: directory + "merge/conflict.go",
+			Old: "resolution == TakeSource && m.receivesOtherPerson()", New: "false",
+			Test: "TestNamelessPatientIsWithheldFromAnotherPersonsChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
 			Name: "unknown-person-matches-a-bare-patient", File: directory + "merge/identity.go",
 			Old: "len(m.listClientPatients()) > 0", New: "false",
 			Test: "TestUnmergedPatientIsNotMovedToTheChartOfABarePatient", TestPackage: testPackage, IsBeyondSeeds: true,

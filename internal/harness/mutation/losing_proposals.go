@@ -38,8 +38,12 @@ func init() {
 		},
 		{
 			Name: "restore-copy-drops-import-marks", File: "internal/admin/bulk/restore_record.go",
-			Old: "slices.Concat(recovery.TrimSourceVersion(next.Provenance), suffix)", New: "slices.Concat(suffix)",
+			Old: "AppendSourceVersion(next.Provenance,", New: "AppendSourceVersion(nil,",
 			TestPackage: bulkPackage, Test: "TestRestoreReplacesAStaleImportThatAnOlderBackupHasRewritten", IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-drops-import-marks", File: settle, Old: "AppendSourceVersion(plaintext.Provenance,", New: "AppendSourceVersion(nil,",
+			TestPackage: recoveryPackage, Test: "TestChoiceKeepsTheCandidatesProvenance", IsBeyondSeeds: true,
 		},
 		{
 			Name: "import-decodes-a-source-version-as-marks", File: "internal/admin/bulk/merge/provenance.go",
