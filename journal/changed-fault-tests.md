@@ -285,6 +285,8 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 | 43dee3d, 04c52fa, 896651d, cdf434f, 3354d08 | Scripts replace failing seeds, and mutations follow the code. | As strict (core13) |
 | f5d2189 | After seed 138388300 stalled, the progress check [counts an ignored server without records as a lost disk](bug-run-stalls-with-all-servers-after-a-loss.md). That permits another `recover`, `settle`, and an early end of the check with q servers. | **Weaker for progress**, but justified by F6, and accepted (core13). The counts of 500 seeds are unchanged. |
 | 4630050 | The expected failure of tools10-3 became a passing test. | As strict (the reader of the manual) |
+| 6f07cad, eed8a6f, 8b0f4c2, 0c97ddd, 2a38f1f, 45a3cc0, aaa88df | Tests and mutations follow the fixes of `restore` and `recover`. | As strict, and aaa88df is stricter (recovery14). |
+| a756454 | `TestProposalOnALostImportIsLeftForSettle` chooses its candidate by index, because `settle` now offers the deletion too. | **Slightly weaker**, but justified (recovery14) |
 
 ## What the simulator still allows
 

@@ -14,7 +14,6 @@ Each scenario ran three times, alternating between 5295b29 and a build of about 
 | `open-loop`, near capacity | 24 clients, 4,500 operations/s, everything on two cores | 2,418, 12,674, 9,284 | 0, 0, 1 |
 | `overload` | 8 clients, 60,000 operations/s | 551,959, 508,784, 499,267 | 419,205, 495,933, 560,928 |
 | `overload-queue` | 8 clients, 1,024 outstanding | 269,306, 243,346, 565,860 | 214,380, 350,577, 572,199 |
-| `contract-key-activate` | 12 servers, 100 clients, 1,000 operations/s | 0, 0, 0 | 0, 0, 0 |
 | `kill-all` | 2,000 operations/s | 4,563, 4,656, 4,699 | 4,011, 5,026, 5,463 |
 
 `overload-queue` offers twice the peak that each run measures, so its counts vary with the machine. Its sum is 5% higher afterwards, and that of `kill-all` 4%. Both differences are within the spread of the runs.
@@ -42,6 +41,5 @@ Three alternated runs on 32 otherwise idle cores, and five concurrent ones of `c
 | `overload`, in millions | 7.06 (7.04 to 8.34) | 7.14 (7.09 to 7.17) |
 | `overload-queue`, in millions | 2.75 (2.56 to 2.85) | 2.71 (2.60 to 2.82) |
 | `kill-all` | 19,123 (18,275 to 19,165) | 17,939 (16,875 to 18,778) |
-| `contract-key-activate` with 24 servers, 2,000 clients and 3,300 operations/s | 0 | 0 |
 
 The median of `overload` is 1% higher, because the fixes cost 3% of its throughput: 226,000 operations/s instead of 232,000. Its sum is lower, because one run of 5295b29 fell to 111,000.

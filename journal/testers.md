@@ -57,6 +57,9 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | tools12 | d6734d9 | The operator's commands; fixes of tools10 and keys8 | 8 | 33,376 operations and 36 restored exports during upgrades; 26 revocations beside both releases |
 | core13 | 805f7ed | Fixes of core10 and of simulator-22 to -37 | 2 | 74,138 operations in 21 recoveries and 120 revocations, beside liars, full disks and both releases |
 | scripts13 | 805f7ed | The adapted reproductions, KB32 under Wine, the fix of keys-lead-11, and the README in a fresh clone | 2 | Each adapted copy shows its bug at 5295b29. Every secret got its restricted access list. |
+| recovery14 | 38dcf1b | Fixes of core12, core13 and tools12 | 1 | 49,875 operations in 25 recoveries; 519 starts on damaged directories |
+| import14 | e43cbcb | Fixes of disputed charts; stopped early | 5 | |
+| gateway14 | About 38dcf1b | Fixes of clients12 and of revocations; stopped early | 2 | |
 
 No tester has reported a trial of the fixes after f2be897, and those of gateway8 ran only under general load.
 The final code has had neither an independent check of a history, nor the 30-minute soak, nor a million seeds.
@@ -93,9 +96,12 @@ Each range was new. Every failure has a file `bug-*.md`.
 | 132000000 | 16,000 | With the fixes of recovery8 | 0 |
 | 133000000 | 40,000 that lose a group, half with `--patches` | f2be897 | 2 histories that were not linearizable and 1 false suspect, with the causes of simulator-20, -21 and -30 |
 | 135000000 | 7,968 such seeds | With the fixes of simulator-30 and -33 | 1 history that was not linearizable, which passes with the fixes of simulator-20 and -21 |
-| 138000000 | 16,000 such seeds | 807e65f with the fixes of simulator-20 and -21 | 1 false suspect and 1 stall, both open |
+| 138000000 | 16,000 such seeds | 807e65f with the fixes of simulator-20 and -21 | 1 false suspect and 1 stall |
 | 136000000, 139000000 | 21,500 | Up to 622d9d8 | 0 |
 | 141000000 to 143000000 | 28,500 | With the fixes of core10 and of simulator-22 to -37 | 0 |
+| 140000000 | 206,000, half with `--patches` | 805f7ed | 0 |
+| 144000000, 146000000 | 12,800 | With the fixes of core12 and core13 | 0 |
+| 150000000 | 142,000, half with `--patches` | 38dcf1b | 0 |
 
 From 106000000 on, a range has gaps.
 
@@ -128,11 +134,12 @@ They come from reading or from a single observation.
 | Agents | The limit on refills counts records, not bytes. |
 | Agents | A fleet's start may evict confirmations from an agent's 1,024 connections. It has not been measured with the new confirmation. |
 | Storage | A supervisor that restarts a server resets its 5 minutes of waiting for a manifest. |
-| Import | Nobody has tried two interrupted undos, disputes under faults of servers, or an importer of release 0.3.0 after a confirmation or writes with request IDs. |
+| Import | Nobody has tried disputes under faults of servers, or an importer of release 0.3.0 after a confirmation or writes with request IDs. |
 | Recovery | `recover --ignore` records nothing if no partition is affected. A second recovery, a reverted change or a return on release 0.3.0 may end an ignored server's minimum epoch. |
 | Recovery | The allowance for long round trips may fail if one server is near. `HasSpaceForMap` ignores hidden quotas. |
-| Restore | `restore --overwrite` silently skipped a keyless deletion of an undecryptable record (seen once). A clock that is set back may hide an unfinished restore. |
+| Recovery | `cluster apply` stalls beside an undecided record without naming `settle`. A loss of disks during an import left up to 355 IDs to settle. |
+| Recovery | After a lossy `recover`, the runbook's default choice may reject the decided value of a paused writer of release 0.3.0. A segment with an unreadable tail gets no check of its fingerprint. |
+| Restore | A clock that is set back may hide an unfinished restore. |
 | Import | A chain of moves into a disputed chart, or confirming only one of two swapped charts, may leave a resource in no chart while a conflict is open. |
 | Keys | Deltas have not run beside liars. |
-| Import | A nameless Patient, or a later export without Patients, may escape the check for another person. An undo did not restore an empty value that was no Bundle (seen once). |
 | Commands | 182 record commands exited with 1 under faults, for reasons that nobody examined. |

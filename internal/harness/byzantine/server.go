@@ -2,6 +2,7 @@ package byzantine
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -32,10 +33,11 @@ type ServerOptions struct {
 
 // WriteBehaviorFile switches the server that polls path to behavior.
 func WriteBehaviorFile(path string, behavior Behavior) error {
-	if err := os.WriteFile(path+".tmp", []byte(behavior+"\n"), 0o600); err != nil {
+	temporaryPath := path + "." + rand.Text()
+	if err := os.WriteFile(temporaryPath, []byte(behavior+"\n"), 0o600); err != nil {
 		return err
 	}
-	return os.Rename(path+".tmp", path)
+	return os.Rename(temporaryPath, path)
 }
 
 // RunServer runs the production server behind options.Liar until ctx ends.
