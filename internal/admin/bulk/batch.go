@@ -220,7 +220,7 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 		Source: b.source, Key: list.Key, Version: current.Version, Record: getPlaintext(current),
 		IsUndecryptable: list.isUndecryptable, Ledger: list.ledger, Changes: list.Changes, UndoSteps: list.undoSteps,
 		Complete: list.Complete, Now: list.startedAt, Checks: list.Checks, Identity: chart.identity, DisputeRun: chart.disputeRun,
-		Snapshot: list.result.Snapshot, HasDisputedTarget: chart.hasDisputedTarget,
+		Snapshot: list.result.Snapshot, HasDisputedTarget: chart.hasDisputedTarget, AllowsRemovals: chart.allowsRemovals,
 		FindMedication: func(name fhir.Name) *fhir.Entry {
 			entry, err := b.findMedication(ctx, name)
 			lookupErr = cmp.Or(lookupErr, err)

@@ -86,3 +86,15 @@ func TestUndoRevertsAConfirmationInASkippedList(t *testing.T) {
 	c.checkConflicts(c.newSouthImport(formatAllergy("b", 0, "latex")), withheld, merge.ReasonNotBundle)
 	c.checkLists("penicillin")
 }
+
+func TestIdentifiedPatientEndsTheComparisonWithABarePatient(t *testing.T) {
+	for name, expected := range map[string]string{"A": "latex", "B": ""} {
+		c := newMemoryCluster(t)
+		c.storeBarePatient()
+		c.checkConflicts(c.addPatientMap(c.newImport("south", formatPatient(7, "Unidentified", 1900)), "7,1"))
+		c.checkConflicts(c.addPatientMap(c.newImport("south", formatPatient(7, name, 1990)), "7,0"), merge.ReasonNotBundle)
+		c.resolveSouthConflicts(merge.KeepStored)
+		c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("b", 7, "latex")), "7,0"), nil)
+		c.checkLists(expected)
+	}
+}

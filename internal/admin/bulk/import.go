@@ -93,6 +93,7 @@ type importRun struct {
 type chartIdentity struct {
 	identity          merge.Identity
 	disputeRun        int64
+	allowsRemovals    bool
 	hasDisputedTarget bool // only getListIdentity sets it
 }
 

@@ -124,3 +124,40 @@ func TestTakeSourceMakesNoDisputedMoveOfAnUndatedExport(t *testing.T) {
 		c.checkLists("penicillin", "latex")
 	}
 }
+
+func TestTakeSourceAddsNothingThatACorrectedMapContradicts(t *testing.T) {
+	patient, allergy := formatPatient(0, "B", 1990), formatAllergy("c", 0, "soy")
+	newMappedImport := func(c *testCluster, chart string, lines ...string) testImport {
+		return c.addPatientMap(c.newImport("south", lines...), "0,"+chart)
+	}
+	keepMoves := func(c *testCluster) {
+		moves := slices.DeleteFunc(c.listOpenConflicts("south"), func(open merge.Conflict) bool { return open.Reason == withheld })
+		c.checkError(c.newImport("south").resolveConflicts(merge.KeepStored, moves...), nil)
+	}
+	for name, runSteps := range map[string]func(*testCluster){
+		"undated correction": func(c *testCluster) {
+			c.checkError(newMappedImport(c, "0", allergy), nil)
+			c.checkError(newMappedImport(c, "1", patient, allergy).omitExportTime(), nil)
+		},
+		"KeepStored of wrong-patient": func(c *testCluster) {
+			c.checkError(newMappedImport(c, "0", allergy), nil)
+			c.checkError(newMappedImport(c, "1", patient), nil)
+			keepMoves(c)
+		},
+		"nameless Patient": func(c *testCluster) {
+			c.checkError(newMappedImport(c, "0", namelessPatient), nil)
+			c.checkError(newMappedImport(c, "1", allergy), nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChartsOfAAndB(t)
+			runSteps(c)
+			for range 2 {
+				c.resolveSouthConflicts(merge.TakeSource)
+				c.checkLists("penicillin")
+				c.checkCodes(patientKey, "A")
+			}
+			c.checkConflicts(c.newExportOfB("0,1"))
+		})
+	}
+}

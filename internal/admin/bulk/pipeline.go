@@ -132,7 +132,7 @@ func (r *importRun) reportResult(list *listUpdate) error {
 	merged := list.result
 	r.hasUnordered = r.hasUnordered || merged.HasUnordered
 	if merged.Identity != merge.IdentityUndisputed {
-		r.identities.Store(path.Dir(list.Key), chartIdentity{identity: merged.Identity, disputeRun: merged.DisputeRun})
+		r.identities.Store(path.Dir(list.Key), chartIdentity{identity: merged.Identity, disputeRun: merged.DisputeRun, allowsRemovals: merged.AllowsRemovals})
 	}
 	for _, conflict := range merged.Ledger.Conflicts {
 		if r.isLegacyScan && slices.Contains(list.oldConflicts, conflict) {

@@ -126,3 +126,35 @@ func TestUndoRevertsTheConfirmationOfAnUnlistedPatient(t *testing.T) {
 	c.resolveSouthConflicts(merge.ConfirmIdentity)
 	c.checkUndo("south-2", 1)
 }
+
+func TestExportThatRemovesADisputedPatientIsWithheld(t *testing.T) {
+	unrelated := formatPatient(1, "C", 1950)
+	for name, runImport := range map[string]func(*testCluster, testImport){
+		"dated":   func(c *testCluster, next testImport) { c.checkConflicts(next, withheld) },
+		"undated": func(c *testCluster, next testImport) { c.checkError(next.omitExportTime(), nil) },
+		"killed": func(c *testCluster, next testImport) {
+			c.killBeforeWrite(next, patientKey)
+			c.checkConflicts(next, withheld)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChartOfA(t)
+			c.checkConflicts(c.newSouthImport(formatPatient(0, "B", 1990), unrelated), merge.ReasonOtherPerson)
+			runImport(c, c.newSouthImport(unrelated, formatAllergy("b", 0, "latex")).markComplete())
+			for range 2 {
+				c.resolveSouthConflicts(merge.TakeSource)
+				c.checkLists("penicillin")
+			}
+		})
+	}
+}
+
+func TestExportRemovesADisputedPatientWithItsResources(t *testing.T) {
+	c, unrelated := newMemoryCluster(t), formatPatient(1, "C", 1950)
+	c.checkConflicts(c.newSouthImport(formatAllergy("b", 0, "latex"), formatRequest("r", 0, "m"), formatMedication("m", "insulin")))
+	c.checkConflicts(c.newSharedImport(formatPatient(0, "A", 1940), formatAllergy("a", 0, "penicillin")))
+	c.checkConflicts(c.newSouthImport(formatPatient(0, "B", 1990), unrelated), merge.ReasonOtherPerson)
+	c.checkConflicts(c.newSouthImport(unrelated, formatAllergy("c", 1, "soy"), formatRequest("s", 1, "m"), formatMedication("m", "insulin")).markComplete())
+	c.checkLists("penicillin", "soy")
+	c.checkCodes("Patient/0/MedicationRequest")
+}

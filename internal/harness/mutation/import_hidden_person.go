@@ -65,6 +65,31 @@ func init() {
 			Test: "TestNamelessPatientIsWithheldFromAnotherPersonsChart", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
+			Name: "unmerged-patient-leaves-its-former-person", File: directory + "plan/known.go",
+			Old: "cmp.Or(row.Person, fhir.ParsePerson(row.Text))", New: "row.Person",
+			Test: "TestIdentifiedPatientEndsTheComparisonWithABarePatient", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "removal-of-a-disputed-patient-admits-its-export", File: directory + "merge/other_person.go",
+			Old: "len(others) > 0 && !m.IsUndo", New: "false && !m.IsUndo",
+			Test: "TestExportThatRemovesADisputedPatientIsWithheld", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "removal-of-a-disputed-patient-keeps-its-resources", File: directory + "merge/identity.go",
+			Old: "if m.AllowsRemovals &&", New: "if false &&",
+			Test: "TestExportRemovesADisputedPatientWithItsResources", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "unordered-move-hides-a-corrected-map", File: directory + "merge/identity.go",
+			Old: "return open.State.Presence == Moved", New: "return open.IsRemapped",
+			Test: "TestTakeSourceAddsNothingThatACorrectedMapContradicts", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "keep-stored-hides-a-corrected-map", File: directory + "merge/conflict.go",
+			Old: "&& m.isWithheldAndRemapped(change.Name)", New: "&& false",
+			Test: "TestTakeSourceAddsNothingThatACorrectedMapContradicts", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
 			Name: "unknown-person-matches-a-bare-patient", File: directory + "merge/identity.go",
 			Old: "len(m.listClientPatients()) > 0", New: "false",
 			Test: "TestUnmergedPatientIsNotMovedToTheChartOfABarePatient", TestPackage: testPackage, IsBeyondSeeds: true,

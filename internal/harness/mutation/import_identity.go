@@ -61,7 +61,7 @@ func init() {
 		},
 		{
 			Name: "confirmation-releases-a-remapped-resource", File: directory + "merge/identity.go",
-			Old: "return open.IsRemapped", New: "return false",
+			Old: "return open.State.Presence == Moved", New: "return false",
 			Test: "TestConfirmationReleasesNothingThatTheMapContradicts", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{

@@ -126,6 +126,8 @@ func (m *merger) resolveConflict(conflict Conflict, change Change) Resolution {
 	case resolution == ConfirmIdentity && change.Digest.IsZero() && m.hasUnresolvedSuccessor():
 	case resolution == KeepStored && conflict.Reason == ReasonWrongPatient && m.isReassignedPatient(change.Name):
 		// That would admit another person's resources.
+	case resolution == KeepStored && change.Digest.IsZero() && m.bases[change.Name].IsZero() && m.isWithheldAndRemapped(change.Name):
+		// That would let TakeSource add the resource to the list of a former map.
 	case resolution == acceptance:
 		m.recordConfirmation(conflict)
 		return KeepStored

@@ -138,6 +138,9 @@ func (m *merger) isWithheld(name fhir.Name) bool {
 	if m.IsUndo && m.isIncluded(name) && !m.wasWithheld(name) && m.restoresBase(name) {
 		return false
 	}
+	if m.AllowsRemovals && !m.HasDisputedTarget && m.rows[name].State.Digest.IsZero() {
+		return m.wasWithheld(name)
+	}
 	return m.Identity == IdentityDisputed || m.Identity == IdentityUndisputed && m.wasWithheld(name) || m.needsOwnResolution(name)
 }
 
@@ -177,8 +180,10 @@ func (m *merger) needsOwnResolution(name fhir.Name) bool {
 	return row.IsWithheld && (row.HasEndedDispute || row.isRemapped() || row.RunNumber < m.DisputeRun)
 }
 
+// isRemapped reports whether a later patient map may put the resource in another list. An export's unordered
+// move replaces the statement with IsRemapped, because both have the same digest.
 func (r Row) isRemapped() bool {
-	return slices.ContainsFunc(r.Unordered, func(open Statement) bool { return open.IsRemapped })
+	return slices.ContainsFunc(r.Unordered, func(open Statement) bool { return open.State.Presence == Moved })
 }
 
 // followsFormerMap reports whether change is half of a withheld move that a later patient map contradicts:
@@ -188,7 +193,12 @@ func (m *merger) followsFormerMap(change Change) bool {
 	if change.Digest.IsZero() {
 		return slices.Contains(row.TargetCharts, path.Dir(m.Key))
 	}
-	return row.IsWithheld && row.isRemapped()
+	return m.isWithheldAndRemapped(change.Name)
+}
+
+func (m *merger) isWithheldAndRemapped(name fhir.Name) bool {
+	row := m.rows[name] // a Patient's row never has IsWithheld
+	return row.isRemapped() && (row.IsWithheld || m.hadConflict(name, ReasonWithheld))
 }
 
 // wasWithheld is false for a Patient; see isWithheldPatient.
@@ -232,6 +242,7 @@ func (m *merger) decideIdentity() {
 	}
 	ledger := &m.result.Ledger
 	ledger.IsDisputed = ledger.IsDisputed || slices.ContainsFunc(ledger.Conflicts, isDispute)
+	m.result.AllowsRemovals = m.result.AllowsRemovals && !ledger.IsDisputed
 	if ledger.IsDisputed || m.receivesOtherPerson() {
 		m.result.Identity = IdentityDisputed
 		m.recordClientPatients()

@@ -83,6 +83,7 @@ type Input struct {
 	Snapshot   *Snapshot // the Result.Snapshot of this run's previous merge of the list, or nil
 	// HasDisputedTarget means that the patient map moves a row of the list to a disputed chart.
 	HasDisputedTarget bool
+	AllowsRemovals    bool // the Result.AllowsRemovals of this chart's Patient list
 
 	// Few merges need the following, so the caller supplies them on demand.
 	FindMedication  func(fhir.Name) *fhir.Entry  // the source's newest version, or nil
@@ -120,6 +121,7 @@ type Result struct {
 	KeepsEdit       bool      // a client's edit or deletion of a resource of the source stays
 	IsAheadOfLedger bool      // so Ledger must be stored even without rows, for a run with ConfirmsLedger
 	Identity        Identity
+	AllowsRemovals  bool  // the only dispute is that of a Patient whom this run removes, so its resources may follow
 	DisputeRun      int64 // the highest Row.DisputeRun; what earlier runs stated may be about another person
 	IsAdopted       bool  // the list had entries of release 0.1.0, which are now the source's
 	HasUnordered    bool  // the outcome of a Change depends on the order of exports

@@ -65,6 +65,11 @@ func (m *merger) checkPatients() {
 			others = m.checkPatient(name)
 		} else if row := m.rows[name]; row.IsRemovedAtSource() { // the source may still export that person's resources
 			others = slices.DeleteFunc(m.addEarlierPatients(nil, row.OtherPatients, row.Person), ChartPatient.isConfirmed)
+			// The plan supplies this person only once the ledger has the removal. An Intent may be that of this run's removal.
+			if len(others) > 0 && !m.IsUndo && (!m.Ledger.Rows[name].IsRemovedAtSource() || len(m.Ledger.Intents) > 0) {
+				m.result.AllowsRemovals = len(m.IncomingPersons) == 0
+				m.IncomingPersons = append(slices.Clip(m.IncomingPersons), row.Person)
+			}
 		}
 		for _, statement := range m.rows[name].Unordered {
 			for _, other := range m.listUnconfirmedPatients(name, statement.Text) {

@@ -36,7 +36,7 @@ const (
 	flagRemapped                        // see Plan.mayBeRemapped
 	flagVacated                         // see merge.Checks.IsVacated
 	flagListed                          // a removal of this row's resource would remove an entry
-	flagHasPerson                       // the row has a Person, and its Patient has not moved to another list
+	flagHasPerson                       // the row has a Person or an unmerged version with one, and its Patient has not moved to another list
 )
 
 // item is the value of a sorter's entry. The entry's key has the resource's name.
