@@ -31,6 +31,7 @@ type auditFile struct {
 	hasFailed    bool   // the last write failed
 	isDirty      bool   // a write to a regular file followed the last fsync
 	hasLostPages bool   // an fsync has failed since the last write
+	hasReadError bool   // isTruncated has failed to read the file, and so may have missed a truncation
 	lastLine     []byte // the last line that this process wrote to a regular file
 	endOffset    int64  // of lastLine
 }
@@ -70,7 +71,7 @@ func syncFileName(path string) error {
 	return err
 }
 
-// writeLine appends line. If that completed a partial line, which a power loss
+// writeLine appends line. If that may have completed a partial line, which a power loss
 // or a full disk left in this process or another, it appends line again.
 func (f *auditFile) writeLine(line []byte) error {
 	if !f.info.Mode().IsRegular() {
@@ -97,7 +98,10 @@ func (f *auditFile) writeLine(line []byte) error {
 			return nil // lastLine stays, so that isTruncated tells the caller too.
 		}
 		f.lastLine, f.endOffset = line, endOffset
-		if isContiguous || !f.lacksTextBefore(startOffset, []byte("\n")) {
+		if isContiguous || startOffset == 0 {
+			return nil
+		}
+		if hasNewline, _ := f.hasTextBefore(startOffset, []byte("\n")); hasNewline {
 			return nil
 		}
 	}
@@ -120,18 +124,28 @@ func (f *auditFile) writeText(text []byte) error {
 	return err
 }
 
-// lacksTextBefore is false after an I/O error, which is no reason to append anything again.
-func (f *auditFile) lacksTextBefore(endOffset int64, expected []byte) bool {
+func (f *auditFile) hasTextBefore(endOffset int64, expected []byte) (bool, error) {
 	actual := make([]byte, len(expected))
 	_, err := f.file.ReadAt(actual, endOffset-int64(len(expected)))
-	return errors.Is(err, io.EOF) || err == nil && !bytes.Equal(actual, expected)
+	if errors.Is(err, io.EOF) {
+		return false, nil
+	}
+	return err == nil && bytes.Equal(actual, expected), err
 }
 
 // isTruncated compares content, because another process may have restored the file's size.
-func (f *auditFile) isTruncated() bool { return f.lacksTextBefore(f.endOffset, f.lastLine) }
+// Read errors count as one truncation, once a read succeeds again.
+func (f *auditFile) isTruncated() bool {
+	hasText, err := f.hasTextBefore(f.endOffset, f.lastLine)
+	if err != nil {
+		f.hasReadError = true
+		return false
+	}
+	return !hasText || f.hasReadError
+}
 
 // forgetTruncation makes isTruncated false.
-func (f *auditFile) forgetTruncation() { f.lastLine, f.endOffset = nil, 0 }
+func (f *auditFile) forgetTruncation() { f.lastLine, f.endOffset, f.hasReadError = nil, 0, false }
 
 func (f *auditFile) isAt(path string) bool {
 	info, err := os.Stat(path)

@@ -39,6 +39,9 @@ type auditSpool struct {
 	files     [2]*os.File // the first is active; nil until openFiles succeeds
 	startedAt time.Time   // of the active file
 	lineCount int         // of the active file
+	readErrs  [2]error    // by path index; such a file may have the only copy of an entry
+	readAt    time.Time   // of the last attempt
+	content   []byte      // has been read, and awaits restoreLines
 }
 
 // getSpoolPrefix returns a path that no other running gateway uses, because it depends on the listening address.
@@ -48,10 +51,10 @@ func getSpoolPrefix(file config.Gateway) string {
 }
 
 // openSpool first appends each entry of an earlier run's spool that the log lacks. It must precede every append.
-// The spool is in use even after an error, and commitLines repeats whatever could not be opened or appended.
+// The spool is in use even after an error, and commitLines repeats whatever could not be opened, read or appended.
 func (a *auditWriter) openSpool(prefix string) error {
 	a.spool = &auditSpool{prefix: prefix, startedAt: time.Now()}
-	err := errors.Join(a.restoreLines(), a.spool.openFiles())
+	err := errors.Join(a.spool.openFiles(), a.spool.readFiles())
 	_ = a.commitUnrestoredLines() // The next request reports an error of the log.
 	return err
 }
@@ -80,16 +83,36 @@ func (s *auditSpool) openFiles() (err error) {
 	return atomicfile.SyncDirectory(filepath.Dir(s.prefix))
 }
 
-// restoreLines sets unrestoredLines. It makes the other lines recent, because a rotation that has copied the log may yet truncate it.
-func (a *auditWriter) restoreLines() (readErr error) {
-	var content []byte
-	for index := range a.spool.files {
-		text, err := os.ReadFile(a.spool.getPath(index))
-		if content = append(content, text...); !errors.Is(err, os.ErrNotExist) {
-			readErr = errors.Join(readErr, err)
+// readFiles adds each file to content once. It repeats a failed read at most once per auditCheckInterval.
+func (s *auditSpool) readFiles() error {
+	if isFirst := s.readAt.IsZero(); isFirst || time.Since(s.readAt) >= auditCheckInterval {
+		for index, previousErr := range s.readErrs {
+			if !isFirst && previousErr == nil {
+				continue
+			}
+			text, err := os.ReadFile(s.getPath(index))
+			if errors.Is(err, os.ErrNotExist) && s.files[0] != nil {
+				err = nil // Until openFiles succeeds, the file may appear with its directory.
+			}
+			if s.readErrs[index] = err; isFirst || err == nil {
+				s.content = append(s.content, text...)
+			}
 		}
+		s.readAt = time.Now()
 	}
-	var lines []recentLine
+	return errors.Join(s.readErrs[:]...)
+}
+
+func (s *auditSpool) takeContent() (content []byte) {
+	if s != nil && !s.isSaving.Load() {
+		content, s.content = s.content, nil
+	}
+	return content
+}
+
+// restoreLines extends unrestoredLines. It makes the other lines recent, because a rotation that has copied the log may yet truncate it.
+func (a *auditWriter) restoreLines(content []byte) {
+	var lines, presentLines []recentLine
 	isInLog := map[string]bool{} // An entry that was restored before has several offsets.
 	for line := range bytes.Lines(content) {
 		offsetText, text, _ := bytes.Cut(line, []byte(" "))
@@ -101,25 +124,30 @@ func (a *auditWriter) restoreLines() (readErr error) {
 		if _, isKnown := isInLog[string(text)]; !isKnown {
 			lines, isInLog[string(text)] = append(lines, recentLine{text, entry.Time}), false
 		}
-		if !a.file.lacksTextBefore(endOffset, text) {
+		if hasText, _ := a.file.hasTextBefore(endOffset, text); hasText { // After a read error, the entry is appended again.
 			isInLog[string(text)] = true
-			a.file.lastLine, a.file.endOffset = text, endOffset
+			if endOffset > a.file.endOffset {
+				a.file.lastLine, a.file.endOffset = text, endOffset
+			}
 		}
 	}
 	// Either file may be the newer one.
 	slices.SortStableFunc(lines, func(x, y recentLine) int { return x.writtenAt.Compare(y.writtenAt) })
 	for _, line := range lines {
 		if isInLog[string(line.text)] {
-			a.recentLines = append(a.recentLines, recentLine{line.text, time.Now()})
+			presentLines = append(presentLines, recentLine{line.text, time.Now()})
 		} else {
 			a.unrestoredLines = append(a.unrestoredLines, line.text)
 		}
 	}
-	return readErr
+	a.recentLines = append(presentLines, a.recentLines...) // replayCount refers to the final lines.
 }
 
 // commitUnrestoredLines keeps both files of the spool until it has succeeded, because they have the only copy of those lines.
 func (a *auditWriter) commitUnrestoredLines() error {
+	if content := a.spool.takeContent(); len(content) > 0 {
+		a.restoreLines(content)
+	}
 	if len(a.unrestoredLines) == 0 {
 		return nil
 	}
@@ -173,11 +201,15 @@ func (s *auditSpool) startSave() (wait func() error) {
 }
 
 // saveLines empties the older file once the active one has every line that is still recent.
+// While a file is unreadable it empties neither, and stops adding lines after maxReplayCount.
 func (s *auditSpool) saveLines(lines []spoolLine) error {
-	if err := s.openFiles(); err != nil || len(lines) == 0 {
-		return err
+	err := s.openFiles()
+	readErr := s.readFiles()
+	if err != nil || len(lines) == 0 || readErr != nil && s.lineCount > maxReplayCount {
+		return errors.Join(err, readErr)
 	}
-	if !s.isRestoring.Load() && (time.Since(s.startedAt) > replayPeriod || s.lineCount > maxReplayCount) {
+	isRestored := readErr == nil && len(s.content) == 0 && !s.isRestoring.Load()
+	if isRestored && (time.Since(s.startedAt) > replayPeriod || s.lineCount > maxReplayCount) {
 		if err := os.Truncate(s.files[1].Name(), 0); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
@@ -191,7 +223,7 @@ func (s *auditSpool) saveLines(lines []spoolLine) error {
 	if _, err := s.files[0].Write(content); err != nil {
 		return err
 	}
-	return s.files[0].Sync()
+	return errors.Join(s.files[0].Sync(), readErr)
 }
 
 // closeFiles keeps them, because a rotation may truncate the log while the gateway is stopped. It leaves blocked files open.

@@ -135,7 +135,8 @@ func (a *auditWriter) writeLine(line recentLine) (mayBeWritten bool, err error) 
 }
 
 func (a *auditWriter) pruneRecentLines(now time.Time) {
-	for len(a.recentLines) > a.replayCount && (len(a.recentLines) > maxReplayCount || now.Sub(a.recentLines[0].writtenAt) > replayPeriod) {
+	isExpired := func(line recentLine) bool { return !a.file.hasReadError && now.Sub(line.writtenAt) > replayPeriod }
+	for len(a.recentLines) > a.replayCount && (len(a.recentLines) > maxReplayCount || isExpired(a.recentLines[0])) {
 		a.recentLines[0], a.recentLines = recentLine{}, a.recentLines[1:]
 	}
 }

@@ -66,6 +66,46 @@ func init() {
 			Test: "TestSpoolOpensOnceItsDirectoryIsWritable", TestPackage: gatewayPackage, IsBeyondSeeds: true,
 		},
 		{
+			Name: "audit-spool-empties-unread-files", File: "internal/gateway/audit_spool.go",
+			Old: "isRestored := readErr == nil && ", New: "isRestored := ",
+			Test: "TestWriteOnlySpoolKeepsItsContentAndStopsGrowing", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-spool-empties-files-before-the-restore", File: "internal/gateway/audit_spool.go",
+			Old: " && len(s.content) == 0", New: "",
+			Test: "TestUnreadableSpoolLosesNoEntry", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-spool-reads-only-at-start", File: "internal/gateway/audit_spool.go",
+			Old: "isFirst || time.Since(s.readAt) >= auditCheckInterval", New: "isFirst",
+			Test: "TestUnreadableSpoolLosesNoEntry", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-spool-ignores-a-missing-directory", File: "internal/gateway/audit_spool.go",
+			Old: " && s.files[0] != nil", New: "",
+			Test: "TestUnreadableSpoolLosesNoEntry", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-spool-grows-while-unreadable", File: "internal/gateway/audit_spool.go",
+			Old: " || readErr != nil && s.lineCount > maxReplayCount", New: "",
+			Test: "TestWriteOnlySpoolKeepsItsContentAndStopsGrowing", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-read-error-counts-as-a-match", File: "internal/gateway/audit_file.go",
+			Old: "err == nil && bytes.Equal", New: "err != nil || bytes.Equal",
+			Test: "TestUnreadableLogAtTheStartLosesNoEntry", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-read-error-hides-a-truncation", File: "internal/gateway/audit_file.go",
+			Old: "!hasText || f.hasReadError", New: "!hasText",
+			Test: "TestTruncationOfAnUnreadableLogLosesNoEntry", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-read-error-expires-entries", File: "internal/gateway/audit_writer.go",
+			Old: "!a.file.hasReadError && ", New: "",
+			Test: "TestTruncationOfAnUnreadableLogLosesNoEntry", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
 			Name: "heap-limit-ignores-data-limit", File: "internal/gateway/memory.go",
 			Old: "dataLimitBytes/2", New: "dataLimitBytes",
 			Test: "TestHeapLimitLeavesRoomUnderADataLimit", TestPackage: gatewayPackage, IsBeyondSeeds: true,
