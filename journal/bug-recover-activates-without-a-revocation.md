@@ -7,5 +7,5 @@
 - **Fix:** `recover` downloads the list of each server that reports another version. It fails before any change if one has signed entries that the command's list cannot take in.
   `settle` does the same. `cluster apply` activates through a catch-up, which has [its own rule](bug-agent-without-the-list-activates-a-server.md).
 - **Test:** `TestRecoverRefusesAListThatItCannotMerge`, `TestSettleRefusesAListThatItCannotMerge` and `TestCommandWithTheListOfAMinorityActivatesNoServer` in internal/harness/simulation; mutations `recover-ignores-an-unmerged-list` and `settle-ignores-an-unmerged-list`. In the reproduction `recover` succeeds after a repeated `cert revoke`, which still exits with 1 for the two survivors, and every server refuses the workstation.
-- **Cost:** Those downloads. One that fails does not stop the recovery.
+- **Cost:** Those downloads. One that failed did not stop the recovery until a [later fix](bug-recover-skips-a-slow-revocation-list.md).
 - **Failed attempts:** None.

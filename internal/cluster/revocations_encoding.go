@@ -12,8 +12,8 @@ import (
 const (
 	// CompressionEntry revokes nothing. A list that has it is signed in the compressed form, which release 0.3.0 refuses.
 	CompressionEntry = "format/compressed"
-	// maxRevocationsBytes bounds a compressed document, and a union. One frame carries that and a map.
-	maxRevocationsBytes = 9 << 19
+	// MaxRevocationsBytes bounds a compressed document, and a union. One frame carries that and a map.
+	MaxRevocationsBytes = 9 << 19
 )
 
 // ErrListFull means that a revocation list has no capacity for more entries.
@@ -70,7 +70,7 @@ func (r *Revocations) CheckCapacity(serials []string, sites []SiteRevocation, re
 	message, isCompressed, err := union.encodeMessage()
 	maxBytes := MaxDocumentBytes - reservedBytes
 	if union.HasCompressionEntry() {
-		maxBytes = maxRevocationsBytes - reservedBytes
+		maxBytes = MaxRevocationsBytes - reservedBytes
 	}
 	if err == nil && (len(message) > maxBytes || isCompressed != union.HasCompressionEntry()) {
 		return fmt.Errorf("%w: it would exceed %d bytes, and the rest is reserved for the revocation of sites", ErrListFull, maxBytes)

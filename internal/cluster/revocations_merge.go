@@ -34,8 +34,8 @@ func SignRevocations(spec Revocations, key ed25519.PrivateKey) (*Revocations, er
 
 // ParseRevocations verifies and decodes one or more signed documents. The result does not alias signed.
 func ParseRevocations(signed []byte, key ed25519.PublicKey) (*Revocations, error) {
-	if len(signed) == 0 || len(signed) > maxRevocationsBytes {
-		return nil, fmt.Errorf("revocation list has %d bytes, expected 1 to %d", len(signed), maxRevocationsBytes)
+	if len(signed) == 0 || len(signed) > MaxRevocationsBytes {
+		return nil, fmt.Errorf("revocation list has %d bytes, expected 1 to %d", len(signed), MaxRevocationsBytes)
 	}
 	var documents []*Revocations
 	for lines := range slices.Chunk(bytes.SplitAfterN(signed, []byte("\n"), maxMergedDocumentCount*documentLineCount), documentLineCount) {
@@ -73,7 +73,7 @@ func (r *Revocations) Merge(other *Revocations) *Revocations {
 	if slices.Equal(documents, r.documents) || len(documents) > maxMergedDocumentCount {
 		return r
 	}
-	if union := uniteDocuments(documents); len(union.signed) <= maxRevocationsBytes {
+	if union := uniteDocuments(documents); len(union.signed) <= MaxRevocationsBytes {
 		return union
 	}
 	return r

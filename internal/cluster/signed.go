@@ -36,7 +36,7 @@ var signatureEncoding = base64.StdEncoding.Strict()
 
 func getMaxDocumentBytes(signed []byte) int {
 	if bytes.HasPrefix(signed, []byte(revocationsHeader)) {
-		return maxRevocationsBytes
+		return MaxRevocationsBytes
 	}
 	return MaxDocumentBytes
 }

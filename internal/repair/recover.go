@@ -96,7 +96,7 @@ type RecoverySummary struct {
 
 	// FailedIDs are the servers that did not answer, refused a request or restarted.
 	FailedIDs []string `json:"failed_servers"`
-	// BlockingIDs are those of them that failed a partition, because they supplied no usable listing.
+	// BlockingIDs are those of them that supplied no usable listing of a partition, or not their revocation list.
 	// Ignoring any other server would give up its copies and recover nothing more.
 	BlockingIDs []string `json:"blocking_servers,omitempty"`
 }
@@ -112,6 +112,8 @@ type recovery struct {
 	disputes    []*wire.ControlRequest // likewise; see addDisputes
 	firstMap    *cluster.Map           // from before this run has suspended any partition
 	err         error                  // of the first partition that failed
+
+	revocationsErr error // of synchronizeRevocations; it ends the run
 
 	confirmations map[string]*wire.ControlRequest // of the current batch, by server ID; see addConfirmations
 
@@ -139,8 +141,7 @@ func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, e
 			return r.summary, fmt.Errorf("ignored server %q is not in the cluster map", id)
 		}
 	}
-	// The servers would be activated with this host's list.
-	if err := r.CheckMergeableRevocations(r.serversWithOtherLists); err != nil {
+	if err := r.synchronizeRevocations(); err != nil {
 		return r.summary, err
 	}
 	partitions := r.findAffectedPartitions()
@@ -151,7 +152,7 @@ func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, e
 		}
 		r.restartSurvey()
 	}
-	if r.recoverPartitions(partitions); len(r.deferred) > 0 {
+	if r.recoverPartitions(partitions); len(r.deferred) > 0 && r.revocationsErr == nil {
 		if err := r.recoverInNewGeneration(r.deferred); err != nil {
 			return r.summary, err
 		}
@@ -161,6 +162,7 @@ func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, e
 	} else if len(r.summary.FailedIDs) > 0 {
 		r.err = fmt.Errorf("these servers failed or restarted, and were not activated: %s", strings.Join(r.summary.FailedIDs, ", "))
 	}
+	r.err = cmp.Or(r.revocationsErr, r.err)
 	if err := r.checkInterruption(); err != nil {
 		// Correct servers fail too then, and an administrator who ignored one could lose the last copy of a write.
 		r.summary.FailedIDs, r.summary.BlockingIDs, r.err = []string{}, nil, err
@@ -169,6 +171,17 @@ func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, e
 	}
 	r.summary.SuspendedPartitionCount = env.Store().Map().Recovery.CountSuspendedPartitions()
 	return r.summary, r.err
+}
+
+// synchronizeRevocations fails unless this host has every list that a server has announced. Any of them may be the last copy of a revocation.
+func (r *recovery) synchronizeRevocations() error {
+	failedIDs, err := r.mergeRevocations()
+	if err != nil {
+		r.addBlockingServers(failedIDs)
+		return err
+	}
+	r.uploadRevocations()
+	return nil
 }
 
 // restartSurvey follows a new epoch. A restart counts from the run's first survey.
@@ -192,6 +205,9 @@ func (r *recovery) recoverPartitions(partitions []uint32) {
 	for batch := range slices.Chunk(partitions, recoveryBatchSize) {
 		for _, partition := range r.recoverBatch(batch) {
 			r.recoverBatch([]uint32{partition})
+		}
+		if r.revocationsErr != nil {
+			return
 		}
 	}
 }
@@ -259,7 +275,10 @@ func (r *recovery) recoverBatch(partitions []uint32) (oversized []uint32) {
 	if r.hasGeneration {
 		task.Sleep(r.env, r.evidenceExpiresAt-r.env.Now())
 	}
-	if !r.options.IsDryRun && r.env.Err() == nil {
+	if r.revocationsErr == nil { // A server may have answered, or received a list, since the run began.
+		r.revocationsErr = r.synchronizeRevocations()
+	}
+	if !r.options.IsDryRun && r.env.Err() == nil && r.revocationsErr == nil {
 		// An activation ends the protection of a returned disk, so the other members must already abstain on its records.
 		failedIDs := r.activate(r.clusterMap.Servers, func(index int) *wire.ControlRequest { return r.disputes[index] })
 		if len(failedIDs) == 0 {

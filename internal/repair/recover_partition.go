@@ -114,6 +114,7 @@ func (p *partitionRecovery) admitLateServers() {
 		id := p.servers[index].ID
 		if _, takesPart := p.bootIDs[id]; reply != nil && !takesPart && !slices.Contains(p.recovery.options.IgnoredIDs, id) {
 			p.hasRestarted[id] = true
+			p.lists[id] = &serverList{version: reply.Control.RevocationVersion}
 		}
 	}
 }

@@ -64,10 +64,15 @@ func Settle(env remote.Environment, ids []wire.RecordID, options SettleOptions) 
 // may belong to one record, so they take turns, and an error ends the sequence.
 func runSettlements(env remote.Environment, sequences [][]wire.RecordID, options SettleOptions, settle func(*settlement) error) error {
 	s := startSurvey(env, nil)
-	// After any Activate a server accepts every admin certificate that its list spares.
-	if err := s.CheckMergeableRevocations(s.serversWithOtherLists); err != nil {
+	failedIDs, err := s.mergeRevocations()
+	if err != nil && len(failedIDs) == 0 {
 		return err
 	}
+	for _, id := range failedIDs { // It counts as silent, and each record needs a write quorum of the others.
+		delete(s.bootIDs, id)
+		delete(s.lists, id)
+	}
+	s.uploadRevocations()
 	var partitions []uint32
 	for _, sequence := range sequences {
 		partitions = append(partitions, s.clusterMap.GetPartition(sequence[0]))
@@ -89,7 +94,7 @@ func runSettlements(env remote.Environment, sequences [][]wire.RecordID, options
 			}
 		}
 	}
-	err := task.RunEach(task.NewSemaphore(env, maxConcurrentSettleCount), sequences, func(sequence []wire.RecordID) error {
+	err = task.RunEach(task.NewSemaphore(env, maxConcurrentSettleCount), sequences, func(sequence []wire.RecordID) error {
 		settleSequence(sequence)
 		return nil
 	})

@@ -43,8 +43,8 @@ type survey struct {
 	suspendingIDs []string
 	// unreadCopies holds, by partition, the IDs of the former members whose copies no recovery is known to have read.
 	unreadCopies map[uint32][]string
-	// serversWithOtherLists take part, and have reported another revocation version than this host's.
-	serversWithOtherLists []cluster.Server
+	// lists has an entry for each server that takes part or was admitted late; never iterated.
+	lists map[string]*serverList
 }
 
 // startSurvey installs the latest map. The servers that answer take part, except those that isRequired rejects.
@@ -53,7 +53,7 @@ func startSurvey(env remote.Environment, isRequired func(id string) bool) *surve
 	s := &survey{Replicator: NewReplicator(env), hasRestarted: map[string]bool{}}
 	for s.clusterMap != env.Store().Map() {
 		s.clusterMap, s.bootIDs, s.suspendingIDs = env.Store().Map(), map[string]uint64{}, nil
-		s.serversWithOtherLists = nil
+		s.lists = map[string]*serverList{}
 		s.former, s.allServers = s.clusterMap.ListFormerMemberships(), remote.GetServers(s.clusterMap)
 		for _, former := range s.former {
 			for _, server := range former.PreviousServers {
@@ -65,9 +65,7 @@ func startSurvey(env remote.Environment, isRequired func(id string) bool) *surve
 		for index, reply := range s.ExchangeMapsWithRequired(s.allServers, isRequired) {
 			if id := s.allServers[index].ID; reply != nil && reply.Map == s.clusterMap.ID() && (isRequired == nil || isRequired(id)) {
 				s.bootIDs[id] = reply.Control.BootID
-				if reply.Control.RevocationVersion != env.Store().Revocations().GetVersion() {
-					s.serversWithOtherLists = append(s.serversWithOtherLists, s.allServers[index])
-				}
+				s.lists[id] = &serverList{version: reply.Control.RevocationVersion}
 				if reply.State != wire.StateActive {
 					s.suspendingIDs = append(s.suspendingIDs, id)
 				}
@@ -104,6 +102,10 @@ func (s *survey) activate(servers []cluster.Server, getActivation func(index int
 		GetRequest: func(index int) *wire.Request {
 			activation := getActivation(index)
 			if activation == nil {
+				return nil
+			}
+			if s.hasStaleList(servers[index].ID) {
+				failedIDs = append(failedIDs, servers[index].ID)
 				return nil
 			}
 			activation.BootID = s.bootIDs[servers[index].ID]

@@ -101,6 +101,8 @@ func (p *Peer) SendValue(request *wire.Request, handler ReplyHandler, tag uint64
 	largeBytes := 0
 	if len(request.Value) > MaxSmallBytes {
 		largeBytes = len(request.Value)
+	} else if request.Control != nil && len(request.Control.SignedRevocations) > MaxSmallBytes {
+		largeBytes = len(request.Control.SignedRevocations)
 	}
 	now := p.clock.Now()
 	p.mutex.Lock()

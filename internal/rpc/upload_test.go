@@ -65,3 +65,12 @@ func TestLaterLargeTransfersDoNotHideTheDeadConnectionOfALargeStore(t *testing.T
 		t.Errorf("abortCount is %d after 8 s, expected 1", f.abortCount)
 	}
 }
+
+func TestLargeRevocationListExtendsTheTimeoutsOfItsUpload(t *testing.T) {
+	f := newFixture(t)
+	f.sendRequest(wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: make([]byte, 20*minBytesPerSecond)}}, 10*time.Second)
+	f.advanceClock(20 * time.Second)
+	if f.expectEvents(); f.abortCount != 0 {
+		t.Errorf("abortCount is %d after 20 s, expected 0", f.abortCount)
+	}
+}

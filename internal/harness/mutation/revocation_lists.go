@@ -73,13 +73,37 @@ func init() {
 		Test: "TestAgentSavesThePositionOfAServerThatLacksARevocation",
 		Old:  "if reply == nil {", New: "if pollErr != nil {",
 	}, {
-		Name: "recover-ignores-an-unmerged-list", File: "internal/repair/recover.go", IsBeyondSeeds: true,
+		Name: "recover-ignores-an-unmerged-list", File: "internal/repair/remote/exchange.go", IsBeyondSeeds: true,
 		Test: "TestRecoverRefusesAListThatItCannotMerge",
-		Old:  "r.CheckMergeableRevocations(r.serversWithOtherLists)", New: "r.CheckMergeableRevocations(nil)",
+		Old:  "list.CountMissing(store.Revocations()) > 0", New: "false",
 	}, {
 		Name: "settle-ignores-an-unmerged-list", File: "internal/repair/settle.go", IsBeyondSeeds: true,
 		Test: "TestSettleRefusesAListThatItCannotMerge",
-		Old:  "s.CheckMergeableRevocations(s.serversWithOtherLists)", New: "s.CheckMergeableRevocations(nil)",
+		Old:  "err != nil && len(failedIDs) == 0", New: "false",
+	}, {
+		Name: "failed-download-counts-as-no-list", File: "internal/repair/survey_revocations.go", IsBeyondSeeds: true,
+		Test: "TestRecoverRefusesAListThatItCannotDownload",
+		Old:  "= err == nil, err", New: "= true, err",
+	}, {
+		Name: "recover-activates-after-a-failed-upload", File: "internal/repair/survey.go", IsBeyondSeeds: true,
+		Test: "TestRecoverActivatesNoServerWhoseListUploadFailed",
+		Old:  "s.hasStaleList(servers[index].ID)", New: "false",
+	}, {
+		Name: "recover-omits-the-list-of-a-late-server", File: "internal/repair/recover_partition.go", IsBeyondSeeds: true,
+		Test: "TestRecoverDeliversTheListOfALateServer",
+		Old:  "version: reply.Control.RevocationVersion", New: "",
+	}, {
+		Name: "settle-counts-a-server-with-an-unknown-list", File: "internal/repair/settle.go", IsBeyondSeeds: true,
+		Test: "TestSettleCountsNoServerWhoseListItCannotDownload",
+		Old:  "delete(s.bootIDs, id)", New: "",
+	}, {
+		Name: "list-download-gets-the-call-timeout", File: "internal/repair/remote/caller.go", IsBeyondSeeds: true, BreaksProgress: true,
+		Test: "TestRecoverWaitsForSlowListTransfers",
+		Old:  "GetTransferTimeout(cluster.MaxRevocationsBytes)", New: "CallTimeout",
+	}, {
+		Name: "list-upload-counts-as-small", File: "internal/rpc/peer.go", IsBeyondSeeds: true, BreaksProgress: true,
+		Test: "TestLargeRevocationListExtendsTheTimeoutsOfItsUpload", TestPackage: "./internal/rpc",
+		Old: "largeBytes = len(request.Control.SignedRevocations)", New: "",
 	}, {
 		Name: "every-site-sends-a-large-list", File: "internal/coordinator/list_download.go", IsBeyondSeeds: true,
 		Test: "TestConfirmationDownloadsALargeListOnce", TestPackage: "./internal/coordinator",

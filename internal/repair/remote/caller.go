@@ -57,6 +57,23 @@ type peer struct {
 	isWaiting        bool // a request was sent after the last reply
 	waitingSince     time.Duration
 	batchSize        int // of the next Summarize request, or 0
+
+	announcedVersion uint64 // see DownloadRevocations
+}
+
+// getTimeout allows for the value or the revocation list that request or its reply carries.
+// The size of an announced list is unknown. A real connection that stops delivering it fails sooner.
+func (p *peer) getTimeout(request *wire.Request) time.Duration {
+	switch {
+	case request.Kind == wire.KindStore || request.ValueChoice != wire.ValueNone:
+		return GetTransferTimeout(len(request.Value))
+	case request.Kind != wire.KindExchange:
+	case p.announcedVersion > request.Control.RevocationVersion:
+		return GetTransferTimeout(cluster.MaxRevocationsBytes)
+	case len(request.Control.SignedRevocations) > wire.MaxSmallValueBytes:
+		return GetTransferTimeout(len(request.Control.SignedRevocations))
+	}
+	return CallTimeout
 }
 
 func (c *Caller) isSilent(p *peer, now time.Duration) bool {
@@ -95,11 +112,7 @@ func (c *Caller) send(server cluster.Server, request *wire.Request, done func(*w
 		peer.isWaiting, peer.waitingSince = true, now
 	}
 	peer.outstandingCount++
-	timeout := CallTimeout
-	if request.Kind == wire.KindStore || request.ValueChoice != wire.ValueNone {
-		timeout = GetTransferTimeout(len(request.Value))
-	}
-	c.env.Send(server, request, timeout, func(reply *wire.Reply, err error) {
+	c.env.Send(server, request, peer.getTimeout(request), func(reply *wire.Reply, err error) {
 		peer.outstandingCount--
 		if err == nil {
 			peer.isWaiting, peer.waitingSince = peer.outstandingCount > 0, c.env.Now()

@@ -3,12 +3,16 @@ package remote
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
+
+// ErrUnmergeableList means that a server has signed entries that this host's list cannot take in.
+var ErrUnmergeableList = errors.New("a revocation list that is too large to merge with this one; repeat `cert revoke` to sign the union")
 
 // GetServers returns the servers of clusterMap, followed by those that only its previous membership has.
 func GetServers(clusterMap *cluster.Map) []cluster.Server {
@@ -74,19 +78,27 @@ func (c *Caller) ensureRevocations(server cluster.Server, lastReply *wire.Reply)
 // ExchangeMaps brings servers and this host up to date with each other on the map and the
 // revocation list. It returns each server's last reply, or nil for one that did not answer in time.
 func (c *Caller) ExchangeMaps(servers []cluster.Server) []*wire.Reply {
-	return c.ExchangeMapsWithRequired(servers, nil)
+	return c.runExchanges(servers, nil, c.env.Store().NewExchangeRequest)
 }
 
-// ExchangeMapsWithRequired is ExchangeMaps if isRequired is nil. Otherwise it waits
+// ExchangeMapsWithRequired is ExchangeMaps without the transfer of revocation lists. Unless isRequired is nil, it waits
 // for the servers whose ID isRequired accepts until their requests end, and for no other.
 func (c *Caller) ExchangeMapsWithRequired(servers []cluster.Server, isRequired func(id string) bool) []*wire.Reply {
+	return c.runExchanges(servers, isRequired, func(lastReply *wire.Reply) (*wire.Request, bool) {
+		request, _ := c.env.Store().NewExchangeRequest(lastReply)
+		request.Control.SignedRevocations, request.Control.RevocationVersion = nil, math.MaxUint64
+		return request, request.Control.SignedMap != nil
+	})
+}
+
+func (c *Caller) runExchanges(servers []cluster.Server, isRequired func(id string) bool, newRequest func(lastReply *wire.Reply) (*wire.Request, bool)) []*wire.Reply {
 	replies := make([]*wire.Reply, len(servers))
 	for round := range 2 {
 		requiredCount := 0 // of the outstanding requests
 		fanOut := FanOut{
 			Servers: servers,
 			GetRequest: func(index int) *wire.Request {
-				request, hasUpdates := c.env.Store().NewExchangeRequest(replies[index])
+				request, hasUpdates := newRequest(replies[index])
 				if round > 0 && !hasUpdates {
 					return nil
 				}
@@ -116,24 +128,27 @@ func (c *Caller) ExchangeMapsWithRequired(servers []cluster.Server, isRequired f
 	return replies
 }
 
-// CheckMergeableRevocations downloads the lists of servers, and fails if one has signed entries that this host's list cannot take in.
-func (c *Caller) CheckMergeableRevocations(servers []cluster.Server) (err error) {
+// DownloadRevocations merges the list of server into this host's, and returns the former.
+// It fails unless the server supplies a signed list of at least announcedVersion.
+func (c *Caller) DownloadRevocations(server cluster.Server, announcedVersion uint64) (*cluster.Revocations, error) {
 	store := c.env.Store()
-	c.RunFanOut(FanOut{
-		Servers: servers,
-		GetRequest: func(int) *wire.Request {
-			return &wire.Request{Kind: wire.KindExchange, Map: store.Map().ID(), Control: &wire.ControlRequest{}}
-		},
-		HandleReply: func(index int, reply *wire.Reply) {
-			if reply == nil {
-				return
-			}
-			list, parseErr := cluster.ParseRevocations(reply.Control.SignedRevocations, store.PublicKey())
-			if parseErr == nil && list.CountMissing(store.Revocations().Merge(list)) > 0 {
-				err = fmt.Errorf("server %s has a revocation list that is too large to merge with this one; repeat `cert revoke` to sign the union", servers[index].ID)
-			}
-		},
-		IsComplete: func() bool { return err != nil },
-	})
-	return err
+	c.getPeer(server.ID).announcedVersion = announcedVersion
+	var list *cluster.Revocations
+	reply, err := c.Call(server, &wire.Request{Kind: wire.KindExchange, Map: store.Map().ID(), Control: &wire.ControlRequest{}})
+	if err == nil {
+		list, err = cluster.ParseRevocations(reply.Control.SignedRevocations, store.PublicKey())
+	}
+	if err == nil && list.GetVersion() < announcedVersion {
+		err = fmt.Errorf("version is %d, expected at least %d", list.GetVersion(), announcedVersion)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("server %s has announced a revocation list that could not be downloaded; check the link and run the command again: %w", server.ID, err)
+	}
+	if _, err := store.InstallRevocations(list.Signed()); err != nil && !errors.Is(err, cluster.ErrNotPersisted) {
+		return nil, err
+	}
+	if list.CountMissing(store.Revocations()) > 0 {
+		return nil, fmt.Errorf("server %s has %w", server.ID, ErrUnmergeableList)
+	}
+	return list, nil
 }
