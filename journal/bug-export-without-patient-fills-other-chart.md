@@ -18,3 +18,7 @@ Import can read only a record's current value, so the list, the ledgers, the exp
 history and right in the second. Import must treat both alike, and a conflict in both would break the second: the manual says that a new resource
 is added, also to a deleted record. A chart that names nobody therefore relies on the map, like one that has never had a Patient.
 The expected failure `TestKnownBugErasedClientPatientAdmitsAWrongMap` shows it.
+
+The same holds for a Patient that release 0.3.0 imported, because its ledger has no name or birth date until a later release merges that list.
+The row shows only that the chart had some Patient, which is true in both histories.
+`TestKnownBugErasedPatientOfAnEarlierReleaseAdmitsAWrongMap` shows it.

@@ -90,6 +90,11 @@ func init() {
 			Test: "TestTakeSourceAddsNothingThatACorrectedMapContradicts", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
+			Name: "take-source-erases-a-disputed-value", File: directory + "merge/merge.go",
+			Old: "if m.erasesDisputedValue() {", New: "if false {",
+			Test: "TestTakeSourceErasesNoValueOfADisputedChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
 			Name: "unknown-person-matches-a-bare-patient", File: directory + "merge/identity.go",
 			Old: "len(m.listClientPatients()) > 0", New: "false",
 			Test: "TestUnmergedPatientIsNotMovedToTheChartOfABarePatient", TestPackage: testPackage, IsBeyondSeeds: true,

@@ -213,6 +213,9 @@ func ApplyChanges(input Input) Result {
 	m.mergeMedications()
 	m.checkPatients()
 	m.decideIdentity()
+	if m.erasesDisputedValue() {
+		return skipList(input, ReasonNotBundle)
+	}
 	m.checkTruncation()
 	m.recordEdits()
 	m.recordSteps(previousRows, previousBases)
