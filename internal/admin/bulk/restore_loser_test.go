@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/bulk/merge"
-	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
@@ -139,7 +138,7 @@ func TestRestoreReplacesAStaleValueThatAnOlderBackupHasRewritten(t *testing.T) {
 			switch source := survivor.Version; name {
 			case "settled survivor":
 				survivor.Version.Sequence = 1 << 62
-				survivor.Provenance = recovery.EncodeProvenance(survivor.Version, source)
+				survivor.Provenance = merge.EncodeProvenance(survivor.Version, source)
 			case "loser":
 				survivor.Version, survivor.Value = winner.Version, []byte("refused")
 			}

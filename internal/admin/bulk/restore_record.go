@@ -10,7 +10,6 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
-	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
@@ -94,29 +93,20 @@ func (r *recordRestorer) decideProposal(ctx context.Context, current records.Rec
 	case err != nil || !isPromised:
 	case !r.isDryRun:
 		current.Key = difference.Key // a tombstone of settle has none
-		err = r.replaceVersion(ctx, current.Version, r.newCopy(current))
+		err = r.replaceVersion(ctx, current.Version, r.newCopy(current, current.Value))
 	case difference.Reason == string(OutcomeIdentical):
 		difference.Reason, difference.IsReplaced = "pending", overwrite
 	}
 	return difference, err
 }
 
-// newCopy returns a successor of current with the same value. After a recovery it names the value's source version,
-// because the slot of the copy would hide from a later backup that the value is stale.
-func (r *recordRestorer) newCopy(current records.Record) envelope.Plaintext {
-	next, source := newSuccessorWithOrigin(current, current.Value), recovery.GetSourceVersion(current.Plaintext, current.Version)
-	if r.followsRecovery() {
-		next.Provenance = recovery.AppendSourceVersion(next.Provenance, conditional.GetSuccessor(current.Version), source)
-	}
-	return next
-}
-
-// newSuccessorWithOrigin returns a successor of current that has value, and does not count as a client's edit.
-func newSuccessorWithOrigin(current records.Record, value []byte) envelope.Plaintext {
-	provenance, next := merge.DecodeProvenance(getPlaintext(current)), current.Plaintext
-	next.Value = value
-	if provenance.IsImported || provenance.BackupTime != 0 {
-		return provenance.AttachToSuccessor(next, current.Version)
+// newCopy returns a successor of current that has value, and does not count as a client's edit. After a recovery it
+// names the source version of current, because the slot of the copy would hide from a later backup that the value is stale.
+func (r *recordRestorer) newCopy(current records.Record, value []byte) envelope.Plaintext {
+	version := conditional.GetSuccessor(current.Version)
+	next := merge.RebindProvenance(current.Plaintext, current.Version, current.IsFirstFormat, value, version)
+	if r.followsRecovery() || r.store != nil && r.store.Map().Recovery.IsAwaitingRestore() {
+		next.Provenance = merge.AppendSourceVersion(next.Provenance, version, merge.GetSourceVersion(current.Plaintext, current.Version))
 	}
 	return next
 }

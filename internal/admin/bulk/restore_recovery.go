@@ -8,7 +8,6 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk/backup"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
-	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
@@ -37,7 +36,7 @@ func (r *recordRestorer) mayHaveDiverged() bool {
 // may be a later --overwrite by release 0.3.0, which kept the older backup's time, unless version is the record's first.
 func isOrderedByBackup(version wire.Version, stored, restored merge.Provenance) bool {
 	isFirstVersion := getSlot(version) == getSlot(conditional.GetSuccessor(wire.Version{}))
-	return stored.BackupTime != 0 &&
+	return stored.BackupTime == placeholderBackupTime || stored.BackupTime != 0 &&
 		(stored.CompareBackups(restored) >= 0 || isFirstVersion || stored.BackupPosition.HasSameCluster(restored.BackupPosition))
 }
 
@@ -45,7 +44,7 @@ func isOrderedByBackup(version wire.Version, stored, restored merge.Provenance) 
 func (r *recordRestorer) hasReplacedRecord(current records.Record, stored merge.Provenance, record backup.Record) bool {
 	source := merge.DecodeProvenance(record.Plaintext)
 	return source.BackupTime != 0 && source.CompareBackups(stored) < 0 &&
-		!r.precedesRecord(recovery.GetSourceVersion(current.Plaintext, current.Version), record)
+		!r.precedesRecord(merge.GetSourceVersion(current.Plaintext, current.Version), record)
 }
 
 // isStale reports whether a recovery has returned the record to a value from before the backup's, or has published a losing proposal.
@@ -55,7 +54,7 @@ func (r *recordRestorer) isStale(current records.Record, record backup.Record) b
 	}
 	clusterMap := r.store.Map()
 	isSuspended := clusterMap.Recovery.IsPartitionSuspended(clusterMap.GetPartition(r.keyring.GetRecordID(record.Key)))
-	source := recovery.GetSourceVersion(current.Plaintext, current.Version)
+	source := merge.GetSourceVersion(current.Plaintext, current.Version)
 	// A slot has one winner, which the export has read. The survivors may hold only the proposal of a loser.
 	hasLostSlot := getSlot(source) == record.Slot && !hasSameValue(current, record)
 	return isSuspended && hasComparableVersions(r.header, clusterMap) && (hasLostSlot || r.precedesRecord(source, record))

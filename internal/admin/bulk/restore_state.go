@@ -268,6 +268,9 @@ func (s *stateRestorer) finishRestore(ctx context.Context) error {
 	return cmp.Or(s.checkKeylessDeletions(ctx), s.checkPromisedRecords(ctx), s.checkUndecryptableRecords(ctx), s.deletionsErr)
 }
 
+// placeholderBackupTime precedes every backup. It marks a source's state that a restore has created only to hold a conflict.
+const placeholderBackupTime = 1
+
 // updateSource applies change to the state of source, which a newer backup can then still replace. saved is
 // the backup's state. It skips a damaged state, which gets its conflict when it is restored.
 func (s *stateRestorer) updateSource(
@@ -288,9 +291,9 @@ func (s *stateRestorer) updateSource(
 		}
 		value, err := encodeState(&state)
 		if current.Version.IsZero() {
-			oldest := merge.Provenance{Origin: merge.Origin{BackupTime: 1}}
+			oldest := merge.Provenance{Origin: merge.Origin{BackupTime: placeholderBackupTime}}
 			return oldest.AttachToSuccessor(envelope.Plaintext{Value: value}, current.Version), err
 		}
-		return newSuccessorWithOrigin(current, value), err
+		return s.restorer.newCopy(current, value), err
 	})
 }

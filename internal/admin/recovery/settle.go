@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -90,15 +91,17 @@ type Candidate struct {
 	ValueBytes int    `json:"value_bytes"`
 	Value      []byte `json:"value,omitempty"`
 
-	plaintext envelope.Plaintext
-	source    wire.Version // see GetSourceVersion
+	plaintext     envelope.Plaintext
+	version       wire.Version
+	isFirstFormat bool
+	source        wire.Version // see merge.GetSourceVersion
 }
 
 // newPlaintext returns what settle writes with version if it chooses c.
 func (c Candidate) newPlaintext(version wire.Version, writer string, isSuspended bool) envelope.Plaintext {
-	plaintext := c.plaintext
+	plaintext := merge.RebindProvenance(c.plaintext, c.version, c.isFirstFormat, c.plaintext.Value, version)
 	if plaintext.Writer = writer; isSuspended {
-		plaintext.Provenance = AppendSourceVersion(plaintext.Provenance, version, c.source)
+		plaintext.Provenance = merge.AppendSourceVersion(plaintext.Provenance, version, c.source)
 	}
 	return plaintext
 }
@@ -181,7 +184,8 @@ func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute repair.Disput
 			candidate.Problem = err.Error()
 		} else {
 			s.Key, candidate.plaintext = cmp.Or(s.Key, plaintext.Key), plaintext
-			candidate.source = GetSourceVersion(plaintext, found.Version)
+			candidate.source = merge.GetSourceVersion(plaintext, found.Version)
+			candidate.version, candidate.isFirstFormat = found.Version, envelope.IsFirstFormat(found.Value)
 			candidate.Writer, candidate.IsDeleted = plaintext.Writer, plaintext.Deleted
 			candidate.Value, candidate.ValueBytes = plaintext.Value, len(plaintext.Value)
 		}

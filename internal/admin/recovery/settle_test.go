@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -61,10 +62,10 @@ func TestChoiceKeepsTheCandidatesProvenance(t *testing.T) {
 		for range 2 { // a second recovery settles the first choice
 			version = conditional.GetSuccessor(version)
 			candidate.plaintext = candidate.newPlaintext(version, "admin", true)
-			if actual := string(TrimSourceVersion(candidate.plaintext.Provenance)); actual != expected {
+			if actual := string(merge.TrimSourceVersion(candidate.plaintext.Provenance)); actual != expected {
 				t.Errorf("provenance = %q, expected %q", actual, expected)
 			}
-			if actual := GetSourceVersion(candidate.plaintext, version); actual != source {
+			if actual := merge.GetSourceVersion(candidate.plaintext, version); actual != source {
 				t.Errorf("source version = %s, expected %s", actual, source)
 			}
 		}

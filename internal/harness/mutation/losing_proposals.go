@@ -4,6 +4,8 @@ package mutation
 func init() {
 	const restore, settle = "internal/admin/bulk/restore_recovery.go", "internal/admin/recovery/settle.go"
 	const bulkPackage, recoveryPackage = "./internal/admin/bulk/", "./internal/admin/recovery/"
+	const provenance, originTest = "internal/admin/bulk/merge/provenance.go", "TestChoiceHasTheCandidatesOriginUntilAClientWrites"
+	const stateTest = "TestWholeRestoreReplacesAStaleSourceStateThatHasAConflictOfARestore"
 	addMutations([]Mutation{
 		{
 			Name: "restore-keeps-a-losing-proposal", File: restore, Old: "(hasLostSlot ||", New: "(false && hasLostSlot ||",
@@ -33,7 +35,7 @@ func init() {
 		},
 		{
 			Name: "restore-copy-hides-a-stale-value", File: "internal/admin/bulk/restore_record.go",
-			Old: "r.newCopy(current))", New: "newSuccessorWithOrigin(current, current.Value))",
+			Old: "merge.GetSourceVersion(current.Plaintext, current.Version))", New: "version)",
 			TestPackage: bulkPackage, Test: "TestRestoreReplacesAStaleValueThatAnOlderBackupHasRewritten", IsBeyondSeeds: true,
 		},
 		{
@@ -46,9 +48,44 @@ func init() {
 			TestPackage: recoveryPackage, Test: "TestChoiceKeepsTheCandidatesProvenance", IsBeyondSeeds: true,
 		},
 		{
-			Name: "import-decodes-a-source-version-as-marks", File: "internal/admin/bulk/merge/provenance.go",
-			Old: "= recovery.TrimSourceVersion(plaintext.Provenance)", New: "= append(plaintext.Provenance, recovery.TrimSourceVersion(nil)...)",
+			Name: "import-decodes-a-source-version-as-marks", File: provenance,
+			Old: "= TrimSourceVersion(plaintext.Provenance)", New: "= append(plaintext.Provenance, TrimSourceVersion(nil)...)",
 			TestPackage: bulkPackage, Test: "TestRestoreReplacesAStaleImportThatAnOlderBackupHasRewritten", IsBeyondSeeds: true,
+		},
+		{
+			Name: "restore-conflict-hides-a-stale-state", File: "internal/admin/bulk/restore_state.go",
+			Old: "s.restorer.newCopy(", New: "(&recordRestorer{Cluster: &Cluster{}}).newCopy(",
+			TestPackage: bulkPackage, Test: stateTest, IsBeyondSeeds: true,
+		},
+		{
+			Name: "foreign-restore-hides-a-stale-state", File: "internal/admin/bulk/restore_record.go",
+			Old: " || r.store != nil && r.store.Map().Recovery.IsAwaitingRestore()", New: "",
+			TestPackage: bulkPackage, Test: stateTest, IsBeyondSeeds: true,
+		},
+		{
+			Name: "restore-keeps-a-placeholder-state", File: restore,
+			Old: "stored.BackupTime == placeholderBackupTime || ", New: "",
+			TestPackage: bulkPackage, Test: stateTest, IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-turns-a-restored-value-into-an-edit", File: settle,
+			Old: "c.plaintext.Value, version)", New: "c.plaintext.Value, c.version)",
+			TestPackage: recoveryPackage, Test: originTest, IsBeyondSeeds: true,
+		},
+		{
+			Name: "blind-choice-has-an-unknown-sequence", File: provenance,
+			Old: "cmp.Or(version.Sequence, blindSequence)", New: "cmp.Or(version.Sequence)",
+			TestPackage: recoveryPackage, Test: originTest, IsBeyondSeeds: true,
+		},
+		{
+			Name: "edit-of-a-copy-hides-the-first-release", File: provenance,
+			Old: "p.IsLegacy() && !p.hasWriteID()", New: "false",
+			TestPackage: recoveryPackage, Test: originTest, IsBeyondSeeds: true,
+		},
+		{
+			Name: "settle-hides-an-unknown-history", File: provenance,
+			Old: " || DecodeProvenance(current).MayHideEdit(version)", New: "",
+			TestPackage: recoveryPackage, Test: "TestChoiceMayHideAnEditOnlyIfTheCandidateMay", IsBeyondSeeds: true,
 		},
 	})
 }

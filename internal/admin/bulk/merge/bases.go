@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
-	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -71,7 +70,7 @@ const erasureSource = envelope.ErasedProvenance
 
 // markErasure keeps an erasure visible to the other sources once this one has written the record.
 func (m *merger) markErasure() {
-	if string(recovery.TrimSourceVersion(m.Record.Provenance)) == envelope.ErasedProvenance {
+	if string(TrimSourceVersion(m.Record.Provenance)) == envelope.ErasedProvenance {
 		m.provenance.setMark(erasureSource, int64(m.Version.Sequence))
 	}
 }

@@ -1,12 +1,12 @@
 package merge
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
-	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -21,12 +21,12 @@ type Provenance struct {
 	DefaultWriteID int64
 	// BackupPosition applies only while BackupTime is not 0.
 	BackupPosition BackupPosition
-	// sequence is that of the record's version that Origin describes, or 0 in format 1.
+	// sequence is that of the record's version that Origin describes (see encodeSequence), or 0 in format 1.
 	sequence uint64
 	marks    []mark // oldest first
 }
 
-// Origin describes one value. Any edit resets it to zero.
+// Origin describes one value. Any edit resets it; see resetOrigin.
 type Origin struct {
 	IsImported   bool  // only imports have written the value
 	IsLegacyEdit bool  // a client wrote it, possibly over an import of release 0.1.0
@@ -55,6 +55,11 @@ const (
 	maxMarkCount          = envelope.MaxProvenanceBytes/markBytes - 3 // the rest is shorter than three marks
 )
 
+// blindSequence encodes the sequence 0 of a blind choice of settle, because 0 means an unknown sequence.
+const blindSequence = 1<<64 - 1
+
+func encodeSequence(version wire.Version) uint64 { return cmp.Or(version.Sequence, blindSequence) }
+
 func hashValue(plaintext envelope.Plaintext) uint64 {
 	if plaintext.Deleted {
 		return 0
@@ -65,7 +70,7 @@ func hashValue(plaintext envelope.Plaintext) uint64 {
 // DecodeProvenance returns the zero Provenance, as after a blind write, unless plaintext has one of a known format.
 func DecodeProvenance(plaintext envelope.Plaintext) Provenance {
 	var header provenanceHeader
-	plaintext.Provenance = recovery.TrimSourceVersion(plaintext.Provenance)
+	plaintext.Provenance = TrimSourceVersion(plaintext.Provenance)
 	headerBytes, err := binary.Decode(plaintext.Provenance, binary.BigEndian, &header)
 	p, encodedMarks := Provenance{DefaultWriteID: header.DefaultWriteID}, plaintext.Provenance[headerBytes:]
 	switch {
@@ -76,20 +81,27 @@ func DecodeProvenance(plaintext envelope.Plaintext) Provenance {
 	}
 	p.marks = make([]mark, len(encodedMarks)/markBytes)
 	_, _ = binary.Decode(encodedMarks, binary.BigEndian, p.marks) // the length fits
-	if header.ValueHash == hashValue(plaintext) {
-		p.Origin = header.Origin
+	if p.Origin = header.Origin; header.ValueHash != hashValue(plaintext) {
+		p.resetOrigin()
 	}
 	p.extractPosition()
 	return p
 }
+
+// resetOrigin applies a client's write. That of a mere copy of a value of release 0.1.0 is a legacy edit, like that of the value itself.
+func (p *Provenance) resetOrigin() {
+	p.Origin = Origin{IsLegacyEdit: p.IsLegacy() && !p.hasWriteID()}
+}
+
+func (p Provenance) hasWriteID() bool { return len(p.marks) > 0 || p.DefaultWriteID != 0 }
 
 // ClearStaleOrigin returns plaintext, which has the given version, without its Origin if a client has
 // written the record since. The hash of the value cannot show an edit that was retracted.
 func ClearStaleOrigin(plaintext envelope.Plaintext, version wire.Version) envelope.Plaintext {
 	p := DecodeProvenance(plaintext)
 	switch {
-	case p.sequence != 0 && p.sequence != version.Sequence && p.Origin != Origin{}:
-		p.Origin = Origin{}
+	case p.sequence != 0 && p.sequence != encodeSequence(version) && p.Origin != Origin{}:
+		p.resetOrigin()
 	case p.MayHideEdit(version):
 		p.BackupTime = 0
 	default:
@@ -98,17 +110,37 @@ func ClearStaleOrigin(plaintext envelope.Plaintext, version wire.Version) envelo
 	return p.AttachTo(plaintext)
 }
 
+// RebindProvenance returns the plaintext of a write with value and nextVersion that is no edit of current, which
+// has the given version: its provenance means the same. isFirstFormat means that release 0.1.0 wrote current.
+func RebindProvenance(current envelope.Plaintext, version wire.Version, isFirstFormat bool, value []byte, nextVersion wire.Version) envelope.Plaintext {
+	p, next := DecodeProvenance(ClearStaleOrigin(current, version)), current
+	if next.Value = value; isFirstFormat {
+		p, next.Provenance = GetLegacyProvenance(version.Counter, version.UnixNano), []byte(envelope.FirstFormatProvenance)
+	}
+	isVersionBound := p.IsImported || p.BackupTime != 0 || p.hasWriteID()
+	if !isVersionBound || DecodeProvenance(current).MayHideEdit(version) {
+		return next
+	}
+	p.sequence = encodeSequence(nextVersion)
+	return p.AttachTo(next)
+}
+
 // MayHideEdit reports whether a client may have edited a restored value, which has the given version, and
 // retracted the edit. Format 1 shows that a value is as restored only if it is the record's first.
 func (p Provenance) MayHideEdit(version wire.Version) bool {
-	return p.sequence == 0 && version.Sequence > 1 && p.BackupTime != 0
+	return p.sequence == 0 && version.Sequence != 1 && p.BackupTime != 0
 }
 
 // IsLegacy reports whether release 0.1.0 wrote the value.
 func (p Provenance) IsLegacy() bool { return p.IsLegacyEdit || p.IsImported && len(p.marks) == 0 }
 
-// GetSequence returns the sequence of the last version that an import or a restore wrote, or 0 if that is unknown.
-func (p Provenance) GetSequence() uint64 { return p.sequence }
+// GetSequence returns the sequence of the last version that import, restore or settle wrote, or 0 if that is unknown.
+func (p Provenance) GetSequence() uint64 {
+	if p.sequence == blindSequence {
+		return 0
+	}
+	return p.sequence
+}
 
 // AttachToSuccessor returns plaintext with p as its provenance, for a write that replaces base.
 func (p Provenance) AttachToSuccessor(plaintext envelope.Plaintext, base wire.Version) envelope.Plaintext {
