@@ -279,10 +279,14 @@ func TestSlowUploadsDoNotDelayALargeRead(t *testing.T) {
 func TestEntityTagsCountTowardTheConnectionLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const tagCount, uploadCount = 7500, 2900 // Uploads fill most of the limit, because parsing the lists is slow.
-		const maxOpenCount = (maxConnectionBytes - uploadCount*maxSmallBytes) / (tagCount * stringHeaderBytes)
+		const parsedTagBytes = 16                // not stringHeaderBytes, so that a lower charge fails
+		upload := formatRequest("PUT", conditionalPath, maxSmallBytes, "")
+		uploadHeaders := strings.TrimSpace(upload)
+		uploadBytes := maxSmallBytes + len(uploadHeaders) + headerLineBytes*strings.Count(uploadHeaders, "\n")
+		maxOpenCount := (maxConnectionBytes - uploadCount*uploadBytes) / (tagCount * (len(`"1",`) + parsedTagBytes))
 		listener := startPipeServer(t)
 		for range uploadCount {
-			listener.openConnection(formatRequest("PUT", conditionalPath, maxSmallBytes, ""))
+			listener.openConnection(upload)
 		}
 		synctest.Wait()
 		request := strings.Replace(formatRequest("PUT", conditionalPath, 1, ""), "\r\n", "\r\nIf-Match: "+strings.Repeat(`"1",`, tagCount)+"\r\n", 1)
