@@ -11,6 +11,9 @@ import (
 // MaxAuxiliaryCount is the limit for a listener that must leave the process's descriptors to its main service.
 const MaxAuxiliaryCount = 128
 
+// maxEvictedHeaderBytes is how much evicted connections may still hold before others stop reading headers.
+const maxEvictedHeaderBytes = 8 << 20
+
 // Limit makes room for a new connection by closing the one that has been in its state
 // the longest. If it refused the new one instead, stalled callers could lock all others out.
 type Limit struct {
@@ -21,17 +24,29 @@ type Limit struct {
 	order      list.List // of *entry, by the time of the last change of state
 	elements   map[net.Conn]*list.Element
 	totalBytes int
+
+	// A connection that is evicted while it reads headers holds them until its next change of state.
+	evictedHeaderBytes map[net.Conn]int
+	totalEvictedBytes  int
+	evictionChanged    sync.Cond
 }
 
 type entry struct {
 	connection net.Conn
 	byteCount  int
+	isActive   bool
 }
 
 // RecordState is an http.Server's ConnState.
 func (l *Limit) RecordState(connection net.Conn, state http.ConnState) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if byteCount, isEvicted := l.evictedHeaderBytes[connection]; isEvicted {
+		delete(l.evictedHeaderBytes, connection)
+		if l.totalEvictedBytes -= byteCount; l.totalEvictedBytes <= maxEvictedHeaderBytes {
+			l.evictionChanged.Broadcast()
+		}
+	}
 	element := l.elements[connection]
 	if element != nil {
 		l.remove(element)
@@ -40,11 +55,12 @@ func (l *Limit) RecordState(connection net.Conn, state http.ConnState) {
 		return
 	}
 	if l.elements == nil {
-		l.elements = map[net.Conn]*list.Element{}
+		l.elements, l.evictedHeaderBytes = map[net.Conn]*list.Element{}, map[net.Conn]int{}
+		l.evictionChanged.L = &l.mutex
 	}
-	l.elements[connection] = l.order.PushBack(&entry{connection: connection})
+	l.elements[connection] = l.order.PushBack(&entry{connection: connection, isActive: state == http.StateActive})
 	if l.order.Len() > l.MaxCount {
-		go l.remove(l.order.Front()).Close() // Closing TLS writes an alert, which can block.
+		l.evictConnection(l.order.Front())
 	}
 }
 
@@ -53,6 +69,22 @@ func (l *Limit) RecordState(connection net.Conn, state http.ConnState) {
 func (l *Limit) ChargeBytes(connection net.Conn, byteCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.chargeLocked(connection, byteCount)
+}
+
+// ChargeHeaderBytes is ChargeBytes for headers that are not parsed yet, and must not be unless isOpen. It waits for evicted
+// connections to release their headers, because in a burst thousands of other goroutines would run before theirs.
+func (l *Limit) ChargeHeaderBytes(connection net.Conn, byteCount int) (isOpen bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.totalEvictedBytes > maxEvictedHeaderBytes && l.elements[connection] != nil {
+		l.evictionChanged.Wait()
+	}
+	l.chargeLocked(connection, byteCount)
+	return l.elements[connection] != nil
+}
+
+func (l *Limit) chargeLocked(connection net.Conn, byteCount int) {
 	if element := l.elements[connection]; element != nil {
 		element.Value.(*entry).byteCount += byteCount
 		l.totalBytes += byteCount
@@ -64,8 +96,17 @@ func (l *Limit) ChargeBytes(connection net.Conn, byteCount int) {
 				largest = element
 			}
 		}
-		go l.remove(largest).Close()
+		l.evictConnection(largest)
 	}
+}
+
+func (l *Limit) evictConnection(element *list.Element) {
+	if evicted := element.Value.(*entry); !evicted.isActive {
+		l.evictedHeaderBytes[evicted.connection] = evicted.byteCount
+		l.totalEvictedBytes += evicted.byteCount
+		l.evictionChanged.Broadcast() // It may be waiting in ChargeHeaderBytes.
+	}
+	go l.remove(element).Close() // Closing TLS writes an alert, which can block.
 }
 
 func (l *Limit) remove(element *list.Element) net.Conn {

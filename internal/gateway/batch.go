@@ -181,8 +181,11 @@ func readBatchKeys(c *call, memory *reservation) ([]string, *problem) {
 	}
 	keys, refusal := parseBatchKeys(body)
 	byteCount := estimateBatchBytes(len(body), len(keys))
-	if refusal == nil && len(body) <= maxSmallBytes {
-		refusal = memory.acquire(byteCount)
+	if refusal == nil && len(body) <= maxSmallBytes && !memory.tryAcquire(byteCount) {
+		if refusal := memory.acquire(byteCount); refusal != nil {
+			return nil, refusal
+		}
+		keys, refusal = parseBatchKeys(body) // Only the body is charged, so the keys must not stay live during the wait.
 	}
 	memory.shrink(byteCount)
 	return keys, refusal

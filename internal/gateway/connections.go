@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pickett.example/maskstore/internal/connectionlimit"
 )
@@ -39,6 +40,9 @@ type meteredConnection struct {
 	isHandled    atomic.Bool // the handler has received the current request
 	// headerBytes is the charge for the headers that are being read.
 	headerBytes atomic.Int64
+	// untilClosed ends when the gateway closes the connection. A request's context also ends at the caller's EOF.
+	untilClosed context.Context
+	markClosed  context.CancelFunc
 }
 
 func newMeteredListener(listener net.Listener, logger *slog.Logger) meteredListener {
@@ -61,7 +65,9 @@ func (l meteredListener) Accept() (net.Conn, error) {
 		}
 		return err
 	})
-	return &meteredConnection{Conn: connection, runHandshake: runHandshake, limit: l.limit}, nil
+	metered := &meteredConnection{Conn: connection, runHandshake: runHandshake, limit: l.limit}
+	metered.untilClosed, metered.markClosed = context.WithCancel(context.Background())
+	return metered, nil
 }
 
 // recordState is an http.Server's ConnState.
@@ -82,9 +88,18 @@ func (c *meteredConnection) Read(buffer []byte) (int, error) {
 		headers, _, _ := bytes.Cut(buffer[:byteCount], []byte("\r\n\r\n"))
 		chargedBytes := len(headers) + headerLineBytes*bytes.Count(headers, []byte("\n"))
 		c.headerBytes.Add(int64(chargedBytes))
-		c.limit.ChargeBytes(c, chargedBytes)
+		if !c.limit.ChargeHeaderBytes(c, chargedBytes) {
+			return 0, &net.OpError{Op: "read", Err: net.ErrClosed}
+		}
 	}
 	return byteCount, err
+}
+
+// Close first interrupts the connection's reads and waits, because closing TLS can block.
+func (c *meteredConnection) Close() error {
+	c.markClosed()
+	_ = c.SetReadDeadline(time.Now())
+	return c.Conn.Close()
 }
 
 // CloseWrite lets net/http deliver a refusal to a caller that is still sending.
@@ -114,6 +129,14 @@ func attachConnection(ctx context.Context, connection net.Conn) context.Context 
 func (c *call) getConnection() *meteredConnection {
 	connection, _ := c.request.Context().Value(connectionKey{}).(*meteredConnection)
 	return connection
+}
+
+// getConnectionContext returns a context that ends once c can get no response. An evicted request counts toward no limit, so it must not wait.
+func (c *call) getConnectionContext() context.Context {
+	if connection := c.getConnection(); connection != nil {
+		return connection.untilClosed
+	}
+	return context.Background()
 }
 
 // chargeBytes accounts for a small value, which c holds until its response is complete.

@@ -49,7 +49,7 @@ func openListener(file config.Gateway) (net.Listener, *httpsCertificate, error) 
 	if certificate == nil {
 		return listener, nil, nil
 	}
-	return tls.NewListener(listener, &tls.Config{
+	return tls.NewListener(tlsRecordListener{listener}, &tls.Config{
 		MinVersion:     tls.VersionTLS12, // .NET on Windows 10 has no TLS 1.3
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate.current.Load(), nil },
 	}), certificate, nil

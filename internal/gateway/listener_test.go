@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"encoding/pem"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -21,8 +22,9 @@ func TestPlainHTTPIsRefusedOffLoopback(t *testing.T) {
 	}
 }
 
-func TestHTTPS(t *testing.T) {
-	f := newFixture(t)
+// openHTTPSListener returns a listener on a free port, and a client that trusts it.
+func (f *fixture) openHTTPSListener() (net.Listener, *http.Client) {
+	t := f.t
 	// This server supplies a certificate for 127.0.0.1 and a client that trusts it.
 	source := httptest.NewTLSServer(http.NotFoundHandler())
 	defer source.Close()
@@ -33,6 +35,12 @@ func TestHTTPS(t *testing.T) {
 	requireNoError(t, os.WriteFile(f.file.TLSKeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
 	listener, _, err := openListener(f.file)
 	requireNoError(t, err)
+	return listener, source.Client()
+}
+
+func TestHTTPS(t *testing.T) {
+	f := newFixture(t)
+	listener, client := f.openHTTPSListener()
 	ctx, cancel := context.WithCancel(t.Context())
 	served := make(chan error)
 	go func() { served <- serveHTTP(ctx, listener, f.handler) }()
@@ -40,7 +48,7 @@ func TestHTTPS(t *testing.T) {
 	request, err := http.NewRequest(http.MethodGet, "https://"+listener.Addr().String()+openAPIPath, nil)
 	requireNoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+testToken)
-	response, err := source.Client().Do(request)
+	response, err := client.Do(request)
 	requireNoError(t, err)
 	response.Body.Close()
 	if response.StatusCode != http.StatusOK {

@@ -116,6 +116,7 @@ func (r *reservation) acquire(byteCount int) *problem {
 		select {
 		case <-w.granted:
 		case <-time.After(maxQueueTimeAfterEOF):
+		case <-r.call.getConnectionContext().Done():
 		}
 	}
 	if r.call.request.Method != http.MethodPost { // Each read of a batch has a limit of its own.

@@ -51,7 +51,7 @@ func (h *handler) runOperation(c *call, timeout *time.Duration, reserve func() *
 // that closes only its sending half still awaits a read's response, and an interrupted write could take effect late.
 func (h *handler) runAttempt(c *call, timeout *time.Duration, attempt func(context.Context) error) error {
 	if !h.operations.TryAcquire(1) {
-		ctx, cancel := context.WithTimeout(context.Background(), admissionTimeout)
+		ctx, cancel := context.WithTimeout(c.getConnectionContext(), admissionTimeout)
 		defer cancel()
 		if h.operations.Acquire(ctx, 1) != nil {
 			return problemOverloaded.withDetail("the limit of %d concurrent operations was reached for %v", maxConcurrentOperations, admissionTimeout)

@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+	"testing/synctest"
+)
+
+// blockedCloseConnection is a connection whose Close has no effect yet, as while TLS writes its alert.
+type blockedCloseConnection struct{ net.Conn }
+
+func (blockedCloseConnection) Close() error { return nil }
+
+func TestHeadersWaitUntilEvictedOnesAreReleased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pipes := &pipeListener{t: t, connections: make(chan net.Conn, 1)}
+		listener := newMeteredListener(pipes, nil)
+		// startReader reads headers that are charged at least chargedBytes, and then waits for more.
+		startReader := func(chargedBytes int) (net.Conn, chan error) {
+			headers := strings.Repeat("x:\r\n", chargedBytes/headerLineBytes)
+			pipes.openConnection(headers)
+			pipes.connections <- blockedCloseConnection{<-pipes.connections}
+			connection, err := listener.Accept()
+			requireNoError(t, err)
+			listener.recordState(connection, http.StateNew)
+			results := make(chan error, 2)
+			go func() {
+				for range cap(results) {
+					_, err := connection.Read(make([]byte, len(headers)))
+					results <- err
+				}
+			}()
+			synctest.Wait()
+			return connection, results
+		}
+		evicted, evictedResults := startReader(maxConnectionBytes)
+		if len(evictedResults) != cap(evictedResults) {
+			t.Error("an evicted connection still waits for input")
+		}
+		if err := <-evictedResults; !errors.Is(err, net.ErrClosed) {
+			t.Errorf("the read that exceeded maxConnectionBytes returned %v, expected net.ErrClosed", err)
+		}
+		_, results := startReader(headerLineBytes)
+		if len(results) > 0 {
+			t.Error("headers were read while an evicted connection held maxConnectionBytes")
+		}
+		listener.recordState(evicted, http.StateClosed)
+		requireNoError(t, <-results)
+	})
+}
+
+func TestEvictedRequestsStopWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, listener := newFixture(t), &pipeListener{t: t, connections: make(chan net.Conn)}
+		defer exhaustBudget(f.handler.batchBudget)()
+		requireNoError(t, f.handler.operations.Acquire(t.Context(), maxConcurrentOperations))
+		f.startServer(listener)
+		listener.openConnection(formatBatchRequest("key", 1))
+		listener.openConnection(formatRequest("GET", conditionalPath, 0, ""))
+		synctest.Wait()
+		for range maxConnectionCount {
+			listener.openConnection("G")
+		}
+		synctest.Wait()
+		if waiterCount := f.handler.batchBudget.waiters.Len(); waiterCount != 0 {
+			t.Errorf("%d evicted batches wait for memory, expected 0", waiterCount)
+		}
+		if len(readAuditLog(t, f.file.AuditLogFile)) == 0 {
+			t.Error("the evicted read still waits for admission")
+		}
+	})
+}
+
+func TestWaitingBatchesHoldNoParsedKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchCount = 500
+		f := newFixture(t)
+		defer synctest.Wait()
+		defer exhaustBudget(f.handler.batchBudget)()
+		body := `{"keys":["a"` + strings.Repeat(`,"a"`, maxBatchKeyCount-1) + `]}`
+		initialBytes := measureLiveBytes()
+		for range batchCount {
+			go func() {
+				c := &call{request: &http.Request{Body: io.NopCloser(strings.NewReader(body))}}
+				memory := f.handler.batchBudget.newReservation(c)
+				defer memory.release()
+				if keys, refusal := readBatchKeys(c, memory); len(keys) != maxBatchKeyCount {
+					t.Errorf("readBatchKeys returned %d keys and %v, expected %d keys", len(keys), refusal, maxBatchKeyCount)
+				}
+			}()
+		}
+		synctest.Wait()
+		if heldBytes := (measureLiveBytes() - initialBytes) / batchCount; heldBytes > 3*len(body) {
+			t.Errorf("a waiting batch holds %d bytes, expected at most 3 times its body of %d", heldBytes, len(body))
+		}
+	})
+}
+
+func exhaustBudget(budget *memoryBudget) (release func()) {
+	memory := budget.newReservation(&call{})
+	memory.overdrawBudget(budget.freeBytes)
+	return memory.release
+}
+
+func measureLiveBytes() int {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC() // A sync.Pool survives one collection.
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
