@@ -19,3 +19,5 @@
   A later attempt lowered `maxConnectionBytes` from 96 to 32 MiB. A rewritten reproduction, which crashed the unchanged gateway after 6 s, still crashed it in 1 of 3 runs of 40 s.
   With 3,600 stalled uploads of 6 KiB, which stay below that limit, it crashed in 3 of 3. H9 rules out a lower limit on connections, and H8 a wait for small patches.
   The expected-failure test passed with this change, so it cannot confirm a fix by itself.
+
+  With the fixes for [evicted requests](bug-waiting-batches-exceed-memory.md) and [evicted headers](bug-header-burst-exceeds-memory.md), the load still crashed the gateway in 2 of 2 runs.

@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
+	"net/http/httptest"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -27,4 +30,22 @@ func TestPatchWaitsForMemoryForTwoMinutesInAll(t *testing.T) {
 			t.Errorf("status is %d after %v, expected 503 after %v", status, time.Since(startedAt), maxQueueTime)
 		}
 	})
+}
+
+func TestAbandonedUploadAllocatesNoValue(t *testing.T) {
+	f := newFixture(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	request := newRequest(http.MethodPut, conditionalPath, strings.NewReader(largeValue)).WithContext(ctx)
+	response := httptest.NewRecorder()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f.handler.ServeHTTP(response, request)
+	runtime.ReadMemStats(&after)
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes >= maskstore.MaxValueBytes {
+		t.Errorf("the upload allocated %d bytes, expected less than its value", allocatedBytes)
+	}
+	if !strings.Contains(response.Body.String(), problemConnectionClosed.Code) {
+		t.Errorf("the response is %s, expected %s", response.Body, problemConnectionClosed.Code)
+	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 	"strings"
@@ -61,7 +62,8 @@ func (h *handler) serveBodyWrite(c *call, w write) *problem {
 		if refusal := share.acquire(byteCount); refusal != nil {
 			return refusal
 		}
-		return memory.acquire(byteCount)
+		// Thousands of abandoned uploads in the queue would allocate their values faster than the garbage collector frees them.
+		return cmp.Or(memory.acquire(byteCount), convertError(c.checkConnection()))
 	})
 	if refusal != nil {
 		return refusal

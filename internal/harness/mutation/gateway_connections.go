@@ -39,5 +39,10 @@ func init() {
 			Old: "c.chargeBytes(stringHeaderBytes *", New: "c.chargeBytes(stringHeaderBytes / 2 *",
 			Test: "TestEntityTagsCountTowardTheConnectionLimit", TestPackage: gatewayPackage, IsBeyondSeeds: true,
 		},
+		{
+			Name: "abandoned-upload-allocates-its-value", File: "internal/gateway/record.go",
+			Old: ", convertError(c.checkConnection())", New: "",
+			Test: "TestAbandonedUploadAllocatesNoValue", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
 	})
 }
