@@ -20,12 +20,23 @@ import (
 // spoolTimeout is how much longer than the log's fsync that of the spool may delay a response.
 const spoolTimeout = 500 * time.Millisecond
 
-var errSpoolBlocked = fmt.Errorf("a write has been blocked for over %v", spoolTimeout)
+var (
+	errSpoolBlocked = fmt.Errorf("a write has been blocked for over %v", spoolTimeout)
+	errSpoolRemoved = errors.New("an audit-spool file was removed or replaced; the next file has only later entries")
+)
 
 type spoolLine struct {
 	endOffset int64
 	text      []byte
 }
+
+// savedLine is a line that was read from a file of the spool.
+type savedLine struct {
+	spoolLine
+	entryTime time.Time
+}
+
+func compareEntryTimes(x, y savedLine) int { return x.entryTime.Compare(y.entryTime) }
 
 // auditSpool is a durable copy of an auditWriter's recentLines, so that a crash does not complete a truncation's loss.
 // It alternates between two files. Each line is an entry's end offset in the log, a space, and the entry.
@@ -36,12 +47,14 @@ type auditSpool struct {
 	isSaving    atomic.Bool // saveLines is running in the background
 
 	// These belong to saveLines.
-	files     [2]*os.File // the first is active; nil until openFiles succeeds
-	startedAt time.Time   // of the active file
-	lineCount int         // of the active file
-	readErrs  [2]error    // by path index; such a file may have the only copy of an entry
-	readAt    time.Time   // of the last attempt
-	content   []byte      // has been read, and awaits restoreLines
+	files       [2]*os.File    // the first is active; nil until openFiles succeeds
+	fileInfos   [2]os.FileInfo // by path index
+	activeIndex int            // the path index of the active file
+	startedAt   time.Time      // of the active file, or of this run if that is later
+	lineCount   int            // added to the active file since it became active, also by earlier runs
+	readErrs    [2]error       // by path index; such a file may have the only copy of an entry
+	readAt      time.Time      // of the last attempt
+	content     []savedLine    // has been read, and awaits restoreLines
 }
 
 // getSpoolPrefix returns a path that no other running gateway uses, because it depends on the listening address.
@@ -55,7 +68,7 @@ func getSpoolPrefix(file config.Gateway) string {
 func (a *auditWriter) openSpool(prefix string) error {
 	a.spool = &auditSpool{prefix: prefix, startedAt: time.Now()}
 	err := errors.Join(a.spool.openFiles(), a.spool.readFiles())
-	_ = a.commitUnrestoredLines() // The next request reports an error of the log.
+	_, _ = a.commitLines(nil) // The next request reports an error of the log.
 	return err
 }
 
@@ -68,24 +81,86 @@ func (s *auditSpool) openFiles() (err error) {
 	}
 	defer func() {
 		if err != nil {
-			_, _ = s.files[0].Close(), s.files[1].Close() // Either may be nil.
-			clear(s.files[:])
+			s.releaseFiles()
 		}
 	}()
 	if err := os.MkdirAll(filepath.Dir(s.prefix), 0o700); err != nil {
 		return err
 	}
 	for index := range s.files {
-		if s.files[index], err = os.OpenFile(s.getPath(index), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
+		pathIndex := (s.activeIndex + index) % len(s.files)
+		if s.files[index], err = os.OpenFile(s.getPath(pathIndex), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
+			return err
+		}
+		if s.fileInfos[pathIndex], err = s.files[index].Stat(); err != nil {
 			return err
 		}
 	}
 	return atomicfile.SyncDirectory(filepath.Dir(s.prefix))
 }
 
+func (s *auditSpool) releaseFiles() {
+	_, _ = s.files[0].Close(), s.files[1].Close() // Either may be nil.
+	clear(s.files[:])
+}
+
+// releaseRemovedFiles lets openFiles open both files again if the path of either names another file or none.
+func (s *auditSpool) releaseRemovedFiles() error {
+	if s.files[0] == nil {
+		return nil
+	}
+	for index, expected := range s.fileInfos {
+		if info, err := os.Stat(s.getPath(index)); errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(info, expected) {
+			s.releaseFiles()
+			return errSpoolRemoved
+		}
+	}
+	return nil
+}
+
+func (s *auditSpool) swapFiles() {
+	s.files[0], s.files[1], s.activeIndex = s.files[1], s.files[0], 1-s.activeIndex
+	s.startedAt, s.lineCount = time.Now(), 0
+}
+
+// resumeActiveFile continues the previous run's file and lineCount, so that short runs empty the older file too. lines is by path index.
+func (s *auditSpool) resumeActiveFile(lines [2][]savedLine) {
+	lineCounts := [2]int{countLaterLines(lines[0], lines[1]), countLaterLines(lines[1], lines[0])}
+	if len(lines[0]) > 0 && (len(lines[1]) == 0 || lineCounts[1] > lineCounts[0]) { // An empty file counts as the newer one.
+		s.swapFiles()
+	}
+	s.lineCount = lineCounts[s.activeIndex]
+}
+
+// countLaterLines returns how many final lines are known to have been saved after the newest of otherLines.
+func countLaterLines(lines, otherLines []savedLine) int {
+	if len(otherLines) == 0 {
+		return 0
+	}
+	newest := slices.MaxFunc(otherLines, compareEntryTimes)
+	for len(lines) > 0 && lines[0].entryTime.Before(newest.entryTime) {
+		lines = lines[1:]
+	}
+	return len(lines)
+}
+
+func parseSpoolFile(content []byte) (lines []savedLine) {
+	for line := range bytes.Lines(content) {
+		offsetText, text, _ := bytes.Cut(line, []byte(" "))
+		endOffset, err := strconv.ParseInt(string(offsetText), 10, 64)
+		var entry auditEntry
+		if err != nil || !bytes.HasSuffix(text, []byte("\n")) || json.Unmarshal(text, &entry) != nil {
+			continue // A crash has cut it off before its response.
+		}
+		lines = append(lines, savedLine{spoolLine{endOffset, text}, entry.Time})
+	}
+	return lines
+}
+
 // readFiles adds each file to content once. It repeats a failed read at most once per auditCheckInterval.
 func (s *auditSpool) readFiles() error {
 	if isFirst := s.readAt.IsZero(); isFirst || time.Since(s.readAt) >= auditCheckInterval {
+		var lines [2][]savedLine
 		for index, previousErr := range s.readErrs {
 			if !isFirst && previousErr == nil {
 				continue
@@ -95,51 +170,52 @@ func (s *auditSpool) readFiles() error {
 				err = nil // Until openFiles succeeds, the file may appear with its directory.
 			}
 			if s.readErrs[index] = err; isFirst || err == nil {
-				s.content = append(s.content, text...)
+				lines[index] = parseSpoolFile(text)
 			}
 		}
-		s.readAt = time.Now()
+		if isFirst && errors.Join(s.readErrs[:]...) == nil {
+			s.resumeActiveFile(lines)
+		}
+		s.content, s.readAt = slices.Concat(s.content, lines[0], lines[1]), time.Now()
 	}
 	return errors.Join(s.readErrs[:]...)
 }
 
-func (s *auditSpool) takeContent() (content []byte) {
+func (s *auditSpool) takeContent() (content []savedLine) {
 	if s != nil && !s.isSaving.Load() {
 		content, s.content = s.content, nil
 	}
 	return content
 }
 
-// restoreLines extends unrestoredLines. It makes the other lines recent, because a rotation that has copied the log may yet truncate it.
-func (a *auditWriter) restoreLines(content []byte) {
-	var lines, presentLines []recentLine
-	isInLog := map[string]bool{} // An entry that was restored before has several offsets.
-	for line := range bytes.Lines(content) {
-		offsetText, text, _ := bytes.Cut(line, []byte(" "))
-		endOffset, err := strconv.ParseInt(string(offsetText), 10, 64)
-		var entry auditEntry
-		if err != nil || !bytes.HasSuffix(text, []byte("\n")) || json.Unmarshal(text, &entry) != nil {
-			continue // A crash has cut it off before its response.
+// restoreLines extends unrestoredLines by the oldest entry that the log lacks and by every later one, so that no entry evicts a newer one
+// from recentLines or the spool. It makes the earlier lines recent, because a rotation that has copied the log may yet truncate it.
+func (a *auditWriter) restoreLines(content []savedLine) {
+	slices.SortStableFunc(content, compareEntryTimes) // Either file may be the newer one.
+	var lines [][]byte
+	isInLog := map[[sha256.Size]byte]bool{} // An entry that was restored before has several offsets.
+	for _, line := range content {
+		digest := sha256.Sum256(line.text)
+		if _, isKnown := isInLog[digest]; !isKnown {
+			lines, isInLog[digest] = append(lines, line.text), false
 		}
-		if _, isKnown := isInLog[string(text)]; !isKnown {
-			lines, isInLog[string(text)] = append(lines, recentLine{text, entry.Time}), false
-		}
-		if hasText, _ := a.file.hasTextBefore(endOffset, text); hasText { // After a read error, the entry is appended again.
-			isInLog[string(text)] = true
-			if endOffset > a.file.endOffset {
-				a.file.lastLine, a.file.endOffset = text, endOffset
+		if hasText, _ := a.file.hasTextBefore(line.endOffset, line.text); hasText { // After a read error, the entry is appended again.
+			isInLog[digest] = true
+			if line.endOffset > a.file.endOffset {
+				a.file.lastLine, a.file.endOffset = line.text, line.endOffset
 			}
 		}
 	}
-	// Either file may be the newer one.
-	slices.SortStableFunc(lines, func(x, y recentLine) int { return x.writtenAt.Compare(y.writtenAt) })
-	for _, line := range lines {
-		if isInLog[string(line.text)] {
-			presentLines = append(presentLines, recentLine{line.text, time.Now()})
-		} else {
-			a.unrestoredLines = append(a.unrestoredLines, line.text)
+	var presentLines []recentLine
+	for ; len(lines) > 0 && isInLog[sha256.Sum256(lines[0])]; lines = lines[1:] {
+		presentLines = append(presentLines, recentLine{lines[0], time.Now()})
+	}
+	if len(lines) > 0 {
+		for _, line := range a.recentLines { // There are some only if a file was unreadable at the start.
+			lines = append(lines, line.text)
 		}
 	}
+	a.unrestoredLines = append(a.unrestoredLines, lines...)
 	a.recentLines = append(presentLines, a.recentLines...) // replayCount refers to the final lines.
 }
 
@@ -173,20 +249,20 @@ func (s *auditSpool) takeLines() []spoolLine {
 	return lines
 }
 
-// startSave saves the added lines in the background, and wait waits for that for at most spoolTimeout.
-// While an earlier save is blocked, the last maxReplayCount lines remain for a later call, and wait fails at once.
+// startSave saves the last maxReplayCount added lines in the background, and wait waits for that for at most spoolTimeout.
+// While an earlier save is blocked, they remain for a later call, and wait fails at once.
 func (s *auditSpool) startSave() (wait func() error) {
 	if s == nil {
 		return func() error { return nil }
 	}
+	s.unsaved = s.unsaved[max(0, len(s.unsaved)-maxReplayCount):]
 	if s.isSaving.Load() {
-		s.unsaved = s.unsaved[max(0, len(s.unsaved)-maxReplayCount):]
 		return func() error { return errSpoolBlocked }
 	}
 	lines, result := s.takeLines(), make(chan error, 1)
 	s.isSaving.Store(true)
 	go func() {
-		err := s.saveLines(lines)
+		err := errors.Join(s.releaseRemovedFiles(), s.saveLines(lines))
 		s.isSaving.Store(false)
 		result <- err
 	}()
@@ -205,15 +281,18 @@ func (s *auditSpool) startSave() (wait func() error) {
 func (s *auditSpool) saveLines(lines []spoolLine) error {
 	err := s.openFiles()
 	readErr := s.readFiles()
-	if err != nil || len(lines) == 0 || readErr != nil && s.lineCount > maxReplayCount {
+	if err != nil || readErr != nil && s.lineCount > maxReplayCount {
 		return errors.Join(err, readErr)
 	}
 	isRestored := readErr == nil && len(s.content) == 0 && !s.isRestoring.Load()
-	if isRestored && (time.Since(s.startedAt) > replayPeriod || s.lineCount > maxReplayCount) {
+	if isRestored && (len(lines) > 0 && time.Since(s.startedAt) > replayPeriod || s.lineCount >= maxReplayCount) {
 		if err := os.Truncate(s.files[1].Name(), 0); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
-		s.files[0], s.files[1], s.startedAt, s.lineCount = s.files[1], s.files[0], time.Now(), 0
+		s.swapFiles()
+	}
+	if len(lines) == 0 {
+		return readErr
 	}
 	s.lineCount += len(lines)
 	content := []byte("\n") // An earlier write may have been partial.

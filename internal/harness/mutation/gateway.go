@@ -91,6 +91,36 @@ func init() {
 			Test: "TestWriteOnlySpoolKeepsItsContentAndStopsGrowing", TestPackage: gatewayPackage, IsBeyondSeeds: true,
 		},
 		{
+			Name: "audit-restore-skips-newer-entries", File: "internal/gateway/audit_spool.go",
+			Old: "a.unrestoredLines, lines...)", New: "a.unrestoredLines, slices.DeleteFunc(lines, func(text []byte) bool { return isInLog[sha256.Sum256(text)] })...)",
+			Test: "TestRestoredEntriesEvictNoNewerEntry", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-restore-skips-the-current-run", File: "internal/gateway/audit_spool.go",
+			Old: "range a.recentLines {", New: "range a.recentLines[:0] {",
+			Test: "TestLateRestoreEvictsNoEntryOfTheCurrentRun", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-spool-resets-its-line-count", File: "internal/gateway/audit_spool.go",
+			Old: "s.lineCount = lineCounts[s.activeIndex]", New: "",
+			Test: "TestRestartsDoNotGrowTheSpool", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-spool-saves-every-restored-line", File: "internal/gateway/audit_spool.go",
+			Old: "s.unsaved = s.unsaved[max(0, len(s.unsaved)-maxReplayCount):]", New: "",
+			Test: "TestRestartsDoNotGrowTheSpool", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-spool-counts-older-lines", File: "internal/gateway/audit_spool.go",
+			Old: "len(lines) > 0 && lines[0].entryTime", New: "false && lines[0].entryTime",
+			Test: "TestRestartKeepsTheNewerSpoolFile", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "audit-spool-keeps-removed-files", File: "internal/gateway/audit_spool.go",
+			Old: "s.releaseRemovedFiles(), ", New: "",
+			Test: "TestRemovedSpoolIsReopened", TestPackage: gatewayPackage, IsBeyondSeeds: true,
+		},
+		{
 			Name: "audit-read-error-counts-as-a-match", File: "internal/gateway/audit_file.go",
 			Old: "err == nil && bytes.Equal", New: "err != nil || bytes.Equal",
 			Test: "TestUnreadableLogAtTheStartLosesNoEntry", TestPackage: gatewayPackage, IsBeyondSeeds: true,
