@@ -53,6 +53,7 @@ func TestStateWithoutANameEndsNoDispute(t *testing.T) {
 		c.memory.editValue(patientKey, false, func([]byte) []byte { return []byte("text") })
 		c.checkError(c.newSharedImport(formatAllergy("e", 0, "dust")), nil)
 		c.checkLists("penicillin")
+		c.checkChartIsWithheld()
 	})
 }
 

@@ -161,3 +161,14 @@ func TestTakeSourceAddsNothingThatACorrectedMapContradicts(t *testing.T) {
 		})
 	}
 }
+
+func TestTakeSourceMakesNoDisputedMoveFromAChartWithoutAPatient(t *testing.T) {
+	c := newChartOfA(t)
+	allergy := formatAllergy("b", 0, "latex")
+	c.checkConflicts(c.addPatientMap(c.newImport("south", allergy), "0,1"))
+	c.checkError(c.addPatientMap(c.newImport("south", formatPatient(0, "B", 1990), allergy), "0,0").omitExportTime(), nil)
+	for range 2 {
+		c.resolveSouthConflicts(merge.TakeSource)
+		c.checkLists("penicillin", "latex")
+	}
+}

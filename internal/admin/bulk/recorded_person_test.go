@@ -158,3 +158,14 @@ func TestExportRemovesADisputedPatientWithItsResources(t *testing.T) {
 	c.checkLists("penicillin", "soy")
 	c.checkCodes("Patient/0/MedicationRequest")
 }
+
+func TestNewerVersionOfAReplacedPatientCanBeConfirmedWithItsExport(t *testing.T) {
+	c := newChartOfA(t)
+	c.checkConflicts(c.newNorthExportOfB(), withheld, patientReplaced)
+	next := c.newSharedImport(`{"gender":"female",` + formatPatient(0, "B", 1990)[1:])
+	dryRun := next
+	dryRun.IsDryRun = true
+	conflicts := c.checkConflicts(dryRun, withheld, patientReplaced)
+	c.checkConflicts(next.resolveConflicts(merge.ConfirmIdentity, conflicts[1]))
+	c.checkLists("latex penicillin")
+}

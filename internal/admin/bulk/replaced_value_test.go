@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/bulk/merge"
-	"pickett.example/maskstore/internal/knownbug"
 )
 
 const clientNote = "allergic to penicillin"
@@ -48,26 +47,59 @@ func TestTakeSourceErasesNoValueOfADisputedChart(t *testing.T) {
 	})
 }
 
-func TestKnownBugUndoRestoresNoValueThatAnEmptyListReplaced(t *testing.T) {
-	knownbug.ExpectFailure(t, "import14-6", `expected "allergic to penicillin"`, func(t *testing.T) {
+func TestTakeSourceReplacesNoValueWithAnEmptyList(t *testing.T) {
+	t.Run("ended dispute", func(t *testing.T) {
 		c, notBundle, dispute := newDisputedChartWithNote(t)
 		c.checkConflicts(c.newImport("south").resolveConflicts(merge.ConfirmIdentity, dispute), merge.ReasonNotBundle)
-		c.checkConflicts(c.newImport("south").resolveConflicts(merge.TakeSource, notBundle), withheld)
-		c.checkUndo("south-3", 1)
+		c.checkConflicts(c.newImport("south").resolveConflicts(merge.TakeSource, notBundle), merge.ReasonNotBundle)
+		c.checkText(clientNote)
+		c.putText(`{"resourceType":"Bundle"}`)
+		c.checkConflicts(c.newImport("south"), withheld)
+		c.resolveSouthConflicts(merge.TakeSource)
+		c.checkLists("latex")
+	})
+	t.Run("moved entry", func(t *testing.T) {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+		c.putText(clientNote)
+		conflicts := c.checkConflicts(c.newImport("north", formatAllergy("a", 1, "latex")), merge.ReasonNotBundle)
+		c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts...), merge.ReasonNotBundle)
+		c.resolveAll(merge.KeepStored)
 		c.checkText(clientNote)
 	})
 }
 
-func TestKnownBugUndoOfAReplacementKeepsAMovedEntry(t *testing.T) {
-	knownbug.ExpectFailure(t, "import14-7", `patient 0 has "latex soy", expected "soy"`, func(t *testing.T) {
-		c, lines := newMemoryCluster(t), []string{formatAllergy("a", 1, "latex"), formatAllergy("b", 0, "soy")}
-		c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
-		c.replaceText("{", "\ufeff{")
-		c.checkConflicts(c.newImport("north", lines...), merge.ReasonNotBundle)
-		c.resolveAll(merge.TakeSource)
+func TestUndoOfAReplacementHidesNoMovedEntry(t *testing.T) {
+	movedLines := []string{formatAllergy("a", 1, "latex"), formatAllergy("b", 0, "soy")}
+	for name, lines := range map[string][]string{
+		"moved before the replacement": movedLines,
+		"moved after the undo":         {formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newMemoryCluster(t)
+			c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+			c.replaceText("{", "\ufeff{")
+			conflicts := c.checkConflicts(c.newImport("north", lines...), merge.ReasonNotBundle)
+			c.checkConflicts(c.newImport("north", lines...).resolveConflicts(merge.TakeSource, conflicts...))
+			c.checkUndo("north-3", 1)
+			c.replaceText("\ufeff", "")
+			c.checkConflicts(c.newImport("north", movedLines...), merge.ReasonUnknownHistory)
+			c.resolveAll(merge.TakeSource)
+			c.checkLists("soy", "latex")
+		})
+	}
+}
+
+func TestUndoOfAReplacementReopensTheConflictOfAMovedEntry(t *testing.T) {
+	c, moved := newMemoryCluster(t), formatAllergy("a", 1, "latex")
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+	c.replaceText("{", "\ufeff{")
+	c.checkConflicts(c.newImport("north", moved), merge.ReasonNotBundle)
+	next := c.newImport("north", moved, formatAllergy("b", 0, "soy"))
+	dryRun := next
+	dryRun.IsDryRun = true
+	c.checkConflicts(next.resolveConflicts(merge.TakeSource, c.checkConflicts(dryRun, merge.ReasonNotBundle)...))
+	for range 2 {
 		c.checkUndo("north-3", 1)
-		c.replaceText("\ufeff", "")
-		c.checkConflicts(c.newImport("north", lines...))
-		c.checkLists("soy", "latex")
-	})
+	}
 }

@@ -196,7 +196,7 @@ func init() {
 		},
 		{
 			Name: "undo-drops-replaced-value", File: directory + "merge/undo.go",
-			Old: "return step.ReplacedValue", New: "return nil",
+			Old: "return new(step)", New: "return nil",
 			Test: "TestUndoRestoresAValueThatWasNotABundle", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{

@@ -42,7 +42,7 @@ func init() {
 		{
 			Name: "unordered-move-forgets-its-target", File: directory + "merge/rows.go",
 			Old: "if change.State.Presence == Moved && m.HasDisputedTarget", New: "if change.IsRemapped && m.HasDisputedTarget",
-			Test: "TestTakeSourceMakesNoDisputedMoveOfAnUndatedExport", TestPackage: testPackage, IsBeyondSeeds: true,
+			Test: "TestTakeSourceMakesNoDisputedMoveFromAChartWithoutAPatient", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "take-source-removes-the-patient-of-a-disputed-move", File: directory + "import.go",
@@ -91,8 +91,28 @@ func init() {
 		},
 		{
 			Name: "take-source-erases-a-disputed-value", File: directory + "merge/merge.go",
-			Old: "if m.erasesDisputedValue() {", New: "if false {",
+			Old: "if m.isReplaced && !m.hasEntry() {", New: "if false {",
 			Test: "TestTakeSourceErasesNoValueOfADisputedChart", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "empty-list-replaces-a-value", File: directory + "merge/merge.go",
+			Old: "m.isReplaced && !m.hasEntry()", New: "m.isReplaced && !m.hasEntry() && m.Identity == IdentityDisputed",
+			Test: "TestTakeSourceReplacesNoValueWithAnEmptyList", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "restored-value-keeps-empty-bases", File: directory + "merge/merge.go",
+			Old: "m.invalidateBases(replacement.RunNumber)", New: "_ = replacement",
+			Test: "TestUndoOfAReplacementHidesNoMovedEntry", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "restored-value-invalidates-a-first-write", File: directory + "merge/undo.go",
+			Old: "step.RunNumber == runNumber && step.IsFirstWrite", New: "false",
+			Test: "TestUndoOfAReplacementHidesNoMovedEntry", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "restored-value-hides-an-unknown-base", File: directory + "merge/undo.go",
+			Old: "slices.Contains(slices.Collect(maps.Values(m.bases)), unknownBase)", New: "false",
+			Test: "TestUndoOfAReplacementReopensTheConflictOfAMovedEntry", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "unknown-person-matches-a-bare-patient", File: directory + "merge/identity.go",

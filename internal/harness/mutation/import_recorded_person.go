@@ -15,6 +15,11 @@ func init() {
 			Test: "TestConfirmedPatientWithANewSourceIDEntersTheChart", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
+			Name: "unresolved-patient-blocks-every-confirmation", File: directory + "merge/conflict.go",
+			Old: "ConfirmIdentity && change.Digest.IsZero()", New: "ConfirmIdentity",
+			Test: "TestNewerVersionOfAReplacedPatientCanBeConfirmedWithItsExport", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
 			Name: "predecessor-is-confirmed-alone", File: directory + "merge/conflict.go",
 			Old: "m.hasUnresolvedSuccessor()", New: "false",
 			Test: "TestConfirmedPatientWithANewSourceIDEntersTheChart", TestPackage: testPackage, IsBeyondSeeds: true,

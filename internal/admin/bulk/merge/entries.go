@@ -72,6 +72,10 @@ func (m *merger) getMarkedEntry(name fhir.Name) *fhir.Entry {
 	return m.entries.byFullURL[fhir.FormatFullURL(m.Name, name)]
 }
 
+func (m *merger) hasEntry() bool {
+	return slices.ContainsFunc(m.bundle.Entries, func(entry *fhir.Entry) bool { return !m.entries.removed[entry] })
+}
+
 func (m *merger) hasUneditedEntry(name fhir.Name) bool {
 	if entry := m.getMarkedEntry(name); entry != nil {
 		return hasVersion(entry, m.bases[name])

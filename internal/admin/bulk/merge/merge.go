@@ -213,7 +213,7 @@ func ApplyChanges(input Input) Result {
 	m.mergeMedications()
 	m.checkPatients()
 	m.decideIdentity()
-	if m.erasesDisputedValue() {
+	if m.isReplaced && !m.hasEntry() { // an undo could not tell whether that write took effect; see findReplacement
 		return skipList(input, ReasonNotBundle)
 	}
 	m.checkTruncation()
@@ -240,6 +240,10 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	intent := Intent{WriteID: max(m.Now, writeID+1), Slot: Slot{next.Counter, next.Origin, next.Sequence, next.UnixNano}}
 	needsWrite := m.result.IsChanged || len(m.Ledger.Intents) > 0 || mark < m.Ledger.LastWriteID ||
 		m.ConfirmsLedger && m.isAheadOfLedger()
+	replacement := m.findReplacement()
+	if replacement != nil {
+		m.invalidateBases(replacement.RunNumber)
+	}
 	lastBases := m.Ledger.getLastBases()
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
 		if m.bases[name] != lastBases[name] {
@@ -253,8 +257,8 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	record := envelope.Plaintext{Value: m.Record.Value, Deleted: m.Record.Deleted || m.Version.IsZero()}
 	if m.result.IsChanged {
 		record = envelope.Plaintext{Value: m.encodeBundle()}
-		if value := m.findReplacedValue(); value != nil {
-			record.Value = value
+		if replacement != nil {
+			record.Value = replacement.ReplacedValue
 			m.reportRestoredValue(record)
 		}
 		m.result.IsChanged = !bytes.Equal(record.Value, m.Record.Value)

@@ -17,11 +17,6 @@ func skipList(input Input, reason Reason) Result {
 	return m.result
 }
 
-// erasesDisputedValue reports whether TakeSource would replace a disputed chart's value that is not a Bundle with an empty list.
-func (m *merger) erasesDisputedValue() bool {
-	return m.isReplaced && len(m.bundle.Entries) == 0 && (m.Identity == IdentityDisputed || m.result.Identity == IdentityDisputed)
-}
-
 // reportSkippedList reports a conflict unless the source neither has nor had an entry in the list.
 func (m *merger) reportSkippedList(reason Reason) {
 	needsList := len(m.Ledger.Intents) > 0 || m.result.Ledger.Truncated.Sequence != 0

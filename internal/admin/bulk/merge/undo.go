@@ -22,6 +22,7 @@ type Step struct {
 	RemovedMembers []byte // that a client had put beside the resource of a removed entry
 	ReplacedValue  []byte // of a record that was not a Bundle
 	HasEmptyValue  bool   // ReplacedValue is empty, which gob decodes as nil
+	IsFirstWrite   bool   // the merge replaced such a value, and no earlier one had written the resource to the list
 }
 
 // decidesEdit reports whether the merge kept or replaced another version than the base, such as a client's.
@@ -58,6 +59,7 @@ func (m *merger) recordSteps(previousRows map[fhir.Name]Row, previousBases map[f
 		}
 		step.IsRewritten, step.Text = rewritten.original != rewritten.current, rewritten.originalText
 		step.RemovedMembers = rewritten.removedMembers
+		step.IsFirstWrite = m.isReplaced && len(m.Ledger.listVersions(name)) == 0
 		m.result.Steps = append(m.result.Steps, step)
 	}
 }
@@ -140,24 +142,39 @@ func (m *merger) revertEntry(step Step) {
 	}
 }
 
-// findReplacedValue returns the value that an undone run has replaced, if this undo has left the list empty.
-func (m *merger) findReplacedValue() []byte {
-	hasEntry := slices.ContainsFunc(m.bundle.Entries, func(entry *fhir.Entry) bool { return !m.entries.removed[entry] })
+// findReplacement returns the Step with the value that an undone run has replaced, if this undo has left the list empty.
+func (m *merger) findReplacement() *Step {
 	for _, step := range m.UndoSteps {
 		if step.HasEmptyValue {
 			step.ReplacedValue = []byte{}
 		}
-		if step.ReplacedValue != nil && !hasEntry && m.isRevertedRun[step.RunNumber] {
-			return step.ReplacedValue
+		if step.ReplacedValue != nil && !m.hasEntry() && m.isRevertedRun[step.RunNumber] {
+			return new(step)
 		}
 	}
 	return nil
 }
 
+// invalidateBases sets unknownBase for each resource that may be in the value which run runNumber has replaced.
+// That run's steps have the bases of an empty list, under which such an entry would count as a client's.
+func (m *merger) invalidateBases(runNumber int64) {
+	isFirstWrite := map[fhir.Name]bool{}
+	for _, step := range m.UndoSteps {
+		if step.RunNumber == runNumber && step.IsFirstWrite {
+			isFirstWrite[step.Name] = true
+		}
+	}
+	for name := range m.rows {
+		if !isFirstWrite[name] && len(m.Ledger.listVersions(name)) > 0 {
+			m.bases[name] = unknownBase
+		}
+	}
+}
+
 // reportRestoredValue replaces the conflicts of the entries with that of record, which is not a Bundle.
 func (m *merger) reportRestoredValue(record envelope.Plaintext) {
 	m.provenance.IsImported = false
-	if len(m.result.Ledger.Conflicts) > 0 {
+	if len(m.result.Ledger.Conflicts) > 0 || slices.Contains(slices.Collect(maps.Values(m.bases)), unknownBase) {
 		restored := *m
 		restored.Record = record
 		m.result.Ledger.Conflicts = []Conflict{restored.newListConflict(ReasonNotBundle)}
