@@ -43,3 +43,15 @@ Three alternated runs on 32 otherwise idle cores, and five concurrent ones of `c
 | `kill-all` | 19,123 (18,275 to 19,165) | 17,939 (16,875 to 18,778) |
 
 The median of `overload` is 1% higher, because the fixes cost 3% of its throughput: 226,000 operations/s instead of 232,000. Its sum is lower, because one run of 5295b29 fell to 111,000.
+
+The same method gave these medians later. The last row, which is the case of a new map, ran at a400f97 with 24 servers, 2,000 clients and 3,300 operations/s for 45 s.
+
+| Scenario | 5295b29 | d6734d9 |
+|---|---|---|
+| `congestion` | 136 (77 to 190) | 84 (56 to 131) |
+| `overload`, in millions | 7.11 (6.94 to 8.45) | 7.18 (7.17 to 7.19) |
+| `overload-queue`, in millions | 2.66 | 2.47 |
+| `kill-all` | 17,258 (17,242 to 20,963) | 17,973 (17,773 to 18,685) |
+| `contract-quarantine` | 0 | 0, with 12% more processor time |
+
+The medians of `overload` and `kill-all` are 1% and 4% higher, and their sums are lower.

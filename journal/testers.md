@@ -60,6 +60,10 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | recovery14 | 38dcf1b | Fixes of core12, core13 and tools12 | 1 | 49,875 operations in 25 recoveries; 519 starts on damaged directories |
 | import14 | e43cbcb | Fixes of disputed charts; stopped early | 5 | |
 | gateway14 | About 38dcf1b | Fixes of clients12 and of revocations; stopped early | 2 | |
+| core15 | 6ce0a5f | The core; fixes of core12-5c and recovery14 | 2 | 51,727 recorded operations beside two liars; 105,734 under disk faults, membership changes, `settle` and `recover` |
+| clients15 | 6ce0a5f | The clients; fixes of clients12 | 6 | 80,496 operations and 99 faults of gateways behind nginx; 16,604 of the Go client and the commands |
+| tools15 | 6ce0a5f | The operator's commands | 1, and a gap in the tests | 71,116 operations during five upgrades from 0.3.0; 47 restores; 28 revocations |
+| keys16 | 1b110c4 | The fix of gateway14-1 | 5 | A revoked client got no answer after any recovery. |
 
 No tester has reported a trial of the fixes after f2be897, and those of gateway8 ran only under general load.
 The final code has had neither an independent check of a history, nor the 30-minute soak, nor a million seeds.
@@ -102,6 +106,7 @@ Each range was new. Every failure has a file `bug-*.md`.
 | 140000000 | 206,000, half with `--patches` | 805f7ed | 0 |
 | 144000000, 146000000 | 12,800 | With the fixes of core12 and core13 | 0 |
 | 150000000 | 142,000, half with `--patches` | 38dcf1b | 0 |
+| 152000000 | 1,000,000, half with `--patches` | 6ce0a5f | 2 stalls, both open |
 
 From 106000000 on, a range has gaps.
 
