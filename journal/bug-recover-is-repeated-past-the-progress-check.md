@@ -1,10 +1,10 @@
 # `recover` beside one liar is repeated past the check of progress
 
 - **ID:** simulator-38. **Promises:** T8. **Status:** open.
-- **Found by:** the simulator, in seed 152330527 with `--patches` at 6ce0a5f.
+- **Found by:** the simulator, in seed 152330527 with `--patches` at 6ce0a5f. In seed 154088375, four runs fail beside two liars.
 - **Symptom:** At b=1, two disks are lost, one is old and one server lies, during a redirected change of membership. Records are still unavailable 140 s after the faults end.
 - **Cause:** Not fully diagnosed. Four runs of `recover` fail: two ask for a repair agent, and two name the liar as restarted or silent. That resembles simulator-31. Whether a further run succeeds is unknown.
 - **Fix:** None.
-- **Test:** `TestKnownFailingSeeds` in internal/harness/simulation runs the seed as an expected failure.
+- **Test:** `TestKnownFailingSeeds` in internal/harness/simulation runs both seeds as expected failures.
 - **Cost:** None.
 - **Failed attempts:** No fix was tried.

@@ -1,0 +1,10 @@
+# A record stays unavailable after a failed `settle` in a group of seven
+
+- **ID:** simulator-39. **Promises:** F5. **Status:** open.
+- **Found by:** the simulator, in seed 154036112 at 1b110c4. It fails at 6ce0a5f too.
+- **Symptom:** At b=1 and n=7, which `init` refuses, two disks are lost, one server lies and one is silent. A read still fails 85 s after the faults end.
+- **Cause:** Not diagnosed. The record's `settle` had failed without a write quorum.
+- **Fix:** None.
+- **Test:** `TestKnownFailingSeeds` in internal/harness/simulation runs the seed as an expected failure.
+- **Cost:** None.
+- **Failed attempts:** No fix was tried.
