@@ -3,7 +3,7 @@
 - **ID:** simulator-39. **Promises:** F5. **Status:** open.
 - **Found by:** the simulator, in seed 154036112 at 1b110c4. It fails at 6ce0a5f too.
 - **Symptom:** At b=1 and n=7, which `init` refuses, two disks are lost, one server lies and one is silent. A read still fails 85 s after the faults end.
-- **Cause:** Not diagnosed. The record's `settle` had failed without a write quorum.
+- **Cause:** Partly diagnosed. The record's `settle` had failed without a write quorum, and the later runs ended at another ID whose key no copy proves, as in KB22.
 - **Fix:** None.
 - **Test:** `TestKnownFailingSeeds` in internal/harness/simulation runs the seed as an expected failure.
 - **Cost:** None.
