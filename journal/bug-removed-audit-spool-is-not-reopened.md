@@ -8,4 +8,5 @@
 - **Test:** `TestRemovedSpoolIsReopened` in internal/gateway; the mutation `audit-spool-keeps-removed-files`. The reproduction and its control lose no entry.
 - **Cost:** Two `stat` calls per batch of entries, concurrent with the log's fsync.
   The removed content is not saved again, so for 30 s a crash inside a `copytruncate` can lose entries from before the removal.
+  That remains open as part of KB17: `TestEntrySurvivesASpoolRemovalAndACrashInsideCopytruncate` in internal/gateway is expected to fail.
 - **Failed attempts:** None.

@@ -10,4 +10,5 @@
   Over the reproduction's 14 runs, the spool had at most 27 MiB, and a start took at most 118 MiB. Its control had 25 and 101 MiB.
 - **Cost:** If a start restores over 65,536 entries, the next start may repeat them.
   The [limit for an unreadable file](bug-unreadable-audit-spool-is-erased.md) still applies per run.
+  So restarts still grow a spool with a permanently unreadable file. That remains open as clients15-3b: `TestRestartsDoNotGrowASpoolWithAnUnreadableFile` in internal/gateway is expected to fail.
 - **Failed attempts:** None. Restoring only the newest 65,536 entries was rejected, because it drops those of a file that was unreadable.
