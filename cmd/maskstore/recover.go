@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/remote"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -72,11 +73,17 @@ func runRecover(a *administration, options repair.RecoverOptions, isJSON bool) e
 	if err == nil || summary.RecoveredPartitionCount+summary.FailedPartitionCount > 0 {
 		err = errors.Join(err, printLine(summary, recovery.FormatSummary(summary, options.IsDryRun)))
 	}
+	return explainRecoveryError(summary, err)
+}
+
+func explainRecoveryError(summary repair.RecoverySummary, err error) error {
 	switch {
 	case errors.Is(err, repair.ErrTooFewSurvivors):
 		return fmt.Errorf("%w\nrestore a backup into a new cluster, or pass --allow-missing-records", err)
 	case errors.Is(err, repair.ErrUncheckedSurvivors):
 		return fmt.Errorf("%w\nstart a repair agent; only if it cannot activate them, pass --allow-missing-records", err)
+	case errors.Is(err, remote.ErrListUnavailable):
+		return fmt.Errorf("%w\nkeep the data of these servers, and pass --ignore only for one that is known to lie: %v", err, summary.BlockingIDs)
 	case len(summary.BlockingIDs) > 0:
 		return fmt.Errorf("%w\nstart or repair these servers, or give up their copies with --ignore: %v", err, summary.BlockingIDs)
 	case len(summary.FailedIDs) > 0:

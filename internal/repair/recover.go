@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
@@ -101,6 +102,13 @@ type RecoverySummary struct {
 	BlockingIDs []string `json:"blocking_servers,omitempty"`
 }
 
+// failPartitionsSince counts the partitions that were added after previous as failed.
+func (s *RecoverySummary) failPartitionsSince(previous RecoverySummary) {
+	previous.FailedPartitionCount = s.FailedPartitionCount + s.RecoveredPartitionCount - previous.RecoveredPartitionCount
+	previous.FailedIDs, previous.BlockingIDs = s.FailedIDs, s.BlockingIDs
+	*s = previous
+}
+
 // recovery is one call of Recover.
 type recovery struct {
 	*survey
@@ -141,7 +149,11 @@ func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, e
 			return r.summary, fmt.Errorf("ignored server %q is not in the cluster map", id)
 		}
 	}
+	initialVersion := env.Store().Revocations().GetVersion()
 	if err := r.synchronizeRevocations(); err != nil {
+		if errors.Is(err, pki.ErrRevoked) && env.Store().Revocations().GetVersion() != initialVersion {
+			return Recover(env, options) // A merged list revokes a server of the survey. No server has been changed yet.
+		}
 		return r.summary, err
 	}
 	partitions := r.findAffectedPartitions()
@@ -255,6 +267,7 @@ func (r *recovery) recoverBatch(partitions []uint32) (oversized []uint32) {
 	r.activations = make([]*wire.ControlRequest, len(r.clusterMap.Servers))
 	r.disputes = make([]*wire.ControlRequest, len(r.clusterMap.Servers))
 	r.confirmations = map[string]*wire.ControlRequest{}
+	previousSummary := r.summary
 	_ = task.RunEach(task.NewSemaphore(r.env, recoveryBatchSize), partitions, func(partition uint32) error { // It fails only when env stops.
 		group, err := r.getGroup(partition)
 		if err == nil {
@@ -277,6 +290,9 @@ func (r *recovery) recoverBatch(partitions []uint32) (oversized []uint32) {
 	}
 	if r.revocationsErr == nil { // A server may have answered, or received a list, since the run began.
 		r.revocationsErr = r.synchronizeRevocations()
+	}
+	if r.revocationsErr != nil {
+		r.summary.failPartitionsSince(previousSummary)
 	}
 	if !r.options.IsDryRun && r.env.Err() == nil && r.revocationsErr == nil {
 		// An activation ends the protection of a returned disk, so the other members must already abstain on its records.

@@ -94,10 +94,14 @@ func runSettlements(env remote.Environment, sequences [][]wire.RecordID, options
 			}
 		}
 	}
+	downloadErr := err
 	err = task.RunEach(task.NewSemaphore(env, maxConcurrentSettleCount), sequences, func(sequence []wire.RecordID) error {
 		settleSequence(sequence)
 		return nil
 	})
+	if len(failures) > 0 {
+		failures = append(failures, downloadErr)
+	}
 	return errors.Join(append(failures, err)...)
 }
 

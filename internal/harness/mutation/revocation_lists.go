@@ -97,6 +97,14 @@ func init() {
 		Test: "TestSettleCountsNoServerWhoseListItCannotDownload",
 		Old:  "delete(s.bootIDs, id)", New: "",
 	}, {
+		Name: "recover-counts-a-batch-without-activations", File: "internal/repair/recover.go", IsBeyondSeeds: true,
+		Test: "TestRecoverCountsNoPartitionAfterAFailedLateDownload",
+		Old:  "*s = previous", New: "",
+	}, {
+		Name: "recover-requires-the-list-of-a-revoked-server", File: "internal/repair/recover.go", IsBeyondSeeds: true, BreaksProgress: true,
+		Test: "TestRecoverRequiresNoListFromARevokedServer",
+		Old:  "GetVersion() != initialVersion", New: "GetVersion() < initialVersion",
+	}, {
 		Name: "list-download-gets-the-call-timeout", File: "internal/repair/remote/caller.go", IsBeyondSeeds: true, BreaksProgress: true,
 		Test: "TestRecoverWaitsForSlowListTransfers",
 		Old:  "GetTransferTimeout(cluster.MaxRevocationsBytes)", New: "CallTimeout",

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -11,8 +13,11 @@ import (
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
+	"pickett.example/maskstore/internal/repair/remote"
 )
 
 // lostListScript has a revocation that only the survivors of a group still have.
@@ -122,4 +127,72 @@ func TestSettleCountsNoServerWhoseListItCannotDownload(t *testing.T) {
 		return err
 	}))
 	s.require(err != nil && strings.Contains(err.Error(), "0 members answered"), "settle returned %v, expected no member to count", err)
+	s.require(errors.Is(err, remote.ErrListUnavailable), "settle returned %v, expected it to report the failed download", err)
+}
+
+func TestRecoverCountsNoPartitionAfterAFailedLateDownload(t *testing.T) {
+	s := newLostListScript(t, 1, 0)
+	late := s.survivors[0]
+	installRevocations(s.signRevocations(3, 0, "late"), late)
+	late.crash(false)
+	s.addRule(refuseMessage, func(m message) bool { return m.server == late && isListDownload(m) })
+	startLateServer := sync.OnceFunc(func() { s.schedule(time.Millisecond, late.start) })
+	s.interceptMessage = func(m message) {
+		if m.request.Kind == wire.KindList {
+			startLateServer()
+		}
+	}
+	summary, err := s.runRecoverForSummary()
+	s.require(errors.Is(err, remote.ErrListUnavailable) && s.emptied[0].replica.Status().ActiveCount == 0, "recover returned %v, expected a failed download and no activation", err)
+	s.require(summary.RecoveredPartitionCount+summary.CurrentCount == 0 && summary.FailedPartitionCount > 0, "summary is %+v, expected only failed partitions", summary)
+}
+
+// revocationCheckingHost refuses a revoked server, as the real transport does. A server's ID is its serial number.
+type revocationCheckingHost struct{ *host }
+
+func (h revocationCheckingHost) Send(server cluster.Server, request *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
+	if h.Store().IsRevoked(pki.Identity{Serial: server.ID}) {
+		done(nil, pki.ErrRevoked)
+		return
+	}
+	h.host.Send(server, request, timeout, done)
+}
+
+func TestRecoverRequiresNoListFromARevokedServer(t *testing.T) {
+	s := newLostListScript(t, 0, 0)
+	installRevocations(s.signRevocations(3, 0, s.survivors[9].ID), s.survivors[:9]...)
+	err := s.waitForCommand(s.startCommand(func(admin *host) error {
+		_, err := repair.Recover(revocationCheckingHost{admin}, repair.RecoverOptions{Publish: membership.NewPublisher(admin, signingKey)})
+		return err
+	}))
+	s.require(err == nil, "recover returned %v, expected no failure", err)
+}
+
+// slowUplinkHost fails each list upload whose timeout is too short for its share of the slowest supported link.
+type slowUplinkHost struct{ *host }
+
+func (h slowUplinkHost) Send(server cluster.Server, request *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
+	const concurrentUploadCount = 4
+	if request.Control != nil && timeout < concurrentUploadCount*time.Duration(len(request.Control.SignedRevocations))*wire.SlowestTimePerByte {
+		done(nil, context.DeadlineExceeded)
+		return
+	}
+	h.host.Send(server, request, timeout, done)
+}
+
+func TestRecoverUploadsListsOverASlowLink(t *testing.T) {
+	checkRecovery := func(t *testing.T, entryCount int) {
+		s := newLostListScript(t, 7, entryCount)
+		err := s.waitForCommand(s.startCommand(func(admin *host) error {
+			_, err := repair.Recover(slowUplinkHost{admin}, repair.RecoverOptions{
+				Publish: membership.NewPublisher(slowUplinkHost{admin}, signingKey), ReportRecord: func(repair.RecoveredRecord) error { return nil },
+			})
+			return err
+		}))
+		s.require(err == nil, "recover returned %v, expected it to activate every server", err)
+	}
+	t.Run("small list", func(t *testing.T) { checkRecovery(t, 100) })
+	t.Run("large list", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "keys16-1", "recover returned .*(no write quorum|were not activated)", func(t *testing.T) { checkRecovery(t, 3000) })
+	})
 }

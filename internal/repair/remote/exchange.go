@@ -14,6 +14,9 @@ import (
 // ErrUnmergeableList means that a server has signed entries that this host's list cannot take in.
 var ErrUnmergeableList = errors.New("a revocation list that is too large to merge with this one; repeat `cert revoke` to sign the union")
 
+// ErrListUnavailable means that a server did not supply the list that it has announced.
+var ErrListUnavailable = errors.New("a revocation list that could not be downloaded; check the link and run the command again")
+
 // GetServers returns the servers of clusterMap, followed by those that only its previous membership has.
 func GetServers(clusterMap *cluster.Map) []cluster.Server {
 	servers := slices.Clone(clusterMap.Servers)
@@ -142,7 +145,7 @@ func (c *Caller) DownloadRevocations(server cluster.Server, announcedVersion uin
 		err = fmt.Errorf("version is %d, expected at least %d", list.GetVersion(), announcedVersion)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("server %s has announced a revocation list that could not be downloaded; check the link and run the command again: %w", server.ID, err)
+		return nil, fmt.Errorf("server %s has announced %w: %w", server.ID, ErrListUnavailable, err)
 	}
 	if _, err := store.InstallRevocations(list.Signed()); err != nil && !errors.Is(err, cluster.ErrNotPersisted) {
 		return nil, err
