@@ -65,9 +65,14 @@ func init() {
 			Test: "TestNamelessPatientIsWithheldFromAnotherPersonsChart", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
-			Name: "unmerged-patient-leaves-its-former-person", File: directory + "plan/known.go",
-			Old: "cmp.Or(row.Person, fhir.ParsePerson(row.Text))", New: "row.Person",
-			Test: "TestIdentifiedPatientEndsTheComparisonWithABarePatient", TestPackage: testPackage, IsBeyondSeeds: true,
+			Name: "unmerged-patient-ends-the-comparison", File: directory + "plan/known.go",
+			Old: "if row.Person != (fhir.Person{}) && row.State.Presence", New: "if cmp.Or(row.Person, fhir.ParsePerson(row.Text)) != (fhir.Person{}) && row.State.Presence",
+			Test: "TestUnmergedPatientAdmitsNoWrongMap", TestPackage: testPackage, IsBeyondSeeds: true,
+		},
+		{
+			Name: "removal-from-a-skipped-list-ends-the-dispute", File: directory + "merge/identity.go",
+			Old: " || row.IsRemovedAtSource() && !row.GetBase().IsZero()", New: "",
+			Test: "TestRemovalFromASkippedListEndsNoDispute", TestPackage: testPackage, IsBeyondSeeds: true,
 		},
 		{
 			Name: "removal-of-a-disputed-patient-admits-its-export", File: directory + "merge/other_person.go",

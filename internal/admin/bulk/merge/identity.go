@@ -314,7 +314,8 @@ func (m *merger) isReassignedPatient(name fhir.Name) bool {
 func (m *merger) hasContradictingRow() bool {
 	for name, row := range m.rows {
 		isOpen := func(other ChartPatient) bool { return other.ConfirmingRun == 0 }
-		if row.HidesOtherPerson || !row.State.Digest.IsZero() && slices.ContainsFunc(row.OtherPatients, isOpen) {
+		mayBeListed := !row.State.Digest.IsZero() || row.IsRemovedAtSource() && !row.GetBase().IsZero()
+		if row.HidesOtherPerson || mayBeListed && slices.ContainsFunc(row.OtherPatients, isOpen) {
 			return true
 		}
 		for _, statement := range append([]Statement{row.Statement}, row.Unordered...) {

@@ -33,7 +33,7 @@ func (p *Plan) AddLedger(key string, ledger merge.Ledger) error {
 		if row.IsLegacy {
 			recorded.flags |= flagLegacy
 		}
-		if merge.IsPatientKey(key) && cmp.Or(row.Person, fhir.ParsePerson(row.Text)) != (fhir.Person{}) && row.State.Presence != merge.Moved {
+		if row.Person != (fhir.Person{}) && row.State.Presence != merge.Moved {
 			recorded.flags |= flagHasPerson
 		}
 		if err := p.byName.Add(spill.Entry{Key: string(name), Value: recorded.encode()}); err != nil {
