@@ -288,10 +288,12 @@ One more model read every removed line of the 90 files that had one at 8a8e6f4, 
 | 6f07cad, eed8a6f, 8b0f4c2, 0c97ddd, 2a38f1f, 45a3cc0, aaa88df | Tests and mutations follow the fixes of `restore` and `recover`. | As strict, and aaa88df is stricter (recovery14). |
 | a756454 | `TestProposalOnALostImportIsLeftForSettle` chooses its candidate by index, because `settle` now offers the deletion too. | **Slightly weaker**, but justified (recovery14) |
 | e024993, 0c375a9, a1e5f18, b1284cb, 6ed4f02, 82cb6dd, 6ce0a5f, e41392b | Tests gain cases, and mutations follow the code. A silent server now blocks the list's compression. | As strict, and e41392b is stricter (tools15). |
-| 2c582e1, e43cbcb, 8b978f6 | A test of disputes lost a step, a mutation removed more, and another was no longer caught. | **Slightly weaker** (tools15) |
+| 2c582e1, e43cbcb, 8b978f6 | A test of disputes lost a step, a mutation removed more, and another was no longer caught. | **Slightly weaker** (tools15). **Restored** (8d300b8) |
 | b149e9b, 205918e | Tests of the gateway share a helper, and gain a check. | As strict, and stricter (clients15) |
 | 953d3f8 | The test of the charge for ETags no longer failed at half the charge. | **Weaker** (clients15). **Restored** (d0a7879) |
 | a02c276 | Two mutations of revocation lists follow the code. | As strict (keys16). Three further mutations of that tester survive the related tests. |
+| c7a2290, ad51837, 8d300b8 | Mutations follow the code, and two expected failures became passing tests. | As strict (bulk17) |
+| fb5591d, 20dc01f | A test of `settle` gains an assertion. Half of a test became an expected failure when the fix of import14-1 was undone. | Stricter, and **weaker** in that half (bulk18) |
 
 ## What the simulator still allows
 

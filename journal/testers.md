@@ -64,6 +64,8 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | clients15 | 6ce0a5f | The clients; fixes of clients12 | 6 | 80,496 operations and 99 faults of gateways behind nginx; 16,604 of the Go client and the commands |
 | tools15 | 6ce0a5f | The operator's commands | 1, and a gap in the tests | 71,116 operations during five upgrades from 0.3.0; 47 restores; 28 revocations |
 | keys16 | 1b110c4 | The fix of gateway14-1 | 5 | A revoked client got no answer after any recovery. |
+| bulk17 | 8d300b8 | Fixes of import14 and core15 | 3 | 239 of 240 seeds of two fuzzers |
+| bulk18 | 20dc01f | Fixes of bulk17 | 3 | Both fixes; 258 of 260 seeds |
 
 No tester has reported a trial of the fixes after f2be897, and those of gateway8 ran only under general load.
 The final code has had neither an independent check of a history, nor the 30-minute soak, nor a million seeds.

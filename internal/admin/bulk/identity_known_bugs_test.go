@@ -3,6 +3,7 @@ package bulk
 import (
 	"testing"
 
+	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/knownbug"
 )
 
@@ -23,5 +24,39 @@ func TestKnownBugErasedPatientOfAnEarlierReleaseAdmitsAWrongMap(t *testing.T) {
 		c.editPatients(blankFirstPatient)
 		c.checkError(c.addPatientMap(c.newImport("north", formatPatient(7, "B", 1990), formatAllergy("b", 7, "latex")), "7,0"), nil)
 		c.checkLists("")
+	})
+}
+
+func TestKnownBugRemovalOfAnUnmergedPatientAdmitsItsExport(t *testing.T) {
+	knownbug.ExpectFailure(t, "bulk18-1", `patient 0 has "latex", expected ""`, func(t *testing.T) {
+		c, unrelated := newMemoryCluster(t), formatPatient(8, "C", 1950)
+		c.memory.editValue(patientKey, false, func([]byte) []byte { return []byte(clientNote) })
+		c.checkConflicts(c.addPatientMap(c.newImport("south", formatPatient(7, "B", 1990), unrelated), "7,0\n8,2"), merge.ReasonNotBundle)
+		c.storeClientPatient()
+		c.checkError(c.addPatientMap(c.newImport("south", unrelated, formatAllergy("b", 7, "latex")), "7,0\n8,2").markComplete(), nil)
+		c.checkLists("")
+	})
+}
+
+func TestKnownBugNamelessPatientReturnsToASkippedList(t *testing.T) {
+	knownbug.ExpectFailure(t, "bulk18-2", `patient 0 has "latex penicillin"`, func(t *testing.T) {
+		c := newChartOfA(t)
+		c.checkConflicts(c.addPatientMap(c.newImport("south", formatPatient(7, "B", 1990)), "7,0"), merge.ReasonOtherPerson)
+		c.checkError(c.addPatientMap(c.newImport("south", formatPatient(7, "B", 1990)), "7,1"), nil)
+		c.memory.editValue(patientKey, false, func(value []byte) []byte { return append([]byte("\ufeff"), value...) })
+		c.checkError(c.addPatientMap(c.newImport("south", `{"resourceType":"Patient","id":"7"}`, formatAllergy("b", 7, "latex")), "7,0"), nil)
+		c.checkLists("penicillin")
+	})
+}
+
+func TestKnownBugUndoOfACorrectedMapAdmitsTakeSource(t *testing.T) {
+	knownbug.ExpectFailure(t, "bulk18-3", `patient 0 has "latex penicillin"`, func(t *testing.T) {
+		c := newChartOfA(t)
+		c.checkConflicts(c.addPatientMap(c.newImport("south", formatPatient(7, "B", 1990)), "7,1"))
+		c.checkError(c.addPatientMap(c.newImport("south", formatAllergy("b", 7, "latex")), "7,0"), nil)
+		c.checkError(c.addPatientMap(c.newImport("south", formatPatient(7, "B", 1990)), "7,1"), nil)
+		c.checkUndo("south-3", 2)
+		c.resolveSouthConflicts(merge.TakeSource)
+		c.checkLists("penicillin")
 	})
 }
