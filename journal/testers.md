@@ -66,9 +66,27 @@ disappear without its trigger. Its ID is the tester's name and a number, and it 
 | keys16 | 1b110c4 | The fix of gateway14-1 | 5 | A revoked client got no answer after any recovery. |
 | bulk17 | 8d300b8 | Fixes of import14 and core15 | 3 | 239 of 240 seeds of two fuzzers |
 | bulk18 | 20dc01f | Fixes of bulk17 | 3 | Both fixes; 258 of 260 seeds |
+| gateway17 | fb5591d | Fixes of clients15; only read | 0 | 17,706 operations behind nginx |
+| history17 | 8d300b8 to 20dc01f | Histories; fixes of keys16 | 0 | 103,320 recorded operations beside two liars, and 8,391 in three recoveries |
 
-No tester has reported a trial of the fixes after f2be897, and those of gateway8 ran only under general load.
-The final code has had neither an independent check of a history, nor the 30-minute soak, nor a million seeds.
+The latest testers of import still found new bugs. No tester has aimed at the fixes of gateway14-2 and clients15; they ran only under general load.
+
+## Final checks
+
+The last change of the product is 20dc01f. Only that commit, in import, and fb5591d, in `recover` and `settle`, changed it after 8d300b8.
+The checks shared 32 cores, mostly at a load average of 60 to 150.
+
+| Check | Code | Result |
+|---|---|---|
+| An independent check of a history | 20dc01f | No violation in 25,458 operations during 92 s of faults, beside two liars. It cannot see unsynced data, failing disks, clocks, keys, the audit log, upgrades or forks. |
+| The 30-minute `soak-conditional` | 8d300b8 | **Failed.** Its 15,403,000 operations were linearizable, but 18,374 failed, and one of 26 wiped servers was not active after three minutes. The overload is the probable cause. It has not run on an idle machine. |
+| The 159 reproductions of 0.3.0 | 8d300b8 | 151 pass, edits-3 and gateway-2 show their bugs, and six stop at a step that needs adapting. Of the controls, 155 pass and four stop there. |
+| A million new seeds | 6ce0a5f | Two stalls, and no violation of safety. A later range stopped at 838,000, with two more stalls. Neither has fb5591d. |
+| Import's fuzzer of the real commands | 20dc01f | 322 seeds pass, and [one fails](bug-dry-run-omits-an-update.md). The model test last ran 50,000 seeds at 649a390. |
+| An upgrade from 0.3.0 under load | 1b110c4 | No violation |
+| Gateways behind nginx | fb5591d | No violation in 17,706 operations and 23 faults |
+| The gateway's 12 memory cases under `ulimit -d` of 512 MiB | 179b7f7 | All pass. clients12-lead-2 is open. |
+| The README's commands in a fresh clone | 20dc01f | They work. |
 
 ## Seeds
 
@@ -109,6 +127,7 @@ Each range was new. Every failure has a file `bug-*.md`.
 | 144000000, 146000000 | 12,800 | With the fixes of core12 and core13 | 0 |
 | 150000000 | 142,000, half with `--patches` | 38dcf1b | 0 |
 | 152000000 | 1,000,000, half with `--patches` | 6ce0a5f | 2 stalls, both open |
+| 154000000 | 838,000, half with `--patches` | 1b110c4 | 2 stalls, both open |
 
 From 106000000 on, a range has gaps.
 
@@ -116,9 +135,7 @@ All 531 mutations ran at 49f9860, and 530 were caught. For `queued-stores-start-
 
 ## The reproductions of release 0.3.0
 
-At 117993b, 149 of the 159 unchanged reproductions passed in one run on a busy machine, without their controls. Five stopped in their set-up, because they need an adapted step,
-and one more passed its set-up only in two later runs. Three showed a bug that is open at least in part: edits-3, gateway-2 and gateway-7. That of disks-6 failed, and its fix was then completed.
-At 0384e63, 155 unchanged controls passed, and the other four need the adapted step. All five adapted reproductions and their controls passed.
+These reproductions need an adapted step. The adapted copies of the six that stop, and their controls, passed at 82cb6dd.
 
 | Reproductions | Adapted step |
 |---|---|
@@ -149,4 +166,7 @@ They come from reading or from a single observation.
 | Restore | A clock that is set back may hide an unfinished restore. |
 | Import | A chain of moves into a disputed chart, or confirming only one of two swapped charts, may leave a resource in no chart while a conflict is open. |
 | Keys | Deltas have not run beside liars. |
+| Keys | `settle --delete` succeeds although it cannot download the survivors' lists. Nobody has tried a revoked administrator afterwards. |
+| Gateway | Evicted HTTPS callers that do not read may delay new requests. A clock that steps back may make a restart drop the newest entries of the audit spool. |
+| Import | If only the second source has `other-person`, the first still fills the chart, and its deletion of the Patient closes that conflict. |
 | Commands | 182 record commands exited with 1 under faults, for reasons that nobody examined. |
