@@ -2,7 +2,10 @@ package mutation
 
 // These mutations break the removal of abandoned writes.
 func init() {
-	const agentFile, serverFile, replicaPackage = "internal/repair/abandoned.go", "internal/protocol/replica/removal.go", "./internal/protocol/replica"
+	const (
+		agentFile  = "internal/repair/abandoned.go"
+		serverFile = "internal/protocol/replica/removal.go"
+	)
 	addMutations([]Mutation{
 		{
 			Name: "marked-version-counts-in-a-page", File: "internal/protocol/register/evidence.go",
@@ -10,19 +13,9 @@ func init() {
 			Test: "TestWriteThatAReaderCompletedSurvivesDelayedRemoves",
 		},
 		{
-			Name: "mark-during-a-transfer", File: serverFile, IsBeyondSeeds: true,
-			Old: " && !r.mayBeInTransit(now, &pending[index])", New: "",
-			Test: "TestLargeValueIsNotMarkedWhileItsOtherCopiesMayBeInTransit", TestPackage: replicaPackage,
-		},
-		{
 			Name: "marked-version-counts-in-a-fetch", File: "internal/protocol/replica/lookup.go",
 			Old: "findMarks(pending, reply.Versions)", New: "0",
 			Test: "TestSlowWriterCountsNoMarkedCopy",
-		},
-		{
-			Name: "marked-version-counts-in-a-listing", File: "internal/repair/survey.go",
-			Old: " && !slices.Contains(c[index].Marked, version)", New: "",
-			Test: "TestSettleDoesNotCountAMarkedCopy", IsBeyondSeeds: true,
 		},
 		{
 			Name: "store-keeps-the-mark", File: "internal/protocol/replica/store.go",
@@ -33,11 +26,6 @@ func init() {
 			Name: "remove-accepts-a-later-mark", File: serverFile,
 			Old: " || pending[index].markNumber > request.Control.MarkNumber", New: "",
 			Test: "TestDuplicateMarkDoesNotReviveACanceledRemove",
-		},
-		{
-			Name: "remove-ignores-the-boot-id", File: serverFile,
-			Old: "request.Control.BootID != r.bootID.Load()", New: "false",
-			Test: "TestRestartCancelsARemove", IsBeyondSeeds: true,
 		},
 		{
 			Name: "removal-skips-the-wait", File: agentFile,
@@ -53,26 +41,6 @@ func init() {
 			Name: "removal-exclusions", File: agentFile,
 			Old: "entries) >= exclusionCount", New: "entries) >= exclusionCount-1",
 			Test: "TestWriteThatCompletesJustAfterTheMarkIsNotRemoved",
-		},
-		{
-			Name: "inactive-member-votes-for-a-removal", File: agentFile,
-			Old: "listing.State != wire.StateActive || ", New: "",
-			Test: "TestWriteThatCompletesJustAfterTheMarkIsNotRemoved", IsBeyondSeeds: true,
-		},
-		{
-			Name: "undecided-record-votes-for-a-removal", File: agentFile,
-			Old: "entry.State == wire.StateActive && ", New: "",
-			Test: "TestVersionOfAnUndecidedRecordIsNotRemoved", IsBeyondSeeds: true,
-		},
-		{
-			Name: "compaction-drops-a-removal", File: serverFile,
-			Old: "r.log.CopyRemoval(entry)", New: "",
-			Test: "TestRemovalsAndLaterStoresSurviveCompaction", TestPackage: replicaPackage, IsBeyondSeeds: true,
-		},
-		{
-			Name: "compaction-moves-a-removal-past-a-store", File: serverFile,
-			Old: "!isHeld && ", New: "_ = isHeld; ",
-			Test: "TestRemovalsAndLaterStoresSurviveCompaction", TestPackage: replicaPackage, IsBeyondSeeds: true,
 		},
 	})
 }

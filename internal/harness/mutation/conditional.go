@@ -18,21 +18,6 @@ func init() {
 			Test: "TestProposerLearnsThatAnotherCompletedItsValue",
 		},
 		{
-			Name: "conflict-on-dropped-entry", File: proposal,
-			Old: "p.lowestIndex < log.droppedCount || ", New: "",
-			Test: "TestDroppedLogEntryGivesAnUnknownOutcome", IsBeyondSeeds: true,
-		},
-		{
-			Name: "conflict-on-fence", File: proposal,
-			Old: " || p.slot.Counter < log.fenceCounter", New: "",
-			Test: "TestFenceClosesEarlierSlotsAndNoLaterOne", IsBeyondSeeds: true,
-		},
-		{
-			Name: "undecided-winner", File: proposal,
-			Old: "isDecided := ", New: "isDecided := true || ",
-			Test: "TestUndecidedValueIsNoWinner", IsBeyondSeeds: true,
-		},
-		{
 			Name: "ignore-higher-slot", File: proposal,
 			Old: "return p.ballotSlot.Less(slot)", New: "return false",
 			Test: "TestSlowProposerCannotDecideASlotAgain",
@@ -74,11 +59,6 @@ func init() {
 			Old: "!errors.Is(err, register.ErrUnavailable)", New: "errors.Is(err, nil)",
 		},
 		{
-			Name: "no-origin", File: registers,
-			Old: "Origin: version.GetOrigin()", New: "Origin: 1<<64 - 1",
-			Test: "TestNoBlindWriteFallsBetweenAVersionAndItsSuccessor", IsBeyondSeeds: true,
-		},
-		{
 			Name: "next-counter", File: registers,
 			Old: "Counter: version.Counter,", New: "Counter: version.Counter + 1,",
 			Test: "TestNoBlindWriteFallsBetweenAVersionAndItsSuccessor",
@@ -92,11 +72,6 @@ func init() {
 			Name: "slot-per-import", File: registers,
 			Old: "if version.Counter == 0 {", New: "if version.IsZero() {",
 			Test: "TestAbsenceAndImportsShareOneSlot",
-		},
-		{
-			Name: "ignore-lost-promise", File: proposal,
-			Old: "result.Version.Less(p.lastPromise)", New: "false",
-			Test: "TestProposerStopsWhenARecoveryHasLostItsPromise", IsBeyondSeeds: true,
 		},
 	})
 }

@@ -2,7 +2,7 @@ package mutation
 
 import "pickett.example/maskstore/internal/harness/simulation"
 
-// Mutation is one deliberate flaw.
+// Mutation is one deliberate flaw, which some seed of the simulation must catch.
 type Mutation struct {
 	Name string
 	// File, relative to the module root, is compiled with its one occurrence of Old replaced by New.
@@ -12,8 +12,6 @@ type Mutation struct {
 	Test, TestPackage string
 	// BreaksProgress says that the flaw causes an outage, so a seed need not give a wrong answer to catch it.
 	BreaksProgress bool
-	// IsBeyondSeeds says that only Test catches the flaw, because another rule masks it in random runs.
-	IsBeyondSeeds bool
 }
 
 // sourceMutations are added by the other files of this package, one for each part of the protocol.

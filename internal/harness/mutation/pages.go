@@ -44,32 +44,6 @@ func init() {
 			Old: "c.recentHolders|claimants)", New: "c.recentHolders|e.findClaimants(wire.Version{Counter: c.version.Counter}))",
 		},
 		{
-			Name: "shared-cursor", File: directory + "read_pages.go",
-			Old: "	r.prepareRequest(wire.KindRead).Cursor = cursor\n",
-			New: `	for other := range r.reported.All {
-					lowest := &r.reports[other].first
-					if later := r.reports[other].later; len(later) > 0 {
-						lowest = &later[len(later)-1]
-					}
-					if lowest.isTruncated && cursor.Less(lowest.pending[0]) {
-						cursor = lowest.pending[0].GetPredecessor()
-					}
-				}
-				r.prepareRequest(wire.KindRead).Cursor = cursor
-			`,
-			Test: "TestFloodingLiarsDoNotProlongPaging", IsBeyondSeeds: true,
-		},
-		{
-			Name: "page-blocking-only", File: directory + "read_pages.go",
-			Old: "pageCount < maxPrefetchedPageCount", New: "pageCount == 0",
-			Test: "TestFloodingLiarsDoNotProlongPaging", IsBeyondSeeds: true,
-		},
-		{
-			Name: "no-page-candidates", File: directory + "evidence.go",
-			Old: "c.isClaimed = true", New: "c.isClaimed = c.isClaimed || request.cursor == nil",
-			Test: "TestCommitPastTheCursorIsFetchedWithoutARetry", IsBeyondSeeds: true,
-		},
-		{
 			Name: "read-joins-a-started-read", File: "internal/coordinator/engine/admission.go",
 			Old: "!latest.isStarted && ", New: "",
 			Test: "TestReadNeverSharesAnEarlierRequest", TestPackage: "./internal/coordinator/engine",

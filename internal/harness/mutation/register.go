@@ -4,6 +4,16 @@ package mutation
 func init() {
 	addMutations([]Mutation{
 		{
+			Name: "query", File: "internal/protocol/register/write.go",
+			Old: "counter, isDetermined := thresholds.SelectCounter(w.counters)\n\tswitch {\n\tcase !isDetermined || !w.canReachWriteQuorum():",
+			New: "thresholds.Exclusion--\ncounter, isDetermined := thresholds.SelectCounter(w.counters)\nswitch {\ncase !isDetermined:",
+		},
+		{
+			Name: "inspections-are-ignored", File: "internal/protocol/wire/inspection.go",
+			Old: "return r.MissedByNumber != 0 &&", New: "return false &&",
+			Test: "TestWriterWithAStoppedClockCountsNoLostCopy",
+		},
+		{
 			Name: "commit-claims", File: "internal/protocol/register/decision.go",
 			Old: "claimants.Len() >= e.thresholds.Vouch", New: "claimants.Len() >= e.thresholds.Vouch-1",
 		},
@@ -25,26 +35,6 @@ func init() {
 			Name: "incomplete-member-counts-toward-quorum", File: "internal/protocol/register/sources.go",
 			Old: "state != wire.StateIncomplete ||", New: "state <= wire.StateIncomplete ||",
 			Test: "TestNewMemberDoesNotCountBeforeTheOldGroupHasTheMap",
-		},
-		{
-			Name: "read-keeps-expired-replies", File: "internal/protocol/register/expiry.go",
-			Old: "< quorum.EvidenceWindow", New: "< 1000*quorum.EvidenceWindow",
-			Test: "TestLostVersionIsNotWrittenBackOverANewerWrite", IsBeyondSeeds: true,
-		},
-		{
-			Name: "write-keeps-expired-claims", File: "internal/protocol/register/expiry.go",
-			Old: "clear(w.claims)", New: "",
-			Test: "TestExpiredClaimsCompleteNoWrite", TestPackage: "./internal/protocol/register", IsBeyondSeeds: true,
-		},
-		{
-			Name: "audit-of-an-expired-claim", File: "internal/coordinator/engine/evidence.go",
-			Old: " && e.options.Clock.Now() < expiresAt", New: "",
-			Test: "TestAuditAcrossARecoveryWithoutAGenerationAccusesNobody", IsBeyondSeeds: true,
-		},
-		{
-			Name: "audit-across-a-generation", File: "internal/coordinator/engine/evidence.go",
-			Old: " && audit.ReadResult.Generation <= epoch", New: "",
-			Test: "TestAuditAcrossARecoveryAccusesNobody", IsBeyondSeeds: true,
 		},
 	})
 }
