@@ -28,3 +28,12 @@ A run has about 2,300 operations, 800 conflicts and 17 unknown outcomes, and eac
 With this release's `getPair` shifted by one pair, the check fails for all three mixes of servers.
 
 A write of unknown outcome could be modelled as a step that may do nothing, but the search then tries every subset of those. Here it must either match, or follow a final read that ends the history.
+
+## Release 0.4.0, and frozen types
+
+`create-0.4.0.sh` runs the earlier scripts with the binary of 26edd99, and adds two records whose logs hold the tags of request IDs. Its archive also has what that release
+stores for the first time: the agent's disk positions, the gateway's audit spool and the administrator's export history. The release's own server counts 39 records on `s1`.
+
+An archive sets only the fields that its run happens to need. The server's metadata and the agent's positions were JSON encodings of working structs, keyed by Go field names,
+so a rename would have silently decoded a discard or an old disk's position as zero. Both now have their own types with explicit keys, and a fixture with a distinct value in every field.
+A conversion between a working struct and its stored type stops compiling when either changes. The client's cookie file keeps its working types, because it is a cache whose loss costs only handshakes.

@@ -31,8 +31,9 @@ func testClientStateOpensWhole(t *testing.T, r release) {
 	requireNoError(t, err)
 	revoked, _, err := pki.ParseCertificate(readFile(t, filepath.Join(root, "bundles", "revoked", "client.crt")))
 	requireNoError(t, err)
-	// The release's confirmation names no boot, so its age is unknown.
-	if store.Map().Epoch != 2 || !store.IsRevoked(revoked) || !store.ConfirmedAt().IsZero() {
+	// An earlier release's confirmation names no boot, so its age is unknown.
+	trustsUndatedConfirmation := r != fourthRelease && !store.ConfirmedAt().IsZero()
+	if store.Map().Epoch != 2 || !store.IsRevoked(revoked) || trustsUndatedConfirmation {
 		t.Errorf("the epoch is %d, the revocation %t and the confirmation %v, expected 2, true and zero",
 			store.Map().Epoch, store.IsRevoked(revoked), store.ConfirmedAt())
 	}

@@ -20,8 +20,9 @@ var (
 	firstRelease  = release{name: "0.1.0", commit: "4429eea", basePort: 27480, recordCount: 22}
 	secondRelease = release{name: "0.2.0", commit: "10a8415", basePort: 27480, recordCount: 33, versionCount: 6}
 	thirdRelease  = release{name: "0.3.0", commit: "5295b29", basePort: 26800, recordCount: 36, versionCount: 7}
+	fourthRelease = release{name: "0.4.0", commit: "26edd99", basePort: 24000, recordCount: 38, versionCount: 8}
 
-	allReleases = []release{firstRelease, secondRelease, thirdRelease}
+	allReleases = []release{firstRelease, secondRelease, thirdRelease, fourthRelease}
 	// compatibleReleases share a revision of the wire protocol with this release.
 	compatibleReleases = allReleases[1:]
 )

@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -12,38 +11,6 @@ import (
 	"pickett.example/maskstore/internal/storage"
 )
 
-// Release 0.3.0 opens only version 1, and saves it without the fields that it does not know. See selectFormatVersion.
-const metadataFormatVersion = 2
-
-// metadata is the durable state besides the records. The log replaces it atomically.
-type metadata struct {
-	FormatVersion     int
-	ServerID          string
-	SignedMap         []byte
-	SignedRevocations []byte `json:",omitempty"`
-	// RevocationsUnion is the second result of cluster.Revocations.SplitForStorage.
-	RevocationsUnion []byte `json:",omitempty"`
-	// Complete has one bit for each partition, set unless it is incomplete.
-	Complete  partitionSet
-	Undecided []undecidedRecord `json:",omitempty"`
-	// DeletedAt holds the epoch in which a partition was last deleted. Its entries from earlier epochs are void.
-	DeletedAt map[uint32]uint64 `json:",omitempty"`
-	// Unreadable lists, in ascending order, the partitions that are complete if all of their data can be read.
-	Unreadable []uint32 `json:",omitempty"`
-	// Returned lists, in ascending order, the partitions with isReturned.
-	Returned []uint32 `json:",omitempty"`
-	// ReadPartitions has one bit for each partition with wasRead, or is empty.
-	ReadPartitions partitionSet `json:",omitempty"`
-	// Discarded lists the versions without which a partition was activated, until compaction has deleted their entries.
-	// A log entry could not say this, because compaction reorders entries.
-	Discarded      []discardedVersion `json:",omitempty"`
-	DiscardedTails []discardedTail    `json:",omitempty"`
-	// BeforeRepair is wire.DiskPosition.BeforeRepair for the next opening.
-	BeforeRepair wire.LogPosition `json:",omitzero"`
-	// RecoveryBoundary is zero until the directory has installed the map of a recovery.
-	RecoveryBoundary recoveryBoundary `json:",omitzero"`
-}
-
 // selectFormatVersion returns 2 if the loss of a field could revive a dropped version, or expose the last copy of one to deletion.
 // The loss of ReadPartitions only requires another recovery. Every catch-up saves BeforeRepair, and agents detect no old disk of release 0.3.0 anyway.
 func (m *metadata) selectFormatVersion() int {
@@ -51,11 +18,6 @@ func (m *metadata) selectFormatVersion() int {
 		return metadataFormatVersion
 	}
 	return 1
-}
-
-type undecidedRecord struct {
-	Record []byte
-	State  wire.State
 }
 
 // partitionSet has one bit for each partition.
@@ -71,20 +33,6 @@ func (s partitionSet) contains(index int) bool {
 	return index/8 < len(s) && s[index/8]&(1<<(index%8)) != 0
 }
 
-func decodeMetadata(encoded []byte, serverID string) (metadata, error) {
-	var decoded metadata
-	if err := json.Unmarshal(encoded, &decoded); err != nil {
-		return decoded, fmt.Errorf("decode metadata: %w", err)
-	}
-	if decoded.FormatVersion < 1 || decoded.FormatVersion > metadataFormatVersion {
-		return decoded, fmt.Errorf("metadata format version is %d, expected 1 to %d", decoded.FormatVersion, metadataFormatVersion)
-	}
-	if decoded.ServerID != serverID {
-		return decoded, fmt.Errorf("the data belongs to server %q, expected %q", decoded.ServerID, serverID)
-	}
-	return decoded, nil
-}
-
 // encodeMetadata takes the map and the revocations as parameters, because
 // a new one must be durable before it is visible. The caller holds controlMutex.
 func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.Revocations) []byte {
@@ -96,9 +44,10 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 		RevocationsUnion:  union,
 		Complete:          newPartitionSet(len(r.partitions)),
 		DeletedAt:         r.deletedAt,
-		RecoveryBoundary:  r.recoveryBoundary,
+		RecoveryBoundary:  encodeBoundary(r.recoveryBoundary),
+		Discarded:         convertSlice(r.discards.final, encodeDiscard),
+		DiscardedTails:    convertSlice(r.discards.finalTails, encodeTail),
 	}
-	state.Discarded, state.DiscardedTails = r.discards.final, r.discards.finalTails
 	awaitsTail := false
 	for index := range r.partitions {
 		p := &r.partitions[index]
@@ -129,7 +78,7 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 	}
 	// An agent cannot compare a position whose length is unknown.
 	if isUnknown := r.opening.BeforeRepair.Length == wire.UnknownLength; isUnknown && awaitsTail || !isUnknown && !r.isFirstPositionReleased {
-		state.BeforeRepair = r.opening.BeforeRepair
+		state.BeforeRepair = storedPosition(r.opening.BeforeRepair)
 	}
 	state.FormatVersion = state.selectFormatVersion()
 	encoded, err := json.Marshal(state)

@@ -37,7 +37,7 @@ func TestPreviousReleaseOpensNoMetadataWhoseFieldsItMustKeep(t *testing.T) {
 				f.reopen()
 				f.store(newWrite(1, 1))
 			},
-			func(stored metadata) bool { return stored.BeforeRepair != wire.LogPosition{} }, 1, 1,
+			func(stored metadata) bool { return stored.BeforeRepair != storedPosition{} }, 1, 1,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -2,9 +2,7 @@ package daemon
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -21,9 +19,8 @@ import (
 )
 
 const (
-	positionFileName      = "disk-positions"
-	positionFormatVersion = 1
-	positionSaveInterval  = time.Second
+	positionFileName     = "disk-positions"
+	positionSaveInterval = time.Second
 )
 
 // positionFile is a repair.PositionStore in the agent's state directory.
@@ -33,11 +30,6 @@ type positionFile struct {
 
 	mutex     sync.Mutex
 	positions map[string]wire.DiskPosition
-}
-
-type positionDocument struct {
-	FormatVersion int
-	Servers       map[string]wire.DiskPosition
 }
 
 // openPositionFile starts without positions if the file is damaged, because no restarted server serves without an agent.
@@ -54,15 +46,9 @@ func (f *positionFile) loadPositions() error {
 	if err != nil {
 		return err
 	}
-	var document positionDocument
-	if err := json.Unmarshal(data, &document); err != nil {
-		return err
-	}
-	if document.FormatVersion != positionFormatVersion {
-		return fmt.Errorf("format version is %d, expected %d", document.FormatVersion, positionFormatVersion)
-	}
-	maps.Copy(f.positions, document.Servers)
-	return nil
+	positions, err := decodePositions(data)
+	maps.Copy(f.positions, positions)
+	return err
 }
 
 func (f *positionFile) GetPosition(serverID string) wire.DiskPosition {
@@ -98,7 +84,7 @@ func (f *positionFile) saveUntilDone(ctx context.Context) {
 }
 
 func (f *positionFile) savePositions(positions map[string]wire.DiskPosition) error {
-	data, err := json.Marshal(positionDocument{positionFormatVersion, positions})
+	data, err := encodePositions(positions)
 	if err != nil {
 		return err
 	}

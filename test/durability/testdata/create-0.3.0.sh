@@ -8,6 +8,7 @@ write_further_records() {
   done
   printf '["latex","peanut","penicillin"]' >expected/patched
   save_version patched
+  if declare -F write_requests >/dev/null; then write_requests; fi # from a later release's script
 }
 
 . "$(dirname "$0")/create-0.2.0.sh"
