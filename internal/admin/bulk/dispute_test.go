@@ -154,18 +154,3 @@ func TestConfirmationReleasesNothingThatTheMapContradicts(t *testing.T) {
 	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts[2]), withheld, wrongPatient)
 	c.checkLists("")
 }
-
-func TestOnlyADisputeGivesAShardTheThirdFormat(t *testing.T) {
-	c := newChartOfA(t)
-	checkFormats := func(expected byte) {
-		for _, key := range []string{patientKey, formatKey(0)} {
-			if format := c.memory.records[getLedgerKey(key)].Value[0]; format != expected {
-				t.Errorf("the shard of %s has the format %d, expected %d", key, format, expected)
-			}
-		}
-	}
-	c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990), formatAllergy("b", 0, "latex")), withheld, patientReplaced)
-	checkFormats(3)
-	c.checkUndo("north-2", 0)
-	checkFormats(2)
-}

@@ -81,7 +81,7 @@ func TestUndatedEmptyTypeRepeatsNoDatedOne(t *testing.T) {
 func TestRowOfTheFirstFormatKeepsItsFilesTime(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "stopped")), 2).omitExportTime())
-	c.setRowExports(merge.Export{MinTime: 1, Sequence: 1}) // as merge.FirstLedger.Upgrade returns it
+	c.setRowExports(merge.Export{MinTime: 1, Sequence: 1}) // as ledger.DecodeFirstList returns it
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "active")), 1), unordered)
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "resumed")), 3))
 	c.checkLists("resumed")

@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"cmp"
-	"encoding/gob"
 	"fmt"
 	"slices"
 	"time"
@@ -70,35 +69,6 @@ func (r run) isUndone() bool { return r.UndoneAfter != 0 }
 func formatSourceKey(source string) string { return plan.StatePrefix + source + "/state" }
 
 func formatRunID(source string, number int64) string { return fmt.Sprintf("%s-%d", source, number) }
-
-// decodeFirstFormat makes the time that ordered an export its Sequence, as merge.FirstLedger does.
-func (s *sourceState) decodeFirstFormat(decoder *gob.Decoder) error {
-	var first struct {
-		RunID, LastTime int64
-		Shards          plan.ShardSet
-		PastExports     []struct {
-			Fingerprint      uint64
-			ModifiedAt, Time int64
-		}
-		LastComplete map[string]struct{ Time, MinTime int64 }
-	}
-	err := decoder.Decode(&first)
-	*s = sourceState{
-		RunID:        first.RunID,
-		Shards:       first.Shards,
-		LastSequence: first.LastTime,
-		LegacyScan:   legacyScanAdvised,
-	}
-	for _, past := range first.PastExports {
-		export := merge.Export{ModifiedAt: past.ModifiedAt, Sequence: past.Time}
-		s.PastExports = append(s.PastExports, pastExport{Fingerprint: past.Fingerprint, Export: export})
-	}
-	s.LastComplete = map[string]merge.Export{}
-	for resourceType, export := range first.LastComplete {
-		s.LastComplete[resourceType] = merge.Export{MinTime: export.MinTime, Sequence: export.Time}
-	}
-	return err
-}
 
 // findRun returns nil unless the run's undo log is kept.
 func (s *sourceState) findRun(number int64) *run {

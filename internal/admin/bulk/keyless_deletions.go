@@ -85,7 +85,7 @@ func (c *Cluster) encodeKeylessDeletions(deletions keylessDeletions) (value []by
 		}
 		sealed[clusterID] = group
 	}
-	return encodeState(sealed)
+	return encodeState(&sealed)
 }
 
 // deletion is one element of keylessDeletions.

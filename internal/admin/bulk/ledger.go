@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"context"
-	"encoding/gob"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,39 +25,6 @@ type ledgerShard struct {
 	RunID    int64 // see sourceState; of the last command that wrote the shard
 	Ledgers  map[string]merge.Ledger
 	UndoLogs undoLogs
-}
-
-func (s *ledgerShard) decodeFirstFormat(decoder *gob.Decoder) error {
-	var first struct {
-		RunID   int64
-		Ledgers map[string]merge.FirstLedger
-	}
-	err := decoder.Decode(&first)
-	s.RunID, s.Ledgers = first.RunID, map[string]merge.Ledger{}
-	for key, ledger := range first.Ledgers {
-		s.Ledgers[key] = ledger.Upgrade()
-	}
-	return err
-}
-
-// hasDispute reports whether a patient's identity is disputed or was confirmed after a dispute, a resource is withheld,
-// a ledger has the persons of a dispute, or a known run has accepted a conflict.
-func (s *ledgerShard) hasDispute() bool {
-	isWithheld := func(conflict merge.Conflict) bool { return conflict.Reason == merge.ReasonWithheld }
-	for _, ledger := range s.Ledgers {
-		if ledger.IsDisputed || ledger.ConfirmingRun != 0 || slices.ContainsFunc(ledger.Conflicts, isWithheld) {
-			return true
-		}
-		if len(ledger.ClientPatients)+len(ledger.IncomingPersons) > 0 {
-			return true
-		}
-		for _, runNumber := range ledger.AcceptingRuns {
-			if runNumber != 0 {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func formatShardPrefix(source string) string { return plan.StatePrefix + source + "/ledger/" }

@@ -70,3 +70,24 @@ func (c *testCluster) dismissRestoredLedgers(sources ...string) {
 		}
 	}
 }
+
+// testdata/format-3/create.sh describes the records.
+func TestImportContinuesFromStateOfTheThirdFormat(t *testing.T) {
+	source := openReleasedBackup(t, "format-3/records.backup", "format-3/secrets.toml")
+	restored := newNamedCluster(t, "new")
+	restored.checkRestore(source, RestoreOptions{}, Counts{Stored: 15})
+
+	for _, c := range []*testCluster{newUpgradedCluster(t, source), restored} {
+		if summary := c.beginBackup().finish().Summary; summary.Checksum != source.Summary.Checksum {
+			t.Errorf("summary = %+v, expected the checksum of %+v", summary, source.Summary)
+		}
+		c.checkLists("aspirin nuts penicillin", "egg", "iodine soy", "milk", "codeine fish", "wheat", "latex", "nickel", "")
+		c.checkSourceReasons("south", merge.ReasonOtherPerson, merge.ReasonWithheld, wrongPatient, wrongPatient)
+		next := c.newImport("north", formatRequest("r", 0, "1"), formatAllergy("dust", 3, "dust"))
+		c.checkConflicts(next, merge.ReasonWithheld, merge.ReasonWithheld, merge.ReasonPatientReplaced)
+		c.checkRequests(0, "r warfarin")
+		c.checkUndo("north-3", 2)
+		c.checkUndo("north-2", 0)
+		c.checkLists("aspirin peanut penicillin", "egg", "iodine soy", "milk")
+	}
+}

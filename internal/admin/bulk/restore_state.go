@@ -124,11 +124,11 @@ func (s *stateRestorer) readStateRecord(ctx context.Context, key string) (curren
 	case key == registryKey:
 		return current, current.Deleted || !isDecodable[registry](current.Plaintext), nil
 	}
-	return current, current.Deleted || !isDecodable[struct{ RunID int64 }](current.Plaintext), nil
+	return current, current.Deleted || !isDecodable[stateHeader](current.Plaintext), nil
 }
 
-func isDecodable[T any](record envelope.Plaintext) bool {
-	_, _, err := decodeState[T](record)
+func isDecodable[T any, P storedState[T]](record envelope.Plaintext) bool {
+	_, _, err := decodeState[T, P](record)
 	return err == nil
 }
 

@@ -153,7 +153,7 @@ type CommandStart struct {
 // ReadCommandStart returns ImportOptions.Start for an import of source.
 func (c *Cluster) ReadCommandStart(ctx context.Context, options Options, source string) (CommandStart, error) {
 	startedAt := time.Now().UnixMicro()
-	state, _, err := readState[struct{ RunID int64 }](ctx, &stateStore{Cluster: c, options: options}, formatSourceKey(source))
+	state, _, err := readState[stateHeader](ctx, &stateStore{Cluster: c, options: options}, formatSourceKey(source))
 	return CommandStart{startedAt, state.RunID}, err
 }
 
@@ -224,7 +224,7 @@ func (r *importRun) finishCommand(ctx context.Context, change func(*sourceState)
 // checkRun returns ErrSuperseded if a later command has started. It is called between storing an intent and
 // writing its record. So a later command finds the intent of every write that can still take effect, and preempts it.
 func (r *importRun) checkRun(ctx context.Context) error {
-	state, _, err := readState[struct{ RunID int64 }](ctx, r.store, formatSourceKey(r.source.Name))
+	state, _, err := readState[stateHeader](ctx, r.store, formatSourceKey(r.source.Name))
 	if err == nil && state.RunID != r.state.RunID {
 		return ErrSuperseded
 	}

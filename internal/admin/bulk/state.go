@@ -17,14 +17,11 @@ import (
 	"pickett.example/maskstore/internal/records"
 )
 
-// The first byte of a record of import's own state is its format. A gob stream follows, which format 2
-// compresses with zstd. A program that knows only format 1 refuses the record, and so cannot drop its conflicts.
-// Format 3 has the encoding of format 2. It marks a shard that release 0.3.0 must refuse, because it would store what is withheld,
-// or drop the fields that the undo of a confirmation or an acceptance needs.
+// The first byte of a record of import's own state is its format. A gob stream of a type of package ledger follows,
+// which every format but the first compresses with zstd.
 const (
-	firstStateFormat   = 1
-	stateFormat        = 2
-	disputeStateFormat = 3
+	firstStateFormat = 1
+	stateFormat      = 3
 )
 
 // maxStateBytes limits the decompressed size of a record of import's own state.
@@ -40,21 +37,16 @@ var (
 // errUnchanged ends an update without a write.
 var errUnchanged = errors.New("the record needs no write")
 
-// upgradableState is a state whose type was different in format 1.
-type upgradableState interface {
-	decodeFirstFormat(*gob.Decoder) error
-}
-
 // decodeState returns the zero T if the record is absent or deleted, and the size of its gob stream.
-func decodeState[T any](record envelope.Plaintext) (state T, encodedBytes int, err error) {
+func decodeState[T any, P storedState[T]](record envelope.Plaintext) (state T, encodedBytes int, err error) {
 	if record.Key == "" || record.Deleted {
 		return state, 0, nil
 	}
-	if len(record.Value) == 0 || record.Value[0] < firstStateFormat || record.Value[0] > disputeStateFormat {
+	if len(record.Value) == 0 || record.Value[0] < firstStateFormat || record.Value[0] > stateFormat {
 		return state, 0, fmt.Errorf(
 			"the value does not begin with a format version from %d to %d",
 			firstStateFormat,
-			disputeStateFormat,
+			stateFormat,
 		)
 	}
 	format, encoded := record.Value[0], record.Value[1:]
@@ -64,28 +56,19 @@ func decodeState[T any](record envelope.Plaintext) (state T, encodedBytes int, e
 	if err != nil {
 		return state, 0, err
 	}
-	decoder := gob.NewDecoder(bytes.NewReader(encoded))
-	if upgradable, ok := any(&state).(upgradableState); ok && format == firstStateFormat {
-		err = upgradable.decodeFirstFormat(decoder)
-	} else {
-		err = decoder.Decode(&state)
-	}
+	err = P(&state).decodeStored(format, gob.NewDecoder(bytes.NewReader(encoded)))
 	return state, len(encoded), err
 }
 
-func encodeState(state any) ([]byte, error) {
+func encodeState[T any, P storedState[T]](state P) ([]byte, error) {
 	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(state); err != nil {
+	if err := gob.NewEncoder(&encoded).Encode(state.convertToStored()); err != nil {
 		return nil, err
 	}
 	if encoded.Len() > maxStateBytes {
 		return nil, fmt.Errorf("the state has %d bytes, expected at most %d", encoded.Len(), maxStateBytes)
 	}
-	format := byte(stateFormat)
-	if shard, ok := state.(*ledgerShard); ok && shard.hasDispute() {
-		format = disputeStateFormat
-	}
-	return stateCompressor.EncodeAll(encoded.Bytes(), []byte{format}), nil
+	return stateCompressor.EncodeAll(encoded.Bytes(), []byte{stateFormat}), nil
 }
 
 // stateStore reads and writes import's own records.
@@ -98,7 +81,7 @@ type stateStore struct {
 }
 
 // readState returns the results of decodeState.
-func readState[T any](ctx context.Context, store *stateStore, key string) (state T, encodedBytes int, err error) {
+func readState[T any, P storedState[T]](ctx context.Context, store *stateStore, key string) (state T, encodedBytes int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, store.options.getTimeout())
 	defer cancel()
 	record, err := store.records.Read(ctx, key)
@@ -109,21 +92,21 @@ func readState[T any](ctx context.Context, store *stateStore, key string) (state
 		})
 	}
 	if err == nil {
-		state, encodedBytes, err = decodeState[T](record.Plaintext)
+		state, encodedBytes, err = decodeState[T, P](record.Plaintext)
 	}
 	return state, encodedBytes, describeRecordError(key, err)
 }
 
 // updateState applies change to the record's current state, with a conditional write. change may return
 // errUnchanged. It must be idempotent, because a write with an unknown outcome is repeated.
-func updateState[T any](ctx context.Context, store *stateStore, key string, change func(*T) error) error {
+func updateState[T any, P storedState[T]](ctx context.Context, store *stateStore, key string, change func(*T) error) error {
 	return store.updateRecord(ctx, key, func(current records.Record) (next envelope.Plaintext, err error) {
-		state, _, err := decodeState[T](current.Plaintext)
+		state, _, err := decodeState[T, P](current.Plaintext)
 		if err == nil {
 			err = change(&state)
 		}
 		if err == nil {
-			next.Value, err = encodeState(&state)
+			next.Value, err = encodeState(P(&state))
 		}
 		return next, err
 	})

@@ -3,10 +3,10 @@ package bulk
 import (
 	"bytes"
 	"context"
-	"encoding/gob"
 	"fmt"
 	"slices"
 
+	"pickett.example/maskstore/internal/admin/bulk/ledger"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/admin/bulk/plan"
 	"pickett.example/maskstore/internal/envelope"
@@ -26,7 +26,7 @@ type undoLog struct {
 	StoredCount int // of the parts that have not been deleted, including those of displaced runs
 }
 
-// undoPart is one record of an undo log. The chunks up to one with IsLast are a gob stream of []merge.Step.
+// undoPart is one record of an undo log. The chunks up to one with IsLast are a result of ledger.WriteSteps.
 type undoPart struct {
 	RunID     int64 // see sourceState
 	RunNumber int64
@@ -46,7 +46,7 @@ func (r *importRun) appendSteps(ctx context.Context, shard int, logs *undoLogs, 
 		return nil
 	}
 	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(steps); err != nil {
+	if err := ledger.WriteSteps(&encoded, steps); err != nil {
 		return err
 	}
 	slot := getUndoSlot(r.source.RunNumber)
@@ -70,7 +70,7 @@ func (r *importRun) appendSteps(ctx context.Context, shard int, logs *undoLogs, 
 func (r *importRun) writePart(ctx context.Context, key string, part *undoPart) error {
 	return r.store.updateRecord(ctx, key, func(current records.Record) (next envelope.Plaintext, err error) {
 		// A damaged part has no RunID, and is replaced like any other.
-		if stored, _, _ := decodeState[struct{ RunID int64 }](current.Plaintext); stored.RunID > r.state.RunID {
+		if stored, _, _ := decodeState[stateHeader](current.Plaintext); stored.RunID > r.state.RunID {
 			return next, ErrSuperseded
 		}
 		if part == nil {
@@ -105,7 +105,8 @@ func (r *importRun) readSteps(ctx context.Context, shard int, logs undoLogs) (ma
 			totalBytes += len(part.Chunk)
 			var appended []merge.Step
 			if err == nil && part.IsLast {
-				err = describeRecordError(key, gob.NewDecoder(&encoded).Decode(&appended))
+				appended, err = ledger.ReadSteps(&encoded)
+				err = describeRecordError(key, err)
 			}
 			if err != nil {
 				return nil, 0, err

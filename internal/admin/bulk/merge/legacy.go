@@ -63,48 +63,23 @@ func (m *merger) checkLegacyEntries() {
 	}
 }
 
-// firstRow is a Row in format 1.
-type firstRow struct {
-	State struct {
-		Presence              Presence
-		UpdatedAt, ExportedAt int64
-	}
-	History []Revision
-}
-
-// FirstLedger is a Ledger in format 1, which had neither the source's digests nor the conflicts.
-type FirstLedger struct {
-	Rows        map[fhir.Name]firstRow
-	LastWriteID int64
-	Intents     []Intent
-}
-
 // unknownVersion stands for a version of the source that a ledger of format 1 had not merged.
 var unknownVersion = fhir.Digest{Meta: [4]byte{2}}
 
-// Upgrade returns the Ledger in the current format. The time that ordered an export becomes its Sequence.
-func (f FirstLedger) Upgrade() Ledger {
-	ledger := Ledger{Rows: map[fhir.Name]Row{}, LastWriteID: f.LastWriteID, Intents: f.Intents}
-	for name, row := range f.Rows {
-		ledger.Rows[name] = Row{History: row.History}
+// DeriveSourceDigests sets the digest of each present resource from its base, for a ledger whose format lacks them.
+func (l Ledger) DeriveSourceDigests() {
+	bases := l.getLastBases()
+	if len(l.Intents) > 0 {
+		bases = l.getIntendedBases(l.Intents[len(l.Intents)-1])
 	}
-	bases := ledger.getLastBases()
-	if len(f.Intents) > 0 {
-		bases = ledger.getIntendedBases(f.Intents[len(f.Intents)-1])
+	for name, row := range l.Rows {
+		if row.State.Presence != Present {
+			continue
+		}
+		row.State.Digest = bases[name]
+		if !name.IsMedication() && (row.State.Digest.IsZero() || row.State.Digest == unknownBase) {
+			row.State.Digest = unknownVersion
+		}
+		l.Rows[name] = row
 	}
-	for name, row := range f.Rows {
-		exportedAt := row.State.ExportedAt
-		state := SourceState{Presence: row.State.Presence, Export: Export{MinTime: exportedAt, Sequence: exportedAt}}
-		if state.Presence >= Moved {
-			state.UpdatedAt = row.State.UpdatedAt
-		}
-		if state.Presence == Present {
-			state.Digest = bases[name]
-		}
-		if state.Presence == Present && !name.IsMedication() && (state.Digest.IsZero() || state.Digest == unknownBase) {
-			state.Digest = unknownVersion
-		}
-		ledger.Rows[name] = Row{Statement: Statement{State: state}, History: row.History}
-	}
-	return ledger
 }
