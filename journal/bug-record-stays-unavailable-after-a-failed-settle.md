@@ -5,6 +5,6 @@
 - **Symptom:** At b=1 and n=7, which `init` refuses, two disks are lost, one server lies and one is silent. A read still fails 85 s after the faults end.
 - **Cause:** Partly diagnosed. The record's `settle` had failed without a write quorum, and the later runs ended at another ID whose key no copy proves, as in KB22.
 - **Fix:** None.
-- **Test:** `TestKnownFailingSeeds` in internal/harness/simulation runs the seed as an expected failure.
+- **Test:** The seed had servers without inspections, so it reproduces only up to 26edd99. The bug needs a scripted test.
 - **Cost:** None.
 - **Failed attempts:** No fix was tried.

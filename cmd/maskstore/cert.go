@@ -176,7 +176,6 @@ func renewCertificate(command *cobra.Command, issuer *provision.Issuer, previous
 
 func newCertRevokeCommand() *cobra.Command {
 	var selection provision.Selection
-	var compressesList bool
 	command := &cobra.Command{
 		Use:   "revoke {ID... | --serial SERIAL | --site SITE}",
 		Short: "Revoke certificates and send the list to every server",
@@ -192,7 +191,6 @@ if a server did not confirm the list. Repeating the command sends the list again
 			if err != nil {
 				return err
 			}
-			issuer.CompressesList = compressesList
 			report, err := issuer.Revoke(command.Context(), selection, getTimeout(command))
 			if err != nil {
 				return err
@@ -209,7 +207,6 @@ if a server did not confirm the list. Repeating the command sends the list again
 	addJSONFlag(command)
 	command.Flags().StringArrayVar(&selection.Serials, "serial", nil, "revoke the certificate with this `SERIAL`; repeatable")
 	command.Flags().StringArrayVar(&selection.Sites, "site", nil, "revoke every certificate issued to this `SITE` so far; repeatable")
-	command.Flags().BoolVar(&compressesList, "compress-list", false, "permanently convert the list to a form with more capacity, which release 0.3.0 cannot read")
 	return command
 }
 

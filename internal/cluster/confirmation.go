@@ -22,7 +22,7 @@ func getBootID() string {
 	return strings.TrimSpace(string(id))
 }
 
-// formatConfirmation returns the content of confirmedFileName. Release 0.3.0 wrote only the first line.
+// formatConfirmation returns the content of confirmedFileName.
 func formatConfirmation(confirmedAt time.Time) []byte {
 	return fmt.Appendf(nil, "%s\nboot %s %s\n", confirmedAt.UTC().Format(time.RFC3339Nano), getBootTime().UTC().Format(time.RFC3339), getBootID())
 }

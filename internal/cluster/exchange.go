@@ -19,18 +19,9 @@ func (s *Store) NewExchangeRequest(lastReply *wire.Reply) (request *wire.Request
 		control.SignedMap = clusterMap.Signed()
 	}
 	if lastReply != nil && lastReply.Control.RevocationVersion < control.RevocationVersion {
-		if revocations.IsSingleDocument() || CanMergeRevocations(lastReply) {
-			control.SignedRevocations = revocations.Signed()
-		} else if newest := revocations.getNewestDocument(); lastReply.Control.RevocationVersion < newest.Version {
-			control.SignedRevocations = newest.Signed()
-		}
+		control.SignedRevocations = revocations.Signed()
 	}
 	return &wire.Request{Kind: wire.KindExchange, Map: clusterMap.ID(), Control: control}, control.SignedMap != nil || control.SignedRevocations != nil
-}
-
-// CanMergeRevocations is false for a server of release 0.3.0, which refuses an exchange with a list of several documents.
-func CanMergeRevocations(reply *wire.Reply) bool {
-	return reply.State == wire.StateRecovering || reply.Control.Position != wire.DiskPosition{}
 }
 
 // InstallUpdates verifies and installs the documents in the reply to an Exchange.

@@ -74,23 +74,3 @@ func TestInvalidListDoesNotDiscardAValidMap(t *testing.T) {
 	f.check(store.Save())
 	f.expectEpoch(f.openStore(), 2, "after a restart")
 }
-
-func TestOnlyUpgradedServersAreOfferedSeveralDocuments(t *testing.T) {
-	f := newStoreFixture(t)
-	store := f.openStore()
-	newest := signRevocations(t, Revocations{Version: 2, Serials: []string{"b"}}).Signed()
-	for _, signed := range [][]byte{signRevocations(t, Revocations{Version: 1, Serials: []string{"a"}}).Signed(), newest} {
-		_, err := store.InstallRevocations(signed)
-		f.check(err)
-	}
-	for _, test := range []struct {
-		state    wire.State
-		version  uint64
-		expected []byte
-	}{{wire.StateRecovering, 0, store.Revocations().Signed()}, {wire.StateActive, 0, newest}, {wire.StateActive, 2, nil}} {
-		request, hasUpdates := store.NewExchangeRequest(&wire.Reply{State: test.state, Map: store.Map().ID(), Control: &wire.ControlReply{RevocationVersion: test.version}})
-		if actual := request.Control.SignedRevocations; string(actual) != string(test.expected) || hasUpdates != (test.expected != nil) {
-			t.Errorf("state %v, version %d: hasUpdates is %t with list %q, expected %q", test.state, test.version, hasUpdates, actual, test.expected)
-		}
-	}
-}

@@ -55,7 +55,7 @@ type Map struct {
 	ValueKeyID []byte `json:"value_key_id,omitempty"`
 	// ReplacedValueKeyIDs names the earlier keys, with which records may still be encrypted.
 	ReplacedValueKeyIDs [][]byte `json:"-"`
-	// CreatedAt, if set, is a time at which no later epoch existed. Only release 0.3.0 takes it for a confirmation.
+	// CreatedAt has no effect. Stored maps have it, and decoding refuses an unknown field.
 	CreatedAt time.Time `json:"created_at,omitzero"`
 	Servers   []Server  `json:"servers"`
 	// PreviousServers is, during a change, the last membership whose groups were all active.

@@ -17,8 +17,6 @@ const (
 	keyEntryPrefix  = "key/"
 	idEntryPrefix   = "id/"
 	siteEntryPrefix = "site/"
-	// MarkerEntry revokes nothing. Like any key or ID entry, it shows that release 0.3.0 has not signed the list.
-	MarkerEntry = idEntryPrefix + "-/1"
 )
 
 // Revocations is a signed list of revoked certificates. It is versioned apart from the map, so that
@@ -26,8 +24,7 @@ const (
 // returned is immutable. A nil *Revocations is the empty list, with version 0.
 type Revocations struct {
 	Version uint64 `json:"version"` // at least 1; see computeVersion
-	// Serials holds serial numbers, and the results of NewKeyEntry, NewIDEntry and NewSiteEntry. Release 0.3.0
-	// refuses a list with an unknown field, but keeps and forwards such entries.
+	// Serials holds serial numbers, and the results of NewKeyEntry, NewIDEntry and NewSiteEntry.
 	Serials []string         `json:"serials,omitempty"`
 	Sites   []SiteRevocation `json:"sites,omitempty"`
 
@@ -36,7 +33,7 @@ type Revocations struct {
 	keyHashes   map[pki.KeyHash]bool
 	cutoffByID  map[string]time.Time
 	siteCutoffs []SiteRevocation // Sites and the site entries
-	// entryVersion is computeVersion(0), or 0 for a list that release 0.3.0 may have signed.
+	// entryVersion is computeVersion(0), or 0 for a list without key and ID entries, whose Version may be a counter.
 	entryVersion uint64
 }
 
@@ -94,7 +91,7 @@ func (r *Revocations) Signed() []byte {
 }
 
 // GetVersion returns the version that hosts compare in an exchange, or 0 for a nil list.
-// That of a staged list exceeds Version, so that its new entries spread.
+// A stored document may have a Version that is lower than its entries require.
 func (r *Revocations) GetVersion() uint64 {
 	if r == nil {
 		return 0

@@ -16,7 +16,7 @@ type revocationsDelta struct {
 }
 
 // HasContentVersion reports whether GetVersion identifies the entries: it is the sum of their hashes, plus
-// at most the 2 that PublishRevocations adds. A version that release 0.3.0 has incremented identifies nothing.
+// at most the 2 that PublishRevocations adds. A stored list may have a counter instead, which identifies nothing.
 func (r *Revocations) HasContentVersion() bool {
 	return r != nil && r.entryVersion > 0 && r.Version <= r.entryVersion+2
 }
@@ -44,7 +44,7 @@ func (r *Revocations) ParseUpdate(signed []byte, key ed25519.PublicKey) (*Revoca
 		return r, nil
 	}
 	delta.Added.addEntries(r.Subtract(nil))
-	message, _, err := delta.Added.encodeMessage()
+	message, err := delta.Added.encodeMessage()
 	if err != nil {
 		return nil, err
 	}

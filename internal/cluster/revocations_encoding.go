@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// CompressionEntry revokes nothing. A list that has it is signed in the compressed form, which release 0.3.0 refuses.
-	CompressionEntry = "format/compressed"
+	// compressionEntry revokes nothing. A stored list that has it is signed in the compressed form at any size.
+	compressionEntry = "format/compressed"
 	// MaxRevocationsBytes bounds a compressed document, and a union. One frame carries that and a map.
 	MaxRevocationsBytes = 9 << 19
 )
@@ -25,26 +25,26 @@ type revocationsContents struct {
 	CompressedSerials []byte `json:"compressed_serials,omitempty"` // Serials as JSON, in the DEFLATE format
 }
 
-// encodeMessage returns the document without its signature. It also compresses a list
-// without CompressionEntry that exceeds MaxDocumentBytes, as the union of two lists can.
-func (r *Revocations) encodeMessage() (message []byte, isCompressed bool, err error) {
+// encodeMessage returns the document without its signature. It compresses a list that exceeds MaxDocumentBytes.
+// Servers reconstruct a document from a delta with this function, so its result is a part of the wire protocol.
+func (r *Revocations) encodeMessage() (message []byte, err error) {
 	contents := revocationsContents{Revocations: Revocations{Version: r.Version, Serials: r.Serials, Sites: r.Sites}}
-	if !r.HasCompressionEntry() {
+	if !r.hasEntry(compressionEntry) {
 		if message, err = encodeDocument(revocationsHeader, contents); err != nil || len(message)+signatureLineBytes <= MaxDocumentBytes {
-			return message, false, err
+			return message, err
 		}
 	}
 	var compressed bytes.Buffer
 	writer, err := flate.NewWriter(&compressed, flate.DefaultCompression)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	if err := errors.Join(json.NewEncoder(writer).Encode(r.Serials), writer.Close()); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	contents.Serials, contents.CompressedSerials = nil, compressed.Bytes()
 	message, err = encodeDocument(revocationsHeader, contents)
-	return message, true, err
+	return message, err
 }
 
 // decodeRevocations verifies one signed document, and returns its exported fields.
@@ -57,9 +57,6 @@ func decodeRevocations(signed []byte, key ed25519.PublicKey) (Revocations, error
 	return contents.Revocations, err
 }
 
-// HasCompressionEntry reports whether the list has CompressionEntry.
-func (r *Revocations) HasCompressionEntry() bool { return r != nil && r.hasEntry(CompressionEntry) }
-
 // CheckCapacity fails with ErrListFull if some of the entries are new, and the list with them would have under reservedBytes left.
 func (r *Revocations) CheckCapacity(serials []string, sites []SiteRevocation, reservedBytes int) error {
 	var union Revocations
@@ -67,12 +64,9 @@ func (r *Revocations) CheckCapacity(serials []string, sites []SiteRevocation, re
 		return nil
 	}
 	union.addEntries(r.Subtract(nil))
-	message, isCompressed, err := union.encodeMessage()
-	maxBytes := MaxDocumentBytes - reservedBytes
-	if union.HasCompressionEntry() {
-		maxBytes = MaxRevocationsBytes - reservedBytes
-	}
-	if err == nil && (len(message) > maxBytes || isCompressed != union.HasCompressionEntry()) {
+	message, err := union.encodeMessage()
+	maxBytes := MaxRevocationsBytes - reservedBytes
+	if err == nil && len(message) > maxBytes {
 		return fmt.Errorf("%w: it would exceed %d bytes, and the rest is reserved for the revocation of sites", ErrListFull, maxBytes)
 	}
 	return err

@@ -22,7 +22,7 @@ const (
 func SignRevocations(spec Revocations, key ed25519.PrivateKey) (*Revocations, error) {
 	document := Revocations{Version: spec.Version}
 	document.addEntries(spec.Serials, spec.Sites)
-	signed, _, err := document.encodeMessage()
+	signed, err := document.encodeMessage()
 	if err == nil {
 		signed, err = appendSignature(signed, key)
 	}
@@ -82,25 +82,6 @@ func (r *Revocations) Merge(other *Revocations) *Revocations {
 // IsSingleDocument reports whether r is one signed document, and not the union of several.
 func (r *Revocations) IsSingleDocument() bool { return len(r.documents) == 1 }
 
-// SelectSignedDocument returns one of the signed documents whose union r is.
-func (r *Revocations) SelectSignedDocument(random uint64) []byte {
-	return r.documents[random%uint64(len(r.documents))].signed
-}
-
-// getNewestDocument returns the signed document that a host of release 0.3.0 would keep.
-func (r *Revocations) getNewestDocument() *Revocations {
-	return slices.MaxFunc(r.documents, func(a, b *Revocations) int { return cmp.Compare(a.Version, b.Version) })
-}
-
-// SplitForStorage returns the signed document that release 0.3.0 would keep and, if r has several, all of them.
-// That release cannot parse a union, so a host stores it where a rollback ignores it.
-func (r *Revocations) SplitForStorage() (newest, union []byte) {
-	if r == nil || r.IsSingleDocument() {
-		return r.Signed(), nil
-	}
-	return r.getNewestDocument().signed, r.signed
-}
-
 func (r *Revocations) supersedesDocument(other *Revocations) bool {
 	return r.Version >= other.Version && other.CountMissing(r) == 0
 }
@@ -121,25 +102,16 @@ func uniteDocuments(documents []*Revocations) *Revocations {
 }
 
 // signUnion returns one signed document with the entries of r and the given ones. That may be r itself.
-func (r *Revocations) signUnion(serials []string, sites []SiteRevocation, key ed25519.PrivateKey, raisesVersion bool) (*Revocations, error) {
+func (r *Revocations) signUnion(serials []string, sites []SiteRevocation, key ed25519.PrivateKey) (*Revocations, error) {
 	spec := Revocations{Version: 1}
 	spec.addEntries(serials, sites)
-	isSigned := r == nil || r.IsSingleDocument() && (!raisesVersion || r.Version >= r.computeVersion(0))
+	isSigned := r == nil || (r.IsSingleDocument() && r.Version >= r.computeVersion(0))
 	addsEntries := spec.CountMissing(r) > 0
 	if isSigned && !addsEntries {
 		return r, nil
 	}
 	spec.addEntries(r.Subtract(nil))
-	if raisesVersion {
-		spec.Version = spec.computeVersion(r.GetVersion()) + 1 // above that of the same entries in several documents
-	} else if r != nil {
-		for _, document := range r.documents {
-			spec.Version = max(spec.Version, document.Version)
-			if isPublished := document.Version >= document.entryVersion; isPublished && addsEntries {
-				spec.Version = max(spec.Version, document.Version+1)
-			}
-		}
-	}
+	spec.Version = spec.computeVersion(r.GetVersion()) + 1 // above that of the same entries in several documents
 	return SignRevocations(spec, key)
 }
 

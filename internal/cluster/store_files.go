@@ -23,7 +23,7 @@ import (
 const (
 	mapFileName         = "cluster.map"
 	RevocationsFileName = "revocations.list"
-	unionFileName       = "revocations.union" // see Revocations.SplitForStorage
+	unionFileName       = "revocations.union" // only read: more documents of the list
 	confirmedFileName   = "confirmed-at"
 	lockFileName        = "state.lock"
 
@@ -179,13 +179,7 @@ func (s *Store) writeDirectory(persisted, next storeState) error {
 }
 
 func (s *Store) writeRevocations(list *Revocations) error {
-	newest, union := list.SplitForStorage()
-	if union != nil {
-		if err := s.writeFile(unionFileName, union); err != nil {
-			return err
-		}
-	}
-	if err := s.writeFile(RevocationsFileName, newest); err != nil || union != nil {
+	if err := s.writeFile(RevocationsFileName, list.Signed()); err != nil {
 		return err
 	}
 	return os.RemoveAll(filepath.Join(s.directory, unionFileName))

@@ -1,40 +1,25 @@
 package cluster
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
 )
 
-func TestPreviousReleaseOpensADirectoryWithAUnion(t *testing.T) {
+func TestStoredUnionFileIsMergedIntoTheList(t *testing.T) {
 	f := newStoreFixture(t)
-	installList := func(version uint64, serials ...string) *Revocations {
-		list := signRevocations(t, Revocations{Version: version, Serials: serials})
-		_, err := f.openStore().InstallRevocations(list.Signed())
-		f.check(err)
-		return list
-	}
-	listPath := filepath.Join(f.directory, RevocationsFileName)
-	expectStored := func(newest *Revocations, entryCount int) {
-		t.Helper()
-		if signed, err := os.ReadFile(listPath); !bytes.Equal(signed, newest.Signed()) {
-			t.Errorf("%s has %s with error %v, expected %s", RevocationsFileName, signed, err, newest.Signed())
-		}
-		if serials := f.openStore().Revocations().Serials; len(serials) != entryCount {
-			t.Errorf("the store has %q, expected %d entries", serials, entryCount)
-		}
-	}
-	newest := installList(2, "a")
-	installList(1, "b")
-	expectStored(newest, 2)
+	newest := signRevocations(t, Revocations{Version: 2, Serials: []string{"a"}})
+	union := newest.Merge(signRevocations(t, Revocations{Version: 1, Serials: []string{"b"}}))
+	f.check(os.MkdirAll(f.directory, 0o700))
+	f.check(os.WriteFile(filepath.Join(f.directory, RevocationsFileName), newest.Signed(), 0o600))
+	f.check(os.WriteFile(filepath.Join(f.directory, unionFileName), union.Signed(), 0o600))
 
-	f.check(os.WriteFile(listPath, nil, 0o600))
-	f.check(f.openStore().Reload())
-	expectStored(newest, 2)
-
-	expectStored(installList(3, "a", "b", "c"), 3)
+	_, err := f.openStore().InstallRevocations(signRevocations(t, Revocations{Version: 1, Serials: []string{"c"}}).Signed())
+	f.check(err)
+	if serials := f.openStore().Revocations().Serials; len(serials) != 3 {
+		t.Errorf("the store has %q, expected 3 entries", serials)
+	}
 	if _, err := os.Stat(filepath.Join(f.directory, unionFileName)); err == nil {
-		t.Errorf("%s remains beside a document that supersedes it", unionFileName)
+		t.Errorf("%s remains, although %s has its entries", unionFileName, RevocationsFileName)
 	}
 }

@@ -39,7 +39,7 @@ func (a *Agent) pollAndCheckDisk(server cluster.Server, watch *watch) (*wire.Rep
 	}
 	saved := a.getSavedPositions(server) // It must be older than the reply, also if agents share the store.
 	reply, pollErr := a.PollServer(server, watch.acceptance)
-	watch.acceptance = nil // The server may have returned to release 0.3.0, which rejects it.
+	watch.acceptance = nil
 	// A server that lacks a revocation may have active partitions, so its position still counts.
 	if reply == nil {
 		return nil, pollErr

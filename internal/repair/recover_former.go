@@ -58,8 +58,7 @@ func (s *survey) hasUnreadCopies(partition uint32) bool { return len(s.unreadCop
 func (p *partitionRecovery) addConfirmations() {
 	for index := p.GroupSize; index < len(p.servers); index++ {
 		id := p.servers[index].ID
-		// Release 0.3.0 rejects the request.
-		if mayHaveReturnedDisk(p.clusterMap, p.partition, id) && slices.Contains(p.suspendingIDs, id) && p.isParticipant(index) {
+		if mayHaveReturnedDisk(p.clusterMap, p.partition, id) && p.hasConfirmedMap(id) && p.isParticipant(index) {
 			confirmation := cmp.Or(p.recovery.confirmations[id], &wire.ControlRequest{})
 			confirmation.Partitions = append(confirmation.Partitions, p.partition)
 			p.recovery.confirmations[id] = confirmation

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,29 +17,16 @@ func (p *partitionRecovery) requireGeneration() error {
 	restartedIDs := p.selectIDs(func(index int) bool { return !p.isParticipant(index) })
 	switch {
 	case p.recovery.options.IsDryRun:
-		return p.checkReleases()
+		return nil
 	case len(restartedIDs) > 0:
 		// It may have changed its disk, and the former one would return with this run's epoch.
 		p.recovery.addFailedServers(restartedIDs)
 		return fmt.Errorf("%s started or restarted during the run", strings.Join(restartedIDs, ", "))
 	}
-	if err := cmp.Or(p.checkReleases(), p.checkSuspension()); err != nil || p.recovery.hasGeneration {
+	if err := p.checkSuspension(); err != nil || p.recovery.hasGeneration {
 		return err
 	}
 	return errNeedsGeneration
-}
-
-// checkReleases returns an error if a member or former member that takes part would not protect its original disk after a return.
-func (p *partitionRecovery) checkReleases() error {
-	ids := p.selectIDs(func(index int) bool {
-		_, takesPart := p.bootIDs[p.servers[index].ID]
-		return takesPart && !slices.Contains(p.suspendingIDs, p.servers[index].ID)
-	})
-	if len(ids) == 0 {
-		return nil
-	}
-	p.recovery.addFailedServers(ids)
-	return fmt.Errorf("%s did not confirm the suspension; upgrade these servers from release 0.3.0", strings.Join(ids, ", "))
 }
 
 // recoverInNewGeneration suspends and recovers the groups that the first pass has deferred.

@@ -39,8 +39,6 @@ type survey struct {
 	// are not activated and count toward no write quorum, because they may have returned to an older map.
 	hasRestarted map[string]bool
 	unfenced     []uint32
-	// suspendingIDs are the servers that have confirmed that they enforce the map's suspensions.
-	suspendingIDs []string
 	// unreadCopies holds, by partition, the IDs of the former members whose copies no recovery is known to have read.
 	unreadCopies map[uint32][]string
 	// lists has an entry for each server that takes part or was admitted late; never iterated.
@@ -52,7 +50,8 @@ type survey struct {
 func startSurvey(env remote.Environment, isRequired func(id string) bool) *survey {
 	s := &survey{Replicator: NewReplicator(env), hasRestarted: map[string]bool{}}
 	for s.clusterMap != env.Store().Map() {
-		s.clusterMap, s.bootIDs, s.suspendingIDs = env.Store().Map(), map[string]uint64{}, nil
+		s.clusterMap = env.Store().Map()
+		s.bootIDs = map[string]uint64{}
 		s.lists = map[string]*serverList{}
 		s.former, s.allServers = s.clusterMap.ListFormerMemberships(), remote.GetServers(s.clusterMap)
 		for _, former := range s.former {
@@ -66,13 +65,16 @@ func startSurvey(env remote.Environment, isRequired func(id string) bool) *surve
 			if id := s.allServers[index].ID; reply != nil && reply.Map == s.clusterMap.ID() && (isRequired == nil || isRequired(id)) {
 				s.bootIDs[id] = reply.Control.BootID
 				s.lists[id] = &serverList{version: reply.Control.RevocationVersion}
-				if reply.State != wire.StateActive {
-					s.suspendingIDs = append(s.suspendingIDs, id)
-				}
 			}
 		}
 	}
 	return s
+}
+
+// hasConfirmedMap reports whether the server has shown the survey's map, whose suspensions it therefore enforces.
+func (s *survey) hasConfirmedMap(id string) bool {
+	_, hasBootID := s.bootIDs[id]
+	return hasBootID
 }
 
 func (s *survey) findServer(id string) (cluster.Server, bool) {
@@ -163,10 +165,10 @@ func (s *survey) listGroupServers(partition uint32) []cluster.Server {
 // checkSuspension returns an error unless too few members still answer clients for a read or a write.
 func (g *groupSurvey) checkSuspension() error {
 	ids := g.selectIDs(func(index int) bool {
-		return index < g.GroupSize && !slices.Contains(g.suspendingIDs, g.servers[index].ID)
+		return index < g.GroupSize && !g.hasConfirmedMap(g.servers[index].ID)
 	})
 	if len(ids) > g.GroupSize-g.WriteQuorum {
-		return fmt.Errorf("%w: %s did not confirm the suspension of epoch %d; start these servers, or upgrade them from release 0.3.0",
+		return fmt.Errorf("%w: %s did not confirm the suspension of epoch %d; start these servers",
 			errNoWriteQuorum, strings.Join(ids, ", "), g.clusterMap.Epoch)
 	}
 	return nil
@@ -346,7 +348,7 @@ func (g *groupSurvey) storeOnGroup(c copies, record wire.RecordID, version wire.
 				holders.Add(member)
 			default:
 				request := remote.NewStoreRequest(g.clusterMap, record, version, value)
-				request.IsRecovery = g.isRecovery && slices.Contains(g.suspendingIDs, members[member].ID) // Release 0.3.0 rejects the flag.
+				request.IsRecovery = g.isRecovery
 				return request
 			}
 			return nil
@@ -378,7 +380,7 @@ func (g *groupSurvey) commitOnGroup(c copies, record wire.RecordID, version wire
 	return holders, err
 }
 
-// confirmWriteQuorum reports whether a write quorum lists version within one acknowledgement window, or two round trips if it reports inspections.
+// confirmWriteQuorum reports whether a write quorum lists version within one acknowledgement window, or two round trips.
 // The acknowledgements themselves do not show that, because sending a large value can outlast the window.
 func (g *groupSurvey) confirmWriteQuorum(record wire.RecordID, version wire.Version) bool {
 	isAtQuorum := func(pages []*wire.Reply) bool {
@@ -387,7 +389,6 @@ func (g *groupSurvey) confirmWriteQuorum(record wire.RecordID, version wire.Vers
 			return index < g.GroupSize && g.isParticipant(index) && c.holdsUnmarked(index, version)
 		})) >= g.WriteQuorum
 	}
-	expiresAt := g.env.Now() + quorum.AckWindow
-	extendedExpiresAt := max(expiresAt, g.env.Now()+2*g.GetMinRoundTrip())
-	return isAtQuorum(g.listPages(record, 1, isAtQuorum)) && g.env.Now() < extendedExpiresAt && g.confirmInspections(record, version, g.env.Now() < expiresAt)
+	expiresAt := g.env.Now() + max(quorum.AckWindow, 2*g.GetMinRoundTrip())
+	return isAtQuorum(g.listPages(record, 1, isAtQuorum)) && g.env.Now() < expiresAt && g.confirmInspections(record, version)
 }

@@ -8,7 +8,7 @@ import (
 
 // confirmInspections reports whether a write quorum holds version, by the rule that a client applies without a clock.
 // The first round learns the members' inspections. The third is for those that liars have overtaken in the first.
-func (g *groupSurvey) confirmInspections(record wire.RecordID, version wire.Version, countsLegacyMembers bool) bool {
+func (g *groupSurvey) confirmInspections(record wire.RecordID, version wire.Version) bool {
 	known := make([]wire.Inspection, g.GroupSize)
 	for round := range 3 {
 		var holders, confirmed quorum.Set
@@ -24,7 +24,7 @@ func (g *groupSurvey) confirmInspections(record wire.RecordID, version wire.Vers
 				if reply == nil || reply.Committed.Less(version) && (len(reply.Versions) == 0 || reply.Marked != 0) {
 					return
 				}
-				if holders.Add(member); !reply.IsInspectedAfter(known[member]) && (countsLegacyMembers || reply.LatestInspection.OpeningID != 0) {
+				if holders.Add(member); !reply.IsInspectedAfter(known[member]) {
 					confirmed.Add(member)
 				}
 				known[member] = reply.LatestInspection

@@ -19,7 +19,7 @@ import (
 
 // The ward's bundle has the first map, and no revocation list.
 func TestReleasedClientStateOpensWhole(t *testing.T) {
-	runForEachRelease(t, compatibleReleases, testClientStateOpensWhole)
+	runForEachRelease(t, releasesWithClientState, testClientStateOpensWhole)
 }
 
 func testClientStateOpensWhole(t *testing.T, r release) {

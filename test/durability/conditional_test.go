@@ -12,7 +12,7 @@ import (
 )
 
 func TestReleasedConditionalWritesContinue(t *testing.T) {
-	runForEachRelease(t, compatibleReleases, testConditionalWritesContinue)
+	runForEachRelease(t, releasesWithClientState, testConditionalWritesContinue)
 }
 
 func testConditionalWritesContinue(t *testing.T, r release) {

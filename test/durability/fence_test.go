@@ -60,10 +60,10 @@ func (l *editLog) waitForSuccesses(ctx context.Context, count int) {
 	}
 }
 
-// The previous release knows nothing of a fence within a chain. Its writers meet one in any step of a proposal.
+// The writers of both releases meet a fence within a chain in any step of a proposal.
 func TestSettleMovesARecordUnderWritersOfTwoReleases(t *testing.T) {
-	previousBinary := secondRelease.buildBinary(t)
-	f, _ := unpackRelease(t, secondRelease)
+	previousBinary := fourthRelease.buildBinary(t)
+	f, _ := unpackRelease(t, fourthRelease)
 	requireNoError(t, f.Gateway.StartCommand(previousBinary, "gateway", "--config", f.Gateway.ConfigPath))
 	requireNoError(t, errors.Join(f.Start(f.ctx), f.WaitUntilActive(f.ctx)))
 	client := f.openClient(f.ClientConfigPath())

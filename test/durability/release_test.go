@@ -23,8 +23,10 @@ var (
 	fourthRelease = release{name: "0.4.0", commit: "26edd99", basePort: 24000, recordCount: 38, versionCount: 8}
 
 	allReleases = []release{firstRelease, secondRelease, thirdRelease, fourthRelease}
+	// releasesWithClientState have conditional writes and a client's state directory in their archives.
+	releasesWithClientState = allReleases[1:]
 	// compatibleReleases share a revision of the wire protocol with this release.
-	compatibleReleases = allReleases[1:]
+	compatibleReleases = allReleases[3:]
 )
 
 func runForEachRelease(t *testing.T, releases []release, test func(*testing.T, release)) {
@@ -34,9 +36,7 @@ func runForEachRelease(t *testing.T, releases []release, test func(*testing.T, r
 	}
 }
 
-func (r release) buildBinary(t *testing.T) string {
-	return clustertest.BuildRelease(t, "testdata/source-"+r.commit+".tar.gz")
-}
+func (r release) buildBinary(t *testing.T) string { return clustertest.BuildRelease(t, r.commit) }
 
 // startReleasedServers starts the first serverCount servers with binaryPath.
 func (f *fixture) startReleasedServers(binaryPath string, serverCount int) {

@@ -117,7 +117,7 @@ func (a activation) checkServerIsEmpty(ctx context.Context, server cluster.Serve
 func (a activation) signFirstEpoch() error {
 	initial := a.store.Map()
 	spec := initial.NewSuccessor(initial.Servers, nil)
-	spec.ActivationID, spec.CreatedAt = rand.Text(), time.Now().UTC().Truncate(time.Second)
+	spec.ActivationID = rand.Text()
 	first, err := cluster.SignMap(spec, a.authority.Key())
 	if err != nil {
 		return err

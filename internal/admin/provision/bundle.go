@@ -123,11 +123,6 @@ func (i *Issuer) writeBundle(directory string, bundle Bundle) error {
 		}
 		files.addSecret(SecretsFileName, secrets)
 	}
-	if list := i.store.Revocations(); list != nil && !list.IsSingleDocument() { // A host of release 0.3.0 could not open the bundle.
-		if err := i.store.StageRevocations(nil, nil, i.authority.Key()); err != nil {
-			return err
-		}
-	}
 	i.addTrustFiles(&files)
 	if err := i.addHostFiles(&files, bundle, ""); err != nil {
 		return err

@@ -17,7 +17,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -140,7 +139,6 @@ func newClusterIssuer(directory string, spec Spec, secrets *envelope.Secrets) (*
 		PartitionCount: cmp.Or(spec.PartitionCount, cluster.DefaultPartitionCount),
 		RecordIDCheck:  keyring.RecordIDCheck(),
 		ValueKeyID:     secrets.ActiveValueKey[:],
-		CreatedAt:      time.Now().UTC().Truncate(time.Second),
 		Servers:        inventory.GetServers(spec.Servers),
 	}, authority.Key())
 	if err != nil {

@@ -27,9 +27,8 @@ const (
 )
 
 var (
-	errNoReply         = errors.New("no reply")
-	errEmptyServer     = errors.New("the server has no records and no active partition")
-	errPreviousRelease = errors.New("the server runs release 0.3.0")
+	errNoReply     = errors.New("no reply")
+	errEmptyServer = errors.New("the server has no records and no active partition")
 )
 
 // exchangeResult is one server's durable revocation list, and its map if that is newer.
@@ -40,8 +39,6 @@ type exchangeResult struct {
 	err         error
 	// stateErr is nil if the server has shown its map and list, and has not lost them with its disk.
 	stateErr error
-	// supportsCompression is set if the server has answered as one of a release after 0.3.0.
-	supportsCompression bool
 }
 
 func (r exchangeResult) getError() error { return r.err }
@@ -210,8 +207,8 @@ func (i *Issuer) exchangeWithAll(ctx context.Context, client *coordinator.Coordi
 		if sendsList {
 			offered = i.store.Revocations()
 		}
-		if offered != nil && !offered.IsSingleDocument() { // A server of release 0.3.0 would refuse the exchange.
-			if err := i.store.StageRevocations(nil, nil, i.authority.Key()); err != nil {
+		if offered != nil && !offered.IsSingleDocument() { // Only a single document has a delta.
+			if _, err := i.store.PublishRevocations(nil, nil, i.authority.Key()); err != nil {
 				return exchangeRound{}, err
 			}
 			continue
@@ -227,12 +224,6 @@ func (i *Issuer) isRoundOutdated(round exchangeRound, offered *cluster.Revocatio
 	return i.store.Map().ID() != round.clusterMap.ID() || offered != nil && !bytes.Equal(offered.Signed(), i.store.Revocations().Signed())
 }
 
-// publishRevocations gives a staged list the version with which hosts of release 0.3.0 accept it.
-func (i *Issuer) publishRevocations() error {
-	_, err := i.store.PublishRevocations(nil, nil, i.authority.Key())
-	return err
-}
-
 func (i *Issuer) runRound(ctx context.Context, client *coordinator.Coordinator, offered *cluster.Revocations, checkRound func(exchangeRound) error) (exchangeRound, error) {
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
@@ -246,18 +237,11 @@ func (i *Issuer) runRound(ctx context.Context, client *coordinator.Coordinator, 
 		round.results = append(round.results, exchangeResult{server: server, err: errNoReply, stateErr: errNoReply})
 		exchanges.Go(func() { finished <- i.exchangeWithServer(ctx, client, server, round.clusterMap.ID(), offered) })
 	}
-	isPublished := false
 	for range servers {
 		result := <-finished
 		round.results[slices.Index(servers, result.server)] = result
 		if err := i.installResult(result); err != nil {
 			return round, err
-		}
-		if !isPublished && round.requireCurrentState() == nil {
-			if err := i.publishRevocations(); err != nil {
-				return round, err
-			}
-			isPublished = true
 		}
 		if i.isRoundOutdated(round, offered) || checkRound(round) == nil {
 			break
@@ -279,7 +263,6 @@ func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coo
 		return exchangeResult{server: server, err: err, stateErr: err}
 	}
 	result := exchangeResult{server: server, signedMap: reply.Control.SignedMap, revocations: revocations, err: err}
-	result.supportsCompression = cluster.CanMergeRevocations(reply)
 	if offered == nil && reply.Map.Epoch == mapID.Epoch && reply.Map != mapID { // A fork must not block a revocation.
 		result.err = cluster.ErrFork
 	}
@@ -293,7 +276,7 @@ func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coo
 	return result
 }
 
-// installResult leaves the local list as one signed document, which hosts of release 0.3.0 accept too.
+// installResult leaves the local list as one signed document, because a host merges only a limited number of documents.
 func (i *Issuer) installResult(result exchangeResult) error {
 	if result.signedMap != nil {
 		_, _ = i.store.InstallMap(result.signedMap) // A forged map must not block a revocation.
@@ -305,5 +288,6 @@ func (i *Issuer) installResult(result exchangeResult) error {
 	if _, err := i.store.InstallRevocations(result.revocations.Signed()); err != nil {
 		return err
 	}
-	return i.store.StageRevocations(result.revocations.Serials, result.revocations.Sites, i.authority.Key())
+	_, err := i.store.PublishRevocations(result.revocations.Serials, result.revocations.Sites, i.authority.Key())
+	return err
 }

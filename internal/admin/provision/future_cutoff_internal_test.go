@@ -39,7 +39,7 @@ func TestRevocationFollowsTheCutoffsOfLateAnswers(t *testing.T) {
 				coverage++
 				cutoff := sent.GetLatestCutoff().Add(step)
 				postdated.PostdatedTo = cutoff.Add(time.Second)
-				f.check(f.store.StageRevocations([]string{cluster.NewIDEntry(postdated.ID, cutoff)}, nil, f.authority.Key()))
+				f.publishEntries([]string{cluster.NewIDEntry(postdated.ID, cutoff)})
 			}
 			return RevocationReport{}, coverage, nil
 		})
@@ -67,19 +67,17 @@ func TestRestoredDirectoryRevokesACertificateOfAFastClock(t *testing.T) {
 	})
 }
 
-// An agent of release 0.3.0 passes a list on only if its version is higher.
-func TestPreviousReleaseSpreadsTheSecondRevocationOfAnOutage(t *testing.T) {
-	knownbug.ExpectFailure(t, "keys6-5", "the list that revokes gateway has version", func(t *testing.T) {
-		f := openPreviousDirectory(t)
-		for _, id := range []string{"client", "gateway"} {
-			previous := f.store.Revocations().Version
-			_, err := f.revokeLocally(Selection{IDs: []string{id}})
-			f.check(err)
-			if version := f.store.Revocations().Version; version <= previous {
-				t.Errorf("the list that revokes %s has version %d, expected more than %d", id, version, previous)
-			}
+// An agent passes a list on only if its version is higher.
+func TestEachRevocationOfAnOutageRaisesTheVersion(t *testing.T) {
+	f := openPreviousDirectory(t)
+	for _, id := range []string{"client", "gateway"} {
+		previous := f.store.Revocations().Version
+		_, err := f.revokeLocally(Selection{IDs: []string{id}})
+		f.check(err)
+		if version := f.store.Revocations().Version; version <= previous {
+			t.Errorf("the list that revokes %s has version %d, expected more than %d", id, version, previous)
 		}
-	})
+	}
 }
 
 func TestPreviousReleaseSeesNoFutureCutoffOfAnotherSite(t *testing.T) {
@@ -91,19 +89,5 @@ func TestPreviousReleaseSeesNoFutureCutoffOfAnotherSite(t *testing.T) {
 	issued.PostdatedTo = time.Time{}
 	if entry := f.store.Revocations().Sites[1]; issued.IsRevoked || !issued.IssuedAt().After(entry.IssuedBefore) {
 		t.Errorf("entry %+v covers the later certificate %+v", entry, issued.Identity)
-	}
-}
-
-func TestStagedListsExceedThePublishedVersionByOne(t *testing.T) {
-	f := openPreviousDirectory(t)
-	for range 2 { // The first published list is that of release 0.3.0.
-		expected := f.store.Revocations().Version + 1
-		for _, id := range []string{"client", "gateway"} {
-			_, err := f.revokeLocally(Selection{IDs: []string{id}})
-			if actual := f.store.Revocations().Version; err != nil || actual != expected {
-				t.Errorf("the version is %d with error %v, expected %d", actual, err, expected)
-			}
-		}
-		f.check(f.publishRevocations())
 	}
 }

@@ -27,8 +27,6 @@ const (
 type Issuer struct {
 	// AllowsUnlistedSite permits certificates for a site that has no server, such as a clinic with only workstations.
 	AllowsUnlistedSite bool
-	// CompressesList makes Revoke add cluster.CompressionEntry, which cannot be undone.
-	CompressesList bool
 
 	authority *pki.Authority
 	store     *cluster.Store

@@ -44,7 +44,7 @@ func (i *Issuer) exchangeLists(ctx context.Context, exchange exchangeFunc, statu
 	if offered == nil || base != nil && base.GetVersion() == offered.GetVersion() {
 		return i.fetchList(exchange, nil, base)
 	}
-	if base != nil && cluster.CanMergeRevocations(status) {
+	if base != nil {
 		if delta, err := offered.SignDelta(base, i.authority.Key()); err == nil && len(delta) < len(offered.Signed()) {
 			if reply, list, err := i.fetchList(exchange, delta, offered); err == nil && offered.CountMissing(list) == 0 {
 				return reply, list, nil

@@ -46,13 +46,13 @@ func (s *listServer) runExchange(f fixture, offered *cluster.Revocations) *clust
 }
 
 func (f fixture) publishEntries(entries []string) *cluster.Revocations {
-	f.check(f.store.StageRevocations(entries, nil, f.authority.Key()))
-	f.check(f.publishRevocations())
+	_, err := f.store.PublishRevocations(entries, nil, f.authority.Key())
+	f.check(err)
 	return f.store.Revocations()
 }
 
 func TestExchangeTransfersOnlyNewEntries(t *testing.T) {
-	for _, marker := range []string{cluster.MarkerEntry, cluster.CompressionEntry} {
+	for _, marker := range []string{"id/-/1", "format/compressed"} { // Stored lists have these entries.
 		f := newFixture(t)
 		server := listServer{list: f.publishEntries(append(newHostEntries(0, 1000, true), marker))}
 		f.cacheList(server.list)

@@ -1,8 +1,6 @@
 package provision
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -18,22 +16,18 @@ const (
 	cutoffReserveBytes = 64 << 10
 )
 
-// stageEntries adds the entries that revoke selection, whose known certificates are selected.
-func (i *Issuer) stageEntries(selection Selection, selected []Certificate) error {
+// signEntries adds the entries that revoke selection, whose known certificates are selected.
+func (i *Issuer) signEntries(selection Selection, selected []Certificate) error {
 	list := i.store.Revocations()
 	// A certificate may be postdated past the cutoff of its ID or of its site.
 	cutoff := getTimeAfter(list.GetLatestCutoff())
 	serials, sites := newCutoffEntries(selection, cutoff)
-	isCompressed := i.CompressesList || list.HasCompressionEntry()
-	if isCompressed {
-		serials = append(serials, cluster.CompressionEntry)
-	}
 	var coveredEntries []string // of the certificates that every host refuses without them
 	for _, certificate := range selected {
-		entries := []string{cluster.NewKeyEntry(certificate.KeyHash), certificate.Serial} // Hosts and cookies of release 0.3.0 know no key hash.
+		entries := []string{cluster.NewKeyEntry(certificate.KeyHash), certificate.Serial} // A saved cookie may lack the key hash.
 		issuedAt := certificate.IssuedAt()
 		hasCutoff := selection.coversHost(certificate.ID, certificate.Site) && !issuedAt.After(cutoff) || !issuedAt.After(list.GetCutoff(certificate.Identity))
-		if isCompressed && hasCutoff {
+		if hasCutoff {
 			entries = entries[:1]
 		}
 		if hasCutoff && issuedAt.Before(time.Now()) || list.IsRevoked(pki.Identity{Serial: certificate.Serial}) {
@@ -51,15 +45,11 @@ func (i *Issuer) stageEntries(selection Selection, selected []Certificate) error
 	case err == nil:
 		serials = allEntries
 	case hasOnlySites: // Issue still refuses the omitted keys, because their certificates are revoked.
-	case errors.Is(err, cluster.ErrListFull) && !isCompressed:
-		return fmt.Errorf("%w; once no host runs release 0.3.0, repeat the command with --compress-list", err)
 	default:
 		return err
 	}
-	if len(serials) == 0 {
-		serials = []string{cluster.MarkerEntry}
-	}
-	return i.store.StageRevocations(serials, sites, i.authority.Key())
+	_, err := i.store.PublishRevocations(serials, sites, i.authority.Key())
+	return err
 }
 
 // newCutoffEntries returns the entries for the IDs and the sites of selection.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,18 +25,24 @@ func newHostEntries(firstIndex, endIndex int, hasSerials bool) (entries []string
 	return entries
 }
 
+// fillList leaves a little under freeBytes of the list's capacity. The entries of sites are not compressed.
+func (f fixture) fillList(freeBytes int) {
+	filler := cluster.SiteRevocation{Site: strings.Repeat("x", cluster.MaxRevocationsBytes-freeBytes)}
+	_, err := f.store.PublishRevocations(nil, []cluster.SiteRevocation{filler}, f.authority.Key())
+	f.check(err)
+}
+
 func TestFullListStillRevokesSites(t *testing.T) {
 	t.Parallel()
-	const hostBytes = 89
-	for _, freeBytes := range []int{siteReserveBytes, 1000} {
+	for _, freeBytes := range []int{siteReserveBytes, 2000} {
 		f := newFixture(t)
 		var issued Certificate
 		for index := range 20 {
 			issued = f.issueWithNewKey(pki.Identity{ID: fmt.Sprint("ward-", index), Site: "site-2", Role: pki.RoleClient})
 		}
-		f.check(f.store.StageRevocations(newHostEntries(0, (cluster.MaxDocumentBytes-freeBytes)/hostBytes, true), nil, f.authority.Key()))
+		f.fillList(freeBytes)
 		_, err := f.revokeLocally(Selection{IDs: []string{"gateway"}})
-		f.expectError(err, "--compress-list")
+		f.expectError(err, cluster.ErrListFull.Error())
 		_, err = f.revokeLocally(Selection{Sites: []string{issued.Site}})
 		f.check(err)
 		list := f.store.Revocations()
@@ -54,11 +61,9 @@ func TestCompressedListHoldsThreeFleets(t *testing.T) {
 	first := f.issueWithNewKey(pki.Identity{ID: "first", Site: "site-2", Role: pki.RoleClient})
 	last := f.issueWithNewKey(pki.Identity{ID: "last", Site: "site-2", Role: pki.RoleClient})
 	plain := f.publishEntries(newHostEntries(0, plainHostCount, true))
-	f.CompressesList = true
 	_, err := f.revokeLocally(Selection{IDs: []string{first.ID}})
 	f.check(err)
-	f.CompressesList = false
-	f.check(f.store.StageRevocations(newHostEntries(plainHostCount, hostCount, false), nil, f.authority.Key()))
+	f.publishEntries(newHostEntries(plainHostCount, hostCount, false))
 	_, err = f.revokeLocally(Selection{Serials: []string{last.Serial}})
 	f.check(err)
 	list := f.store.Revocations()
@@ -73,17 +78,4 @@ func TestCompressedListHoldsThreeFleets(t *testing.T) {
 			t.Errorf("the list spares the key or a cookie of %s", certificate.ID)
 		}
 	}
-}
-
-func TestCompressionIsRefusedBesideThePreviousRelease(t *testing.T) {
-	round := exchangeRound{results: []exchangeResult{
-		{server: cluster.Server{ID: "upgraded", Site: "site-1"}, supportsCompression: true},
-		{server: cluster.Server{ID: "silent", Site: "site-2"}, err: errNoReply},
-		{server: cluster.Server{ID: "previous", Site: "site-3"}},
-	}}
-	f := newFixture(t)
-	f.expectError(round.requireCompressionSupport(Selection{IDs: []string{"gateway", "silent"}}), "previous: the server runs release 0.3.0")
-	f.expectError(round.requireCompressionSupport(Selection{IDs: []string{"gateway", "previous"}}), "silent: no reply")
-	f.check(round.requireCompressionSupport(Selection{IDs: []string{"gateway", "previous", "silent"}}))
-	f.check(round.requireCompressionSupport(Selection{Sites: []string{"site-2", "site-3"}}))
 }

@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/repair/remote"
 )
@@ -69,23 +67,17 @@ func (i *Issuer) RevokeSite(ctx context.Context, site string, timeout time.Durat
 
 // Revoke revokes the selected certificates and all others with the same keys. It persists the list
 // and then sends it to all servers, for up to timeout. That excludes the reading of the issued certificates, which can take seconds.
-// A conversion to the compressed form first waits up to timeout for checkCompressionSupport.
 func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.Duration) (RevocationReport, error) {
-	credentials, client, err := i.connect(ctx)
+	_, client, err := i.connect(ctx)
 	if err != nil {
 		return RevocationReport{}, err
 	}
 	defer client.Close()
 
-	// A staged list replaces no other, so the revocation need not wait for any answer.
+	// No list replaces another, so the revocation need not wait for any answer.
 	pulled, err := i.pullState(ctx, client, min(pullTimeout, timeout/4))
 	if err != nil {
 		return RevocationReport{}, err
-	}
-	if i.CompressesList && !i.store.Revocations().HasCompressionEntry() {
-		if err := i.checkCompressionSupport(ctx, credentials, client, selection, timeout); err != nil {
-			return RevocationReport{}, err
-		}
 	}
 	report, err := i.signAndSend(selection, pulled.getCoverage(), func() (RevocationReport, listCoverage, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -98,43 +90,6 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.D
 	return report, err
 }
 
-// checkCompressionSupport fails unless every server and repair agent shows within timeout that it can read a compressed list.
-// A host of release 0.3.0 would accept no later revocation. The hosts of selection are exempt, so that a liar or a dead host cannot block the conversion.
-func (i *Issuer) checkCompressionSupport(ctx context.Context, credentials *pki.Credentials, client *coordinator.Coordinator, selection Selection, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	round, err := i.exchangeWithAll(ctx, client, false, func(round exchangeRound) error { return round.requireCompressionSupport(selection) })
-	if err != nil {
-		return err
-	}
-	if err = round.requireCompressionSupport(selection); err == nil {
-		err = forEachHost(i.admin.RepairAgents, func(_ int, agent cluster.Server) error {
-			if selection.coversHost(agent.ID, agent.Site) {
-				return nil
-			}
-			// An agent of release 0.3.0 responds with HTTP status 404.
-			_, err := coordinator.CallAgent(ctx, coordinator.Options{Credentials: credentials, Store: i.store}, agent, http.MethodGet, coordinator.ConfirmationPath, nil)
-			return err
-		})
-	}
-	if err != nil {
-		return fmt.Errorf("nothing was revoked, because these hosts did not show within %v that they run a release after 0.3.0; "+
-			"upgrade or start them, raise --timeout, add their IDs to revoke them too, or omit --compress-list:\n%s", timeout, err.Error())
-	}
-	return nil
-}
-
-// requireCompressionSupport names the servers outside selection that have not shown that they can read a compressed list.
-func (r exchangeRound) requireCompressionSupport(selection Selection) error {
-	var failures []error
-	for _, result := range r.results {
-		if !result.supportsCompression && !selection.coversHost(result.server.ID, result.server.Site) {
-			failures = append(failures, fmt.Errorf("%s: %w", result.server.ID, cmp.Or(result.err, errPreviousRelease)))
-		}
-	}
-	return joinHostFailures(failures)
-}
-
 // signAndSend revokes selection and calls send. A selected certificate may be postdated past a cutoff that only the servers have.
 // So it starts again if send raises the coverage, unless a quorum had already shown every entry. That happens at most twice.
 func (i *Issuer) signAndSend(selection Selection, coverage listCoverage, send func() (RevocationReport, listCoverage, error)) (RevocationReport, error) {
@@ -145,9 +100,9 @@ func (i *Issuer) signAndSend(selection Selection, coverage listCoverage, send fu
 			return RevocationReport{}, err
 		}
 		allRevoked = append(allRevoked, revoked...)
-		staged := i.store.Revocations()
+		signed := i.store.Revocations()
 		report, nextCoverage, err := send()
-		if err != nil || nextCoverage <= coverage || coverage == coverageQuorum && i.store.Revocations().CountMissing(staged) == 0 {
+		if err != nil || nextCoverage <= coverage || coverage == coverageQuorum && i.store.Revocations().CountMissing(signed) == 0 {
 			report.Revoked, report.signedAfter = allRevoked, coverage
 			return report, err
 		}
@@ -189,7 +144,7 @@ func (i *Issuer) isLocalHost(identity pki.Identity) bool {
 		slices.ContainsFunc(i.admin.RepairAgents, func(agent cluster.Server) bool { return agent.ID == identity.ID && isLoopbackAddress(agent.Address) })
 }
 
-// revokeLocally is Revoke without contact to any server, and only stages the list. It returns the newly revoked certificates.
+// revokeLocally is Revoke without contact to any server. It returns the newly revoked certificates.
 // This directory may lack some certificates, so it always lists the selected keys, IDs and sites themselves.
 func (i *Issuer) revokeLocally(selection Selection) ([]Certificate, error) {
 	selected, err := i.selectCertificates(selection)
@@ -203,7 +158,7 @@ func (i *Issuer) revokeLocally(selection Selection) ([]Certificate, error) {
 			revoked = append(revoked, certificate)
 		}
 	}
-	return revoked, i.stageEntries(selection, selected)
+	return revoked, i.signEntries(selection, selected)
 }
 
 // selectCertificates fails if an element of selection matches no certificate, server or revoked site, which is probably a typing error.

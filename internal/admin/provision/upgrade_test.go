@@ -31,8 +31,6 @@ func TestAdminDirectoryOfThePreviousReleaseWorks(t *testing.T) {
 	previous := f.store.Revocations()
 	_, err := f.revokeLocally(Selection{IDs: []string{"gateway"}})
 	f.check(err)
-	f.check(f.publishRevocations())
-	// A host of release 0.3.0 accepts only one document with a higher version.
 	if current := f.store.Revocations(); !current.IsSingleDocument() || current.Version <= previous.Version {
 		t.Errorf("the list is %s, expected one document with a version above %d", current.Signed(), previous.Version)
 	}

@@ -135,9 +135,6 @@ func (s *Server) setStatus(reply *wire.Reply, expectedMap wire.MapID) {
 
 // formatRelease escapes control characters, because a lying server chooses the text.
 func formatRelease(release string) string {
-	if release == "" {
-		return "0.2.0" // the only release that answers and does not name itself
-	}
 	quoted := strconv.QuoteToASCII(release)
 	return quoted[1 : len(quoted)-1]
 }

@@ -209,7 +209,7 @@ func TestRecoverIsSuggestedOnlyWhereItCanHelp(t *testing.T) {
 }
 
 func TestReleaseIsShownAsText(t *testing.T) {
-	for release, expected := range map[string]string{"": "0.2.0", "0.3.1": "0.3.1", "1\n\x1b[2J": `1\n\x1b[2J`} {
+	for release, expected := range map[string]string{"0.3.1": "0.3.1", "1\n\x1b[2J": `1\n\x1b[2J`} {
 		if text := writeReport(t, wire.ServerStatus{Release: release}); strings.Count(text, " "+expected+" ") != 10 {
 			t.Errorf("release %q is not shown as %s:\n%s", release, expected, text)
 		}

@@ -4,11 +4,6 @@ package mutation
 func init() {
 	addMutations([]Mutation{
 		{
-			Name: "skip-ack-window-in-agent", File: "internal/repair/catchup.go",
-			Old: "= quorum.AckWindow + quorum.AckWindow/10", New: "= quorum.AckWindow / 1000",
-			Test: "TestAcknowledgementOfALegacyServerExpires",
-		},
-		{
 			Name: "catch-up-active-sources", File: "internal/repair/sources.go",
 			Old: "HasEnoughSources(t.activeCount, t.recoveringCount)", New: "HasEnoughSources(t.activeCount+1, t.recoveringCount-1)",
 			Test: "TestRestoredServerIsNotTheFifthSourceOfAWipedOne",

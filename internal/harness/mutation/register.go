@@ -18,11 +18,6 @@ func init() {
 			Old: "claimants.Len() >= e.thresholds.Vouch", New: "claimants.Len() >= e.thresholds.Vouch-1",
 		},
 		{
-			Name: "skip-ack-window-in-client", File: "internal/protocol/register/inspections.go",
-			Old: "< quorum.AckWindow", New: "< 1000*quorum.AckWindow",
-			Test: "TestAcknowledgementOfALegacyServerExpires",
-		},
-		{
 			Name: "catch-up-read-recovering-sources", File: "internal/protocol/register/sources.go",
 			Old: "thresholds.GetRecoveryExclusion()", New: "thresholds.Exclusion",
 		},

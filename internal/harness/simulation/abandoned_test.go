@@ -86,14 +86,11 @@ func TestDelayedRemoveTakesEffectIfNothingCancelsIt(t *testing.T) {
 }
 
 func TestWriteThatAReaderCompletedSurvivesDelayedRemoves(t *testing.T) {
-	runWithBothReleases(t, func(t *testing.T, prepare func(*simulation)) {
-		s := newRemovalScript(t)
-		prepare(s.simulation)
-		s.completeByRead()
-		s.requireRemovesHaveNoEffect()
-		s.startLying(imitateOldest, imitateOldest)
-		s.requireRead(s.abandoned)
-	})
+	s := newRemovalScript(t)
+	s.completeByRead()
+	s.requireRemovesHaveNoEffect()
+	s.startLying(imitateOldest, imitateOldest)
+	s.requireRead(s.abandoned)
 }
 
 func TestDuplicateMarkDoesNotReviveACanceledRemove(t *testing.T) {
@@ -152,44 +149,38 @@ func (s *script) startStalledWrite() (*execution, *linkRule) {
 }
 
 func TestSlowWriterCountsNoMarkedCopy(t *testing.T) {
-	runWithBothReleases(t, func(t *testing.T, prepare func(*simulation)) {
-		s := newScript(t)
-		prepare(s.simulation)
-		write, stores := s.startStalledWrite()
-		agent := s.startRemovingAgent()
-		removes := s.interruptLink(holdMessage, link{from: agent, kinds: []wire.Kind{wire.KindRemove}})
-		s.waitUntil("the agent has sent a Remove", func() bool { return len(removes.held) > 0 })
-		s.interruptLink(refuseMessage, link{from: agent, kinds: []wire.Kind{wire.KindStore}}) // Its repair would clear the marks.
-		s.removeRule(stores)
-		version := s.waitForResult(write)
-		s.removeRule(removes)
-		s.runFor(time.Second)
-		s.startLying(imitateOldest, imitateOldest)
-		s.requireRead(version)
-	})
+	s := newScript(t)
+	write, stores := s.startStalledWrite()
+	agent := s.startRemovingAgent()
+	removes := s.interruptLink(holdMessage, link{from: agent, kinds: []wire.Kind{wire.KindRemove}})
+	s.waitUntil("the agent has sent a Remove", func() bool { return len(removes.held) > 0 })
+	s.interruptLink(refuseMessage, link{from: agent, kinds: []wire.Kind{wire.KindStore}}) // Its repair would clear the marks.
+	s.removeRule(stores)
+	version := s.waitForResult(write)
+	s.removeRule(removes)
+	s.runFor(time.Second)
+	s.startLying(imitateOldest, imitateOldest)
+	s.requireRead(version)
 }
 
 func TestWriteThatCompletesJustAfterTheMarkIsNotRemoved(t *testing.T) {
-	runWithBothReleases(t, func(t *testing.T, prepare func(*simulation)) {
-		for name, interfere := range map[string]func(*script){
-			"liars and lagging servers exclude it": func(*script) {},
-			"so does a wiped server":               func(s *script) { s.dropStores(s.holders[2]); wipeDisks(s.holders[2]) },
-		} {
-			t.Run(name, func(t *testing.T) {
-				s := newScript(t)
-				prepare(s.simulation)
-				write, stores := s.startStalledWrite()
-				marks := s.collectReplies(s.holders[0], wire.KindMark)
-				s.interruptLink(refuseMessage, link{from: s.startRemovingAgent(), kinds: []wire.Kind{wire.KindStore}})
-				s.waitUntil("the write is marked", func() bool { return len(*marks) > 0 })
-				s.require(s.now < quorum.AckWindow, "the mark came after %v, expected the acknowledgements to be valid still", s.now)
-				s.removeRule(stores)
-				s.waitForResult(write)
-				interfere(s)
-				s.requireNever("the write was removed", func() bool { return s.counts[CountRemovedVersions] > 0 })
-			})
-		}
-	})
+	for name, interfere := range map[string]func(*script){
+		"liars and lagging servers exclude it": func(*script) {},
+		"so does a wiped server":               func(s *script) { s.dropStores(s.holders[2]); wipeDisks(s.holders[2]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			write, stores := s.startStalledWrite()
+			marks := s.collectReplies(s.holders[0], wire.KindMark)
+			s.interruptLink(refuseMessage, link{from: s.startRemovingAgent(), kinds: []wire.Kind{wire.KindStore}})
+			s.waitUntil("the write is marked", func() bool { return len(*marks) > 0 })
+			s.require(s.now < quorum.AckWindow, "the mark came after %v, expected the acknowledgements to be valid still", s.now)
+			s.removeRule(stores)
+			s.waitForResult(write)
+			interfere(s)
+			s.requireNever("the write was removed", func() bool { return s.counts[CountRemovedVersions] > 0 })
+		})
+	}
 }
 
 func TestRemovedWriteReplacesNoConditionalWrite(t *testing.T) {

@@ -84,9 +84,6 @@ func (a *adversary) handleCall(c *call) {
 		reply = a.imitateReply(c, selected)
 	}
 	reply.Kind, reply.ID, reply.State, reply.Marked = request.Kind, request.ID, wire.StateActive, 0
-	if request.Kind == wire.KindExchange && s.seed%3 != 0 { // Otherwise it claims release 0.3.0, so a lossy recover must ignore it.
-		reply.State = wire.StateRecovering
-	}
 	if request.AsksInspections && a.inventsInspections { // Such a reply never counts, and asks for a new acknowledgement window.
 		reply.LatestInspection, reply.MissedByNumber = wire.Inspection{OpeningID: 1, Number: uint64(s.now)}, math.MaxUint64
 	} else {

@@ -30,15 +30,6 @@ func TestSettleFinishesAtALongRoundTrip(t *testing.T) {
 	s.requireRead(s.getLastWrite())
 }
 
-func TestSettleCountsNoLegacyServerAtALongRoundTrip(t *testing.T) {
-	s := newUndecidedScript(t)
-	s.omitInspections()
-	s.delayAdminReplies(2100 * time.Millisecond)
-	settle := s.startSettle(chooseLowest, s.record.id)
-	s.runUntil(3*time.Minute, func() bool { return settle.isDone })
-	s.require(s.waitForCommand(settle) != nil, "settle succeeded with an expired confirmation")
-}
-
 func TestRecoverFinishesAtALongRoundTrip(t *testing.T) {
 	s := newScriptWithTopology(t, topology{faults: 2, groupSize: 10, serverCount: 10, partitionCount: 8})
 	s.interruptLink(dropMessage, link{kinds: []wire.Kind{wire.KindCommit}})

@@ -147,18 +147,9 @@ func TestServerWithLostDiskDoesNotVote(t *testing.T) {
 }
 
 func TestAcknowledgementFromBeforeALostDiskDoesNotCompleteAWrite(t *testing.T) {
-	loseAcknowledgedCopy(t, func(*simulation) {})
-}
-
-func TestAcknowledgementOfALegacyServerExpires(t *testing.T) {
-	loseAcknowledgedCopy(t, (*simulation).omitInspections)
-}
-
-func loseAcknowledgedCopy(t *testing.T, prepare func(*simulation)) {
 	for name, loseDisk := range diskLosses {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t)
-			prepare(s.simulation)
 			s.writeToAll()
 			s.startLying(imitateOldest, imitateOldest)
 			agent, lost, seventh := s.startDefaultAgent(), s.holders[0], s.holders[4]

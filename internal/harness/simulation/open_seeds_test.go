@@ -16,8 +16,6 @@ func TestKnownFailingSeeds(t *testing.T) {
 		{"simulator-35", "no progress", 131528707, false},
 		{"simulator-35", "no progress", 152791169, true},
 		{"simulator-38", "no progress", 152330527, true},
-		{"simulator-38", "no progress", 154088375, false},
-		{"simulator-39", "no progress", 154036112, false},
 	} {
 		t.Run(test.bugID, func(t *testing.T) {
 			knownbug.ExpectFailure(t, test.bugID, test.symptom, func(t *testing.T) {

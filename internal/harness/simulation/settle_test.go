@@ -117,12 +117,6 @@ func TestSettleCountsNoConfirmationFromBeforeALostDisk(t *testing.T) {
 	newUndecidedScript(t).loseDiskDuringSettle(0)
 }
 
-func TestSettleCountsNoExpiredConfirmationOfALegacyServer(t *testing.T) {
-	s := newUndecidedScript(t)
-	s.omitInspections()
-	s.loseDiskDuringSettle(0)
-}
-
 func TestSettleWithAStoppedClockCountsNoLostCopy(t *testing.T) {
 	s := newUndecidedScript(t)
 	// An agent would complete the write during the pause.

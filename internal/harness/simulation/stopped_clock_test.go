@@ -113,12 +113,6 @@ func TestInspectionsCostAWriteAtMostOneRound(t *testing.T) {
 	requireRounds(3)
 }
 
-// runWithBothReleases also covers the rules that only servers without inspections need. run passes its simulation to prepare.
-func runWithBothReleases(t *testing.T, run func(t *testing.T, prepare func(*simulation))) {
-	t.Run("current", func(t *testing.T) { run(t, func(*simulation) {}) })
-	t.Run("legacy", func(t *testing.T) { run(t, (*simulation).omitInspections) })
-}
-
 // A server that has restarted between two confirmations may have run under the old map meanwhile.
 func TestFenceCountsNoServerThatRestartsBetweenItsConfirmations(t *testing.T) {
 	s := newScript(t)
@@ -141,30 +135,21 @@ func TestFenceCountsNoServerThatRestartsBetweenItsConfirmations(t *testing.T) {
 	s.require(!isFenced(), "a server that restarted after each reply completed the fence")
 }
 
-// omitInspections gives every server the replies of release 0.3.0.
-func (s *simulation) omitInspections() {
-	for _, server := range s.servers {
-		server.omitsInspections = true
-	}
-}
-
-func TestCookieOfAnEarlierRevisionGetsInspections(t *testing.T) {
+// The server that issued such a cookie may report no inspections, and a datagram would not show that.
+func TestCookieOfAnUnsupportedRevisionIsDiscarded(t *testing.T) {
 	s := newWorkstationScript(t, groupTopology)
 	w := s.replaceWorkstation()
 	w.loadCookies(1000 * time.Hour)
 	saved := w.client.ExportRoutes()
+	for _, route := range saved[1:] {
+		route.Grant.Revision = wire.OldestRevision - 1
+	}
+	w = s.replaceWorkstation()
 	for _, route := range saved {
-		route.Grant.Revision = 3
+		route.Grant.ClientSerial = w.client.GetIdentity().Serial
 	}
 	w.client.LoadRoutes(saved)
-	askingCount := 0
-	s.interceptMessage = func(m message) {
-		if m.reply == nil && m.request.Kind == wire.KindStore && m.request.AsksInspections {
-			askingCount++
-		}
-	}
-	write := w.newWrite(s.records[0], 0).start(operationTimeout)
-	if !s.runUntil(operationTimeout, write.hasSucceeded) || askingCount < s.thresholds.WriteQuorum {
-		t.Errorf("the write returned %v after %d Stores that ask for inspections, expected a write quorum of them", write.err, askingCount)
+	if count := len(w.client.ExportRoutes()); count != 1 {
+		t.Errorf("the client kept %d of %d cookies, expected only the one of a supported revision", count, len(saved))
 	}
 }

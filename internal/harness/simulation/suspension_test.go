@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -192,11 +193,12 @@ func TestSettleWritesNothingUnlessAWriteQuorumEnforcesTheSuspension(t *testing.T
 	s := newUndecidedScript(t)
 	s.interceptMessage = func(m message) {
 		if m.server == s.holders[0] && m.reply != nil && m.reply.Kind == wire.KindExchange {
-			m.reply.State = wire.StateActive // as in release 0.3.0
+			m.reply.Map = s.initialMap.ID()
 		}
 	}
 	err := s.waitForCommand(s.startSettle(chooseLowest, s.record.id))
-	s.require(err != nil && s.counts[CountSettled] == 0 && !s.isSuspended(), "settle returned %v, expected an error, no write and no suspension", err)
+	s.require(err != nil && strings.Contains(err.Error(), "did not confirm the suspension"), "settle returned %v", err)
+	s.require(s.counts[CountSettled] == 0, "settle wrote a record whose suspension no write quorum has confirmed")
 }
 
 func TestSettleEndsOnlyItsOwnSuspension(t *testing.T) {

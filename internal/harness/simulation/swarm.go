@@ -48,7 +48,6 @@ func (s *simulation) drawRun() *run {
 	s.settings, s.handleRefusedMap = s.drawSettings(), r.emptyRefusingServer
 	s.createCluster(s.drawTopology(), drawElement(s.random, 1, 1, 1, 2, 3))
 	s.drawAdversary()
-	r.selectLegacyServers()
 	r.drawTransport()
 	r.maxLostDiskCount = s.thresholds.GroupSize - s.thresholds.WriteQuorum
 	correct := slices.DeleteFunc(s.getMembers(s.initialMap, s.records[0].id), func(member *server) bool { return member.isByzantine })

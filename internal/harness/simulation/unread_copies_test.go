@@ -261,19 +261,6 @@ func TestChangeActivatesNoUnreadCopy(t *testing.T) {
 	s.require(returned[0].getPartitionState(0) == wire.StateIncomplete, "the catch-up of a membership change has activated the partition")
 }
 
-func TestLossyRecoveryRefusesAMemberOfThePreviousRelease(t *testing.T) {
-	s, _ := newDetachedDisksScript(t)
-	s.interceptMessage = func(m message) {
-		if m.server == s.servers[0] && m.reply != nil && m.reply.Kind == wire.KindExchange {
-			m.reply.State = wire.StateActive // as in release 0.3.0
-		}
-	}
-	_, err := s.runRecover(repair.RecoverOptions{AllowsMissingRecords: true})
-	s.require(err != nil && s.adminStore.Map().Recovery.RecoveredEpoch == 0, "recover returned %v, expected an error and no generation", err)
-	_, err = s.runRecover(repair.RecoverOptions{AllowsMissingRecords: true, IgnoredIDs: []string{s.servers[0].ID}})
-	s.require(err == nil, "recover failed: %v", err)
-}
-
 func TestNewBundleKeepsUnreadCopies(t *testing.T) {
 	for name, isLate := range map[string]bool{"during the suspension": false, "after the suspension": true} {
 		t.Run(name, func(t *testing.T) {

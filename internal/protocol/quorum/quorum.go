@@ -11,8 +11,8 @@ import (
 // MaxGroupSize is the number of members that a Set can hold.
 const MaxGroupSize = 64
 
-// AckWindow is how long after a request was sent its reply still proves that a server which reports no
-// inspections holds a version. Catch-up waits longer than this, so an acknowledgement from before
+// AckWindow is how long after a request was sent its reply still proves that a server holds a version,
+// unless the round trip is long. Catch-up waits longer than this, so an acknowledgement from before
 // a restart cannot complete a write that the catch-up missed.
 const AckWindow = 2 * time.Second
 

@@ -22,9 +22,8 @@ type memberInspections struct{ beforeWindow, latest wire.Inspection }
 
 // ackWindow describes the replies to the requests since evidence.ackWindowStart.
 type ackWindow struct {
-	heard      quorum.Set // members that have sent one
-	inspected  quorum.Set // those whose last one showed a new inspection
-	isExtended bool       // see expireAcknowledgements
+	heard     quorum.Set // members that have sent one
+	inspected quorum.Set // those whose last one showed a new inspection
 }
 
 // inspectionState is the part of an operation that this file maintains.
@@ -32,7 +31,6 @@ type inspectionState struct {
 	inspections      []memberInspections // by member
 	window           ackWindow
 	restarters       quorum.Set    // see restartInspectedWindow
-	legacy           quorum.Set    // members that report no inspections, as before wire revision 4
 	reporting        quorum.Set    // members that have reported an inspection to this operation, and not failed since
 	longestRoundTrip time.Duration // of a request that transfers little
 }
@@ -56,15 +54,13 @@ func (o *operation) recordInspections(request *sentRequest, reply *wire.Reply) {
 			o.group.Inspections.SetInspection(member, latest)
 		}
 	}
-	if reply.LatestInspection.OpeningID == 0 {
-		o.legacy.Add(member)
-	} else {
+	if reply.LatestInspection.OpeningID != 0 {
 		o.reporting.Add(member)
 	}
 	if len(reply.Value) == 0 && (request.kind != wire.KindStore || len(request.target.value) <= maxUnlimitedValueBytes) {
 		o.longestRoundTrip = max(o.longestRoundTrip, o.now-request.sentAt)
 	}
-	request.isInspected = reply.IsInspectedAfter(known.beforeWindow) || o.window.isExtended && o.legacy.Contains(member)
+	request.isInspected = reply.IsInspectedAfter(known.beforeWindow)
 	if request.windowNumber != o.windowNumber {
 		return
 	}
@@ -111,19 +107,14 @@ func (r *Read) prepareWriteBackWindow() {
 	}
 }
 
-// expireAcknowledgements starts a new window if the current one has ended. A window outlasts
-// quorum.AckWindow only at a long round trip, and then without the members that report no inspections.
-// A pause looks like a long round trip, so a write quorum of the others must be answering.
+// expireAcknowledgements starts a new window if the current one has ended. A window outlasts quorum.AckWindow
+// only at a long round trip. A pause looks like a long round trip, so a write quorum must also be answering.
 func (o *operation) expireAcknowledgements() {
-	age := o.now - o.ackWindowStart
-	switch {
-	case age < quorum.AckWindow:
-	case age < min(2*o.longestRoundTrip, quorum.EvidenceWindow) && (o.reporting&^o.legacy).Len() >= o.thresholds.WriteQuorum:
-		o.window.isExtended = true
-		for _, c := range o.candidates {
-			c.recentHolders &^= o.legacy
-		}
-	default:
+	lifetime := quorum.AckWindow
+	if o.reporting.Len() >= o.thresholds.WriteQuorum {
+		lifetime = max(lifetime, min(2*o.longestRoundTrip, quorum.EvidenceWindow))
+	}
+	if o.now-o.ackWindowStart >= lifetime {
 		o.restarters = 0
 		o.startAckWindow()
 	}

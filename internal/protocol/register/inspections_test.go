@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -53,23 +52,4 @@ func TestLiarRestartsAWindowOnlyOnce(t *testing.T) {
 	f.tick()
 	f.answer(wire.KindFetch, makeInspectedReply(1, 1), 7)
 	f.requireDone(true)
-}
-
-func TestExtendedWindowCountsNoLegacyMember(t *testing.T) {
-	for name, isEarly := range map[string]bool{"early": true, "late": false} {
-		t.Run(name, func(t *testing.T) {
-			f := startInspectedWrite(t, quorum.AckWindow)
-			if isEarly {
-				f.answer(wire.KindStore, wire.Reply{}, 7)
-			}
-			f.now += quorum.AckWindow
-			f.answer(wire.KindStore, makeInspectedReply(1, 1), 0, 1, 2, 3, 4, 5)
-			if !isEarly {
-				f.answer(wire.KindStore, wire.Reply{}, 7)
-			}
-			f.requireDone(false)
-			f.answer(wire.KindStore, makeInspectedReply(1, 1), 6)
-			f.requireDone(true)
-		})
-	}
 }

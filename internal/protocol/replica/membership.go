@@ -24,7 +24,7 @@ func (r *Replica) handleExchange(request *wire.Request, reply *wire.Reply) wire.
 	clusterMap, revocations := r.Map(), r.Revocations()
 	reply.Map = clusterMap.ID()
 	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: revocations.GetVersion()}
-	reply.State = wire.StateRecovering // It shows that this server enforces suspensions, which release 0.3.0 only stores.
+	reply.State = wire.StateRecovering // Revision 4 requires this constant in an Exchange reply.
 	if clusterMap.Epoch > request.Map.Epoch {
 		reply.Control.SignedMap = clusterMap.Signed()
 	}

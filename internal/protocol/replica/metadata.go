@@ -11,15 +11,6 @@ import (
 	"pickett.example/maskstore/internal/storage"
 )
 
-// selectFormatVersion returns 2 if the loss of a field could revive a dropped version, or expose the last copy of one to deletion.
-// The loss of ReadPartitions only requires another recovery. Every catch-up saves BeforeRepair, and agents detect no old disk of release 0.3.0 anyway.
-func (m *metadata) selectFormatVersion() int {
-	if len(m.Discarded)+len(m.DiscardedTails)+len(m.Returned)+len(m.Unreadable) > 0 || m.RecoveryBoundary.Epoch != 0 {
-		return metadataFormatVersion
-	}
-	return 1
-}
-
 // partitionSet has one bit for each partition.
 type partitionSet []byte
 
@@ -36,12 +27,11 @@ func (s partitionSet) contains(index int) bool {
 // encodeMetadata takes the map and the revocations as parameters, because
 // a new one must be durable before it is visible. The caller holds controlMutex.
 func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.Revocations) []byte {
-	newestList, union := revocations.SplitForStorage()
 	state := metadata{
+		FormatVersion:     metadataFormatVersion,
 		ServerID:          r.options.ServerID,
 		SignedMap:         clusterMap.Signed(),
-		SignedRevocations: newestList,
-		RevocationsUnion:  union,
+		SignedRevocations: revocations.Signed(),
 		Complete:          newPartitionSet(len(r.partitions)),
 		DeletedAt:         r.deletedAt,
 		RecoveryBoundary:  encodeBoundary(r.recoveryBoundary),
@@ -80,7 +70,6 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 	if isUnknown := r.opening.BeforeRepair.Length == wire.UnknownLength; isUnknown && awaitsTail || !isUnknown && !r.isFirstPositionReleased {
 		state.BeforeRepair = storedPosition(r.opening.BeforeRepair)
 	}
-	state.FormatVersion = state.selectFormatVersion()
 	encoded, err := json.Marshal(state)
 	if err != nil {
 		panic(err) // every field type is encodable

@@ -7,22 +7,20 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// Release 0.3.0 opens only format 1, and saves it again without the fields that it does not know.
-func TestPreviousReleaseOpensNoMetadataWhoseFieldsItMustKeep(t *testing.T) {
+func TestMetadataSavesTheStateOfARecovery(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		prepare                      func(t *testing.T, f *fixture)
-		hasField                     func(stored metadata) bool
-		expectedFormat, activeFormat int
+		prepare  func(t *testing.T, f *fixture)
+		hasField func(stored metadata) bool
 	}{
 		"RecoveryBoundary": {
 			func(t *testing.T, f *fixture) { f.sendMap(signRecoveredMap(t, f.Map())) },
-			func(stored metadata) bool { return stored.RecoveryBoundary.Epoch != 0 }, 2, 2,
+			func(stored metadata) bool { return stored.RecoveryBoundary.Epoch != 0 },
 		},
 		"Returned": {
 			func(_ *testing.T, f *fixture) {
 				f.call(wire.Request{Kind: wire.KindStatus, Control: &wire.ControlRequest{BootID: f.getBootID()}})
 			},
-			func(stored metadata) bool { return len(stored.Returned) > 0 }, 2, 1,
+			func(stored metadata) bool { return len(stored.Returned) > 0 },
 		},
 		"Unreadable": {
 			func(_ *testing.T, f *fixture) {
@@ -30,14 +28,14 @@ func TestPreviousReleaseOpensNoMetadataWhoseFieldsItMustKeep(t *testing.T) {
 				f.sendRead(pki.RoleRepair, newWrite(0, 1).record)
 				f.getFS().SetUnreadableRange("000000000001.segment", 0, 0)
 			},
-			func(stored metadata) bool { return len(stored.Unreadable) > 0 }, 2, 1,
+			func(stored metadata) bool { return len(stored.Unreadable) > 0 },
 		},
-		"BeforeRepair": { // Every catch-up saves it, so it must permit the rollback of a server that does not become active.
+		"BeforeRepair": {
 			func(_ *testing.T, f *fixture) {
 				f.reopen()
 				f.store(newWrite(1, 1))
 			},
-			func(stored metadata) bool { return stored.BeforeRepair != storedPosition{} }, 1, 1,
+			func(stored metadata) bool { return stored.BeforeRepair != storedPosition{} },
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -46,10 +44,7 @@ func TestPreviousReleaseOpensNoMetadataWhoseFieldsItMustKeep(t *testing.T) {
 			testCase.prepare(t, f)
 			stored := f.decodeSavedMetadata()
 			requireEqual(t, "presence of the field", testCase.hasField(stored), true)
-			requireEqual(t, "format version", stored.FormatVersion, testCase.expectedFormat)
-			f.storeAndCommit(newWrite(0, 2))
-			f.activateAll()
-			requireEqual(t, "format version after the activation", f.decodeSavedMetadata().FormatVersion, testCase.activeFormat)
+			requireEqual(t, "format version", stored.FormatVersion, metadataFormatVersion)
 		})
 	}
 }

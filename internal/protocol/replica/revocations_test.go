@@ -18,14 +18,11 @@ func (f *fixture) sendListUpdate(signed []byte) wire.Status {
 	return f.send(pki.RoleAdmin, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: signed}}).reply.Status
 }
 
-func TestPreviousReleaseOpensMetadataWithAUnion(t *testing.T) {
+func TestUnionOfListsSurvivesARestart(t *testing.T) {
 	f, newest := startFixture(t, newOptions(t)), signList(t, 2, "a")
 	f.sendListUpdate(newest.Signed())
 	f.sendListUpdate(signList(t, 1, "b").Signed())
 	f.reopen()
-	stored, err := decodeMetadata(f.log.Metadata(), f.options.ServerID)
-	requireNoError(t, err)
-	requireEqual(t, "list of release 0.3.0", stored.SignedRevocations, newest.Signed())
 	requireEqual(t, "entries", f.Revocations().Serials, []string{"a", "b"})
 }
 

@@ -15,8 +15,7 @@ func (r *Reply) IsInspectedAfter(known Inspection) bool {
 	return r.MissedByNumber != 0 && (known.OpeningID != r.LatestInspection.OpeningID || known.Number < r.MissedByNumber)
 }
 
-// InspectionFlag is the bit of an encoded ID that stands for Request.AsksInspections. A server of an earlier revision
-// only repeats it in its reply. So a client need not know the revision, which a saved cookie may understate.
+// InspectionFlag is the bit of an encoded ID that stands for Request.AsksInspections.
 const InspectionFlag = 1 << 63
 
 // codeID codes the ID of a request or a reply. The decoded ID lacks InspectionFlag.

@@ -11,7 +11,7 @@ type Revision uint8
 
 // This release speaks the revisions from OldestRevision to NewestRevision.
 const (
-	OldestRevision Revision = 2
+	OldestRevision Revision = 4
 	NewestRevision Revision = 4
 )
 
@@ -34,32 +34,14 @@ func ParseProtocol(protocol string) (revision Revision, isKnown bool) {
 	return 0, false
 }
 
-// GetRevision returns the oldest revision that has k.
-func (k Kind) GetRevision() Revision {
-	if k > KindFollowUp {
-		return 3
-	}
-	return OldestRevision
-}
+// GetRevision returns the oldest revision of this release that has k.
+func (k Kind) GetRevision() Revision { return OldestRevision }
 
 // maxReleaseBytes bounds ServerStatus.Release. Encoding truncates a longer one.
 const maxReleaseBytes = 64
 
-// LimitToRevision returns r, or else a copy without the fields that revision lacks.
-func (r *Reply) LimitToRevision(revision Revision) *Reply {
-	if revision >= 4 || r.Control == nil || r.Kind != KindStatus && !r.Control.HasReadErrors {
-		return r
-	}
-	limited, control := *r, *r.Control
-	limited.Control, control.HasReadErrors = &control, false
-	if r.Kind == KindStatus {
-		control.Position, control.Entries, control.HasSpaceForMap = DiskPosition{}, nil, false
-	}
-	if revision < 3 {
-		control.Server.Release = ""
-	}
-	return &limited
-}
+// LimitToRevision returns r, or else a copy without the fields that a revision lacks. OldestRevision has every field.
+func (r *Reply) LimitToRevision(Revision) *Reply { return r }
 
 // codeTrailingFlag codes a last field that is absent if it is false.
 func (c *codec) codeTrailingFlag(flag *bool) {

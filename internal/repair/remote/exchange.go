@@ -48,7 +48,7 @@ func (c *Caller) PollServer(server cluster.Server, control *wire.ControlRequest)
 	if status, err = c.Call(server, &wire.Request{Kind: wire.KindStatus, Map: store.Map().ID()}); err != nil {
 		return nil, err
 	}
-	if counts := &status.Control.Server; (counts.RecoveringCount > 0 || counts.IncompleteCount > 0) && cluster.CanMergeRevocations(reply) {
+	if counts := &status.Control.Server; counts.RecoveringCount > 0 || counts.IncompleteCount > 0 {
 		return status, c.ensureRevocations(server, reply)
 	}
 	return status, nil

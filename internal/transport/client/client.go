@@ -102,7 +102,7 @@ func (c *Client) NewLink(server cluster.Server, receiver rpc.Receiver) rpc.Link 
 	return r
 }
 
-// getKey omits the site, which the state file of 0.2.0 does not have.
+// getKey identifies a route that has no link yet. It omits the site, which a saved route need not have.
 func getKey(server cluster.Server) cluster.Server {
 	return cluster.Server{ID: server.ID, Address: server.Address}
 }

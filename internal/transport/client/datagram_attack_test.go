@@ -232,7 +232,7 @@ func FuzzReplyPayload(f *testing.F) {
 			Dialer:     func(context.Context, string, string) (net.Conn, error) { return nil, errors.ErrUnsupported },
 		})
 		r, results := peer.route, make(resultQueue, 100)
-		r.grant = &Grant{Cookie: make([]byte, 8), ClientSerial: clientCredentials.Identity().Serial, ExpiresAt: getWallTime() + time.Hour}
+		r.grant = &Grant{Revision: wire.OldestRevision, Cookie: make([]byte, 8), ClientSerial: clientCredentials.Identity().Serial, ExpiresAt: getWallTime() + time.Hour}
 		r.setUsableLocked(true)
 		mustSend(t, peer, newRead(1), results, 0)
 		m := r.messages[0]

@@ -24,7 +24,7 @@ type Grant struct {
 	Keys     datagram.Keys
 	Cookie   []byte
 	Server   pki.Identity
-	Revision wire.Revision  // the server's; 0 if it is unknown
+	Revision wire.Revision  // of the connection on which the server issued the cookie
 	Address  netip.AddrPort // only in a SavedRoute
 	// ClientSerial is that of the client's certificate. A new certificate discards the grant.
 	ClientSerial string
@@ -55,7 +55,11 @@ func (r *route) checkGrantLocked() {
 }
 
 // isGrantValid also bounds the remaining lifetime, which a backward step of the wall clock would extend.
+// A saved grant of a revision before wire.OldestRevision may belong to a server that a handshake would refuse.
 func (c *Client) isGrantValid(g *Grant) bool {
+	if g.Revision < wire.OldestRevision {
+		return false
+	}
 	lifetime := g.ExpiresAt - c.environment.GetWallTime()
 	return lifetime > 0 && lifetime <= datagram.MaxCookieLifetime+datagram.MaxClockStep &&
 		g.ClientSerial == c.GetIdentity().Serial && !c.IsRevoked(g.Server)
@@ -76,7 +80,7 @@ func (c *Client) Maintain(servers []cluster.Server) {
 			continue
 		}
 		r.checkGrantLocked()
-		isDue := r.grant == nil || r.isRejected || r.grant.Revision == 0 || c.environment.GetWallTime() >= r.grant.RenewAt
+		isDue := r.grant == nil || r.isRejected || c.environment.GetWallTime() >= r.grant.RenewAt
 		switch {
 		case mayRenew && isDue && r.current == nil:
 			mayRenew = !r.requestDialLocked(now, dialBackground)

@@ -113,9 +113,6 @@ func (c *Client) handleFrame(m *message, transmission uint8, body []byte) error 
 	if err := wire.DecodeReply(body, &c.reply); err != nil {
 		return err
 	}
-	if m.kind == wire.KindExchange && c.reply.Status == wire.StatusForbidden { // The server has revision 2.
-		return c.handleFrame(m, transmission, control.AppendNumberFrame(nil, control.KindOversize, c.reply.ID)[wire.HeaderBytes:])
-	}
 	// The Peer ignores a duplicate, and a reply of the wrong kind.
 	if receiver := m.route.receiver; c.reply.ID == m.attempt.ID && !m.isProbe() {
 		c.batchReceiver = receiver

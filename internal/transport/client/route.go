@@ -114,7 +114,7 @@ func (r *route) placeLocked(now time.Duration, held heldRequest) error {
 	// Congestion stops a write at its Query. A Store that reached only a few members could leave the record undecided.
 	isCongested := r.isLimited(now) && request.Kind != wire.KindStore
 	switch {
-	case r.isUsable.Load() && max(r.grant.Revision, wire.OldestRevision) < request.Kind.GetRevision():
+	case r.isUsable.Load() && r.grant.Revision < request.Kind.GetRevision():
 		return errUnsupported
 	case held.needsConnection || !r.canUseDatagramLocked(now, request):
 		return r.holdLocked(now, held)
