@@ -137,15 +137,3 @@ func retryWhileInUse(operation func() error, isInUse func(error) bool) error {
 		}
 	}
 }
-
-// SyncDirectory makes the directory's entries durable. Windows has no such operation.
-func SyncDirectory(directory string) error {
-	if runtime.GOOS == "windows" {
-		return nil
-	}
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
