@@ -59,6 +59,7 @@ type Agent struct {
 
 	activatedPartitionCount uint64
 	removedVersionCount     uint64
+	priorityCopyCount       int // see refillBudget
 }
 
 // watch is the agent's state for one server.
@@ -120,7 +121,7 @@ func (a *Agent) Run() {
 
 func (a *Agent) getWatch(serverID string) *watch {
 	if a.watches[serverID] == nil {
-		a.watches[serverID] = &watch{refills: newRefillBudget()}
+		a.watches[serverID] = &watch{refills: newRefillBudget(&a.priorityCopyCount)}
 	}
 	return a.watches[serverID]
 }

@@ -7,22 +7,30 @@ import (
 	"pickett.example/maskstore/internal/repair/task"
 )
 
-// Within refillBudgetInterval, a server gets each partition maxUnpacedRefillCount times at full speed.
+// Within refillBudgetInterval, a server gets each partition maxPriorityRefillCount times with priority.
 const (
-	maxUnpacedRefillCount = 3
-	refillBudgetInterval  = time.Hour
+	maxPriorityRefillCount = 3
+	refillBudgetInterval   = time.Hour
 )
 
-// refillBudget bounds the load from a server that keeps pretending to have lost its disk. Beyond
-// the budget its copies run at antiEntropyRate, which it could also cause as an active member.
+// refillBudget lowers the priority of a server that keeps losing its disk, or pretends to. Its copies beyond
+// the budget run at antiEntropyRate while the agent makes copies with priority, and otherwise at full speed.
 type refillBudget struct {
 	recordCounts, copyCounts map[uint32]int // by partition; never iterated
 	resetsAt                 time.Duration
 	pace                     task.Pacer
+
+	priorityCopyCount *int // of all servers; the budgets of one agent share it
+	yieldedCopyCount  int  // the part of priorityCopyCount to which this server has yielded
 }
 
-func newRefillBudget() refillBudget {
-	return refillBudget{recordCounts: map[uint32]int{}, copyCounts: map[uint32]int{}, pace: task.Pacer{Interval: time.Second / antiEntropyRate}}
+func newRefillBudget(priorityCopyCount *int) refillBudget {
+	return refillBudget{
+		recordCounts:      map[uint32]int{},
+		copyCounts:        map[uint32]int{},
+		pace:              task.Pacer{Interval: time.Second / antiEntropyRate},
+		priorityCopyCount: priorityCopyCount,
+	}
 }
 
 // setRecordCount takes the highest count of row that more than faults members reach.
@@ -38,12 +46,21 @@ func (b *refillBudget) setRecordCount(partition uint32, row summaryRow, faults i
 }
 
 // waitForCopy precedes the copy of one record of partition.
+//
+// Each copy with priority paces at most one copy without it, and only the latest maxCopyCountPerTarget do.
+// A server therefore cannot slow another by stalling its own catch-up, or after that catch-up has ended.
 func (b *refillBudget) waitForCopy(runtime task.Runtime, partition uint32) {
 	if now := runtime.Now(); now >= b.resetsAt {
 		clear(b.copyCounts)
 		b.resetsAt = now + refillBudgetInterval
 	}
-	if b.copyCounts[partition]++; b.copyCounts[partition] > maxUnpacedRefillCount*b.recordCounts[partition] {
+	b.copyCounts[partition]++
+	switch {
+	case b.copyCounts[partition] <= maxPriorityRefillCount*b.recordCounts[partition]:
+		*b.priorityCopyCount++
+		b.yieldedCopyCount++ // A server does not yield to itself.
+	case b.yieldedCopyCount < *b.priorityCopyCount:
+		b.yieldedCopyCount = max(b.yieldedCopyCount, *b.priorityCopyCount-maxCopyCountPerTarget) + 1
 		b.pace.Wait(runtime)
 	}
 }
