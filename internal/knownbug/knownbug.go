@@ -1,4 +1,4 @@
-// Package knownbug marks the test of an open bug as expected to fail.
+// Package knownbug marks the test of an open bug, or of a limit of the fault model, as expected to fail.
 package knownbug
 
 import (
@@ -18,7 +18,7 @@ const showVariable = "MASKSTORE_SHOW_KNOWN_BUGS"
 
 // ExpectFailure runs test, which asserts the correct behavior, and requires it
 // to fail with output that matches the regular expression symptom. bugID is the
-// bug's ID in the README. It must be the last call of its test or subtest.
+// bug's ID in the manual. It must be the last call of its test or subtest.
 //
 // A testing.T cannot take back a failure, so test runs in a child process.
 func ExpectFailure(t *testing.T, bugID, symptom string, test func(t *testing.T)) {
@@ -50,7 +50,7 @@ func checkFailure(output []byte, runErr error, symptom *regexp.Regexp) error {
 	var exitErr *exec.ExitError
 	switch {
 	case runErr == nil:
-		return errors.New("the test passes; if the bug is fixed, remove ExpectFailure and the README's entry")
+		return errors.New("the test passes; if the bug is fixed, remove ExpectFailure and the manual's entry")
 	case !errors.As(runErr, &exitErr):
 		return fmt.Errorf("run the test: %w", runErr)
 	case !symptom.Match(output):

@@ -1,0 +1,28 @@
+# What a server that keeps losing its disk may cost
+
+## Problem
+
+A liar can pretend again and again to have lost its disk, and no rule can tell it from a correct server that really has. Release 0.4.0 slowed a server's fourth refill within an hour to 1,000 records a second.
+That also slowed correct servers while the agent had nothing else to do. The 30-minute soak wipes each server about four times, and failed because two of them were not active after three minutes.
+
+## Options
+
+| Option | A correct server's fourth refill | A first refill beside b liars past their budget | Result |
+|---|---|---|---|
+| Always pace, as in 0.4.0 | 1,000 records/s | Nearly full speed | Fails the soak |
+| Delete the budget, and keep only the equal shares of concurrency | Full speed | 1/(b+1) of an agent that is short of CPU, for ever (computed) | Rejected: weaker than 0.4.0 |
+| Pace while any other catch-up runs | 1,000 records/s beside a liar that stalls its own first catch-up | Nearly full speed | Rejected on paper |
+| Pace one copy for each copy that another server gets with priority | Full speed, unless others really use the agent | Nearly full speed | Chosen |
+
+The chosen rule counts work instead of time, so it needs no timer. At most 256 copies carry over, which is one target's concurrency, so the pacing ends 0.26 s after the other refill.
+
+## Measurement
+
+`scenarios/repeated-wipes.toml` wipes one of nine servers every 25 s, with 60,000 records and 1,000 operations/s. All processes shared four cores. One run each:
+
+| | Time until active |
+|---|---|
+| 0.4.0 | A median of 12.7 s. The fourth refill had not ended at the fifth wipe, and the fifth took 60.8 s. |
+| With priorities | A median of 12.1 s, and at most 12.9 s |
+
+`TestRepeatedRefillsYieldToAnotherServer` checks the bound on a liar, and `TestIdleAgentPacesNoRefill` the other half.
