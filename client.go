@@ -14,7 +14,6 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/coordinator"
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/records"
 )
@@ -29,10 +28,14 @@ type Record struct {
 // Client reads and writes records. It is safe for concurrent use, and a process normally needs one.
 // A call whose context has no deadline gets 10 s.
 type Client struct {
+	storeHandle
 	coordinator *coordinator.Coordinator
 	credentials *pki.Credentials
 	records     *records.Store
 }
+
+// storeHandle is an unexported name for the embedded field.
+type storeHandle = records.Handle
 
 // Open checks the files that config names and returns a client that connects in the background.
 // It does not wait for any server, and waits for those files until ctx ends. ctx does not affect the client once Open has returned.
@@ -79,6 +82,7 @@ func newClient(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	c.records = records.NewStore(c.coordinator, keyring)
+	c.storeHandle = records.NewHandle(c.records)
 	c.coordinator.StartTask(func(ctx context.Context) { keyring.WatchFile(ctx, logger) })
 	return c, nil
 }
@@ -98,32 +102,13 @@ func (c *Client) Get(ctx context.Context, key string) (Record, error) {
 		return Record{}, err
 	}
 	if !record.Exists() {
-		return Record{Version: cmp.Or(record.Version, neverWritten)}, ErrNotFound
+		return Record{Version: cmp.Or(record.Version, records.NeverWritten)}, ErrNotFound
 	}
 	return newRecord(record), nil
 }
 
 func newRecord(record records.Record) Record {
 	return Record{Value: record.Value, Version: record.Version, Writer: record.Writer}
-}
-
-// Put replaces the record's value, whatever its version, and returns once a write quorum has it on
-// disk. It does not retain value. To edit a value that others may edit too, use Update or PutIf.
-func (c *Client) Put(ctx context.Context, key string, value []byte) (Version, error) {
-	return c.write(ctx, envelope.Plaintext{Key: key, Value: value})
-}
-
-// Delete writes a tombstone, after which Get returns ErrNotFound. The record need not exist.
-func (c *Client) Delete(ctx context.Context, key string) (Version, error) {
-	return c.write(ctx, envelope.Plaintext{Key: key, Deleted: true})
-}
-
-func (c *Client) write(ctx context.Context, plaintext envelope.Plaintext) (Version, error) {
-	if err := ValidateKey(plaintext.Key); err != nil {
-		return Version{}, err
-	}
-	plaintext.Writer = c.credentials.Identity().ID
-	return c.records.Write(ctx, plaintext)
 }
 
 // WaitUntilConnected connects to every server now, instead of in the background, and returns an

@@ -1,9 +1,6 @@
 package maskstore
 
 import (
-	"fmt"
-	"unicode/utf8"
-
 	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -23,7 +20,7 @@ const (
 var (
 	// ErrNotFound means that the vote says that the record is absent or deleted.
 	// An outage or a wrong secret never causes it.
-	ErrNotFound = sentinel.New("record not found")
+	ErrNotFound = records.ErrNotFound
 	// ErrUnavailable means that no decision was reached in time, and that a write had no effect.
 	// The error names the servers that failed, and why.
 	ErrUnavailable = register.ErrUnavailable
@@ -36,8 +33,9 @@ var (
 	ErrInvalidVersion = sentinel.New("invalid version")
 	// ErrInvalidPatch means that a patch is not a JSON Patch within the limits, or changes an array element that it has not tested.
 	ErrInvalidPatch = jsonpatch.ErrInvalid
-	// ErrInvalidKey means that a key is not 1 to MaxKeyBytes bytes of UTF-8.
-	ErrInvalidKey = sentinel.New("invalid key")
+	// ErrInvalidKey means that a key is not 1 to MaxKeyBytes bytes of UTF-8, or that a write names one of
+	// the keys that import keeps for itself, which begin with "maskstore/import/".
+	ErrInvalidKey = records.ErrInvalidKey
 	// ErrValueTooLarge means that a value is longer than MaxValueBytes.
 	ErrValueTooLarge = records.ErrValueTooLarge
 	// ErrUndecryptable means that the record exists, but that this client's secrets do not decrypt it.
@@ -45,12 +43,4 @@ var (
 )
 
 // ValidateKey returns an error that wraps ErrInvalidKey unless key is valid.
-func ValidateKey(key string) error {
-	if len(key) == 0 || len(key) > MaxKeyBytes {
-		return fmt.Errorf("%w: length is %d bytes, expected 1 to %d", ErrInvalidKey, len(key), MaxKeyBytes)
-	}
-	if !utf8.ValidString(key) {
-		return fmt.Errorf("%w: not valid UTF-8", ErrInvalidKey)
-	}
-	return nil
-}
+func ValidateKey(key string) error { return records.ValidateKey(key) }

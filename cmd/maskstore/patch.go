@@ -1,15 +1,13 @@
 package main
 
 import (
-	"context"
-
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore"
 )
 
 func newPatchCommand() *cobra.Command {
-	var condition conditionFlags
+	var flags writeFlags
 	command := configureRecordCommand(&cobra.Command{
 		Use:   "patch KEY [FILE]",
 		Short: "Apply a JSON Patch to a record",
@@ -27,16 +25,9 @@ must first test that element.` + exitCodeHelp,
 			if err != nil {
 				return err
 			}
-			return runWithClient(command, func(ctx context.Context, client *maskstore.Client) (err error) {
-				if condition.isConditional() {
-					_, err = client.PatchIf(ctx, arguments[0], condition.expected, patch)
-				} else {
-					_, err = client.Patch(ctx, arguments[0], patch)
-				}
-				return err
-			})
+			return flags.runWrite(command, arguments[0], maskstore.ApplyPatch(patch))
 		},
 	})
-	condition.addVersionFlag(command)
+	flags.addFlags(command)
 	return command
 }

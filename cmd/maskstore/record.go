@@ -67,7 +67,7 @@ func runGet(command *cobra.Command, key string) (err error) {
 }
 
 func newPutCommand() *cobra.Command {
-	var condition conditionFlags
+	var flags writeFlags
 	var isEmptyAllowed bool
 	command := configureRecordCommand(&cobra.Command{
 		Use:     "put KEY [FILE]",
@@ -87,42 +87,28 @@ func newPutCommand() *cobra.Command {
 			if len(value) == 0 && !isEmptyAllowed {
 				return newUsageError("the input is empty; to store an empty value, pass --allow-empty")
 			}
-			return runWithClient(command, func(ctx context.Context, client *maskstore.Client) (err error) {
-				if condition.isConditional() {
-					_, err = client.PutIf(ctx, arguments[0], condition.expected, value)
-				} else {
-					_, err = client.Put(ctx, arguments[0], value)
-				}
-				return err
-			})
+			return flags.runWrite(command, arguments[0], maskstore.SetValue(value))
 		},
 	})
-	condition.addVersionFlag(command)
-	condition.addAbsenceFlag(command)
+	flags.addFlags(command)
+	flags.addAbsenceFlag(command)
 	command.Flags().BoolVar(&isEmptyAllowed, "allow-empty", false, "store the value even if it is empty")
 	return command
 }
 
 func newDeleteCommand() *cobra.Command {
-	var condition conditionFlags
+	var flags writeFlags
 	command := configureRecordCommand(&cobra.Command{
 		Use:   "delete KEY",
 		Short: "Delete a record",
 		Long:  "Delete a record. Without --if-version, it is not an error if the record does not exist." + exitCodeHelp,
 		Args:  requireKey(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return runWithClient(command, func(ctx context.Context, client *maskstore.Client) (err error) {
-				if condition.isConditional() {
-					_, err = client.DeleteIf(ctx, arguments[0], condition.expected)
-				} else {
-					_, err = client.Delete(ctx, arguments[0])
-				}
-				return err
-			})
+			return flags.runWrite(command, arguments[0], maskstore.DeleteValue())
 		},
 		ValidArgsFunction: cobra.NoFileCompletions,
 	})
-	condition.addVersionFlag(command)
+	flags.addFlags(command)
 	return command
 }
 

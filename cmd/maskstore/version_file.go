@@ -67,5 +67,5 @@ func holdsVersion(path string) bool {
 		return false
 	}
 	content, err := os.ReadFile(path)
-	return err == nil && new(conditionFlags).Set(string(content)) == nil
+	return err == nil && new(versionFlag).Set(string(content)) == nil
 }

@@ -25,6 +25,7 @@ type call struct {
 	request    *http.Request
 	client     string // the name of the caller's token
 	conditions conditions
+	requestID  string // of a write
 
 	isBlockingOthers func(*call) bool
 	isStalled        atomic.Bool

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/records"
 )
 
 const (
@@ -99,6 +100,23 @@ func (c conditions) evaluateForWrite(current maskstore.Version, exists bool) *pr
 		c.ifNoneMatch = []string{eTag}
 	}
 	return c.evaluate(current, exists, problemPreconditionFailed)
+}
+
+// convertForWrite returns the Condition of a write with the preconditions c.
+func (c conditions) convertForWrite() records.Condition {
+	if c.isEmpty() {
+		return records.Condition{}
+	}
+	condition := records.Condition{
+		Holds:        func(current maskstore.Version, exists bool) bool { return c.evaluateForWrite(current, exists) == nil },
+		IsValueKnown: c.namesVersion(),
+		IfMatch:      c.ifMatch,
+		IfNoneMatch:  c.ifNoneMatch,
+	}
+	if len(c.ifMatch) == 1 {
+		condition.OnlyVersion, _ = ParseETag(c.ifMatch[0]) // It stays zero for *, and for a tag that no version has.
+	}
+	return condition
 }
 
 func formatETag(version maskstore.Version) string { return `"` + version.String() + `"` }

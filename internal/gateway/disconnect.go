@@ -1,6 +1,11 @@
 package gateway
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+
+	"pickett.example/maskstore/internal/clock"
+)
 
 // checkConnection refuses a write whose caller has closed the connection, because a proxy may have repeated it on
 // another gateway. TCP does not distinguish that from a closed sending half. The request's context alone would
@@ -15,4 +20,16 @@ func (c *call) checkConnection() error {
 		return problemConnectionClosed.withDetail("the connection reached EOF before the write started; keep both halves open until the response")
 	}
 	return nil
+}
+
+// newWriteGuard returns the records.WriteRequest.Guard of a write that starts now.
+func (h *handler) newWriteGuard(c *call, timeout time.Duration) func() error {
+	deadline := clock.Now() + timeout
+	return func() error {
+		// A suspended machine stops the timer of the context, and may have missed the end of the connection.
+		if clock.Now() >= deadline {
+			return problemUnavailable.withDetail("the timeout of %v expired before the write started", h.timeout)
+		}
+		return c.checkConnection()
+	}
 }

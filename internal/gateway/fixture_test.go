@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -22,6 +23,8 @@ import (
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/jsonpatch"
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -63,38 +66,57 @@ func (s *memoryStore) getSmallRecord(ctx context.Context, key string) (maskstore
 	return record, err
 }
 
-func (s *memoryStore) Put(ctx context.Context, key string, value []byte) (maskstore.Version, error) {
-	return s.applyWrite(ctx, write{operationPut, key, value}, nil)
+// Write stores a patch itself as the value, and refuses every patch with a test. It ignores the request ID.
+func (s *memoryStore) Write(ctx context.Context, request records.WriteRequest) (records.Record, error) {
+	patch, isPatch := request.Change.(records.Patch)
+	for isPatch || request.Condition.Holds != nil {
+		current, err := records.ReadWithinLimit(ctx, request.ReadLimit, func(ctx context.Context) (register.ReadResult, error) {
+			record, err := s.Get(ctx, request.Key)
+			return register.ReadResult{Version: record.Version, Value: record.Value}, err
+		})
+		switch {
+		case err != nil && !errors.Is(err, maskstore.ErrNotFound):
+		case request.Condition.Holds != nil && !request.Condition.Holds(current.Version, err == nil):
+			err = records.ErrConditionFalse
+		case err == nil && bytes.Contains(patch.Text, []byte(`"test"`)):
+			err = maskstore.ErrConflict
+		}
+		if err != nil {
+			return records.Record{}, err
+		}
+		if parsed, err := jsonpatch.Parse(patch.Text); err == nil { // for its memory
+			record := records.Record{Version: current.Version, Plaintext: envelope.Plaintext{Value: current.Value}}
+			records.NewDocument(record, request.ReadLimit).Apply(ctx, parsed)
+		}
+		if record, err := s.applyWrite(ctx, request, &current.Version); !errors.Is(err, errVersionReplaced) {
+			return record, err
+		}
+	}
+	return s.applyWrite(ctx, request, nil)
 }
 
-func (s *memoryStore) Delete(ctx context.Context, key string) (maskstore.Version, error) {
-	return s.applyWrite(ctx, write{operationDelete, key, nil}, nil)
-}
+var errVersionReplaced = errors.New("another write has replaced the version")
 
-func (s *memoryStore) PutIf(ctx context.Context, key string, expected maskstore.Version, value []byte) (maskstore.Version, error) {
-	return s.applyWrite(ctx, write{operationPut, key, value}, &expected)
-}
-
-func (s *memoryStore) DeleteIf(ctx context.Context, key string, expected maskstore.Version) (maskstore.Version, error) {
-	return s.applyWrite(ctx, write{operationDelete, key, nil}, &expected)
-}
-
-func (s *memoryStore) applyWrite(ctx context.Context, w write, expected *maskstore.Version) (maskstore.Version, error) {
-	if err := cmp.Or(s.begin(ctx, w.key), records.CheckWriteGuard(ctx)); err != nil {
-		return maskstore.Version{}, err
+func (s *memoryStore) applyWrite(ctx context.Context, request records.WriteRequest, expected *maskstore.Version) (records.Record, error) {
+	if err := cmp.Or(s.begin(ctx, request.Key), request.Guard()); err != nil {
+		return records.Record{}, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if expected != nil && *expected != s.records[w.key].Version {
-		return maskstore.Version{}, maskstore.ErrConflict
+	if expected != nil && *expected != s.records[request.Key].Version {
+		return records.Record{}, errVersionReplaced
 	}
 	s.counter++
 	version := maskstore.Version{Counter: s.counter}
-	s.records[w.key] = maskstore.Record{Value: w.value, Version: version, Writer: "gateway"}
-	if w.operation == operationDelete {
-		delete(s.records, w.key)
+	switch change := request.Change.(type) {
+	case records.Put:
+		s.records[request.Key] = maskstore.Record{Value: change.Value, Version: version, Writer: "gateway"}
+	case records.Patch:
+		s.records[request.Key] = maskstore.Record{Value: change.Text, Version: version, Writer: "gateway"}
+	default:
+		delete(s.records, request.Key)
 	}
-	return version, nil
+	return records.Record{Version: version}, nil
 }
 
 type fixture struct {

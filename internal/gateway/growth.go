@@ -10,14 +10,14 @@ import (
 // maxGrownValueCount bounds the operations that hold a larger value than they have reserved memory for.
 const maxGrownValueCount = 4
 
-// limitReads returns the context for an operation that has memory for a value of valueBytes. A much larger one overdraws the
+// newReadLimit returns the limit of a write that has memory for a value of valueBytes. A much larger one overdraws the
 // write budget: the operation may have its record's turn, for which the holders of that budget may be waiting.
-func (h *handler) limitReads(ctx context.Context, c *call, valueBytes int) (_ context.Context, release func()) {
+func (h *handler) newReadLimit(c *call, valueBytes int) *records.ReadLimit {
 	maxBytes, maxReadBytes := max(valueBytes+valueBytes/4, maxSmallBytes), maxSmallReadBytes // The margin is for concurrent patches.
 	if valueBytes > maxSmallReadBytes {
 		maxReadBytes = maxBytes
 	}
-	limit := &records.ReadLimit{MaxBytes: maxReadBytes, MaxCopyResultBytes: maxBytes, Reserve: func(ctx context.Context) (func(), error) {
+	return &records.ReadLimit{MaxBytes: maxReadBytes, MaxCopyResultBytes: maxBytes, Reserve: func(ctx context.Context) (func(), error) {
 		if err := h.grownValues.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
@@ -28,5 +28,4 @@ func (h *handler) limitReads(ctx context.Context, c *call, valueBytes int) (_ co
 			h.grownValues.Release(1)
 		}, nil
 	}}
-	return records.WithReadLimit(ctx, limit), limit.Release
 }

@@ -17,6 +17,7 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
 )
 
 const (
@@ -32,15 +33,17 @@ const (
 //go:embed openapi.yaml
 var openAPIDocument []byte
 
-// recordStore is the part of *maskstore.Client that the handler uses.
+// recordStore is the part of the client that the handler uses.
 type recordStore interface {
 	Get(ctx context.Context, key string) (maskstore.Record, error)
-	Put(ctx context.Context, key string, value []byte) (maskstore.Version, error)
-	Delete(ctx context.Context, key string) (maskstore.Version, error)
-	PutIf(ctx context.Context, key string, expected maskstore.Version, value []byte) (maskstore.Version, error)
-	DeleteIf(ctx context.Context, key string, expected maskstore.Version) (maskstore.Version, error)
-	Patch(ctx context.Context, key string, patch []byte) (maskstore.Version, error)
-	PatchIf(ctx context.Context, key string, expected maskstore.Version, patch []byte) (maskstore.Version, error)
+	Write(ctx context.Context, request records.WriteRequest) (records.Record, error)
+}
+
+// clientStore is the recordStore of a client. Its writes have options that the public API lacks.
+type clientStore struct{ *maskstore.Client }
+
+func (s clientStore) Write(ctx context.Context, request records.WriteRequest) (records.Record, error) {
+	return records.GetStore(s.Client).Write(ctx, request)
 }
 
 // handler routes requests itself, because http.ServeMux redirects paths
@@ -125,6 +128,11 @@ func (h *handler) routeRecord(c *call, key string) *problem {
 	}
 	if c.conditions, refusal = parseConditions(c.request); refusal != nil {
 		return refusal
+	}
+	if c.request.Method != http.MethodGet && c.request.Method != http.MethodHead {
+		if c.requestID, refusal = parseRequestID(c.request.Header); refusal != nil {
+			return refusal
+		}
 	}
 	c.chargeBytes(stringHeaderBytes * (cap(c.conditions.ifMatch) + cap(c.conditions.ifNoneMatch)))
 	return serve(c, key)

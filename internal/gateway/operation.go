@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/coordinator"
-	"pickett.example/maskstore/internal/records"
 )
 
 // The operations and outcomes of the audit log and the metrics. A failure's outcome is its problem code.
@@ -32,11 +30,7 @@ type getFunc func(ctx context.Context, key string) (maskstore.Record, error)
 // Each attempt subtracts its duration from *timeout.
 func (h *handler) runOperation(c *call, timeout *time.Duration, reserve func() *problem, operation func(ctx context.Context, get getFunc) error) *problem {
 	if reserve != nil {
-		err := h.runAttempt(c, timeout, func(ctx context.Context) error {
-			ctx, release := h.limitReads(ctx, c, 0)
-			defer release()
-			return operation(ctx, h.getSmallRecord)
-		})
+		err := h.runAttempt(c, timeout, func(ctx context.Context) error { return operation(ctx, h.getSmallRecord) })
 		if !errors.Is(err, coordinator.ErrLargeValue) {
 			return convertError(err)
 		}
@@ -62,17 +56,11 @@ func (h *handler) runAttempt(c *call, timeout *time.Duration, attempt func(conte
 	if _, ok := h.tokens.authenticate(c.request.Header.Get("Authorization")); !ok {
 		return problemUnauthorized.withDetail("the token was revoked during the request")
 	}
-	startedAt, deadline := time.Now(), clock.Now()+*timeout
+	startedAt := time.Now()
 	defer func() { *timeout -= time.Since(startedAt) }()
 	ctx, cancel := context.WithTimeout(context.Background(), *timeout)
 	defer cancel()
-	return attempt(records.WithWriteGuard(ctx, func() error {
-		// A suspended machine stops the timer of ctx, and may have missed the end of the connection.
-		if clock.Now() >= deadline {
-			return problemUnavailable.withDetail("the timeout of %v expired before the write started", h.timeout)
-		}
-		return c.checkConnection()
-	}))
+	return attempt(ctx)
 }
 
 // readRecord reads one record, and evaluates the call's conditions on it. It discloses nothing,

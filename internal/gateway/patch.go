@@ -50,8 +50,8 @@ func (h *handler) executePatch(c *call, w write) (version maskstore.Version, fai
 	failure = h.runOperation(c, &timeout, reserve, func(ctx context.Context, get getFunc) error {
 		current, err := get(ctx, w.key)
 		valueBytes += len(current.Value)
-		if errors.Is(err, maskstore.ErrNotFound) && !c.conditions.isEmpty() {
-			return nil // The conditions may turn this into another status.
+		if errors.Is(err, maskstore.ErrNotFound) {
+			return nil // The conditions, or an earlier copy of the request, may give it another status.
 		}
 		return err
 	})
@@ -63,19 +63,5 @@ func (h *handler) executePatch(c *call, w write) (version maskstore.Version, fai
 	if failure != nil {
 		return version, failure
 	}
-	failure = h.runOperation(c, &timeout, nil, func(ctx context.Context, get getFunc) (err error) {
-		ctx, release := h.limitReads(ctx, c, valueBytes)
-		defer release()
-		if !c.conditions.isEmpty() && !c.conditions.requiresOnlyExistence() {
-			version, err = h.writeConditionally(ctx, get, c, w)
-			return err
-		}
-		// Unlike PatchIf, Patch shares one write with concurrent patches, and it too requires that the record exists.
-		version, err = h.store.Patch(ctx, w.key, w.value)
-		if errors.Is(err, maskstore.ErrNotFound) && !c.conditions.isEmpty() {
-			return c.conditions.evaluate(version, false, problemPreconditionFailed)
-		}
-		return err
-	})
-	return version, failure
+	return h.runWrite(c, w, &timeout, valueBytes)
 }

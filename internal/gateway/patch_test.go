@@ -11,33 +11,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/jsonpatch"
-	"pickett.example/maskstore/internal/protocol/register"
-	"pickett.example/maskstore/internal/records"
 )
-
-// Patch stores the patch itself as the value. It refuses every patch with a test.
-func (s *memoryStore) Patch(ctx context.Context, key string, patch []byte) (maskstore.Version, error) {
-	current, err := records.ReadWithinLimit(ctx, func(ctx context.Context) (register.ReadResult, error) {
-		record, err := s.Get(ctx, key)
-		return register.ReadResult{Version: record.Version, Value: record.Value}, err
-	})
-	if err != nil {
-		return maskstore.Version{}, err
-	}
-	if parsed, err := jsonpatch.Parse(patch); err == nil { // for its memory
-		records.NewDocument(records.Record{Version: current.Version, Plaintext: envelope.Plaintext{Value: current.Value}}).Apply(ctx, parsed)
-	}
-	return s.PatchIf(ctx, key, current.Version, patch)
-}
-
-func (s *memoryStore) PatchIf(ctx context.Context, key string, expected maskstore.Version, patch []byte) (maskstore.Version, error) {
-	if strings.Contains(string(patch), `"test"`) {
-		return maskstore.Version{}, maskstore.ErrConflict
-	}
-	return s.PutIf(ctx, key, expected, patch)
-}
 
 func TestPatchStatuses(t *testing.T) {
 	const applicable, refused = `[{"op":"remove","path":"/a"}]`, `[{"op":"test","path":"/a","value":1}]`

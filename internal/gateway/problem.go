@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/records"
 )
 
 // problem is an RFC 9457 error response. Code is stable; Detail is for people.
@@ -68,6 +69,8 @@ func convertError(err error) *problem {
 		kind = problemUnavailable
 	case errors.Is(err, maskstore.ErrNotFound):
 		kind = problemNotFound
+	case errors.Is(err, records.ErrConditionFalse):
+		kind = problemPreconditionFailed
 	case errors.Is(err, maskstore.ErrConflict):
 		kind = problemPatchConflict
 	case errors.Is(err, maskstore.ErrInvalidPatch):

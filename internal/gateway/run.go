@@ -18,7 +18,6 @@ import (
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/monitor"
-	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/reload"
 )
 
@@ -50,7 +49,7 @@ func Run(ctx context.Context, file config.Gateway, options Options) (err error) 
 	defer client.Close()
 	registry := monitor.NewRegistry("gateway", func() time.Time { return client.Stats().CertificateExpiry })
 	registry.MustRegister(statsCollector(client.Stats))
-	h, err := openHandler(file, options, client, registry)
+	h, err := openHandler(file, options, clientStore{client}, registry)
 	if err != nil {
 		return err
 	}
@@ -120,7 +119,7 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 	return &handler{
 		store: store,
 		getSmallRecord: func(ctx context.Context, key string) (maskstore.Record, error) {
-			record, err := store.Get(coordinator.WithSmallValueOnly(records.WithReadLimit(ctx, nil)), key)
+			record, err := store.Get(coordinator.WithSmallValueOnly(ctx), key)
 			if len(record.Value) > maxSmallReadBytes {
 				return maskstore.Record{}, coordinator.ErrLargeValue
 			}

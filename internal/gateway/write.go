@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -18,14 +17,6 @@ const writeCopyCount = 11
 type write struct {
 	operation, key string
 	value          []byte
-}
-
-func (w write) overwritesEntries() bool {
-	if w.operation != operationPatch {
-		return true
-	}
-	patch, err := jsonpatch.Parse(w.value)
-	return err == nil && records.OverwritesEntries(patch)
 }
 
 // writeRecord executes w only after an audit entry has recorded the attempt.
@@ -48,7 +39,7 @@ func (h *handler) writeRecord(c *call, w write) (maskstore.Version, *problem) {
 }
 
 func (h *handler) executeWrite(c *call, w write) (version maskstore.Version, failure *problem) {
-	timeout, hasRequestID := h.timeout, c.request.Header.Get(requestIDHeader) != ""
+	timeout, hasRequestID := h.timeout, c.requestID != ""
 	if hasRequestID && (c.conditions.isEmpty() || c.conditions.requiresOnlyExistence()) {
 		// If the wait counted toward the timeout, each write could start too late to finish, and delay the next one as long.
 		release, refusal := h.writeQueues.acquireTurn(c, w, timeout/2)
@@ -57,91 +48,43 @@ func (h *handler) executeWrite(c *call, w write) (version maskstore.Version, fai
 		}
 		defer release()
 	}
-	memory, byteCount := h.writeBudget.newReservation(c), writeCopyCount*len(w.value)
+	memory, reservedReadBytes := h.writeBudget.newReservation(c), 0
 	defer memory.release()
-	spareMemory := h.spareBudget.newReservation(c)
-	defer spareMemory.release()
-	if !c.conditions.isEmpty() || hasRequestID {
-		byteCount += maskstore.MaxValueBytes // for the current value
-	}
-	reserve := func() *problem {
-		if len(w.value) <= maxSmallBytes && spareMemory.tryAcquire(byteCount) {
-			return nil
-		}
-		return memory.acquire(byteCount)
-	}
 	if len(w.value) > maxSmallBytes {
-		if refusal := reserve(); refusal != nil {
+		if !c.conditions.isEmpty() || hasRequestID {
+			reservedReadBytes = maskstore.MaxValueBytes
+		}
+		if refusal := memory.acquire(writeCopyCount*len(w.value) + reservedReadBytes); refusal != nil {
 			return version, refusal
 		}
-		reserve = nil
 	}
-	failure = h.runOperation(c, &timeout, reserve, func(ctx context.Context, get getFunc) (err error) {
-		if c.conditions.isEmpty() {
-			version, err = h.writeBlindly(ctx, get, c, w)
-		} else {
-			version, err = h.writeConditionally(ctx, get, c, w)
+	return h.runWrite(c, w, &timeout, reservedReadBytes)
+}
+
+// runWrite passes w to the store. The caller has reserved the memory for a current value of valueBytes.
+func (h *handler) runWrite(c *call, w write, timeout *time.Duration, valueBytes int) (maskstore.Version, *problem) {
+	request := records.WriteRequest{Key: w.key, Condition: c.conditions.convertForWrite(), RequestID: c.requestID}
+	switch w.operation {
+	case operationPut:
+		request.Change = records.Put{Value: w.value}
+	case operationDelete:
+		request.Change = records.Delete{}
+	default:
+		request.Change = records.Patch{Text: w.value}
+		if c.conditions.requiresOnlyExistence() {
+			request.Condition.Holds = nil // Every patch requires that, and one without a condition can join a batch.
 		}
+	}
+	var record records.Record
+	err := h.runAttempt(c, timeout, func(ctx context.Context) (err error) {
+		request.Guard = h.newWriteGuard(c, *timeout)
+		request.ReadLimit = h.newReadLimit(c, valueBytes)
+		defer request.ReadLimit.Release()
+		record, err = h.store.Write(ctx, request)
 		return err
 	})
-	return version, failure
-}
-
-func (h *handler) writeBlindly(ctx context.Context, get getFunc, c *call, w write) (maskstore.Version, error) {
-	ctx, lookupVersion := h.identifyRequest(ctx, c, w)
-	if !lookupVersion.IsZero() {
-		// A write with a request ID reads the current value, so a large one needs its reservation first.
-		if _, err := get(ctx, w.key); err != nil && !errors.Is(err, maskstore.ErrNotFound) {
-			return maskstore.Version{}, err
-		}
+	if errors.Is(err, maskstore.ErrNotFound) && c.conditions.requiresOnlyExistence() {
+		return maskstore.Version{}, c.conditions.evaluate(maskstore.Version{}, false, problemPreconditionFailed)
 	}
-	if w.operation == operationDelete {
-		return h.store.Delete(ctx, w.key)
-	}
-	return h.store.Put(ctx, w.key, w.value)
-}
-
-// writeConditionally replaces exactly the version that satisfied the conditions. After a
-// conflict it evaluates them again, because * or a list may hold for the next version too.
-func (h *handler) writeConditionally(ctx context.Context, get getFunc, c *call, w write) (version maskstore.Version, err error) {
-	required := c.conditions
-	ctx, lookupVersion := h.identifyRequest(ctx, c, w)
-	if !required.namesVersion() && w.overwritesEntries() {
-		ctx = records.MarkUnversioned(ctx)
-	}
-	var conflict error
-	var refusedVersion maskstore.Version
-	for {
-		current, err := get(ctx, w.key)
-		if err != nil && !errors.Is(err, maskstore.ErrNotFound) {
-			return maskstore.Version{}, err
-		}
-		if failure := required.evaluateForWrite(current.Version, err == nil); failure != nil {
-			// The version is replaced, so this writes nothing. It finds out whether another copy of the request replaced it.
-			if !lookupVersion.IsZero() && lookupVersion.String() != current.Version.String() {
-				if version, err = h.writeIfVersion(ctx, w, lookupVersion); !errors.Is(err, maskstore.ErrConflict) {
-					return version, err
-				}
-			}
-			return maskstore.Version{}, failure
-		}
-		if conflict != nil && w.operation == operationPatch && current.Version == refusedVersion {
-			return maskstore.Version{}, conflict // The version was right, so the patch does not apply.
-		}
-		version, err = h.writeIfVersion(ctx, w, current.Version)
-		if !errors.Is(err, maskstore.ErrConflict) {
-			return version, err
-		}
-		conflict, refusedVersion = err, current.Version
-	}
-}
-
-func (h *handler) writeIfVersion(ctx context.Context, w write, expected maskstore.Version) (maskstore.Version, error) {
-	switch w.operation {
-	case operationDelete:
-		return h.store.DeleteIf(ctx, w.key, expected)
-	case operationPatch:
-		return h.store.PatchIf(ctx, w.key, expected, w.value)
-	}
-	return h.store.PutIf(ctx, w.key, expected, w.value)
+	return record.Version, convertError(err)
 }

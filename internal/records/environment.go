@@ -19,8 +19,9 @@ const backgroundInterval = 50 * time.Millisecond
 
 // environment is the conditional.Environment of one call on a real cluster.
 type environment struct {
-	store *Store
-	ctx   context.Context
+	store     *Store
+	ctx       context.Context
+	readLimit *ReadLimit // may be nil
 	// callTrace, unless nil, receives the sum of the traces that the steps leave in stepTrace.
 	callTrace *engine.Trace
 	stepTrace engine.Trace
@@ -44,7 +45,9 @@ func (s *Store) newEnvironment(ctx context.Context) (*environment, context.Cance
 
 func (e *environment) Read(id wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
 	defer e.addStepTrace()
-	return e.store.readRegister(e.ctx, id, options)
+	return ReadWithinLimit(e.ctx, e.readLimit, func(ctx context.Context) (register.ReadResult, error) {
+		return e.store.coordinator.Read(ctx, id, options)
+	})
 }
 
 func (e *environment) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
@@ -77,7 +80,7 @@ func (e *environment) Sleep(duration time.Duration) error {
 }
 
 // ReleaseValues implements conditional.ValueReleaser.
-func (e *environment) ReleaseValues() { getReadLimit(e.ctx).Release() }
+func (e *environment) ReleaseValues() { e.readLimit.Release() }
 
 func (*environment) Now() time.Time { return time.Now() }
 

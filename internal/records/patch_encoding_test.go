@@ -7,9 +7,9 @@ import (
 )
 
 func TestTruncatedAnnouncementIsRefused(t *testing.T) {
-	document := batchDocument{document: NewDocument(Record{})}
+	document := NewDocument(Record{}, nil)
 	for _, encoded := range []string{"", "\x01", "\x05ward", "\x04ward"} {
-		if reason := jsonpatch.Refusal(document.Apply([]byte(encoded))).GetReason(); reason != jsonpatch.Malformed {
+		if reason := document.applyEncodedPatch(t.Context(), []byte(encoded)).GetReason(); reason != jsonpatch.Malformed {
 			t.Errorf("%q is refused for reason %d, expected %d", encoded, reason, jsonpatch.Malformed)
 		}
 	}

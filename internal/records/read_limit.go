@@ -22,18 +22,6 @@ type ReadLimit struct {
 	release func()
 }
 
-type readLimitKey struct{}
-
-// WithReadLimit returns a context whose reads obey limit. The caller calls limit.Release at the end.
-func WithReadLimit(ctx context.Context, limit *ReadLimit) context.Context {
-	return context.WithValue(ctx, readLimitKey{}, limit)
-}
-
-func getReadLimit(ctx context.Context) *ReadLimit {
-	limit, _ := ctx.Value(readLimitKey{}).(*ReadLimit)
-	return limit
-}
-
 func (l *ReadLimit) reserveMemory(ctx context.Context) error {
 	release, err := l.Reserve(ctx)
 	if err != nil {
@@ -51,9 +39,11 @@ func (l *ReadLimit) Release() {
 	}
 }
 
-// ReadWithinLimit calls read. If the value exceeds the ReadLimit of ctx, it drops the value, reserves memory and reads again.
-func ReadWithinLimit(ctx context.Context, read func(context.Context) (register.ReadResult, error)) (register.ReadResult, error) {
-	limit, limitedContext := getReadLimit(ctx), ctx
+// ReadWithinLimit calls read. If the value exceeds limit, which may be nil, it drops the value, reserves memory and reads again.
+func ReadWithinLimit(
+	ctx context.Context, limit *ReadLimit, read func(context.Context) (register.ReadResult, error),
+) (register.ReadResult, error) {
+	limitedContext := ctx
 	if limit == nil || limit.release != nil {
 		return read(ctx)
 	}
@@ -71,8 +61,4 @@ func ReadWithinLimit(ctx context.Context, read func(context.Context) (register.R
 		limit.Release()
 	}
 	return result, err
-}
-
-func (s *Store) readRegister(ctx context.Context, id wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
-	return ReadWithinLimit(ctx, func(ctx context.Context) (register.ReadResult, error) { return s.coordinator.Read(ctx, id, options) })
 }

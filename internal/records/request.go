@@ -1,61 +1,134 @@
 package records
 
 import (
-	"context"
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"unicode/utf8"
 
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
+// ReservedKeyPrefix begins the key of every record that import and restore keep for themselves.
+const ReservedKeyPrefix = "maskstore/import/"
+
+// WriteRequest describes one write. Only Key and Change are required.
+type WriteRequest struct {
+	Key       string
+	Change    Change
+	Condition Condition
+	// RequestID, unless empty, is shared by all copies of a request that its caller or a proxy may repeat.
+	// Of the requests with the same RequestID, Key, Change and Condition, at most one takes effect.
+	RequestID string
+	// Guard, unless nil, is called after the write has selected its version and before it sends its
+	// value. An error ends the write. So a write that begins after that error never precedes this one.
+	Guard func() error
+	// ReadLimit, unless nil, bounds the memory for the values that the write reads.
+	ReadLimit *ReadLimit
+	// IsBulk marks a write of import or restore. It may use a key with ReservedKeyPrefix, and the
+	// result of its Update has its own writer and provenance.
+	IsBulk bool
+	// FollowsLostWrites marks a restore's write after a recovery. The value may include the effect of
+	// requests whose IDs the recovery has lost.
+	FollowsLostWrites bool
+
+	// readBase, unless nil, is the version that the caller has just read, which saves the auxiliary protocol a read.
+	readBase *wire.Version
+}
+
+// Change is a Put, a Delete, a Patch or an Update.
+type Change interface {
+	// describeContent returns what distinguishes two requests with the same RequestID.
+	describeContent() (operation string, body []byte)
+}
+
 type (
-	requestIDKey    struct{}
-	unanchoredIDKey struct{}
+	// Put replaces the value.
+	Put struct{ Value []byte }
+	// Delete writes a tombstone.
+	Delete struct{}
+	// Patch applies a JSON Patch. Without a Condition, one version may include the patches of many callers.
+	Patch struct{ Text []byte }
+	// Update stores the result of Func, which is called again if another write intervenes.
+	// Only the result of the last call can take effect. An error of Func ends the write.
+	Update struct {
+		Func func(current Record) (envelope.Plaintext, error)
+	}
 )
 
-// WithRequestID returns the context for one copy of a conditional write. All copies share requestID, which must look random.
-func WithRequestID(ctx context.Context, requestID uint64) context.Context {
-	return context.WithValue(ctx, requestIDKey{}, requestID)
+func (p Put) describeContent() (string, []byte)   { return "put", p.Value }
+func (Delete) describeContent() (string, []byte)  { return "delete", nil }
+func (p Patch) describeContent() (string, []byte) { return "patch", p.Text }
+func (Update) describeContent() (string, []byte)  { return "update", nil }
+
+// Condition restricts the versions that a write may replace. The zero Condition always holds.
+type Condition struct {
+	// Holds, unless nil, tests the record's version, which is NeverWritten before its first write.
+	Holds func(current wire.Version, exists bool) bool
+	// OnlyVersion, unless zero, is the only version for which Holds can be true.
+	OnlyVersion wire.Version
+	// IsValueKnown means that the caller has seen the value of every version for which Holds is true.
+	IsValueKnown bool
+	// IfMatch and IfNoneMatch state the condition as the entity tags of those HTTP headers.
+	// They only distinguish two requests with the same RequestID.
+	IfMatch, IfNoneMatch []string
 }
 
-func getRequestID(ctx context.Context) uint64 {
-	requestID, _ := ctx.Value(requestIDKey{}).(uint64)
-	return requestID
-}
+// NeverWritten names the absence of a record before its first write.
+var NeverWritten = wire.Version{Digest: [32]byte{7: 1}}
 
-// WithUnanchoredRequestID is WithRequestID for a write whose copies may replace different versions, such as
-// a blind write. A copy returns the zero version if another has taken effect and has since been replaced.
-func WithUnanchoredRequestID(ctx context.Context, requestID uint64) context.Context {
-	return context.WithValue(ctx, unanchoredIDKey{}, requestID)
-}
-
-func getUnanchoredRequestID(ctx context.Context) uint64 {
-	requestID, _ := ctx.Value(unanchoredIDKey{}).(uint64)
-	return requestID
-}
-
-// writeOnce runs a blind write as a conditional one, because only that leaves requestID in a log.
-func (s *Store) writeOnce(ctx context.Context, requestID uint64, plaintext envelope.Plaintext) (wire.Version, error) {
-	replaceValue := func(current Record) (envelope.Plaintext, error) {
-		plaintext.Provenance = eraseProvenance(current.Provenance)
-		return plaintext, nil
+// RequireVersion returns the Condition that holds only for expected. A zero expected means NeverWritten.
+func RequireVersion(expected wire.Version) Condition {
+	expected = cmp.Or(expected, NeverWritten)
+	// expected may have been parsed from its text, and then lacks most of its digest.
+	text := expected.String()
+	return Condition{
+		Holds:        func(current wire.Version, _ bool) bool { return current.String() == text },
+		OnlyVersion:  expected,
+		IsValueKnown: true,
+		IfMatch:      []string{`"` + text + `"`},
 	}
-	record, err := s.runUpdate(ctx, plaintext.Key, replaceValue, func(env conditional.QueueEnvironment, id wire.RecordID, change conditional.Change) (wire.Version, error) {
-		return conditional.UpdateOnceInTurn(env, id, requestID, change)
-	})
-	return record.Version, err
 }
 
-// ResolveConflict returns the version with which another copy of the request of ctx has replaced base, or else conflict.
-func (s *Store) ResolveConflict(ctx context.Context, key string, base wire.Version, conflict error) (wire.Version, error) {
-	if getRequestID(ctx) == 0 {
-		return wire.Version{}, conflict
+func (c Condition) checkRecord(current Record) error {
+	if c.Holds == nil || c.Holds(cmp.Or(current.Version, NeverWritten), current.Exists()) {
+		return nil
 	}
-	env, cancel := s.newEnvironment(ctx)
-	defer cancel()
-	version, err := conditional.FindRequest(env, s.keyring.GetRecordID(key), base, getRequestID(ctx))
-	if err == nil && version.IsZero() {
-		err = conflict
+	switch {
+	case current.Version.IsZero():
+		return fmt.Errorf("%w: the record was never written", ErrConditionFalse)
+	case current.Deleted:
+		return fmt.Errorf("%w: the record is deleted, at version %v", ErrConditionFalse, current.Version)
 	}
-	return version, err
+	return fmt.Errorf("%w: the record is at version %v", ErrConditionFalse, current.Version)
+}
+
+// formatIdentity returns the text that all copies of r share. It includes the content, so that a reused
+// RequestID never acknowledges another edit. It is no valid key, because it is hashed like one.
+// Its hash is stored with the record, so its format must not change.
+func (r *WriteRequest) formatIdentity() string {
+	operation, body := r.Change.describeContent()
+	return fmt.Sprintf("\xff%q %s %q %q %x",
+		r.RequestID, operation, r.Condition.IfMatch, r.Condition.IfNoneMatch, sha256.Sum256(body))
+}
+
+// ValidateKey returns an error that wraps ErrInvalidKey unless key can name a record.
+func ValidateKey(key string) error {
+	if len(key) == 0 || len(key) > wire.MaxKeyBytes {
+		return fmt.Errorf("%w: length is %d bytes, expected 1 to %d", ErrInvalidKey, len(key), wire.MaxKeyBytes)
+	}
+	if !utf8.ValidString(key) {
+		return fmt.Errorf("%w: not valid UTF-8", ErrInvalidKey)
+	}
+	return nil
+}
+
+// ValidateWritableKey is ValidateKey, and also refuses the keys that only import and restore may write.
+func ValidateWritableKey(key string) error {
+	if strings.HasPrefix(key, ReservedKeyPrefix) {
+		return fmt.Errorf("%w: only import and restore may write a key that begins with %q", ErrInvalidKey, ReservedKeyPrefix)
+	}
+	return ValidateKey(key)
 }

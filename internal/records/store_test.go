@@ -106,13 +106,14 @@ func testGrownValueIsReadOnlyWithMemory(ctx context.Context, t *testing.T, openS
 	store := openStore()
 	limit := &ReadLimit{MaxBytes: wire.MaxSmallValueBytes, Reserve: func(context.Context) (func(), error) { return nil, context.DeadlineExceeded }}
 	for paddingBytes, expected := range map[int]error{0: nil, 1 << 20: register.ErrUnavailable} {
-		must(store.Write(ctx, envelope.Plaintext{Key: "growing", Value: []byte("{}" + strings.Repeat(" ", paddingBytes))}))
-		if _, _, err := store.Patch(WithReadLimit(ctx, limit), "growing", "writer", []byte("[]")); !errors.Is(err, expected) {
+		must(store.Write(ctx, WriteRequest{Key: "growing", Change: Put{[]byte("{}" + strings.Repeat(" ", paddingBytes))}}))
+		if _, err := store.Write(ctx, WriteRequest{Key: "growing", Change: Patch{[]byte("[]")}, ReadLimit: limit}); !errors.Is(err, expected) {
 			t.Errorf("Patch without memory returned %v for %d bytes of padding, expected %v", err, paddingBytes, expected)
 		}
 	}
-	version := must(store.Write(ctx, envelope.Plaintext{Key: "growing", Value: []byte(`{"a":1}`)}))
-	_, _, err := store.Patch(WithReadLimit(ctx, limit), "growing", "writer", []byte(`[{"op":"copy","from":"/a","path":"/b"}]`))
+	version := must(store.Write(ctx, WriteRequest{Key: "growing", Change: Put{[]byte(`{"a":1}`)}})).Version
+	patch := Patch{[]byte(`[{"op":"copy","from":"/a","path":"/b"}]`)}
+	_, err := store.Write(ctx, WriteRequest{Key: "growing", Change: patch, ReadLimit: limit})
 	if !errors.Is(err, register.ErrUnavailable) || must(store.Read(ctx, "growing")).Version != version {
 		t.Errorf("a copy without memory returned %v, expected %v and no write", err, register.ErrUnavailable)
 	}

@@ -18,6 +18,7 @@ type recordStore interface {
 	Read(ctx context.Context, key string) (records.Record, error)
 	ReadByID(ctx context.Context, id wire.RecordID) (records.Record, error)
 	Replace(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error)
+	ReplaceAfterLostWrites(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error)
 	Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error)
 	IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error)
 	IsSlotPromised(ctx context.Context, key string, slot wire.Version) (bool, error)

@@ -121,10 +121,11 @@ func (r *recordRestorer) replaceVersion(ctx context.Context, base wire.Version, 
 		ctx, cancel = context.WithDeadline(context.WithoutCancel(ctx), deadline)
 		defer cancel()
 	}
+	replace := r.records.Replace
 	if r.followsRecovery() {
-		ctx = records.WithRequestID(ctx, conditional.GapRequestID)
+		replace = r.records.ReplaceAfterLostWrites
 	}
-	_, err := r.records.Replace(ctx, base, next)
+	_, err := replace(ctx, base, next)
 	return err
 }
 

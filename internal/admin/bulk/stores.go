@@ -59,6 +59,10 @@ func (s storePool) Replace(ctx context.Context, base wire.Version, plaintext env
 	return s.selectStore(ctx).Replace(ctx, base, plaintext)
 }
 
+func (s storePool) ReplaceAfterLostWrites(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
+	return s.selectStore(ctx).ReplaceAfterLostWrites(ctx, base, plaintext)
+}
+
 func (s storePool) Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
 	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).Update(ctx, key, change) })
 }

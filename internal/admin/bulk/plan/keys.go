@@ -8,10 +8,11 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk/fhir"
 	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/records"
 )
 
 // StatePrefix begins the key of every record that import keeps for itself.
-const StatePrefix = "maskstore/import/"
+const StatePrefix = records.ReservedKeyPrefix
 
 // IsStateKey reports whether key begins with StatePrefix.
 func IsStateKey(key string) bool { return strings.HasPrefix(key, StatePrefix) }

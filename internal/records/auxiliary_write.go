@@ -1,0 +1,165 @@
+package records
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/jsonpatch"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// runAuxiliaryProtocol writes by the protocol of package conditional, which uses auxiliary registers.
+func (w *write) runAuxiliaryProtocol() (wire.Version, error) {
+	replacement, isReplacement := w.getReplacement()
+	patch, isPatch := w.Change.(Patch)
+	hasCondition, hasRequestID := w.Condition.Holds != nil, w.RequestID != ""
+	switch {
+	case w.readBase != nil:
+		return w.replaceReadBase()
+	case !w.Condition.OnlyVersion.IsZero():
+		return w.replaceOnlyVersion()
+	case hasRequestID && hasCondition:
+		return conditional.UpdateOnce(w.env, w.id, w.computeLogTag(), w.sealSuccessor)
+	case hasRequestID:
+		return conditional.UpdateOnceInTurn(w.env, w.id, w.computeLogTag(), w.sealSuccessor)
+	case hasCondition, w.IsBulk:
+		return conditional.Update(w.env, w.id, w.sealSuccessor)
+	case isReplacement:
+		return w.writeBlindly(replacement)
+	case isPatch:
+		result, err := conditional.Patch(w.env, w.id, encodePatch(w.writer, patch.Text), auxiliaryCodec{w})
+		return result.Version, cmp.Or(err, convertRefusal(jsonpatch.Refusal(result.Refusal)))
+	}
+	return conditional.UpdateInTurn(w.env, w.id, w.sealSuccessor)
+}
+
+// computeLogTag returns the ID of the request in the logs of the auxiliary registers, or 0 if it has none.
+func (w *write) computeLogTag() uint64 {
+	switch {
+	case w.FollowsLostWrites:
+		return conditional.GapRequestID
+	case w.RequestID == "":
+		return 0
+	}
+	digest := w.env.store.keyring.GetRecordID(w.formatIdentity())
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// sealSuccessor is the conditional.Change of the request.
+func (w *write) sealSuccessor(result register.ReadResult, successor wire.Version) ([]byte, error) {
+	current, err := w.openRecord(result)
+	if err != nil {
+		return nil, err
+	}
+	if err := w.Condition.checkRecord(current); err != nil {
+		return nil, err
+	}
+	return w.sealChange(current, successor)
+}
+
+func (w *write) sealChange(current Record, successor wire.Version) ([]byte, error) {
+	next, refusal, err := w.applyChange(current)
+	if err != nil || refusal != 0 {
+		return nil, cmp.Or(err, convertRefusal(refusal))
+	}
+	_, stored, err := w.sealValue(successor, next)
+	return stored, err
+}
+
+// replaceOnlyVersion looks, after a conflict, for another copy of the request that has replaced the version.
+func (w *write) replaceOnlyVersion() (wire.Version, error) {
+	tag := w.computeLogTag()
+	version, conflict := conditional.UpdateForRequest(w.env, w.id, tag, w.sealSuccessor)
+	if tag == 0 || !errors.Is(conflict, ErrConflict) {
+		return version, conflict
+	}
+	version, err := conditional.FindRequest(w.env, w.id, w.Condition.OnlyVersion, tag)
+	if err == nil && version.IsZero() {
+		return version, conflict
+	}
+	return version, err
+}
+
+func (w *write) replaceReadBase() (wire.Version, error) {
+	base := *w.readBase
+	stored, err := w.sealChange(Record{Version: base}, conditional.GetSuccessor(base))
+	if err != nil {
+		return wire.Version{}, err
+	}
+	if w.env.store.coordinator.Map().Recovery.GetGeneration(w.id) == 0 {
+		if version, err := conditional.Replace(w.env, w.id, base, stored); !conditional.CanRestart(err) {
+			return version, err
+		}
+	}
+	// The caller may have read base in an earlier generation, so the record is read again.
+	change := func(current register.ReadResult, _ wire.Version) ([]byte, error) {
+		if current.Version != base {
+			return nil, ErrConflict
+		}
+		return stored, nil
+	}
+	return conditional.UpdateForRequest(w.env, w.id, w.computeLogTag(), change)
+}
+
+func (w *write) writeBlindly(next envelope.Plaintext) (wire.Version, error) {
+	var sealErr error
+	seal := func(counter uint64) (version wire.Version, stored []byte) {
+		version, stored, sealErr = w.sealValue(wire.Version{Counter: counter, UnixNano: time.Now().UnixNano()}, next)
+		return version, stored
+	}
+	result, err := w.env.Write(w.id, register.WriteOptions{SealedBytes: next.GetSealedBytes(), Seal: seal})
+	return result.Version, cmp.Or(sealErr, err)
+}
+
+// auxiliaryCodec is the conditional.Codec of one call.
+type auxiliaryCodec struct{ *write }
+
+func (c auxiliaryCodec) OpenDocument(current register.ReadResult) (conditional.Document, error) {
+	current.Value = bytes.Clone(current.Value)
+	record, err := c.openRecord(current)
+	if err != nil {
+		return nil, err
+	}
+	return auxiliaryDocument{NewDocument(record, c.ReadLimit), c.write}, nil
+}
+
+func (c auxiliaryCodec) CheckWriteGuard() error { return c.checkGuard() }
+
+func (c auxiliaryCodec) SealMessage(message []byte) ([]byte, error) {
+	return c.env.store.sealMessage(c.id, conditional.MessageVersion, message)
+}
+
+func (c auxiliaryCodec) OpenMessage(sealed []byte) []byte {
+	return c.env.store.openMessage(c.id, conditional.MessageVersion, sealed)
+}
+
+// auxiliaryDocument is the conditional.Document of one proposal.
+type auxiliaryDocument struct {
+	document *Document
+	write    *write
+}
+
+// IsRepeatable does not try a patch with copies, which could wait for memory.
+func (d auxiliaryDocument) IsRepeatable(encoded []byte) bool {
+	_, patch, isValid := decodePatch(encoded)
+	return isValid && patch.CountCopies() == 0 && d.document.Apply(d.write.env.ctx, patch) == 0
+}
+
+func (d auxiliaryDocument) Apply(encoded []byte) uint16 {
+	return uint16(d.document.applyEncodedPatch(d.write.env.ctx, encoded))
+}
+
+func (d auxiliaryDocument) Seal(successor wire.Version) ([]byte, error) {
+	next, err := d.document.GetPlaintext()
+	if err != nil {
+		return nil, err
+	}
+	_, stored, err := d.write.sealValue(successor, next)
+	return stored, err
+}

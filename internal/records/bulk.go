@@ -1,0 +1,42 @@
+package records
+
+import (
+	"context"
+
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file has the writes of import and restore, which set WriteRequest.IsBulk.
+
+// Update replaces the record with the result of change, whose Key it fills in.
+// It calls change again if another write intervenes.
+func (s *Store) Update(ctx context.Context, key string, change func(Record) (envelope.Plaintext, error)) (Record, error) {
+	return s.Write(ctx, WriteRequest{Key: key, Change: Update{change}, IsBulk: true})
+}
+
+// Replace stores plaintext if the record that it names still has the version base, and otherwise returns
+// ErrConflict. The caller must just have read base from that record.
+func (s *Store) Replace(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
+	return s.replaceVersion(ctx, base, newReplacement(base, plaintext))
+}
+
+// ReplaceAfterLostWrites is Replace with WriteRequest.FollowsLostWrites.
+func (s *Store) ReplaceAfterLostWrites(
+	ctx context.Context, base wire.Version, plaintext envelope.Plaintext,
+) (wire.Version, error) {
+	request := newReplacement(base, plaintext)
+	request.FollowsLostWrites = true
+	return s.replaceVersion(ctx, base, request)
+}
+
+func newReplacement(base wire.Version, plaintext envelope.Plaintext) WriteRequest {
+	change := Update{func(Record) (envelope.Plaintext, error) { return plaintext, nil }}
+	return WriteRequest{Key: plaintext.Key, Change: change, Condition: RequireVersion(base), IsBulk: true}
+}
+
+func (s *Store) replaceVersion(ctx context.Context, base wire.Version, request WriteRequest) (wire.Version, error) {
+	request.readBase = &base
+	record, err := s.Write(ctx, request)
+	return record.Version, err
+}

@@ -1,0 +1,136 @@
+package records
+
+import (
+	"context"
+	"errors"
+
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/jsonpatch"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// Write executes request. The result has the new version, and for an Update also the stored plaintext. Its version
+// is zero if the write has a RequestID, has taken effect, and was replaced before its version could be reported.
+//
+// An error wraps register.ErrOutcomeUnknown if the write may take effect. After any other, this call had no effect.
+func (s *Store) Write(ctx context.Context, request WriteRequest) (Record, error) {
+	env, cancel := s.newEnvironment(ctx)
+	defer cancel()
+	w, err := newWrite(env, request)
+	if err != nil {
+		return Record{}, err
+	}
+	version, err := w.runProtocol()
+	if err != nil {
+		return Record{}, err
+	}
+	return Record{Version: version, Plaintext: w.updated}, nil
+}
+
+// write is one call of Write. It gives the protocol the meaning of the request, and the encryption.
+type write struct {
+	WriteRequest
+	env     *environment
+	id      wire.RecordID
+	writer  string             // the ID in the client's certificate
+	patch   jsonpatch.Patch    // of a Patch
+	updated envelope.Plaintext // the last result of an Update
+}
+
+// newWrite refuses a request that is invalid whatever the record holds.
+func newWrite(env *environment, request WriteRequest) (w *write, err error) {
+	validateKey := ValidateWritableKey
+	if request.IsBulk {
+		validateKey = ValidateKey
+	}
+	if err := validateKey(request.Key); err != nil {
+		return nil, err
+	}
+	env.readLimit = request.ReadLimit
+	w = &write{WriteRequest: request, env: env, id: env.store.keyring.GetRecordID(request.Key)}
+	w.writer = env.store.coordinator.Identity().ID
+	switch change := request.Change.(type) {
+	case nil:
+		err = errors.New("WriteRequest.Change is nil")
+	case Put:
+		err = CheckSize(envelope.Plaintext{Value: change.Value})
+	case Patch:
+		w.patch, err = ParsePatch(change.Text)
+	}
+	return w, err
+}
+
+// runProtocol is the only place that selects a write protocol.
+func (w *write) runProtocol() (wire.Version, error) {
+	return w.runAuxiliaryProtocol()
+}
+
+// getReplacement returns what a Put or a Delete stores, without a provenance.
+func (w *write) getReplacement() (next envelope.Plaintext, isReplacement bool) {
+	next = envelope.Plaintext{Key: w.Key, Writer: w.writer}
+	switch change := w.Change.(type) {
+	case Put:
+		next.Value = change.Value
+	case Delete:
+		next.Deleted = true
+	default:
+		return next, false
+	}
+	return next, true
+}
+
+// applyChange returns the plaintext that replaces current, for which the condition holds.
+func (w *write) applyChange(current Record) (next envelope.Plaintext, refusal jsonpatch.Refusal, err error) {
+	switch change := w.Change.(type) {
+	case Patch:
+		document := NewDocument(current, w.ReadLimit)
+		if refusal := document.Apply(w.env.ctx, w.patch); refusal != 0 {
+			return next, refusal, nil
+		}
+		next, err = document.GetPlaintext()
+		next.Writer = w.writer
+		if !w.Condition.IsValueKnown && overwritesEntries(w.patch) {
+			next.Provenance = eraseProvenance(current.Provenance)
+		}
+	case Update:
+		next, err = change.Func(current)
+		next.Key = w.Key
+		if !w.IsBulk {
+			next.Writer = w.writer
+			next.Provenance = current.Provenance
+		}
+		w.updated = next
+	default:
+		next, _ = w.getReplacement()
+		next.Provenance = current.Provenance
+		if !w.Condition.IsValueKnown {
+			next.Provenance = eraseProvenance(current.Provenance)
+		}
+	}
+	return next, 0, err
+}
+
+// openRecord overwrites result.Value.
+func (w *write) openRecord(result register.ReadResult) (Record, error) {
+	return w.env.store.openRecord(w.env.ctx, w.id, w.Key, result)
+}
+
+func (w *write) checkGuard() error {
+	if w.Guard == nil {
+		return nil
+	}
+	return w.Guard()
+}
+
+// sealValue encrypts next for version, and returns version with its digest.
+func (w *write) sealValue(version wire.Version, next envelope.Plaintext) (wire.Version, []byte, error) {
+	if err := w.env.store.checkSuspension(w.env.ctx, w.id); err != nil {
+		return wire.Version{}, nil, err
+	}
+	if err := w.checkGuard(); err != nil {
+		return wire.Version{}, nil, err
+	}
+	next.Key = w.Key
+	return w.env.store.sealValue(w.env.ctx, w.id, version, next)
+}
