@@ -42,10 +42,12 @@ var ErrLargeValue = fmt.Errorf("%w: the value may exceed %d bytes", register.Err
 func (c *Coordinator) Read(ctx context.Context, record wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
 	b := blockingPool.Get().(*blockingOperation)
 	defer b.release()
-	options.SmallValueOnly = options.SmallValueOnly || ctx.Value(smallValueKey{}) != nil
+	if ctx.Value(smallValueKey{}) != nil {
+		options.MaxValueBytes = wire.MaxSmallValueBytes
+	}
 	b.Record, b.Read = record, options
 	c.run(ctx, b)
-	if b.ReadResult.NeedsLargeValue {
+	if b.ReadResult.RequiredValueBytes > 0 {
 		return register.ReadResult{}, ErrLargeValue
 	}
 	return b.ReadResult, b.Err

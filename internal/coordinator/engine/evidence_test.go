@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -149,9 +150,35 @@ func TestSmallValueOnlyReadTransfersNoLargeValue(t *testing.T) {
 	for _, valueBytes := range []int{wire.MaxSmallValueBytes, wire.MaxSmallValueBytes + 1, maxBytes, maxBytes + 1} {
 		f.setValue(make([]byte, valueBytes))
 		read := &testOperation{}
-		read.Read.SmallValueOnly = true
+		read.Read.MaxValueBytes = wire.MaxSmallValueBytes
 		requireEqual(t, "error", f.waitFor(f.startOperation(read, time.Second)), nil)
-		requireEqual(t, "NeedsLargeValue", read.ReadResult.NeedsLargeValue, valueBytes > maxBytes)
+		requireEqual(t, "RequiredValueBytes is set", read.ReadResult.RequiredValueBytes > 0, valueBytes > maxBytes)
+	}
+}
+
+func TestReadWithTheRequiredLimitTakesOneRound(t *testing.T) {
+	const valueBytes = 1 << 20
+	for _, isSizeStated := range []bool{true, false} {
+		f := newFixture(t, DefaultLimits)
+		f.setValue(make([]byte, valueBytes))
+		f.alterAllLinks(func(_ *wire.Request, reply *wire.Reply) time.Duration {
+			if !isSizeStated { // as if every member had a higher pending version with a small value
+				reply.ValueBytes = 1
+			}
+			return 0
+		})
+		readWithLimit := func(maxValueBytes int) register.ReadResult {
+			read := &testOperation{}
+			read.Read.MaxValueBytes = maxValueBytes
+			requireEqual(t, "error", f.waitFor(f.startOperation(read, DefaultTimeout)), nil)
+			return read.ReadResult
+		}
+		for _, maxValueBytes := range []int{wire.MaxSmallValueBytes, valueBytes - 1} {
+			requireEqual(t, "RequiredValueBytes", readWithLimit(maxValueBytes).RequiredValueBytes, valueBytes)
+		}
+		result := readWithLimit(valueBytes)
+		requireEqual(t, "length of the value", len(result.Value), valueBytes)
+		requireEqual(t, "Rounds", result.Rounds, 1)
 	}
 }
 

@@ -65,7 +65,7 @@ func (o *Operation) isShareable() bool {
 }
 
 func isOrdinary(options register.ReadOptions) bool {
-	return options == register.ReadOptions{SmallValueOnly: options.SmallValueOnly, IsBase: options.IsBase}
+	return options == register.ReadOptions{MaxValueBytes: options.MaxValueBytes, IsBase: options.IsBase}
 }
 
 func wrapUnavailable(cause error) error { return fmt.Errorf("%w: %w", register.ErrUnavailable, cause) }

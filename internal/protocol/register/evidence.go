@@ -38,6 +38,8 @@ type evidence struct {
 type candidate struct {
 	version wire.Version
 	value   []byte // hashes to version.Digest, or is nil
+	// droppedValueBytes is the size of a value that hashed to version.Digest, but exceeded ReadOptions.MaxValueBytes.
+	droppedValueBytes int
 
 	vouchers      quorum.Set // members that reported the version
 	holders       quorum.Set // the vouchers that count toward a write quorum

@@ -44,8 +44,7 @@ type largeValueTransfer struct {
 // chooseValueRequest returns what the next Read of a first page asks for.
 func (r *Read) chooseValueRequest(isProvider bool) valueRequest {
 	switch plan := &r.group.Plan; {
-	case isProvider && len(r.requests)+len(r.candidates) == 0 && !r.options.SmallValueOnly && (plan.ValueCount == 1 || r.options.Audit):
-		// A plan with several providers trusts none of them to send megabytes that no other member has vouched for.
+	case isProvider && len(r.requests)+len(r.candidates) == 0 && r.asksFirstProviderForAnyValue():
 		return anyValue
 	case isProvider:
 		return smallValue
@@ -53,6 +52,24 @@ func (r *Read) chooseValueRequest(isProvider bool) valueRequest {
 		return pendingValue
 	}
 	return noValue
+}
+
+func (r *Read) asksFirstProviderForAnyValue() bool {
+	if r.options.MaxValueBytes != 0 {
+		return !r.expectsSmallValue() // A larger limit comes from the RequiredValueBytes of an earlier read.
+	}
+	// A plan with several providers trusts none of them to send megabytes that no other member has vouched for.
+	return r.group.Plan.ValueCount == 1 || r.options.Audit
+}
+
+func (r *Read) expectsSmallValue() bool {
+	return r.options.MaxValueBytes != 0 && r.options.MaxValueBytes <= wire.MaxSmallValueBytes
+}
+
+// exceedsValueLimit reports whether the caller has no memory for a value of storedBytes.
+func (r *Read) exceedsValueLimit(storedBytes int) bool {
+	const maxEnvelopeBytes = wire.MaxStoredBytes - wire.MaxValueBytes
+	return r.options.MaxValueBytes != 0 && storedBytes > max(r.options.MaxValueBytes, wire.MaxSmallValueBytes+maxEnvelopeBytes)
 }
 
 // isNextMemberLikelyToSetBound selects the x-th and the next member. Over a wide-area network a farther member
@@ -101,16 +118,17 @@ func (r *Read) fetchValue(c *candidate) {
 	if r.countAllowedProviders() <= 0 {
 		return
 	}
+	if valueBytes := max(int(r.getStatedValueBytes()), c.droppedValueBytes); r.exceedsValueLimit(valueBytes) {
+		r.result.RequiredValueBytes = valueBytes
+		r.isDone = true
+		return
+	}
 	request := r.prepareRequest(wire.KindFetch)
 	request.Versions = append(request.Versions, c.version)
 	isTransferring := r.isDownloading()
-	if r.options.SmallValueOnly && !isLargeOnlyByItsEnvelope(int(r.getStatedValueBytes())) {
-		// The stated sizes are those of the highest versions, which c may not be among.
-		if r.getStatedValueBytes() > wire.MaxSmallValueBytes || r.isRetried {
-			r.result.NeedsLargeValue, r.isDone = true, true
-			return
-		}
-	} else if !isTransferring || !r.isPostponed(r.largeValue.sentAt+r.getTransferTimeout()) {
+	// The stated sizes are those of the highest versions, which c may not be among. So a retry allows any size.
+	mayBeLarge := !r.expectsSmallValue() || r.getStatedValueBytes() > wire.MaxSmallValueBytes || r.isRetried
+	if mayBeLarge && (!isTransferring || !r.isPostponed(r.largeValue.sentAt+r.getTransferTimeout())) {
 		for member := range r.selectMembers(c.vouchers&^c.requested.anyValue, 1).All {
 			if isTransferring {
 				r.largeValue.timeoutCount++
@@ -182,7 +200,7 @@ func (r *Read) getStatedValueBytes() uint32 {
 		sizes = append(sizes, r.reports[member].first.valueBytes)
 	}
 	slices.Sort(sizes)
-	return sizes[max(len(sizes)-r.thresholds.Vouch, 0)]
+	return min(sizes[max(len(sizes)-r.thresholds.Vouch, 0)], wire.MaxStoredBytes)
 }
 
 // addValue keeps the value in reply if it hashes to the digest of its version.
@@ -198,10 +216,13 @@ func (r *Read) addValue(request *sentRequest, reply *wire.Reply) {
 		if c.value != nil && bytes.Equal(c.value, reply.Value) {
 			return
 		}
-		if sha256.Sum256(reply.Value) == c.version.Digest {
-			c.value = append([]byte{}, reply.Value...)
-		} else {
+		switch {
+		case sha256.Sum256(reply.Value) != c.version.Digest:
 			r.mismatched.Add(request.member)
+		case r.exceedsValueLimit(len(reply.Value)):
+			c.droppedValueBytes = len(reply.Value)
+		default:
+			c.value = append([]byte{}, reply.Value...)
 		}
 	}
 }
@@ -214,10 +235,4 @@ func (r *Read) recordOmission(request *sentRequest, reply *wire.Reply) {
 	case request.value == smallValue:
 		r.omittedSmallValue.Add(request.member)
 	}
-}
-
-// isLargeOnlyByItsEnvelope reports whether storedBytes exceed wire.MaxSmallValueBytes although the caller's value may not.
-func isLargeOnlyByItsEnvelope(storedBytes int) bool {
-	excessBytes := storedBytes - wire.MaxSmallValueBytes
-	return excessBytes > 0 && excessBytes <= wire.MaxStoredBytes-wire.MaxValueBytes
 }
