@@ -8,12 +8,11 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/knownbug"
 )
 
 func testConditionalLifecycle(t *testing.T, config maskstore.Config) {
 	client, ctx, key := openClient(t, config), t.Context(), t.Name()
-	var absent, previous maskstore.Version
+	var previous maskstore.Version
 	for _, size := range []int{0, 2048, 40_000, maskstore.MaxValueBytes} {
 		value := bytes.Repeat([]byte{byte(size >> 8)}, size)
 		version := must(client.PutIf(ctx, key, must(maskstore.ParseVersion(previous.String())), value))
@@ -26,7 +25,7 @@ func testConditionalLifecycle(t *testing.T, config maskstore.Config) {
 		previous = version
 	}
 
-	must(client.DeleteIf(ctx, key, previous))
+	absent := must(client.DeleteIf(ctx, key, previous))
 	checkError(t, getError(client.Get(ctx, key)), maskstore.ErrNotFound)
 	checkError(t, getError(client.PutIf(ctx, key, previous, nil)), maskstore.ErrConflict)
 	previous = must(client.PutIf(ctx, key, absent, []byte("same")))
@@ -47,10 +46,10 @@ func testInventedVersionBlocksNothing(t *testing.T, config maskstore.Config) {
 
 func testUpdateRetriesWithNewerValue(t *testing.T, config maskstore.Config) {
 	client, ctx, key := openClient(t, config), t.Context(), t.Name()
-	must(client.Delete(ctx, key))
+	absent := must(client.Delete(ctx, key))
 	record := must(client.Update(ctx, key, func(current []byte, exists bool) ([]byte, error) {
 		if !exists {
-			must(client.PutIf(ctx, key, maskstore.Version{}, []byte("latex,")))
+			must(client.PutIf(ctx, key, absent, []byte("latex,")))
 		}
 		return append(current, "penicillin"...), nil
 	}))
@@ -117,11 +116,8 @@ func testRepeatedCreationAppliesOnce(t *testing.T, config maskstore.Config) {
 }
 
 func testRepeatedCreationWithZeroVersionAppliesOnce(t *testing.T, config maskstore.Config) {
-	knownbug.ExpectFailure(t, "edits-3", "the repetition has revived the record", func(t *testing.T) {
-		client := openClient(t, config)
-		createAndDelete(t, client, maskstore.Version{})
-		if _, err := client.PutIf(t.Context(), t.Name(), maskstore.Version{}, []byte("warfarin")); err == nil {
-			t.Error("the repetition has revived the record")
-		}
-	})
+	client := openClient(t, config)
+	createAndDelete(t, client, maskstore.Version{})
+	checkError(t, getError(client.PutIf(t.Context(), t.Name(), maskstore.Version{}, []byte("warfarin"))), maskstore.ErrConflict)
+	checkError(t, getError(client.Get(t.Context(), t.Name())), maskstore.ErrNotFound)
 }

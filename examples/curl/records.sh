@@ -17,28 +17,26 @@ call_record() {
 	call_gateway --header "Maskstore-Key: $encoded_key" "$@" "$gateway_url/v1/records/$encoded_key"
 }
 
+# With this header, the write takes effect once, even if curl or a proxy repeats it.
+generate_request_id_header() {
+	printf 'Idempotency-Key: %s' "$(od -A n -N 16 -t x1 /dev/urandom | tr -d ' \n')"
+}
+
 # Fails unless the status matches the regular expression $1, because a proxy's outage page may have status 200.
 write_record() {
 	expected_status=$1
 	shift
-	response=$(call_record --write-out '\n%{http_code}' "$@")
+	response=$(call_record --header "$(generate_request_id_header)" --write-out '\n%{http_code}' "$@")
 	if ! printf '%s\n' "$response" | tail -n 1 | grep -Eqx "$expected_status"; then
 		printf 'expected status %s, got: %s\n' "$expected_status" "$response" >&2
 		exit 1
 	fi
 }
 
-# By this header, the gateway notices that a proxy has repeated a conditional write.
-generate_request_id_header() {
-	printf 'Maskstore-Request-Id: %s' "$(od -A n -N 16 -t x1 /dev/urandom | tr -d ' \n')"
-}
-
 # Creates the list, unless it exists already: the gateway then responds 412.
-write_record '204|412' --request PUT --header 'If-None-Match: *' --header "$(generate_request_id_header)" \
-	--data '{"allergies":[]}'
+write_record '204|412' --request PUT --header 'If-None-Match: *' --data '{"allergies":[]}'
 
 # Appends a JSON value to the list, and keeps whatever other writers add at the same time.
-# After status 504 the patch may still take effect, so repeating it can add the value twice.
 add_allergy() {
 	write_record 204 --request PATCH --header 'Content-Type: application/json-patch+json' \
 		--data '[{"op":"add","path":"/allergies/-","value":'"$1"'}]'
@@ -64,5 +62,5 @@ case $results in
 	;;
 esac
 etag=$(grep -i '^ETag:' "$header_file" | cut -d : -f 2- | tr -d ' \r')
-write_record 204 --request DELETE --header "If-Match: ${etag:?the response has no ETag}" --header "$(generate_request_id_header)"
+write_record 204 --request DELETE --header "If-Match: ${etag:?the response has no ETag}"
 call_record --output /dev/null --write-out 'after delete: %{http_code}\n'

@@ -5,6 +5,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -56,19 +57,33 @@ func runExample(ctx context.Context, configPath string) error {
 	return err
 }
 
-// addAllergy loses no concurrent edit. After ErrOutcomeUnknown, repeating it can add the allergy twice.
+// addAllergy loses no concurrent edit.
 func addAllergy(ctx context.Context, client *maskstore.Client, key, allergy string) error {
+	if err := createListIfAbsent(ctx, client, key); err != nil {
+		return err
+	}
 	patch, err := json.Marshal([]map[string]any{{"op": "add", "path": "/allergies/-", "value": allergy}})
 	if err != nil {
 		return err
 	}
-	if _, err = client.Patch(ctx, key, patch); !errors.Is(err, maskstore.ErrNotFound) {
+	// With a request ID, the patch is applied once, however often the request is sent.
+	request := maskstore.WriteRequest{Key: key, Change: maskstore.ApplyPatch(patch), RequestID: rand.Text()}
+	if _, err = client.Write(ctx, request); errors.Is(err, maskstore.ErrOutcomeUnknown) {
+		if _, repetitionErr := client.Write(ctx, request); !errors.Is(repetitionErr, maskstore.ErrUnavailable) {
+			return repetitionErr
+		}
+	}
+	return err
+}
+
+func createListIfAbsent(ctx context.Context, client *maskstore.Client, key string) error {
+	absent, err := client.Get(ctx, key)
+	if !errors.Is(err, maskstore.ErrNotFound) {
 		return err
 	}
-	// ErrConflict means that another writer has just created the list.
-	_, err = client.PutIf(ctx, key, maskstore.Version{}, []byte(`{"allergies":[]}`))
-	if err == nil || errors.Is(err, maskstore.ErrConflict) {
-		_, err = client.Patch(ctx, key, patch)
+	_, err = client.PutIf(ctx, key, absent.Version, []byte(`{"allergies":[]}`))
+	if errors.Is(err, maskstore.ErrConflict) {
+		return nil // Another writer has just created the list.
 	}
 	return err
 }

@@ -58,7 +58,7 @@ public final class Records {
   /** Does nothing if the record exists. */
   void createRecord(String key, String value) throws IOException, InterruptedException {
     HttpResponse<byte[]> response =
-        sendRequest(newConditionalRequest(key, "If-None-Match", "*").PUT(BodyPublishers.ofString(value)));
+        sendRequest(newWrite(key).header("If-None-Match", "*").PUT(BodyPublishers.ofString(value)));
     if (response.statusCode() != 412) {
       requireStatus(response, 204);
     }
@@ -69,17 +69,17 @@ public final class Records {
    * 504 the patch may still take effect.
    */
   void patchRecord(String key, String patch) throws IOException, InterruptedException {
-    HttpRequest.Builder request = newRequest(key).header("Content-Type", "application/json-patch+json");
+    HttpRequest.Builder request = newWrite(key).header("Content-Type", "application/json-patch+json");
     requireStatus(sendRequest(request.method("PATCH", BodyPublishers.ofString(patch))), 204);
   }
 
   void deleteRecord(String key, String expectedETag) throws IOException, InterruptedException {
-    requireStatus(sendRequest(newConditionalRequest(key, "If-Match", expectedETag).DELETE()), 204);
+    requireStatus(sendRequest(newWrite(key).header("If-Match", expectedETag).DELETE()), 204);
   }
 
   /** Adds a request ID, by which the gateway notices that a proxy has repeated the write. */
-  private HttpRequest.Builder newConditionalRequest(String key, String conditionHeader, String eTag) {
-    return newRequest(key).header(conditionHeader, eTag).header("Maskstore-Request-Id", UUID.randomUUID().toString());
+  private HttpRequest.Builder newWrite(String key) {
+    return newRequest(key).header("Idempotency-Key", UUID.randomUUID().toString());
   }
 
   private HttpRequest.Builder newRequest(String key) {

@@ -78,11 +78,11 @@ class Gateway:
         self._call_record("DELETE", key, {"If-Match": expected_etag})
 
     def _call_record(self, method: str, key: str, headers: dict[str, str], body: bytes | None = None) -> Response:
-        """Adds the headers by which the gateway notices a changed path, or a repeated conditional write."""
+        """Adds the headers by which the gateway notices a changed path, or a repeated write."""
         encoded_key = quote(key, safe="")
         headers = {"Maskstore-Key": encoded_key, **headers}
-        if "If-Match" in headers or "If-None-Match" in headers:
-            headers["Maskstore-Request-Id"] = str(uuid.uuid4())
+        if method != "GET":
+            headers["Idempotency-Key"] = str(uuid.uuid4())
         return self._send_request(method, RECORDS_PREFIX + encoded_key, headers, body)
 
     def _send_request(self, method: str, path: str, headers: dict[str, str], body: bytes | None = None) -> Response:

@@ -85,9 +85,9 @@ func TestConditionIsEvaluatedAgainAfterAConcurrentWrite(t *testing.T) {
 	for list, expectedValue := range map[string]string{"*": "new", firstETag: "concurrent"} {
 		f, operationCount := newFixture(t), 0
 		f.putRecord("key", "old")
-		f.store.intercept = func(_ context.Context, key string) (err error) {
+		f.store.intercept = func(ctx context.Context, key string) (err error) {
 			if operationCount++; operationCount == 2 { // between the read and the write
-				f.putRecord(key, "concurrent")
+				_, err = f.store.Put(ctx, key, []byte("concurrent"))
 			}
 			return err
 		}

@@ -78,6 +78,8 @@ func (s *memoryStore) Write(ctx context.Context, request records.WriteRequest) (
 		case err != nil && !errors.Is(err, maskstore.ErrNotFound):
 		case request.Condition.Holds != nil && !request.Condition.Holds(current.Version, err == nil):
 			err = records.ErrConditionFalse
+		case !isPatch:
+			err = nil
 		case err == nil && bytes.Contains(patch.Text, []byte(`"test"`)):
 			err = maskstore.ErrConflict
 		}
@@ -93,6 +95,11 @@ func (s *memoryStore) Write(ctx context.Context, request records.WriteRequest) (
 		}
 	}
 	return s.applyWrite(ctx, request, nil)
+}
+
+// Put is a write by another client.
+func (s *memoryStore) Put(ctx context.Context, key string, value []byte) (records.Record, error) {
+	return s.Write(ctx, records.WriteRequest{Key: key, Change: records.Put{Value: value}, Guard: func() error { return nil }})
 }
 
 var errVersionReplaced = errors.New("another write has replaced the version")

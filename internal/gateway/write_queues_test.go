@@ -17,6 +17,7 @@ import (
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/records"
 )
 
 const turnDuration = 250 * time.Millisecond
@@ -30,21 +31,17 @@ type serialStore struct {
 	writeDuration time.Duration
 }
 
-func (s serialStore) Put(ctx context.Context, key string, value []byte) (maskstore.Version, error) {
-	if key == "key" {
+func (s serialStore) Write(ctx context.Context, request records.WriteRequest) (records.Record, error) {
+	if request.Key == "key" {
 		if s.turn.Acquire(ctx, 1) != nil {
-			return maskstore.Version{}, maskstore.ErrUnavailable
+			return records.Record{}, maskstore.ErrUnavailable
 		}
 		defer s.turn.Release(1)
 		if !clock.Sleep(ctx, s.writeDuration) {
-			return maskstore.Version{}, maskstore.ErrUnavailable
+			return records.Record{}, maskstore.ErrUnavailable
 		}
 	}
-	return s.memoryStore.Put(ctx, key, value)
-}
-
-func (s serialStore) PutIf(ctx context.Context, key string, _ maskstore.Version, value []byte) (maskstore.Version, error) {
-	return s.Put(ctx, key, value)
+	return s.memoryStore.Write(ctx, request)
 }
 
 func runWithSerialStore(t *testing.T, test func(t *testing.T, f *fixture)) {
@@ -215,9 +212,7 @@ func TestFourSmallWritesOfALargeRecordNeedNoMemory(t *testing.T) {
 }
 
 func TestFiveSmallWritesOfALargeRecordNeedNoMemory(t *testing.T) {
-	knownbug.ExpectFailure(t, "gateway-lead-4", "4 of 5 PUTs succeeded", func(t *testing.T) {
-		requireSmallWritesNeedNoMemory(t, 5)
-	})
+	requireSmallWritesNeedNoMemory(t, 5)
 }
 
 func TestHotRecordAcceptsEveryPutWithARequestID(t *testing.T) {

@@ -96,7 +96,7 @@ func TestStalledConnectionsWithFullHeadersStayWithinTheMemoryLimit(t *testing.T)
 	token, err := cluster.ReadGatewayToken()
 	requireNoError(t, err)
 	var request strings.Builder
-	fmt.Fprintf(&request, "PUT /v1/records/key HTTP/1.0\r\nAuthorization: Bearer %s\r\nContent-Length: 32768\r\n", token)
+	fmt.Fprintf(&request, "PUT /v1/records/key HTTP/1.0\r\nAuthorization: Bearer %s\r\nIdempotency-Key: 1\r\nContent-Length: 32768\r\n", token)
 	for index := 0; request.Len() < 32_000; index++ {
 		fmt.Fprintf(&request, "%x:\r\n", index)
 	}

@@ -4,6 +4,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -106,7 +107,10 @@ func streamRequestWithHeader(ctx context.Context, method, url string, header htt
 	if err != nil {
 		return 0, "", err
 	}
-	request.Header = header
+	request.Header = header.Clone()
+	if header["Idempotency-Key"] == nil && header["Maskstore-Request-Id"] == nil {
+		request.Header.Set("Maskstore-Request-Id", rand.Text()) // With the other header, net/http would repeat the request.
+	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return 0, "", err

@@ -34,7 +34,7 @@ func TestResumedGatewayStartsNoWriteForAClosedConnection(t *testing.T) {
 	for _, method := range methods {
 		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", cluster.Gateway.Address)
 		requireNoError(t, err)
-		_, err = fmt.Fprintf(connection, "%s /v1/records/key HTTP/1.0\r\nAuthorization: Bearer %s\r\nContent-Length: 2\r\n\r\n[]", method, token)
+		_, err = fmt.Fprintf(connection, "%s /v1/records/key HTTP/1.0\r\nAuthorization: Bearer %s\r\nIdempotency-Key: 1\r\nContent-Length: 2\r\n\r\n[]", method, token)
 		requireNoError(t, err)
 		requireNoError(t, connection.Close())
 	}
