@@ -9,7 +9,7 @@
   each state first, with `restored-ledger` open. It closes that at the end only for such a source, and only if the whole of a complete backup went
   into a cluster where the source has not imported. That also covers an interrupted restore, and ledger records that return after lost disks.
 - **Test:** `TestBackupThatOverlappedAnImportRestoresWithAConflict`, `TestIncompleteBackupRestoresWithAConflict`,
-  `TestInterruptedRestoreKeepsAConflictUntilItIsRepeated` and `TestLostLedgerRecordRestoresWithAConflict` in internal/admin/bulk; mutation
+  `TestInterruptedRestoreKeepsAConflictUntilItIsRepeated` and `TestLostLedgerRecordRestoresWithAConflict` in internal/admin/fhirimport; mutation
   `export-misses-an-import`.
   The three reproductions and their controls pass. In that of backup-9, the repeated import was allowed to exit with 6, for `restored-ledger`.
 - **Cost:** Backups of earlier releases do not show an overlap, so each source that they restore has the conflict.

@@ -5,6 +5,6 @@
 - **Symptom:** The conflict's digests changed, so its `--take-source` line had no effect.
 - **Cause:** Such an entry was ignored for a resource without a base, but not for one with an unknown base.
 - **Fix:** It is ignored for both, unless the source removes the resource.
-- **Test:** `TestEntryWithAnotherFullURLIsNoSideOfAnUnknownHistory` in internal/admin/bulk.
+- **Test:** `TestEntryWithAnotherFullURLIsNoSideOfAnUnknownHistory` in internal/admin/fhirimport.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -5,6 +5,6 @@
 - **Symptom:** `other-person` closed, and the next export entered the chart.
 - **Cause:** Only entries in the list were compared.
 - **Fix:** A deleted entry is compared by its row's name and birth date.
-- **Test:** `TestClientsRemovalOfTheOtherPersonEndsNoDispute` in internal/admin/bulk. The find's reproduction and its control pass.
+- **Test:** `TestClientsRemovalOfTheOtherPersonEndsNoDispute` in internal/admin/fhirimport. The find's reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -5,6 +5,6 @@
 - **Symptom:** Its restore ended a recovery's suspension, and clients read an old value.
 - **Cause:** The fix of recovery5-5 ordered exports by the wall clock.
 - **Fix:** Each export takes a number from `last-export.json` at its start. A backup other than the last one ends a suspension only if it is dated after every recorded export.
-- **Test:** `TestClockSetbackKeepsTheOrderOfExports` in internal/admin/bulk. The find's reproduction and its control pass.
+- **Test:** `TestClockSetbackKeepsTheOrderOfExports` in internal/admin/backup. The find's reproduction and its control pass.
 - **Cost:** None known. Exports from different state directories are still compared by their clocks.
 - **Failed attempts:** None.

@@ -5,7 +5,7 @@
 - **Symptom:** A withheld removal was made although the operator kept the entry.
 - **Cause:** A confirmed chart had no `withheld` conflict for the line to match.
 - **Fix:** That line is checked first.
-- **Test:** `TestConfirmationRespectsKeepStored` in internal/admin/bulk; mutation `confirmation-overrides-keep-stored`. The find's reproduction and
+- **Test:** `TestConfirmationRespectsKeepStored` in internal/admin/fhirimport; mutation `confirmation-overrides-keep-stored`. The find's reproduction and
   its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -5,7 +5,7 @@
 - **Symptom:** The chart lost its allergy and got the other's.
 - **Cause:** A dispute ended only in an undisputed run, and not when the disputed person changed.
 - **Fix:** The Patient's row records that run. What earlier runs stated needs its own resolution.
-- **Test:** `TestConfirmationReleasesNothingOfThePreviousDisputedPerson` in internal/admin/bulk; mutation `confirmation-releases-the-previous-person`.
+- **Test:** `TestConfirmationReleasesNothingOfThePreviousDisputedPerson` in internal/admin/fhirimport; mutation `confirmation-releases-the-previous-person`.
   The find's reproduction and its control pass.
 - **Cost:** The ledger has one more field.
 - **Failed attempts:** None.

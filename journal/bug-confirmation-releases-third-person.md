@@ -7,7 +7,7 @@
 - **Fix:** A removal confirms nothing. A resource needs its own resolution if the map contradicts it, or if its dispute has ended without a
   confirmation.
 - **Test:** `TestSwappedMapChangesNoChartWithoutAConfirmation`, `TestConfirmationReleasesNothingThatTheMapContradicts` and
-  `TestConfirmationReleasesNothingOfAnEarlierDispute` in internal/admin/bulk; mutations `confirmation-releases-a-remapped-resource` and
+  `TestConfirmationReleasesNothingOfAnEarlierDispute` in internal/admin/fhirimport; mutations `confirmation-releases-a-remapped-resource` and
   `confirmation-releases-an-earlier-dispute`. The find's reproduction and its control pass.
 - **Cost:** The ledger has one more field, which release 0.3.0 ignores.
 - **Failed attempts:** None.

@@ -6,7 +6,7 @@
   exit code 0.
 - **Cause:** `recordChanges` compares the new Patient only with the row's ordered version, and then discards the unordered ones.
 - **Fix:** It compares the unordered versions too.
-- **Test:** `TestConfirmationReleasesNothingOfAnUndatedPerson` in internal/admin/bulk; mutation `unordered-person-is-not-superseded`. The find's
+- **Test:** `TestConfirmationReleasesNothingOfAnUndatedPerson` in internal/admin/fhirimport; mutation `unordered-person-is-not-superseded`. The find's
   reproduction and its control pass.
 - **Cost:** Each resource that was withheld before needs its own resolution.
 - **Failed attempts:** None.

@@ -8,7 +8,7 @@
   earlier release has none, so its edited entry is still `patient-replaced`, but `--confirm-identity` keeps the correction and stores the withheld
   resources.
 - **Test:** `TestClientsCorrectionOfAPatientIsAnOrdinaryEdit`, `TestCorrectionOfAPatientFromAnUnorderedExportIsAnOrdinaryEdit` and
-  `TestCorrectionOfAPatientWithoutARecordedPersonCanBeKept` in internal/admin/bulk; mutations `row-forgets-its-person` and
+  `TestCorrectionOfAPatientWithoutARecordedPersonCanBeKept` in internal/admin/fhirimport; mutations `row-forgets-its-person` and
   `corrected-patient-cannot-be-kept`. The find's reproduction and its control pass.
 - **Cost:** The ledger has one more field, which release 0.3.0 ignores.
 - **Failed attempts:** The hashes alone left the fault in older rows, and in each row whose `unknown-order` version was taken, because that cleared

@@ -6,7 +6,7 @@
 - **Cause:** `revertEntry` makes the base unknown only for an edited entry, and not for a deleted one.
 - **Fix:** A deleted entry's base becomes unknown too.
 - **Test:** `TestUndoneConfirmationOfADeletedPatientIsADispute` and `TestDeletionOfATakenVersionIsAConflictAfterTheUndo`
-  in internal/admin/bulk; mutation `deletion-keeps-an-undone-confirmation`. The find's
+  in internal/admin/fhirimport; mutation `deletion-keeps-an-undone-confirmation`. The find's
   reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

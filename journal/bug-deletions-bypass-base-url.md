@@ -5,7 +5,7 @@
 - **Symptom:** Another server's deletion removed an allergy with the same `id`, and that server's resources were accepted afterwards.
 - **Cause:** A run without resources skipped every check of the source, but stored its base URL.
 - **Fix:** The base URL is checked first, for any run.
-- **Test:** `TestDeletionsFromAnotherBaseURLAreRefused` in internal/admin/bulk; mutation `deletions-skip-base-url`. The find's reproduction and its
+- **Test:** `TestDeletionsFromAnotherBaseURLAreRefused` in internal/admin/fhirimport; mutation `deletions-skip-base-url`. The find's reproduction and its
   control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

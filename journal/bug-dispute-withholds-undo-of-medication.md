@@ -5,7 +5,7 @@
 - **Symptom:** The wrong drug stayed, or a restored prescription lacked its Medication.
 - **Cause:** The fix of clients4-1 withheld Medications, which an undo restores through the merge.
 - **Fix:** An undo withholds only a Medication that was withheld before.
-- **Test:** `TestUndoRevertsAMedicationOfADisputedChart` and `TestUndoneConfirmationAndExportRestoreTheFormerMedication` in internal/admin/bulk;
+- **Test:** `TestUndoRevertsAMedicationOfADisputedChart` and `TestUndoneConfirmationAndExportRestoreTheFormerMedication` in internal/admin/fhirimport;
   mutation `dispute-withholds-an-undo`. The find's reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -6,7 +6,7 @@
   it.
 - **Cause:** The target was known only in a run whose map gave the former chart to nobody.
 - **Fix:** Every move by a map has a target, from the map or else from the export. `Statement.TargetCharts` keeps it while the move is withheld.
-- **Test:** `TestDisputedMoveKeepsTheFormerChart` in internal/admin/bulk. The mutations are in internal/harness/mutation/import_recorded_person.go.
+- **Test:** `TestDisputedMoveKeepsTheFormerChart` in internal/admin/fhirimport. The mutations are in internal/harness/mutation/import_recorded_person.go.
 - **Cost:** One more field in the ledger. The former list takes no change until the dispute ends. Confirming a new person in the former chart still
   removes the resources, because they would otherwise be that person's.
 - **Failed attempts:** Always taking the target from the export also withheld the source's own moves (operator model, seed 822000102).

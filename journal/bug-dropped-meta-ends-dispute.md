@@ -5,6 +5,6 @@
 - **Symptom:** The next export swapped the two people, with exit code 0.
 - **Cause:** The open conflict was recognized by the entry's exact digest.
 - **Fix:** See bug-undone-confirmation-swaps-patients.md. Where the ledger lacks the text, only the source's digest must match.
-- **Test:** `TestSwappedMapChangesNoChartWithoutAConfirmation` in internal/admin/bulk. The find's reproduction and its control pass.
+- **Test:** `TestSwappedMapChangesNoChartWithoutAConfirmation` in internal/admin/fhirimport. The find's reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

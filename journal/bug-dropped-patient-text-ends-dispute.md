@@ -5,7 +5,7 @@
 - **Symptom:** The other person's next allergy entered the chart.
 - **Cause:** Each merge compared that text again.
 - **Fix:** A dispute lasts while such a version has no text.
-- **Test:** `TestChartTakesNoAllergyOfAnUnconfirmedPerson` in internal/admin/bulk; mutation `dropped-text-ends-a-dispute`. The find's reproduction and
+- **Test:** `TestChartTakesNoAllergyOfAnUnconfirmedPerson` in internal/admin/fhirimport; mutation `dropped-text-ends-a-dispute`. The find's reproduction and
   its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

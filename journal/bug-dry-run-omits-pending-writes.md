@@ -6,7 +6,7 @@
 - **Cause:** Rewriting a list, a ledger or the source's state first completes the killed run's proposal, which no read of the record shows.
 - **Fix:** Where the import would write, a dry run reads the record's open proposal and continues from that value. It asks every member and writes
   back a proposal that b+1 hold, so that the import finds the same. Both report the net change of each entry.
-- **Test:** `TestDryRunAfterAKilledImportIsExact` in internal/admin/bulk kills an import at each write.
+- **Test:** `TestDryRunAfterAKilledImportIsExact` in internal/admin/fhirimport kills an import at each write.
   `TestNextWritePublishesExactlyTheProposalThatWasRead` in internal/harness/simulation tries each number of holders. Mutations
   `pending-changes-are-not-listed`, `dry-run-ignores-pending-ledger`, `dry-run-ignores-pending-state` and `partial-proposal-is-not-read`. The find's
   reproduction and its control pass.

@@ -6,7 +6,7 @@
 - **Cause:** The undo kept the base of an edited entry. A resolution does not change the source's state, so no difference remained.
 - **Fix:** That entry's base becomes unknown. See also bug-deletion-hides-undone-confirmation.md and
   bug-edited-medication-hides-undone-confirmation.md.
-- **Test:** `TestEditOfATakenVersionIsAConflictAfterEachUndo` and `TestChartTakesNoAllergyOfAnUnconfirmedPerson` in internal/admin/bulk; mutation
+- **Test:** `TestEditOfATakenVersionIsAConflictAfterEachUndo` and `TestChartTakesNoAllergyOfAnUnconfirmedPerson` in internal/admin/fhirimport; mutation
   `edit-keeps-an-undone-confirmation`. The find's reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** With the earlier base instead, the conflict closes once the export is undone too, and the edit of the wrong version stays

@@ -6,7 +6,7 @@
 - **Cause:** Import took every such list for one of release 0.1.0 from which a client had deleted the entries.
 - **Fix:** Import suspects that only if the list was restored, or the cluster descends from that release; see
   bug-first-import-revives-legacy-entry.md.
-- **Test:** `TestEmptyListOfANewClusterTakesANewResource` and `TestEmptyListTakesANewResourceAfterACompleteImport` in internal/admin/bulk, and
+- **Test:** `TestEmptyListOfANewClusterTakesANewResource` and `TestEmptyListTakesANewResourceAfterACompleteImport` in internal/admin/fhirimport, and
   `TestBlindWriteHidesADeletionOnlyInAClusterOfTheFirstRelease` in test/durability; mutations `new-cluster-may-hide-legacy-lists` and
   `every-empty-list-may-be-legacy`. The find's reproduction and its control pass.
 - **Cost:** The rest of KB15 now includes lists that were left empty.

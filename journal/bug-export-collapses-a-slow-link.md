@@ -6,7 +6,7 @@
 - **Cause:** The pool kept 1,536 reads in flight whatever their latency. The link's queue dropped most replies, and the retries starved the listings.
 - **Fix:** Import, export and restore share a congestion window. It starts at 16 tasks, grows while reads are fast, and halves when one takes 200 ms
   more than twice the fastest. A window uses one coordinator for each 256 tasks.
-- **Test:** `TestConcurrencyAdaptsToTheLink` in internal/admin/bulk; mutation `window-ignores-slow-reads`. The reproduction took 15 s and 18 MB in two
+- **Test:** `TestConcurrencyAdaptsToTheLink` in internal/admin/fhirimport; mutation `window-ignores-slow-reads`. The reproduction took 15 s and 18 MB in two
   runs.
   Its control passes.
 - **Cost:** In two alternated runs of `scripts/measure-bulk 30000` on a loaded machine, before the limit on coordinators, imports took 10.2 and 13.4 s

@@ -6,7 +6,7 @@
 - **Cause:** NDJSON has no end marker and no link to the previous export, and the dates come from the source.
 - **Fix:** None. bug-leftover-file-revives-resource.md and bug-upgraded-row-lacks-file-time.md fix the cases in which evidence existed.
 - **Test:** `TestKnownBugLateAndMisdatedExportLooksNew`, `TestKnownBugFileThatLostALineRemovesItsEntry` and
-  `TestKnownBugSkippedIncrementalExportIsUnnoticed` in internal/admin/bulk.
+  `TestKnownBugSkippedIncrementalExportIsUnnoticed` in internal/admin/fhirimport.
 - **Cost:** None known.
 - **Failed attempts:** Each input equals, in its bytes, flags and file times, one that the manual says is imported: a resumed order, a removed
   resource, and a day without changes. So a refusal or a conflict would have to cover every update, every omission and every incremental export. The

@@ -7,7 +7,7 @@
   `--conflicts` had the same check.
 - **Fix:** Without `--force`, the complete file gets its name by a hard link, which fails if the name exists. Where there are no hard links, an empty
   file reserves the name just before the rename. `--conflicts` does the same.
-- **Test:** `TestExportKeepsAFileThatAppearedWhileItRan` in internal/admin/bulk.
+- **Test:** `TestExportKeepsAFileThatAppearedWhileItRan` in internal/admin/backup.
   The reproduction and its control pass.
 - **Cost:** Replacing `FILE.incomplete` needs `--force` too, and a complete export no longer removes that file.
 - **Failed attempts:** None.

@@ -6,7 +6,7 @@
 - **Cause:** A run without a map named no incoming person, and the comparison read only the list's entries.
 - **Fix:** No map is the identity map. The comparison also reads a bare value and every source's ledger. `Ledger.ClientPatients` keeps a client's
   Patient that has contradicted an import, even in a list where the source has no row.
-- **Test:** `TestExportWithoutPatientsIsComparedWithTheLedgers` and client_patient_test.go, in internal/admin/bulk.
+- **Test:** `TestExportWithoutPatientsIsComparedWithTheLedgers` and client_patient_test.go, in internal/admin/fhirimport.
   The mutations are in internal/harness/mutation/import_recorded_person.go.
 - **Cost:** A changed map reads the other sources' ledgers of each edited target. If the client's Patient was the wrong one, each source needs `--confirm-identity`.
 - **Failed attempts:** None.

@@ -7,7 +7,7 @@
 - **Cause:** A single base URL was taken for the exporting server's, even beside relative references.
 - **Fix:** An export with both kinds is refused unless the new `--base-url` names its server. Then an external subject is refused, an external
   participant is ignored, and an external `medicationReference` keeps its URL.
-- **Test:** `TestReferenceToAnotherServerIsNotFollowed` in internal/admin/bulk; mutation `mixed-references-are-accepted`. The find's reproduction and
+- **Test:** `TestReferenceToAnotherServerIsNotFollowed` in internal/admin/fhirimport; mutation `mixed-references-are-accepted`. The find's reproduction and
   its control pass.
 - **Cost:** A source that mixes both kinds needs the flag after the upgrade.
 - **Failed attempts:** None.

@@ -5,6 +5,6 @@
 - **Symptom:** Clients of a new cluster with a tombstone could read "not found" during its restore.
 - **Cause:** The search for a value took any error for one.
 - **Fix:** Restore fails before it writes, unless it has found a value, readable or not.
-- **Test:** `TestFailedReadIsNoEvidenceOfAValue` in internal/admin/bulk; mutation `failed-read-counts-as-a-value`.
+- **Test:** `TestFailedReadIsNoEvidenceOfAValue` in internal/admin/backup; mutation `failed-read-counts-as-a-value`.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -8,7 +8,7 @@
   import of the type. The evidence is a map without an activation ID, the record `maskstore/import/legacy`, an adopted list, or a value of that
   release among 32 sampled lists. Restore stores that record first if its backup has it, or any value of that release.
 - **Test:** `TestBlindWriteHidesADeletionOnlyInAClusterOfTheFirstRelease` in test/durability; `TestLegacyHistoryOutlastsItsListsAndFurtherRestores`
-  and `TestFirstImportRevivesNoEntryThatABlindWriteRemoved` in internal/admin/bulk; mutations `restore-stores-no-legacy-marker` and
+  and `TestFirstImportRevivesNoEntryThatABlindWriteRemoved` in internal/admin/fhirimport; mutations `restore-stores-no-legacy-marker` and
   `legacy-sample-is-ignored`. `TestKnownBugOnlyListOfTheFirstReleaseGetsARemovedEntryBack` shows the rest.
 - **Cost:** One more read per import. Until that complete import, up to 32 more, and more conflicts in such a cluster.
 - **Failed attempts:** The rest needs data that moved to a new cluster, through a restore by release 0.2.0 or 0.3.0 or from a backup with no value of

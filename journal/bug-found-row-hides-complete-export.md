@@ -6,6 +6,6 @@
   entry.
 - **Cause:** The first attempt gave the entry a row without an export. Only a resource without any row was compared with the last complete export.
 - **Fix:** A row without an export is compared with it too.
-- **Test:** `TestOlderExportSkipsAnEntryThatOnlyARestoredListHas` in internal/admin/bulk; mutation `found-row-hides-complete-export`.
+- **Test:** `TestOlderExportSkipsAnEntryThatOnlyARestoredListHas` in internal/admin/fhirimport; mutation `found-row-hides-complete-export`.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -6,7 +6,7 @@
 - **Cause:** The fix of import-fuzzer-1 made the import wait for the undo, which refused any later run that had skipped a resource.
 - **Fix:** The run records that it awaits an undo, and then does not block the repetition of one. A killed or unordered later run still does, because
   repeating it may not correct it.
-- **Test:** `TestKilledUndoCanFinishAfterAnImportThatWaitsForIt` in internal/admin/bulk; mutation `waiting-import-blocks-the-undo`. On real processes
+- **Test:** `TestKilledUndoCanFinishAfterAnImportThatWaitsForIt` in internal/admin/fhirimport; mutation `waiting-import-blocks-the-undo`. On real processes
   it fails before the fix, and passes after it.
 - **Cost:** A source's state has one more field, which release 0.3.0 ignores.
 - **Failed attempts:** None.

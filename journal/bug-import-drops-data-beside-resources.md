@@ -9,7 +9,7 @@
   the list empty. If no two dates order a resource and its deletion, the run is refused when the deletion's file is an hour older than the resource's,
   or older than both that file and the resource's `meta.lastUpdated`.
 - **Test:** `TestMemberBesideAResourcePreventsASilentRemoval`, `TestUndoRestoresAValueThatWasNotABundle`,
-  `TestDeletionInAnOlderFileOverridesNoResource` and `TestDeletionOverridesNoResourceThatWasUpdatedAfterItsDownload` in internal/admin/bulk; mutations
+  `TestDeletionInAnOlderFileOverridesNoResource` and `TestDeletionOverridesNoResourceThatWasUpdatedAfterItsDownload` in internal/admin/fhirimport; mutations
   `other-members-are-removed`, `undo-drops-replaced-value`, `older-deletion-overrides-resource` and `deletion-overrides-later-update`.
   `TestKnownBugUndatedDeletionOverridesAReusedID` shows the rest.
 - **Cost:** A source whose clock is ahead can cause that refusal without a reused `id`.

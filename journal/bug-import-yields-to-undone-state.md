@@ -5,6 +5,6 @@
 - **Symptom:** Once the undo was finished, the list had an older version than that import's, without a conflict.
 - **Cause:** The ledger still had the undone run's newer state.
 - **Fix:** An import that skips a resource during `interrupted-undo` stays `interrupted-import`, until it is repeated after the undo.
-- **Test:** `TestImportThatYieldsToAnUndoneStateStaysUnfinished` in internal/admin/bulk.
+- **Test:** `TestImportThatYieldsToAnUndoneStateStaysUnfinished` in internal/admin/fhirimport.
 - **Cost:** Such an import must be run again.
 - **Failed attempts:** None.

@@ -9,7 +9,7 @@
 - **Fix:** Before it skips a record, restore reads the promise register of the next slot. If that slot has a promise, it writes the current value
   again, which excludes or completes the proposal, and then compares again. A dry run lists such a record as `pending`. A signal also lets the writes
   in progress finish.
-- **Test:** `TestRestoreLeavesNoEarlierProposalPending` in internal/admin/bulk; mutation `restore-leaves-a-proposal`.
+- **Test:** `TestRestoreLeavesNoEarlierProposalPending` in internal/admin/backup; mutation `restore-leaves-a-proposal`.
   The reproduction and its control pass.
 - **Cost:** One more read for each skipped record. A completed proposal is visible until the same restore replaces it. In an outage, the first signal
   takes up to `--timeout`.

@@ -5,7 +5,7 @@
 - **Symptom:** Both exited with 0.
 - **Cause:** A member of another JSON type counted as absent, and `individual` as an optional participant.
 - **Fix:** Both are refused.
-- **Test:** `TestInvalidDateAndResearchSubjectAreRefused` in internal/admin/bulk; mutation `numeric-date-is-accepted`. The find's reproduction and its
+- **Test:** `TestInvalidDateAndResearchSubjectAreRefused` in internal/admin/fhirimport; mutation `numeric-date-is-accepted`. The find's reproduction and its
   control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

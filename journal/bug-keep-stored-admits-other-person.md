@@ -9,7 +9,7 @@
   earlier person neither the ledger nor the list shows is `patient-replaced`. See also bug-confirmation-overrides-keep-stored.md and
   import-identity.md.
 - **Test:** `TestKeepStoredConfirmsNoIdentity`, `TestKeepStoredEndsNoDisputeOfAnUnorderedPatient` and `TestBaseShowsThatOnlyAClientChangedThePerson`
-  in internal/admin/bulk; mutations `keep-stored-confirms-an-identity`, `keep-stored-ends-an-unordered-dispute` and `lost-person-matches-anyone`. On
+  in internal/admin/fhirimport; mutations `keep-stored-confirms-an-identity`, `keep-stored-ends-an-unordered-dispute` and `lost-person-matches-anyone`. On
   real processes it fails before the fix, and passes after it.
 - **Cost:** A script that accepts `other-person` with `--keep-stored` gets exit code 6 until it uses the new flag. A nameless Patient that a client
   has edited needs a confirmation when the source names it.

@@ -6,7 +6,7 @@
 - **Cause:** `--keep-stored` closed a conflict of a whole source whatever its reason.
 - **Fix:** It closes only `restored-ledger`. An interrupted run whose undo log has expired could otherwise stay open for good, so there the line
   counts together with a complete export.
-- **Test:** `TestKeepStoredDoesNotDismissAnInterruptedImport` in internal/admin/bulk; mutation `keep-stored-dismisses-any-problem`. The find's
+- **Test:** `TestKeepStoredDoesNotDismissAnInterruptedImport` in internal/admin/fhirimport; mutation `keep-stored-dismisses-any-problem`. The find's
   reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

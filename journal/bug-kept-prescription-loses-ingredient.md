@@ -5,7 +5,7 @@
 - **Symptom:** Its `itemReference` dangled, with exit code 0.
 - **Cause:** The references of a Medication that only a client's entry needs were not followed.
 - **Fix:** They are.
-- **Test:** `TestKeptPrescriptionKeepsItsMedications` in internal/admin/bulk; mutation `kept-ingredient-is-removed`. The find's reproduction and its
+- **Test:** `TestKeptPrescriptionKeepsItsMedications` in internal/admin/fhirimport; mutation `kept-ingredient-is-removed`. The find's reproduction and its
   control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -5,6 +5,6 @@
 - **Symptom:** Restore exited with 0, also with `--overwrite`. The deleted value remained, readable by any host that has its value key.
 - **Cause:** The search for the deletion's key ignored the records that do not decrypt.
 - **Fix:** Restore exits with 1 if such a record remains and may be the deleted one.
-- **Test:** `TestKeylessDeletionReportsAnUndecryptableRecord` and `TestOwnKeylessDeletionReportsOnlyItsUndecryptableRecord` in internal/admin/bulk; mutation `keyless-deletion-skips-an-undecryptable-record`.
+- **Test:** `TestKeylessDeletionReportsAnUndecryptableRecord` and `TestOwnKeylessDeletionReportsOnlyItsUndecryptableRecord` in internal/admin/backup; mutation `keyless-deletion-skips-an-undecryptable-record`.
 - **Cost:** With another cluster's deletion whose key the target does not show, any undecryptable record causes that exit code.
 - **Failed attempts:** None.

@@ -6,7 +6,7 @@
 - **Cause:** The ledger kept a row for every resource that a `too-large` list could not take.
 - **Fix:** It keeps 5,000, and records the last export of which it dropped some. The conflict then stays until a complete export that is at least as
   new.
-- **Test:** `TestLedgerOfATooLargeListIsBounded` in internal/admin/bulk; mutation `unmerged-rows-are-unbounded`. The find's reproduction and its
+- **Test:** `TestLedgerOfATooLargeListIsBounded` in internal/admin/fhirimport; mutation `unmerged-rows-are-unbounded`. The find's reproduction and its
   control pass.
 - **Cost:** The ledger has one more field, which release 0.3.0 ignores.
 - **Failed attempts:** None.

@@ -6,6 +6,6 @@
 - **Cause:** Only the newest file's time counted, and a line's date was not compared with a deletion's.
 - **Fix:** A resource or deletion is unordered if its own file is older than those of the known state. So is a resource whose `meta.lastUpdated`
   precedes its deletion.
-- **Test:** `TestLeftoverFileRevivesNoResource` in internal/admin/bulk; mutation `file-time-is-ignored`. The find's reproduction and its control pass.
+- **Test:** `TestLeftoverFileRevivesNoResource` in internal/admin/fhirimport; mutation `file-time-is-ignored`. The find's reproduction and its control pass.
 - **Cost:** A source that restores a deleted resource with its old date causes an `unknown-order` conflict.
 - **Failed attempts:** None.

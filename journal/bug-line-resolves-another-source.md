@@ -5,7 +5,7 @@
 - **Symptom:** An unreviewed `missing-medication` closed, with exit code 0.
 - **Cause:** The member `source` was ignored.
 - **Fix:** Lines of other sources are skipped, and `--conflicts` writes that member too.
-- **Test:** `TestLineOfAnotherSourceResolvesNothing` in internal/admin/bulk; mutation `line-ignores-its-source`. The find's reproduction and its
+- **Test:** `TestLineOfAnotherSourceResolvesNothing` in internal/admin/fhirimport; mutation `line-ignores-its-source`. The find's reproduction and its
   control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -5,7 +5,7 @@
 - **Symptom:** Its next allergies entered another source's charts.
 - **Cause:** A run without patients skipped the check, but counted as an export that was not undone.
 - **Fix:** Every export of that source is checked.
-- **Test:** `TestUndoneFirstSourceNoLongerDefinesThePatientIDs` in internal/admin/bulk; mutation `export-without-patients-skips-the-check`. The find's
+- **Test:** `TestUndoneFirstSourceNoLongerDefinesThePatientIDs` in internal/admin/fhirimport; mutation `export-without-patients-skips-the-check`. The find's
   reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

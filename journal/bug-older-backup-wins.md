@@ -8,7 +8,7 @@
 - **Fix:** A newer backup rewrites an identical record with its own provenance. That has the source's cluster ID, the map's epoch and the record's
   slot, which order two backups of one cluster. The epoch comes first, because `recover` can lower a version. Backups of different clusters share no
   order but their clocks, and formats 1 and 2 have no epoch.
-- **Test:** `TestLatestBackupWinsInEveryOrder` in internal/admin/bulk; mutations `restore-keeps-an-older-provenance`, `restore-orders-by-the-clock`
+- **Test:** `TestLatestBackupWinsInEveryOrder` in internal/admin/backup; mutations `restore-keeps-an-older-provenance`, `restore-orders-by-the-clock`
   and `restore-ignores-the-epoch`.
   The reproduction of backup-6 and its control pass. The clock case ran only in the Go test.
 - **Cost:** Restoring a second backup writes every record, so it takes as long as the first, which lengthens the outage of a move. A restored record

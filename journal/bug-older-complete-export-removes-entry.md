@@ -7,7 +7,7 @@
 - **Cause:** An omission compared the export's date only with that of the resource.
 - **Fix:** It is unordered if the export's date precedes that of the export that stated the resource. So is an undated deletion whose export's date
   precedes the resource's.
-- **Test:** `TestOlderUndatedExportRemovesNothing` in internal/admin/bulk; mutation `older-dates-are-no-suspicion`. The find's reproduction and its
+- **Test:** `TestOlderUndatedExportRemovesNothing` in internal/admin/fhirimport; mutation `older-dates-are-no-suspicion`. The find's reproduction and its
   control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

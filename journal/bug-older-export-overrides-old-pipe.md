@@ -6,7 +6,7 @@
 - **Cause:** That release recorded no time for a pipe.
 - **Fix:** Such an export may be as new as the start of that release's last command, which the source's state has. The first command after the upgrade
   saves that time. It applies to rows, rivals, open conflicts and complete exports.
-- **Test:** `TestOlderExportOverridesNoPipeOfAnEarlierRelease` in internal/admin/bulk; mutations `old-pipe-has-no-time` and `old-pipe-is-no-rival`.
+- **Test:** `TestOlderExportOverridesNoPipeOfAnEarlierRelease` in internal/admin/fhirimport; mutations `old-pipe-has-no-time` and `old-pipe-is-no-rival`.
   The find's reproduction and its control pass.
 - **Cost:** An export from before that command is `unknown-order` where it changes a resource of such a pipe. The state has one more field, which
   release 0.3.0 ignores.

@@ -7,6 +7,6 @@
 - **Cause:** Removals and Medications were exempt from withholding.
 - **Fix:** A disputed chart takes no change of that source. The run that confirms the identity makes them all.
 - **Test:** `TestOtherPersonsExportRemovesNothingFromTheChart`, `TestOtherPersonsExportChangesNoDrugOfTheChart` and the operator's model in
-  internal/admin/bulk; mutations `disputed-chart-loses-entries` and `disputed-chart-takes-medications`. The find's reproduction and its control pass.
+  internal/admin/fhirimport; mutations `disputed-chart-loses-entries` and `disputed-chart-takes-medications`. The find's reproduction and its control pass.
 - **Cost:** When a wrong map is corrected, a disputed chart keeps its misfiled entries, each with a conflict, until the dispute is resolved.
 - **Failed attempts:** None.

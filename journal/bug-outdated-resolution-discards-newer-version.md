@@ -6,7 +6,7 @@
 - **Cause:** Taking one unordered version ends the others, but a line identified only its own.
 - **Fix:** A line's new member `alternatives` covers every other version that may be the newest. That includes the stored version, if a later export
   has had it again.
-- **Test:** `TestTakeSourceLineExpiresWithAFurtherUnorderedVersion` in internal/admin/bulk; mutation `line-ignores-alternatives`. The find's
+- **Test:** `TestTakeSourceLineExpiresWithAFurtherUnorderedVersion` in internal/admin/fhirimport; mutation `line-ignores-alternatives`. The find's
   reproduction and its control pass.
 - **Cost:** Lines of a resource with several unordered versions must be listed again after the upgrade, and after one of them is resolved. The ledger
   has one more field, which release 0.3.0 ignores.

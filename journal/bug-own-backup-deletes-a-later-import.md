@@ -5,6 +5,6 @@
 - **Symptom:** Cluster B restored A's keyless deletion, was exported, and imported a list under that key. Restoring B's backup deleted the list, with exit code 0.
 - **Cause:** The carried deletion kept the header of A's backup, so the rules for a cluster's own backup did not apply.
 - **Fix:** A carried deletion is a tombstone of the backup that carries it, below every write of that cluster. In that cluster only `--overwrite` applies it.
-- **Test:** `TestImportAfterAKeylessDeletionSurvivesEarlierBackups` and `TestRandomRestoresMatchTheModel` in internal/admin/bulk; mutations `deleted-value-replaces-an-import` and `carried-deletion-outranks-its-cluster`.
+- **Test:** `TestImportAfterAKeylessDeletionSurvivesEarlierBackups` and `TestRandomRestoresMatchTheModel` in internal/admin/backup; mutations `deleted-value-replaces-an-import` and `carried-deletion-outranks-its-cluster`.
 - **Cost:** None.
 - **Failed attempts:** Undoing the fix of recovery6-7 was rejected on paper. Without A's record ID secret, restore would have to refuse every later backup of B in any cluster with a value, and restore8-4 would remain.

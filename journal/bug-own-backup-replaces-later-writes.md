@@ -9,7 +9,7 @@
 - **Fix:** In the backup's own cluster, that order applies only to a record whose version is below the backup's. Backup format 3 has each record's
   whole slot; for earlier formats, the sequence in the provenance is a lower bound. An overwrite there also carries the time of the write.
 - **Test:** `TestOwnBackupKeepsALaterOverwrite`, `TestOwnBackupKeepsAListThatReplacedAnInvalidValue` and
-  `TestOwnBackupReplacesAnImportedListThatLostAnEdit` in internal/admin/bulk; mutation `restore-reverts-its-own-cluster`.
+  `TestOwnBackupReplacesAnImportedListThatLostAnEdit` in internal/admin/backup; mutation `restore-reverts-its-own-cluster`.
   Both reproductions and their controls pass.
 - **Cost:** Backup format 3, which release 0.3.0 cannot read.
 - **Failed attempts:** None.

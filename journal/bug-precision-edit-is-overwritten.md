@@ -6,7 +6,7 @@
 - **Cause:** Numbers were compared in canonical form, because many JSON libraries rewrite them.
 - **Fix:** A different notation is an edit if the entry has a trailing zero that no library adds, as in `0.50`. That also holds if the source changes
   only a precision or `meta`, which the first fix missed.
-- **Test:** `TestAddedPrecisionIsAnEdit` and `TestAddedPrecisionSurvivesAChangeOfOnlyPrecisionOrMeta` in internal/admin/bulk; mutations
+- **Test:** `TestAddedPrecisionIsAnEdit` and `TestAddedPrecisionSurvivesAChangeOfOnlyPrecisionOrMeta` in internal/admin/fhirimport; mutations
   `added-precision-is-no-edit` and `equal-value-overwrites-precision`. `TestKnownBugRemovedPrecisionIsNoEdit` shows the rest.
 - **Cost:** None known.
 - **Failed attempts:** FHIR makes the precision significant, but a JavaScript client that only parses and saves a compact list turns `0.50` into

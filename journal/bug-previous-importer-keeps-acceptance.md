@@ -5,6 +5,6 @@
 - **Symptom:** The undo of the resolution exited with 0, and `patient-merged` stayed closed.
 - **Cause:** The shard had format 2, so that release rewrote it without `AcceptingRuns`.
 - **Fix:** A shard with an accepting run has format 3, which that release refuses.
-- **Test:** `TestShardWithAnAcceptedConflictHasTheDisputeFormat` in internal/admin/bulk; mutation `accepted-conflict-has-the-previous-format`.
+- **Test:** `TestShardWithAnAcceptedConflictHasTheDisputeFormat` in internal/admin/fhirimport; mutation `accepted-conflict-has-the-previous-format`.
 - **Cost:** Release 0.3.0 cannot import the source while the acceptance applies. An acceptance that it has made itself still cannot be undone, because it recorded no run.
 - **Failed attempts:** None.

@@ -5,7 +5,7 @@
 - **Symptom:** After `--keep-stored` of all conflicts, the next allergy enters the other person's chart, with exit code 0.
 - **Cause:** `--keep-stored` of `wrong-patient` erases the row's source patient, so no map contradicts that Patient any more.
 - **Fix:** A Patient's row keeps its source patient. The flag does not count in a command whose map gives that chart to another patient.
-- **Test:** `TestRejectedMapWithholdsTheNextImport` in internal/admin/bulk; mutation `rejected-map-is-forgotten`. The find's reproduction and its
+- **Test:** `TestRejectedMapWithholdsTheNextImport` in internal/admin/fhirimport; mutation `rejected-map-is-forgotten`. The find's reproduction and its
   control pass.
 - **Cost:** A kept Patient is `wrong-patient` again in each import whose map contradicts it.
 - **Failed attempts:** None.

@@ -5,6 +5,6 @@
 - **Symptom:** B had `other-person` in A's chart, and a client saved the Patient list with a byte order mark. An export that deleted B's Patient put B's allergy into that chart.
 - **Cause:** For a list that cannot be merged, only a Patient that the source still had kept the dispute.
 - **Fix:** So does one whose removal has not reached the list.
-- **Test:** `TestRemovalFromASkippedListEndsNoDispute` in internal/admin/bulk; mutation `removal-from-a-skipped-list-ends-the-dispute`.
+- **Test:** `TestRemovalFromASkippedListEndsNoDispute` in internal/admin/fhirimport; mutation `removal-from-a-skipped-list-ends-the-dispute`.
 - **Cost:** The source's changes of that chart, removals too, are withheld until the Patient list is corrected.
 - **Failed attempts:** None.

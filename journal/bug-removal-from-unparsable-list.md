@@ -5,7 +5,7 @@
 - **Symptom:** A list with a byte order mark kept an order that had moved to another patient.
 - **Cause:** The merge assumed that a value which is not a Bundle no longer has the entry.
 - **Fix:** The exception is deleted, so the list is a `not-a-bundle` conflict.
-- **Test:** `TestRemovalFromAValueThatIsNotABundleIsAConflict` in internal/admin/bulk; mutation `skipped-removal-is-no-conflict`. The find's
+- **Test:** `TestRemovalFromAValueThatIsNotABundleIsAConflict` in internal/admin/fhirimport; mutation `skipped-removal-is-no-conflict`. The find's
   reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

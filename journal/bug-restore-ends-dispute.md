@@ -7,7 +7,7 @@
 - **Cause:** A Patient without a base was not compared. One that the list already had counted as merged, whatever person the row had recorded.
 - **Fix:** A Patient is compared for as long as the source has it. Only a resolution changes a row's person to another, even if the list agrees with
   the source.
-- **Test:** `TestDisputeOutlastsARestore` and `TestStaleWriteOfAClientRepeatsNoUndoneConfirmation` in internal/admin/bulk; mutations
+- **Test:** `TestDisputeOutlastsARestore` and `TestStaleWriteOfAClientRepeatsNoUndoneConfirmation` in internal/admin/fhirimport; mutations
   `restore-ends-other-person`, `restore-repeats-a-confirmation` and `client-repeats-a-confirmation`. On real processes the first case fails before the
   fix, and passes after it.
 - **Cost:** A new name and birth date need a confirmation even if a client has made exactly the same change.

@@ -7,7 +7,7 @@
 - **Cause:** The list's mark matched no intent, so the entry had no base, and its removal counted as merged. The open intent disabled the check for
   such entries.
 - **Fix:** In a list that is ahead of its ledger, an entry of the source without a base gets an unknown one.
-- **Test:** `TestEntryThatARestoredLedgerOnlyAnnouncesIsAConflictAfterItsRemoval` in internal/admin/bulk; mutation `restored-intent-hides-an-entry`.
+- **Test:** `TestEntryThatARestoredLedgerOnlyAnnouncesIsAConflictAfterItsRemoval` in internal/admin/fhirimport; mutation `restored-intent-hides-an-entry`.
   It was not run on real processes.
 - **Cost:** The removal needs a resolution.
 - **Failed attempts:** None.

@@ -5,6 +5,6 @@
 - **Symptom:** The backup had a list from between two imports, and its ledger from before both. No later import removed the entry or reported it.
 - **Cause:** As in bug-moved-entry-goes-stale.md: an edited list had an entry without a row.
 - **Fix:** The same. bug-backup-overlaps-an-import.md has the part of restore.
-- **Test:** `TestEntryThatARestoredLedgerLacksFollowsItsSource` in internal/admin/bulk; mutation `found-entry-counts-as-unedited`.
+- **Test:** `TestEntryThatARestoredLedgerLacksFollowsItsSource` in internal/admin/fhirimport; mutation `found-entry-counts-as-unedited`.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -6,7 +6,7 @@
   restore and the repeated imports, both patients had the allergy, without a conflict.
 - **Cause:** The ledger attributes a killed write to its repetition. So the entry had no base at the restored list's mark, and its removal counted as merged.
 - **Fix:** Such an entry's base is unknown, so any difference from the source is `unknown-history`.
-- **Test:** `TestRestoredEntryOfAKilledImportIsAConflictAfterItsRemoval` in internal/admin/bulk; mutation `restored-list-hides-a-killed-write`.
+- **Test:** `TestRestoredEntryOfAKilledImportIsAConflictAfterItsRemoval` in internal/admin/fhirimport; mutation `restored-list-hides-a-killed-write`.
   It was not run on real processes.
 - **Cost:** The removal needs a resolution.
 - **Failed attempts:** None.

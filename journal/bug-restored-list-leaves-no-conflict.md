@@ -10,7 +10,7 @@
   backup, and supersedes its running command. The next import visits every list of the ledger and then closes the conflict. The write converts the
   state, so release 0.2.0 refuses the source. Import also visits each list that a resolution names (`TestRestoredListTakesAResolutionAgain`).
 - **Test:** `TestRestoredListIsAConflictOfTheSourcesThatImportedSince`, `TestNextImportChecksEveryRestoredList` and
-  `TestImportDuringARestoreDoesNotCloseItsConflict` in internal/admin/bulk; mutations `import-skips-restored-lists` and `restore-flags-only-once`.
+  `TestImportDuringARestoreDoesNotCloseItsConflict` in internal/admin/fhirimport; mutations `import-skips-restored-lists` and `restore-flags-only-once`.
   Both reproductions and their controls pass.
 - **Cost:** The first import after such a restore reads all of the source's lists. An importer of release 0.2.0 must be upgraded first.
 - **Failed attempts:** None.

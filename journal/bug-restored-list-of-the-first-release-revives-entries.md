@@ -6,7 +6,7 @@
 - **Cause:** Adoption gave an entry a base only if its row was unseen or present. The zero base of a removed resource counts as merged.
 - **Fix:** An adopted entry also gets its base if import once merged that version. Any other entry that has returned to such a list is an
   `unknown-history` conflict.
-- **Test:** `TestRestoredListOfTheFirstReleaseRevivesNoEntrySilently` in internal/admin/bulk.
+- **Test:** `TestRestoredListOfTheFirstReleaseRevivesNoEntrySilently` in internal/admin/fhirimport.
   The reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -6,6 +6,6 @@
   with exit code 0.
 - **Cause:** The list agreed with the ledger, so it kept its old mark. Once it was edited, that mark selected the bases from before the import.
 - **Fix:** A list whose mark is behind the ledger is rewritten when it is visited.
-- **Test:** `TestRestoredListOfAKilledImportFollowsItsSourceAfterAnEdit` in internal/admin/bulk; mutation `outdated-mark-stays`.
+- **Test:** `TestRestoredListOfAKilledImportFollowsItsSourceAfterAnEdit` in internal/admin/fhirimport; mutation `outdated-mark-stays`.
 - **Cost:** One write for each such list.
 - **Failed attempts:** None.

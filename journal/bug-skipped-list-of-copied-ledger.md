@@ -5,7 +5,7 @@
 - **Symptom:** The list lacked an allergy that the ledger had as merged.
 - **Cause:** Only a written list opened a conflict.
 - **Fix:** A list that keeps another value opens `restored-lists` for each copied source.
-- **Test:** `TestListThatARestoreSkipsIsAConflictOfACopiedSource` in internal/admin/bulk; mutation `skipped-list-is-no-conflict`. The find's
+- **Test:** `TestListThatARestoreSkipsIsAConflictOfACopiedSource` in internal/admin/fhirimport; mutation `skipped-list-is-no-conflict`. The find's
   reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

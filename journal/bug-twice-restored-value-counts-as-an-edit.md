@@ -7,7 +7,7 @@
   bytes, and restore assumed the edit.
 - **Fix:** The case is ambiguous, so restore keeps such a record, reports it as `unknown-history` and exits with 1. One `--overwrite` gives it a
   provenance of format 2. Import's own records, which no client edits, are replaced.
-- **Test:** `TestValueThatTheSecondReleaseMayHaveRestoredIsAnError` in internal/admin/bulk.
+- **Test:** `TestValueThatTheSecondReleaseMayHaveRestoredIsAnError` in internal/admin/backup.
   The reproduction and its control pass.
 - **Cost:** Such a cluster needs `--overwrite` once.
 - **Failed attempts:** None.

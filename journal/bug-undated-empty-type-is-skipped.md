@@ -5,7 +5,7 @@
 - **Symptom:** The order stayed, with exit code 0.
 - **Cause:** Runs without files have equal fingerprints, so the second inherited the first one's date. Two pipes with equal content did the same.
 - **Fix:** Without regular files, an export repeats another only if their stated times are equal.
-- **Test:** `TestUndatedEmptyTypeRepeatsNoDatedOne` in internal/admin/bulk; mutation `undated-run-inherits-a-date`. The find's reproduction and its
+- **Test:** `TestUndatedEmptyTypeRepeatsNoDatedOne` in internal/admin/fhirimport; mutation `undated-run-inherits-a-date`. The find's reproduction and its
   control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

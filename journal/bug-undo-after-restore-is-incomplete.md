@@ -6,6 +6,6 @@
 - **Cause:** The repetition logged no earlier state where the backup already had the change.
 - **Fix:** Where only the list had it, the undo leaves a conflict. Where the ledger had it too, the backup need not have the earlier state at all. So
   undo refuses a run that met rows of an export which the source's state lacks.
-- **Test:** `TestUndoOfARunThatABackupOverlappedLeavesNothingUnreported` in internal/admin/bulk; mutation `undo-ignores-lost-run`.
+- **Test:** `TestUndoOfARunThatABackupOverlappedLeavesNothingUnreported` in internal/admin/fhirimport; mutation `undo-ignores-lost-run`.
 - **Cost:** Such a run is corrected by a complete export instead.
 - **Failed attempts:** None.

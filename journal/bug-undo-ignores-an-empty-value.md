@@ -5,6 +5,6 @@
 - **Symptom:** After `--take-source` of `not-a-bundle`, the undo left an empty Bundle in place of the empty value.
 - **Cause:** gob decodes an empty `Step.ReplacedValue` as nil.
 - **Fix:** `Step.HasEmptyValue` records it.
-- **Test:** `TestUndoRestoresAnEmptyValue` in internal/admin/bulk; mutation `undo-ignores-an-empty-value`.
+- **Test:** `TestUndoRestoresAnEmptyValue` in internal/admin/fhirimport; mutation `undo-ignores-an-empty-value`.
 - **Cost:** One more field in the undo log.
 - **Failed attempts:** None.

@@ -5,7 +5,7 @@
 - **Symptom:** The prescription resolved to the undone drug, with exit code 0.
 - **Cause:** A list kept its copy whenever the Medication's own record became empty.
 - **Fix:** It loses the copy if the Medication was deleted before the run, or the list lacked it then.
-- **Test:** `TestUndoRemovesAMedicationThatWasMissingBefore` in internal/admin/bulk; mutation `undo-keeps-a-missing-medication`. The find's
+- **Test:** `TestUndoRemovesAMedicationThatWasMissingBefore` in internal/admin/fhirimport; mutation `undo-keeps-a-missing-medication`. The find's
   reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -5,7 +5,7 @@
 - **Symptom:** The pharmacist's correction and its conflict were gone, with exit code 0.
 - **Cause:** Undo never reverted an included Medication's entry or base.
 - **Fix:** It does where the run kept or replaced a version other than the base.
-- **Test:** `TestUndoRevertsTheResolutionOfAnEditedMedication` in internal/admin/bulk; mutation `undo-skips-an-edited-medication`. The find's
+- **Test:** `TestUndoRevertsTheResolutionOfAnEditedMedication` in internal/admin/fhirimport; mutation `undo-skips-an-edited-medication`. The find's
   reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -5,6 +5,6 @@
 - **Symptom:** A wrong map's allergy is withheld. After an import with the corrected map and its undo, `--take-source` stores it in the wrong chart, with exit code 0.
 - **Cause:** From reading: undo restores the conflicts, but not `Ledger.IncomingPersons`.
 - **Fix:** None.
-- **Test:** The expected failure `TestKnownBugUndoOfACorrectedMapAdmitsTakeSource` in internal/admin/bulk.
+- **Test:** The expected failure `TestKnownBugUndoOfACorrectedMapAdmitsTakeSource` in internal/admin/fhirimport.
 - **Cost:** None.
 - **Failed attempts:** No fix was tried.

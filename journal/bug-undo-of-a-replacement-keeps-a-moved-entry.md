@@ -7,6 +7,6 @@
 - **Cause:** The replacement's undo steps have the bases of an empty list, and not those of the replaced value. The entry then counted as a client's.
 - **Fix:** An undo that restores the value gives an unknown base to each resource that import has written to the list, and reopens `not-a-bundle`.
   `Step.IsFirstWrite` exempts those that the replacement was the first to write.
-- **Test:** `TestUndoOfAReplacementHidesNoMovedEntry` and `TestUndoOfAReplacementReopensTheConflictOfAMovedEntry` in internal/admin/bulk; the three mutations `restored-value-*`.
+- **Test:** `TestUndoOfAReplacementHidesNoMovedEntry` and `TestUndoOfAReplacementReopensTheConflictOfAMovedEntry` in internal/admin/fhirimport; the three mutations `restored-value-*`.
 - **Cost:** Each such resource in which the corrected record differs from the source is an `unknown-history` conflict. The undo log has one more field; older logs exempt nothing.
 - **Failed attempts:** None.

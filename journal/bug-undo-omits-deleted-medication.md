@@ -5,7 +5,7 @@
 - **Symptom:** The prescription named no drug. The deletion and its undo both exited with 0.
 - **Cause:** Deleting Medications was new, and considered only the source's current entries.
 - **Fix:** Any entry that references a Medication which the list has had gets it back, or is a `missing-medication` conflict.
-- **Test:** `TestKeptPrescriptionKeepsItsMedications` in internal/admin/bulk; mutation `undo-skips-a-deleted-medication`. The find's reproduction and
+- **Test:** `TestKeptPrescriptionKeepsItsMedications` in internal/admin/fhirimport; mutation `undo-skips-a-deleted-medication`. The find's reproduction and
   its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

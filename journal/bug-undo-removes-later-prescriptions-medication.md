@@ -5,7 +5,7 @@
 - **Symptom:** The list got `missing-medication`.
 - **Cause:** A Medication that was missing before its run was always removed.
 - **Fix:** It stays until the later run is undone too.
-- **Test:** `TestUndoKeepsAOnceMissingMedicationForALaterPrescription` in internal/admin/bulk; mutation `undo-ignores-a-later-prescription`. The
+- **Test:** `TestUndoKeepsAOnceMissingMedicationForALaterPrescription` in internal/admin/fhirimport; mutation `undo-ignores-a-later-prescription`. The
   find's reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -5,6 +5,6 @@
 - **Symptom:** `--take-source` replaces a client's note, and a later run moves the only entry away. The undo of the replacement exits with 0, and leaves the empty list.
 - **Cause:** `findReplacement` takes a reverted entry as the only evidence that the replacement took effect.
 - **Fix:** None. Undo the later run, and then the replacement again.
-- **Test:** The expected failure `TestKnownBugUndoRestoresNoValueIntoAnEmptiedList` in internal/admin/bulk.
+- **Test:** The expected failure `TestKnownBugUndoRestoresNoValueIntoAnEmptiedList` in internal/admin/fhirimport.
 - **Cost:** None.
 - **Failed attempts:** None for this case. The attempt for import14-6, which restored the value into any empty list, brought back a moved allergy.

@@ -6,7 +6,7 @@
 - **Cause:** A regression of the fix of import5-9 and -10. It exempts each Medication of an undo from withholding, although the Medication's own
   record may supply a later run's version.
 - **Fix:** The exemption applies only to a version that the list had before the undone run.
-- **Test:** `TestUndoStoresNoMedicationOfADisputedPerson` in internal/admin/bulk; mutation `undo-releases-any-medication`. The find's reproduction and
+- **Test:** `TestUndoStoresNoMedicationOfADisputedPerson` in internal/admin/fhirimport; mutation `undo-releases-any-medication`. The find's reproduction and
   its control pass.
 - **Cost:** The restored prescription lacks its Medication until the `withheld` conflict is resolved.
 - **Failed attempts:** None.

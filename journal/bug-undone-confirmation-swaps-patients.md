@@ -7,7 +7,7 @@
   changes, which an undo lacks, and later took the removal for the remedy of `other-person`.
 - **Fix:** One rule on the ledger's rows decides: a Patient that contradicts those which the source has or had in the chart is `patient-replaced`, and
   is not stored. Its predecessor stays for as long.
-- **Test:** `TestSwappedMapChangesNoChartWithoutAConfirmation` in internal/admin/bulk; mutation `leaving-patient-is-not-compared`. The find's
+- **Test:** `TestSwappedMapChangesNoChartWithoutAConfirmation` in internal/admin/fhirimport; mutation `leaving-patient-is-not-compared`. The find's
   reproduction and its control pass.
 - **Cost:** A second person of the same source needs `--take-source`, where `other-person` needed `--keep-stored`.
 - **Failed attempts:** None.

@@ -6,7 +6,7 @@
   people's allergies.
 - **Cause:** The export's step changed no base, so `revertEntry` does nothing. Only the confirming run's step has the former Patient's text.
 - **Fix:** The undo refuses before it changes anything, and names the confirming run to undo first.
-- **Test:** `TestUndoneExportLeavesNoConfirmedPerson` in internal/admin/bulk; mutation `undo-passes-a-confirmation`. The find's reproduction and its
+- **Test:** `TestUndoneExportLeavesNoConfirmedPerson` in internal/admin/fhirimport; mutation `undo-passes-a-confirmation`. The find's reproduction and its
   control pass.
 - **Cost:** That takes two undos.
 - **Failed attempts:** None.

@@ -5,7 +5,7 @@
 - **Symptom:** A later prescription resolved to the undone run's drug, with exit code 0.
 - **Cause:** Undo kept every new Medication in its own record.
 - **Fix:** Undo removes it there. A list that references it keeps its copy.
-- **Test:** `TestUndoneMedicationEntersNoLaterList` in internal/admin/bulk; mutation `undo-keeps-new-medication`. The find's reproduction and its
+- **Test:** `TestUndoneMedicationEntersNoLaterList` in internal/admin/fhirimport; mutation `undo-keeps-new-medication`. The find's reproduction and its
   control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -7,7 +7,7 @@
 - **Cause:** Only a merged and present Patient was always compared with the others, and recorded them.
 - **Fix:** Unordered versions are compared and recorded too. A removed Patient keeps its unconfirmed `OtherPatients`, and is an incoming person while
   the map has it.
-- **Test:** `TestUnorderedOrOmittedPatientStaysDisputed` in internal/admin/bulk. The mutations are in
+- **Test:** `TestUnorderedOrOmittedPatientStaysDisputed` in internal/admin/fhirimport. The mutations are in
   internal/harness/mutation/import_recorded_person.go.
 - **Cost:** After such a removal, the source's changes of that chart are withheld in each export that has no Patient for it.
 - **Failed attempts:** None.

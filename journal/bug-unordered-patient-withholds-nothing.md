@@ -5,7 +5,7 @@
 - **Symptom:** It entered the chart, and stayed after `--keep-stored`.
 - **Cause:** Only ordered changes were checked for identity.
 - **Fix:** An open unordered version that is another person disputes the chart too.
-- **Test:** `TestUnorderedPatientOfAnotherPersonWithholdsTheChart` in internal/admin/bulk; mutation `unordered-patient-is-no-dispute`. The find's
+- **Test:** `TestUnorderedPatientOfAnotherPersonWithholdsTheChart` in internal/admin/fhirimport; mutation `unordered-patient-is-no-dispute`. The find's
   reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -7,6 +7,6 @@
 - **Cause:** An undo leaves a Medication's row as it is, because the merge then reads the Medication's own record. A skipped list is not merged. The
   next import corrects the row from that record, but the second undo had emptied it.
 - **Fix:** In a skipped list, the row returns to its earlier version.
-- **Test:** `TestUndoOfAMedicationReachesAListThatWasUnparsable` in internal/admin/bulk; mutation `skipped-list-keeps-undone-medication`.
+- **Test:** `TestUndoOfAMedicationReachesAListThatWasUnparsable` in internal/admin/fhirimport; mutation `skipped-list-keeps-undone-medication`.
 - **Cost:** None known.
 - **Failed attempts:** Thirty sequences with a single undo did not show it.

@@ -7,7 +7,7 @@
   a deliberate deletion.
 - **Fix:** A conditional write that names no version erases the provenance, as a blind write does. That covers `If-Match: *`, `If-None-Match` with an
   ETag, and a patch that sets or removes all of `/entry` without testing it.
-- **Test:** `TestWriteThatNamesNoVersionCountsAsBlind` in internal/admin/bulk; mutation `unversioned-write-keeps-provenance`. The find's reproduction
+- **Test:** `TestWriteThatNamesNoVersionCountsAsBlind` in internal/admin/fhirimport; mutation `unversioned-write-keeps-provenance`. The find's reproduction
   and its control pass.
 - **Cost:** A deliberate deletion of an imported entry by such a write is now an `unknown-history` conflict. Any client may apply a patch, so the rule
   for patches holds only once all are upgraded.

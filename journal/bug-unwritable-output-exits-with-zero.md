@@ -5,6 +5,6 @@
 - **Symptom:** With standard output on a full disk, `restore --dry-run` and `restore --verify` lost their list or checksum unnoticed. So did `export`.
 - **Cause:** Text reports ignored the errors of their writes.
 - **Fix:** Every command writes through one writer that keeps its first error, and then exits with 1.
-- **Test:** `TestUnwritableStandardOutputIsAnError` in internal/admin/bulk.
+- **Test:** `TestUnwritableStandardOutputIsAnError` in internal/admin/backup.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -5,7 +5,7 @@
 - **Symptom:** Its `--take-source` exited with 0 and had no effect.
 - **Cause:** The fix of import-4 cleared the unordered versions that release 0.3.0 kept in each list.
 - **Fix:** They stay until they are resolved, or the list gets that version.
-- **Test:** `TestListKeepsAMedicationConflictOfAnEarlierRelease` in internal/admin/bulk; mutation `refresh-drops-open-versions`. The find's
+- **Test:** `TestListKeepsAMedicationConflictOfAnEarlierRelease` in internal/admin/fhirimport; mutation `refresh-drops-open-versions`. The find's
   reproduction and its control pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -7,7 +7,7 @@
 - **Cause:** Each chart decided its half of the move alone.
 - **Fix:** A list that the map moves to a disputed chart is withheld too. If the new chart is undisputed, the input is that of a corrected map
   (import6-11), so the resources move, within the limits on removals.
-- **Test:** `TestMapIntoADisputedChartRemovesNothing` and the model's `checkVacatedCharts` in internal/admin/bulk; mutation
+- **Test:** `TestMapIntoADisputedChartRemovesNothing` and the model's `checkVacatedCharts` in internal/admin/fhirimport; mutation
   `disputed-move-empties-a-chart`. On real processes it fails before the fix, and passes after it.
 - **Cost:** If the map was right, each removal from the former chart needs `--take-source`. The Patient itself still leaves that chart, because
   Patient lists are merged concurrently.

@@ -6,7 +6,7 @@
 - **Cause:** Nothing withdrew the statement that a map had implied.
 - **Fix:** A map that puts the row's patient in the list withdraws it. Such a statement no longer replaces an export's unordered removal, which it
   would take with it.
-- **Test:** `TestWrongPatientClosesOnceTheMapAgrees` in internal/admin/bulk; mutation `map-confirms-no-row`. The find's reproduction and its control
+- **Test:** `TestWrongPatientClosesOnceTheMapAgrees` in internal/admin/fhirimport; mutation `map-confirms-no-row`. The find's reproduction and its control
   pass.
 - **Cost:** None known.
 - **Failed attempts:** None.

@@ -93,7 +93,7 @@ These failures were all faults of the first implementation:
 
 That code passed 3,430 seeds, about the first 570 from each of 0, 1200, 2400, 3600, 4800 and 6000. They had about 47,000 imports and 9,900 undos that
 exited with 0, and 9,700 kills. The last two faults took about a thousand seeds each to find, and [a longer campaign](import-review.md) found more.
-`go test ./internal/admin/bulk -run Model -seeds N -first-seed S` runs one; CI runs 60 seeds.
+`go test ./internal/admin/fhirimport -run Model -seeds N -first-seed S` runs one; CI runs 60 seeds.
 
 ### Changed tests
 

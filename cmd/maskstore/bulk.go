@@ -11,7 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport"
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/coordinator"
 )
@@ -73,6 +75,15 @@ func connectBulkCluster(command *cobra.Command, options bulk.Options) (*bulk.Clu
 	return s.openBulkCluster(command, options)
 }
 
+func connectImportCluster(command *cobra.Command, options bulk.Options) (*fhirimport.Cluster, error) {
+	connection, err := connectBulkCluster(command, options)
+	return &fhirimport.Cluster{Cluster: connection}, err
+}
+
+func newBackupCluster(connection *bulk.Cluster) *backup.Cluster {
+	return &backup.Cluster{Cluster: connection, Ledgers: &fhirimport.Cluster{Cluster: connection}}
+}
+
 // openBulkCluster passes the session's coordinator to the result, or closes it after an error.
 func (s *session) openBulkCluster(command *cobra.Command, options bulk.Options) (*bulk.Cluster, error) {
 	keyring, err := s.config.LoadKeyring(s.store.Map())
@@ -106,7 +117,7 @@ func printNonzeroCount(output io.Writer, format string, count int64) {
 	}
 }
 
-func printBackupSummary(output io.Writer, action string, summary bulk.BackupSummary) {
+func printBackupSummary(output io.Writer, action string, summary backup.Summary) {
 	fmt.Fprintf(output, "%s %d records (%d tombstones, %d value bytes) of cluster %s as of %s\nchecksum %s\n",
 		action, summary.RecordCount, summary.TombstoneCount, summary.ValueBytes,
 		summary.ClusterID, summary.StartedAt.Format(time.RFC3339), summary.Checksum)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/atomicfile"
 )
@@ -64,10 +65,10 @@ func runExport(command *cobra.Command, destination atomicfile.Destination, optio
 		defer stop()
 	}
 	number := reserveExportNumber(s.config)
-	var result bulk.ExportResult
+	var result backup.ExportResult
 	var cause error // of an incomplete backup
 	err = atomicfile.WriteToDestination(&destination, 0o600, func(output io.Writer) (err error) {
-		result, err = cluster.Export(ctx, output, options)
+		result, err = newBackupCluster(cluster).Export(ctx, output, options)
 		cause = result.UnavailableErr
 		if cause == nil && result.UndecryptableErr != nil && !omitUndecryptable {
 			cause = fmt.Errorf("%w\nIf the secrets file is current, --omit-undecryptable accepts this", result.UndecryptableErr)
@@ -92,7 +93,7 @@ func runExport(command *cobra.Command, destination atomicfile.Destination, optio
 		}
 	}
 	return errors.Join(cause, printReport(command, result, func() error {
-		printBackupSummary(command.OutOrStdout(), "exported", result.BackupSummary)
+		printBackupSummary(command.OutOrStdout(), "exported", result.Summary)
 		return nil
 	}))
 }

@@ -10,9 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/bulk/fhir"
-	"pickett.example/maskstore/internal/admin/bulk/merge"
-	"pickett.example/maskstore/internal/admin/bulk/plan"
+	"pickett.example/maskstore/internal/admin/fhirimport"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 )
 
 var sourcePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
@@ -23,7 +24,7 @@ type importFlags struct {
 	isDryRun, sharesPatientIDs bool
 	patientMapPath             string
 	exportedAt                 time.Time
-	resolutionPaths            bulk.ResolutionPaths
+	resolutionPaths            fhirimport.ResolutionPaths
 	maxRemovals                int64
 }
 
@@ -77,7 +78,7 @@ conflict, and each import of that source exits with 6 until the conflict is reso
 		"list the entries that would be added, updated and removed, and write nothing")
 	set.Int64Var(&flags.maxRemovals, "max-removals", 0, fmt.Sprintf(
 		"remove up to `N` entries (default %d, and a tenth of a type with --complete or --empty-type)",
-		bulk.DefaultMaxRemovals))
+		fhirimport.DefaultMaxRemovals))
 	set.BoolVar(&flags.input.OmitOversized, "omit-oversized", false, "list and omit Bundles above 4 MiB instead of refusing the input")
 	set.StringVar(&flags.input.TemporaryDirectory, "temp-dir", "", "`DIRECTORY` for encrypted sort files as large as the uncompressed input (default the system's)")
 	command.MarkFlagsMutuallyExclusive("patient-map", "shared-patient-ids")
@@ -90,7 +91,7 @@ func (f *importFlags) prepareInput(command *cobra.Command, paths []string) error
 	if !sourcePattern.MatchString(f.input.Source) {
 		return newUsageError("--source is %q, expected the name of the exporting system: 1 to 64 letters, digits, '-', '.' or '_'", f.input.Source)
 	}
-	if len(paths)+len(f.input.DeletedPaths)+len(f.input.EmptyTypes) == 0 && f.resolutionPaths == (bulk.ResolutionPaths{}) {
+	if len(paths)+len(f.input.DeletedPaths)+len(f.input.EmptyTypes) == 0 && f.resolutionPaths == (fhirimport.ResolutionPaths{}) {
 		return newUsageError("expected at least one FILE, or --deleted, --keep-stored, --take-source or --confirm-identity")
 	}
 	f.input.BaseURL = strings.TrimRight(f.input.BaseURL, "/")
@@ -131,7 +132,7 @@ func checkImport(command *cobra.Command, flags importFlags) error {
 		return err
 	}
 	defer source.Close()
-	checksum, err := bulk.ComputeChecksum(command.Context(), source)
+	checksum, err := fhirimport.ComputeChecksum(command.Context(), source)
 	if err != nil {
 		return err
 	}
@@ -151,11 +152,11 @@ func checkImport(command *cobra.Command, flags importFlags) error {
 }
 
 func runImport(command *cobra.Command, flags importFlags) error {
-	resolutions, err := bulk.LoadResolutions(flags.input.Source, flags.resolutionPaths)
+	resolutions, err := fhirimport.LoadResolutions(flags.input.Source, flags.resolutionPaths)
 	if err != nil {
 		return err
 	}
-	cluster, err := connectBulkCluster(command, flags.options)
+	cluster, err := connectImportCluster(command, flags.options)
 	if err != nil {
 		return err
 	}
@@ -169,7 +170,7 @@ func runImport(command *cobra.Command, flags importFlags) error {
 		return err
 	}
 	defer source.Close()
-	options := bulk.ImportOptions{
+	options := fhirimport.ImportOptions{
 		Options: flags.options, ExportedAt: flags.exportedAt, Resolutions: resolutions, IsDryRun: flags.isDryRun,
 		HasPatientMap: flags.patientMapPath != "", SharesPatientIDs: flags.sharesPatientIDs, Start: start,
 	}
@@ -177,11 +178,11 @@ func runImport(command *cobra.Command, flags importFlags) error {
 		options.MaxRemovals = &flags.maxRemovals
 	}
 	report := importReport{Summary: &source.Summary}
-	run := func(options bulk.ImportOptions) (result bulk.ImportResult, err error) {
+	run := func(options fhirimport.ImportOptions) (result fhirimport.ImportResult, err error) {
 		err = flags.runWithConflictsFile(func(addLine func(any) error) (err error) {
 			addToReport := options.OnConflict
 			options.OnConflict = func(conflict merge.Conflict) error {
-				return errors.Join(addToReport(conflict), addLine(bulk.ConflictLine{Source: flags.input.Source, Conflict: conflict}))
+				return errors.Join(addToReport(conflict), addLine(fhirimport.ConflictLine{Source: flags.input.Source, Conflict: conflict}))
 			}
 			result, err = cluster.Import(command.Context(), source, options)
 			return err

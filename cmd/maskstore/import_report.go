@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/bulk/merge"
-	"pickett.example/maskstore/internal/admin/bulk/plan"
+	"pickett.example/maskstore/internal/admin/fhirimport"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 )
 
 // maxListedConflictCount limits the conflicts in the report. The command import conflicts lists all.
@@ -41,7 +41,7 @@ func checkConflictCount(count int64) error {
 // importReport is the report of an import or an undo.
 type importReport struct {
 	*plan.Summary // nil for an undo
-	bulk.ImportResult
+	fhirimport.ImportResult
 	IsDryRun       bool             `json:"dryRun"`
 	FirstConflicts []merge.Conflict `json:"firstConflicts,omitempty"`
 }
@@ -51,8 +51,8 @@ type importReport struct {
 func runAndReport(
 	command *cobra.Command,
 	report importReport,
-	options bulk.ImportOptions,
-	run func(bulk.ImportOptions) (bulk.ImportResult, error),
+	options fhirimport.ImportOptions,
+	run func(fhirimport.ImportOptions) (fhirimport.ImportResult, error),
 ) error {
 	isJSON, _ := command.Flags().GetBool("json") // every caller has the flag
 	output, separator := bufio.NewWriter(command.OutOrStdout()), "\n"
@@ -84,7 +84,7 @@ func runAndReport(
 	}
 	var err error
 	report.ImportResult, err = run(options)
-	if err != nil && (!options.IsDryRun || !errors.Is(err, bulk.ErrTooManyRemovals)) {
+	if err != nil && (!options.IsDryRun || !errors.Is(err, fhirimport.ErrTooManyRemovals)) {
 		return err
 	}
 	if err == nil {

@@ -10,7 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 )
 
 func newImportConflictsCommand() *cobra.Command {
@@ -24,7 +25,7 @@ it prints the lines that import's --keep-stored, --take-source and --confirm-ide
 		Example: "  maskstore import conflicts --source north --json > conflicts.jsonl",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			cluster, err := connectBulkCluster(command, bulk.Options{})
+			cluster, err := connectImportCluster(command, bulk.Options{})
 			if err != nil {
 				return err
 			}
@@ -35,7 +36,7 @@ it prints the lines that import's --keep-stored, --take-source and --confirm-ide
 			printConflict := func(source string, conflict merge.Conflict) error {
 				count++
 				if isJSON {
-					return json.NewEncoder(output).Encode(bulk.ConflictLine{Source: source, Conflict: conflict})
+					return json.NewEncoder(output).Encode(fhirimport.ConflictLine{Source: source, Conflict: conflict})
 				}
 				_, err := fmt.Fprintf(output, "%s: %s\n", source, formatConflict(conflict))
 				return err
@@ -66,20 +67,20 @@ An entry that a client has edited since becomes a conflict. After an interruptio
 		Example: "  maskstore import undo --dry-run north-12\n  maskstore import undo north-12",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if _, _, err := bulk.ParseRunID(arguments[0]); err != nil {
+			if _, _, err := fhirimport.ParseRunID(arguments[0]); err != nil {
 				return usageError{err}
 			}
-			cluster, err := connectBulkCluster(command, flags.options)
+			cluster, err := connectImportCluster(command, flags.options)
 			if err != nil {
 				return err
 			}
 			defer cluster.Close()
-			options := bulk.ImportOptions{Options: flags.options, IsDryRun: isDryRun}
+			options := fhirimport.ImportOptions{Options: flags.options, IsDryRun: isDryRun}
 			return runAndReport(
 				command,
 				importReport{},
 				options,
-				func(options bulk.ImportOptions) (bulk.ImportResult, error) {
+				func(options fhirimport.ImportOptions) (fhirimport.ImportResult, error) {
 					return cluster.Undo(command.Context(), arguments[0], temporaryDirectory, options)
 				},
 			)

@@ -10,19 +10,19 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/bulk/backup"
+	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
 )
 
-// lastExportFile, in the state directory, has a bulk.ExportHistory. Unlike a record, it survives the loss of the servers' disks.
+// lastExportFile, in the state directory, has a backup.ExportHistory. Unlike a record, it survives the loss of the servers' disks.
 const lastExportFile = "last-export.json"
 
 // reserveExportNumber returns 0 if it cannot use the file. That must not prevent a backup, and saveLastExport reports a lasting error.
 func reserveExportNumber(configuration config.Client) (number uint64) {
-	err := updateLastExport(configuration, func(history *bulk.ExportHistory, loadErr error) error {
+	err := updateLastExport(configuration, func(history *backup.ExportHistory, loadErr error) error {
 		number = history.ReserveNumber()
 		return loadErr
 	})
@@ -33,8 +33,8 @@ func reserveExportNumber(configuration config.Client) (number uint64) {
 }
 
 // saveLastExport records a successful export, and replaces a damaged file.
-func saveLastExport(configuration config.Client, header backup.Header, number uint64, omittedIDs []string) error {
-	return updateLastExport(configuration, func(history *bulk.ExportHistory, _ error) error {
+func saveLastExport(configuration config.Client, header archive.Header, number uint64, omittedIDs []string) error {
+	return updateLastExport(configuration, func(history *backup.ExportHistory, _ error) error {
 		if number == 0 {
 			number = history.ReserveNumber()
 		}
@@ -45,9 +45,9 @@ func saveLastExport(configuration config.Client, header backup.Header, number ui
 
 // saveRestore records the start or the end of a restore under the map suspended.
 // It keeps a damaged file, which must not prevent the restore, but does prevent the end of the suspension.
-func saveRestore(configuration config.Client, suspended *cluster.Map, header backup.Header, isFinished bool) error {
+func saveRestore(configuration config.Client, suspended *cluster.Map, header archive.Header, isFinished bool) error {
 	isDamaged := false
-	err := updateLastExport(configuration, func(history *bulk.ExportHistory, loadErr error) error {
+	err := updateLastExport(configuration, func(history *backup.ExportHistory, loadErr error) error {
 		history.Restores.AddRestore(suspended, header, isFinished)
 		isDamaged = loadErr != nil
 		return loadErr
@@ -59,7 +59,7 @@ func saveRestore(configuration config.Client, suspended *cluster.Map, header bac
 }
 
 // updateLastExport rewrites the file under its lock, unless edit returns an error.
-func updateLastExport(configuration config.Client, edit func(history *bulk.ExportHistory, loadErr error) error) error {
+func updateLastExport(configuration config.Client, edit func(history *backup.ExportHistory, loadErr error) error) error {
 	if configuration.StateDirectory == "" {
 		return nil
 	}
@@ -83,7 +83,7 @@ func updateLastExport(configuration config.Client, edit func(history *bulk.Expor
 }
 
 // loadLastExport returns the zero history if no export has used the state directory.
-func loadLastExport(configuration config.Client) (history bulk.ExportHistory, err error) {
+func loadLastExport(configuration config.Client) (history backup.ExportHistory, err error) {
 	path := filepath.Join(configuration.StateDirectory, lastExportFile)
 	encoded, err := os.ReadFile(path)
 	if err == nil {

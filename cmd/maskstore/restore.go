@@ -7,9 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/backup"
+	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/bulk/backup"
-	"pickett.example/maskstore/internal/admin/bulk/spill"
+	"pickett.example/maskstore/internal/admin/fhirimport/spill"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
 )
@@ -18,7 +19,7 @@ func newRestoreCommand() *cobra.Command {
 	var flags bulkFlags
 	var secretsPath string
 	var isVerifyOnly, allowsIncomplete bool
-	var options bulk.RestoreOptions
+	var options backup.RestoreOptions
 	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Verify a backup and write its records to a cluster",
@@ -69,7 +70,7 @@ The target may have other servers, faults and secrets than the cluster that was 
 	return command
 }
 
-func openBackup(command *cobra.Command, path, secretsPath string) (*bulk.Backup, error) {
+func openBackup(command *cobra.Command, path, secretsPath string) (*backup.Backup, error) {
 	if secretsPath == "" {
 		clientConfig, err := loadConfig(command, config.LoadClient)
 		if err != nil {
@@ -81,26 +82,26 @@ func openBackup(command *cobra.Command, path, secretsPath string) (*bulk.Backup,
 	if err != nil {
 		return nil, err
 	}
-	source, err := bulk.OpenBackup(command.Context(), path, keyring, command.ErrOrStderr())
-	if errors.Is(err, backup.ErrWrongSecrets) {
+	source, err := backup.OpenBackup(command.Context(), path, keyring, command.ErrOrStderr())
+	if errors.Is(err, archive.ErrWrongSecrets) {
 		err = fmt.Errorf("%w (tried %s; pass the exported cluster's secrets file with --secrets)", err, secretsPath)
 	}
 	return source, err
 }
 
-func runRestore(command *cobra.Command, source *bulk.Backup, flags bulkFlags, options bulk.RestoreOptions) (bulk.Counts, error) {
+func runRestore(command *cobra.Command, source *backup.Backup, flags bulkFlags, options backup.RestoreOptions) (bulk.Counts, error) {
 	cluster, err := connectBulkCluster(command, flags.options)
 	if err != nil {
 		return bulk.Counts{}, err
 	}
 	defer cluster.Close()
-	report := restoreReport{BackupSummary: source.Summary, IsDryRun: options.IsDryRun, differences: spill.NewSorter("", maxDifferenceBytes)}
+	report := restoreReport{Summary: source.Summary, IsDryRun: options.IsDryRun, differences: spill.NewSorter("", maxDifferenceBytes)}
 	defer report.differences.Close()
 	var historyErr error // follows the report
 	err = flags.runWithConflictsFile(func(addLine func(any) error) (err error) {
-		options.OnDifference = func(difference bulk.Difference) error {
+		options.OnDifference = func(difference backup.Difference) error {
 			// Without a selection, absent records are only counted: in a new cluster that is all of them.
-			if options.IsDryRun && (difference.Reason != bulk.ReasonAbsent || len(options.Keys)+len(options.Prefixes) > 0) {
+			if options.IsDryRun && (difference.Reason != backup.ReasonAbsent || len(options.Keys)+len(options.Prefixes) > 0) {
 				if err := report.addDifference(difference); err != nil {
 					return err
 				}
@@ -110,8 +111,8 @@ func runRestore(command *cobra.Command, source *bulk.Backup, flags bulkFlags, op
 			}
 			return addLine(difference)
 		}
-		report.Counts, err = cluster.Restore(command.Context(), source, options)
-		if errors.Is(err, bulk.ErrUnknownHistory) || errors.Is(err, bulk.ErrUnappliedDeletions) {
+		report.Counts, err = newBackupCluster(cluster).Restore(command.Context(), source, options)
+		if errors.Is(err, backup.ErrUnknownHistory) || errors.Is(err, backup.ErrUnappliedDeletions) {
 			historyErr, err = err, nil
 		}
 		return err

@@ -11,8 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/bulk/spill"
+	"pickett.example/maskstore/internal/admin/fhirimport/spill"
 )
 
 // maxDifferenceBytes bounds the memory of the list of a dry run.
@@ -20,14 +21,14 @@ const maxDifferenceBytes = 16 << 20
 
 // restoreReport is the result of restore.
 type restoreReport struct {
-	bulk.BackupSummary
+	backup.Summary
 	bulk.Counts
 	IsDryRun bool `json:"dryRun"`
 
-	differences *spill.Sorter // by key; each value is the JSON of a bulk.Difference without its key
+	differences *spill.Sorter // by key; each value is the JSON of a backup.Difference without its key
 }
 
-func (r *restoreReport) addDifference(difference bulk.Difference) error {
+func (r *restoreReport) addDifference(difference backup.Difference) error {
 	key := difference.Key
 	difference.Key = ""
 	encoded, err := json.Marshal(difference)
@@ -38,9 +39,9 @@ func (r *restoreReport) addDifference(difference bulk.Difference) error {
 }
 
 // visitDifferences calls visit in the order of the keys.
-func (r *restoreReport) visitDifferences(ctx context.Context, visit func(bulk.Difference)) error {
+func (r *restoreReport) visitDifferences(ctx context.Context, visit func(backup.Difference)) error {
 	for entry, err := range r.differences.All(ctx) {
-		var difference bulk.Difference
+		var difference backup.Difference
 		if err == nil {
 			err = json.Unmarshal(entry.Value, &difference)
 		}
@@ -75,7 +76,7 @@ func (r *restoreReport) printJSON(ctx context.Context, output io.Writer) error {
 	}
 	separator, end := ",\n  \"differences\": [", "\n}"
 	fmt.Fprintf(output, "%s", bytes.TrimSuffix(encoded, []byte(end)))
-	err = r.visitDifferences(ctx, func(difference bulk.Difference) {
+	err = r.visitDifferences(ctx, func(difference backup.Difference) {
 		element, _ := json.MarshalIndent(difference, "    ", "  ") // it has only strings and booleans
 		fmt.Fprintf(output, "%s\n    %s", separator, element)
 		separator, end = ",", "\n  ]\n}"
@@ -87,8 +88,8 @@ func (r *restoreReport) printJSON(ctx context.Context, output io.Writer) error {
 }
 
 func (r *restoreReport) printText(ctx context.Context, output io.Writer) error {
-	printBackupSummary(output, "verified", r.BackupSummary)
-	err := r.visitDifferences(ctx, func(difference bulk.Difference) {
+	printBackupSummary(output, "verified", r.Summary)
+	err := r.visitDifferences(ctx, func(difference backup.Difference) {
 		action, reason := "keep", difference.Reason
 		if difference.IsReplaced {
 			action = "replace"

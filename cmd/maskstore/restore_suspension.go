@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
@@ -16,7 +17,7 @@ import (
 
 // runUnderSuspension calls restore, which returns its counts. If that is the administrator's restore of a whole
 // backup, it first suspends an empty cluster, and afterwards resumes the partitions whose loss the backup has repaired.
-func runUnderSuspension(command *cobra.Command, source *bulk.Backup, options bulk.RestoreOptions, restore func() (bulk.Counts, error)) error {
+func runUnderSuspension(command *cobra.Command, source *backup.Backup, options backup.RestoreOptions, restore func() (bulk.Counts, error)) error {
 	configuration, err := loadConfig(command, config.LoadClient)
 	if err != nil {
 		return err
@@ -85,7 +86,7 @@ func (a *administration) hasValue(timeout time.Duration) (bool, error) {
 		return false, err
 	}
 	defer connection.Close()
-	return connection.HasValue(a.command.Context(), timeout)
+	return newBackupCluster(connection).HasValue(a.command.Context(), timeout)
 }
 
 // publishInTurn is a repair.Publisher that holds the lock of settle and recover for one epoch.

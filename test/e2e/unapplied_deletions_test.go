@@ -8,7 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/admin/bulk/backup"
+	"pickett.example/maskstore/internal/admin/backup/archive"
+	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/envelope"
 )
 
@@ -22,10 +23,10 @@ func TestOlderBackupEndsNoSuspensionAfterUnappliedDeletions(t *testing.T) {
 	keyring, err := envelope.LoadKeyring(secretsPath)
 	requireNoError(t, err)
 	var encoded bytes.Buffer
-	writer, err := backup.NewWriter(&encoded, keyring, nil, backup.Header{ClusterID: "intermediate", StartedAt: time.Now(), Epoch: 1})
+	writer, err := archive.NewWriter(&encoded, keyring, nil, archive.Header{ClusterID: "intermediate", StartedAt: time.Now(), Epoch: 1})
 	requireNoError(t, err)
 	omittedID := keyring.GetRecordID("maskstore/import/keyless-deletions").String()
-	requireNoError(t, errors.Join(writer.WriteRecord(backup.Record{Plaintext: envelope.Plaintext{Key: omittedID}, IsOmitted: true}), writer.Finish()))
+	requireNoError(t, errors.Join(writer.WriteRecord(bulk.Record{Plaintext: envelope.Plaintext{Key: omittedID}, IsOmitted: true}), writer.Finish()))
 	laterPath := filepath.Join(t.TempDir(), "later.backup")
 	requireNoError(t, os.WriteFile(laterPath, encoded.Bytes(), 0o600))
 

@@ -1,10 +1,10 @@
-// Package bulk imports FHIR exports, and exports and restores backups. All its writes are conditional.
+// Package bulk has what the packages backup and fhirimport share: a pool of connections, the scheduling of one task
+// for each record, the scan of all records, and the encoding of their own records.
 package bulk
 
 import (
 	"context"
 
-	"pickett.example/maskstore/internal/admin/bulk/merge"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
@@ -13,8 +13,8 @@ import (
 	"pickett.example/maskstore/internal/records"
 )
 
-// recordStore has the methods of *records.Store that this package uses.
-type recordStore interface {
+// RecordStore has the methods of *records.Store that this package uses.
+type RecordStore interface {
 	Read(ctx context.Context, key string) (records.Record, error)
 	ReadByID(ctx context.Context, id wire.RecordID) (records.Record, error)
 	Replace(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error)
@@ -29,36 +29,35 @@ type recordStore interface {
 
 // Cluster is a connection to a cluster, with its secrets.
 type Cluster struct {
-	records     recordStore
-	coordinator *coordinator.Coordinator
-	store       *cluster.Store
-	keyring     *envelope.Keyring
-	identity    pki.Identity
-	clusterID   string
-	// scanRecords is visitRecords, or nil if the identity may not list records.
-	scanRecords func(context.Context, Options, func(envelope.Plaintext) error) error
+	Records     RecordStore
+	Coordinator *coordinator.Coordinator
+	Store       *cluster.Store
+	Keyring     *envelope.Keyring
+	Identity    pki.Identity
+	ClusterID   string
+	// ScanRecords is visitRecords, or nil if the identity may not list records.
+	ScanRecords func(context.Context, Options, func(envelope.Plaintext) error) error
 }
 
 // NewCluster takes ownership of one or more coordinators, which were opened with store and the certificate of identity.
 func NewCluster(store *cluster.Store, keyring *envelope.Keyring, identity pki.Identity, coordinators ...*coordinator.Coordinator) *Cluster {
-	var pool storePool
+	var pool StorePool
 	for _, c := range coordinators {
 		pool = append(pool, records.NewStore(c, keyring))
 	}
-	c := &Cluster{records: pool, coordinator: coordinators[0], store: store, keyring: keyring, identity: identity, clusterID: store.Map().ClusterID}
+	c := &Cluster{
+		Records:     pool,
+		Coordinator: coordinators[0],
+		Store:       store,
+		Keyring:     keyring,
+		Identity:    identity,
+		ClusterID:   store.Map().ClusterID,
+	}
 	if identity.Role == pki.RoleAdmin {
-		c.scanRecords = c.visitRecords
+		c.ScanRecords = c.visitRecords
 	}
 	return c
 }
 
 // Close sends the remaining background requests and closes the connections.
-func (c *Cluster) Close() error { return c.records.Close() }
-
-// getPlaintext gives a value the provenance that its version implies.
-func getPlaintext(record records.Record) envelope.Plaintext {
-	if !record.IsFirstFormat {
-		return merge.ClearStaleOrigin(record.Plaintext, record.Version)
-	}
-	return merge.GetLegacyProvenance(record.Version.Counter, record.Version.UnixNano).AttachTo(record.Plaintext)
-}
+func (c *Cluster) Close() error { return c.Records.Close() }

@@ -22,7 +22,8 @@ type Counts struct {
 	SkippedImported  int64 `json:"skippedImported"`
 }
 
-func (c *Counts) addOutcome(outcome Outcome) {
+// AddOutcome counts one record.
+func (c *Counts) AddOutcome(outcome Outcome) {
 	switch outcome {
 	case OutcomeStored:
 		c.Stored++
@@ -37,8 +38,8 @@ func (c *Counts) addOutcome(outcome Outcome) {
 	c.Skipped++
 }
 
-// describeInterruption adds the counts to err, unless that is nil.
-func (c *Counts) describeInterruption(err error) error {
+// DescribeInterruption adds the counts to err, unless that is nil.
+func (c *Counts) DescribeInterruption(err error) error {
 	if err == nil {
 		return nil
 	}

@@ -34,66 +34,70 @@ type Options struct {
 	Timeout          time.Duration // for each record; 0 means DefaultTimeout
 	Progress         io.Writer     // receives progress bars; may be nil
 
-	requiresDecryption bool // visitRecords fails at a record that it cannot decrypt
-	includesTombstones bool // visitRecords also visits the tombstones that have a key
-	// visitOrphanRegister, if not nil, is called by visitRecords for each listed register of a record without a version.
-	visitOrphanRegister func(context.Context, wire.RecordID) error
-	// visitUndecryptableRecord, if not nil, is called by visitRecords with the listed registers of each record that it cannot decrypt.
-	visitUndecryptableRecord func([]wire.RecordID)
+	RequiresDecryption bool // ScanRecords fails at a record that it cannot decrypt
+	IncludesTombstones bool // ScanRecords also visits the tombstones that have a key
+	// VisitOrphanRegister, if not nil, is called by ScanRecords for each listed register of a record without a version.
+	VisitOrphanRegister func(context.Context, wire.RecordID) error
+	// VisitUndecryptableRecord, if not nil, is called by ScanRecords with the listed registers of each record that it cannot decrypt.
+	VisitUndecryptableRecord func([]wire.RecordID)
 }
 
-func (o Options) getTimeout() time.Duration { return cmp.Or(o.Timeout, DefaultTimeout) }
+// GetTimeout returns Timeout or its default.
+func (o Options) GetTimeout() time.Duration { return cmp.Or(o.Timeout, DefaultTimeout) }
 
-func (o Options) getConcurrency() int { return cmp.Or(o.Concurrency, DefaultConcurrency) }
+// GetConcurrency returns Concurrency or its default.
+func (o Options) GetConcurrency() int { return cmp.Or(o.Concurrency, DefaultConcurrency) }
 
-// task is the operation on one record.
-type task struct {
-	valueBytes int
-	run        func(ctx context.Context) error
+// Task is the operation on one record.
+type Task struct {
+	ValueBytes int
+	Run        func(ctx context.Context) error
 }
 
-// sizeEstimate is a moving average of the sizes of the values read, for the task of a value that is still unread.
+// SizeEstimate is a moving average of the sizes of the values read, for the task of a value that is still unread.
 // Its zero value estimates the largest size.
-type sizeEstimate struct{ bytesBelowMax atomic.Int64 }
+type SizeEstimate struct{ bytesBelowMax atomic.Int64 }
 
-func (e *sizeEstimate) getBytes() int { return wire.MaxValueBytes - int(e.bytesBelowMax.Load()) }
+// GetBytes returns the estimate.
+func (e *SizeEstimate) GetBytes() int { return wire.MaxValueBytes - int(e.bytesBelowMax.Load()) }
 
-func (e *sizeEstimate) addSample(valueBytes int) {
+// AddSample adds the size of a value that was read.
+func (e *SizeEstimate) AddSample(valueBytes int) {
 	e.bytesBelowMax.Store((7*e.bytesBelowMax.Load() + int64(wire.MaxValueBytes-valueBytes)) / 8)
 }
 
-// submitFunc queues a task. It blocks on the limits, and fails once any task has failed.
-type submitFunc func(task) error
+// SubmitFunc queues a task. It blocks on the limits, and fails once any task has failed.
+type SubmitFunc func(Task) error
 
-// runTasks runs the tasks that produce submits, within the limits of options, and returns the first error.
-func runTasks(parent context.Context, options Options, produce func(context.Context, submitFunc) error) error {
+// RunTasks runs the tasks that produce submits, within the limits of options, and returns the first error.
+func RunTasks(parent context.Context, options Options, produce func(context.Context, SubmitFunc) error) error {
 	group, ctx := errgroup.WithContext(parent)
-	ctx, window := withTaskWindow(ctx, options.getConcurrency())
-	tasks := make(chan task)
+	ctx, window := withTaskWindow(ctx, options.GetConcurrency())
+	tasks := make(chan Task)
 	inFlightBytes := semaphore.NewWeighted(maxInFlightBytes)
-	for range options.getConcurrency() {
+	for range options.GetConcurrency() {
 		group.Go(func() error {
 			for next := range tasks {
-				taskCtx, cancel := context.WithTimeout(ctx, options.getTimeout())
-				err := next.run(taskCtx)
+				taskCtx, cancel := context.WithTimeout(ctx, options.GetTimeout())
+				err := next.Run(taskCtx)
 				cancel()
 				if err != nil {
 					return err
 				}
 				window.releaseSlot()
-				inFlightBytes.Release(int64(next.valueBytes))
+				inFlightBytes.Release(int64(next.ValueBytes))
 			}
 			return nil
 		})
 	}
-	limiter := newRateLimiter(options.RecordsPerSecond)
+	limiter := NewRateLimiter(options.RecordsPerSecond)
 	group.Go(func() error {
 		defer close(tasks)
-		return produce(ctx, func(next task) error {
+		return produce(ctx, func(next Task) error {
 			if err := limiter.Wait(ctx); err != nil {
 				return err
 			}
-			if err := inFlightBytes.Acquire(ctx, int64(next.valueBytes)); err != nil {
+			if err := inFlightBytes.Acquire(ctx, int64(next.ValueBytes)); err != nil {
 				return err
 			}
 			if err := window.acquireSlot(ctx); err != nil {
@@ -114,8 +118,8 @@ func runTasks(parent context.Context, options Options, produce func(context.Cont
 	return err
 }
 
-// newRateLimiter allows a burst of 10 ms of records, because timers are coarser than one record at high rates.
-func newRateLimiter(recordsPerSecond float64) *rate.Limiter {
+// NewRateLimiter allows a burst of 10 ms of records, because timers are coarser than one record at high rates.
+func NewRateLimiter(recordsPerSecond float64) *rate.Limiter {
 	if recordsPerSecond == 0 {
 		return rate.NewLimiter(rate.Inf, 0)
 	}

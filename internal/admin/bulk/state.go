@@ -20,8 +20,8 @@ import (
 // The first byte of a record of import's own state is its format. A gob stream of a type of package ledger follows,
 // which every format but the first compresses with zstd.
 const (
-	firstStateFormat = 1
-	stateFormat      = 3
+	FirstStateFormat = 1
+	StateFormat      = 3
 )
 
 // maxStateBytes limits the decompressed size of a record of import's own state.
@@ -34,120 +34,138 @@ var (
 	stateDecompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxStateBytes))
 )
 
-// errUnchanged ends an update without a write.
-var errUnchanged = errors.New("the record needs no write")
+// ErrUnchanged ends an update without a write.
+var ErrUnchanged = errors.New("the record needs no write")
 
-// decodeState returns the zero T if the record is absent or deleted, and the size of its gob stream.
-func decodeState[T any, P storedState[T]](record envelope.Plaintext) (state T, encodedBytes int, err error) {
+// StoredState is a pointer to the working type T of one of import's own records.
+type StoredState[T any] interface {
+	*T
+	// ConvertToStored returns a value of a frozen type in the newest format.
+	ConvertToStored() any
+	// DecodeStored reads a value of the frozen type for format.
+	DecodeStored(format byte, decoder *gob.Decoder) error
+}
+
+// IsDecodable reports whether DecodeState succeeds.
+func IsDecodable[T any, P StoredState[T]](record envelope.Plaintext) bool {
+	_, _, err := DecodeState[T, P](record)
+	return err == nil
+}
+
+// DecodeState returns the zero T if the record is absent or deleted, and the size of its gob stream.
+func DecodeState[T any, P StoredState[T]](record envelope.Plaintext) (state T, encodedBytes int, err error) {
 	if record.Key == "" || record.Deleted {
 		return state, 0, nil
 	}
-	if len(record.Value) == 0 || record.Value[0] < firstStateFormat || record.Value[0] > stateFormat {
+	if len(record.Value) == 0 || record.Value[0] < FirstStateFormat || record.Value[0] > StateFormat {
 		return state, 0, fmt.Errorf(
 			"the value does not begin with a format version from %d to %d",
-			firstStateFormat,
-			stateFormat,
+			FirstStateFormat,
+			StateFormat,
 		)
 	}
 	format, encoded := record.Value[0], record.Value[1:]
-	if format != firstStateFormat {
+	if format != FirstStateFormat {
 		encoded, err = stateDecompressor.DecodeAll(encoded, nil)
 	}
 	if err != nil {
 		return state, 0, err
 	}
-	err = P(&state).decodeStored(format, gob.NewDecoder(bytes.NewReader(encoded)))
+	err = P(&state).DecodeStored(format, gob.NewDecoder(bytes.NewReader(encoded)))
 	return state, len(encoded), err
 }
 
-func encodeState[T any, P storedState[T]](state P) ([]byte, error) {
+// EncodeState returns the value of a record that holds state.
+func EncodeState[T any, P StoredState[T]](state P) ([]byte, error) {
 	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(state.convertToStored()); err != nil {
+	if err := gob.NewEncoder(&encoded).Encode(state.ConvertToStored()); err != nil {
 		return nil, err
 	}
 	if encoded.Len() > maxStateBytes {
 		return nil, fmt.Errorf("the state has %d bytes, expected at most %d", encoded.Len(), maxStateBytes)
 	}
-	return stateCompressor.EncodeAll(encoded.Bytes(), []byte{stateFormat}), nil
+	return stateCompressor.EncodeAll(encoded.Bytes(), []byte{StateFormat}), nil
 }
 
-// stateStore reads and writes import's own records.
-type stateStore struct {
+// StateStore reads and writes import's own records.
+type StateStore struct {
 	*Cluster
-	options  Options
-	isDryRun bool // an update changes only its copy of the state
-	// fencedPrefix, unless empty, begins the keys whose open proposals a dry run takes as completed.
-	fencedPrefix string
+	Options  Options
+	IsDryRun bool // an update changes only its copy of the state
+	// FencedPrefix, unless empty, begins the keys whose open proposals a dry run takes as completed.
+	FencedPrefix string
 }
 
-// readState returns the results of decodeState.
-func readState[T any, P storedState[T]](ctx context.Context, store *stateStore, key string) (state T, encodedBytes int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, store.options.getTimeout())
+// ReadState returns the results of DecodeState.
+func ReadState[T any, P StoredState[T]](ctx context.Context, store *StateStore, key string) (state T, encodedBytes int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, store.Options.GetTimeout())
 	defer cancel()
-	record, err := store.records.Read(ctx, key)
-	if err == nil && store.fencedPrefix != "" && strings.HasPrefix(key, store.fencedPrefix) {
-		err = store.visitOpenProposal(ctx, key, record.Version, func(proposed records.Record) error {
+	record, err := store.Records.Read(ctx, key)
+	if err == nil && store.FencedPrefix != "" && strings.HasPrefix(key, store.FencedPrefix) {
+		err = store.VisitOpenProposal(ctx, key, record.Version, func(proposed records.Record) error {
 			record = proposed
 			return nil
 		})
 	}
 	if err == nil {
-		state, encodedBytes, err = decodeState[T, P](record.Plaintext)
+		state, encodedBytes, err = DecodeState[T, P](record.Plaintext)
 	}
-	return state, encodedBytes, describeRecordError(key, err)
+	return state, encodedBytes, DescribeRecordError(key, err)
 }
 
-// updateState applies change to the record's current state, with a conditional write. change may return
-// errUnchanged. It must be idempotent, because a write with an unknown outcome is repeated.
-func updateState[T any, P storedState[T]](ctx context.Context, store *stateStore, key string, change func(*T) error) error {
-	return store.updateRecord(ctx, key, func(current records.Record) (next envelope.Plaintext, err error) {
-		state, _, err := decodeState[T, P](current.Plaintext)
+// UpdateState applies change to the record's current state, with a conditional write. change may return
+// ErrUnchanged. It must be idempotent, because a write with an unknown outcome is repeated.
+func UpdateState[T any, P StoredState[T]](ctx context.Context, store *StateStore, key string, change func(*T) error) error {
+	return store.UpdateRecord(ctx, key, func(current records.Record) (next envelope.Plaintext, err error) {
+		state, _, err := DecodeState[T, P](current.Plaintext)
 		if err == nil {
 			err = change(&state)
 		}
 		if err == nil {
-			next.Value, err = encodeState(P(&state))
+			next.Value, err = EncodeState(P(&state))
 		}
 		return next, err
 	})
 }
 
-func (s *stateStore) updateRecord(
+// UpdateRecord is UpdateState for a change of the whole record.
+func (s *StateStore) UpdateRecord(
 	ctx context.Context,
 	key string,
 	change func(records.Record) (envelope.Plaintext, error),
 ) error {
-	ctx, cancel := context.WithTimeout(ctx, s.options.getTimeout())
+	ctx, cancel := context.WithTimeout(ctx, s.Options.GetTimeout())
 	defer cancel()
 	changeRecord := func(current records.Record) (envelope.Plaintext, error) {
 		next, err := change(current)
-		if err == nil && s.isDryRun {
-			err = cmp.Or(s.visitOpenProposal(ctx, key, current.Version, func(proposed records.Record) error {
+		if err == nil && s.IsDryRun {
+			err = cmp.Or(s.VisitOpenProposal(ctx, key, current.Version, func(proposed records.Record) error {
 				_, err := change(proposed)
 				return err
-			}), errUnchanged)
+			}), ErrUnchanged)
 		}
-		next.Writer = s.identity.ID
+		next.Writer = s.Identity.ID
 		return next, err
 	}
-	_, err := retryWhile(ctx, register.ErrOutcomeUnknown, func() (records.Record, error) {
-		return s.records.Update(ctx, key, changeRecord)
+	_, err := RetryWhile(ctx, register.ErrOutcomeUnknown, func() (records.Record, error) {
+		return s.Records.Update(ctx, key, changeRecord)
 	})
-	return describeRecordError(key, err)
+	return DescribeRecordError(key, err)
 }
 
-// visitOpenProposal calls visit with the value, if any, that a conditional write on current would complete before its own.
+// VisitOpenProposal calls visit with the value, if any, that a conditional write on current would complete before its own.
 // A dry run calls it in place of that write.
-func (c *Cluster) visitOpenProposal(ctx context.Context, key string, current wire.Version, visit func(records.Record) error) error {
-	proposed, err := c.records.ReadOpenProposal(ctx, key, current)
+func (c *Cluster) VisitOpenProposal(ctx context.Context, key string, current wire.Version, visit func(records.Record) error) error {
+	proposed, err := c.Records.ReadOpenProposal(ctx, key, current)
 	if err != nil || proposed.Version.IsZero() {
 		return err
 	}
 	return visit(proposed)
 }
 
-func describeRecordError(key string, err error) error {
-	if err == nil || errors.Is(err, errUnchanged) {
+// DescribeRecordError adds key to err. It returns nil for ErrUnchanged.
+func DescribeRecordError(key string, err error) error {
+	if err == nil || errors.Is(err, ErrUnchanged) {
 		return nil
 	}
 	return fmt.Errorf("record %q: %w", key, err)

@@ -13,72 +13,82 @@ import (
 	"pickett.example/maskstore/internal/records"
 )
 
-const retryDelay = 200 * time.Millisecond
+// RetryDelay is the pause before a call that had no effect is repeated.
+const RetryDelay = 200 * time.Millisecond
 
-// storePool spreads calls over stores that have their own connections. It repeats each call that
+// StorePool spreads calls over stores that have their own connections. It repeats each call that
 // had no effect until its context ends: a coordinator refuses calls during a short overload, and
 // that should not end a command that runs for an hour.
-type storePool []recordStore
+type StorePool []RecordStore
 
 // selectStore uses only as many stores as the tasks in flight need.
-func (s storePool) selectStore(ctx context.Context) recordStore {
+func (s StorePool) selectStore(ctx context.Context) RecordStore {
 	return s[rand.IntN(min(len(s), 1+(getWindowSize(ctx)-1)/ConcurrencyPerCoordinator))]
 }
 
-func (s storePool) Close() (err error) {
+// Close implements RecordStore.
+func (s StorePool) Close() (err error) {
 	for _, store := range s {
 		err = errors.Join(err, store.Close())
 	}
 	return err
 }
 
-// retryWhile calls attempt again as long as its error wraps cause.
-func retryWhile[T any](ctx context.Context, cause error, attempt func() (T, error)) (T, error) {
+// RetryWhile calls attempt again as long as its error wraps cause.
+func RetryWhile[T any](ctx context.Context, cause error, attempt func() (T, error)) (T, error) {
 	result, firstErr := attempt()
 	err := firstErr
 	for ; errors.Is(err, cause); result, err = attempt() {
-		if !clock.Sleep(ctx, retryDelay) {
+		if !clock.Sleep(ctx, RetryDelay) {
 			return result, firstErr
 		}
 	}
 	return result, err
 }
 
-func (s storePool) Read(ctx context.Context, key string) (records.Record, error) {
+// Read implements RecordStore.
+func (s StorePool) Read(ctx context.Context, key string) (records.Record, error) {
 	defer recordReadLatency(ctx, time.Now())
-	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).Read(ctx, key) })
+	return RetryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).Read(ctx, key) })
 }
 
-func (s storePool) ReadByID(ctx context.Context, id wire.RecordID) (records.Record, error) {
+// ReadByID implements RecordStore.
+func (s StorePool) ReadByID(ctx context.Context, id wire.RecordID) (records.Record, error) {
 	defer recordReadLatency(ctx, time.Now())
-	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).ReadByID(ctx, id) })
+	return RetryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).ReadByID(ctx, id) })
 }
 
 // Replace is not repeated, because the read of base is evidence for only a short time. The caller reads again.
-func (s storePool) Replace(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
+func (s StorePool) Replace(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
 	return s.selectStore(ctx).Replace(ctx, base, plaintext)
 }
 
-func (s storePool) ReplaceAfterLostWrites(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
+// ReplaceAfterLostWrites implements RecordStore.
+func (s StorePool) ReplaceAfterLostWrites(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
 	return s.selectStore(ctx).ReplaceAfterLostWrites(ctx, base, plaintext)
 }
 
-func (s storePool) Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
-	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).Update(ctx, key, change) })
+// Update implements RecordStore.
+func (s StorePool) Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
+	return RetryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).Update(ctx, key, change) })
 }
 
-func (s storePool) IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error) {
-	return retryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore(ctx).IsSlotUnused(ctx, key, slot) })
+// IsSlotUnused implements RecordStore.
+func (s StorePool) IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error) {
+	return RetryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore(ctx).IsSlotUnused(ctx, key, slot) })
 }
 
-func (s storePool) IsSlotPromised(ctx context.Context, key string, slot wire.Version) (bool, error) {
-	return retryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore(ctx).IsSlotPromised(ctx, key, slot) })
+// IsSlotPromised implements RecordStore.
+func (s StorePool) IsSlotPromised(ctx context.Context, key string, slot wire.Version) (bool, error) {
+	return RetryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore(ctx).IsSlotPromised(ctx, key, slot) })
 }
 
-func (s storePool) ReadOpenProposal(ctx context.Context, key string, current wire.Version) (records.Record, error) {
-	return retryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).ReadOpenProposal(ctx, key, current) })
+// ReadOpenProposal implements RecordStore.
+func (s StorePool) ReadOpenProposal(ctx context.Context, key string, current wire.Version) (records.Record, error) {
+	return RetryWhile(ctx, register.ErrUnavailable, func() (records.Record, error) { return s.selectStore(ctx).ReadOpenProposal(ctx, key, current) })
 }
 
-func (s storePool) ReadFirstWrite(ctx context.Context, registerID wire.RecordID) (records.FirstWrite, error) {
-	return retryWhile(ctx, register.ErrUnavailable, func() (records.FirstWrite, error) { return s.selectStore(ctx).ReadFirstWrite(ctx, registerID) })
+// ReadFirstWrite implements RecordStore.
+func (s StorePool) ReadFirstWrite(ctx context.Context, registerID wire.RecordID) (records.FirstWrite, error) {
+	return RetryWhile(ctx, register.ErrUnavailable, func() (records.FirstWrite, error) { return s.selectStore(ctx).ReadFirstWrite(ctx, registerID) })
 }

@@ -12,7 +12,7 @@ import (
 
 // linkStore answers reads over a link with a queue of 50 ms, and repeats each request whose reply was dropped.
 type linkStore struct {
-	recordStore
+	RecordStore
 	roundTrip, replyDuration time.Duration
 
 	mutex     sync.Mutex
@@ -48,15 +48,18 @@ func TestConcurrencyAdaptsToTheLink(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			startedAt := time.Now()
 			readRecord := func(ctx context.Context) error {
-				_, err := storePool{test.store}.Read(ctx, "key")
+				_, err := StorePool{test.store}.Read(ctx, "key")
 				return err
 			}
-			requireNoError(t, runTasks(t.Context(), Options{}, func(_ context.Context, submit submitFunc) (err error) {
+			err := RunTasks(t.Context(), Options{}, func(_ context.Context, submit SubmitFunc) (err error) {
 				for index := 0; index < readCount && err == nil; index++ {
-					err = submit(task{run: readRecord})
+					err = submit(Task{Run: readRecord})
 				}
 				return err
-			}))
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
 			if duration := time.Since(startedAt); test.store.dropCount > readCount/5 || duration > test.maxDuration {
 				t.Errorf("%s link: %d reads lost %d replies and took %v, expected at most %d and %v",
 					name, readCount, test.store.dropCount, duration, readCount/5, test.maxDuration)

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -94,14 +94,14 @@ type Candidate struct {
 	plaintext     envelope.Plaintext
 	version       wire.Version
 	isFirstFormat bool
-	source        wire.Version // see merge.GetSourceVersion
+	source        wire.Version // see provenance.GetSourceVersion
 }
 
 // newPlaintext returns what settle writes with version if it chooses c.
 func (c Candidate) newPlaintext(version wire.Version, writer string, isSuspended bool) envelope.Plaintext {
-	plaintext := merge.RebindProvenance(c.plaintext, c.version, c.isFirstFormat, c.plaintext.Value, version)
+	plaintext := provenance.Rebind(c.plaintext, c.version, c.isFirstFormat, c.plaintext.Value, version)
 	if plaintext.Writer = writer; isSuspended {
-		plaintext.Provenance = merge.AppendSourceVersion(plaintext.Provenance, version, c.source)
+		plaintext.Provenance = provenance.AppendSourceVersion(plaintext.Provenance, version, c.source)
 	}
 	return plaintext
 }
@@ -184,7 +184,7 @@ func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute repair.Disput
 			candidate.Problem = err.Error()
 		} else {
 			s.Key, candidate.plaintext = cmp.Or(s.Key, plaintext.Key), plaintext
-			candidate.source = merge.GetSourceVersion(plaintext, found.Version)
+			candidate.source = provenance.GetSourceVersion(plaintext, found.Version)
 			candidate.version, candidate.isFirstFormat = found.Version, envelope.IsFirstFormat(found.Value)
 			candidate.Writer, candidate.IsDeleted = plaintext.Writer, plaintext.Deleted
 			candidate.Value, candidate.ValueBytes = plaintext.Value, len(plaintext.Value)

@@ -3,7 +3,7 @@ package recovery
 import (
 	"testing"
 
-	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -12,23 +12,23 @@ import (
 // choiceVersions has the version of a blind choice, and that of a choice in the candidate's chain.
 var choiceVersions = []wire.Version{{Counter: 9, UnixNano: 1}, {Counter: 1, Sequence: 1 << 40}}
 
-func getOrigin(plaintext envelope.Plaintext, version wire.Version) merge.Origin {
-	return merge.DecodeProvenance(merge.ClearStaleOrigin(plaintext, version)).Origin
+func getOrigin(plaintext envelope.Plaintext, version wire.Version) provenance.Origin {
+	return provenance.Decode(provenance.ClearStaleOrigin(plaintext, version)).Origin
 }
 
 func TestChoiceHasTheCandidatesOriginUntilAClientWrites(t *testing.T) {
-	origin, base := merge.Origin{IsImported: true, BackupTime: 7}, wire.Version{Counter: 1, Sequence: 1}
-	restored := merge.Provenance{Origin: origin, DefaultWriteID: 7}.AttachToSuccessor(envelope.Plaintext{Value: []byte("latex")}, base)
+	origin, base := provenance.Origin{IsImported: true, BackupTime: 7}, wire.Version{Counter: 1, Sequence: 1}
+	restored := provenance.Provenance{Origin: origin, DefaultWriteID: 7}.AttachToSuccessor(envelope.Plaintext{Value: []byte("latex")}, base)
 	edited := envelope.Plaintext{Value: []byte("egg"), Provenance: restored.Provenance}
-	legacy, legacyEdit := envelope.Plaintext{Value: restored.Value}, merge.Origin{IsLegacyEdit: true}
+	legacy, legacyEdit := envelope.Plaintext{Value: restored.Value}, provenance.Origin{IsLegacyEdit: true}
 	for name, test := range map[string]struct {
 		candidate                    Candidate
-		expected, expectedAfterWrite merge.Origin
+		expected, expectedAfterWrite provenance.Origin
 	}{
 		"restored":        {candidate: Candidate{plaintext: restored, version: conditional.GetSuccessor(base)}, expected: origin},
 		"edited":          {candidate: Candidate{plaintext: edited, version: wire.Version{Counter: 1, Sequence: 3}}},
 		"retracted edit":  {candidate: Candidate{plaintext: restored, version: wire.Version{Counter: 1, Sequence: 4}}},
-		"import of 0.1.0": {Candidate{plaintext: legacy, version: wire.Version{UnixNano: 1}, isFirstFormat: true}, merge.Origin{IsImported: true}, legacyEdit},
+		"import of 0.1.0": {Candidate{plaintext: legacy, version: wire.Version{UnixNano: 1}, isFirstFormat: true}, provenance.Origin{IsImported: true}, legacyEdit},
 		"edit of 0.1.0":   {Candidate{plaintext: legacy, version: wire.Version{Counter: 1, UnixNano: 1}, isFirstFormat: true}, legacyEdit, legacyEdit},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -55,11 +55,11 @@ func TestChoiceHasTheCandidatesOriginUntilAClientWrites(t *testing.T) {
 }
 
 func TestChoiceMayHideAnEditOnlyIfTheCandidateMay(t *testing.T) {
-	unsequenced := merge.Provenance{Origin: merge.Origin{BackupTime: 7}, DefaultWriteID: 7}.AttachTo(envelope.Plaintext{Value: []byte("latex")})
+	unsequenced := provenance.Provenance{Origin: provenance.Origin{BackupTime: 7}, DefaultWriteID: 7}.AttachTo(envelope.Plaintext{Value: []byte("latex")})
 	for sequence, expected := range map[uint64]bool{1: false, 3: true} {
 		for _, version := range choiceVersions {
 			choice := Candidate{plaintext: unsequenced, version: wire.Version{Counter: 1, Sequence: sequence}}.newPlaintext(version, "admin", false)
-			if actual := merge.DecodeProvenance(choice).MayHideEdit(version); actual != expected {
+			if actual := provenance.Decode(choice).MayHideEdit(version); actual != expected {
 				t.Errorf("MayHideEdit of choice %s from sequence %d = %t, expected %t", version, sequence, actual, expected)
 			}
 		}

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"pickett.example/maskstore/internal/admin/bulk/merge"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -55,17 +55,17 @@ func TestSettlementDistinguishesAProposalFromTheCurrentVersion(t *testing.T) {
 
 func TestChoiceKeepsTheCandidatesProvenance(t *testing.T) {
 	source := wire.Version{Counter: 1, UnixNano: 1, Sequence: 1}
-	for provenance, expected := range map[string]string{
+	for encoded, expected := range map[string]string{
 		"": "", "import marks": "import marks", strings.Repeat("m", envelope.MaxProvenanceBytes): envelope.ErasedProvenance,
 	} {
-		candidate, version := Candidate{plaintext: envelope.Plaintext{Provenance: []byte(provenance)}, source: source}, source
+		candidate, version := Candidate{plaintext: envelope.Plaintext{Provenance: []byte(encoded)}, source: source}, source
 		for range 2 { // a second recovery settles the first choice
 			version = conditional.GetSuccessor(version)
 			candidate.plaintext = candidate.newPlaintext(version, "admin", true)
-			if actual := string(merge.TrimSourceVersion(candidate.plaintext.Provenance)); actual != expected {
+			if actual := string(provenance.TrimSourceVersion(candidate.plaintext.Provenance)); actual != expected {
 				t.Errorf("provenance = %q, expected %q", actual, expected)
 			}
-			if actual := merge.GetSourceVersion(candidate.plaintext, version); actual != source {
+			if actual := provenance.GetSourceVersion(candidate.plaintext, version); actual != source {
 				t.Errorf("source version = %s, expected %s", actual, source)
 			}
 		}

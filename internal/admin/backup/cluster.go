@@ -1,0 +1,10 @@
+// Package backup exports the records of a cluster to an encrypted file, and restores them with conditional writes.
+package backup
+
+import "pickett.example/maskstore/internal/admin/bulk"
+
+// Cluster is a connection for exports and restores.
+type Cluster struct {
+	*bulk.Cluster
+	Ledgers bulk.Ledgers
+}

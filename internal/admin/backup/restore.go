@@ -1,0 +1,240 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"pickett.example/maskstore/internal/admin/backup/archive"
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/progress"
+	"pickett.example/maskstore/internal/records"
+)
+
+// Backup is a backup file that has been verified from start to end.
+type Backup struct {
+	Summary Summary
+
+	file                *os.File
+	keyring             *envelope.Keyring
+	sourceStates        map[string]bulk.Record // by source
+	idleSources         []string               // see archive.Reader
+	keylessTombstones   []bulk.Record
+	savedDeletions      keylessDeletions // the value of keylessDeletionsKey, unless it is damaged
+	hasDamagedDeletions bool
+	hasLegacyHistory    bool // see bulk.ShowsLegacyHistory
+}
+
+// OpenBackup verifies the backup at path with the secrets of the cluster that wrote it.
+// It contacts no server. progressOutput may be nil. The caller must close the Backup.
+func OpenBackup(ctx context.Context, path string, keyring *envelope.Keyring, progressOutput io.Writer) (*Backup, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	bar := progress.NewBar(progressOutput, "verifying", -1, "records")
+	defer bar.Exit() //nolint:errcheck // a progress bar's output is optional
+	b := &Backup{file: file, keyring: keyring, sourceStates: map[string]bulk.Record{}}
+	reader, err := b.VisitRecords(func(record bulk.Record) error {
+		b.Summary.addRecord(record)
+		b.hasLegacyHistory = b.hasLegacyHistory || bulk.ShowsLegacyHistory(record.Plaintext)
+		if source, path := bulk.ParseStateKey(record.Key); path == bulk.SourceStatePath {
+			b.sourceStates[source] = record
+		}
+		if record.Key == keylessDeletionsKey {
+			deletions, err := decodeKeylessDeletions(record.Plaintext, keyring)
+			b.savedDeletions, b.hasDamagedDeletions = deletions, err != nil
+		}
+		_ = bar.Add(1)
+		return ctx.Err()
+	})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), b.Close())
+	}
+	b.Summary.Header, b.idleSources, b.keylessTombstones = reader.Header, reader.IdleSources, reader.KeylessTombstones
+	return b, nil
+}
+
+// Close closes the file.
+func (b *Backup) Close() error { return b.file.Close() }
+
+// VisitRecords calls visit for each record of the file, and returns the reader at its end.
+func (b *Backup) VisitRecords(visit func(bulk.Record) error) (*archive.Reader, error) {
+	if _, err := b.file.Seek(0, io.SeekStart); err != nil {
+		return nil, err
+	}
+	reader, err := archive.NewReader(b.file, b.keyring)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		record, err := reader.ReadRecord()
+		if errors.Is(err, io.EOF) {
+			return reader, nil
+		}
+		if reader.FormatVersion == 1 {
+			record.Plaintext = provenance.DeriveLegacy(record.Slot.Counter, record.Slot.UnixNano).AttachTo(record.Plaintext)
+		}
+		if err == nil {
+			err = visit(record)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// RestoreOptions configure Restore.
+type RestoreOptions struct {
+	bulk.Options
+	Overwrite bool // replace every value that differs from the backup's
+	IsDryRun  bool // only read the cluster
+	// Keys and Prefixes select the records that match any of them. If both are empty, every record is selected.
+	Keys, Prefixes []string
+	// OnDifference, if not nil, is called for each selected record that is not identical, one call at a time.
+	OnDifference func(Difference) error
+}
+
+// Difference is a record whose value in the cluster is not the backup's.
+type Difference struct {
+	Key string `json:"key"`
+	// Reason is the origin of the cluster's value: absent, edited, imported, restored, stale, unknown-history or
+	// undecryptable. In a dry run, pending means an identical value that an interrupted write may replace.
+	Reason     string `json:"reason"`
+	Writer     string `json:"writer,omitempty"` // of the cluster's value
+	IsDeleted  bool   `json:"deleted,omitempty"`
+	IsReplaced bool   `json:"replaced"`
+}
+
+// Values of Difference.Reason.
+const (
+	ReasonAbsent         = "absent"          // the record was never written in the cluster
+	ReasonUnknownHistory = "unknown-history" // see ErrUnknownHistory
+)
+
+// ErrUnknownHistory means that a restore has finished, except for records that may hold either a later edit or a value older than the backup's.
+var ErrUnknownHistory = errors.New("they may be older or newer than the backup's, because a recovery followed the backup or release 0.2.0 restored them; " +
+	"--dry-run lists them as unknown-history, and --overwrite --key KEY replaces one")
+
+func (o RestoreOptions) hasSelection() bool { return len(o.Keys)+len(o.Prefixes) > 0 }
+
+// getSelector returns a function that reports whether o selects a key.
+func (o RestoreOptions) getSelector() func(key string) bool {
+	keys := slices.Sorted(slices.Values(o.Keys))
+	return func(key string) bool {
+		_, isListed := slices.BinarySearch(keys, key)
+		return !o.hasSelection() || isListed || slices.ContainsFunc(o.Prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+	}
+}
+
+// checkSelection refuses a key or a prefix that matches no record, as a mistyped one would.
+func (b *Backup) checkSelection(ctx context.Context, options RestoreOptions) error {
+	keys, prefixes := slices.Compact(slices.Sorted(slices.Values(options.Keys))), slices.Clone(options.Prefixes)
+	_, err := b.VisitRecords(func(record bulk.Record) error {
+		if !record.IsOmitted {
+			if index, ok := slices.BinarySearch(keys, record.Key); ok {
+				keys = slices.Delete(keys, index, index+1)
+			}
+			prefixes = slices.DeleteFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(record.Key, prefix) })
+		}
+		return ctx.Err()
+	})
+	switch {
+	case err == nil && len(keys) > 0:
+		return fmt.Errorf("the backup has no record with the key %q, so no record was written", keys[0])
+	case err == nil && len(prefixes) > 0:
+		return fmt.Errorf("the backup has no record with the prefix %q, so no record was written", prefixes[0])
+	}
+	return err
+}
+
+// Restore writes the values and tombstones of source under this cluster's secrets.
+// After an error the Counts cover the records that finished.
+func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOptions) (bulk.Counts, error) {
+	ctx = records.WithSuspendedPartitions(ctx)
+	isSelected, recordCount := options.getSelector(), source.Summary.RecordCount
+	if options.hasSelection() {
+		if err := source.checkSelection(ctx, options); err != nil {
+			return bulk.Counts{}, err
+		}
+		recordCount = -1
+	}
+	bar := progress.NewBar(options.Progress, "restoring", recordCount, "records")
+	defer bar.Exit()     //nolint:errcheck // a progress bar's output is optional
+	var mutex sync.Mutex // guards the counts and the calls of options.OnDifference
+	var counts bulk.Counts
+	unknownCount := 0
+	restorer := newStateRestorer(c, source, options)
+	newTask := func(record bulk.Record) bulk.Task {
+		return bulk.Task{ValueBytes: len(record.Value), Run: func(ctx context.Context) error {
+			difference, err := restorer.restoreRecord(ctx, record)
+			if err != nil || bulk.IsStateKey(record.Key) && !options.hasSelection() {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			counts.AddOutcome(difference.getOutcome())
+			if difference.Reason == ReasonUnknownHistory && !difference.IsReplaced {
+				unknownCount++
+			}
+			_ = bar.Add(1)
+			if options.OnDifference == nil || difference.getOutcome() == bulk.OutcomeIdentical {
+				return nil
+			}
+			return options.OnDifference(difference)
+		}}
+	}
+	err := restorer.beginRestore(ctx)
+	if err != nil {
+		return counts, err
+	}
+	// The sources' states come first, because they hold the conflicts that the other writes cause.
+	err = bulk.RunTasks(ctx, options.Options, func(_ context.Context, submit bulk.SubmitFunc) (err error) {
+		for _, record := range source.sourceStates {
+			if err == nil && isSelected(record.Key) {
+				err = submit(newTask(record))
+			}
+		}
+		return err
+	})
+	if err == nil {
+		err = bulk.RunTasks(ctx, options.Options, func(ctx context.Context, submit bulk.SubmitFunc) error {
+			for key := range restorer.scan.orders {
+				if err := submit(newTask(bulk.Record{Plaintext: envelope.Plaintext{Key: key, Deleted: true}})); err != nil {
+					return err
+				}
+			}
+			_, err := source.VisitRecords(func(record bulk.Record) error {
+				if _, path := bulk.ParseStateKey(record.Key); record.IsOmitted || path == bulk.SourceStatePath || !isSelected(record.Key) {
+					return ctx.Err()
+				}
+				return submit(newTask(record))
+			})
+			return err
+		})
+	}
+	if err == nil {
+		err = restorer.finishRestore(ctx)
+	}
+	if err == nil && unknownCount > 0 {
+		return counts, fmt.Errorf("%d records keep their values: %w", unknownCount, ErrUnknownHistory)
+	}
+	return counts, counts.DescribeInterruption(err)
+}
+
+func (d Difference) getOutcome() bulk.Outcome {
+	switch outcome := bulk.Outcome(d.Reason); {
+	case d.IsReplaced:
+		return bulk.OutcomeStored
+	case outcome == bulk.OutcomeIdentical || outcome == bulk.OutcomeImported:
+		return outcome
+	}
+	return bulk.OutcomeEdited
+}

@@ -1,0 +1,187 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/backup/archive"
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+// recordRestorer restores single records of one backup.
+type recordRestorer struct {
+	*Cluster
+	header   archive.Header
+	isDryRun bool
+	guard    bulk.LedgerGuard
+}
+
+// comparison is the result of comparing a record of the cluster with the backup's.
+type comparison struct {
+	Difference
+	isOutdated bool // the backup's value takes precedence even without Overwrite
+	needsWrite bool // also of an identical value, whose provenance would let an older backup replace it
+}
+
+func (r *recordRestorer) isOwnBackup() bool { return r.header.ClusterID == r.ClusterID }
+
+// restoreRecord replaces exactly the version that it compared with record. Afterwards no
+// conditional write that was interrupted before the call can take effect.
+func (r *recordRestorer) restoreRecord(ctx context.Context, record bulk.Record, overwrite bool) (Difference, error) {
+	mayBePending := true
+	for {
+		difference, err := r.attemptRestore(ctx, record, overwrite, mayBePending)
+		if errors.Is(err, conditional.ErrConflict) {
+			mayBePending = false // the slot of every earlier proposal is decided
+			continue
+		}
+		// A write with an unknown outcome can only replace that version, so comparing again is safe.
+		isTemporary := errors.Is(err, register.ErrOutcomeUnknown) || errors.Is(err, register.ErrUnavailable)
+		if !isTemporary || !clock.Sleep(ctx, bulk.RetryDelay) {
+			return difference, bulk.DescribeRecordError(record.Key, err)
+		}
+	}
+}
+
+func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record, overwrite, mayBePending bool) (Difference, error) {
+	restored := r.newProvenance(record)
+	current, err := r.Records.Read(ctx, record.Key)
+	result := r.compareRecords(current, record, restored, overwrite)
+	if errors.Is(err, records.ErrUndecryptable) && (overwrite || r.isDryRun) {
+		difference := Difference{Key: record.Key, Reason: "undecryptable", IsReplaced: overwrite}
+		result, err = comparison{Difference: difference, needsWrite: overwrite}, nil
+	}
+	switch {
+	case err != nil:
+	case result.needsWrite && !r.isDryRun:
+		if overwrite && r.isOwnBackup() {
+			// The operator's choice is newer than every backup that exists.
+			restored.BackupTime, restored.BackupPosition = time.Now().UnixMicro(), provenance.BackupPosition{}
+		}
+		write := bulk.RestoredWrite{Record: record.Plaintext, IsReplaced: result.IsReplaced, IsOutdated: result.isOutdated}
+		if record.Value, err = r.guard.PrepareWrite(ctx, write); err == nil {
+			err = r.replaceVersion(ctx, current.Version, restored.AttachToSuccessor(record.Plaintext, current.Version))
+		}
+	case mayBePending && !result.IsReplaced:
+		return r.decideProposal(ctx, current, result.Difference, overwrite)
+	}
+	return result.Difference, err
+}
+
+func (r *recordRestorer) newProvenance(record bulk.Record) provenance.Provenance {
+	restored, backupTime := provenance.Decode(record.Plaintext), r.header.StartedAt.UnixMicro()
+	restored.BackupTime, restored.DefaultWriteID = backupTime, cmp.Or(restored.DefaultWriteID, backupTime)
+	restored.BackupPosition = provenance.NewBackupPosition(r.header.ClusterID, r.header.Epoch, record.Slot)
+	return restored
+}
+
+// decideProposal writes current again if an interrupted write may have proposed its successor, which no read
+// shows. That either excludes the proposed value, or stores it and returns conditional.ErrConflict.
+func (r *recordRestorer) decideProposal(ctx context.Context, current records.Record, difference Difference, overwrite bool) (Difference, error) {
+	isPromised, err := r.Records.IsSlotPromised(ctx, difference.Key, conditional.GetSuccessor(current.Version))
+	switch {
+	case err != nil || !isPromised:
+	case !r.isDryRun:
+		current.Key = difference.Key // a tombstone of settle has none
+		err = r.replaceVersion(ctx, current.Version, r.newCopy(current, current.Value))
+	case difference.Reason == string(bulk.OutcomeIdentical):
+		difference.Reason, difference.IsReplaced = "pending", overwrite
+	}
+	return difference, err
+}
+
+// newCopy returns a successor of current that has value, and does not count as a client's edit. After a recovery it
+// names the source version of current, because the slot of the copy would hide from a later backup that the value is stale.
+func (r *recordRestorer) newCopy(current records.Record, value []byte) envelope.Plaintext {
+	version := conditional.GetSuccessor(current.Version)
+	next := provenance.Rebind(current.Plaintext, current.Version, current.IsFirstFormat, value, version)
+	if r.followsRecovery() || r.Store != nil && r.Store.Map().Recovery.IsAwaitingRestore() {
+		next.Provenance = provenance.AppendSourceVersion(next.Provenance, version, provenance.GetSourceVersion(current.Plaintext, current.Version))
+	}
+	return next
+}
+
+// replaceVersion continues a write until the deadline of ctx even if ctx is canceled, so that a signal leaves no proposal.
+func (r *recordRestorer) replaceVersion(ctx context.Context, base wire.Version, next envelope.Plaintext) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(context.WithoutCancel(ctx), deadline)
+		defer cancel()
+	}
+	replace := r.Records.Replace
+	if r.followsRecovery() {
+		replace = r.Records.ReplaceAfterLostWrites
+	}
+	_, err := replace(ctx, base, next)
+	return err
+}
+
+// compareRecords applies the order of precedence: imports, then restored values in the order of their backups, then edits.
+func (r *recordRestorer) compareRecords(current records.Record, record bulk.Record, restored provenance.Provenance, overwrite bool) comparison {
+	stored, reason, isOutdated := provenance.Decode(bulk.GetPlaintext(current)), string(bulk.OutcomeEdited), false
+	if stored.IsImported {
+		reason = string(bulk.OutcomeImported)
+	}
+	if r.followsRecovery() && stored.BackupTime != 0 && !stored.BackupPosition.HasSameCluster(restored.BackupPosition) {
+		reason = "restored" // possibly from another cluster's backup; see CheckRecovery
+	}
+	switch unverified := provenance.Decode(current.Plaintext); {
+	case current.Version.IsZero():
+		reason, isOutdated = ReasonAbsent, true
+	case (stored.BackupTime == 0 || stored.CompareBackups(restored) < 0) && r.isStale(current, record):
+		reason, isOutdated = "stale", true
+	case r.followsRecovery() && isOrderedByBackup(current.Version, stored, restored):
+		if stored.CompareBackups(restored) < 0 && !r.hasReplacedRecord(current, stored, record) {
+			reason, isOutdated = "restored", true
+		}
+	case r.mayHaveDiverged():
+		reason = ReasonUnknownHistory
+	case r.isOwnBackup() && !r.precedesRecord(current.Version, record):
+		// The cluster has replaced the backup's value.
+	case unverified.MayHideEdit(current.Version):
+		if unverified.CompareBackups(restored) < 0 {
+			reason, isOutdated = ReasonUnknownHistory, bulk.IsStateKey(record.Key) // no client edits those
+		}
+	case stored.BackupTime != 0:
+		if stored.CompareBackups(restored) < 0 {
+			reason, isOutdated = "restored", true
+		}
+	default:
+		isOutdated = stored.IsImported && !restored.IsImported
+	}
+	isReplaced := isOutdated || overwrite
+	result := comparison{Difference{record.Key, reason, current.Writer, current.Deleted, isReplaced}, isOutdated, isReplaced}
+	if reason != ReasonAbsent && hasSameValue(current, record) {
+		result.Reason, result.IsReplaced = string(bulk.OutcomeIdentical), false
+		result.needsWrite = isOutdated || overwrite && reason == ReasonUnknownHistory
+	}
+	return result
+}
+
+func hasSameValue(current records.Record, record bulk.Record) bool {
+	return current.Deleted == record.Deleted && bytes.Equal(current.Value, record.Value)
+}
+
+// precedesRecord reports whether version is known to be below that of record, which is from this cluster's own backup.
+func (r *recordRestorer) precedesRecord(version wire.Version, record bulk.Record) bool {
+	slot := record.Slot
+	if r.header.Epoch == 0 {
+		// The format has no sequence, but that of record is at least its provenance's.
+		slot.Origin, slot.Sequence = version.GetOrigin(), provenance.Decode(record.Plaintext).GetSequence()
+		return !slot.Less(bulk.GetSlot(version))
+	}
+	return bulk.GetSlot(version).Less(slot)
+}

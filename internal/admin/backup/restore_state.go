@@ -1,0 +1,87 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+)
+
+// stateRestorer adds to a recordRestorer the rules for import's own records and for deletions without a key.
+type stateRestorer struct {
+	restorer  recordRestorer
+	store     *bulk.StateStore
+	source    *Backup
+	options   RestoreOptions
+	deletions keylessDeletions // of the cluster and the backup
+	scan      deletionScan
+	// deletionsErr wraps ErrUnappliedDeletions, or is nil. It is returned after the last write.
+	deletionsErr error
+}
+
+func newStateRestorer(c *Cluster, source *Backup, options RestoreOptions) *stateRestorer {
+	return &stateRestorer{
+		restorer: recordRestorer{Cluster: c, header: source.Summary.Header, isDryRun: options.IsDryRun},
+		store:    &bulk.StateStore{Cluster: c.Cluster, Options: options.Options, IsDryRun: options.IsDryRun},
+		source:   source,
+		options:  options,
+	}
+}
+
+// beginRestore must precede the first call of restoreRecord.
+func (s *stateRestorer) beginRestore(ctx context.Context) (err error) {
+	if err := s.prepareDeletions(ctx); err != nil {
+		return err
+	}
+	restore := bulk.Restore{
+		Options:          s.options.Options,
+		IsDryRun:         s.options.IsDryRun,
+		HasSelection:     s.options.hasSelection(),
+		IsOwnBackup:      s.restorer.isOwnBackup(),
+		BackupTime:       s.source.Summary.StartedAt.UnixMicro(),
+		SourceStates:     s.source.sourceStates,
+		HasLegacyHistory: s.source.hasLegacyHistory,
+		MayHaveDiverged:  s.restorer.mayHaveDiverged,
+		NewCopy:          s.restorer.newCopy,
+	}
+	if len(s.source.Summary.OmittedRecordIDs) == 0 {
+		restore.ConsistentSources = s.source.idleSources
+	}
+	s.restorer.guard, err = s.restorer.Ledgers.BeginRestore(ctx, restore)
+	return err
+}
+
+// restoreRecord overwrites one of import's own records only if it is damaged, or if the selection names its source.
+// A ledger also covers the imports since the backup, and without them a source cannot remove what they added.
+func (s *stateRestorer) restoreRecord(ctx context.Context, record bulk.Record) (Difference, error) {
+	if record.Key == keylessDeletionsKey { // storeKeylessDeletions has merged it.
+		return Difference{Key: record.Key, Reason: string(bulk.OutcomeIdentical)}, nil
+	}
+	source, _ := bulk.ParseStateKey(record.Key)
+	overwrite := s.options.Overwrite
+	if overwrite && bulk.IsStateKey(record.Key) {
+		isNamed := slices.ContainsFunc(slices.Concat(s.options.Keys, s.options.Prefixes), func(selection string) bool {
+			return selection == record.Key || strings.HasPrefix(selection, bulk.StatePrefix+source+"/")
+		})
+		isDamaged, err := s.restorer.Ledgers.IsDamaged(ctx, s.options.Options, record.Key)
+		if err != nil {
+			return Difference{}, err
+		}
+		overwrite = isNamed || isDamaged
+	}
+	difference, err := s.restoreUnlessDeleted(ctx, record, overwrite)
+	if err != nil {
+		return difference, err
+	}
+	return difference, s.restorer.guard.FinishRecord(ctx, record.Key, difference.getOutcome())
+}
+
+// finishRestore follows the last record.
+func (s *stateRestorer) finishRestore(ctx context.Context) error {
+	if err := s.restorer.guard.FinishRestore(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(s.checkKeylessDeletions(ctx), s.checkPromisedRecords(ctx), s.checkUndecryptableRecords(ctx), s.deletionsErr)
+}

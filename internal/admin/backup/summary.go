@@ -1,0 +1,34 @@
+package backup
+
+import (
+	"pickett.example/maskstore/internal/admin/backup/archive"
+	"pickett.example/maskstore/internal/admin/bulk"
+)
+
+// Summary describes the content of a backup. The records of import's own state count only in StateRecordCount.
+type Summary struct {
+	archive.Header
+	RecordCount      int64         `json:"records"` // includes the tombstones
+	TombstoneCount   int64         `json:"tombstones"`
+	ValueBytes       int64         `json:"valueBytes"`
+	Checksum         bulk.Checksum `json:"checksum"`
+	StateRecordCount int64         `json:"importStateRecords"`
+	OmittedRecordIDs []string      `json:"omittedRecordIds,omitempty"` // of the records that the export could not read
+}
+
+func (s *Summary) addRecord(record bulk.Record) {
+	switch {
+	case record.IsOmitted:
+		s.OmittedRecordIDs = append(s.OmittedRecordIDs, record.Key)
+	case record.IsKeyless:
+	case bulk.IsStateKey(record.Key):
+		s.StateRecordCount++
+	default:
+		s.RecordCount++
+		if record.Deleted {
+			s.TombstoneCount++
+		}
+		s.ValueBytes += int64(len(record.Value))
+		s.Checksum.AddRecord(record.Plaintext)
+	}
+}

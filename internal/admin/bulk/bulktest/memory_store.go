@@ -1,0 +1,118 @@
+package bulktest
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+// MemoryStore is a bulk.RecordStore with the versions of a cluster.
+type MemoryStore struct {
+	bulk.RecordStore // nil; for the methods that only export uses
+	// InterceptWrite, if not nil, runs in place of each conditional write. It may call write at any later time, or never.
+	InterceptWrite func(key string, write func() error) error
+
+	mutex     sync.Mutex
+	Records   map[string]records.Record
+	LastSlots map[string]wire.Version // of each record's conditional writes
+}
+
+// VisitRecords is the bulk.Cluster.ScanRecords of s.
+func (s *MemoryStore) VisitRecords(_ context.Context, _ bulk.Options, visit func(envelope.Plaintext) error) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, record := range s.Records {
+		err = errors.Join(err, visit(bulk.GetPlaintext(record)))
+	}
+	return err
+}
+
+// Read returns the zero record if key was never written.
+func (s *MemoryStore) Read(ctx context.Context, key string) (records.Record, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.Records[key], ctx.Err()
+}
+
+// Replace is a conditional write.
+func (s *MemoryStore) Replace(_ context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
+	successor := conditional.GetSuccessor(base)
+	write := func() error {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.Records[plaintext.Key].Version != base {
+			return conditional.ErrConflict
+		}
+		s.Records[plaintext.Key], s.LastSlots[plaintext.Key] = records.Record{Version: successor, Plaintext: plaintext}, successor
+		return nil
+	}
+	if s.InterceptWrite != nil {
+		return successor, s.InterceptWrite(plaintext.Key, write)
+	}
+	return successor, write()
+}
+
+// IsSlotUnused reports whether no conditional write has reached slot.
+func (s *MemoryStore) IsSlotUnused(_ context.Context, key string, slot wire.Version) (bool, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.LastSlots[key].Less(slot), nil
+}
+
+// Update repeats change until its write succeeds.
+func (s *MemoryStore) Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
+	return UpdateByReplace(ctx, s, key, change)
+}
+
+// UpdateByReplace implements Update with the Read and Replace of s.
+func UpdateByReplace(ctx context.Context, s bulk.RecordStore, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
+	for {
+		record, err := s.Read(ctx, key)
+		if err == nil {
+			record.Plaintext, err = change(record)
+		}
+		if record.Key = key; err == nil {
+			record.Version, err = s.Replace(ctx, record.Version, record.Plaintext)
+		}
+		if !errors.Is(err, conditional.ErrConflict) {
+			return record, err
+		}
+	}
+}
+
+// EditValue is a client's read and write, with no other write between them. A nil value means an absent or deleted record.
+func (s *MemoryStore) EditValue(key string, isBlind bool, change func(value []byte) []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.Records[key]
+	next := records.Record{Version: wire.Version{Counter: current.Version.Counter + 1, UnixNano: 1}}
+	if !isBlind {
+		next.Version, next.Provenance = conditional.GetSuccessor(current.Version), current.Provenance
+		s.LastSlots[key] = next.Version
+	}
+	next.Key, next.Writer, next.Value = key, "clinician", change(current.Value)
+	if next.Deleted = next.Value == nil; current.Exists() || !next.Deleted {
+		s.Records[key] = next
+	}
+}
+
+// IsSlotPromised returns false, because a MemoryStore has no auxiliary registers.
+func (s *MemoryStore) IsSlotPromised(context.Context, string, wire.Version) (bool, error) {
+	return false, nil
+}
+
+// ReadOpenProposal finds none, because a MemoryStore has no auxiliary registers.
+func (s *MemoryStore) ReadOpenProposal(context.Context, string, wire.Version) (records.Record, error) {
+	return records.Record{}, nil
+}
+
+// ReplaceAfterLostWrites equals Replace, because a MemoryStore has no request IDs.
+func (s *MemoryStore) ReplaceAfterLostWrites(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
+	return s.Replace(ctx, base, plaintext)
+}

@@ -1,0 +1,59 @@
+package bulk
+
+import (
+	"context"
+
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records"
+)
+
+// Ledgers is what export and restore need to know about import's own records. Package fhirimport implements it.
+type Ledgers interface {
+	// WatchSources is called before an export reads its first record. The result is called after the last one. It
+	// lists the sources that had no import in between, so that their ledgers in the backup agree with its lists.
+	WatchSources(ctx context.Context, options Options) (listIdleSources func() []string)
+	// BeginRestore is called before a restore writes the first record of its backup.
+	BeginRestore(ctx context.Context, restore Restore) (LedgerGuard, error)
+	// IsDamaged reports whether import can no longer read its own record with key.
+	IsDamaged(ctx context.Context, options Options, key string) (bool, error)
+}
+
+// Restore describes one restore to Ledgers.
+type Restore struct {
+	Options
+	IsDryRun     bool
+	HasSelection bool // only some records of the backup are restored
+	IsOwnBackup  bool // the backup is of the cluster that it is restored into
+
+	BackupTime   int64             // when the export started, in Unix microseconds
+	SourceStates map[string]Record // the backup's record with SourceStatePath of each source
+	// ConsistentSources are the sources whose ledgers in the backup are known to agree with its lists.
+	ConsistentSources []string
+	HasLegacyHistory  bool // ShowsLegacyHistory is true for a record of the backup
+
+	// MayHaveDiverged reports whether clients could write after a recovery that followed the backup.
+	MayHaveDiverged func() bool
+	// NewCopy returns a successor of current that has value, and that a newer backup can still replace.
+	NewCopy func(current records.Record, value []byte) envelope.Plaintext
+}
+
+// LedgerGuard opens a conflict of each source whose ledger a restore may make disagree with the lists.
+// PrepareWrite and FinishRecord are called concurrently.
+type LedgerGuard interface {
+	// PrepareWrite precedes each write of a record of the backup, and returns the value to write.
+	PrepareWrite(ctx context.Context, write RestoredWrite) ([]byte, error)
+	// FinishRecord follows the restore of the record with key.
+	FinishRecord(ctx context.Context, key string, outcome Outcome) error
+	// FinishRestore follows the last record.
+	FinishRestore(ctx context.Context) error
+}
+
+// RestoredWrite is the write of one record of a backup.
+type RestoredWrite struct {
+	Record     envelope.Plaintext
+	IsReplaced bool // the value changes, and not only its provenance
+	IsOutdated bool // the cluster's value is older than the backup's
+}
+
+// PlaceholderBackupTime precedes every backup. It marks a source's state that a restore has created only to hold a conflict.
+const PlaceholderBackupTime = 1

@@ -1,0 +1,122 @@
+package fhirimport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/bulk/bulktest"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+// proposingStore kills a command during one write, whose proposal the record's next write completes.
+type proposingStore struct {
+	*bulktest.MemoryStore
+	isProposed bool // otherwise the killed write has only its promise
+
+	proposalMutex       sync.Mutex
+	remainingWriteCount int
+	proposal            records.Record
+	proposalBase        wire.Version
+}
+
+func (s *proposingStore) Replace(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error) {
+	s.proposalMutex.Lock()
+	defer s.proposalMutex.Unlock()
+	if s.remainingWriteCount--; s.remainingWriteCount == 0 && s.isProposed {
+		s.proposal, s.proposalBase = records.Record{Version: conditional.GetSuccessor(base), Plaintext: plaintext}, base
+	}
+	if s.remainingWriteCount <= 0 {
+		return wire.Version{}, errKilled
+	}
+	if s.proposal.Key == plaintext.Key && s.proposalBase == base {
+		_, err := s.MemoryStore.Replace(ctx, base, s.proposal.Plaintext)
+		return wire.Version{}, errors.Join(err, conditional.ErrConflict)
+	}
+	return s.MemoryStore.Replace(ctx, base, plaintext)
+}
+
+func (s *proposingStore) Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error) {
+	return bulktest.UpdateByReplace(ctx, s, key, change)
+}
+
+func (s *proposingStore) ReadOpenProposal(_ context.Context, key string, current wire.Version) (records.Record, error) {
+	s.proposalMutex.Lock()
+	defer s.proposalMutex.Unlock()
+	if s.proposal.Key != key || s.proposalBase != current {
+		return records.Record{}, nil
+	}
+	return s.proposal, nil
+}
+
+// readCodes returns the codes of the allergies of patients 0 and 1, by key and resource.
+func (c *testCluster) readCodes() map[string]string {
+	codes := map[string]string{}
+	for patient := range 2 {
+		for _, entry := range parseEntries(c.Memory.Records[formatKey(patient)].Value) {
+			codes[fmt.Sprint(formatKey(patient), " AllergyIntolerance/", entry.Resource["id"])] = entry.GetCode()
+		}
+	}
+	return codes
+}
+
+// checkDryRun expects that the dry run of next and its import both report exactly what that import does.
+func (c *testCluster) checkDryRun(next testImport) {
+	runCommand := func(isDryRun bool) (map[string]merge.Action, []merge.Conflict) {
+		actions := map[string]merge.Action{}
+		next.IsDryRun, next.OnEntryChange = isDryRun, func(change merge.EntryChange) error {
+			actions[fmt.Sprint(change.Key, " ", change.Resource)] += change.Action
+			return nil
+		}
+		_, conflicts, err := c.runImport(c.t.Context(), next)
+		requireNoError(c.t, err)
+		return actions, conflicts
+	}
+	before := c.readCodes()
+	predictedActions, predictedConflicts := runCommand(true)
+	reportedActions, conflicts := runCommand(false)
+	actions := map[string]merge.Action{}
+	for name := range before {
+		actions[name] = merge.ActionRemove
+	}
+	for name, code := range c.readCodes() {
+		switch before[name] {
+		case code:
+			delete(actions, name)
+		case "":
+			actions[name] = merge.ActionAdd
+		default:
+			actions[name] = merge.ActionUpdate
+		}
+	}
+	if !maps.Equal(predictedActions, actions) || !maps.Equal(reportedActions, actions) || !slices.Equal(predictedConflicts, conflicts) {
+		c.t.Fatalf("the dry run reported %v and %v, and the import %v; expected %v and %v",
+			predictedActions, predictedConflicts, reportedActions, actions, conflicts)
+	}
+}
+
+func TestDryRunAfterAKilledImportIsExact(t *testing.T) {
+	t.Parallel()
+	for _, isProposed := range []bool{false, true} {
+		for _, nextLine := range []string{formatAllergy("z", 1, "unrelated"), formatAllergy("a", 0, "latex")} {
+			for writeCount, isKilled := 1, true; isKilled; writeCount++ {
+				c := newMemoryCluster(t)
+				c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 0, "soy")))
+				store := &proposingStore{MemoryStore: c.Memory, isProposed: isProposed, remainingWriteCount: writeCount}
+				killed := c.newImport("north", formatAllergy("b", 0, "egg"), formatAllergy("c", 1, "dust")).markComplete()
+				c.Records, killed.Concurrency = store, 1
+				_, _, err := c.runImport(t.Context(), killed)
+				isKilled, store.remainingWriteCount = errors.Is(err, errKilled), 1000
+				c.checkDryRun(c.newImport("north", nextLine))
+			}
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package fhirimport
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+)
+
+const (
+	// maxRunCount is the number of a source's last runs that can be undone. It is part of the stored format.
+	maxRunCount = 10
+	// maxPastExportCount is the number of a source's exports that import recognizes.
+	maxPastExportCount = 100
+)
+
+// sourceState is the record of one source.
+type sourceState struct {
+	// RunID is that of the last command to start. A lock would outlive a killed
+	// command, so instead each one supersedes the earlier ones.
+	RunID         int64
+	StartedAt     int64         // of the command with RunID, before it read its input; Unix microseconds
+	IsUnfinished  bool          // the last command that wrote shards has not finished
+	Shards        plan.ShardSet // those that may exist
+	LastSequence  int64         // of merge.Export
+	LastRunNumber int64
+	PastExports   []pastExport            // in the order of their first imports
+	Runs          []run                   // those whose undo logs are kept; oldest first
+	LastComplete  map[string]merge.Export // by type, among the earlier runs
+	Problems      []sourceProblem
+	LegacyScan    legacyScan
+	// PartialBackupTimes identifies the backups of which only a selection was restored, in Unix microseconds.
+	PartialBackupTimes []int64
+	// UntimedBefore is the RunID of the last command of release 0.3.0 or earlier, or 0. Those recorded no time
+	// for an undated export without regular files, so it may be this new.
+	UntimedBefore int64
+}
+
+type pastExport struct {
+	Fingerprint uint64
+	Export      merge.Export
+	RunNumber   int64 // that first imported it
+}
+
+// run is one import, together with its immediate repetitions.
+type run struct {
+	Number                   int64
+	Export                   merge.Export
+	CompleteTypes            []string // sorted
+	ResolutionHash           uint64   // of the resolutions, if the run has no export
+	BaseURL, PreviousBaseURL string   // of the export and of the registeredSource before it; may be empty
+	// DependsOnOrder means that the run may have ignored or deferred a change because of an earlier run's export.
+	DependsOnOrder bool
+	ResolvesOrder  bool            // an operator has decided the order of exports, which implies DependsOnOrder
+	Finished       []sourceProblem // the interrupted imports that the run has finished
+	// AwaitsUndo means that the run only skipped resources during an interrupted undo, and must be repeated after that.
+	AwaitsUndo bool
+	// FollowsLostRun means that a restored ledger already had changes of an export that the state lacks.
+	FollowsLostRun bool
+	UndoneAfter    int64 // the source's LastRunNumber at the undo, or 0
+}
+
+func (r run) isUndone() bool { return r.UndoneAfter != 0 }
+
+func formatSourceKey(source string) string { return bulk.StatePrefix + source + "/state" }
+
+func formatRunID(source string, number int64) string { return fmt.Sprintf("%s-%d", source, number) }
+
+// findRun returns nil unless the run's undo log is kept.
+func (s *sourceState) findRun(number int64) *run {
+	if index := slices.IndexFunc(s.Runs, func(r run) bool { return r.Number == number }); index >= 0 {
+		return &s.Runs[index]
+	}
+	return nil
+}
+
+// placeExport returns the evidence for the age of an export. exportedAt may be zero.
+func (s *sourceState) placeExport(files fhir.Export, exportedAt time.Time) merge.Export {
+	export := merge.Export{MinTime: files.LastUpdatedAt, ModifiedAt: files.ModifiedAt, Sequence: s.LastSequence + 1}
+	if !exportedAt.IsZero() {
+		export.Time = exportedAt.UnixMicro()
+	}
+	for _, past := range slices.Backward(s.PastExports) {
+		// Without regular files, only its stated time tells a new export with the same content.
+		addsTime := past.Export.Time == 0 && past.Export.Sequence == s.LastSequence
+		isOtherPipe := files.ModifiedAt == 0 && export.Time != past.Export.Time && !addsTime
+		if past.Fingerprint == files.Fingerprint && !isOtherPipe {
+			export.Sequence, export.Time = past.Export.Sequence, cmp.Or(export.Time, past.Export.Time)
+			export.ModifiedAt = cmp.Or(export.ModifiedAt, past.Export.ModifiedAt)
+			break
+		}
+	}
+	if export.Time == 0 && export.ModifiedAt == 0 {
+		export.ModifiedAt = time.Now().UnixMicro() // nothing else limits how new it may be
+	}
+	return export
+}
+
+// addRun returns the number of next, which is at least minNumber unless next repeats the last run.
+func (s *sourceState) addRun(next run, fingerprint uint64, minNumber int64) int64 {
+	if len(s.Runs) > 0 {
+		last := &s.Runs[len(s.Runs)-1]
+		hasSameInput := last.Export == next.Export && last.ResolutionHash == next.ResolutionHash
+		if !last.isUndone() && hasSameInput && slices.Equal(last.CompleteTypes, next.CompleteTypes) {
+			last.DependsOnOrder, last.ResolvesOrder = true, last.ResolvesOrder || next.ResolvesOrder
+			last.AwaitsUndo = false
+			return last.Number
+		}
+	}
+	next.Number, next.DependsOnOrder = max(s.LastRunNumber+1, minNumber), true
+	s.Runs, s.LastRunNumber = append(s.Runs, next), next.Number
+	s.LastSequence = max(s.LastSequence, next.Export.Sequence)
+	isKnown := slices.ContainsFunc(s.PastExports, func(past pastExport) bool { return past.Export == next.Export })
+	if !isKnown && next.Export.Sequence != 0 {
+		s.PastExports = append(s.PastExports, pastExport{fingerprint, next.Export, next.Number})
+		s.PastExports = s.PastExports[max(0, len(s.PastExports)-maxPastExportCount):]
+	}
+	// The steps of a run can lead back to the state of an earlier run that was undone later, so they expire with it.
+	for lastExpired := next.Number - maxRunCount; s.Runs[0].Number <= lastExpired; s.Runs = s.Runs[1:] {
+		s.LastComplete, lastExpired = s.getLastComplete(s.Runs[:1]), max(lastExpired, s.Runs[0].UndoneAfter)
+	}
+	return next.Number
+}
+
+// getLastComplete returns s.LastComplete after runs.
+func (s *sourceState) getLastComplete(runs []run) map[string]merge.Export {
+	lastComplete := map[string]merge.Export{}
+	for resourceType, export := range s.LastComplete {
+		lastComplete[resourceType] = s.addModificationTime(export)
+	}
+	for _, r := range runs {
+		if r.isUndone() {
+			continue
+		}
+		for _, resourceType := range r.CompleteTypes {
+			last := lastComplete[resourceType]
+			// A date in the future must not make every later export look old.
+			isMisdated := last.IsMisdated() && r.Export.ModifiedAt > last.ModifiedAt
+			// No row records the absence of a resource that was never seen, so an undated export must remain a rival here.
+			lastComplete[resourceType] = last.AddUnorderedRival(r.Export)
+			if isMisdated || !r.Export.MayPrecede(last) {
+				lastComplete[resourceType] = r.Export.AddUnorderedRival(last)
+			}
+		}
+	}
+	return lastComplete
+}
+
+// getBaseURL returns current, the source's base URL, without the changes of its undone runs.
+func (s *sourceState) getBaseURL(current string) string {
+	for _, r := range slices.Backward(s.Runs) {
+		switch {
+		case r.BaseURL == "":
+		case !r.isUndone():
+			return r.BaseURL
+		default:
+			current = r.PreviousBaseURL
+		}
+	}
+	return current
+}
+
+// markUndone removes the run from the source's history, or says why it cannot be undone.
+func (s *sourceState) markUndone(source string, number int64) error {
+	undone := s.findRun(number)
+	switch id := formatRunID(source, number); {
+	case number > s.LastRunNumber:
+		return fmt.Errorf("source %q has no run %s; its last is number %d", source, id, s.LastRunNumber)
+	case undone == nil:
+		return fmt.Errorf(
+			"run %s can no longer be undone, because a source keeps the undo logs of at most %d runs",
+			id,
+			maxRunCount,
+		)
+	case undone.FollowsLostRun:
+		return fmt.Errorf("run %s cannot be undone, because the restored backup may have had some of its changes "+
+			"without their earlier states; import a new complete export instead", id)
+	}
+	isRepeated := false
+	for _, later := range slices.Backward(s.Runs) {
+		if later.Number <= number || later.isUndone() {
+			continue
+		}
+		if later.DependsOnOrder && (!later.AwaitsUndo || !undone.isUndone()) {
+			return fmt.Errorf(
+				"run %s was interrupted, or dealt with exports out of order, so it may depend on run %s; "+
+					"undo it first, and import its files again afterwards",
+				formatRunID(source, later.Number),
+				formatRunID(source, number),
+			)
+		}
+		isRepeated = isRepeated || later.Export.Sequence == undone.Export.Sequence
+	}
+	undone.UndoneAfter = s.LastRunNumber
+	s.PastExports = slices.DeleteFunc(s.PastExports, func(past pastExport) bool {
+		first := s.findRun(past.RunNumber)
+		return first != nil && first.isUndone() && past.Export.Sequence == undone.Export.Sequence && !isRepeated
+	})
+	for _, problem := range undone.Finished {
+		s.addProblem(problem)
+	}
+	undone.Finished = nil
+	s.addProblem(sourceProblem{Reason: ReasonInterruptedUndo, RunNumber: number})
+	return nil
+}

@@ -1,0 +1,232 @@
+package fhirimport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/progress"
+)
+
+// EntryCounts are numbers of entries.
+type EntryCounts struct {
+	Added   int64 `json:"added"`
+	Updated int64 `json:"updated"`
+	Removed int64 `json:"removed"`
+}
+
+// ImportResult describes an import or an undo. After an error it covers the records that finished.
+type ImportResult struct {
+	RunID string `json:"run,omitempty"` // empty if an import wrote nothing
+	plan.Comparison
+	bulk.Counts
+	Entries       EntryCounts `json:"entries"`
+	ConflictCount int64       `json:"conflicts"` // all that the source has open
+}
+
+// importRun is one call of Import or Undo.
+type importRun struct {
+	*Cluster
+	options         ImportOptions
+	store           *bulk.StateStore
+	plan            *plan.Plan
+	source          merge.Source
+	state           sourceState // as this command last wrote it
+	shards          [plan.ShardCount]shardInfo
+	previousBaseURL string // of the registeredSource
+	needsFence      bool   // an earlier command may still write shards
+	listSize        bulk.SizeEstimate
+	bar             *progress.Bar
+	// dryRunMedications has, by key, the values of the Medications' records that a dry run does not write.
+	dryRunMedications sync.Map
+	identities        sync.Map // has, by Patient/<id>, each chartIdentity whose identity is not zero
+	// deferredKeys is true for each Patient list with a TakeSource of a wrong-patient conflict; see visitLists.
+	deferredKeys map[string]bool
+
+	legacyOnce   sync.Once
+	legacyScan   legacyScan
+	legacyErr    error
+	isLegacyScan bool // the export's lists are done
+
+	mutex        sync.Mutex // guards the following, the plan during a scan, and the calls of the callbacks
+	result       ImportResult
+	hasUnordered bool
+}
+
+// chartIdentity is what the merge of a Patient list passes to the other lists of its chart.
+type chartIdentity struct {
+	identity          merge.Identity
+	disputeRun        int64
+	allowsRemovals    bool
+	hasDisputedTarget bool // only getListIdentity sets it
+}
+
+type shardInfo struct {
+	mutex                   sync.Mutex // keeps this command's own updates of the shard from preempting each other
+	encodedBytes, stepBytes int
+	undoLogs                undoLogs
+}
+
+func (c *Cluster) newImportRun(source *plan.Plan, options ImportOptions) *importRun {
+	store := &bulk.StateStore{Cluster: c.Cluster, Options: options.Options, IsDryRun: options.IsDryRun}
+	return &importRun{Cluster: c, options: options, store: store, plan: source}
+}
+
+// Import merges an export into the cluster's lists. It uses up source. Conflicts are not errors.
+// A dry run returns ErrTooManyRemovals only after it has reported every change.
+func (c *Cluster) Import(ctx context.Context, source *plan.Plan, options ImportOptions) (ImportResult, error) {
+	r := c.newImportRun(source, options)
+	next, err := r.planImport(ctx)
+	if err != nil {
+		return r.result, err
+	}
+	refusal := r.checkRemovals()
+	if refusal != nil && !options.IsDryRun {
+		return r.result, refusal
+	}
+	if err := r.recordRun(ctx, next); err != nil {
+		return r.result, err
+	}
+	if err := r.executeRun(ctx, next); err != nil {
+		return r.result, fmt.Errorf("%s %w", cmp.Or(r.result.RunID, "the dry run"), r.result.DescribeInterruption(err))
+	}
+	return r.result, refusal
+}
+
+func (r *importRun) executeRun(ctx context.Context, current run) error {
+	types := r.plan.Types // scanLegacyLists replaces the plan
+	for _, phase := range []func(context.Context) error{r.mergeLists, r.scanLegacyLists, r.deleteExpiredParts} {
+		if err := phase(ctx); err != nil {
+			return err
+		}
+	}
+	return r.finishCommand(ctx, func(state *sourceState) {
+		run := state.findRun(r.source.RunNumber)
+		run.DependsOnOrder = run.ResolvesOrder || r.hasUnordered || r.result.OutdatedCount > 0
+		state.removeProblems(isRestoredLists) // planImport has added every list
+		// A skipped resource may have yielded to a state that an interrupted undo has yet to revert.
+		needsRepetition := r.result.OutdatedCount > 0 &&
+			slices.ContainsFunc(state.Problems, func(problem sourceProblem) bool { return problem.Reason == ReasonInterruptedUndo })
+		run.AwaitsUndo = needsRepetition && !run.ResolvesOrder && !r.hasUnordered
+		state.removeProblems(func(problem sourceProblem) bool {
+			isFinished := !needsRepetition && current.finishesImport(problem, types)
+			if isFinished && problem.RunNumber != run.Number {
+				run.Finished = append(run.Finished, problem)
+			}
+			isKept := r.source.Resolutions[problem.getConflict(r.source.Name)] == merge.KeepStored
+			return isFinished || isKept && state.mayDismissProblem(problem, current)
+		})
+	})
+}
+
+// planImport compares the export with the source's ledgers, and returns the run without its number.
+func (r *importRun) planImport(ctx context.Context) (next run, err error) {
+	if err := r.registerSource(ctx, true); err != nil {
+		return next, err
+	}
+	if err := r.beginCommand(ctx, func(*sourceState) error { return nil }); err != nil {
+		return next, err
+	}
+	if r.plan.HasExport() {
+		next.Export = r.state.placeExport(r.plan.Export, r.options.ExportedAt)
+		next.CompleteTypes = slices.Sorted(maps.Keys(r.plan.CompleteTypes))
+	}
+	r.source.HasPatientIDs = r.plan.HasPatientIDs()
+	takenKeys := map[string]bool{}
+	r.deferredKeys = map[string]bool{}
+	isResolved := map[string]bool{} // by key; a restore may have brought back a conflict that the ledger has closed
+	for conflict, resolution := range r.options.Resolutions {
+		isResolved[conflict.Key] = true
+		r.source.HasTakeSource = r.source.HasTakeSource || resolution == merge.TakeSource
+		takenKeys[conflict.Key] = takenKeys[conflict.Key] || resolution == merge.TakeSource
+		if resolution == merge.TakeSource && conflict.Reason == merge.ReasonWrongPatient && merge.IsPatientKey(conflict.Key) {
+			r.deferredKeys[conflict.Key] = true
+		}
+		if !r.plan.HasExport() {
+			next.ResolutionHash += xxh3.HashString(fmt.Sprint(conflict, resolution))
+		}
+		next.ResolvesOrder = next.ResolvesOrder || conflict.Reason == merge.ReasonUnknownOrder
+	}
+	restoredLedger := sourceProblem{Reason: ReasonRestoredLedger}.getConflict(r.source.Name)
+	r.source.ConfirmsLedger = r.options.Resolutions[restoredLedger] == merge.KeepStored
+	hasRestoredLists := slices.ContainsFunc(r.state.Problems, isRestoredLists) || r.source.ConfirmsLedger
+	err = r.scanLedgers(ctx, func(key string, ledger merge.Ledger) error {
+		for name, row := range ledger.Rows {
+			next.FollowsLostRun = next.FollowsLostRun || r.plan.HasExport() && row.State.Export.Sequence > r.state.LastSequence
+			row.State.Export = r.state.addModificationTime(row.State.Export)
+			for index, statement := range row.Unordered {
+				row.Unordered[index].State.Export = r.state.addModificationTime(statement.State.Export)
+			}
+			ledger.Rows[name] = row
+		}
+		if err := r.plan.AddLedger(key, ledger); err != nil || !ledger.NeedsVisit() && !hasRestoredLists && !isResolved[key] {
+			return err
+		}
+		return r.plan.AddVisit(key)
+	})
+	if err == nil {
+		// An export that was imported before is no evidence for itself.
+		otherRuns := slices.DeleteFunc(
+			slices.Clone(r.state.Runs),
+			func(other run) bool { return other.Export.Sequence == next.Export.Sequence },
+		)
+		if err := r.collectLegacyEvidence(ctx, next.Export, otherRuns); err != nil {
+			return next, err
+		}
+		r.result.Comparison, err = r.plan.DecideChanges(ctx, plan.History{
+			Export: next.Export, LastComplete: r.state.getLastComplete(otherRuns),
+			OwnsLegacyLists: r.source.OwnsLegacyLists, TakenKeys: takenKeys,
+		})
+	}
+	return next, err
+}
+
+// recordRun stores what later commands need to know even if this one is interrupted.
+func (r *importRun) recordRun(ctx context.Context, next run) error {
+	if err := r.registerSource(ctx, false); err != nil {
+		return err
+	}
+	next.BaseURL, next.PreviousBaseURL = r.plan.Export.BaseURL, r.previousBaseURL
+	var minNumber int64 // a restored state can be behind its shards
+	for shard := range r.shards {
+		for _, log := range r.shards[shard].undoLogs {
+			minNumber = max(minNumber, log.RunNumber+1)
+		}
+	}
+	err := r.updateSource(ctx, func(state *sourceState) error {
+		r.source.RunNumber = state.addRun(next, r.plan.Export.Fingerprint, minNumber)
+		state.addProblem(sourceProblem{
+			Reason: ReasonInterruptedImport, RunNumber: r.source.RunNumber, Export: next.Export,
+			Types: slices.Sorted(maps.Keys(r.plan.Types)), CompleteTypes: next.CompleteTypes,
+		})
+		return nil
+	})
+	if err == nil && !r.options.IsDryRun {
+		r.result.RunID = formatRunID(r.source.Name, r.source.RunNumber)
+	}
+	return err
+}
+
+// finishesImport reports whether r, whose export has types, does all that an interrupted import left undone:
+// it has the same files, or a newer complete export of their types.
+func (r run) finishesImport(problem sourceProblem, types map[string]bool) bool {
+	neededTypes := problem.CompleteTypes
+	if r.Export.Sequence != problem.Export.Sequence {
+		neededTypes = problem.Types
+	}
+	isNewer := r.Export.OrderOmission(merge.SourceState{Export: problem.Export}) == merge.Newer
+	return problem.Reason == ReasonInterruptedImport && !problem.isInterruptedResolution() && isNewer &&
+		!slices.ContainsFunc(neededTypes, func(resourceType string) bool {
+			// No export is complete for Medication, of which import removes none.
+			isNewMedication := resourceType == "Medication" && types[resourceType] && len(r.CompleteTypes) > 0
+			return !slices.Contains(r.CompleteTypes, resourceType) && !isNewMedication
+		})
+}

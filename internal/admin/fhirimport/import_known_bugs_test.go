@@ -1,0 +1,109 @@
+package fhirimport
+
+import (
+	"encoding/base64"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"pickett.example/maskstore/internal/knownbug"
+)
+
+// measureUndoLog returns the stored bytes of north's undo log.
+func (c *testCluster) measureUndoLog() (logBytes int) {
+	for key, record := range c.Memory.Records {
+		if strings.Contains(key, "/north/undo/") {
+			logBytes += len(record.Value)
+		}
+	}
+	return logBytes
+}
+
+func TestRepeatedImportAddsNothingToTheUndoLog(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
+	next := c.newImport("north", formatAllergy("a", 0, "rubber"), formatAllergy("b", 0, "soy")).omitExportTime()
+	c.checkConflicts(next, unordered)
+	expected := c.measureUndoLog()
+	if c.checkConflicts(next, unordered); c.measureUndoLog() != expected {
+		t.Errorf("the undo log has %d bytes, expected %d", c.measureUndoLog(), expected)
+	}
+}
+
+func TestKnownBugUndoLogHasNoLimitInBytes(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB34", `the undo log has \d+ bytes`, func(t *testing.T) {
+		c := newMemoryCluster(t)
+		random, code := rand.NewChaCha8([32]byte{}), make([]byte, 75_000)
+		for range maxRunCount {
+			_, _ = random.Read(code) // it never fails
+			c.checkConflicts(c.newImport("north", formatAllergy("a", 0, base64.StdEncoding.EncodeToString(code))))
+		}
+		if logBytes, listBytes := c.measureUndoLog(), len(c.Memory.Records[formatKey(0)].Value); 2*logBytes > 5*listBytes {
+			t.Errorf("the undo log has %d bytes, expected at most 2.5 times the list's %d", logBytes, listBytes)
+		}
+	})
+}
+
+// In each of the following cases, another history gives import the same input and needs the opposite result.
+
+func TestKnownBugRemovedPrecisionIsNoEdit(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB12", `conflicts = \[\], error <nil>`, func(t *testing.T) {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("north", strings.Replace(formatAllergy("a", 0, "latex"), "1.0", "0.50", 1)))
+		c.replaceText("0.50", "0.5")
+		c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "rubber")), bothChanged)
+	})
+}
+
+func TestKnownBugUndatedDeletionOverridesAReusedID(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB13", `patient 0 has "", expected "reused"`, func(t *testing.T) {
+		c := newMemoryCluster(t)
+		next := c.newImport("north", formatAllergy("a", 0, "reused"))
+		c.addDeletions(&next, "a")
+		c.checkListsUnlessReported(next, "reused")
+	})
+}
+
+func TestKnownBugLateAndMisdatedExportLooksNew(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB14", `patient 0 has "active", expected "stopped"`, func(t *testing.T) {
+		c := newMemoryCluster(t)
+		older := c.newImport("north", formatAllergy("a", 0, "active"))
+		c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "stopped")), 2))
+		c.checkListsUnlessReported(c.setDay(older, 3), "stopped")
+	})
+}
+
+func TestKnownBugFileThatLostALineRemovesItsEntry(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB14", `patient 0 has "", expected "latex"`, func(t *testing.T) {
+		c := newMemoryCluster(t)
+		var lines []string
+		for index := range 10 {
+			lines = append(lines, formatAllergy(fmt.Sprint(index), 1, "dust"))
+		}
+		c.checkConflicts(c.newImport("north", append(lines, formatAllergy("last", 0, "latex"))...))
+		c.checkListsUnlessReported(c.newImport("north", lines...).markComplete().limitRemovals(), "latex")
+	})
+}
+
+func TestKnownBugSkippedIncrementalExportIsUnnoticed(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB14", `patient 0 has "active", expected "stopped"`, func(t *testing.T) {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "active")), 1))
+		// The export of day 2, which is never imported, has the code stopped.
+		c.checkListsUnlessReported(c.setDay(c.newImport("north", formatAllergy("b", 1, "soy")), 3), "stopped")
+	})
+}
+
+func TestKnownBugOnlyListOfTheFirstReleaseGetsARemovedEntryBack(t *testing.T) {
+	knownbug.ExpectFailure(t, "KB15", `patient 0 has "latex refuted", expected "latex"`, func(t *testing.T) {
+		newMemoryCluster(t).checkBlindlyEditedLegacyList()
+	})
+}
+
+// checkListsUnlessReported accepts a refusal or a conflict in place of the expected list of patient 0.
+func (c *testCluster) checkListsUnlessReported(next testImport, expected string) {
+	if _, conflicts, err := c.runImport(c.t.Context(), next); err == nil && len(conflicts) == 0 {
+		c.CheckLists(expected)
+	}
+}

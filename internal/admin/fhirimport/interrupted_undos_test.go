@@ -1,0 +1,60 @@
+package fhirimport
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+)
+
+// killUndoAfterWrites runs the undo for writeCount writes, and reports whether it needed more.
+func (c *testCluster) killUndoAfterWrites(runID string, writeCount int) bool {
+	c.Memory.InterceptWrite = func(_ string, write func() error) error {
+		if writeCount--; writeCount < 0 {
+			return errKilled
+		}
+		return write()
+	}
+	_, err := c.undoRun(runID)
+	c.Memory.InterceptWrite = nil
+	if !errors.Is(err, errKilled) {
+		requireNoError(c.t, err)
+	}
+	return err != nil
+}
+
+func TestTwoInterruptedUndosCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	for _, runIDs := range [][2]string{{"north-3", "north-2"}, {"north-2", "north-3"}} {
+		for firstCount, isFirstKilled := 0, true; isFirstKilled; firstCount++ {
+			for secondCount, isSecondKilled := 0, true; isSecondKilled; secondCount++ {
+				isFirstKilled, isSecondKilled = false, false
+				t.Run(fmt.Sprint(runIDs, firstCount, secondCount), func(t *testing.T) {
+					c := newMemoryCluster(t)
+					c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "mild"), formatAllergy("b", 0, "latex")))
+					c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "severe"), formatAllergy("c", 0, "soy")).markComplete())
+					c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "stopped"), formatAllergy("d", 0, "egg")).markComplete())
+					isFirstKilled = c.killUndoAfterWrites(runIDs[0], firstCount)
+					isSecondKilled = c.killUndoAfterWrites(runIDs[1], secondCount)
+					for _, runID := range runIDs {
+						c.checkUndo(runID, 0)
+					}
+					c.CheckLists("latex mild")
+				})
+			}
+		}
+	}
+}
+
+func TestUndoRestoresAnEmptyValue(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.PutText("")
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")), merge.ReasonNotBundle)
+	c.resolveAll(merge.TakeSource)
+	c.CheckLists("latex")
+	c.checkUndo("north-2", 1)
+	if record := c.Memory.Records[formatKey(0)]; len(record.Value) > 0 || record.Deleted {
+		t.Errorf("value = %q, deleted: %t; expected an empty value", record.Value, record.Deleted)
+	}
+}

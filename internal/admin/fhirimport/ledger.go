@@ -1,0 +1,137 @@
+package fhirimport
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/progress"
+)
+
+const (
+	// scanConcurrency is the number of shards that visitShards works on at a time. Each can be as large as a value.
+	scanConcurrency = 16
+	// maxConflictTextBytes bounds the resources that one shard keeps for its open conflicts.
+	maxConflictTextBytes = 1 << 20
+)
+
+// ledgerShard is the record that holds a source's ledgers of many lists, so that they share its writes.
+type ledgerShard struct {
+	RunID    int64 // see sourceState; of the last command that wrote the shard
+	Ledgers  map[string]merge.Ledger
+	UndoLogs undoLogs
+}
+
+func formatShardPrefix(source string) string { return bulk.StatePrefix + source + "/ledger/" }
+
+func formatShardKey(source string, shard int) string {
+	return fmt.Sprint(formatShardPrefix(source), shard)
+}
+
+// visitShards calls visit, concurrently, for each of shards.
+func visitShards(
+	ctx context.Context,
+	options bulk.Options,
+	shards plan.ShardSet,
+	visit func(context.Context, int) error,
+) error {
+	bar := progress.NewBar(options.Progress, "comparing", plan.ShardCount, "shards")
+	defer bar.Exit() //nolint:errcheck // a progress bar's output is optional
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(min(scanConcurrency, options.GetConcurrency()))
+	for shard := range plan.ShardCount {
+		if shards.HasShard(shard) && groupCtx.Err() == nil {
+			_ = bar.Set(shard)
+			group.Go(func() error { return visit(groupCtx, shard) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+// readShard is bulk.ReadState for planning. It first preempts the writes of an unfinished command,
+// which could otherwise add rows that the plan has not seen.
+func (r *importRun) readShard(ctx context.Context, shard int) (ledgerShard, int, error) {
+	if r.needsFence {
+		if err := r.updateShard(ctx, shard, func(*ledgerShard) error { return nil }); err != nil {
+			return ledgerShard{}, 0, err
+		}
+	}
+	return bulk.ReadState[ledgerShard](ctx, r.store, formatShardKey(r.source.Name, shard))
+}
+
+// scanLedgers calls visit for every ledger of the source, one call at a time, and fills in r.shards.
+func (r *importRun) scanLedgers(ctx context.Context, visit func(key string, ledger merge.Ledger) error) error {
+	return visitShards(ctx, r.options.Options, r.state.Shards, func(ctx context.Context, shard int) error {
+		state, encodedBytes, err := r.readShard(ctx, shard)
+		r.shards[shard].encodedBytes, r.shards[shard].undoLogs = encodedBytes, state.UndoLogs
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		for key, ledger := range state.Ledgers {
+			if err == nil {
+				err = visit(key, ledger)
+			}
+		}
+		return err
+	})
+}
+
+// updateShard applies change to a shard, unless a later command has written it.
+func (r *importRun) updateShard(ctx context.Context, shard int, change func(*ledgerShard) error) error {
+	r.shards[shard].mutex.Lock()
+	defer r.shards[shard].mutex.Unlock()
+	return bulk.UpdateState(ctx, r.store, formatShardKey(r.source.Name, shard), func(state *ledgerShard) error {
+		if state.RunID > r.state.RunID {
+			return ErrSuperseded
+		}
+		state.RunID = r.state.RunID
+		err := change(state)
+		r.shards[shard].undoLogs = state.UndoLogs
+		return err
+	})
+}
+
+// storeLedgers logs steps, and then replaces the ledgers of some lists of shard.
+func (r *importRun) storeLedgers(
+	ctx context.Context,
+	shard int,
+	ledgers map[string]merge.Ledger,
+	steps []merge.Step,
+) error {
+	if len(ledgers) == 0 {
+		return nil
+	}
+	return r.updateShard(ctx, shard, func(state *ledgerShard) error {
+		if state.Ledgers == nil {
+			state.Ledgers = make(map[string]merge.Ledger, len(ledgers))
+		}
+		maps.Copy(state.Ledgers, ledgers)
+		remainingBytes := maxConflictTextBytes
+		for _, key := range slices.Sorted(maps.Keys(state.Ledgers)) {
+			state.Ledgers[key] = state.Ledgers[key].LimitTexts(&remainingBytes)
+		}
+		return r.appendSteps(ctx, shard, &state.UndoLogs, steps)
+	})
+}
+
+// readOtherLedgers returns the other sources' ledgers of the list with key.
+func (r *importRun) readOtherLedgers(ctx context.Context, key string) (map[string]merge.Ledger, error) {
+	state, _, err := bulk.ReadState[registry](ctx, r.store, registryKey)
+	ledgers := map[string]merge.Ledger{}
+	for _, source := range state.Sources {
+		if err == nil && source.Name != r.source.Name {
+			var shard ledgerShard
+			shard, _, err = bulk.ReadState[ledgerShard](ctx, r.store, formatShardKey(source.Name, plan.GetShard(key)))
+			ledgers[source.Name] = shard.Ledgers[key]
+		}
+	}
+	return ledgers, err
+}

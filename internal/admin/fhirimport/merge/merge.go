@@ -1,0 +1,288 @@
+// Package merge decides what an import does to one list. It performs no I/O.
+//
+// The merge is three-way, by resource. The base of a resource is the digest of the source's version
+// that was last merged into the list. A source that still has the base changes nothing. An entry that
+// still has the base follows an export. Any other difference between the source and the base is a Conflict,
+// which each later merge finds again, because the Ledger keeps the source's state.
+//
+// A client may replace the whole record, so the Ledger is in another record. The two cannot be written
+// atomically. The caller therefore writes the Steps for an undo, then the Ledger with an Intent, then the
+// record, whose Provenance names the Intent, and then the Ledger without the Intent.
+package merge
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// Change is what an export says about one resource of a list.
+type Change struct {
+	fhir.Description        // only the Name, unless State.Presence is Present
+	Text             []byte // nil unless State.Presence is Present
+	State            SourceState
+	IsUnordered      bool
+	IsRemapped       bool // see Statement; it implies IsUnordered
+	IsLegacy         bool // see Row; State may then be zero
+	isStored         bool // the Ledger has the only copy of Text
+}
+
+// Checks has what a comparison of the ledgers shows about a list, apart from the changes.
+type Checks struct {
+	ConfirmedNames []fhir.Name // of the remapped rows that the patient map puts in the list again
+	IsOversized    bool        // the export's resources alone exceed a value, so the changes have no texts
+	// TargetCharts has each Patient/<id> to which the patient map moves a row.
+	TargetCharts  []string
+	IsVacated     bool               // the patient map moves a row out of the list, and gives its chart to no patient
+	OutdatedNames map[fhir.Name]bool // of the export's resources of which the ledgers have a newer state
+	// IncomingPersons has the Row.Person of each present or former Patient of another list that the patient map puts in this one.
+	IncomingPersons []fhir.Person
+	// TakenMedications have a TakeSource in their own records. StaleMedications differ from those for another cause.
+	TakenMedications, StaleMedications []fhir.Name
+}
+
+// Source is the part of Input that is the same for every list of a run.
+type Source struct {
+	Name string
+	// OwnsLegacyLists means that the lists which release 0.1.0 imported are presumed to come from this source.
+	OwnsLegacyLists  bool
+	HasLegacyLists   bool     // the source has adopted such a list
+	HasLegacyHistory bool     // that release has written the cluster, or one whose backup it has received
+	CheckedTypes     []string // of which an earlier run has imported a complete export
+	Resolutions      map[Conflict]Resolution
+	RunNumber        int64
+	ConfirmsLedger   bool // an operator says that a restored Ledger has had every import again
+	IsUndo           bool
+	HasPatientIDs    bool // the run has a patient map, or resources without one
+	HasTakeSource    bool // one of Resolutions is TakeSource
+}
+
+// Input is the argument of ApplyChanges, which does not modify it.
+type Input struct {
+	Source
+	Key             string
+	Version         wire.Version // zero if the record was never written
+	Record          envelope.Plaintext
+	IsUndecryptable bool
+	Ledger          Ledger
+	Changes         []Change
+	UndoSteps       []Step // newest first
+	// Complete is the export if Changes has every resource that the source has for the list, and otherwise zero.
+	Complete Export
+	Now      int64 // Unix microseconds
+	Checks
+	Identity   Identity  // the Result.Identity of this chart's Patient list
+	DisputeRun int64     // that list's Result.DisputeRun
+	Snapshot   *Snapshot // the Result.Snapshot of this run's previous merge of the list, or nil
+	// HasDisputedTarget means that the patient map moves a row of the list to a disputed chart.
+	HasDisputedTarget bool
+	AllowsRemovals    bool // the Result.AllowsRemovals of this chart's Patient list
+
+	// Few merges need the following, so the caller supplies them on demand.
+	FindMedication  func(fhir.Name) *fhir.Entry  // the source's newest version, or nil
+	GetOtherLedgers func() map[string]Ledger     // of this list, by source
+	IsSlotUnused    func(slot wire.Version) bool // see conditional.IsSlotUnused
+}
+
+// Action is what a merge does to an entry.
+type Action string
+
+// The values of Action.
+const (
+	ActionAdd    Action = "add"
+	ActionUpdate Action = "update"
+	ActionRemove Action = "remove"
+)
+
+// EntryChange is the change of one entry.
+type EntryChange struct {
+	Action    Action    `json:"action"`
+	Key       string    `json:"key"`
+	Resource  fhir.Name `json:"resource"`
+	IsPending bool      `json:"pending,omitempty"` // an interrupted write has made it
+}
+
+// Result is the outcome of ApplyChanges.
+type Result struct {
+	Steps []Step // must be stored before Ledger
+	// Ledger must be stored before Record. Once Record is stored too, Ledger.CommitIntent replaces it.
+	Ledger          Ledger
+	Record          *envelope.Plaintext // without Key and Writer; nil if the record needs no write
+	EntryChanges    []EntryChange
+	Snapshot        *Snapshot // nil unless the Ledger had an Intent
+	IsChanged       bool      // Record has a new value, and not only a new provenance
+	KeepsEdit       bool      // a client's edit or deletion of a resource of the source stays
+	IsAheadOfLedger bool      // so Ledger must be stored even without rows, for a run with ConfirmsLedger
+	Identity        Identity
+	AllowsRemovals  bool  // the only dispute is that of a Patient whom this run removes, so its resources may follow
+	DisputeRun      int64 // the highest Row.DisputeRun; what earlier runs stated may be about another person
+	IsAdopted       bool  // the list had entries of release 0.1.0, which are now the source's
+	HasUnordered    bool  // the outcome of a Change depends on the order of exports
+}
+
+type merger struct {
+	Input
+	provenance    provenance.Provenance
+	bundle        *fhir.Bundle
+	entries       entryIndex
+	rows          map[fhir.Name]Row
+	changes       map[fhir.Name]Change // after recordChanges, only those that state the source's newest version
+	bases         map[fhir.Name]fhir.Digest
+	rewrites      map[fhir.Name]rewrite
+	isRevertedRun map[int64]bool // by number; this undo has changed an entry back
+	// mayHideDeletions means that a client may have removed resources of the source that have no base.
+	mayHideDeletions bool
+	isReplaced       bool // an operator has discarded a value that is not a Bundle
+	result           Result
+}
+
+func newMerger(input Input) *merger {
+	m := &merger{
+		Input: input, provenance: provenance.Decode(input.Record), bundle: fhir.NewBundle(),
+		rows: map[fhir.Name]Row{}, changes: map[fhir.Name]Change{}, rewrites: map[fhir.Name]rewrite{},
+		isRevertedRun: map[int64]bool{},
+	}
+	m.markErasure()
+	maps.Copy(m.rows, input.Ledger.Rows)
+	m.recoverDisputes()
+	m.result.Ledger = Ledger{Rows: m.rows, LastWriteID: input.Ledger.LastWriteID, Intents: input.Ledger.Intents}
+	m.result.Ledger.Truncated, m.result.Ledger.ConfirmingRun = input.Ledger.Truncated, input.Ledger.ConfirmingRun
+	m.result.Ledger.ClientPatients = input.Ledger.ClientPatients
+	if !input.HasPatientIDs {
+		m.result.Ledger.IncomingPersons = input.Ledger.IncomingPersons
+		if input.HasTakeSource { // nothing else in such a run makes a withheld change
+			m.IncomingPersons = input.Ledger.IncomingPersons
+		}
+	}
+	for _, change := range input.Changes {
+		m.changes[change.Name] = change
+	}
+	return m
+}
+
+// ApplyChanges applies the changes of an export, or the steps of an undo, to one list.
+func ApplyChanges(input Input) Result {
+	m := newMerger(input)
+	if input.Version.IsZero() {
+		m.provenance.IsImported = true
+	} else if !input.Record.Deleted {
+		m.bundle = fhir.ParseBundle(input.Record.Value)
+	}
+	if input.IsUndecryptable {
+		return skipList(input, ReasonUndecryptable)
+	}
+	if input.IsOversized {
+		return skipList(input, ReasonTooLarge)
+	}
+	if m.bundle == nil {
+		skipped := skipList(input, ReasonNotBundle)
+		if conflicts := skipped.Ledger.Conflicts; len(conflicts) == 0 || input.Resolutions[conflicts[0]] != TakeSource {
+			return skipped
+		}
+		m.bundle, m.provenance = fhir.NewBundle(), provenance.Provenance{Origin: provenance.Origin{IsImported: true}}
+		m.isReplaced, m.result.IsChanged = true, true
+	}
+	m.entries = newEntryIndex(m.bundle)
+	m.bases = m.recoverBases()
+	recoveredBases := maps.Clone(m.bases)
+	m.result.Snapshot = m.getSnapshot()
+	m.result.IsAheadOfLedger = m.isAheadOfLedger()
+	m.adoptLegacyEntries()
+	m.checkFoundEntries()
+	m.checkBlindWrite()
+	m.recoverPersons()
+	m.mayHideDeletions = m.hasUnrecordedImport()
+
+	previousRows, previousBases := maps.Clone(m.rows), maps.Clone(m.bases)
+	m.recordChanges()
+	m.checkLegacyEntries()
+	m.revertSteps()
+	m.restateWithheldChanges()
+	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
+		if !m.isIncluded(name) {
+			m.mergeRow(name)
+		}
+	}
+	m.mergeMedications()
+	m.checkPatients()
+	m.decideIdentity()
+	if m.isReplaced && !m.hasEntry() { // an undo could not tell whether that write took effect; see findReplacement
+		return skipList(input, ReasonNotBundle)
+	}
+	m.checkTruncation()
+	m.recordEdits()
+	m.recordSteps(previousRows, previousBases)
+	m.prepareWrite(recoveredBases)
+	if m.result.Record != nil && len(m.result.Record.Value) > wire.MaxValueBytes {
+		return skipList(input, ReasonTooLarge)
+	}
+	m.result.EntryChanges = m.listEntryChanges()
+	return m.result
+}
+
+// prepareWrite sets the result's Record and Intent. A write is needed also if only a base has
+// changed, because the record's mark selects the bases. It is needed after an interrupted import,
+// whose write could otherwise still take effect, and after a blind write or a restore, to tell it from later edits.
+func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
+	mark := m.provenance.GetMark(m.Name)
+	writeID := max(m.Ledger.LastWriteID, mark, m.provenance.DefaultWriteID)
+	for _, intent := range m.Ledger.Intents {
+		writeID = max(writeID, intent.WriteID)
+	}
+	next := conditional.GetSuccessor(m.Version)
+	intent := Intent{WriteID: max(m.Now, writeID+1), Slot: Slot{next.Counter, next.Origin, next.Sequence, next.UnixNano}}
+	needsWrite := m.result.IsChanged || len(m.Ledger.Intents) > 0 || mark < m.Ledger.LastWriteID ||
+		m.ConfirmsLedger && m.isAheadOfLedger()
+	replacement := m.findReplacement()
+	if replacement != nil {
+		m.invalidateBases(replacement.RunNumber)
+	}
+	lastBases := m.Ledger.getLastBases()
+	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
+		if m.bases[name] != lastBases[name] {
+			intent.Bases = append(intent.Bases, Base{name, m.bases[name], m.isWritten(name)})
+		}
+		needsWrite = needsWrite || m.bases[name] != recoveredBases[name]
+	}
+	if !needsWrite && len(intent.Bases) == 0 {
+		return
+	}
+	record := envelope.Plaintext{Value: m.Record.Value, Deleted: m.Record.Deleted || m.Version.IsZero()}
+	if m.result.IsChanged {
+		record = envelope.Plaintext{Value: m.encodeBundle()}
+		if replacement != nil {
+			record.Value = replacement.ReplacedValue
+			m.reportRestoredValue(record)
+		}
+		m.result.IsChanged = !bytes.Equal(record.Value, m.Record.Value)
+	}
+	m.provenance.SetMark(m.Name, intent.WriteID)
+	m.provenance.BackupTime = 0
+	m.result.Record = new(m.provenance.AttachToSuccessor(record, m.Version))
+	m.result.Ledger.Intents = append(slices.Clone(m.Ledger.Intents), intent)
+	m.result.Ledger.Closed = m.listClosedConflicts()
+}
+
+// encodeBundle sorts a list that no client has edited, so that its bytes do not depend on the order of imports.
+func (m *merger) encodeBundle() []byte {
+	m.bundle.Entries = slices.DeleteFunc(m.bundle.Entries, func(entry *fhir.Entry) bool { return m.entries.removed[entry] })
+	if m.provenance.IsImported {
+		sortKeys := make(map[*fhir.Entry]string, len(m.bundle.Entries))
+		for _, entry := range m.bundle.Entries {
+			sortKeys[entry] = entry.GetSourceURL()
+			if strings.Contains(sortKeys[entry], "/Medication/") {
+				sortKeys[entry] = "~" + sortKeys[entry] // included resources come last
+			}
+		}
+		slices.SortStableFunc(m.bundle.Entries, func(a, b *fhir.Entry) int { return cmp.Compare(sortKeys[a], sortKeys[b]) })
+	}
+	return m.bundle.Encode()
+}

@@ -1,0 +1,202 @@
+package plan
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+)
+
+// History places an export among the earlier imports of its source.
+type History struct {
+	Export          merge.Export
+	LastComplete    map[string]merge.Export // the source's newest complete export of each type
+	OwnsLegacyLists bool                    // see merge.Source
+	TakenKeys       map[string]bool         // true for the records in which the run has a merge.TakeSource
+}
+
+// Comparison is what the ledgers show about an export, before any list is read.
+type Comparison struct {
+	OutdatedCount int64 `json:"outdated"` // an earlier import had a newer state
+	// UnmatchedDeletionCount counts the deletions of resources that no earlier import had.
+	UnmatchedDeletionCount int64 `json:"unmatchedDeletions"`
+	// OtherTypes counts, for a complete export, the source's resources of each type that it lacks.
+	OtherTypes map[string]int64 `json:"otherTypes"`
+
+	// RemovalCount counts the entries whose resources the export omits, deletes or moves.
+	RemovalCount int64 `json:"-"`
+	// OmissionCounts and EntryCounts count, by type, the entries that the export omits and all of the source's.
+	OmissionCounts, EntryCounts map[string]int64 `json:"-"`
+}
+
+// DecideChanges compares each resource with the ledgers.
+func (p *Plan) DecideChanges(ctx context.Context, history History) (Comparison, error) {
+	p.history, p.Options.PatientMap = history, nil // the map can be large
+	p.comparison = Comparison{
+		OtherTypes:     map[string]int64{},
+		OmissionCounts: map[string]int64{},
+		EntryCounts:    map[string]int64{},
+	}
+	if err := p.visitResources(ctx, fhir.NewInputError(p.Options.Options), p.decideResource); err != nil {
+		return p.comparison, err
+	}
+	return p.comparison, p.byName.Close()
+}
+
+func (p *Plan) decideResource(group *resourceGroup) error {
+	if err := cmp.Or(p.decideLegacyEntries(group), p.decideFormerPersons(group), p.decideWithheldMoves(group)); err != nil {
+		return err
+	}
+	var decision item
+	resourceType, known, export := group.name.GetType(), group.known, p.history.Export
+	p.comparison.EntryCounts[resourceType] += int64(len(group.listedKeys))
+	isSuspected := len(group.openStates) > 0 || group.hasLegacyRow && p.history.OwnsLegacyLists // of being the source's
+	switch isMedication := group.name.IsMedication(); {
+	case group.hasDeletion():
+		decision = *group.deletion
+		decision.order = group.getOrder(func(other merge.SourceState) merge.Order {
+			return export.OrderDeletion(decision.state.UpdatedAt, other)
+		})
+		if len(group.keys) == 0 {
+			p.comparison.UnmatchedDeletionCount++
+		}
+		if len(group.keys) == 0 || isMedication {
+			group.keys = append(group.keys, FormatUnlistedKey(p.Options.Source, group.name))
+		}
+	case group.resource != nil && (len(group.keys) > 0 || fhir.MayHavePatient(resourceType)):
+		if len(group.keys) == 0 { // an older export may give it a patient
+			group.keys = []string{FormatUnlistedKey(p.Options.Source, group.name)}
+		}
+		decision = *group.resource
+		decision.order = group.getOrder(func(other merge.SourceState) merge.Order {
+			return export.OrderResource(decision.state.UpdatedAt, other, p.history.LastComplete[resourceType])
+		})
+	case isMedication:
+		return p.checkMedicationCopies(group)
+	case known.Presence == merge.NeverSeen && !isSuspected:
+		return nil
+	case !p.CompleteTypes[resourceType]:
+		if p.Options.IsComplete && known.Presence == merge.Present {
+			p.comparison.OtherTypes[resourceType]++
+		}
+		return nil
+	default: // also if the resource is known to be absent, because a restore may have brought it back
+		decision.state.Presence, decision.order = merge.Omitted, group.getOrder(export.OrderOmission)
+		decision.state.Export.ModifiedAt = p.fileTimes[resourceType]
+	}
+	// A file that is older than the rest of its export may be left over from an earlier one.
+	if file := decision.state.Export; decision.order == merge.Newer && export.Sequence != known.Export.Sequence &&
+		file.IsModifiedBefore(cmp.Or(known.Export.ModifiedAt, p.history.LastComplete[resourceType].ModifiedAt)) {
+		decision.order = merge.Unordered
+	}
+	if decision.order == merge.Older {
+		p.comparison.OutdatedCount++
+	}
+	if decision.order != merge.Newer && group.name.IsMedication() {
+		if err := p.checkMedicationCopies(group); err != nil {
+			return err
+		}
+		group.keys = []string{FormatUnlistedKey(p.Options.Source, group.name)}
+	}
+	return p.addDecision(group, decision)
+}
+
+// checkMedicationCopies visits each list whose copy of a Medication differs from its own record, or will after this run.
+func (p *Plan) checkMedicationCopies(group *resourceGroup) error {
+	ownKey := FormatUnlistedKey(p.Options.Source, group.name)
+	index := slices.IndexFunc(group.medicationRows, func(row *item) bool { return row.keys[0] == ownKey })
+	if index < 0 {
+		return nil
+	}
+	own := group.medicationRows[index].state
+	for _, row := range slices.Delete(group.medicationRows, index, index+1) {
+		var err error
+		switch {
+		case own.Presence == merge.NeverSeen && len(group.openStates) == 0: // an undo leaves the copies that are referenced
+		case p.history.TakenKeys[ownKey]:
+			err = p.AddTakenMedication(row.keys[0], group.name)
+		case !row.state.Digest.IsSameVersion(own.Digest):
+			err = p.addToList(row.keys[0], group.name, item{kind: kindStaleMedication}, 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decideFormerPersons makes a Patient's list compare its former persons, until that list's ledger has its own person for it.
+func (p *Plan) decideFormerPersons(group *resourceGroup) error {
+	for _, former := range group.formerPersons {
+		if slices.Contains(group.personKeys, former.keys[0]) {
+			continue
+		}
+		if err := p.addToList(former.keys[0], "", item{kind: kindIncomingPerson, text: former.text}, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decideWithheldMoves tells each list with a withheld move where the patient map moves the resource next.
+func (p *Plan) decideWithheldMoves(group *resourceGroup) error {
+	if len(group.targetKeys) == 0 {
+		return nil
+	}
+	for _, key := range group.withheldKeys {
+		if err := p.addToList(key, "", item{kind: kindTargetChart, keys: group.targetKeys}, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decideLegacyEntries tells each list with a new legacy entry what the source has said about that resource so far.
+func (p *Plan) decideLegacyEntries(group *resourceGroup) error {
+	decision := item{kind: kindDecision, flags: flagLegacy, state: group.known}
+	lastComplete, hasComplete := p.history.LastComplete[group.name.GetType()]
+	switch {
+	case group.known.Presence == merge.Present:
+		decision.state.Presence, decision.state.Digest = merge.Moved, fhir.Digest{}
+	case group.known.Presence == merge.NeverSeen && hasComplete && p.history.OwnsLegacyLists:
+		decision.state = merge.SourceState{Presence: merge.Omitted, Export: lastComplete}
+	}
+	for _, key := range group.legacyKeys {
+		if err := p.addToList(key, group.name, decision, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addDecision passes decision to the resource's lists, unless their own items already say the same.
+func (p *Plan) addDecision(group *resourceGroup, decision item) error {
+	ownKeys, isMedication := decision.keys, group.name.IsMedication()
+	decision.kind, decision.keys, decision.state.Export = kindDecision, nil, p.history.Export
+	isDefault := decision.order == merge.Newer && group.duplicateCount == 0 && !isMedication
+	slices.Sort(group.keys)
+	for _, key := range slices.Compact(group.keys) {
+		listed := decision
+		if _, isOwn := slices.BinarySearch(ownKeys, key); isOwn && isDefault {
+			continue
+		} else if !isOwn && !isMedication && listed.state.Presence == merge.Present {
+			listed.state.Presence, listed.state.Digest = merge.Moved, fhir.Digest{}
+			if slices.Contains(group.remappedKeys, key) {
+				listed.keys = ownKeys
+			}
+		}
+		if listed.state.Presence != merge.Present && listed.order != merge.Older &&
+			slices.Contains(group.listedKeys, key) {
+			p.comparison.RemovalCount++
+			if listed.state.Presence == merge.Omitted {
+				p.comparison.OmissionCounts[group.name.GetType()]++
+			}
+		}
+		if err := p.addToList(key, group.name, listed, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}

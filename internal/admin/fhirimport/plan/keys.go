@@ -1,0 +1,62 @@
+package plan
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+)
+
+// FormatUnlistedKey returns the key of the list for one resource that has no patient. It holds
+// a Medication for later prescriptions, and its ledger remembers a state that an older export must not replace.
+func FormatUnlistedKey(source string, name fhir.Name) string {
+	return bulk.StatePrefix + source + "/unlisted/" + string(name)
+}
+
+// ShardCount is the number of records that hold the ledgers of one source. It is part of the stored format.
+const ShardCount = 4096
+
+// GetShard returns the shard that holds the ledger of the list with key.
+func GetShard(key string) int { return int(xxh3.HashString(key) % ShardCount) }
+
+// ShardSet is a set of shards. The zero ShardSet is empty.
+type ShardSet [ShardCount / 8]byte
+
+// AddShard adds shard to s.
+func (s *ShardSet) AddShard(shard int) { s[shard/8] |= 1 << (shard % 8) }
+
+// HasShard reports whether shard is in s.
+func (s *ShardSet) HasShard(shard int) bool { return s[shard/8]&(1<<(shard%8)) != 0 }
+
+const (
+	// sortKeySeparator is below every character of a key or a name.
+	sortKeySeparator = "\x00"
+	listPrefixBytes  = 3
+)
+
+// GetPhase orders the lists. A merge needs the results of the earlier phases: the Medications, which are
+// unlisted resources, and then the conflicts of the Patient resources.
+func GetPhase(key string) byte {
+	switch {
+	case bulk.IsStateKey(key):
+		return 0
+	case merge.IsPatientKey(key):
+		return 1
+	}
+	return 2
+}
+
+// formatListSortKey orders the lists by phase, and then by shard.
+func formatListSortKey(key string, name fhir.Name) string {
+	prefix := []byte{GetPhase(key)}
+	return string(binary.BigEndian.AppendUint16(prefix, uint16(GetShard(key)))) + key + sortKeySeparator + string(name)
+}
+
+func parseListSortKey(sortKey string) (string, fhir.Name) {
+	key, name, _ := strings.Cut(sortKey[listPrefixBytes:], sortKeySeparator)
+	return key, fhir.Name(name)
+}

@@ -1,0 +1,237 @@
+// Package plan turns an export and the ledgers of earlier imports into the changes of each list.
+//
+// Neither need fit in memory. One external sort brings together all that is known about a resource,
+// which finds those that are outdated, moved or removed. Another groups the resources by list.
+package plan
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/spill"
+	"pickett.example/maskstore/internal/progress"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	defaultSortBufferBytes = 128 << 20
+	maxSamplePatientCount  = 32
+)
+
+// Options configure Load.
+type Options struct {
+	fhir.Options
+	// IsComplete means that the export has all of the source's resources of the types in it, and of EmptyTypes.
+	IsComplete         bool
+	EmptyTypes         []string
+	TemporaryDirectory string // empty means the system's
+	SortBufferBytes    int    // 0 means 128 MiB
+	OmitOversized      bool   // omit a Bundle above wire.MaxValueBytes instead of refusing the input
+}
+
+// Summary describes a valid input.
+type Summary struct {
+	ResourceCount   int64 `json:"resources"`  // in the patients' lists
+	DuplicateCount  int64 `json:"duplicates"` // repeated resources, of which the newest is kept
+	DeletionCount   int64 `json:"deletions"`
+	MedicationCount int64 `json:"medications"`
+	LogEventCount   int64 `json:"logEvents"`
+	// WithoutPatient counts, by type, the resources that belong to no patient and so to no Bundle.
+	WithoutPatient map[string]int64 `json:"withoutPatient"`
+	OversizedKeys  []string         `json:"oversizedKeys"` // omitted under Options.OmitOversized
+	RecordCount    int64            `json:"records"`
+	ValueBytes     int64            `json:"valueBytes"` // without the Medications
+}
+
+// Plan is a validated export. Call AddLedger for each ledger of the source, then DecideChanges, and then VisitLists.
+type Plan struct {
+	Options Options
+	Export  fhir.Export
+	Summary Summary
+	// CompleteTypes are the types of which the export has every resource.
+	CompleteTypes map[string]bool
+	// Types are those of which the export may change a resource.
+	Types map[string]bool
+	// Shards has the shard of every list that VisitLists visits.
+	Shards ShardSet
+	// SamplePatients has some Patient resources of the export, by key.
+	SamplePatients map[string][]byte
+	SampleKeys     []string // of some lists of the export
+
+	byName, byList *spill.Sorter
+	history        History
+	fileTimes      map[string]int64 // by type, the lowest known fhir.Resource.ModifiedAt of its resources
+	comparison     Comparison
+}
+
+// NewPlan returns a Plan without an export. The caller must close it.
+func NewPlan(options Options) *Plan {
+	bufferBytes := cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)
+	return &Plan{
+		Types:          map[string]bool{},
+		Options:        options,
+		fileTimes:      map[string]int64{},
+		Summary:        Summary{WithoutPatient: map[string]int64{}, OversizedKeys: []string{}},
+		SamplePatients: map[string][]byte{},
+		CompleteTypes:  map[string]bool{},
+		byName:         spill.NewSorter(options.TemporaryDirectory, bufferBytes/4),
+		byList:         spill.NewSorter(options.TemporaryDirectory, bufferBytes/4*3),
+	}
+}
+
+// Load reads and validates an export, or returns a *fhir.InputError. The caller must close the Plan.
+func Load(ctx context.Context, options Options) (*Plan, error) {
+	p := NewPlan(options)
+	for _, resourceType := range options.EmptyTypes {
+		p.CompleteTypes[resourceType], p.Types[resourceType] = true, true
+	}
+	var err error
+	if p.Export, err = fhir.ReadExport(ctx, options.Options, p.addResource); err == nil {
+		p.Summary.LogEventCount = p.Export.LogEventCount
+		err = p.checkGroups(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+// HasExport is false if the plan has no files and no empty types, as when a run only resolves conflicts.
+func (p *Plan) HasExport() bool {
+	return len(p.Options.Paths)+len(p.Options.DeletedPaths)+len(p.Options.EmptyTypes) > 0
+}
+
+// Close deletes the temporary files.
+func (p *Plan) Close() error { return errors.Join(p.byName.Close(), p.byList.Close()) }
+
+func (p *Plan) addResource(resource fhir.Resource) error {
+	state := merge.SourceState{
+		Presence:  merge.Present,
+		Digest:    resource.Digest,
+		UpdatedAt: resource.UpdatedAt,
+	}
+	named := item{kind: kindResource, state: state, keys: resource.Keys}
+	named.state.Export.ModifiedAt = resource.ModifiedAt
+	if resource.Text == nil || len(resource.Keys) > 0 || resource.Name.IsMedication() || fhir.MayHavePatient(resource.Name.GetType()) {
+		p.Types[resource.Name.GetType()] = true
+	}
+	switch {
+	case resource.Text == nil:
+		named.state.Presence = merge.Deleted
+		p.Summary.DeletionCount++
+	case resource.Name.IsMedication():
+		named.keys, named.text = []string{FormatUnlistedKey(p.Options.Source, resource.Name)}, resource.Text
+		p.Summary.MedicationCount++
+	default:
+		if len(resource.Keys) == 0 {
+			p.Summary.WithoutPatient[resource.Name.GetType()]++
+		}
+		if p.Options.IsComplete {
+			p.CompleteTypes[resource.Name.GetType()] = true
+			if oldest := p.fileTimes[resource.Name.GetType()]; oldest == 0 || resource.ModifiedAt != 0 && resource.ModifiedAt < oldest {
+				p.fileTimes[resource.Name.GetType()] = resource.ModifiedAt
+			}
+		}
+	}
+	for index, key := range resource.Keys {
+		if len(p.SamplePatients) < maxSamplePatientCount && resource.Name.GetType() == "Patient" {
+			p.SamplePatients[key] = resource.Text
+		}
+		if len(p.SampleKeys) < maxSamplePatientCount && !slices.Contains(p.SampleKeys, key) {
+			p.SampleKeys = append(p.SampleKeys, key)
+		}
+		listed := item{kind: kindResource, state: state, text: resource.Text}
+		listed.state.Patient = resource.Patients[index]
+		listed.state.SameAs = p.Options.PatientMap.GetSameAs(listed.state.Patient)
+		if err := p.addToList(key, resource.Name, listed, resource.Position); err != nil {
+			return err
+		}
+	}
+	return p.byName.Add(
+		spill.Entry{Key: string(resource.Name), Value: named.encode(), Origin: uint64(resource.Position)},
+	)
+}
+
+func (p *Plan) addToList(key string, name fhir.Name, listed item, position fhir.Position) error {
+	p.Shards.AddShard(GetShard(key))
+	return p.byList.Add(
+		spill.Entry{Key: formatListSortKey(key, name), Value: listed.encode(), Origin: uint64(position)},
+	)
+}
+
+// checkGroups finds the problems that appear only after sorting, and completes p.Summary.
+func (p *Plan) checkGroups(ctx context.Context) error {
+	var group errgroup.Group
+	nameProblems, listProblems := fhir.NewInputError(p.Options.Options), fhir.NewInputError(p.Options.Options)
+	group.Go(func() error {
+		return p.visitResources(ctx, nameProblems, func(resource *resourceGroup) error {
+			p.Summary.DuplicateCount += resource.duplicateCount
+			if resource.mayReuseID() {
+				nameProblems.AddProblem(resource.position, fmt.Errorf(
+					"%s is also in an older file of deletions, so its id may be reused; import each export separately", resource.name))
+			}
+			return nil
+		})
+	})
+	group.Go(func() error { return p.checkListSizes(ctx, listProblems) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return cmp.Or(nameProblems.GetError(), listProblems.GetError())
+}
+
+func (p *Plan) checkListSizes(ctx context.Context, problems *fhir.InputError) error {
+	bar := progress.NewBar(p.Options.Progress, "checking", -1, "records")
+	defer bar.Exit() //nolint:errcheck // a progress bar's output is optional
+	var previous spill.Entry
+	var key string
+	var resourceCount, valueBytes int
+	finishList := func() {
+		switch {
+		case resourceCount == 0:
+		case valueBytes <= wire.MaxValueBytes:
+			_ = bar.Add(1)
+			p.Summary.RecordCount++
+			p.Summary.ResourceCount += int64(resourceCount)
+			p.Summary.ValueBytes += int64(valueBytes)
+		case p.Options.OmitOversized:
+			p.Summary.OversizedKeys = append(p.Summary.OversizedKeys, key)
+		default:
+			problems.AddProblem(fhir.Position(previous.Origin), fmt.Errorf(
+				"the Bundle %s has %d bytes in %d resources, and the limit is %d bytes; --omit-oversized imports the other records",
+				key,
+				valueBytes,
+				resourceCount,
+				wire.MaxValueBytes,
+			))
+		}
+	}
+	for entry, err := range p.byList.All(ctx) {
+		if err != nil {
+			return err
+		}
+		nextKey, name := parseListSortKey(entry.Key)
+		if nextKey != key {
+			finishList()
+			key, resourceCount, valueBytes = nextKey, 0, 0
+		}
+		if entry.Key != previous.Key {
+			resourceCount++
+			valueBytes = fhir.AddEntryBytes(
+				valueBytes,
+				fhir.FormatFullURL(p.Options.Source, name),
+				decodeItem(entry.Value).text,
+			)
+		}
+		previous = entry
+	}
+	finishList()
+	return nil
+}

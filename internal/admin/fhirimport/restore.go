@@ -1,0 +1,316 @@
+package fhirimport
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/bulk/provenance"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/records"
+)
+
+// This file implements bulk.Ledgers, through which export and restore treat import's own records.
+
+// ReasonRestoredLists means that a restore may have returned lists of the source to a state before its last imports.
+const ReasonRestoredLists merge.Reason = "restored-lists"
+
+func isRestoredLists(problem sourceProblem) bool { return problem.Reason == ReasonRestoredLists }
+
+// WatchSources relies on every import first writing its source's state.
+func (c *Cluster) WatchSources(ctx context.Context, options bulk.Options) (listIdleSources func() []string) {
+	initialVersions := c.readSourceVersions(ctx, options)
+	return func() (sources []string) {
+		for source, version := range c.readSourceVersions(ctx, options) {
+			if version == initialVersions[source] {
+				sources = append(sources, source)
+			}
+		}
+		return sources
+	}
+}
+
+// readSourceVersions returns, by source, the version of each state that is readable and has no unfinished command.
+func (c *Cluster) readSourceVersions(ctx context.Context, options bulk.Options) map[string]wire.Version {
+	ctx, cancel := context.WithTimeout(ctx, options.GetTimeout())
+	defer cancel()
+	versions := map[string]wire.Version{}
+	store := &bulk.StateStore{Cluster: c.Cluster, Options: options}
+	sources, _ := readSources(ctx, store, "") // the export reports an unreadable record when it reaches it
+	for _, source := range sources {
+		record, readErr := c.Records.Read(ctx, formatSourceKey(source.Name))
+		state, _, err := bulk.DecodeState[sourceState](record.Plaintext)
+		if readErr == nil && err == nil && !state.IsUnfinished {
+			versions[source.Name] = record.Version
+		}
+	}
+	return versions
+}
+
+// IsDamaged reports whether import can no longer read its own record with key.
+func (c *Cluster) IsDamaged(ctx context.Context, options bulk.Options, key string) (bool, error) {
+	_, isDamaged, err := readStateRecord(ctx, &bulk.StateStore{Cluster: c.Cluster, Options: options}, key)
+	return isDamaged, err
+}
+
+// BeginRestore returns the guard of the sources' ledgers during restore.
+func (c *Cluster) BeginRestore(ctx context.Context, restore bulk.Restore) (bulk.LedgerGuard, error) {
+	guard := &ledgerGuard{
+		Restore:   restore,
+		store:     &bulk.StateStore{Cluster: c.Cluster, Options: restore.Options, IsDryRun: restore.IsDryRun},
+		isCopied:  map[string]bool{},
+		isFlagged: map[restoredPart]bool{},
+	}
+	return guard, guard.storeLegacyMarker(ctx)
+}
+
+// ledgerGuard opens a conflict of a source before each write that may make its ledger disagree with the lists.
+// Only a copied source loses the conflict again: one whose ledger and lists all come from a consistent backup.
+type ledgerGuard struct {
+	bulk.Restore
+	store *bulk.StateStore
+
+	hasSkippedList atomic.Bool // that differs from the backup, and so may differ from a copied ledger
+
+	mutex     sync.Mutex
+	isCopied  map[string]bool // by source
+	isFlagged map[restoredPart]bool
+}
+
+// restoredPart is a set of records whose writes cause the same conflicts.
+type restoredPart struct {
+	source     string // of a ledger; empty for the lists
+	isOutdated bool   // of the lists; see bulk.RestoredWrite
+}
+
+// FinishRecord notes the lists that keep another value, and the sources whose states now come from the backup.
+func (s *ledgerGuard) FinishRecord(ctx context.Context, key string, outcome bulk.Outcome) error {
+	keepsOtherValue := outcome != bulk.OutcomeStored && outcome != bulk.OutcomeIdentical
+	if strings.HasPrefix(key, "Patient/") && keepsOtherValue {
+		s.hasSkippedList.Store(true)
+	}
+	source, path := bulk.ParseStateKey(key)
+	if path != bulk.SourceStatePath || s.HasSelection || s.IsOwnBackup {
+		return nil
+	}
+	current, _, err := readStateRecord(ctx, s.store, key)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isFromBackup(current) {
+		s.isCopied[source] = true
+	}
+	return err
+}
+
+// isFromBackup reports whether state was restored from this backup, and no import has written it since.
+func (s *ledgerGuard) isFromBackup(state records.Record) bool {
+	return provenance.Decode(bulk.GetPlaintext(state)).BackupTime == s.BackupTime
+}
+
+// readStateRecord returns one of import's own records, and whether import can no longer read it.
+func readStateRecord(
+	ctx context.Context, store *bulk.StateStore, key string,
+) (current records.Record, isDamaged bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, store.Options.GetTimeout())
+	defer cancel()
+	current, err = store.Records.Read(ctx, key)
+	switch _, path := bulk.ParseStateKey(key); {
+	case errors.Is(err, records.ErrUndecryptable):
+		return current, true, nil
+	case err != nil:
+		return current, false, bulk.DescribeRecordError(key, err)
+	case strings.HasPrefix(path, "undo/"), strings.HasPrefix(path, "unlisted/"):
+		return current, false, nil // import replaces the first, and reports a conflict for the second
+	case key == registryKey:
+		return current, current.Deleted || !bulk.IsDecodable[registry](current.Plaintext), nil
+	}
+	return current, current.Deleted || !bulk.IsDecodable[stateHeader](current.Plaintext), nil
+}
+
+// PrepareWrite stores the conflicts that record causes before record itself, so that an interruption cannot
+// lose them. If record is a source's state, it returns its value with the conflict instead.
+func (s *ledgerGuard) PrepareWrite(ctx context.Context, write bulk.RestoredWrite) ([]byte, error) {
+	record := write.Record
+	source, path := bulk.ParseStateKey(record.Key)
+	switch {
+	case path == bulk.SourceStatePath && (record.Deleted || !bulk.IsDecodable[sourceState](record)):
+	case path == bulk.SourceStatePath:
+		state, _, _ := bulk.DecodeState[sourceState](record)
+		current, _, err := readStateRecord(ctx, s.store, record.Key)
+		if err != nil {
+			return nil, err
+		}
+		replaced, _, _ := bulk.DecodeState[sourceState](current.Plaintext) // a damaged one counts as absent
+		state.PartialBackupTimes = s.updatePartialBackups(replaced.PartialBackupTimes)
+		state.addProblem(sourceProblem{Reason: ReasonRestoredLedger}) // until FinishRestore
+		if len(state.PartialBackupTimes) > 0 || s.IsOwnBackup || !write.IsOutdated || !s.isConsistent(source) {
+			state.addRestoreProblem(ReasonRestoredLedger)
+		}
+		return bulk.EncodeState(&state)
+	case !write.IsReplaced:
+	case path != "":
+		return record.Value, s.flagPartOnce(ctx, restoredPart{source: source})
+	case strings.HasPrefix(record.Key, "Patient/"):
+		return record.Value, s.flagPartOnce(ctx, restoredPart{isOutdated: write.IsOutdated})
+	}
+	return record.Value, nil
+}
+
+// updatePartialBackups adds this backup to backupTimes if the restore has a selection, and removes it otherwise.
+func (s *ledgerGuard) updatePartialBackups(backupTimes []int64) []int64 {
+	backupTimes = slices.DeleteFunc(backupTimes, func(other int64) bool { return other == s.BackupTime })
+	if s.HasSelection {
+		return append(backupTimes, s.BackupTime)
+	}
+	return backupTimes
+}
+
+// isConsistent reports whether the backup's ledger of source is known to agree with the backup's lists.
+func (s *ledgerGuard) isConsistent(source string) bool {
+	return slices.Contains(s.ConsistentSources, source)
+}
+
+// addRestoreProblem also supersedes the source's running command, which would close the problem after an incomplete check.
+func (s *sourceState) addRestoreProblem(reason merge.Reason) {
+	s.RunID++
+	s.addProblem(sourceProblem{Reason: reason})
+	if reason == ReasonRestoredLedger {
+		for shard := range plan.ShardCount {
+			s.Shards.AddShard(shard) // the state may be older than some shards
+		}
+	}
+}
+
+func (s *ledgerGuard) flagPartOnce(ctx context.Context, part restoredPart) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isFlagged[part] {
+		return nil
+	}
+	if err := s.flagPart(ctx, part); err != nil {
+		return err
+	}
+	s.isFlagged[part] = true
+	return nil
+}
+
+// flagPart opens the conflicts that a write of part causes.
+func (s *ledgerGuard) flagPart(ctx context.Context, part restoredPart) (err error) {
+	sources := []string{part.source}
+	if part.source == "" {
+		sources, err = s.listSources(ctx)
+	}
+	for _, source := range sources {
+		if err != nil || s.isCopied[source] {
+			continue
+		}
+		err = s.updateSource(ctx, source, func(current records.Record, state *sourceState, saved sourceState) error {
+			state.PartialBackupTimes = s.updatePartialBackups(state.PartialBackupTimes)
+			switch {
+			case part.source == "" && current.Version.IsZero() && saved.RunID == 0:
+				return bulk.ErrUnchanged
+			case part.source != "" || state.RunID < saved.RunID || s.MayHaveDiverged():
+				state.addRestoreProblem(ReasonRestoredLedger)
+			case state.RunID > saved.RunID || part.isOutdated || !s.isConsistent(source):
+				state.addRestoreProblem(ReasonRestoredLists)
+			default:
+				return bulk.ErrUnchanged // the source has had no import since the backup
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+// listSources returns the sources of the cluster and of the backup.
+func (s *ledgerGuard) listSources(ctx context.Context) ([]string, error) {
+	record, _, err := readStateRecord(ctx, s.store, registryKey)
+	registered, _, _ := bulk.DecodeState[registry](record.Plaintext) // a damaged registry names no source
+	sources := slices.Collect(maps.Keys(s.SourceStates))
+	for _, source := range registered.Sources {
+		sources = append(sources, source.Name)
+	}
+	slices.Sort(sources)
+	return slices.Compact(sources), err
+}
+
+// FinishRestore opens the conflicts again that an import has closed meanwhile, and closes those of the copied sources.
+func (s *ledgerGuard) FinishRestore(ctx context.Context) error {
+	for part := range s.isFlagged {
+		if err := s.flagPart(ctx, part); err != nil {
+			return err
+		}
+	}
+	for source := range s.isCopied {
+		err := s.updateSource(ctx, source, func(current records.Record, state *sourceState, saved sourceState) error {
+			switch {
+			case !s.isFromBackup(current):
+				state.addRestoreProblem(ReasonRestoredLedger)
+			case state.RunID == saved.RunID && len(state.Problems) > len(saved.Problems):
+				state.Problems = saved.Problems // addRestoreProblem has not run
+				if s.hasSkippedList.Load() {
+					state.addProblem(sourceProblem{Reason: ReasonRestoredLists})
+				}
+			default:
+				return bulk.ErrUnchanged
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// updateSource applies change to the state of source, which a newer backup can then still replace. saved is
+// the backup's state. It skips a damaged state, which gets its conflict when it is restored.
+func (s *ledgerGuard) updateSource(
+	ctx context.Context, source string, change func(current records.Record, state *sourceState, saved sourceState) error,
+) error {
+	key := formatSourceKey(source)
+	if _, isDamaged, err := readStateRecord(ctx, s.store, key); err != nil || isDamaged {
+		return err
+	}
+	saved, _, _ := bulk.DecodeState[sourceState](s.SourceStates[source].Plaintext) // a damaged one counts as absent
+	return s.store.UpdateRecord(ctx, key, func(current records.Record) (envelope.Plaintext, error) {
+		state, _, err := bulk.DecodeState[sourceState](current.Plaintext)
+		if err == nil {
+			err = change(current, &state, saved)
+		}
+		if err != nil {
+			return envelope.Plaintext{}, err
+		}
+		value, err := bulk.EncodeState(&state)
+		if current.Version.IsZero() {
+			oldest := provenance.Provenance{Origin: provenance.Origin{BackupTime: bulk.PlaceholderBackupTime}}
+			return oldest.AttachToSuccessor(envelope.Plaintext{Value: value}, current.Version), err
+		}
+		return s.NewCopy(current, value), err
+	})
+}
+
+// storeLegacyMarker must precede the restored lists, because a blind write erases the evidence in a list.
+func (s *ledgerGuard) storeLegacyMarker(ctx context.Context) error {
+	if !s.HasLegacyHistory {
+		return nil
+	}
+	err := s.store.UpdateRecord(ctx, bulk.LegacyMarkerKey, func(current records.Record) (envelope.Plaintext, error) {
+		if current.Exists() {
+			return envelope.Plaintext{}, bulk.ErrUnchanged
+		}
+		return envelope.Plaintext{Value: []byte{bulk.StateFormat}}, nil
+	})
+	if errors.Is(err, records.ErrUndecryptable) {
+		return nil // a damaged marker must not stop the restore that repairs it
+	}
+	return err
+}

@@ -1,0 +1,232 @@
+package fhirimport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/records"
+)
+
+const registryKey = bulk.StatePrefix + "sources"
+
+var (
+	// ErrPatientIDs means that an import would equate patient IDs that may belong to different people.
+	ErrPatientIDs = errors.New("equal patient IDs may belong to different people, so no record was written; pass --patient-map or --shared-patient-ids")
+	// ErrSuperseded means that a later import or undo of the same source has started.
+	ErrSuperseded = errors.New("another import or undo of this source has started; wait until it ends")
+)
+
+// registry lists the sources in the order of their first imports.
+type registry struct {
+	Sources []registeredSource
+}
+
+type registeredSource struct {
+	Name    string
+	BaseURL string // of its absolute references; may be empty
+	// DefinesPatientIDs is true of the first source, unless it has used a patient map.
+	DefinesPatientIDs bool
+	OwnsLegacyLists   bool // see merge.Source
+}
+
+// findSource returns -1 if no source is called name.
+func (r *registry) findSource(name string) int {
+	return slices.IndexFunc(r.Sources, func(source registeredSource) bool { return source.Name == name })
+}
+
+// registerSource is one conditional write, so of two first imports that race, one is the second.
+// With isCheck it writes nothing, because the import may yet be refused.
+func (r *importRun) registerSource(ctx context.Context, isCheck bool) error {
+	name, baseURL := r.plan.Options.Source, r.plan.Export.BaseURL
+	declaresPatientIDs := r.options.HasPatientMap || r.options.SharesPatientIDs
+	var refusal error
+	err := bulk.UpdateState(ctx, r.store, registryKey, func(state *registry) error {
+		index := state.findSource(name)
+		isNew := index < 0
+		if isNew {
+			index = len(state.Sources)
+			state.Sources = append(state.Sources, registeredSource{Name: name, DefinesPatientIDs: index == 0, OwnsLegacyLists: !declaresPatientIDs})
+		}
+		source := state.Sources[index]
+		switch {
+		case isNew && !r.plan.HasExport():
+			refusal = fmt.Errorf("the cluster has no source %q", name)
+		case declaresPatientIDs:
+		case baseURL != "" && source.BaseURL != "" && baseURL != source.BaseURL:
+			refusal = fmt.Errorf("the export's base URL is %.128q, and that of source %q is %.128q: %w", baseURL, name, source.BaseURL, ErrPatientIDs)
+		case !isNew && r.plan.Summary.ResourceCount == 0:
+			if isCheck && source.DefinesPatientIDs && r.plan.HasExport() { // this export would end that refusal
+				refusal = r.checkUndoneSource(ctx, state)
+			}
+		case index > 0:
+			refusal = fmt.Errorf("the source is %q, and the cluster's first source is %q: %w", name, state.Sources[0].Name, ErrPatientIDs)
+		case !source.DefinesPatientIDs:
+			refusal = fmt.Errorf("source %q was imported with a patient map before: %w", name, ErrPatientIDs)
+		case isCheck:
+			refusal = cmp.Or(r.checkUndoneSource(ctx, state), r.comparePatients(ctx, isNew))
+		}
+		r.previousBaseURL = source.BaseURL
+		source.BaseURL, source.DefinesPatientIDs = cmp.Or(baseURL, source.BaseURL), source.DefinesPatientIDs && !r.options.HasPatientMap
+		r.source.Name, r.source.OwnsLegacyLists, r.source.Resolutions = name, source.OwnsLegacyLists, r.options.Resolutions
+		if refusal != nil || isCheck || !isNew && source == state.Sources[index] {
+			return bulk.ErrUnchanged
+		}
+		state.Sources[index] = source
+		return nil
+	})
+	return cmp.Or(err, refusal)
+}
+
+// checkUndoneSource refuses the first source if all its exports were undone, and the patient IDs may be another's.
+func (r *importRun) checkUndoneSource(ctx context.Context, sources *registry) error {
+	if len(sources.Sources) == 1 {
+		return nil
+	}
+	name := sources.Sources[0].Name
+	state, _, err := bulk.ReadState[sourceState](ctx, r.store, formatSourceKey(name))
+	if err == nil && len(state.PastExports) == 0 {
+		return fmt.Errorf("source %q has no import that was not undone, and the cluster has other sources: %w", name, ErrPatientIDs)
+	}
+	return err
+}
+
+// revertBaseURL removes the base URLs of the undone runs from the registry.
+func (r *importRun) revertBaseURL(ctx context.Context) error {
+	return bulk.UpdateState(ctx, r.store, registryKey, func(state *registry) error {
+		for index, source := range state.Sources {
+			if baseURL := r.state.getBaseURL(source.BaseURL); source.Name == r.source.Name && baseURL != source.BaseURL {
+				state.Sources[index].BaseURL = baseURL
+				return nil
+			}
+		}
+		return bulk.ErrUnchanged
+	})
+}
+
+// comparePatients refuses the first source if most of its patients that the cluster already has are other people.
+// A known source may have corrected one patient's identity, which the merge reports.
+func (r *importRun) comparePatients(ctx context.Context, isNewSource bool) error {
+	var differentKeys []string
+	storedCount := 0
+	for key, patient := range r.plan.SamplePatients {
+		record, err := r.readSample(ctx, key)
+		if err != nil {
+			return err
+		}
+		if bundle := fhir.ParseBundle(record.Value); bundle != nil && len(bundle.Entries) > 0 {
+			isSame := func(entry *fhir.Entry) bool { return !fhir.AreOtherPatients(entry.GetResource(), patient) }
+			if storedCount++; !slices.ContainsFunc(bundle.Entries, isSame) {
+				differentKeys = append(differentKeys, key)
+			}
+		}
+	}
+	if 2*len(differentKeys) > storedCount && (isNewSource || len(differentKeys) > 1) {
+		return fmt.Errorf("%s has another name and birth date in the cluster: %w", slices.Min(differentKeys), ErrPatientIDs)
+	}
+	return nil
+}
+
+// readSample returns no value for a record that does not decrypt, which the merge reports.
+func (r *importRun) readSample(ctx context.Context, key string) (records.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.options.GetTimeout())
+	defer cancel()
+	record, err := r.Records.Read(ctx, key)
+	if errors.Is(err, records.ErrUndecryptable) {
+		return records.Record{}, nil
+	}
+	return record, bulk.DescribeRecordError(key, err)
+}
+
+// CommandStart is the moment before an import reads its input, which can take long.
+type CommandStart struct {
+	time  int64 // Unix microseconds
+	runID int64 // of the source's state at that time
+}
+
+// ReadCommandStart returns ImportOptions.Start for an import of source.
+func (c *Cluster) ReadCommandStart(ctx context.Context, options bulk.Options, source string) (CommandStart, error) {
+	startedAt := time.Now().UnixMicro()
+	state, _, err := bulk.ReadState[stateHeader](ctx, &bulk.StateStore{Cluster: c.Cluster, Options: options}, formatSourceKey(source))
+	return CommandStart{startedAt, state.RunID}, err
+}
+
+// beginCommand supersedes the source's earlier commands, unless check fails. Only r.state keeps what check changes.
+func (r *importRun) beginCommand(ctx context.Context, check func(*sourceState) error) error {
+	var refusal error
+	key := formatSourceKey(r.source.Name)
+	err := r.store.UpdateRecord(ctx, key, func(current records.Record) (next envelope.Plaintext, err error) {
+		if r.state, _, err = bulk.DecodeState[sourceState](current.Plaintext); err != nil {
+			return next, err
+		}
+		if start := r.options.Start; start.time != 0 && r.state.RunID != start.runID && r.state.StartedAt > start.time && !r.options.IsDryRun {
+			return next, ErrSuperseded
+		}
+		r.state.boundUntimedExports()
+		r.state.StartedAt = cmp.Or(r.options.Start.time, time.Now().UnixMicro())
+		// With the clock, the ID also exceeds those in shards that a backup read later than the state.
+		r.state.RunID, r.legacyScan = max(r.state.RunID+1, time.Now().UnixMicro()), r.state.LegacyScan
+		r.needsFence = r.state.IsUnfinished && !r.options.IsDryRun
+		next.Value, err = bulk.EncodeState(&r.state)
+		if refusal = check(&r.state); refusal != nil {
+			return next, bulk.ErrUnchanged
+		}
+		return next, err
+	})
+	if r.state.IsUnfinished && r.options.IsDryRun {
+		r.store.FencedPrefix = formatShardPrefix(r.source.Name)
+	}
+	return cmp.Or(err, refusal)
+}
+
+// updateSource applies change to the source's state, and adds the shards that the plan will write.
+func (r *importRun) updateSource(ctx context.Context, change func(*sourceState) error) error {
+	if r.options.IsDryRun {
+		return change(&r.state)
+	}
+	return bulk.UpdateState(ctx, r.store, formatSourceKey(r.source.Name), func(state *sourceState) error {
+		if state.RunID != r.state.RunID {
+			return ErrSuperseded
+		}
+		for index, bits := range r.plan.Shards {
+			state.Shards[index] |= bits
+		}
+		state.IsUnfinished = true
+		err := change(state)
+		r.state = *state
+		return err
+	})
+}
+
+// finishCommand applies change to the source's state, and reports the problems that remain.
+func (r *importRun) finishCommand(ctx context.Context, change func(*sourceState)) error {
+	err := r.updateSource(ctx, func(state *sourceState) error {
+		change(state)
+		// Each command visits the lists that such a run left unfinished, and reports their conflicts.
+		state.removeProblems(sourceProblem.isInterruptedResolution)
+		state.IsUnfinished = false
+		return nil
+	})
+	for _, problem := range r.state.Problems {
+		if err == nil {
+			err = r.reportConflict(problem.getConflict(r.source.Name))
+		}
+	}
+	return err
+}
+
+// checkRun returns ErrSuperseded if a later command has started. It is called between storing an intent and
+// writing its record. So a later command finds the intent of every write that can still take effect, and preempts it.
+func (r *importRun) checkRun(ctx context.Context) error {
+	state, _, err := bulk.ReadState[stateHeader](ctx, r.store, formatSourceKey(r.source.Name))
+	if err == nil && state.RunID != r.state.RunID {
+		return ErrSuperseded
+	}
+	return err
+}
