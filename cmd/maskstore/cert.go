@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/admin/provision"
+	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/pki"
 )
@@ -114,7 +115,7 @@ Copy each result over the host's certificate_file. A running process uses it wit
 				return err
 			}
 			selected, err := selectForRenewal(slices.Clone(current), ids)
-			if err = cmp.Or(err, os.MkdirAll(outputDirectory, 0o755)); err != nil {
+			if err = cmp.Or(err, atomicfile.CreateDirectory(outputDirectory, 0o755)); err != nil {
 				return err
 			}
 			if outputPath != "" && len(selected) > 1 {

@@ -83,7 +83,10 @@ func WriteToDestination(destination *Destination, mode fs.FileMode, writeContent
 	if err != nil {
 		return fmt.Errorf("write %s: %w", destination.Path, err)
 	}
-	return SyncDirectory(filepath.Dir(path))
+	if err := syncDirectoryIfSupported(filepath.Dir(path)); err != nil {
+		return fmt.Errorf("%s is complete, but may not survive a power loss: %w", destination.Path, err)
+	}
+	return nil
 }
 
 func getTemporaryPrefix(path string) string { return "." + filepath.Base(path) + "." }

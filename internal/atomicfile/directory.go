@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 )
 
 // SyncDirectory makes the directory's entries durable. Windows has no such operation.
@@ -20,9 +21,18 @@ func SyncDirectory(directory string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
+// syncDirectoryIfSupported is SyncDirectory, but succeeds on a file system without that operation, such as some SMB shares.
+func syncDirectoryIfSupported(directory string) error {
+	err := SyncDirectory(directory)
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
 // CreateDirectory is like os.MkdirAll, but each directory that it creates survives a power loss.
 func CreateDirectory(path string, mode fs.FileMode) error {
-	return createDirectory(filepath.Clean(path), mode, SyncDirectory)
+	return createDirectory(filepath.Clean(path), mode, syncDirectoryIfSupported)
 }
 
 func createDirectory(path string, mode fs.FileMode, syncDirectory func(string) error) error {

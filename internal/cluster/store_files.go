@@ -71,7 +71,7 @@ func (s *Store) Reload() error {
 }
 
 func isWritableDirectory(directory string) bool {
-	if os.MkdirAll(directory, 0o755) != nil {
+	if atomicfile.CreateDirectory(directory, 0o755) != nil {
 		return false
 	}
 	file, err := os.CreateTemp(directory, ".probe.*")
@@ -79,7 +79,7 @@ func isWritableDirectory(directory string) bool {
 }
 
 func (s *Store) lockDirectory() (io.Closer, error) {
-	if err := os.MkdirAll(s.directory, 0o755); err != nil {
+	if err := atomicfile.CreateDirectory(s.directory, 0o755); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)

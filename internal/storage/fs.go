@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -51,15 +50,10 @@ func (d DirectoryFS) getPath(name string) string { return filepath.Join(string(d
 
 // Lock implements FS.
 func (d DirectoryFS) Lock() (io.Closer, error) {
-	if _, err := os.Stat(string(d)); errors.Is(err, fs.ErrNotExist) {
-		if err := os.MkdirAll(string(d), 0o700); err != nil {
-			return nil, err
-		}
-		if err := atomicfile.SyncDirectory(d.getPath("..")); err != nil {
-			return nil, err
-		}
+	if err := atomicfile.CreateDirectory(string(d), 0o700); err != nil {
+		return nil, err
 	}
-	locks := lockSet{flock.New(d.getPath("LOCK"))}
+	locks := lockSet{flock.New(d.getPath("LOCK"), flock.SetFlag(os.O_CREATE|os.O_RDWR))} // NFS locks only a writable file.
 	// Except on Windows, LOCK can be removed while it is open, and a second process would then lock a new one.
 	if runtime.GOOS != "windows" {
 		locks = append(locks, flock.New(string(d), flock.SetFlag(os.O_RDONLY)))

@@ -23,3 +23,6 @@ func (f osFile) Sync() error {
 	}
 	return err
 }
+
+// getBlockBytes returns the unit of the block counts. Bsize is only the preferred transfer size, such as 1 MiB on virtiofs.
+func getBlockBytes(status *unix.Statfs_t) uint64 { return uint64(status.Frsize) }

@@ -18,5 +18,5 @@ func (d DirectoryFS) GetAvailableBytes() (int64, error) {
 	if status.Blocks == 0 { // The file system has no size limit.
 		return math.MaxInt64 / 2, nil
 	}
-	return int64(status.Bavail * uint64(status.Bsize)), nil
+	return int64(status.Bavail * getBlockBytes(&status)), nil
 }

@@ -2,18 +2,18 @@ package membership
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/gofrs/flock"
 
+	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
 )
 
 // LockChanges takes the membership lock in the administrator's state directory, without waiting.
 // The operating system releases it if the process is killed.
 func LockChanges(stateDirectory string) (unlock func() error, err error) {
-	if err := os.MkdirAll(stateDirectory, 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(stateDirectory, 0o700); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(stateDirectory, "membership.lock"))

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/admin/inventory"
+	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
@@ -99,7 +100,7 @@ func CreateCluster(directory string, spec Spec) error {
 		return err
 	}
 	// Of two concurrent calls, only one creates the admin directory.
-	if err := cmp.Or(os.MkdirAll(directory, directoryMode), os.Mkdir(filepath.Join(directory, AdminDirectoryName), directoryMode)); err != nil {
+	if err := cmp.Or(atomicfile.CreateDirectory(directory, directoryMode), os.Mkdir(filepath.Join(directory, AdminDirectoryName), directoryMode)); err != nil {
 		return err
 	}
 	if err = issuer.writeCluster(directory, spec, secrets); err != nil {
@@ -194,7 +195,7 @@ func (s Spec) validateHosts(sites []string) error {
 }
 
 func (i *Issuer) writeCluster(directory string, spec Spec, secrets *envelope.Secrets) error {
-	if err := os.Mkdir(i.admin.Admin.IssuedDirectory, directoryMode); err != nil {
+	if err := atomicfile.CreateDirectory(i.admin.Admin.IssuedDirectory, directoryMode); err != nil {
 		return err
 	}
 	var group errgroup.Group

@@ -51,10 +51,10 @@ func (s *fileSet) createFiles(directory string) error {
 	if s.err != nil {
 		return s.err
 	}
-	parents := map[string]bool{directory: true, filepath.Dir(directory): true}
+	parents := map[string]bool{directory: true}
 	for _, entry := range s.files {
 		path := filepath.Join(directory, entry.path)
-		if err := os.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
+		if err := atomicfile.CreateDirectory(filepath.Dir(path), directoryMode); err != nil {
 			return err
 		}
 		parents[filepath.Dir(path)] = true

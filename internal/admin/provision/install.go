@@ -55,7 +55,7 @@ func InstallBundle(source, destination string) (keptNames []string, err error) {
 	if err := checkSameHost(source, destination); err != nil {
 		return nil, fmt.Errorf("%w; nothing was copied", err)
 	}
-	if err := os.MkdirAll(destination, directoryMode); err != nil {
+	if err := atomicfile.CreateDirectory(destination, directoryMode); err != nil {
 		return nil, err
 	}
 	for _, entry := range missing {
@@ -63,7 +63,7 @@ func InstallBundle(source, destination string) (keptNames []string, err error) {
 			return nil, err
 		}
 	}
-	return keptNames, atomicfile.SyncDirectory(filepath.Dir(filepath.Clean(destination)))
+	return keptNames, nil
 }
 
 // checkSameHost returns an error if destination has another host's certificate, or a file of another kind of host.

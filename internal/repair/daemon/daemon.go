@@ -3,6 +3,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"time"
@@ -17,7 +18,8 @@ import (
 // daemon gives other goroutines access to a running agent.
 type daemon struct {
 	*Connection
-	agent *repair.Agent
+	agent     *repair.Agent
+	positions *positionFile
 }
 
 // Run runs a repair agent until ctx ends or one of its listeners fails.
@@ -32,7 +34,8 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 		return err
 	}
 	positions := openPositionFile(configuration.StateDirectory, logger)
-	d := &daemon{Connection: connection, agent: repair.NewAgent(connection, repair.Options{Logger: logger, Positions: positions})}
+	agent := repair.NewAgent(connection, repair.Options{Logger: logger, Positions: positions})
+	d := &daemon{Connection: connection, agent: agent, positions: positions}
 	d.Go(d.agent.Run)
 	d.coordinator.StartTask(d.coordinator.KeepMapTrusted)
 	logger.Info("repair agent started", "id", d.Credentials.Identity().ID, "listen", listener.Addr().String(), "epoch", d.Store().Map().Epoch)
@@ -40,11 +43,15 @@ func Run(ctx context.Context, configuration config.Repair, logger *slog.Logger) 
 	registry := monitor.NewRegistry("repair", func() time.Time { return d.Credentials.Identity().NotAfter })
 	registry.MustRegister(collector{d})
 	group, ctx := errgroup.WithContext(ctx)
-	checkReady := func() error { return d.Credentials.CheckUsable(time.Now(), d.Store().Revocations().IsRevoked) }
-	group.Go(func() error { return monitor.Serve(ctx, configuration.MonitorListen, registry, checkReady) })
+	group.Go(func() error { return monitor.Serve(ctx, configuration.MonitorListen, registry, d.checkReady) })
 	group.Go(func() error { return d.serveReport(ctx, listener, logger) })
 	positions.saveUntilDone(ctx)
 	return group.Wait()
+}
+
+func (d *daemon) checkReady() error {
+	now := time.Now()
+	return errors.Join(d.Credentials.CheckUsable(now, d.Store().IsRevoked), d.positions.checkSaved(now))
 }
 
 func (d *daemon) getReport() (report repair.Report) {

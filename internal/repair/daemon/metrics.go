@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"pickett.example/maskstore/internal/repair"
@@ -16,6 +18,7 @@ var (
 	forgeriesMetric = newMetric("forged_replies_total", "Replies that no correct server sends.", "server", "site", "kind")
 	suspectsMetric  = newMetric("suspect_servers", "Servers that have sent a forged reply since the agent started.")
 	laggingMetric   = newMetric("lagging_servers", "Active servers that stay behind although they are being repaired.")
+	unsavedMetric   = newMetric("positions_unsaved", "1 while the agent cannot save the servers' disk positions.")
 	epochMetric     = newMetric("map_epoch", "Epoch of the agent's cluster map.")
 )
 
@@ -47,6 +50,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sendCounter(removedMetric, statistics.RemovedVersionCount)
 	sendCounter(activatedMetric, statistics.ActivatedPartitionCount)
 	sendGauge(epochMetric, int(c.coordinator.Map().Epoch))
+	isUnsaved := 0
+	if c.positions.checkSaved(time.Now()) != nil {
+		isUnsaved = 1
+	}
+	sendGauge(unsavedMetric, isUnsaved)
 
 	report := c.getReport()
 	sendGauge(undecidedMetric, len(report.Undecided))

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -21,6 +22,8 @@ import (
 const (
 	positionFileName     = "disk-positions"
 	positionSaveInterval = time.Second
+	// positionSaveTimeout is how long a save may take before the agent reports that it is not ready.
+	positionSaveTimeout = 10 * time.Second
 )
 
 // positionFile is a repair.PositionStore in the agent's state directory.
@@ -28,8 +31,10 @@ type positionFile struct {
 	path   string
 	logger *slog.Logger
 
-	mutex     sync.Mutex
-	positions map[string]wire.DiskPosition
+	mutex         sync.Mutex
+	positions     map[string]wire.DiskPosition
+	saveStartedAt time.Time // zero unless a save is running
+	saveErr       error     // of the last save that has ended
 }
 
 // openPositionFile starts without positions if the file is damaged, because no restarted server serves without an agent.
@@ -75,7 +80,7 @@ func (f *positionFile) saveUntilDone(ctx context.Context) {
 		if maps.Equal(positions, saved) {
 			continue
 		}
-		if err := f.savePositions(positions); err != nil {
+		if err := f.saveAndRecordResult(positions); err != nil {
 			failureReports.Do(func() { f.logger.Error("cannot save the servers' disk positions", "file", f.path, "error", err) })
 			continue
 		}
@@ -83,12 +88,37 @@ func (f *positionFile) saveUntilDone(ctx context.Context) {
 	}
 }
 
+func (f *positionFile) saveAndRecordResult(positions map[string]wire.DiskPosition) error {
+	f.mutex.Lock()
+	f.saveStartedAt = time.Now()
+	f.mutex.Unlock()
+	err := f.savePositions(positions)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.saveStartedAt = time.Time{}
+	f.saveErr = err
+	return err
+}
+
+// checkSaved returns an error while saves fail or stall. The agent would then not detect an old disk after its own restart.
+func (f *positionFile) checkSaved(now time.Time) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.saveErr != nil {
+		return fmt.Errorf("cannot save the servers' disk positions: %w", f.saveErr)
+	}
+	if !f.saveStartedAt.IsZero() && now.Sub(f.saveStartedAt) > positionSaveTimeout {
+		return fmt.Errorf("saving the servers' disk positions in %s has taken over %v", f.path, positionSaveTimeout)
+	}
+	return nil
+}
+
 func (f *positionFile) savePositions(positions map[string]wire.DiskPosition) error {
 	data, err := encodePositions(positions)
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(filepath.Dir(f.path), 0o700); err != nil {
 		return err
 	}
 	return atomicfile.Write(f.path, data, 0o600)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -25,5 +26,30 @@ func TestPositionsSurviveARestartAndADamagedFileIsReplaced(t *testing.T) {
 		if err := os.Truncate(file.path, 10); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestFailedOrStalledSaveIsReportedUntilOneSucceeds(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	file := openPositionFile(t.TempDir(), slog.New(slog.DiscardHandler))
+	file.SetPosition("s1", wire.DiskPosition{OpeningID: 1})
+	if err := os.Mkdir(file.path, 0o700); err != nil { // No file can replace a directory.
+		t.Fatal(err)
+	}
+	file.saveUntilDone(ctx)
+	if file.checkSaved(time.Now()) == nil {
+		t.Error("a failed save gave no error")
+	}
+	if err := os.Remove(file.path); err != nil {
+		t.Fatal(err)
+	}
+	file.saveUntilDone(ctx)
+	if err := file.checkSaved(time.Now().Add(time.Hour)); err != nil {
+		t.Errorf("got error %v after a successful save", err)
+	}
+	file.saveStartedAt = time.Now()
+	if file.checkSaved(file.saveStartedAt.Add(2*positionSaveTimeout)) == nil {
+		t.Error("a stalled save gave no error")
 	}
 }

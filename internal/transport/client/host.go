@@ -146,7 +146,7 @@ func (h *Host) SaveState() error {
 	if err := gob.NewEncoder(&encoded).Encode(routes); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(h.options.StateFile), 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(filepath.Dir(h.options.StateFile), 0o700); err != nil {
 		return err
 	}
 	sealed := h.options.Credentials.NewFileCipher(stateFilePurpose).Seal(nil, nil, encoded.Bytes(), nil)
