@@ -50,6 +50,22 @@ print_debian_changelog() {
 		"$version" "$(sed -n 's/^Maintainer: //p' packaging/deb/control)" "$(date -u -R -d "@$SOURCE_DATE_EPOCH")"
 }
 
+# Prints the paths of the manual, and of every file that it links to, directly or through other pages.
+list_manual_files() {
+	local -A is_listed=()
+	local -a paths
+	local index path
+	mapfile -t paths < <(git ls-files README.md CHANGELOG.md docs examples)
+	for ((index = 0; index < ${#paths[@]}; index++)); do
+		path=${paths[index]}
+		if [[ -z ${is_listed[$path]:-} ]]; then
+			is_listed[$path]=1
+			echo "$path"
+			mapfile -t -O "${#paths[@]}" paths < <(packaging/list-links.sh "$path" | xargs -r -d '\n' git ls-files --)
+		fi
+	done
+}
+
 build_deb() {
 	local binary=$1 architecture=$2 root=$staging_directory/$2
 	local share=$root/usr/share
@@ -63,7 +79,7 @@ build_deb() {
 	install -d "$share/man/man1"
 	go run -tags manual ./cmd/maskstore "$share/man/man1"
 	gzip -9n "$share"/man/man1/*
-	git ls-files -z README.md CHANGELOG.md docs examples | xargs -0 cp --parents --no-preserve=mode -t "$share/doc/maskstore"
+	list_manual_files | xargs -d '\n' cp --parents --no-preserve=mode -t "$share/doc/maskstore"
 	go run ./cmd/maskstore completion bash | install -D -m 644 /dev/stdin "$share/bash-completion/completions/maskstore"
 	go run ./cmd/maskstore completion zsh | install -D -m 644 /dev/stdin "$share/zsh/vendor-completions/_maskstore"
 	go run ./cmd/maskstore completion fish | install -D -m 644 /dev/stdin "$share/fish/vendor_completions.d/maskstore.fish"

@@ -48,6 +48,8 @@ dpkg-deb --extract dist/*.deb root
 test -s root/usr/share/man/man1/maskstore-cluster-apply.1.gz
 test -s root/usr/lib/systemd/system/maskstore@.service
 test ! -e root/lib
+# ls fails for a link of the installed manual whose target is missing.
+find root/usr/share/doc -name '*.md' -exec clone/packaging/list-links.sh {} + | xargs -d '\n' ls -d >/dev/null
 dpkg --compare-versions "$(dpkg-deb --field dist/*.deb Version)" gt 0.1.0
 if command -v lintian >/dev/null; then
 	lintian --fail-on error dist/*.deb
