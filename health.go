@@ -13,9 +13,11 @@ import (
 // healthSampleCount is the number of evenly spaced partitions that CheckHealth tries.
 const healthSampleCount = 15
 
-// CheckHealth returns nil if the client has a valid certificate and the active value key, and a write quorum
-// serves it under a confirmed map in most of a sample of partitions. It changes no record, and suits a readiness probe. A few
-// unavailable partitions do not fail it, because they would take every client out of service at once.
+// CheckHealth returns nil if the client has a valid certificate and the active value key, and a read quorum
+// serves it under a confirmed map in most of a sample of partitions. It changes no record, and suits a readiness probe.
+//
+// Neither a few unreadable partitions nor a lack of write quorums fails it. Those affect all clients
+// alike, so a load balancer would take every client out of service while most records are still readable.
 func (c *Client) CheckHealth(ctx context.Context) error {
 	if expiry := c.credentials.Identity().NotAfter; time.Now().After(expiry) {
 		return fmt.Errorf("%w: the client's certificate expired at %s", ErrUnavailable, expiry.Format(time.RFC3339))
@@ -31,14 +33,14 @@ func (c *Client) CheckHealth(ctx context.Context) error {
 			return c.records.CheckValueKey()
 		}
 		if c.coordinator.Map() == clusterMap {
-			return fmt.Errorf("%w: most sampled partitions have no write quorum, such as %w", ErrUnavailable, failures[0])
+			return fmt.Errorf("%w: most sampled partitions have no read quorum, such as %w", ErrUnavailable, failures[0])
 		}
 	}
 }
 
 func (c *Client) checkPartition(ctx context.Context, clusterMap *cluster.Map, partition uint32) error {
 	group, record := clusterMap.GetGroup(partition), clusterMap.GetFirstRecordID(partition)
-	failures := runChecks(len(group), clusterMap.Thresholds().WriteQuorum, func(member int) error {
+	failures := runChecks(len(group), clusterMap.Thresholds().Exclusion, func(member int) error {
 		server := clusterMap.Servers[group[member]]
 		query := &wire.Request{Kind: wire.KindQuery, Map: clusterMap.ID(), Record: record}
 		if err := c.checkServer(ctx, server, query); err != nil {

@@ -30,10 +30,14 @@ func TestCheckHealth(t *testing.T) {
 		}
 	}
 
-	limited, writeQuorum := original, cluster.Map().Thresholds().WriteQuorum
-	limited.Dialer = limitDialer(writeQuorum)
+	limited, readQuorum := original, cluster.Map().Thresholds().Exclusion
+	limited.Dialer = limitDialer(cluster.Map().Thresholds().WriteQuorum)
+	confirming := openClient(t, limited) // It saves the confirmation of the map, for which a read quorum is too small.
+	checkError(t, confirming.CheckHealth(t.Context()), nil)
+	checkError(t, confirming.Close(), nil)
+	limited.Dialer = limitDialer(readQuorum)
 	checkError(t, openClient(t, limited).CheckHealth(t.Context()), nil)
-	limited.Dialer = limitDialer(writeQuorum - 1)
+	limited.Dialer = limitDialer(readQuorum - 1)
 	requireFailure(openClient(t, limited), "link is down")
 
 	outdated, secrets := original, envelope.GenerateSecrets()

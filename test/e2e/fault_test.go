@@ -64,7 +64,7 @@ func TestOutageIsNeverNotFound(t *testing.T) {
 	}
 	requireNoError(t, cluster.Gateway.Stop())
 	requireNoError(t, cluster.Gateway.StartCommand(clustertest.BuildBinary(t, "maskstore"), "gateway", "--config", cluster.Gateway.ConfigPath, "--timeout", "1s"))
-	requireSubstrings(t, waitUntilMonitorStatus(t, cluster.Gateway, "/readyz", http.StatusServiceUnavailable), "no write quorum")
+	requireSubstrings(t, waitUntilMonitorStatus(t, cluster.Gateway, "/readyz", http.StatusServiceUnavailable), "no read quorum")
 	requireSubstrings(t, requireGatewayStatus(t, cluster, http.StatusServiceUnavailable, http.MethodGet, "absent", ""), killedIDs...)
 
 	requireNoError(t, cluster.Start(t.Context()))
