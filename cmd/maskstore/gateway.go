@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/gateway"
+	"pickett.example/maskstore/internal/gateway/limits"
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -23,9 +24,11 @@ so run it on the workstation or application host, never on a storage server.`,
 				return err
 			}
 			if os.Getenv("GOMEMLIMIT") == "" {
-				debug.SetMemoryLimit(gateway.GetHeapLimit())
+				debug.SetMemoryLimit(limits.GetHeapLimit())
 			}
-			return gateway.Run(command.Context(), file, gateway.Options{Logger: isolateDaemon(command), Timeout: getTimeout(command)})
+			return gateway.Run(command.Context(), file, gateway.Options{
+				Logger: isolateDaemon(command), Timeout: getTimeout(command), HeapBytes: debug.SetMemoryLimit(-1),
+			})
 		},
 	}
 	addConfigFlag(command, "gateway.toml")

@@ -63,7 +63,8 @@ type Gateway struct {
 	Listen             string `toml:"listen"`
 	MonitorListen      string `toml:"monitor_listen"`
 	TokenFile          string `toml:"token_file"`
-	AuditLogFile       string `toml:"audit_log_file"`
+	AuditDirectory     string `toml:"audit_directory,omitempty"`
+	AuditLogFile       string `toml:"audit_log_file,omitempty"`
 	TLSCertificateFile string `toml:"tls_certificate_file"`
 	TLSKeyFile         string `toml:"tls_key_file"`
 }

@@ -46,7 +46,7 @@ func LoadGateway(path string) (Gateway, error) {
 		r.resolveClient(&gateway.Client)
 		r.checkListeners(gateway.Listen, gateway.MonitorListen)
 		r.requirePath("token_file", &gateway.TokenFile)
-		r.requirePath("audit_log_file", &gateway.AuditLogFile)
+		r.resolveAuditDestination(gateway)
 		if gateway.TLSCertificateFile != "" || gateway.TLSKeyFile != "" {
 			r.requirePath("tls_certificate_file", &gateway.TLSCertificateFile)
 			r.requirePath("tls_key_file", &gateway.TLSKeyFile)
@@ -107,6 +107,17 @@ func (r *resolver) resolveClient(client *Client) {
 		r.requirePath("admin.authority_key_file", &client.Admin.AuthorityKeyFile)
 		r.requirePath("admin.issued_directory", &client.Admin.IssuedDirectory)
 		client.authorityKeyFile = client.Admin.AuthorityKeyFile
+	}
+}
+
+func (r *resolver) resolveAuditDestination(gateway *Gateway) {
+	switch {
+	case gateway.AuditLogFile == "":
+		r.requirePath("audit_directory", &gateway.AuditDirectory)
+	case gateway.AuditDirectory == "":
+		r.resolvePath(&gateway.AuditLogFile)
+	default:
+		r.err = cmp.Or(r.err, errors.New("both audit_directory and audit_log_file are set, expected only one"))
 	}
 }
 

@@ -57,6 +57,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 		"admin.authority_key_file is missing": getLoadError(t, LoadClient, clientText+"[admin]\nissued_directory = 'issued'"),
 		`repair_agents: address is "host"`:    getLoadError(t, LoadClient, clientText+"[[repair_agents]]\nid = 'a'\naddress = 'host'"),
 		"tls_key_file is missing":             getLoadError(t, LoadGateway, gatewayText+"tls_certificate_file = 'a'"),
+		"expected only one":                   getLoadError(t, LoadGateway, gatewayText+"audit_directory = 'audit'"),
 		"file exceeds":                        getLoadError(t, LoadClient, strings.Repeat("#", 2<<20)),
 	} {
 		if err == nil || !strings.Contains(err.Error(), expectedText) {

@@ -72,6 +72,13 @@ func (l *Limit) ChargeBytes(connection net.Conn, byteCount int) {
 	l.chargeLocked(connection, byteCount)
 }
 
+// GetUsage returns the number of connections, and the total of their ChargeBytes.
+func (l *Limit) GetUsage() (connectionCount, chargedBytes int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.order.Len(), l.totalBytes
+}
+
 // ChargeHeaderBytes is ChargeBytes for headers that are not parsed yet, and must not be unless isOpen. It waits for evicted
 // connections to release their headers, because in a burst thousands of other goroutines would run before theirs.
 func (l *Limit) ChargeHeaderBytes(connection net.Conn, byteCount int) (isOpen bool) {

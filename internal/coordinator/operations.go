@@ -28,28 +28,12 @@ func GetTrace(ctx context.Context) *engine.Trace {
 	return trace
 }
 
-type smallValueKey struct{}
-
-// WithSmallValueOnly returns a context that sets ReadOptions.SmallValueOnly in its reads.
-func WithSmallValueOnly(ctx context.Context) context.Context {
-	return context.WithValue(ctx, smallValueKey{}, true)
-}
-
-// ErrLargeValue means that a read with SmallValueOnly must be repeated without it.
-var ErrLargeValue = fmt.Errorf("%w: the value may exceed %d bytes", register.ErrUnavailable, wire.MaxSmallValueBytes)
-
 // Read returns record's current version and stored bytes. Every error wraps register.ErrUnavailable.
 func (c *Coordinator) Read(ctx context.Context, record wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
 	b := blockingPool.Get().(*blockingOperation)
 	defer b.release()
-	if ctx.Value(smallValueKey{}) != nil {
-		options.MaxValueBytes = wire.MaxSmallValueBytes
-	}
 	b.Record, b.Read = record, options
 	c.run(ctx, b)
-	if b.ReadResult.RequiredValueBytes > 0 {
-		return register.ReadResult{}, ErrLargeValue
-	}
 	return b.ReadResult, b.Err
 }
 

@@ -1,33 +1,38 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"net"
 	"net/http"
-	"os"
+	"regexp"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/gateway/limits"
 )
 
 func TestBlockedAuditDiskRefusesRequestsInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, unblocked := newFixture(t), make(chan struct{})
+		f := newFixture(t)
 		f.putRecord("key", "value")
-		f.handler.auditLog.file.syncFile = func() error { <-unblocked; return nil }
+		unblock := f.blockAuditLog()
 		startedAt := time.Now()
 		for _, method := range []string{http.MethodPut, http.MethodGet} {
 			requireProblem(t, f.send(method, recordsPrefix+"key", strings.NewReader("abandoned")), 503, "audit_log_unavailable")
 		}
-		err := f.handler.auditLog.checkHealth()
-		if duration, expected := time.Since(startedAt), 2*f.handler.timeout+healthCheckTimeout; err == nil || duration > expected {
-			t.Errorf("checkHealth returned %v after %v in all, expected an error within %v", err, duration, expected)
+		err := f.handler.auditLog.CheckHealth(t.Context())
+		if duration, expected := time.Since(startedAt), f.handler.timeout; err == nil || duration > expected {
+			t.Errorf("CheckHealth returned %v after %v in all, expected an error within %v", err, duration, expected)
 		}
-		close(unblocked)
-		requireNoError(t, f.handler.auditLog.checkHealth())
+		unblock()
+		requireNoError(t, f.handler.auditLog.CheckHealth(t.Context()))
 		if value := f.send(http.MethodGet, recordsPrefix+"key", nil).Body.String(); value != "value" {
 			t.Errorf("the value is %q after a refused PUT, expected it unchanged", value)
 		}
@@ -37,19 +42,18 @@ func TestBlockedAuditDiskRefusesRequestsInTime(t *testing.T) {
 func TestReadIsAnsweredOnlyAfterItsEntryIsSynced(t *testing.T) {
 	f := newFixture(t)
 	f.putRecord("key", "value")
-	f.handler.auditLog.file.syncFile = func() error { return syscall.EIO }
+	f.breakAuditLog()
 	requireProblem(t, f.send(http.MethodGet, recordsPrefix+"key", nil), 503, "audit_log_unavailable")
-	f.handler.auditLog.maintain() // waits for the attempt to write the correction
+	_ = f.handler.auditLog.Flush(t.Context()) // waits for the attempt to write the correction
 
 	var synced []byte
-	f.handler.auditLog.file.syncFile = func() (err error) {
-		synced, err = os.ReadFile(f.file.AuditLogFile)
-		return err
-	}
+	f.replaceAuditSync(func() error {
+		synced = clustertest.ReadAuditLog(t, f.file.AuditDirectory)
+		return nil
+	})
 	requireProblem(t, f.send(http.MethodGet, recordsPrefix+"absent", nil), 404, "not_found")
-	// The line ending of the failed entry may be lost with its page.
-	if _, lastLine, _ := strings.Cut(string(synced), "\n\n"); !strings.Contains(lastLine, "not_found") {
-		t.Errorf("the last fsync covered %q, expected a line ending and the answered read after the failed entry", synced)
+	if !bytes.Contains(synced, []byte("not_found")) {
+		t.Errorf("the last fsync covered %q, expected the answered read", synced)
 	}
 }
 
@@ -62,18 +66,18 @@ func TestOutcomeOfAWriteIsLoggedWhenTheLogResumes(t *testing.T) {
 	}
 	f.putRecord("key", "value")
 	restore()
-	f.handler.auditLog.maintain()
-	if entries := readAuditLog(t, f.file.AuditLogFile); len(entries) != 2 || !strings.HasSuffix(entries[1], ",ok") {
+	requireNoError(t, f.handler.auditLog.Flush(t.Context()))
+	if entries := f.readAuditLog(); len(entries) != 2 || !strings.HasSuffix(entries[1], ",ok") {
 		t.Errorf("the audit log is %q, expected the write's start and outcome", entries)
 	}
 }
 
 func TestBlockedAuditDiskBoundsTheValuesOfWaitingReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const maxHeldBytes = 96 << 20
-		f, unblocked := newFixture(t), make(chan struct{})
+		f := newFixture(t)
+		maxHeldBytes := int64(f.handler.memory.MaxBytes(limits.SmallOperation))
 		f.putRecord("key", largeValue[:maxSmallReadBytes])
-		f.handler.auditLog.file.syncFile = func() error { <-unblocked; return nil }
+		unblock := f.blockAuditLog()
 		var heldBytes atomic.Int64
 		f.store.intercept = func(context.Context, string) error { heldBytes.Add(maxSmallReadBytes); return nil }
 		var reads sync.WaitGroup
@@ -84,7 +88,7 @@ func TestBlockedAuditDiskBoundsTheValuesOfWaitingReads(t *testing.T) {
 		if heldBytes.Load() > maxHeldBytes {
 			t.Errorf("the waiting reads hold %d bytes, expected at most %d", heldBytes.Load(), maxHeldBytes)
 		}
-		close(unblocked)
+		unblock()
 		reads.Wait()
 		if status := f.send(http.MethodGet, recordsPrefix+"key", nil).Code; status != http.StatusOK {
 			t.Errorf("status is %d after the disk has resumed, expected 200", status)
@@ -94,19 +98,49 @@ func TestBlockedAuditDiskBoundsTheValuesOfWaitingReads(t *testing.T) {
 
 func TestLateEntryOfARefusedReadIsCorrected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, unblocked := newFixture(t), make(chan struct{})
+		f := newFixture(t)
 		f.putRecord("key", "value")
-		f.handler.auditLog.file.syncFile = func() error { <-unblocked; return nil }
+		unblock := f.blockAuditLog()
 		for range 2 { // The second entry never leaves the queue.
 			requireProblem(t, f.send(http.MethodGet, recordsPrefix+"key", nil), 503, "audit_log_unavailable")
 		}
-		close(unblocked)
-		f.handler.auditLog.maintain()
-		content, err := os.ReadFile(f.file.AuditLogFile)
-		requireNoError(t, err)
-		expected := `"outcome":"audit_log_unavailable","corrects":"` + f.handler.auditLog.runID + `-3"}` + "\n"
-		if !strings.HasSuffix(string(content), expected) {
-			t.Errorf("the audit log is %s, expected it to end with %s", content, expected)
+		unblock()
+		requireNoError(t, f.handler.auditLog.Flush(t.Context()))
+		content := clustertest.ReadAuditLog(t, f.file.AuditDirectory)
+		if expected := regexp.MustCompile(`"outcome":"audit_log_unavailable","corrects":"\w+-3"}\n$`); !expected.Match(content) {
+			t.Errorf("the audit log is %s, expected it to match %s", content, expected)
+		}
+	})
+}
+
+// Callers that time out connect again, so that a stalled disk sees many times the limit of connections.
+func TestBlockedAuditDiskBoundsTheWaitingRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, listener := newFixture(t), &pipeListener{t: t, connections: make(chan net.Conn)}
+		f.putRecord("key", "value")
+		f.startServer(listener)
+		defer f.blockAuditLog()()
+		initialCount := runtime.NumGoroutine()
+		for range maxConnectionCount {
+			listener.openConnection(formatRequest("GET", conditionalPath, 0, ""))
+			listener.openConnection(formatRequest("PUT", conditionalPath, 1, "x"))
+			synctest.Wait()
+		}
+		const maxCount = 2*maxConnectionCount + 100 // net/http has two goroutines for each active connection.
+		if goroutineCount := runtime.NumGoroutine() - initialCount; goroutineCount > maxCount {
+			t.Errorf("the waiting requests have %d goroutines, expected at most %d", goroutineCount, maxCount)
+		}
+
+		time.Sleep(f.handler.timeout)
+		synctest.Wait()
+		f.store.intercept = func(context.Context, string) error {
+			t.Error("a request reached the store although the audit log is blocked")
+			return nil
+		}
+		startedAt := time.Now()
+		requireProblem(t, f.send(http.MethodGet, conditionalPath, nil), 503, "audit_log_unavailable")
+		if duration := time.Since(startedAt); duration > 0 {
+			t.Errorf("a read waited %v for a log that had been blocked for the timeout, expected no wait", duration)
 		}
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"unicode/utf8"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/gateway/limits"
 )
 
 const (
@@ -49,24 +50,45 @@ type batch struct {
 	failure atomic.Pointer[problem]
 }
 
-// batchRead is the read of one key.
+// batchRead is the read of one key, and its operationMemory.
 type batchRead struct {
-	memory   *reservation
-	reserved chan struct{} // closed once neither this read nor an earlier one will wait for memory
-	result   chan batchResult
+	estimatedMemory
+	batch           *batch
+	earlierReserved <-chan struct{} // closed once no earlier read of the batch will wait for memory
+	markReserved    func()          // closes the next read's earlierReserved
+	result          chan batchResult
+}
+
+// tryReserve refuses every large value, so that reserve can keep the order of the keys.
+func (*batchRead) tryReserve(int) bool { return false }
+
+// reserve takes the memory for a large value only after the earlier keys have. Otherwise later results, which cannot be sent yet,
+// could hold all the memory that an earlier one waits for. It therefore cannot ask again, and allows for a value of any size.
+func (r *batchRead) reserve(currentBytes int) (int, *problem) {
+	if currentBytes <= maxSmallReadBytes {
+		return r.estimatedMemory.reserve(currentBytes)
+	}
+	defer r.markReserved()
+	r.reservation.Release()
+	<-r.earlierReserved
+	if failure := r.batch.failure.Load(); failure != nil {
+		return 0, failure
+	}
+	valueBytes, refusal := r.estimatedMemory.reserve(maskstore.MaxValueBytes)
+	return valueBytes, cmp.Or(refusal, r.batch.failure.Load())
 }
 
 // serveBatchRead streams the results in the order of the keys, so that it holds at most batchWindow values.
 func (h *handler) serveBatchRead(c *call) *problem {
-	memory := h.batchBudget.newReservation(c)
-	defer memory.release()
+	memory := c.memory.NewReservation()
+	defer memory.Release()
 	keys, refusal := readBatchKeys(c, memory)
 	if refusal != nil {
 		return refusal
 	}
 	b := &batch{handler: h, call: c, deadline: time.Now().Add(h.timeout)}
 	// The loop below waits on one more read than the channel holds.
-	window := make(chan batchRead, batchWindow-1)
+	window := make(chan *batchRead, batchWindow-1)
 	go b.startReads(keys, window)
 
 	c.response.Header().Set("Content-Type", "application/json")
@@ -76,7 +98,7 @@ func (h *handler) serveBatchRead(c *call) *problem {
 		if writeBatchResult(output, <-read.result) != nil {
 			b.failure.Store(problemRequestTimeout.withDetail("the caller has disconnected"))
 		}
-		read.memory.release()
+		read.reservation.Release()
 		prefix = ","
 	}
 	_, _ = output.WriteString("]}\n")
@@ -84,36 +106,33 @@ func (h *handler) serveBatchRead(c *call) *problem {
 	return nil
 }
 
-func (b *batch) startReads(keys []string, window chan<- batchRead) {
+func (b *batch) startReads(keys []string, window chan<- *batchRead) {
 	defer close(window)
 	earlierReserved := make(chan struct{})
 	close(earlierReserved)
 	for _, key := range keys {
-		read := batchRead{b.handler.valueBudget.newReservation(b.call), make(chan struct{}), make(chan batchResult, 1)}
+		read := &batchRead{
+			estimatedMemory: b.call.newOperationMemory(estimateRead),
+			batch:           b, earlierReserved: earlierReserved, result: make(chan batchResult, 1),
+		}
+		reserved := make(chan struct{})
+		read.markReserved = sync.OnceFunc(func() {
+			<-read.earlierReserved
+			close(reserved)
+		})
 		window <- read
-		go b.readKey(key, read, earlierReserved)
-		earlierReserved = read.reserved
+		go b.readKey(key, read)
+		earlierReserved = reserved
 	}
 }
 
-// readKey reserves memory only after the earlier keys have. Otherwise later results, which
-// cannot be sent yet, could hold all the memory that an earlier one waits for.
-func (b *batch) readKey(key string, read batchRead, earlierReserved <-chan struct{}) {
-	markReserved := sync.OnceFunc(func() { <-earlierReserved; close(read.reserved) })
-	defer markReserved()
+func (b *batch) readKey(key string, read *batchRead) {
+	defer read.markReserved()
 	var record maskstore.Record
 	failure := b.failure.Load()
 	if failure == nil {
-		record, failure = b.handler.readRecord(b.call, key, func() *problem {
-			defer markReserved()
-			<-earlierReserved
-			if failure := b.failure.Load(); failure != nil {
-				return failure
-			}
-			return cmp.Or(read.memory.acquire(maskstore.MaxValueBytes), b.failure.Load())
-		})
+		record, failure = b.handler.readRecord(b.call, key, read)
 	}
-	read.memory.shrink(len(record.Value))
 	if failure == nil {
 		read.result <- batchResult{Key: key, Status: http.StatusOK, Value: record.Value, Version: record.Version.String(), Writer: record.Writer}
 		return
@@ -166,28 +185,28 @@ func writeEscapedKey(output *bufio.Writer, key string) {
 	}
 }
 
-// estimateBatchBytes returns the most memory that a batch needs beside its large values.
-func estimateBatchBytes(bodyBytes, keyCount int) int {
-	return bodyBytes + min(keyCount, batchWindow)*maxSmallReadBytes + batchBufferBytes
+// estimateBatch returns the most memory that a batch needs beside its large values.
+func estimateBatch(bodyBytes, keyCount int) limits.Amount {
+	return limits.Amount{Class: limits.Batch, Bytes: bodyBytes + min(keyCount, batchWindow)*maxSmallReadBytes + batchBufferBytes}
 }
 
 // readBatchKeys reads the request, and fills memory with what its keys and their small results need.
-func readBatchKeys(c *call, memory *reservation) ([]string, *problem) {
+func readBatchKeys(c *call, memory *limits.Reservation) ([]string, *problem) {
 	body, refusal := c.readBody(maxBatchBodyBytes, problemInvalidRequest, func(bodyBytes int) *problem {
-		return memory.acquire(estimateBatchBytes(bodyBytes, maxBatchKeyCount))
+		return c.reserveMemory(memory, estimateBatch(bodyBytes, maxBatchKeyCount))
 	})
 	if refusal != nil {
 		return nil, refusal
 	}
 	keys, refusal := parseBatchKeys(body)
-	byteCount := estimateBatchBytes(len(body), len(keys))
-	if refusal == nil && len(body) <= maxSmallBytes && !memory.tryAcquire(byteCount) {
-		if refusal := memory.acquire(byteCount); refusal != nil {
+	amount := estimateBatch(len(body), len(keys))
+	if refusal == nil && len(body) <= maxSmallBytes && !memory.TryReserve(amount) {
+		if refusal := c.reserveMemory(memory, amount); refusal != nil {
 			return nil, refusal
 		}
 		keys, refusal = parseBatchKeys(body) // Only the body is charged, so the keys must not stay live during the wait.
 	}
-	memory.shrink(byteCount)
+	memory.Shrink(amount.Bytes)
 	return keys, refusal
 }
 

@@ -8,15 +8,9 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
-)
 
-// While another caller waits for its memory, a caller must transfer chunkBytes within stallTimeout.
-const (
-	chunkBytes   = 128 << 10
-	stallTimeout = 2 * time.Second
+	"pickett.example/maskstore/internal/gateway/limits"
 )
 
 // call is an authenticated request. Its Read and Write transfer the bodies.
@@ -27,15 +21,14 @@ type call struct {
 	conditions conditions
 	requestID  string // of a write
 
-	isBlockingOthers func(*call) bool
-	isStalled        atomic.Bool
-	queueDuration    time.Duration // of its waits for memory so far
+	memory        *limits.Request
+	queueDuration time.Duration // of its waits for memory so far
 }
 
 // Read fills up to one chunk from the request's body.
 func (c *call) Read(buffer []byte) (byteCount int, err error) {
 	defer c.watchTransfer(false)()
-	for chunk := buffer[:min(len(buffer), chunkBytes)]; byteCount < len(chunk) && err == nil; {
+	for chunk := buffer[:min(len(buffer), limits.ChunkBytes)]; byteCount < len(chunk) && err == nil; {
 		var readBytes int
 		readBytes, err = c.request.Body.Read(chunk[byteCount:])
 		byteCount += readBytes
@@ -45,7 +38,7 @@ func (c *call) Read(buffer []byte) (byteCount int, err error) {
 
 // Write appends to the response's body. It fails only if the caller has disconnected or stalled.
 func (c *call) Write(data []byte) (byteCount int, err error) {
-	for chunk := range slices.Chunk(data, chunkBytes) {
+	for chunk := range slices.Chunk(data, limits.ChunkBytes) {
 		stopWatching := c.watchTransfer(true)
 		writtenBytes, err := c.response.Write(chunk)
 		stopWatching()
@@ -59,36 +52,17 @@ func (c *call) Write(data []byte) (byteCount int, err error) {
 // watchTransfer interrupts the transfer of one chunk once that is overdue and blocks other callers.
 // A deadline set in advance would not do, because a connection cannot be used after one has expired.
 func (c *call) watchTransfer(isWrite bool) (stop func()) {
-	var mutex sync.Mutex
-	var timer *time.Timer // nil after stop
-	mutex.Lock()
-	defer mutex.Unlock()
-	timer = time.AfterFunc(stallTimeout, func() {
-		mutex.Lock()
-		defer mutex.Unlock()
-		switch {
-		case timer == nil:
-		case c.isBlockingOthers(c):
-			c.isStalled.Store(true)
-			controller := http.NewResponseController(c.response)
-			_ = controller.SetReadDeadline(time.Now()) // The first write also reads the rest of the request.
-			if isWrite {
-				_ = controller.SetWriteDeadline(time.Now())
-			}
-		default:
-			timer.Reset(stallTimeout / 8)
+	return c.memory.WatchTransfer(func() {
+		controller := http.NewResponseController(c.response)
+		_ = controller.SetReadDeadline(time.Now()) // The first write also reads the rest of the request.
+		if isWrite {
+			_ = controller.SetWriteDeadline(time.Now())
 		}
 	})
-	return func() {
-		mutex.Lock()
-		defer mutex.Unlock()
-		timer.Stop()
-		timer = nil
-	}
 }
 
 // readBody returns the request's whole body, or tooLarge if that exceeds maxBytes. It calls reserve only
-// after more than maxSmallBytes have arrived, so a caller that merely declares a large body costs nothing.
+// after maxSmallBytes have arrived, so a caller that merely declares a large body costs nothing.
 func (c *call) readBody(maxBytes int, tooLarge problem, reserve func(byteCount int) *problem) ([]byte, *problem) {
 	if refusal := c.checkContentHeaders(); refusal != nil {
 		return nil, refusal
@@ -97,37 +71,47 @@ func (c *call) readBody(maxBytes int, tooLarge problem, reserve func(byteCount i
 	if declaredBytes > int64(maxBytes) {
 		return nil, tooLarge.withDetail("Content-Length is %d, expected at most %d", declaredBytes, maxBytes)
 	}
-	if declaredBytes < 0 || declaredBytes > maxSmallBytes {
-		c.chargeBytes(maxSmallBytes)
-	} else {
-		c.chargeBytes(int(declaredBytes))
-	}
-	rest := &io.LimitedReader{R: c, N: int64(maxBytes) + 1}
-	body, err := io.ReadAll(io.LimitReader(rest, maxSmallBytes+1))
-	switch {
-	case err != nil || len(body) <= maxSmallBytes:
-	case declaredBytes < 0:
-		if refusal := reserve(maxBytes); refusal != nil {
-			return nil, refusal
-		}
-		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), rest))
-	default:
-		if refusal := reserve(int(declaredBytes)); refusal != nil {
-			return nil, refusal
-		}
-		prefix := body
-		body = make([]byte, declaredBytes)
-		_, err = io.ReadFull(rest, body[copy(body, prefix):])
+	body, err := c.transferBody(maxBytes, reserve)
+	if refusal, isRefusal := errors.AsType[*problem](err); isRefusal {
+		return nil, refusal
 	}
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return nil, problemRequestTimeout.withDetail("the body arrived too slowly, expected %d bytes every %v", chunkBytes, stallTimeout)
+		return nil, problemRequestTimeout.withDetail("the body arrived too slowly, expected %d bytes every %v", limits.ChunkBytes, limits.TransferTimeout)
 	case err != nil:
 		return nil, problemInvalidRequest.withDetail("read the body: %v", err)
 	case len(body) > maxBytes:
 		return nil, tooLarge.withDetail("the body exceeds the limit of %d bytes", maxBytes)
 	}
 	return body, nil
+}
+
+// transferBody returns up to maxBytes+1 bytes of the body. It allocates a body of declared length once, because
+// the garbage of a growing buffer would be several times the size for which the connection is charged.
+func (c *call) transferBody(maxBytes int, reserve func(byteCount int) *problem) ([]byte, error) {
+	declaredBytes := int(c.request.ContentLength)
+	if declaredBytes < 0 {
+		c.chargeBytes(maxSmallBytes)
+		prefix, err := io.ReadAll(io.LimitReader(c, maxSmallBytes+1))
+		if err != nil || len(prefix) <= maxSmallBytes {
+			return prefix, err
+		}
+		if refusal := reserve(maxBytes); refusal != nil {
+			return nil, refusal
+		}
+		return io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(prefix), c), int64(maxBytes)+1))
+	}
+	prefix := make([]byte, min(declaredBytes, maxSmallBytes))
+	c.chargeBytes(len(prefix))
+	if _, err := io.ReadFull(c, prefix); err != nil || len(prefix) == declaredBytes {
+		return prefix, err
+	}
+	if refusal := reserve(declaredBytes); refusal != nil {
+		return nil, refusal
+	}
+	body := make([]byte, declaredBytes)
+	_, err := io.ReadFull(c, body[copy(body, prefix):])
+	return body, err
 }
 
 // checkContentHeaders refuses a body that is encoded or partial, which would otherwise be used as it is.

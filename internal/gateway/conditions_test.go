@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"os"
 	"strings"
 	"testing"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/clustertest"
 )
 
 const conditionalPath = recordsPrefix + "key"
@@ -103,8 +103,7 @@ func TestFalseConditionsAreAuditedAndCounted(t *testing.T) {
 	f.putRecord("key", "old")
 	f.send(http.MethodGet, conditionalPath, nil, "If-None-Match", "*")
 	requireProblem(t, f.send(http.MethodDelete, conditionalPath, nil, "If-Match", `"other"`), 412, "precondition_failed")
-	content, err := os.ReadFile(f.file.AuditLogFile)
-	requireNoError(t, err)
+	content := clustertest.ReadAuditLog(t, f.file.AuditDirectory)
 	families, err := f.registry.Gather()
 	requireNoError(t, err)
 	for _, outcome := range []string{`"not_modified"`, `"precondition_failed"`} {

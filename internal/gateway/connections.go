@@ -17,8 +17,10 @@ import (
 const (
 	// maxConnectionCount bounds the memory of goroutines and connection buffers.
 	maxConnectionCount = 4096
+	// connectionOverheadBytes is that memory for one connection.
+	connectionOverheadBytes = 32 << 10
 	// maxConnectionBytes bounds what connections hold without a reservation: headers and small values.
-	maxConnectionBytes = 96 << 20
+	maxConnectionBytes = 64 << 20
 	// headerLineBytes is what a parsed header field takes beside its text.
 	headerLineBytes = 128
 	// stringHeaderBytes is what a parsed ETag takes beside its text.
@@ -38,6 +40,7 @@ type meteredConnection struct {
 	limit        *connectionlimit.Limit
 	isActive     atomic.Bool // net/http has read a request's headers
 	isHandled    atomic.Bool // the handler has received the current request
+	method       methodDetector
 	// headerBytes is the charge for the headers that are being read.
 	headerBytes atomic.Int64
 	// untilClosed ends when the gateway closes the connection. A request's context also ends at the caller's EOF.
@@ -45,8 +48,14 @@ type meteredConnection struct {
 	markClosed  context.CancelFunc
 }
 
-func newMeteredListener(listener net.Listener, logger *slog.Logger) meteredListener {
-	return meteredListener{listener, logger, &connectionlimit.Limit{MaxCount: maxConnectionCount, MaxBytes: maxConnectionBytes}}
+func newConnectionLimit() *connectionlimit.Limit {
+	return &connectionlimit.Limit{MaxCount: maxConnectionCount, MaxBytes: maxConnectionBytes}
+}
+
+// getConnectionBytes returns what the open connections hold without a reservation.
+func getConnectionBytes(limit *connectionlimit.Limit) int {
+	connectionCount, chargedBytes := limit.GetUsage()
+	return connectionCount*connectionOverheadBytes + chargedBytes
 }
 
 func (l meteredListener) Accept() (net.Conn, error) {
@@ -84,6 +93,7 @@ func (c *meteredConnection) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	byteCount, err := c.Conn.Read(buffer)
+	c.method.recordInput(buffer[:byteCount])
 	if !c.isActive.Load() {
 		headers, _, _ := bytes.Cut(buffer[:byteCount], []byte("\r\n\r\n"))
 		chargedBytes := len(headers) + headerLineBytes*bytes.Count(headers, []byte("\n"))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/hangup"
 )
 
 // checkConnection refuses a write whose caller has closed the connection, because a proxy may have repeated it on
@@ -14,7 +15,7 @@ func (c *call) checkConnection() error {
 	isClosed := c.request.Context().Err() != nil
 	if connection := c.getConnection(); connection != nil && !isClosed {
 		socket, isSocket := connection.getSocket().(syscall.Conn)
-		isClosed = isSocket && hasPeerClosed(socket)
+		isClosed = isSocket && hangup.HasPeerClosed(socket)
 	}
 	if isClosed {
 		return problemConnectionClosed.withDetail("the connection reached EOF before the write started; keep both halves open until the response")

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+
+	"pickett.example/maskstore/internal/gateway/limits"
 )
 
 // blockedCloseConnection is a connection whose Close has no effect yet, as while TLS writes its alert.
@@ -19,7 +21,7 @@ func (blockedCloseConnection) Close() error { return nil }
 func TestHeadersWaitUntilEvictedOnesAreReleased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pipes := &pipeListener{t: t, connections: make(chan net.Conn, 1)}
-		listener := newMeteredListener(pipes, nil)
+		listener := meteredListener{Listener: pipes, limit: newConnectionLimit()}
 		// startReader reads headers that are charged at least chargedBytes, and then waits for more.
 		startReader := func(chargedBytes int) (net.Conn, chan error) {
 			headers := strings.Repeat("x:\r\n", chargedBytes/headerLineBytes)
@@ -57,8 +59,8 @@ func TestHeadersWaitUntilEvictedOnesAreReleased(t *testing.T) {
 func TestEvictedRequestsStopWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, listener := newFixture(t), &pipeListener{t: t, connections: make(chan net.Conn)}
-		defer exhaustBudget(f.handler.batchBudget)()
-		requireNoError(t, f.handler.operations.Acquire(t.Context(), maxConcurrentOperations))
+		defer f.exhaustMemory(limits.Batch).Release()
+		defer f.exhaustMemory(limits.SmallOperation).Release()
 		f.startServer(listener)
 		listener.openConnection(formatBatchRequest("key", 1))
 		listener.openConnection(formatRequest("GET", conditionalPath, 0, ""))
@@ -67,10 +69,10 @@ func TestEvictedRequestsStopWaiting(t *testing.T) {
 			listener.openConnection("G")
 		}
 		synctest.Wait()
-		if waiterCount := f.handler.batchBudget.waiters.Len(); waiterCount != 0 {
+		if _, waiterCount := f.handler.memory.GetUsage(limits.Batch); waiterCount != 0 {
 			t.Errorf("%d evicted batches wait for memory, expected 0", waiterCount)
 		}
-		if len(readAuditLog(t, f.file.AuditLogFile)) == 0 {
+		if _, waiterCount := f.handler.memory.GetUsage(limits.SmallOperation); waiterCount != 0 {
 			t.Error("the evicted read still waits for admission")
 		}
 	})
@@ -81,14 +83,14 @@ func TestWaitingBatchesHoldNoParsedKeys(t *testing.T) {
 		const batchCount = 500
 		f := newFixture(t)
 		defer synctest.Wait()
-		defer exhaustBudget(f.handler.batchBudget)()
+		defer f.exhaustMemory(limits.Batch).Release()
 		body := `{"keys":["a"` + strings.Repeat(`,"a"`, maxBatchKeyCount-1) + `]}`
 		initialBytes := measureLiveBytes()
 		for range batchCount {
 			go func() {
-				c := &call{request: &http.Request{Body: io.NopCloser(strings.NewReader(body))}}
-				memory := f.handler.batchBudget.newReservation(c)
-				defer memory.release()
+				c := &call{request: &http.Request{ContentLength: int64(len(body)), Body: io.NopCloser(strings.NewReader(body))}}
+				memory := f.handler.memory.NewRequest().NewReservation()
+				defer memory.Release()
 				if keys, refusal := readBatchKeys(c, memory); len(keys) != maxBatchKeyCount {
 					t.Errorf("readBatchKeys returned %d keys and %v, expected %d keys", len(keys), refusal, maxBatchKeyCount)
 				}
@@ -99,12 +101,6 @@ func TestWaitingBatchesHoldNoParsedKeys(t *testing.T) {
 			t.Errorf("a waiting batch holds %d bytes, expected at most 3 times its body of %d", heldBytes, len(body))
 		}
 	})
-}
-
-func exhaustBudget(budget *memoryBudget) (release func()) {
-	memory := budget.newReservation(&call{})
-	memory.overdrawBudget(budget.freeBytes)
-	return memory.release
 }
 
 func measureLiveBytes() int {

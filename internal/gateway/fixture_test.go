@@ -14,17 +14,18 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/audit"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/jsonpatch"
-	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -33,6 +34,8 @@ const testToken = "0123456789abcdef0123"
 // memoryStore is a recordStore whose operations first call intercept, if it is set.
 type memoryStore struct {
 	intercept func(ctx context.Context, key string) error
+	// beforeWrite, unless nil, runs under mutex before a write compares the version.
+	beforeWrite func()
 
 	mutex   sync.Mutex
 	counter uint64
@@ -46,34 +49,29 @@ func (s *memoryStore) begin(ctx context.Context, key string) error {
 	return s.intercept(ctx, key)
 }
 
-func (s *memoryStore) Get(ctx context.Context, key string) (maskstore.Record, error) {
+func (s *memoryStore) Get(ctx context.Context, key string, limit *records.MemoryLimit) (maskstore.Record, error) {
 	if err := s.begin(ctx, key); err != nil {
 		return maskstore.Record{}, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if record, ok := s.records[key]; ok {
-		return record, nil
+	record, exists := s.records[key]
+	if !exists {
+		return maskstore.Record{}, maskstore.ErrNotFound
 	}
-	return maskstore.Record{}, maskstore.ErrNotFound
-}
-
-func (s *memoryStore) getSmallRecord(ctx context.Context, key string) (maskstore.Record, error) {
-	record, err := s.Get(ctx, key)
 	if len(record.Value) > maxSmallReadBytes {
-		return maskstore.Record{}, coordinator.ErrLargeValue
+		if err := limit.RequireMemory(len(record.Value)); err != nil {
+			return maskstore.Record{}, err
+		}
 	}
-	return record, err
+	return record, nil
 }
 
 // Write stores a patch itself as the value, and refuses every patch with a test. It ignores the request ID.
 func (s *memoryStore) Write(ctx context.Context, request records.WriteRequest) (records.Record, error) {
 	patch, isPatch := request.Change.(records.Patch)
 	for isPatch || request.Condition.Holds != nil {
-		current, err := records.ReadWithinLimit(ctx, request.ReadLimit, func(ctx context.Context) (register.ReadResult, error) {
-			record, err := s.Get(ctx, request.Key)
-			return register.ReadResult{Version: record.Version, Value: record.Value}, err
-		})
+		current, err := s.Get(ctx, request.Key, request.MemoryLimit)
 		switch {
 		case err != nil && !errors.Is(err, maskstore.ErrNotFound):
 		case request.Condition.Holds != nil && !request.Condition.Holds(current.Version, err == nil):
@@ -88,7 +86,11 @@ func (s *memoryStore) Write(ctx context.Context, request records.WriteRequest) (
 		}
 		if parsed, err := jsonpatch.Parse(patch.Text); err == nil { // for its memory
 			record := records.Record{Version: current.Version, Plaintext: envelope.Plaintext{Value: current.Value}}
-			records.NewDocument(record, request.ReadLimit).Apply(ctx, parsed)
+			document := records.NewDocument(record, request.MemoryLimit)
+			document.Apply(parsed)
+			if _, err := document.GetPlaintext(); err != nil {
+				return records.Record{}, err
+			}
 		}
 		if record, err := s.applyWrite(ctx, request, &current.Version); !errors.Is(err, errVersionReplaced) {
 			return record, err
@@ -110,6 +112,9 @@ func (s *memoryStore) applyWrite(ctx context.Context, request records.WriteReque
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.beforeWrite != nil {
+		s.beforeWrite()
+	}
 	if expected != nil && *expected != s.records[request.Key].Version {
 		return records.Record{}, errVersionReplaced
 	}
@@ -133,28 +138,52 @@ type fixture struct {
 	handler  *handler
 	registry *prometheus.Registry
 	log      bytes.Buffer
+	// syncAuditFile, once set, replaces the fsync of the audit log.
+	syncAuditFile atomic.Pointer[func() error]
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureWithHeap(t, limits.DefaultHeapBytes) }
+
+func newFixtureWithHeap(t *testing.T, heapBytes int64) *fixture {
 	directory := t.TempDir()
 	secrets, err := envelope.GenerateSecrets().Encode()
 	requireNoError(t, err)
 	f := &fixture{t: t, store: &memoryStore{records: map[string]maskstore.Record{}}, registry: prometheus.NewRegistry()}
-	f.file.SecretsFile, f.file.TokenFile, f.file.AuditLogFile = filepath.Join(directory, "secrets.toml"), filepath.Join(directory, "token"), filepath.Join(directory, "audit.log")
+	f.file.SecretsFile = filepath.Join(directory, "secrets.toml")
+	f.file.TokenFile = filepath.Join(directory, "token")
+	f.file.AuditDirectory = filepath.Join(directory, "audit")
 	requireNoError(t, os.WriteFile(f.file.SecretsFile, secrets, 0o600))
 	requireNoError(t, os.WriteFile(f.file.TokenFile, []byte(testToken+" pharmacy\n"), 0o600))
-	f.handler, err = openHandler(f.file, Options{Logger: slog.New(slog.NewTextHandler(&f.log, nil)), Timeout: time.Minute}, f.store, f.registry)
+	f.handler, err = openHandler(f.file, Options{
+		Logger: slog.New(slog.NewTextHandler(&f.log, nil)), Timeout: time.Minute, HeapBytes: heapBytes,
+		wrapAuditFile: func(file *os.File) audit.File { return auditFile{file, f} },
+	}, f.store, f.registry)
 	requireNoError(t, err)
-	f.handler.getSmallRecord = f.store.getSmallRecord
 	t.Cleanup(func() {
-		_ = f.handler.auditLog.close()
-		for _, budget := range []*memoryBudget{f.handler.batchBudget, f.handler.uploadBudget, f.handler.valueBudget, f.handler.writeBudget, f.handler.spareBudget} {
-			if len(budget.heldBytes) > 0 || budget.waiters.Len() > 0 {
-				t.Errorf("a budget has %d holders and %d waiters after the last request", len(budget.heldBytes), budget.waiters.Len())
+		_ = f.handler.auditLog.Close()
+		for class := range limits.ClassCount {
+			if reservedBytes, waiterCount := f.handler.memory.GetUsage(class); reservedBytes != 0 || waiterCount > 0 {
+				t.Errorf("%v has %d reserved bytes and %d waiters after the last request", class, reservedBytes, waiterCount)
 			}
 		}
 	})
 	return f
+}
+
+// exhaustMemory reserves all that class can get, which includes all shared memory.
+func (f *fixture) exhaustMemory(class limits.Class) *limits.Reservation {
+	reservation := f.handler.memory.NewRequest().NewReservation()
+	requireNoError(f.t, reservation.Reserve(f.t.Context(), limits.Amount{Class: class, Bytes: f.handler.memory.MaxBytes(class)}))
+	return reservation
+}
+
+func (f *fixture) countFittingReads() int {
+	return f.handler.memory.MaxBytes(limits.SmallOperation) / maxSmallReadBytes
+}
+
+func (f *fixture) getReservedBytes(class limits.Class) int {
+	reservedBytes, _ := f.handler.memory.GetUsage(class)
+	return reservedBytes
 }
 
 // newRequest returns a request with the valid token. headers are name-value pairs, which may replace it.

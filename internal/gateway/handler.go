@@ -6,63 +6,40 @@
 package gateway
 
 import (
-	"context"
 	_ "embed"
 	"log/slog"
 	"net/http"
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/audit"
+	"pickett.example/maskstore/internal/connectionlimit"
+	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/records"
 )
 
 const (
 	recordsPrefix = "/v1/records/"
 	batchReadPath = "/v1/batch-read"
 	openAPIPath   = "/v1/openapi.yaml"
-
-	// maxConcurrentOperations bounds the calls of the client. None of them waits for an HTTP caller.
-	maxConcurrentOperations = 512
-	admissionTimeout        = time.Second
 )
 
 //go:embed openapi.yaml
 var openAPIDocument []byte
 
-// recordStore is the part of the client that the handler uses.
-type recordStore interface {
-	Get(ctx context.Context, key string) (maskstore.Record, error)
-	Write(ctx context.Context, request records.WriteRequest) (records.Record, error)
-}
-
-// clientStore is the recordStore of a client. Its writes have options that the public API lacks.
-type clientStore struct{ *maskstore.Client }
-
-func (s clientStore) Write(ctx context.Context, request records.WriteRequest) (records.Record, error) {
-	return records.GetStore(s.Client).Write(ctx, request)
-}
-
 // handler routes requests itself, because http.ServeMux redirects paths
 // that contain "//", "/./" or "/../", and all of these are valid in a key.
 type handler struct {
-	store          recordStore
-	getSmallRecord getFunc // transfers no value above maxSmallReadBytes
-	getRecordID    func(key string) wire.RecordID
-	tokens         *tokenSet
-	auditLog       *auditLog
-	metrics        *metrics
-	logger         *slog.Logger
-	timeout        time.Duration       // for one operation on the cluster
-	operations     *semaphore.Weighted // of maxConcurrentOperations
-	unauditedBytes *semaphore.Weighted // of maxUnauditedBytes
-	grownValues    *semaphore.Weighted // of maxGrownValueCount
-	writeQueues    writeQueues
-
-	batchBudget, uploadBudget, valueBudget, writeBudget, spareBudget *memoryBudget
+	store       recordStore
+	getRecordID func(key string) wire.RecordID
+	tokens      *tokenSet
+	auditLog    *audit.Log
+	metrics     *metrics
+	logger      *slog.Logger
+	timeout     time.Duration // for one operation on the cluster
+	memory      *limits.Memory
+	connections *connectionlimit.Limit
+	writeQueues writeQueues
 }
 
 func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -87,7 +64,7 @@ func (h *handler) route(response http.ResponseWriter, request *http.Request) *pr
 	if request.URL.RawQuery != "" || request.URL.ForceQuery {
 		return problemInvalidRequest.withDetail("the URL has a query string; write a question mark in a key as %%3F")
 	}
-	c := &call{response: response, request: request, client: client, isBlockingOthers: h.isBlockedBy}
+	c := &call{response: response, request: request, client: client, memory: h.memory.NewRequest()}
 	path := request.URL.Path // percent-decoded exactly once
 	if key, ok := strings.CutPrefix(path, recordsPrefix); ok {
 		return h.routeRecord(c, key)
@@ -141,9 +118,4 @@ func (h *handler) routeRecord(c *call, key string) *problem {
 func refuseMethod(c *call, allowedMethods string) *problem {
 	c.response.Header().Set("Allow", allowedMethods)
 	return problemMethodNotAllowed.withDetail("the method is %s, expected one of: %s", c.request.Method, allowedMethods)
-}
-
-// isBlockedBy reports whether another caller waits for memory that c holds during a transfer.
-func (h *handler) isBlockedBy(c *call) bool {
-	return h.valueBudget.isBlockedBy(c) || h.uploadBudget.isBlockedBy(c) || h.batchBudget.isBlockedBy(c)
 }

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/gateway/limits"
 )
 
 func TestKeysAreDecodedOnceAndNotNormalized(t *testing.T) {
@@ -112,7 +113,7 @@ func TestOverloadIsRefusedAndOperationsTimeOut(t *testing.T) {
 			return maskstore.ErrUnavailable
 		}
 		var sending sync.WaitGroup
-		for range maxConcurrentOperations {
+		for range f.countFittingReads() {
 			sending.Go(func() {
 				if response := f.send(http.MethodGet, recordsPrefix+"key", nil); !strings.Contains(response.Body.String(), `"unavailable"`) {
 					t.Errorf("an admitted request got %s, expected the code unavailable", response.Body)
@@ -120,9 +121,12 @@ func TestOverloadIsRefusedAndOperationsTimeOut(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		requireProblem(t, f.send(http.MethodGet, recordsPrefix+"key", nil), 503, "overloaded")
+		requireProblem(t, f.send(http.MethodGet, recordsPrefix+"key", nil), 503, "unavailable") // It replaces a stalled one.
 		sending.Wait()
 		f.store.intercept = nil
+		exhausted := f.exhaustMemory(limits.SmallOperation)
+		requireProblem(t, f.send(http.MethodGet, recordsPrefix+"key", nil), 503, "overloaded")
+		exhausted.Release()
 		requireProblem(t, f.send(http.MethodGet, recordsPrefix+"key", nil), 404, "not_found")
 	})
 }

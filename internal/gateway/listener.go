@@ -1,31 +1,13 @@
 package gateway
 
 import (
-	"bytes"
 	"crypto/tls"
 	"fmt"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"pickett.example/maskstore/internal/config"
 )
-
-// httpsCertificate is the certificate that HTTP callers see. It is unrelated to the cluster's authority.
-type httpsCertificate struct {
-	certificateFile, keyFile string
-	current                  atomic.Pointer[tls.Certificate]
-}
-
-// reload reads both files. After an error the previous certificate stays in use.
-func (c *httpsCertificate) reload(time.Time) (changed bool, err error) {
-	loaded, err := tls.LoadX509KeyPair(c.certificateFile, c.keyFile)
-	if err != nil {
-		return false, fmt.Errorf("tls_certificate_file %s and tls_key_file %s: %w", c.certificateFile, c.keyFile, err)
-	}
-	previous := c.current.Swap(&loaded)
-	return previous != nil && !bytes.Equal(previous.Certificate[0], loaded.Certificate[0]), nil
-}
 
 // openListener binds file.Listen. The certificate is nil for plain HTTP, which is allowed only on loopback.
 func openListener(file config.Gateway) (net.Listener, *httpsCertificate, error) {

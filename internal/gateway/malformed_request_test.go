@@ -40,3 +40,16 @@ func TestMalformedRequestGetsAProblem(t *testing.T) {
 		}
 	}
 }
+
+func TestMalformedHeadRequestGetsNoBody(t *testing.T) {
+	listener := startPipeServer(t)
+	connection := listener.openConnection(formatRequest("GET", recordsPrefix+"small", 0, ""))
+	requireResponse(t, connection, http.StatusOK)
+	_, err := io.WriteString(connection, formatRequest("HEAD", recordsPrefix+"5%", 0, ""))
+	requireNoError(t, err)
+	response, err := io.ReadAll(connection)
+	requireNoError(t, err)
+	if text := string(response); !strings.HasPrefix(text, "HTTP/1.1 400 ") || !strings.HasSuffix(text, "\r\n\r\n") {
+		t.Errorf("the response is %q, expected status 400 without a body", text)
+	}
+}

@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +18,7 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/connectionlimit"
+	"pickett.example/maskstore/internal/gateway/limits"
 )
 
 var largeValue = strings.Repeat("x", maskstore.MaxValueBytes)
@@ -93,12 +94,12 @@ func TestStalledCallersDoNotBlockOthers(t *testing.T) {
 	}{
 		{"headers", "GET / HTTP/1.1\r\n", maxConnectionCount + 10, 0},
 		{"start of an upload", formatRequest("PUT", largePath, len(largeValue), "x"), 600, 0},
-		{"middle of an upload", formatRequest("PUT", largePath, len(largeValue), largeValue[:2*maxSmallBytes]), 600, stallTimeout},
-		{"download", formatRequest("GET", largePath, 0, ""), 600, stallTimeout},
-		{"body of a GET", formatRequest("GET", largePath, 10, ""), 600, stallTimeout},
+		{"middle of an upload", formatRequest("PUT", largePath, len(largeValue), largeValue[:2*maxSmallBytes]), 600, limits.TransferTimeout},
+		{"download", formatRequest("GET", largePath, 0, ""), 600, limits.TransferTimeout},
+		{"body of a GET", formatRequest("GET", largePath, 10, ""), 600, limits.TransferTimeout},
 		{"16 batches of small values", formatBatchRequest("small", 1000), 16, 0},
-		{"100 batches of small values", formatBatchRequest("small", 1000), 100, stallTimeout},
-		{"batches of large values", formatBatchRequest("large", 1000), 16, stallTimeout},
+		{"100 batches of small values", formatBatchRequest("small", 1000), 100, limits.TransferTimeout},
+		{"batches of large values", formatBatchRequest("large", 1000), 16, limits.TransferTimeout},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -139,8 +140,8 @@ func TestStalledUploadThatBlocksAnotherGets408(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener, request := startPipeServer(t), formatRequest("PUT", recordsPrefix+"key", len(largeValue), largeValue[:2*maxSmallBytes])
 		first := listener.openConnection(request)
-		time.Sleep(stallTimeout)
-		for range valueBudgetBytes / len(largeValue) {
+		time.Sleep(limits.TransferTimeout)
+		for range countFittingUploads() {
 			listener.openConnection(request)
 		}
 		requireResponse(t, first, http.StatusRequestTimeout)
@@ -169,8 +170,8 @@ func TestLargeRequestsQueueAndSucceed(t *testing.T) {
 		f.store.intercept = func(_ context.Context, key string) error {
 			if key == "written" {
 				defer writingCount.Add(-1)
-				if count := writingCount.Add(1); count*writeCopyCount*maskstore.MaxValueBytes > writeBudgetBytes {
-					t.Errorf("%d large writes are in progress, which exceeds writeBudgetBytes", count)
+				if count := writingCount.Add(1); count*writeCopyCount*maskstore.MaxValueBytes > int64(f.handler.memory.MaxBytes(limits.LargeWrite)) {
+					t.Errorf("%d large writes are in progress, which exceeds their memory", count)
 				}
 			}
 			time.Sleep(time.Second / 4)
@@ -247,38 +248,47 @@ func TestShutdownWaitsForARunningUpload(t *testing.T) {
 	})
 }
 
-// requireNoDelayBySlowUploads sends request while uploads at nearly the minimum rate would fill the value budget.
-func requireNoDelayBySlowUploads(t *testing.T, request string, expectedStatus int) {
+// requireNoDelayBySlowUploads sends request during uploadCount uploads at nearly the minimum rate.
+func requireNoDelayBySlowUploads(t *testing.T, uploadCount int, request string, expectedStatus int) {
 	synctest.Test(t, func(t *testing.T) {
 		listener := startPipeServer(t)
 		var uploads sync.WaitGroup
 		defer uploads.Wait()
-		for range valueBudgetBytes / len(largeValue) {
+		for range uploadCount {
 			connection := listener.openConnection(formatRequest("PUT", conditionalPath, len(largeValue), ""))
 			synctest.Wait()
 			uploads.Go(func() {
-				for range len(largeValue) / chunkBytes {
-					_, _ = connection.Write(make([]byte, chunkBytes)) // The gateway may cut the upload off.
-					time.Sleep(stallTimeout * 9 / 10)
+				for range len(largeValue) / limits.ChunkBytes {
+					_, _ = connection.Write(make([]byte, limits.ChunkBytes)) // The gateway may cut the upload off.
+					time.Sleep(limits.TransferTimeout * 9 / 10)
 				}
 			})
 		}
 		synctest.Wait()
 		startedAt := time.Now()
 		requireResponse(t, listener.openConnection(request), expectedStatus)
-		if delay := time.Since(startedAt); delay > 5*stallTimeout {
-			t.Errorf("the request waited for %v, expected at most %v", delay, 5*stallTimeout)
+		if delay := time.Since(startedAt); delay > 5*limits.TransferTimeout {
+			t.Errorf("the request waited for %v, expected at most %v", delay, 5*limits.TransferTimeout)
 		}
 	})
 }
 
+// countFittingUploads returns the number of uploads of largeValue for which a gateway has memory.
+func countFittingUploads() int {
+	return limits.NewMemory(limits.ComputeTotalBytes(limits.DefaultHeapBytes), nil).MaxBytes(limits.Upload) / len(largeValue)
+}
+
+func TestSlowUploadsDoNotDelayALargeWrite(t *testing.T) {
+	requireNoDelayBySlowUploads(t, 24, formatRequest("PUT", recordsPrefix+"large", len(largeValue), largeValue), http.StatusNoContent)
+}
+
 func TestSlowUploadsDoNotDelayALargeRead(t *testing.T) {
-	requireNoDelayBySlowUploads(t, formatRequest("GET", recordsPrefix+"large", 0, ""), http.StatusOK)
+	requireNoDelayBySlowUploads(t, countFittingUploads()+4, formatRequest("GET", recordsPrefix+"large", 0, ""), http.StatusOK)
 }
 
 func TestEntityTagsCountTowardTheConnectionLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const tagCount, uploadCount = 7500, 2900 // Uploads fill most of the limit, because parsing the lists is slow.
+		const tagCount, uploadCount = 7500, 1900 // Uploads fill most of the limit, because parsing the lists is slow.
 		const parsedTagBytes = 16                // not stringHeaderBytes, so that a lower charge fails
 		upload := formatRequest("PUT", conditionalPath, maxSmallBytes, "")
 		uploadHeaders := strings.TrimSpace(upload)
@@ -302,10 +312,29 @@ func TestEntityTagsCountTowardTheConnectionLimit(t *testing.T) {
 	})
 }
 
-func TestHeapLimitLeavesRoomUnderADataLimit(t *testing.T) {
-	for dataLimitBytes, expected := range map[uint64]int64{512 << 20: 256 << 20, 1 << 30: maxHeapBytes, math.MaxUint64: maxHeapBytes} {
-		if actual := computeHeapLimit(dataLimitBytes); actual != expected {
-			t.Errorf("computeHeapLimit(%d) is %d, expected %d", dataLimitBytes, actual, expected)
+func TestFullConnectionsAndLargeWritesFitInTheHeapLimit(t *testing.T) {
+	heapBytes := limits.ComputeHeapLimit(512 << 20)
+	synctest.Test(t, func(t *testing.T) {
+		f, listener := newFixtureWithHeap(t, heapBytes), &pipeListener{t: t, connections: make(chan net.Conn)}
+		var clientBytes atomic.Uint64 // The store of this fixture makes no copies.
+		f.store.intercept = func(context.Context, string) error {
+			clientBytes.Add(writeCopyCount * maskstore.MaxValueBytes)
+			<-t.Context().Done()
+			return nil
 		}
-	}
+		f.startServer(listener)
+		stalled := formatRequest("PUT", conditionalPath, maxSmallBytes, largeValue[:maxSmallBytes-1])
+		large := formatRequest("PUT", conditionalPath, len(largeValue), largeValue)
+		for _, request := range append(slices.Repeat([]string{stalled}, 2700), slices.Repeat([]string{large}, 20)...) {
+			connection := listener.openConnection(request)
+			go func() { _, _ = io.Copy(io.Discard, connection) }()
+		}
+		synctest.Wait()
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		if neededBytes := statistics.HeapAlloc + clientBytes.Load(); int64(neededBytes) > heapBytes {
+			t.Errorf("the admitted requests need %d MiB, expected at most %d", neededBytes>>20, heapBytes>>20)
+		}
+	})
 }

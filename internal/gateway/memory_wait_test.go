@@ -11,21 +11,22 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/gateway/limits"
 )
 
 func TestPatchWaitsForMemoryForTwoMinutesInAll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.putRecord("key", `"`+strings.Repeat("x", 1<<20)+`"`)
-		memory := f.handler.writeBudget.newReservation(&call{})
-		memory.overdrawBudget(writeBudgetBytes)
-		defer memory.release()
+		memory := f.exhaustMemory(limits.LargeWrite)
+		defer memory.Release()
+		patch := "[]" + strings.Repeat(" ", maxSmallBytes)
 		statuses, startedAt := make(chan int), time.Now()
 		go func() {
-			statuses <- f.send(http.MethodPatch, conditionalPath, strings.NewReader("[]"), "Content-Type", patchMediaType).Code
+			statuses <- f.send(http.MethodPatch, conditionalPath, strings.NewReader(patch), "Content-Type", patchMediaType).Code
 		}()
 		time.Sleep(maxQueueTime / 2)
-		memory.shrink(writeBudgetBytes - maskstore.MaxValueBytes) // enough for the read, but not for the write
+		memory.Shrink(memory.Amount().Bytes - maskstore.MaxValueBytes) // enough for parsing the patch, but not for the write
 		if status := <-statuses; status != http.StatusServiceUnavailable || time.Since(startedAt) != maxQueueTime {
 			t.Errorf("status is %d after %v, expected 503 after %v", status, time.Since(startedAt), maxQueueTime)
 		}

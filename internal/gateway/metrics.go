@@ -5,6 +5,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/audit"
+	"pickett.example/maskstore/internal/gateway/limits"
 )
 
 // metrics has labels only from fixed sets, never from a request.
@@ -14,11 +16,12 @@ type metrics struct {
 	refusals   *prometheus.CounterVec
 }
 
-func newMetrics(registry prometheus.Registerer, auditLog *auditLog) *metrics {
+func newMetrics(registry prometheus.Registerer, auditLog *audit.Log, memory *limits.Memory) *metrics {
 	factory := promauto.With(registry)
 	factory.NewCounterFunc(prometheus.CounterOpts{
-		Name: "maskstore_gateway_audit_log_errors_total", Help: "Failed writes and syncs of the audit log.",
-	}, func() float64 { return float64(auditLog.errorCount.Load()) })
+		Name: "maskstore_gateway_audit_log_errors_total", Help: "Failed appends to the audit log, and open segments that another program changed.",
+	}, func() float64 { return float64(auditLog.ErrorCount()) })
+	registerMemoryGauges(factory, memory)
 	m := &metrics{
 		operations: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "maskstore_gateway_operations_total", Help: "Record operations, by outcome: ok or the problem code.",
@@ -37,13 +40,31 @@ func newMetrics(registry prometheus.Registerer, auditLog *auditLog) *metrics {
 		operationPut + conditionalSuffix, operationPatch + conditionalSuffix, operationDelete + conditionalSuffix,
 	} {
 		m.durations.WithLabelValues(operation)
-		for _, outcome := range []string{outcomeOK, problemUnavailable.Code, problemOutcomeUnknown.Code, problemInternal.Code} {
+		for _, outcome := range []string{audit.OutcomeOK, problemUnavailable.Code, problemOutcomeUnknown.Code, problemInternal.Code} {
 			m.operations.WithLabelValues(operation, outcome)
 		}
 	}
 	m.refusals.WithLabelValues(problemUnauthorized.Code)
 	m.refusals.WithLabelValues(problemOverloaded.Code)
 	return m
+}
+
+func registerMemoryGauges(factory promauto.Factory, memory *limits.Memory) {
+	for class := range limits.ClassCount {
+		labels := prometheus.Labels{"class": class.String()}
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "maskstore_gateway_reserved_bytes", Help: "Memory that requests have reserved.", ConstLabels: labels,
+		}, func() float64 {
+			reservedBytes, _ := memory.GetUsage(class)
+			return float64(reservedBytes)
+		})
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "maskstore_gateway_waiting_reservations", Help: "Requests that wait for memory.", ConstLabels: labels,
+		}, func() float64 {
+			_, waiterCount := memory.GetUsage(class)
+			return float64(waiterCount)
+		})
+	}
 }
 
 var (

@@ -1,15 +1,19 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"pickett.example/maskstore"
-	"pickett.example/maskstore/internal/coordinator"
+	"pickett.example/maskstore/internal/audit"
+	"pickett.example/maskstore/internal/gateway/limits"
+	"pickett.example/maskstore/internal/records"
 )
 
-// The operations and outcomes of the audit log and the metrics. A failure's outcome is its problem code.
+// The operations of the audit log and the metrics.
 const (
 	operationGet    = "get"
 	operationPut    = "put"
@@ -17,100 +21,128 @@ const (
 	operationDelete = "delete"
 	// conditionalSuffix separates conditional writes in the metrics, because they take several times as long.
 	conditionalSuffix = "_if"
-
-	outcomeOK      = "ok"
-	outcomeStarted = "started"
 )
 
-// getFunc is recordStore.Get, or a variant that may return coordinator.ErrLargeValue.
-type getFunc func(ctx context.Context, key string) (maskstore.Record, error)
-
-// runOperation calls operation, which reads records with get. The size of a value is unknown until it is
-// read, so unless reserve is nil, get refuses a large one. The operation then runs again after reserve.
-// Each attempt subtracts its duration from *timeout.
-func (h *handler) runOperation(c *call, timeout *time.Duration, reserve func() *problem, operation func(ctx context.Context, get getFunc) error) *problem {
-	if reserve != nil {
-		err := h.runAttempt(c, timeout, func(ctx context.Context) error { return operation(ctx, h.getSmallRecord) })
-		if !errors.Is(err, coordinator.ErrLargeValue) {
-			return convertError(err)
-		}
-		if refusal := reserve(); refusal != nil {
-			return refusal
-		}
-	}
-	return convertError(h.runAttempt(c, timeout, func(ctx context.Context) error { return operation(ctx, h.store.Get) }))
+// operationMemory obtains the memory of one operation on the cluster, for a record whose value has currentBytes.
+type operationMemory interface {
+	getReservation() *limits.Reservation
+	tryReserve(currentBytes int) bool
+	// reserve waits. It returns the size of the value for which it has memory, which is at least currentBytes.
+	reserve(currentBytes int) (valueBytes int, refusal *problem)
 }
 
-// runAttempt calls attempt as one of maxConcurrentOperations. It does not use the request's context: a caller
-// that closes only its sending half still awaits a read's response, and an interrupted write could take effect late.
-func (h *handler) runAttempt(c *call, timeout *time.Duration, attempt func(context.Context) error) error {
-	if !h.operations.TryAcquire(1) {
-		ctx, cancel := context.WithTimeout(c.getConnectionContext(), admissionTimeout)
-		defer cancel()
-		if h.operations.Acquire(ctx, 1) != nil {
-			return problemOverloaded.withDetail("the limit of %d concurrent operations was reached for %v", maxConcurrentOperations, admissionTimeout)
+// estimatedMemory is the operationMemory that reserves exactly its estimate.
+type estimatedMemory struct {
+	call        *call
+	reservation *limits.Reservation
+	estimate    memoryEstimate
+}
+
+func (c *call) newOperationMemory(estimate memoryEstimate) estimatedMemory {
+	return estimatedMemory{call: c, reservation: c.memory.NewReservation(), estimate: estimate}
+}
+
+func (m estimatedMemory) getReservation() *limits.Reservation { return m.reservation }
+
+func (m estimatedMemory) tryReserve(currentBytes int) bool {
+	return m.reservation.TryReserve(m.estimate(currentBytes))
+}
+
+func (m estimatedMemory) reserve(currentBytes int) (int, *problem) {
+	return currentBytes, m.call.reserveMemory(m.reservation, m.estimate(currentBytes))
+}
+
+// storeCall is one call of the store. timeout is that of ctx.
+type storeCall func(ctx context.Context, timeout time.Duration, limit *records.MemoryLimit) error
+
+// runOperation is the only path from a request to the store. It calls the store once, unless memory runs out when the
+// record's size becomes known. The operation then waits outside the store and outside its timeout, and starts again.
+// currentBytes is the expected size of the record's value. The caller releases the reservation of memory.
+func (h *handler) runOperation(c *call, memory operationMemory, currentBytes int, callStore storeCall) error {
+	timeout := h.timeout
+	var unknownOutcome error // of an earlier call
+	for {
+		valueBytes, refusal := memory.reserve(currentBytes)
+		if refusal == nil {
+			refusal = h.authorizeOperation(c)
 		}
+		if refusal != nil {
+			return cmp.Or(unknownOutcome, error(refusal))
+		}
+		limit := &records.MemoryLimit{ValueBytes: valueBytes, TryGrow: memory.tryReserve}
+		startedAt := time.Now()
+		err := runWatched(memory.getReservation(), timeout, limit, callStore)
+		if err == nil {
+			return nil
+		}
+		if errors.Is(err, maskstore.ErrOutcomeUnknown) {
+			unknownOutcome = err
+		}
+		isRepeatable := unknownOutcome == nil || c.requestID != ""
+		if limit.RefusedBytes == 0 || !isRepeatable {
+			return cmp.Or(unknownOutcome, err)
+		}
+		timeout -= time.Since(startedAt)
+		currentBytes = limit.RefusedBytes
 	}
-	defer h.operations.Release(1)
-	// The caller can delay the body, or the results of a batch, until after the token's revocation.
-	if _, ok := h.tokens.authenticate(c.request.Header.Get("Authorization")); !ok {
+}
+
+// runWatched does not use the request's context: a caller that closes only its sending half still
+// awaits a read's response, and an interrupted write could take effect late.
+func runWatched(reservation *limits.Reservation, timeout time.Duration, limit *records.MemoryLimit, callStore storeCall) error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	stopWatching := reservation.WatchOperation(cancel)
+	err := callStore(ctx, timeout, limit)
+	hasResult := !errors.Is(err, maskstore.ErrUnavailable) && !errors.Is(err, maskstore.ErrOutcomeUnknown)
+	stopWatching(hasResult)
+	if !hasResult && errors.Is(ctx.Err(), context.Canceled) {
+		return fmt.Errorf("the gateway ended the stalled operation early, because others needed its memory: %w", err)
+	}
+	return err
+}
+
+// authorizeOperation precedes each call of the store, whatever its route. It checks the token again, because
+// a caller can delay its body, or the results of a batch, until after the token's revocation.
+func (h *handler) authorizeOperation(c *call) *problem {
+	if _, isValid := h.tokens.authenticate(c.request.Header.Get("Authorization")); !isValid {
 		return problemUnauthorized.withDetail("the token was revoked during the request")
 	}
-	startedAt := time.Now()
-	defer func() { *timeout -= time.Since(startedAt) }()
-	ctx, cancel := context.WithTimeout(context.Background(), *timeout)
-	defer cancel()
-	return attempt(ctx)
+	return nil
 }
 
-// readRecord reads one record, and evaluates the call's conditions on it. It discloses nothing,
-// not even absence, unless the audit entry was written. runOperation describes reserve.
-func (h *handler) readRecord(c *call, key string, reserve func() *problem) (record maskstore.Record, failure *problem) {
-	startedAt := time.Now()
-	var unauditedBytes int64
-	defer func() { h.unauditedBytes.Release(unauditedBytes) }()
-	failure = h.runOperation(c, new(h.timeout), reserve, func(ctx context.Context, get getFunc) (err error) {
-		if record, err = get(ctx, key); err != nil || len(record.Value) > maxSmallReadBytes {
-			return err
-		}
-		// The wait is part of the operation, so that a blocked audit log stops further reads.
-		byteCount := int64(len(record.Value))
-		if !h.unauditedBytes.TryAcquire(byteCount) && h.unauditedBytes.Acquire(ctx, byteCount) != nil {
-			record = maskstore.Record{}
-			return newAuditProblem()
-		}
-		unauditedBytes = byteCount
-		return nil
+// readRecord reads one record, and evaluates the call's conditions on it. It discloses nothing, not even absence,
+// unless the audit entry was written. Afterwards memory is reserved only for a value above maxSmallReadBytes.
+func (h *handler) readRecord(c *call, key string, memory operationMemory) (record maskstore.Record, failure *problem) {
+	entry := h.newAuditEntry(c, operationGet, key)
+	defer func(startedAt time.Time) { h.observeOperation(entry, startedAt, failure) }(time.Now())
+	if h.auditLog.CheckBlocked() != nil {
+		return maskstore.Record{}, newAuditProblem()
+	}
+	err := h.runOperation(c, memory, 0, func(ctx context.Context, _ time.Duration, limit *records.MemoryLimit) (err error) {
+		record, err = h.store.Get(ctx, key, limit)
+		return err
 	})
+	failure = convertError(err)
 	if failure == nil { // A 404 takes precedence over conditions; see RFC 9110, section 13.2.1.
 		if failure = c.conditions.evaluate(record.Version, true, problemNotModified); failure != nil {
 			record.Value = nil
 		}
 	}
-	entry := h.newAuditEntry(c, operationGet, key)
-	if h.auditLog.append(entry.withResult(record.Version, failure)) != nil {
-		record, failure = maskstore.Record{}, newAuditProblem()
+	// The value stays reserved while it waits for the audit log, so that a blocked log stops further reads.
+	reservation := memory.getReservation()
+	reservation.Shrink(len(record.Value))
+	if h.auditLog.Append(c.getConnectionContext(), addResult(entry, record.Version, failure)) != nil {
+		record = maskstore.Record{}
+		failure = newAuditProblem()
 	}
-	h.observeOperation(entry, startedAt, failure)
+	if len(record.Value) <= maxSmallReadBytes || reservation.Amount().Class == limits.SmallOperation {
+		reservation.Release()
+	}
 	return record, failure
 }
 
-func (h *handler) newAuditEntry(c *call, operation, key string) auditEntry {
-	return auditEntry{
-		Client:        c.client,
-		Address:       c.request.RemoteAddr,
-		Operation:     operation,
-		IsConditional: !c.conditions.isEmpty(),
-		Record:        h.getRecordID(key).String(),
-		Outcome:       outcomeStarted,
-	}
-}
-
-func newAuditProblem() *problem {
-	return problemAuditUnavailable.withDetail("the gateway cannot write its audit log, so it refused the operation")
-}
-
-func (h *handler) observeOperation(entry auditEntry, startedAt time.Time, failure *problem) {
+func (h *handler) observeOperation(entry audit.Entry, startedAt time.Time, failure *problem) {
 	if getOutcome(failure) == problemOverloaded.Code {
 		h.metrics.refusals.WithLabelValues(failure.Code).Inc()
 		return
@@ -125,11 +157,4 @@ func (h *handler) observeOperation(entry auditEntry, startedAt time.Time, failur
 		// The error's text goes only to the caller, because it may contain the key.
 		h.logger.Error("operation failed with an internal error", "operation", entry.Operation, "record", entry.Record)
 	}
-}
-
-func getOutcome(failure *problem) string {
-	if failure != nil {
-		return failure.Code
-	}
-	return outcomeOK
 }

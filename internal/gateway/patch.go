@@ -1,18 +1,14 @@
 package gateway
 
 import (
-	"context"
-	"errors"
 	"mime"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/jsonpatch"
 )
 
 const patchMediaType = "application/json-patch+json"
-
-// parsedSizeRatio is the memory that patching a text of the smallest values keeps, as a multiple of that text.
-const parsedSizeRatio = 10
 
 func (h *handler) servePatch(c *call, key string) *problem {
 	// Another format, such as a JSON Merge Patch, would mean something else.
@@ -25,11 +21,11 @@ func (h *handler) servePatch(c *call, key string) *problem {
 }
 
 // validatePatch reserves memory for a large text, because the parser keeps the names of each object's members.
-func (h *handler) validatePatch(c *call, text []byte) (pathTokenCount int, failure *problem) {
-	memory := h.writeBudget.newReservation(c)
-	defer memory.release()
+func validatePatch(c *call, text []byte) (pathTokenCount int, failure *problem) {
+	memory := c.memory.NewReservation()
+	defer memory.Release()
 	if len(text) > maxSmallBytes {
-		if refusal := memory.acquire(parsedSizeRatio * len(text)); refusal != nil {
+		if refusal := c.reserveMemory(memory, limits.Amount{Class: limits.LargeWrite, Bytes: parsedSizeRatio * len(text)}); refusal != nil {
 			return 0, refusal
 		}
 	}
@@ -37,31 +33,10 @@ func (h *handler) validatePatch(c *call, text []byte) (pathTokenCount int, failu
 	return patch.CountPathTokens(), convertError(err)
 }
 
-// executePatch first reads the record, because its size and not the patch's determines the memory of the write.
-func (h *handler) executePatch(c *call, w write) (version maskstore.Version, failure *problem) {
-	pathTokenCount, failure := h.validatePatch(c, w.value)
+func (h *handler) executePatch(c *call, w write) (maskstore.Version, *problem) {
+	pathTokenCount, failure := validatePatch(c, w.value)
 	if failure != nil {
-		return version, failure
+		return maskstore.Version{}, failure
 	}
-	memory, valueBytes := h.writeBudget.newReservation(c), len(w.value)
-	defer memory.release()
-	reserve := func() *problem { return memory.acquire(maskstore.MaxValueBytes) }
-	timeout := h.timeout
-	failure = h.runOperation(c, &timeout, reserve, func(ctx context.Context, get getFunc) error {
-		current, err := get(ctx, w.key)
-		valueBytes += len(current.Value)
-		if errors.Is(err, maskstore.ErrNotFound) {
-			return nil // The conditions, or an earlier copy of the request, may give it another status.
-		}
-		return err
-	})
-	memory.release()
-	if failure == nil && valueBytes > maxSmallBytes {
-		pathBytes := jsonpatch.NodeBytes * pathTokenCount
-		failure = memory.acquire(min((writeCopyCount+parsedSizeRatio)*valueBytes+pathBytes, writeBudgetBytes))
-	}
-	if failure != nil {
-		return version, failure
-	}
-	return h.runWrite(c, w, &timeout, valueBytes)
+	return h.runWrite(c, w, func(currentBytes int) limits.Amount { return estimatePatch(currentBytes, len(w.value), pathTokenCount) })
 }

@@ -2,15 +2,16 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/gateway/limits"
 )
 
 func TestPatchStatuses(t *testing.T) {
@@ -52,7 +53,7 @@ func TestPatchOfLargeRecordReservesItsMemory(t *testing.T) {
 	f.putRecord("large", strings.Repeat("x", maskstore.MaxValueBytes))
 	var reservedBytes int
 	f.store.intercept = func(context.Context, string) error {
-		reservedBytes = writeBudgetBytes - f.handler.writeBudget.freeBytes
+		reservedBytes = f.getReservedBytes(limits.LargeWrite)
 		return nil
 	}
 	response := f.send(http.MethodPatch, recordsPrefix+"large", strings.NewReader("[]"), "Content-Type", patchMediaType)
@@ -120,11 +121,10 @@ func TestLargePatchIsParsedOnlyWithAReservation(t *testing.T) {
 		sendInvalidPatch := func(byteCount int) *httptest.ResponseRecorder {
 			return f.send(http.MethodPatch, recordsPrefix+"key", strings.NewReader(largeValue[:byteCount]), "Content-Type", patchMediaType)
 		}
-		other := f.handler.writeBudget.newReservation(&call{})
-		other.tryAcquire(writeBudgetBytes)
+		other := f.exhaustMemory(limits.LargeWrite)
 		requireProblem(t, sendInvalidPatch(maxSmallBytes), 400, "invalid_patch")
 		requireProblem(t, sendInvalidPatch(len(largeValue)), 503, "overloaded")
-		other.release()
+		other.Release()
 		requireProblem(t, sendInvalidPatch(len(largeValue)), 400, "invalid_patch")
 	})
 }
@@ -133,9 +133,8 @@ func TestPatchWithSmallCopiesNeverWaitsForMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.putRecord("key", `{"a":"5 mg","b":[],"text":"`+strings.Repeat("x", 2000)+`"}`)
-		other := f.handler.writeBudget.newReservation(&call{})
-		other.tryAcquire(writeBudgetBytes)
-		defer other.release()
+		other := f.exhaustMemory(limits.LargeWrite)
+		defer other.Release()
 		if status, _ := f.measureCopyPatch(11); status != http.StatusNoContent {
 			t.Errorf("status is %d with an exhausted write budget, expected 204", status)
 		}
@@ -151,7 +150,7 @@ func TestPatchWithSmallCopiesNeverWaitsForMemory(t *testing.T) {
 // measureCopyPatch appends copyCount copies of /a to /b. reservedBytes is the write budget's use during the write.
 func (f *fixture) measureCopyPatch(copyCount int) (status, reservedBytes int) {
 	f.store.intercept = func(context.Context, string) error {
-		reservedBytes = writeBudgetBytes - f.handler.writeBudget.freeBytes
+		reservedBytes = f.getReservedBytes(limits.LargeWrite)
 		return nil
 	}
 	patch := "[" + strings.Repeat(`,{"op":"copy","from":"/a","path":"/b/-"}`, copyCount)[1:] + "]"
@@ -178,11 +177,10 @@ func TestPatchReservesMemoryForARecordThatGrew(t *testing.T) {
 	}
 }
 
-// replaceAfterRead stores value after the read by which the gateway reserves memory.
+// replaceAfterRead stores value, as another client would, between the first read of the next patch and its write.
 func (f *fixture) replaceAfterRead(value string) {
-	f.handler.getSmallRecord = func(ctx context.Context, key string) (maskstore.Record, error) {
-		record, readErr := f.store.getSmallRecord(ctx, key)
-		_, writeErr := f.store.Put(f.t.Context(), key, []byte(value)) // through another gateway
-		return record, errors.Join(readErr, writeErr)
-	}
+	f.store.beforeWrite = sync.OnceFunc(func() {
+		f.store.counter++
+		f.store.records["key"] = maskstore.Record{Value: []byte(value), Version: maskstore.Version{Counter: f.store.counter}}
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/audit"
 	"pickett.example/maskstore/internal/records"
 )
 
@@ -39,7 +40,7 @@ var (
 	problemUnsupportedCondition = newProblem(http.StatusNotImplemented, "conditional_write_unsupported")
 	problemUnavailable          = newProblem(http.StatusServiceUnavailable, "unavailable")
 	problemOverloaded           = newProblem(http.StatusServiceUnavailable, "overloaded")
-	problemAuditUnavailable     = newProblem(http.StatusServiceUnavailable, "audit_log_unavailable")
+	problemAuditUnavailable     = newProblem(http.StatusServiceUnavailable, audit.OutcomeUnavailable)
 	problemOutcomeUnknown       = newProblem(http.StatusGatewayTimeout, "outcome_unknown")
 )
 

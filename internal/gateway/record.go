@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/gateway/limits"
 )
 
 const (
@@ -15,16 +16,12 @@ const (
 )
 
 func (h *handler) serveGet(c *call, key string) *problem {
-	memory := h.valueBudget.newReservation(c)
-	defer memory.release()
-	// While memory is plentiful, reserving it in advance saves a large value its first read.
-	var reserve func() *problem
-	if !memory.tryAcquire(maskstore.MaxValueBytes) {
-		reserve = func() *problem { return memory.acquire(maskstore.MaxValueBytes) }
+	memory := c.newOperationMemory(estimateRead)
+	defer memory.reservation.Release()
+	record, failure := h.readRecord(c, key, memory)
+	if memory.reservation.Amount().Bytes == 0 {
+		c.chargeBytes(len(record.Value))
 	}
-	record, failure := h.readRecord(c, key, reserve)
-	memory.shrink(len(record.Value))
-	c.chargeBytes(len(record.Value) - memory.byteCount)
 
 	header := c.response.Header()
 	switch {
@@ -52,18 +49,12 @@ func (h *handler) servePut(c *call, key string) *problem {
 
 // serveBodyWrite executes w with the request's body as its value.
 func (h *handler) serveBodyWrite(c *call, w write) *problem {
-	share, memory := h.uploadBudget.newReservation(c), h.valueBudget.newReservation(c)
-	shrinkMemory := func(maxBytes int) {
-		memory.shrink(maxBytes)
-		share.shrink(maxBytes)
-	}
-	defer shrinkMemory(0)
+	upload := c.memory.NewReservation()
+	defer upload.Release()
 	value, refusal := c.readBody(maskstore.MaxValueBytes, problemValueTooLarge, func(byteCount int) *problem {
-		if refusal := share.acquire(byteCount); refusal != nil {
-			return refusal
-		}
+		refusal := c.reserveMemory(upload, limits.Amount{Class: limits.Upload, Bytes: byteCount})
 		// Thousands of abandoned uploads in the queue would allocate their values faster than the garbage collector frees them.
-		return cmp.Or(memory.acquire(byteCount), convertError(c.checkConnection()))
+		return cmp.Or(refusal, convertError(c.checkConnection()))
 	})
 	if refusal != nil {
 		return refusal
@@ -72,10 +63,10 @@ func (h *handler) serveBodyWrite(c *call, w write) *problem {
 	if len(value) == 0 && w.operation == operationPut && !strings.EqualFold(c.request.Header.Get(allowEmptyHeader), "true") {
 		return problemEmptyValue.withDetail("the body is empty; to store an empty value, send the header %s: true", allowEmptyHeader)
 	}
-	shrinkMemory(len(value))
+	upload.Shrink(len(value))
 	w.value = value
 	version, failure := h.writeRecord(c, w)
-	shrinkMemory(0)
+	upload.Release()
 	respondToWrite(c.response, version, failure)
 	return nil
 }

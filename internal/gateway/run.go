@@ -6,18 +6,19 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
+	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/audit"
 	"pickett.example/maskstore/internal/config"
-	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/monitor"
+	"pickett.example/maskstore/internal/records"
 	"pickett.example/maskstore/internal/reload"
 )
 
@@ -26,15 +27,16 @@ const (
 	requestTimeout    = 5 * time.Minute // for both bodies, the waits for memory and the operations together
 	idleTimeout       = 2 * time.Minute
 	maxHeaderBytes    = 32 << 10
-
-	healthCheckInterval = 250 * time.Millisecond
-	healthCheckTimeout  = 2 * time.Second
 )
 
 // Options are the arguments of Run.
 type Options struct {
 	Logger  *slog.Logger
 	Timeout time.Duration // for one operation on the cluster
+	// HeapBytes is the memory limit of the Go runtime, from which the gateway derives what requests may reserve.
+	HeapBytes int64
+
+	wrapAuditFile func(*os.File) audit.File // see audit.Options
 }
 
 // Run serves the HTTP API until ctx ends, and then finishes the requests in progress.
@@ -49,57 +51,35 @@ func Run(ctx context.Context, file config.Gateway, options Options) (err error) 
 	defer client.Close()
 	registry := monitor.NewRegistry("gateway", func() time.Time { return client.Stats().CertificateExpiry })
 	registry.MustRegister(statsCollector(client.Stats))
-	h, err := openHandler(file, options, clientStore{client}, registry)
+	h, err := openHandler(file, options, clientStore{records.GetStore(client)}, registry)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, h.auditLog.close()) }()
+	defer func() { err = errors.Join(err, h.auditLog.Close()) }()
 	listener, certificate, err := openListener(file)
 	if err != nil {
 		return err
 	}
-	if h.auditLog.file.info.Mode().IsRegular() {
-		h.auditLog.reportSpoolError(h.auditLog.openSpool(getSpoolPrefix(file)))
-	}
+	registry.MustRegister(certificate.newExpiryGauge())
 	options.Logger.Info("gateway is listening", "address", listener.Addr(), "tls", certificate != nil)
 
-	checkCluster := limitCheckRate(client.CheckHealth)
-	checkReadiness := func() error {
-		auditResult := make(chan error, 1)
-		go func() { auditResult <- h.auditLog.checkHealth() }()
-		clusterError := checkCluster()
-		return errors.Join(<-auditResult, clusterError)
-	}
 	group, untilShutdown := errgroup.WithContext(ctx)
-	// The requests that finish during the shutdown still need the audit log and the current tokens.
+	ready := readiness{
+		untilShutdown: untilShutdown, certificate: certificate,
+		checkAuditLog: h.auditLog.CheckHealth, checkCluster: limitCheckRate(client.CheckHealth),
+	}
+	// The requests that finish during the shutdown still need the audit log and the current tokens,
+	// and a supervisor would kill a gateway whose /livez did not respond.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	go h.replaySpool(ctx, file.StateDirectory)
 	group.Go(func() error { defer cancel(); return serveHTTP(untilShutdown, listener, h) })
-	group.Go(func() error { return monitor.Serve(untilShutdown, file.MonitorListen, registry, checkReadiness) })
-	group.Go(func() error { h.auditLog.maintainPeriodically(ctx); return nil })
+	group.Go(func() error { return monitor.Serve(ctx, file.MonitorListen, registry, ready.check) })
+	group.Go(func() error { h.auditLog.FlushPeriodically(ctx); return nil })
 	group.Go(func() error { reload.Poll(ctx, options.Logger, "token file", h.tokens.reload); return nil })
 	if certificate != nil {
 		group.Go(func() error { reload.Poll(ctx, options.Logger, "HTTPS certificate", certificate.reload); return nil })
 	}
 	return group.Wait()
-}
-
-// limitCheckRate returns a function that reuses check's result for healthCheckInterval,
-// because the monitoring listener has no authentication and each check loads the servers.
-func limitCheckRate(check func(context.Context) error) func() error {
-	var mutex sync.Mutex
-	var checkedAt time.Time
-	var err error
-	return func() error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if time.Since(checkedAt) >= healthCheckInterval {
-			ctx, cancel := context.WithTimeout(context.Background(), healthCheckTimeout)
-			defer cancel()
-			err = check(ctx)
-			checkedAt = time.Now()
-		}
-		return err
-	}
 }
 
 // openHandler reads the token file and opens the audit log, which the caller closes.
@@ -112,39 +92,28 @@ func openHandler(file config.Gateway, options Options, store recordStore, regist
 	if err != nil {
 		return nil, err
 	}
-	auditLog, err := openAuditLog(file.AuditLogFile, options.Logger, max(options.Timeout, healthCheckTimeout))
+	auditLog, err := openAuditLog(file, options)
 	if err != nil {
 		return nil, err
 	}
+	connections := newConnectionLimit()
+	memory := limits.NewMemory(limits.ComputeTotalBytes(options.HeapBytes), func() int { return getConnectionBytes(connections) })
 	return &handler{
-		store: store,
-		getSmallRecord: func(ctx context.Context, key string) (maskstore.Record, error) {
-			record, err := store.Get(coordinator.WithSmallValueOnly(ctx), key)
-			if len(record.Value) > maxSmallReadBytes {
-				return maskstore.Record{}, coordinator.ErrLargeValue
-			}
-			return record, err
-		},
-		getRecordID:    keyring.GetRecordID,
-		tokens:         tokens,
-		auditLog:       auditLog,
-		metrics:        newMetrics(registry, auditLog),
-		logger:         options.Logger,
-		timeout:        options.Timeout,
-		operations:     semaphore.NewWeighted(maxConcurrentOperations),
-		unauditedBytes: semaphore.NewWeighted(maxUnauditedBytes),
-		grownValues:    semaphore.NewWeighted(maxGrownValueCount),
-		uploadBudget:   newMemoryBudget(uploadBudgetBytes),
-		writeQueues:    writeQueues{queues: map[writeQueueKey]*writeQueue{}},
-		batchBudget:    newMemoryBudget(batchBudgetBytes),
-		valueBudget:    newMemoryBudget(valueBudgetBytes),
-		writeBudget:    newMemoryBudget(writeBudgetBytes),
-		spareBudget:    newMemoryBudget(spareBudgetBytes),
+		store:       store,
+		getRecordID: keyring.GetRecordID,
+		tokens:      tokens,
+		auditLog:    auditLog,
+		metrics:     newMetrics(registry, auditLog, memory),
+		logger:      options.Logger,
+		timeout:     options.Timeout,
+		memory:      memory,
+		connections: connections,
+		writeQueues: writeQueues{queues: map[writeQueueKey]*writeQueue{}},
 	}, nil
 }
 
 func serveHTTP(ctx context.Context, listener net.Listener, h *handler) error {
-	metered := newMeteredListener(listener, h.logger)
+	metered := meteredListener{Listener: listener, logger: h.logger, limit: h.connections}
 	server := &http.Server{
 		Handler:           h,
 		ReadHeaderTimeout: readHeaderTimeout,

@@ -16,6 +16,7 @@ import (
 
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/clock"
+	"pickett.example/maskstore/internal/gateway/limits"
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/records"
 )
@@ -160,7 +161,7 @@ func TestQueuedWritesDelayNoOtherRecord(t *testing.T) {
 	for _, value := range []string{"small", mediumValue} {
 		for _, headers := range [][]string{nil, {"If-Match", "*"}} {
 			runWithSerialStore(t, func(t *testing.T, f *fixture) {
-				defer f.startPuts(maxConcurrentOperations+50, 0, value, headers...)()
+				defer f.startPuts(f.countFittingReads()+50, 0, value, headers...)()
 				startedAt := time.Now()
 				f.putRecord("other", mediumValue)
 				if duration := time.Since(startedAt); duration > 0 {
@@ -175,10 +176,9 @@ func TestQueuedWritesDelayNoOtherRecord(t *testing.T) {
 func requireSmallWriteNeedsNoMemory(t *testing.T, currentValue string) {
 	runWithSerialStore(t, func(t *testing.T, f *fixture) {
 		f.putRecord("key", currentValue)
-		memory := f.handler.writeBudget.newReservation(&call{})
-		memory.overdrawBudget(writeBudgetBytes)
+		memory := f.exhaustMemory(limits.LargeWrite)
 		defer f.startPuts(1, 0, mediumValue)()
-		defer memory.release()
+		defer memory.Release()
 		startedAt := time.Now()
 		if status := f.putWithRequestID("small"); status != http.StatusNoContent || time.Since(startedAt) != turnDuration {
 			t.Errorf("status is %d after %v, expected 204 after %v", status, time.Since(startedAt), turnDuration)
@@ -198,9 +198,8 @@ func TestSmallWriteOfALargeRecordNeedsNoMemory(t *testing.T) {
 func requireSmallWritesNeedNoMemory(t *testing.T, putCount int) {
 	runWithSerialStore(t, func(t *testing.T, f *fixture) {
 		f.putRecord("key", strings.Repeat("x", maxSmallReadBytes+1))
-		memory := f.handler.writeBudget.newReservation(&call{})
-		memory.overdrawBudget(writeBudgetBytes)
-		defer memory.release()
+		memory := f.exhaustMemory(limits.LargeWrite)
+		defer memory.Release()
 		if successCount := f.startPuts(putCount, 0, mediumValue[:maxSmallBytes], "If-None-Match", `"other"`)(); successCount != putCount {
 			t.Errorf("%d of %d PUTs succeeded, expected all", successCount, putCount)
 		}

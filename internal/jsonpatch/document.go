@@ -17,9 +17,10 @@ var tokenUnescaper = strings.NewReplacer("~1", "/", "~0", "~")
 
 // Document is a JSON value that patches change.
 type Document struct {
-	root       member // its prefix includes any byte order mark
-	maxBytes   int
-	visitCount int // the tokens of all paths since root was parsed; each may have added a node
+	root           member // its prefix includes any byte order mark
+	maxBytes       int
+	maxCopiedBytes int // by the moves and copies of one patch
+	visitCount     int // the tokens of all paths since root was parsed; each may have added a node
 }
 
 // NewDocument returns false unless text is JSON with unique member names. With a repeated name,
@@ -31,11 +32,14 @@ func NewDocument(text []byte, maxBytes int) (*Document, bool) {
 	}
 	value := parseValue(body)
 	root := member{prefix: text[:len(text)-len(body)+value.start], suffix: body[value.getEnd():], value: newNode(value)}
-	return &Document{root: root, maxBytes: maxBytes}, true
+	return &Document{root: root, maxBytes: maxBytes, maxCopiedBytes: maxBytes}, true
 }
 
-// SetMaxBytes changes the limit for later patches.
-func (d *Document) SetMaxBytes(maxBytes int) { d.maxBytes = maxBytes }
+// SetMaxBytes changes the limits for later patches: that of the result, and that of all values that one patch moves or copies.
+func (d *Document) SetMaxBytes(maxBytes, maxCopiedBytes int) {
+	d.maxBytes = maxBytes
+	d.maxCopiedBytes = maxCopiedBytes
+}
 
 // Encode returns the document's text.
 func (d *Document) Encode() []byte { return d.root.appendText(make([]byte, 0, d.root.countBytes())) }

@@ -80,7 +80,7 @@ func (t *transaction) testValue(l *location, expected span) Reason {
 // transferValue runs a move or a copy.
 func (t *transaction) transferValue(o operation, from *location) Reason {
 	t.copiedBytes += from.target.value.byteCount
-	if t.copiedBytes > t.maxBytes {
+	if t.copiedBytes > t.maxCopiedBytes {
 		return TooLarge
 	}
 	copied := parseValue(from.target.value.encodeText())

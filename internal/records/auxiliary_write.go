@@ -126,7 +126,7 @@ func (c auxiliaryCodec) OpenDocument(current register.ReadResult) (conditional.D
 	if err != nil {
 		return nil, err
 	}
-	return auxiliaryDocument{NewDocument(record, c.ReadLimit), c.write}, nil
+	return auxiliaryDocument{NewDocument(record, c.MemoryLimit), c.write}, nil
 }
 
 func (c auxiliaryCodec) CheckWriteGuard() error { return c.checkGuard() }
@@ -145,14 +145,14 @@ type auxiliaryDocument struct {
 	write    *write
 }
 
-// IsRepeatable does not try a patch with copies, which could wait for memory.
+// IsRepeatable does not try a patch with copies, which could need more memory.
 func (d auxiliaryDocument) IsRepeatable(encoded []byte) bool {
 	_, patch, isValid := decodePatch(encoded)
-	return isValid && patch.CountCopies() == 0 && d.document.Apply(d.write.env.ctx, patch) == 0
+	return isValid && patch.CountCopies() == 0 && d.document.Apply(patch) == 0
 }
 
 func (d auxiliaryDocument) Apply(encoded []byte) uint16 {
-	return uint16(d.document.applyEncodedPatch(d.write.env.ctx, encoded))
+	return uint16(d.document.applyEncodedPatch(encoded))
 }
 
 func (d auxiliaryDocument) Seal(successor wire.Version) ([]byte, error) {

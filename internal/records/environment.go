@@ -19,9 +19,9 @@ const backgroundInterval = 50 * time.Millisecond
 
 // environment is the conditional.Environment of one call on a real cluster.
 type environment struct {
-	store     *Store
-	ctx       context.Context
-	readLimit *ReadLimit // may be nil
+	store       *Store
+	ctx         context.Context
+	memoryLimit *MemoryLimit // may be nil
 	// callTrace, unless nil, receives the sum of the traces that the steps leave in stepTrace.
 	callTrace *engine.Trace
 	stepTrace engine.Trace
@@ -45,9 +45,7 @@ func (s *Store) newEnvironment(ctx context.Context) (*environment, context.Cance
 
 func (e *environment) Read(id wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
 	defer e.addStepTrace()
-	return ReadWithinLimit(e.ctx, e.readLimit, func(ctx context.Context) (register.ReadResult, error) {
-		return e.store.coordinator.Read(ctx, id, options)
-	})
+	return e.store.readWithinLimit(e.ctx, id, options, e.memoryLimit)
 }
 
 func (e *environment) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {
@@ -78,9 +76,6 @@ func (e *environment) Sleep(duration time.Duration) error {
 	clock.Sleep(e.ctx, duration)
 	return e.ctx.Err()
 }
-
-// ReleaseValues implements conditional.ValueReleaser.
-func (e *environment) ReleaseValues() { e.readLimit.Release() }
 
 func (*environment) Now() time.Time { return time.Now() }
 

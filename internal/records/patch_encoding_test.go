@@ -9,7 +9,7 @@ import (
 func TestTruncatedAnnouncementIsRefused(t *testing.T) {
 	document := NewDocument(Record{}, nil)
 	for _, encoded := range []string{"", "\x01", "\x05ward", "\x04ward"} {
-		if reason := document.applyEncodedPatch(t.Context(), []byte(encoded)).GetReason(); reason != jsonpatch.Malformed {
+		if reason := document.applyEncodedPatch([]byte(encoded)).GetReason(); reason != jsonpatch.Malformed {
 			t.Errorf("%q is refused for reason %d, expected %d", encoded, reason, jsonpatch.Malformed)
 		}
 	}

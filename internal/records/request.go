@@ -25,8 +25,8 @@ type WriteRequest struct {
 	// Guard, unless nil, is called after the write has selected its version and before it sends its
 	// value. An error ends the write. So a write that begins after that error never precedes this one.
 	Guard func() error
-	// ReadLimit, unless nil, bounds the memory for the values that the write reads.
-	ReadLimit *ReadLimit
+	// MemoryLimit, unless nil, bounds the memory for the values that the write reads or patches.
+	MemoryLimit *MemoryLimit
 	// IsBulk marks a write of import or restore. It may use a key with ReservedKeyPrefix, and the
 	// result of its Update has its own writer and provenance.
 	IsBulk bool

@@ -104,16 +104,24 @@ func testValueUnderAnUnknownKeyIsCompleted(ctx context.Context, t *testing.T, op
 
 func testGrownValueIsReadOnlyWithMemory(ctx context.Context, t *testing.T, openStore func() *Store) {
 	store := openStore()
-	limit := &ReadLimit{MaxBytes: wire.MaxSmallValueBytes, Reserve: func(context.Context) (func(), error) { return nil, context.DeadlineExceeded }}
+	limit := &MemoryLimit{TryGrow: func(valueBytes int) bool { return valueBytes <= wire.MaxSmallValueBytes }}
 	for paddingBytes, expected := range map[int]error{0: nil, 1 << 20: register.ErrUnavailable} {
 		must(store.Write(ctx, WriteRequest{Key: "growing", Change: Put{[]byte("{}" + strings.Repeat(" ", paddingBytes))}}))
-		if _, err := store.Write(ctx, WriteRequest{Key: "growing", Change: Patch{[]byte("[]")}, ReadLimit: limit}); !errors.Is(err, expected) {
+		if _, err := store.Write(ctx, WriteRequest{Key: "growing", Change: Patch{[]byte("[]")}, MemoryLimit: limit}); !errors.Is(err, expected) {
 			t.Errorf("Patch without memory returned %v for %d bytes of padding, expected %v", err, paddingBytes, expected)
 		}
 	}
-	version := must(store.Write(ctx, WriteRequest{Key: "growing", Change: Put{[]byte(`{"a":1}`)}})).Version
+	if limit.RefusedBytes < 1<<20 || limit.RefusedBytes > 1<<20+1<<10 {
+		t.Errorf("RefusedBytes is %d, expected the stored size of a value of 1 MiB", limit.RefusedBytes)
+	}
+	if _, err := store.ReadWithLimit(ctx, "growing", limit); !errors.Is(err, register.ErrUnavailable) {
+		t.Errorf("a read without memory returned %v, expected %v", err, register.ErrUnavailable)
+	}
+	must(store.ReadWithLimit(ctx, "growing", &MemoryLimit{ValueBytes: limit.RefusedBytes}))
+	value := []byte(`{"a":"` + strings.Repeat("x", wire.MaxSmallValueBytes*3/4) + `"}`)
+	version := must(store.Write(ctx, WriteRequest{Key: "growing", Change: Put{value}})).Version
 	patch := Patch{[]byte(`[{"op":"copy","from":"/a","path":"/b"}]`)}
-	_, err := store.Write(ctx, WriteRequest{Key: "growing", Change: patch, ReadLimit: limit})
+	_, err := store.Write(ctx, WriteRequest{Key: "growing", Change: patch, MemoryLimit: limit})
 	if !errors.Is(err, register.ErrUnavailable) || must(store.Read(ctx, "growing")).Version != version {
 		t.Errorf("a copy without memory returned %v, expected %v and no write", err, register.ErrUnavailable)
 	}

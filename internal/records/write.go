@@ -47,7 +47,7 @@ func newWrite(env *environment, request WriteRequest) (w *write, err error) {
 	if err := validateKey(request.Key); err != nil {
 		return nil, err
 	}
-	env.readLimit = request.ReadLimit
+	env.memoryLimit = request.MemoryLimit
 	w = &write{WriteRequest: request, env: env, id: env.store.keyring.GetRecordID(request.Key)}
 	w.writer = env.store.coordinator.Identity().ID
 	switch change := request.Change.(type) {
@@ -84,8 +84,8 @@ func (w *write) getReplacement() (next envelope.Plaintext, isReplacement bool) {
 func (w *write) applyChange(current Record) (next envelope.Plaintext, refusal jsonpatch.Refusal, err error) {
 	switch change := w.Change.(type) {
 	case Patch:
-		document := NewDocument(current, w.ReadLimit)
-		if refusal := document.Apply(w.env.ctx, w.patch); refusal != 0 {
+		document := NewDocument(current, w.MemoryLimit)
+		if refusal := document.Apply(w.patch); refusal != 0 {
 			return next, refusal, nil
 		}
 		next, err = document.GetPlaintext()

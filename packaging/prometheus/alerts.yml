@@ -92,6 +92,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Operations through {{ $labels.instance }} are failing."
+      - alert: MaskstoreHTTPSCertificateExpiring
+        expr: maskstore_gateway_https_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The HTTPS certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+
       - alert: MaskstoreAuditLogFailing
         expr: increase(maskstore_gateway_audit_log_errors_total[5m]) > 0
         labels: {severity: critical}

@@ -196,8 +196,9 @@ func testClusterOpensWhole(t *testing.T, r release) {
 	if body := f.fetchURL(f.GatewayURL()+"/v1/records/gateway", token); body != string(f.expected["gateway"]) {
 		t.Errorf("the gateway returned %q, expected %q", body, f.expected["gateway"])
 	}
-	if added, isKept := bytes.CutPrefix(readFile(t, auditPath), releasedAuditLog); !isKept || len(added) == 0 {
-		t.Errorf("the audit log ends with %q, expected the released entries and then a new one", added)
+	addedEntries := clustertest.ReadAuditLog(t, auditPath+".d")
+	if !bytes.Equal(readFile(t, auditPath), releasedAuditLog) || !bytes.Contains(addedEntries, []byte(`"operation":"get"`)) {
+		t.Errorf("the audit directory has %q, expected the read's entry there and the released log unchanged", addedEntries)
 	}
 	revoked := exec.CommandContext(f.ctx, clustertest.BuildBinary(t, "maskstore"),
 		"get", "gateway", "--timeout", "1s", "--config", filepath.Join(root, "bundles", "revoked", "client.toml"))

@@ -24,7 +24,7 @@ func TestGatewayWithARevokedCertificateIsNotReady(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, devcluster.Options{})
 	commandLine{t, cluster.AdminConfigPath()}.requireExit(0, "cert", "revoke", "gateway")
-	requireSubstrings(t, waitUntilMonitorStatus(t, cluster.Gateway, "/readyz", http.StatusServiceUnavailable), "no write quorum")
+	requireSubstrings(t, waitUntilMonitorStatus(t, cluster.Gateway, "/readyz", http.StatusServiceUnavailable), "no read quorum")
 }
 
 // TestGatewayMemoryIsBounded uses few PUTs, because each costs the servers 36 MiB. Without limits, 32 suffice to fail it.
@@ -82,7 +82,7 @@ func sendLargeRequests(t testing.TB, writeCount, readCount int) (peakBytes uint6
 }
 
 // openStalledConnections sends text on count connections, and reads nothing.
-func openStalledConnections(t *testing.T, address, text string, count int) {
+func openStalledConnections(t testing.TB, address, text string, count int) {
 	for range count {
 		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
 		requireNoError(t, err)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -41,8 +40,8 @@ func TestResumedGatewayStartsNoWriteForAClosedConnection(t *testing.T) {
 	cli.putValue("key", "penicillin")
 	requireNoError(t, cluster.Gateway.Resume())
 	waitUntil(t, "each write has two audit entries", func() bool {
-		log, err := os.ReadFile(filepath.Join(cluster.Directory, "gateway", "audit.log"))
-		return err == nil && strings.Count(string(log), `"client":"default"`) == 2*len(methods)
+		log := clustertest.ReadAuditLog(t, filepath.Join(cluster.Directory, "gateway", "audit"))
+		return strings.Count(string(log), `"client":"default"`) == 2*len(methods)
 	})
 	cli.requireValue("key", "penicillin")
 }

@@ -36,7 +36,7 @@ const (
 	GatewayTokenFileName = "gateway.token"
 	DataDirectoryName    = "data"
 	stateDirectoryName   = "state"
-	auditLogFileName     = "audit.log"
+	auditDirectoryName   = "audit"
 )
 
 // DefaultGatewayListen is the gateway's address unless another is given.
@@ -176,7 +176,7 @@ func (i *Issuer) buildConfig(bundle Bundle, host config.Host, subdirectory strin
 	case KindGateway:
 		return config.Gateway{
 			Client: client, Listen: bundle.getListen(), MonitorListen: bundle.MonitorListen,
-			TokenFile: GatewayTokenFileName, AuditLogFile: path.Join(subdirectory, auditLogFileName),
+			TokenFile: GatewayTokenFileName, AuditDirectory: path.Join(subdirectory, auditDirectoryName),
 		}
 	case kindAdmin:
 		client.Admin = &config.Admin{AuthorityKeyFile: authorityKeyPath, IssuedDirectory: issuedDirectoryPath}

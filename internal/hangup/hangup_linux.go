@@ -1,4 +1,4 @@
-package gateway
+package hangup
 
 import (
 	"errors"
@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// hasPeerClosed asks the kernel whether a socket's peer has stopped sending, or a pipe has lost its reader.
-func hasPeerClosed(connection syscall.Conn) bool {
+// HasPeerClosed asks the kernel whether a socket's peer has stopped sending, or a pipe has lost its reader.
+func HasPeerClosed(connection syscall.Conn) bool {
 	raw, err := connection.SyscallConn()
 	if err != nil {
 		return true

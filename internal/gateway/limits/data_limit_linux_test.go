@@ -1,4 +1,4 @@
-package gateway
+package limits
 
 import (
 	"syscall"
@@ -14,5 +14,12 @@ func TestDataLimitIsTheSoftLimit(t *testing.T) {
 	requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_DATA, &original))
 	if actual != expected {
 		t.Errorf("getDataLimit returns %d, expected %d", actual, expected)
+	}
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }

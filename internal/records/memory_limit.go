@@ -1,0 +1,57 @@
+package records
+
+import (
+	"context"
+	"fmt"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// MemoryLimit bounds the size of the values that one call reads or patches. A nil limit allows any size.
+// The call uses it from one goroutine at a time, and not after it has returned.
+//
+// A call never waits for memory, because it may have its record's turn, for which the holders of that memory may
+// be waiting. It fails instead, and its caller may then wait for the memory of RefusedBytes and call again.
+type MemoryLimit struct {
+	// ValueBytes is the size of the value for which the caller has memory.
+	ValueBytes int
+	// TryGrow reports whether the caller has obtained the memory for a value of valueBytes. It must not block.
+	TryGrow func(valueBytes int) bool
+	// RefusedBytes, unless 0, is the size that TryGrow has refused.
+	RefusedBytes int
+}
+
+// RequireMemory returns an error that wraps register.ErrUnavailable unless the caller has memory for a value of valueBytes.
+func (l *MemoryLimit) RequireMemory(valueBytes int) error {
+	if l == nil || valueBytes <= l.getAllowedBytes() {
+		return nil
+	}
+	if !l.TryGrow(valueBytes) {
+		l.RefusedBytes = valueBytes
+		return fmt.Errorf("%w: no memory for a value of %d bytes", register.ErrUnavailable, valueBytes)
+	}
+	l.ValueBytes = valueBytes
+	return nil
+}
+
+// getAllowedBytes adds a margin, so that a record that other writers extend meanwhile need not be read again.
+func (l *MemoryLimit) getAllowedBytes() int { return l.ValueBytes + l.ValueBytes/4 }
+
+// readWithinLimit fetches a value above wire.MaxSmallValueBytes only once limit has the memory for the size that the members state.
+func (s *Store) readWithinLimit(
+	ctx context.Context, id wire.RecordID, options register.ReadOptions, limit *MemoryLimit,
+) (register.ReadResult, error) {
+	for {
+		if limit != nil {
+			options.MaxValueBytes = max(limit.getAllowedBytes(), wire.MaxSmallValueBytes)
+		}
+		result, err := s.coordinator.Read(ctx, id, options)
+		if err != nil || result.RequiredValueBytes == 0 {
+			return result, err
+		}
+		if err := limit.RequireMemory(result.RequiredValueBytes); err != nil {
+			return register.ReadResult{}, err
+		}
+	}
+}
