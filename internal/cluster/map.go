@@ -67,6 +67,10 @@ type Map struct {
 	ParentHash uint64 `json:"parent_hash,omitempty,string"`
 	// History holds the changes of the latest epochs, the oldest first. An epoch between two entries changed no server.
 	History []Change `json:"history,omitempty"`
+	// BallotEpoch is the first epoch in which records are written in ballots, or 0. It never changes once it is set.
+	// A program without ballots refuses a map with this field, and its error shows the field's name. It therefore
+	// cannot name such a map in a request, over TLS or in a datagram, and every server refuses it.
+	BallotEpoch uint64 `json:"requires_release_0.5.0_since_epoch,omitempty"`
 	// Recovery is the document's extension line.
 	Recovery Recovery `json:"-"`
 
@@ -186,6 +190,9 @@ func (m *Map) ID() wire.MapID { return m.id }
 
 // IsActivated reports whether records may be read and written under this map.
 func (m *Map) IsActivated() bool { return m.Epoch > 0 }
+
+// UsesBallots reports whether clients, servers and agents follow the rules of ballots under this map.
+func (m *Map) UsesBallots() bool { return m.BallotEpoch != 0 }
 
 // Thresholds returns the reply counts of every group.
 func (m *Map) Thresholds() quorum.Thresholds { return m.thresholds }

@@ -20,7 +20,7 @@ func (e *exchange) alterQueueReply(reply *wire.Reply) {
 		queue = wire.QueueReply{
 			TurnCount: math.MaxUint32, Receipts: e.forgeMessages(queue.Receipts), Patches: e.forgeMessages(queue.Patches),
 		}
-		reply.Committed = wire.MaxVersion
+		reply.Committed = wire.MaxETag
 	}
 	reply.Queue = &queue
 	e.send(reply)

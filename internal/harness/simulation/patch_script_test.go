@@ -48,7 +48,7 @@ func (s *script) newPatcher() *patcher {
 	}
 	call.alterReply = func(request *wire.Request, reply *wire.Reply) {
 		reply.Queue.TurnCount = 1
-		if p.hasTurn && request.Version != wire.MaxVersion {
+		if p.hasTurn && request.Version != wire.MaxETag {
 			reply.Queue.TurnCount = 0
 		}
 	}

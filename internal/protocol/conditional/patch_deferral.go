@@ -23,7 +23,7 @@ func (c *patchCall) deferAnnouncement(base wire.Version) error {
 	deadline := c.env.Now().Add(deferralTimeout)
 	for pollIndex := range maxDeferralPollCount {
 		sentAt := c.env.Now()
-		replies, err := c.sendAnnounce(wire.MaxVersion, 0, nil).Wait(c.env.GetThresholds().Exclusion)
+		replies, err := c.sendAnnounce(wire.MaxETag, 0, nil).Wait(c.env.GetThresholds().Exclusion)
 		if err != nil || !c.isAvailable(replies) || base.Less(c.getCommittedVersion(replies)) {
 			return err
 		}

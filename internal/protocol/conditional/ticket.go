@@ -75,7 +75,7 @@ type ticket struct {
 
 func newTicket(env QueueEnvironment, record wire.RecordID) *ticket {
 	t := &ticket{env: env, record: record, id: env.Random(), hasTurn: true, startedAt: env.Now()}
-	t.probe = t.sendAnnounce(wire.MaxVersion, 0, nil)
+	t.probe = t.sendAnnounce(wire.MaxETag, 0, nil)
 	return t
 }
 

@@ -46,7 +46,7 @@ func setBodyLength(buffer []byte, frameOffset int) []byte {
 }
 
 // DecodeRequest overwrites request with a frame's body. It reuses the capacity of
-// request.Versions. request.Value aliases body; request.Control is newly allocated.
+// request.Versions. request.Value and request.Table alias body; request.Control is newly allocated.
 func DecodeRequest(body []byte, request *Request) error {
 	*request = Request{Versions: request.Versions[:0]}
 	c := codec{buffer: body, isDecoding: true}
@@ -55,7 +55,7 @@ func DecodeRequest(body []byte, request *Request) error {
 }
 
 // DecodeReply overwrites reply with a frame's body, and checks the limits and the order of
-// its lists. It reuses the capacity of reply.Versions. reply.Value aliases body;
+// its lists. It reuses the capacity of reply.Versions. reply.Value and reply.Table alias body;
 // reply.Control is newly allocated, and is not nil if the kind and status call for it.
 func DecodeReply(body []byte, reply *Reply) error {
 	*reply = Reply{Versions: reply.Versions[:0]}
@@ -64,16 +64,18 @@ func DecodeReply(body []byte, reply *Reply) error {
 	return c.finishDecoding()
 }
 
-// Clone returns a copy that shares only Control and Queue, which decoding never reuses.
+// Clone returns a copy that shares only the parts behind pointers, which decoding never reuses.
 func (r *Request) Clone() *Request {
 	clone := *r
 	clone.Value, clone.Versions = slices.Clone(r.Value), slices.Clone(r.Versions)
+	clone.Table = slices.Clone(r.Table)
 	return &clone
 }
 
-// Clone returns a copy that shares only Control and Queue, which decoding never reuses.
+// Clone returns a copy that shares only the parts behind pointers, which decoding never reuses.
 func (r *Reply) Clone() *Reply {
 	clone := *r
 	clone.Value, clone.Versions = slices.Clone(r.Value), slices.Clone(r.Versions)
+	clone.Table = slices.Clone(r.Table)
 	return &clone
 }

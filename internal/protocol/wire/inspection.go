@@ -41,4 +41,4 @@ func (c *codec) codeInspections(r *Reply) {
 }
 
 // hasInspections reports whether the replies of kind k can have the fields above.
-func (k Kind) hasInspections() bool { return k <= KindFetch && k != KindCommit || k == KindFollowUp }
+func (k Kind) hasInspections() bool { return k.IsLookup() || k.IsUpload() || k == KindFollowUp }

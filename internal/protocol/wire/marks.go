@@ -17,12 +17,15 @@ func (s MarkSet) Contains(index int) bool { return s&(1<<index) != 0 }
 
 // codeMarks follows the versions of r. A reply without versions has no such field.
 func (c *codec) codeMarks(r *Reply) {
-	if len(r.Versions) == 0 {
-		return
+	if len(r.Versions) > 0 {
+		c.codeMarkSet(&r.Marked)
 	}
+}
+
+func (c *codec) codeMarkSet(set *MarkSet) {
 	if !c.isDecoding {
-		c.buffer = binary.BigEndian.AppendUint16(c.buffer, uint16(r.Marked))
+		c.buffer = binary.BigEndian.AppendUint16(c.buffer, uint16(*set))
 	} else if field := c.consume(2); field != nil {
-		r.Marked = MarkSet(binary.BigEndian.Uint16(field))
+		*set = MarkSet(binary.BigEndian.Uint16(field))
 	}
 }

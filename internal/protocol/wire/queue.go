@@ -17,7 +17,7 @@ const (
 )
 
 // IsQueueRequest reports whether k is Announce, Collect or Receipt.
-func (k Kind) IsQueueRequest() bool { return k >= KindAnnounce }
+func (k Kind) IsQueueRequest() bool { return k >= KindAnnounce && k <= KindReceipt }
 
 // QueueRequest holds the arguments of a queue request, besides these fields of the Request:
 //

@@ -22,6 +22,12 @@ func drawBoundaryVersion(t *rapid.T) Version {
 		version.Origin = drawField()
 		fill(version.Ballot[:])
 	}
+	if rapid.Bool().Draw(t, "has a record ballot") {
+		version.RecordBallot = RecordBallot{drawField(), drawField(), drawField()}
+	}
+	if !version.RecordBallot.IsZero() {
+		fill(version.TableDigest[:])
+	}
 	return version
 }
 

@@ -1,0 +1,124 @@
+package wire
+
+// Revision 5 adds optional fields, which follow the header of a frame whose kind has extensionFlag.
+// A frame without any has the bytes of revision 4, so a cluster without ballots may mix both revisions.
+
+const extensionFlag = 0x40
+
+// fieldSet says which optional fields a frame has. A field is present unless it has its zero value.
+type fieldSet uint64
+
+// The optional fields of a request, in the order of their encoding.
+const (
+	fieldMinimum fieldSet = 1 << iota
+	fieldTableChoice
+	fieldStoredTable
+	fieldHighestRound
+	fieldIsReplaced
+	fieldTicketID
+	fieldMinTurn
+)
+
+// The optional fields of a reply, in the order of their encoding.
+const (
+	fieldPromise fieldSet = 1 << iota
+	fieldTable
+	fieldOnceCommitted
+	fieldHasPage
+)
+
+func (s *fieldSet) addIf(isPresent bool, field fieldSet) {
+	if isPresent {
+		*s |= field
+	}
+}
+
+func (s fieldSet) contains(field fieldSet) bool { return s&field != 0 }
+
+func (r *Request) listOptionalFields() (fields fieldSet) {
+	fields.addIf(!r.Minimum.IsZero(), fieldMinimum)
+	fields.addIf(r.TableChoice != TableNone, fieldTableChoice)
+	fields.addIf(len(r.Table) > 0, fieldStoredTable)
+	fields.addIf(r.HighestRound != 0, fieldHighestRound)
+	fields.addIf(r.IsReplaced, fieldIsReplaced)
+	fields.addIf(r.TicketID != 0, fieldTicketID)
+	fields.addIf(r.MinTurn.Microseconds() > 0, fieldMinTurn)
+	return fields
+}
+
+func (r *Reply) listOptionalFields() (fields fieldSet) {
+	if !r.Status.HasBody() {
+		return 0
+	}
+	fields.addIf(!r.Promise.IsZero(), fieldPromise)
+	fields.addIf(len(r.Table) > 0, fieldTable)
+	fields.addIf(r.OnceCommitted != 0, fieldOnceCommitted)
+	fields.addIf(r.HasPage, fieldHasPage)
+	return fields
+}
+
+// codeKind codes the first byte of a frame, and reports whether the frame has optional fields.
+func (c *codec) codeKind(kind *Kind, fields fieldSet) (isExtended bool) {
+	coded := uint8(*kind)
+	if fields != 0 {
+		coded |= extensionFlag
+	}
+	codeEnum(c, &coded, extensionFlag|uint8(lastKind))
+	if c.isDecoding {
+		*kind = Kind(coded &^ extensionFlag)
+		if *kind > lastKind {
+			c.rejectKind(*kind)
+		}
+	}
+	return coded&extensionFlag != 0
+}
+
+func (c *codec) codeOptionalRequestFields(r *Request, fields fieldSet) {
+	c.codeVarint((*uint64)(&fields))
+	if fields.contains(fieldMinimum) {
+		c.codeRecordBallot(&r.Minimum)
+	}
+	if fields.contains(fieldTableChoice) {
+		codeEnum(c, &r.TableChoice, TableAny)
+	}
+	if fields.contains(fieldStoredTable) {
+		c.codeBytes(&r.Table, MaxTableBytes)
+	}
+	if fields.contains(fieldHighestRound) {
+		c.codeVarint(&r.HighestRound)
+	}
+	if fields.contains(fieldTicketID) {
+		c.codeUint64(&r.TicketID)
+	}
+	if fields.contains(fieldMinTurn) {
+		c.codeMicroseconds(&r.MinTurn)
+	}
+	if c.isDecoding {
+		r.IsReplaced = fields.contains(fieldIsReplaced)
+		c.checkOptionalFields(fields, r.listOptionalFields())
+	}
+}
+
+func (c *codec) codeOptionalReplyFields(r *Reply, fields fieldSet) {
+	c.codeVarint((*uint64)(&fields))
+	if fields.contains(fieldPromise) {
+		c.codeRecordBallot(&r.Promise)
+	}
+	if fields.contains(fieldTable) {
+		c.codeBytes(&r.Table, MaxTableBytes)
+	}
+	if fields.contains(fieldOnceCommitted) {
+		c.codeMarkSet(&r.OnceCommitted)
+	}
+	if c.isDecoding {
+		r.HasPage = fields.contains(fieldHasPage)
+		c.checkOptionalFields(fields, r.listOptionalFields())
+	}
+}
+
+// checkOptionalFields rejects unknown fields, and those that are present with their zero value.
+func (c *codec) checkOptionalFields(announced, decoded fieldSet) {
+	if announced == 0 || announced != decoded {
+		c.fail("frame announces the optional fields %#x, and has %#x", announced, decoded)
+	}
+}
