@@ -160,7 +160,7 @@ func (l *Log) CopyRemoval(entry Entry) {
 }
 
 func (l *Log) appendLiveCopy(entry Entry) {
-	location := l.Append(entry, nil)
+	location := l.Append(entry, Payload{})
 	l.findSegment(location.Segment).copiedCommitBytes.Add(location.GetCost())
 }
 

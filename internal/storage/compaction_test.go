@@ -36,14 +36,14 @@ func TestSegmentIsDeletedOnlyAfterBufferedEntriesAreSynced(t *testing.T) {
 			}
 		}
 	}
-	superseded := l.Append(storage.Entry{Kind: storage.KindValue}, make([]byte, 2000))
+	superseded := l.Append(storage.Entry{Kind: storage.KindValue}, storage.Payload{Value: make([]byte, 2000)})
 	if err := l.Sync(); err != nil {
 		t.Fatal(err)
 	}
 	for range 4 { // seals the value's segment and leaves the log idle
 		maintainUntilIdle()
 	}
-	l.Append(storage.Entry{Kind: storage.KindCommit}, nil)
+	l.Append(storage.Entry{Kind: storage.KindCommit}, storage.Payload{})
 	l.Release(superseded)
 	maintainUntilIdle()
 	fileSystem.Crash(nil)

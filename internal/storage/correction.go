@@ -1,9 +1,6 @@
 package storage
 
-import (
-	"crypto/sha256"
-	"hash/crc32"
-)
+import "hash/crc32"
 
 // This file corrects a flipped bit in memory. Compaction then replaces the segment that has it.
 // CRC-32C gives every single-bit error its own syndrome at all the lengths that occur here.
@@ -27,18 +24,14 @@ func flipBitIfValid(data []byte, bitIndex int, isValid func() bool) bool {
 	return false
 }
 
-// correctValue reports whether value has digest, if necessary after it flips one bit. The checksum only locates
-// the bit: in a value of 4 MiB, one random corruption in 128 has the syndrome of a single-bit error.
-func correctValue(value []byte, checksum uint32, digest [32]byte) bool {
-	hasDigest := func() bool { return sha256.Sum256(value) == digest }
-	if hasDigest() {
+// correctData reports whether matchesDigest accepts data, if necessary after it flips one bit. The checksum only
+// locates the bit: in a value of 4 MiB, one random corruption in 128 has the syndrome of a single-bit error.
+func correctData(data []byte, checksum uint32, matchesDigest func([]byte) bool) bool {
+	if matchesDigest(data) {
 		return true
 	}
-	bitIndex, isLocated := locateFlippedBit(value, checksum)
-	if !isLocated {
-		return false
-	}
-	return flipBitIfValid(value, bitIndex, hasDigest)
+	bitIndex, isLocated := locateFlippedBit(data, checksum)
+	return isLocated && flipBitIfValid(data, bitIndex, func() bool { return matchesDigest(data) })
 }
 
 // correctManifest flips the one bit that makes the checksum at the end of data valid, if there is one.

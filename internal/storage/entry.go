@@ -4,6 +4,7 @@ package storage
 
 import (
 	"errors"
+	"math/bits"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -36,7 +37,11 @@ type Location struct {
 	Segment    uint32
 	Offset     uint32
 	ValueBytes uint32
+	TableBytes uint32
 }
+
+// GetPayloadBytes returns the size of the value and the request table.
+func (l Location) GetPayloadBytes() int64 { return int64(l.ValueBytes) + int64(l.TableBytes) }
 
 // IsZero reports whether l addresses nothing.
 func (l Location) IsZero() bool { return l == Location{} }
@@ -51,7 +56,7 @@ func (l Location) GetCost() int64 {
 	if l.IsZero() {
 		return 0
 	}
-	return int64(l.ValueBytes) + 2*(2*entryHeaderBytes+offsetBytes)
+	return l.GetPayloadBytes() + 2*(2*entryHeaderBytes+offsetBytes)
 }
 
 // Entry is one change to one record.
@@ -65,7 +70,10 @@ type Entry struct {
 
 // GetFingerprint identifies the version of an entry that has a value. Manifests store sums of it, so it is part of the disk format.
 func (e *Entry) GetFingerprint() uint64 {
-	return byteOrder.Uint64(e.Version.Digest[:]) ^ byteOrder.Uint64(e.Record[:]) ^ uint64(e.Version.UnixNano) ^ e.Version.Counter
+	v, ballot := &e.Version, e.Version.RecordBallot
+	etagPart := byteOrder.Uint64(v.Digest[:]) ^ uint64(v.UnixNano) ^ v.Counter
+	ballotPart := ballot.Term ^ bits.RotateLeft64(ballot.Round, 16) ^ ballot.Nonce
+	return byteOrder.Uint64(e.Record[:]) ^ etagPart ^ ballotPart
 }
 
 // Damage is the corruption that Replay found.

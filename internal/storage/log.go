@@ -7,8 +7,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-
-	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 const (
@@ -61,15 +59,21 @@ type Log struct {
 	space       space
 }
 
-// Append buffers entry and a copy of value until the next Sync.
-func (l *Log) Append(entry Entry, value []byte) Location {
-	valueChecksum := computeChecksum(value)
+// Append buffers entry and a copy of payload until the next Sync.
+func (l *Log) Append(entry Entry, payload Payload) Location {
+	valueChecksum := computeChecksum(payload.Value)
+	tableChecksum := computeChecksum(payload.Table)
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
 	l.beginBatch()
-	entry.Location = Location{Segment: l.head.number, Offset: l.batchOffset + uint32(len(l.batch)), ValueBytes: uint32(len(value))}
-	l.batch = append(appendEntryHeader(l.batch, &entry, valueChecksum), value...)
-	l.space.appendedBytes += int64(2*getEntryHeaderBytes(l.batch[entry.Location.Offset-l.batchOffset:]) + offsetBytes + len(value))
+	start := len(l.batch)
+	entry.Location = Location{
+		Segment: l.head.number, Offset: l.batchOffset + uint32(start),
+		ValueBytes: uint32(len(payload.Value)), TableBytes: uint32(len(payload.Table)),
+	}
+	l.batch = appendEntryHeader(l.batch, &entry, valueChecksum, tableChecksum)
+	l.batch = append(append(l.batch, payload.Value...), payload.Table...)
+	l.space.appendedBytes += int64(2*getEntryHeaderBytes(l.batch[start:])+offsetBytes) + entry.Location.GetPayloadBytes()
 	if entry.Kind.HasValue() {
 		l.head.addValue(&entry)
 	}
@@ -203,22 +207,6 @@ func (l *Log) findSegment(number uint32) *segment {
 		return segments[low]
 	}
 	return nil
-}
-
-// ReadValue reads and verifies the value of a synced entry with that version. It uses *buffer, and may grow it.
-func (l *Log) ReadValue(buffer *[]byte, location Location, version wire.Version) ([]byte, error) {
-	s := l.findSegment(location.Segment)
-	if s == nil {
-		return nil, fmt.Errorf("%w: segment %d does not exist", ErrCorrupt, location.Segment)
-	}
-	value, isValid, damage := s.readValue(buffer, location, &version)
-	if damage != nil && !errors.Is(damage, os.ErrClosed) {
-		l.markDamaged(s, damage)
-	}
-	if !isValid {
-		return nil, damage
-	}
-	return value, nil
 }
 
 // markDamaged schedules the compaction of s, which moves its readable values to intact files.

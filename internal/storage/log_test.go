@@ -36,7 +36,7 @@ func TestEntriesSurviveReopening(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "new", "data")
 	l, _ := startLog(t, directory)
 	entry := Entry{Kind: KindValue, Epoch: 7, Record: wire.RecordID{1}, Version: wire.Version{Counter: 2, UnixNano: -3, Origin: 5, Sequence: 6, Ballot: wire.Ballot{7}, Digest: [32]byte{4}}}
-	entry.Location = l.Append(entry, []byte("value"))
+	entry.Location = l.Append(entry, Payload{Value: []byte("value")})
 	requireNoError(t, errors.Join(l.Sync(), l.Close()))
 
 	l, entries := startLog(t, directory)
@@ -68,7 +68,7 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 
 func FuzzScanSegment(f *testing.F) {
 	entry := Entry{Kind: KindValue, Location: Location{Segment: 1, Offset: batchHeaderBytes, ValueBytes: 1}}
-	batch := finishBatch(append(appendEntryHeader(make([]byte, batchHeaderBytes), &entry, computeChecksum([]byte{9})), 9), 1, 0)
+	batch := finishBatch(append(appendEntryHeader(make([]byte, batchHeaderBytes), &entry, computeChecksum([]byte{9}), 0), 9), 1, 0)
 	f.Add(batch, appendBatchToIndex(nil, batch, 0))
 	f.Fuzz(func(t *testing.T, data, index []byte) {
 		scan := scanner{segmentNumber: 1, data: slices.Clone(data)}
@@ -88,7 +88,7 @@ func TestCorrectValueRepairsOneBitAndNeverTwo(t *testing.T) {
 		for _, bitIndex := range []int{0, random.IntN(8 * valueBytes), 8*valueBytes - 1} {
 			value := slices.Clone(expected)
 			value[bitIndex/8] ^= 1 << (bitIndex % 8)
-			if !correctValue(value, computeChecksum(expected), sha256.Sum256(expected)) || !slices.Equal(value, expected) {
+			if !correctData(value, computeChecksum(expected), wire.Version{Digest: sha256.Sum256(expected)}.MatchesValue) || !slices.Equal(value, expected) {
 				t.Errorf("bit %d of %d bytes is not corrected", bitIndex, valueBytes)
 			}
 		}
@@ -96,7 +96,7 @@ func TestCorrectValueRepairsOneBitAndNeverTwo(t *testing.T) {
 		other := slices.Clone(expected)
 		other[0] ^= 1
 		checksum := computeChecksum(other)
-		if other[0] ^= 2; correctValue(other, checksum, sha256.Sum256(expected)) {
+		if other[0] ^= 2; correctData(other, checksum, wire.Version{Digest: sha256.Sum256(expected)}.MatchesValue) {
 			t.Errorf("a value of %d bytes with two flipped bits is accepted", valueBytes)
 		}
 	}

@@ -55,6 +55,7 @@ func (r *Replica) markAllIncomplete() {
 	defer r.unlockPartitions()
 	for index := range r.partitions {
 		r.partitions[index].markIncomplete()
+		r.partitions[index].acceptor.LoseTerm()
 		r.partitions[index].undecided = nil // An agent takes them for a part of an old disk that is still a source.
 	}
 }
@@ -104,6 +105,7 @@ func (r *Replica) removeCorruptVersion(corrupt recordVersion, cause error) (unus
 	}
 	r.discards.provisional = append(r.discards.provisional, discard)
 	p.removeVersion(corrupt.record, corrupt.storedVersion)
+	p.acceptor.DropFloor()
 	r.options.Logger.Error("discarded a corrupt value; its partition is incomplete until it is repaired",
 		"partition", r.Map().GetPartition(corrupt.record), "error", cause)
 	return unused
@@ -138,7 +140,7 @@ func (r *Replica) retryUnreadableValue() (found bool) {
 	if !found {
 		return false
 	}
-	_, err := r.log.ReadValue(&r.maintenance.valueBuffer, discard.unreadable, discard.Version)
+	_, err := r.log.ReadPayload(&r.maintenance.valueBuffer, discard.unreadable, discard.Version)
 	r.controlMutex.Lock()
 	defer r.controlMutex.Unlock()
 	index := slices.Index(r.discards.provisional, discard)

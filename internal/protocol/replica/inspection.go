@@ -1,6 +1,9 @@
 package replica
 
-import "pickett.example/maskstore/internal/protocol/wire"
+import (
+	"pickett.example/maskstore/internal/protocol/acceptor"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
 
 // recordInspection precedes whatever an inspection reads of p. The caller holds p.mutex.
 func (r *Replica) recordInspection(p *partition) {
@@ -25,11 +28,17 @@ func (r *Replica) reportInspections(p *partition, record wire.RecordID, reply *w
 	if len(versions) != 1 {
 		return
 	}
-	// Later inspections have seen the version, so they cannot keep a client from confirming it.
-	pending := p.pending[record]
-	if index, found := findPending(pending, versions[0]); found && pending[index].isDurable {
-		reply.MissedByNumber = wire.FirstInspectionNumber + pending[index].inspectionCount
-	} else if !p.committed.getVersion(record).version.Less(versions[0]) {
+	version := &versions[0]
+	committed := p.committed.getVersion(record)
+	if acceptor.IsCoveredByCommit(version, &committed.version) {
 		reply.MissedByNumber = 0
+		return
+	}
+	switch held := r.findHeldVersion(p, record, version, &committed); held.holding {
+	case acceptor.HoldingCommitted:
+		reply.MissedByNumber = 0
+	case acceptor.HoldingDurable, acceptor.HoldingReplayed:
+		// Later inspections have seen the version or a higher commit, so they cannot keep a client from confirming it.
+		reply.MissedByNumber = wire.FirstInspectionNumber + held.inspectionCount
 	}
 }

@@ -137,7 +137,7 @@ func (r *Replica) copyValue(entry storage.Entry) (move, bool) {
 		return move{}, false
 	}
 	source := recordVersion{entry.Record, storedVersion{entry.Version, location}}
-	value, err := r.log.ReadValue(&r.maintenance.valueBuffer, location, entry.Version)
+	payload, err := r.log.ReadPayload(&r.maintenance.valueBuffer, location, entry.Version)
 	if err != nil {
 		r.discardCorruptValue(source, err)
 		return move{}, false
@@ -151,7 +151,7 @@ func (r *Replica) copyValue(entry storage.Entry) (move, bool) {
 	if p.committed.getVersion(source.record).version == source.version {
 		kind = storage.KindCommittedValue
 	}
-	return move{source, r.appendEntry(kind, source.record, source.version, value)}, true
+	return move{source, r.appendEntry(kind, source.record, source.version, payload)}, true
 }
 
 func (r *Replica) completeMove(copied move) {
@@ -180,7 +180,7 @@ func (r *Replica) scrubStep(now time.Duration) {
 			stored := m.scrubQueue[0]
 			m.scrubQueue = m.scrubQueue[1:]
 			cost += entryCostBytes + int(stored.location.ValueBytes)
-			if _, err := r.log.ReadValue(&m.valueBuffer, stored.location, stored.version); err != nil {
+			if _, err := r.log.ReadPayload(&m.valueBuffer, stored.location, stored.version); err != nil {
 				r.discardCorruptValue(stored, err)
 			}
 			continue

@@ -120,6 +120,7 @@ func (r *Replica) installMap(next *cluster.Map) error {
 		if _, isUninterrupted := slices.BinarySearch(uninterrupted, uint32(index)); hasMissedRecovery || !p.isMember || !isUninterrupted {
 			p.isMember = isNextMember
 			p.markIncomplete()
+			p.acceptor.LoseTerm()
 			p.undecided = nil
 			entersRecovery = entersRecovery || p.isMember
 		} else if skipsEpoch {
@@ -229,6 +230,7 @@ func (r *Replica) discardCopyAhead(request *wire.Request) wire.Status {
 	}
 	r.bootID.Store(r.options.Random())
 	p.markIncomplete()
+	p.acceptor.DropFloor()
 	p.undecided = nil
 	for _, stored := range p.listVersions() {
 		r.discards.provisional = append(r.discards.provisional, r.newDiscard(p, stored))

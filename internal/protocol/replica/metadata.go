@@ -27,8 +27,12 @@ func (s partitionSet) contains(index int) bool {
 // encodeMetadata takes the map and the revocations as parameters, because
 // a new one must be durable before it is visible. The caller holds controlMutex.
 func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.Revocations) []byte {
+	return r.encodeMetadataWithTerms(clusterMap, revocations, r.listTermReports())
+}
+
+func (r *Replica) encodeMetadataWithTerms(clusterMap *cluster.Map, revocations *cluster.Revocations, terms []wire.TermReport) []byte {
 	state := metadata{
-		FormatVersion:     metadataFormatVersion,
+		FormatVersion:     formatWithoutBallots,
 		ServerID:          r.options.ServerID,
 		SignedMap:         clusterMap.Signed(),
 		SignedRevocations: revocations.Signed(),
@@ -37,6 +41,10 @@ func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.R
 		RecoveryBoundary:  encodeBoundary(r.recoveryBoundary),
 		Discarded:         convertSlice(r.discards.final, encodeDiscard),
 		DiscardedTails:    convertSlice(r.discards.finalTails, encodeTail),
+	}
+	if clusterMap.UsesBallots() {
+		state.FormatVersion = metadataFormatVersion
+		state.Terms = encodeTerms(terms)
 	}
 	awaitsTail := false
 	for index := range r.partitions {
@@ -88,10 +96,15 @@ func (r *Replica) saveMetadata(clusterMap *cluster.Map, revocations *cluster.Rev
 // saveOrDeferMetadata is saveMetadata for a change that a repair agent or a recovery repeats after a restart.
 // On a full disk it leaves the change to saveDeferredMetadata, so that reads continue.
 func (r *Replica) saveOrDeferMetadata(clusterMap *cluster.Map, revocations *cluster.Revocations) error {
+	return r.saveOrDeferEncoded(r.encodeMetadata(clusterMap, revocations), revocations)
+}
+
+// saveOrDeferEncoded is saveOrDeferMetadata for encoded metadata that has revocations.
+func (r *Replica) saveOrDeferEncoded(encoded []byte, revocations *cluster.Revocations) error {
 	if err := r.Err(); err != nil {
 		return err
 	}
-	err := r.log.SaveMetadata(r.encodeMetadata(clusterMap, revocations))
+	err := r.log.SaveMetadata(encoded)
 	r.isMetadataDeferred = errors.Is(err, storage.ErrDiskFull)
 	if r.isMetadataDeferred {
 		return nil

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
@@ -11,7 +14,11 @@ import (
 // This file defines the stored form of the metadata. Its JSON keys are frozen, and its structs contain no working
 // struct, so that a change elsewhere cannot alter the format. A new key needs a new metadataFormatVersion.
 
-const metadataFormatVersion = 2
+const (
+	metadataFormatVersion = 3
+	// formatWithoutBallots is written until a map activates ballots, so that a server can return to the previous release.
+	formatWithoutBallots = 2
+)
 
 // metadata is the durable state besides the records. The log replaces it atomically.
 type metadata struct {
@@ -40,6 +47,8 @@ type metadata struct {
 	BeforeRepair storedPosition `json:"BeforeRepair,omitzero"`
 	// RecoveryBoundary is zero until the directory has installed the map of a recovery.
 	RecoveryBoundary storedBoundary `json:"RecoveryBoundary,omitzero"`
+	// Terms is in format 3, which a directory has from its first map with ballots on.
+	Terms storedTerms `json:"Terms,omitzero"`
 }
 
 func decodeMetadata(encoded []byte, serverID string) (metadata, error) {
@@ -62,11 +71,19 @@ type undecidedRecord struct {
 	State  wire.State `json:"State"`
 }
 
-// storedLocation converts to and from storage.Location.
+// storedLocation is a point in the log.
 type storedLocation struct {
 	Segment    uint32 `json:"Segment"`
 	Offset     uint32 `json:"Offset"`
 	ValueBytes uint32 `json:"ValueBytes"`
+}
+
+func encodeLocation(l storage.Location) storedLocation {
+	return storedLocation{l.Segment, l.Offset, l.ValueBytes}
+}
+
+func decodeLocation(l storedLocation) storage.Location {
+	return storage.Location{Segment: l.Segment, Offset: l.Offset, ValueBytes: l.ValueBytes}
 }
 
 // storedPosition converts to and from wire.LogPosition.
@@ -77,7 +94,7 @@ type storedPosition struct {
 	Length      uint32 `json:"Length"`
 }
 
-// metadataVersion converts to and from wire.Version.
+// metadataVersion is the stored form of a wire.Version.
 type metadataVersion struct {
 	Counter  uint64      `json:"Counter"`
 	UnixNano int64       `json:"UnixNano"`
@@ -85,6 +102,26 @@ type metadataVersion struct {
 	Digest   [32]byte    `json:"Digest"`
 	Origin   uint64      `json:"Origin"`
 	Ballot   wire.Ballot `json:"Ballot"`
+
+	// Format 3 adds the remaining fields.
+	Term        uint64   `json:"Term,omitempty"`
+	Round       uint64   `json:"Round,omitempty"`
+	Nonce       uint64   `json:"Nonce,omitempty"`
+	TableDigest [16]byte `json:"TableDigest,omitzero"`
+}
+
+func encodeVersion(v wire.Version) metadataVersion {
+	return metadataVersion{
+		Counter: v.Counter, UnixNano: v.UnixNano, Sequence: v.Sequence, Digest: v.Digest, Origin: v.Origin, Ballot: v.Ballot,
+		Term: v.RecordBallot.Term, Round: v.RecordBallot.Round, Nonce: v.RecordBallot.Nonce, TableDigest: v.TableDigest,
+	}
+}
+
+func decodeVersion(v metadataVersion) wire.Version {
+	return wire.Version{
+		Counter: v.Counter, UnixNano: v.UnixNano, Sequence: v.Sequence, Digest: v.Digest, Origin: v.Origin, Ballot: v.Ballot,
+		RecordBallot: wire.RecordBallot{Term: v.Term, Round: v.Round, Nonce: v.Nonce}, TableDigest: v.TableDigest,
+	}
 }
 
 type storedDiscard struct {
@@ -95,11 +132,11 @@ type storedDiscard struct {
 }
 
 func encodeDiscard(d discardedVersion) storedDiscard {
-	return storedDiscard{d.Record, metadataVersion(d.Version), d.WasCommitted, storedLocation(d.End)}
+	return storedDiscard{d.Record, encodeVersion(d.Version), d.WasCommitted, encodeLocation(d.End)}
 }
 
 func decodeDiscard(d storedDiscard) discardedVersion {
-	return discardedVersion{d.Record, wire.Version(d.Version), d.WasCommitted, storage.Location(d.End)}
+	return discardedVersion{d.Record, decodeVersion(d.Version), d.WasCommitted, decodeLocation(d.End)}
 }
 
 type storedTail struct {
@@ -109,11 +146,11 @@ type storedTail struct {
 }
 
 func encodeTail(t discardedTail) storedTail {
-	return storedTail{storedLocation(t.Start), t.Partitions, t.Exempt}
+	return storedTail{encodeLocation(t.Start), t.Partitions, t.Exempt}
 }
 
 func decodeTail(t storedTail) discardedTail {
-	return discardedTail{storage.Location(t.Start), t.Partitions, t.Exempt}
+	return discardedTail{decodeLocation(t.Start), t.Partitions, t.Exempt}
 }
 
 type storedBoundary struct {
@@ -123,11 +160,48 @@ type storedBoundary struct {
 }
 
 func encodeBoundary(b recoveryBoundary) storedBoundary {
-	return storedBoundary{b.Epoch, storedLocation(b.End), b.Fingerprints}
+	return storedBoundary{b.Epoch, encodeLocation(b.End), b.Fingerprints}
 }
 
 func decodeBoundary(b storedBoundary) recoveryBoundary {
-	return recoveryBoundary{b.Epoch, storage.Location(b.End), b.Fingerprints}
+	return recoveryBoundary{b.Epoch, decodeLocation(b.End), b.Fingerprints}
+}
+
+type storedTerms struct {
+	// Runs covers all partitions in order. Each run is two unsigned varints: a partition count and their term.
+	Runs []byte `json:"Runs"`
+	// Kept has one bit for each partition, set unless its state is wire.TermLost.
+	Kept partitionSet `json:"Kept"`
+}
+
+func encodeTerms(reports []wire.TermReport) storedTerms {
+	stored := storedTerms{Kept: newPartitionSet(len(reports))}
+	runLength := uint64(0)
+	for index, report := range reports {
+		if report.State != wire.TermLost {
+			stored.Kept.add(index)
+		}
+		runLength++
+		if index == len(reports)-1 || reports[index+1].Term != report.Term {
+			stored.Runs = binary.AppendUvarint(binary.AppendUvarint(stored.Runs, runLength), report.Term)
+			runLength = 0
+		}
+	}
+	return stored
+}
+
+// decodeTerms returns the term of each partition, or 0 if s has none.
+func (s storedTerms) decodeTerms(partitionCount int) ([]uint64, error) {
+	terms := make([]uint64, 0, partitionCount)
+	for reader := bytes.NewReader(s.Runs); reader.Len() > 0; {
+		runLength, lengthErr := binary.ReadUvarint(reader)
+		term, termErr := binary.ReadUvarint(reader)
+		if lengthErr != nil || termErr != nil || runLength > uint64(partitionCount-len(terms)) {
+			return nil, fmt.Errorf("decode metadata: the run of terms at partition %d is invalid", len(terms))
+		}
+		terms = append(terms, slices.Repeat([]uint64{term}, int(runLength))...)
+	}
+	return terms[:partitionCount], nil
 }
 
 func convertSlice[From, To any](elements []From, convert func(From) To) (converted []To) {

@@ -60,7 +60,7 @@ func TestReadDoesNotAllocate(t *testing.T) {
 	f, w := startFixture(t, newOptions(t)), newWrite(0, 1)
 	f.storeAndCommit(w)
 	request, s := wire.Request{Kind: wire.KindRead, Map: f.Map().ID(), Record: w.record, ValueChoice: wire.ValueHighest}, new(scratch)
-	requireEqual(t, "allocations", testing.AllocsPerRun(100, func() { f.handleLookup(0, pki.RoleClient, &request, nil, s) }), 0)
+	requireEqual(t, "allocations", testing.AllocsPerRun(100, func() { f.handleLookup(0, pki.RoleClient, &request, nil, turnGranted, s) }), 0)
 	requireEqual(t, "value", s.reply.Value, w.value)
 }
 

@@ -47,7 +47,7 @@ func (r *Replica) handleRepairRequest(now time.Duration, role pki.Role, request 
 	case request.Kind == wire.KindList && len(control.Partitions) == 1 && control.Limit > 0:
 		p := &r.partitions[control.Partitions[0]]
 		reply.State, reply.Control = p.state, &wire.ControlReply{BootID: r.bootID.Load(), HasReadErrors: r.hasReadErrors(control.Partitions[0])}
-		reply.Control.Entries, reply.Control.More = p.listRecords(
+		reply.Control.Entries, reply.Control.More = p.listRecords(r.getReaderView(),
 			request.Record, control.SkippedBuckets, int(min(control.Limit, wire.MaxListEntryCount)), min(r.options.MaxPendingCount, wire.MaxListPendingCount))
 	default:
 		return wire.StatusInvalid
@@ -88,7 +88,7 @@ func (p *partition) summarizeBuckets() []wire.Summary {
 
 // listRecords returns up to limit records with up to pendingLimit pending versions each, starting at first.
 // The caller holds controlMutex.
-func (p *partition) listRecords(first wire.RecordID, skipped wire.BucketSet, limit, pendingLimit int) (entries []wire.ListEntry, more bool) {
+func (p *partition) listRecords(v view, first wire.RecordID, skipped wire.BucketSet, limit, pendingLimit int) (entries []wire.ListEntry, more bool) {
 	p.mutex.Lock()
 	records := p.committed.listRecords()
 	p.mutex.Unlock()
@@ -109,7 +109,7 @@ func (p *partition) listRecords(first wire.RecordID, skipped wire.BucketSet, lim
 		if versionCount += len(entry.Pending); len(entries) == limit || versionCount > wire.MaxListPendingCount {
 			return entries, true
 		}
-		entry.Marked = selectMarkedVersions(p.pending[record], entry.Pending)
+		entry.Marked = v.selectMarkedVersions(p.pending[record], entry.Pending)
 		entries = append(entries, entry)
 	}
 	return entries, false
@@ -151,6 +151,7 @@ func (r *Replica) activatePartitions(control *wire.ControlRequest) wire.Status {
 			p.mutex.Lock()
 			p.state, p.undecided, p.isOnlyUnreadable = wire.StateActive, undecided, false
 			p.hadReadErrors, p.isReturned = false, false
+			r.confirmFirstTerm(p)
 			p.mutex.Unlock()
 		}
 	}

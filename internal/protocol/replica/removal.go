@@ -39,7 +39,7 @@ func (r *Replica) markVersions(now time.Duration, p *partition, request *wire.Re
 	r.markCount++
 	pending := p.pending[request.Record]
 	for _, version := range request.Versions {
-		if index, found := findPending(pending, version); found && pending[index].isDurable && !r.mayBeInTransit(now, &pending[index]) {
+		if index, found := findPending(pending, version); found && pending[index].isDurable() && !r.mayBeInTransit(now, &pending[index]) {
 			if markNumber = r.markCount; pending[index].markNumber == 0 {
 				pending[index].markNumber = markNumber
 			}
@@ -68,36 +68,11 @@ func (r *Replica) removeMarkedVersions(p *partition, request *wire.Request) wire
 			return wire.StatusStorageError
 		}
 		removed := pending[index].storedVersion
-		r.appendEntry(storage.KindRemoval, request.Record, version, nil)
+		r.appendEntry(storage.KindRemoval, request.Record, version, storage.Payload{})
 		p.removeVersion(request.Record, removed)
 		r.log.Release(removed.location)
 	}
 	return wire.StatusOK
-}
-
-func isMarked(pending []pendingVersion, version wire.Version) bool {
-	index, found := findPending(pending, version)
-	return found && pending[index].markNumber != 0
-}
-
-// findMarks returns the indexes of the marked ones of versions.
-func findMarks(pending []pendingVersion, versions []wire.Version) (marked wire.MarkSet) {
-	for index, version := range versions {
-		if isMarked(pending, version) {
-			marked.Add(index)
-		}
-	}
-	return marked
-}
-
-// selectMarkedVersions returns the marked ones of versions.
-func selectMarkedVersions(pending []pendingVersion, versions []wire.Version) (marked []wire.Version) {
-	for _, version := range versions {
-		if isMarked(pending, version) {
-			marked = append(marked, version)
-		}
-	}
-	return marked
 }
 
 // copyRemoval appends a removal entry again, unless its version is superseded or has been stored again:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"pickett.example/maskstore/internal/protocol/acceptor"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 )
@@ -101,7 +102,7 @@ func (r *Replica) replayEntry(entry storage.Entry, pending []pendingVersion) []p
 	}
 	switch entry.Kind {
 	case storage.KindValue:
-		pending = slices.Insert(pending, index, pendingVersion{storedVersion: stored, isDurable: true})
+		pending = slices.Insert(pending, index, pendingVersion{storedVersion: stored, holding: acceptor.HoldingReplayed})
 	case storage.KindRemoval:
 		if r.log.Release(stored.location); len(pending) == 0 && committed.version.IsZero() {
 			p.committed.removeRecord(record)
@@ -149,6 +150,9 @@ func (r *Replica) verifyIndex(damage storage.Damage) {
 		if lacksValue := p.buildSummary(); lacksValue && !awaitsTail || damage.Loss != nil {
 			p.markIncomplete()
 		}
+		if damage.Loss != nil { // The manifest may be an old copy too.
+			p.acceptor.LoseTerm()
+		}
 		if awaitsTail {
 			p.markUnreadable()
 		}
@@ -159,7 +163,7 @@ func (r *Replica) verifyIndex(damage storage.Damage) {
 			p.state, p.isOnlyUnreadable = wire.StateRecovering, false // unless one of its values fails again
 		}
 		for _, stored := range p.listVersions() {
-			_, err := r.log.ReadValue(&buffer, stored.location, stored.version)
+			_, err := r.log.ReadPayload(&buffer, stored.location, stored.version)
 			if stored.location.IsZero() && awaitsTail {
 				err = storage.ErrUnreadable // The value may be among the unreadable entries.
 			}

@@ -4,17 +4,28 @@ import (
 	"sync"
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/acceptor"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 )
 
 // retainedOverheadBytes is the memory that one retained version takes besides its value.
-const retainedOverheadBytes = 320
+const retainedOverheadBytes = 448
 
-// heldVersion is a version whose value is on disk or, if its location is zero, in value.
+// heldVersion is a version whose value is on disk or, if its location is zero, in payload.
 type heldVersion struct {
 	storedVersion
-	value []byte // immutable
+	payload         storage.Payload // immutable
+	holding         acceptor.Holding
+	inspectionCount uint64 // see pendingVersion
+}
+
+func (h *heldVersion) getValueBytes() int {
+	return max(int(h.location.ValueBytes), len(h.payload.Value))
+}
+
+func (h *heldVersion) getTableBytes() int {
+	return max(int(h.location.TableBytes), len(h.payload.Table))
 }
 
 type retentionKey struct {
@@ -42,9 +53,13 @@ type retention struct {
 }
 
 type retainedValue struct {
-	location storage.Location
-	value    []byte
+	location        storage.Location
+	payload         storage.Payload
+	holding         acceptor.Holding
+	inspectionCount uint64
 }
+
+func (v *retainedValue) getMemoryBytes() int { return len(v.payload.Value) + len(v.payload.Table) }
 
 func (t *retention) addVersion(now time.Duration, record wire.RecordID, held heldVersion) {
 	key := retentionKey{record, held.version}
@@ -54,9 +69,10 @@ func (t *retention) addVersion(now time.Duration, record wire.RecordID, held hel
 		t.versions = map[retentionKey]retainedValue{}
 	}
 	t.dropVersion(key)
-	t.versions[key] = retainedValue{held.location, held.value}
+	retained := retainedValue{held.location, held.payload, held.holding, held.inspectionCount}
+	t.versions[key] = retained
 	t.deadlines = append(t.deadlines, retentionDeadline{key, now + t.duration})
-	t.usedBytes += retainedOverheadBytes + len(held.value)
+	t.usedBytes += retainedOverheadBytes + retained.getMemoryBytes()
 	t.diskBytes += held.location.GetCost()
 	for t.usedBytes > t.maxBytes {
 		t.dropOldest()
@@ -71,7 +87,18 @@ func (t *retention) findVersion(record wire.RecordID, version wire.Version) held
 	if !found {
 		return heldVersion{}
 	}
-	return heldVersion{storedVersion{version, retained.location}, retained.value}
+	return heldVersion{storedVersion{version, retained.location}, retained.payload, retained.holding, retained.inspectionCount}
+}
+
+// markCommitted records a Commit of version, if that is retained.
+func (t *retention) markCommitted(record wire.RecordID, version wire.Version) {
+	key := retentionKey{record, version}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if retained, found := t.versions[key]; found {
+		retained.holding = acceptor.HoldingCommitted
+		t.versions[key] = retained
+	}
 }
 
 // removeVersion drops stored if it is retained at that location.
@@ -111,7 +138,7 @@ func (t *retention) dropVersion(key retentionKey) {
 		return
 	}
 	delete(t.versions, key)
-	t.usedBytes -= len(retained.value)
+	t.usedBytes -= retained.getMemoryBytes()
 	t.diskBytes -= retained.location.GetCost()
 	t.log.Release(retained.location)
 }

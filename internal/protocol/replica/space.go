@@ -17,17 +17,18 @@ func (r *Replica) admitValue(p *partition, role pki.Role, request *wire.Request)
 	if isWriteBack(role, request) && !isProposal {
 		priority = storage.PriorityRepair
 	}
+	replaced := p.committed.getVersion(request.Record).location
 	getValueBytes := func(id wire.RecordID) int { return int(p.committed.getVersion(id).location.ValueBytes) }
 	// A tombstone is encrypted, so a server can tell it only by its size.
-	switch replacedBytes := getValueBytes(request.Record); {
-	case 2*len(request.Value) < replacedBytes:
+	switch replacedBytes := int(replaced.ValueBytes); {
+	case int64(request.GetPayloadBytes()) <= getMaxDeletionBytes(replaced):
 		priority = storage.PriorityDeletion
 	case conditional.IsAuxiliary(request.Version) &&
 		2*(len(request.Value)-replacedBytes) < getValueBytes(conditional.GetRecordID(request.Record, request.Version)):
 		// The promise of any conditional write passes this test, so it must not use up the reserve of blind deletions.
 		priority = storage.PriorityPromise
 	}
-	switch err := r.log.CheckSpace(len(request.Value), priority); {
+	switch err := r.log.CheckSpace(request.GetPayloadBytes(), priority); {
 	case errors.Is(err, storage.ErrDiskFull):
 		return wire.StatusStorageError
 	case err != nil:
@@ -38,14 +39,20 @@ func (r *Replica) admitValue(p *partition, role pki.Role, request *wire.Request)
 	return wire.StatusOK
 }
 
+// getMaxDeletionBytes returns the largest payload that counts as a deletion of replaced, or -1.
+// A deletion keeps the request table, and has under half of the value.
+func getMaxDeletionBytes(replaced storage.Location) int64 {
+	return (int64(replaced.ValueBytes)+1)/2 - 1 + int64(replaced.TableBytes)
+}
+
 // getRefusedValueBytes returns wire.Reply.RefusedValueBytes, by the rules of admitValue for a blind write. The caller holds p.mutex.
 func (r *Replica) getRefusedValueBytes(p *partition, record wire.RecordID) uint32 {
 	maxBytes := r.log.GetMaxValueBytes(storage.PriorityWrite)
-	if maxBytes >= wire.MaxStoredBytes {
+	if maxBytes >= wire.MaxStoredBytes+wire.MaxTableBytes {
 		return 0
 	}
-	replacedBytes := int64(p.committed.getVersion(record).location.ValueBytes)
-	maxDeletionBytes := min((replacedBytes-1)/2, r.log.GetMaxValueBytes(storage.PriorityDeletion))
+	replaced := p.committed.getVersion(record).location
+	maxDeletionBytes := min(getMaxDeletionBytes(replaced), r.log.GetMaxValueBytes(storage.PriorityDeletion))
 	return uint32(max(maxBytes, maxDeletionBytes, 0) + 1)
 }
 

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"time"
+
+	"pickett.example/maskstore/internal/pki"
+	"pickett.example/maskstore/internal/protocol/acceptor"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file executes Query and Prepare under a map with ballots.
+
+// turn is the queue's decision about a Query or a Prepare. It affects only speed.
+type turn uint8
+
+const (
+	turnGranted  turn = iota
+	turnDeclined      // the reply has StatusDeclined, and promises nothing
+)
+
+// answerWriter executes a Query or Prepare that the queue has held, and sends its reply. The caller holds no lock.
+func (r *Replica) answerWriter(now time.Duration, role pki.Role, request *wire.Request, responder Responder, decision turn) {
+	s := scratchPool.Get().(*scratch)
+	defer scratchPool.Put(s)
+	r.sendReply(responder, &s.reply, r.handleLookup(now, role, request, responder, decision, s))
+}
+
+// makePromise fills in reply, except for the payload, and returns the version whose payload request selects.
+// The promise and the page describe one instant, because the caller holds p.mutex.
+func (r *Replica) makePromise(p *partition, role pki.Role, request *wire.Request, decision turn, reply *wire.Reply) (selected storedVersion, status wire.Status) {
+	if !p.acceptor.HasFloor() {
+		return selected, wire.StatusNoFloor
+	}
+	// settle writes a suspended record without a Prepare, so no agent may start a ballot meanwhile.
+	if _, isSuspended := r.Map().Recovery.FindSuspension(request.Record); isSuspended && role == pki.RoleRepair {
+		return selected, wire.StatusRecovering
+	}
+	committed := p.committed.getVersion(request.Record)
+	pending := p.pending[request.Record]
+	record := acceptor.Record{ID: request.Record, CommittedBallot: committed.version.RecordBallot}
+	highestCounter, hasTable := surveyVersions(&committed.version, pending)
+	isShared := request.Kind == wire.KindQuery && !hasTable && decision == turnGranted
+	switch {
+	case decision == turnDeclined:
+		reply.Promise = p.acceptor.GetPromiseInTerm(record)
+		status = wire.StatusDeclined
+	case isShared:
+		reply.Promise, status = p.acceptor.PromiseShared(record, request.Minimum)
+	case !request.Cursor.IsZero():
+		reply.Promise = p.acceptor.GetPromise(record)
+	default:
+		reply.Promise, status = p.acceptor.PromiseExclusive(record, request.Minimum)
+	}
+	reply.Counter = highestCounter
+	reply.PendingCount = uint32(len(pending))
+	reply.RefusedValueBytes = r.getRefusedValueBytes(p, request.Record)
+	if isShared {
+		return selected, status
+	}
+	reply.HasPage = request.Kind == wire.KindQuery
+	return fillPage(reply, request, committed, pending, viewOfWriter), status
+}
+
+// surveyVersions includes the pending versions that await fsync, because the server will acknowledge them.
+func surveyVersions(committed *wire.Version, pending []pendingVersion) (highestCounter uint64, hasTable bool) {
+	highestCounter = committed.Counter
+	hasTable = committed.HasTable()
+	for index := range pending {
+		highestCounter = max(highestCounter, pending[index].version.Counter)
+		hasTable = hasTable || pending[index].location.TableBytes > 0
+	}
+	return highestCounter, hasTable
+}
