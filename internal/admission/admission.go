@@ -117,8 +117,9 @@ func (c *Controller) restrainRequest(now time.Duration, i *isolator, kind wire.K
 	default:
 		decision.IsRefused = decision.IsRefused || i.limiter.checkRefusal(now)
 	}
-	// A write starts with a Query, so delaying that slows writers before they send their values.
-	if delay := time.Duration(i.delay.getLevel(now) * float64(maxQueryDelay)); kind == wire.KindQuery && delay >= minQueryDelay && i.isQueryRateHigh(now) {
+	// Delaying the first request of a write slows writers before they send their values.
+	delay := time.Duration(i.delay.getLevel(now) * float64(maxQueryDelay))
+	if kind.StartsWrite() && delay >= minQueryDelay && i.isQueryRateHigh(now) {
 		decision.Delay = max(decision.Delay, delay)
 	}
 }

@@ -99,8 +99,8 @@ func (p *Peer) SendValue(request *wire.Request, handler ReplyHandler, tag uint64
 		return ErrTimeout
 	}
 	largeBytes := 0
-	if len(request.Value) > MaxSmallBytes {
-		largeBytes = len(request.Value)
+	if request.GetPayloadBytes() > MaxSmallBytes {
+		largeBytes = request.GetPayloadBytes()
 	} else if request.Control != nil && len(request.Control.SignedRevocations) > MaxSmallBytes {
 		largeBytes = len(request.Control.SignedRevocations)
 	}

@@ -65,6 +65,9 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	send(gauge, "undecided_records", "Records on which the server abstains.", uint64(status.UndecidedCount), nil)
 	send(gauge, "storage_failed", "1 while the storage is unusable after an error, or a sync has run for 5 s.", storageFailed, nil)
 	send(gauge, "disk_full", "1 while the server refuses new data for lack of disk space.", diskFull, nil)
+	send(gauge, "floorless_partitions", "Partitions that refuse writes until a repair agent sets their floor.",
+		uint64(current.CountFloorlessPartitions()), nil)
+	send(gauge, "promises", "Promises held in memory.", uint64(current.PromiseCount()), nil)
 	send(gauge, "map_epoch", "Epoch of the server's cluster map.", current.Map().Epoch, nil)
 
 	for result, count := range map[string]uint64{

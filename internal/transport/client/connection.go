@@ -65,7 +65,7 @@ func (s *connection) send(request *wire.Request, attempt rpc.Attempt) error {
 	if err == nil && request.Kind.IsRecordRequest() {
 		r.client.tlsRequestCount.Add(1)
 	}
-	if len(request.Value) > r.client.getValueLimit(attempt.QueuedAt) {
+	if request.GetPayloadBytes() > r.client.getValueLimit(attempt.QueuedAt) {
 		r.demand.Store(busyDemand)
 	}
 	return err

@@ -15,7 +15,7 @@ const (
 	maxTransmissionCount = 8
 	// followUpTime is how long a message with a Window accepts follow-ups after its reply.
 	// The Peer applies the exact limit, so this only needs to exceed it.
-	followUpTime = 4 * wire.MaxWindow
+	followUpTime = wire.MaxWriteBackWindow + wire.MaxWindow
 	// lateReplyTime is how long an expired message accepts replies. Their round trips are what reveals a long queue.
 	lateReplyTime = 5 * time.Second
 )
@@ -84,7 +84,7 @@ func (r *route) sendMessageLocked(now time.Duration, request *wire.Request, atte
 	m := r.newMessageLocked(now)
 	m.isBehindValues = r.client.backlog.getByteCount() > smallMessageBytes
 	m.isFirstOfBatch = request.Kind != wire.KindCommit && r.countRequestLocked(now)
-	m.payload = wire.AppendRequest(make([]byte, 0, typicalFrameBytes+len(request.Value)), &numbered)
+	m.payload = wire.AppendRequest(make([]byte, 0, typicalFrameBytes+request.GetPayloadBytes()), &numbered)
 	m.attempt, m.kind, m.record, m.expiresAt = attempt, request.Kind, request.Record, now+numbered.Deadline
 	m.replyBytes, m.hasFollowUps, m.isWaiting = request.GetReplyLimit(), request.Window > 0, true
 	m.sizeLimit = m.getSizeLimit(now)

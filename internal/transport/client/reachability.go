@@ -71,7 +71,7 @@ func (r *route) checkReachabilityLocked(now time.Duration, hasReplies bool) {
 // That applies only to writes, because a repeated read adds a value to the queue that may have dropped its reply.
 func (r *route) mayHaveLostDatagramsLocked(now time.Duration) bool {
 	hasWrite := slices.ContainsFunc(r.messages, func(m *message) bool {
-		return m.isWaiting && (m.kind == wire.KindQuery || m.kind == wire.KindStore)
+		return m.isWaiting && (m.kind.StartsWrite() || m.kind == wire.KindStore)
 	})
 	return hasWrite && r.repeatCount >= maxRepeatCount && r.extraProbeCount < maxExtraProbeCount && !r.isRejected &&
 		r.lastReplyAt != 0 && now-r.lastReplyAt < recheckInterval && now >= r.congestedUntil

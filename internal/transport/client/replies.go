@@ -25,7 +25,7 @@ func (c *Client) HandleDatagram(data []byte, _ udp.Path) {
 	}
 	m, payload, transmission := c.openReply(&packet)
 	err := control.VisitFrames(payload, func(body []byte) error { return c.handleFrame(m, transmission, body) })
-	c.reply.Value, c.reply.Control = nil, nil
+	c.reply.Value, c.reply.Table, c.reply.Control = nil, nil, nil
 	if err != nil {
 		c.lock()
 		defer c.unlock()

@@ -149,7 +149,7 @@ func (r *route) holdLocked(now time.Duration, held heldRequest) error {
 		return errTooManyHeldBytes
 	}
 	held.request = held.request.Clone()
-	r.held, r.heldBytes = append(r.held, held), r.heldBytes+len(held.request.Value)
+	r.held, r.heldBytes = append(r.held, held), r.heldBytes+held.request.GetPayloadBytes()
 	return nil
 }
 
@@ -184,7 +184,7 @@ func (r *route) placeAgainLocked(now time.Duration, requests ...heldRequest) {
 }
 
 func (r *route) canUseDatagramLocked(now time.Duration, request *wire.Request) bool {
-	byteCount := len(request.Value)
+	byteCount := request.GetPayloadBytes()
 	if request.Kind == wire.KindExchange {
 		byteCount = len(wire.AppendRequest(nil, request))
 	}
@@ -248,7 +248,7 @@ func (r *route) handleTickLocked(now time.Duration) {
 	r.expireProbeLocked(now)
 	r.retireIfIdleLocked(now)
 	for len(r.held) > 0 && now >= r.held[0].attempt.Deadline { // The Peer reports the timeout.
-		r.heldBytes -= len(r.held[0].request.Value)
+		r.heldBytes -= r.held[0].request.GetPayloadBytes()
 		r.held[0], r.held = heldRequest{}, r.held[1:]
 	}
 	if len(r.messages) > 0 || len(r.held) > 0 {

@@ -32,10 +32,10 @@ type datagramResponder struct {
 func (r *datagramResponder) Respond(reply *wire.Reply) {
 	if reply.Status == wire.StatusOverloaded {
 		r.server.Counters.OverloadedCount.Add(1)
-	} else if reply.Kind == wire.KindStore {
+	} else if reply.Kind == wire.KindStore && reply.Status != wire.StatusPreempted {
 		r.server.recordStoreTime(r.server.clock.Now() - r.receivedAt)
 	}
-	minBytes := len(reply.Value) // A reply that is far too large is not even encoded.
+	minBytes := len(reply.Value) + len(reply.Table) // A reply that is far too large is not even encoded.
 	if reply.Control != nil {
 		minBytes += len(reply.Control.SignedMap) + len(reply.Control.SignedRevocations)
 	}

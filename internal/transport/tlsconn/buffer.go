@@ -49,7 +49,7 @@ func getReadBuffers() *readBuffers { return readBuffersPool.Get().(*readBuffers)
 
 func putReadBuffers(buffers *readBuffers) {
 	// The decoded messages may refer to a large frame.
-	buffers.Request.Value, buffers.Request.Control = nil, nil
-	buffers.Reply.Value, buffers.Reply.Control = nil, nil
+	buffers.Request = wire.Request{Versions: buffers.Request.Versions}
+	buffers.Reply = wire.Reply{Versions: buffers.Reply.Versions}
 	readBuffersPool.Put(buffers)
 }
