@@ -36,6 +36,7 @@ func (m *Map) NewRevertingSuccessor(forks []*Map) Map {
 	}
 	next.ForkedMemberships = nil
 	for _, forked := range append([]*Map{m}, forks...) {
+		next.BallotEpoch = max(next.BallotEpoch, forked.BallotEpoch)
 		next.Recovery.mergeFork(&forked.Recovery)
 		for _, servers := range append([][]Server{forked.Servers}, forked.ForkedMemberships...) {
 			isSame := func(other []Server) bool { return slices.Equal(other, servers) }

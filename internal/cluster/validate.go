@@ -95,6 +95,15 @@ func (m *Map) CheckSuccessor(next *Map) error {
 		return fmt.Errorf("map of epoch %d has activation ID %q, expected %q: the cluster was activated twice, and the two share no record",
 			next.Epoch, next.ActivationID, m.ActivationID)
 	}
+	return m.CheckKeepsBallots(next)
+}
+
+// CheckKeepsBallots returns an error if next is a later map that would end the use of ballots, and so break every promise.
+func (m *Map) CheckKeepsBallots(next *Map) error {
+	if m.UsesBallots() && !next.UsesBallots() && next.Epoch > m.Epoch {
+		return fmt.Errorf("map of epoch %d lacks the upgrade of epoch %d: an old copy of the administrator's directory has signed it",
+			next.Epoch, m.BallotEpoch)
+	}
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 
 // Report is what an agent knows about misbehaving servers and undecided records.
 type Report struct {
+	Release   string                    `json:"release,omitempty"` // of the agent
 	Suspects  []detection.Suspect       `json:"suspects"`
 	Lagging   []detection.LaggingServer `json:"lagging"`
 	Undecided []UndecidedRecord         `json:"undecided"`

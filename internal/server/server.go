@@ -187,7 +187,7 @@ func (s *server) checkConnections() {
 	}
 }
 
-// checkReplica returns nil only if every partition is active.
+// checkReplica returns nil only if every partition is active and accepts writes.
 func (s *server) checkReplica() error {
 	current := s.replica.Load()
 	if err := current.Err(); err != nil {
@@ -198,6 +198,9 @@ func (s *server) checkReplica() error {
 	}
 	if status := current.Status(); status.RecoveringCount+status.IncompleteCount > 0 {
 		return fmt.Errorf("%d partitions are recovering and %d are incomplete; a repair agent activates them", status.RecoveringCount, status.IncompleteCount)
+	}
+	if count := current.CountFloorlessPartitions(); count > 0 {
+		return fmt.Errorf("%d partitions answer only reads; a repair agent sets their floors once it reaches a write quorum", count)
 	}
 	return nil
 }

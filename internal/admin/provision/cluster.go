@@ -51,6 +51,7 @@ type Spec struct {
 	GroupSize      int // zero means the result of SelectGroupSize
 	PartitionCount int // zero means cluster.DefaultPartitionCount
 
+	UsesBallots        bool // from the first epoch on, so that no program of release 0.4.0 can use the cluster
 	AllowsUnlistedSite bool // for the repair agents; see Issuer
 
 	GatewayListen        string // empty means DefaultGatewayListen
@@ -133,6 +134,10 @@ func newClusterIssuer(directory string, spec Spec, secrets *envelope.Secrets) (*
 	if err != nil {
 		return nil, err
 	}
+	var ballotEpoch uint64
+	if spec.UsesBallots {
+		ballotEpoch = 1
+	}
 	m, err := cluster.SignMap(cluster.Map{
 		ClusterID:      authority.ClusterID(),
 		Faults:         spec.Faults,
@@ -140,6 +145,7 @@ func newClusterIssuer(directory string, spec Spec, secrets *envelope.Secrets) (*
 		PartitionCount: cmp.Or(spec.PartitionCount, cluster.DefaultPartitionCount),
 		RecordIDCheck:  keyring.RecordIDCheck(),
 		ValueKeyID:     secrets.ActiveValueKey[:],
+		BallotEpoch:    ballotEpoch,
 		Servers:        inventory.GetServers(spec.Servers),
 	}, authority.Key())
 	if err != nil {

@@ -67,6 +67,7 @@ func collectOnce(ctx context.Context, options Options, clusterMap *cluster.Map) 
 	accused := repair.Report{Suspects: findAccusedServers(servers, clusterMap.Faults)}
 	report := newReport(clusterMap, servers, mergeFindings(append(findings, accused)))
 	for index, found := range findings {
+		agents[index].Release = found.Release
 		agents[index].MissedServers = slices.DeleteFunc(found.Unreachable, func(id string) bool {
 			serverIndex, isMember := clusterMap.FindServer(id)
 			return !isMember || servers[serverIndex].State == StateUnreachable
@@ -85,6 +86,7 @@ func newReport(clusterMap *cluster.Map, servers []Server, findings repair.Report
 		Faults:             clusterMap.Faults,
 		GroupSize:          clusterMap.GroupSize,
 		WriteQuorum:        clusterMap.Thresholds().WriteQuorum,
+		BallotEpoch:        clusterMap.BallotEpoch,
 		MembershipChanging: len(clusterMap.PreviousServers) > 0,
 		Forked:             clusterMap.IsSuspended() || slices.ContainsFunc(servers, hasForkedMap),
 		Servers:            servers,

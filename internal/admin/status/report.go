@@ -29,6 +29,8 @@ type Report struct {
 	GroupSize          int    `json:"group_size"`
 	WriteQuorum        int    `json:"write_quorum"`
 	MembershipChanging bool   `json:"membership_changing"`
+	// BallotEpoch is the epoch in which the cluster switched to ballots, or 0 while it has the write protocol of 0.4.0.
+	BallotEpoch uint64 `json:"ballot_epoch"`
 	// Forked means that a server has shown another signed map of Epoch, or that reconcile has not finished.
 	Forked bool `json:"forked"`
 	// SuspendedRecords are those that a run of settle has not finished.
@@ -84,6 +86,7 @@ type Agent struct {
 	ID        string `json:"id"`
 	Site      string `json:"site,omitempty"`
 	Address   string `json:"address"`
+	Release   string `json:"release,omitempty"` // empty if it is unreachable, and before release 0.5.0
 	Reachable bool   `json:"reachable"`
 	Detail    string `json:"detail,omitempty"`
 	// MissedServers answered the caller but not this agent, which therefore cannot activate them.

@@ -35,6 +35,7 @@ type Cluster struct {
 	Faults         *int `toml:"faults"`
 	GroupSize      int  `toml:"group_size"`
 	PartitionCount int  `toml:"partitions"`
+	UsesBallots    bool `toml:"ballots"`
 }
 
 // Clients says which shares of the clients cannot use datagrams.

@@ -85,6 +85,9 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	if next.Epoch <= current.Epoch {
 		return nil
 	}
+	if err := current.CheckKeepsBallots(next); err != nil {
+		return r.refuseMap(next, err)
+	}
 	members := next.GetPartitionsOf(r.options.ServerID)
 	// In an epoch that it never saw, the server may have been outside one of its groups.
 	uninterrupted := next.GetUninterruptedPartitions(r.options.ServerID, current.Epoch)

@@ -7,6 +7,9 @@ import (
 	"math"
 )
 
+// BallotRevision is the first revision that has ballots, terms and request tables.
+const BallotRevision Revision = 5
+
 // RecordBallot orders the attempts to write one record (docs/protocol.md).
 // Only versions from before the activation of ballots have the zero RecordBallot.
 type RecordBallot struct {

@@ -12,7 +12,7 @@ type Revision uint8
 // This release speaks the revisions from OldestRevision to NewestRevision.
 const (
 	OldestRevision Revision = 4
-	NewestRevision Revision = 4
+	NewestRevision Revision = 5
 )
 
 // GetProtocol returns the revision's ALPN name.

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"pickett.example/maskstore/internal/buildinfo"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/connectionlimit"
 	"pickett.example/maskstore/internal/coordinator"
@@ -33,7 +34,9 @@ func (d *daemon) serveReport(ctx context.Context, listener net.Listener, logger 
 	credentials, store, mux := d.Credentials, d.Store(), http.NewServeMux()
 	mux.HandleFunc("GET "+reportPath, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(d.getReport()) // The caller sees a truncated body.
+		report := d.getReport()
+		report.Release = buildinfo.GetVersion()
+		_ = json.NewEncoder(writer).Encode(report) // The caller sees a truncated body.
 	})
 	mux.Handle("POST "+mapPath, newMapHandler(store))
 	mux.HandleFunc("GET "+coordinator.ConfirmationPath, d.coordinator.ServeConfirmation)

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"pickett.example/maskstore/internal/admin/upgrade"
+)
+
+func newClusterFinishUpgradeCommand() *cobra.Command {
+	return addAdministration(&cobra.Command{
+		Use:   "finish-upgrade",
+		Short: "Switch the cluster to the write protocol of release 0.5.0",
+		Long: `Switch the cluster to the write protocol of release 0.5.0, while it serves clients. This cannot be undone.
+
+The command changes nothing unless "maskstore status" succeeds, and every server and repair agent
+runs release 0.5.0 or a later one. It cannot check gateways, workstations and other programs, so
+upgrade those first. Afterwards the servers refuse every program of an earlier release.
+After an interruption, run the command again.`,
+		Example: "  maskstore cluster finish-upgrade --config admin.toml",
+		Args:    cobra.NoArgs,
+	}, runFinishUpgrade)
+}
+
+func runFinishUpgrade(a *administration, _ []string) error {
+	authority, unlock, err := a.lockChanges()
+	if err != nil {
+		return err
+	}
+	defer unlock() //nolint:errcheck // The process ends, which releases the lock too.
+	a.refreshMap()
+	if !a.Store().Map().UsesBallots() {
+		if err := a.checkUpgrade(); err != nil {
+			return fmt.Errorf("the cluster keeps its write protocol: %w", err)
+		}
+	}
+	isNew, err := upgrade.ActivateBallots(a, authority.Key())
+	if err != nil {
+		return fmt.Errorf("stopped in epoch %d; run the command again: %w", a.Store().Map().Epoch, err)
+	}
+	if !isNew {
+		fmt.Fprintln(a.command.OutOrStdout(), "The upgrade was finished before.")
+	}
+	a.sendMapToAgents()
+	return waitUntilServing(a.command, serviceTimeout)
+}
+
+func (a *administration) checkUpgrade() error {
+	report, err := collectStatus(a.command, statusTimeout)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(a.command.Context(), serviceTimeout)
+	defer cancel()
+	return upgrade.CheckCluster(ctx, a.Credentials, a.Store(), report)
+}
