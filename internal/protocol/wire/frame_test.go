@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 )
@@ -122,5 +123,9 @@ func fuzzDecoder[T any](f *testing.F, samples []T, encode func([]byte, *T) []byt
 	})
 }
 
-func FuzzDecodeRequest(f *testing.F) { fuzzDecoder(f, sampleRequests, AppendRequest, DecodeRequest) }
-func FuzzDecodeReply(f *testing.F)   { fuzzDecoder(f, sampleReplies, AppendReply, DecodeReply) }
+func FuzzDecodeRequest(f *testing.F) {
+	fuzzDecoder(f, slices.Concat(sampleRequests, ballotRequests), AppendRequest, DecodeRequest)
+}
+func FuzzDecodeReply(f *testing.F) {
+	fuzzDecoder(f, slices.Concat(sampleReplies, ballotReplies), AppendReply, DecodeReply)
+}
