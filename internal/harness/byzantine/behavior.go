@@ -79,7 +79,7 @@ const (
 	FloodKeyUpdates Behavior = "flood-key-updates"
 )
 
-// Behaviors lists every behavior, Honest first.
+// Behaviors lists every behavior but BallotBehaviors, Honest first.
 var Behaviors = []Behavior{
 	Honest, Forge, Stale, Inflate, Equivocate, FalseCommit, WrongRecord,
 	NotFound, WithholdValue, CorruptValue, Silent, Slow, Garbage, ForgeToClients,
@@ -88,10 +88,23 @@ var Behaviors = []Behavior{
 	FloodDuplicates, FloodUnsolicited, FloodMaps, FloodKeyUpdates,
 }
 
+// ListBehaviors returns the behaviors that have an effect on a cluster with or without ballots, Honest first.
+func ListBehaviors(usesBallots bool) []Behavior {
+	if usesBallots {
+		return slices.Concat(Behaviors, BallotBehaviors)
+	}
+	return Behaviors
+}
+
+// claimsView reports whether the behavior replaces the replica's versions of a record with one of its own.
+func (b Behavior) claimsView() bool {
+	return slices.Contains([]Behavior{Forge, ForgeBase, Inflate, NotFound, WrongRecord, FalseCommit}, b)
+}
+
 // ParseBehavior returns the behavior with the given name.
 func ParseBehavior(name string) (Behavior, error) {
-	if !slices.Contains(Behaviors, Behavior(name)) {
-		return "", fmt.Errorf("behavior is %q, expected one of %v", name, Behaviors)
+	if !slices.Contains(ListBehaviors(true), Behavior(name)) {
+		return "", fmt.Errorf("behavior is %q, expected one of %v", name, ListBehaviors(true))
 	}
 	return Behavior(name), nil
 }
@@ -99,5 +112,5 @@ func ParseBehavior(name string) (Behavior, error) {
 // needsRestart reports whether the behavior leaves damage that outlasts it: acknowledged
 // writes that were never stored, or connections with unanswered requests or partial frames.
 func (b Behavior) needsRestart() bool {
-	return slices.Contains([]Behavior{Stale, Silent, Slow, Garbage, DropReads, FloodKeyUpdates}, b)
+	return slices.Contains([]Behavior{Stale, Silent, Slow, Garbage, DropReads, FloodKeyUpdates, IgnorePromises}, b)
 }

@@ -9,12 +9,18 @@ import (
 
 var inflatedMapID = wire.MapID{Epoch: math.MaxUint64, Hash: math.MaxUint64}
 
-// alterControlReply sends the reply to any request but Query, Read and Fetch.
+// alterControlReply sends the reply to any request but Query, Prepare, Read and Fetch.
 // A liar always claims to be active, so that repair agents use it as a source.
 func (e *exchange) alterControlReply(reply *wire.Reply) {
+	if reply.Terms != nil {
+		reply.Terms = e.alterTerms(*reply.Terms)
+	}
 	if reply.Control != nil {
 		control := *reply.Control
 		reply.Control = &control
+		if e.behavior == PretendRestart && e.liar.hasSeenBallot.Load() {
+			control.BootID = e.inventBootID()
+		}
 		switch reply.Kind {
 		case wire.KindStatus:
 			status := &control.Server
@@ -62,11 +68,11 @@ func (e *exchange) alterEntries(entries []wire.ListEntry) []wire.ListEntry {
 		claimed := wire.ListEntry{Record: entry.Record}
 		switch e.behavior {
 		case Forge:
-			claimed.Committed = inventVersion(e.salt, entry.Record, forgedCounter)
+			claimed.Committed = raiseAbove(inventVersion(e.salt, entry.Record, forgedCounter), entry.Committed)
 		case Inflate:
-			claimed.Committed = inventVersion(e.salt, entry.Record, math.MaxUint64)
+			claimed.Committed = raiseAbove(inventVersion(e.salt, entry.Record, math.MaxUint64), entry.Committed)
 		case FalseCommit:
-			claimed.Committed = inventVersion(e.salt, entry.Record, entry.Committed.Counter+1)
+			claimed.Committed = inventSuccessor(e.salt, entry.Record, entry.Committed, 1)
 			if len(entry.Pending) > 0 {
 				claimed.Committed = entry.Pending[len(entry.Pending)-1]
 			}

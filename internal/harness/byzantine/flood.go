@@ -25,18 +25,18 @@ func (e *exchange) floodReplies(reply *wire.Reply) {
 	}
 }
 
-// floodPage replaces the reply to a Read. It confirms every version that a Fetch names.
+// floodPage replaces the reply to a Read or Prepare. It confirms every version that a Fetch names.
 func (e *exchange) floodPage(reply *wire.Reply) {
-	switch e.request.Kind {
-	case wire.KindRead:
-		highest := cmp.Or(e.request.Cursor, inventVersion(e.salt, e.request.Record, forgedCounter))
-		reply = &wire.Reply{ValueBytes: reply.ValueBytes}
+	switch kind := e.request.Kind; {
+	case kind == wire.KindRead || kind == wire.KindPrepare || reply.HasPage:
+		highest := cmp.Or(e.request.Cursor, raiseAbove(inventVersion(e.salt, e.request.Record, forgedCounter), reply.Committed))
+		reply = &wire.Reply{Status: reply.Status, ValueBytes: reply.ValueBytes, Promise: reply.Promise, HasPage: reply.HasPage}
 		for version := highest; len(reply.Versions) < wire.PageSize && !version.IsZero(); version = version.GetPredecessor() {
 			reply.Versions = append(reply.Versions, version)
 		}
 		slices.Reverse(reply.Versions)
 		reply.IsTruncated = len(reply.Versions) == wire.PageSize
-	case wire.KindFetch:
+	case kind == wire.KindFetch:
 		reply.Versions = slices.Compact(slices.SortedFunc(slices.Values(e.request.Versions), wire.Version.Compare))
 	}
 	e.send(reply)
@@ -54,7 +54,7 @@ func (e *exchange) addFollowUps(reply *wire.Reply) {
 	}
 	followUp := wire.Reply{Kind: wire.KindFollowUp, ID: e.request.ID, Committed: reply.Committed}
 	for index := range uint64(count) {
-		followUp.Versions = []wire.Version{inventVersion(e.salt, e.request.Record, reply.Committed.Counter+1+index)}
+		followUp.Versions = []wire.Version{inventSuccessor(e.salt, e.request.Record, reply.Committed, 1+index)}
 		e.call.Connection.Respond(&followUp)
 		if e.behavior == FalseFollowUps {
 			followUp.Committed = followUp.Versions[0]

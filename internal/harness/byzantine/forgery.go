@@ -55,6 +55,13 @@ func inventVersion(salt uint64, record wire.RecordID, counter uint64) wire.Versi
 	return wire.Version{Counter: counter, Digest: deriveBytes(salt, counter, record[:])}
 }
 
+// inventSuccessor returns an invented version in the ballot of genuine, whose counter is distance higher.
+func inventSuccessor(salt uint64, record wire.RecordID, genuine wire.Version, distance uint64) wire.Version {
+	invented := inventVersion(salt, record, genuine.Counter+distance)
+	invented.RecordBallot = genuine.RecordBallot
+	return invented
+}
+
 func deriveBytes(salt, number uint64, data []byte) [sha256.Size]byte {
 	input := binary.BigEndian.AppendUint64(make([]byte, 0, 64), salt)
 	return sha256.Sum256(append(binary.BigEndian.AppendUint64(input, number), data...))

@@ -48,9 +48,14 @@ func must[T any](value T, err error) T {
 func newKeyring() *envelope.Keyring { return must(envelope.NewKeyring(envelope.GenerateSecrets())) }
 
 func newFixture(t *testing.T, behavior Behavior, keyring *envelope.Keyring, salt uint64) *fixture {
+	return newFixtureWithBallotEpoch(t, behavior, keyring, salt, 0)
+}
+
+func newFixtureWithBallotEpoch(t *testing.T, behavior Behavior, keyring *envelope.Keyring, salt, ballotEpoch uint64) *fixture {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	clusterMap := must(cluster.SignMap(cluster.Map{
 		ClusterID: "test", Epoch: 1, GroupSize: 1, PartitionCount: 1, Servers: []cluster.Server{{ID: "s1", Site: "site1", Address: "s1.invalid:1"}},
+		BallotEpoch: ballotEpoch,
 	}, key))
 	f := &fixture{t: t, keyring: keyring, liar: NewLiar(behavior, Options{Keyring: keyring, Salt: salt, ForgedValue: []byte("forged"), LargeValueBytes: wire.MaxValueBytes})}
 	f.replica = must(replica.Open(replica.Options{ServerID: "s1", Directory: t.TempDir(), BootstrapMap: clusterMap, PublicKey: key.Public().(ed25519.PublicKey)}))

@@ -49,9 +49,10 @@ func (i *Injector) RunRandom(ctx context.Context, spec RandomSpec, end time.Dura
 
 // drawEvent affects the whole site or one of its servers.
 func (i *Injector) drawEvent(randomSpec RandomSpec, random *rand.Rand, site []int, start time.Duration) Event {
+	behaviors := byzantine.ListBehaviors(i.Map.UsesBallots())
 	spec := Spec{
 		Kind:              randomSpec.Kinds[random.IntN(len(randomSpec.Kinds))],
-		Behavior:          string(byzantine.Behaviors[1+random.IntN(len(byzantine.Behaviors)-1)]),
+		Behavior:          string(behaviors[1+random.IntN(len(behaviors)-1)]),
 		Duration:          load.Duration{Duration: time.Duration((0.1 + 0.9*random.Float64()) * float64(randomSpec.MaxDuration.Duration))},
 		Delay:             load.Duration{Duration: time.Duration(random.IntN(500)) * time.Millisecond},
 		MegabitsPerSecond: float64(1 + random.IntN(100)),
