@@ -37,11 +37,11 @@ func startBallotFixture(t testingT) *fixture {
 }
 
 // restartWithFloors reopens the replica, and returns it to service.
-func (f *fixture) restartWithFloors(term uint64) {
+func (f *fixture) restartWithFloors() {
 	f.t.Helper()
 	f.reopen()
 	f.activateAll()
-	f.setAllFloors(term)
+	f.setAllFloors(testTerm + 2)
 }
 
 func listAllTerms(term uint64) []wire.PartitionTerm {

@@ -36,7 +36,7 @@ func TestAbsentRecordCanHaveATable(t *testing.T) {
 	store := wire.Request{Kind: wire.KindStore, Record: testRecord, Version: wire.Version{RecordBallot: newBallot(1, 1)}}
 	store = attachTable(store, []byte("a conflict"))
 	f.completeWrite(store)
-	f.restartWithFloors(testTerm + 2)
+	f.restartWithFloors()
 	f.requirePayload(store)
 }
 
@@ -56,7 +56,7 @@ func TestBallotsAndTablesSurviveCompactionAndReplay(t *testing.T) {
 	}
 	requireEqual(t, "the first segment exists", f.log.HasSegment(1), false)
 	summaries := f.getSummaries()
-	f.restartWithFloors(testTerm + 2)
+	f.restartWithFloors()
 	f.requirePayload(committed)
 	f.requirePayload(pending)
 	requireEqual(t, "summaries", f.getSummaries(), summaries)
@@ -109,7 +109,7 @@ func TestCorruptTableCostsItsVersionAndTheFloor(t *testing.T) {
 			requireEqual(t, "state", f.getStates()[0], wire.StateIncomplete)
 			f.requireTerm(wire.TermKept, testTerm, 0)
 			f.requireStatus(pki.RoleRepair, toInstall(store), wire.StatusOK)
-			f.restartWithFloors(testTerm + 2)
+			f.restartWithFloors()
 			f.requirePayload(store)
 		})
 	}
@@ -120,7 +120,7 @@ func TestDiscardedVersionWithABallotStaysDiscarded(t *testing.T) {
 	store := newEditStore(newBallot(5, 1), 1)
 	f.callAsClient(store)
 	f.corruptValue(write{value: store.Table})
-	f.restartWithFloors(testTerm + 2)
+	f.restartWithFloors()
 	f.reopen()
 	f.requireAllStates(wire.StateRecovering)
 }
