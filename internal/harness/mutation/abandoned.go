@@ -14,12 +14,12 @@ func init() {
 		},
 		{
 			Name: "marked-version-counts-in-a-fetch", File: "internal/protocol/replica/lookup.go",
-			Old: "findMarks(pending, reply.Versions)", New: "0",
+			Old: "(isPending && pending[index].markNumber != 0)", New: "(isPending && index < 0)",
 			Test: "TestSlowWriterCountsNoMarkedCopy",
 		},
 		{
 			Name: "store-keeps-the-mark", File: "internal/protocol/replica/store.go",
-			Old: "pending[index].markNumber = 0", New: "",
+			Old: "p.pending[record][index].markNumber = 0", New: "_ = index",
 			Test: "TestWriteThatAReaderCompletedSurvivesDelayedRemoves",
 		},
 		{

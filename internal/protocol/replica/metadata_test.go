@@ -44,7 +44,7 @@ func TestMetadataSavesTheStateOfARecovery(t *testing.T) {
 			testCase.prepare(t, f)
 			stored := f.decodeSavedMetadata()
 			requireEqual(t, "presence of the field", testCase.hasField(stored), true)
-			requireEqual(t, "format version", stored.FormatVersion, metadataFormatVersion)
+			requireEqual(t, "format version", stored.FormatVersion, formatWithoutBallots)
 		})
 	}
 }

@@ -109,7 +109,7 @@ func TestFirstFloorTakesEffectAtTheActivation(t *testing.T) {
 	f.requireStatus(pki.RoleAdmin, newSetFloor(f.getBootID(), wire.FirstTerm), wire.StatusOK)
 	earlier := newPlainStore(wire.RecordBallot{}, 1)
 	f.completeWrite(earlier)
-	requireEqual(t, "metadata format before the activation", f.getMetadataFormat(), 1)
+	requireEqual(t, "metadata format before the activation", f.getMetadataFormat(), 2)
 
 	f.sendMap(signWithBallots(t, *signMap(t, 2, withServer, nil)))
 	requireEqual(t, "metadata format", f.getMetadataFormat(), 3)
