@@ -195,7 +195,7 @@ func (s *scheduler) failOperationsLocked(j *job, getError func(*Operation) error
 // is one. That job's result is valid for them too, so an outage leaves one backlogged read for each record.
 func (s *scheduler) transferReadsLocked(j *job) bool {
 	later := s.reads[j.record]
-	if later == nil || !later.isStarted || later.number <= j.number || later.readOptions != j.readOptions || j.writeOptions != nil {
+	if later == nil || !later.isStarted || later.number <= j.number || later.readOptions != j.readOptions || !j.isRead() {
 		return false
 	}
 	for _, o := range j.operations {

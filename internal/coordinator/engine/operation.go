@@ -24,15 +24,20 @@ type Operation struct {
 	// may outlast it, so a caller that needs to return on time also calls Cancel.
 	Deadline time.Duration
 	Read     register.ReadOptions
-	Write    *register.WriteOptions // nil for a read
+	// At most one of the next three is set, and none in a read.
+	Prepare *register.PrepareOptions
+	Store   *register.StoreOptions
+	Write   *register.WriteOptions
 	// OnDone is called once, possibly from inside Start or Cancel. It must not block or call the engine.
 	OnDone func()
 
 	// Err wraps register.ErrOutcomeUnknown if a write may take effect, and otherwise register.ErrUnavailable.
-	Err         error
-	ReadResult  register.ReadResult
-	WriteResult register.WriteResult
-	Trace       Trace
+	Err           error
+	ReadResult    register.ReadResult
+	PrepareResult register.PrepareResult
+	StoreResult   register.StoreResult
+	WriteResult   register.WriteResult
+	Trace         Trace
 
 	job      *job
 	calledAt time.Duration
@@ -59,9 +64,11 @@ func (o *Operation) fail(err error) {
 	o.OnDone()
 }
 
+func (o *Operation) getWriteStep() writeStep { return writeStep{o.Prepare, o.Store, o.Write} }
+
 // isShareable reports whether o is a client's ordinary read, which may share its requests with others.
 func (o *Operation) isShareable() bool {
-	return o.Write == nil && isOrdinary(o.Read)
+	return o.getWriteStep() == writeStep{} && isOrdinary(o.Read)
 }
 
 func isOrdinary(options register.ReadOptions) bool {

@@ -77,6 +77,8 @@ type planRequest struct {
 	isProbe      bool
 	isCollecting bool // the read waits for every member until its hedge delay
 	isRegular    bool // the read needs no write quorum of holders
+	// needsWriteQuorum says that the operation times its waits by the q-th reply, and not by the x-th.
+	needsWriteQuorum bool
 }
 
 // choosePlan decides whom to ask, and when to hedge. See journal/request-plan.md.
@@ -89,7 +91,7 @@ func (p *planner) choosePlan(r *ranking, request planRequest) (plan register.Pla
 	spareCount := r.demoteSuspects(suspects, thresholds.Exclusion)
 	isResponsive := !slices.ContainsFunc(r.order[:thresholds.Exclusion], func(member uint8) bool { return !r.responsive.Contains(int(member)) })
 	isBusy := request.load != loadIdle && isResponsive && !request.isProbe && !request.isCollecting
-	isNarrow = isBusy && !p.isContended(request.record)
+	isNarrow = isBusy && !request.needsWriteQuorum && !p.isContended(request.record)
 
 	plan = register.Plan{Order: r.order, AskCount: thresholds.Exclusion, ValueCount: 1, AsksPendingValues: request.load != loadSaturated}
 	switch {

@@ -40,7 +40,7 @@ var BallotBehaviors = []Behavior{
 var forgedBallot = wire.RecordBallot{Term: 1 << 60, Round: 1, Nonce: 1}
 
 // forgedTable records no request, and has no horizon that would make a writer doubt that.
-var forgedTable = (&requesttable.Table{LastConditional: requesttable.Position{Counter: forgedCounter}}).Encode()
+var forgedTable = (&requesttable.Table{LastConditional: wire.Position{Counter: forgedCounter}}).Encode()
 
 // raiseAbove returns invented in a ballot above that of genuine, if genuine has one. A counter alone would not raise it.
 func raiseAbove(invented, genuine wire.Version) wire.Version {

@@ -27,8 +27,11 @@ type evidence struct {
 	windowNumber   uint32
 
 	// The remaining fields are unused in a write.
-	reports  []report   // by member; valid for those in reported
-	reported quorum.Set // members with a first page
+	omitsValue, needsTable bool // see isVerified
+	// nonSources are the members whose pages exclude nothing, because they have not promised a Prepare's ballot.
+	nonSources quorum.Set
+	reports    []report   // by member; valid for those in reported
+	reported   quorum.Set // members with a first page
 	// No version above bound was complete when the read began. It only falls.
 	bound    wire.Version
 	hasBound bool // enough sources have reported
@@ -38,12 +41,15 @@ type evidence struct {
 type candidate struct {
 	version wire.Version
 	value   []byte // hashes to version.Digest, or is nil
+	table   []byte // hashes to version.TableDigest, or is nil
 	// droppedValueBytes is the size of a value that hashed to version.Digest, but exceeded ReadOptions.MaxValueBytes.
 	droppedValueBytes int
 
 	vouchers      quorum.Set // members that reported the version
 	holders       quorum.Set // the vouchers that count toward a write quorum
 	recentHolders quorum.Set // the holders confirmed within the acknowledgement window
+	// formerClaimants have committed the version, although their claim is in a higher ballot.
+	formerClaimants quorum.Set
 	// These recentHolders were not active.
 	recoveringHolders, incompleteHolders quorum.Set
 	isClaimed                            bool // some page has it as committed
@@ -60,7 +66,7 @@ func (e *evidence) clear(now time.Duration, thresholds quorum.Thresholds) {
 	for member := range e.reported.All {
 		e.reports[member].later = nil
 	}
-	e.reported = 0
+	e.reported, e.nonSources = 0, 0
 	for _, c := range e.candidates {
 		e.releaseCandidate(c)
 	}
@@ -102,7 +108,7 @@ func (e *evidence) addVote(c *candidate, request *sentRequest, state wire.State)
 		return
 	}
 	c.holders.Add(request.member)
-	if request.windowNumber == e.windowNumber && (!request.isInspected || !isBelow(&e.claims[request.member], &c.version)) {
+	if request.windowNumber == e.windowNumber && (!request.isInspected || impliesCommit(&e.claims[request.member], &c.version)) {
 		c.recentHolders.Add(request.member)
 		switch state {
 		case wire.StateRecovering:
@@ -123,8 +129,17 @@ func (e *evidence) addListedVote(c *candidate, request *sentRequest, state wire.
 }
 
 func (e *evidence) addClaim(member int, committed *wire.Version) {
-	if isBelow(&e.claims[member], committed) {
-		e.claims[member] = *committed
+	claim := &e.claims[member]
+	if claim.RecordBallot != committed.RecordBallot {
+		// Only the higher of the two is kept, and it says nothing about the other's ballot.
+		for _, c := range e.candidates {
+			if impliesCommit(claim, &c.version) || impliesCommit(committed, &c.version) {
+				c.formerClaimants.Add(member)
+			}
+		}
+	}
+	if isBelow(claim, committed) {
+		*claim = *committed
 	}
 }
 
@@ -133,10 +148,13 @@ func (e *evidence) addHoldings(request *sentRequest, reply *wire.Reply) {
 	e.addClaim(request.member, &reply.Committed)
 	for position := range reply.Versions {
 		version := &reply.Versions[position]
-		if index, isFound := e.searchCandidates(version); isFound {
-			e.addListedVote(e.candidates[index], request, reply.State, reply.Marked.Contains(position))
-		} else if reply.Kind == wire.KindFollowUp {
-			e.addListedVote(e.getCandidate(version), request, reply.State, reply.Marked.Contains(position))
+		if _, isFound := e.searchCandidates(version); !isFound && reply.Kind != wire.KindFollowUp {
+			continue
+		}
+		c := e.getCandidate(version)
+		e.addListedVote(c, request, reply.State, reply.Marked.Contains(position))
+		if reply.OnceCommitted.Contains(position) {
+			c.formerClaimants.Add(request.member)
 		}
 	}
 }
@@ -145,8 +163,8 @@ func (e *evidence) addHoldings(request *sentRequest, reply *wire.Reply) {
 func (e *evidence) addPage(request *sentRequest, reply *wire.Reply) {
 	p := e.reports[request.member].addPage(request, reply)
 	e.reported.Add(request.member)
-	e.addClaim(request.member, &p.committed)
 	c := e.getCandidate(&p.committed)
+	e.addClaim(request.member, &p.committed)
 	c.isClaimed = true
 	e.addVote(c, request, p.state)
 	if e.catchUp != nil {
@@ -185,7 +203,7 @@ func (e *evidence) lowerBound(bound wire.Version) {
 // writes. The termination argument needs only the bound and the committed versions.
 func (e *evidence) removeExcludedCandidates() {
 	e.candidates = slices.DeleteFunc(e.candidates, func(c *candidate) bool {
-		isExcluded := !e.isVouched(c) && !c.isClaimed && e.bound.Less(c.version)
+		isExcluded := !e.isVouched(c) && !c.isClaimed && !c.requested.isProposed && e.bound.Less(c.version)
 		if isExcluded {
 			e.releaseCandidate(c)
 		}

@@ -14,14 +14,14 @@ import (
 // are older than quorum.EvidenceWindow. It keeps what no recovery makes false: the bound, and that
 // a client wrote the values. So a slow transfer or a long series of pages is not repeated.
 func (r *Read) discardExpiredEvidence() {
-	isUsable := func(c *candidate) bool { return r.isReturnable(c) && c.isVerified() }
+	isUsable := func(c *candidate) bool { return r.isReturnable(c) && r.isVerified(c) }
 	if r.now-r.startedAt < quorum.EvidenceWindow || !slices.ContainsFunc(r.candidates, isUsable) {
 		return
 	}
 	var verified []candidate
 	for _, c := range r.candidates {
 		if isUsable(c) {
-			verified = append(verified, candidate{version: c.version, value: c.value, wasVouched: true})
+			verified = append(verified, candidate{version: c.version, value: c.value, table: c.table, wasVouched: true})
 		}
 	}
 	bound, mismatched := r.bound, r.mismatched
@@ -33,9 +33,10 @@ func (r *Read) discardExpiredEvidence() {
 }
 
 // discardExpiredClaims lets a write's claims expire together with its acknowledgements.
-func (w *Write) discardExpiredClaims() {
-	if w.claimWindowNumber != w.windowNumber {
-		w.claimWindowNumber = w.windowNumber
-		clear(w.claims)
+func (s *Store) discardExpiredClaims() {
+	if s.claimWindowNumber != s.windowNumber {
+		s.claimWindowNumber = s.windowNumber
+		clear(s.claims)
+		s.target.formerClaimants = 0
 	}
 }

@@ -35,6 +35,9 @@ func (r *Read) awaitsBaseReports() bool {
 // It waits for the pages of a write quorum, without which no write-back succeeds, and then for each member that has not failed,
 // for up to half of the read's time. Meanwhile the read's retries find a write that is still in progress.
 func (r *Read) awaitsExclusions(c *candidate) bool {
+	if r.group.UsesBallots {
+		return false
+	}
 	if c.version.Sequence > 0 || c.vouchers.Len() > r.thresholds.GroupSize-r.thresholds.Exclusion || !r.replacesEdit(c) {
 		return false
 	}

@@ -57,7 +57,7 @@ func (o *operation) recordInspections(request *sentRequest, reply *wire.Reply) {
 	if reply.LatestInspection.OpeningID != 0 {
 		o.reporting.Add(member)
 	}
-	if len(reply.Value) == 0 && (request.kind != wire.KindStore || len(request.target.value) <= maxUnlimitedValueBytes) {
+	if len(reply.Value)+len(reply.Table) == 0 && (request.kind != wire.KindStore || request.target.getPayloadBytes() <= maxUnlimitedValueBytes) {
 		o.longestRoundTrip = max(o.longestRoundTrip, o.now-request.sentAt)
 	}
 	request.isInspected = reply.IsInspectedAfter(known.beforeWindow)
@@ -87,7 +87,7 @@ func (o *operation) restartInspectedWindow(c *candidate, isOverdue bool) {
 	if inspected&^o.restarters == 0 {
 		return
 	}
-	counted := c.recentHolders | o.findClaimants(c.version)
+	counted := c.recentHolders | o.findClaimants(c)
 	expected := counted
 	for member := range (c.requested.outstanding &^ o.window.inspected &^ o.group.Plan.Silent).All {
 		if !isOverdue && o.inspections[member].beforeWindow.OpeningID != 0 {

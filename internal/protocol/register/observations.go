@@ -43,12 +43,21 @@ func (r *Read) Observations() Observations {
 		if isBelow(first.getHighest(), &r.result.Version) {
 			observations.Lagging.Add(member)
 		}
-		if claim := &r.claims[member]; isBelow(&r.result.Version, claim) && r.findClaimants(*claim).Len() < r.thresholds.Vouch {
+		if claim := &r.claims[member]; isBelow(&r.result.Version, claim) && r.countClaimsAtOrAbove(claim) < r.thresholds.Vouch {
 			observations.Unconfirmed.Add(member)
 		}
 	}
 	observations.IsContended = observations.Dissenting.Len() > r.thresholds.Faults
 	return observations
+}
+
+func (r *Read) countClaimsAtOrAbove(version *wire.Version) (count int) {
+	for member := range r.claims {
+		if !isBelow(&r.claims[member], version) {
+			count++
+		}
+	}
+	return count
 }
 
 // GetClaim returns the highest committed version that member reported.

@@ -75,9 +75,19 @@ func (r *Read) iterateTruncatedMembers(yield func(member, pageCount int) bool) {
 	}
 }
 
+// preparePageRequest prepares the request for the page at cursor, which is zero for the first page.
+func (r *Read) preparePageRequest(cursor wire.Version) *wire.Request {
+	if r.prepare != nil {
+		return r.prepare.preparePageRequest(cursor)
+	}
+	request := r.prepareRequest(wire.KindRead)
+	request.Cursor = cursor
+	return request
+}
+
 func (r *Read) requestNextPage(member int) {
 	cursor, _ := r.reports[member].findNextCursor(r.bound)
-	r.prepareRequest(wire.KindRead).Cursor = cursor
+	r.preparePageRequest(cursor)
 	if r.send(sentRequest{member: member, cursor: &cursor}) {
 		r.awaited.Add(member)
 	}

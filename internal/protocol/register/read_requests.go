@@ -30,7 +30,7 @@ func (r *Read) sendReads(askCount, valueCount int) {
 		if r.asked.Contains(member) {
 			continue
 		}
-		request := r.prepareRequest(wire.KindRead)
+		request := r.preparePageRequest(wire.Version{})
 		if plan := &r.group.Plan; plan.Windows != nil && r.now == r.startedAt {
 			request.Window = plan.Windows[member]
 		}
@@ -48,6 +48,9 @@ func (r *Read) sendReads(askCount, valueCount int) {
 
 // requestEvidence asks for what the fresh candidates lack.
 func (r *Read) requestEvidence() {
+	if r.group.UsesBallots {
+		r.handleRefusals()
+	}
 	if r.writeBack != nil {
 		r.sendWriteBack()
 		return
@@ -56,13 +59,15 @@ func (r *Read) requestEvidence() {
 	for _, c := range r.candidates {
 		switch {
 		case !r.isReturnable(c):
-		case c.isVerified():
-			if verified == nil {
+		case r.isVerified(c):
+			// The vouchers of a lower candidate may no longer have the rest of what a write-back needs.
+			if !r.isRefused(c) && (verified == nil || (r.isRetried && !verified.isStorable())) {
 				verified = c
 			}
 		case (r.options.IsRegular || r.isStable(c)) && !r.isHedged:
-			r.fetchValue(c)
+			r.fetchContent(c)
 			return
+		case r.isRefused(c) && !r.isStable(c):
 		case unverified == nil || r.isRetried: // the vouchers of a lower one may no longer have its value
 			unverified = c
 		}
@@ -83,11 +88,14 @@ func (r *Read) requestEvidence() {
 		if hasQuorum && !r.awaitsFollowUps() && !r.awaitsExclusions(verified) {
 			r.writeBack = verified
 			r.prepareWriteBackWindow()
+			if verified.version.RecordBallot.IsExclusive() {
+				r.refreshPages()
+			}
 			r.sendWriteBack()
 		}
 	case unverified != nil:
 		if hasQuorum || isNewRound {
-			r.fetchValue(r.chooseValueTarget(unverified))
+			r.fetchContent(r.chooseValueTarget(unverified))
 		}
 		if r.isRetried { // the one correct voucher may have lost its disk
 			r.fetchVotes(nil)
@@ -116,6 +124,9 @@ func (r *Read) sendWriteBack() {
 	}
 	r.asked |= r.reported
 	r.sendReads(r.thresholds.GroupSize, 0)
+	if r.group.UsesBallots {
+		r.fetchBesideWriteBack()
+	}
 	r.restartInspectedWindow(r.writeBack, false)
 	r.stabilize(r.writeBack, skipped)
 }
@@ -151,7 +162,7 @@ func (r *Read) fetchVotes(guess *candidate) {
 		return
 	}
 	var providers quorum.Set
-	if first.value == nil {
+	if !r.isVerified(first) {
 		providers = r.selectMembers(first.vouchers, r.thresholds.Vouch)
 		providers |= r.selectMembers(^providers, r.thresholds.Vouch-providers.Len())
 		first.requested.smallValue |= providers & first.vouchers
@@ -177,15 +188,21 @@ func (r *Read) selectMembers(eligible quorum.Set, count int) (selected quorum.Se
 
 // prepareRetry lets every answered request be sent again. A restart or the end of the retention
 // period can remove the versions that the reports named, so a read may need newer reports.
-func (r *Read) prepareRetry() {
+// It returns false, and does nothing, while the read is making progress.
+func (r *Read) prepareRetry() bool {
 	if r.paging.takeProgress(r.bound) || (r.hasBound && (r.countAllowedProviders() <= 0 || r.awaitsLargeValue())) {
-		return
+		return false
 	}
 	r.asked, r.valueProviders, r.isRetried = r.awaited, 0, true
 	for _, c := range r.candidates {
 		c.requested.hasFetchedVotes, c.requested.smallValue = false, 0
+		c.requested.table = 0
 		if r.selectMembers(c.vouchers&^c.requested.anyValue, 1) == 0 {
 			c.requested.anyValue = 0
 		}
 	}
+	if r.group.UsesBallots && r.writeBack != nil {
+		r.retryWriteBack()
+	}
+	return true
 }

@@ -2,7 +2,6 @@ package register
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -84,6 +83,10 @@ func (r *Read) sendWithValue(member int, value valueRequest) bool {
 	if value == smallValue && r.isHedged && r.countAllowedProviders() <= 0 {
 		value = noValue
 	}
+	r.request.TableChoice = r.chooseTableRequest(value)
+	if r.omitsValue && r.writeBack == nil {
+		value = noValue
+	}
 	r.request.SmallValueOnly = value == smallValue
 	switch value {
 	case noValue:
@@ -106,7 +109,7 @@ func (r *Read) sendWithValue(member int, value valueRequest) bool {
 // chooseValueTarget keeps to a candidate whose value is already requested, although late reports may make a lower one fresh.
 func (r *Read) chooseValueTarget(lowest *candidate) *candidate {
 	for _, c := range r.candidates {
-		if c.requested.smallValue != 0 && r.isReturnable(c) {
+		if c.requested.smallValue != 0 && r.isReturnable(c) && !r.isRefused(c) {
 			return c
 		}
 	}
@@ -217,7 +220,7 @@ func (r *Read) addValue(request *sentRequest, reply *wire.Reply) {
 			return
 		}
 		switch {
-		case sha256.Sum256(reply.Value) != c.version.Digest:
+		case !c.version.MatchesValue(reply.Value):
 			r.mismatched.Add(request.member)
 		case r.exceedsValueLimit(len(reply.Value)):
 			c.droppedValueBytes = len(reply.Value)
@@ -229,7 +232,7 @@ func (r *Read) addValue(request *sentRequest, reply *wire.Reply) {
 
 func (r *Read) recordOmission(request *sentRequest, reply *wire.Reply) {
 	switch {
-	case request.kind != wire.KindRead || reply.Committed.IsZero():
+	case request.kind != wire.KindRead || reply.Committed.ETag().IsZero():
 	case request.value == anyValue:
 		r.omittedAnyValue.Add(request.member)
 	case request.value == smallValue:

@@ -28,9 +28,11 @@ var (
 	ErrOverloaded = sentinel.New("client is overloaded")
 	// ErrGenerationChanged accompanies either outcome if a write has stopped at a new generation; see cluster.Recovery.
 	ErrGenerationChanged = errors.New("an administrator began to settle or recover the record during the call")
+	// ErrProtocolChanged accompanies either outcome if a write belongs to another protocol than the cluster map names.
+	ErrProtocolChanged = errors.New("the cluster changed its write protocol during the call")
 )
 
-// Operation is a Read or a Write.
+// Operation is a Read, a Prepare, a Store or a Write.
 type Operation interface {
 	// Start sends the first requests. A second call discards every reply so far,
 	// but a write keeps its version.
@@ -59,6 +61,7 @@ type Sender interface {
 // Group describes a record's servers in one epoch. Members are numbered from 0.
 type Group struct {
 	Map         wire.MapID
+	UsesBallots bool // see cluster.Map.UsesBallots
 	Thresholds  quorum.Thresholds
 	Plan        Plan
 	Sender      Sender

@@ -1,115 +1,111 @@
-// Package requesttable defines the table of recent requests that is stored with a record's value, and its encoding.
-// A writer that finds its request's ID in the table returns the recorded outcome, so each request takes effect once.
+// Package requesttable implements the table of recent requests that is stored with each version of an
+// edited record (docs/conditional-writes.md, "The request table").
 package requesttable
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// The limits that Evict applies.
 const (
+	// Retention is the age above which a writer evicts an entry.
+	Retention = 15 * time.Minute
+	// MinEntryCount entries are kept whatever their age.
+	MinEntryCount = 4
+	// MaxEntryCount is the most entries in a table.
 	MaxEntryCount = 1024
-	MinEntryCount = 4 // the newest entries stay even if they have expired
-	Retention     = 15 * time.Minute
+	// digestPrefixBytes is the part of a digest that the text of an ETag shows.
+	digestPrefixBytes = 8
 )
 
-// ID identifies a request. It is random, or an HMAC of the request and the caller's ID for it.
-type ID uint64
+// Outcome says what a request did. Servers can read it, so it holds no detail of the request.
+// The values are stored, and must not change.
+type Outcome uint32
 
-// Outcome is the result of a request. Servers can read it, so it never has details of a value or a patch.
-// The numbers are stored. Writers may define further ones, which the encoding preserves.
-type Outcome uint16
-
-// The outcomes that every kind of write can have.
 const (
-	OutcomeApplied  Outcome = iota
-	OutcomeConflict         // the condition was false
+	// Applied means that the request changed the record.
+	Applied Outcome = 0
+	// Replaced means that an unconditional request took effect directly before another one, so no read returns its value.
+	Replaced Outcome = 1
+	// Conflict means that the request's condition was false.
+	Conflict Outcome = 2
+	// firstRefusal is the outcome for the refusal code 0.
+	firstRefusal Outcome = 8
 )
 
-// Position is the counter and the sequence of an ETag. It never falls from one chosen version to the next.
-type Position struct{ Counter, Sequence uint64 }
+// NewRefusal returns the outcome of a request that does not apply to the record's value, for a reason that code names.
+func NewRefusal(code uint16) Outcome { return firstRefusal + Outcome(code) }
 
-// GetPosition returns the position of version.
-func GetPosition(version wire.Version) Position { return Position{version.Counter, version.Sequence} }
-
-// Compare orders positions by Counter and Sequence.
-func (p Position) Compare(other Position) int {
-	return cmp.Or(cmp.Compare(p.Counter, other.Counter), cmp.Compare(p.Sequence, other.Sequence))
+// RefusalCode returns the argument of NewRefusal.
+func (o Outcome) RefusalCode() (code uint16, isRefusal bool) {
+	if o < firstRefusal {
+		return 0, false
+	}
+	return uint16(o - firstRefusal), true
 }
 
-// Less reports whether p is below other.
-func (p Position) Less(other Position) bool { return p.Compare(other) < 0 }
+// IsSuccess reports whether the request took effect.
+func (o Outcome) IsSuccess() bool { return o == Applied || o == Replaced }
 
-// Entry records the outcome of one request.
+// Entry is the result of one request.
 type Entry struct {
-	ID          ID
-	UnixSeconds uint32 // on the clock of the writer that added the entry
+	ID uint64
+	// UnixSeconds is the clock of the writer that added the entry. It affects only eviction.
+	UnixSeconds uint32
 	Outcome     Outcome
-	// ETag is that of the first version whose table had the entry, whatever the outcome.
-	// The table keeps only the first 8 bytes of its digest, which is all that its text shows.
+	// ETag is the record's after the request, with only the first 8 bytes of its digest.
 	ETag wire.Version
 }
 
-// Table is the decoded request table of one version. The zero Table is empty.
-// Its methods never modify the array behind Entries, so a copy of a Table is independent of the original.
+// NewEntry returns the entry of a request that left the record at etag.
+func NewEntry(id uint64, now time.Time, outcome Outcome, etag wire.Version) Entry {
+	return Entry{ID: id, UnixSeconds: uint32(now.Unix()), Outcome: outcome, ETag: TruncateETag(etag)}
+}
+
+// TruncateETag returns the part of version that an entry keeps, and that the text of an ETag shows.
+func TruncateETag(version wire.Version) wire.Version {
+	etag := version.ETag()
+	clear(etag.Digest[digestPrefixBytes:])
+	return etag
+}
+
+// Table is a decoded request table. The zero Table is that of a record that was never edited.
 type Table struct {
-	Entries []Entry // in order of insertion
-	// Horizon is the position of the last evicted entry. A request that is absent from
-	// Entries may have taken effect at or below it, and has not taken effect above it.
-	Horizon Position
-	// LastConditional is the position of the last conditional write that changed the value. Writers maintain it.
-	LastConditional Position
+	// Entries are in order of insertion.
+	Entries []Entry
+	// Horizon is the position of the last evicted entry. The table has every entry with a higher position.
+	Horizon wire.Position
+	// LastConditional is the position of the last conditional write that changed the value.
+	LastConditional wire.Position
 }
 
-// IsEmpty reports whether t is the table of a record that was never edited, whose encoding has no bytes.
-func (t *Table) IsEmpty() bool {
-	return len(t.Entries) == 0 && t.Horizon == Position{} && t.LastConditional == Position{}
+// FindEntry returns the entry that has id.
+func (t *Table) FindEntry(id uint64) (entry Entry, isFound bool) {
+	index := slices.IndexFunc(t.Entries, func(entry Entry) bool { return entry.ID == id })
+	if index < 0 {
+		return Entry{}, false
+	}
+	return t.Entries[index], true
 }
 
-// FindEntry returns the entry of the request with the given ID.
-func (t *Table) FindEntry(id ID) (entry Entry, isFound bool) {
-	for index := range t.Entries {
-		if t.Entries[index].ID == id {
-			return t.Entries[index], true
+// EvictEntries removes the oldest entries while they exceed Retention or MaxEntryCount, and raises the horizon.
+func (t *Table) EvictEntries(now time.Time) {
+	for len(t.Entries) > MinEntryCount {
+		oldest := t.Entries[0]
+		// The signed difference is correct across the wrap of UnixSeconds, and for an entry from the future.
+		age := time.Duration(int32(uint32(now.Unix())-oldest.UnixSeconds)) * time.Second
+		if age <= Retention && len(t.Entries) <= MaxEntryCount {
+			return
 		}
-	}
-	return Entry{}, false
-}
-
-// AddEntries appends entries, each with its ETag truncated as the encoding stores it. Call Evict before Encode.
-func (t *Table) AddEntries(entries ...Entry) {
-	firstIndex := len(t.Entries)
-	t.Entries = slices.Concat(t.Entries, entries)
-	for index := firstIndex; index < len(t.Entries); index++ {
-		t.Entries[index].ETag = newStoredETag(t.Entries[index].ETag).toVersion()
-	}
-}
-
-// Evict removes the oldest entries while there are over MaxEntryCount, or over MinEntryCount
-// and the oldest is more than Retention older than now. It raises Horizon to their positions.
-func (t *Table) Evict(now time.Time) {
-	keptCount := min(len(t.Entries), MaxEntryCount)
-	cutoff := now.Add(-Retention).Unix()
-	for keptCount > MinEntryCount && int64(t.Entries[len(t.Entries)-keptCount].UnixSeconds) < cutoff {
-		keptCount--
-	}
-	t.KeepNewest(keptCount)
-}
-
-// KeepNewest evicts all but the newest keptCount entries, and raises Horizon to the positions of the others.
-func (t *Table) KeepNewest(keptCount int) {
-	for len(t.Entries) > keptCount {
-		t.RaiseHorizon(GetPosition(t.Entries[0].ETag))
+		t.RaiseHorizon(oldest.ETag.Position())
 		t.Entries = t.Entries[1:]
 	}
 }
 
-// RaiseHorizon sets Horizon to position, unless it is higher already.
-func (t *Table) RaiseHorizon(position Position) {
+// RaiseHorizon sets the horizon to position, unless it is higher already.
+func (t *Table) RaiseHorizon(position wire.Position) {
 	if t.Horizon.Less(position) {
 		t.Horizon = position
 	}

@@ -1,0 +1,132 @@
+package proposer
+
+import (
+	"errors"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// Write executes request. A false condition is a Result, and not an error.
+//
+// An error of request.Change is returned as it is. Every other error wraps register.ErrOutcomeUnknown
+// if the request may take effect, and register.ErrUnavailable otherwise.
+//
+// Under a map without ballots, only a plain write succeeds. Any other fails with register.ErrProtocolChanged.
+func Write(env Environment, request Request) (Result, error) {
+	for {
+		c := newCall(env, request)
+		result, err := c.runAttempts()
+		var failedChange changeError
+		switch {
+		case err == nil:
+			return result, nil
+		case c.mayTakeEffect() || errors.Is(err, ErrEntryEvicted):
+			return Result{}, register.SetOutcome(register.ErrOutcomeUnknown, err)
+		case errors.As(err, &failedChange):
+			return Result{}, failedChange.error
+		case !errors.Is(err, register.ErrGenerationChanged):
+			return Result{}, register.SetOutcome(register.ErrUnavailable, err)
+		}
+	}
+}
+
+// FenceRecord runs an empty ballot, and returns its version, value and table. A write that was
+// sent before the call is then part of that version, or never takes effect. Every error wraps register.ErrUnavailable.
+func FenceRecord(env Environment, record wire.RecordID) (register.ReadResult, error) {
+	var fenced register.ReadResult
+	conclude := func(stable register.ReadResult) (*Result, error) {
+		fenced = stable
+		return nil, nil
+	}
+	for c := newCall(env, Request{Record: record}); fenced.Version.IsZero(); {
+		prepared, err := c.prepareBallot()
+		if err == nil && prepared.IsPromised {
+			_, err = c.storeBase(&prepared, conclude)
+		} else if err == nil {
+			_, err = c.handleContention(prepared.Contention)
+		}
+		if err != nil {
+			return register.ReadResult{}, register.SetOutcome(register.ErrUnavailable, err)
+		}
+	}
+	return fenced, nil
+}
+
+// call is the state of one Write within one generation of its record.
+type call struct {
+	env     Environment
+	request Request
+	// id names the request in the request table. A plain write has no entry.
+	id uint64
+	// epoch is that of the call's first reply, or 0 before it.
+	epoch uint64
+
+	// anchor, unless nil, is at or below the position of every entry that the request may have.
+	anchor *wire.Position
+	// targetCounter, in a plain write, is above the counter of every version that was chosen before the call. It is 0
+	// until the first Query.
+	targetCounter uint64
+	// open, unless nil, has been sent and may still take effect. A call has at most one such proposal.
+	open *proposal
+	// isDelegated says that another call may make the request take effect, as far as this one knows.
+	isDelegated bool
+
+	// nextPrepare holds the options that earlier attempts have shown to be necessary.
+	nextPrepare register.PrepareOptions
+	contention  contention
+}
+
+func newCall(env Environment, request Request) *call {
+	c := &call{env: env, request: request, id: request.ID}
+	if request.ID == 0 && !request.IsUnconditional {
+		c.id = drawNonzero(env)
+	}
+	if request.ID != 0 && !request.Expected.IsZero() {
+		c.lowerAnchor(request.Expected.Position())
+	}
+	c.nextPrepare = register.PrepareOptions{NeedsValue: !request.IsUnconditional, StoredBytes: request.StoredBytes}
+	return c
+}
+
+func drawNonzero(env Environment) uint64 { return max(env.Random(), 1) }
+
+func (c *call) mayTakeEffect() bool {
+	return c.isDelegated || (c.open != nil && c.open.effect.Stored != nil)
+}
+
+func (c *call) lowerAnchor(position wire.Position) {
+	if c.anchor == nil || position.Less(*c.anchor) {
+		c.anchor = &position
+	}
+}
+
+func (c *call) runAttempts() (Result, error) {
+	for {
+		result, err := c.runAttempt()
+		if err != nil {
+			return Result{}, err
+		}
+		if result != nil {
+			return *result, nil
+		}
+	}
+}
+
+// runAttempt tries one ballot. Like the functions that it calls, it returns a nil result if the call must go on.
+func (c *call) runAttempt() (*Result, error) {
+	prepared, err := c.prepareBallot()
+	switch {
+	case err != nil:
+		return nil, err
+	case prepared.NeedsPruning:
+		c.nextPrepare.IsPruned = true
+		_, err := c.readRecord(register.ReadOptions{AlwaysCommits: true})
+		return nil, err
+	case !prepared.IsPromised:
+		return c.handleContention(prepared.Contention)
+	case prepared.Ballot.IsExclusive():
+		return c.writeExclusive(prepared)
+	}
+	return c.writeShared(prepared)
+}

@@ -1,0 +1,25 @@
+package proposer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// ErrEntryEvicted accompanies register.ErrOutcomeUnknown if the request table may have lost the request's entry.
+var ErrEntryEvicted = errors.New("the record no longer shows whether the request took effect; read the record to find out")
+
+var errCounterExhausted = errors.New("the record's version counter is at its maximum")
+
+// changeError marks an error of Request.Change.
+type changeError struct{ error }
+
+func (e changeError) Unwrap() error { return e.error }
+
+// wrapContentionError replaces the text of a timeout that other writers have caused. It returns any other error as it is.
+func wrapContentionError(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("timed out behind other writers of the record: %w", context.DeadlineExceeded)
+	}
+	return err
+}

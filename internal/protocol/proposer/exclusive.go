@@ -1,0 +1,110 @@
+package proposer
+
+import (
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
+)
+
+// writeExclusive uses an exclusive ballot. It sends at most one version: the base with the request's proposal,
+// or the base unchanged.
+func (c *call) writeExclusive(prepared register.PrepareResult) (*Result, error) {
+	base := prepared.Base
+	table, err := requesttable.Decode(base.Table)
+	if err != nil {
+		return nil, err
+	}
+	result, err := c.findResult(base, &table)
+	switch {
+	case err != nil:
+		return nil, err
+	case result != nil && prepared.IsBaseStable && c.isAboveProposal(base.Version):
+		return c.finishResult(result, base)
+	case result != nil:
+		return c.storeBase(&prepared, c.concludeFromStable)
+	case prepared.IsBaseStable && !c.canRepeatProposal(base.Version):
+		c.discardProposal(base.Version)
+	}
+
+	switch {
+	case c.canRepeatProposal(base.Version):
+		return c.storeProposal(&prepared, &table, c.open)
+	case c.open != nil, c.request.NeedsStableBase && !prepared.IsBaseStable:
+		return c.storeBase(&prepared, c.concludeFromStable)
+	}
+	return c.applyRequest(&prepared, &table)
+}
+
+// applyRequest evaluates the request on the base, when no earlier result can take effect.
+func (c *call) applyRequest(prepared *register.PrepareResult, table *requesttable.Table) (*Result, error) {
+	p, err := c.evaluateRequest(prepared.Base, c.selectSlot(prepared.Base.Version))
+	// A false condition may become true, so it needs an entry if another call may evaluate the same request.
+	if err == nil && (p.effect.Stored != nil || c.request.ID != 0 || c.isDelegated) {
+		return c.storeProposal(prepared, table, p)
+	}
+	// The call has only read the base, and so may return once that is stable.
+	conclude := func(register.ReadResult) (*Result, error) {
+		if err != nil {
+			return nil, err
+		}
+		return p.getResult(), nil
+	}
+	if prepared.IsBaseStable || c.request.IsUnconditional {
+		return conclude(prepared.Base)
+	}
+	return c.storeBase(prepared, conclude)
+}
+
+// storeBase runs an empty ballot, which makes the base stable. It passes the stable version to conclude.
+func (c *call) storeBase(prepared *register.PrepareResult, conclude func(register.ReadResult) (*Result, error)) (*Result, error) {
+	if !c.nextPrepare.NeedsValue {
+		c.nextPrepare.NeedsValue = true
+		return nil, nil
+	}
+	base := prepared.Base
+	stored, err := c.storeVersion(prepared, register.StoreOptions{Version: base.Version, Value: base.Value, Table: base.Table}, nil)
+	if err != nil {
+		return nil, err
+	}
+	if !stored.IsStored {
+		return c.handleContention(stored.Contention)
+	}
+	base.Version.RecordBallot = prepared.Ballot
+	return conclude(base)
+}
+
+// storeProposal adds p to the base, whose request table it modifies.
+func (c *call) storeProposal(prepared *register.PrepareResult, table *requesttable.Table, p *proposal) (*Result, error) {
+	c.addEntries(table, p)
+	options := register.StoreOptions{Version: p.etag, Value: p.effect.Stored, Table: table.Encode()}
+	if p.effect.Stored == nil {
+		options.Value = prepared.Base.Value
+	}
+	if storedBytes := len(options.Value) + len(options.Table); storedBytes > prepared.MaxStoredBytes {
+		c.nextPrepare.StoredBytes = storedBytes // The next Prepare waits for the space.
+		return nil, nil
+	}
+	c.lowerAnchor(prepared.Base.Version.Position())
+	stored, err := c.storeVersion(prepared, options, p)
+	if err != nil {
+		return nil, err
+	}
+	if !stored.IsStored {
+		return c.handleContention(stored.Contention)
+	}
+	return p.getResult(), nil
+}
+
+// addEntries records p in table, and evicts the expired entries.
+func (c *call) addEntries(table *requesttable.Table, p *proposal) {
+	now := c.env.Now()
+	if !c.request.isPlain() {
+		table.Entries = append(table.Entries, requesttable.NewEntry(c.id, now, p.effect.Outcome, p.etag))
+	}
+	table.EvictEntries(now)
+	if p.effect.Stored != nil && !c.request.IsUnconditional {
+		table.LastConditional = p.etag.Position()
+	}
+	if p.effect.Stored != nil && c.request.RaisesHorizon {
+		table.RaiseHorizon(p.etag.Position())
+	}
+}

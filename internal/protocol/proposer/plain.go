@@ -1,0 +1,30 @@
+package proposer
+
+import (
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// maxSharedAttemptCount is the number of attempts after which a plain write uses only exclusive ballots.
+const maxSharedAttemptCount = 2
+
+// allowsSharedBallot is false while a proposal is open, because a shared ballot has no base that would show its fate.
+func (c *call) allowsSharedBallot() bool {
+	return c.request.isPlain() && c.open == nil && c.contention.failureCount < maxSharedAttemptCount
+}
+
+// writeShared uses a shared ballot. Its promises prove that no version with a request table is chosen below it.
+func (c *call) writeShared(prepared register.PrepareResult) (*Result, error) {
+	p, err := c.evaluateRequest(prepared.Base, c.selectChainStart(prepared.Counter))
+	if err != nil {
+		return nil, err
+	}
+	return c.storeProposal(&prepared, &requesttable.Table{}, p)
+}
+
+// isReplacedIn reports whether the chain of version begins with an unconditional write that was not chosen
+// before this plain write began. This one can then be ordered directly before that write, if it is not that write.
+func (c *call) isReplacedIn(version wire.Version) bool {
+	return version.Counter >= c.targetCounter && version.GetOrigin() != 0
+}

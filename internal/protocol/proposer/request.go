@@ -1,0 +1,55 @@
+package proposer
+
+import (
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// Request describes one write. An unconditional request without an ID is a plain write.
+type Request struct {
+	Record wire.RecordID
+	// ID, unless 0, is shared by all copies of the request, of which at most one takes effect. It must look random.
+	ID uint64
+
+	// IsUnconditional replaces any version, and starts a new chain. Change then gets no current value,
+	// and must return one.
+	IsUnconditional bool
+	// Expected, unless zero, is the one ETag that the request may replace. Change is called only for that ETag.
+	// Change itself tests any other condition.
+	Expected wire.Version
+	Change   Change
+	// StoredBytes is the size of the result of Change, if that is known in advance.
+	StoredBytes int
+
+	// NeedsStableBase passes Change only versions that a read could have returned. That can cost
+	// a round trip under contention, and is for a Change that shows its argument to the application.
+	NeedsStableBase bool
+	// RaisesHorizon makes the outcome of every earlier request unknown unless the request table has its entry.
+	// A restore sets it after a recovery that may have lost entries.
+	RaisesHorizon bool
+}
+
+// Change evaluates a request on current, whose Version is an ETag and whose Value it may overwrite.
+// slot is the ETag of the new value, without its digest.
+//
+// Write calls Change again only once the previous result can never take effect. An error ends the write.
+type Change func(current register.ReadResult, slot wire.Version) (Effect, error)
+
+// Effect is the result of a Change.
+type Effect struct {
+	// Stored is the value, encrypted for the slot. If it is nil, the record keeps its value and ETag.
+	Stored []byte
+	// Outcome is Applied, Conflict or a refusal.
+	Outcome requesttable.Outcome
+}
+
+// Result is the outcome of a request, which is the same for all its copies.
+type Result struct {
+	Outcome requesttable.Outcome
+	// ETag is that of the written value or, after a conflict or a refusal, of the value that caused it. If
+	// it comes from another call's entry in the request table, it has only the first 8 bytes of its digest.
+	ETag wire.Version
+}
+
+func (r *Request) isPlain() bool { return r.IsUnconditional && r.ID == 0 }

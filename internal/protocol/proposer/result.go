@@ -1,0 +1,117 @@
+package proposer
+
+import (
+	"slices"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file derives the result of a call from a version that the call has not stored itself.
+
+// concludeFromStable returns the result that a stable version, with its table, gives the call, or nil.
+func (c *call) concludeFromStable(stable register.ReadResult) (*Result, error) {
+	table, err := requesttable.Decode(stable.Table)
+	if err != nil {
+		return nil, err
+	}
+	result, err := c.findResult(stable, &table)
+	switch {
+	case err != nil:
+		return nil, err
+	case result == nil:
+		c.discardProposal(stable.Version)
+	case c.isAboveProposal(stable.Version):
+		return c.finishResult(result, stable)
+	}
+	return nil, nil
+}
+
+// findResult returns the result that the request has if current takes effect, or nil if it is still to be evaluated.
+func (c *call) findResult(current register.ReadResult, table *requesttable.Table) (*Result, error) {
+	etag := current.Version.ETag()
+	if c.request.isPlain() {
+		if c.isReplacedIn(etag) {
+			return &Result{Outcome: requesttable.Replaced}, nil
+		}
+		return nil, nil
+	}
+	if entry, isFound := table.FindEntry(c.id); isFound {
+		c.isDelegated = c.isDelegated || c.request.ID != 0
+		return &Result{Outcome: entry.Outcome, ETag: entry.ETag}, nil
+	}
+	if c.anchor != nil && c.anchor.Less(table.Horizon) {
+		return nil, ErrEntryEvicted
+	}
+	expected := c.request.Expected
+	if expected.IsZero() || isSameETag(expected, etag) {
+		return nil, nil
+	}
+	if c.request.ID != 0 && current.Generation != 0 && mayBeLost(expected, etag, table) {
+		return nil, ErrEntryEvicted
+	}
+	// A replaced ETag never matches again, so every copy of the request gets this result without an entry.
+	return &Result{Outcome: requesttable.Conflict, ETag: etag}, nil
+}
+
+// mayBeLost reports whether a recovery may have lost the version expected, and with it the entry of
+// another copy whose value a restore has brought back. A restore leaves a horizon.
+func mayBeLost(expected, current wire.Version, table *requesttable.Table) bool {
+	if !expected.Position().Less(current.Position()) {
+		return true
+	}
+	isRecorded := slices.ContainsFunc(table.Entries, func(entry requesttable.Entry) bool { return isSameETag(entry.ETag, expected) })
+	return table.Horizon != wire.Position{} && !isRecorded
+}
+
+// isSameETag ignores the part of the digests that the text of an ETag lacks.
+func isSameETag(a, b wire.Version) bool {
+	return requesttable.TruncateETag(a) == requesttable.TruncateETag(b)
+}
+
+// finishResult takes a result of findResult that stable has made final.
+func (c *call) finishResult(result *Result, stable register.ReadResult) (*Result, error) {
+	own := c.open
+	switch {
+	case c.request.isPlain():
+		if own != nil && stable.Version.ETag().Less(own.etag) {
+			own = nil // ETags never fall, so that proposal has not taken effect.
+		}
+	case own != nil && isSameETag(own.etag, result.ETag):
+		result.ETag = own.etag
+	case result.Outcome != requesttable.Replaced:
+		return result, nil
+	}
+	if !result.Outcome.IsSuccess() {
+		return result, nil
+	}
+	if own != nil && own.etag == stable.Version.ETag() {
+		return own.getResult(), nil
+	}
+	return c.deliverValue(result, own, stable)
+}
+
+// deliverValue sends the value of a write that has been replaced to a write quorum. So no write is
+// acknowledged before a write quorum has received it, although the members keep only its replacement.
+func (c *call) deliverValue(result *Result, own *proposal, replacement register.ReadResult) (*Result, error) {
+	if own == nil {
+		var err error
+		if own, err = c.evaluateRequest(replacement, selectReplacedSlot(replacement.Version)); err != nil {
+			return nil, err
+		}
+	}
+	options := register.StoreOptions{Version: own.etag, Value: own.effect.Stored, IsReplaced: true, Epoch: c.epoch}
+	if _, err := runStep(c, c.env.Store, options); err != nil {
+		return nil, err
+	}
+	if c.request.isPlain() {
+		result.ETag = own.etag
+	}
+	return result, nil
+}
+
+// selectReplacedSlot returns a slot directly below the chain of replacement, so that ETags keep the order of the writes.
+func selectReplacedSlot(replacement wire.Version) wire.Version {
+	return wire.Version{Counter: replacement.Counter, UnixNano: max(replacement.UnixNano-1, 0)}
+}

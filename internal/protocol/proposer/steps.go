@@ -1,0 +1,85 @@
+package proposer
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file runs the register operations of a call.
+
+// overloadBackoff is the wait before a step that the client itself has refused is repeated.
+const overloadBackoff = 20 * time.Millisecond
+
+// runStep repeats a step that the overloaded client refuses, if giving up would leave the outcome unknown.
+func runStep[Options, Output any](c *call, step func(wire.RecordID, Options) (Output, error), options Options) (Output, error) {
+	for {
+		output, err := step(c.request.Record, options)
+		if !errors.Is(err, register.ErrOverloaded) || !c.mayTakeEffect() {
+			return output, err
+		}
+		if err := c.env.Sleep(overloadBackoff); err != nil {
+			return output, err
+		}
+	}
+}
+
+// checkGeneration fails once settle or recover has begun a generation after the call's first reply.
+// The record may then have lost writes, so it proves nothing about the call's earlier steps.
+func (c *call) checkGeneration(reply *register.ReadResult) error {
+	if c.epoch == 0 {
+		c.epoch = reply.Epoch
+	}
+	if reply.Generation > c.epoch {
+		return register.ErrGenerationChanged
+	}
+	return nil
+}
+
+func (c *call) readRecord(options register.ReadOptions) (register.ReadResult, error) {
+	current, err := runStep(c, c.env.Read, options)
+	if err != nil {
+		return current, err
+	}
+	return current, c.checkGeneration(&current)
+}
+
+func (c *call) prepareBallot() (register.PrepareResult, error) {
+	options := c.nextPrepare
+	options.AllowsShared = c.allowsSharedBallot()
+	options.Minimum = c.contention.selectMinimum(options.AllowsShared)
+	options.Minimum.Nonce = drawNonzero(c.env)
+	options.ConfirmsBase = c.request.NeedsStableBase || c.open != nil
+	options.FailureCount = c.contention.failureCount
+	c.contention.attemptStartedAt = c.env.Now()
+	prepared, err := runStep(c, c.env.Prepare, options)
+	if err != nil {
+		return prepared, err
+	}
+	if max(prepared.Counter, prepared.Base.Version.Counter) == math.MaxUint64 && c.request.IsUnconditional {
+		return prepared, errCounterExhausted
+	}
+	if options.AllowsShared && c.targetCounter == 0 {
+		c.targetCounter = prepared.Counter + 1
+	}
+	return prepared, c.checkGeneration(&prepared.Base)
+}
+
+// storeVersion sends the one version of a promised ballot. sent, unless nil, is the proposal that the version adds.
+func (c *call) storeVersion(prepared *register.PrepareResult, options register.StoreOptions, sent *proposal) (register.StoreResult, error) {
+	options.Version.RecordBallot = prepared.Ballot
+	options.Version.TableDigest = wire.ComputeTableDigest(options.Table)
+	options.HighestRound = prepared.HighestRound
+	options.Epoch = c.epoch
+	options.FailureCount = c.contention.failureCount
+	stored, err := runStep(c, c.env.Store, options)
+	if sent != nil && !errors.Is(err, register.ErrUnavailable) {
+		sent.lastVersion = options.Version
+		c.open = sent
+	}
+	c.contention.recordBallot(prepared.Ballot)
+	return stored, err
+}

@@ -1,0 +1,172 @@
+package requesttable
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// formatNumber is the first byte of an encoded table. docs/conditional-writes.md has the layout.
+const formatNumber = 1
+
+// ErrMalformed means that bytes are not an encoded table.
+var ErrMalformed = errors.New("malformed request table")
+
+// An entry's ETag is encoded relative to that of the previous entry, in one of these forms.
+const (
+	formSameETag  = 0 // no further field
+	formSameChain = 1 // the difference of the sequences, and the digest prefix
+	formNewChain  = 2 // counter, time, sequence, the origin unless the sequence is 0, and the digest prefix
+	formBitCount  = 2
+)
+
+// Encode returns the stored form of t, which is empty for the zero Table.
+func (t *Table) Encode() []byte {
+	if len(t.Entries) == 0 && t.Horizon == (wire.Position{}) && t.LastConditional == (wire.Position{}) {
+		return nil
+	}
+	encoded := []byte{formatNumber}
+	for _, position := range []wire.Position{t.Horizon, t.LastConditional} {
+		encoded = binary.AppendUvarint(encoded, position.Counter)
+		encoded = binary.AppendUvarint(encoded, position.Sequence)
+	}
+	previous := &Entry{}
+	for index := range t.Entries {
+		encoded = appendEntry(encoded, previous, &t.Entries[index])
+		previous = &t.Entries[index]
+	}
+	return encoded
+}
+
+func appendEntry(encoded []byte, previous, entry *Entry) []byte {
+	etag := &entry.ETag
+	form := selectForm(&previous.ETag, etag)
+	encoded = binary.BigEndian.AppendUint64(encoded, entry.ID)
+	encoded = binary.AppendVarint(encoded, int64(int32(entry.UnixSeconds-previous.UnixSeconds)))
+	encoded = binary.AppendUvarint(encoded, uint64(entry.Outcome)<<formBitCount|form)
+	switch form {
+	case formSameETag:
+		return encoded
+	case formSameChain:
+		encoded = binary.AppendUvarint(encoded, etag.Sequence-previous.ETag.Sequence)
+	case formNewChain:
+		encoded = binary.AppendUvarint(encoded, etag.Counter)
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(etag.UnixNano))
+		encoded = binary.AppendUvarint(encoded, etag.Sequence)
+		if etag.Sequence > 0 {
+			encoded = binary.BigEndian.AppendUint64(encoded, etag.Origin)
+		}
+	}
+	return append(encoded, etag.Digest[:digestPrefixBytes]...)
+}
+
+func selectForm(previous, etag *wire.Version) uint64 {
+	isSameChain := etag.Counter == previous.Counter && etag.UnixNano == previous.UnixNano &&
+		etag.Origin == previous.GetOrigin()
+	switch {
+	case *etag == *previous:
+		return formSameETag
+	case isSameChain && etag.Sequence > previous.Sequence:
+		return formSameChain
+	}
+	return formNewChain
+}
+
+// Decode is the inverse of Encode.
+func Decode(encoded []byte) (Table, error) {
+	var table Table
+	if len(encoded) == 0 {
+		return table, nil
+	}
+	if encoded[0] != formatNumber {
+		return Table{}, fmt.Errorf("%w: format number is %d, expected %d", ErrMalformed, encoded[0], formatNumber)
+	}
+	d := decoder{remaining: encoded[1:]}
+	for _, position := range []*wire.Position{&table.Horizon, &table.LastConditional} {
+		position.Counter = d.readUvarint()
+		position.Sequence = d.readUvarint()
+	}
+	var entry Entry
+	for len(d.remaining) > 0 && len(table.Entries) < MaxEntryCount {
+		entry = d.readEntry(entry)
+		table.Entries = append(table.Entries, entry)
+	}
+	if d.hasFailed {
+		return Table{}, fmt.Errorf("%w: a field of entry %d is truncated or invalid", ErrMalformed, len(table.Entries))
+	}
+	if len(d.remaining) > 0 {
+		return Table{}, fmt.Errorf("%w: it has more than %d entries", ErrMalformed, MaxEntryCount)
+	}
+	return table, nil
+}
+
+// decoder returns zeros after its first failure.
+type decoder struct {
+	remaining []byte
+	hasFailed bool
+}
+
+func (d *decoder) readEntry(previous Entry) Entry {
+	entry := Entry{ID: d.readUint64(), ETag: previous.ETag}
+	entry.UnixSeconds = previous.UnixSeconds + uint32(d.readVarint())
+	code := d.readUvarint()
+	entry.Outcome = Outcome(code >> formBitCount)
+	etag := &entry.ETag
+	switch code % (1 << formBitCount) {
+	case formSameETag:
+		return entry
+	case formSameChain:
+		etag.Origin = previous.ETag.GetOrigin()
+		etag.Sequence += d.readUvarint()
+	case formNewChain:
+		*etag = wire.Version{Counter: d.readUvarint()}
+		etag.UnixNano = int64(d.readUint64())
+		etag.Sequence = d.readUvarint()
+		if etag.Sequence > 0 {
+			etag.Origin = d.readUint64()
+		}
+	default:
+		d.recordFailure()
+	}
+	binary.BigEndian.PutUint64(etag.Digest[:], d.readUint64())
+	return entry
+}
+
+func (d *decoder) readUint64() uint64 {
+	const fieldBytes = 8
+	if len(d.remaining) < fieldBytes {
+		d.recordFailure()
+		return 0
+	}
+	value := binary.BigEndian.Uint64(d.remaining)
+	d.skipBytes(fieldBytes)
+	return value
+}
+
+func (d *decoder) readUvarint() uint64 {
+	value, byteCount := binary.Uvarint(d.remaining)
+	d.skipBytes(byteCount)
+	return value
+}
+
+func (d *decoder) readVarint() int64 {
+	value, byteCount := binary.Varint(d.remaining)
+	d.skipBytes(byteCount)
+	return value
+}
+
+// skipBytes fails unless byteCount is positive, which is how package binary reports an invalid varint.
+func (d *decoder) skipBytes(byteCount int) {
+	if byteCount <= 0 {
+		d.recordFailure()
+		return
+	}
+	d.remaining = d.remaining[byteCount:]
+}
+
+func (d *decoder) recordFailure() {
+	d.hasFailed = true
+	d.remaining = nil
+}
