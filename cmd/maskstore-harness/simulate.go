@@ -36,6 +36,9 @@ func newSimulateCommand() *cobra.Command {
 			if !slices.Contains(simulation.Transports, campaign.Transport) {
 				return fmt.Errorf("--transport is %q, expected one of %v", campaign.Transport, simulation.Transports)
 			}
+			if !slices.Contains(simulation.BallotModes, campaign.Ballots) {
+				return fmt.Errorf("--ballots is %q, expected one of %v", campaign.Ballots, simulation.BallotModes)
+			}
 			if printsTrace {
 				campaign.Trace, campaign.WorkerCount = command.OutOrStdout(), 1
 			}
@@ -51,6 +54,8 @@ func newSimulateCommand() *cobra.Command {
 	flags.StringVar((*string)(&campaign.Mutation), "mutation", "", fmt.Sprintf("inject a flaw: one of %v", simulation.Mutations))
 	flags.StringVar((*string)(&campaign.Transport), "transport", string(simulation.TransportBySeed),
 		fmt.Sprintf("what the clients use: one of %v", simulation.Transports))
+	flags.StringVar((*string)(&campaign.Ballots), "ballots", string(simulation.BallotsOff),
+		fmt.Sprintf("when the cluster activates ballots: one of %v", simulation.BallotModes))
 	flags.BoolVar(&campaign.ChecksOnlyResults, "results-only", false, "check only what operations return, not the servers' states")
 	flags.BoolVar(&printsTrace, "trace", false, "print every message, fault and operation")
 	flags.BoolVar(&printsJSON, "json", false, "print the summary as JSON")

@@ -93,7 +93,7 @@ func TestEachBehaviorTellsItsLieAboutBallots(t *testing.T) {
 		ForgeTable: func(f ballotFixture) bool {
 			reply := f.lookUp(wire.KindFetch)
 			table, err := requesttable.Decode(reply.Table)
-			return reply.ValueVersion == f.genuine.Version && err == nil && !len(table.Encode()) == 0 && len(table.Entries) == 0
+			return reply.ValueVersion == f.genuine.Version && err == nil && len(table.Encode()) > 0 && len(table.Entries) == 0
 		},
 		FalseTerms: func(f ballotFixture) bool {
 			terms := []uint64{f.reportTerms().Reports[0].Term, f.reportTerms().Reports[0].Term}

@@ -59,7 +59,7 @@ func (a *adversary) handleCall(c *call) {
 	case selected == useBehavior:
 		a.applyBehavior(c)
 		return
-	case kind == wire.KindStore || kind == wire.KindCommit || kind == wire.KindActivate || kind == wire.KindExchange:
+	case kind.IsUpload() || kind == wire.KindCommit || kind == wire.KindActivate || kind == wire.KindExchange:
 		// The real replica keeps up, because the server becomes honest at the end of some runs.
 		c.server.execute(pki.RoleRepair, request, responderFunc(func(*wire.Reply) {}))
 		reply.Superseded, reply.Map = a.random.IntN(2) == 0, c.host.store.Map().ID()
@@ -67,6 +67,10 @@ func (a *adversary) handleCall(c *call) {
 		return
 	case kind.IsQueueRequest():
 		reply = a.inventQueueReply(request)
+	case kind == wire.KindReportTerms || kind == wire.KindAdvance || kind == wire.KindSetFloor:
+		reply.Terms = a.inventTerms(c, selected)
+	case request.Minimum.IsExclusive():
+		reply = a.answerWriter(c, selected)
 	case kind == wire.KindStatus:
 		reply.Map = request.Map
 	case kind == wire.KindMark || kind == wire.KindRemove:
@@ -82,6 +86,9 @@ func (a *adversary) handleCall(c *call) {
 		reply = a.inventReply(c)
 	default:
 		reply = a.imitateReply(c, selected)
+	}
+	if ballotEpoch := s.adminStore.Map().BallotEpoch; ballotEpoch != 0 && request.Map.Epoch >= ballotEpoch {
+		a.addBallotLies(c, selected, reply)
 	}
 	reply.Kind, reply.ID, reply.State, reply.Marked = request.Kind, request.ID, wire.StateActive, 0
 	if request.AsksInspections && a.inventsInspections { // Such a reply never counts, and asks for a new acknowledgement window.
@@ -152,7 +159,7 @@ func (a *adversary) imitateReply(c *call, selected strategy) *wire.Reply {
 	reply := a.imitate(selected, c.request.Record, *c.request)
 	if count := len(reply.Versions); selected == commitNewest && count > 0 {
 		reply.Committed = slices.MaxFunc(append(reply.Versions, reply.Committed), wire.Version.Compare)
-		if c.request.Kind == wire.KindRead {
+		if c.request.Kind == wire.KindRead || c.request.Kind == wire.KindPrepare {
 			reply.Versions = nil
 		}
 	}
@@ -213,9 +220,9 @@ func (a *adversary) drawWrite(r *record) write {
 }
 
 func (a *adversary) inventVersions(r *record) (committed wire.Version, pending []wire.Version) {
-	committed = a.drawWrite(r).version
+	committed = a.alterBallot(r, a.drawWrite(r).version)
 	for range a.random.IntN(4) {
-		if version := a.drawWrite(r).version; committed.Less(version) {
+		if version := a.alterBallot(r, a.drawWrite(r).version); committed.Less(version) {
 			pending = append(pending, version)
 		}
 	}

@@ -13,8 +13,8 @@ import (
 	"pickett.example/maskstore/internal/repair/task"
 )
 
-// proposer is a conditional write that a script advances from step to step.
-type proposer struct {
+// pausableCall is a conditional write that a script advances from step to step.
+type pausableCall struct {
 	*conditionalCall
 	script    *script
 	pauseStep step
@@ -31,7 +31,7 @@ func newConditionalScript(t *testing.T) *script {
 
 // newProposer returns a PutIf by a new client, paused before its first step. All proposers have
 // the same clock, so of two promises in one round the earlier has the higher ballot.
-func (s *script) newProposer(expected wire.Version) *proposer {
+func (s *script) newProposer(expected wire.Version) *pausableCall {
 	client := s.addClient()
 	client.clockOffset = time.Hour
 	p := s.addPauses(client.newConditionalCall(s.record, &expected))
@@ -40,8 +40,8 @@ func (s *script) newProposer(expected wire.Version) *proposer {
 }
 
 // addPauses lets the script advance c.
-func (s *script) addPauses(c *conditionalCall) *proposer {
-	p := &proposer{conditionalCall: c, script: s, resumed: c.host.NewSignal()}
+func (s *script) addPauses(c *conditionalCall) *pausableCall {
+	p := &pausableCall{conditionalCall: c, script: s, resumed: c.host.NewSignal()}
 	p.beforeStep = func(next step, _ *execution) {
 		if next == p.pauseStep {
 			p.isPaused = true
@@ -51,7 +51,7 @@ func (s *script) addPauses(c *conditionalCall) *proposer {
 	return p
 }
 
-func (p *proposer) resume(pauseStep step) {
+func (p *pausableCall) resume(pauseStep step) {
 	if p.pauseStep = pauseStep; p.isPaused {
 		p.isPaused = false
 		p.resumed.Notify()
@@ -59,14 +59,14 @@ func (p *proposer) resume(pauseStep step) {
 }
 
 // runUntilStep pauses the call when it is about to begin next.
-func (p *proposer) runUntilStep(next step) *proposer {
+func (p *pausableCall) runUntilStep(next step) *pausableCall {
 	p.script.t.Helper()
 	p.resume(next)
 	p.script.waitUntil(p.host.name+" is about to "+string(next), func() bool { return p.isPaused })
 	return p
 }
 
-func (p *proposer) requireResult(expected error) wire.Version {
+func (p *pausableCall) requireResult(expected error) wire.Version {
 	p.script.t.Helper()
 	p.resume("")
 	p.script.waitUntil(p.host.name+" finishes", func() bool { return p.progress.isDone })
@@ -281,7 +281,7 @@ func TestOutageDoesNotProlongTheBackoff(t *testing.T) {
 func TestProposersDoNotTakeTurnsInAFinishedSlot(t *testing.T) {
 	s := newConditionalScript(t)
 	base := s.write()
-	var stalled []*proposer
+	var stalled []*pausableCall
 	for range 6 {
 		p := s.newProposer(base)
 		p.host.clockOffset -= time.Duration(len(stalled)) * time.Minute // An earlier clock gives the higher ballot.

@@ -97,7 +97,7 @@ func TestSettleKeepsAnUpdateThatAReturningMemberAllows(t *testing.T) {
 }
 
 // pauseBesideUndecidedPromise pauses a proposer before next, and leaves a competitor's promise undecided.
-func (s *script) pauseBesideUndecidedPromise(next step) *proposer {
+func (s *script) pauseBesideUndecidedPromise(next step) *pausableCall {
 	s.t.Helper()
 	base := s.writeToAll()
 	competitor := s.newProposer(base)

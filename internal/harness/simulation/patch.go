@@ -80,7 +80,10 @@ func (c *patchCall) run() {
 	s.tracef("%s starts patch %d of %v", c.host.name, index, r)
 	r.historyClock++
 	r.patches, c.startedAt, c.calledAt = append(r.patches, c), r.historyClock, s.now
-	result, err := conditional.Patch(c, r.id, binary.BigEndian.AppendUint32(nil, uint32(index)), c)
+	patch := binary.BigEndian.AppendUint32(nil, uint32(index))
+	result, err := selectProtocol(c.host,
+		func() (conditional.PatchResult, error) { return conditional.Patch(c, r.id, patch, c) },
+		func() (conditional.PatchResult, error) { return c.runPatch(patch) })
 	if c.host.err != nil {
 		return
 	}
@@ -186,10 +189,10 @@ func (s *simulation) checkPatches(r *record) {
 	deciders := map[*patchCall]*batch{}
 	for _, b := range r.batches {
 		_, isPublished := r.findValue(b.version)
-		if !isPublished && !slices.ContainsFunc(r.patches, func(c *patchCall) bool { return c.result.Version == b.version }) {
+		if !isPublished && !r.hasTakenEffect(b.version) && !slices.ContainsFunc(r.patches, func(c *patchCall) bool { return c.result.Version == b.version }) {
 			continue
 		}
-		entry := &access{kind: kindConditionalWrite, version: b.version, expected: b.base, endedAt: math.MaxInt64}
+		entry := &access{kind: kindConditionalWrite, version: b.version, expected: b.base, base: b.base, endedAt: math.MaxInt64}
 		for index, c := range b.calls {
 			expected := conditional.PatchResult{Version: b.version, Refusal: b.refusals[index]}
 			if deciders[c] != nil || c.isWithoutEffect || c.endedAt != 0 && c.result != expected {

@@ -16,7 +16,7 @@ const rangeSlotCount = 64
 
 // patcher is a Patch that a script advances from step to step. The script, and not the queue, gives it its turn.
 type patcher struct {
-	*proposer
+	*pausableCall
 	call         *patchCall
 	hasTurn      bool
 	announcement []byte // the first
@@ -32,7 +32,7 @@ func newPatchScript(t *testing.T) *script {
 // newPatcher returns a Patch that finds other writers in the queue, paused before its first step.
 func (s *script) newPatcher() *patcher {
 	call := s.addClient().newPatchCall(s.record)
-	p := &patcher{call: call, proposer: s.addPauses(call.conditionalCall)}
+	p := &patcher{call: call, pausableCall: s.addPauses(call.conditionalCall)}
 	pollCount := 0
 	call.beforeBroadcast = func(request *wire.Request) int {
 		if request.Kind == wire.KindAnnounce && request.Queue.Lease > 0 {

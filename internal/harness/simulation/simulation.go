@@ -29,6 +29,7 @@ type Options struct {
 	Mutation Mutation
 	// Transport is TransportBySeed if it is empty.
 	Transport Transport
+	Ballots   Ballots
 	// ChecksOnlyResults turns off the check of the servers' states, so that only a wrong result is a violation.
 	ChecksOnlyResults bool
 	// HasPatches adds patches to the workload of every seed, and not only of every fourth.
@@ -48,6 +49,8 @@ const (
 	ViolationInflatedCounter ViolationKind = "inflated counter"
 	ViolationExcluded        ViolationKind = "stable version excluded"
 	ViolationTwoWinners      ViolationKind = "two winners"
+	ViolationLowBallot       ViolationKind = "low ballot"
+	ViolationRepeatedRequest ViolationKind = "repeated request"
 	ViolationNotLinearizable ViolationKind = "not linearizable"
 	ViolationFalseAccusation ViolationKind = "false accusation"
 	ViolationNoProgress      ViolationKind = "no progress"
@@ -60,6 +63,7 @@ const (
 func (k ViolationKind) IsWrongAnswer() bool {
 	return slices.Contains([]ViolationKind{
 		ViolationStaleRead, ViolationForgedRead, ViolationLostWrite, ViolationInflatedCounter, ViolationExcluded, ViolationTwoWinners, ViolationNotLinearizable,
+		ViolationLowBallot, ViolationRepeatedRequest,
 	}, k)
 }
 
@@ -88,6 +92,7 @@ type simulation struct {
 	settings
 	transportState
 	transport         Transport
+	ballots           Ballots
 	seed              uint64
 	mutation          Mutation
 	checksOnlyResults bool
@@ -167,6 +172,7 @@ func newSimulation(seed uint64, options Options) *simulation {
 	}
 	s.hasPatches = options.HasPatches || seed%patchSeedInterval == patchSeedInterval-1
 	s.transport, s.hostsByCertificate = options.Transport, map[string]*host{}
+	s.ballots = options.Ballots.resolveForSeed(seed)
 	s.adversary = adversary{sim: s, period: time.Hour, isColluding: true}
 	s.adversary.random = rand.New(&s.adversary.source)
 	return s
@@ -224,15 +230,17 @@ func (s *simulation) traceMessage(m message) {
 	request, reply := m.request, m.reply
 	switch {
 	case reply == nil:
-		s.tracef("  %s -> %s %v epoch=%d record=%x version=%v %v %s", m.host.name, m.server.ID,
-			request.Kind, request.Map.Epoch, request.Record[:1], request.Version, request.Versions, formatControlRequest(request.Control))
+		s.tracef("  %s -> %s %v epoch=%d record=%x version=%v %v minimum=%v %s", m.host.name, m.server.ID,
+			request.Kind, request.Map.Epoch, request.Record[:1], formatVersion(request.Version), formatVersions(request.Versions),
+			request.Minimum, formatControlRequest(request.Control))
 	case reply.Control != nil:
 		control := *reply.Control
 		control.SignedMap = nil
 		s.tracef("  %s <- %s %v %v %v epoch=%d %v", m.host.name, m.server.ID, reply.Kind, reply.Status, reply.State, reply.Map.Epoch, control)
 	default:
-		s.tracef("  %s <- %s %v %v %v record=%x counter=%d committed=%v %v value=%v bytes=%d", m.host.name, m.server.ID,
-			reply.Kind, reply.Status, reply.State, request.Record[:1], reply.Counter, reply.Committed, reply.Versions, reply.ValueVersion, len(reply.Value))
+		s.tracef("  %s <- %s %v %v %v record=%x counter=%d committed=%v %v marked=%b promise=%v value=%v bytes=%d+%d",
+			m.host.name, m.server.ID, reply.Kind, reply.Status, reply.State, request.Record[:1], reply.Counter, formatVersion(reply.Committed),
+			formatVersions(reply.Versions), reply.Marked, reply.Promise, reply.ValueVersion, len(reply.Value), len(reply.Table))
 	}
 }
 

@@ -29,6 +29,7 @@ type topology struct {
 	serverCount    int // at least groupSize
 	siteCount      int // 0 gives each server a site of its own
 	partitionCount int
+	ballotEpoch    uint64
 }
 
 // initialMaps caches one map for each topology, because signing costs as much as a hundred messages.
@@ -50,6 +51,7 @@ func (t topology) getInitialMap() *cluster.Map {
 		return cached.(*cluster.Map)
 	}
 	spec := cluster.Map{ClusterID: "simulation", Epoch: 1, Faults: t.faults, GroupSize: t.groupSize, PartitionCount: t.partitionCount}
+	spec.BallotEpoch = t.ballotEpoch
 	for index := range t.serverCount {
 		spec.Servers = append(spec.Servers, t.describeServer(index))
 	}
@@ -63,6 +65,9 @@ func (t topology) getInitialMap() *cluster.Map {
 
 // createCluster starts the servers of a new, empty cluster as active. The standby servers stay stopped.
 func (s *simulation) createCluster(t topology, recordCount int) {
+	if s.ballots == BallotsFromStart {
+		t.ballotEpoch = 1
+	}
 	s.initialMap = t.getInitialMap()
 	s.thresholds, s.adminStore = s.initialMap.Thresholds(), cluster.NewMemoryStore(s.initialMap)
 	for index := range recordCount {

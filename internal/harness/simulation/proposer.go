@@ -1,0 +1,208 @@
+package simulation
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"pickett.example/maskstore/internal/coordinator/engine"
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/proposer"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file runs the production proposer in the seeds that have ballots.
+
+const (
+	kindPrepare     operationKind = "prepare"
+	kindBallotStore operationKind = "store in a ballot"
+
+	stepPrepare step = "prepare a ballot"
+	stepStore   step = "store a version"
+)
+
+// The counts of the writes in ballots.
+const (
+	CountFailedPrepares  = "ballots: failed Prepares"
+	CountUnstableBases   = "ballots: Prepares with an unstable base"
+	CountPreemptedStores = "ballots: preempted Stores"
+	CountReplacedWrites  = "ballots: values delivered after their replacement"
+	CountEvictedRequests = "ballots: calls whose entry may have been evicted"
+)
+
+// proposerCall is the proposer.Environment of one call.
+type proposerCall struct {
+	*queuedCall
+	// currentStep is the register operation for which the call waits, or nil.
+	currentStep *execution
+}
+
+func newProposerCall(c *conditionalCall) *proposerCall {
+	return &proposerCall{queuedCall: &queuedCall{conditionalCall: c}}
+}
+
+// runBallotStep blocks until e is done. A caller that has crashed in one step starts no other.
+func (c *proposerCall) runBallotStep(name step, e *execution, onStart func()) error {
+	if c.hasCrashed {
+		return errCrashed
+	}
+	c.currentStep = e
+	err := c.runStep(name, e, onStart)
+	c.currentStep = nil
+	c.hasCrashed = c.hasCrashed || errors.Is(err, errCrashed)
+	return err
+}
+
+// Read implements proposer.Environment.
+func (c *proposerCall) Read(_ wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
+	e := c.host.newRead(c.record, options)
+	if err := c.runBallotStep(stepReadRecord, e, func() {}); err != nil {
+		return register.ReadResult{}, register.SetOutcome(register.ErrUnavailable, err)
+	}
+	c.firstEpoch = cmp.Or(c.firstEpoch, e.ReadResult.Epoch)
+	return e.ReadResult, nil
+}
+
+// Prepare implements proposer.Environment. A stable base enters the history as a read.
+func (c *proposerCall) Prepare(_ wire.RecordID, options register.PrepareOptions) (register.PrepareResult, error) {
+	e := &execution{Operation: engine.Operation{Prepare: &options}, host: c.host, record: c.record, kind: kindPrepare, crashAfter: -1}
+	var read *access
+	if err := c.runBallotStep(stepPrepare, e, func() { read = c.record.beginAccess(kindRead) }); err != nil {
+		return register.PrepareResult{}, register.SetOutcome(register.ErrUnavailable, err)
+	}
+	c.firstEpoch = cmp.Or(c.firstEpoch, e.PrepareResult.Base.Epoch)
+	if e.PrepareResult.IsBaseStable {
+		c.record.endAccess(read, e.PrepareResult.Base.Version)
+	}
+	return e.PrepareResult, nil
+}
+
+// Store implements proposer.Environment.
+func (c *proposerCall) Store(_ wire.RecordID, options register.StoreOptions) (register.StoreResult, error) {
+	e, outcome := c.host.newBallotStore(c.record, options), register.ErrUnavailable
+	if err := c.runBallotStep(stepStore, e, func() {
+		outcome = register.ErrOutcomeUnknown
+		c.host.sim.addProposedVersion(c.record, options)
+	}); err != nil {
+		return register.StoreResult{}, register.SetOutcome(outcome, err)
+	}
+	return e.StoreResult, nil
+}
+
+// newBallotStore returns the second round of a write.
+func (h *host) newBallotStore(r *record, options register.StoreOptions) *execution {
+	return &execution{Operation: engine.Operation{Store: &options}, host: h, record: r, kind: kindBallotStore, crashAfter: -1}
+}
+
+// newPlainWrite returns a write whose execution stands for all steps of the proposer.
+func (h *host) newPlainWrite(r *record, valueBytes int) *execution {
+	c := newProposerCall(h.newConditionalCall(r, nil))
+	c.valueBytes = valueBytes
+	return &execution{host: h, record: r, kind: kindWrite, crashAfter: -1, plainWrite: c}
+}
+
+func (e *execution) runPlainWrite() {
+	c, r := e.plainWrite, e.record
+	request := proposer.Request{Record: r.id, IsUnconditional: true, StoredBytes: max(c.valueBytes, 8)}
+	request.Change = func(_ register.ReadResult, slot wire.Version) (proposer.Effect, error) {
+		value := c.host.sim.createValue(r, c.valueBytes)
+		c.host.sim.checkCounter(r, slot.Counter)
+		if e.access != nil { // The history has only the last value, so an earlier one that takes effect is a violation.
+			e.access.version = slot
+			e.access.version.Digest = sha256.Sum256(value)
+		}
+		return proposer.Effect{Stored: value}, nil
+	}
+	result, err := proposer.Write(c, request)
+	if c.host.err == nil {
+		e.WriteResult.Version, e.Err = result.ETag, err
+		e.finish()
+	}
+}
+
+// cancel ends the call at once.
+func (c *proposerCall) cancel(cause error) {
+	c.hasCrashed = true
+	if c.currentStep != nil {
+		c.currentStep.cancel(cause)
+	}
+}
+
+// selectProtocol calls writeWithoutBallots until the host's map has ballots, and then writeInBallots.
+func selectProtocol[Result any](h *host, writeWithoutBallots, writeInBallots func() (Result, error)) (Result, error) {
+	if !h.store.Map().UsesBallots() {
+		result, err := writeWithoutBallots()
+		if !errors.Is(err, register.ErrProtocolChanged) || !errors.Is(err, register.ErrUnavailable) {
+			return result, err
+		}
+	}
+	return writeInBallots()
+}
+
+// update runs a PutIf, a DeleteIf or an Update, or one copy of a repeated request.
+func (c *proposerCall) update(change conditional.Change) (wire.Version, error) {
+	request := proposer.Request{Record: c.record.id, NeedsStableBase: c.expected == nil && c.repetition == nil}
+	if c.expected != nil {
+		request.Expected = *c.expected
+	}
+	if c.repetition != nil {
+		request.ID, request.IsUnconditional = c.repetition.id, c.repetition.isUnconditional
+	}
+	request.Change = func(current register.ReadResult, slot wire.Version) (proposer.Effect, error) {
+		stored, err := change(current, slot)
+		if errors.Is(err, conditional.ErrConflict) {
+			return proposer.Effect{Outcome: requesttable.Conflict}, nil
+		}
+		return proposer.Effect{Stored: stored}, err
+	}
+	result, err := c.runRequest(request)
+	if err == nil && result.Outcome == requesttable.Conflict {
+		return wire.Version{}, conditional.ErrConflict
+	}
+	return result.ETag, err
+}
+
+// runRequest adds the ETag that has made a request fail to the history, as a read.
+func (c *proposerCall) runRequest(request proposer.Request) (proposer.Result, error) {
+	read := c.record.beginAccess(kindRead)
+	if c.repetition != nil {
+		read.startedAt = c.repetition.startedAt
+	}
+	result, err := proposer.Write(c, request)
+	result.ETag = c.record.completeETag(result.ETag)
+	if err == nil && !result.Outcome.IsSuccess() {
+		c.record.endAccess(read, result.ETag)
+	}
+	if errors.Is(err, proposer.ErrEntryEvicted) && c.host.sim.mayLackEntries(c.record) {
+		c.host.sim.counts[CountEvictedRequests]++
+		return result, fmt.Errorf("%w: %w", err, errExplained)
+	}
+	return result, err
+}
+
+// errExplained marks an error that the state of the record justifies.
+var errExplained = errors.New("explained")
+
+// runPatch applies the patch of c in a ballot.
+func (c *patchCall) runPatch(patch []byte) (conditional.PatchResult, error) {
+	request := proposer.Request{Record: c.record.id}
+	request.Change = func(current register.ReadResult, slot wire.Version) (proposer.Effect, error) {
+		document, err := c.OpenDocument(current)
+		if err != nil {
+			return proposer.Effect{}, err
+		}
+		if refusal := document.Apply(patch); refusal != 0 {
+			return proposer.Effect{Outcome: requesttable.NewRefusal(refusal)}, nil
+		}
+		stored, err := document.Seal(slot)
+		return proposer.Effect{Stored: stored}, err
+	}
+	result, err := (&proposerCall{queuedCall: c.queuedCall}).runRequest(request)
+	if refusal, isRefusal := result.Outcome.RefusalCode(); isRefusal {
+		return conditional.PatchResult{Refusal: refusal}, err
+	}
+	return conditional.PatchResult{Version: result.ETag}, err
+}
