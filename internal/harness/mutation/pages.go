@@ -26,8 +26,8 @@ func init() {
 		},
 		{
 			Name: "higher-pending-holds", File: directory + "decision.go",
-			Old: "	claimants := e.findClaimants(c.version)\n",
-			New: `	claimants, holders := e.findClaimants(c.version), c.recentHolders
+			Old: "	claimants := e.findClaimants(c)\n",
+			New: `	claimants, holders := e.findClaimants(c), c.recentHolders
 				for _, other := range e.candidates {
 					if c.version.Less(other.version) {
 						holders |= other.recentHolders

@@ -106,14 +106,17 @@ func (h *host) newPlainWrite(r *record, valueBytes int) *execution {
 
 func (e *execution) runPlainWrite() {
 	c, r := e.plainWrite, e.record
+	entry := e.access
+	if entry == nil { // An edit may still take this value as its base.
+		entry = r.beginAccess(kindWrite)
+	}
 	request := proposer.Request{Record: r.id, IsUnconditional: true, StoredBytes: max(c.valueBytes, 8)}
 	request.Change = func(_ register.ReadResult, slot wire.Version) (proposer.Effect, error) {
 		value := c.host.sim.createValue(r, c.valueBytes)
 		c.host.sim.checkCounter(r, slot.Counter)
-		if e.access != nil { // The history has only the last value, so an earlier one that takes effect is a violation.
-			e.access.version = slot
-			e.access.version.Digest = sha256.Sum256(value)
-		}
+		// The history has only the last value, so an earlier one that takes effect is a violation.
+		entry.version = slot
+		entry.version.Digest = sha256.Sum256(value)
 		return proposer.Effect{Stored: value}, nil
 	}
 	result, err := proposer.Write(c, request)

@@ -49,7 +49,11 @@ func newDefaultSizeScript(t *testing.T) *script {
 
 // newScriptWithTopology assigns the servers no roles.
 func newScriptWithTopology(t *testing.T, layout topology) *script {
-	s := &script{simulation: newSimulation(1, Options{}), t: t}
+	return newScriptWithOptions(t, layout, Options{})
+}
+
+func newScriptWithOptions(t *testing.T, layout topology, options Options) *script {
+	s := &script{simulation: newSimulation(1, options), t: t}
 	if *printsTrace {
 		s.trace = t.Output()
 	}

@@ -149,13 +149,15 @@ func (p *Prepare) handleOutcome(now time.Duration, tag uint32, reply *wire.Reply
 	if request == nil {
 		return
 	}
-	if !isUsable || request.kind == wire.KindFetch {
-		r.recordOutcome(request, reply, isUsable)
-	} else if p.recordPromise(request, reply) {
-		r.recordOutcome(request, reply, true)
-	} else {
+	lacksPage := false
+	if isUsable && request.kind != wire.KindFetch {
+		lacksPage = !p.recordPromise(request, reply)
+	}
+	if lacksPage {
 		r.awaited.Remove(request.member)
 		r.largeValue.outstanding.Remove(request.member)
+	} else {
+		r.recordOutcome(request, reply, isUsable)
 	}
 	p.advance()
 }

@@ -88,7 +88,7 @@ func (p *Prepare) selectBallot() {
 		return
 	}
 	ballot, sources, isFound := p.findBallot(available &^ p.declined)
-	missingCount := r.thresholds.WriteQuorum - (available&^p.declined).Len()
+	missingCount := r.thresholds.WriteQuorum - (available &^ p.declined).Len()
 	switch {
 	case isFound && ballot.IsExclusive():
 		p.ballot = ballot

@@ -1,0 +1,133 @@
+package register
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// These tests have b=2, n=9, q=7 and x=5.
+
+func startPrepare(t *testing.T, options PrepareOptions) (*fixture, *Prepare) {
+	options.Minimum.Nonce = ownNonce
+	prepare := NewPrepare(wire.RecordID{}, options)
+	return startFixture(t, prepare, 9, 3).activateBallots(), prepare
+}
+
+func makePromise(round uint64, committed wire.Version, pending ...wire.Version) wire.Reply {
+	return attachPromise(makeFullPage(committed, pending...), makeBallot(round, ownNonce))
+}
+
+func TestPrepareNeedsThePromisesOfAWriteQuorum(t *testing.T) {
+	f, prepare := startPrepare(t, PrepareOptions{NeedsValue: true})
+	base := makeEdit(1, 1)
+	f.answer(wire.KindPrepare, makePromise(2, base), 0, 1, 2, 3, 4, 5)
+	f.answer(wire.KindPrepare, makePromise(9, base), 6)
+	f.checkDone(false)
+	f.answer(wire.KindPrepare, makePromise(2, base), 7)
+	f.checkDone(true)
+	result := prepare.Result()
+	if result.Ballot != makeBallot(2, ownNonce) || result.HighestRound != 9 || result.Base.Version != base || !result.IsBaseStable {
+		t.Errorf("result is %+v, expected round 2, the highest round 9 and a stable base", result)
+	}
+	if string(result.Base.Value) != string(makeValue(1)) || string(result.Base.Table) != string(testTable) || result.Base.Rounds != 1 {
+		t.Errorf("base is %+v, expected its value and table after one round", result.Base)
+	}
+}
+
+func TestOnlyMembersThatPromisedTheBallotExclude(t *testing.T) {
+	f, prepare := startPrepare(t, PrepareOptions{})
+	committed, pending := makeEdit(1, 1), makeEdit(2, 3)
+	f.answer(wire.KindPrepare, makePromise(2, committed), 5, 6) // They would still admit the pending version.
+	f.answer(wire.KindPrepare, makePromise(4, committed), 2, 3, 4)
+	f.answer(wire.KindPrepare, makePromise(4, committed, pending), 0, 1)
+	f.checkDone(false)
+	f.answer(wire.KindPrepare, makePromise(4, committed, pending), 7)
+	if result := prepare.Result(); result.Base.Version != pending || result.IsBaseStable {
+		t.Errorf("result is %+v, expected the pending version as an unstable base", result)
+	}
+}
+
+func TestFurtherPagesComeFromPrepares(t *testing.T) {
+	f, _ := startPrepare(t, PrepareOptions{})
+	for member := range 7 {
+		page := makePromise(20, makeEdit(1, 1), makeEdit(2, uint64(10+member)))
+		page.IsTruncated = true
+		f.answer(wire.KindPrepare, page, member)
+	}
+	f.checkUnanswered(wire.KindRead)
+	if request := f.findRequest(wire.KindPrepare); request.Cursor.IsZero() {
+		t.Error("the Prepare has requested no further page")
+	}
+}
+
+func TestPrepareAlignsDivergentRoundsAtOnce(t *testing.T) {
+	f, prepare := startPrepare(t, PrepareOptions{})
+	base := makeEdit(1, 1)
+	for member := range 9 {
+		f.answer(wire.KindPrepare, makePromise(uint64(2+member%3), base), member)
+	}
+	minimum := f.findRequest(wire.KindPrepare).Minimum
+	if minimum != makeBallot(4+alignmentStride, ownNonce) {
+		t.Fatalf("the new minimum is %v, expected a stride above round 4", minimum)
+	}
+	f.answer(wire.KindPrepare, makePromise(minimum.Round, base), 0, 1, 2, 3, 4, 5, 6)
+	if result := prepare.Result(); result.Ballot != minimum || result.Base.Rounds != 2 {
+		t.Errorf("result is %+v, expected the ballot %v after two rounds", result, minimum)
+	}
+}
+
+func TestDeclinedPrepareWaitsOnlyBrieflyForSilentMembers(t *testing.T) {
+	f, prepare := startPrepare(t, PrepareOptions{})
+	declined := makePromise(1, makeEdit(1, 1))
+	declined.Status = wire.StatusDeclined
+	f.answer(wire.KindPrepare, declined, 0)
+	f.answer(wire.KindPrepare, makePromise(2, makeEdit(1, 1)), 1, 2, 3, 4, 5, 6)
+	f.checkDone(false)
+	f.tick()
+	f.checkDone(true)
+	if result := prepare.Result(); result.IsPromised || !result.IsDeclined || result.Committed.Counter != 1 {
+		t.Errorf("result is %+v, expected a declined one with the committed position", result)
+	}
+}
+
+func TestWithheldTableIsFetchedAndVerified(t *testing.T) {
+	f, prepare := startPrepare(t, PrepareOptions{})
+	base := makeEdit(1, 1)
+	page := makePromise(2, base)
+	page.Table = []byte("forged")
+	f.answer(wire.KindPrepare, page, 0, 1, 2, 3, 4, 5, 6)
+	f.checkUnanswered(wire.KindFetch, 0, 1, 2)
+	f.answer(wire.KindFetch, wire.Reply{Committed: base, Versions: []wire.Version{base}, Table: testTable}, 2)
+	if table := prepare.Result().Base.Table; string(table) != string(testTable) {
+		t.Errorf("the table is %q, expected %q", table, testTable)
+	}
+}
+
+// Members 0 and 1 lie. Member 2 holds a write with counter 2 of the earlier ballot, which members 5 to 8 still admit.
+func TestSharedBallotExcludesEveryHigherCounter(t *testing.T) {
+	f, prepare := startPrepare(t, PrepareOptions{AllowsShared: true})
+	f.answer(wire.KindQuery, wire.Reply{Promise: makeBallot(2, 0), Counter: 2}, 2)
+	f.answer(wire.KindQuery, wire.Reply{Promise: makeBallot(2, 0)}, 0, 1, 3, 4)
+	f.answer(wire.KindQuery, wire.Reply{Promise: makeBallot(0, 0)}, 5, 6)
+	f.checkDone(false)
+	f.answer(wire.KindQuery, wire.Reply{Promise: makeBallot(2, 0)}, 7)
+	if result := prepare.Result(); result.Ballot != makeBallot(2, 0) || result.Counter != 0 || result.Base.Rounds != 1 {
+		t.Errorf("result is %+v, expected the shared round 2 and counter 0 after one round", result)
+	}
+}
+
+func TestLiarsCannotInflateTheNextBallot(t *testing.T) {
+	thresholds, _ := quorum.NewThresholds(2, 9)
+	const inflated = 1 << 60
+	for name, promises := range map[string][]wire.RecordBallot{
+		"term":              {{Term: inflated}, {Term: inflated}, {Term: 2, Round: 5}, {Term: 2, Round: 5}},
+		"round":             {{Term: 2, Round: inflated}, {Term: 2, Round: inflated}, {Term: 2, Round: 5}},
+		"round of low term": {{Term: 1, Round: inflated}, {Term: 1, Round: inflated}, {Term: 2, Round: 5}, {Term: 1, Round: 5}},
+	} {
+		if highest := ComputeContention(promises, wire.RecordBallot{}, thresholds).Highest; highest.Term > 2 || highest.Round > 5+maxRoundJump {
+			t.Errorf("inflated %s: the highest promise is %v", name, highest)
+		}
+	}
+}
