@@ -84,7 +84,7 @@ func runAndReport(
 	}
 	var err error
 	report.ImportResult, err = run(options)
-	if err != nil && (!options.IsDryRun || !errors.Is(err, fhirimport.ErrTooManyRemovals)) {
+	if err != nil && (!options.IsDryRun || !errors.As(err, new(fhirimport.RefusalError))) {
 		return err
 	}
 	if err == nil {
@@ -113,6 +113,7 @@ func printImportSummary(output io.Writer, summary plan.Summary) {
 	printNonzeroCount(output, "%d duplicate lines were dropped\n", summary.DuplicateCount)
 	printNonzeroCount(output, "%d deletions\n", summary.DeletionCount)
 	printNonzeroCount(output, "%d Medication resources, for the lists that reference them\n", summary.MedicationCount)
+	printNonzeroCount(output, "not imported: %d with an excluded status\n", summary.ExcludedCount)
 	printNonzeroCount(output, "not imported: %d log events\n", summary.LogEventCount)
 	printCountsByType(output, "not imported, no patient: %d %s\n", summary.WithoutPatient)
 	for _, key := range summary.OversizedKeys {

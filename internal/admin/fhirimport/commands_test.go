@@ -52,7 +52,7 @@ func TestImportCommand(t *testing.T) {
 	r.CheckCommand(importSecond+"--take-source conflicts --keep-stored conflicts", 1, "both")
 	r.CheckCommand(importSecond+"--take-source conflicts", 0, "stored 1")
 	r.WriteFile("deleted", `{"resourceType":"Bundle","entry":[{"request":{"method":"DELETE","url":"AllergyIntolerance/a"}}]}`)
-	r.CheckCommand("import --source south --deleted deleted", 0, "1 removed")
+	r.CheckCommand("import --source south --allow-gap --deleted deleted", 0, "1 removed")
 	c.CheckLists("", "rubber", "peanut")
 }
 

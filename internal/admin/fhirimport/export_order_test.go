@@ -154,8 +154,7 @@ func TestDeletionOverridesNoResourceThatWasUpdatedAfterItsDownload(t *testing.T)
 	requireNoError(t, os.Chtimes(next.input.DeletedPaths[0], time.Time{}, getDay(2).Add(-time.Minute)))
 	c.checkRefusal(next, "may be reused")
 	requireNoError(t, os.Chtimes(next.input.DeletedPaths[0], time.Time{}, getDay(2).Add(time.Minute)))
-	c.checkConflicts(next)
-	c.CheckLists("")
+	c.checkRefusal(next, "may be reused")
 }
 
 func TestLeftoverPartOfACompleteExportRemovesNothing(t *testing.T) {

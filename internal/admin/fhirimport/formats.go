@@ -79,6 +79,7 @@ func (s *sourceState) ConvertToStored() any {
 		LegacyScan:         uint8(s.LegacyScan),
 		PartialBackupTimes: s.PartialBackupTimes,
 		UntimedBefore:      s.UntimedBefore,
+		Coverage:           encodeCoverage(s.Coverage),
 	}
 }
 
@@ -111,6 +112,7 @@ func decodeSource(stored ledger.Source) sourceState {
 		LegacyScan:         legacyScan(stored.LegacyScan),
 		PartialBackupTimes: stored.PartialBackupTimes,
 		UntimedBefore:      stored.UntimedBefore,
+		Coverage:           decodeCoverage(stored.Coverage),
 	}
 }
 
@@ -134,6 +136,18 @@ func decodePastExport(stored ledger.PastExport) pastExport {
 	}
 }
 
+func encodeCoverage(value coverage) map[string][]ledger.Period {
+	return ledger.ConvertValues(value, func(periods []period) []ledger.Period {
+		return ledger.ConvertSlice(periods, func(p period) ledger.Period { return ledger.Period(p) })
+	})
+}
+
+func decodeCoverage(stored map[string][]ledger.Period) coverage {
+	return ledger.ConvertValues(stored, func(periods []ledger.Period) []period {
+		return ledger.ConvertSlice(periods, func(p ledger.Period) period { return period(p) })
+	})
+}
+
 func encodeRun(value run) ledger.Run {
 	return ledger.Run{
 		Number:          value.Number,
@@ -148,6 +162,7 @@ func encodeRun(value run) ledger.Run {
 		AwaitsUndo:      value.AwaitsUndo,
 		FollowsLostRun:  value.FollowsLostRun,
 		UndoneAfter:     value.UndoneAfter,
+		Coverage:        encodeCoverage(value.Coverage),
 	}
 }
 
@@ -165,6 +180,7 @@ func decodeRun(stored ledger.Run) run {
 		AwaitsUndo:      stored.AwaitsUndo,
 		FollowsLostRun:  stored.FollowsLostRun,
 		UndoneAfter:     stored.UndoneAfter,
+		Coverage:        decodeCoverage(stored.Coverage),
 	}
 }
 

@@ -32,6 +32,7 @@ type sourceState struct {
 	PastExports   []pastExport            // in the order of their first imports
 	Runs          []run                   // those whose undo logs are kept; oldest first
 	LastComplete  map[string]merge.Export // by type, among the earlier runs
+	Coverage      coverage                // of the earlier runs
 	Problems      []sourceProblem
 	LegacyScan    legacyScan
 	// PartialBackupTimes identifies the backups of which only a selection was restored, in Unix microseconds.
@@ -52,8 +53,9 @@ type run struct {
 	Number                   int64
 	Export                   merge.Export
 	CompleteTypes            []string // sorted
-	ResolutionHash           uint64   // of the resolutions, if the run has no export
-	BaseURL, PreviousBaseURL string   // of the export and of the registeredSource before it; may be empty
+	Coverage                 coverage
+	ResolutionHash           uint64 // of the resolutions, if the run has no export
+	BaseURL, PreviousBaseURL string // of the export and of the registeredSource before it; may be empty
 	// DependsOnOrder means that the run may have ignored or deferred a change because of an earlier run's export.
 	DependsOnOrder bool
 	ResolvesOrder  bool            // an operator has decided the order of exports, which implies DependsOnOrder
@@ -122,6 +124,7 @@ func (s *sourceState) addRun(next run, fingerprint uint64, minNumber int64) int6
 	}
 	// The steps of a run can lead back to the state of an earlier run that was undone later, so they expire with it.
 	for lastExpired := next.Number - maxRunCount; s.Runs[0].Number <= lastExpired; s.Runs = s.Runs[1:] {
+		s.Coverage = s.getCoverage(s.Runs[:1])
 		s.LastComplete, lastExpired = s.getLastComplete(s.Runs[:1]), max(lastExpired, s.Runs[0].UndoneAfter)
 	}
 	return next.Number

@@ -3,6 +3,7 @@ package fhirimport
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -81,14 +82,17 @@ func (c *Cluster) newImportRun(source *plan.Plan, options ImportOptions) *import
 }
 
 // Import merges an export into the cluster's lists. It uses up source. Conflicts are not errors.
-// A dry run returns ErrTooManyRemovals only after it has reported every change.
+// A dry run returns a RefusalError only after it has reported every change.
 func (c *Cluster) Import(ctx context.Context, source *plan.Plan, options ImportOptions) (ImportResult, error) {
 	r := c.newImportRun(source, options)
 	next, err := r.planImport(ctx)
 	if err != nil {
 		return r.result, err
 	}
-	refusal := r.checkRemovals()
+	refusal := errors.Join(r.checkCoverage(next.Export), r.checkAbsentTypes(), r.checkRemovals())
+	if refusal != nil {
+		refusal = RefusalError{refusal}
+	}
 	if refusal != nil && !options.IsDryRun {
 		return r.result, refusal
 	}
@@ -195,6 +199,7 @@ func (r *importRun) recordRun(ctx context.Context, next run) error {
 		return err
 	}
 	next.BaseURL, next.PreviousBaseURL = r.plan.Export.BaseURL, r.previousBaseURL
+	covered := r.getExportCoverage(next.Export)
 	var minNumber int64 // a restored state can be behind its shards
 	for shard := range r.shards {
 		for _, log := range r.shards[shard].undoLogs {
@@ -203,6 +208,7 @@ func (r *importRun) recordRun(ctx context.Context, next run) error {
 	}
 	err := r.updateSource(ctx, func(state *sourceState) error {
 		r.source.RunNumber = state.addRun(next, r.plan.Export.Fingerprint, minNumber)
+		state.addCoverage(r.source.RunNumber, covered)
 		state.addProblem(sourceProblem{
 			Reason: ReasonInterruptedImport, RunNumber: r.source.RunNumber, Export: next.Export,
 			Types: slices.Sorted(maps.Keys(r.plan.Types)), CompleteTypes: next.CompleteTypes,

@@ -2,7 +2,6 @@ package fhirimport
 
 import (
 	"encoding/base64"
-	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -56,42 +55,12 @@ func TestKnownBugRemovedPrecisionIsNoEdit(t *testing.T) {
 	})
 }
 
-func TestKnownBugUndatedDeletionOverridesAReusedID(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB13", `patient 0 has "", expected "reused"`, func(t *testing.T) {
-		c := newMemoryCluster(t)
-		next := c.newImport("north", formatAllergy("a", 0, "reused"))
-		c.addDeletions(&next, "a")
-		c.checkListsUnlessReported(next, "reused")
-	})
-}
-
 func TestKnownBugLateAndMisdatedExportLooksNew(t *testing.T) {
 	knownbug.ExpectFailure(t, "KB14", `patient 0 has "active", expected "stopped"`, func(t *testing.T) {
 		c := newMemoryCluster(t)
 		older := c.newImport("north", formatAllergy("a", 0, "active"))
 		c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "stopped")), 2))
 		c.checkListsUnlessReported(c.setDay(older, 3), "stopped")
-	})
-}
-
-func TestKnownBugFileThatLostALineRemovesItsEntry(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB14", `patient 0 has "", expected "latex"`, func(t *testing.T) {
-		c := newMemoryCluster(t)
-		var lines []string
-		for index := range 10 {
-			lines = append(lines, formatAllergy(fmt.Sprint(index), 1, "dust"))
-		}
-		c.checkConflicts(c.newImport("north", append(lines, formatAllergy("last", 0, "latex"))...))
-		c.checkListsUnlessReported(c.newImport("north", lines...).markComplete().limitRemovals(), "latex")
-	})
-}
-
-func TestKnownBugSkippedIncrementalExportIsUnnoticed(t *testing.T) {
-	knownbug.ExpectFailure(t, "KB14", `patient 0 has "active", expected "stopped"`, func(t *testing.T) {
-		c := newMemoryCluster(t)
-		c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "active")), 1))
-		// The export of day 2, which is never imported, has the code stopped.
-		c.checkListsUnlessReported(c.setDay(c.newImport("north", formatAllergy("b", 1, "soy")), 3), "stopped")
 	})
 }
 

@@ -35,6 +35,7 @@ func (c *testCluster) newImport(source string, lines ...string) (next testImport
 	if len(lines) > 0 {
 		next.input.Paths = c.writeLines(lines...)
 	}
+	next.AllowsGap = true
 	next.ExportedAt, next.MaxRemovals = time.Now(), new(int64(patientCount))
 	return next
 }
@@ -46,6 +47,11 @@ func (c *testCluster) newDatedImport(resource string, day int) testImport {
 
 func (i testImport) omitExportTime() testImport {
 	i.ExportedAt = time.Time{}
+	return i
+}
+
+func (i testImport) refuseGaps() testImport {
+	i.AllowsGap = false
 	return i
 }
 

@@ -12,6 +12,9 @@ type ImportOptions struct {
 	bulk.Options
 	Start            CommandStart // zero means the call of Import
 	ExportedAt       time.Time    // may be zero
+	Since            time.Time    // the export has the changes after this time; zero if that is unknown or the export is complete
+	Until            time.Time    // the export lacks the changes after this time; may be zero
+	AllowsGap        bool         // import the export although earlier changes of the source may be missing
 	HasPatientMap    bool         // the plan was loaded with a patient map
 	SharesPatientIDs bool         // the source's patient IDs are the cluster's
 	MaxRemovals      *int64       // nil means the default limits
@@ -21,3 +24,8 @@ type ImportOptions struct {
 	OnConflict    func(merge.Conflict) error // for each open conflict of the source, old or new
 	OnEntryChange func(merge.EntryChange) error
 }
+
+// RefusalError means that an export is valid, but does not fit the source's earlier imports. No list was written.
+type RefusalError struct{ error }
+
+func (e RefusalError) Unwrap() error { return e.error }

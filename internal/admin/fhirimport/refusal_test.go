@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 )
@@ -46,7 +47,7 @@ func TestDefaultLimitCoversOmissionsDeletionsAndMoves(t *testing.T) {
 	lines := formatAllergies("latex")
 	c.checkConflicts(c.newImport("north", lines...))
 	c.checkRefusal(c.newImport("north", lines[21:]...).markComplete().limitRemovals(), "lacks 21 of the source's 200")
-	c.checkConflicts(c.newImport("north", lines[20:]...).markComplete().limitRemovals())
+	c.checkConflicts(c.newManifestImport(time.Now(), "", lines[20:]...))
 	var moves []string
 	for id := 20; id < 120; id++ {
 		moves = append(moves, formatAllergy(fmt.Sprint(id), 0, "latex"))
@@ -98,4 +99,36 @@ func TestInvalidDateAndResearchSubjectAreRefused(t *testing.T) {
 	c.checkRefusal(c.newImport("north", `{"meta":{"lastUpdated":1700000000},`+formatAllergy("a", 0, "")[1:]), "meta.lastUpdated")
 	c.checkRefusal(c.newImport("north", `{"resourceType":"ResearchSubject","individual":{"reference":"urn:uuid:1"}}`), "Patient/<id>")
 	c.checkRefusal(c.newImport("north", `{"resourceType":"ResearchSubject"}`), "Patient/<id>")
+}
+
+func TestResourceBesideItsUndatedDeletionIsRefused(t *testing.T) {
+	c := newMemoryCluster(t)
+	next := c.newImport("north", formatAllergy("a", 0, "reused"))
+	c.addDeletions(&next, "a")
+	c.checkRefusal(next, "its id may be reused")
+}
+
+func TestFileThatLostALineRemovesNoEntry(t *testing.T) {
+	c := newMemoryCluster(t)
+	var lines []string
+	for index := range 10 {
+		lines = append(lines, formatAllergy(fmt.Sprint(index), 1, "dust"))
+	}
+	c.checkConflicts(c.newImport("north", append(lines, formatAllergy("last", 0, "latex"))...))
+	c.checkRefusal(c.newImport("north", lines...).markComplete().limitRemovals(), "lost lines")
+	c.CheckLists("latex")
+}
+
+func TestCompleteExportWithoutOneOfTheSourcesTypesIsRefused(t *testing.T) {
+	c := newMemoryCluster(t)
+	const patient = `{"resourceType":"Patient","id":"0"}`
+	c.checkConflicts(c.newImport("north", patient, formatAllergy("a", 0, "latex")).markComplete())
+	next := c.newImport("north", patient).markComplete().refuseGaps()
+	c.checkRefusal(next, "--empty-type AllergyIntolerance")
+	next.input.RequestedTypes = []string{"Patient"}
+	c.checkConflicts(next)
+	c.CheckLists("latex")
+	next.input.RequestedTypes = []string{"Patient", "AllergyIntolerance"}
+	c.checkConflicts(next)
+	c.CheckLists("")
 }

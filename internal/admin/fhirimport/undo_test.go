@@ -256,8 +256,8 @@ func TestUndoCommand(t *testing.T) {
 
 	r.CheckCommand("import conflicts", 0, "no open conflicts")
 	r.WriteFile("undated", formatAllergy("a", 0, "amoxicillin"))
-	r.CheckCommand("import --source north undated", 6, "--exported-at")
-	r.CheckCommand("import --source north --exported-at 2026-01-02T00:00:00Z incremental", 6, "1 added")
+	r.CheckCommand("import --source north --allow-gap undated", 6, "--exported-at")
+	r.CheckCommand("import --source north --since 2026-01-01T00:00:00Z --exported-at 2026-01-02T00:00:00Z incremental", 6, "1 added")
 	r.CheckCommand("import conflicts --source nort", 1, `no source "nort"`)
 	r.CheckCommand(
 		"import conflicts",

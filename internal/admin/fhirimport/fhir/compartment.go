@@ -56,6 +56,11 @@ func MayHavePatient(resourceType string) bool {
 		slices.Contains(otherPatientTypes, resourceType)
 }
 
+// MayBeListed reports whether a patient's list can have a resource of resourceType.
+func MayBeListed(resourceType string) bool {
+	return MayHavePatient(resourceType) || resourceType == "Medication"
+}
+
 // reference is a literal reference. The zero reference means that a text is not one.
 type reference struct {
 	baseURL string // empty if the reference is relative

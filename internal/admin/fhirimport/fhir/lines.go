@@ -21,16 +21,14 @@ const (
 	linePadding = " \t\r\n\ufeff"
 )
 
-var (
-	gzipMagic    = []byte{0x1f, 0x8b}
-	errEmptyFile = errors.New("the file is empty, as after a failed download; omit it if that is intended")
-)
+var gzipMagic = []byte{0x1f, 0x8b}
 
 // lineReader returns the lines of a plain or gzip stream, without padding or blank lines.
 type lineReader struct {
 	text       *bufio.Scanner
-	lineNumber int // of the last line or error that readLine returned
-	hasLine    bool
+	lineNumber int   // of the last line or error that readLine returned
+	lineCount  int64 // that readLine has returned
+	isGzip     bool
 }
 
 func newLineReader(input io.Reader) (*lineReader, error) {
@@ -40,14 +38,15 @@ func newLineReader(input io.Reader) (*lineReader, error) {
 		return nil, err
 	}
 	input = buffered
-	if bytes.Equal(magic, gzipMagic) {
+	isGzip := bytes.Equal(magic, gzipMagic)
+	if isGzip {
 		if input, err = gzip.NewReader(buffered); err != nil {
 			return nil, describeReadError(err)
 		}
 	}
 	text := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	text.Buffer(make([]byte, readBufferBytes), maxLineBytes)
-	return &lineReader{text: text}, nil
+	return &lineReader{text: text, isGzip: isGzip}, nil
 }
 
 // readLine returns a newly allocated line, or io.EOF at the end of the input.
@@ -58,13 +57,11 @@ func (r *lineReader) readLine() ([]byte, error) {
 		if err := r.text.Err(); err != nil {
 			return nil, describeReadError(err)
 		}
-		if !hasText && !r.hasLine {
-			return nil, errEmptyFile
-		} else if !hasText {
+		if !hasText {
 			return nil, io.EOF
 		}
 		if line := bytes.Trim(r.text.Bytes(), linePadding); len(line) > 0 {
-			r.hasLine = true
+			r.lineCount++
 			return bytes.Clone(line), nil
 		}
 	}

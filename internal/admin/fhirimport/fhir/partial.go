@@ -39,7 +39,7 @@ func checkIssues(outcome object) error {
 			details := cmp.Or(issue.getString("diagnostics"), splitObject(issue.getValue("details")).getString("text"))
 			return fmt.Errorf(
 				"the export is partial: its OperationOutcome has the severity %.16q and the code %.32q: %.200q; "+
-					"export again, or import the other files without --complete",
+					"export again, or import only the other files, with --allow-gap in place of --complete and --since",
 				severity,
 				code,
 				details,

@@ -25,12 +25,14 @@ const (
 
 // Options name the files of an export, and say how to read them.
 type Options struct {
-	Source       string
-	Paths        []string    // files of resources
-	DeletedPaths []string    // files of deletions
-	PatientMap   *PatientMap // may be nil
-	BaseURL      string      // of the exporting server; if it is empty, the references must show it
-	Progress     io.Writer   // receives a progress bar; may be nil
+	Source           string
+	Paths            []string                // files of resources
+	DeletedPaths     []string                // files of deletions
+	ManifestFiles    map[string]ManifestFile // by path; nil if the export has no manifest
+	ExcludedStatuses ExcludedStatuses
+	PatientMap       *PatientMap // may be nil
+	BaseURL          string      // of the exporting server; if it is empty, the references must show it
+	Progress         io.Writer   // receives a progress bar; may be nil
 }
 
 // Export describes the files as a whole.
@@ -39,6 +41,8 @@ type Export struct {
 	LastUpdatedAt int64  // the highest Resource.UpdatedAt
 	ModifiedAt    int64  // the files' last modification time in Unix microseconds; 0 for pipes
 	LogEventCount int64  // lines of a bulk data client's log, which are skipped
+	// IsVerified means that no file or line can be missing: a manifest lists the files, and each has a count or a gzip checksum.
+	IsVerified bool
 	// Fingerprint covers the resources and the files' modification times. So it tells a second
 	// import of the same files from a new export that has the same content.
 	Fingerprint uint64
@@ -61,6 +65,7 @@ type reader struct {
 // time and in any order. A bad line may belong to any patient's list, so one is enough for an *InputError.
 func ReadExport(ctx context.Context, options Options, visit func(Resource) error) (Export, error) {
 	r := &reader{options: options, visit: visit, problems: NewInputError(options), baseURLs: map[string]Position{}}
+	r.export.IsVerified = options.ManifestFiles != nil
 	totalBytes, err := r.inspectFiles()
 	if err != nil {
 		return Export{}, err
@@ -126,7 +131,10 @@ func (r *reader) readFile(fileIndex int, byteCounter io.Writer, submitBatch func
 		text, err := lines.readLine()
 		at := newPosition(fileIndex, lines.lineNumber)
 		if err != nil {
-			if !errors.Is(err, io.EOF) {
+			if errors.Is(err, io.EOF) {
+				err = r.checkFileEnd(r.getManifestFile(fileIndex), lines)
+			}
+			if err != nil {
 				r.addProblem(at, err)
 			}
 			return submitBatch(batch)
@@ -139,6 +147,30 @@ func (r *reader) readFile(fileIndex int, byteCounter io.Writer, submitBatch func
 			batch, size = nil, 0
 		}
 	}
+}
+
+// getManifestFile returns the zero ManifestFile if the export has no manifest.
+func (r *reader) getManifestFile(fileIndex int) ManifestFile {
+	return r.options.ManifestFiles[r.problems.paths[fileIndex]]
+}
+
+// checkFileEnd looks for lost lines, once lines has reached the end of the file that declared describes.
+func (r *reader) checkFileEnd(declared ManifestFile, lines *lineReader) error {
+	switch {
+	case declared.Count != nil && *declared.Count != lines.lineCount:
+		return fmt.Errorf("the file has %d resources, and its count in the manifest is %d; download it again",
+			lines.lineCount, *declared.Count)
+	case declared.Count != nil:
+	case lines.lineCount == 0 && declared.URL != "":
+		return errors.New("the file is empty, as after a failed download; set its count in the manifest to 0 if that is intended")
+	case lines.lineCount == 0:
+		return errors.New("the file is empty, as after a failed download; omit it if that is intended")
+	case !lines.isGzip:
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.export.IsVerified = false
+	}
+	return nil
 }
 
 // optionalWriter ignores write errors. A progress bar fails once it passes its total,
@@ -174,9 +206,13 @@ func (r *reader) parseBatch(batch []line) error {
 
 func (r *reader) parseLine(input line) ([]Resource, error) {
 	members, digest, err := parseObject(input.text)
+	expectedType := r.getManifestFile(input.position.getFileIndex()).Type
 	switch {
 	case err != nil:
 		return nil, err
+	case expectedType != "" && members.getString("resourceType") != expectedType:
+		return nil, fmt.Errorf("resourceType is %.64q, and the file's type in the manifest is %.64q",
+			members.getString("resourceType"), expectedType)
 	case input.position.getFileIndex() >= len(r.options.Paths):
 		return parseDeletions(members)
 	case isLogEvent(members):

@@ -85,6 +85,7 @@ type Resource struct {
 	UpdatedAt   int64    // meta.lastUpdated in Unix microseconds, or 0
 	ModifiedAt  int64    // of its file; see Export
 	Position    Position
+	IsExcluded  bool            // its status is among Options.ExcludedStatuses, so it leaves the lists of Keys
 	Patients    []SourcePatient // for each of Keys, the source's patient that puts the resource there
 
 	baseURLs []string // of the references that import follows; empty for a relative one
@@ -105,6 +106,9 @@ func parseObject(line []byte) (object, Digest, error) {
 // parseResource finds the lists of line, which has the given members and digest.
 func parseResource(line []byte, members object, digest Digest, options Options) (Resource, error) {
 	resourceType, id := members.getString("resourceType"), members.getString("id")
+	if members.findMember("transactionTime") >= 0 {
+		return Resource{}, errors.New("the line is a manifest, expected a resource; pass the file with --manifest")
+	}
 	if !IsValidType(resourceType) {
 		return Resource{}, fmt.Errorf("resourceType is %.64q, expected a FHIR type such as AllergyIntolerance", resourceType)
 	}
@@ -142,6 +146,7 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 	if resourceType == patientType && options.PatientMap.IsDuplicate(id) {
 		resource.Keys = nil // the list has the Patient that same_as names
 	}
+	resource.IsExcluded = options.ExcludedStatuses.excludesResource(resourceType, members)
 	isRewritten := resource.rewriteMedication(members, medication.name)
 	isRewritten = resource.rewriteDrugs(options.BaseURL) || isRewritten
 	if options.PatientMap != nil && len(patients) > 0 {
@@ -176,9 +181,9 @@ func parseInstant(name, text string) (int64, error) {
 	if text == "" {
 		return 0, nil
 	}
-	instant, err := ParseTime(text)
+	instant, err := parseRequiredTime(name, text)
 	if err != nil {
-		return 0, fmt.Errorf("%s is %.64q, expected a time with a zone, such as 2027-01-31T08:00:00Z", name, text)
+		return 0, err
 	}
 	return max(instant.UnixMicro(), 0), nil
 }

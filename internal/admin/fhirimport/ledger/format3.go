@@ -43,6 +43,7 @@ type Source struct {
 	LegacyScan         uint8
 	PartialBackupTimes []int64
 	UntimedBefore      int64
+	Coverage           map[string][]Period // since format 4
 }
 
 // PastExport identifies an export that a source has imported.
@@ -66,6 +67,13 @@ type Run struct {
 	AwaitsUndo      bool
 	FollowsLostRun  bool
 	UndoneAfter     int64
+	Coverage        map[string][]Period // since format 4
+}
+
+// Period is a span of time whose changes an export has.
+type Period struct {
+	Since int64
+	Until int64
 }
 
 // Problem is an open conflict of a whole source.

@@ -22,7 +22,7 @@ type Comparison struct {
 	OutdatedCount int64 `json:"outdated"` // an earlier import had a newer state
 	// UnmatchedDeletionCount counts the deletions of resources that no earlier import had.
 	UnmatchedDeletionCount int64 `json:"unmatchedDeletions"`
-	// OtherTypes counts, for a complete export, the source's resources of each type that it lacks.
+	// OtherTypes counts, for a complete export without RequestedTypes, the source's resources of each type that it lacks.
 	OtherTypes map[string]int64 `json:"otherTypes"`
 
 	// RemovalCount counts the entries whose resources the export omits, deletes or moves.
@@ -78,7 +78,7 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 	case known.Presence == merge.NeverSeen && !isSuspected:
 		return nil
 	case !p.CompleteTypes[resourceType]:
-		if p.Options.IsComplete && known.Presence == merge.Present {
+		if p.Options.IsComplete && len(p.Options.RequestedTypes) == 0 && known.Presence == merge.Present {
 			p.comparison.OtherTypes[resourceType]++
 		}
 		return nil
@@ -174,6 +174,10 @@ func (p *Plan) decideLegacyEntries(group *resourceGroup) error {
 // addDecision passes decision to the resource's lists, unless their own items already say the same.
 func (p *Plan) addDecision(group *resourceGroup, decision item) error {
 	ownKeys, isMedication := decision.keys, group.name.IsMedication()
+	isExcluded := decision.flags&flagExcluded != 0
+	if isExcluded {
+		ownKeys = nil // the resource moves out of every list
+	}
 	decision.kind, decision.keys, decision.state.Export = kindDecision, nil, p.history.Export
 	isDefault := decision.order == merge.Newer && group.duplicateCount == 0 && !isMedication
 	slices.Sort(group.keys)
@@ -187,8 +191,9 @@ func (p *Plan) addDecision(group *resourceGroup, decision item) error {
 				listed.keys = ownKeys
 			}
 		}
-		if listed.state.Presence != merge.Present && listed.order != merge.Older &&
-			slices.Contains(group.listedKeys, key) {
+		isRemoval := listed.state.Presence != merge.Present && listed.order != merge.Older
+		// No lost line can cause an exclusion, so the limits on removals do not cover it.
+		if isRemoval && !isExcluded && slices.Contains(group.listedKeys, key) {
 			p.comparison.RemovalCount++
 			if listed.state.Presence == merge.Omitted {
 				p.comparison.OmissionCounts[group.name.GetType()]++

@@ -38,12 +38,12 @@ func (g *resourceGroup) hasDeletion() bool {
 	return g.deletion.state.UpdatedAt == 0 || g.resource.state.UpdatedAt <= g.deletion.state.UpdatedAt
 }
 
-// mayReuseID reports whether no two dates order a resource and its deletion, and the deletion's file puts the resource last.
-func (g *resourceGroup) mayReuseID() bool {
-	if g.resource == nil || g.deletion == nil || min(g.resource.state.UpdatedAt, g.deletion.state.UpdatedAt) != 0 {
+// hasUnorderedDeletion reports whether the export has both the resource and its deletion, without two dates that
+// order them. FHIR Bulk Data forbids both in one export, so the files come from different ones.
+func (g *resourceGroup) hasUnorderedDeletion() bool {
+	if g.resource == nil || g.deletion == nil {
 		return false
 	}
-	resource, deletion := g.resource.state, g.deletion.state.Export
-	isUpdatedLater := deletion.ModifiedAt != 0 && deletion.ModifiedAt < min(resource.UpdatedAt, resource.Export.ModifiedAt)
-	return isUpdatedLater || deletion.IsModifiedBefore(resource.Export.ModifiedAt)
+	updatedAt, deletedAt := g.resource.state.UpdatedAt, g.deletion.state.UpdatedAt
+	return updatedAt == 0 || deletedAt == 0 || updatedAt == deletedAt
 }

@@ -33,6 +33,7 @@ type itemFlags uint8
 
 const (
 	flagLegacy    itemFlags = 1 << iota // see merge.Row
+	flagExcluded                        // see fhir.Resource.IsExcluded
 	flagRemapped                        // see Plan.mayBeRemapped
 	flagVacated                         // see merge.Checks.IsVacated
 	flagListed                          // a removal of this row's resource would remove an entry

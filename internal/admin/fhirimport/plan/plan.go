@@ -28,12 +28,13 @@ const (
 // Options configure Load.
 type Options struct {
 	fhir.Options
-	// IsComplete means that the export has all of the source's resources of the types in it, and of EmptyTypes.
+	// IsComplete means that the export has all of the source's resources of RequestedTypes or, without those, of the types in it.
 	IsComplete         bool
-	EmptyTypes         []string
-	TemporaryDirectory string // empty means the system's
-	SortBufferBytes    int    // 0 means 128 MiB
-	OmitOversized      bool   // omit a Bundle above wire.MaxValueBytes instead of refusing the input
+	RequestedTypes     []string // the export's _type; empty if it is unknown
+	EmptyTypes         []string // of which the source has no resource
+	TemporaryDirectory string   // empty means the system's
+	SortBufferBytes    int      // 0 means 128 MiB
+	OmitOversized      bool     // omit a Bundle above wire.MaxValueBytes instead of refusing the input
 }
 
 // Summary describes a valid input.
@@ -42,6 +43,7 @@ type Summary struct {
 	DuplicateCount  int64 `json:"duplicates"` // repeated resources, of which the newest is kept
 	DeletionCount   int64 `json:"deletions"`
 	MedicationCount int64 `json:"medications"`
+	ExcludedCount   int64 `json:"excluded"` // lines with one of Options.ExcludedStatuses
 	LogEventCount   int64 `json:"logEvents"`
 	// WithoutPatient counts, by type, the resources that belong to no patient and so to no Bundle.
 	WithoutPatient map[string]int64 `json:"withoutPatient"`
@@ -89,8 +91,15 @@ func NewPlan(options Options) *Plan {
 // Load reads and validates an export, or returns a *fhir.InputError. The caller must close the Plan.
 func Load(ctx context.Context, options Options) (*Plan, error) {
 	p := NewPlan(options)
-	for _, resourceType := range options.EmptyTypes {
-		p.CompleteTypes[resourceType], p.Types[resourceType] = true, true
+	completeTypes := options.EmptyTypes
+	if options.IsComplete {
+		completeTypes = slices.Concat(completeTypes, options.RequestedTypes)
+	}
+	for _, resourceType := range completeTypes {
+		if !fhir.Name(resourceType).IsMedication() { // only a deletion removes a Medication
+			p.CompleteTypes[resourceType] = true
+			p.Types[resourceType] = true
+		}
 	}
 	var err error
 	if p.Export, err = fhir.ReadExport(ctx, options.Options, p.addResource); err == nil {
@@ -103,10 +112,13 @@ func Load(ctx context.Context, options Options) (*Plan, error) {
 	return p, nil
 }
 
-// HasExport is false if the plan has no files and no empty types, as when a run only resolves conflicts.
-func (p *Plan) HasExport() bool {
-	return len(p.Options.Paths)+len(p.Options.DeletedPaths)+len(p.Options.EmptyTypes) > 0
+// HasFiles is also true for a manifest that lists no file, as that of an incremental export without changes.
+func (p *Plan) HasFiles() bool {
+	return p.Options.ManifestFiles != nil || len(p.Options.Paths)+len(p.Options.DeletedPaths) > 0
 }
+
+// HasExport is false if the plan has no files and no empty types, as when a run only resolves conflicts.
+func (p *Plan) HasExport() bool { return p.HasFiles() || len(p.Options.EmptyTypes) > 0 }
 
 // Close deletes the temporary files.
 func (p *Plan) Close() error { return errors.Join(p.byName.Close(), p.byList.Close()) }
@@ -119,7 +131,7 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 	}
 	named := item{kind: kindResource, state: state, keys: resource.Keys}
 	named.state.Export.ModifiedAt = resource.ModifiedAt
-	if resource.Text == nil || len(resource.Keys) > 0 || resource.Name.IsMedication() || fhir.MayHavePatient(resource.Name.GetType()) {
+	if resource.Text == nil || len(resource.Keys) > 0 || fhir.MayBeListed(resource.Name.GetType()) {
 		p.Types[resource.Name.GetType()] = true
 	}
 	switch {
@@ -134,13 +146,21 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 			p.Summary.WithoutPatient[resource.Name.GetType()]++
 		}
 		if p.Options.IsComplete {
-			p.CompleteTypes[resource.Name.GetType()] = true
+			if len(p.Options.RequestedTypes) == 0 { // otherwise the server may have added some resources of another type
+				p.CompleteTypes[resource.Name.GetType()] = true
+			}
 			if oldest := p.fileTimes[resource.Name.GetType()]; oldest == 0 || resource.ModifiedAt != 0 && resource.ModifiedAt < oldest {
 				p.fileTimes[resource.Name.GetType()] = resource.ModifiedAt
 			}
 		}
 	}
-	for index, key := range resource.Keys {
+	listKeys := resource.Keys
+	if resource.IsExcluded {
+		named.flags |= flagExcluded
+		p.Summary.ExcludedCount++
+		listKeys = nil // decideResource gives those lists a removal
+	}
+	for index, key := range listKeys {
 		if len(p.SamplePatients) < maxSamplePatientCount && resource.Name.GetType() == "Patient" {
 			p.SamplePatients[key] = resource.Text
 		}
@@ -173,9 +193,9 @@ func (p *Plan) checkGroups(ctx context.Context) error {
 	group.Go(func() error {
 		return p.visitResources(ctx, nameProblems, func(resource *resourceGroup) error {
 			p.Summary.DuplicateCount += resource.duplicateCount
-			if resource.mayReuseID() {
-				nameProblems.AddProblem(resource.position, fmt.Errorf(
-					"%s is also in an older file of deletions, so its id may be reused; import each export separately", resource.name))
+			if resource.hasUnorderedDeletion() {
+				nameProblems.AddProblem(resource.position, fmt.Errorf("%s is also in a file of deletions, and no "+
+					"meta.lastUpdated orders the two, so its id may be reused; import each export separately", resource.name))
 			}
 			return nil
 		})

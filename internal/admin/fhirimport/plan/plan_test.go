@@ -280,6 +280,9 @@ func TestInvalidPatientMapNamesTheCause(t *testing.T) {
 		"source_id,patient_id\n7,NULL\n8,NULL\n":       `line 3: source_id "8" has the patient_id "NULL", and so has another on line 2`,
 		"source_id,patient_id,same_as\n7,1,\n8,2,7\n":  `line 3: same_as is "7", expected`,
 		"source_id,patient_id,same_as\n7,1,8\n8,1,7\n": `line 2: same_as is "8", expected`,
+		"source_id,patient_id\n1,1001.0\n":             `patient_id is "1001.0", which looks like`,
+		"source_id;patient_id\n1;1001,00\n":            `patient_id is "1001,00", which looks like`,
+		"source_id,patient_id\n1,1.2e15\n":             `patient_id is "1.2e15", which looks like`,
 		"source_id,patient_id\n1\n":                    `line 2: patient_id is ""`,
 		"source_id,patient_id\n1,1.23E+11\n":           `line 2: patient_id is "1.23E+11"`,
 	} {

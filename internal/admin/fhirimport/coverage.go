@@ -1,0 +1,165 @@
+package fhirimport
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+)
+
+// This file detects a skipped export. Each export covers the source's changes of some types during a period, and an
+// incremental one must begin where the imported periods end. See journal/import-manifest.md.
+
+// period is a span of the source's clock, in Unix microseconds. Since is 0 for all changes up to Until.
+type period struct {
+	Since, Until int64
+}
+
+// coverage has, by resource type, the sorted and disjoint periods whose changes were imported.
+// It has more than one only after the undo of an export that later ones have followed.
+type coverage map[string][]period
+
+// mergeCoverage returns the union of parts.
+func mergeCoverage(parts ...coverage) coverage {
+	union := coverage{}
+	for _, part := range parts {
+		for resourceType, periods := range part {
+			union[resourceType] = mergePeriods(slices.Concat(union[resourceType], periods))
+		}
+	}
+	return union
+}
+
+func mergePeriods(periods []period) (merged []period) {
+	slices.SortFunc(periods, func(a, b period) int { return cmp.Compare(a.Since, b.Since) })
+	for _, next := range periods {
+		if last := len(merged) - 1; last >= 0 && next.Since <= merged[last].Until {
+			merged[last].Until = max(merged[last].Until, next.Until)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
+
+// findEnd returns the time up to which every change of resourceType was imported, or 0.
+func (c coverage) findEnd(resourceType string) int64 {
+	if periods := c[resourceType]; len(periods) > 0 && periods[0].Since == 0 {
+		return periods[0].Until
+	}
+	return 0
+}
+
+// getCoverage returns s.Coverage after runs.
+func (s *sourceState) getCoverage(runs []run) coverage {
+	parts := []coverage{s.Coverage}
+	for _, r := range runs {
+		if !r.isUndone() {
+			parts = append(parts, r.Coverage)
+		}
+	}
+	return mergeCoverage(parts...)
+}
+
+// addCoverage extends the coverage of a run, whose repetition may have other flags.
+func (s *sourceState) addCoverage(runNumber int64, added coverage) {
+	current := s.findRun(runNumber)
+	current.Coverage = mergeCoverage(current.Coverage, added)
+}
+
+// listCoveredTypes returns the types whose changes the export has. Without a _type, those are all of the source's.
+func (r *importRun) listCoveredTypes(imported coverage) []string {
+	types := slices.Clone(r.plan.Options.RequestedTypes)
+	if len(types) == 0 {
+		types = slices.AppendSeq(slices.Collect(maps.Keys(imported)), maps.Keys(r.plan.Types))
+	}
+	slices.Sort(types)
+	return slices.DeleteFunc(slices.Compact(types), func(resourceType string) bool {
+		return !fhir.MayBeListed(resourceType) || r.result.OtherTypes[resourceType] > 0
+	})
+}
+
+// isFirstExport reports whether the source has imported no export other than export.
+func (r *importRun) isFirstExport(export merge.Export) bool {
+	isOther := func(past pastExport) bool { return past.Export.Sequence != export.Sequence }
+	return !slices.ContainsFunc(r.state.PastExports, isOther)
+}
+
+// getExportCoverage returns what the import of export adds to the source's coverage.
+func (r *importRun) getExportCoverage(export merge.Export) coverage {
+	hasSince := !r.options.Since.IsZero()
+	isKnownPeriod := hasSince || r.plan.Options.IsComplete || r.isFirstExport(export)
+	// A date in the future would hide every gap until then.
+	if !r.plan.HasExport() || !isKnownPeriod || export.IsMisdated() {
+		return nil
+	}
+	covered := period{Until: export.GetDate()}
+	if export.Time != 0 {
+		covered.Until = export.Time // a resource may have been updated while the export ran
+	}
+	if !r.options.Until.IsZero() {
+		covered.Until = min(covered.Until, r.options.Until.UnixMicro())
+	}
+	imported := r.state.getCoverage(r.state.Runs)
+	added := coverage{}
+	for _, resourceType := range r.listCoveredTypes(imported) {
+		added[resourceType] = []period{covered}
+		// If checkCoverage has accepted the first period of a type, or an operator a gap, no earlier change is due.
+		if hasSince && !r.options.AllowsGap && imported[resourceType] != nil {
+			added[resourceType][0].Since = max(r.options.Since.UnixMicro(), 0)
+		}
+	}
+	return added
+}
+
+// checkCoverage refuses an export that may not follow the imported ones without a gap.
+func (r *importRun) checkCoverage(export merge.Export) error {
+	switch {
+	case !r.plan.HasFiles() || r.plan.Options.IsComplete || r.options.AllowsGap:
+		return nil
+	case r.options.Since.IsZero() && r.isFirstExport(export):
+		return nil
+	case r.options.Since.IsZero():
+		return errors.New("nothing shows that no export was skipped before this one, so no list was written; pass " +
+			"--since with its _since parameter, --complete if it had none, or --allow-gap for files outside the regular exports")
+	}
+	imported := r.state.getCoverage(r.state.Runs)
+	if len(imported) == 0 { // earlier formats have the times of the exports, but not their types
+		var end int64
+		for _, past := range r.state.PastExports {
+			if !past.Export.IsMisdated() {
+				end = max(end, past.Export.Time)
+			}
+		}
+		return r.checkSince("the source", end)
+	}
+	for _, resourceType := range r.listCoveredTypes(imported) {
+		// Earlier exports of all types have no file for a type whose first resource is new.
+		if imported[resourceType] == nil && len(r.plan.Options.RequestedTypes) == 0 {
+			continue
+		}
+		if err := r.checkSince(resourceType, imported.findEnd(resourceType)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkSince refuses an export that begins after end, up to which the changes of subject were imported.
+func (r *importRun) checkSince(subject string, end int64) error {
+	if r.options.Since.UnixMicro() <= end {
+		return nil
+	}
+	cause := fmt.Sprintf("no dated export of %s was imported", subject)
+	if end != 0 {
+		cause = fmt.Sprintf("the imported exports of %s end at %s", subject, time.UnixMicro(end).UTC().Format(time.RFC3339Nano))
+	}
+	return fmt.Errorf("the export has the changes since %s, and %s, so no list was written; "+
+		"first import the missing export or a complete one, or accept the missing changes with --allow-gap",
+		r.options.Since.UTC().Format(time.RFC3339Nano), cause)
+}

@@ -1,0 +1,120 @@
+package fhir
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/fstest"
+	"time"
+)
+
+const patientLine = `{"resourceType":"Patient","id":"1"}` + "\n"
+
+// writeExport writes files, by name, and a manifest with members. It returns the manifest's path.
+func writeExport(t *testing.T, members string, files map[string]string) string {
+	contents := fstest.MapFS{"manifest.json": {Data: []byte("\ufeff" + `{"transactionTime":"2026-01-02T00:00:00Z",` + members + "}\r\n")}}
+	for name, content := range files {
+		contents[name] = &fstest.MapFile{Data: []byte(content)}
+	}
+	directory := t.TempDir()
+	if err := os.CopyFS(directory, contents); err != nil {
+		t.Fatal(err)
+	}
+	return filepath.Join(directory, "manifest.json")
+}
+
+func readManifestExport(t *testing.T, members string, files map[string]string) (Export, error) {
+	manifest, err := LoadManifest(writeExport(t, members, files))
+	if err != nil {
+		return Export{}, err
+	}
+	options := Options{Paths: manifest.Paths, DeletedPaths: manifest.DeletedPaths, ManifestFiles: manifest.Files}
+	return ReadExport(t.Context(), options, func(Resource) error { return nil })
+}
+
+func TestManifestFindsItsLocalFiles(t *testing.T) {
+	for fileURL, name := range map[string]string{
+		"https://ehr.example/7/1.Patient.ndjson?signature=a/b":     "1.Patient.ndjson",
+		"https://ehr.example/b/o/job%2FPatient-1.ndjson?alt=media": "Patient-1.ndjson.gz",
+		"https://ehr.example/fhir/Binary/17":                       "17.ndjson",
+		"https://ehr.example/my%20file":                            "output/my file",
+		"parts/1.ndjson":                                           "parts/1.ndjson",
+	} {
+		path := writeExport(t, fmt.Sprintf(`"output":[{"url":%q}]`, fileURL), map[string]string{name: patientLine})
+		manifest, err := LoadManifest(path)
+		if expected := []string{filepath.Join(filepath.Dir(path), name)}; err != nil || !slices.Equal(manifest.Paths, expected) {
+			t.Errorf("%s: paths = %q, error %v; expected %q", fileURL, manifest.Paths, err, expected)
+		}
+	}
+}
+
+func TestInvalidManifestNamesTheCause(t *testing.T) {
+	files := map[string]string{
+		"a": patientLine, "twice": patientLine, "twice.gz": patientLine, "empty": "",
+		"error/outcome": `{"resourceType":"OperationOutcome","issue":[{"severity":"error"}]}`,
+	}
+	for members, expected := range map[string]string{
+		`"output":[`:                               "expected the JSON body",
+		`"outputs":[]`:                             "output is missing",
+		`"output":[{"url":"b"}]`:                   "is missing; download",
+		`"output":[{}]`:                            "expected a file in the manifest's directory",
+		`"output":[{"url":"../a"}]`:                "expected a file in the manifest's directory",
+		`"output":[{"url":"twice"}]`:               "remove one",
+		`"output":[{"url":"empty"}]`:               "set its count in the manifest to 0",
+		`"output":[{"url":"a","count":2}]`:         "has 1 resources, and its count in the manifest is 2",
+		`"output":[{"url":"a","count":0}]`:         "its count in the manifest is 0",
+		`"output":[{"url":"a","type":"Goal"}]`:     `type in the manifest is "Goal"`,
+		`"output":[],"error":[{"url":"outcome"}]`:  "the export is partial",
+		`"output":[],"Deleted":[{"url":"b"}]`:      "deleted[0]",
+		`"output":[],"link":[{"relation":"next"}]`: "next page",
+		`"output":[],"request":"?_elements=id"`:    "_elements",
+		`"output":[],"request":"?patient=1"`:       "other patients",
+		`"output":[],"request":"?_type=patient"`:   `_type has "patient"`,
+		`"output":[],"request":"?_since=2026-01"`:  `_since is "2026-01"`,
+		`"output":[{"url":"https://ehr.example/1/a"},{"url":"https://ehr.example/2/a"}]`: "may have replaced the other",
+		`"output":[]` + strings.Repeat(" ", maxManifestBytes):                            "more than 16777216 bytes",
+	} {
+		if _, err := readManifestExport(t, members, files); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%.100s: error = %v, expected it to contain %q", members, err, expected)
+		}
+	}
+}
+
+func TestExportIsVerifiedOnlyIfEveryFileHasACountOrAChecksum(t *testing.T) {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, err := writer.Write([]byte(patientLine))
+	if err := errors.Join(err, writer.Close()); err != nil {
+		t.Fatal(err)
+	}
+	files := map[string]string{"plain": patientLine, "compressed": compressed.String(), "empty": ""}
+	for output, expected := range map[string]bool{
+		`{"url":"plain","count":1},{"url":"compressed"},{"url":"empty","count":0}`: true,
+		`{"url":"plain"},{"url":"compressed"}`:                                     false,
+	} {
+		if export, err := readManifestExport(t, `"output":[`+output+`]`, files); err != nil || export.IsVerified != expected {
+			t.Errorf("%s: IsVerified = %t, error %v; expected %t", output, export.IsVerified, err, expected)
+		}
+	}
+}
+
+func TestRequestIsParsedWithOrWithoutEscapes(t *testing.T) {
+	for _, query := range []string{
+		"_outputFormat=application/fhir+ndjson&_type=Patient, Goal&_since=2026-01-01T02:00:00+02:00",
+		"_type=Patient%2C+Goal&_since=2026-01-01T02%3A00%3A00.000%2B02%3A00",
+		"_type=Patient&_type=Goal&_since=2026-01-01T00:00:00Z&_typeFilter=Goal%3Fcategory%3Ddietary",
+	} {
+		request, err := parseRequest("https://ehr.example/fhir/Group/1/$export?" + query)
+		isExpected := slices.Equal(request.Types, []string{"Patient", "Goal"}) && !request.HasStatusFilter &&
+			request.Since.Equal(time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC))
+		if err != nil || !isExpected {
+			t.Errorf("%s: request = %+v, error %v; expected two types since the start of 2026", query, request, err)
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package fhirimport
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+)
+
+// ApplyManifest reads the manifest at path, and puts its files, types and times into input and options.
+// A value that those already have stands for a parameter of a POST request, which the manifest omits.
+func ApplyManifest(path string, input *plan.Options, options *ImportOptions) error {
+	manifest, err := fhir.LoadManifest(path)
+	if err != nil {
+		return err
+	}
+	if err := checkRequest(manifest, input, options); err != nil {
+		return fmt.Errorf("manifest %s: %w", path, err)
+	}
+	input.Paths = manifest.Paths
+	input.DeletedPaths = manifest.DeletedPaths
+	input.ManifestFiles = manifest.Files
+	if len(manifest.Request.Types) > 0 {
+		input.RequestedTypes = manifest.Request.Types
+	}
+	options.ExportedAt = manifest.TransactionTime
+	options.Since = cmp.Or(manifest.Request.Since, options.Since)
+	options.Until = manifest.Request.Until
+	return nil
+}
+
+// checkRequest refuses a manifest that contradicts input or options, or that together with them leaves its period open.
+func checkRequest(manifest fhir.Manifest, input *plan.Options, options *ImportOptions) error {
+	request := manifest.Request
+	since := cmp.Or(request.Since, options.Since)
+	switch {
+	case manifest.TransactionTime.Unix() <= 0 || manifest.TransactionTime.Before(since):
+		return fmt.Errorf("transactionTime is %s, expected a time after 1970 and after the export's _since",
+			manifest.TransactionTime.Format(time.RFC3339))
+	case len(request.Types) > 0 && len(input.RequestedTypes) > 0:
+		return errors.New("its request has _type, so omit --type")
+	case !request.Since.IsZero() && !options.Since.IsZero():
+		return errors.New("its request has _since, so omit --since")
+	case input.IsComplete && (!request.Since.IsZero() || !request.Until.IsZero()):
+		return errors.New("its request has _since or _until, so the export is not complete; omit --complete")
+	case input.IsComplete:
+		return nil
+	case request.HasStatusFilter:
+		return errors.New("its request has a _typeFilter on a status, so an incremental export lacks the orders that " +
+			"were stopped, and they would stay active; export without that filter, and use --exclude-status")
+	case since.IsZero() && !options.AllowsGap:
+		return errors.New("its request has no _since, but the manifest of a POST request omits all parameters; " +
+			"pass --complete, or --since with the request's _since")
+	}
+	return nil
+}
