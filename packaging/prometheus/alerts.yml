@@ -22,6 +22,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Some servers abstain on {{ $value }} records, which may be unreadable."
+      - alert: MaskstoreDiskPositionsUnsaved
+        expr: maskstore_repair_positions_unsaved == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot save the disk positions with which it detects restored disks."
 
   - name: maskstore-availability
     rules:

@@ -15,3 +15,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "8192 partitions lack a write quorum, so their records cannot be written."}
+  - name: an agent that cannot save the disk positions is critical after a minute
+    interval: 1m
+    input_series:
+      - series: maskstore_repair_positions_unsaved{instance="repair-1"}
+        values: 0 1 1 1
+    alert_rule_test:
+      - {alertname: MaskstoreDiskPositionsUnsaved, eval_time: 1m}
+      - alertname: MaskstoreDiskPositionsUnsaved
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: repair-1}
+            exp_annotations: {summary: "repair-1 cannot save the disk positions with which it detects restored disks."}
