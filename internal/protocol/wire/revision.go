@@ -7,6 +7,7 @@ import (
 
 // Revision numbers the versions of the wire format. Each one only adds to its predecessor.
 // An end closes a connection on a frame that it cannot decode, so it must get nothing of a later revision than its own.
+// The cluster map ensures that: it enables the messages of a revision with a field that earlier ones cannot parse.
 type Revision uint8
 
 // This release speaks the revisions from OldestRevision to NewestRevision.
@@ -34,14 +35,8 @@ func ParseProtocol(protocol string) (revision Revision, isKnown bool) {
 	return 0, false
 }
 
-// GetRevision returns the oldest revision of this release that has k.
-func (k Kind) GetRevision() Revision { return OldestRevision }
-
 // maxReleaseBytes bounds ServerStatus.Release. Encoding truncates a longer one.
 const maxReleaseBytes = 64
-
-// LimitToRevision returns r, or else a copy without the fields that a revision lacks. OldestRevision has every field.
-func (r *Reply) LimitToRevision(Revision) *Reply { return r }
 
 // codeTrailingFlag codes a last field that is absent if it is false.
 func (c *codec) codeTrailingFlag(flag *bool) {

@@ -58,9 +58,6 @@ func (s *connection) send(request *wire.Request, attempt rpc.Attempt) error {
 		s.Abort(errServerExpired)
 		return errServerExpired
 	}
-	if request.Kind.GetRevision() > s.revision {
-		return errUnsupported
-	}
 	err := s.Send(request, attempt)
 	if err == nil && request.Kind.IsRecordRequest() {
 		r.client.tlsRequestCount.Add(1)

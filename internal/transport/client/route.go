@@ -34,7 +34,6 @@ var (
 	errLagging          = fmt.Errorf("%w: the server has read nothing while others have read %d bytes", rpc.ErrQueueFull, maxLagBytes)
 	errTooManyHeldBytes = fmt.Errorf("%w: over %d bytes wait for connections", rpc.ErrQueueFull, maxHeldBytes)
 	errWindowFull       = fmt.Errorf("%w: the server has not answered the earlier datagrams", rpc.ErrQueueFull)
-	errUnsupported      = fmt.Errorf("the server runs an older release: %w", errors.ErrUnsupported)
 )
 
 // route implements rpc.Link. It sends each request on its connection if one is established, otherwise
@@ -114,8 +113,6 @@ func (r *route) placeLocked(now time.Duration, held heldRequest) error {
 	// Congestion stops a write at its Query. A Store that reached only a few members could leave the record undecided.
 	isCongested := r.isLimited(now) && request.Kind != wire.KindStore
 	switch {
-	case r.isUsable.Load() && r.grant.Revision < request.Kind.GetRevision():
-		return errUnsupported
 	case held.needsConnection || !r.canUseDatagramLocked(now, request):
 		return r.holdLocked(now, held)
 	case request.Kind == wire.KindCommit && len(r.held) > 0: // It must not overtake its Store.

@@ -57,7 +57,6 @@ type acceptedConnection struct {
 }
 
 func (a *acceptedConnection) Respond(reply *wire.Reply) {
-	reply = reply.LimitToRevision(a.Session.Revision)
 	if reply.Status == wire.StatusOverloaded {
 		a.listener.Counters.OverloadedCount.Add(1)
 	}
