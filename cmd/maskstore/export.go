@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"os/signal"
@@ -64,35 +63,23 @@ func runExport(command *cobra.Command, destination atomicfile.Destination, optio
 		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
 		defer stop()
 	}
-	number := reserveExportNumber(s.config)
-	var result backup.ExportResult
-	var cause error // of an incomplete backup
-	err = atomicfile.WriteToDestination(&destination, 0o600, func(output io.Writer) (err error) {
-		result, err = newBackupCluster(cluster).Export(ctx, output, options)
-		cause = result.UnavailableErr
-		if cause == nil && result.UndecryptableErr != nil && !omitUndecryptable {
-			cause = fmt.Errorf("%w\nIf the secrets file is current, --omit-undecryptable accepts this", result.UndecryptableErr)
-		}
-		if cause != nil {
-			destination.Path += ".incomplete" // It must not replace a complete backup, or be mistaken for one.
-		}
-		return err
+	result, err := newBackupCluster(cluster).ExportFile(ctx, backup.FileOptions{
+		Options: options, Destination: destination, StateDirectory: s.config.StateDirectory, OmitsUndecryptable: omitUndecryptable,
 	})
 	if errors.Is(err, fs.ErrExist) {
-		return errors.Join(newFileExistsError(destination.Path), cause)
+		return errors.Join(newFileExistsError(result.Path), result.IncompleteErr)
 	}
 	if err != nil {
 		return err
 	}
-	if cause != nil {
-		cause = fmt.Errorf("%d records could not be read, so the others were saved as %s: %w", len(result.OmittedRecordIDs), destination.Path, cause)
+	if result.IncompleteErr != nil {
+		err = fmt.Errorf("%d records could not be read, so the others were saved as %s: %w",
+			len(result.Summary.OmittedRecordIDs), result.Path, result.IncompleteErr)
 	}
-	if cause == nil {
-		if err := saveLastExport(s.config, result.Header, number, result.OmittedRecordIDs); err != nil {
-			command.PrintErrf("Warning: the backup is complete, but restore will not know that it is the latest: %v\n", err)
-		}
+	if result.HistoryErr != nil {
+		command.PrintErrf("Warning: the backup is complete, but restore will not know that it is the latest: %v\n", result.HistoryErr)
 	}
-	return errors.Join(cause, printReport(command, result, func() error {
+	return errors.Join(err, printReport(command, result.Summary, func() error {
 		printBackupSummary(command.OutOrStdout(), "exported", result.Summary)
 		return nil
 	}))

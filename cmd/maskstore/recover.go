@@ -4,10 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"path/filepath"
-	"time"
 
-	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"pickett.example/maskstore/internal/admin/membership"
@@ -103,21 +100,6 @@ func explainReadErrors(err error) error {
 	return err
 }
 
-// lockRecovery loads the key with which settle and recover sign their epochs. It waits
-// for the other runs of this directory, because each new epoch would make them fail.
 func (a *administration) lockRecovery() (publish repair.Publisher, unlock func(), err error) {
-	authority, err := a.configuration.LoadAuthority()
-	if err != nil {
-		return nil, nil, err
-	}
-	lock := flock.New(filepath.Join(a.configuration.StateDirectory, "recovery.lock"))
-	isLocked, err := lock.TryLock()
-	if err == nil && !isLocked {
-		a.command.PrintErrf("Waiting for another run of settle or recover, which holds %s.\n", lock.Path())
-		_, err = lock.TryLockContext(a.command.Context(), 100*time.Millisecond)
-	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("lock %s: %w", lock.Path(), err)
-	}
-	return membership.NewPublisher(a, authority.Key()), func() { lock.Close() }, nil
+	return membership.LockRecovery(a.command.Context(), a, a.configuration, a.command.ErrOrStderr())
 }

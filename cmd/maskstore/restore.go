@@ -15,17 +15,23 @@ import (
 	"pickett.example/maskstore/internal/envelope"
 )
 
+// backupFlags say how to read a backup file.
+type backupFlags struct {
+	secretsPath      string
+	allowsIncomplete bool
+}
+
 func newRestoreCommand() *cobra.Command {
 	var flags bulkFlags
-	var secretsPath string
-	var isVerifyOnly, allowsIncomplete bool
+	var file backupFlags
+	var isVerifyOnly bool
 	var options backup.RestoreOptions
 	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Verify a backup and write its records to a cluster",
 		Long: `Restore verifies the whole backup, and then writes its values and tombstones. It leaves
 identical records alone, and without --overwrite it replaces no record that was edited in the
-target cluster. After an interruption, run it again.
+target cluster. After an interruption, run it again. Without --key or --prefix, it needs admin.toml.
 
 The target may have other servers, faults and secrets than the cluster that was exported.`,
 		Example: "  maskstore restore --verify --secrets old/secrets.toml records.backup\n" +
@@ -36,33 +42,21 @@ The target may have other servers, faults and secrets than the cluster that was 
 			if slices.Contains(options.Prefixes, "") {
 				return newUsageError("--prefix is empty, which would select every record")
 			}
-			source, err := openBackup(command, arguments[0], secretsPath)
-			if err != nil {
-				return err
+			if isVerifyOnly {
+				return verifyBackup(command, arguments[0], file)
 			}
-			defer source.Close()
-			var refusal error
-			if count := len(source.Summary.OmittedRecordIDs); count > 0 && !allowsIncomplete {
-				refusal = fmt.Errorf("the backup lacks %d records that its export could not read; --allow-incomplete accepts it", count)
-			}
-			if refusal == nil && !isVerifyOnly {
-				options.Options = flags.options
-				return runUnderSuspension(command, source, options, func() (bulk.Counts, error) { return runRestore(command, source, flags, options) })
-			}
-			return errors.Join(refusal, printReport(command, source.Summary, func() error {
-				printBackupSummary(command.OutOrStdout(), "verified", source.Summary)
-				return nil
-			}))
+			options.Options = flags.options
+			return restoreBackup(command, arguments[0], file, flags, options)
 		},
 	}
-	flags.addCommonFlags(command, "client.toml")
+	flags.addCommonFlags(command, "admin.toml")
 	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "also replace edited and deleted records")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "list the records that differ from the backup, and write nothing")
 	command.Flags().StringArrayVar(&options.Keys, "key", nil, "restore only the record with this `KEY`; repeatable")
 	command.Flags().StringArrayVar(&options.Prefixes, "prefix", nil, "restore only the records whose keys begin with `PREFIX`; repeatable")
 	command.Flags().StringVar(&flags.conflictsPath, "conflicts", "", "list the records that keep a different value in the new `FILE`, as JSON lines")
-	command.Flags().BoolVar(&allowsIncomplete, "allow-incomplete", false, "accept a backup whose export omitted records")
-	command.Flags().StringVar(&secretsPath, "secrets", "", "secrets `FILE` of the exported cluster (default that of --config)")
+	command.Flags().BoolVar(&file.allowsIncomplete, "allow-incomplete", false, "accept a backup whose export omitted records")
+	command.Flags().StringVar(&file.secretsPath, "secrets", "", "secrets `FILE` of the exported cluster (default that of --config)")
 	command.Flags().BoolVar(&isVerifyOnly, "verify", false, "only verify the backup, without a cluster")
 	for _, name := range []string{"overwrite", "dry-run", "key", "prefix", "conflicts"} {
 		command.MarkFlagsMutuallyExclusive("verify", name)
@@ -70,23 +64,81 @@ The target may have other servers, faults and secrets than the cluster that was 
 	return command
 }
 
-func openBackup(command *cobra.Command, path, secretsPath string) (*backup.Backup, error) {
-	if secretsPath == "" {
-		clientConfig, err := loadConfig(command, config.LoadClient)
+func (f *backupFlags) loadKeyring(command *cobra.Command) (*envelope.Keyring, error) {
+	if f.secretsPath == "" {
+		configuration, err := loadConfig(command, config.LoadClient)
 		if err != nil {
 			return nil, err
 		}
-		secretsPath = clientConfig.SecretsFile
+		f.secretsPath = configuration.SecretsFile
 	}
-	keyring, err := envelope.LoadKeyring(secretsPath)
+	return envelope.LoadKeyring(f.secretsPath)
+}
+
+func (f *backupFlags) explainReadError(err error) error {
+	if errors.Is(err, archive.ErrWrongSecrets) {
+		return fmt.Errorf("%w (tried %s; pass the exported cluster's secrets file with --secrets)", err, f.secretsPath)
+	}
+	return err
+}
+
+func (f *backupFlags) checkOmissions(summary backup.Summary) error {
+	if count := len(summary.OmittedRecordIDs); count > 0 && !f.allowsIncomplete {
+		return fmt.Errorf("the backup lacks %d records that its export could not read; --allow-incomplete accepts it", count)
+	}
+	return nil
+}
+
+func printVerification(command *cobra.Command, summary backup.Summary) error {
+	return printReport(command, summary, func() error {
+		printBackupSummary(command.OutOrStdout(), "verified", summary)
+		return nil
+	})
+}
+
+func verifyBackup(command *cobra.Command, path string, file backupFlags) error {
+	keyring, err := file.loadKeyring(command)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	summary, err := backup.VerifyBackup(command.Context(), path, keyring, command.ErrOrStderr())
+	if err != nil {
+		return file.explainReadError(err)
+	}
+	return errors.Join(file.checkOmissions(summary), printVerification(command, summary))
+}
+
+func restoreBackup(command *cobra.Command, path string, file backupFlags, flags bulkFlags, options backup.RestoreOptions) error {
+	configuration, err := loadConfig(command, config.LoadClient)
+	if err != nil {
+		return err
+	}
+	suspension, err := backup.NewSuspension(configuration, options, command.ErrOrStderr())
+	if err != nil {
+		return err
+	}
+	keyring, err := file.loadKeyring(command)
+	if err != nil {
+		return err
 	}
 	source, err := backup.OpenBackup(command.Context(), path, keyring, command.ErrOrStderr())
-	if errors.Is(err, archive.ErrWrongSecrets) {
-		err = fmt.Errorf("%w (tried %s; pass the exported cluster's secrets file with --secrets)", err, secretsPath)
+	if err != nil {
+		return file.explainReadError(err)
 	}
-	return source, err
+	defer source.Close()
+	if err := file.checkOmissions(source.Summary); err != nil {
+		return errors.Join(err, printVerification(command, source.Summary))
+	}
+	hasValue := func() (bool, error) {
+		cluster, err := connectBulkCluster(command, bulk.Options{})
+		if err != nil {
+			return false, err
+		}
+		defer cluster.Close()
+		return newBackupCluster(cluster).HasValue(command.Context(), options.Timeout)
+	}
+	restore := func() (bulk.Counts, error) { return runRestore(command, source, flags, options) }
+	return suspension.RunRestore(command.Context(), source, hasValue, restore)
 }
 
 func runRestore(command *cobra.Command, source *backup.Backup, flags bulkFlags, options backup.RestoreOptions) (bulk.Counts, error) {

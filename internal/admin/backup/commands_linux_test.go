@@ -97,3 +97,19 @@ func TestDryRunDoesNotHoldItsListInMemory(t *testing.T) {
 		t.Errorf("the report has %d differences and isSorted = %t, expected %d and true", len(report.Differences), isSorted, recordCount)
 	}
 }
+
+func TestOnlyVerificationReadsABackupFromAPipe(t *testing.T) {
+	t.Parallel()
+	r := startCluster(t, 0).NewCommandRunner()
+	r.CheckCommand("export backup", 0, "exported")
+	for commandLine, expected := range map[string]string{
+		"restore --verify /dev/stdin": "verified 0 records",
+		"restore /dev/stdin":          "copy it to a regular file",
+	} {
+		command := r.NewCommand(commandLine)
+		command.Stdin = strings.NewReader(r.ReadFile("backup"))
+		if output, err := command.CombinedOutput(); !strings.Contains(string(output), expected) {
+			t.Errorf("%s: output %q, error %v; expected %q", commandLine, output, err, expected)
+		}
+	}
+}

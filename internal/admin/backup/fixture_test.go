@@ -100,7 +100,8 @@ func (c *testCluster) importLines(lines ...string) fhirimport.ImportResult {
 	requireNoError(c.t, err)
 	defer source.Close()
 	importer := fhirimport.Cluster{Cluster: c.Connection}
-	result, err := importer.Import(c.t.Context(), source, fhirimport.ImportOptions{Options: bulk.Options{Concurrency: 16}, ExportedAt: time.Now()})
+	options := fhirimport.ImportOptions{Options: bulk.Options{Concurrency: 16}, ExportedAt: time.Now(), AllowsGap: true}
+	result, err := importer.Import(c.t.Context(), source, options)
 	requireNoError(c.t, err)
 	return result
 }

@@ -4,92 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"strings"
 	"sync"
 
-	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/admin/bulk"
-	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/progress"
 	"pickett.example/maskstore/internal/records"
 )
-
-// Backup is a backup file that has been verified from start to end.
-type Backup struct {
-	Summary Summary
-
-	file                *os.File
-	keyring             *envelope.Keyring
-	sourceStates        map[string]bulk.Record // by source
-	idleSources         []string               // see archive.Reader
-	keylessTombstones   []bulk.Record
-	savedDeletions      keylessDeletions // the value of keylessDeletionsKey, unless it is damaged
-	hasDamagedDeletions bool
-	hasLegacyHistory    bool // see bulk.ShowsLegacyHistory
-}
-
-// OpenBackup verifies the backup at path with the secrets of the cluster that wrote it.
-// It contacts no server. progressOutput may be nil. The caller must close the Backup.
-func OpenBackup(ctx context.Context, path string, keyring *envelope.Keyring, progressOutput io.Writer) (*Backup, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	bar := progress.NewBar(progressOutput, "verifying", -1, "records")
-	defer bar.Exit() //nolint:errcheck // a progress bar's output is optional
-	b := &Backup{file: file, keyring: keyring, sourceStates: map[string]bulk.Record{}}
-	reader, err := b.VisitRecords(func(record bulk.Record) error {
-		b.Summary.addRecord(record)
-		b.hasLegacyHistory = b.hasLegacyHistory || bulk.ShowsLegacyHistory(record.Plaintext)
-		if source, path := bulk.ParseStateKey(record.Key); path == bulk.SourceStatePath {
-			b.sourceStates[source] = record
-		}
-		if record.Key == keylessDeletionsKey {
-			deletions, err := decodeKeylessDeletions(record.Plaintext, keyring)
-			b.savedDeletions, b.hasDamagedDeletions = deletions, err != nil
-		}
-		_ = bar.Add(1)
-		return ctx.Err()
-	})
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), b.Close())
-	}
-	b.Summary.Header, b.idleSources, b.keylessTombstones = reader.Header, reader.IdleSources, reader.KeylessTombstones
-	return b, nil
-}
-
-// Close closes the file.
-func (b *Backup) Close() error { return b.file.Close() }
-
-// VisitRecords calls visit for each record of the file, and returns the reader at its end.
-func (b *Backup) VisitRecords(visit func(bulk.Record) error) (*archive.Reader, error) {
-	if _, err := b.file.Seek(0, io.SeekStart); err != nil {
-		return nil, err
-	}
-	reader, err := archive.NewReader(b.file, b.keyring)
-	if err != nil {
-		return nil, err
-	}
-	for {
-		record, err := reader.ReadRecord()
-		if errors.Is(err, io.EOF) {
-			return reader, nil
-		}
-		if reader.FormatVersion == 1 {
-			record.Plaintext = provenance.DeriveLegacy(record.Slot.Counter, record.Slot.UnixNano).AttachTo(record.Plaintext)
-		}
-		if err == nil {
-			err = visit(record)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-}
 
 // RestoreOptions configure Restore.
 type RestoreOptions struct {
@@ -137,6 +60,8 @@ func (o RestoreOptions) getSelector() func(key string) bool {
 // checkSelection refuses a key or a prefix that matches no record, as a mistyped one would.
 func (b *Backup) checkSelection(ctx context.Context, options RestoreOptions) error {
 	keys, prefixes := slices.Compact(slices.Sorted(slices.Values(options.Keys))), slices.Clone(options.Prefixes)
+	// With Overwrite, this key removes the cluster's damaged list of deletions, which the backup may lack.
+	keys = slices.DeleteFunc(keys, func(key string) bool { return key == keylessDeletionsKey })
 	_, err := b.VisitRecords(func(record bulk.Record) error {
 		if !record.IsOmitted {
 			if index, ok := slices.BinarySearch(keys, record.Key); ok {

@@ -13,7 +13,8 @@ import (
 
 // This file restores the tombstones that settle has written without knowing their keys.
 
-var errDamagedDeletions = fmt.Errorf(`record %q is damaged; remove it with "maskstore delete", and restore the newest backup last`, keylessDeletionsKey)
+var errDamagedDeletions = fmt.Errorf("record %q is damaged; remove it with a restore that has --overwrite --key %[1]s, "+
+	"and then restore the newest backup last", keylessDeletionsKey)
 
 // ErrUnappliedDeletions means that a restore has finished, but a deleted value may remain or return.
 var ErrUnappliedDeletions = errors.New("the backup's records are restored, but possibly not all of its deletions without a key")

@@ -122,10 +122,10 @@ func TestOverwriteReplacesDamagedKeylessDeletions(t *testing.T) {
 	if _, err := target.Records.Replace(t.Context(), wire.Version{}, envelope.Plaintext{Key: keylessDeletionsKey, Value: []byte("wrong")}); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := target.Restore(t.Context(), older, RestoreOptions{}); err == nil || !strings.Contains(err.Error(), "maskstore delete") {
+	if _, err := target.Restore(t.Context(), older, RestoreOptions{}); err == nil || !strings.Contains(err.Error(), "--overwrite --key "+keylessDeletionsKey) {
 		t.Errorf("error = %v, expected one that names the remedy", err)
 	}
-	for _, options := range []RestoreOptions{{IsDryRun: true}, {Overwrite: true}, {}} {
+	for _, options := range []RestoreOptions{{IsDryRun: true}, {Overwrite: true, Keys: []string{keylessDeletionsKey}}, {}} {
 		target.restoreBackups(options, older)
 	}
 	target.CheckText("warfarin")

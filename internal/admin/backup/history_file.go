@@ -1,4 +1,4 @@
-package main
+package backup
 
 import (
 	"encoding/json"
@@ -10,19 +10,17 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"pickett.example/maskstore/internal/admin/backup"
 	"pickett.example/maskstore/internal/admin/backup/archive"
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/config"
 )
 
-// lastExportFile, in the state directory, has a backup.ExportHistory. Unlike a record, it survives the loss of the servers' disks.
+// lastExportFile, in the state directory, has a ExportHistory. Unlike a record, it survives the loss of the servers' disks.
 const lastExportFile = "last-export.json"
 
 // reserveExportNumber returns 0 if it cannot use the file. That must not prevent a backup, and saveLastExport reports a lasting error.
-func reserveExportNumber(configuration config.Client) (number uint64) {
-	err := updateLastExport(configuration, func(history *backup.ExportHistory, loadErr error) error {
+func reserveExportNumber(stateDirectory string) (number uint64) {
+	err := updateLastExport(stateDirectory, func(history *ExportHistory, loadErr error) error {
 		number = history.ReserveNumber()
 		return loadErr
 	})
@@ -33,8 +31,8 @@ func reserveExportNumber(configuration config.Client) (number uint64) {
 }
 
 // saveLastExport records a successful export, and replaces a damaged file.
-func saveLastExport(configuration config.Client, header archive.Header, number uint64, omittedIDs []string) error {
-	return updateLastExport(configuration, func(history *backup.ExportHistory, _ error) error {
+func saveLastExport(stateDirectory string, header archive.Header, number uint64, omittedIDs []string) error {
+	return updateLastExport(stateDirectory, func(history *ExportHistory, _ error) error {
 		if number == 0 {
 			number = history.ReserveNumber()
 		}
@@ -45,9 +43,9 @@ func saveLastExport(configuration config.Client, header archive.Header, number u
 
 // saveRestore records the start or the end of a restore under the map suspended.
 // It keeps a damaged file, which must not prevent the restore, but does prevent the end of the suspension.
-func saveRestore(configuration config.Client, suspended *cluster.Map, header archive.Header, isFinished bool) error {
+func saveRestore(stateDirectory string, suspended *cluster.Map, header archive.Header, isFinished bool) error {
 	isDamaged := false
-	err := updateLastExport(configuration, func(history *backup.ExportHistory, loadErr error) error {
+	err := updateLastExport(stateDirectory, func(history *ExportHistory, loadErr error) error {
 		history.Restores.AddRestore(suspended, header, isFinished)
 		isDamaged = loadErr != nil
 		return loadErr
@@ -59,19 +57,19 @@ func saveRestore(configuration config.Client, suspended *cluster.Map, header arc
 }
 
 // updateLastExport rewrites the file under its lock, unless edit returns an error.
-func updateLastExport(configuration config.Client, edit func(history *backup.ExportHistory, loadErr error) error) error {
-	if configuration.StateDirectory == "" {
+func updateLastExport(stateDirectory string, edit func(history *ExportHistory, loadErr error) error) error {
+	if stateDirectory == "" {
 		return nil
 	}
-	if err := os.MkdirAll(configuration.StateDirectory, 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(stateDirectory, 0o700); err != nil {
 		return err
 	}
-	lock := flock.New(filepath.Join(configuration.StateDirectory, "last-export.lock"))
+	lock := flock.New(filepath.Join(stateDirectory, "last-export.lock"))
 	if err := lock.Lock(); err != nil {
 		return err
 	}
 	defer lock.Close()
-	history, err := loadLastExport(configuration)
+	history, err := loadLastExport(stateDirectory)
 	if err := edit(&history, err); err != nil {
 		return err
 	}
@@ -79,12 +77,12 @@ func updateLastExport(configuration config.Client, edit func(history *backup.Exp
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(filepath.Join(configuration.StateDirectory, lastExportFile), encoded, 0o600)
+	return atomicfile.Write(filepath.Join(stateDirectory, lastExportFile), encoded, 0o600)
 }
 
 // loadLastExport returns the zero history if no export has used the state directory.
-func loadLastExport(configuration config.Client) (history backup.ExportHistory, err error) {
-	path := filepath.Join(configuration.StateDirectory, lastExportFile)
+func loadLastExport(stateDirectory string) (history ExportHistory, err error) {
+	path := filepath.Join(stateDirectory, lastExportFile)
 	encoded, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(encoded, &history)
