@@ -46,7 +46,13 @@ type Recovery struct {
 	ResumedEpoch uint64 `json:"resumed_epoch,omitempty"`
 	// ChangeEpoch is the first epoch of the unfinished membership change, whose former members keep their copies.
 	ChangeEpoch uint64 `json:"change_epoch,omitempty"`
+	// TermEpoch is the last epoch in which a command has skipped all existing terms; see MinTerm.
+	TermEpoch uint64 `json:"term_epoch,omitempty"`
 }
+
+// MinTerm returns a term that is above every term from before TermEpoch, and that no earlier map admits.
+// An agent advances a partition at most once a second, so 2^32 terms last for decades.
+func (r *Recovery) MinTerm() uint64 { return max(r.TermEpoch<<32, wire.FirstTerm) }
 
 // RecordGeneration is the latest settlement of one record.
 type RecordGeneration struct {
@@ -184,6 +190,7 @@ func (r *Recovery) mergeFork(fork *Recovery) {
 		r.SuspendedPartitions = fork.SuspendedPartitions
 	}
 	r.AddRecoveryIDs(fork.RecoveryIDs...)
+	r.TermEpoch = max(r.TermEpoch, fork.TermEpoch)
 	r.RecoveredEpoch, r.ResumedEpoch = max(r.RecoveredEpoch, fork.RecoveredEpoch), max(r.ResumedEpoch, fork.ResumedEpoch)
 }
 

@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/repair/detection"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/task"
+	"pickett.example/maskstore/internal/repair/terms"
 )
 
 const (
@@ -54,6 +55,7 @@ type Agent struct {
 	pace      task.Pacer    // of anti-entropy
 	proposals proposalTracker
 	forkFence forkFence
+	terms     *terms.Keeper // that of the last map with ballots, or nil
 	// usesOnlyActiveSources is set in a command, which has no saved positions and so cannot detect an old disk.
 	usesOnlyActiveSources bool
 
@@ -153,6 +155,7 @@ func (a *Agent) watchServer(server cluster.Server, watch *watch) {
 			if a.updateCatchUp(watch, server, reply); watch.catchUp != nil {
 				watch.catchUp.deliveredVersion = offeredVersion
 			}
+			a.pollTerms(server)
 		} else {
 			if (watch.status != nil || errors.Is(err, cluster.ErrInvalidUpdate)) && a.env.Err() == nil {
 				a.logger.Warn("server is unreachable", "server", server.ID, "error", err)
@@ -166,6 +169,19 @@ func (a *Agent) watchServer(server cluster.Server, watch *watch) {
 	}
 	watch.cancelCatchUp()
 	watch.isRunning, watch.status = false, nil
+}
+
+// pollTerms lets a server that has answered its poll get its floors, and take part in the advances of its groups.
+func (a *Agent) pollTerms(server cluster.Server) {
+	clusterMap := a.env.Store().Map()
+	awaitsForkFence := clusterMap.IsSuspended() && a.forkFence.fencedMap != clusterMap.ID()
+	if !clusterMap.UsesBallots() || awaitsForkFence {
+		return
+	}
+	if a.terms == nil || a.terms.Map() != clusterMap {
+		a.terms = terms.NewKeeper(a.env, a.Caller, clusterMap)
+	}
+	a.terms.PollServer(server.ID)
 }
 
 // updateCatchUp starts, keeps or cancels the server's catch-up, according to its Status reply.

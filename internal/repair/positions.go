@@ -121,18 +121,29 @@ func (a *Agent) isSecondOldDisk(server cluster.Server) bool {
 	})
 }
 
-// checkSource refuses the summaries and listings of a recovering server until pollAndCheckDisk has accepted its disk.
+// checkSource refuses what a restarted server reports from its disk, until pollAndCheckDisk has accepted that disk.
 func (a *Agent) checkSource(server cluster.Server, reply *wire.Reply) error {
-	if reply.Control == nil || reply.Kind != wire.KindSummarize && reply.Kind != wire.KindList {
+	var bootID uint64
+	switch {
+	case reply.Terms != nil:
+		bootID = reply.Terms.BootID
+	case reply.Control != nil && (reply.Kind == wire.KindSummarize || reply.Kind == wire.KindList):
+		bootID = reply.Control.BootID
+	default:
 		return nil
 	}
-	isChecked := reply.Control.BootID == a.getWatch(server.ID).checkedBootID && !a.isSecondOldDisk(server)
-	if isChecked || a.getSavedPositions(server).latest.OpeningID == 0 {
+	isChecked := bootID == a.getWatch(server.ID).checkedBootID && !a.isSecondOldDisk(server)
+	if isChecked || a.getSavedPositions(server).latest.OpeningID == 0 || !reliesOnRestartedDisk(reply) {
 		return nil
+	}
+	return errUncheckedDisk
+}
+
+// reliesOnRestartedDisk reports whether a listing, a summary or a term in reply is one that no agent has confirmed.
+func reliesOnRestartedDisk(reply *wire.Reply) bool {
+	if reply.Terms != nil {
+		return slices.ContainsFunc(reply.Terms.Reports, func(report wire.TermReport) bool { return report.State == wire.TermKept })
 	}
 	isRecovering := func(summary wire.Summary) bool { return summary.State == wire.StateRecovering }
-	if reply.State == wire.StateRecovering || slices.ContainsFunc(reply.Control.Summaries, isRecovering) {
-		return errUncheckedDisk
-	}
-	return nil
+	return reply.State == wire.StateRecovering || slices.ContainsFunc(reply.Control.Summaries, isRecovering)
 }

@@ -21,7 +21,7 @@ const (
 	// maxUnvouchedPageCount ends a scan whose cursor advances only through records that b+1 members do not list.
 	maxUnvouchedPageCount = 64
 
-	noMember = -1
+	noMember = remote.NoMember
 )
 
 var (

@@ -7,6 +7,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
 )
 
 // tally counts the sources of one partition or record. An incomplete member is never a source.
@@ -52,16 +53,10 @@ func (r sourceRule) isEnough(t tally) bool {
 func newCatchUpRule(clusterMap *cluster.Map, partition uint32, target int) register.CatchUp {
 	counted := ^quorum.Set(0)
 	// A new member's own catch-up has fenced the previous epoch. No other has.
-	if joining := findJoiningMember(clusterMap, partition); joining != noMember && joining != target {
+	if joining := remote.FindJoiningMember(clusterMap, partition); joining != noMember && joining != target {
 		counted.Remove(joining)
 	}
 	return register.CatchUp{CountedIfIncomplete: counted}
-}
-
-// findJoiningMember returns the member of partition that its previous group lacks, or noMember.
-func findJoiningMember(clusterMap *cluster.Map, partition uint32) int {
-	joiningIDs, _ := clusterMap.GetChange(partition)
-	return slices.IndexFunc(clusterMap.GetGroup(partition), func(server uint16) bool { return slices.Contains(joiningIDs, clusterMap.Servers[server].ID) })
 }
 
 // covers reports whether target holds, or has committed past, every version in source.

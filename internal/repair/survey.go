@@ -92,7 +92,7 @@ func (s *survey) findServer(id string) (cluster.Server, bool) {
 // complete with an acknowledgement from an earlier boot ID or epoch, unless the partition is in unfenced.
 func (s *survey) waitForEarlierWrites(partitions []uint32) {
 	s.unfenced = s.FencePreviousEpoch(s.clusterMap, slices.DeleteFunc(slices.Clone(partitions), func(partition uint32) bool {
-		return findJoiningMember(s.clusterMap, partition) == noMember
+		return remote.FindJoiningMember(s.clusterMap, partition) == noMember
 	}))
 	task.Sleep(s.env, catchUpDelay)
 }
@@ -139,7 +139,7 @@ func (s *survey) getGroup(partition uint32) (*groupSurvey, error) {
 	}
 	return &groupSurvey{
 		survey: s, Thresholds: s.clusterMap.Thresholds(), partition: partition,
-		servers: s.listGroupServers(partition), joining: findJoiningMember(s.clusterMap, partition),
+		servers: s.listGroupServers(partition), joining: remote.FindJoiningMember(s.clusterMap, partition),
 		earlier: &s.clusterMap.Recovery,
 	}, nil
 }

@@ -32,7 +32,10 @@ func GetTransferTimeout(valueBytes int) time.Duration {
 	return ValueTimeout + concurrentCopyCount*time.Duration(valueBytes)*wire.SlowestTimePerByte
 }
 
-var errUnresponsive = errors.New("too many requests are unanswered")
+var (
+	errUnresponsive = errors.New("too many requests are unanswered")
+	errEarlyBallot  = errors.New("reply has a version with a ballot, although the cluster map has not activated ballots")
+)
 
 // Caller sends requests to servers and tracks which of them respond. Its methods run in tasks of its Environment.
 type Caller struct {
@@ -65,7 +68,7 @@ type peer struct {
 // The size of an announced list is unknown. A real connection that stops delivering it fails sooner.
 func (p *peer) getTimeout(request *wire.Request) time.Duration {
 	switch {
-	case request.Kind == wire.KindStore || request.ValueChoice != wire.ValueNone:
+	case request.Kind.IsUpload() || request.ValueChoice != wire.ValueNone:
 		return GetTransferTimeout(len(request.Value))
 	case request.Kind != wire.KindExchange:
 	case p.announcedVersion > request.Control.RevocationVersion:
@@ -94,6 +97,9 @@ func (c *Caller) send(server cluster.Server, request *wire.Request, done func(*w
 	finish := func(reply *wire.Reply, err error) {
 		if err == nil {
 			err = validateReply(request, reply)
+		}
+		if err == nil && !c.env.Store().Map().UsesBallots() && reply.HasBallots() {
+			err = errEarlyBallot
 		}
 		if err == nil && c.CheckReply != nil {
 			err = c.CheckReply(server, reply)
@@ -133,6 +139,8 @@ func validateReply(request *wire.Request, reply *wire.Reply) error {
 		if reply.Kind != request.Kind || reply.Control == nil {
 			return fmt.Errorf("reply has kind %s or no body", reply.Kind)
 		}
+	case wire.KindReportTerms, wire.KindAdvance, wire.KindSetFloor:
+		return validateTermsReply(request, reply)
 	}
 	if request.Kind != wire.KindSummarize {
 		return nil

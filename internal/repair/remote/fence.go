@@ -90,3 +90,14 @@ func (c *confirmations) isComplete() bool {
 	}
 	return len(c.remaining) == 0
 }
+
+// NoMember is the index of a member that does not exist.
+const NoMember = -1
+
+// FindJoiningMember returns the index of the member of partition that its previous group lacks, or NoMember.
+func FindJoiningMember(clusterMap *cluster.Map, partition uint32) int {
+	joiningIDs, _ := clusterMap.GetChange(partition)
+	return slices.IndexFunc(clusterMap.GetGroup(partition), func(server uint16) bool {
+		return slices.Contains(joiningIDs, clusterMap.Servers[server].ID)
+	})
+}
