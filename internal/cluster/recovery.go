@@ -15,6 +15,8 @@ const (
 	// MaxSuspendedRecordCount and maxSettledRecordCount bound the size of a map.
 	MaxSuspendedRecordCount = 256
 	maxSettledRecordCount   = 16
+
+	termEpochShift = 32
 )
 
 // ErrMissedRecovery is why a server refuses a map whose entry in Recovery.MinEpochs is above its own epoch,
@@ -52,7 +54,10 @@ type Recovery struct {
 
 // MinTerm returns a term that is above every term from before TermEpoch, and that no earlier map admits.
 // An agent advances a partition at most once a second, so 2^32 terms last for decades.
-func (r *Recovery) MinTerm() uint64 { return max(r.TermEpoch<<32, wire.FirstTerm) }
+func (r *Recovery) MinTerm() uint64 { return max(r.TermEpoch<<termEpochShift, wire.FirstTerm) }
+
+// GetTermEpoch returns the Recovery.TermEpoch under which term arose.
+func GetTermEpoch(term uint64) uint64 { return term >> termEpochShift }
 
 // RecordGeneration is the latest settlement of one record.
 type RecordGeneration struct {

@@ -24,7 +24,9 @@ var errNoProgress = errors.New("the summaries differ but the listings do not")
 // runAntiEntropy compares every partition once per interval.
 func (a *Agent) runAntiEntropy() {
 	for task.Sleep(a.env, clock.AddJitter(a.options.AntiEntropyInterval, a.env.Random())); a.env.Err() == nil; {
-		a.sweepOpenProposals(a.env.Store().Map())
+		if clusterMap := a.env.Store().Map(); !clusterMap.UsesBallots() {
+			a.sweepOpenProposals(clusterMap)
+		}
 		a.sweepPartitions(a.env.Store().Map())
 		task.Sleep(a.env, clock.AddJitter(a.options.AntiEntropyInterval, a.env.Random()))
 	}
@@ -63,7 +65,7 @@ func (a *Agent) sweepPartitions(clusterMap *cluster.Map) {
 func (a *Agent) repairServer(clusterMap *cluster.Map, server cluster.Server, partitions []uint32) error {
 	copier := a.newCopier(clusterMap, server)
 	defer copier.close()
-	copier.spreadsPartialWrites = true
+	copier.isAntiEntropy = true
 	copyCount, idleScanCount := 0, 0
 	copier.reportExcluded = func(excluded []excludedVersions) {
 		for _, found := range excluded {

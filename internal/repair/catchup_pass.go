@@ -244,10 +244,36 @@ func (p *catchUpPass) catchUpRecord(scan *scan, hasActiveSources bool, found dif
 	}
 	p.needsRecoveringSources = p.needsRecoveringSources || triesActiveSources
 	// The read may have missed replies that the listings had. Recovering sources never exclude a vouched version.
-	if err := p.storeVouchedVersions(found, result.Version); err != nil {
+	if !p.clusterMap.UsesBallots() {
+		err = p.storeVouchedVersions(found, result.Version)
+	} else if rule.RecoveringSources && slices.ContainsFunc(found.vouched, result.Version.Less) {
+		result, err = p.adoptVouchedVersion(found, rule, timeout)
+	}
+	if err != nil {
 		return err
 	}
 	return p.commitResult(found, result)
+}
+
+// adoptVouchedVersion returns a stable version that is not below the highest of found.vouched.
+// If more sources have old disks than a read masks, that version may be an acknowledged write.
+func (p *catchUpPass) adoptVouchedVersion(found difference, rule register.CatchUp, timeout time.Duration) (register.ReadResult, error) {
+	vouched := slices.MaxFunc(found.vouched, wire.Version.Compare)
+	unstable, adoptionErr := p.fetchFromGroup(found.record, vouched)
+	if adoptionErr == nil {
+		attempt := adoption{
+			Replicator: p.Replicator, clusterMap: p.clusterMap, record: found.record,
+			members: remote.GetMembers(p.clusterMap, p.clusterMap.GetPartition(found.record)),
+			rule:    sourceRule{Thresholds: p.clusterMap.Thresholds(), allowsRecovering: true}.excludesHigherVersions,
+		}
+		_, adoptionErr = attempt.storeInNewBallot(unstable)
+	}
+	// The read also follows a failure, because another ballot may have adopted or replaced the version.
+	result, err := p.readRecord(found.record, rule, timeout)
+	if err != nil || result.Version.Less(vouched) {
+		return result, errors.Join(errUndecided, adoptionErr, err)
+	}
+	return result, nil
 }
 
 // commitResult returns once the target has committed the result of a read.
@@ -257,7 +283,7 @@ func (p *catchUpPass) commitResult(found difference, result register.ReadResult)
 			return err
 		}
 	}
-	if err := p.storeResult(found.record, result); err != nil || result.Version.IsZero() {
+	if err := p.storeResult(found.record, result); err != nil || result.Version.IsZero() || p.clusterMap.UsesBallots() {
 		return err
 	}
 	return p.confirmCommit(p.clusterMap, p.target, found.record, result.Version)

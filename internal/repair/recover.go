@@ -159,10 +159,9 @@ func Recover(env remote.Environment, options RecoverOptions) (RecoverySummary, e
 	partitions := r.findAffectedPartitions()
 	if len(partitions) > 0 && !options.IsDryRun {
 		// From now on, the epoch of a data directory shows whether it takes part.
-		if err := options.Publish(func(*cluster.Map) error { return nil }); err != nil {
+		if err := r.startEpoch(partitions, func(*cluster.Map) {}); err != nil {
 			return r.summary, err
 		}
-		r.restartSurvey()
 	}
 	if r.recoverPartitions(partitions); len(r.deferred) > 0 && r.revocationsErr == nil {
 		if err := r.recoverInNewGeneration(r.deferred); err != nil {
@@ -193,6 +192,24 @@ func (r *recovery) synchronizeRevocations() error {
 		return err
 	}
 	r.uploadRevocations()
+	return nil
+}
+
+// startEpoch signs the next map as edit changes it. It then gives the participants floors in partitions,
+// because a group that has too few sources for its records may also have too few for its terms.
+func (r *recovery) startEpoch(partitions []uint32, edit func(next *cluster.Map)) error {
+	err := r.options.Publish(func(next *cluster.Map) error {
+		edit(next)
+		skipExistingTerms(next)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	r.restartSurvey()
+	if r.clusterMap.Recovery.TermEpoch > r.firstMap.Epoch {
+		r.setLowestFloors(partitions) // Agents supply the floors of the members that fail.
+	}
 	return nil
 }
 
@@ -236,12 +253,13 @@ func (r *recovery) checkInterruption() error {
 	return r.env.Err()
 }
 
-// findAffectedPartitions returns those that a member reports as not fully active, or that no write quorum reports at all.
-// During a suspension, every member must report, and no former member may have unread copies.
+// findAffectedPartitions returns those that a member reports as not fully active, or that no write quorum reports
+// at all or with floors. During a suspension, every member must report, and no former member may have unread copies.
 func (r *recovery) findAffectedPartitions() (affected []uint32) {
 	r.findUnreadCopies(r.options.IgnoredIDs)
+	lacksFloors := r.findPartitionsWithoutFloors()
 	for partition, row := range r.summarizeMembers(r.options.IgnoredIDs) {
-		activeCount, isAffected := 0, r.hasUnreadCopies(partition)
+		activeCount, isAffected := 0, r.hasUnreadCopies(partition) || lacksFloors[partition]
 		for member, server := range remote.GetMembers(r.clusterMap, partition) {
 			switch {
 			case slices.Contains(r.options.IgnoredIDs, server.ID):
@@ -330,11 +348,10 @@ func (r *recovery) recoverPartition(group *groupSurvey) (err error) {
 			return err
 		}
 	}
-	if err := p.markLostConditionalWrites(); err != nil {
-		return err
-	}
-	if err := p.markAmbiguousProposals(); err != nil {
-		return err
+	if !r.clusterMap.UsesBallots() {
+		if err := p.inspectRegisters(); err != nil {
+			return err
+		}
 	}
 	return p.addActivations()
 }

@@ -44,7 +44,7 @@ func (r *recovery) recoverInNewGeneration(groups []*groupSurvey) error {
 		}
 	}
 	slices.Sort(partitions)
-	err := r.options.Publish(func(next *cluster.Map) error {
+	err := r.startEpoch(partitions, func(next *cluster.Map) {
 		next.Recovery.MinGeneration = next.Epoch
 		next.Recovery.RecoveredEpoch = next.Epoch
 		next.Recovery.AddRecoveryIDs(r.env.Random())
@@ -57,13 +57,11 @@ func (r *recovery) recoverInNewGeneration(groups []*groupSurvey) error {
 			}
 		}
 		next.Recovery.RaiseMinEpochs(minEpochs)
-		return nil
 	})
 	if err != nil {
 		return err
 	}
 	r.hasGeneration = true
-	r.restartSurvey()
 	r.recoverPartitions(partitions)
 	return nil
 }

@@ -197,16 +197,13 @@ func (p *partitionRecovery) judgeRecord(record wire.RecordID, c, reread copies) 
 // recoverRecord copies the record to the members that lack it, or leaves it undecided if that fails.
 func (p *partitionRecovery) recoverRecord(outcome *recordOutcome, c copies) error {
 	record, version := outcome.record, outcome.version
-	var value []byte
-	if !version.IsZero() {
-		var hasValue bool
-		if value, hasValue = p.fetchCopy(c, record, version); !hasValue {
-			outcome.verdict = VerdictUndecided
-		}
-		p.recovery.values.addSample(value)
+	selected, isFound := p.fetchCopy(c, record, version)
+	if !isFound {
+		outcome.verdict = VerdictUndecided
 	}
+	p.recovery.values.addSample(selected.Value)
 	if outcome.verdict != VerdictUndecided && !p.recovery.options.IsDryRun {
-		if holders, err := p.storeOnGroup(c, record, version, value); err != nil {
+		if holders, err := p.copyToGroup(outcome, c, selected); err != nil {
 			outcome.verdict = VerdictUndecided
 		} else {
 			p.failed |= outcome.inactive &^ holders
@@ -217,7 +214,7 @@ func (p *partitionRecovery) recoverRecord(outcome *recordOutcome, c copies) erro
 	}
 	if outcome.verdict == VerdictUndecided || outcome.verdict == VerdictMayBeStale && !conditional.IsAuxiliary(version) {
 		return p.recovery.options.ReportRecord(RecoveredRecord{
-			Record: record, Verdict: outcome.verdict, Version: version, Value: value,
+			Record: record, Verdict: outcome.verdict, Version: version, Value: selected.Value,
 			HolderIDs:   p.selectIDs(func(index int) bool { return !version.IsZero() && c.lists(index, version) }),
 			DisputerIDs: p.selectIDs(func(index int) bool { return c[index] != nil && !covers(&wire.ListEntry{Committed: version}, c[index]) }),
 		})
@@ -225,72 +222,21 @@ func (p *partitionRecovery) recoverRecord(outcome *recordOutcome, c copies) erro
 	return nil
 }
 
-// markLostConditionalWrites leaves each record undecided whose auxiliary registers show that it had a higher
-// version. It is stale, and its next conditional write would meet a slot that is already closed.
-//
-// Unless enough sources prove the record current, the claim of one server suffices, as it does on the record itself.
-func (p *partitionRecovery) markLostConditionalWrites() error {
-	for _, auxiliary := range slices.Clone(p.outcomes) {
-		for _, version := range append([]wire.Version{auxiliary.version}, auxiliary.claims...) {
-			if err := p.markOwner(auxiliary.record, version); err != nil {
-				return err
-			}
+// copyToGroup commits selected, or a version that adopts it, and returns the members that hold the result.
+func (p *partitionRecovery) copyToGroup(outcome *recordOutcome, c copies, selected remote.Copy) (holders quorum.Set, err error) {
+	if !p.clusterMap.UsesBallots() {
+		return p.storeOnGroup(c, outcome.record, selected)
+	}
+	if !p.isKnownStable(c, selected.Version) {
+		rule := p.getSourceRule().excludesHigherVersions
+		if outcome.verdict == VerdictMayBeStale {
+			rule = listsNoHigherVersion
+		}
+		if selected, err = p.chooseInNewBallot(outcome.record, selected, rule); err != nil {
+			return 0, err
 		}
 	}
-	return nil
-}
-
-// markOwner leaves the record undecided to which version of the register id belongs, if version is ahead of it.
-func (p *partitionRecovery) markOwner(id wire.RecordID, version wire.Version) error {
-	owner, index, isListed := p.findOwnerOutcome(id, version)
-	if owner == nil || owner.verdict != VerdictMayBeStale || !conditional.IsAheadOf(version, owner.version) {
-		return nil
-	}
-	owner.verdict = VerdictUndecided
-	if !isListed {
-		p.outcomes = slices.Insert(p.outcomes, index, owner)
-	}
-	return p.recovery.options.ReportRecord(RecoveredRecord{Record: owner.record, Verdict: VerdictUndecided, Version: owner.version})
-}
-
-// findOwnerOutcome returns the outcome of the record to which version of the register id belongs, or nil if version is
-// no auxiliary register's. Unless isListed, no server has the record, and index is where p.outcomes would have it.
-func (p *partitionRecovery) findOwnerOutcome(id wire.RecordID, version wire.Version) (owner *recordOutcome, index int, isListed bool) {
-	record := conditional.GetRecordID(id, version)
-	if related := conditional.ListRelatedIDs(record); !slices.Contains(related[:], id) {
-		return nil, 0, false
-	}
-	index, isListed = slices.BinarySearchFunc(p.outcomes, record, func(o *recordOutcome, id wire.RecordID) int {
-		return o.record.Compare(id)
-	})
-	owner = &recordOutcome{record: record, inactive: p.inactive, verdict: VerdictMayBeStale}
-	if isListed {
-		owner = p.outcomes[index]
-	} else if !p.isUnproven {
-		owner.verdict = VerdictCurrent
-	}
-	return owner, index, isListed
-}
-
-// markAmbiguousProposals leaves each accepted register undecided whose open proposal may have lost its slot to a lost
-// write, or may expect a lost import. The next ballot would publish it. Settle offers its value to the administrator instead.
-func (p *partitionRecovery) markAmbiguousProposals() error {
-	for _, accepted := range p.outcomes {
-		owner, _, _ := p.findOwnerOutcome(accepted.record, accepted.version)
-		if owner == nil || accepted.verdict == VerdictUndecided || !conditional.IsOpenProposal(accepted.version, owner.version) {
-			continue
-		}
-		// A repeated run finds the record in service, and only the register without sources.
-		if !p.mayBeStale(owner) && !p.mayBeStale(accepted) {
-			continue
-		}
-		accepted.verdict = VerdictUndecided
-		accepted.inactive |= owner.inactive // addDisputes skips a register that is active on every member.
-		if err := p.recovery.options.ReportRecord(RecoveredRecord{Record: accepted.record, Verdict: VerdictUndecided, Version: accepted.version}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return p.installOnGroup(c, outcome.record, selected), nil
 }
 
 // addActivations counts the outcomes, and adds the partition to the activations of the members that have every record.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
@@ -134,39 +134,40 @@ func (s *settlement) run() error {
 	return err
 }
 
-// settleRecord returns the record and its auxiliary registers to service.
+// settleRecord returns the record to service.
 func (s *settlement) settleRecord() (wire.Version, error) {
-	undecided, err := s.findUndecidedRegisters()
+	if !s.clusterMap.UsesBallots() {
+		return s.settleWithRegisters()
+	}
+	registerIDs, err := s.findUndecidedRegisters()
 	if err != nil {
 		return wire.Version{}, err
 	}
-	// Only a listing from before the vote can show that a register is ahead of the record.
-	earlierPages := s.pages
 	current, err := s.decideByVote(s.record)
 	version := current.Version
-	promise, accepted := conditional.GetPairIDs(s.record, version)
-	isInPair := func(id wire.RecordID) bool { return id == promise || id == accepted }
-	// A recovery from lost disks can keep a later slot on either register of the pair, and drop it on the other.
-	isAhead := func(id wire.RecordID) bool {
-		return conditional.IsAheadOf(s.findHighestVouched(getCopies(earlierPages, id)), version)
-	}
-	isOutOfReach := func(id wire.RecordID) bool {
-		return conditional.IsInLaterChain(s.findHighestVouched(getCopies(earlierPages, id)), version)
-	}
 	switch {
-	case err != nil && !errors.Is(err, errUndecided):
-	case err == nil && s.wasInterrupted():
-		version, err = s.rewriteRecord(current)
-	case err != nil, isOutOfReach(promise), isOutOfReach(accepted), slices.ContainsFunc(undecided, isOutOfReach):
+	case errors.Is(err, errUndecided):
 		version, err = s.writeChoice(s.newDispute(s.fetchCandidates(s.record)))
-	case slices.ContainsFunc(undecided, isInPair), isAhead(promise), isAhead(accepted):
-		version, err = s.continueChain(current)
-		undecided = slices.DeleteFunc(undecided, isInPair)
+	case err == nil && (s.wasInterrupted() || len(registerIDs) > 0):
+		version, err = s.rewriteRecord(current)
 	}
 	if err != nil {
 		return version, err
 	}
-	return version, s.fenceRegisters(undecided, version)
+	return version, s.giveUpRegisters(registerIDs)
+}
+
+// rewriteRecord writes the value of current again, although a vote has decided it. An interrupted
+// run's choice may be on silent members, and a later ballot could otherwise adopt it.
+func (s *settlement) rewriteRecord(current remote.Copy) (wire.Version, error) {
+	dispute := s.newDispute(nil)
+	dispute.Current = current.Version
+	dispute.IsValueKnown = true
+	dispute.KeepsValue = true
+	if !current.Version.IsZero() {
+		dispute.Candidates = []Candidate{s.newVotedCandidate(s.record, current)}
+	}
+	return s.writeChoice(dispute)
 }
 
 func (s *settlement) listRelatedIDs() error {
@@ -201,25 +202,27 @@ func (s *settlement) hasAbstainer(id wire.RecordID) bool {
 
 // decideByVote activates id, and returns its version and value, if a read or the listings exclude every higher one.
 // Otherwise it returns errUndecided.
-func (s *settlement) decideByVote(id wire.RecordID) (register.ReadResult, error) {
+func (s *settlement) decideByVote(id wire.RecordID) (remote.Copy, error) {
 	result, readErr := s.readFromActiveSources(id)
 	if err := s.listRelatedIDs(); err != nil {
-		return register.ReadResult{}, err
+		return remote.Copy{}, err
 	}
 	c := getCopies(s.pages, id)
 	vouched := s.findHighestVouched(c)
 	if readErr != nil && s.judgeVersion(c, vouched) != VerdictCurrent {
-		return register.ReadResult{}, errUndecided
+		return remote.Copy{}, errUndecided
 	}
-	// The read may have missed replies that the listings have.
-	if result.Version.Less(vouched) {
-		if value, hasValue := s.fetchCopy(c, id, vouched); hasValue {
-			result.Version, result.Value = vouched, value
-		} else if readErr != nil {
-			return register.ReadResult{}, errUndecided
+	decided := remote.NewCopy(result)
+	// The read may have missed replies that the listings have. With ballots, only a stable version may be copied.
+	if decided.Version.Less(vouched) && (s.isKnownStable(c, vouched) || !s.clusterMap.UsesBallots()) {
+		if fetched, isFound := s.fetchCopy(c, id, vouched); isFound {
+			decided = fetched
 		}
 	}
-	return result, s.storeAndActivate(id, result.Version, result.Value)
+	if readErr != nil && decided.Version != vouched {
+		return remote.Copy{}, errUndecided
+	}
+	return decided, s.storeAndActivate(id, decided)
 }
 
 // readFromActiveSources returns errUndecided if s.pages show that the active members cannot decide id.
@@ -233,11 +236,15 @@ func (s *settlement) readFromActiveSources(id wire.RecordID) (register.ReadResul
 	return s.env.Read(id, register.ReadOptions{CatchUp: &catchUp, Map: s.clusterMap.ID()}, remote.CallTimeout)
 }
 
-// storeAndActivate makes version stable, and then lets the members that hold it answer for id.
-func (s *settlement) storeAndActivate(id wire.RecordID, version wire.Version, value []byte) error {
+// storeAndActivate commits decided, and then lets the members that hold it answer for id.
+// With ballots, decided must be stable.
+func (s *settlement) storeAndActivate(id wire.RecordID, decided remote.Copy) (err error) {
 	c := getCopies(s.pages, id)
-	holders, err := s.storeOnGroup(c, id, version, value)
-	if err != nil {
+	version := decided.Version
+	var holders quorum.Set
+	if s.clusterMap.UsesBallots() {
+		holders = s.installOnGroup(c, id, decided)
+	} else if holders, err = s.storeOnGroup(c, id, decided); err != nil {
 		return err
 	}
 	failedIDs := s.activate(s.servers[:s.GroupSize], func(member int) *wire.ControlRequest {
@@ -251,4 +258,10 @@ func (s *settlement) storeAndActivate(id wire.RecordID, version wire.Version, va
 		return fmt.Errorf("%w: %d members are active with version %s, expected at least %d", errNoWriteQuorum, activeCount, version, s.WriteQuorum)
 	}
 	return s.env.Err()
+}
+
+func (s *settlement) newVotedCandidate(id wire.RecordID, result remote.Copy) Candidate {
+	candidate := s.newCandidate(id, result.Version)
+	candidate.Value, candidate.IsVouched = result.Value, true
+	return candidate
 }

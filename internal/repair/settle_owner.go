@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/repair/task"
 )
 
@@ -33,8 +34,8 @@ func (s *settlement) findOwner() (owner wire.RecordID, isIdentified bool) {
 			owner, isIdentified = conditional.GetRecordID(id, version), true
 		}
 		if !version.IsZero() && !conditional.IsAuxiliary(version) {
-			value, _ := s.fetchCopy(c, id, version)
-			if isNamed, _ := s.checkKey(id, Candidate{Version: version, Value: value}); isNamed {
+			fetched, _ := s.fetchCopy(c, id, version)
+			if isNamed, _ := s.checkKey(id, Candidate{Version: version, Value: fetched.Value}); isNamed {
 				return id, true
 			}
 		}
@@ -53,13 +54,13 @@ func (s *settlement) findOwner() (owner wire.RecordID, isIdentified bool) {
 
 // checkKey reports whether a candidate of id has a key with that ID, or else is a proven forgery. It may be neither.
 func (s *settlement) checkKey(id wire.RecordID, candidate Candidate) (isNamed, isForged bool) {
-	if candidate.Value == nil || conditional.IsAuxiliary(candidate.Version) {
+	if candidate.Value == nil || candidate.Version.ETag().IsZero() || conditional.IsAuxiliary(candidate.Version) {
 		return false, false
 	}
 	if s.options.NamesRecord == nil {
 		return false, true
 	}
-	isNamed, err := s.options.NamesRecord(id, candidate.Version, candidate.Value)
+	isNamed, err := s.options.NamesRecord(id, candidate.Version.ETag(), candidate.Value)
 	return isNamed && err == nil, !isNamed && err == nil
 }
 
@@ -70,7 +71,7 @@ func (s *settlement) activateUnusedIDs() error {
 		if id == s.record || slices.Contains(registers[:], id) || !s.hasAbstainer(id) {
 			continue
 		}
-		if err := s.storeAndActivate(id, wire.Version{}, nil); err != nil {
+		if err := s.storeAndActivate(id, remote.Copy{}); err != nil {
 			return err
 		}
 	}
@@ -113,7 +114,7 @@ func (s *settlement) rejectForgeries() error {
 	if _, err := s.options.Choose(dispute, wire.Version{}); err != nil {
 		return err
 	}
-	return s.storeAndActivate(s.record, wire.Version{}, nil)
+	return s.storeAndActivate(s.record, remote.Copy{})
 }
 
 // listLaterSlotHolders returns the servers whose auxiliary registers show that s.record had a version. Only a write

@@ -7,22 +7,53 @@ import (
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair/remote"
 )
 
-// This file returns the auxiliary registers of a record to service.
+// This file is the part of Settle that applies only under a map without ballots.
 
-func (s *settlement) findUndecidedRegisters() (undecided []wire.RecordID, err error) {
-	for _, id := range conditional.ListRelatedIDs(s.record) {
-		if !s.hasAbstainer(id) {
-			continue
-		}
-		if _, err := s.decideByVote(id); errors.Is(err, errUndecided) {
-			undecided = append(undecided, id)
-		} else if err != nil {
-			return nil, err
-		}
+// settleWithRegisters returns the record and its auxiliary registers to service.
+func (s *settlement) settleWithRegisters() (wire.Version, error) {
+	undecided, err := s.findUndecidedRegisters()
+	if err != nil {
+		return wire.Version{}, err
 	}
-	return undecided, nil
+	// Only a listing from before the vote can show that a register is ahead of the record.
+	earlierPages := s.pages
+	current, err := s.decideByVote(s.record)
+	version := current.Version
+	promise, accepted := conditional.GetPairIDs(s.record, version)
+	isInPair := func(id wire.RecordID) bool { return id == promise || id == accepted }
+	// A recovery from lost disks can keep a later slot on either register of the pair, and drop it on the other.
+	isAhead := func(id wire.RecordID) bool {
+		return conditional.IsAheadOf(s.findHighestVouched(getCopies(earlierPages, id)), version)
+	}
+	isOutOfReach := func(id wire.RecordID) bool {
+		return conditional.IsInLaterChain(s.findHighestVouched(getCopies(earlierPages, id)), version)
+	}
+	switch {
+	case err != nil && !errors.Is(err, errUndecided):
+	case err == nil && s.wasInterrupted():
+		version, err = s.rewriteWithProposals(current)
+	case err != nil, isOutOfReach(promise), isOutOfReach(accepted), slices.ContainsFunc(undecided, isOutOfReach):
+		version, err = s.writeChoice(s.newDispute(s.fetchCandidates(s.record)))
+	case slices.ContainsFunc(undecided, isInPair), isAhead(promise), isAhead(accepted):
+		version, err = s.continueChain(current)
+		undecided = slices.DeleteFunc(undecided, isInPair)
+	}
+	if err != nil {
+		return version, err
+	}
+	return version, s.fenceRegisters(undecided, version)
+}
+
+// rewriteWithProposals follows an interrupted run, and replaces current although a vote has decided it.
+// That run's choice may be on silent members, and would otherwise replace the next writes of clients.
+func (s *settlement) rewriteWithProposals(current remote.Copy) (wire.Version, error) {
+	_, accepted := conditional.GetPairIDs(s.record, current.Version)
+	dispute := s.newChainDispute(current, s.fetchCandidates(accepted))
+	dispute.KeepsValue = !slices.ContainsFunc(dispute.Candidates, func(c Candidate) bool { return c.Version != current.Version })
+	return s.writeChoice(dispute)
 }
 
 // fenceRegisters closes the slots of earlier chains on ids, none of which has a slot of the chain of current.
@@ -36,14 +67,14 @@ func (s *settlement) fenceRegisters(ids []wire.RecordID, current wire.Version) e
 }
 
 func (s *settlement) storeFence(id wire.RecordID, fence register.WriteOptions) error {
-	return s.storeAndActivate(id, fence.Version, fence.Value)
+	return s.storeAndActivate(id, remote.Copy{Version: fence.Version, Value: fence.Value})
 }
 
 // continueChain moves the record past the slot that follows current, whose winner no vote can establish.
 //
 // The new version is a far later slot of the same chain. Every blind write is below current or above that slot, so
 // it replaces none. The fence on the promise register stops the conditional writes before the value is read.
-func (s *settlement) continueChain(current register.ReadResult) (wire.Version, error) {
+func (s *settlement) continueChain(current remote.Copy) (wire.Version, error) {
 	promise, accepted := conditional.GetPairIDs(s.record, current.Version)
 	slot := conditional.GetSuccessor(current.Version)
 	// The generation puts the slot above that of an earlier settlement, which only silent members may hold.
@@ -75,7 +106,7 @@ func (s *settlement) writeSlot(accepted wire.RecordID, slot wire.Version) (wire.
 		return slot, err
 	}
 	if !current.Version.Less(slot) {
-		return s.rewriteRecord(current) // An agent has completed a blind write.
+		return s.rewriteWithProposals(current) // An agent has completed a blind write.
 	}
 	dispute := s.newChainDispute(current, logs)
 	var proposal register.WriteOptions // The fence keeps it, in case this run ends before the record's write.
@@ -94,7 +125,7 @@ func (s *settlement) writeSlot(accepted wire.RecordID, slot wire.Version) (wire.
 // newChainDispute offers the values that logs, the accepted register's candidates, propose as the successor of
 // current. It offers current too, unless a proposal is vouched: that one may be decided, and its writer may return.
 // After a recovery that may have lost writes it always offers current, because a vouched proposal may have lost its slot.
-func (s *settlement) newChainDispute(current register.ReadResult, logs []Candidate) Dispute {
+func (s *settlement) newChainDispute(current remote.Copy, logs []Candidate) Dispute {
 	dispute := s.newDispute(nil)
 	dispute.IsValueKnown, dispute.Current = true, current.Version
 	isVouched := false
@@ -118,10 +149,4 @@ func (s *settlement) newChainDispute(current register.ReadResult, logs []Candida
 		dispute.Candidates = append(dispute.Candidates, s.newVotedCandidate(s.record, current))
 	}
 	return dispute
-}
-
-func (s *settlement) newVotedCandidate(id wire.RecordID, result register.ReadResult) Candidate {
-	candidate := s.newCandidate(id, result.Version)
-	candidate.Value, candidate.IsVouched = result.Value, true
-	return candidate
 }

@@ -66,6 +66,7 @@ func settleBatch(env remote.Environment, batch []*suspension, options SettleOpti
 }
 
 func suspendRecords(next *cluster.Map, batch []*suspension) error {
+	skipExistingTerms(next) // The ballot of each choice then exceeds that of every version on a silent member.
 	previousCount := len(next.Recovery.ListSuspendedRecords())
 	for _, s := range batch {
 		_, s.wasInterrupted = next.Recovery.FindSuspension(s.record)

@@ -250,11 +250,6 @@ func (c copies) holds(index int, version wire.Version) bool {
 	return c[index] != nil && holdsVersion(c[index].Committed, c[index].Pending, version)
 }
 
-// holdsUnmarked reports whether the server counts toward a write quorum of version. A marked version may be removed at any time.
-func (c copies) holdsUnmarked(index int, version wire.Version) bool {
-	return c.holds(index, version) && !slices.Contains(c[index].Marked, version)
-}
-
 func (c copies) hasCommitted(index int, version wire.Version) bool {
 	return c[index] != nil && c[index].Committed == version
 }
@@ -288,7 +283,7 @@ func (g *groupSurvey) findHighestVouched(c copies) wire.Version {
 
 // isOvertakenByEdit applies the function of that name to copies, whose entries include their partitions' states.
 func (g *groupSurvey) isOvertakenByEdit(c copies, version wire.Version) bool {
-	if g.hasCorrectVoter(func(index int) bool { return c.hasCommitted(index, version) }) {
+	if g.isKnownStable(c, version) {
 		return false // The write has succeeded, so the members that exclude it have lost it.
 	}
 	listings := make([]*wire.Reply, g.GroupSize)
@@ -323,72 +318,21 @@ func (g *groupSurvey) judgeVersion(c copies, version wire.Version) Verdict {
 	return verdict
 }
 
-// fetchCopy returns the value of version from one of the servers that list it.
-func (g *groupSurvey) fetchCopy(c copies, record wire.RecordID, version wire.Version) (value []byte, ok bool) {
+// fetchCopy returns version with its bytes, from one of the servers that list it. The zero version has none.
+func (g *groupSurvey) fetchCopy(c copies, record wire.RecordID, version wire.Version) (fetched remote.Copy, isFound bool) {
+	if version.IsZero() {
+		return fetched, true
+	}
 	var holders []cluster.Server
 	for index, server := range g.servers {
 		if c.lists(index, version) {
 			holders = append(holders, server)
 		}
 	}
-	return g.fetchValue(g.clusterMap, holders, record, version)
+	return g.FetchCopy(g.clusterMap, holders, record, version)
 }
 
-// storeOnGroup stores a version on the members whose copies lack it, and commits it once it is stable.
-// It returns the members that hold it. None may be activated after an error: it would exclude the lower
-// versions that it has lost, while a read could still exclude this one.
-func (g *groupSurvey) storeOnGroup(c copies, record wire.RecordID, version wire.Version, value []byte) (holders quorum.Set, err error) {
-	members := g.servers[:g.GroupSize]
-	g.RunFanOut(remote.FanOut{
-		Servers: members,
-		GetRequest: func(member int) *wire.Request {
-			switch {
-			case c[member] == nil || !g.isParticipant(member):
-			case c.holdsUnmarked(member, version):
-				holders.Add(member)
-			default:
-				request := remote.NewStoreRequest(g.clusterMap, record, version, value)
-				request.IsRecovery = g.isRecovery
-				return request
-			}
-			return nil
-		},
-		HandleReply: func(member int, reply *wire.Reply) {
-			if reply != nil {
-				holders.Add(member)
-			}
-		},
-	})
-	isKnownStable := version.IsZero() || g.hasCorrectVoter(func(index int) bool { return c.hasCommitted(index, version) })
-	if !isKnownStable && !g.confirmWriteQuorum(record, version) {
-		return 0, fmt.Errorf("%w: fewer than %d members confirmed version %s", errNoWriteQuorum, g.WriteQuorum, version)
-	}
-	return g.commitOnGroup(c, record, version, holders)
-}
-
-// commitOnGroup commits a stable version, and returns those of holders that have confirmed that.
-func (g *groupSurvey) commitOnGroup(c copies, record wire.RecordID, version wire.Version, holders quorum.Set) (quorum.Set, error) {
-	uncommitted := slices.DeleteFunc(slices.Collect(holders.All), func(member int) bool { return !c[member].Committed.Less(version) })
-	err := task.RunEach(task.NewSemaphore(g.env, g.GroupSize), uncommitted, func(member int) error {
-		g.sendCommit(g.clusterMap, g.servers[member], record, version)
-		// An active member is not activated, and so needs no confirmation.
-		if c[member].State != wire.StateActive && g.confirmCommit(g.clusterMap, g.servers[member], record, version) != nil {
-			holders.Remove(member)
-		}
-		return nil
-	})
-	return holders, err
-}
-
-// confirmWriteQuorum reports whether a write quorum lists version within one acknowledgement window, or two round trips.
-// The acknowledgements themselves do not show that, because sending a large value can outlast the window.
-func (g *groupSurvey) confirmWriteQuorum(record wire.RecordID, version wire.Version) bool {
-	isAtQuorum := func(pages []*wire.Reply) bool {
-		c := getCopies(pages, record)
-		return len(g.selectIDs(func(index int) bool {
-			return index < g.GroupSize && g.isParticipant(index) && c.holdsUnmarked(index, version)
-		})) >= g.WriteQuorum
-	}
-	expiresAt := g.env.Now() + max(quorum.AckWindow, 2*g.GetMinRoundTrip())
-	return isAtQuorum(g.listPages(record, 1, isAtQuorum)) && g.env.Now() < expiresAt && g.confirmInspections(record, version)
+// isKnownStable reports whether a correct server has committed version.
+func (g *groupSurvey) isKnownStable(c copies, version wire.Version) bool {
+	return version.IsZero() || g.hasCorrectVoter(func(index int) bool { return c.hasCommitted(index, version) })
 }

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"pickett.example/maskstore/internal/protocol/acceptor"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/remote"
@@ -21,7 +22,7 @@ func (g *groupSurvey) confirmInspections(record wire.RecordID, version wire.Vers
 				return &wire.Request{Kind: wire.KindFetch, Map: g.clusterMap.ID(), Record: record, Versions: []wire.Version{version}, AsksInspections: true}
 			},
 			HandleReply: func(member int, reply *wire.Reply) {
-				if reply == nil || reply.Committed.Less(version) && (len(reply.Versions) == 0 || reply.Marked != 0) {
+				if reply == nil || !countsAsHolder(reply, version) {
 					return
 				}
 				if holders.Add(member); !reply.IsInspectedAfter(known[member]) {
@@ -36,4 +37,9 @@ func (g *groupSurvey) confirmInspections(record wire.RecordID, version wire.Vers
 		}
 	}
 	return false
+}
+
+// countsAsHolder reports whether reply, to a Fetch of version alone, counts toward a write quorum of version.
+func countsAsHolder(reply *wire.Reply, version wire.Version) bool {
+	return acceptor.IsCoveredByCommit(&version, &reply.Committed) || (len(reply.Versions) > 0 && reply.Marked == 0)
 }

@@ -3,6 +3,7 @@ package repair
 import (
 	"slices"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -36,21 +37,32 @@ func (g *groupSurvey) hasCompleteVoters(c copies, version wire.Version) bool {
 // A former member always lags, so its version counts only while it is unread, or while the record is disputed.
 func (g *groupSurvey) isUnordered(c copies, version wire.Version) bool {
 	mayBeDropped := g.earlier.RecoveredEpoch != 0 && g.earlier.ResumedEpoch != 0 && !g.hasCompleteVoters(c, version)
-	isProvisionalChoice := g.awaitsRestore() && (version.Counter >= firstSettledNumber || mayBeRestored(version))
+	isProvisionalChoice := g.awaitsRestore() && (version.Counter >= firstSettledNumber || g.mayBeProvisional(version))
 	for member, entry := range c {
 		if member >= g.GroupSize && !slices.Contains(g.unreadCopies[g.partition], g.servers[member].ID) && g.hasCompleteVoters(c, version) {
 			continue
 		}
-		if len(listVersions(entry, 1)) > 0 && !c.holds(member, version) && (mayBeDropped || isProvisionalChoice && entry.State == wire.StateIncomplete) {
+		if c.hasOnlyOtherValues(member, version) && (mayBeDropped || (isProvisionalChoice && entry.State == wire.StateIncomplete)) {
 			return true
 		}
 	}
 	return false
 }
 
-// mayBeRestored reports whether version is a conditional write's or a chain fence. A listing does not show who wrote it.
-func mayBeRestored(version wire.Version) bool {
-	return version.Sequence >= firstSettledNumber || version.Sequence > 0 && !conditional.IsAuxiliary(version)
+// hasOnlyOtherValues reports whether a server lists only lower versions, of which the highest has another ETag.
+func (c copies) hasOnlyOtherValues(index int, version wire.Version) bool {
+	listed := listVersions(c[index], 1)
+	return len(listed) > 0 && !c.holds(index, version) && listed[len(listed)-1].ETag() != version.ETag()
+}
+
+// mayBeProvisional reports whether version may have been written during the partition's suspension: by a restore,
+// or by a ballot that adopted a stale value. Such a ballot has a term from after the last suspension.
+func (g *groupSurvey) mayBeProvisional(version wire.Version) bool {
+	if !version.RecordBallot.IsZero() {
+		return cluster.GetTermEpoch(version.RecordBallot.Term) > g.earlier.ResumedEpoch
+	}
+	// A listing does not show who wrote a conditional write's version or a chain fence.
+	return version.Sequence >= firstSettledNumber || (version.Sequence > 0 && !conditional.IsAuxiliary(version))
 }
 
 // mayHaveDroppedVersion reports whether a member is incomplete and has committed more than version.

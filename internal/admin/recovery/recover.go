@@ -17,7 +17,7 @@ type Record struct {
 
 // DescribeRecord decrypts the key of found.
 func DescribeRecord(keyring *envelope.Keyring, found repair.RecoveredRecord) Record {
-	plaintext, _ := openValue(keyring, found.Record, found.Version, found.Value) // The ID alone then names the record.
+	plaintext, _ := openValue(keyring, found.Record, found.Version.ETag(), found.Value) // The ID alone then names the record.
 	return Record{
 		RecordID: found.Record.String(), Key: plaintext.Key, Verdict: found.Verdict,
 		Version: formatVersion(found.Version), HolderIDs: found.HolderIDs, DisputerIDs: found.DisputerIDs,

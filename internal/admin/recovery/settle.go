@@ -42,7 +42,7 @@ type Choice struct {
 // resolveFor returns the choice that applies to dispute.
 func (c Choice) resolveFor(dispute repair.Dispute) Choice {
 	if dispute.KeepsValue {
-		c.CandidateIDs, c.IsDeletion = []string{getCandidateID(dispute.Current)}, dispute.Current.IsZero()
+		c.CandidateIDs, c.IsDeletion = []string{getCandidateID(dispute.Current)}, dispute.Current.ETag().IsZero()
 	}
 	return c
 }
@@ -164,7 +164,7 @@ func getCandidateID(version wire.Version) string {
 }
 
 func formatVersion(version wire.Version) string {
-	if version.IsZero() {
+	if version.ETag().IsZero() {
 		return ""
 	}
 	return version.String()
@@ -172,7 +172,7 @@ func formatVersion(version wire.Version) string {
 
 func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute repair.Dispute) {
 	s.IsValueKnown, s.IsForged = dispute.IsValueKnown, dispute.IsForged && len(dispute.UnreadableIDs) == 0
-	s.hasCurrentVersion = dispute.IsValueKnown && !dispute.Current.IsZero()
+	s.hasCurrentVersion = dispute.IsValueKnown && !dispute.Current.ETag().IsZero()
 	s.SilentIDs, s.UnreadableIDs, s.Candidates = dispute.SilentIDs, dispute.UnreadableIDs, []Candidate{}
 	for _, found := range dispute.Candidates {
 		candidate := Candidate{
@@ -180,6 +180,7 @@ func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute repair.Disput
 			IsVouched: found.IsVouched, HolderIDs: found.HolderIDs, CommitterIDs: found.CommitterIDs,
 			IsProposal: dispute.IsValueKnown && found.Version != dispute.Current,
 		}
+		found.Version = found.Version.ETag()
 		if plaintext, err := openValue(keyring, dispute.Record, found.Version, found.Value); err != nil {
 			candidate.Problem = err.Error()
 		} else {
@@ -197,6 +198,9 @@ func (s *Settlement) setDispute(keyring *envelope.Keyring, dispute repair.Disput
 func openValue(keyring *envelope.Keyring, record wire.RecordID, version wire.Version, stored []byte) (envelope.Plaintext, error) {
 	if conditional.IsAuxiliary(version) {
 		return envelope.Plaintext{}, errors.New("it is the state of a conditional write, and no value")
+	}
+	if version.IsZero() {
+		return envelope.Plaintext{}, errors.New("it says that the record does not exist, which --delete chooses")
 	}
 	if stored == nil {
 		return envelope.Plaintext{}, errors.New("no holder supplied the value")
@@ -224,6 +228,8 @@ func (s *Settlement) applyChoice(choice Choice) (Candidate, error) {
 	chosen := slices.DeleteFunc(slices.Clone(s.Candidates), func(c Candidate) bool {
 		return c.Problem != "" || !slices.Contains(choice.CandidateIDs, c.ID)
 	})
+	// Several ballots may have stored one value. Encryption binds it to its ETag, so these candidates are equal.
+	chosen = slices.CompactFunc(chosen, func(a, b Candidate) bool { return a.ID == b.ID })
 	switch {
 	case choice.IsDeletion && s.hasCurrentVersion && slices.ContainsFunc(s.Candidates, func(c Candidate) bool { return c.IsVouched }):
 		// The last candidate is the current version or, if that is not offered, the vouched proposal.

@@ -40,7 +40,8 @@ func (a *abandonedWrites) storeVersions(process *devcluster.Process, label strin
 	var requests []*wire.Request
 	for number := range count {
 		value := fmt.Appendf(nil, "%s %d", label, number)
-		requests = append(requests, remote.NewStoreRequest(clusterMap, a.record, wire.Version{Counter: 2, UnixNano: 1, Digest: sha256.Sum256(value)}, value))
+		version := wire.Version{Counter: 2, UnixNano: 1, Digest: sha256.Sum256(value)}
+		requests = append(requests, remote.NewStoreRequest(clusterMap, a.record, remote.Copy{Version: version, Value: value}))
 	}
 	var err error
 	a.connection.RunTask(func() {

@@ -55,7 +55,7 @@ func NewDetector(env remote.Environment, caller *remote.Caller) *Detector {
 
 // SampleRecord reads record from every member, as a client would, and repairs the members that lack the result.
 func (d *Detector) SampleRecord(clusterMap *cluster.Map, record wire.RecordID, timeout time.Duration) {
-	result, err := d.env.Read(record, register.ReadOptions{Audit: true, Map: clusterMap.ID()}, timeout)
+	result, err := d.env.Read(record, register.ReadOptions{Audit: true, NeedsTable: true, Map: clusterMap.ID()}, timeout)
 	if err != nil {
 		return
 	}
@@ -64,7 +64,7 @@ func (d *Detector) SampleRecord(clusterMap *cluster.Map, record wire.RecordID, t
 			if lacksVersion, _ := d.lacksVersion(clusterMap, server, record, result.Version); !lacksVersion {
 				return
 			}
-			if _, err := d.caller.Call(server, remote.NewStoreRequest(clusterMap, record, result.Version, result.Value)); err == nil {
+			if _, err := d.caller.Call(server, remote.NewInstallRequest(clusterMap, record, remote.NewCopy(result))); err == nil {
 				_ = d.VerifyStore(clusterMap, server, record, result.Version)
 			}
 		})

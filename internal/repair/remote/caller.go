@@ -69,7 +69,7 @@ type peer struct {
 func (p *peer) getTimeout(request *wire.Request) time.Duration {
 	switch {
 	case request.Kind.IsUpload() || request.ValueChoice != wire.ValueNone:
-		return GetTransferTimeout(len(request.Value))
+		return GetTransferTimeout(request.GetPayloadBytes())
 	case request.Kind != wire.KindExchange:
 	case p.announcedVersion > request.Control.RevocationVersion:
 		return GetTransferTimeout(cluster.MaxRevocationsBytes)
@@ -252,9 +252,4 @@ func GetMembers(clusterMap *cluster.Map, partition uint32) []cluster.Server {
 		members[member] = clusterMap.Servers[index]
 	}
 	return members
-}
-
-// NewStoreRequest returns a Store under clusterMap.
-func NewStoreRequest(clusterMap *cluster.Map, record wire.RecordID, version wire.Version, value []byte) *wire.Request {
-	return &wire.Request{Kind: wire.KindStore, Map: clusterMap.ID(), Record: record, Version: version, Value: value}
 }

@@ -44,7 +44,14 @@ func skipExistingTerms(next *cluster.Map) {
 func (s *survey) setLowestFloors(partitions []uint32) (failedIDs []string) {
 	servers := s.clusterMap.Servers
 	floors := make([][]wire.PartitionTerm, len(servers))
+	hasMap := make([]bool, len(servers))
+	for index, server := range servers {
+		hasMap[index] = s.hasConfirmedMap(server.ID)
+	}
 	for _, partition := range partitions {
+		if s.clusterMap.CountMembers(partition, hasMap) < s.clusterMap.Thresholds().WriteQuorum {
+			continue // An agent with the previous map could still set a floor below the promises of the new term.
+		}
 		for _, index := range s.clusterMap.GetGroup(partition) {
 			floors[index] = append(floors[index], wire.PartitionTerm{Partition: partition, Term: s.clusterMap.Recovery.MinTerm()})
 		}
@@ -70,6 +77,37 @@ func (s *survey) setLowestFloors(partitions []uint32) (failedIDs []string) {
 
 // hasKeptBootID reports whether a server has confirmed the survey's map, and has shown only one boot ID during the run.
 func (s *survey) hasKeptBootID(serverID string) bool {
-	_, takesPart := s.bootIDs[serverID]
-	return takesPart && !s.hasRestarted[serverID]
+	return s.hasConfirmedMap(serverID) && !s.hasRestarted[serverID]
+}
+
+// findPartitionsWithoutFloors reports, for each partition, whether fewer members than a write quorum have a floor.
+func (s *survey) findPartitionsWithoutFloors() []bool {
+	lacksFloors := make([]bool, s.clusterMap.PartitionCount)
+	if !s.clusterMap.UsesBallots() {
+		return lacksFloors
+	}
+	servers := s.clusterMap.Servers
+	floorCounts := make([]int, s.clusterMap.PartitionCount)
+	s.RunFanOut(remote.FanOut{
+		Servers: servers,
+		GetRequest: func(index int) *wire.Request {
+			if !s.hasConfirmedMap(servers[index].ID) {
+				return nil
+			}
+			request := remote.NewReportTermsRequest(s.clusterMap.GetPartitionsOf(servers[index].ID))
+			request.Map = s.clusterMap.ID()
+			return request
+		},
+		HandleReply: func(index int, reply *wire.Reply) {
+			for position, partition := range s.clusterMap.GetPartitionsOf(servers[index].ID) {
+				if reply != nil && reply.Terms.Reports[position].State == wire.TermFloored {
+					floorCounts[partition]++
+				}
+			}
+		},
+	})
+	for partition, count := range floorCounts {
+		lacksFloors[partition] = count < s.clusterMap.Thresholds().WriteQuorum
+	}
+	return lacksFloors
 }
