@@ -276,6 +276,9 @@ func (s *simulation) hasEnoughSources(servers serverSet) bool {
 		if completeCount <= s.thresholds.Exclusion && completeCount-counts[wire.StateRecovering] < s.thresholds.Exclusion {
 			return false
 		}
+		if !s.hasEnoughTermSources(partition, servers) {
+			return false
+		}
 	}
 	return true
 }

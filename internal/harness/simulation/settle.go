@@ -90,7 +90,7 @@ func (s *simulation) startSettleWithKeys(choose func(repair.Dispute) []byte, ids
 				value := append(s.createValue(r, 0), chosen...)
 				version.Digest = sha256.Sum256(value)
 				s.tracef("%s settles %v with %v", admin.name, r, version)
-				if floor := r.getSurvivor(starts[r.id].floor); !floor.Less(version) {
+				if floor := r.getSurvivor(starts[r.id].floor); !floor.ETag().Less(version) {
 					s.reportViolation(
 						ViolationLostWrite,
 						"settle by %s got %v of %v, expected more than %v",
