@@ -208,7 +208,7 @@ func (r *recovery) startEpoch(partitions []uint32, edit func(next *cluster.Map))
 	}
 	r.restartSurvey()
 	if r.clusterMap.Recovery.TermEpoch > r.firstMap.Epoch {
-		r.setLowestFloors(partitions) // Agents supply the floors of the members that fail.
+		r.setLowestFloors(partitions)
 	}
 	return nil
 }
@@ -257,7 +257,7 @@ func (r *recovery) checkInterruption() error {
 // at all or with floors. During a suspension, every member must report, and no former member may have unread copies.
 func (r *recovery) findAffectedPartitions() (affected []uint32) {
 	r.findUnreadCopies(r.options.IgnoredIDs)
-	lacksFloors := r.findPartitionsWithoutFloors()
+	lacksFloors := r.FindPartitionsWithoutFloors(r.clusterMap)
 	for partition, row := range r.summarizeMembers(r.options.IgnoredIDs) {
 		activeCount, isAffected := 0, r.hasUnreadCopies(partition) || lacksFloors[partition]
 		for member, server := range remote.GetMembers(r.clusterMap, partition) {

@@ -166,6 +166,9 @@ func (c *change) startStep(draft *cluster.Map) error {
 	if err := c.retryCheck(func() error { return c.requireWritableGroups(draft, failed) }); err != nil {
 		return err
 	}
+	if err := c.retryContact(func() error { return c.requireFloors(draft) }); err != nil {
+		return err
+	}
 	return c.publish(draft.Servers, draft.PreviousServers)
 }
 

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -88,4 +89,17 @@ func (c *change) checkRecoverySuspension(servers, previous []cluster.Server) err
 		return nil
 	}
 	return fmt.Errorf("the membership cannot change while a recovery suspends partitions: %w", cluster.ErrAwaitsRestore)
+}
+
+// requireFloors returns an error unless a write quorum of each group that draft changes has floors.
+// Successive steps could otherwise replace every member that knows the group's terms.
+func (c *change) requireFloors(draft *cluster.Map) error {
+	lacksFloors := c.replicator.FindPartitionsWithoutFloors(c.current)
+	for _, partition := range listPartitions(findJoins(draft)) {
+		if lacksFloors[partition] {
+			return cmp.Or(c.checkConflict(),
+				fmt.Errorf(`too few members of partition %d accept writes; check the agents with "maskstore status"`, partition))
+		}
+	}
+	return nil
 }

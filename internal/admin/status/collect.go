@@ -15,6 +15,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/detection"
+	"pickett.example/maskstore/internal/repair/remote"
 )
 
 // agentRetryDelays give an agent time for its next poll before the report says that it does not reach a server.
@@ -109,6 +110,9 @@ func askServer(ctx context.Context, c *coordinator.Coordinator, server cluster.S
 		return result
 	}
 	result.setStatus(reply, c.Map().ID())
+	if result.State == StateActive && c.Map().UsesBallots() {
+		result.checkFloors(ctx, c, server)
+	}
 	recovery, counts := &c.Map().Recovery, reply.Control.Server
 	isStillSuspended := recovery.RecoveredEpoch != 0 && recovery.RecoveredEpoch <= reply.Map.Epoch && reply.Map.Epoch < recovery.ResumedEpoch
 	if reply.Map.Epoch < recovery.MinEpochs[server.ID] || isStillSuspended && counts.IncompleteCount > 0 && counts.RecordCount > 0 {
@@ -133,6 +137,24 @@ func (s *Server) setStatus(reply *wire.Reply, expectedMap wire.MapID) {
 	if s.servesAllPartitions = s.State == StateActive; s.servesAllPartitions && s.UndecidedCount > 0 {
 		s.State, s.Detail = StateRecovering, fmt.Sprintf("abstains on %d undecided records", s.UndecidedCount)
 	}
+}
+
+// checkFloors makes an active server recovering unless it has a floor in each of its partitions.
+func (s *Server) checkFloors(ctx context.Context, c *coordinator.Coordinator, server cluster.Server) {
+	request := remote.NewReportTermsRequest(nil)
+	request.Map = c.Map().ID()
+	switch reply, err := c.Call(ctx, server, request); {
+	case err != nil:
+		s.Detail = err.Error()
+	case reply.Status != wire.StatusOK:
+		s.Detail = fmt.Sprintf("request for its terms refused: %v", reply.Status)
+	case reply.Terms.FloorlessCount > 0:
+		s.Detail = fmt.Sprintf("refuses writes in %d partitions until a repair agent has set their floors", reply.Terms.FloorlessCount)
+	default:
+		return
+	}
+	s.State = StateRecovering
+	s.servesAllPartitions = false
 }
 
 // formatRelease escapes control characters, because a lying server chooses the text.

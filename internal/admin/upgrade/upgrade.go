@@ -16,6 +16,7 @@ import (
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
+	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/remote"
 	"pickett.example/maskstore/internal/transport/tlsconn"
 )
@@ -100,6 +101,9 @@ var errActivated = errors.New("ballots are activated already")
 // ActivateBallots returns once a write quorum of every group has a map with ballots, and reports whether
 // this call has signed it. It may be interrupted and repeated at any time. The caller has run CheckCluster.
 func ActivateBallots(env remote.Environment, signingKey ed25519.PrivateKey) (isNew bool, err error) {
+	if !env.Store().Map().UsesBallots() {
+		repair.SetInitialFloors(env)
+	}
 	err = membership.NewPublisher(env, signingKey)(func(next *cluster.Map) error {
 		if next.UsesBallots() {
 			return errActivated

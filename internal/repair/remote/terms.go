@@ -2,7 +2,9 @@ package remote
 
 import (
 	"fmt"
+	"slices"
 
+	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -42,4 +44,32 @@ func validateTermsReply(request *wire.Request, reply *wire.Reply) error {
 		}
 	}
 	return nil
+}
+
+// FindPartitionsWithoutFloors reports, for each partition, whether fewer members than a write quorum confirm a floor.
+func (c *Caller) FindPartitionsWithoutFloors(clusterMap *cluster.Map) (lacksFloors []bool) {
+	lacksFloors = slices.Repeat([]bool{clusterMap.UsesBallots()}, clusterMap.PartitionCount)
+	if !clusterMap.UsesBallots() {
+		return lacksFloors
+	}
+	floorCounts := make([]int, clusterMap.PartitionCount)
+	requests := make([]*wire.Request, len(clusterMap.Servers))
+	c.RunFanOut(FanOut{
+		Servers: clusterMap.Servers,
+		GetRequest: func(index int) *wire.Request {
+			requests[index] = NewReportTermsRequest(clusterMap.GetPartitionsOf(clusterMap.Servers[index].ID))
+			requests[index].Map = clusterMap.ID()
+			return requests[index]
+		},
+		HandleReply: func(index int, reply *wire.Reply) {
+			for position, partition := range requests[index].ReportTerms.Partitions {
+				if reply != nil && reply.Terms.Reports[position].State == wire.TermFloored {
+					floorCounts[partition]++
+					lacksFloors[partition] = floorCounts[partition] < clusterMap.Thresholds().WriteQuorum
+				}
+			}
+		},
+		IsComplete: func() bool { return !slices.Contains(lacksFloors, true) },
+	})
+	return lacksFloors
 }
