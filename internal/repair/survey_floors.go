@@ -61,7 +61,6 @@ func (s *survey) setLowestFloors(partitions []uint32) {
 		},
 		HandleReply: func(int, *wire.Reply) {},
 	})
-	return failedIDs
 }
 
 // hasKeptBootID reports whether a server has confirmed the survey's map, and has shown only one boot ID during the run.

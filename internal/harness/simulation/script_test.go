@@ -15,6 +15,8 @@ import (
 
 var printsTrace = flag.Bool("messages", false, "print every message of the scripted tests")
 
+var scriptBallots = flag.String("ballots", string(BallotsOff), "the Ballots of the scripted tests that name none")
+
 // observationTime is how long a script waits for something that must happen, or must not.
 const observationTime = 20 * time.Second
 
@@ -49,7 +51,7 @@ func newDefaultSizeScript(t *testing.T) *script {
 
 // newScriptWithTopology assigns the servers no roles.
 func newScriptWithTopology(t *testing.T, layout topology) *script {
-	return newScriptWithOptions(t, layout, Options{})
+	return newScriptWithOptions(t, layout, Options{Ballots: Ballots(*scriptBallots)})
 }
 
 func newScriptWithOptions(t *testing.T, layout topology, options Options) *script {

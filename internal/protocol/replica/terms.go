@@ -22,6 +22,9 @@ func (r *Replica) handleTermsRequest(role pki.Role, request *wire.Request, reply
 	case request.Kind == wire.KindReportTerms && request.ReportTerms != nil:
 		partitions = request.ReportTerms.Partitions
 		status = r.checkMembership(partitions)
+		if len(partitions) > 0 && !canRepair(role) { // A client gets only the counts, which "maskstore status" shows.
+			status = wire.StatusForbidden
+		}
 	case request.Kind == wire.KindAdvance && request.Advance != nil:
 		partitions = listPartitions(request.Advance.Terms)
 		status = r.advanceTerms(request.Advance.Terms)
