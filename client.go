@@ -93,6 +93,7 @@ func (c *Client) Close() error { return c.records.Close() }
 
 // Get returns the record's current value: that of the last write acknowledged before the call, or a newer one.
 // Beside ErrNotFound it returns only a Version, which names this absence for PutIf.
+// Beside ErrIncomplete it returns the whole Record, with the entries that the list has.
 func (c *Client) Get(ctx context.Context, key string) (Record, error) {
 	if err := ValidateKey(key); err != nil {
 		return Record{}, err
@@ -100,6 +101,9 @@ func (c *Client) Get(ctx context.Context, key string) (Record, error) {
 	record, err := c.records.Read(ctx, key)
 	if err != nil {
 		return Record{}, err
+	}
+	if record.IsIncomplete() {
+		return newRecord(record), ErrIncomplete
 	}
 	if !record.Exists() {
 		return Record{Version: cmp.Or(record.Version, records.NeverWritten)}, ErrNotFound

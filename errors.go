@@ -21,6 +21,9 @@ var (
 	// ErrNotFound means that the vote says that the record is absent or deleted.
 	// An outage or a wrong secret never causes it.
 	ErrNotFound = records.ErrNotFound
+	// ErrIncomplete means that the record is a list which lacks resources that an import could not store.
+	// A program may show its entries only together with a warning.
+	ErrIncomplete = sentinel.New("the list lacks resources that an import could not store")
 	// ErrUnavailable means that no decision was reached in time, and that a write had no effect.
 	// The error names the servers that failed, and why.
 	ErrUnavailable = register.ErrUnavailable

@@ -22,6 +22,7 @@ import (
 var allOutcomes = []error{
 	maskstore.ErrNotFound, maskstore.ErrUnavailable, maskstore.ErrOutcomeUnknown, maskstore.ErrConflict,
 	maskstore.ErrInvalidVersion, maskstore.ErrInvalidKey, maskstore.ErrValueTooLarge, maskstore.ErrUndecryptable,
+	maskstore.ErrIncomplete,
 	maskstore.ErrInvalidPatch,
 }
 

@@ -19,10 +19,15 @@ import (
 // wrap an outcome that is false of this call, such as another record's ErrNotFound, the result matches
 // everything in it except that outcome.
 //
+// For an incomplete list, Update returns ErrIncomplete without calling change. Patch and PutIf can edit such a list.
+//
 // After ErrOutcomeUnknown the last result may or may not take effect. Repeat the call only with
 // a change that recognizes its own earlier result.
 func (c *Client) Update(ctx context.Context, key string, change func(current []byte, exists bool) ([]byte, error)) (Record, error) {
 	update := func(current records.Record) (envelope.Plaintext, error) {
+		if current.IsIncomplete() {
+			return envelope.Plaintext{}, ErrIncomplete
+		}
 		if !current.Exists() {
 			current.Value = nil
 		}

@@ -65,7 +65,7 @@ func getExitCode(err error) int {
 		return exitOutcomeUnknown
 	case errors.Is(err, maskstore.ErrUnavailable):
 		return exitUnavailable
-	case errors.Is(err, maskstore.ErrConflict):
+	case errors.Is(err, maskstore.ErrConflict), errors.Is(err, maskstore.ErrIncomplete):
 		return exitConflict
 	case errors.Is(err, maskstore.ErrNotFound):
 		return exitNotFound

@@ -22,7 +22,7 @@ const exitCodeHelp = `
 
 Exit codes: 0 success, 2 invalid key, value, patch or command line, 3 not found,
 4 unavailable (a write had no effect), 5 the write may take effect,
-6 the condition is false or the patch does not apply (no effect),
+6 the condition is false or the patch does not apply (no effect), or the list is incomplete,
 1 any other error.`
 
 const editExample = `  maskstore get --version-file version Patient/1042/note > note &&
@@ -40,6 +40,7 @@ func newGetCommand() *cobra.Command {
 		ValidArgsFunction: cobra.NoFileCompletions,
 	})
 	command.Flags().String("version-file", "", "write the record's version to `FILE`, for --if-version")
+	command.Flags().Bool("allow-incomplete", false, "write a list even if it lacks resources that an import could not store")
 	return command
 }
 
@@ -56,6 +57,11 @@ func runGet(command *cobra.Command, key string) (err error) {
 		record, err = client.Get(ctx, key)
 		return err
 	})
+	allowsIncomplete, _ := command.Flags().GetBool("allow-incomplete") // the command has the flag
+	if allowsIncomplete && errors.Is(err, maskstore.ErrIncomplete) {
+		command.PrintErrln("Warning:", err)
+		err = nil
+	}
 	if err == nil {
 		_, err = command.OutOrStdout().Write(record.Value)
 	}

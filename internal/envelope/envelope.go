@@ -39,6 +39,9 @@ const FirstFormatProvenance = "\x00"
 // ErasedProvenance replaces the provenance in a conditional write whose author has not seen the replaced value.
 const ErasedProvenance = "\xff"
 
+// IncompleteTag occurs in the provenance of a list that lacks resources which an import could not store.
+const IncompleteTag = "\xfelacking"
+
 const (
 	firstFormat   = 1
 	currentFormat = 2

@@ -38,11 +38,19 @@ paths:
     get:
       operationId: getRecord
       summary: Read a record
+      parameters:
+        - name: Maskstore-Allow-Incomplete
+          in: header
+          description: If true, an incomplete list is returned with the status 200 instead of 409.
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: The value, byte for byte.
           headers:
             ETag: {$ref: "#/components/headers/ETag"}
+            Maskstore-Incomplete:
+              description: Present if the list lacks resources that an import could not store.
+              schema: {type: boolean}
             Maskstore-Writer:
               description: The certificate ID of the client that wrote the value.
               schema: {type: string}
@@ -51,6 +59,7 @@ paths:
               schema: {type: string, format: binary}
         "304": {$ref: "#/components/responses/NotModified"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/IncompleteList"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Problem"}
@@ -187,6 +196,9 @@ components:
       description: The record matches If-None-Match.
       headers:
         ETag: {$ref: "#/components/headers/ETag"}
+    IncompleteList:
+      description: The record is a list that lacks resources which an import could not store.
+      content: *problem
     PatchConflict:
       description: A test fails, a path is missing, or the value is not JSON. The patch had no effect, and never will.
       content: *problem
@@ -216,6 +228,7 @@ components:
         - not_found
         - method_not_allowed
         - request_timeout
+        - incomplete_list
         - patch_conflict
         - precondition_failed
         - value_too_large

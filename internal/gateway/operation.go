@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"pickett.example/maskstore"
@@ -123,6 +124,14 @@ func (h *handler) readRecord(c *call, key string, memory operationMemory) (recor
 		record, err = h.store.Get(ctx, key, limit)
 		return err
 	})
+	if errors.Is(err, maskstore.ErrIncomplete) {
+		if strings.EqualFold(c.request.Header.Get(allowIncompleteHeader), "true") {
+			c.response.Header().Set(incompleteHeader, "true")
+			err = nil
+		} else {
+			record.Value = nil
+		}
+	}
 	failure = convertError(err)
 	if failure == nil { // A 404 takes precedence over conditions; see RFC 9110, section 13.2.1.
 		if failure = c.conditions.evaluate(record.Version, true, problemNotModified); failure != nil {

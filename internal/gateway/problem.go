@@ -31,6 +31,7 @@ var (
 	problemNotFound             = newProblem(http.StatusNotFound, "not_found")
 	problemMethodNotAllowed     = newProblem(http.StatusMethodNotAllowed, "method_not_allowed")
 	problemRequestTimeout       = newProblem(http.StatusRequestTimeout, "request_timeout")
+	problemIncompleteList       = newProblem(http.StatusConflict, "incomplete_list")
 	problemPatchConflict        = newProblem(http.StatusConflict, "patch_conflict")
 	problemPreconditionFailed   = newProblem(http.StatusPreconditionFailed, "precondition_failed")
 	problemValueTooLarge        = newProblem(http.StatusRequestEntityTooLarge, "value_too_large")
@@ -70,6 +71,8 @@ func convertError(err error) *problem {
 		kind = problemUnavailable
 	case errors.Is(err, maskstore.ErrNotFound):
 		kind = problemNotFound
+	case errors.Is(err, maskstore.ErrIncomplete):
+		kind = problemIncompleteList
 	case errors.Is(err, records.ErrConditionFalse):
 		kind = problemPreconditionFailed
 	case errors.Is(err, maskstore.ErrConflict):

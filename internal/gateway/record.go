@@ -13,6 +13,9 @@ import (
 const (
 	writerHeader     = "Maskstore-Writer"
 	allowEmptyHeader = "Maskstore-Allow-Empty"
+
+	allowIncompleteHeader = "Maskstore-Allow-Incomplete"
+	incompleteHeader      = "Maskstore-Incomplete"
 )
 
 func (h *handler) serveGet(c *call, key string) *problem {

@@ -26,8 +26,12 @@ func (s clientStore) Get(ctx context.Context, key string, limit *records.MemoryL
 	if err != nil {
 		return maskstore.Record{}, err
 	}
+	result := maskstore.Record{Value: record.Value, Version: record.Version, Writer: record.Writer}
+	if record.IsIncomplete() {
+		return result, maskstore.ErrIncomplete
+	}
 	if !record.Exists() {
 		return maskstore.Record{Version: cmp.Or(record.Version, records.NeverWritten)}, maskstore.ErrNotFound
 	}
-	return maskstore.Record{Value: record.Value, Version: record.Version, Writer: record.Writer}, nil
+	return result, nil
 }
