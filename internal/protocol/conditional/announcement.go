@@ -30,7 +30,7 @@ const (
 	kindLaterAnnouncement             // of a generation above 0
 )
 
-// announcement lets any writer apply a patch. Its encoding is announcementHeader, big-endian,
+// announcement lets any writer apply a patch. Its encoding is packedAnnouncementHeader, big-endian,
 // the record's generation unless that is 0, and the patch.
 type announcement struct {
 	announcementHeader
@@ -45,7 +45,7 @@ type announcementHeader struct {
 	FirstSlot wire.Version
 }
 
-// receipt has the outcomes of one proposed value's patches. Its encoding is receiptHeader and each patchOutcome.
+// receipt has the outcomes of one proposed value's patches. Its encoding is packedReceiptHeader and each patchOutcome.
 type receipt struct {
 	receiptHeader
 	outcomes []patchOutcome
@@ -54,6 +54,18 @@ type receipt struct {
 type receiptHeader struct {
 	Kind    messageKind
 	Version wire.Version
+}
+
+type packedAnnouncementHeader struct {
+	Kind      messageKind
+	ID        uint64
+	UnixNano  int64
+	FirstSlot wire.PackedETag
+}
+
+type packedReceiptHeader struct {
+	Kind    messageKind
+	Version wire.PackedETag
 }
 
 type patchOutcome struct {
@@ -69,15 +81,22 @@ func encodeMessage(header, body any) []byte {
 }
 
 func (a announcement) encode() []byte {
+	header := packedAnnouncementHeader{a.Kind, a.ID, a.UnixNano, a.FirstSlot.PackETag()}
 	if a.generation == 0 {
-		return encodeMessage(a.announcementHeader, a.patch)
+		return encodeMessage(header, a.patch)
 	}
-	a.Kind = kindLaterAnnouncement
-	return append(encodeMessage(a.announcementHeader, a.generation), a.patch...)
+	header.Kind = kindLaterAnnouncement
+	return append(encodeMessage(header, a.generation), a.patch...)
+}
+
+func (r receipt) encode() []byte {
+	return encodeMessage(packedReceiptHeader{r.Kind, r.Version.PackETag()}, r.outcomes)
 }
 
 func decodeAnnouncement(encoded []byte) (a announcement, isValid bool) {
-	headerBytes, err := binary.Decode(encoded, binary.BigEndian, &a.announcementHeader)
+	var header packedAnnouncementHeader
+	headerBytes, err := binary.Decode(encoded, binary.BigEndian, &header)
+	a.announcementHeader = announcementHeader{header.Kind, header.ID, header.UnixNano, header.FirstSlot.Unpack()}
 	a.patch = encoded[headerBytes:]
 	if err == nil && a.Kind == kindLaterAnnouncement {
 		generationBytes, err := binary.Decode(a.patch, binary.BigEndian, &a.generation)
@@ -88,7 +107,9 @@ func decodeAnnouncement(encoded []byte) (a announcement, isValid bool) {
 }
 
 func decodeReceipt(encoded []byte) (r receipt, isValid bool) {
-	headerBytes, err := binary.Decode(encoded, binary.BigEndian, &r.receiptHeader)
+	var header packedReceiptHeader
+	headerBytes, err := binary.Decode(encoded, binary.BigEndian, &header)
+	r.receiptHeader = receiptHeader{header.Kind, header.Version.Unpack()}
 	if err != nil || r.Kind != kindProposedReceipt && r.Kind != kindFinalReceipt {
 		return r, false
 	}

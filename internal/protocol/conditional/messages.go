@@ -111,7 +111,7 @@ func (c *patchCall) sendFinalReceipt(r receipt) {
 }
 
 func (c *patchCall) sendReceipt(r receipt, finishedIDs []uint64) (Broadcast, error) {
-	sealed, err := c.codec.SealMessage(encodeMessage(r.receiptHeader, r.outcomes))
+	sealed, err := c.codec.SealMessage(r.encode())
 	if err != nil {
 		return nil, err
 	}

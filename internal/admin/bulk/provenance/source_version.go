@@ -25,7 +25,7 @@ func getProvenancePrefix(choice wire.Version) []byte {
 
 // EncodeSourceVersion returns the provenance of a write with the version choice that copies the value of the version candidate.
 func EncodeSourceVersion(choice, candidate wire.Version) []byte {
-	encoded, _ := binary.Append(getProvenancePrefix(choice), binary.BigEndian, candidate) // A version has a fixed size.
+	encoded, _ := binary.Append(getProvenancePrefix(choice), binary.BigEndian, candidate.PackETag()) // Its size is fixed.
 	return encoded
 }
 
@@ -49,11 +49,11 @@ func TrimSourceVersion(provenance []byte) []byte {
 // GetSourceVersion returns the version that shows the age of a record's value. That is its own,
 // unless settle or restore copied it after a recovery: then it is the copied version, or zero after settle --delete.
 func GetSourceVersion(plaintext envelope.Plaintext, version wire.Version) wire.Version {
-	var source wire.Version
+	var source wire.PackedETag
 	suffix := plaintext.Provenance[len(TrimSourceVersion(plaintext.Provenance)):]
 	encoded, isChoice := bytes.CutPrefix(suffix, getProvenancePrefix(version))
 	if _, err := binary.Decode(encoded, binary.BigEndian, &source); !isChoice || err != nil {
 		return version
 	}
-	return source
+	return source.Unpack()
 }
