@@ -60,7 +60,8 @@ type call struct {
 	// id names the request in the request table. A plain write has no entry.
 	id uint64
 	// epoch is that of the call's first reply, or 0 before it.
-	epoch uint64
+	epoch      uint64
+	generation uint64 // of the record in that epoch
 
 	// anchor, unless nil, is at or below the position of every entry that the request may have.
 	anchor *wire.Position
@@ -75,10 +76,14 @@ type call struct {
 	// nextPrepare holds the options that earlier attempts have shown to be necessary.
 	nextPrepare register.PrepareOptions
 	contention  contention
+
+	ticket       ticket
+	announcement []byte        // encrypted; nil unless other writers may decide the request
+	collection   TicketAnswers // brings the other writers' announcements with the current turn; may be nil
 }
 
 func newCall(env Environment, request Request) *call {
-	c := &call{env: env, request: request, id: request.ID}
+	c := &call{env: env, request: request, id: request.ID, ticket: ticket{id: drawNonzero(env)}}
 	if request.ID == 0 && !request.IsUnconditional {
 		c.id = drawNonzero(env)
 	}
@@ -102,6 +107,7 @@ func (c *call) lowerAnchor(position wire.Position) {
 }
 
 func (c *call) runAttempts() (Result, error) {
+	defer c.releaseTicket()
 	for {
 		result, err := c.runAttempt()
 		if err != nil {
@@ -123,6 +129,8 @@ func (c *call) runAttempt() (*Result, error) {
 		c.nextPrepare.IsPruned = true
 		_, err := c.readRecord(register.ReadOptions{AlwaysCommits: true})
 		return nil, err
+	case prepared.IsDeclined:
+		return c.handleDecline(prepared.Contention)
 	case !prepared.IsPromised:
 		return c.handleContention(prepared.Contention)
 	case prepared.Ballot.IsExclusive():

@@ -11,6 +11,7 @@ import (
 
 const (
 	maxBackoffDoublings = 6
+	maxDeclineDoublings = 5
 	// maxBackoff keeps one failed attempt from using up the call's deadline, unless attempts themselves take longer.
 	maxBackoff = time.Second
 	// maxAttemptDuration limits the effect of a pause, or of a step of the wall clock.
@@ -22,7 +23,10 @@ type contention struct {
 	// vouched and highest are the maxima of the fields of register.Contention, and of the ballots that the call has used.
 	vouched, highest wire.RecordBallot
 	failureCount     int
-	attemptStartedAt time.Time
+	// These count the failures of the attempts that the call has made with a ticket.
+	failedTurnCount, declinedTurnCount int
+	attemptStartedAt                   time.Time
+	attemptDuration                    time.Duration // of the last failed attempt
 }
 
 func (c *contention) recordBallot(ballot wire.RecordBallot) {
@@ -40,21 +44,85 @@ func (c *contention) selectMinimum(allowsShared bool) wire.RecordBallot {
 	return wire.RecordBallot{Term: c.highest.Term, Round: c.highest.Round + 1}
 }
 
-// handleContention follows a failed attempt. It leaves the other writer the time to finish, and
-// then checks whether that writer has decided the request.
+// handleContention follows an attempt that has failed although no member's queue has declined it.
 func (c *call) handleContention(reported register.Contention) (*Result, error) {
+	c.recordFailure(reported)
+	if c.allowsSharedBallot() {
+		return c.backOffAndRead()
+	}
+	if c.ticket.state == ticketQueued {
+		c.contention.failedTurnCount++
+	}
+	// The queue does not order the agents' ballots, nor the writers whose leases have expired.
+	if c.contention.failedTurnCount > 1 {
+		c.releaseTicket()
+		if result, err := c.backOffAndRead(); result != nil || err != nil {
+			return result, err
+		}
+	}
+	return c.waitForTurn()
+}
+
+// handleDecline follows an attempt that a member's queue has declined.
+func (c *call) handleDecline(reported register.Contention) (*Result, error) {
+	c.recordFailure(reported)
+	if c.ticket.state == ticketQueued {
+		c.contention.declinedTurnCount++
+	}
+	// The members' queues differ, until a lease ends or this call finds that its request is decided.
+	if count := c.contention.declinedTurnCount; count > 1 {
+		if result, err := c.sleepAndRead(time.Millisecond << min(count-1, maxDeclineDoublings)); result != nil || err != nil {
+			return result, err
+		}
+	}
+	return c.waitForTurn()
+}
+
+func (c *call) recordFailure(reported register.Contention) {
 	c.contention.vouched = wire.SelectHigherBallot(c.contention.vouched, reported.Vouched)
 	c.contention.recordBallot(reported.Highest)
 	c.contention.failureCount++
-	if err := c.env.Sleep(c.drawBackoff(reported.RoundTime)); err != nil {
+	c.contention.attemptDuration = c.env.Now().Sub(c.contention.attemptStartedAt)
+	c.ticket.endRenewals()
+	c.ticket.roundTime = reported.RoundTime
+	c.ticket.longestAttempt = max(c.ticket.longestAttempt, c.contention.attemptDuration)
+}
+
+// waitForTurn returns nil when the call should make its next attempt.
+func (c *call) waitForTurn() (*Result, error) {
+	result, reached, err := c.waitInQueue()
+	if result != nil || err != nil || reached == verdictNext {
+		return result, err
+	}
+	if reached == verdictUnavailable {
+		// A writer that reaches only some members must not keep the others waiting there.
+		c.releaseTicket()
+		return c.backOffAndRead()
+	}
+	return c.readResult()
+}
+
+// backOffAndRead leaves another writer the time to finish, and then checks whether it has decided the request.
+func (c *call) backOffAndRead() (*Result, error) { return c.sleepAndRead(c.drawBackoff()) }
+
+func (c *call) sleepAndRead(duration time.Duration) (*Result, error) {
+	if err := c.env.Sleep(duration); err != nil {
 		return nil, wrapContentionError(err)
 	}
+	return c.readResult()
+}
+
+// readResult returns nil unless another writer has decided the request.
+func (c *call) readResult() (*Result, error) {
 	if !c.canOthersDecide() {
 		return nil, nil
 	}
 	current, err := c.readRecord(register.ReadOptions{NeedsTable: !c.request.isPlain(), OmitsValue: true})
 	if err != nil {
 		return nil, err
+	}
+	if !current.Version.Position().Less(c.computeEndPosition()) {
+		c.ticket.ignoresPassing = true
 	}
 	return c.concludeFromStable(current)
 }
@@ -66,9 +134,9 @@ func (c *call) canOthersDecide() bool {
 }
 
 // drawBackoff returns a random wait whose limit doubles with each failure.
-func (c *call) drawBackoff(roundTime time.Duration) time.Duration {
-	attemptDuration := min(c.env.Now().Sub(c.contention.attemptStartedAt), maxAttemptDuration)
-	limit := max(roundTime, attemptDuration, time.Millisecond) << min(c.contention.failureCount-1, maxBackoffDoublings)
+func (c *call) drawBackoff() time.Duration {
+	attemptDuration := min(c.contention.attemptDuration, maxAttemptDuration)
+	limit := max(c.ticket.roundTime, attemptDuration, time.Millisecond) << min(c.contention.failureCount-1, maxBackoffDoublings)
 	limit = min(limit, max(maxBackoff, 4*attemptDuration))
 	return time.Duration(c.env.Random() % uint64(limit))
 }

@@ -21,12 +21,12 @@ func (c *call) writeExclusive(prepared register.PrepareResult) (*Result, error) 
 		return c.finishResult(result, base)
 	case result != nil:
 		return c.storeBase(&prepared, c.concludeFromStable)
-	case prepared.IsBaseStable && !c.canRepeatProposal(base.Version):
+	case prepared.IsBaseStable && !c.canRepeatProposal(base.Version, &table):
 		c.discardProposal(base.Version)
 	}
 
 	switch {
-	case c.canRepeatProposal(base.Version):
+	case c.canRepeatProposal(base.Version, &table):
 		return c.storeProposal(&prepared, &table, c.open)
 	case c.open != nil, c.request.NeedsStableBase && !prepared.IsBaseStable:
 		return c.storeBase(&prepared, c.concludeFromStable)
@@ -36,7 +36,7 @@ func (c *call) writeExclusive(prepared register.PrepareResult) (*Result, error) 
 
 // applyRequest evaluates the request on the base, when no earlier result can take effect.
 func (c *call) applyRequest(prepared *register.PrepareResult, table *requesttable.Table) (*Result, error) {
-	p, err := c.evaluateRequest(prepared.Base, c.selectSlot(prepared.Base.Version))
+	p, err := c.evaluateBatch(prepared.Base, table)
 	// A false condition may become true, so it needs an entry if another call may evaluate the same request.
 	if err == nil && (p.effect.Stored != nil || c.request.ID != 0 || c.isDelegated) {
 		return c.storeProposal(prepared, table, p)
@@ -97,6 +97,9 @@ func (c *call) storeProposal(prepared *register.PrepareResult, table *requesttab
 // addEntries records p in table, and evicts the expired entries.
 func (c *call) addEntries(table *requesttable.Table, p *proposal) {
 	now := c.env.Now()
+	for _, member := range p.members {
+		table.Entries = append(table.Entries, requesttable.NewEntry(member.ID, now, member.outcome, p.etag))
+	}
 	if !c.request.isPlain() {
 		table.Entries = append(table.Entries, requesttable.NewEntry(c.id, now, p.effect.Outcome, p.etag))
 	}

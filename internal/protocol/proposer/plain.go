@@ -11,7 +11,7 @@ const maxSharedAttemptCount = 2
 
 // allowsSharedBallot is false while a proposal is open, because a shared ballot has no base that would show its fate.
 func (c *call) allowsSharedBallot() bool {
-	return c.request.isPlain() && c.open == nil && c.contention.failureCount < maxSharedAttemptCount
+	return c.request.isPlain() && c.open == nil && c.ticket.order == nil && c.contention.failureCount < maxSharedAttemptCount
 }
 
 // writeShared uses a shared ballot. Its promises prove that no version with a request table is chosen below it.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 
 	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -15,19 +16,24 @@ type proposal struct {
 	baseETag, etag wire.Version
 	// lastVersion is the highest version in which the call has added the proposal to a base.
 	lastVersion wire.Version
+	members     []batchMember // the other calls' requests that the proposal decides
 }
 
 func (p *proposal) getResult() *Result { return &Result{Outcome: p.effect.Outcome, ETag: p.etag} }
 
 // evaluateRequest calls Request.Change.
 func (c *call) evaluateRequest(base register.ReadResult, slot wire.Version) (*proposal, error) {
+	return c.evaluateChange(c.request.Change, base, slot)
+}
+
+func (c *call) evaluateChange(change Change, base register.ReadResult, slot wire.Version) (*proposal, error) {
 	base.Version = base.Version.ETag()
 	if c.request.IsUnconditional {
 		base.Value = nil
 	} else {
 		base.Value = bytes.Clone(base.Value)
 	}
-	effect, err := c.request.Change(base, slot)
+	effect, err := change(base, slot)
 	if err != nil {
 		return nil, changeError{err}
 	}
@@ -53,9 +59,9 @@ func (c *call) selectChainStart(highestCounter uint64) wire.Version {
 }
 
 // canRepeatProposal reports whether the open proposal is also a valid result of the request on base.
-func (c *call) canRepeatProposal(base wire.Version) bool {
+func (c *call) canRepeatProposal(base wire.Version, table *requesttable.Table) bool {
 	switch {
-	case c.open == nil:
+	case c.open == nil || !c.open.isBatchUndecidedIn(table):
 		return false
 	case c.request.IsUnconditional:
 		return c.open.etag.Counter > base.Counter

@@ -7,6 +7,7 @@ package proposer
 import (
 	"time"
 
+	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/register"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -17,10 +18,40 @@ type Environment interface {
 	Prepare(record wire.RecordID, options register.PrepareOptions) (register.PrepareResult, error)
 	// Store returns an error that wraps register.ErrUnavailable only if nothing was sent.
 	Store(record wire.RecordID, options register.StoreOptions) (register.StoreResult, error)
+	// SendTicket sends a Ticket request to each member of its record's group, even after the call's deadline.
+	// Under a map without ballots it sends nothing.
+	SendTicket(request *wire.Request) TicketAnswers
+	// RepeatTicket sends request count times in the background, each time after interval. None is sent once stop has returned.
+	RepeatTicket(request *wire.Request, interval time.Duration, count int) (stop func())
 	// Sleep returns an error if the call is canceled, or reaches its deadline, within duration.
 	Sleep(duration time.Duration) error
 	// Now returns the wall-clock time. It orders concurrent plain writes, and decides when request IDs are evicted.
 	Now() time.Time
 	// Random returns a uniformly distributed number.
 	Random() uint64
+}
+
+// TicketAnswers receives the members' answers to one Ticket request.
+type TicketAnswers interface {
+	// Thresholds and Generation are those of the record under the map that the request names.
+	Thresholds() quorum.Thresholds
+	Generation() uint64
+	// Receive passes the answers to handle, in order of arrival, until handle returns true or timeout has passed.
+	// It returns an error if the call is canceled, or reaches its deadline, before that.
+	Receive(timeout time.Duration, handle func(*TicketAnswer) (isDone bool)) (isDone bool, err error)
+}
+
+// TicketAnswer is a member's reply to a Ticket request, or one of its follow-ups.
+type TicketAnswer struct {
+	Member     int               // the index in the group
+	Reply      *wire.TicketReply // nil if the request has failed or was refused
+	IsFollowUp bool
+}
+
+// NewTicketAnswer converts a message of member. reply is nil if the request has failed.
+func NewTicketAnswer(member int, reply *wire.Reply) *TicketAnswer {
+	if reply == nil || reply.Status != wire.StatusOK {
+		return &TicketAnswer{Member: member}
+	}
+	return &TicketAnswer{Member: member, Reply: reply.Ticket, IsFollowUp: reply.Kind == wire.KindFollowUp}
 }

@@ -22,6 +22,11 @@ type Request struct {
 	// StoredBytes is the size of the result of Change, if that is known in advance.
 	StoredBytes int
 
+	// Patch, unless nil, is the request in the form that Batcher.ApplyPatches takes. Such a request has no condition.
+	Patch []byte
+	// Batcher, unless nil, lets a patch or an unconditional request share a version with others.
+	Batcher Batcher
+
 	// NeedsStableBase passes Change only versions that a read could have returned. That can cost
 	// a round trip under contention, and is for a Change that shows its argument to the application.
 	NeedsStableBase bool

@@ -32,6 +32,7 @@ func runStep[Options, Output any](c *call, step func(wire.RecordID, Options) (Ou
 func (c *call) checkGeneration(reply *register.ReadResult) error {
 	if c.epoch == 0 {
 		c.epoch = reply.Epoch
+		c.generation = reply.Generation
 	}
 	if reply.Generation > c.epoch {
 		return register.ErrGenerationChanged
@@ -54,11 +55,15 @@ func (c *call) prepareBallot() (register.PrepareResult, error) {
 	options.Minimum.Nonce = drawNonzero(c.env)
 	options.ConfirmsBase = c.request.NeedsStableBase || c.open != nil
 	options.FailureCount = c.contention.failureCount
+	options.TicketID = c.ticket.id
+	options.MinTurn = c.ticket.computeMinTurn()
+	c.beginTurn()
 	c.contention.attemptStartedAt = c.env.Now()
 	prepared, err := runStep(c, c.env.Prepare, options)
 	if err != nil {
 		return prepared, err
 	}
+	c.ticket.recordPrepare(&prepared)
 	if max(prepared.Counter, prepared.Base.Version.Counter) == math.MaxUint64 && c.request.IsUnconditional {
 		return prepared, errCounterExhausted
 	}
@@ -81,5 +86,6 @@ func (c *call) storeVersion(prepared *register.PrepareResult, options register.S
 		c.open = sent
 	}
 	c.contention.recordBallot(prepared.Ballot)
+	c.ticket.recordStore(len(options.Value), stored.IsStored)
 	return stored, err
 }

@@ -79,12 +79,8 @@ func (p *Prepare) findAvailableMembers() quorum.Set {
 func (p *Prepare) selectBallot() {
 	r := &p.pages
 	available := p.findAvailableMembers()
-	isDeclined := p.declined.Len() > r.thresholds.GroupSize-r.thresholds.WriteQuorum
 	if available.Len() < r.thresholds.WriteQuorum {
-		// A plain write needs the counters of a write quorum even if it is declined.
-		if isDeclined && !p.options.AllowsShared {
-			p.finish(PrepareResult{})
-		}
+		// Even a declined writer needs a write quorum, for the target counter and the committed position.
 		return
 	}
 	ballot, sources, isFound := p.findBallot(available &^ p.declined)

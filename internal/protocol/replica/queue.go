@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -42,14 +41,6 @@ type queueTable struct {
 	ticketBytes int
 	clientBytes map[string]int // each client's part of ticketBytes
 	receipts    receiptTable
-}
-
-// getClientID returns "" unless the transport of responder authenticates its clients.
-func getClientID(responder Responder) string {
-	if client, isAuthenticated := responder.(interface{ Identity() pki.Identity }); isAuthenticated {
-		return client.Identity().ID
-	}
-	return ""
 }
 
 // hasUsedShare reports whether clientID holds as much of queue, or of the memory of all queues, as is still free.

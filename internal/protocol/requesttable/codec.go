@@ -28,7 +28,7 @@ func (t *Table) Encode() []byte {
 		return nil
 	}
 	encoded := []byte{formatNumber}
-	for _, position := range []wire.Position{t.Horizon, t.LastConditional} {
+	for _, position := range []wire.Position{t.Horizon, t.RefusalHorizon, t.LastConditional} {
 		encoded = binary.AppendUvarint(encoded, position.Counter)
 		encoded = binary.AppendUvarint(encoded, position.Sequence)
 	}
@@ -84,7 +84,7 @@ func Decode(encoded []byte) (Table, error) {
 		return Table{}, fmt.Errorf("%w: format number is %d, expected %d", ErrMalformed, encoded[0], formatNumber)
 	}
 	d := decoder{remaining: encoded[1:]}
-	for _, position := range []*wire.Position{&table.Horizon, &table.LastConditional} {
+	for _, position := range []*wire.Position{&table.Horizon, &table.RefusalHorizon, &table.LastConditional} {
 		position.Counter = d.readUvarint()
 		position.Sequence = d.readUvarint()
 	}

@@ -77,6 +77,8 @@ type Table struct {
 	Entries []Entry
 	// Horizon is the position of the last evicted entry. The table has every entry with a higher position.
 	Horizon wire.Position
+	// RefusalHorizon is the position of the last evicted entry whose outcome is a refusal.
+	RefusalHorizon wire.Position
 	// LastConditional is the position of the last conditional write that changed the value.
 	LastConditional wire.Position
 }
@@ -100,6 +102,9 @@ func (t *Table) EvictEntries(now time.Time) {
 			return
 		}
 		t.RaiseHorizon(oldest.ETag.Position())
+		if _, isRefusal := oldest.Outcome.RefusalCode(); isRefusal {
+			t.RefusalHorizon = oldest.ETag.Position()
+		}
 		t.Entries = t.Entries[1:]
 	}
 }

@@ -25,6 +25,7 @@ const (
 	fieldTable
 	fieldOnceCommitted
 	fieldHasPage
+	fieldTicket
 )
 
 func (s *fieldSet) addIf(isPresent bool, field fieldSet) {
@@ -54,6 +55,7 @@ func (r *Reply) listOptionalFields() (fields fieldSet) {
 	fields.addIf(len(r.Table) > 0, fieldTable)
 	fields.addIf(r.OnceCommitted != 0, fieldOnceCommitted)
 	fields.addIf(r.HasPage, fieldHasPage)
+	fields.addIf(r.Ticket != nil, fieldTicket)
 	return fields
 }
 
@@ -109,6 +111,9 @@ func (c *codec) codeOptionalReplyFields(r *Reply, fields fieldSet) {
 	}
 	if fields.contains(fieldOnceCommitted) {
 		c.codeMarkSet(&r.OnceCommitted)
+	}
+	if fields.contains(fieldTicket) {
+		c.codeTicketReply(getControl(c, &r.Ticket))
 	}
 	if c.isDecoding {
 		r.HasPage = fields.contains(fieldHasPage)

@@ -2,19 +2,10 @@ package wire
 
 import "time"
 
-// The writers of a contended record wait in a queue that each member of its group keeps in memory
-// (docs/patches.md). No safety argument relies on a server's part in it.
+// This file has the queue's requests under a map without ballots. No safety argument relies on a server's part in it.
 
-// Limits of the queue's messages, which all fit in datagrams.
-const (
-	MaxAnnouncementBytes = 16 << 10 // one encrypted patch
-	MaxReceiptBytes      = 8 << 10  // one encrypted receipt
-	MaxBatchCount        = 512      // the patches in one Collect reply, and so in one receipt
-	// MaxCollectBytes bounds the receipts and patches in one Collect reply, with QueueItemOverheadBytes for each.
-	MaxCollectBytes        = 60 << 10
-	QueueItemOverheadBytes = 4
-	MaxLease               = 10 * time.Second // a server shortens a longer QueueRequest.Lease
-)
+// MaxReceiptBytes bounds one encrypted receipt.
+const MaxReceiptBytes = 8 << 10
 
 // IsQueueRequest reports whether k is Announce, Collect or Receipt.
 func (k Kind) IsQueueRequest() bool { return k >= KindAnnounce && k <= KindReceipt }
@@ -76,13 +67,5 @@ func (c *codec) codeQueueReply(r *Reply) {
 	case KindCollect:
 		c.codeQueueItems(&queue.Receipts, MaxBatchCount)
 		c.codeQueueItems(&queue.Patches, MaxBatchCount)
-	}
-}
-
-func (c *codec) codeQueueItems(items *[][]byte, maxCount int) {
-	codeLength(c, items, QueueItemOverheadBytes, maxCount)
-	for index := range *items {
-		codeLength(c, &(*items)[index], 1, MaxAnnouncementBytes)
-		c.codeArray((*items)[index])
 	}
 }

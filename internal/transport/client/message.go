@@ -13,9 +13,9 @@ import (
 const (
 	// maxTransmissionCount bounds the transmissions of a message.
 	maxTransmissionCount = 8
-	// followUpTime is how long a message with a Window accepts follow-ups after its reply.
+	// followUpMargin is how much longer than its Window a message accepts follow-ups after its reply.
 	// The Peer applies the exact limit, so this only needs to exceed it.
-	followUpTime = wire.MaxWriteBackWindow + wire.MaxWindow
+	followUpMargin = 3 * wire.MaxWindow
 	// lateReplyTime is how long an expired message accepts replies. Their round trips are what reveals a long queue.
 	lateReplyTime = 5 * time.Second
 )
@@ -33,7 +33,7 @@ type message struct {
 	kind            wire.Kind
 	record          wire.RecordID
 	replyBytes      int // the most that a correct server sends
-	hasFollowUps    bool
+	window          time.Duration
 	isFirstOfBatch  bool // see windowState
 	isBehindValues  bool // the client's link may have had a queue at the first transmission
 	isWaiting       bool // neither answered nor expired
@@ -86,7 +86,7 @@ func (r *route) sendMessageLocked(now time.Duration, request *wire.Request, atte
 	m.isFirstOfBatch = request.Kind != wire.KindCommit && r.countRequestLocked(now)
 	m.payload = wire.AppendRequest(make([]byte, 0, typicalFrameBytes+request.GetPayloadBytes()), &numbered)
 	m.attempt, m.kind, m.record, m.expiresAt = attempt, request.Kind, request.Record, now+numbered.Deadline
-	m.replyBytes, m.hasFollowUps, m.isWaiting = request.GetReplyLimit(), request.Window > 0, true
+	m.replyBytes, m.window, m.isWaiting = request.GetReplyLimit(), request.Window, true
 	m.sizeLimit = m.getSizeLimit(now)
 	m.transmitLocked(now)
 	if request.Kind.IsRecordRequest() {

@@ -141,8 +141,8 @@ func (c *Client) finishMessage(m *message, transmission uint8) (sentAt time.Dura
 		c.lossyUntil = now + recheckInterval
 		m.recordLossLocked(now, false)
 	}
-	m.isWaiting, m.expiresAt = false, now+followUpTime
-	if !m.hasFollowUps {
+	m.isWaiting, m.expiresAt = false, now+m.window+followUpMargin
+	if m.window <= 0 {
 		m.removeLocked()
 	}
 	m.route.demand.Add(1)

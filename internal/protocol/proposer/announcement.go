@@ -1,0 +1,92 @@
+package proposer
+
+import (
+	"encoding/binary"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	// maxAnnouncementAge bounds how long after its caller has given up a replayed announcement can be taken up.
+	maxAnnouncementAge = time.Minute
+	// maxAnnouncedPatchBytes leaves room for an announcement's header and envelope.
+	maxAnnouncedPatchBytes = wire.MaxAnnouncementBytes - 512
+)
+
+// AnnouncementVersion is the version for which announcements are encrypted. No value has it,
+// because a version with a sequence has a counter.
+var AnnouncementVersion = wire.Version{UnixNano: 1, Sequence: 1}
+
+// announcementKind is the first byte of an announcement before its encryption. Another layout needs another kind.
+type announcementKind uint8
+
+const (
+	// kindPatch lets the writer of another patch apply this one.
+	kindPatch announcementKind = 1
+	// kindReplaceable lets another unconditional write record this one as replaced. It has no value,
+	// because a value that another writer stored later could erase the edits made meanwhile.
+	kindReplaceable announcementKind = 2
+)
+
+// announcement lets the writer that has the turn decide a waiting request.
+// Its encoding is announcementHeader, big-endian, and then the patch.
+type announcement struct {
+	announcementHeader
+	patch []byte
+}
+
+type announcementHeader struct {
+	Kind       announcementKind
+	ID         uint64
+	Anchor     wire.Position // at or below the position of every entry that the announcement can cause
+	Generation uint64
+	UnixNano   int64
+}
+
+func (a *announcement) encode() []byte {
+	encoded, _ := binary.Append(nil, binary.BigEndian, a.announcementHeader) // It fails only for a type of variable size.
+	return append(encoded, a.patch...)
+}
+
+func decodeAnnouncement(encoded []byte) (a announcement, isValid bool) {
+	headerBytes, err := binary.Decode(encoded, binary.BigEndian, &a.announcementHeader)
+	a.patch = encoded[headerBytes:]
+	return a, err == nil
+}
+
+// isUndecidedIn reports whether table proves that no version up to its own has an entry for the request.
+//
+// An applied request has an entry above its anchor. A refused one may have an entry at the anchor
+// itself, because a refusal keeps the ETag. Its caller was then told that it never takes effect.
+func (a *announcement) isUndecidedIn(table *requesttable.Table) bool {
+	_, isRecorded := table.FindEntry(a.ID)
+	mayBeEvicted := a.Anchor.Less(table.Horizon) || (a.Kind == kindPatch && !table.RefusalHorizon.Less(a.Anchor))
+	return !isRecorded && !mayBeEvicted
+}
+
+func (r *Request) selectAnnouncementKind() announcementKind {
+	if r.IsUnconditional {
+		return kindReplaceable
+	}
+	return kindPatch
+}
+
+// announceRequest sets c.announcement, if other writers can decide the request. A plain write needs none.
+func (c *call) announceRequest() error {
+	if !c.request.canJoinBatch() || c.request.isPlain() || len(c.request.Patch) > maxAnnouncedPatchBytes {
+		return nil
+	}
+	// A correct member has committed a version at or above this position, so every later base is too.
+	c.lowerAnchor(c.ticket.committed)
+	header := announcementHeader{c.request.selectAnnouncementKind(), c.id, *c.anchor, c.generation, c.env.Now().UnixNano()}
+	own := announcement{header, c.request.Patch}
+	sealed, err := c.request.Batcher.SealAnnouncement(own.encode())
+	if err != nil {
+		return changeError{err}
+	}
+	c.announcement = sealed
+	c.isDelegated = true
+	return nil
+}

@@ -1,0 +1,118 @@
+package proposer
+
+import (
+	"slices"
+
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// Batcher lets one version decide the requests of many calls. A patch shares a version only with other patches,
+// and an unconditional write only with those that it replaces. Any other caller must know the whole value of its ETag.
+type Batcher interface {
+	// SealAnnouncement encrypts message for AnnouncementVersion of the record. An error ends the write.
+	SealAnnouncement(message []byte) (sealed []byte, err error)
+	// OpenAnnouncement returns nil unless sealed is a result of SealAnnouncement for the same record.
+	OpenAnnouncement(sealed []byte) (message []byte)
+	// ApplyPatches is Request.Change for patches, of which the first is the caller's. It may stop after any patch,
+	// and returns the outcomes up to that one. stored is nil if no patch applies.
+	ApplyPatches(current register.ReadResult, slot wire.Version, patches [][]byte) (
+		stored []byte, outcomes []requesttable.Outcome, err error)
+}
+
+// batchMember is another call's request that a proposal decides.
+type batchMember struct {
+	announcement
+	outcome requesttable.Outcome
+}
+
+func (r *Request) canJoinBatch() bool {
+	return r.Batcher != nil && (r.IsUnconditional || r.Patch != nil)
+}
+
+// receiveCollection returns the announcements that b+1 members have sent with the call's turn, in order of arrival.
+// Nothing else counts, so that Byzantine members cannot forge a patch even if they have the secrets.
+func (c *call) receiveCollection() (vouched [][]byte) {
+	if c.collection == nil {
+		return nil
+	}
+	thresholds, senders := c.collection.Thresholds(), map[string]quorum.Set{}
+	var answered quorum.Set
+	recordAnswer := func(answer *TicketAnswer) {
+		if answer.Reply == nil || answer.Reply.State != wire.TicketHasTurn || answered.Contains(answer.Member) {
+			return
+		}
+		answered.Add(answer.Member)
+		for _, sealed := range answer.Reply.Announcements {
+			members := senders[string(sealed)]
+			if members.Contains(answer.Member) {
+				continue
+			}
+			members.Add(answer.Member)
+			senders[string(sealed)] = members
+			if members.Len() == thresholds.Vouch {
+				vouched = append(vouched, sealed)
+			}
+		}
+	}
+	// The members have sent these before their promises, so there is rarely a wait. An error recurs in the Store.
+	_, _ = c.collection.Receive(c.ticket.roundTime/8, func(answer *TicketAnswer) bool {
+		recordAnswer(answer)
+		return answered.Len() >= thresholds.WriteQuorum
+	})
+	c.collection = nil
+	return vouched
+}
+
+// selectBatch returns the collected requests that the call may decide on a base with table.
+func (c *call) selectBatch(table *requesttable.Table) (members []batchMember) {
+	now, selectedIDs := c.env.Now().UnixNano(), map[uint64]bool{c.id: true}
+	for _, sealed := range c.receiveCollection() {
+		other, isValid := decodeAnnouncement(c.request.Batcher.OpenAnnouncement(sealed))
+		if !isValid || other.Kind != c.request.selectAnnouncementKind() || other.Generation != c.generation {
+			continue
+		}
+		isRecent := max(now-other.UnixNano, other.UnixNano-now) <= maxAnnouncementAge.Nanoseconds()
+		if isRecent && !selectedIDs[other.ID] && other.isUndecidedIn(table) && len(members) < wire.MaxBatchCount {
+			selectedIDs[other.ID] = true
+			members = append(members, batchMember{other, requesttable.Replaced})
+		}
+	}
+	return members
+}
+
+// evaluateBatch is evaluateRequest, and adds the requests that the members have sent with the call's turn.
+func (c *call) evaluateBatch(base register.ReadResult, table *requesttable.Table) (*proposal, error) {
+	members, change := c.selectBatch(table), c.request.Change
+	if len(members) > 0 && !c.request.IsUnconditional {
+		change = func(current register.ReadResult, slot wire.Version) (Effect, error) {
+			patches := [][]byte{c.request.Patch}
+			for _, member := range members {
+				patches = append(patches, member.patch)
+			}
+			stored, outcomes, err := c.request.Batcher.ApplyPatches(current, slot, patches)
+			if err != nil {
+				return Effect{}, err
+			}
+			members = members[:len(outcomes)-1]
+			for index := range members {
+				members[index].outcome = outcomes[index+1]
+			}
+			return Effect{Stored: stored, Outcome: outcomes[0]}, nil
+		}
+	}
+	p, err := c.evaluateChange(change, base, c.selectSlot(base.Version))
+	if err != nil {
+		return nil, err
+	}
+	p.members = members
+	return p, nil
+}
+
+// isBatchUndecidedIn reports whether p may be added to a base with table. Another writer may have refused
+// one of its patches meanwhile, which leaves the ETag unchanged.
+func (p *proposal) isBatchUndecidedIn(table *requesttable.Table) bool {
+	return !slices.ContainsFunc(p.members, func(member batchMember) bool { return !member.isUndecidedIn(table) })
+}

@@ -1,0 +1,139 @@
+package proposer
+
+import (
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file keeps a call's ticket in the record's queue (docs/patches.md). It affects only speed.
+
+const (
+	// A writer that crashes delays the queue by its lease, which is leaseRoundCount rounds and at least minLease.
+	leaseRoundCount = 6
+	minLease        = 250 * time.Millisecond
+	// minTurn exceeds the round trip in which a writer answers its promises with its Store.
+	minTurn = 50 * time.Millisecond
+	// In its turn a call renews its ticket for minRenewalTime, or for twice as long as its longest attempt.
+	minRenewalTime = 2 * time.Second
+	// maxRenewalTime leaves the writers behind a call that hangs half of the default timeout.
+	maxRenewalTime = 5 * time.Second
+	// maxTransferTimePerByte is what a value needs for its copies to 16 members over a link of 2 Mbit/s.
+	maxTransferTimePerByte = 16 * 4 * time.Microsecond
+)
+
+// ticketState says what the members may hold for a call.
+type ticketState uint8
+
+const (
+	ticketAbsent   ticketState = iota
+	ticketOnlyTurn             // a Prepare may have found the queue empty, and so got the turn without a ticket
+	ticketQueued
+)
+
+// ticket is one call's position in the queue. A call takes a position only once it has met another writer.
+type ticket struct {
+	id    uint64
+	state ticketState
+	// order, unless nil, is the record's position at the call's first failed attempt. Positions
+	// serve as the clock that all clients share.
+	order *wire.Position
+	// committed is the highest result of register.PrepareResult.Committed.
+	committed wire.Position
+	// ignoresPassing is set once a version has passed the ticket's end position without deciding the request.
+	ignoresPassing bool
+
+	roundTime      time.Duration
+	longestAttempt time.Duration
+	largestBytes   int    // of the values that the call has read or sent
+	stopRenewals   func() // nil unless they run
+}
+
+// estimateTransferTime is the duration of the longest attempt, as far as the size of the value explains it.
+func (t *ticket) estimateTransferTime() time.Duration {
+	if t.largestBytes <= wire.MaxPendingValueBytes {
+		return 0
+	}
+	return min(t.longestAttempt, time.Duration(t.largestBytes)*maxTransferTimePerByte)
+}
+
+// computeLease allows for renewals that wait behind the copies of a large value.
+func (t *ticket) computeLease() time.Duration {
+	return min(max(minLease, leaseRoundCount*t.roundTime)+2*t.estimateTransferTime(), wire.MaxLease)
+}
+
+func (t *ticket) computeMinTurn() time.Duration {
+	return max(minTurn, t.roundTime*3/2) + t.estimateTransferTime()
+}
+
+func (t *ticket) recordPrepare(prepared *register.PrepareResult) {
+	t.largestBytes = max(t.largestBytes, len(prepared.Base.Value))
+	if t.committed.Less(prepared.Committed) {
+		t.committed = prepared.Committed
+	}
+}
+
+// recordStore saves an uncontended write its release, because the Store has ended its turn.
+func (t *ticket) recordStore(valueBytes int, isStored bool) {
+	t.largestBytes = max(t.largestBytes, valueBytes)
+	if isStored && t.state == ticketOnlyTurn {
+		t.state = ticketAbsent
+	}
+}
+
+func (t *ticket) endRenewals() {
+	if t.stopRenewals != nil {
+		t.stopRenewals()
+		t.stopRenewals = nil
+	}
+}
+
+// computeEndPosition returns the position from which another writer's version probably decides the request, or zero.
+func (c *call) computeEndPosition() wire.Position {
+	switch {
+	case c.ticket.ignoresPassing:
+	case c.request.isPlain():
+		return wire.Position{Counter: c.targetCounter}
+	case !c.request.Expected.IsZero():
+		return c.request.Expected.NextSlot().Position()
+	}
+	return wire.Position{}
+}
+
+func (c *call) newTicketRequest(action wire.TicketAction, window time.Duration) *wire.Request {
+	arguments := &wire.TicketRequest{Action: action, Lease: c.ticket.computeLease()}
+	if action == wire.TicketWait || action == wire.TicketCollect {
+		arguments.Order = *c.ticket.order
+		arguments.IsPlain = c.request.isPlain()
+		arguments.RequestID = c.id
+		arguments.EndPosition = c.computeEndPosition()
+	}
+	return &wire.Request{Kind: wire.KindTicket, Record: c.request.Record, TicketID: c.ticket.id, Window: window, Ticket: arguments}
+}
+
+// beginTurn precedes each Prepare. The renewals also cover Request.Change, which may be slow.
+func (c *call) beginTurn() {
+	t := &c.ticket
+	t.endRenewals()
+	c.collection = nil
+	if t.state != ticketQueued {
+		t.state = ticketOnlyTurn
+		return
+	}
+	if c.request.canJoinBatch() {
+		c.collection = c.env.SendTicket(c.newTicketRequest(wire.TicketCollect, minLease))
+	}
+	interval := t.computeLease() / 3
+	renewalTime := min(max(minRenewalTime, 2*t.longestAttempt), maxRenewalTime+2*t.estimateTransferTime())
+	t.stopRenewals = c.env.RepeatTicket(c.newTicketRequest(wire.TicketRenew, 0), interval, int(renewalTime/interval))
+}
+
+// releaseTicket spares the next writer the wait for the lease.
+func (c *call) releaseTicket() {
+	c.ticket.endRenewals()
+	if c.ticket.state != ticketAbsent {
+		c.env.SendTicket(c.newTicketRequest(wire.TicketRelease, 0))
+		c.ticket.state = ticketAbsent
+	}
+}

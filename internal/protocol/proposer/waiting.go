@@ -1,0 +1,168 @@
+package proposer
+
+import (
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/quorum"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// minPollInterval separates a waiting call's requests. Follow-ups report every change between them.
+const minPollInterval = 500 * time.Millisecond
+
+// verdict is what the members' answers to one poll say about a ticket.
+type verdict uint8
+
+const (
+	verdictWaiting     verdict = iota
+	verdictNext                // the call should send its Prepare
+	verdictFinished            // b+1 members report the same committed result, so one of them is correct
+	verdictChanged             // the record has changed, but only a read shows how
+	verdictUnavailable         // fewer than q members keep the ticket
+)
+
+// poll holds each member's latest answer to one Ticket request.
+type poll struct {
+	thresholds quorum.Thresholds
+	replies    []*wire.TicketReply // by member; nil without an answer
+	failed     quorum.Set
+}
+
+func newPoll(thresholds quorum.Thresholds) *poll {
+	return &poll{thresholds: thresholds, replies: make([]*wire.TicketReply, thresholds.GroupSize)}
+}
+
+// recordAnswer ignores a reply that its follow-up has overtaken.
+func (p *poll) recordAnswer(answer *TicketAnswer) {
+	switch {
+	case answer.Reply == nil:
+		p.failed.Add(answer.Member)
+	case answer.IsFollowUp || p.replies[answer.Member] == nil:
+		p.replies[answer.Member] = answer.Reply
+	}
+}
+
+func (p *poll) countReplies(matches func(*wire.TicketReply) bool) (count int) {
+	for _, reply := range p.replies {
+		if reply != nil && matches(reply) {
+			count++
+		}
+	}
+	return count
+}
+
+func isFinished(reply *wire.TicketReply) bool {
+	return reply.State == wire.TicketRecorded || reply.State == wire.TicketPassed
+}
+
+func isNext(reply *wire.TicketReply) bool {
+	return reply.State == wire.TicketIsNext || reply.State == wire.TicketHasTurn
+}
+
+func isWaiting(reply *wire.TicketReply) bool { return reply.State == wire.TicketWaiting }
+
+// findVouchedResult returns nil unless b+1 members have finished the ticket with the same result.
+func (p *poll) findVouchedResult() *wire.TicketReply {
+	for _, result := range p.replies {
+		if result == nil || !isFinished(result) {
+			continue
+		}
+		voteCount := p.countReplies(func(other *wire.TicketReply) bool {
+			return other.State == result.State && other.Version == result.Version && other.Outcome == result.Outcome
+		})
+		if voteCount >= p.thresholds.Vouch {
+			return result
+		}
+	}
+	return nil
+}
+
+// judgeAnswers returns verdictWaiting while further answers may change the verdict.
+func (p *poll) judgeAnswers() verdict {
+	switch {
+	case p.findVouchedResult() != nil:
+		return verdictFinished
+	case p.countReplies(isFinished) >= p.thresholds.WriteQuorum:
+		return verdictChanged
+	case p.countReplies(isNext) >= p.thresholds.Exclusion:
+		return verdictNext
+	case p.failed.Len() > p.thresholds.GroupSize-p.thresholds.WriteQuorum:
+		return verdictUnavailable
+	}
+	return verdictWaiting
+}
+
+// judgeExpiredPoll returns verdictWaiting only if a correct member has a reason for the wait.
+func (p *poll) judgeExpiredPoll() verdict {
+	switch {
+	case p.countReplies(func(*wire.TicketReply) bool { return true }) < p.thresholds.WriteQuorum:
+		return verdictUnavailable
+	case p.countReplies(isFinished) >= p.thresholds.Vouch:
+		return verdictChanged
+	case p.countReplies(isWaiting) < p.thresholds.Vouch:
+		return verdictNext
+	}
+	return verdictWaiting
+}
+
+// pollQueue adds or renews the ticket, and waits for one poll interval at most.
+func (c *call) pollQueue(announcement []byte) (*poll, verdict, error) {
+	interval := max(minPollInterval, 2*c.ticket.roundTime)
+	request := c.newTicketRequest(wire.TicketWait, min(interval, wire.MaxTicketWindow))
+	request.Ticket.Announcement = announcement
+	c.ticket.state = ticketQueued
+	answers := c.env.SendTicket(request)
+	if answers.Generation() > c.epoch {
+		return nil, verdictUnavailable, register.ErrGenerationChanged
+	}
+	p := newPoll(answers.Thresholds())
+	isDecided, err := answers.Receive(interval, func(answer *TicketAnswer) bool {
+		p.recordAnswer(answer)
+		return p.judgeAnswers() != verdictWaiting
+	})
+	if isDecided {
+		return p, p.judgeAnswers(), nil
+	}
+	return p, p.judgeExpiredPoll(), wrapContentionError(err)
+}
+
+// waitInQueue returns any verdict but verdictWaiting, and the result if another writer has decided the request.
+func (c *call) waitInQueue() (*Result, verdict, error) {
+	if c.ticket.order == nil {
+		c.ticket.order = new(c.ticket.committed)
+		if err := c.announceRequest(); err != nil {
+			return nil, verdictUnavailable, err
+		}
+	}
+	for announcement := c.announcement; ; {
+		p, reached, err := c.pollQueue(announcement)
+		switch {
+		case err != nil:
+			return nil, reached, err
+		case reached == verdictFinished:
+			result, err := c.concludeFromTicket(p.findVouchedResult())
+			return result, reached, err
+		case reached != verdictWaiting:
+			return nil, reached, nil
+		}
+		announcement = nil
+		if p.countReplies(func(reply *wire.TicketReply) bool { return reply.HasAnnouncement }) < p.thresholds.WriteQuorum {
+			announcement = c.announcement
+		}
+	}
+}
+
+// concludeFromTicket takes a result that a correct member has committed. It returns nil if that does not decide the request.
+func (c *call) concludeFromTicket(vouched *wire.TicketReply) (*Result, error) {
+	committed := register.ReadResult{Version: vouched.Version}
+	switch {
+	case vouched.State == wire.TicketRecorded:
+		c.isDelegated = true
+		return c.finishResult(&Result{Outcome: requesttable.Outcome(vouched.Outcome), ETag: vouched.Version}, committed)
+	case c.request.isPlain(): // It needs no request table.
+		return c.concludeFromStable(committed)
+	}
+	return nil, nil
+}

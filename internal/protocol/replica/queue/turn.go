@@ -1,0 +1,116 @@
+package queue
+
+import (
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// maxHoldTime is below the time after which a client takes an unanswered request for a network fault.
+const maxHoldTime = 150 * time.Millisecond
+
+// turn is the right to the record's promise. A writer that finds the queue empty gets it without a ticket.
+// The zero turn means that no writer has it.
+type turn struct {
+	ticketID uint64 // 0 once the Store has arrived
+	nonce    uint64 // of the Prepare, by which the queue recognizes the Store
+	// Until protectedUntil, the writer may have a write quorum of promises and be sending its Store. A
+	// preemption would leave that version on a part of the group, where it costs each reader further rounds.
+	protectedUntil time.Duration
+}
+
+// heldPrepare is a Prepare that has arrived shortly before its turn.
+type heldPrepare struct {
+	nonce     uint64
+	minTurn   time.Duration
+	expiresAt time.Duration
+	resume    Resume
+}
+
+func (q *queue) admitPrepare(request *wire.Request, hold func() Resume) Decision {
+	t, first := q.findTicket(request.TicketID), q.listFirst()
+	nonce, minTurn := request.Minimum.Nonce, min(request.MinTurn, wire.MaxLease)
+	if q.turn.ticketID == request.TicketID && q.turn.nonce == nonce {
+		return Execute // a repetition
+	}
+	q.endTurn(request.TicketID)
+	isUndecided := t == nil || t.needsTurn(q.now)
+	isFirst := len(first) == 0 || first[0] == t
+	if q.turn == (turn{}) && isUndecided && isFirst {
+		q.turn = turn{request.TicketID, nonce, q.now + minTurn}
+		return Execute
+	}
+	// Clients measure the round trip by their Queries.
+	if t == nil || request.Kind == wire.KindQuery || q.computeState(t, first) != wire.TicketIsNext {
+		return Decline
+	}
+	if t.held == nil || t.held.nonce != nonce {
+		q.resumePrepare(t, Decline)
+		t.held = &heldPrepare{nonce: nonce, minTurn: minTurn, expiresAt: q.now + maxHoldTime, resume: hold()}
+		return Hold
+	}
+	// The client may await the reply to either copy of a repeated Prepare.
+	resumeEarlier, resumeLater := t.held.resume, hold()
+	t.held.resume = func(now time.Duration, decision Decision) {
+		resumeEarlier(now, decision)
+		resumeLater(now, decision)
+	}
+	return Hold
+}
+
+// grantTurn executes the held Prepare of the first ticket, and declines those that have no prospect of a turn.
+// Tickets arrive at the members in different orders, so two writers may each have the turn on a part of the
+// group. The earlier ticket then preempts the other.
+func (q *queue) grantTurn() {
+	first := q.listFirst()
+	if len(first) > 0 && first[0].held != nil && q.now >= q.turn.protectedUntil {
+		t := first[0]
+		q.turn = turn{t.id, t.held.nonce, q.now + t.held.minTurn}
+		q.resumePrepare(t, Execute)
+	}
+	for _, t := range q.tickets {
+		if t.held != nil && (q.now >= t.held.expiresAt || q.computeState(t, first) != wire.TicketIsNext) {
+			q.resumePrepare(t, Decline)
+		}
+	}
+}
+
+func (q *queue) resumePrepare(t *ticket, decision Decision) {
+	if t.held != nil {
+		now, resume := q.now, t.held.resume
+		q.callbacks = append(q.callbacks, func() { resume(now, decision) })
+		t.held = nil
+	}
+}
+
+func (q *queue) endTurn(ticketID uint64) {
+	if q.turn.ticketID == ticketID {
+		q.turn = turn{}
+	}
+}
+
+// endTurnOfNonce follows a Store in a ballot with nonce. A writer whose Store is refused keeps its ticket.
+//
+// The next ticket waits for the fsync. Its Prepare then returns the new value, and shows that the value is stable.
+func (q *queue) endTurnOfNonce(nonce uint64, isAdmitted bool) {
+	var ticketID uint64
+	if q.turn.nonce == nonce && q.turn.ticketID != 0 {
+		ticketID = q.turn.ticketID
+		q.turn = turn{}
+		if isAdmitted && nonce != q.syncedNonce {
+			q.turn = turn{nonce: nonce, protectedUntil: q.now + maxHoldTime/2}
+		}
+	}
+	if isAdmitted {
+		q.removeTickets(func(t *ticket) bool { return t.id == ticketID || (t.held != nil && t.held.nonce == nonce) })
+	}
+}
+
+// hasExclusiveWriter reports whether a writer that is not known to be plain has the turn, or waits for it.
+func (q *queue) hasExclusiveWriter() bool {
+	if q.turn.ticketID != 0 && q.findTicket(q.turn.ticketID) == nil {
+		return true
+	}
+	return slices.ContainsFunc(q.tickets, func(t *ticket) bool { return !t.isPlain && t.needsTurn(q.now) })
+}
