@@ -5,9 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"time"
 
-	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -16,7 +14,6 @@ import (
 
 // runAuxiliaryProtocol writes by the protocol of package conditional, which uses auxiliary registers.
 func (w *write) runAuxiliaryProtocol() (wire.Version, error) {
-	replacement, isReplacement := w.getReplacement()
 	patch, isPatch := w.Change.(Patch)
 	hasCondition, hasRequestID := w.Condition.Holds != nil, w.RequestID != ""
 	switch {
@@ -30,8 +27,6 @@ func (w *write) runAuxiliaryProtocol() (wire.Version, error) {
 		return conditional.UpdateOnceInTurn(w.env, w.id, w.computeLogTag(), w.sealSuccessor)
 	case hasCondition, w.IsBulk:
 		return conditional.Update(w.env, w.id, w.sealSuccessor)
-	case isReplacement:
-		return w.writeBlindly(replacement)
 	case isPatch:
 		result, err := conditional.Patch(w.env, w.id, encodePatch(w.writer, patch.Text), auxiliaryCodec{w})
 		return result.Version, cmp.Or(err, convertRefusal(jsonpatch.Refusal(result.Refusal)))
@@ -57,8 +52,8 @@ func (w *write) sealSuccessor(result register.ReadResult, successor wire.Version
 	if err != nil {
 		return nil, err
 	}
-	if err := w.Condition.checkRecord(current); err != nil {
-		return nil, err
+	if !w.Condition.holdsFor(current) {
+		return nil, newConditionError(current.Version)
 	}
 	return w.sealChange(current, successor)
 }
@@ -105,16 +100,6 @@ func (w *write) replaceReadBase() (wire.Version, error) {
 		return stored, nil
 	}
 	return conditional.UpdateForRequest(w.env, w.id, w.computeLogTag(), change)
-}
-
-func (w *write) writeBlindly(next envelope.Plaintext) (wire.Version, error) {
-	var sealErr error
-	seal := func(counter uint64) (version wire.Version, stored []byte) {
-		version, stored, sealErr = w.sealValue(wire.Version{Counter: counter, UnixNano: time.Now().UnixNano()}, next)
-		return version, stored
-	}
-	result, err := w.env.Write(w.id, register.WriteOptions{SealedBytes: next.GetSealedBytes(), Seal: seal})
-	return result.Version, cmp.Or(sealErr, err)
 }
 
 // auxiliaryCodec is the conditional.Codec of one call.

@@ -17,7 +17,7 @@ import (
 // once would occupy the servers' disks just when the caller's next write arrives.
 const backgroundInterval = 50 * time.Millisecond
 
-// environment is the conditional.Environment of one call on a real cluster.
+// environment is the proposer.Environment and the conditional.Environment of one call on a real cluster.
 type environment struct {
 	store       *Store
 	ctx         context.Context
@@ -25,6 +25,8 @@ type environment struct {
 	// callTrace, unless nil, receives the sum of the traces that the steps leave in stepTrace.
 	callTrace *engine.Trace
 	stepTrace engine.Trace
+	// lastWitnessed is the last version that the call has read. It is nil unless the call has a Witness.
+	lastWitnessed *register.ReadResult
 
 	broadcastCount atomic.Uint64
 }
@@ -45,7 +47,32 @@ func (s *Store) newEnvironment(ctx context.Context) (*environment, context.Cance
 
 func (e *environment) Read(id wire.RecordID, options register.ReadOptions) (register.ReadResult, error) {
 	defer e.addStepTrace()
-	return e.store.readWithinLimit(e.ctx, id, options, e.memoryLimit)
+	options.OmitsValue = options.OmitsValue && getWitness(e.ctx) == nil
+	result, err := e.store.readWithinLimit(e.ctx, id, options, e.memoryLimit)
+	e.keepForWitness(result)
+	return result, err
+}
+
+func (e *environment) Prepare(id wire.RecordID, options register.PrepareOptions) (result register.PrepareResult, err error) {
+	err = e.memoryLimit.fetchWithinLimit(func(maxValueBytes int) (int, error) {
+		defer e.addStepTrace()
+		options.MaxValueBytes = maxValueBytes
+		result, err = e.store.coordinator.Prepare(e.ctx, id, options)
+		return result.Base.RequiredValueBytes, err
+	})
+	e.keepForWitness(result.Base)
+	return result, err
+}
+
+func (e *environment) Store(id wire.RecordID, options register.StoreOptions) (register.StoreResult, error) {
+	defer e.addStepTrace()
+	return e.store.coordinator.Store(e.ctx, id, options)
+}
+
+func (e *environment) keepForWitness(result register.ReadResult) {
+	if getWitness(e.ctx) != nil {
+		e.lastWitnessed = new(result)
+	}
 }
 
 func (e *environment) Write(id wire.RecordID, options register.WriteOptions) (register.WriteResult, error) {

@@ -5,6 +5,7 @@ import (
 
 	"pickett.example/maskstore/internal/jsonpatch"
 	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/sentinel"
 )
 
@@ -36,4 +37,11 @@ func convertRefusal(refusal jsonpatch.Refusal) error {
 		return fmt.Errorf("%w: %v", ErrValueTooLarge, refusal)
 	}
 	return fmt.Errorf("%w: the patch does not apply: %v", ErrConflict, refusal)
+}
+
+func newConditionError(current wire.Version) error {
+	if current.IsZero() {
+		return fmt.Errorf("%w: the record was never written", ErrConditionFalse)
+	}
+	return fmt.Errorf("%w: the record, or its deletion, has version %v", ErrConditionFalse, current)
 }

@@ -38,20 +38,31 @@ func (l *MemoryLimit) RequireMemory(valueBytes int) error {
 // getAllowedBytes adds a margin, so that a record that other writers extend meanwhile need not be read again.
 func (l *MemoryLimit) getAllowedBytes() int { return l.ValueBytes + l.ValueBytes/4 }
 
-// readWithinLimit fetches a value above wire.MaxSmallValueBytes only once limit has the memory for the size that the members state.
-func (s *Store) readWithinLimit(
-	ctx context.Context, id wire.RecordID, options register.ReadOptions, limit *MemoryLimit,
-) (register.ReadResult, error) {
+// fetchWithinLimit calls fetch until that has needed no larger value than it was allowed. So a value above
+// wire.MaxSmallValueBytes is transferred only once l has the memory for the size that the members state.
+func (l *MemoryLimit) fetchWithinLimit(fetch func(maxValueBytes int) (requiredValueBytes int, err error)) error {
 	for {
-		if limit != nil {
-			options.MaxValueBytes = max(limit.getAllowedBytes(), wire.MaxSmallValueBytes)
+		maxValueBytes := 0
+		if l != nil {
+			maxValueBytes = max(l.getAllowedBytes(), wire.MaxSmallValueBytes)
 		}
-		result, err := s.coordinator.Read(ctx, id, options)
-		if err != nil || result.RequiredValueBytes == 0 {
-			return result, err
+		requiredValueBytes, err := fetch(maxValueBytes)
+		if err != nil || requiredValueBytes == 0 {
+			return err
 		}
-		if err := limit.RequireMemory(result.RequiredValueBytes); err != nil {
-			return register.ReadResult{}, err
+		if err := l.RequireMemory(requiredValueBytes); err != nil {
+			return err
 		}
 	}
+}
+
+func (s *Store) readWithinLimit(
+	ctx context.Context, id wire.RecordID, options register.ReadOptions, limit *MemoryLimit,
+) (result register.ReadResult, err error) {
+	err = limit.fetchWithinLimit(func(maxValueBytes int) (int, error) {
+		options.MaxValueBytes = maxValueBytes
+		result, err = s.coordinator.Read(ctx, id, options)
+		return result.RequiredValueBytes, err
+	})
+	return result, err
 }

@@ -92,17 +92,8 @@ func RequireVersion(expected wire.Version) Condition {
 	}
 }
 
-func (c Condition) checkRecord(current Record) error {
-	if c.Holds == nil || c.Holds(cmp.Or(current.Version, NeverWritten), current.Exists()) {
-		return nil
-	}
-	switch {
-	case current.Version.IsZero():
-		return fmt.Errorf("%w: the record was never written", ErrConditionFalse)
-	case current.Deleted:
-		return fmt.Errorf("%w: the record is deleted, at version %v", ErrConditionFalse, current.Version)
-	}
-	return fmt.Errorf("%w: the record is at version %v", ErrConditionFalse, current.Version)
+func (c Condition) holdsFor(current Record) bool {
+	return c.Holds == nil || c.Holds(cmp.Or(current.Version, NeverWritten), current.Exists())
 }
 
 // formatIdentity returns the text that all copies of r share. It includes the content, so that a reused

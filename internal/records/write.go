@@ -63,7 +63,18 @@ func newWrite(env *environment, request WriteRequest) (w *write, err error) {
 
 // runProtocol is the only place that selects a write protocol.
 func (w *write) runProtocol() (wire.Version, error) {
-	return w.runAuxiliaryProtocol()
+	_, isReplacement := w.getReplacement()
+	isPlain := isReplacement && w.Condition.Holds == nil && w.RequestID == "" // The proposer runs it under any map.
+	if !isPlain && !w.env.store.coordinator.Map().UsesBallots() {
+		version, err := w.runAuxiliaryProtocol()
+		if !errors.Is(err, register.ErrProtocolChanged) || !errors.Is(err, register.ErrUnavailable) {
+			return version, err
+		}
+	}
+	if version, isFound, err := w.findFrozenCopy(); isFound || err != nil {
+		return version, err
+	}
+	return w.writeInBallots()
 }
 
 // getReplacement returns what a Put or a Delete stores, without a provenance.

@@ -22,6 +22,8 @@ func (e *generationEnvironment) Read(id wire.RecordID, options register.ReadOpti
 	result, err := e.Environment.Read(id, options)
 	switch {
 	case err != nil:
+	case result.UsesBallots:
+		return register.ReadResult{}, fmt.Errorf("%w: %w", register.ErrUnavailable, register.ErrProtocolChanged)
 	case e.epoch == 0:
 		e.epoch = result.Epoch
 	case result.Generation > e.epoch:

@@ -87,7 +87,7 @@ func newCall(env Environment, request Request) *call {
 	if request.ID == 0 && !request.IsUnconditional {
 		c.id = drawNonzero(env)
 	}
-	if request.ID != 0 && !request.Expected.IsZero() {
+	if request.ID != 0 && request.expectsOneETag() {
 		c.lowerAnchor(request.Expected.Position())
 	}
 	c.nextPrepare = register.PrepareOptions{NeedsValue: !request.IsUnconditional, StoredBytes: request.StoredBytes}

@@ -129,7 +129,7 @@ func (c *call) readResult() (*Result, error) {
 
 // canOthersDecide reports whether another call's write can give this call its result.
 func (c *call) canOthersDecide() bool {
-	isIndependent := c.request.ID == 0 && c.request.Expected.IsZero() && !c.request.IsUnconditional
+	isIndependent := c.request.ID == 0 && !c.request.expectsOneETag() && !c.request.IsUnconditional
 	return !isIndependent || c.open != nil || c.isDelegated
 }
 

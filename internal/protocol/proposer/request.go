@@ -18,7 +18,9 @@ type Request struct {
 	// Expected, unless zero, is the one ETag that the request may replace. Change is called only for that ETag.
 	// Change itself tests any other condition.
 	Expected wire.Version
-	Change   Change
+	// ExpectsNoRecord makes a zero Expected count too, as the ETag of a record that was never written.
+	ExpectsNoRecord bool
+	Change          Change
 	// StoredBytes is the size of the result of Change, if that is known in advance.
 	StoredBytes int
 
@@ -58,3 +60,5 @@ type Result struct {
 }
 
 func (r *Request) isPlain() bool { return r.IsUnconditional && r.ID == 0 }
+
+func (r *Request) expectsOneETag() bool { return r.ExpectsNoRecord || !r.Expected.IsZero() }

@@ -45,7 +45,7 @@ func (c *call) findResult(current register.ReadResult, table *requesttable.Table
 		return nil, ErrEntryEvicted
 	}
 	expected := c.request.Expected
-	if expected.IsZero() || isSameETag(expected, etag) {
+	if !c.request.expectsOneETag() || isSameETag(expected, etag) {
 		return nil, nil
 	}
 	if c.request.ID != 0 && current.Generation != 0 && mayBeLost(expected, etag, table) {

@@ -95,7 +95,7 @@ func (c *call) computeEndPosition() wire.Position {
 	case c.ticket.ignoresPassing:
 	case c.request.isPlain():
 		return wire.Position{Counter: c.targetCounter}
-	case !c.request.Expected.IsZero():
+	case c.request.expectsOneETag():
 		return c.request.Expected.NextSlot().Position()
 	}
 	return wire.Position{}

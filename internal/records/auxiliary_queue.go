@@ -2,10 +2,8 @@ package records
 
 import (
 	"context"
-	"sync"
 	"time"
 
-	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -37,17 +35,7 @@ func (e *environment) Broadcast(request *wire.Request) conditional.Broadcast {
 
 // RepeatBroadcast implements conditional.QueueEnvironment. It ends at the call's deadline.
 func (e *environment) RepeatBroadcast(request *wire.Request, interval time.Duration, count int) (stop func()) {
-	ctx, cancel := context.WithCancel(e.ctx)
-	var repeating sync.WaitGroup
-	repeating.Go(func() {
-		for ; count > 0 && clock.Sleep(ctx, interval); count-- {
-			e.Broadcast(request)
-		}
-	})
-	return func() {
-		cancel()
-		repeating.Wait()
-	}
+	return e.repeatInBackground(func() { e.Broadcast(request) }, interval, count)
 }
 
 type broadcast struct {

@@ -1,0 +1,157 @@
+package records
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"pickett.example/maskstore/internal/jsonpatch"
+	"pickett.example/maskstore/internal/protocol/proposer"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// maxBatchDuration bounds how long a writer applies the patches of others. The rest wait for a later write.
+const maxBatchDuration = 250 * time.Millisecond
+
+// writeInBallots writes by the protocol of package proposer.
+func (w *write) writeInBallots() (wire.Version, error) {
+	result, err := proposer.Write(w.env, w.newProposerRequest())
+	if err != nil {
+		return wire.Version{}, err
+	}
+	if code, isRefusal := result.Outcome.RefusalCode(); isRefusal {
+		return wire.Version{}, convertRefusal(jsonpatch.Refusal(code))
+	}
+	switch {
+	case result.Outcome == requesttable.Conflict:
+		return wire.Version{}, w.explainConflict(result.ETag)
+	case result.Outcome == requesttable.Replaced && w.RequestID != "":
+		return wire.Version{}, nil // result.ETag names a value that the caller has not seen.
+	case !result.Outcome.IsSuccess():
+		return wire.Version{}, fmt.Errorf("%w: a later release has recorded the outcome %d", register.ErrOutcomeUnknown, result.Outcome)
+	}
+	return result.ETag, nil
+}
+
+func (w *write) newProposerRequest() proposer.Request {
+	request := proposer.Request{
+		Record:        w.id,
+		ID:            w.computeStoredRequestID(),
+		Expected:      w.Condition.OnlyVersion,
+		Change:        w.evaluateRequest,
+		RaisesHorizon: w.FollowsLostWrites,
+	}
+	if request.Expected == NeverWritten {
+		request.Expected = wire.Version{}
+		request.ExpectsNoRecord = true
+	}
+	if w.Condition.Holds != nil {
+		return request
+	}
+	switch change := w.Change.(type) {
+	case Update:
+		request.NeedsStableBase = true
+	case Patch:
+		request.Patch = encodePatch(w.writer, change.Text)
+		request.Batcher = w
+	default:
+		replacement, _ := w.getReplacement()
+		request.IsUnconditional = true
+		request.StoredBytes = replacement.GetSealedBytes()
+		request.Batcher = w
+		request.Change = func(_ register.ReadResult, slot wire.Version) (proposer.Effect, error) {
+			_, stored, err := w.sealValue(slot, replacement)
+			return proposer.Effect{Stored: stored}, err
+		}
+	}
+	return request
+}
+
+// computeStoredRequestID returns 0 if the request has no ID. Servers see the result, so it is an HMAC.
+func (w *write) computeStoredRequestID() uint64 {
+	if w.RequestID == "" {
+		return 0
+	}
+	digest := w.env.store.keyring.GetRecordID(w.formatIdentity() + " " + w.id.String())
+	return max(binary.BigEndian.Uint64(digest[:]), 1)
+}
+
+// evaluateRequest is the proposer.Change of a request that depends on the record.
+func (w *write) evaluateRequest(base register.ReadResult, slot wire.Version) (proposer.Effect, error) {
+	current, err := w.openRecord(base)
+	if err != nil {
+		return proposer.Effect{}, err
+	}
+	if !w.Condition.holdsFor(current) {
+		return proposer.Effect{Outcome: requesttable.Conflict}, nil
+	}
+	next, refusal, err := w.applyChange(current)
+	if err != nil || refusal != 0 {
+		return proposer.Effect{Outcome: convertToOutcome(refusal)}, err
+	}
+	_, stored, err := w.sealValue(slot, next)
+	return proposer.Effect{Stored: stored}, err
+}
+
+func convertToOutcome(refusal jsonpatch.Refusal) requesttable.Outcome {
+	if refusal == 0 {
+		return requesttable.Applied
+	}
+	return requesttable.NewRefusal(uint16(refusal))
+}
+
+// explainConflict returns the error of a request whose condition was false for etag.
+func (w *write) explainConflict(etag wire.Version) error {
+	if err := w.env.store.checkSuspension(w.env.ctx, w.id); err != nil {
+		return err
+	}
+	if found := w.env.lastWitnessed; found != nil && found.Version.ETag() == etag {
+		if _, err := w.openRecord(*found); err != nil { // It fills in the Witness.
+			return err
+		}
+	}
+	return newConditionError(etag)
+}
+
+// SealAnnouncement implements proposer.Batcher.
+func (w *write) SealAnnouncement(message []byte) ([]byte, error) {
+	if err := w.checkGuard(); err != nil {
+		return nil, err
+	}
+	return w.env.store.sealMessage(w.id, proposer.AnnouncementVersion, message)
+}
+
+// OpenAnnouncement implements proposer.Batcher.
+func (w *write) OpenAnnouncement(sealed []byte) []byte {
+	return w.env.store.openMessage(w.id, proposer.AnnouncementVersion, sealed)
+}
+
+// ApplyPatches implements proposer.Batcher.
+func (w *write) ApplyPatches(
+	base register.ReadResult, slot wire.Version, patches [][]byte,
+) (stored []byte, outcomes []requesttable.Outcome, err error) {
+	current, err := w.openRecord(base)
+	if err != nil {
+		return nil, nil, err
+	}
+	document, startedAt, isChanged := NewDocument(current, w.MemoryLimit), time.Now(), false
+	for _, patch := range patches {
+		refusal := document.applyEncodedPatch(patch)
+		outcomes = append(outcomes, convertToOutcome(refusal))
+		isChanged = isChanged || refusal == 0
+		if time.Since(startedAt) > maxBatchDuration {
+			break
+		}
+	}
+	if !isChanged {
+		return nil, outcomes, nil
+	}
+	next, err := document.GetPlaintext()
+	if err != nil {
+		return nil, nil, err
+	}
+	_, stored, err = w.sealValue(slot, next)
+	return stored, outcomes, err
+}
