@@ -67,6 +67,8 @@ func (a *adversary) handleCall(c *call) {
 		return
 	case kind.IsQueueRequest():
 		reply = a.inventQueueReply(request)
+	case kind == wire.KindTicket:
+		reply.Ticket = a.inventTicketReply(request)
 	case kind == wire.KindReportTerms || kind == wire.KindAdvance || kind == wire.KindSetFloor:
 		reply.Terms = a.inventTerms(c, selected)
 	case request.Minimum.IsExclusive():

@@ -25,6 +25,8 @@ type ballotHistory struct {
 	// effectiveETags are those of the stable versions and of their tables' entries, truncated like the latter.
 	effectiveETags map[wire.Version]bool
 	hasHorizon     bool // in some table
+	announcements  [][]byte
+	refusedBatches []*batch // in which no patch applied, so that they kept the ETag
 
 	// The remaining fields describe one generation, because settle and recover may drop chosen versions.
 	generation    uint64

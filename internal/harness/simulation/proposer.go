@@ -38,6 +38,7 @@ type proposerCall struct {
 	*queuedCall
 	// currentStep is the register operation for which the call waits, or nil.
 	currentStep *execution
+	lastTicket  *ticketAnswers // only its lost requests are repeated
 }
 
 func newProposerCall(c *conditionalCall) *proposerCall {
@@ -111,6 +112,7 @@ func (e *execution) runPlainWrite() {
 		entry = r.beginAccess(kindWrite)
 	}
 	request := proposer.Request{Record: r.id, IsUnconditional: true, StoredBytes: max(c.valueBytes, 8)}
+	request.Batcher = batcher{record: r}
 	request.Change = func(_ register.ReadResult, slot wire.Version) (proposer.Effect, error) {
 		value := c.host.sim.createValue(r, c.valueBytes)
 		c.host.sim.checkCounter(r, slot.Counter)
@@ -153,15 +155,25 @@ func (c *proposerCall) update(change conditional.Change) (wire.Version, error) {
 	}
 	if c.repetition != nil {
 		request.ID, request.IsUnconditional = c.repetition.id, c.repetition.isUnconditional
+		request.Batcher = batcher{record: c.record}
 	}
+	var sealed wire.Version
 	request.Change = func(current register.ReadResult, slot wire.Version) (proposer.Effect, error) {
 		stored, err := change(current, slot)
 		if errors.Is(err, conditional.ErrConflict) {
 			return proposer.Effect{Outcome: requesttable.Conflict}, nil
 		}
+		sealed = slot
+		sealed.Digest = sha256.Sum256(stored)
 		return proposer.Effect{Stored: stored}, err
 	}
 	result, err := c.runRequest(request)
+	if err == nil && result.Outcome == requesttable.Replaced && request.IsUnconditional {
+		// In the history, the request writes a version that no read returns.
+		c.host.sim.counts[CountReplacedRequests]++
+		c.repetition.replaced = cmp.Or(c.repetition.replaced, sealed)
+		return c.repetition.replaced, nil
+	}
 	if err == nil && result.Outcome == requesttable.Conflict {
 		return wire.Version{}, conditional.ErrConflict
 	}
@@ -191,21 +203,16 @@ var errExplained = errors.New("explained")
 
 // runPatch applies the patch of c in a ballot.
 func (c *patchCall) runPatch(patch []byte) (conditional.PatchResult, error) {
-	request := proposer.Request{Record: c.record.id}
+	request := proposer.Request{Record: c.record.id, Patch: patch, Batcher: batcher{c.record, c}}
 	request.Change = func(current register.ReadResult, slot wire.Version) (proposer.Effect, error) {
-		document, err := c.OpenDocument(current)
-		if err != nil {
-			return proposer.Effect{}, err
-		}
-		if refusal := document.Apply(patch); refusal != 0 {
-			return proposer.Effect{Outcome: requesttable.NewRefusal(refusal)}, nil
-		}
-		stored, err := document.Seal(slot)
-		return proposer.Effect{Stored: stored}, err
+		stored, outcomes, err := request.Batcher.ApplyPatches(current, slot, [][]byte{patch})
+		return proposer.Effect{Stored: stored, Outcome: outcomes[0]}, err
 	}
 	result, err := (&proposerCall{queuedCall: c.queuedCall}).runRequest(request)
-	if refusal, isRefusal := result.Outcome.RefusalCode(); isRefusal {
+	refusal, isRefusal := result.Outcome.RefusalCode()
+	if isRefusal && c.isRefusedWithoutChange(result.ETag, refusal) {
+		c.lastRefusal = refusal // runRequest has added the read of that ETag to the history.
 		return conditional.PatchResult{Refusal: refusal}, err
 	}
-	return conditional.PatchResult{Version: result.ETag}, err
+	return conditional.PatchResult{Version: result.ETag, Refusal: refusal}, err
 }

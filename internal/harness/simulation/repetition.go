@@ -22,6 +22,7 @@ type repetition struct {
 	entries   []*access
 	hasResult bool
 	result    wire.Version // zero for a conflict
+	replaced  wire.Version // zero unless a copy has learned that another write replaced the request
 }
 
 // newRepetition returns a request of r that has no copy yet.
@@ -110,6 +111,9 @@ func (s *simulation) mayEvaluateAgain(r *record, expected *wire.Version) bool {
 func (s *simulation) checkRepetitions(r *record) {
 	for _, request := range r.repetitions {
 		var effects []wire.Version
+		if !request.replaced.IsZero() {
+			effects = append(effects, request.replaced)
+		}
 		for _, entry := range request.entries {
 			if r.hasTakenEffect(entry.version) {
 				effects = append(effects, entry.version)
