@@ -151,6 +151,7 @@ func (a *adversary) imitate(selected strategy, id wire.RecordID, request wire.Re
 	case imitateInactive:
 		model = states[max(0, slices.IndexFunc(states, func(r recordState) bool { return r.state != wire.StateActive }))]
 	}
+	request.TicketID = 0 // A look at a correct server takes no turn.
 	if reply := model.server.callDirectly(pki.RoleRepair, request); reply.Status == wire.StatusOK {
 		return reply
 	}

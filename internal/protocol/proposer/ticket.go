@@ -38,7 +38,8 @@ type ticket struct {
 	state ticketState
 	// order, unless nil, is the record's position at the call's first failed attempt. Positions
 	// serve as the clock that all clients share.
-	order *wire.Position
+	order   *wire.Position
+	takenAt time.Time
 	// committed is the highest result of register.PrepareResult.Committed.
 	committed wire.Position
 	// ignoresPassing is set once a version has passed the ticket's end position without deciding the request.
@@ -74,10 +75,10 @@ func (t *ticket) recordPrepare(prepared *register.PrepareResult) {
 	}
 }
 
-// recordStore saves an uncontended write its release, because the Store has ended its turn.
+// recordStore saves a write its release, because the Store has removed its ticket.
 func (t *ticket) recordStore(valueBytes int, isStored bool) {
 	t.largestBytes = max(t.largestBytes, valueBytes)
-	if isStored && t.state == ticketOnlyTurn {
+	if isStored {
 		t.state = ticketAbsent
 	}
 }
@@ -105,6 +106,7 @@ func (c *call) newTicketRequest(action wire.TicketAction, window time.Duration) 
 	arguments := &wire.TicketRequest{Action: action, Lease: c.ticket.computeLease()}
 	if action == wire.TicketWait || action == wire.TicketCollect {
 		arguments.Order = *c.ticket.order
+		arguments.UnixMicro = uint64(c.ticket.takenAt.UnixMicro())
 		arguments.IsPlain = c.request.isPlain()
 		arguments.RequestID = c.id
 		arguments.EndPosition = c.computeEndPosition()

@@ -132,6 +132,7 @@ func (c *call) pollQueue(announcement []byte) (*poll, verdict, error) {
 func (c *call) waitInQueue() (*Result, verdict, error) {
 	if c.ticket.order == nil {
 		c.ticket.order = new(c.ticket.committed)
+		c.ticket.takenAt = c.env.Now()
 		if err := c.announceRequest(); err != nil {
 			return nil, verdictUnavailable, err
 		}
@@ -142,6 +143,7 @@ func (c *call) waitInQueue() (*Result, verdict, error) {
 		case err != nil:
 			return nil, reached, err
 		case reached == verdictFinished:
+			c.ticket.state = ticketAbsent // A finished ticket delays nobody, and needs no release.
 			result, err := c.concludeFromTicket(p.findVouchedResult())
 			return result, reached, err
 		case reached != verdictWaiting:

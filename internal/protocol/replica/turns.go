@@ -28,7 +28,7 @@ func (r *Replica) admitWriter(now time.Duration, role pki.Role, request *wire.Re
 	case status != wire.StatusOK:
 		return queue.Execute // which refuses the request
 	case request.Kind == wire.KindQuery && !state.HasTable:
-		return r.turns.AdmitQuery(now, request.Record)
+		return r.turns.AdmitQuery(now, request)
 	}
 	return r.turns.AdmitPrepare(now, request, func() queue.Resume {
 		held := request.Clone()

@@ -31,8 +31,10 @@ const (
 // TicketRequest holds the arguments of a Ticket request, besides Request.TicketID and Request.Window.
 type TicketRequest struct {
 	Action TicketAction
-	// Order is the record's position when the call met another writer. Request.TicketID breaks ties.
+	// Order is the record's position when the call met another writer.
 	Order Position
+	// UnixMicro is the client's clock at that moment. It breaks ties, so that few tickets overtake one that is next.
+	UnixMicro uint64
 	// Lease is how long the ticket stays after the Window, or after the follow-up that ends the wait.
 	Lease time.Duration
 	// IsPlain marks a plain write, for which the server declines no other plain write's Query.
@@ -75,6 +77,7 @@ func (c *codec) codeTicketRequest(r *Request) {
 		c.codeVarint(&position.Counter)
 		c.codeVarint(&position.Sequence)
 	}
+	c.codeUint64(&ticket.UnixMicro)
 	c.codeMicroseconds(&ticket.Lease)
 	c.codeBool(&ticket.IsPlain)
 	c.codeUint64(&ticket.RequestID)

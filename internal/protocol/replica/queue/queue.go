@@ -20,15 +20,17 @@ type queue struct {
 	syncedNonce uint64
 	budget      *budget
 
-	// These two last for one call of Table.updateQueue.
-	now       time.Duration
-	callbacks []func()
+	// These last for one call of Table.updateQueue.
+	now           time.Duration
+	hasSharedTurn bool
+	callbacks     []func()
 }
 
 // ticket is one waiting call.
 type ticket struct {
 	id           uint64
 	order        wire.Position
+	unixMicro    uint64
 	clientID     string
 	isPlain      bool
 	announcement []byte // immutable
@@ -50,7 +52,7 @@ type subscription struct {
 }
 
 func compareTickets(a, b *ticket) int {
-	return cmp.Or(a.order.Compare(b.order), cmp.Compare(a.id, b.id))
+	return cmp.Or(a.order.Compare(b.order), cmp.Compare(a.unixMicro, b.unixMicro), cmp.Compare(a.id, b.id))
 }
 
 func (q *queue) isEmpty() bool { return len(q.tickets) == 0 && q.turn.ticketID == 0 }
@@ -137,7 +139,11 @@ func (q *queue) handleTicket(request *wire.Request, state RecordState, caller Ca
 }
 
 func (q *queue) addTicket(request *wire.Request, clientID string) *ticket {
-	t := &ticket{id: request.TicketID, order: request.Ticket.Order, clientID: clientID, isPlain: request.Ticket.IsPlain}
+	arguments := request.Ticket
+	t := &ticket{
+		id: request.TicketID, order: arguments.Order, unixMicro: arguments.UnixMicro,
+		clientID: clientID, isPlain: arguments.IsPlain,
+	}
 	index, _ := slices.BinarySearchFunc(q.tickets, t, compareTickets)
 	q.tickets = slices.Insert(q.tickets, index, t)
 	q.budget.addBytes(clientID, ticketOverheadBytes)

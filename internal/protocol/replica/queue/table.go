@@ -18,6 +18,7 @@ type Table struct {
 	mutex  sync.Mutex
 	queues map[wire.RecordID]*queue
 	budget budget
+	shared sharedTurns
 }
 
 // Decision says what the server does with a Prepare.
@@ -63,6 +64,7 @@ func (t *Table) updateQueue(now time.Duration, record wire.RecordID, creates boo
 		t.queues[record] = q
 	}
 	q.now = now
+	q.hasSharedTurn = t.shared.isProtected(now, record)
 	q.removeExpired()
 	change(q)
 	q.grantTurn()
@@ -85,14 +87,18 @@ func (t *Table) AdmitPrepare(now time.Duration, request *wire.Request, hold func
 	return decision
 }
 
-// AdmitQuery decides on a Query for a shared ballot, which would take the promise of the writer that has the turn.
-// If plain writers declined each other's Queries, a steady stream of them would never leave the queue.
-func (t *Table) AdmitQuery(now time.Duration, record wire.RecordID) (decision Decision) {
-	t.updateQueue(now, record, false, func(q *queue) {
-		if q.hasExclusiveWriter() {
+// AdmitQuery decides on a Query for a shared ballot.
+func (t *Table) AdmitQuery(now time.Duration, request *wire.Request) (decision Decision) {
+	t.updateQueue(now, request.Record, false, func(q *queue) {
+		if q.declinesQueries() {
 			decision = Decline
 		}
 	})
+	if decision == Execute {
+		t.mutex.Lock()
+		t.shared.addWriter(now, request.Record, min(request.MinTurn, wire.MaxLease))
+		t.mutex.Unlock()
+	}
 	return decision
 }
 
@@ -107,6 +113,11 @@ func (t *Table) HandleTicket(now time.Duration, request *wire.Request, state Rec
 func (t *Table) HandleStore(now time.Duration, request *wire.Request, isAdmitted bool) {
 	if request.Kind != wire.KindStore || request.IsWriteBack || request.IsReplaced {
 		return
+	}
+	if !request.Version.RecordBallot.IsExclusive() {
+		t.mutex.Lock()
+		t.shared.removeWriter(request.Record)
+		t.mutex.Unlock()
 	}
 	t.updateQueue(now, request.Record, false, func(q *queue) {
 		q.endTurnOfNonce(request.Version.RecordBallot.Nonce, isAdmitted)

@@ -37,7 +37,8 @@ func (q *queue) admitPrepare(request *wire.Request, hold func() Resume) Decision
 	q.endTurn(request.TicketID)
 	isUndecided := t == nil || t.needsTurn(q.now)
 	isFirst := len(first) == 0 || first[0] == t
-	if q.turn == (turn{}) && isUndecided && isFirst {
+	isIdle := q.turn == turn{} && !q.hasSharedTurn
+	if isIdle && isUndecided && isFirst {
 		q.turn = turn{request.TicketID, nonce, q.now + minTurn}
 		return Execute
 	}
@@ -64,7 +65,8 @@ func (q *queue) admitPrepare(request *wire.Request, hold func() Resume) Decision
 // group. The earlier ticket then preempts the other.
 func (q *queue) grantTurn() {
 	first := q.listFirst()
-	if len(first) > 0 && first[0].held != nil && q.now >= q.turn.protectedUntil {
+	isProtected := q.hasSharedTurn || q.now < q.turn.protectedUntil
+	if len(first) > 0 && first[0].held != nil && !isProtected {
 		t := first[0]
 		q.turn = turn{t.id, t.held.nonce, q.now + t.held.minTurn}
 		q.resumePrepare(t, Execute)
@@ -107,10 +109,9 @@ func (q *queue) endTurnOfNonce(nonce uint64, isAdmitted bool) {
 	}
 }
 
-// hasExclusiveWriter reports whether a writer that is not known to be plain has the turn, or waits for it.
-func (q *queue) hasExclusiveWriter() bool {
-	if q.turn.ticketID != 0 && q.findTicket(q.turn.ticketID) == nil {
-		return true
-	}
-	return slices.ContainsFunc(q.tickets, func(t *ticket) bool { return !t.isPlain && t.needsTurn(q.now) })
+// declinesQueries reports whether a writer needs the plain writers to pause. A plain ticket alone does not,
+// because a write in a shared ballot finishes it, and because steady plain writers would never leave the queue.
+func (q *queue) declinesQueries() bool {
+	needsPause := func(t *ticket) bool { return t.held != nil || (!t.isPlain && t.needsTurn(q.now)) }
+	return q.turn.ticketID != 0 || slices.ContainsFunc(q.tickets, needsPause)
 }
