@@ -16,8 +16,8 @@ const (
 )
 
 // AnnouncementVersion is the version for which announcements are encrypted. No value has it,
-// because a version with a sequence has a counter.
-var AnnouncementVersion = wire.Version{UnixNano: 1, Sequence: 1}
+// so neither can pass for the other.
+var AnnouncementVersion = wire.Version{UnixNano: -2}
 
 // announcementKind is the first byte of an announcement before its encryption. Another layout needs another kind.
 type announcementKind uint8

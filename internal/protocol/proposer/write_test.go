@@ -20,13 +20,15 @@ const requestID = 42
 
 // scriptedEnvironment answers each step with the next function of its kind, and times out if there is none.
 type scriptedEnvironment struct {
-	prepares []func() register.PrepareResult
-	reads    []func() register.ReadResult
-	stores   []bool // whether each Store succeeds
+	prepares      []func() register.PrepareResult
+	reads         []func() register.ReadResult
+	stores        []bool // whether each Store succeeds
+	ticketAnswers map[wire.TicketAction][]scriptedAnswers
 
-	preparations []register.PrepareOptions
-	sent         []register.StoreOptions
-	changeCount  int
+	ticketRequests []wire.TicketRequest
+	preparations   []register.PrepareOptions
+	sent           []register.StoreOptions
+	changeCount    int
 }
 
 var errTimeout = fmt.Errorf("%w: %w", register.ErrUnavailable, context.DeadlineExceeded)

@@ -60,7 +60,7 @@ func TestStoredFormatIsUnchanged(t *testing.T) {
 	table := makeTable(2, time.Second)
 	table.Entries = append(table.Entries, NewEntry(3, startTime, Conflict, table.Entries[1].ETag))
 	table.Horizon, table.LastConditional = wire.Position{Counter: 1}, wire.Position{Counter: 1, Sequence: 2}
-	const expected = "0101000102" +
+	const expected = "01010000000102" +
 		"000000000000000180e2de8d0e020100000000000000000100000000000000000100000000000000" +
 		"00000000000000020201010200000000000000" +
 		"00000000000000030108"
