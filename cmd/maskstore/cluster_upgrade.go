@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +37,7 @@ func runFinishUpgrade(a *administration, _ []string) error {
 			return fmt.Errorf("the cluster keeps its write protocol: %w", err)
 		}
 	}
-	isNew, err := upgrade.ActivateBallots(a, authority.Key())
+	isNew, err := upgrade.ActivateBallots(a, authority.Key(), time.Now())
 	if err != nil {
 		return fmt.Errorf("stopped in epoch %d; run the command again: %w", a.Store().Map().Epoch, err)
 	}
@@ -55,4 +56,36 @@ func (a *administration) checkUpgrade() error {
 	ctx, cancel := context.WithTimeout(a.command.Context(), serviceTimeout)
 	defer cancel()
 	return upgrade.CheckCluster(ctx, a.Credentials, a.Store(), report)
+}
+
+func newClusterDeleteRegistersCommand() *cobra.Command {
+	var minAge time.Duration
+	command := addAdministration(&cobra.Command{
+		Use:   "delete-registers",
+		Short: "Delete what the write protocol of release 0.4.0 has stored besides the records",
+		Long: `Delete the auxiliary registers in which release 0.4.0 decided its conditional writes. No record changes.
+
+Until then, every write with a request ID also reads those registers, to recognize the repetition of
+a request from before "cluster finish-upgrade". First finish every import that was interrupted
+before that command. After an interruption, run this command again.`,
+		Example: "  maskstore cluster delete-registers --config admin.toml",
+		Args:    cobra.NoArgs,
+	}, func(a *administration, _ []string) error {
+		authority, err := a.configuration.LoadAuthority()
+		if err != nil {
+			return err
+		}
+		isNew, err := upgrade.DeleteRegisters(a, authority.Key(), time.Now().Add(-minAge))
+		if err != nil {
+			return err
+		}
+		if !isNew {
+			fmt.Fprintln(a.command.OutOrStdout(), "The cluster has no auxiliary registers.")
+		}
+		a.sendMapToAgents()
+		return waitUntilServing(a.command, serviceTimeout)
+	})
+	command.Flags().DurationVar(&minAge, "min-age", upgrade.DefaultMinRegisterAge,
+		`refuse until this long after "cluster finish-upgrade"; it must exceed the time for which any client repeats a request`)
+	return command
 }

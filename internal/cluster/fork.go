@@ -37,6 +37,10 @@ func (m *Map) NewRevertingSuccessor(forks []*Map) Map {
 	next.ForkedMemberships = nil
 	for _, forked := range append([]*Map{m}, forks...) {
 		next.BallotEpoch = max(next.BallotEpoch, forked.BallotEpoch)
+		next.RegisterDeletionEpoch = max(next.RegisterDeletionEpoch, forked.RegisterDeletionEpoch)
+		if forked.BallotTime.After(next.BallotTime) {
+			next.BallotTime = forked.BallotTime
+		}
 		next.Recovery.mergeFork(&forked.Recovery)
 		for _, servers := range append([][]Server{forked.Servers}, forked.ForkedMemberships...) {
 			isSame := func(other []Server) bool { return slices.Equal(other, servers) }

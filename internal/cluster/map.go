@@ -71,6 +71,10 @@ type Map struct {
 	// A program without ballots refuses a map with this field, and its error shows the field's name. It therefore
 	// cannot name such a map in a request, over TLS or in a datagram, and every server refuses it.
 	BallotEpoch uint64 `json:"requires_release_0.5.0_since_epoch,omitempty"`
+	// BallotTime is when an upgrade set BallotEpoch, on the administrator's clock.
+	BallotTime time.Time `json:"ballot_time,omitzero"`
+	// RegisterDeletionEpoch is the first epoch without the auxiliary registers from before BallotEpoch, or 0.
+	RegisterDeletionEpoch uint64 `json:"register_deletion_epoch,omitempty"`
 	// Recovery is the document's extension line.
 	Recovery Recovery `json:"-"`
 
@@ -193,6 +197,12 @@ func (m *Map) IsActivated() bool { return m.Epoch > 0 }
 
 // UsesBallots reports whether clients, servers and agents follow the rules of ballots under this map.
 func (m *Map) UsesBallots() bool { return m.BallotEpoch != 0 }
+
+// HasFrozenLogs reports whether the cluster uses ballots, and may still have auxiliary registers from before them.
+func (m *Map) HasFrozenLogs() bool { return m.BallotEpoch > 1 && !m.HasDeletedRegisters() }
+
+// HasDeletedRegisters reports whether an absent auxiliary register may once have existed.
+func (m *Map) HasDeletedRegisters() bool { return m.RegisterDeletionEpoch != 0 }
 
 // Thresholds returns the reply counts of every group.
 func (m *Map) Thresholds() quorum.Thresholds { return m.thresholds }

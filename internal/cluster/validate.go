@@ -98,11 +98,14 @@ func (m *Map) CheckSuccessor(next *Map) error {
 	return m.CheckKeepsBallots(next)
 }
 
-// CheckKeepsBallots returns an error if next is a later map that would end the use of ballots, and so break every promise.
+// CheckKeepsBallots returns an error if next is a later map that undoes a step of the upgrade to ballots.
+// It would break every promise, or bring back the part of the deleted registers that is still in the logs.
 func (m *Map) CheckKeepsBallots(next *Map) error {
-	if m.UsesBallots() && !next.UsesBallots() && next.Epoch > m.Epoch {
+	endsBallots := m.UsesBallots() && !next.UsesBallots()
+	revivesRegisters := m.HasDeletedRegisters() && !next.HasDeletedRegisters()
+	if next.Epoch > m.Epoch && (endsBallots || revivesRegisters) {
 		return fmt.Errorf("map of epoch %d lacks the upgrade of epoch %d: an old copy of the administrator's directory has signed it",
-			next.Epoch, m.BallotEpoch)
+			next.Epoch, max(m.BallotEpoch, m.RegisterDeletionEpoch))
 	}
 	return nil
 }

@@ -30,6 +30,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	} else {
 		fmt.Fprintf(table, "Write protocol: ballots, since epoch %d.\n", r.BallotEpoch)
 	}
+	if r.clusterMap.HasFrozenLogs() {
+		fmt.Fprintln(table, `The auxiliary registers of release 0.4.0 remain until you run "maskstore cluster delete-registers".`)
+	}
 	if r.MembershipChanging {
 		fmt.Fprintln(table, "A membership change is in progress.")
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -96,22 +97,28 @@ func fetchRevision(ctx context.Context, config *tls.Config, server cluster.Serve
 	return revision, nil
 }
 
-var errActivated = errors.New("ballots are activated already")
-
 // ActivateBallots returns once a write quorum of every group has a map with ballots, and reports whether
 // this call has signed it. It may be interrupted and repeated at any time. The caller has run CheckCluster.
-func ActivateBallots(env remote.Environment, signingKey ed25519.PrivateKey) (isNew bool, err error) {
+func ActivateBallots(env remote.Environment, signingKey ed25519.PrivateKey, now time.Time) (isNew bool, err error) {
 	if !env.Store().Map().UsesBallots() {
 		repair.SetInitialFloors(env)
 	}
-	err = membership.NewPublisher(env, signingKey)(func(next *cluster.Map) error {
+	return publishOnce(env, signingKey, func(next *cluster.Map) error {
 		if next.UsesBallots() {
-			return errActivated
+			return errPublished
 		}
 		next.BallotEpoch = next.Epoch
+		next.BallotTime = now.UTC().Truncate(time.Second)
 		return nil
 	})
-	if errors.Is(err, errActivated) {
+}
+
+// errPublished is what an edit of publishOnce returns if the latest map has its change.
+var errPublished = errors.New("the map has the change already")
+
+func publishOnce(env remote.Environment, signingKey ed25519.PrivateKey, edit func(*cluster.Map) error) (isNew bool, err error) {
+	err = membership.NewPublisher(env, signingKey)(edit)
+	if errors.Is(err, errPublished) {
 		return false, nil
 	}
 	if err != nil {

@@ -1,6 +1,10 @@
 package simulation
 
-import "pickett.example/maskstore/internal/admin/upgrade"
+import (
+	"time"
+
+	"pickett.example/maskstore/internal/admin/upgrade"
+)
 
 // Ballots selects when the cluster of a run activates ballots.
 type Ballots string
@@ -39,7 +43,7 @@ func (b Ballots) resolveForSeed(seed uint64) Ballots {
 func (r *run) scheduleActivation() {
 	r.scheduleFault(r.drawUniformDuration(r.duration*3/4), func() {
 		r.startCommand(func(admin *host) error {
-			isNew, err := upgrade.ActivateBallots(admin, signingKey)
+			isNew, err := upgrade.ActivateBallots(admin, signingKey, time.Time{})
 			if isNew {
 				r.counts[CountBallotActivations]++
 			}

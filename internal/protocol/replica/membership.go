@@ -150,6 +150,9 @@ func (r *Replica) installMap(next *cluster.Map) error {
 	for _, p := range deleted {
 		r.releaseRecords(p)
 	}
+	if next.HasDeletedRegisters() && !current.HasDeletedRegisters() {
+		r.deleteRegisters()
+	}
 	r.options.Logger.Info("installed a cluster map", "epoch", next.Epoch, "previous_epoch", current.Epoch, "deleted_partitions", len(deleted))
 	return nil
 }

@@ -25,7 +25,7 @@ func (r *Replica) replayLog() error {
 		}
 		r.addFingerprint(fingerprints, &entry)
 		isVoid := slices.ContainsFunc(discarded[entry.Record], func(discard discardedVersion) bool { return discard.voidsEntry(&entry) })
-		if isVoid || r.isVoidedByTail(entry.Record, entry.Location) {
+		if isVoid || r.isVoidedByTail(entry.Record, entry.Location) || r.isDeletedRegister(&entry.Version) {
 			if entry.Kind.HasValue() {
 				r.log.Release(entry.Location)
 			}
