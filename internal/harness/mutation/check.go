@@ -26,7 +26,7 @@ type Options struct {
 	ChecksOnlyResults bool
 }
 
-// Check returns the violation of the first seed that catches m.
+// Check returns the violation of the first seed that catches m, or nil if m.NeedsSchedule.
 // It fails if no seed gives a wrong answer, or if m.Test passes.
 func (m Mutation) Check(ctx context.Context, options Options) (*simulation.Violation, error) {
 	directory, err := os.MkdirTemp("", "maskstore-mutation-")
@@ -44,6 +44,9 @@ func (m Mutation) Check(ctx context.Context, options Options) (*simulation.Viola
 			return nil, errors.Join(fmt.Errorf("%s did not fail:\n%s", m.Test, output), err)
 		}
 	}
+	if m.NeedsSchedule {
+		return nil, nil
+	}
 	return m.runSeeds(ctx, options, overlayFlag)
 }
 
@@ -57,7 +60,7 @@ func (m Mutation) runSeeds(ctx context.Context, options Options, overlayFlag str
 		if violation == nil {
 			break
 		}
-		if unmutated := simulation.Run(violation.Seed, simulation.Options{}).Violation; unmutated != nil {
+		if unmutated := simulation.Run(violation.Seed, simulation.Options{Ballots: m.Ballots}).Violation; unmutated != nil {
 			return nil, fmt.Errorf("the seed also fails without the mutation: %w", unmutated)
 		}
 		if violation.Kind.IsWrongAnswer() || m.BreaksProgress && violation.Kind == simulation.ViolationNoProgress {
@@ -76,6 +79,7 @@ func (m Mutation) findViolation(
 		"run", "./cmd/maskstore-harness", "simulate", "--json", "--max-violations=1",
 		fmt.Sprint("--first-seed=", firstSeed), fmt.Sprint("--seeds=", options.SeedCount-firstSeed),
 		fmt.Sprint("--workers=", options.WorkerCount), fmt.Sprint("--results-only=", options.ChecksOnlyResults),
+		fmt.Sprint("--ballots=", cmp.Or(m.Ballots, simulation.BallotsOff)),
 	}
 	if m.File == "" {
 		arguments = append(arguments, "--mutation="+m.Name)

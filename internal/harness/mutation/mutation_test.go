@@ -9,6 +9,9 @@ func TestEveryMutationMatchesTheSource(t *testing.T) {
 		if _, err := m.writeOverlay(moduleDirectory, t.TempDir()); err != nil {
 			t.Errorf("%s: %v", m.Name, err)
 		}
+		if m.NeedsSchedule && m.Test == "" {
+			t.Errorf("%s needs a schedule, but names no test", m.Name)
+		}
 	}
 }
 

@@ -2,7 +2,7 @@ package mutation
 
 import "pickett.example/maskstore/internal/harness/simulation"
 
-// Mutation is one deliberate flaw, which some seed of the simulation must catch.
+// Mutation is one deliberate flaw, which a seed of the simulation or a scripted schedule must catch.
 type Mutation struct {
 	Name string
 	// File, relative to the module root, is compiled with its one occurrence of Old replaced by New.
@@ -12,6 +12,10 @@ type Mutation struct {
 	Test, TestPackage string
 	// BreaksProgress says that the flaw causes an outage, so a seed need not give a wrong answer to catch it.
 	BreaksProgress bool
+	// Ballots selects the seeds that must catch the flaw.
+	Ballots simulation.Ballots
+	// NeedsSchedule says that random runs rarely reach the flaw, so only Test must catch it.
+	NeedsSchedule bool
 }
 
 // sourceMutations are added by the other files of this package, one for each part of the protocol.
@@ -23,7 +27,7 @@ func addMutations(mutations []Mutation) { sourceMutations = append(sourceMutatio
 func List() []Mutation {
 	var mutations []Mutation
 	for _, name := range simulation.Mutations {
-		mutations = append(mutations, Mutation{Name: string(name)})
+		mutations = append(mutations, Mutation{Name: string(name), Ballots: name.Ballots()})
 	}
 	return append(mutations, sourceMutations...)
 }

@@ -22,19 +22,31 @@ const (
 	SkipCatchUpWriteBack  Mutation = "skip-catch-up-write-back"
 	SkipSync              Mutation = "skip-fsync"
 	SkipCatchUp           Mutation = "skip-catch-up"
+	LowerPrepareExclusion Mutation = "prepare-exclusion"
+	LowerPrepareVouch     Mutation = "prepare-vouch"
 )
 
 // Mutations lists every Mutation.
 var Mutations = []Mutation{
 	LowerVouch, LowerExclusion, LowerWriteQuorum, LowerWriteBackQuorum,
 	LowerCatchUpExclusion, SkipWriteBack, SkipCatchUpWriteBack, SkipSync, SkipCatchUp,
+	LowerPrepareExclusion, LowerPrepareVouch,
+}
+
+// Ballots returns the mode of the seeds that must catch m.
+func (m Mutation) Ballots() Ballots {
+	if m == LowerPrepareExclusion || m == LowerPrepareVouch {
+		return BallotsFromStart
+	}
+	return BallotsOff
 }
 
 func (m Mutation) alterThresholds(t quorum.Thresholds, kind operationKind) quorum.Thresholds {
 	switch {
-	case m == LowerVouch && kind == kindRead:
+	case m == LowerVouch && kind == kindRead, m == LowerPrepareVouch && kind == kindPrepare:
 		t.Vouch--
-	case m == LowerExclusion && kind == kindRead, m == LowerCatchUpExclusion && kind == kindCatchUpRead:
+	case m == LowerExclusion && kind == kindRead, m == LowerCatchUpExclusion && kind == kindCatchUpRead,
+		m == LowerPrepareExclusion && kind == kindPrepare:
 		t.Exclusion--
 	case m == LowerWriteQuorum && kind == kindWrite, m == LowerWriteBackQuorum && kind == kindRead:
 		t.WriteQuorum--

@@ -44,12 +44,38 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	}
 }
 
+func TestSeedsWithBallotsKeepThePromises(t *testing.T) {
+	campaign := Campaign{
+		Options:   Options{Ballots: BallotsBySeed},
+		SeedCount: testSeedCount / 2, WorkerCount: runtime.GOMAXPROCS(0), MaxViolationCount: 3,
+	}
+	summary := campaign.Run(t.Context())
+	for _, violation := range summary.Violations {
+		t.Errorf("%v\nto see the run: maskstore-harness simulate --ballots by-seed --first-seed %d --seeds 1 --trace", violation, violation.Seed)
+	}
+	for _, name := range []string{
+		CountBallotActivations, CountWrites, CountConditionalWrites, CountConflicts, CountPatches, CountRefusedPatches,
+		CountFailedPrepares, CountUnstableBases, CountPreemptedStores, CountEmptyBallots, CountReplacedWrites,
+		CountRecognizedCopies, CountEvictedRequests, CountEpochs, CountSettled, CountRecoveries,
+	} {
+		if summary.Counts[name] == 0 {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
 func TestASeedDeterminesItsRun(t *testing.T) {
 	fingerprints := map[uint64]bool{}
-	const seedCount = 100
+	const seedCount, firstBallotSeed = 120, 100
 	for seed := range uint64(seedCount) {
 		var firstTrace, secondTrace strings.Builder
-		first, second, untraced := Run(seed, Options{Trace: &firstTrace}), Run(seed, Options{Trace: &secondTrace}), Run(seed, Options{})
+		ballots := BallotsBySeed
+		if seed < firstBallotSeed {
+			ballots = BallotsOff
+		}
+		first := Run(seed, Options{Ballots: ballots, Trace: &firstTrace})
+		second := Run(seed, Options{Ballots: ballots, Trace: &secondTrace})
+		untraced := Run(seed, Options{Ballots: ballots})
 		if firstTrace.String() != secondTrace.String() || first.Fingerprint != second.Fingerprint || first.Fingerprint != untraced.Fingerprint {
 			t.Errorf("the runs of seed %d differ", seed)
 		}
@@ -64,7 +90,8 @@ func TestEveryMutationIsCaught(t *testing.T) {
 	for _, mutation := range Mutations {
 		t.Run(string(mutation), func(t *testing.T) {
 			campaign := Campaign{
-				Options: Options{Mutation: mutation}, SeedCount: mutationSeedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxViolationCount: 1,
+				Options:   Options{Mutation: mutation, Ballots: mutation.Ballots()},
+				SeedCount: mutationSeedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxViolationCount: 1,
 			}
 			summary := campaign.Run(t.Context())
 			// Some flaws also cause outages or storage errors. Those do not count as catching them.
