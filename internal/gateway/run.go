@@ -40,7 +40,7 @@ type Options struct {
 }
 
 // Run serves the HTTP API until ctx ends, and then finishes the requests in progress.
-func Run(ctx context.Context, file config.Gateway, options Options) (err error) {
+func Run(ctx context.Context, file config.Gateway, options Options) error {
 	client, err := maskstore.Open(ctx, maskstore.Config{
 		CAFile: file.CAFile, CertificateFile: file.CertificateFile, KeyFile: file.KeyFile, MapFile: file.MapFile,
 		StateDirectory: file.StateDirectory, SecretsFile: file.SecretsFile, RepairAgents: file.RepairAgents, Logger: options.Logger,
@@ -49,6 +49,11 @@ func Run(ctx context.Context, file config.Gateway, options Options) (err error) 
 		return err
 	}
 	defer client.Close()
+	return Serve(ctx, client, file, options)
+}
+
+// Serve is Run with a client that the caller has opened.
+func Serve(ctx context.Context, client *maskstore.Client, file config.Gateway, options Options) (err error) {
 	registry := monitor.NewRegistry("gateway", func() time.Time { return client.Stats().CertificateExpiry })
 	registry.MustRegister(statsCollector(client.Stats))
 	h, err := openHandler(file, options, clientStore{records.GetStore(client)}, registry)

@@ -63,8 +63,7 @@ func (w *write) sealChange(current Record, successor wire.Version) ([]byte, erro
 	if err != nil || refusal != 0 {
 		return nil, cmp.Or(err, convertRefusal(refusal))
 	}
-	_, stored, err := w.sealValue(successor, next)
-	return stored, err
+	return w.sealValue(successor, next)
 }
 
 // replaceOnlyVersion looks, after a conflict, for another copy of the request that has replaced the version.
@@ -145,6 +144,5 @@ func (d auxiliaryDocument) Seal(successor wire.Version) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, stored, err := d.write.sealValue(successor, next)
-	return stored, err
+	return d.write.sealValue(successor, next)
 }

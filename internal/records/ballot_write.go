@@ -62,7 +62,7 @@ func (w *write) newProposerRequest() proposer.Request {
 		request.StoredBytes = replacement.GetSealedBytes()
 		request.Batcher = w
 		request.Change = func(_ register.ReadResult, slot wire.Version) (proposer.Effect, error) {
-			_, stored, err := w.sealValue(slot, replacement)
+			stored, err := w.sealValue(slot, replacement)
 			return proposer.Effect{Stored: stored}, err
 		}
 	}
@@ -91,7 +91,7 @@ func (w *write) evaluateRequest(base register.ReadResult, slot wire.Version) (pr
 	if err != nil || refusal != 0 {
 		return proposer.Effect{Outcome: convertToOutcome(refusal)}, err
 	}
-	_, stored, err := w.sealValue(slot, next)
+	stored, err := w.sealValue(slot, next)
 	return proposer.Effect{Stored: stored}, err
 }
 
@@ -152,6 +152,6 @@ func (w *write) ApplyPatches(
 	if err != nil {
 		return nil, nil, err
 	}
-	_, stored, err = w.sealValue(slot, next)
+	stored, err = w.sealValue(slot, next)
 	return stored, outcomes, err
 }

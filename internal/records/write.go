@@ -134,14 +134,15 @@ func (w *write) checkGuard() error {
 	return w.Guard()
 }
 
-// sealValue encrypts next for version, and returns version with its digest.
-func (w *write) sealValue(version wire.Version, next envelope.Plaintext) (wire.Version, []byte, error) {
+// sealValue encrypts next for version, which has no digest yet.
+func (w *write) sealValue(version wire.Version, next envelope.Plaintext) (stored []byte, err error) {
 	if err := w.env.store.checkSuspension(w.env.ctx, w.id); err != nil {
-		return wire.Version{}, nil, err
+		return nil, err
 	}
 	if err := w.checkGuard(); err != nil {
-		return wire.Version{}, nil, err
+		return nil, err
 	}
 	next.Key = w.Key
-	return w.env.store.sealValue(w.env.ctx, w.id, version, next)
+	_, stored, err = w.env.store.sealValue(w.env.ctx, w.id, version, next)
+	return stored, err
 }

@@ -36,7 +36,11 @@ type loadScript struct {
 type traffic struct{ packetCount, dialCount, failureCount float64 }
 
 func newLoadScript(t *testing.T, seed uint64, layout topology, recordCount int) *loadScript {
-	s := &loadScript{simulation: newSimulation(seed, Options{ChecksOnlyResults: true}), t: t}
+	return newLoadScriptWithBallots(t, seed, layout, recordCount, Ballots(*scriptBallots))
+}
+
+func newLoadScriptWithBallots(t *testing.T, seed uint64, layout topology, recordCount int, ballots Ballots) *loadScript {
+	s := &loadScript{simulation: newSimulation(seed, Options{ChecksOnlyResults: true, Ballots: ballots}), t: t}
 	if *printsTrace {
 		s.trace = t.Output()
 	}
