@@ -1,0 +1,251 @@
+package queue
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+const (
+	testLease   = 250 * time.Millisecond
+	testMinTurn = 50 * time.Millisecond
+	testWindow  = 500 * time.Millisecond
+)
+
+// fixture drives one record's queue. A writer's number is its ticket's ID and order, its nonce and its request's ID.
+type fixture struct {
+	Table
+	t     *testing.T
+	now   time.Duration
+	state RecordState
+
+	decisions map[uint64]Decision          // the latest for each writer's Prepare
+	replies   map[uint64]*wire.TicketReply // the latest reply or follow-up
+	heldCount int
+}
+
+func newFixture(t *testing.T) *fixture {
+	return &fixture{t: t, now: time.Second, decisions: map[uint64]Decision{}, replies: map[uint64]*wire.TicketReply{}}
+}
+
+func (f *fixture) sendPrepare(writer uint64) {
+	request := &wire.Request{Kind: wire.KindPrepare, TicketID: writer, MinTurn: testMinTurn, Minimum: wire.RecordBallot{Nonce: writer}}
+	f.decisions[writer] = Hold
+	decision := f.AdmitPrepare(f.now, request, func() Resume {
+		f.heldCount++
+		return func(_ time.Duration, decision Decision) {
+			f.heldCount--
+			f.decisions[writer] = decision
+		}
+	})
+	if decision != Hold {
+		f.decisions[writer] = decision
+	}
+}
+
+func (f *fixture) sendTicketAs(clientID string, writer uint64, arguments wire.TicketRequest) {
+	arguments.Order, arguments.RequestID, arguments.Lease = wire.Position{Counter: writer}, writer, testLease
+	request := &wire.Request{TicketID: writer, Window: testWindow, Ticket: &arguments}
+	recordReply := func(reply *wire.TicketReply) { f.replies[writer] = reply }
+	recordReply(f.HandleTicket(f.now, request, f.state, Caller{clientID, recordReply}))
+}
+
+func (f *fixture) sendTicket(writer uint64, arguments wire.TicketRequest) {
+	f.sendTicketAs("", writer, arguments)
+}
+
+// joinQueue gives each writer a ticket, and sends its Prepare.
+func (f *fixture) joinQueue(writers ...uint64) {
+	for _, writer := range writers {
+		f.sendTicket(writer, wire.TicketRequest{})
+		f.sendPrepare(writer)
+	}
+}
+
+func (f *fixture) sendQuery() Decision {
+	return f.AdmitQuery(f.now, &wire.Request{MinTurn: testMinTurn})
+}
+
+// sendStore uses a shared ballot if writer is 0.
+func (f *fixture) sendStore(writer, counter uint64, requestIDs ...uint64) wire.Version {
+	version := wire.Version{Counter: counter, RecordBallot: wire.RecordBallot{Term: 1, Nonce: writer}}
+	var table requesttable.Table
+	for _, id := range requestIDs {
+		table.Entries = append(table.Entries, requesttable.NewEntry(id, time.Unix(1, 0), requesttable.Replaced, version))
+	}
+	f.HandleStore(f.now, &wire.Request{Kind: wire.KindStore, Version: version, Table: table.Encode()}, true)
+	return version
+}
+
+func (f *fixture) advanceTime(duration time.Duration) {
+	f.now += duration
+	f.Expire(f.now)
+}
+
+func (f *fixture) checkDecision(writer uint64, expected Decision) {
+	f.t.Helper()
+	if actual := f.decisions[writer]; actual != expected {
+		f.t.Fatalf("the Prepare of writer %d has decision %d, expected %d", writer, actual, expected)
+	}
+}
+
+func (f *fixture) checkState(writer uint64, expected wire.TicketState) {
+	f.t.Helper()
+	if actual := f.replies[writer].State; actual != expected {
+		f.t.Fatalf("the ticket of writer %d has state %d, expected %d", writer, actual, expected)
+	}
+}
+
+func TestUncontendedWritesLeaveNoState(t *testing.T) {
+	f := newFixture(t)
+	for writer := uint64(1); writer <= 2; writer++ {
+		f.sendPrepare(writer)
+		f.checkDecision(writer, Execute)
+		f.sendStore(writer, writer)
+	}
+	if f.HasQueue(wire.RecordID{}) {
+		t.Error("the record still has a queue")
+	}
+}
+
+func TestNextTurnBeginsAfterTheFsync(t *testing.T) {
+	f := newFixture(t)
+	f.joinQueue(1, 2, 3, 4)
+	f.sendPrepare(9)
+	f.checkDecision(9, Decline)
+	f.checkDecision(4, Decline)
+	version := f.sendStore(1, 1)
+	f.checkDecision(2, Hold)
+	f.checkState(4, wire.TicketIsNext)
+	f.HandleSync(f.now, wire.RecordID{}, version)
+	f.checkDecision(2, Execute)
+	f.checkDecision(3, Hold)
+}
+
+func TestEarlierTicketPreemptsOnlyAfterTheMinimumTurn(t *testing.T) {
+	f := newFixture(t)
+	f.joinQueue(2, 1, 3)
+	f.advanceTime(testMinTurn - 1)
+	f.checkDecision(1, Hold)
+	f.advanceTime(1)
+	f.checkDecision(1, Execute)
+	f.advanceTime(maxHoldTime)
+	f.checkDecision(3, Decline)
+}
+
+func TestOnlyRenewalsKeepATurnBeyondItsLease(t *testing.T) {
+	f := newFixture(t)
+	f.joinQueue(1)
+	f.sendTicket(2, wire.TicketRequest{Announcement: []byte("patch")})
+	f.advanceTime(testLease - 1)
+	f.sendTicket(1, wire.TicketRequest{Action: wire.TicketRenew})
+	f.advanceTime(testLease - 1)
+	f.checkState(2, wire.TicketWaiting)
+	f.advanceTime(1)
+	f.checkState(2, wire.TicketIsNext)
+}
+
+func TestPrepareWaitsForThePlainWritersThatHaveAPromise(t *testing.T) {
+	for _, hasCrashed := range []bool{false, true} {
+		f := newFixture(t)
+		f.sendTicket(2, wire.TicketRequest{IsPlain: true})
+		if f.sendQuery() != Execute {
+			t.Fatal("a plain ticket has declined a Query")
+		}
+		f.joinQueue(1)
+		f.checkDecision(1, Hold)
+		if f.sendQuery() != Decline {
+			t.Fatal("a further Query was executed, so plain writers could starve the edit")
+		}
+		if hasCrashed {
+			f.advanceTime(testMinTurn)
+		} else {
+			f.sendStore(0, 1)
+		}
+		f.checkDecision(1, Execute)
+	}
+}
+
+func TestTicketIsFinishedOnlyByTheCommitOfItsEntry(t *testing.T) {
+	f := newFixture(t)
+	f.joinQueue(1)
+	f.sendTicket(2, wire.TicketRequest{Announcement: []byte("second")})
+	f.sendTicket(3, wire.TicketRequest{Announcement: []byte("third")})
+	f.sendTicket(1, wire.TicketRequest{Action: wire.TicketCollect})
+	if collected := f.replies[1].Announcements; len(collected) != 2 || string(collected[0]) != "second" {
+		t.Fatalf("the collected announcements are %q, expected both in order", collected)
+	}
+	abandoned := f.sendStore(1, 1, 1, 2)
+	f.HandleSync(f.now, wire.RecordID{}, abandoned)
+	f.checkState(2, wire.TicketWaiting)
+	f.checkState(3, wire.TicketIsNext)
+	f.HandleCommit(f.now, wire.RecordID{}, f.sendStore(9, 1, 3))
+	f.checkState(3, wire.TicketRecorded)
+	f.checkState(2, wire.TicketWaiting)
+	f.advanceTime(testLease)
+	f.checkState(2, wire.TicketIsNext)
+}
+
+func TestHeldCounterDelaysAPlainTicketOnlyOnce(t *testing.T) {
+	f, plain := newFixture(t), wire.TicketRequest{IsPlain: true, EndPosition: wire.Position{Counter: 5}}
+	f.state.HighestPosition = plain.EndPosition
+	f.sendTicket(1, plain)
+	f.sendPrepare(1)
+	f.checkDecision(1, Decline)
+	f.advanceTime(testLease)
+	f.sendTicket(1, plain)
+	f.checkState(1, wire.TicketIsNext)
+	f.HandleCommit(f.now, wire.RecordID{}, wire.Version{Counter: 5})
+	f.checkState(1, wire.TicketPassed)
+	f.sendTicket(1, wire.TicketRequest{IsPlain: true})
+	f.checkState(1, wire.TicketIsNext)
+}
+
+func TestOneClientTakesAtMostHalfOfTheLimits(t *testing.T) {
+	for _, announcementBytes := range []int{0, wire.MaxAnnouncementBytes} {
+		f, arguments := newFixture(t), wire.TicketRequest{Announcement: make([]byte, announcementBytes)}
+		for writer := range uint64(maxTicketCount) {
+			f.sendTicketAs("greedy", writer+2, arguments)
+		}
+		f.sendTicketAs("other", 1, arguments)
+		ticketCount := len(f.queues[wire.RecordID{}].tickets)
+		if f.replies[1] == nil || ticketCount > maxTicketCount/2+1 || f.budget.totalBytes > maxTotalBytes*51/100 {
+			t.Errorf("the other client got %+v beside %d tickets of %d bytes", f.replies[1], ticketCount, f.budget.totalBytes)
+		}
+		f.sendPrepare(1)
+		f.sendTicket(1, wire.TicketRequest{Action: wire.TicketCollect})
+		if collectedBytes := len(slices.Concat(f.replies[1].Announcements...)); collectedBytes > wire.MaxCollectBytes {
+			t.Errorf("a reply has %d bytes of announcements, expected at most %d", collectedBytes, wire.MaxCollectBytes)
+		}
+	}
+}
+
+func TestRandomRequestsLeakNothing(t *testing.T) {
+	for seed := range uint64(200) {
+		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
+		for range 200 {
+			writer, number := 1+random.Uint64N(6), random.Uint64N(7)
+			actions := []func(){
+				func() { f.sendPrepare(writer) },
+				func() { f.joinQueue(writer) },
+				func() { f.sendQuery() },
+				func() { f.HandleSync(f.now, wire.RecordID{}, f.sendStore(number, number, writer)) },
+				func() { f.HandleCommit(f.now, wire.RecordID{}, f.sendStore(number, number, writer)) },
+				func() { f.advanceTime(time.Duration(number) * 10 * time.Millisecond) },
+				func() {
+					action, end := wire.TicketAction(random.IntN(4)), wire.Position{Counter: number}
+					f.sendTicket(writer, wire.TicketRequest{Action: action, EndPosition: end, Announcement: make([]byte, number)})
+				},
+			}
+			actions[random.IntN(len(actions))]()
+		}
+		f.advanceTime(testWindow + testLease)
+		if f.heldCount != 0 || len(f.queues) != 0 || f.budget.totalBytes != 0 {
+			t.Fatalf("seed %d: %d held Prepares, %d queues and %d bytes remain", seed, f.heldCount, len(f.queues), f.budget.totalBytes)
+		}
+	}
+}
