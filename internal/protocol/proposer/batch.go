@@ -58,7 +58,7 @@ func (c *call) receiveCollection() (vouched [][]byte) {
 		}
 	}
 	// The members have sent these before their promises, so there is rarely a wait. An error recurs in the Store.
-	_, _ = c.collection.Receive(c.ticket.roundTime/8, func(answer *TicketAnswer) bool {
+	_, _ = c.collection.Receive(c.contention.roundTime/8, func(answer *TicketAnswer) bool {
 		recordAnswer(answer)
 		return answered.Len() >= thresholds.WriteQuorum
 	})

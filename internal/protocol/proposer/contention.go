@@ -27,6 +27,7 @@ type contention struct {
 	failedTurnCount, declinedTurnCount int
 	attemptStartedAt                   time.Time
 	attemptDuration                    time.Duration // of the last failed attempt
+	roundTime                          time.Duration
 }
 
 func (c *contention) recordBallot(ballot wire.RecordBallot) {
@@ -82,9 +83,10 @@ func (c *call) recordFailure(reported register.Contention) {
 	c.contention.vouched = wire.SelectHigherBallot(c.contention.vouched, reported.Vouched)
 	c.contention.recordBallot(reported.Highest)
 	c.contention.failureCount++
+	c.contention.roundTime = reported.RoundTime
 	c.contention.attemptDuration = c.env.Now().Sub(c.contention.attemptStartedAt)
 	c.ticket.endRenewals()
-	c.ticket.roundTime = reported.RoundTime
+	c.ticket.roundTime = min(reported.RoundTime, 2*c.ticket.firstPrepareDuration)
 	c.ticket.longestAttempt = max(c.ticket.longestAttempt, c.contention.attemptDuration)
 }
 
@@ -136,7 +138,7 @@ func (c *call) canOthersDecide() bool {
 // drawBackoff returns a random wait whose limit doubles with each failure.
 func (c *call) drawBackoff() time.Duration {
 	attemptDuration := min(c.contention.attemptDuration, maxAttemptDuration)
-	limit := max(c.ticket.roundTime, attemptDuration, time.Millisecond) << min(c.contention.failureCount-1, maxBackoffDoublings)
+	limit := max(c.contention.roundTime, attemptDuration, time.Millisecond) << min(c.contention.failureCount-1, maxBackoffDoublings)
 	limit = min(limit, max(maxBackoff, 4*attemptDuration))
 	return time.Duration(c.env.Random() % uint64(limit))
 }

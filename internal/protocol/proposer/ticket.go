@@ -45,10 +45,12 @@ type ticket struct {
 	// ignoresPassing is set once a version has passed the ticket's end position without deciding the request.
 	ignoresPassing bool
 
-	roundTime      time.Duration
-	longestAttempt time.Duration
-	largestBytes   int    // of the values that the call has read or sent
-	stopRenewals   func() // nil unless they run
+	// roundTime is an estimate that neither a pause of the process nor a slow member inflates.
+	roundTime            time.Duration
+	firstPrepareDuration time.Duration
+	longestAttempt       time.Duration
+	largestBytes         int    // of the values that the call has read or sent
+	stopRenewals         func() // nil unless they run
 }
 
 // estimateTransferTime is the duration of the longest attempt, as far as the size of the value explains it.
@@ -68,7 +70,10 @@ func (t *ticket) computeMinTurn() time.Duration {
 	return max(minTurn, t.roundTime*3/2) + t.estimateTransferTime()
 }
 
-func (t *ticket) recordPrepare(prepared *register.PrepareResult) {
+func (t *ticket) recordPrepare(prepared *register.PrepareResult, duration time.Duration) {
+	if t.order == nil {
+		t.firstPrepareDuration = max(duration, 0)
+	}
 	t.largestBytes = max(t.largestBytes, len(prepared.Base.Value))
 	if t.committed.Less(prepared.Committed) {
 		t.committed = prepared.Committed
@@ -126,7 +131,8 @@ func (c *call) beginTurn() {
 	if c.request.canJoinBatch() {
 		c.collection = c.env.SendTicket(c.newTicketRequest(wire.TicketCollect, minLease))
 	}
-	interval := t.computeLease() / 3
+	// A server has no timer for each turn, so a renewal also makes it end an earlier turn that has expired.
+	interval := t.computeLease() / 5
 	renewalTime := min(max(minRenewalTime, 2*t.longestAttempt), maxRenewalTime+2*t.estimateTransferTime())
 	t.stopRenewals = c.env.RepeatTicket(c.newTicketRequest(wire.TicketRenew, 0), interval, int(renewalTime/interval))
 }

@@ -109,7 +109,7 @@ func (p *poll) judgeExpiredPoll() verdict {
 
 // pollQueue adds or renews the ticket, and waits for one poll interval at most.
 func (c *call) pollQueue(announcement []byte) (*poll, verdict, error) {
-	interval := max(minPollInterval, 2*c.ticket.roundTime)
+	interval := max(minPollInterval, 2*c.contention.roundTime)
 	request := c.newTicketRequest(wire.TicketWait, min(interval, wire.MaxTicketWindow))
 	request.Ticket.Announcement = announcement
 	c.ticket.state = ticketQueued
