@@ -15,7 +15,7 @@ import (
 func (s *script) activateBallots() {
 	s.t.Helper()
 	err := s.waitForCommand(s.startCommand(func(admin *host) error {
-		_, err := upgrade.ActivateBallots(admin, signingKey)
+		_, err := upgrade.ActivateBallots(admin, signingKey, time.Time{})
 		return err
 	}))
 	s.require(err == nil, "the activation failed: %v", err)
