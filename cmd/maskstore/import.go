@@ -57,7 +57,7 @@ conflict is resolved.`,
 			return runImport(command, flags)
 		},
 	}
-	command.AddCommand(newImportConflictsCommand(), newImportUndoCommand())
+	command.AddCommand(newImportConflictsCommand(), newImportUndoCommand(), newImportUnbindCommand())
 	flags.addCommonFlags(command, "client.toml")
 	set := command.Flags()
 	set.StringVar(&flags.input.Source, "source", "", "`NAME` of the system that made the export; always the same for one system (required)")
@@ -72,7 +72,7 @@ conflict is resolved.`,
 	set.StringVar(&flags.resolutionPaths.TakeSource, "take-source", "",
 		"resolve the conflicts in `FILE`, lines from import conflicts --json, in favor of the export")
 	set.StringVar(&flags.resolutionPaths.ConfirmIdentity, "confirm-identity", "",
-		"declare that the two Patients of each conflict in `FILE` are one person, and keep the stored ones")
+		"declare that the patient of each identity conflict in `FILE` is the person of that chart")
 	set.BoolVar(&flags.run.IsDryRun, "dry-run", false,
 		"list the entries that would be added, updated and removed, and write nothing")
 	set.Int64Var(&flags.maxRemovals, "max-removals", 0, fmt.Sprintf(

@@ -26,7 +26,7 @@ type importConflictError int64
 
 func (e importConflictError) Error() string {
 	return fmt.Sprintf("open conflicts: %d; list them with 'maskstore import conflicts --json', "+
-		"and resolve them with --keep-stored, --take-source or, if two Patients are one person, --confirm-identity", int64(e))
+		"and resolve them with --keep-stored, --take-source or, for the reason identity, --confirm-identity", int64(e))
 }
 
 func (importConflictError) Unwrap() error { return maskstore.ErrConflict }
@@ -40,10 +40,11 @@ func checkConflictCount(count int64) error {
 
 // importReport is the report of an import or an undo.
 type importReport struct {
-	*plan.Summary // nil for an undo
+	*plan.Summary // nil without an export
 	fhirimport.ImportResult
 	IsDryRun       bool             `json:"dryRun"`
 	FirstConflicts []merge.Conflict `json:"firstConflicts,omitempty"`
+	isUndo         bool
 }
 
 // runAndReport calls run with options that feed report, and prints it. A dry run prints each change
@@ -161,7 +162,7 @@ func printImportReport(output io.Writer, report importReport) {
 	switch {
 	case report.IsDryRun:
 		fmt.Fprintln(output, "dry run: nothing was written")
-	case report.Summary == nil:
+	case report.isUndo:
 		fmt.Fprintln(output, "undid run", report.RunID)
 	default:
 		fmt.Fprintln(output, "run", report.RunID)
@@ -169,7 +170,11 @@ func printImportReport(output io.Writer, report importReport) {
 }
 
 func formatConflict(conflict merge.Conflict) string {
-	return strings.TrimSpace(fmt.Sprintf("conflict (%s): %s %s", conflict.Reason, conflict.Key, conflict.Resource))
+	line := strings.TrimSpace(fmt.Sprintf("conflict (%s): %s %s", conflict.Reason, conflict.Key, conflict.Resource))
+	if conflict.Detail != "" {
+		line += ": " + conflict.Detail
+	}
+	return line
 }
 
 func printCountsByType(output io.Writer, format string, counts map[string]int64) {

@@ -55,9 +55,7 @@ it prints the lines that import's --keep-stored, --take-source and --confirm-ide
 }
 
 func newImportUndoCommand() *cobra.Command {
-	var flags bulkFlags
-	var isDryRun bool
-	var temporaryDirectory string
+	var flags revisionFlags
 	command := &cobra.Command{
 		Use:   "undo RUN",
 		Short: "Revert one of a source's last ten imports",
@@ -70,26 +68,75 @@ An entry that a client has edited since becomes a conflict. After an interruptio
 			if _, _, err := fhirimport.ParseRunID(arguments[0]); err != nil {
 				return usageError{err}
 			}
-			cluster, err := connectImportCluster(command, flags.options)
-			if err != nil {
-				return err
-			}
-			defer cluster.Close()
-			options := fhirimport.ImportOptions{Options: flags.options, IsDryRun: isDryRun}
-			return runAndReport(
-				command,
-				importReport{},
-				options,
-				func(options fhirimport.ImportOptions) (fhirimport.ImportResult, error) {
-					return cluster.Undo(command.Context(), arguments[0], temporaryDirectory, options)
-				},
-			)
+			return flags.runRevision(command, importReport{isUndo: true},
+				func(cluster *fhirimport.Cluster, options fhirimport.ImportOptions) (fhirimport.ImportResult, error) {
+					return cluster.Undo(command.Context(), arguments[0], flags.temporaryDirectory, options)
+				})
 		},
 	}
-	flags.addCommonFlags(command, "client.toml")
-	command.Flags().BoolVar(&isDryRun, "dry-run", false,
-		"list the entries that would be added, updated and removed, and write nothing")
-	command.Flags().StringVar(&temporaryDirectory, "temp-dir", "",
-		"`DIRECTORY` for encrypted sort files (default the system's)")
+	flags.addFlags(command)
 	return command
+}
+
+func newImportUnbindCommand() *cobra.Command {
+	var flags revisionFlags
+	var source string
+	command := &cobra.Command{
+		Use:   "unbind --source NAME ID...",
+		Short: "Remove a source's patient, with its entries, from the chart that it is bound to",
+		Long: `Unbind ends the binding of each patient that the source calls ID, and removes the entries that
+the source has imported for that patient. An entry that a client has edited stays, as a conflict.
+The source's next import can bind the patient again. Unbind is a run, which import undo reverts.
+After an interruption, run it again.`,
+		Example: "  maskstore import unbind --source south --dry-run 4711\n  maskstore import unbind --source south 4711",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if source == "" {
+				return newUsageError("--source is missing, expected the name of the source that has the patients")
+			}
+			var sourceIDs []string
+			for _, argument := range arguments {
+				sourceIDs = append(sourceIDs, strings.TrimPrefix(argument, "Patient/"))
+			}
+			return flags.runRevision(command, importReport{},
+				func(cluster *fhirimport.Cluster, options fhirimport.ImportOptions) (fhirimport.ImportResult, error) {
+					return cluster.Unbind(command.Context(), strings.ToLower(source), sourceIDs, flags.temporaryDirectory, options)
+				})
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().StringVar(&source, "source", "", "`NAME` of the source that has the patients (required)")
+	return command
+}
+
+// revisionFlags are the flags of the commands that change a source's entries without an export.
+type revisionFlags struct {
+	bulkFlags
+	isDryRun           bool
+	temporaryDirectory string
+}
+
+func (f *revisionFlags) addFlags(command *cobra.Command) {
+	f.addCommonFlags(command, "client.toml")
+	command.Flags().BoolVar(&f.isDryRun, "dry-run", false,
+		"list the entries that would be added, updated and removed, and write nothing")
+	command.Flags().StringVar(&f.temporaryDirectory, "temp-dir", "",
+		"`DIRECTORY` for encrypted sort files (default the system's)")
+}
+
+// runRevision connects to the cluster, calls run, and prints report with the result.
+func (f *revisionFlags) runRevision(
+	command *cobra.Command,
+	report importReport,
+	run func(*fhirimport.Cluster, fhirimport.ImportOptions) (fhirimport.ImportResult, error),
+) error {
+	cluster, err := connectImportCluster(command, f.options)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	options := fhirimport.ImportOptions{Options: f.options, IsDryRun: f.isDryRun}
+	return runAndReport(command, report, options, func(options fhirimport.ImportOptions) (fhirimport.ImportResult, error) {
+		return run(cluster, options)
+	})
 }

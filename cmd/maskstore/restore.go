@@ -164,7 +164,8 @@ func runRestore(command *cobra.Command, source *backup.Backup, flags bulkFlags, 
 			return addLine(difference)
 		}
 		report.Counts, err = newBackupCluster(cluster).Restore(command.Context(), source, options)
-		if errors.Is(err, backup.ErrUnknownHistory) || errors.Is(err, backup.ErrUnappliedDeletions) {
+		keepsValues := errors.Is(err, backup.ErrUnknownHistory) || errors.Is(err, backup.ErrOtherPerson)
+		if keepsValues || errors.Is(err, backup.ErrUnappliedDeletions) {
 			historyErr, err = err, nil
 		}
 		return err

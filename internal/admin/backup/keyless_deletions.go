@@ -36,7 +36,7 @@ type prefixOrders map[string]backupOrder
 type backupOrder struct {
 	ClusterID  string
 	Epoch      uint64
-	Slot       wire.Version
+	Slot       wire.Version `json:"-"` // zero in an ExportHistory
 	BackupTime int64
 	Writer     string // only for the restored tombstone
 }

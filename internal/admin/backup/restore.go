@@ -28,8 +28,8 @@ type RestoreOptions struct {
 // Difference is a record whose value in the cluster is not the backup's.
 type Difference struct {
 	Key string `json:"key"`
-	// Reason is the origin of the cluster's value: absent, edited, imported, restored, stale, unknown-history or
-	// undecryptable. In a dry run, pending means an identical value that an interrupted write may replace.
+	// Reason is the origin of the cluster's value: absent, edited, imported, restored, stale, unknown-history,
+	// other-person or undecryptable. In a dry run, pending means an identical value that an interrupted write may replace.
 	Reason     string `json:"reason"`
 	Writer     string `json:"writer,omitempty"` // of the cluster's value
 	IsDeleted  bool   `json:"deleted,omitempty"`
@@ -40,7 +40,12 @@ type Difference struct {
 const (
 	ReasonAbsent         = "absent"          // the record was never written in the cluster
 	ReasonUnknownHistory = "unknown-history" // see ErrUnknownHistory
+	ReasonOtherPerson    = "other-person"    // see ErrOtherPerson
 )
+
+// ErrOtherPerson means that a restore has finished, except for the lists of charts whose person has changed since the backup.
+var ErrOtherPerson = errors.New("an import has given their charts to other persons since the backup, so its lists may be " +
+	"about the former ones; --dry-run lists them as other-person")
 
 // ErrUnknownHistory means that a restore has finished, except for records that may hold either a later edit or a value older than the backup's.
 var ErrUnknownHistory = errors.New("they may be older or newer than the backup's, because a recovery followed the backup or release 0.2.0 restored them; " +
@@ -96,6 +101,7 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 	var mutex sync.Mutex // guards the counts and the calls of options.OnDifference
 	var counts bulk.Counts
 	unknownCount := 0
+	reassignedCount := 0
 	restorer := newStateRestorer(c, source, options)
 	newTask := func(record bulk.Record) bulk.Task {
 		return bulk.Task{ValueBytes: len(record.Value), Run: func(ctx context.Context) error {
@@ -108,6 +114,9 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 			counts.AddOutcome(difference.getOutcome())
 			if difference.Reason == ReasonUnknownHistory && !difference.IsReplaced {
 				unknownCount++
+			}
+			if difference.Reason == ReasonOtherPerson {
+				reassignedCount++
 			}
 			_ = bar.Add(1)
 			if options.OnDifference == nil || difference.getOutcome() == bulk.OutcomeIdentical {
@@ -147,6 +156,9 @@ func (c *Cluster) Restore(ctx context.Context, source *Backup, options RestoreOp
 	}
 	if err == nil {
 		err = restorer.finishRestore(ctx)
+	}
+	if err == nil && reassignedCount > 0 && unknownCount == 0 {
+		return counts, fmt.Errorf("%d records keep their values: %w", reassignedCount, ErrOtherPerson)
 	}
 	if err == nil && unknownCount > 0 {
 		return counts, fmt.Errorf("%d records keep their values: %w", unknownCount, ErrUnknownHistory)

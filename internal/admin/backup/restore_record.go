@@ -61,6 +61,11 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 		difference := Difference{Key: record.Key, Reason: "undecryptable", IsReplaced: overwrite}
 		result, err = comparison{Difference: difference, needsWrite: overwrite}, nil
 	}
+	if err == nil && result.IsReplaced {
+		if isReassigned, err := r.guard.IsReassigned(ctx, record.Key); isReassigned || err != nil {
+			return Difference{Key: record.Key, Reason: ReasonOtherPerson, Writer: current.Writer, IsDeleted: current.Deleted}, err
+		}
+	}
 	switch {
 	case err != nil:
 	case result.needsWrite && !r.isDryRun:

@@ -38,8 +38,10 @@ type Restore struct {
 }
 
 // LedgerGuard opens a conflict of each source whose ledger a restore may make disagree with the lists.
-// PrepareWrite and FinishRecord are called concurrently.
+// All methods but FinishRestore are called concurrently.
 type LedgerGuard interface {
+	// IsReassigned reports whether the record with key belongs to a chart that was given to another person after the backup.
+	IsReassigned(ctx context.Context, key string) (bool, error)
 	// PrepareWrite precedes each write of a record of the backup, and returns the value to write.
 	PrepareWrite(ctx context.Context, write RestoredWrite) ([]byte, error)
 	// FinishRecord follows the restore of the record with key.

@@ -21,7 +21,7 @@ import (
 // which every format but the first compresses with zstd.
 const (
 	FirstStateFormat = 1
-	StateFormat      = 3
+	StateFormat      = 4
 )
 
 // maxStateBytes limits the decompressed size of a record of import's own state.

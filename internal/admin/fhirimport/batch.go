@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"path"
 	"reflect"
-	"slices"
 	"sync"
 	"time"
 
@@ -46,12 +44,17 @@ type listUpdate struct {
 	version                     wire.Version // of the record that result was merged into
 	result                      merge.Result // its Record is nil also if it was too large to retain
 	needsWrite, isUndecryptable bool
+	isBlocked                   bool // see merge.Input
 }
 
-func newListUpdate(source string, list plan.List) *listUpdate {
+// newListUpdate drops the changes of a blocked chart's list. Its merge then only reports the list's open conflicts.
+func (r *importRun) newListUpdate(list plan.List) *listUpdate {
+	if r.pass == passChanges && r.bindings.blocked.HasList(list.Key) {
+		return &listUpdate{List: plan.List{Key: list.Key}, isBlocked: true}
+	}
 	update := &listUpdate{List: list}
 	for _, change := range list.Changes {
-		update.changeBytes = fhir.AddEntryBytes(update.changeBytes, fhir.FormatFullURL(source, change.Name), change.Text)
+		update.changeBytes = fhir.AddEntryBytes(update.changeBytes, fhir.FormatFullURL(r.source.Name, change.Name), change.Text)
 	}
 	return update
 }
@@ -94,10 +97,8 @@ func (b *batch) storeResults(ctx context.Context) error {
 			writes = append(writes, list)
 		}
 		list.storedLedger = list.result.Ledger
-		hasContent := len(list.result.Ledger.Rows)+len(list.result.Ledger.ClientPatients) > 0 ||
-			len(list.result.Ledger.IncomingPersons)+len(list.ledger.IncomingPersons) > 0
-		if list.needsWrite || list.result.IsAheadOfLedger ||
-			hasContent && !reflect.DeepEqual(list.result.Ledger, list.ledger) {
+		hasNewLedger := len(list.result.Ledger.Rows) > 0 && !reflect.DeepEqual(list.result.Ledger, list.ledger)
+		if list.needsWrite || list.result.IsAheadOfLedger || hasNewLedger {
 			ledgers[list.Key], steps = list.result.Ledger, append(steps, list.result.Steps...)
 		}
 	}
@@ -129,27 +130,13 @@ func (b *batch) writeLists(ctx context.Context, lists []*listUpdate) error {
 
 // runForEach runs step for each list on the workers, and waits. An error of step cancels ctx.
 func (b *batch) runForEach(ctx context.Context, lists []*listUpdate, step func(context.Context, *listUpdate) error) error {
-	succeeded := make(chan struct{}, len(lists))
-	for _, list := range lists {
-		err := b.submit(bulk.Task{ValueBytes: list.changeBytes, Run: func(ctx context.Context) error {
-			err := bulk.DescribeRecordError(list.Key, step(ctx, list))
-			if err == nil {
-				succeeded <- struct{}{}
-			}
-			return err
-		}})
-		if err != nil {
-			return err
-		}
+	tasks := make([]bulk.Task, len(lists))
+	for index, list := range lists {
+		tasks[index] = bulk.Task{ValueBytes: list.changeBytes, Run: func(ctx context.Context) error {
+			return bulk.DescribeRecordError(list.Key, step(ctx, list))
+		}}
 	}
-	for range lists {
-		select {
-		case <-succeeded:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
+	return runAndWait(ctx, b.submit, tasks)
 }
 
 func (b *batch) prepareList(ctx context.Context, list *listUpdate) error {
@@ -159,9 +146,12 @@ func (b *batch) prepareList(ctx context.Context, list *listUpdate) error {
 	if err == nil || list.isUndecryptable {
 		err = b.mergeList(ctx, list, current)
 	}
-	if err == nil && b.options.IsDryRun && list.needsWrite && len(list.ledger.Intents) > 0 {
+	if err == nil && b.options.IsDryRun && list.needsWrite {
 		err = b.VisitOpenProposal(ctx, list.Key, current.Version, func(proposed records.Record) error {
-			return b.mergeList(ctx, list, proposed)
+			err := b.mergeList(ctx, list, proposed)
+			foreign := merge.ListForeignChanges(b.source.Name, list.Key, current.Plaintext, proposed.Plaintext)
+			list.result.EntryChanges = append(list.result.EntryChanges, foreign...)
+			return err
 		})
 	}
 	if list.needsWrite && b.options.IsDryRun && bulk.IsStateKey(list.Key) {
@@ -216,12 +206,10 @@ func (b *batch) attemptWrite(ctx context.Context, list *listUpdate) error {
 
 // mergeList sets the list's result for the record's current version.
 func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records.Record) (lookupErr error) {
-	chart := b.getListIdentity(list)
 	result := merge.ApplyChanges(merge.Input{
 		Source: b.source, Key: list.Key, Version: current.Version, Record: bulk.GetPlaintext(current),
 		IsUndecryptable: list.isUndecryptable, Ledger: list.ledger, Changes: list.Changes, UndoSteps: list.undoSteps,
-		Complete: list.Complete, Now: list.startedAt, Checks: list.Checks, Identity: chart.identity, DisputeRun: chart.disputeRun,
-		Snapshot: list.result.Snapshot, HasDisputedTarget: chart.hasDisputedTarget, AllowsRemovals: chart.allowsRemovals,
+		Complete: list.Complete, Now: list.startedAt, Checks: list.Checks, Snapshot: list.result.Snapshot, IsBlocked: list.isBlocked,
 		FindMedication: func(name fhir.Name) *fhir.Entry {
 			entry, err := b.findMedication(ctx, name)
 			lookupErr = cmp.Or(lookupErr, err)
@@ -257,32 +245,6 @@ func (b *batch) mergeList(ctx context.Context, list *listUpdate, current records
 	}
 	list.version, list.result, list.needsWrite = current.Version, result, result.Record != nil
 	return nil
-}
-
-// getListIdentity returns the identity of the list's chart. A list that the patient map moves to a disputed chart
-// is disputed too, because its resources would otherwise be in no chart.
-func (r *importRun) getListIdentity(list *listUpdate) chartIdentity {
-	loadIdentity := func(chart string) chartIdentity {
-		stored, _ := r.identities.Load(chart)
-		identity, _ := stored.(chartIdentity)
-		return identity
-	}
-	identity := loadIdentity(path.Dir(list.Key))
-	if identity.identity == merge.IdentityConfirmed {
-		return identity // the chart is now another person's, so the former one's resources must leave it
-	}
-	for _, target := range slices.Concat(list.Checks.TargetCharts, list.ledger.ListTargetCharts()) {
-		switch isDisputed := loadIdentity(target).identity == merge.IdentityDisputed; {
-		case r.deferredKeys[list.Key]:
-			// Another deferred list is merged concurrently. Its own wrong-patient conflict counts as its dispute.
-			targetKey := path.Join(target, "Patient")
-			identity.hasDisputedTarget = identity.hasDisputedTarget || targetKey != list.Key && (isDisputed || r.deferredKeys[targetKey])
-		case !merge.IsPatientKey(list.Key) && isDisputed: // the other Patient lists are merged concurrently too
-			identity.identity = merge.IdentityDisputed
-			identity.hasDisputedTarget = true
-		}
-	}
-	return identity
 }
 
 // findMedication returns nil if the source has no Medication called name.

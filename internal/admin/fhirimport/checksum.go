@@ -6,6 +6,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/envelope"
 )
@@ -13,7 +14,7 @@ import (
 // ComputeChecksum returns the Checksum of a cluster into which only source was imported. It uses up source.
 // It returns nil if the lists include Medications, which an import looks up in the cluster.
 func ComputeChecksum(ctx context.Context, source *plan.Plan) (*bulk.Checksum, error) {
-	if _, err := source.DecideChanges(ctx, plan.History{Export: merge.Export{Sequence: 1}}); err != nil {
+	if _, err := source.DecideChanges(ctx, plan.History{Export: order.Export{Sequence: 1}}); err != nil {
 		return nil, err
 	}
 	var checksum bulk.Checksum

@@ -148,7 +148,7 @@ func TestUnreadableRecordGivesAMarkedBackup(t *testing.T) {
 	r.CheckCommand("export --omit-undecryptable accepted", 0, omission)
 	r.CheckCommand("restore --allow-incomplete accepted", 0, "stored 0, skipped 1")
 	r.WriteFile("allergies", formatAllergy("a", 0, "egg"), formatAllergy("b", 1, "soy"))
-	r.CheckCommand("import --source north allergies", 6, "conflict (undecryptable): "+formatKey(1))
+	r.CheckCommand("import --source north allergies", 6, "conflict (unusable-record): "+formatKey(1)+": the secrets")
 	r.CheckCommand("restore --overwrite --prefix Patient/1/ backup", 0, "stored 1")
 	r.CheckCommand("import --source north allergies", 0, "stored 1")
 	c.CheckLists("egg peanut", "latex soy")

@@ -9,28 +9,58 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 )
 
-// The values of merge.Reason for a whole source. See docs/import-conflicts.md.
+// problemKind is the cause of a sourceProblem. Its values are stored.
+type problemKind string
+
 const (
-	ReasonInterruptedImport merge.Reason = "interrupted-import" // the lists may lack changes of a run
-	ReasonInterruptedUndo   merge.Reason = "interrupted-undo"   // the lists may still have changes of a run
-	ReasonRestoredLedger    merge.Reason = "restored-ledger"    // the ledger may lack the imports since a backup
-	ReasonLegacyLists       merge.Reason = "legacy-lists"       // the lists of release 0.1.0 have not been searched
+	problemInterruptedImport problemKind = "interrupted-import"
+	problemInterruptedUndo   problemKind = "interrupted-undo"
+	problemLegacyLists       problemKind = "legacy-lists"
+	problemRestoredLists     problemKind = "restored-lists"
+	problemRestoredLedger    problemKind = "restored-ledger"
 )
+
+// problemConflicts has the conflict of each kind, without its source and its run.
+var problemConflicts = map[problemKind]merge.Conflict{
+	problemInterruptedImport: {
+		Reason: merge.ReasonUnfinishedRun,
+		Detail: "the lists may lack changes of this import; run it again, or undo it",
+	},
+	problemInterruptedUndo: {
+		Reason: merge.ReasonUnfinishedRun,
+		Detail: "the undo of this run was interrupted; run the undo again",
+	},
+	problemLegacyLists: {
+		Reason: merge.ReasonUnfinishedRun,
+		Detail: "lists that predate the ledger may have entries of this source; run one import with admin.toml",
+	},
+	problemRestoredLists: {
+		Reason:   merge.ReasonRestored,
+		Resource: "lists",
+		Detail:   "lists may be older than the source's last imports; run any import of the source",
+	},
+	problemRestoredLedger: {
+		Reason:   merge.ReasonRestored,
+		Resource: "ledger",
+		Detail:   "the ledger may lack the imports since the backup; run them again, then pass this line to --keep-stored",
+	},
+}
 
 // sourceProblem is an open conflict that concerns no one list.
 type sourceProblem struct {
-	Reason    merge.Reason
+	Kind      problemKind
 	RunNumber int64        // may be 0
-	Export    merge.Export // of an interrupted import
+	Export    order.Export // of an interrupted import
 	// Types are those that an interrupted import changes, and CompleteTypes those of which it removes the rest.
 	Types, CompleteTypes []string
 }
 
 func (s *sourceState) addProblem(problem sourceProblem) {
 	s.removeProblems(func(other sourceProblem) bool {
-		return other.Reason == problem.Reason && other.RunNumber == problem.RunNumber
+		return other.Kind == problem.Kind && other.RunNumber == problem.RunNumber
 	})
 	s.Problems = append(s.Problems, problem)
 }
@@ -43,15 +73,16 @@ func (s *sourceState) removeProblems(isSolved func(sourceProblem) bool) {
 // be undone may have no other remedy, and a complete export at least checks the lists.
 func (s *sourceState) mayDismissProblem(problem sourceProblem, current run) bool {
 	isExpired := problem.RunNumber != 0 && s.findRun(problem.RunNumber) == nil
-	return problem.Reason == ReasonRestoredLedger || isExpired && len(current.CompleteTypes) > 0
+	return problem.Kind == problemRestoredLedger || isExpired && len(current.CompleteTypes) > 0
 }
 
 func (p sourceProblem) isInterruptedResolution() bool {
-	return p.Reason == ReasonInterruptedImport && p.Export.Sequence == 0
+	return p.Kind == problemInterruptedImport && p.Export.Sequence == 0
 }
 
 func (p sourceProblem) getConflict(source string) merge.Conflict {
-	conflict := merge.Conflict{Key: formatSourceKey(source), Reason: p.Reason}
+	conflict := problemConflicts[p.Kind]
+	conflict.Key = formatSourceKey(source)
 	if p.RunNumber != 0 {
 		conflict.Resource = formatRunID(source, p.RunNumber)
 	}
@@ -101,17 +132,19 @@ func visitConflicts(ctx context.Context, s *bulk.StateStore, source string, visi
 		return err
 	}
 	var mutex sync.Mutex // guards the calls of visit
-	return visitShards(ctx, s.Options, state.Shards, func(ctx context.Context, shard int) error {
-		stored, _, err := bulk.ReadState[ledgerShard](ctx, s, formatShardKey(source, shard))
+	return visitShards(ctx, s.Options, state.Shards, func(ctx context.Context, shard int) (int, error) {
+		stored, encodedBytes, err := bulk.ReadState[ledgerShard](ctx, s, formatShardKey(source, shard))
+		conflicts := listBindingConflicts(source, stored.Bindings)
+		for _, key := range slices.Sorted(maps.Keys(stored.Ledgers)) {
+			conflicts = append(conflicts, stored.Ledgers[key].Conflicts...)
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		for _, key := range slices.Sorted(maps.Keys(stored.Ledgers)) {
-			for _, conflict := range stored.Ledgers[key].Conflicts {
-				if err == nil {
-					err = visit(conflict)
-				}
+		for _, conflict := range conflicts {
+			if err == nil {
+				err = visit(conflict)
 			}
 		}
-		return err
+		return encodedBytes, err
 	})
 }

@@ -167,7 +167,7 @@ func TestInterruptedImportIsAConflictUntilItIsFinished(t *testing.T) {
 			func(func() error) error { return errKilled },
 		)
 		c.checkError(killed, errKilled)
-		c.checkConflicts(c.newImport("north", formatAllergy("b", 1, "soy")), ReasonInterruptedImport)
+		c.checkConflicts(c.newImport("north", formatAllergy("b", 1, "soy")), causeInterruptedImport)
 		if !isRepeated {
 			killed = c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 1, "soy")).markComplete()
 		}
@@ -256,31 +256,13 @@ func TestPatientMergeIsAConflictUntilItIsAccepted(t *testing.T) {
 	c.CheckLists("", "egg latex soy")
 }
 
-func TestCorrectedPatientMapIsAConflictUntilTheResourcesMove(t *testing.T) {
-	c := newMemoryCluster(t)
-	latex, peanut := formatAllergy("a", 7, "latex"), formatAllergy("b", 7, "peanut")
-	c.checkConflicts(c.addPatientMap(c.newImport("north", latex), "7,0"))
-	c.checkConflicts(c.addPatientMap(c.newImport("north", peanut), "7,1"), merge.ReasonWrongPatient)
-	c.CheckLists("latex", "peanut")
-	c.checkConflicts(c.addPatientMap(c.newImport("north", latex, peanut).markComplete(), "7,1"))
-	c.CheckLists("", "latex peanut")
-
-	// A later map gives the ID to another patient, and lacks the first.
-	other := c.addPatientMap(c.newImport("north", formatAllergy("c", 8, "egg")), "8,1")
-	conflicts := c.checkConflicts(other, merge.ReasonWrongPatient, merge.ReasonWrongPatient)
-	c.checkConflicts(other.resolveConflicts(merge.KeepStored, conflicts[0]), merge.ReasonWrongPatient)
-	c.resolveAll(merge.TakeSource)
-	c.checkConflicts(other)
-	c.CheckLists("", "egg latex")
-}
-
 func TestTwoPeopleUnderOneIDAreAConflict(t *testing.T) {
 	const format = `{"resourceType":"Patient","id":"%d","name":[{"family":%q}],"birthDate":%q}`
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, 0, "A", "1950-01-01")))
 	c.checkConflicts(c.addPatientMap(c.newImport("east", fmt.Sprintf(format, 7, "A.", "1950-01-01")), "7,0"))
 	south := c.addPatientMap(c.newImport("south", fmt.Sprintf(format, 8, "B", "2015-05-05")), "8,0")
-	c.checkConflicts(south, merge.ReasonOtherPerson, merge.ReasonOtherPerson)
+	c.checkConflicts(south, identityReason)
 }
 
 func TestEntryOfTheFirstReleaseIsReportedOnceItsResourceLeaves(t *testing.T) {
@@ -292,7 +274,7 @@ func TestEntryOfTheFirstReleaseIsReportedOnceItsResourceLeaves(t *testing.T) {
 	c.storeLegacyList(3, formatAllergy("c", 3, "egg"))
 	ScanRecords := c.ScanRecords
 	c.ScanRecords = nil // a client's certificate
-	c.checkConflicts(c.newImport("north", moved), ReasonLegacyLists)
+	c.checkConflicts(c.newImport("north", moved), causeLegacyLists)
 	c.ScanRecords = ScanRecords
 	c.checkConflicts(c.newImport("north", moved), unknownHistory)
 	c.resolveAll(merge.TakeSource)
@@ -327,7 +309,7 @@ func TestResumedMoveDoesNotRevertALaterDeletion(t *testing.T) {
 	c.checkError(move, errKilled)
 	c.Memory.InterceptWrite = nil
 	c.CheckLists("", "")
-	c.checkConflicts(deletion, ReasonInterruptedImport)
+	c.checkConflicts(deletion, causeInterruptedImport)
 	c.checkConflicts(move, unordered)
 	c.CheckLists("", "")
 }
@@ -343,6 +325,6 @@ func TestCompleteExportFinishesAnInterruptedUndatedDeletion(t *testing.T) {
 	c.checkError(deletion, errKilled)
 	c.CheckLists("", "latex")
 	// Without an export time, the interrupted run itself stays a conflict.
-	c.checkConflicts(c.newDatedImport(formatAllergy("b", 0, "soy"), 4).markComplete(), ReasonInterruptedImport)
+	c.checkConflicts(c.newDatedImport(formatAllergy("b", 0, "soy"), 4).markComplete(), causeInterruptedImport)
 	c.CheckLists("soy", "")
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 )
 
 // This file detects a skipped export. Each export covers the source's changes of some types during a period, and an
@@ -85,13 +85,13 @@ func (r *importRun) listCoveredTypes(imported coverage) []string {
 }
 
 // isFirstExport reports whether the source has imported no export other than export.
-func (r *importRun) isFirstExport(export merge.Export) bool {
+func (r *importRun) isFirstExport(export order.Export) bool {
 	isOther := func(past pastExport) bool { return past.Export.Sequence != export.Sequence }
 	return !slices.ContainsFunc(r.state.PastExports, isOther)
 }
 
 // getExportCoverage returns what the import of export adds to the source's coverage.
-func (r *importRun) getExportCoverage(export merge.Export) coverage {
+func (r *importRun) getExportCoverage(export order.Export) coverage {
 	hasSince := !r.options.Since.IsZero()
 	isKnownPeriod := hasSince || r.plan.Options.IsComplete || r.isFirstExport(export)
 	// A date in the future would hide every gap until then.
@@ -118,7 +118,7 @@ func (r *importRun) getExportCoverage(export merge.Export) coverage {
 }
 
 // checkCoverage refuses an export that may not follow the imported ones without a gap.
-func (r *importRun) checkCoverage(export merge.Export) error {
+func (r *importRun) checkCoverage(export order.Export) error {
 	switch {
 	case !r.plan.HasFiles() || r.plan.Options.IsComplete || r.options.AllowsGap:
 		return nil

@@ -77,7 +77,9 @@ func (m *disputeModel) resolveConflicts(resolution merge.Resolution) (runID stri
 func TestChartNeverTakesAnAllergyOfAnotherPerson(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(c *testCluster, random *rand.Rand) {
-		c = disputeCases[1+random.IntN(2)].newCluster(c.t)
+		c = newNamedCluster(c.t, "first")
+		firstSource := []string{"north", "south"}[random.IntN(2)]
+		c.checkConflicts(c.newImport(firstSource, formatPatient(0, "A", 1940), formatAllergy("a", 0, "penicillin")))
 		m := &disputeModel{testCluster: c, random: random, backups: []*backup.Backup{c.beginBackup().Finish()}}
 		m.disturbPatientList()
 		m.importPatient()
@@ -88,7 +90,7 @@ func TestChartNeverTakesAnAllergyOfAnotherPerson(t *testing.T) {
 			case 1:
 				m.resolveConflicts(merge.KeepStored)
 			case 2:
-				runID := m.resolveConflicts(disputeCases[random.IntN(2)].resolution)
+				runID := m.resolveConflicts([]merge.Resolution{merge.TakeSource, merge.ConfirmIdentity}[random.IntN(2)])
 				m.disturbPatientList()
 				_, err := m.undoRun(runID)
 				requireNoError(m.t, err)

@@ -120,3 +120,34 @@ func TestDryRunAfterAKilledImportIsExact(t *testing.T) {
 		}
 	}
 }
+
+func TestDryRunListsAnotherSourcesPendingWrite(t *testing.T) {
+	pendingCount := 0
+	for writeCount, isKilled := 1, true; isKilled; writeCount++ {
+		c := newMemoryCluster(t)
+		c.checkConflicts(c.newImport("south", formatAllergy("a", 0, "latex")))
+		c.checkConflicts(c.newImport("south", formatAllergy("a", 0, "rubber")))
+		store := &proposingStore{MemoryStore: c.Memory, isProposed: true, remainingWriteCount: writeCount}
+		c.Records = store
+		_, err := c.undoRun("south-2")
+		isKilled = errors.Is(err, errKilled)
+		store.remainingWriteCount = 1000
+
+		next, before := c.newSharedImport(formatAllergy("b", 0, "soy")), c.readAllEntries()
+		dryRun, predicted := next, map[string]merge.Action{}
+		dryRun.IsDryRun = true
+		dryRun.OnEntryChange = func(change merge.EntryChange) error {
+			predicted[fmt.Sprint(change.Key, " ", change.Resource)] += change.Action
+			return nil
+		}
+		c.checkConflicts(dryRun)
+		c.checkConflicts(next)
+		if actual := compareEntries(before, c.readAllEntries()); !maps.Equal(predicted, actual) {
+			t.Fatalf("the dry run listed %v, expected %v", predicted, actual)
+		}
+		pendingCount += len(predicted) - 1
+	}
+	if pendingCount != 1 {
+		t.Errorf("%d imports have completed a write of the undo, expected 1", pendingCount)
+	}
+}

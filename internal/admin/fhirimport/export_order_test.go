@@ -8,6 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 )
 
@@ -82,7 +83,7 @@ func TestUndatedEmptyTypeRepeatsNoDatedOne(t *testing.T) {
 func TestRowOfTheFirstFormatKeepsItsFilesTime(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "stopped")), 2).omitExportTime())
-	c.setRowExports(merge.Export{MinTime: 1, Sequence: 1}) // as ledger.DecodeFirstList returns it
+	c.setRowExports(order.Export{MinTime: 1, Sequence: 1}) // as ledger.DecodeFirstList returns it
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "active")), 1), unordered)
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "resumed")), 3))
 	c.CheckLists("resumed")
@@ -125,7 +126,7 @@ func TestLeftoverFileOfACompleteExportRemovesNothing(t *testing.T) {
 }
 
 // setRowExports replaces the export of each row of patient 0.
-func (c *testCluster) setRowExports(export merge.Export) {
+func (c *testCluster) setRowExports(export order.Export) {
 	c.updateRows(formatKey(0), func(row *merge.Row) { row.State.Export = export })
 }
 

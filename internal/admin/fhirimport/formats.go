@@ -5,7 +5,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/ledger"
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 )
 
 // This file converts the working types of import's own records to and from the frozen types of package ledger.
@@ -21,10 +21,26 @@ func (h *stateHeader) DecodeStored(_ byte, decoder *gob.Decoder) error {
 	return decoder.Decode((*ledger.Header)(h))
 }
 
-func (p *undoPart) ConvertToStored() any { return ledger.UndoPart(*p) }
+func (p *undoPart) ConvertToStored() any {
+	return ledger.UndoPart{RunID: p.RunID, RunNumber: p.RunNumber, Chunk: p.Chunk, IsLast: p.IsLast}
+}
 
-func (p *undoPart) DecodeStored(_ byte, decoder *gob.Decoder) error {
-	return decoder.Decode((*ledger.UndoPart)(p))
+func (p *undoPart) DecodeStored(format byte, decoder *gob.Decoder) error {
+	var stored ledger.UndoPart
+	err := decoder.Decode(&stored)
+	*p = undoPart{RunID: stored.RunID, RunNumber: stored.RunNumber, Chunk: stored.Chunk, IsLast: stored.IsLast, format: format}
+	return err
+}
+
+func (c *chartShard) ConvertToStored() any {
+	return ledger.ChartShard{Charts: ledger.ConvertValues(c.Charts, ledger.EncodeChart)}
+}
+
+func (c *chartShard) DecodeStored(_ byte, decoder *gob.Decoder) error {
+	var stored ledger.ChartShard
+	err := decoder.Decode(&stored)
+	c.Charts = ledger.ConvertValues(stored.Charts, ledger.DecodeChart)
+	return err
 }
 
 func (r *registry) ConvertToStored() any {
@@ -42,6 +58,7 @@ func (r *registry) DecodeStored(_ byte, decoder *gob.Decoder) error {
 
 func (s *ledgerShard) ConvertToStored() any {
 	stored := ledger.Shard{RunID: s.RunID, Ledgers: ledger.ConvertValues(s.Ledgers, ledger.EncodeList)}
+	stored.Bindings = ledger.EncodeBindings(s.Bindings)
 	for slot, log := range s.UndoLogs {
 		stored.UndoLogs[slot] = ledger.UndoLog(log)
 	}
@@ -57,7 +74,11 @@ func (s *ledgerShard) DecodeStored(format byte, decoder *gob.Decoder) error {
 	}
 	var stored ledger.Shard
 	err := decoder.Decode(&stored)
+	if format < ledger.BindingsFormat {
+		stored.Upgrade()
+	}
 	*s = ledgerShard{RunID: stored.RunID, Ledgers: ledger.ConvertValues(stored.Ledgers, ledger.DecodeList)}
+	s.Bindings = ledger.DecodeBindings(stored.Bindings)
 	for slot, log := range stored.UndoLogs {
 		s.UndoLogs[slot] = undoLog(log)
 	}
@@ -80,6 +101,7 @@ func (s *sourceState) ConvertToStored() any {
 		PartialBackupTimes: s.PartialBackupTimes,
 		UntimedBefore:      s.UntimedBefore,
 		Coverage:           encodeCoverage(s.Coverage),
+		HasCheckedBindings: s.HasCheckedBindings,
 	}
 }
 
@@ -113,26 +135,29 @@ func decodeSource(stored ledger.Source) sourceState {
 		PartialBackupTimes: stored.PartialBackupTimes,
 		UntimedBefore:      stored.UntimedBefore,
 		Coverage:           decodeCoverage(stored.Coverage),
+		HasCheckedBindings: stored.HasCheckedBindings,
 	}
 }
 
-func encodeExport(value merge.Export) ledger.Export { return ledger.Export(value) }
+func encodeExport(value order.Export) ledger.Export { return ledger.Export(value) }
 
-func decodeExport(stored ledger.Export) merge.Export { return merge.Export(stored) }
+func decodeExport(stored ledger.Export) order.Export { return order.Export(stored) }
 
 func encodePastExport(value pastExport) ledger.PastExport {
 	return ledger.PastExport{
-		Fingerprint: value.Fingerprint,
-		Export:      encodeExport(value.Export),
-		RunNumber:   value.RunNumber,
+		Fingerprint:      value.Fingerprint,
+		InputFingerprint: value.InputFingerprint,
+		Export:           encodeExport(value.Export),
+		RunNumber:        value.RunNumber,
 	}
 }
 
 func decodePastExport(stored ledger.PastExport) pastExport {
 	return pastExport{
-		Fingerprint: stored.Fingerprint,
-		Export:      decodeExport(stored.Export),
-		RunNumber:   stored.RunNumber,
+		Fingerprint:      stored.Fingerprint,
+		InputFingerprint: stored.InputFingerprint,
+		Export:           decodeExport(stored.Export),
+		RunNumber:        stored.RunNumber,
 	}
 }
 
@@ -161,6 +186,7 @@ func encodeRun(value run) ledger.Run {
 		Finished:        ledger.ConvertSlice(value.Finished, encodeProblem),
 		AwaitsUndo:      value.AwaitsUndo,
 		FollowsLostRun:  value.FollowsLostRun,
+		ChangesBindings: value.ChangesBindings,
 		UndoneAfter:     value.UndoneAfter,
 		Coverage:        encodeCoverage(value.Coverage),
 	}
@@ -179,6 +205,7 @@ func decodeRun(stored ledger.Run) run {
 		Finished:        ledger.ConvertSlice(stored.Finished, decodeProblem),
 		AwaitsUndo:      stored.AwaitsUndo,
 		FollowsLostRun:  stored.FollowsLostRun,
+		ChangesBindings: stored.ChangesBindings,
 		UndoneAfter:     stored.UndoneAfter,
 		Coverage:        decodeCoverage(stored.Coverage),
 	}
@@ -186,7 +213,7 @@ func decodeRun(stored ledger.Run) run {
 
 func encodeProblem(value sourceProblem) ledger.Problem {
 	return ledger.Problem{
-		Reason:        string(value.Reason),
+		Reason:        string(value.Kind),
 		RunNumber:     value.RunNumber,
 		Export:        encodeExport(value.Export),
 		Types:         value.Types,
@@ -196,7 +223,7 @@ func encodeProblem(value sourceProblem) ledger.Problem {
 
 func decodeProblem(stored ledger.Problem) sourceProblem {
 	return sourceProblem{
-		Reason:        merge.Reason(stored.Reason),
+		Kind:          problemKind(stored.Reason),
 		RunNumber:     stored.RunNumber,
 		Export:        decodeExport(stored.Export),
 		Types:         stored.Types,

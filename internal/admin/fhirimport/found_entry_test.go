@@ -3,6 +3,7 @@ package fhirimport
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -70,9 +71,9 @@ func TestEntryThatARestoredLedgerLacksFollowsItsSource(t *testing.T) {
 	export.AddRecords(formatKey(0))
 	c.checkConflicts(moved)
 	c = restoreIntoNewCluster(t, export)
-	c.checkConflicts(misfiled, unknownHistory, ReasonRestoredLedger)
-	c.checkConflicts(moved, unknownHistory, ReasonRestoredLedger)
-	c.resolveAll(merge.TakeSource, ReasonRestoredLedger)
+	c.checkConflicts(misfiled, unknownHistory, causeRestoredLedger)
+	c.checkConflicts(moved, unknownHistory, causeRestoredLedger)
+	c.resolveAll(merge.TakeSource, causeRestoredLedger)
 	c.CheckLists("latex pollen", "pollen soy")
 }
 
@@ -89,10 +90,10 @@ func TestConflictThatARestoredLedgerLacksIsFoundAgain(t *testing.T) {
 		c = newNamedCluster(t, "new")
 		c.restoreBackups(backup.RestoreOptions{}, source)
 		if isImportedAgain {
-			c.checkConflicts(next, unknownHistory, ReasonRestoredLedger)
+			c.checkConflicts(next, unknownHistory, causeRestoredLedger)
 		}
 		// The run that closes restored-ledger checks every list.
-		restored := sourceProblem{Reason: ReasonRestoredLedger}.getConflict("north")
+		restored := sourceProblem{Kind: problemRestoredLedger}.getConflict("north")
 		c.checkConflicts(c.newImport("north").resolveConflicts(merge.KeepStored, restored), unknownHistory)
 		c.checkConflicts(next, unknownHistory)
 	}
@@ -180,24 +181,12 @@ func TestMemberBesideAResourcePreventsASilentRemoval(t *testing.T) {
 	}
 }
 
-func TestUndoRestoresAValueThatWasNotABundle(t *testing.T) {
-	c := newMemoryCluster(t)
-	c.PutText("allergic to latex")
-	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "soy")), merge.ReasonNotBundle)
-	c.resolveAll(merge.TakeSource)
-	c.checkUndo("north-2", 1)
-	c.CheckText("allergic to latex")
-	c.resolveAll(merge.TakeSource)
-	c.checkUndo("north-2", 0)
-	c.CheckLists("soy")
-}
-
 func TestRemovalFromAValueThatIsNotABundleIsAConflict(t *testing.T) {
 	c := newMemoryCluster(t)
 	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")))
 	c.replaceText("{", "\ufeff{")
 	move := c.newImport("north", formatAllergy("a", 1, "latex"))
-	c.checkConflicts(move, merge.ReasonNotBundle)
+	c.checkConflicts(move, causeNotBundle)
 	c.replaceText("\ufeff", "")
 	c.checkConflicts(move)
 	c.CheckLists("", "latex")
@@ -220,7 +209,7 @@ func TestRestoredListOfAKilledImportFollowsItsSourceAfterAnEdit(t *testing.T) {
 	export.AddRecords(formatKey(0))
 	c.checkConflicts(next)
 	c = restoreIntoNewCluster(t, export)
-	c.checkConflicts(next, ReasonRestoredLedger)
+	c.checkConflicts(next, causeRestoredLedger)
 	c.resolveAll(merge.KeepStored)
 	c.addEntries(0, newClientEntry("x", "soy"))
 	c.checkConflicts(c.newDeletion(2))
@@ -247,7 +236,7 @@ func TestOlderExportSkipsAnEntryThatOnlyARestoredListHas(t *testing.T) {
 	c.checkConflicts(c.setDay(c.newImport("north", formatAllergy("a", 0, "severe"), formatAllergy("b", 0, "soy")), 3).markComplete())
 	c = restoreIntoNewCluster(t, export)
 	for range 2 { // the first import gives the entry a row
-		c.checkConflicts(older, ReasonRestoredLedger)
+		c.checkConflicts(older, causeRestoredLedger)
 		c.CheckLists("severe soy")
 	}
 }
@@ -277,8 +266,8 @@ func TestRestoredEntryOfAKilledImportIsAConflictAfterItsRemoval(t *testing.T) {
 	c.checkConflicts(moved)
 	c = restoreIntoNewCluster(t, export)
 	c.checkError(misfiled, nil)
-	c.checkConflicts(moved, unknownHistory, ReasonRestoredLedger)
-	c.resolveAll(merge.TakeSource, ReasonRestoredLedger)
+	c.checkConflicts(moved, unknownHistory, causeRestoredLedger)
+	c.resolveAll(merge.TakeSource, causeRestoredLedger)
 	c.CheckLists("latex pollen", "soy")
 }
 
@@ -291,7 +280,23 @@ func TestEntryThatARestoredLedgerOnlyAnnouncesIsAConflictAfterItsRemoval(t *test
 	export.AddRecords(getLedgerKey(formatKey(0)))
 	c.checkConflicts(misfiled)
 	c = restoreIntoNewCluster(t, export)
-	c.checkConflicts(c.newImport("north", formatAllergy("c", 1, "soy")), unknownHistory, ReasonRestoredLedger)
-	c.resolveAll(merge.TakeSource, ReasonRestoredLedger)
+	c.checkConflicts(c.newImport("north", formatAllergy("c", 1, "soy")), unknownHistory, causeRestoredLedger)
+	c.resolveAll(merge.TakeSource, causeRestoredLedger)
 	c.CheckLists("latex pollen", "soy")
+}
+
+func TestOutdatedReplayReportsAMovedEntry(t *testing.T) {
+	c := newChartOfA(t)
+	c.replaceText("penicillin", "edit")
+	saved := c.beginBackup().Finish()
+	lost := c.newImport("north", formatAllergy("c", 0, "soy"))
+	c.checkConflicts(lost)
+	c.restoreBackups(backup.RestoreOptions{Overwrite: true, Prefixes: []string{"maskstore/import/north/"}}, saved)
+	c.checkError(c.newImport("north", formatAllergy("c", 1, "soy")), nil)
+	c.checkError(lost, nil)
+	if !slices.ContainsFunc(c.listOpenConflicts("north"), func(open merge.Conflict) bool { return getCause(open) == unknownHistory }) {
+		t.Fatalf("the conflicts are %v, expected %s", c.listOpenConflicts("north"), unknownHistory)
+	}
+	c.resolveAll(merge.TakeSource, causeRestoredLedger)
+	c.CheckLists("edit", "soy")
 }

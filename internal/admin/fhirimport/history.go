@@ -8,7 +8,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 )
 
@@ -27,11 +27,11 @@ type sourceState struct {
 	StartedAt     int64         // of the command with RunID, before it read its input; Unix microseconds
 	IsUnfinished  bool          // the last command that wrote shards has not finished
 	Shards        plan.ShardSet // those that may exist
-	LastSequence  int64         // of merge.Export
+	LastSequence  int64         // of order.Export
 	LastRunNumber int64
 	PastExports   []pastExport            // in the order of their first imports
 	Runs          []run                   // those whose undo logs are kept; oldest first
-	LastComplete  map[string]merge.Export // by type, among the earlier runs
+	LastComplete  map[string]order.Export // by type, among the earlier runs
 	Coverage      coverage                // of the earlier runs
 	Problems      []sourceProblem
 	LegacyScan    legacyScan
@@ -40,18 +40,22 @@ type sourceState struct {
 	// UntimedBefore is the RunID of the last command of release 0.3.0 or earlier, or 0. Those recorded no time
 	// for an undated export without regular files, so it may be this new.
 	UntimedBefore int64
+	// HasCheckedBindings means that the bindings are known to agree with the ledger and with the charts. It is false
+	// in a state from before bindings, after a restore, and from the first write of a command until its last.
+	HasCheckedBindings bool
 }
 
 type pastExport struct {
-	Fingerprint uint64
-	Export      merge.Export
-	RunNumber   int64 // that first imported it
+	Fingerprint      uint64
+	InputFingerprint uint64 // 0 if it is unknown
+	Export           order.Export
+	RunNumber        int64 // that first imported it
 }
 
 // run is one import, together with its immediate repetitions.
 type run struct {
 	Number                   int64
-	Export                   merge.Export
+	Export                   order.Export
 	CompleteTypes            []string // sorted
 	Coverage                 coverage
 	ResolutionHash           uint64 // of the resolutions, if the run has no export
@@ -64,7 +68,10 @@ type run struct {
 	AwaitsUndo bool
 	// FollowsLostRun means that a restored ledger already had changes of an export that the state lacks.
 	FollowsLostRun bool
-	UndoneAfter    int64 // the source's LastRunNumber at the undo, or 0
+	// ChangesBindings means that the run has confirmed or ended a binding. The runs before and after it have
+	// different charts or persons, so none of them can be undone across it.
+	ChangesBindings bool
+	UndoneAfter     int64 // the source's LastRunNumber at the undo, or 0
 }
 
 func (r run) isUndone() bool { return r.UndoneAfter != 0 }
@@ -81,9 +88,15 @@ func (s *sourceState) findRun(number int64) *run {
 	return nil
 }
 
+// isUndone reports whether the run with number was undone, and has not expired since.
+func (s *sourceState) isUndone(number int64) bool {
+	found := s.findRun(number)
+	return found != nil && found.isUndone()
+}
+
 // placeExport returns the evidence for the age of an export. exportedAt may be zero.
-func (s *sourceState) placeExport(files fhir.Export, exportedAt time.Time) merge.Export {
-	export := merge.Export{MinTime: files.LastUpdatedAt, ModifiedAt: files.ModifiedAt, Sequence: s.LastSequence + 1}
+func (s *sourceState) placeExport(files fhir.Export, exportedAt time.Time) order.Export {
+	export := order.Export{MinTime: files.LastUpdatedAt, ModifiedAt: files.ModifiedAt, Sequence: s.LastSequence + 1}
 	if !exportedAt.IsZero() {
 		export.Time = exportedAt.UnixMicro()
 	}
@@ -103,14 +116,27 @@ func (s *sourceState) placeExport(files fhir.Export, exportedAt time.Time) merge
 	return export
 }
 
+// listSequences returns the sequence numbers of export, whose files may have been imported with other flags before.
+func (s *sourceState) listSequences(files fhir.Export, export order.Export) []int64 {
+	sequences := []int64{export.Sequence}
+	for _, past := range s.PastExports {
+		isOtherPipe := files.ModifiedAt == 0 && export.Time != past.Export.Time
+		if past.InputFingerprint == files.InputFingerprint && past.InputFingerprint != 0 && !isOtherPipe {
+			sequences = append(sequences, past.Export.Sequence)
+		}
+	}
+	return sequences
+}
+
 // addRun returns the number of next, which is at least minNumber unless next repeats the last run.
-func (s *sourceState) addRun(next run, fingerprint uint64, minNumber int64) int64 {
+func (s *sourceState) addRun(next run, files fhir.Export, minNumber int64) int64 {
 	if len(s.Runs) > 0 {
 		last := &s.Runs[len(s.Runs)-1]
 		hasSameInput := last.Export == next.Export && last.ResolutionHash == next.ResolutionHash
 		if !last.isUndone() && hasSameInput && slices.Equal(last.CompleteTypes, next.CompleteTypes) {
 			last.DependsOnOrder, last.ResolvesOrder = true, last.ResolvesOrder || next.ResolvesOrder
 			last.AwaitsUndo = false
+			last.ChangesBindings = last.ChangesBindings || next.ChangesBindings
 			return last.Number
 		}
 	}
@@ -119,7 +145,7 @@ func (s *sourceState) addRun(next run, fingerprint uint64, minNumber int64) int6
 	s.LastSequence = max(s.LastSequence, next.Export.Sequence)
 	isKnown := slices.ContainsFunc(s.PastExports, func(past pastExport) bool { return past.Export == next.Export })
 	if !isKnown && next.Export.Sequence != 0 {
-		s.PastExports = append(s.PastExports, pastExport{fingerprint, next.Export, next.Number})
+		s.PastExports = append(s.PastExports, pastExport{files.Fingerprint, files.InputFingerprint, next.Export, next.Number})
 		s.PastExports = s.PastExports[max(0, len(s.PastExports)-maxPastExportCount):]
 	}
 	// The steps of a run can lead back to the state of an earlier run that was undone later, so they expire with it.
@@ -131,8 +157,8 @@ func (s *sourceState) addRun(next run, fingerprint uint64, minNumber int64) int6
 }
 
 // getLastComplete returns s.LastComplete after runs.
-func (s *sourceState) getLastComplete(runs []run) map[string]merge.Export {
-	lastComplete := map[string]merge.Export{}
+func (s *sourceState) getLastComplete(runs []run) map[string]order.Export {
+	lastComplete := map[string]order.Export{}
 	for resourceType, export := range s.LastComplete {
 		lastComplete[resourceType] = s.addModificationTime(export)
 	}
@@ -197,6 +223,11 @@ func (s *sourceState) markUndone(source string, number int64) error {
 				formatRunID(source, number),
 			)
 		}
+		if !undone.isUndone() && (undone.ChangesBindings || later.ChangesBindings) {
+			return fmt.Errorf("run %s followed run %s, and one of them has confirmed or ended a binding of a patient; "+
+				"undo it first, and import its files again afterwards",
+				formatRunID(source, later.Number), formatRunID(source, number))
+		}
 		isRepeated = isRepeated || later.Export.Sequence == undone.Export.Sequence
 	}
 	undone.UndoneAfter = s.LastRunNumber
@@ -208,6 +239,6 @@ func (s *sourceState) markUndone(source string, number int64) error {
 		s.addProblem(problem)
 	}
 	undone.Finished = nil
-	s.addProblem(sourceProblem{Reason: ReasonInterruptedUndo, RunNumber: number})
+	s.addProblem(sourceProblem{Kind: problemInterruptedUndo, RunNumber: number})
 	return nil
 }

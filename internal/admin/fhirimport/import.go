@@ -12,7 +12,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/progress"
 )
@@ -33,41 +35,35 @@ type ImportResult struct {
 	ConflictCount int64       `json:"conflicts"` // all that the source has open
 }
 
-// importRun is one call of Import or Undo.
+// importRun is one call of Import, Unbind or Undo.
 type importRun struct {
 	*Cluster
-	options         ImportOptions
-	store           *bulk.StateStore
-	plan            *plan.Plan
-	source          merge.Source
-	state           sourceState // as this command last wrote it
-	shards          [plan.ShardCount]shardInfo
-	previousBaseURL string // of the registeredSource
-	needsFence      bool   // an earlier command may still write shards
-	listSize        bulk.SizeEstimate
-	bar             *progress.Bar
+	options           ImportOptions
+	store             *bulk.StateStore
+	plan              *plan.Plan
+	source            merge.Source
+	state             sourceState // as this command last wrote it
+	shards            [plan.ShardCount]shardInfo
+	previousBaseURL   string // of the registeredSource
+	definesPatientIDs bool   // of the registeredSource
+	needsFence        bool   // an earlier command may still write shards
+	listSize          *bulk.SizeEstimate
+	bar               *progress.Bar
 	// dryRunMedications has, by key, the values of the Medications' records that a dry run does not write.
 	dryRunMedications sync.Map
-	identities        sync.Map // has, by Patient/<id>, each chartIdentity whose identity is not zero
-	// deferredKeys is true for each Patient list with a TakeSource of a wrong-patient conflict; see visitLists.
-	deferredKeys map[string]bool
+	bindings          *bindingStage
+	unboundIDs        []string // the source's IDs of the patients whose bindings the command ends
+	pass              mergePass
 
-	legacyOnce   sync.Once
-	legacyScan   legacyScan
-	legacyErr    error
-	isLegacyScan bool // the export's lists are done
+	legacyOnce sync.Once
+	legacyScan legacyScan
+	legacyErr  error
 
-	mutex        sync.Mutex // guards the following, the plan during a scan, and the calls of the callbacks
-	result       ImportResult
-	hasUnordered bool
-}
-
-// chartIdentity is what the merge of a Patient list passes to the other lists of its chart.
-type chartIdentity struct {
-	identity          merge.Identity
-	disputeRun        int64
-	allowsRemovals    bool
-	hasDisputedTarget bool // only getListIdentity sets it
+	mutex         sync.Mutex // guards the following, the plan during a scan, and the calls of the callbacks
+	result        ImportResult
+	hasUnordered  bool
+	lastLoggedRun int64           // the highest run number in a shard, which a restored state can be behind
+	vacatedKeys   map[string]bool // of the lists that passDepartures has changed
 }
 
 type shardInfo struct {
@@ -77,23 +73,40 @@ type shardInfo struct {
 }
 
 func (c *Cluster) newImportRun(source *plan.Plan, options ImportOptions) *importRun {
+	resolutions := make(map[merge.Conflict]merge.Resolution, len(options.Resolutions))
+	for conflict, resolution := range options.Resolutions {
+		resolutions[conflict.WithoutDetail()] = resolution
+	}
+	options.Resolutions = resolutions
 	store := &bulk.StateStore{Cluster: c.Cluster, Options: options.Options, IsDryRun: options.IsDryRun}
-	return &importRun{Cluster: c, options: options, store: store, plan: source}
+	return &importRun{Cluster: c, options: options, store: store, plan: source, vacatedKeys: map[string]bool{}}
 }
 
 // Import merges an export into the cluster's lists. It uses up source. Conflicts are not errors.
 // A dry run returns a RefusalError only after it has reported every change.
 func (c *Cluster) Import(ctx context.Context, source *plan.Plan, options ImportOptions) (ImportResult, error) {
-	r := c.newImportRun(source, options)
-	next, err := r.planImport(ctx)
+	return c.newImportRun(source, options).runImport(ctx)
+}
+
+func (r *importRun) runImport(ctx context.Context) (ImportResult, error) {
+	next, err := r.beginImport(ctx)
 	if err != nil {
+		return r.result, err
+	}
+	r.bindings = r.newBindingStage(identity.Coverage{
+		Export:        next.Export,
+		Sequences:     r.state.listSequences(r.plan.Export, next.Export),
+		CompleteTypes: next.CompleteTypes,
+	})
+	defer r.bindings.close()
+	if err := r.planImport(ctx, &next); err != nil {
 		return r.result, err
 	}
 	refusal := errors.Join(r.checkCoverage(next.Export), r.checkAbsentTypes(), r.checkRemovals())
 	if refusal != nil {
 		refusal = RefusalError{refusal}
 	}
-	if refusal != nil && !options.IsDryRun {
+	if refusal != nil && !r.options.IsDryRun {
 		return r.result, refusal
 	}
 	if err := r.recordRun(ctx, next); err != nil {
@@ -107,90 +120,104 @@ func (c *Cluster) Import(ctx context.Context, source *plan.Plan, options ImportO
 
 func (r *importRun) executeRun(ctx context.Context, current run) error {
 	types := r.plan.Types // scanLegacyLists replaces the plan
-	for _, phase := range []func(context.Context) error{r.mergeLists, r.scanLegacyLists, r.deleteExpiredParts} {
+	for _, phase := range []func(context.Context) error{
+		r.bindings.storeBindings,
+		r.bindings.reportBindingConflicts,
+		func(ctx context.Context) error { return r.mergeLists(ctx, passChanges) },
+		r.scanLegacyLists,
+		r.deleteExpiredParts,
+	} {
 		if err := phase(ctx); err != nil {
 			return err
 		}
 	}
 	return r.finishCommand(ctx, func(state *sourceState) {
+		state.HasCheckedBindings = true
 		run := state.findRun(r.source.RunNumber)
 		run.DependsOnOrder = run.ResolvesOrder || r.hasUnordered || r.result.OutdatedCount > 0
 		state.removeProblems(isRestoredLists) // planImport has added every list
 		// A skipped resource may have yielded to a state that an interrupted undo has yet to revert.
 		needsRepetition := r.result.OutdatedCount > 0 &&
-			slices.ContainsFunc(state.Problems, func(problem sourceProblem) bool { return problem.Reason == ReasonInterruptedUndo })
+			slices.ContainsFunc(state.Problems, func(problem sourceProblem) bool { return problem.Kind == problemInterruptedUndo })
 		run.AwaitsUndo = needsRepetition && !run.ResolvesOrder && !r.hasUnordered
 		state.removeProblems(func(problem sourceProblem) bool {
 			isFinished := !needsRepetition && current.finishesImport(problem, types)
 			if isFinished && problem.RunNumber != run.Number {
 				run.Finished = append(run.Finished, problem)
 			}
-			isKept := r.source.Resolutions[problem.getConflict(r.source.Name)] == merge.KeepStored
+			isKept := r.source.Resolutions[problem.getConflict(r.source.Name).WithoutDetail()] == merge.KeepStored
 			return isFinished || isKept && state.mayDismissProblem(problem, current)
 		})
 	})
 }
 
-// planImport compares the export with the source's ledgers, and returns the run without its number.
-func (r *importRun) planImport(ctx context.Context) (next run, err error) {
+// beginImport supersedes the source's earlier commands, and returns the run without its number.
+func (r *importRun) beginImport(ctx context.Context) (next run, err error) {
 	if err := r.registerSource(ctx, true); err != nil {
 		return next, err
 	}
-	if err := r.beginCommand(ctx, func(*sourceState) error { return nil }); err != nil {
+	if err := r.beginCommand(ctx, r.checkInterruptedUndos); err != nil {
 		return next, err
 	}
 	if r.plan.HasExport() {
 		next.Export = r.state.placeExport(r.plan.Export, r.options.ExportedAt)
 		next.CompleteTypes = slices.Sorted(maps.Keys(r.plan.CompleteTypes))
 	}
-	r.source.HasPatientIDs = r.plan.HasPatientIDs()
-	takenKeys := map[string]bool{}
-	r.deferredKeys = map[string]bool{}
-	isResolved := map[string]bool{} // by key; a restore may have brought back a conflict that the ledger has closed
 	for conflict, resolution := range r.options.Resolutions {
-		isResolved[conflict.Key] = true
-		r.source.HasTakeSource = r.source.HasTakeSource || resolution == merge.TakeSource
-		takenKeys[conflict.Key] = takenKeys[conflict.Key] || resolution == merge.TakeSource
-		if resolution == merge.TakeSource && conflict.Reason == merge.ReasonWrongPatient && merge.IsPatientKey(conflict.Key) {
-			r.deferredKeys[conflict.Key] = true
-		}
 		if !r.plan.HasExport() {
 			next.ResolutionHash += xxh3.HashString(fmt.Sprint(conflict, resolution))
 		}
 		next.ResolvesOrder = next.ResolvesOrder || conflict.Reason == merge.ReasonUnknownOrder
 	}
-	restoredLedger := sourceProblem{Reason: ReasonRestoredLedger}.getConflict(r.source.Name)
-	r.source.ConfirmsLedger = r.options.Resolutions[restoredLedger] == merge.KeepStored
+	for _, sourceID := range r.unboundIDs {
+		next.ResolutionHash += xxh3.HashString(sourceID)
+	}
+	return next, nil
+}
+
+// planImport decides the bindings, and then compares the export with the source's ledgers. It completes next.
+func (r *importRun) planImport(ctx context.Context, next *run) (err error) {
+	takenKeys := map[string]bool{} // has the key of every resolution
+	for conflict, resolution := range r.options.Resolutions {
+		takenKeys[conflict.Key] = takenKeys[conflict.Key] || resolution == merge.TakeSource
+	}
+	restoredLedger := sourceProblem{Kind: problemRestoredLedger}.getConflict(r.source.Name)
+	r.source.ConfirmsLedger = r.options.Resolutions[restoredLedger.WithoutDetail()] == merge.KeepStored
 	hasRestoredLists := slices.ContainsFunc(r.state.Problems, isRestoredLists) || r.source.ConfirmsLedger
-	err = r.scanLedgers(ctx, func(key string, ledger merge.Ledger) error {
+	err = r.bindings.planBindings(ctx, func(key string, ledger merge.Ledger) error {
 		for name, row := range ledger.Rows {
-			next.FollowsLostRun = next.FollowsLostRun || r.plan.HasExport() && row.State.Export.Sequence > r.state.LastSequence
+			isOfLostRun := r.plan.HasExport() && row.State.Export.Sequence > r.state.LastSequence
+			next.FollowsLostRun = next.FollowsLostRun || isOfLostRun
 			row.State.Export = r.state.addModificationTime(row.State.Export)
 			for index, statement := range row.Unordered {
 				row.Unordered[index].State.Export = r.state.addModificationTime(statement.State.Export)
 			}
 			ledger.Rows[name] = row
 		}
-		if err := r.plan.AddLedger(key, ledger); err != nil || !ledger.NeedsVisit() && !hasRestoredLists && !isResolved[key] {
+		_, isResolved := takenKeys[key] // a restore may have brought back a conflict that the ledger has closed
+		needsVisit := ledger.NeedsVisit() || hasRestoredLists || isResolved
+		if err := r.plan.AddLedger(key, ledger); err != nil || !needsVisit {
 			return err
 		}
 		return r.plan.AddVisit(key)
 	})
-	if err == nil {
-		// An export that was imported before is no evidence for itself.
-		otherRuns := slices.DeleteFunc(
-			slices.Clone(r.state.Runs),
-			func(other run) bool { return other.Export.Sequence == next.Export.Sequence },
-		)
-		if err := r.collectLegacyEvidence(ctx, next.Export, otherRuns); err != nil {
-			return next, err
-		}
-		r.result.Comparison, err = r.plan.DecideChanges(ctx, plan.History{
-			Export: next.Export, LastComplete: r.state.getLastComplete(otherRuns),
-			OwnsLegacyLists: r.source.OwnsLegacyLists, TakenKeys: takenKeys,
-		})
+	if err != nil {
+		return err
 	}
-	return next, err
+	next.ChangesBindings = len(r.bindings.confirmed)+len(r.bindings.leavers) > 0
+	// An export that was imported before is no evidence for itself.
+	otherRuns := slices.DeleteFunc(
+		slices.Clone(r.state.Runs),
+		func(other run) bool { return other.Export.Sequence == next.Export.Sequence },
+	)
+	if err := r.collectLegacyEvidence(ctx, next.Export, otherRuns); err != nil {
+		return err
+	}
+	r.result.Comparison, err = r.plan.DecideChanges(ctx, plan.History{
+		Export: next.Export, LastComplete: r.state.getLastComplete(otherRuns),
+		OwnsLegacyLists: r.source.OwnsLegacyLists, TakenKeys: takenKeys, Blocked: r.bindings.blocked,
+	})
+	return err
 }
 
 // recordRun stores what later commands need to know even if this one is interrupted.
@@ -200,17 +227,12 @@ func (r *importRun) recordRun(ctx context.Context, next run) error {
 	}
 	next.BaseURL, next.PreviousBaseURL = r.plan.Export.BaseURL, r.previousBaseURL
 	covered := r.getExportCoverage(next.Export)
-	var minNumber int64 // a restored state can be behind its shards
-	for shard := range r.shards {
-		for _, log := range r.shards[shard].undoLogs {
-			minNumber = max(minNumber, log.RunNumber+1)
-		}
-	}
 	err := r.updateSource(ctx, func(state *sourceState) error {
-		r.source.RunNumber = state.addRun(next, r.plan.Export.Fingerprint, minNumber)
+		r.source.RunNumber = state.addRun(next, r.plan.Export, r.lastLoggedRun+1)
+		state.HasCheckedBindings = false
 		state.addCoverage(r.source.RunNumber, covered)
 		state.addProblem(sourceProblem{
-			Reason: ReasonInterruptedImport, RunNumber: r.source.RunNumber, Export: next.Export,
+			Kind: problemInterruptedImport, RunNumber: r.source.RunNumber, Export: next.Export,
 			Types: slices.Sorted(maps.Keys(r.plan.Types)), CompleteTypes: next.CompleteTypes,
 		})
 		return nil
@@ -228,8 +250,8 @@ func (r run) finishesImport(problem sourceProblem, types map[string]bool) bool {
 	if r.Export.Sequence != problem.Export.Sequence {
 		neededTypes = problem.Types
 	}
-	isNewer := r.Export.OrderOmission(merge.SourceState{Export: problem.Export}) == merge.Newer
-	return problem.Reason == ReasonInterruptedImport && !problem.isInterruptedResolution() && isNewer &&
+	isNewer := r.Export.OrderOmission(order.SourceState{Export: problem.Export}) == order.Newer
+	return problem.Kind == problemInterruptedImport && !problem.isInterruptedResolution() && isNewer &&
 		!slices.ContainsFunc(neededTypes, func(resourceType string) bool {
 			// No export is complete for Medication, of which import removes none.
 			isNewMedication := resourceType == "Medication" && types[resourceType] && len(r.CompleteTypes) > 0

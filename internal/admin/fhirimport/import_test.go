@@ -62,6 +62,9 @@ func TestPatientIDsOfTwoSourcesAreNotEquated(t *testing.T) {
 		requireNoError(t, err)
 		mapped := south
 		mapped.HasPatientMap, mapped.input.PatientMap = true, patientMap
+		if row == "0,2" {
+			mapped = mapped.resolveConflicts(merge.ConfirmIdentity, c.checkConflicts(mapped, identityReason)...)
+		}
 		c.checkConflicts(mapped)
 		c.checkError(south, ErrPatientIDs)
 	}
@@ -132,9 +135,9 @@ func TestUnmergeableRecordIsAConflict(t *testing.T) {
 	c.Memory.EditValue(formatKey(0), true, func([]byte) []byte { return []byte(`{"allergies":[]}`) })
 	c.Memory.EditValue(formatKey(1), true, func([]byte) []byte { return fullList })
 	next := c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 1, "soy"))
-	conflicts := c.checkConflicts(next, merge.ReasonNotBundle, merge.ReasonTooLarge)
-	c.checkConflicts(next.resolveConflicts(merge.TakeSource, conflicts...), merge.ReasonTooLarge)
-	c.CheckLists("latex")
+	conflicts := c.checkConflicts(next, causeNotBundle, causeTooLarge)
+	c.checkConflicts(next.resolveConflicts(merge.TakeSource, conflicts...), causeNotBundle, causeTooLarge)
+	c.CheckText(`{"allergies":[]}`)
 }
 
 func TestExportOfUnknownOrderChangesNothing(t *testing.T) {
@@ -198,7 +201,7 @@ func TestListIncludesItsMedications(t *testing.T) {
 	c.checkConflicts(c.newImport("south", formatRequest("r1", 0, "1"), formatMedication("1", "aspirin")).sharePatientIDs())
 	c.checkRequests(0, "aspirin r1 r1 warfarin")
 
-	c.checkConflicts(c.newImport("north", formatRequest("r2", 1, "2"), formatRequest("r3", 1, "3")), merge.ReasonMissingMedication)
+	c.checkConflicts(c.newImport("north", formatRequest("r2", 1, "2"), formatRequest("r3", 1, "3")), causeMissingMedication)
 	c.checkRequests(1, "insulin r2 r3")
 	c.checkConflicts(c.newImport("north", formatMedication("1", "warfarin-5mg"), formatMedication("3", "heparin")))
 	c.checkRequests(0, "aspirin r1 r1 warfarin-5mg")
@@ -224,12 +227,12 @@ func (c *testCluster) storeLegacyList(patient int, resources ...string) {
 func TestFirstSourceMustMatchTheLegacyPatients(t *testing.T) {
 	c := newMemoryCluster(t)
 	const format = `{"resourceType":"Patient","id":"1","name":[{"text":%q}],"birthDate":%q}`
-	c.storeLegacyList(0, fmt.Sprintf(format, "A", "1970-01-01"))
+	c.storeLegacyList(0, fmt.Sprintf(format, "A", "1970-02-03"))
 	patient := c.Memory.Records[formatKey(0)]
 	patient.Key = "Patient/1/Patient"
 	c.Memory.Records = map[string]records.Record{patient.Key: patient}
 	c.checkError(c.newImport("south", fmt.Sprintf(format, "B", "1980-01-01")), ErrPatientIDs)
-	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, "A-B", "1970-01-01")))
+	c.checkConflicts(c.newImport("north", fmt.Sprintf(format, "a", "1970-02-03")))
 }
 
 func TestLegacyListsAreAdopted(t *testing.T) {

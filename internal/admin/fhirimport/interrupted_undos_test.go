@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 )
 
 // killUndoAfterWrites runs the undo for writeCount writes, and reports whether it needed more.
@@ -44,17 +42,5 @@ func TestTwoInterruptedUndosCanBeRepeated(t *testing.T) {
 				})
 			}
 		}
-	}
-}
-
-func TestUndoRestoresAnEmptyValue(t *testing.T) {
-	c := newMemoryCluster(t)
-	c.PutText("")
-	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")), merge.ReasonNotBundle)
-	c.resolveAll(merge.TakeSource)
-	c.CheckLists("latex")
-	c.checkUndo("north-2", 1)
-	if record := c.Memory.Records[formatKey(0)]; len(record.Value) > 0 || record.Deleted {
-		t.Errorf("value = %q, deleted: %t; expected an empty value", record.Value, record.Deleted)
 	}
 }

@@ -6,55 +6,26 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
-	"pickett.example/maskstore/internal/progress"
 )
 
-const (
-	// scanConcurrency is the number of shards that visitShards works on at a time. Each can be as large as a value.
-	scanConcurrency = 16
-	// maxConflictTextBytes bounds the resources that one shard keeps for its open conflicts.
-	maxConflictTextBytes = 1 << 20
-)
+// maxConflictTextBytes bounds the resources that one shard keeps for its open conflicts.
+const maxConflictTextBytes = 1 << 20
 
 // ledgerShard is the record that holds a source's ledgers of many lists, so that they share its writes.
 type ledgerShard struct {
 	RunID    int64 // see sourceState; of the last command that wrote the shard
 	Ledgers  map[string]merge.Ledger
 	UndoLogs undoLogs
+	Bindings bindingMap // by plan.GetPatientShard, and so unrelated to Ledgers
 }
 
 func formatShardPrefix(source string) string { return bulk.StatePrefix + source + "/ledger/" }
 
 func formatShardKey(source string, shard int) string {
 	return fmt.Sprint(formatShardPrefix(source), shard)
-}
-
-// visitShards calls visit, concurrently, for each of shards.
-func visitShards(
-	ctx context.Context,
-	options bulk.Options,
-	shards plan.ShardSet,
-	visit func(context.Context, int) error,
-) error {
-	bar := progress.NewBar(options.Progress, "comparing", plan.ShardCount, "shards")
-	defer bar.Exit() //nolint:errcheck // a progress bar's output is optional
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(min(scanConcurrency, options.GetConcurrency()))
-	for shard := range plan.ShardCount {
-		if shards.HasShard(shard) && groupCtx.Err() == nil {
-			_ = bar.Set(shard)
-			group.Go(func() error { return visit(groupCtx, shard) })
-		}
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return context.Cause(ctx)
 }
 
 // readShard is bulk.ReadState for planning. It first preempts the writes of an unfinished command,
@@ -68,20 +39,44 @@ func (r *importRun) readShard(ctx context.Context, shard int) (ledgerShard, int,
 	return bulk.ReadState[ledgerShard](ctx, r.store, formatShardKey(r.source.Name, shard))
 }
 
-// scanLedgers calls visit for every ledger of the source, one call at a time, and fills in r.shards.
-func (r *importRun) scanLedgers(ctx context.Context, visit func(key string, ledger merge.Ledger) error) error {
-	return visitShards(ctx, r.options.Options, r.state.Shards, func(ctx context.Context, shard int) error {
-		state, encodedBytes, err := r.readShard(ctx, shard)
-		r.shards[shard].encodedBytes, r.shards[shard].undoLogs = encodedBytes, state.UndoLogs
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		for key, ledger := range state.Ledgers {
-			if err == nil {
-				err = visit(key, ledger)
-			}
-		}
-		return err
+// ledgerVisitor receives the ledger of the list with key. Its calls never overlap.
+type ledgerVisitor func(key string, ledger merge.Ledger) error
+
+// scanLedgers calls visit for every ledger of the source.
+func (r *importRun) scanLedgers(ctx context.Context, visit ledgerVisitor) error {
+	err := visitShards(ctx, r.options.Options, r.state.Shards, func(ctx context.Context, shard int) (int, error) {
+		_, err := r.scanShard(ctx, shard, visit)
+		return r.shards[shard].encodedBytes, err
 	})
+	r.needsFence = false
+	return err
+}
+
+// scanShard reads a shard, fills in its element of r.shards, and calls visit for each of its ledgers.
+func (r *importRun) scanShard(ctx context.Context, shard int, visit ledgerVisitor) (ledgerShard, error) {
+	state, encodedBytes, err := r.readShard(ctx, shard)
+	r.shards[shard].encodedBytes = encodedBytes
+	r.shards[shard].undoLogs = state.UndoLogs
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lastLoggedRun = max(r.lastLoggedRun, state.findLastRun())
+	for key, ledger := range state.Ledgers {
+		if err == nil {
+			err = visit(key, ledger)
+		}
+	}
+	return state, err
+}
+
+// findLastRun returns the highest number of a run that an undo log or a binding of the shard refers to.
+func (s *ledgerShard) findLastRun() (number int64) {
+	for _, log := range s.UndoLogs {
+		number = max(number, log.RunNumber)
+	}
+	for _, binding := range s.Bindings {
+		number = max(number, binding.FindLastRun())
+	}
+	return number
 }
 
 // updateShard applies change to a shard, unless a later command has written it.

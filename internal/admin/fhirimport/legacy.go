@@ -11,6 +11,7 @@ import (
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/envelope"
 )
@@ -31,7 +32,7 @@ const (
 func (c *Cluster) hasLegacyMap() bool { return c.Store != nil && c.Store.Map().ActivationID == "" }
 
 // collectLegacyEvidence sets CheckedTypes, HasLegacyLists and HasLegacyHistory of r.source for the import of export.
-func (r *importRun) collectLegacyEvidence(ctx context.Context, export merge.Export, otherRuns []run) error {
+func (r *importRun) collectLegacyEvidence(ctx context.Context, export order.Export, otherRuns []run) error {
 	isOfOtherRun := func(problem sourceProblem) bool { return problem.Export.Sequence != export.Sequence }
 	if !slices.ContainsFunc(r.state.Problems, isOfOtherRun) {
 		r.source.CheckedTypes = slices.Sorted(maps.Keys(r.state.getLastComplete(otherRuns)))
@@ -60,7 +61,7 @@ func (r *importRun) requireLegacyScan(ctx context.Context) error {
 		r.legacyScan = legacyScanRequired
 		r.legacyErr = bulk.UpdateState(ctx, r.store, formatSourceKey(r.source.Name), func(state *sourceState) error {
 			state.LegacyScan = legacyScanRequired
-			state.addProblem(sourceProblem{Reason: ReasonLegacyLists})
+			state.addProblem(sourceProblem{Kind: problemLegacyLists})
 			return nil
 		})
 	})
@@ -81,9 +82,8 @@ func (r *importRun) scanLegacyLists(ctx context.Context) error {
 		Options:            fhir.Options{Source: r.source.Name},
 		TemporaryDirectory: r.plan.Options.TemporaryDirectory,
 	}
-	r.plan, r.isLegacyScan = plan.NewPlan(options), true
+	r.plan = plan.NewPlan(options)
 	defer r.plan.Close()
-	r.needsFence = false
 	var mutex sync.Mutex // guards r.plan
 	err := r.ScanRecords(ctx, r.options.Options, func(record envelope.Plaintext) error {
 		if !strings.HasPrefix(record.Key, "Patient/") || strings.ContainsFunc(record.Key, isSeparator) {
@@ -108,14 +108,14 @@ func (r *importRun) scanLegacyLists(ctx context.Context) error {
 		err = r.updateSource(ctx, func(*sourceState) error { return nil })
 	}
 	if err == nil {
-		err = r.mergeLists(ctx)
+		err = r.mergeLists(ctx, passLegacy)
 	}
 	if err != nil {
 		return err
 	}
 	return r.updateSource(ctx, func(state *sourceState) error {
 		state.LegacyScan = legacyScanDone
-		state.removeProblems(func(problem sourceProblem) bool { return problem.Reason == ReasonLegacyLists })
+		state.removeProblems(func(problem sourceProblem) bool { return problem.Kind == problemLegacyLists })
 		return nil
 	})
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	missingMedication = merge.ReasonMissingMedication
+	missingMedication = causeMissingMedication
 	requestKey        = "Patient/0/MedicationRequest"
 )
 
@@ -211,7 +211,7 @@ func TestUndoOfAMedicationReachesAListThatWasUnparsable(t *testing.T) {
 	c.checkConflicts(c.newImport("north", formatMedication("m", "correct")))
 	c.checkConflicts(c.newImport("north", formatRequest("r", 0, "m")))
 	c.Memory.EditValue(requestKey, false, func(value []byte) []byte { return append([]byte("#"), value...) })
-	c.checkConflicts(c.newImport("north", formatMedication("m", "wrong")), merge.ReasonNotBundle)
+	c.checkConflicts(c.newImport("north", formatMedication("m", "wrong")), causeNotBundle)
 	c.checkUndo("north-3", 1)
 	c.checkUndo("north-1", 1) // now the Medication has no record of its own that corrects the list's row
 	c.Memory.EditValue(requestKey, false, func(value []byte) []byte { return value[1:] })

@@ -1,6 +1,7 @@
 package fhirimport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -108,8 +109,35 @@ func sortConflicts(conflicts []merge.Conflict) {
 func (c *testCluster) checkConflicts(next testImport, expected ...merge.Reason) []merge.Conflict {
 	c.t.Helper()
 	_, conflicts, err := c.runImport(c.t.Context(), next)
-	if err != nil || !slices.EqualFunc(conflicts, expected, func(conflict merge.Conflict, reason merge.Reason) bool { return conflict.Reason == reason }) {
+	if err != nil || !slices.EqualFunc(conflicts, expected, func(conflict merge.Conflict, reason merge.Reason) bool { return getCause(conflict) == reason }) {
 		c.t.Fatalf("conflicts = %+v, error %v; expected the reasons %q", conflicts, err, expected)
 	}
 	return conflicts
+}
+
+// The results of getCause that are finer than a conflict's reason.
+const (
+	causeInterruptedImport = merge.Reason(problemInterruptedImport)
+	causeInterruptedUndo   = merge.Reason(problemInterruptedUndo)
+	causeLegacyLists       = merge.Reason(problemLegacyLists)
+	causeRestoredLists     = merge.Reason(problemRestoredLists)
+	causeRestoredLedger    = merge.Reason(problemRestoredLedger)
+	causeMissingMedication = merge.Reason("missing-medication")
+	causeNotBundle         = merge.Reason("not-a-bundle")
+	causeTooLarge          = merge.Reason("too-large")
+	causeUndecryptable     = merge.Reason("undecryptable")
+)
+
+// getCause returns the reason of conflict, or a finer one if its detail names one of several causes.
+func getCause(conflict merge.Conflict) merge.Reason {
+	causes := map[merge.Conflict]merge.Reason{
+		{Reason: merge.ReasonIncompleteResource, Detail: merge.DetailMissingMedication}: causeMissingMedication,
+		{Reason: merge.ReasonUnusableRecord, Detail: merge.DetailNotBundle}:             causeNotBundle,
+		{Reason: merge.ReasonUnusableRecord, Detail: merge.DetailTooLarge}:              causeTooLarge,
+		{Reason: merge.ReasonUnusableRecord, Detail: merge.DetailUndecryptable}:         causeUndecryptable,
+	}
+	for kind, problem := range problemConflicts {
+		causes[merge.Conflict{Reason: problem.Reason, Detail: problem.Detail}] = merge.Reason(kind)
+	}
+	return cmp.Or(causes[merge.Conflict{Reason: conflict.Reason, Detail: conflict.Detail}], conflict.Reason)
 }

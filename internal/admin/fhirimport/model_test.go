@@ -227,10 +227,9 @@ func (m *chartModel) undoRun(source *chartSource, runID string) {
 		_, m.delayedWrite = m.delayedWrite(), nil
 	}
 	m.recordOutcome(source, "undo "+runID, result, err)
-	hasStarted := slices.Contains(
-		source.conflicts,
-		merge.Conflict{Key: formatSourceKey(source.name), Resource: runID, Reason: ReasonInterruptedUndo},
-	)
+	hasStarted := slices.ContainsFunc(source.conflicts, func(conflict merge.Conflict) bool {
+		return conflict.Resource == runID && getCause(conflict) == causeInterruptedUndo
+	})
 	if err == nil || hasStarted || m.isUndone(source, runID) {
 		delete(source.runs, runID)
 	}
@@ -253,10 +252,10 @@ func (m *chartModel) resolveConflicts(source *chartSource) {
 	command := m.newImport(source.name)
 	command.Concurrency, command.Resolutions = 1, map[merge.Conflict]merge.Resolution{}
 	for _, conflict := range source.conflicts {
-		if export := source.runs[conflict.Resource]; conflict.Reason == ReasonInterruptedImport && export != nil {
+		if export := source.runs[conflict.Resource]; getCause(conflict) == causeInterruptedImport && export != nil {
 			m.importExport(source, export, export.command)
 			return
-		} else if conflict.Reason == ReasonInterruptedUndo || conflict.Reason == ReasonInterruptedImport {
+		} else if getCause(conflict) == causeInterruptedUndo || getCause(conflict) == causeInterruptedImport {
 			m.undoRun(source, conflict.Resource)
 			return
 		}
@@ -271,7 +270,7 @@ func (m *chartModel) resolveConflicts(source *chartSource) {
 		switch {
 		case !isEdited && strings.HasSuffix(conflict.Digests, "-"+expected.String()):
 			command.Resolutions[conflict] = merge.TakeSource
-		case isEdited || conflict.Reason == merge.ReasonUnknownOrder:
+		case isEdited || getCause(conflict) == merge.ReasonUnknownOrder:
 			command.Resolutions[conflict] = merge.KeepStored
 		}
 	}

@@ -11,11 +11,9 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/admin/backup"
-	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/bulktest"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
-	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 )
 
 // This model has one source with a correct clock, and an operator who follows the manual. So it knows every
@@ -48,13 +46,14 @@ type operatorModel struct {
 	charts      []int                       // the patient map
 	isEdited    map[listedCode]bool
 	// isUnexplained has the names that left a list during a backup. Its ledger may not show that no client removed them.
-	isUnexplained  map[listedCode]bool
-	clientEntries  []listedCode
-	backup         *bulktest.Export[*backup.Backup] // in progress, or nil
-	runIDs         []string
-	disputedCharts []int                     // whose Patient this step replaces or moves
-	vacatedCharts  []int                     // that this step's map gives to nobody, and whose patient it moves to one of disputedCharts
-	chartPersons   [operatorChartCount][]int // that the map of any export has put into each chart
+	isUnexplained map[listedCode]bool
+	clientEntries []listedCode
+	backup        *bulktest.Export[*backup.Backup] // in progress, or nil
+	runIDs        []string
+	isClaimed     map[int]bool // by patient; an export that was not undone has had a resource of the patient
+	boundCharts   map[int]int  // by patient
+	isRenamed     map[int]bool // by patient; the source has named another person, whom nobody has confirmed
+	mayHaveGaps   bool         // this step has blocked a chart
 }
 
 func formatListKey(chart int, resourceType string) string {
@@ -69,7 +68,7 @@ func (m *operatorModel) formatLine(name string) string {
 	resource := m.resources[name]
 	line := fmt.Sprintf(`{"resourceType":%q,"id":%q,"code":%q`, path.Dir(name), path.Base(name), m.formatCode(name))
 	if path.Dir(name) == patientType {
-		line += fmt.Sprintf(`,"name":[{"text":"person %d"}],"birthDate":"%d"`, resource.person, 1900+resource.person)
+		line += fmt.Sprintf(`,"name":[{"text":"person %d"}],"birthDate":"%d"`, resource.person, 1920+resource.person)
 	} else if path.Dir(name) != "Medication" {
 		line += fmt.Sprintf(`,"subject":{"reference":"Patient/p%d"}`, resource.patient)
 	}
@@ -102,13 +101,18 @@ func (m *operatorModel) createExport(isComplete bool) testImport {
 		m.resources[name] = resource
 	}
 	m.advancePatients()
-	for patient, chart := range m.charts {
-		m.chartPersons[chart] = append(m.chartPersons[chart], m.getPerson(patient))
-	}
+	return m.formatExport(isComplete, previous)
+}
+
+// formatExport returns the export of the current day. previous has the resources of the day before.
+func (m *operatorModel) formatExport(isComplete bool, previous map[string]operatorResource) testImport {
 	var lines, rows []string
 	for _, name := range slices.Sorted(maps.Keys(m.resources)) {
 		if isComplete || m.resources[name].day == m.day {
 			lines = append(lines, m.formatLine(name))
+			if path.Dir(name) != "Medication" {
+				m.isClaimed[m.resources[name].patient] = true
+			}
 		}
 		delete(previous, name)
 	}
@@ -217,11 +221,11 @@ func (m *operatorModel) importFiles(next testImport, allowed ...merge.Reason) []
 	})
 	expected := m.computeEntries()
 	for _, conflict := range conflicts {
-		isExpected := slices.Contains(allowed, conflict.Reason) || conflict.Reason == bothChanged &&
+		isExpected := slices.Contains(allowed, getCause(conflict)) || getCause(conflict) == bothChanged &&
 			m.isUnexplained[listedCode{conflict.Key, conflict.Resource}] && strings.HasPrefix(conflict.Digests, fhir.Digest{}.String())
-		isExpected = isExpected || m.isExpectedDispute(conflict)
+		isExpected = isExpected || (m.mayHaveGaps && isGap(conflict))
 		for entry := range m.isEdited {
-			isExpected = isExpected || conflict.Reason == bothChanged && conflict.Key == entry.key &&
+			isExpected = isExpected || getCause(conflict) == bothChanged && conflict.Key == entry.key &&
 				conflict.Resource == getResourceName(entry.code) && expected[listedCode{entry.key, entry.code + editSuffix}] == 0
 		}
 		if !isExpected {
@@ -238,7 +242,7 @@ func (m *operatorModel) takeSource(conflicts []merge.Conflict, allowed ...merge.
 			m.t.Fatalf("the conflicts %v are still open, expected none", conflicts)
 		}
 		next := m.newImport("north").resolveConflicts(merge.TakeSource, conflicts...)
-		next.Resolutions[sourceProblem{Reason: ReasonRestoredLedger}.getConflict("north")] = merge.KeepStored
+		next.Resolutions[sourceProblem{Kind: problemRestoredLedger}.getConflict("north")] = merge.KeepStored
 		for _, conflict := range conflicts {
 			if m.computeEntries()[listedCode{conflict.Key, m.formatCode(conflict.Resource) + editSuffix}] > 0 {
 				next.Resolutions[conflict] = merge.KeepStored // an edit of the source's current version
@@ -257,18 +261,20 @@ func (m *operatorModel) checkEntries(expected map[listedCode]int) {
 
 // importDay may also undo its runs, and then repeats them.
 func (m *operatorModel) importDay() {
+	previousCharts := maps.Clone(m.boundCharts)
 	next, previous := m.createExport(m.random.IntN(3) == 0), m.readEntries()
 	var allowed []merge.Reason
 	if m.random.IntN(4) == 0 {
 		next, allowed = next.omitExportTime(), []merge.Reason{unordered}
 	}
 	m.runIDs = nil
-	m.takeSource(m.importFiles(next, allowed...))
+	m.finishExport(m.importExport(next, allowed...))
 	if m.random.IntN(3) > 0 {
 		return
 	}
 	m.undoRuns(previous)
-	m.takeSource(m.importFiles(next, allowed...))
+	m.boundCharts = previousCharts
+	m.finishExport(m.importExport(next, allowed...))
 }
 
 // undoRuns undoes m.runIDs, and expects the entries from before them.
@@ -282,44 +288,19 @@ func (m *operatorModel) undoRuns(previous map[listedCode]int) {
 	}
 }
 
-// changePatientMap imports an incremental export with a new map, and a complete one with either map.
-func (m *operatorModel) changePatientMap() {
-	previous, previousEntries := m.charts, m.readEntries()
-	m.replacePatientMap(m.random.Perm(operatorChartCount)[:modelPatientCount])
-	conflicts := m.importFiles(m.createExport(false), wrongPatient)
-	m.checkVacatedCharts(previous, previousEntries, conflicts)
-	for name, resource := range m.resources {
-		isMisfiled := path.Dir(name) != "Medication" && resource.day < m.day && previous[resource.patient] != m.charts[resource.patient]
-		isReported := slices.ContainsFunc(conflicts, func(c merge.Conflict) bool { return c.Reason == wrongPatient && c.Resource == name })
-		if isReported != isMisfiled {
-			m.t.Fatalf("%s is reported: %t, expected %t", name, isReported, isMisfiled)
-		}
-	}
-	if isReverted := m.random.IntN(2) == 0; isReverted && m.day == 1 {
-		m.replacePatientMap(previous) // no export has had that map
-	} else if isReverted {
-		m.charts = previous
-	}
-	previousEntries = m.readEntries()
-	conflicts = m.importFiles(m.createExport(true))
-	if !slices.Equal(m.charts, previous) {
-		// A list may have nothing left to move, and its Medications then follow the source's updates.
-		maps.DeleteFunc(previousEntries, func(entry listedCode, _ int) bool {
-			return strings.HasPrefix(entry.code, "Medication/") && entry.code != m.formatCode(getResourceName(entry.code))
-		})
-		m.checkVacatedCharts(previous, previousEntries, conflicts)
-	}
-	m.takeSource(conflicts)
-}
-
 // restoreOverlappingBackup follows the runbook for a new cluster.
 func (m *operatorModel) restoreOverlappingBackup() {
+	isUnbound := func(chart int) bool { return !slices.Contains(slices.Collect(maps.Values(m.boundCharts)), chart) }
+	if slices.ContainsFunc(m.charts, func(chart int) bool { return isUnbound(chart) && m.hasClientPatient(chart) }) {
+		m.finishExport(m.importExport(m.createExport(true)))
+		return // TestNoChartMixesTwoPersons has the backups of blocked charts
+	}
 	var imports []testImport
 	m.backup = m.beginBackup()
 	for range 1 + m.random.IntN(2) {
 		imports = append(imports, m.createExport(m.random.IntN(3) == 0))
 		previous := m.readEntries()
-		m.importFiles(imports[len(imports)-1])
+		m.importExport(imports[len(imports)-1])
 		for entry := range previous {
 			name := getResourceName(entry.code)
 			if !slices.ContainsFunc(m.ListCodes(entry.key), func(code string) bool { return getResourceName(code) == name }) {
@@ -330,18 +311,9 @@ func (m *operatorModel) restoreOverlappingBackup() {
 	target := newNamedCluster(m.t, fmt.Sprint("cluster-", m.day))
 	target.restoreBackups(backup.RestoreOptions{}, m.backup.Finish())
 	m.testCluster, m.backup = target, nil
-	// Restore names all 4,096 shards in the state, and fencing the absent ones would take most of the test's time.
-	requireNoError(m.t, bulk.UpdateState(m.t.Context(), &bulk.StateStore{Cluster: m.Connection}, formatSourceKey("north"), func(state *sourceState) error {
-		state.Shards = plan.ShardSet{}
-		for shard := range plan.ShardCount {
-			if m.Memory.Records[formatShardKey("north", shard)].Exists() {
-				state.Shards.AddShard(shard)
-			}
-		}
-		return nil
-	}))
+	m.dropAbsentShards()
 	m.t.Logf("restored %v", m.readEntries())
-	allowed := []merge.Reason{ReasonRestoredLedger, ReasonInterruptedImport, merge.ReasonOutOfDate, unknownHistory, bothChanged, missingMedication}
+	allowed := []merge.Reason{causeRestoredLedger, causeInterruptedImport, merge.ReasonOutOfDate, unknownHistory, bothChanged, missingMedication}
 	var conflicts []merge.Conflict
 	for _, next := range imports {
 		conflicts = m.importFiles(next, allowed...)
@@ -355,10 +327,11 @@ func TestOperatorGetsOnlyExpectedConflictsAndCorrectCharts(t *testing.T) {
 		m := &operatorModel{
 			testCluster: c, random: random, hasMeta: random.IntN(2) == 0, charts: random.Perm(modelPatientCount),
 			resources: map[string]operatorResource{}, isEdited: map[listedCode]bool{}, isUnexplained: map[listedCode]bool{},
+			isClaimed: map[int]bool{}, boundCharts: map[int]int{}, isRenamed: map[int]bool{},
 		}
 		m.hasPatients = random.IntN(2) == 0
 		for range 10 {
-			switch m.disputedCharts, m.vacatedCharts = nil, nil; {
+			switch {
 			case m.day > 0 && m.hasPatients && random.IntN(6) == 0:
 				m.importOtherPerson()
 			case m.day > 0 && random.IntN(8) == 0:

@@ -9,7 +9,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 )
 
-// This file has the Patient resources of operatorModel.
+// This file has the Patient resources and the bindings of operatorModel.
 
 // advancePatients creates the source's Patients, or changes some without changing the person.
 func (m *operatorModel) advancePatients() {
@@ -26,55 +26,88 @@ func (m *operatorModel) advancePatients() {
 	}
 }
 
-func (m *operatorModel) getPerson(patient int) int {
-	return m.resources[fmt.Sprint(patientType, "/p", patient)].person
-}
-
-// replacePatientMap expects a dispute in each chart that gets a patient after it has had another person.
-// If the map gives that patient's former chart to nobody, its changes are withheld too.
-func (m *operatorModel) replacePatientMap(charts []int) {
-	for patient, chart := range charts {
-		if !m.hasPatients || chart == m.charts[patient] {
-			continue
-		}
-		if slices.ContainsFunc(m.chartPersons[chart], func(person int) bool { return person != m.getPerson(patient) }) {
-			m.disputedCharts = append(m.disputedCharts, chart)
-			if !slices.Contains(charts, m.charts[patient]) {
-				m.vacatedCharts = append(m.vacatedCharts, m.charts[patient])
-			}
-		}
-	}
-	m.charts = charts
-}
-
 func isInChart(key string, chart int) bool { return key == formatListKey(chart, path.Base(key)) }
 
-func (m *operatorModel) isExpectedDispute(conflict merge.Conflict) bool {
-	hasConflict := func(chart int) bool { return isInChart(conflict.Key, chart) }
-	return (conflict.Reason == patientReplaced || conflict.Reason == withheld) && slices.ContainsFunc(m.disputedCharts, hasConflict) ||
-		conflict.Reason == withheld && slices.ContainsFunc(m.vacatedCharts, hasConflict)
+// readCharts returns the entries of some charts.
+func (m *operatorModel) readCharts(charts []int) map[listedCode]int {
+	entries := m.readEntries()
+	maps.DeleteFunc(entries, func(entry listedCode, _ int) bool {
+		return !slices.ContainsFunc(charts, func(chart int) bool { return isInChart(entry.key, chart) })
+	})
+	return entries
 }
 
-// checkVacatedCharts requires that an import with a new map removes nothing whose new chart is in dispute.
-func (m *operatorModel) checkVacatedCharts(previousCharts []int, previousEntries map[listedCode]int, conflicts []merge.Conflict) {
-	entries := m.readEntries()
-	for _, chart := range m.vacatedCharts {
-		target := m.charts[slices.Index(previousCharts, chart)]
-		isDisputed := slices.ContainsFunc(conflicts, func(conflict merge.Conflict) bool {
-			return (conflict.Reason == patientReplaced || conflict.Reason == withheld) && isInChart(conflict.Key, target)
-		})
-		for entry := range previousEntries {
-			if isDisputed && isInChart(entry.key, chart) && !merge.IsPatientKey(entry.key) && entries[entry] == 0 {
-				m.t.Fatalf("%v was removed, expected it to stay while chart %d is disputed", entry, target)
-			}
+// hasClientPatient reports whether a client has written the Patient record of chart.
+func (m *operatorModel) hasClientPatient(chart int) bool {
+	key := formatListKey(chart, patientType)
+	return slices.ContainsFunc(m.clientEntries, func(entry listedCode) bool { return entry.key == key })
+}
+
+// listBlockedPatients is the model of the bindings. It returns the patients that the last export must block.
+func (m *operatorModel) listBlockedPatients() (patients []int) {
+	for patient, chart := range m.charts {
+		boundChart, isBound := m.boundCharts[patient]
+		// With Patients, the first export binds everybody. So a later first claim has no name that could match.
+		isTaken := m.hasClientPatient(chart) || slices.Contains(slices.Collect(maps.Values(m.boundCharts)), chart)
+		isRejected := !isBound && m.isClaimed[patient] && isTaken
+		if (isBound && boundChart != chart) || isRejected || m.isRenamed[patient] {
+			patients = append(patients, patient)
+		}
+	}
+	return patients
+}
+
+// importExport imports the last export. It expects one conflict for each blocked patient, and no change of their charts.
+func (m *operatorModel) importExport(next testImport, allowed ...merge.Reason) []merge.Conflict {
+	patients := m.listBlockedPatients()
+	var charts []int
+	var expected, actual []string
+	for _, patient := range patients {
+		charts = append(charts, m.charts[patient])
+		if chart, isBound := m.boundCharts[patient]; isBound {
+			charts = append(charts, chart)
+		}
+		expected = append(expected, fmt.Sprint(formatListKey(m.charts[patient], patientType), " Patient/p", patient))
+	}
+	m.mayHaveGaps = m.mayHaveGaps || len(patients) > 0
+	previousEntries := m.readCharts(charts)
+	conflicts := m.importFiles(next, append(allowed, identityReason)...)
+	for _, conflict := range conflicts {
+		if conflict.Reason == identityReason {
+			actual = append(actual, conflict.Key+" "+conflict.Resource)
+		}
+	}
+	if slices.Sort(expected); !slices.Equal(actual, expected) {
+		m.t.Fatalf("the blocked patients are %q, expected %q", actual, expected)
+	}
+	if entries := m.readCharts(charts); !maps.Equal(entries, previousEntries) {
+		m.t.Fatalf("the blocked charts have %v, expected %v", entries, previousEntries)
+	}
+	m.bindPatients(patients)
+	return conflicts
+}
+
+// bindPatients binds each claimed patient to its chart, except for blocked.
+func (m *operatorModel) bindPatients(blocked []int) {
+	for patient := range m.isClaimed {
+		if !slices.Contains(blocked, patient) {
+			m.boundCharts[patient] = m.charts[patient]
+			delete(m.isRenamed, patient)
 		}
 	}
 }
 
-func (m *operatorModel) readChart(chart int) map[listedCode]int {
-	entries := m.readEntries()
-	maps.DeleteFunc(entries, func(entry listedCode, _ int) bool { return !isInChart(entry.key, chart) })
-	return entries
+// finishExport resolves the conflicts of importExport. If a patient is blocked or has a gap, the operator
+// confirms each identity with a new complete export. No conflict about a binding may remain after that.
+func (m *operatorModel) finishExport(conflicts []merge.Conflict) {
+	isAboutBinding := func(conflict merge.Conflict) bool { return conflict.Reason == identityReason || isGap(conflict) }
+	m.mayHaveGaps = false
+	if slices.ContainsFunc(conflicts, isAboutBinding) {
+		m.day++
+		conflicts = m.importFiles(m.formatExport(true, nil).resolveConflicts(merge.ConfirmIdentity, conflicts...))
+		m.bindPatients(nil)
+	}
+	m.takeSource(conflicts)
 }
 
 // importOtherPerson imports an export in which a patient has another name and birth date. That must
@@ -82,30 +115,33 @@ func (m *operatorModel) readChart(chart int) map[listedCode]int {
 func (m *operatorModel) importOtherPerson() {
 	name, previousResources, previousEntries := m.drawName(patientType), maps.Clone(m.resources), m.readEntries()
 	patient := m.resources[name].patient
-	chart := m.charts[patient]
 	m.resources[name] = operatorResource{patient: patient, day: m.day + 1, person: modelPatientCount + m.day}
-	m.disputedCharts, m.runIDs = []int{chart}, nil
-	expected := m.readChart(chart)
-	conflicts := m.importFiles(m.createExport(m.random.IntN(2) == 0))
-	if actual := m.readChart(chart); !maps.Equal(actual, expected) {
-		m.t.Fatalf("the disputed chart has %v, expected %v", actual, expected)
-	}
+	m.isRenamed[patient] = true
+	m.runIDs = nil
+	conflicts := m.importExport(m.createExport(m.random.IntN(2) == 0))
 	if m.random.IntN(2) == 0 {
 		m.undoRuns(previousEntries)
 		m.resources = previousResources
+		m.mayHaveGaps = false
+		delete(m.isRenamed, patient)
 		return
 	}
-	m.disputedCharts = nil // the confirmation must release what was withheld
-	m.takeSource(slices.DeleteFunc(conflicts, func(conflict merge.Conflict) bool { return conflict.Reason == merge.ReasonWithheld }))
+	m.finishExport(conflicts)
 }
 
-// importCompleteExportWithNewMap is changePatientMap without the incremental export, whose withheld moves
-// would keep the vacated chart disputed whatever the complete export does.
+// changePatientMap imports an incremental export with a new map, and a complete one with either map.
+func (m *operatorModel) changePatientMap() {
+	previous := m.charts
+	m.charts = m.random.Perm(operatorChartCount)[:modelPatientCount]
+	m.importExport(m.createExport(false))
+	if m.random.IntN(2) == 0 {
+		m.charts = previous
+	}
+	m.finishExport(m.importExport(m.createExport(true)))
+}
+
+// importCompleteExportWithNewMap is changePatientMap without the incremental export.
 func (m *operatorModel) importCompleteExportWithNewMap() {
-	previous, previousEntries := m.charts, m.readEntries()
-	m.disputedCharts, m.vacatedCharts = nil, nil
-	m.replacePatientMap(m.random.Perm(operatorChartCount)[:modelPatientCount])
-	conflicts := m.importFiles(m.createExport(true))
-	m.checkVacatedCharts(previous, previousEntries, conflicts)
-	m.takeSource(conflicts)
+	m.charts = m.random.Perm(operatorChartCount)[:modelPatientCount]
+	m.finishExport(m.importExport(m.createExport(true)))
 }

@@ -3,7 +3,6 @@ package fhirimport
 import (
 	"cmp"
 	"context"
-	"path"
 	"slices"
 	"sync"
 
@@ -27,8 +26,18 @@ const (
 	shardExpansion = 8
 )
 
-// mergeLists merges every list of the plan.
-func (r *importRun) mergeLists(ctx context.Context) error {
+// mergePass is one traversal of the plan's lists.
+type mergePass uint8
+
+const (
+	passDepartures mergePass = iota // removes the entries of the patients that leave a chart
+	passChanges                     // merges every list of the plan, and reports the conflicts
+	passLegacy                      // adds the rows of the entries that release 0.1.0 has imported
+)
+
+// mergeLists merges the lists of one pass.
+func (r *importRun) mergeLists(ctx context.Context, pass mergePass) error {
+	r.pass = pass
 	r.bar = progress.NewBar(r.options.Progress, "merging", cmp.Or(r.plan.Summary.RecordCount, -1), "records")
 	defer r.bar.Exit() //nolint:errcheck // a progress bar's output is optional
 	poolOptions := r.options.Options
@@ -36,15 +45,46 @@ func (r *importRun) mergeLists(ctx context.Context) error {
 	return bulk.RunTasks(ctx, poolOptions, r.runBatches)
 }
 
+// addSizeEstimates returns submit for tasks that each read one list. The result is safe for concurrent use.
+func (r *importRun) addSizeEstimates(submit bulk.SubmitFunc) bulk.SubmitFunc {
+	var mutex sync.Mutex              // lets each task use the newest estimate, however long it has waited
+	r.listSize = &bulk.SizeEstimate{} // the records of an earlier stage say nothing about the next one's
+	return func(next bulk.Task) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		next.ValueBytes = min(wire.MaxValueBytes, next.ValueBytes+r.listSize.GetBytes())
+		return submit(next)
+	}
+}
+
+// runAndWait runs tasks on the workers, and waits for them. An error of a task cancels ctx.
+func runAndWait(ctx context.Context, submit bulk.SubmitFunc, tasks []bulk.Task) error {
+	succeeded := make(chan struct{}, len(tasks))
+	for _, task := range tasks {
+		err := submit(bulk.Task{ValueBytes: task.ValueBytes, Run: func(ctx context.Context) error {
+			err := task.Run(ctx)
+			if err == nil {
+				succeeded <- struct{}{}
+			}
+			return err
+		}})
+		if err != nil {
+			return err
+		}
+	}
+	for range tasks {
+		select {
+		case <-succeeded:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
 // runBatches divides the plan's lists into batches, and runs several at a time.
 func (r *importRun) runBatches(ctx context.Context, submitTask bulk.SubmitFunc) error {
-	var submitMutex sync.Mutex // lets each task use the newest estimate, however long it has waited
-	submit := func(next bulk.Task) error {
-		submitMutex.Lock()
-		defer submitMutex.Unlock()
-		next.ValueBytes = min(wire.MaxValueBytes, next.ValueBytes+r.listSize.GetBytes())
-		return submitTask(next)
-	}
+	submit := r.addSizeEstimates(submitTask)
 	group, ctx := errgroup.WithContext(ctx)
 	capacity, limiter := semaphore.NewWeighted(pipelineBytes), bulk.NewRateLimiter(r.options.RecordsPerSecond)
 	// A concurrency of 1 is sequential.
@@ -71,9 +111,13 @@ func (r *importRun) runBatches(ctx context.Context, submitTask bulk.SubmitFunc) 
 		return nil
 	}
 	var previousKey string
-	err := r.visitLists(ctx, func(list plan.List) error {
+	visitLists := r.plan.VisitLists
+	if r.pass == passDepartures {
+		visitLists = r.plan.VisitDepartures
+	}
+	err := visitLists(ctx, func(list plan.List) error {
 		shard := plan.GetShard(list.Key)
-		isNextPhase := plan.GetPhase(list.Key) != plan.GetPhase(previousKey) || r.deferredKeys[list.Key] != r.deferredKeys[previousKey]
+		isNextPhase := plan.GetPhase(list.Key) != plan.GetPhase(previousKey)
 		previousKey = list.Key
 		if next != nil && (next.shard != shard || nextBytes >= pipelineBytes/pipelineDepth || isNextPhase) {
 			if err := startBatch(); err != nil {
@@ -89,7 +133,7 @@ func (r *importRun) runBatches(ctx context.Context, submitTask bulk.SubmitFunc) 
 		if next == nil {
 			next = &batch{importRun: r, submit: submit, shard: shard}
 		}
-		update := newListUpdate(r.source.Name, list)
+		update := r.newListUpdate(list)
 		// The list is in memory as its changes and as the merged value.
 		next.lists, nextBytes = append(next.lists, update), nextBytes+max(minListBytes, 2*update.changeBytes)
 		return limiter.Wait(ctx)
@@ -100,67 +144,51 @@ func (r *importRun) runBatches(ctx context.Context, submitTask bulk.SubmitFunc) 
 	return cmp.Or(group.Wait(), err)
 }
 
-// visitLists is Plan.VisitLists, except that r.deferredKeys follow the other Patient lists, on whose identities they depend.
-func (r *importRun) visitLists(ctx context.Context, visit func(plan.List) error) error {
-	var deferred []plan.List
-	visitDeferred := func() (err error) {
-		for ; err == nil && len(deferred) > 0; deferred = deferred[1:] {
-			err = visit(deferred[0])
-		}
-		return err
-	}
-	err := r.plan.VisitLists(ctx, func(list plan.List) error {
-		if r.deferredKeys[list.Key] {
-			deferred = append(deferred, list)
-			return nil
-		}
-		if !merge.IsPatientKey(list.Key) {
-			if err := visitDeferred(); err != nil {
-				return err
-			}
-		}
-		return visit(list)
-	})
-	if err != nil {
-		return err
-	}
-	return visitDeferred()
-}
-
 func (r *importRun) reportResult(list *listUpdate) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	merged := list.result
 	r.hasUnordered = r.hasUnordered || merged.HasUnordered
-	if merged.Identity != merge.IdentityUndisputed {
-		r.identities.Store(path.Dir(list.Key), chartIdentity{identity: merged.Identity, disputeRun: merged.DisputeRun, allowsRemovals: merged.AllowsRemovals})
+	if len(list.undoSteps) > 0 {
+		if err := r.bindings.addLedgerRows(list.Key, merged.Ledger); err != nil {
+			return err
+		}
+	}
+	if r.pass == passDepartures { // passChanges visits the list again
+		r.vacatedKeys[list.Key] = merged.IsChanged
+		return r.reportEntryChanges(merged.EntryChanges)
 	}
 	for _, conflict := range merged.Ledger.Conflicts {
-		if r.isLegacyScan && slices.Contains(list.oldConflicts, conflict) {
-			continue // the export's lists have reported it
+		if r.pass == passLegacy && slices.Contains(list.oldConflicts, conflict) {
+			continue // passChanges has reported it
 		}
 		if err := r.reportConflict(conflict); err != nil {
 			return err
 		}
 	}
-	if bulk.IsStateKey(list.Key) || r.isLegacyScan {
+	if bulk.IsStateKey(list.Key) || r.pass == passLegacy {
 		return nil
 	}
 	outcome := bulk.OutcomeIdentical
-	if merged.IsChanged {
+	if merged.IsChanged || r.vacatedKeys[list.Key] {
 		outcome = bulk.OutcomeStored
-	} else if merged.KeepsEdit || len(merged.Ledger.Conflicts) > 0 {
+	} else if merged.KeepsEdit || len(merged.Ledger.Conflicts) > 0 || list.isBlocked {
 		outcome = bulk.OutcomeEdited
 	}
 	r.result.AddOutcome(outcome)
 	_ = r.bar.Add(1)
-	for _, change := range merged.EntryChanges {
-		switch change.Action {
-		case merge.ActionAdd:
+	return r.reportEntryChanges(merged.EntryChanges)
+}
+
+func (r *importRun) reportEntryChanges(changes []merge.EntryChange) error {
+	for _, change := range changes {
+		switch {
+		case change.IsForeign:
+		case change.Action == merge.ActionAdd:
 			r.result.Entries.Added++
-		case merge.ActionUpdate:
+		case change.Action == merge.ActionUpdate:
 			r.result.Entries.Updated++
-		case merge.ActionRemove:
+		case change.Action == merge.ActionRemove:
 			r.result.Entries.Removed++
 		}
 		if r.options.OnEntryChange == nil {

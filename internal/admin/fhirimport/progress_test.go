@@ -37,7 +37,7 @@ func TestLedgerOfATooLargeListIsBounded(t *testing.T) {
 		for index := range 2000 {
 			lines = append(lines, formatAllergy(fmt.Sprint(day, "-", index), 0, "latex"))
 		}
-		c.checkConflicts(c.newImport("north", lines...), merge.ReasonTooLarge)
+		c.checkConflicts(c.newImport("north", lines...), causeTooLarge)
 	}
 	shard, _, err := bulk.ReadState[ledgerShard](t.Context(), &bulk.StateStore{Cluster: c.Connection}, getLedgerKey(formatKey(0)))
 	if rowCount := len(shard.Ledgers[formatKey(0)].Rows); err != nil || rowCount > 5000 {
@@ -47,7 +47,7 @@ func TestLedgerOfATooLargeListIsBounded(t *testing.T) {
 	c.Memory.EditValue(formatKey(0), false, func([]byte) []byte { return nil })
 	_, conflicts, err := c.runImport(t.Context(), c.newImport("north"))
 	requireNoError(t, err)
-	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts...), merge.ReasonTooLarge)
+	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts...), causeTooLarge)
 	complete := c.newImport("north", formatAllergy("a", 0, "soy")).markComplete()
 	complete.MaxRemovals = new(int64(5000))
 	c.checkConflicts(complete)
@@ -61,7 +61,7 @@ func TestKilledChangeOfOnlyMetaOrPrecisionIsNotForgotten(t *testing.T) {
 		c.checkConflicts(c.newImport("north", line))
 		killed := c.newImport("north", strings.Replace(line, "1.0", members, 1))
 		c.killBeforeWrite(killed, formatKey(0))
-		c.checkConflicts(c.newImport("north", formatAllergy("b", 1, "soy")), merge.ReasonOutOfDate, ReasonInterruptedImport)
+		c.checkConflicts(c.newImport("north", formatAllergy("b", 1, "soy")), merge.ReasonOutOfDate, causeInterruptedImport)
 		c.checkConflicts(killed)
 		if value := string(c.Memory.Records[formatKey(0)].Value); !strings.Contains(value, members) {
 			t.Errorf("the list is %s, expected it to contain %s", value, members)
@@ -74,7 +74,7 @@ func TestUnrelatedImportFinishesNoInterruptedOne(t *testing.T) {
 	const line = `{"resourceType":"Observation","id":"o","subject":{"reference":"Patient/0"}}`
 	c.checkConflicts(c.newImport("north", line))
 	c.killBeforeWrite(c.newImport("north", strings.Replace(line, "Patient", "Location", 1)), getLedgerKey("Patient/0/Observation"))
-	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")), ReasonInterruptedImport)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex")), causeInterruptedImport)
 }
 
 func TestOmittedListIsAConflictUntilItHasItsChanges(t *testing.T) {
@@ -84,7 +84,7 @@ func TestOmittedListIsAConflictUntilItHasItsChanges(t *testing.T) {
 	next := c.newImport("north",
 		formatAllergy("a", 1, "moved"), formatAllergy("b", 0, "stopped"), formatAllergy("c", 0, large), formatAllergy("d", 0, large))
 	next.input.OmitOversized = true
-	c.checkConflicts(next, merge.ReasonTooLarge)
+	c.checkConflicts(next, causeTooLarge)
 	c.CheckLists("active moved", "moved")
 	later := c.newImport("north")
 	c.addDeletions(&later, "c", "d")

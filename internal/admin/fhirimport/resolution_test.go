@@ -1,6 +1,7 @@
 package fhirimport
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -67,12 +68,42 @@ func TestSeparateResolutionsAreSeparateRuns(t *testing.T) {
 
 func TestUndoRevertsAnAcceptance(t *testing.T) {
 	c := newMemoryCluster(t)
-	c.checkConflicts(c.newImport("south", formatPatient(0, "A", 1940)))
-	c.checkConflicts(c.newImport("north", formatPatient(0, "B", 1990)).sharePatientIDs(), merge.ReasonOtherPerson)
-	c.resolveAll(merge.ConfirmIdentity)
+	patient := `{"link":[{"type":"replaces","other":{"reference":"Patient/1"}}],` + formatPatient(0, "A", 1940)[1:]
+	c.checkConflicts(c.newImport("north", patient), merge.ReasonPatientMerged)
+	c.resolveAll(merge.KeepStored)
 	c.checkUndo("north-2", 1)
-	c.resolveAll(merge.ConfirmIdentity)
+	c.resolveAll(merge.KeepStored)
 	c.checkUndo("north-2", 0)
+}
+
+func TestNoResolutionReplacesAValueThatIsNoBundle(t *testing.T) {
+	c := newMemoryCluster(t)
+	c.PutText(clientNote)
+	next := c.newImport("north", formatAllergy("a", 0, "latex"))
+	conflicts := c.checkConflicts(next, causeNotBundle)
+	c.checkConflicts(next.resolveConflicts(merge.TakeSource, conflicts...), causeNotBundle)
+	c.resolveAll(merge.TakeSource, causeNotBundle)
+	c.CheckText(clientNote)
+
+	c.Memory.EditValue(formatKey(0), false, func([]byte) []byte { return nil })
+	c.checkConflicts(next)
+	c.CheckLists("latex")
+}
+
+func TestDeletionAfterARejectedMoveIsAConflict(t *testing.T) {
+	for resolution, expected := range map[merge.Resolution]string{merge.TakeSource: "", merge.KeepStored: "edit"} {
+		c := newChartOfA(t)
+		c.replaceText("penicillin", "edit")
+		c.checkConflicts(c.newImport("north", formatAllergy("a", 1, "penicillin")), bothChanged)
+		c.resolveAll(merge.KeepStored)
+		deletion := c.newImport("north")
+		c.addDeletions(&deletion, "a")
+		c.killBeforeWrite(deletion, formatKey(0))
+		c.checkConflicts(deletion, unknownHistory)
+		c.resolveAll(resolution)
+		c.checkConflicts(deletion)
+		c.CheckLists(expected, "")
+	}
 }
 
 func TestKilledResolutionIsAConflictUntilItsRepetition(t *testing.T) {
@@ -82,8 +113,8 @@ func TestKilledResolutionIsAConflictUntilItsRepetition(t *testing.T) {
 	resolution := c.newImport("north").resolveConflicts(merge.TakeSource, conflicts...)
 	for range 2 {
 		c.killBeforeWrite(resolution, formatKey(0))
-		if open := c.listOpenConflicts("north"); len(open) != 1 || open[0].Reason != ReasonInterruptedImport {
-			t.Errorf("the open conflicts are %v, expected %s", open, ReasonInterruptedImport)
+		if open := c.listOpenConflicts("north"); len(open) != 1 || getCause(open[0]) != causeInterruptedImport {
+			t.Errorf("the open conflicts are %v, expected %s", open, causeInterruptedImport)
 		}
 	}
 	c.checkConflicts(resolution)
@@ -95,16 +126,16 @@ func TestKeepStoredDoesNotDismissAnInterruptedImport(t *testing.T) {
 	misdated := c.newImport("north", formatAllergy("a", 0, "latex"))
 	misdated.ExportedAt = misdated.ExportedAt.AddDate(10, 0, 0)
 	c.killBeforeWrite(misdated, formatKey(0))
-	c.resolveAll(merge.KeepStored, merge.ReasonOutOfDate, ReasonInterruptedImport)
-	c.resolveAll(merge.KeepStored, ReasonInterruptedImport)
+	c.resolveAll(merge.KeepStored, merge.ReasonOutOfDate, causeInterruptedImport)
+	c.resolveAll(merge.KeepStored, causeInterruptedImport)
 
 	// Once the run can no longer be undone, the line counts together with a complete export.
 	var complete testImport
 	for range maxRunCount {
 		complete = c.newImport("north", formatAllergy("a", 0, "latex")).markComplete()
-		c.checkConflicts(complete, ReasonInterruptedImport)
+		c.checkConflicts(complete, causeInterruptedImport)
 	}
-	c.resolveAll(merge.KeepStored, ReasonInterruptedImport)
+	c.resolveAll(merge.KeepStored, causeInterruptedImport)
 	c.checkConflicts(complete.resolveConflicts(merge.KeepStored, c.listOpenConflicts("north")...))
 }
 
@@ -122,17 +153,17 @@ func TestRestoredListTakesAResolutionAgain(t *testing.T) {
 }
 
 func TestLineOfAnotherSourceResolvesNothing(t *testing.T) {
-	path := newMemoryCluster(t).writeLines(`{"source":"south","key":"a","reason":"too-large"}`,
-		`{"source":"north","key":"b","reason":"too-large"}`, `{"key":"c","reason":"too-large"}`)[0]
+	path := newMemoryCluster(t).writeLines(`{"source":"south","key":"a","reason":"unusable-record"}`,
+		`{"source":"north","key":"b","reason":"unusable-record"}`, `{"key":"c","reason":"unusable-record"}`)[0]
 	resolutions, err := LoadResolutions("north", ResolutionPaths{KeepStored: path})
-	if err != nil || len(resolutions) != 2 || resolutions[merge.Conflict{Key: "a", Reason: merge.ReasonTooLarge}] != merge.Unresolved {
+	if err != nil || len(resolutions) != 2 || resolutions[merge.Conflict{Key: "a", Reason: merge.ReasonUnusableRecord}] != merge.Unresolved {
 		t.Errorf("resolutions = %v, error %v; expected those of the keys b and c", resolutions, err)
 	}
 }
 
 func TestConfirmIdentityRefusesALineWithAnotherReason(t *testing.T) {
-	path := newMemoryCluster(t).writeLines(`{"key":"a","reason":"other-person"}`, `{"key":"b","reason":"patient-replaced"}`,
-		`{"key":"c","reason":"withheld"}`)[0]
+	path := newMemoryCluster(t).writeLines(`{"key":"a","reason":"identity"}`, `{"key":"b","reason":"identity"}`,
+		`{"key":"c","reason":"both-changed"}`)[0]
 	if _, err := LoadResolutions("north", ResolutionPaths{ConfirmIdentity: path}); err == nil || !strings.Contains(err.Error(), "conflict 3") {
 		t.Errorf("error = %v, expected one about conflict 3", err)
 	}
@@ -145,4 +176,21 @@ func TestDeletionOfATakenVersionIsAConflictAfterTheUndo(t *testing.T) {
 	c.resolveAll(merge.TakeSource)
 	c.ReplaceCode("latex", "")
 	c.checkUndo("north-3", 1)
+}
+
+func TestOutdatedLineKeepsAChangedEntryMember(t *testing.T) {
+	c := newMemoryCluster(t)
+	replaceText := func(oldText, newText string) {
+		c.Memory.EditValue("Patient/0/AllergyIntolerance", false, func(value []byte) []byte {
+			return bytes.Replace(value, []byte(oldText), []byte(newText), 1)
+		})
+	}
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "latex"), formatAllergy("b", 1, "soy")))
+	replaceText(`"fullUrl"`, `"id":"first","fullUrl"`)
+	conflicts := c.checkConflicts(c.newImport("north", formatAllergy("b", 1, "soy")).markComplete(), merge.ReasonBothChanged)
+	replaceText("first", "second")
+	conflicts = c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts...), merge.ReasonBothChanged)
+	c.CheckLists("latex", "soy")
+	c.checkConflicts(c.newImport("north").resolveConflicts(merge.TakeSource, conflicts...))
+	c.CheckLists("", "soy")
 }

@@ -47,7 +47,7 @@ func addResolutions(resolutions map[merge.Conflict]merge.Resolution, source, pat
 	for number := 1; ; number++ {
 		var line ConflictLine
 		err := decoder.Decode(&line)
-		conflict := line.Conflict
+		conflict := line.WithoutDetail()
 		switch {
 		case errors.Is(err, io.EOF):
 			return nil
@@ -61,9 +61,9 @@ func addResolutions(resolutions map[merge.Conflict]merge.Resolution, source, pat
 			)
 		case line.Source != "" && line.Source != source:
 			continue
-		case resolution == merge.ConfirmIdentity && !conflict.MayConcernIdentity():
-			return fmt.Errorf("%s: conflict %d has the reason %.40q, expected %s, %s or a Patient's %s for --confirm-identity",
-				path, number, conflict.Reason, merge.ReasonOtherPerson, merge.ReasonPatientReplaced, merge.ReasonUnknownOrder)
+		case resolution == merge.ConfirmIdentity && conflict.Reason != merge.ReasonIdentity:
+			return fmt.Errorf("%s: conflict %d has the reason %.40q, expected %s for --confirm-identity",
+				path, number, conflict.Reason, merge.ReasonIdentity)
 		case resolutions[conflict] != merge.Unresolved && resolutions[conflict] != resolution:
 			return fmt.Errorf(
 				"%s: conflict %d, in %q, is in both this file and that of another flag, expected one resolution",

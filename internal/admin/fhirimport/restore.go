@@ -1,6 +1,7 @@
 package fhirimport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -11,7 +12,6 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -20,10 +20,7 @@ import (
 
 // This file implements bulk.Ledgers, through which export and restore treat import's own records.
 
-// ReasonRestoredLists means that a restore may have returned lists of the source to a state before its last imports.
-const ReasonRestoredLists merge.Reason = "restored-lists"
-
-func isRestoredLists(problem sourceProblem) bool { return problem.Reason == ReasonRestoredLists }
+func isRestoredLists(problem sourceProblem) bool { return problem.Kind == problemRestoredLists }
 
 // WatchSources relies on every import first writing its source's state.
 func (c *Cluster) WatchSources(ctx context.Context, options bulk.Options) (listIdleSources func() []string) {
@@ -78,6 +75,7 @@ type ledgerGuard struct {
 	bulk.Restore
 	store *bulk.StateStore
 
+	reassigned     [plan.ShardCount]reassignedCharts
 	hasSkippedList atomic.Bool // that differs from the backup, and so may differ from a copied ledger
 
 	mutex     sync.Mutex
@@ -129,6 +127,8 @@ func readStateRecord(
 		return current, false, bulk.DescribeRecordError(key, err)
 	case strings.HasPrefix(path, "undo/"), strings.HasPrefix(path, "unlisted/"):
 		return current, false, nil // import replaces the first, and reports a conflict for the second
+	case strings.HasPrefix(key, chartShardPrefix) && path == "":
+		return current, current.Deleted || !bulk.IsDecodable[chartShard](current.Plaintext), nil
 	case key == registryKey:
 		return current, current.Deleted || !bulk.IsDecodable[registry](current.Plaintext), nil
 	}
@@ -150,12 +150,16 @@ func (s *ledgerGuard) PrepareWrite(ctx context.Context, write bulk.RestoredWrite
 		}
 		replaced, _, _ := bulk.DecodeState[sourceState](current.Plaintext) // a damaged one counts as absent
 		state.PartialBackupTimes = s.updatePartialBackups(replaced.PartialBackupTimes)
-		state.addProblem(sourceProblem{Reason: ReasonRestoredLedger}) // until FinishRestore
+		state.HasCheckedBindings = false                             // the cluster may keep chart shards of its own
+		state.addProblem(sourceProblem{Kind: problemRestoredLedger}) // until FinishRestore
 		if len(state.PartialBackupTimes) > 0 || s.IsOwnBackup || !write.IsOutdated || !s.isConsistent(source) {
-			state.addRestoreProblem(ReasonRestoredLedger)
+			state.addRestoreProblem(problemRestoredLedger)
 		}
 		return bulk.EncodeState(&state)
 	case !write.IsReplaced:
+	case strings.HasPrefix(record.Key, formatShardPrefix(source)):
+		value, err := s.keepLaterBindings(ctx, record)
+		return value, cmp.Or(err, s.flagPartOnce(ctx, restoredPart{source: source}))
 	case path != "":
 		return record.Value, s.flagPartOnce(ctx, restoredPart{source: source})
 	case strings.HasPrefix(record.Key, "Patient/"):
@@ -179,10 +183,11 @@ func (s *ledgerGuard) isConsistent(source string) bool {
 }
 
 // addRestoreProblem also supersedes the source's running command, which would close the problem after an incomplete check.
-func (s *sourceState) addRestoreProblem(reason merge.Reason) {
+func (s *sourceState) addRestoreProblem(kind problemKind) {
 	s.RunID++
-	s.addProblem(sourceProblem{Reason: reason})
-	if reason == ReasonRestoredLedger {
+	s.HasCheckedBindings = false
+	s.addProblem(sourceProblem{Kind: kind})
+	if kind == problemRestoredLedger {
 		for shard := range plan.ShardCount {
 			s.Shards.AddShard(shard) // the state may be older than some shards
 		}
@@ -218,9 +223,9 @@ func (s *ledgerGuard) flagPart(ctx context.Context, part restoredPart) (err erro
 			case part.source == "" && current.Version.IsZero() && saved.RunID == 0:
 				return bulk.ErrUnchanged
 			case part.source != "" || state.RunID < saved.RunID || s.MayHaveDiverged():
-				state.addRestoreProblem(ReasonRestoredLedger)
+				state.addRestoreProblem(problemRestoredLedger)
 			case state.RunID > saved.RunID || part.isOutdated || !s.isConsistent(source):
-				state.addRestoreProblem(ReasonRestoredLists)
+				state.addRestoreProblem(problemRestoredLists)
 			default:
 				return bulk.ErrUnchanged // the source has had no import since the backup
 			}
@@ -253,11 +258,11 @@ func (s *ledgerGuard) FinishRestore(ctx context.Context) error {
 		err := s.updateSource(ctx, source, func(current records.Record, state *sourceState, saved sourceState) error {
 			switch {
 			case !s.isFromBackup(current):
-				state.addRestoreProblem(ReasonRestoredLedger)
+				state.addRestoreProblem(problemRestoredLedger)
 			case state.RunID == saved.RunID && len(state.Problems) > len(saved.Problems):
 				state.Problems = saved.Problems // addRestoreProblem has not run
 				if s.hasSkippedList.Load() {
-					state.addProblem(sourceProblem{Reason: ReasonRestoredLists})
+					state.addProblem(sourceProblem{Kind: problemRestoredLists})
 				}
 			default:
 				return bulk.ErrUnchanged

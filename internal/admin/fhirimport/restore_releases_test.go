@@ -39,7 +39,7 @@ func TestImportContinuesFromStateOfTheSecondFormat(t *testing.T) {
 	source := openReleasedBackup(t, "format-2/records.backup", "format-2/secrets.toml")
 	restored := newNamedCluster(t, "new")
 	restored.checkRestore(source, bulk.Counts{Stored: 3})
-	restored.checkSourceReasons("north", merge.ReasonBothChanged, ReasonRestoredLedger)
+	restored.checkSourceReasons("north", merge.ReasonBothChanged, causeRestoredLedger)
 	restored.dismissRestoredLedgers("north", "south")
 
 	for _, c := range []*testCluster{newUpgradedCluster(t, source), restored} {
@@ -61,20 +61,20 @@ func TestImportContinuesFromStateOfTheSecondFormat(t *testing.T) {
 
 func (c *testCluster) dismissRestoredLedgers(sources ...string) {
 	for _, source := range sources {
-		conflict := sourceProblem{Reason: ReasonRestoredLedger}.getConflict(source)
+		conflict := sourceProblem{Kind: problemRestoredLedger}.getConflict(source)
 		if open := c.listOpenConflicts(source); !slices.Contains(open, conflict) {
-			c.t.Fatalf("the open conflicts of %s are %v, expected %s", source, open, ReasonRestoredLedger)
+			c.t.Fatalf("the open conflicts of %s are %v, expected %s", source, open, causeRestoredLedger)
 		}
 		_, remaining, err := c.runImport(c.t.Context(), c.newImport(source).resolveConflicts(merge.KeepStored, conflict))
 		requireNoError(c.t, err)
-		if slices.ContainsFunc(remaining, func(other merge.Conflict) bool { return other.Reason != merge.ReasonBothChanged }) {
+		if slices.ContainsFunc(remaining, func(other merge.Conflict) bool { return getCause(other) != merge.ReasonBothChanged }) {
 			c.t.Fatalf("the conflicts of %s are %v, expected only those of clients' edits", source, remaining)
 		}
 	}
 }
 
-// testdata/format-3/create.sh describes the records.
-func TestImportContinuesFromStateOfTheThirdFormat(t *testing.T) {
+// testdata/format-3/create.sh describes the records, and testdata/bindings/upgrades.txt continues their imports.
+func TestStateOfTheThirdFormatOpensWhole(t *testing.T) {
 	source := openReleasedBackup(t, "format-3/records.backup", "format-3/secrets.toml")
 	restored := newNamedCluster(t, "new")
 	restored.checkRestore(source, bulk.Counts{Stored: 15})
@@ -84,12 +84,6 @@ func TestImportContinuesFromStateOfTheThirdFormat(t *testing.T) {
 			t.Errorf("summary = %+v, expected the checksum of %+v", summary, source.Summary)
 		}
 		c.CheckLists("aspirin nuts penicillin", "egg", "iodine soy", "milk", "codeine fish", "wheat", "latex", "nickel", "")
-		c.checkSourceReasons("south", merge.ReasonOtherPerson, merge.ReasonWithheld, wrongPatient, wrongPatient)
-		next := c.newImport("north", formatRequest("r", 0, "1"), formatAllergy("dust", 3, "dust"))
-		c.checkConflicts(next, merge.ReasonWithheld, merge.ReasonWithheld, merge.ReasonPatientReplaced)
-		c.checkRequests(0, "r warfarin")
-		c.checkUndo("north-3", 2)
-		c.checkUndo("north-2", 0)
-		c.CheckLists("aspirin peanut penicillin", "egg", "iodine soy", "milk")
+		c.checkSourceReasons("south", identityReason, identityReason, identityReason, identityReason)
 	}
 }

@@ -29,7 +29,7 @@ func TestBackupThatOverlappedAnImportRestoresWithAConflict(t *testing.T) {
 		source.checkConflicts(source.newImport("north", formatAllergy("b", 0, "latex")))
 		overlapped := export.Finish()
 		target.restoreBackups(backup.RestoreOptions{}, overlapped, overlapped)
-		target.checkSourceReasons("north", ReasonRestoredLedger)
+		target.checkSourceReasons("north", causeRestoredLedger)
 		target.checkSourceReasons("south")
 
 		// The last backup of a move overlaps no import.
@@ -44,7 +44,7 @@ func TestIncompleteBackupRestoresWithAConflict(t *testing.T) {
 	export.IsAdded[formatKey(0)] = true
 	requireNoError(t, export.Writer.WriteRecord(bulk.Record{IsOmitted: true}))
 	target.restoreBackups(backup.RestoreOptions{}, export.Finish())
-	target.checkSourceReasons("north", ReasonRestoredLedger)
+	target.checkSourceReasons("north", causeRestoredLedger)
 }
 
 func TestInterruptedRestoreKeepsAConflictUntilItIsRepeated(t *testing.T) {
@@ -60,7 +60,7 @@ func TestInterruptedRestoreKeepsAConflictUntilItIsRepeated(t *testing.T) {
 	if _, err := target.Restore(t.Context(), source, backup.RestoreOptions{Options: bulk.Options{Concurrency: 1}}); !errors.Is(err, errKilled) {
 		t.Fatalf("error = %v, expected %v", err, errKilled)
 	}
-	target.checkSourceReasons("north", ReasonRestoredLedger)
+	target.checkSourceReasons("north", causeRestoredLedger)
 	target.Memory.InterceptWrite = nil
 	target.restoreBackups(backup.RestoreOptions{}, source)
 	target.checkSourceReasons("north")
@@ -74,7 +74,7 @@ func TestRestoredListIsAConflictOfTheSourcesThatImportedSince(t *testing.T) {
 	c.restoreBackups(backup.RestoreOptions{Overwrite: true, IsDryRun: true}, source)
 	c.checkSourceReasons("north")
 	c.restoreBackups(backup.RestoreOptions{Overwrite: true, Keys: []string{formatKey(0)}}, source)
-	c.checkSourceReasons("north", ReasonRestoredLists)
+	c.checkSourceReasons("north", causeRestoredLists)
 	c.checkSourceReasons("south")
 }
 
@@ -85,7 +85,7 @@ func TestLostLedgerRecordRestoresWithAConflict(t *testing.T) {
 		c.checkConflicts(c.newImport("north", formatAllergy("b", 0, "latex")))
 		delete(c.Memory.Records, lostKey)
 		c.restoreBackups(backup.RestoreOptions{}, source)
-		c.checkSourceReasons("north", ReasonRestoredLedger)
+		c.checkSourceReasons("north", causeRestoredLedger)
 		c.checkSourceReasons("south")
 	}
 }
@@ -114,14 +114,16 @@ func TestImportDuringARestoreDoesNotCloseItsConflict(t *testing.T) {
 		return write()
 	}
 	c.restoreBackups(backup.RestoreOptions{Overwrite: true}, source)
-	c.checkSourceReasons("north", ReasonRestoredLists)
+	c.checkSourceReasons("north", causeRestoredLists)
 }
 
 func TestOwnBackupKeepsAListThatReplacedAnInvalidValue(t *testing.T) {
 	c := newNamedCluster(t, "own")
 	c.PutText("no known allergies")
 	latest := c.beginBackup().Finish()
-	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "penicillin")), merge.ReasonNotBundle)
+	c.checkConflicts(c.newImport("north", formatAllergy("a", 0, "penicillin")), causeNotBundle)
+	c.Memory.EditValue(formatKey(0), false, func([]byte) []byte { return nil })
+	c.checkConflicts(c.newImport("north"), merge.ReasonOutOfDate)
 	c.resolveAll(merge.TakeSource)
 	c.restoreBackups(backup.RestoreOptions{}, latest)
 	c.CheckLists("penicillin")
@@ -143,7 +145,7 @@ func TestWriteAfterARecoveryIsNotOrderedByItsVersion(t *testing.T) {
 		c.CheckLists(fmt.Sprint("egg-", importCount))
 		c.restoreBackups(backup.RestoreOptions{Overwrite: true, Keys: []string{formatKey(0)}}, latest)
 		c.CheckLists("penicillin")
-		c.checkSourceReasons("north", ReasonRestoredLedger) // the new ledger lacks the restored entry
+		c.checkSourceReasons("north", causeRestoredLedger) // the new ledger lacks the restored entry
 	}
 }
 
@@ -155,7 +157,7 @@ func TestWholeRestoreKeepsTheConflictOfAListFromAnotherBackup(t *testing.T) {
 	target := newNamedCluster(t, "new")
 	target.restoreBackups(backup.RestoreOptions{Keys: []string{formatKey(1)}}, second)
 	target.restoreBackups(backup.RestoreOptions{}, first, first)
-	target.checkSourceReasons("north", ReasonRestoredLedger)
+	target.checkSourceReasons("north", causeRestoredLedger)
 	target.restoreBackups(backup.RestoreOptions{}, second)
 	target.checkSourceReasons("north")
 }

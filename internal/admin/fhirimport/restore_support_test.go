@@ -20,7 +20,7 @@ func (c *testCluster) checkSourceReasons(source string, expected ...merge.Reason
 	c.t.Helper()
 	var reasons []merge.Reason
 	requireNoError(c.t, c.VisitConflicts(c.t.Context(), bulk.Options{}, source, func(_ string, conflict merge.Conflict) error {
-		reasons = append(reasons, conflict.Reason)
+		reasons = append(reasons, getCause(conflict))
 		return nil
 	}))
 	if slices.Sort(reasons); !slices.Equal(reasons, expected) {

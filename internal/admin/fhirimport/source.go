@@ -10,6 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/records"
 )
@@ -73,6 +74,7 @@ func (r *importRun) registerSource(ctx context.Context, isCheck bool) error {
 			refusal = cmp.Or(r.checkUndoneSource(ctx, state), r.comparePatients(ctx, isNew))
 		}
 		r.previousBaseURL = source.BaseURL
+		r.definesPatientIDs = source.DefinesPatientIDs
 		source.BaseURL, source.DefinesPatientIDs = cmp.Or(baseURL, source.BaseURL), source.DefinesPatientIDs && !r.options.HasPatientMap
 		r.source.Name, r.source.OwnsLegacyLists, r.source.Resolutions = name, source.OwnsLegacyLists, r.options.Resolutions
 		if refusal != nil || isCheck || !isNew && source == state.Sources[index] {
@@ -111,7 +113,7 @@ func (r *importRun) revertBaseURL(ctx context.Context) error {
 }
 
 // comparePatients refuses the first source if most of its patients that the cluster already has are other people.
-// A known source may have corrected one patient's identity, which the merge reports.
+// A known source may have corrected one patient's identity, which is a conflict of that patient's binding.
 func (r *importRun) comparePatients(ctx context.Context, isNewSource bool) error {
 	var differentKeys []string
 	storedCount := 0
@@ -121,7 +123,8 @@ func (r *importRun) comparePatients(ctx context.Context, isNewSource bool) error
 			return err
 		}
 		if bundle := fhir.ParseBundle(record.Value); bundle != nil && len(bundle.Entries) > 0 {
-			isSame := func(entry *fhir.Entry) bool { return !fhir.AreOtherPatients(entry.GetResource(), patient) }
+			person := identity.ParsePerson(patient)
+			isSame := func(entry *fhir.Entry) bool { return !person.IsUnrelated(identity.ParsePerson(entry.GetResource())) }
 			if storedCount++; !slices.ContainsFunc(bundle.Entries, isSame) {
 				differentKeys = append(differentKeys, key)
 			}
@@ -194,9 +197,7 @@ func (r *importRun) updateSource(ctx context.Context, change func(*sourceState) 
 		if state.RunID != r.state.RunID {
 			return ErrSuperseded
 		}
-		for index, bits := range r.plan.Shards {
-			state.Shards[index] |= bits
-		}
+		state.Shards.AddShards(r.plan.Shards)
 		state.IsUnfinished = true
 		err := change(state)
 		r.state = *state

@@ -8,8 +8,9 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
-	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 )
 
 // ParseRunID returns the source and the number in an ImportResult.RunID.
@@ -33,79 +34,106 @@ func (c *Cluster) Undo(
 	if err != nil {
 		return ImportResult{}, err
 	}
-	r := c.newImportRun(
-		plan.NewPlan(plan.Options{Options: fhir.Options{Source: source}, TemporaryDirectory: temporaryDirectory}),
-		options,
-	)
+	r := c.newImportRun(newEmptyPlan(source, temporaryDirectory), options)
 	defer r.plan.Close()
 	sources, err := readSources(ctx, r.store, source)
 	if err != nil {
 		return r.result, err
 	}
 	r.source = merge.Source{Name: source, OwnsLegacyLists: sources[0].OwnsLegacyLists, IsUndo: true}
+	r.definesPatientIDs = sources[0].DefinesPatientIDs
 	r.result.RunID = formatRunID(source, number)
 	markUndone := func(state *sourceState) error { return state.markUndone(source, number) }
 	// The state is marked only once the logs have been read, so that a missing part changes nothing.
-	if err := r.beginCommand(ctx, markUndone); err != nil {
+	isRepeated := false
+	err = r.beginCommand(ctx, func(state *sourceState) error {
+		isRepeated = state.isUndone(number)
+		return markUndone(state)
+	})
+	if err != nil {
 		return r.result, err
 	}
-	if err := r.planUndo(ctx, number); err != nil {
+	r.bindings = r.newBindingStage(identity.Coverage{})
+	defer r.bindings.close()
+	if err := r.planUndo(ctx, number, isRepeated); err != nil {
 		return r.result, err
 	}
-	if err := r.updateSource(ctx, markUndone); err != nil {
+	if err := r.bindings.checkReturns(ctx); err != nil {
 		return r.result, err
 	}
-	if err := r.revertBaseURL(ctx); err != nil {
-		return r.result, r.result.DescribeInterruption(err)
+	err = r.updateSource(ctx, func(state *sourceState) error {
+		state.HasCheckedBindings = false
+		return markUndone(state)
+	})
+	if err != nil {
+		return r.result, err
 	}
-	if err = r.mergeLists(ctx); err == nil {
-		// An undo applies the logs of all undone runs, and so also finishes the interrupted undos.
-		err = r.finishCommand(ctx, func(state *sourceState) {
-			state.removeProblems(func(problem sourceProblem) bool {
-				run := state.findRun(problem.RunNumber)
-				return run != nil && run.isUndone()
-			})
-		})
-	}
+	err = r.executeUndo(ctx)
 	return r.result, r.result.DescribeInterruption(err)
 }
 
-// planUndo visits each list that has a step, a conflict, or a Medication whose update is undone.
-func (r *importRun) planUndo(ctx context.Context, number int64) error {
-	medications, wasDeleted := map[fhir.Name]bool{}, map[fhir.Name]bool{}
-	err := visitShards(ctx, r.options.Options, r.state.Shards, func(ctx context.Context, shard int) error {
-		state, _, err := r.readShard(ctx, shard)
-		if err != nil {
+// executeUndo reverts the bindings last, because a patient stays bound if the remaining runs have stated its resources.
+func (r *importRun) executeUndo(ctx context.Context) error {
+	for _, phase := range []func(context.Context) error{
+		r.revertBaseURL,
+		r.bindings.storeReturns,
+		func(ctx context.Context) error { return r.mergeLists(ctx, passChanges) },
+		r.bindings.revertBindings,
+		r.bindings.reportBindingConflicts,
+	} {
+		if err := phase(ctx); err != nil {
 			return err
+		}
+	}
+	// An undo applies the logs of all undone runs, and so also finishes the interrupted undos.
+	return r.finishCommand(ctx, func(state *sourceState) {
+		state.HasCheckedBindings = true
+		state.removeProblems(func(problem sourceProblem) bool { return state.isUndone(problem.RunNumber) })
+	})
+}
+
+// planUndo visits each list that has a step, a conflict, or a Medication whose update is undone.
+func (r *importRun) planUndo(ctx context.Context, number int64, isRepeated bool) error {
+	medications, wasDeleted := map[fhir.Name]bool{}, map[fhir.Name]bool{}
+	err := visitShards(ctx, r.options.Options, r.state.Shards, func(ctx context.Context, shard int) (int, error) {
+		state, shardBytes, err := r.readShard(ctx, shard)
+		if err == nil {
+			err = r.bindings.queueReturns(state.Bindings)
+		}
+		if err != nil {
+			return 0, err
 		}
 		stepsByKey, encodedBytes, err := r.readSteps(ctx, shard, state.UndoLogs)
 		r.shards[shard].stepBytes = encodedBytes
+		for key, ledger := range state.Ledgers {
+			if err == nil && len(stepsByKey[key]) == 0 { // reportResult adds the reverted rows of the other lists
+				err = r.bindings.addLedgerRows(key, ledger)
+			}
+		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		for key, steps := range stepsByKey {
 			for _, step := range steps {
-				if err == nil && step.RunNumber == number {
-					err = r.checkRestatedPatient(state.Ledgers[key], step)
+				if step.HasReplacedValue && step.RunNumber == number && !isRepeated {
+					return 0, fmt.Errorf("the run cannot be undone, because it has replaced a value of %s that was not a "+
+						"Bundle; import a new complete export, and restore that record from a backup", key)
 				}
 				if step.Name.IsMedication() && step.IsRewritten && bulk.IsStateKey(key) {
 					medications[step.Name] = true
-					wasDeleted[step.Name] = wasDeleted[step.Name] || step.Row != nil && step.Row.State.Presence == merge.Deleted
+					wasDeleted[step.Name] = wasDeleted[step.Name] || step.Row != nil && step.Row.State.Presence == order.Deleted
 				}
 			}
 			if err == nil {
 				err = r.plan.AddVisit(key)
 			}
 		}
-		return err
+		return shardBytes + encodedBytes, err
 	})
 	if err != nil {
 		return err
 	}
 	r.needsFence = false
 	return r.scanLedgers(ctx, func(key string, ledger merge.Ledger) error {
-		if err := r.checkLaterConfirmation(key, ledger, number); err != nil {
-			return err
-		}
 		needsVisit := ledger.NeedsVisit()
 		for name := range ledger.Rows {
 			needsVisit = needsVisit || medications[name]
@@ -120,35 +148,4 @@ func (r *importRun) planUndo(ctx context.Context, number int64) error {
 		}
 		return r.plan.AddVisit(key)
 	})
-}
-
-// checkRestatedPatient refuses the undo of step if that has confirmed a new person, whom a later run keeps in the chart.
-func (r *importRun) checkRestatedPatient(ledger merge.Ledger, step merge.Step) error {
-	row := ledger.Rows[step.Name]
-	hasNewPerson := step.Row != nil && step.Base != step.NextBase && step.Row.Person != row.Person
-	if ledger.ConfirmingRun != step.RunNumber || !hasNewPerson || !merge.IsChangedLater(row, step) {
-		return nil
-	}
-	later := r.state.findRun(max(row.RunNumber, row.ChangeRunNumber))
-	if later == nil || later.isUndone() {
-		return nil
-	}
-	return fmt.Errorf("run %s has imported the Patient in %s whose identity run %s confirmed; undo it first",
-		formatRunID(r.source.Name, later.Number), step.Key, formatRunID(r.source.Name, step.RunNumber))
-}
-
-// checkLaterConfirmation refuses the undo of run number while a later run's confirmation of its Patient is in force.
-// Only that run's log can restore the former Patient.
-func (r *importRun) checkLaterConfirmation(key string, ledger merge.Ledger, number int64) error {
-	later := r.state.findRun(ledger.ConfirmingRun)
-	if later == nil || later.Number <= number || later.isUndone() {
-		return nil
-	}
-	for _, row := range ledger.Rows {
-		if row.RunNumber == number && row.ChangeRunNumber >= later.Number {
-			return fmt.Errorf("run %s has confirmed the identity of a Patient of run %s in %s; undo it first",
-				formatRunID(r.source.Name, later.Number), formatRunID(r.source.Name, number), key)
-		}
-	}
-	return nil
 }

@@ -33,6 +33,7 @@ type undoPart struct {
 	RunNumber int64
 	Chunk     []byte
 	IsLast    bool
+	format    byte // of the record that the part was decoded from
 }
 
 func getUndoSlot(runNumber int64) int { return int(runNumber % maxRunCount) }
@@ -106,7 +107,7 @@ func (r *importRun) readSteps(ctx context.Context, shard int, logs undoLogs) (ma
 			totalBytes += len(part.Chunk)
 			var appended []merge.Step
 			if err == nil && part.IsLast {
-				appended, err = ledger.ReadSteps(&encoded)
+				appended, err = ledger.ReadSteps(&encoded, part.format)
 				err = bulk.DescribeRecordError(key, err)
 			}
 			if err != nil {
@@ -142,8 +143,8 @@ func (r *importRun) deleteExpiredParts(ctx context.Context) error {
 			shards.AddShard(shard)
 		}
 	}
-	return visitShards(ctx, r.options.Options, shards, func(ctx context.Context, shard int) error {
-		return r.updateShard(ctx, shard, func(state *ledgerShard) error {
+	return visitShards(ctx, r.options.Options, shards, func(ctx context.Context, shard int) (int, error) {
+		return r.shards[shard].encodedBytes, r.updateShard(ctx, shard, func(state *ledgerShard) error {
 			for slot := range state.UndoLogs {
 				log := &state.UndoLogs[slot]
 				log.PartCount = countNeededParts(*log)

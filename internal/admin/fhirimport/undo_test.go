@@ -224,10 +224,10 @@ func TestRestoreOverwritesALedgerOnlyWithACauseAndAConflict(t *testing.T) {
 	c.addDeletions(&deletion, "b")
 	c.checkConflicts(deletion)
 	c.CheckLists("north north-later south")
-	c.checkConflicts(c.newImport("north"), ReasonRestoredLedger)
+	c.checkConflicts(c.newImport("north"), causeRestoredLedger)
 	c.resolveAll(merge.KeepStored)
 	restorePrefix(bulk.StatePrefix + "south/")
-	c.checkConflicts(c.newImport("south"), ReasonRestoredLedger)
+	c.checkConflicts(c.newImport("south"), causeRestoredLedger)
 }
 
 func TestUndoCommand(t *testing.T) {
@@ -330,12 +330,12 @@ func TestKilledUndoCanFinishAfterAnImportThatWaitsForIt(t *testing.T) {
 		c.checkUndoRefusal("north-2", errKilled.Error())
 		next := c.newImport("north", formatAllergy("a", 0, "severe"))
 		if isUnordered {
-			c.checkConflicts(next.omitExportTime(), unordered, ReasonInterruptedUndo)
+			c.checkConflicts(next.omitExportTime(), unordered, causeInterruptedUndo)
 			c.checkUndoRefusal("north-2", "undo it first")
 			continue
 		}
 		next = c.setDay(next, 2)
-		c.checkConflicts(next, ReasonInterruptedUndo, ReasonInterruptedImport)
+		c.checkConflicts(next, causeInterruptedUndo, causeInterruptedImport)
 		c.checkUndoRefusal("north-1", "undo it first")
 		c.checkUndo("north-2", 1)
 		c.checkConflicts(next)

@@ -1,6 +1,6 @@
 package fhirimport
 
-import "pickett.example/maskstore/internal/admin/fhirimport/merge"
+import "pickett.example/maskstore/internal/admin/fhirimport/order"
 
 // boundUntimedExports sets UntimedBefore if an earlier release ran the last command, and applies it to the state's exports.
 func (s *sourceState) boundUntimedExports() {
@@ -19,14 +19,14 @@ func (s *sourceState) boundUntimedExports() {
 	}
 }
 
-func (s *sourceState) boundUntimedExport(export *merge.Export) {
+func (s *sourceState) boundUntimedExport(export *order.Export) {
 	if export.Sequence != 0 && export.Time == 0 && export.ModifiedAt == 0 {
 		export.ModifiedAt = s.UntimedBefore
 	}
 }
 
 // addModificationTime returns export with the times that an earlier release did not store in it.
-func (s *sourceState) addModificationTime(export merge.Export) merge.Export {
+func (s *sourceState) addModificationTime(export order.Export) order.Export {
 	if export.Sequence == 0 || export.ModifiedAt != 0 && export.RivalSequence == 0 {
 		return export
 	}

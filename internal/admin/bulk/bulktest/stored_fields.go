@@ -20,21 +20,23 @@ func ReadFieldFixture(t *testing.T, name string) []byte {
 }
 
 // CheckStoredFields decodes a fixture into its working type, encodes that, and decodes it again.
-func CheckStoredFields[T any, P bulk.StoredState[T]](t *testing.T, name string) {
+func CheckStoredFields[T any, P bulk.StoredState[T]](t *testing.T, name string, convertedFields ...string) {
 	state, _, err := bulk.DecodeState[T, P](envelope.Plaintext{Key: name, Value: ReadFieldFixture(t, name+".value")})
 	RequireNoError(t, err)
 	value, err := bulk.EncodeState(P(&state))
 	RequireNoError(t, err)
 	state, _, err = bulk.DecodeState[T, P](envelope.Plaintext{Key: name, Value: value})
 	RequireNoError(t, err)
-	CheckFields(t, name, P(&state).ConvertToStored())
+	CheckFields(t, name, P(&state).ConvertToStored(), convertedFields...)
 }
 
-// CheckFields expects value to have every field that the fixture called name lists.
-func CheckFields(t *testing.T, name string, value any) {
+// CheckFields expects value to have every field that the fixture called name lists, except for those
+// whose paths contain one of convertedFields.
+func CheckFields(t *testing.T, name string, value any, convertedFields ...string) {
 	actual := listFields("", reflect.ValueOf(value))
 	for line := range strings.Lines(string(ReadFieldFixture(t, name+".fields"))) {
-		if !slices.Contains(actual, line) {
+		isConverted := slices.ContainsFunc(convertedFields, func(field string) bool { return strings.Contains(line, field) })
+		if !isConverted && !slices.Contains(actual, line) {
 			t.Errorf("%s has lost the field %s", name, line)
 		}
 	}
@@ -56,6 +58,9 @@ func listFields(path string, value reflect.Value) (lines []string) {
 			lines = slices.Concat(lines, listFields(path+".key", key), listFields(path+".value", element))
 		}
 	case reflect.Slice, reflect.Array:
+		if value.Len() == 0 {
+			return nil
+		}
 		if value.Type().Elem().Kind() != reflect.Uint8 {
 			return listFields(path, value.Index(value.Len()-1))
 		}

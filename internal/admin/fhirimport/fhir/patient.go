@@ -6,54 +6,58 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// Person has the hashes of a Patient's name and birth date, each 0 if it is absent. It is part of the stored format.
-type Person [2]uint64
+// Demographics are the members of a Patient that identify its person.
+type Demographics struct {
+	Names     []HumanName
+	BirthDate string
+}
 
-var personMembers = [...]string{"name", "birthDate"}
+// HumanName is an element of Patient.name. Given is its first given name.
+type HumanName struct {
+	Use    string
+	Text   string
+	Family string
+	Given  string
+}
 
-// ParsePerson returns the zero Person if patient is not JSON.
-func ParsePerson(patient []byte) (person Person) {
+// ParseDemographics requires valid JSON. A member of another type than FHIR specifies counts as absent.
+func ParseDemographics(patient []byte) Demographics {
+	members := splitObject(patient)
+	demographics := Demographics{BirthDate: members.getString("birthDate")}
+	for _, element := range splitArray(members.getValue("name")) {
+		name := splitObject(element)
+		if given := splitArray(name.getValue("given")); len(given) > 0 {
+			name.setValue("given", given[0])
+		}
+		demographics.Names = append(demographics.Names, HumanName{
+			Use:    name.getString("use"),
+			Text:   name.getString("text"),
+			Family: name.getString("family"),
+			Given:  name.getString("given"),
+		})
+	}
+	return demographics
+}
+
+// PersonHashes has the hashes of a Patient's members name and birthDate, each 0 if the member is absent.
+// Ledgers of format 3 have recorded a Patient's person in this form.
+type PersonHashes [2]uint64
+
+// HashPerson returns zero if patient is not JSON.
+func HashPerson(patient []byte) (hashes PersonHashes) {
 	members, _, _ := canonicalizeResource(patient)
-	for index, name := range personMembers {
+	for index, name := range []string{"name", "birthDate"} {
 		if value := members.getValue(name); value != nil {
-			person[index] = xxh3.Hash(value)
+			hashes[index] = xxh3.Hash(value)
 		}
 	}
-	return person
+	return hashes
 }
 
-// IsOther reports whether p and other can be compared, and have neither their name nor their birth date in common.
-func (p Person) IsOther(other Person) bool {
-	isComparable := false
-	for index, hash := range p {
-		if hash != 0 && other[index] != 0 {
-			if isComparable = true; hash == other[index] {
-				return false
-			}
-		}
-	}
-	return isComparable
-}
-
-// IsSame reports whether p and other have their name or their birth date in common.
-func (p Person) IsSame(other Person) bool {
-	return p[0] != 0 && p[0] == other[0] || p[1] != 0 && p[1] == other[1]
-}
-
-// AreOtherPatients is Person.IsOther for two Patient resources.
-func AreOtherPatients(first, second []byte) bool {
-	return ParsePerson(first).IsOther(ParsePerson(second))
-}
-
-// CopyPerson returns the Patient target with the name and the birth date that source has.
-func CopyPerson(target, source []byte) []byte {
-	members := splitObject(target)
-	for _, name := range personMembers {
-		if value := splitObject(source).getValue(name); value != nil {
-			members.setValue(name, value)
-		}
-	}
-	return append(members.appendMembers([]byte{'{'}), '}')
+// GetSourceName returns the source that the entry's fullUrl names, or "".
+func (e *Entry) GetSourceName() string {
+	source, _, _ := strings.Cut(strings.TrimPrefix(e.GetSourceURL(), sourceURLPrefix), "/")
+	return source
 }
 
 // ListMergedPatients returns the references of a Patient's links by which its source has merged it with another.

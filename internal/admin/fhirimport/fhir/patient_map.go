@@ -3,7 +3,6 @@ package fhir
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/zeebo/xxh3"
@@ -15,7 +14,8 @@ type SourcePatient uint64
 // UnmappedPatient means that the source's patient ID is the one in the list's key.
 const UnmappedPatient SourcePatient = 1
 
-func hashPatientID(id string) SourcePatient { return SourcePatient(xxh3.HashString(id)) }
+// HashPatientID returns the SourcePatient of the patient with the given ID at its source.
+func HashPatientID(id string) SourcePatient { return SourcePatient(xxh3.HashString(id)) }
 
 // PatientMap gives the cluster's patient ID for each patient ID of a source. A nil PatientMap keeps every ID.
 // It has no pointer per patient, which halves its memory and spares the garbage collector from scanning it.
@@ -23,25 +23,25 @@ type PatientMap struct {
 	ranges     map[SourcePatient][2]uint32 // in patientIDs
 	patientIDs []byte
 	duplicates map[SourcePatient]SourcePatient // the same_as of the rows that have one
-	targets    []SourcePatient                 // the sorted hashes of the patient IDs
 }
 
-// getPatientID returns "" if the map lacks the patient.
-func (m *PatientMap) getPatientID(patient SourcePatient) string {
+// GetPatientID returns the cluster's ID of patient, or "" if the map lacks the patient.
+func (m *PatientMap) GetPatientID(patient SourcePatient) string {
 	bounds := m.ranges[patient]
 	return string(m.patientIDs[bounds[0]:bounds[1]])
 }
 
-func (m *PatientMap) getSourcePatient(sourceID string) SourcePatient {
+// GetSourcePatient returns what a ledger stores for the patient with sourceID. m may be nil.
+func (m *PatientMap) GetSourcePatient(sourceID string) SourcePatient {
 	if m == nil {
 		return UnmappedPatient
 	}
-	return hashPatientID(sourceID)
+	return HashPatientID(sourceID)
 }
 
 // IsDuplicate reports whether the row of sourceID has a same_as. m may be nil.
 func (m *PatientMap) IsDuplicate(sourceID string) bool {
-	return m.GetSameAs(hashPatientID(sourceID)) != 0
+	return m.GetSameAs(HashPatientID(sourceID)) != 0
 }
 
 // GetSameAs returns the patient in the column same_as of patient's row, or 0.
@@ -52,63 +52,16 @@ func (m *PatientMap) GetSameAs(patient SourcePatient) SourcePatient {
 	return m.duplicates[patient]
 }
 
-func getListPatientID(key string) string {
-	id, _, _ := strings.Cut(strings.TrimPrefix(key, patientType+"/"), "/")
-	return id
-}
-
-// HasPatient reports whether the map gives an ID to patient, who has a resource in the list with key.
-func (m *PatientMap) HasPatient(patient SourcePatient, key string) bool {
-	return m == nil || m.GetTargetID(patient, key) != ""
-}
-
-// GetTargetID returns the ID of patient, who has a resource in the list with key, or "" if the map has no such row.
-func (m *PatientMap) GetTargetID(patient SourcePatient, key string) string {
-	if m == nil {
-		return ""
-	}
-	if patient == UnmappedPatient {
-		patient = hashPatientID(getListPatientID(key))
-	}
-	return m.getPatientID(patient)
-}
-
 // GetChartID returns the cluster's ID of the patient with sourceID, or "" if the map has no such row.
 func (m *PatientMap) GetChartID(sourceID string) string {
 	if m == nil {
 		return sourceID
 	}
-	return m.getPatientID(hashPatientID(sourceID))
+	return m.GetPatientID(HashPatientID(sourceID))
 }
 
-// HasTarget reports whether the map gives the ID of the list with key to any patient.
-func (m *PatientMap) HasTarget(key string) bool {
-	if m == nil {
-		return true
-	}
-	_, isTarget := slices.BinarySearch(m.targets, hashPatientID(getListPatientID(key)))
-	return isTarget
-}
-
-// ContradictsKey reports whether a resource about patient no longer belongs in the list with key:
-// the map gives the patient another ID, or gives the list's ID to another patient.
-func (m *PatientMap) ContradictsKey(patient SourcePatient, key string) bool {
-	listID := getListPatientID(key)
-	listPatient := hashPatientID(listID)
-	if patient == UnmappedPatient {
-		patient = listPatient
-	}
-	if patient == 0 || m == nil {
-		return patient != 0 && patient != listPatient
-	}
-	if id := m.getPatientID(patient); id != "" {
-		return id != listID
-	}
-	return m.HasTarget(key)
-}
-
-// formatKeys returns the sorted keys of the patients' lists of resourceType, and the patient of each.
-func (m *PatientMap) formatKeys(patients []reference, resourceType string) (keys []string, owners []SourcePatient, err error) {
+// formatKeys returns the sorted keys of the patients' lists of resourceType, and the source's ID of the patient of each.
+func (m *PatientMap) formatKeys(patients []reference, resourceType string) (keys []string, owners []string, err error) {
 	for _, patient := range patients {
 		id := m.GetChartID(patient.getID())
 		if id == "" {
@@ -116,7 +69,7 @@ func (m *PatientMap) formatKeys(patients []reference, resourceType string) (keys
 		}
 		key := patientType + "/" + id + "/" + resourceType
 		if index, isRepeated := slices.BinarySearch(keys, key); !isRepeated {
-			keys, owners = slices.Insert(keys, index, key), slices.Insert(owners, index, m.getSourcePatient(patient.getID()))
+			keys, owners = slices.Insert(keys, index, key), slices.Insert(owners, index, patient.getID())
 		}
 	}
 	return keys, owners, nil
@@ -130,7 +83,7 @@ func (m *PatientMap) rewriteIDs(text []byte, source, baseURL string, isPatient b
 		case pointer.LastToken() == "reference":
 			return m.rewriteReference(value, source, baseURL)
 		case pointer == "/id" && isPatient:
-			return m.getPatientID(hashPatientID(value))
+			return m.GetPatientID(HashPatientID(value))
 		}
 		return value
 	})
@@ -143,7 +96,7 @@ func (m *PatientMap) rewriteReference(text, source, baseURL string) string {
 	if !target.isPatient() || target.baseURL != "" && target.baseURL != baseURL {
 		return text
 	}
-	if id := m.getPatientID(hashPatientID(target.getID())); id != "" {
+	if id := m.GetPatientID(HashPatientID(target.getID())); id != "" {
 		return patientType + "/" + id
 	}
 	return FormatFullURL(source, unmappedSegment+"/"+target.name)

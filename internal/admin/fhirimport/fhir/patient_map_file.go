@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"regexp"
-	"slices"
 	"strings"
 
 	"pickett.example/maskstore/internal/admin/csvtable"
@@ -54,7 +53,6 @@ func parsePatientMap(input io.Reader) (*PatientMap, error) {
 	for {
 		fields, line, err := table.ReadRow()
 		if errors.Is(err, io.EOF) {
-			slices.Sort(m.targets)
 			return m, m.checkDuplicates(duplicateRows)
 		} else if err != nil {
 			return nil, err
@@ -81,8 +79,8 @@ func (m *PatientMap) addRow(row mapRow, targetLines map[SourcePatient]uint32) er
 	if err := cmp.Or(validateID("source_id", row.sourceID), validateID("patient_id", row.patientID)); err != nil {
 		return err
 	}
-	patient, target := hashPatientID(row.sourceID), hashPatientID(row.patientID)
-	switch other := m.getPatientID(patient); {
+	patient, target := HashPatientID(row.sourceID), HashPatientID(row.patientID)
+	switch other := m.GetPatientID(patient); {
 	case other == row.patientID:
 		return nil
 	case other != "":
@@ -93,13 +91,13 @@ func (m *PatientMap) addRow(row mapRow, targetLines map[SourcePatient]uint32) er
 			other,
 		)
 	case row.sameAs != "":
-		m.duplicates[patient] = hashPatientID(row.sameAs)
+		m.duplicates[patient] = HashPatientID(row.sameAs)
 	case targetLines[target] != 0:
 		return fmt.Errorf("source_id %q has the patient_id %q, and so has another on line %d; "+
 			"if they are one person, put the other's source_id in the column same_as",
 			row.sourceID, row.patientID, targetLines[target])
 	default:
-		targetLines[target], m.targets = uint32(row.line), append(m.targets, target)
+		targetLines[target] = uint32(row.line)
 	}
 	start := uint32(len(m.patientIDs))
 	m.patientIDs = append(m.patientIDs, row.patientID...)
@@ -109,7 +107,7 @@ func (m *PatientMap) addRow(row mapRow, targetLines map[SourcePatient]uint32) er
 
 func (m *PatientMap) checkDuplicates(rows []mapRow) error {
 	for _, row := range rows {
-		if m.getPatientID(hashPatientID(row.sameAs)) != row.patientID || m.IsDuplicate(row.sameAs) {
+		if m.GetPatientID(HashPatientID(row.sameAs)) != row.patientID || m.IsDuplicate(row.sameAs) {
 			return fmt.Errorf(
 				"line %d: same_as is %.64q, expected the source_id of a row with the patient_id %q and no same_as",
 				row.line,

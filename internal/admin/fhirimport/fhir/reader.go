@@ -46,6 +46,8 @@ type Export struct {
 	// Fingerprint covers the resources and the files' modification times. So it tells a second
 	// import of the same files from a new export that has the same content.
 	Fingerprint uint64
+	// InputFingerprint is the Fingerprint of the resources before a patient map or a base URL has changed them.
+	InputFingerprint uint64
 }
 
 type reader struct {
@@ -102,6 +104,7 @@ func (r *reader) inspectFiles() (totalBytes int64, err error) {
 		totalBytes += info.Size()
 		if info.Mode().IsRegular() {
 			r.export.Fingerprint += uint64(info.ModTime().UnixNano())
+			r.export.InputFingerprint += uint64(info.ModTime().UnixNano())
 			r.fileTimes[index] = info.ModTime().UnixMicro()
 			r.export.ModifiedAt = max(r.export.ModifiedAt, r.fileTimes[index])
 		}
@@ -243,6 +246,7 @@ func (r *reader) addResources(resources []Resource) error {
 			continue // the input is refused, and is read on only to list its other problems
 		}
 		r.export.LastUpdatedAt = max(r.export.LastUpdatedAt, resource.UpdatedAt)
+		r.export.InputFingerprint += xxh3.HashStringSeed(string(resource.Name), resource.inputHash+uint64(resource.UpdatedAt))
 		r.export.Fingerprint += xxh3.HashStringSeed(string(resource.Name), binary.BigEndian.Uint64(resource.Digest.Content[:])+uint64(resource.UpdatedAt))
 		if err := r.visit(resource); err != nil {
 			return err

@@ -2,6 +2,7 @@ package fhir
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -85,10 +86,11 @@ type Resource struct {
 	UpdatedAt   int64    // meta.lastUpdated in Unix microseconds, or 0
 	ModifiedAt  int64    // of its file; see Export
 	Position    Position
-	IsExcluded  bool            // its status is among Options.ExcludedStatuses, so it leaves the lists of Keys
-	Patients    []SourcePatient // for each of Keys, the source's patient that puts the resource there
+	IsExcluded  bool     // its status is among Options.ExcludedStatuses, so it leaves the lists of Keys
+	Patients    []string // for each of Keys, the source's ID of the patient that puts the resource there
 
-	baseURLs []string // of the references that import follows; empty for a relative one
+	inputHash uint64   // of the content before any reference was rewritten
+	baseURLs  []string // of the references that import follows; empty for a relative one
 }
 
 // parseObject validates one line of a file.
@@ -128,6 +130,7 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 		return Resource{}, err
 	}
 	resource := Resource{Description: describeResource(members, digest), Text: line}
+	resource.inputHash = binary.BigEndian.Uint64(digest.Content[:])
 	if err := checkCompleteness(resourceType, members, len(patients) > 0 || resource.Name.IsMedication()); err != nil {
 		return Resource{}, err
 	}

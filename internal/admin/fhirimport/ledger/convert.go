@@ -5,7 +5,9 @@ import (
 	"io"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 )
 
 // ConvertSlice applies convert to each element. Like gob, it returns nil for an empty slice.
@@ -52,10 +54,15 @@ func WriteSteps(output io.Writer, steps []merge.Step) error {
 	return gob.NewEncoder(output).Encode(ConvertSlice(steps, encodeStep))
 }
 
-// ReadSteps reads one result of WriteSteps.
-func ReadSteps(input io.Reader) ([]merge.Step, error) {
+// ReadSteps reads one result of WriteSteps from the chunks of an undo log in the given format.
+func ReadSteps(input io.Reader, format byte) ([]merge.Step, error) {
 	var steps []step
 	err := gob.NewDecoder(input).Decode(&steps)
+	if format < BindingsFormat {
+		for index := range steps {
+			steps[index].upgrade()
+		}
+	}
 	return ConvertSlice(steps, decodeStep), err
 }
 
@@ -72,12 +79,8 @@ func EncodeList(value merge.Ledger) List {
 		AcceptingRuns: convertMap(value.AcceptingRuns, func(key merge.Conflict, run int64) (conflict, int64) {
 			return encodeConflict(key), run
 		}),
-		Truncated:       Export(value.Truncated),
-		Closed:          ConvertSlice(value.Closed, encodeConflict),
-		IsDisputed:      value.IsDisputed,
-		ConfirmingRun:   value.ConfirmingRun,
-		ClientPatients:  ConvertSlice(value.ClientPatients, encodeChartPatient),
-		IncomingPersons: ConvertSlice(value.IncomingPersons, func(value fhir.Person) person { return person(value) }),
+		Truncated: Export(value.Truncated),
+		Closed:    ConvertSlice(value.Closed, encodeConflict),
 	}
 }
 
@@ -94,12 +97,8 @@ func DecodeList(stored List) merge.Ledger {
 		AcceptingRuns: convertMap(stored.AcceptingRuns, func(key conflict, run int64) (merge.Conflict, int64) {
 			return decodeConflict(key), run
 		}),
-		Truncated:       merge.Export(stored.Truncated),
-		Closed:          ConvertSlice(stored.Closed, decodeConflict),
-		IsDisputed:      stored.IsDisputed,
-		ConfirmingRun:   stored.ConfirmingRun,
-		ClientPatients:  ConvertSlice(stored.ClientPatients, decodeChartPatient),
-		IncomingPersons: ConvertSlice(stored.IncomingPersons, func(stored person) fhir.Person { return fhir.Person(stored) }),
+		Truncated: order.Export(stored.Truncated),
+		Closed:    ConvertSlice(stored.Closed, decodeConflict),
 	}
 }
 
@@ -111,15 +110,7 @@ func encodeRow(value merge.Row) row {
 		History:         ConvertSlice(value.History, encodeRevision),
 		ChangeRunNumber: value.ChangeRunNumber,
 		Edit:            (*digest)(value.Edit),
-		IsRetracted:     value.IsRetracted,
-		Person:          person(value.Person),
-		IsWithheld:      value.IsWithheld,
-		HasEndedDispute: value.HasEndedDispute,
-		DisputeRun:      value.DisputeRun,
-		OtherPatients:   ConvertSlice(value.OtherPatients, encodeChartPatient),
-		HasRejectedMove: value.HasRejectedMove,
-		IsFound:         value.IsFound,
-		IsLegacy:        value.IsLegacy,
+		Status:          uint8(value.Status),
 	}
 }
 
@@ -131,41 +122,33 @@ func decodeRow(stored row) merge.Row {
 		History:         ConvertSlice(stored.History, decodeRevision),
 		ChangeRunNumber: stored.ChangeRunNumber,
 		Edit:            (*fhir.Digest)(stored.Edit),
-		IsRetracted:     stored.IsRetracted,
-		Person:          fhir.Person(stored.Person),
-		IsWithheld:      stored.IsWithheld,
-		HasEndedDispute: stored.HasEndedDispute,
-		DisputeRun:      stored.DisputeRun,
-		OtherPatients:   ConvertSlice(stored.OtherPatients, decodeChartPatient),
-		HasRejectedMove: stored.HasRejectedMove,
-		IsFound:         stored.IsFound,
-		IsLegacy:        stored.IsLegacy,
+		Status:          merge.RowStatus(stored.Status),
 	}
 }
 
 func encodeStatement(value merge.Statement) statement {
 	return statement{
-		State:            encodeState(value.State),
-		Text:             value.Text,
-		IsRemapped:       value.IsRemapped,
-		IsContradicted:   value.IsContradicted,
-		HidesOtherPerson: value.HidesOtherPerson,
-		TargetCharts:     value.TargetCharts,
+		State:          encodeState(value.State),
+		Text:           value.Text,
+		IsContradicted: value.IsContradicted,
+		Verdict:        uint8(value.Evidence.Verdict),
+		Person:         person(value.Evidence.Person),
 	}
 }
 
 func decodeStatement(stored statement) merge.Statement {
 	return merge.Statement{
-		State:            decodeState(stored.State),
-		Text:             stored.Text,
-		IsRemapped:       stored.IsRemapped,
-		IsContradicted:   stored.IsContradicted,
-		HidesOtherPerson: stored.HidesOtherPerson,
-		TargetCharts:     stored.TargetCharts,
+		State:          decodeState(stored.State),
+		Text:           stored.Text,
+		IsContradicted: stored.IsContradicted,
+		Evidence: identity.Evidence{
+			Verdict: identity.Verdict(stored.Verdict),
+			Person:  fhir.PersonHashes(stored.Person),
+		},
 	}
 }
 
-func encodeState(value merge.SourceState) resourceState {
+func encodeState(value order.SourceState) resourceState {
 	return resourceState{
 		Presence:  uint8(value.Presence),
 		Digest:    digest(value.Digest),
@@ -176,32 +159,14 @@ func encodeState(value merge.SourceState) resourceState {
 	}
 }
 
-func decodeState(stored resourceState) merge.SourceState {
-	return merge.SourceState{
-		Presence:  merge.Presence(stored.Presence),
+func decodeState(stored resourceState) order.SourceState {
+	return order.SourceState{
+		Presence:  order.Presence(stored.Presence),
 		Digest:    fhir.Digest(stored.Digest),
 		UpdatedAt: stored.UpdatedAt,
 		Patient:   fhir.SourcePatient(stored.Patient),
 		SameAs:    fhir.SourcePatient(stored.SameAs),
-		Export:    merge.Export(stored.Export),
-	}
-}
-
-func encodeChartPatient(value merge.ChartPatient) chartPatient {
-	return chartPatient{
-		SourceURL:     value.SourceURL,
-		Person:        person(value.Person),
-		Digest:        digest(value.Digest),
-		ConfirmingRun: value.ConfirmingRun,
-	}
-}
-
-func decodeChartPatient(stored chartPatient) merge.ChartPatient {
-	return merge.ChartPatient{
-		SourceURL:     stored.SourceURL,
-		Person:        fhir.Person(stored.Person),
-		Digest:        fhir.Digest(stored.Digest),
-		ConfirmingRun: stored.ConfirmingRun,
+		Export:    order.Export(stored.Export),
 	}
 }
 
@@ -258,6 +223,7 @@ func encodeConflict(value merge.Conflict) conflict {
 		Reason:       string(value.Reason),
 		Digests:      value.Digests,
 		Alternatives: value.Alternatives,
+		Detail:       value.Detail,
 	}
 }
 
@@ -268,6 +234,7 @@ func decodeConflict(stored conflict) merge.Conflict {
 		Reason:       merge.Reason(stored.Reason),
 		Digests:      stored.Digests,
 		Alternatives: stored.Alternatives,
+		Detail:       stored.Detail,
 	}
 }
 
@@ -282,25 +249,20 @@ func encodeStep(value merge.Step) step {
 		IsRewritten:    value.IsRewritten,
 		Text:           value.Text,
 		RemovedMembers: value.RemovedMembers,
-		ReplacedValue:  value.ReplacedValue,
-		HasEmptyValue:  value.HasEmptyValue,
-		IsFirstWrite:   value.IsFirstWrite,
 	}
 }
 
 func decodeStep(stored step) merge.Step {
 	return merge.Step{
-		Key:            stored.Key,
-		Name:           fhir.Name(stored.Name),
-		RunNumber:      stored.RunNumber,
-		Row:            convertPointer(stored.Row, decodeRow),
-		Base:           fhir.Digest(stored.Base),
-		NextBase:       fhir.Digest(stored.NextBase),
-		IsRewritten:    stored.IsRewritten,
-		Text:           stored.Text,
-		RemovedMembers: stored.RemovedMembers,
-		ReplacedValue:  stored.ReplacedValue,
-		HasEmptyValue:  stored.HasEmptyValue,
-		IsFirstWrite:   stored.IsFirstWrite,
+		Key:              stored.Key,
+		Name:             fhir.Name(stored.Name),
+		RunNumber:        stored.RunNumber,
+		Row:              convertPointer(stored.Row, decodeRow),
+		Base:             fhir.Digest(stored.Base),
+		NextBase:         fhir.Digest(stored.NextBase),
+		IsRewritten:      stored.IsRewritten,
+		Text:             stored.Text,
+		RemovedMembers:   stored.RemovedMembers,
+		HasReplacedValue: stored.ReplacedValue != nil || stored.HasEmptyValue,
 	}
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 )
 
 // FirstSource is a Source in format 1.
@@ -61,11 +62,11 @@ func DecodeFirstList(list FirstList) merge.Ledger {
 		Intents:     ConvertSlice(list.Intents, decodeIntent),
 	}
 	for name, row := range list.Rows {
-		state := merge.SourceState{
-			Presence: merge.Presence(row.State.Presence),
-			Export:   merge.Export{MinTime: row.State.ExportedAt, Sequence: row.State.ExportedAt},
+		state := order.SourceState{
+			Presence: order.Presence(row.State.Presence),
+			Export:   order.Export{MinTime: row.State.ExportedAt, Sequence: row.State.ExportedAt},
 		}
-		if state.Presence >= merge.Moved {
+		if state.Presence >= order.Moved {
 			state.UpdatedAt = row.State.UpdatedAt
 		}
 		decoded.Rows[fhir.Name(name)] = merge.Row{

@@ -31,7 +31,7 @@ func (m *merger) listCollisions(name fhir.Name, ownVersions []fhir.Digest) (coll
 		row, claim := ledgers[source].Rows[name], selectBases(ledgers[source], m.provenance, source)[name]
 		if row.Edit != nil && !row.Edit.IsZero() && !isVersion(*row.Edit, ownVersions...) {
 			claim = *row.Edit
-		} else if claim == unknownBase && row.IsLegacy { // nothing shows that the entry is that source's
+		} else if claim == unknownBase && row.Status == Legacy { // nothing shows that the entry is that source's
 			claim = fhir.Digest{}
 		}
 		collisions = append(collisions, collision{claim, ledgers[source].listVersions(name)})

@@ -9,6 +9,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -107,16 +108,16 @@ func (m *merger) checkFoundEntries() {
 				m.bases[name] = unknownBase // the merge compares it with the Medication's own record
 				continue
 			}
-			m.updateRow(name, func(row *Row) { row.IsFound = true })
+			m.updateRow(name, func(row *Row) { row.Status = Found })
 		}
 		row := m.rows[name]
 		_, isStated := m.changes[name]
-		if row.IsFound && row.State.Export.Sequence == 0 && row.State.Presence == Present && m.OutdatedNames[name] {
+		if row.Status == Found && row.State.Export.Sequence == 0 && row.State.Presence == order.Present && m.OutdatedNames[name] {
 			// A newer export has moved or removed the resource while the Ledger lacked this entry.
-			m.updateRow(name, func(row *Row) { row.State = SourceState{Presence: Moved} })
+			m.updateRow(name, func(row *Row) { row.State = order.SourceState{Presence: order.Moved} })
 			m.bases[name] = unknownBase
 		}
-		isFirstStatement := isStated && row.IsFound && row.State.Export.Sequence == 0
+		isFirstStatement := isStated && row.Status == Found && row.State.Export.Sequence == 0
 		isUnrecorded := len(row.History) == 0 && len(m.Ledger.Intents) == 0 || m.isAheadOfLedger()
 		if isFirstStatement || m.bases[name].IsZero() && isUnrecorded || m.isAddedAfterMark(name) {
 			m.bases[name] = unknownBase
@@ -136,14 +137,14 @@ func (m *merger) isAddedAfterMark(name fhir.Name) bool {
 // export lacks it too, it becomes a conflict, because no limit on removals has counted it.
 func (m *merger) addFoundRow(name fhir.Name, entry *fhir.Entry) fhir.Digest {
 	digest := entry.GetDescription().Digest
-	m.rows[name] = Row{Statement: Statement{State: SourceState{Presence: Present, Digest: digest}}}
+	m.rows[name] = Row{Statement: Statement{State: order.SourceState{Presence: order.Present, Digest: digest}}}
 	change, isStated := m.changes[name]
-	if !isStated && m.Complete != (Export{}) && !name.IsMedication() {
+	if !isStated && m.Complete != (order.Export{}) && !name.IsMedication() {
 		change = newRemoval(name)
-		change.State = SourceState{Presence: Omitted, Export: m.Complete}
+		change.State = order.SourceState{Presence: order.Omitted, Export: m.Complete}
 		m.changes[name], isStated = change, true
 	}
-	if isStated && change.State.Presence != NeverSeen && change.Digest.IsZero() {
+	if isStated && change.State.Presence != order.NeverSeen && change.Digest.IsZero() {
 		return unknownBase
 	}
 	return digest

@@ -72,10 +72,6 @@ func (m *merger) getMarkedEntry(name fhir.Name) *fhir.Entry {
 	return m.entries.byFullURL[fhir.FormatFullURL(m.Name, name)]
 }
 
-func (m *merger) hasEntry() bool {
-	return slices.ContainsFunc(m.bundle.Entries, func(entry *fhir.Entry) bool { return !m.entries.removed[entry] })
-}
-
 func (m *merger) hasUneditedEntry(name fhir.Name) bool {
 	if entry := m.getMarkedEntry(name); entry != nil {
 		return hasVersion(entry, m.bases[name])
@@ -103,7 +99,7 @@ func (m *merger) applyChange(entry *fhir.Entry, change Change) {
 	if !ok && entry != nil {
 		record = rewrite{originalText: entry.GetResource(), original: stored}
 	}
-	m.updateRow(change.Name, func(row *Row) { row.IsRetracted = false })
+	m.updateRow(change.Name, func(row *Row) { row.setRetracted(false) })
 	record.current = change.Digest
 	if change.Digest.IsZero() {
 		record.removedMembers = entry.EncodeOtherMembers()

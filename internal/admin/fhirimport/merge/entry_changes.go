@@ -1,11 +1,13 @@
 package merge
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/envelope"
 )
 
 // Snapshot has the source's entries as a run first read them. Writing the record first completes an
@@ -46,16 +48,50 @@ func (m *merger) listEntryChanges() (changes []EntryChange) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(rewrites)) {
 		_, isOwn := m.rewrites[name]
-		change := EntryChange{Action: ActionUpdate, Key: m.Key, Resource: name, IsPending: !isOwn}
-		switch original, current := rewrites[name].original, rewrites[name].current; {
-		case original == current:
-			continue
-		case original.IsZero():
-			change.Action = ActionAdd
-		case current.IsZero():
-			change.Action = ActionRemove
+		if action := selectAction(rewrites[name].original, rewrites[name].current); action != "" {
+			changes = append(changes, EntryChange{Action: action, Key: m.Key, Resource: name, IsPending: !isOwn})
 		}
-		changes = append(changes, change)
 	}
 	return changes
+}
+
+// ListForeignChanges returns the changes of an interrupted write of another source or a client, which the next write of
+// source completes first. current is the record with key, and proposed that write's value.
+func ListForeignChanges(source, key string, current, proposed envelope.Plaintext) (changes []EntryChange) {
+	if provenance.Decode(proposed).GetMark(source) > provenance.Decode(current).GetMark(source) {
+		return nil // the write is the source's own, whose changes a merge lists
+	}
+	before, after := indexEntries(current.Value), indexEntries(proposed.Value)
+	entries := maps.Clone(before)
+	maps.Copy(entries, after)
+	for _, id := range slices.Sorted(maps.Keys(entries)) {
+		if action := selectAction(before[id].Digest, after[id].Digest); action != "" {
+			change := EntryChange{Action: action, Key: key, Resource: entries[id].Name, IsPending: true, IsForeign: true}
+			changes = append(changes, change)
+		}
+	}
+	return changes
+}
+
+// indexEntries describes the entries of a list by their source and name.
+func indexEntries(value []byte) map[string]fhir.Description {
+	descriptions := map[string]fhir.Description{}
+	for _, entry := range cmp.Or(fhir.ParseBundle(value), fhir.NewBundle()).Entries {
+		description := entry.GetDescription()
+		descriptions[cmp.Or(entry.GetSourceURL(), string(description.Name))] = description
+	}
+	return descriptions
+}
+
+// selectAction returns "" if an entry is unchanged.
+func selectAction(original, current fhir.Digest) Action {
+	switch {
+	case original == current:
+		return ""
+	case original.IsZero():
+		return ActionAdd
+	case current.IsZero():
+		return ActionRemove
+	}
+	return ActionUpdate
 }

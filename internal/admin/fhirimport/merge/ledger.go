@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 )
 
 // Ledger is what one source has said about one list, and what import has merged into it. It is stored
@@ -16,20 +18,12 @@ type Ledger struct {
 	LastWriteID int64      // of the last write of the record that is known to have taken effect, or 0
 	Intents     []Intent   // the later writes, which may have taken effect; oldest first
 	Conflicts   []Conflict // that the last merge left open
-	Accepted    []Conflict // that still apply, and that an operator has resolved with KeepStored or ConfirmIdentity
+	Accepted    []Conflict // that still apply, and that an operator has resolved with KeepStored
 	// AcceptingRuns has the number of the run that resolved each of Accepted, if that is known.
 	AcceptingRuns map[Conflict]int64
 	// Truncated is the last export whose new resources a list could not take, and Rows had no room for.
-	Truncated Export
+	Truncated order.Export
 	Closed    []Conflict // that the writes of Intents close
-	// IsDisputed means that the last merge of this Patient list found IdentityDisputed.
-	IsDisputed    bool
-	ConfirmingRun int64 // the number of the last run that said that two Patients of this list are one person, or 0
-	// ClientPatients are clients' Patients that the list had during a dispute about a patient map or a value that is no Bundle.
-	// Later versions of the source's Patients are compared with them, so that no client's write ends that dispute.
-	ClientPatients []ChartPatient
-	// IncomingPersons is the Checks.IncomingPersons of the last run with HasPatientIDs, if they disputed the chart.
-	IncomingPersons []fhir.Person
 }
 
 // Row is one resource of a Ledger. While its base differs from State.Digest, it has an open conflict.
@@ -41,36 +35,47 @@ type Row struct {
 	// ChangeRunNumber is that of the last run that changed the row without stating the resource, as a resolution does.
 	ChangeRunNumber int64
 	// Edit is the digest of a client's version that the last merge kept, or nil. It is zero after a deletion.
-	Edit *fhir.Digest
-	// IsRetracted means that the source removed the resource, but import not its entry. So if the list lacks
-	// the entry, a client has deleted it, and its return is a conflict.
-	IsRetracted     bool
-	Person          fhir.Person // of the last base that was a Patient; zero if it is unknown
-	IsWithheld      bool        // the state is unmerged because of IdentityDisputed
-	HasEndedDispute bool        // that dispute has ended without a confirmation
-	DisputeRun      int64       // the number of the last run that replaced an unmerged Patient with yet another person, or 0
-	// OtherPatients are those that a version of this Patient has contradicted, so that no client's write ends that dispute.
-	OtherPatients []ChartPatient
-	// HasRejectedMove means that KeepStored has resolved a withheld move, so the base is zero although the source has the resource.
-	HasRejectedMove bool
-	// IsFound means that the row was made from an entry in an edited list, which may be a client's version.
-	IsFound bool
-	// IsLegacy means that the list had an entry with this name which release 0.1.0 may have imported from the source.
-	IsLegacy bool
+	Edit   *fhir.Digest
+	Status RowStatus
+}
+
+// RowStatus says what is known about a row's entry beyond its base. Its values are stored.
+type RowStatus uint8
+
+// The values of RowStatus. A row starts as one of the first three. It becomes Retracted or KeptAfterMove when the
+// source removes the resource from the list, and Tracked again when import next writes or removes the entry.
+const (
+	Tracked RowStatus = iota // the base is all that a merge needs
+	Found                    // the row was made from an entry in an edited list, which may be a client's version
+	Legacy                   // the list had an entry with this name which release 0.1.0 may have imported from the source
+	// Retracted means that the source has removed the resource, but import has not removed its entry. So if the list
+	// lacks the entry, a client has deleted it, and the resource's return is a conflict.
+	Retracted
+	// KeptAfterMove is Retracted for an entry that an operator has kept although the resource belongs to another
+	// patient. If the source then deletes the resource, that is a new conflict.
+	KeptAfterMove
+)
+
+func (s RowStatus) isRetracted() bool { return s == Retracted || s == KeptAfterMove }
+
+// setRetracted changes Status only if it disagrees with isRetracted.
+func (r *Row) setRetracted(isRetracted bool) {
+	switch {
+	case isRetracted == r.Status.isRetracted():
+	case isRetracted:
+		r.Status = Retracted
+	default:
+		r.Status = Tracked
+	}
 }
 
 // Statement is a state of a resource, with what is needed to merge it without its export.
 type Statement struct {
-	State      SourceState
-	Text       []byte // may be nil also for a present resource
-	IsRemapped bool   // the patient map implies the state, and no export has it
+	State order.SourceState
+	Text  []byte // may be nil also for a present resource
 	// IsContradicted means that an export which arrived after this unordered statement had the row's state again.
 	IsContradicted bool
-	// HidesOtherPerson means that this state of a Patient has no name or birth date, or is its removal, and has
-	// superseded an unmerged version of another person. It is a ReasonPatientReplaced until an operator resolves it.
-	HidesOtherPerson bool
-	// TargetCharts is the Checks.TargetCharts of a move that was withheld, for the runs that have no patient map.
-	TargetCharts []string
+	Evidence       identity.Evidence // no merge uses it
 }
 
 // Revision is a resource's base from one write of the record on.
@@ -127,25 +132,12 @@ func (l Ledger) NeedsVisit() bool {
 			return true
 		}
 	}
-	return len(l.Intents)+len(l.Conflicts) > 0 || l.IsDisputed || len(l.IncomingPersons) > 0
-}
-
-// ListTargetCharts returns the TargetCharts of the withheld rows and of the unordered moves.
-func (l Ledger) ListTargetCharts() (charts []string) {
-	for _, row := range l.Rows {
-		if row.IsWithheld {
-			charts = append(charts, row.TargetCharts...)
-		}
-		for _, statement := range row.Unordered {
-			charts = append(charts, statement.TargetCharts...)
-		}
-	}
-	return charts
+	return len(l.Intents)+len(l.Conflicts) > 0
 }
 
 // IsRemovedAtSource reports whether the source has deleted or omitted the resource, as opposed to moving it.
 func (r Row) IsRemovedAtSource() bool {
-	return r.State.Presence == Deleted || r.State.Presence == Omitted
+	return r.State.Presence == order.Deleted || r.State.Presence == order.Omitted
 }
 
 // HasSameIntent reports whether other differs at most in the clients' versions, which every merge finds again.

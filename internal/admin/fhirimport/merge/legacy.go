@@ -5,6 +5,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/envelope"
 )
 
@@ -37,9 +38,9 @@ func (m *merger) adoptLegacyEntries() {
 		name := entry.GetDescription().Name
 		m.markEntry(entry, name)
 		switch state := m.rows[name].State; {
-		case state.Presence == NeverSeen:
+		case state.Presence == order.NeverSeen:
 			m.bases[name] = m.addFoundRow(name, entry)
-		case m.bases[name].IsZero() && (state.Presence == Present || hasVersion(entry, m.Ledger.listVersions(name)...)):
+		case m.bases[name].IsZero() && (state.Presence == order.Present || hasVersion(entry, m.Ledger.listVersions(name)...)):
 			m.bases[name] = entry.GetDescription().Digest
 		}
 	}
@@ -49,16 +50,16 @@ func (m *merger) adoptLegacyEntries() {
 // have in this list. That release recorded no source, so the entry may also be another source's or a client's.
 func (m *merger) checkLegacyEntries() {
 	for name, row := range m.rows {
-		if m.provenance.IsImported && m.bases[name].IsZero() && len(row.History) > 0 && row.State.Presence != NeverSeen &&
+		if m.provenance.IsImported && m.bases[name].IsZero() && len(row.History) > 0 && row.State.Presence != order.NeverSeen &&
 			m.findEntry(newRemoval(name)) != nil {
 			m.bases[name] = unknownBase // a restore has brought the entry back
 		}
 		// A complete export also omits every entry that a client has added.
 		mayBelongToClient := !m.provenance.IsImported && m.getMarkedEntry(name) == nil
-		if !row.IsLegacy || row.State.Presence == NeverSeen || row.State.Presence == Omitted && mayBelongToClient {
+		if row.Status != Legacy || row.State.Presence == order.NeverSeen || row.State.Presence == order.Omitted && mayBelongToClient {
 			continue
 		}
-		if row.State.Presence != Present && len(row.History) == 0 && m.findEntry(newRemoval(name)) != nil {
+		if row.State.Presence != order.Present && len(row.History) == 0 && m.findEntry(newRemoval(name)) != nil {
 			m.bases[name] = unknownBase
 		}
 	}
@@ -74,7 +75,7 @@ func (l Ledger) DeriveSourceDigests() {
 		bases = l.getIntendedBases(l.Intents[len(l.Intents)-1])
 	}
 	for name, row := range l.Rows {
-		if row.State.Presence != Present {
+		if row.State.Presence != order.Present {
 			continue
 		}
 		row.State.Digest = bases[name]

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 )
 
 // A Medication's own record decides its version, and has its unknown-order conflicts. A patient's list has a copy.
@@ -34,7 +35,7 @@ func (m *merger) mergeMedications() {
 	}))
 	slices.Sort(search.missing)
 	for _, target := range slices.Compact(search.missing) {
-		m.reportCondition(Conflict{Resource: target, Reason: ReasonMissingMedication})
+		m.reportCondition(Conflict{Resource: target, Reason: ReasonIncompleteResource, Detail: DetailMissingMedication})
 	}
 	// An import that changes nothing else leaves a Medication whose prescription a client has deleted.
 	removesUnreferenced := m.result.IsChanged
@@ -53,7 +54,7 @@ func (m *merger) mergeMedications() {
 		if isReferenced && isStated || !m.bases[name].IsZero() && (isReferenced || m.findEntry(newRemoval(name)) != nil) {
 			m.mergeRow(name)
 		} else {
-			m.updateRow(name, func(row *Row) { row.Text, row.Unordered, row.IsWithheld = nil, nil, false })
+			m.updateRow(name, func(row *Row) { row.Text, row.Unordered = nil, nil })
 		}
 		isOwn := func(conflict Conflict) bool { return conflict.Resource == string(name) }
 		hadConflict := slices.ContainsFunc(m.Ledger.Conflicts, isOwn) || slices.ContainsFunc(m.Ledger.Closed, isOwn)
@@ -172,9 +173,9 @@ func (s *referenceSearch) keepReference(reference fhir.MedicationReference) {
 // includeMedication merges a Medication that an entry of the source references. hasNewReference
 // means that this merge has written such an entry.
 func (m *merger) includeMedication(name fhir.Name, hasNewReference bool) {
-	if m.rows[name].State.Presence == NeverSeen {
+	if m.rows[name].State.Presence == order.NeverSeen {
 		// With a row, a later import of the Medication visits this list.
-		m.updateRow(name, func(row *Row) { row.State.Presence = Present })
+		m.updateRow(name, func(row *Row) { row.State.Presence = order.Present })
 	}
 	needsEntry := hasNewReference || m.bases[name].IsZero() || m.bases[name] == unknownBase
 	if needsEntry && m.findEntry(newRemoval(name)) == nil {
@@ -192,7 +193,7 @@ func (m *merger) includeMedication(name fhir.Name, hasNewReference bool) {
 
 // refreshMedication states the version in the Medication's own record, unless the run has stated one.
 func (m *merger) refreshMedication(name fhir.Name) {
-	if _, isStated := m.changes[name]; isStated {
+	if _, isStated := m.changes[name]; isStated || m.IsBlocked {
 		return
 	}
 	if entry := m.FindMedication(name); entry != nil {

@@ -19,6 +19,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -28,23 +29,16 @@ import (
 type Change struct {
 	fhir.Description        // only the Name, unless State.Presence is Present
 	Text             []byte // nil unless State.Presence is Present
-	State            SourceState
+	State            order.SourceState
 	IsUnordered      bool
-	IsRemapped       bool // see Statement; it implies IsUnordered
-	IsLegacy         bool // see Row; State may then be zero
+	IsLegacy         bool // see Legacy; State may then be zero
 	isStored         bool // the Ledger has the only copy of Text
 }
 
 // Checks has what a comparison of the ledgers shows about a list, apart from the changes.
 type Checks struct {
-	ConfirmedNames []fhir.Name // of the remapped rows that the patient map puts in the list again
-	IsOversized    bool        // the export's resources alone exceed a value, so the changes have no texts
-	// TargetCharts has each Patient/<id> to which the patient map moves a row.
-	TargetCharts  []string
-	IsVacated     bool               // the patient map moves a row out of the list, and gives its chart to no patient
+	IsOversized   bool               // the export's resources alone exceed a value, so the changes have no texts
 	OutdatedNames map[fhir.Name]bool // of the export's resources of which the ledgers have a newer state
-	// IncomingPersons has the Row.Person of each present or former Patient of another list that the patient map puts in this one.
-	IncomingPersons []fhir.Person
 	// TakenMedications have a TakeSource in their own records. StaleMedications differ from those for another cause.
 	TakenMedications, StaleMedications []fhir.Name
 }
@@ -61,8 +55,6 @@ type Source struct {
 	RunNumber        int64
 	ConfirmsLedger   bool // an operator says that a restored Ledger has had every import again
 	IsUndo           bool
-	HasPatientIDs    bool // the run has a patient map, or resources without one
-	HasTakeSource    bool // one of Resolutions is TakeSource
 }
 
 // Input is the argument of ApplyChanges, which does not modify it.
@@ -72,19 +64,16 @@ type Input struct {
 	Version         wire.Version // zero if the record was never written
 	Record          envelope.Plaintext
 	IsUndecryptable bool
-	Ledger          Ledger
-	Changes         []Change
-	UndoSteps       []Step // newest first
+	// IsBlocked means that the source may not change the chart. No resolution applies, and no Medication is added.
+	IsBlocked bool
+	Ledger    Ledger
+	Changes   []Change
+	UndoSteps []Step // newest first
 	// Complete is the export if Changes has every resource that the source has for the list, and otherwise zero.
-	Complete Export
+	Complete order.Export
 	Now      int64 // Unix microseconds
 	Checks
-	Identity   Identity  // the Result.Identity of this chart's Patient list
-	DisputeRun int64     // that list's Result.DisputeRun
-	Snapshot   *Snapshot // the Result.Snapshot of this run's previous merge of the list, or nil
-	// HasDisputedTarget means that the patient map moves a row of the list to a disputed chart.
-	HasDisputedTarget bool
-	AllowsRemovals    bool // the Result.AllowsRemovals of this chart's Patient list
+	Snapshot *Snapshot // the Result.Snapshot of this run's previous merge of the list, or nil
 
 	// Few merges need the following, so the caller supplies them on demand.
 	FindMedication  func(fhir.Name) *fhir.Entry  // the source's newest version, or nil
@@ -108,6 +97,7 @@ type EntryChange struct {
 	Key       string    `json:"key"`
 	Resource  fhir.Name `json:"resource"`
 	IsPending bool      `json:"pending,omitempty"` // an interrupted write has made it
+	IsForeign bool      `json:"foreign,omitempty"` // that write is another source's or a client's
 }
 
 // Result is the outcome of ApplyChanges.
@@ -121,26 +111,21 @@ type Result struct {
 	IsChanged       bool      // Record has a new value, and not only a new provenance
 	KeepsEdit       bool      // a client's edit or deletion of a resource of the source stays
 	IsAheadOfLedger bool      // so Ledger must be stored even without rows, for a run with ConfirmsLedger
-	Identity        Identity
-	AllowsRemovals  bool  // the only dispute is that of a Patient whom this run removes, so its resources may follow
-	DisputeRun      int64 // the highest Row.DisputeRun; what earlier runs stated may be about another person
-	IsAdopted       bool  // the list had entries of release 0.1.0, which are now the source's
-	HasUnordered    bool  // the outcome of a Change depends on the order of exports
+	IsAdopted       bool      // the list had entries of release 0.1.0, which are now the source's
+	HasUnordered    bool      // the outcome of a Change depends on the order of exports
 }
 
 type merger struct {
 	Input
-	provenance    provenance.Provenance
-	bundle        *fhir.Bundle
-	entries       entryIndex
-	rows          map[fhir.Name]Row
-	changes       map[fhir.Name]Change // after recordChanges, only those that state the source's newest version
-	bases         map[fhir.Name]fhir.Digest
-	rewrites      map[fhir.Name]rewrite
-	isRevertedRun map[int64]bool // by number; this undo has changed an entry back
+	provenance provenance.Provenance
+	bundle     *fhir.Bundle
+	entries    entryIndex
+	rows       map[fhir.Name]Row
+	changes    map[fhir.Name]Change // after recordChanges, only those that state the source's newest version
+	bases      map[fhir.Name]fhir.Digest
+	rewrites   map[fhir.Name]rewrite
 	// mayHideDeletions means that a client may have removed resources of the source that have no base.
 	mayHideDeletions bool
-	isReplaced       bool // an operator has discarded a value that is not a Bundle
 	result           Result
 }
 
@@ -148,20 +133,14 @@ func newMerger(input Input) *merger {
 	m := &merger{
 		Input: input, provenance: provenance.Decode(input.Record), bundle: fhir.NewBundle(),
 		rows: map[fhir.Name]Row{}, changes: map[fhir.Name]Change{}, rewrites: map[fhir.Name]rewrite{},
-		isRevertedRun: map[int64]bool{},
+	}
+	if input.IsBlocked {
+		m.Resolutions = nil
 	}
 	m.markErasure()
 	maps.Copy(m.rows, input.Ledger.Rows)
-	m.recoverDisputes()
 	m.result.Ledger = Ledger{Rows: m.rows, LastWriteID: input.Ledger.LastWriteID, Intents: input.Ledger.Intents}
-	m.result.Ledger.Truncated, m.result.Ledger.ConfirmingRun = input.Ledger.Truncated, input.Ledger.ConfirmingRun
-	m.result.Ledger.ClientPatients = input.Ledger.ClientPatients
-	if !input.HasPatientIDs {
-		m.result.Ledger.IncomingPersons = input.Ledger.IncomingPersons
-		if input.HasTakeSource { // nothing else in such a run makes a withheld change
-			m.IncomingPersons = input.Ledger.IncomingPersons
-		}
-	}
+	m.result.Ledger.Truncated = input.Ledger.Truncated
 	for _, change := range input.Changes {
 		m.changes[change.Name] = change
 	}
@@ -177,18 +156,13 @@ func ApplyChanges(input Input) Result {
 		m.bundle = fhir.ParseBundle(input.Record.Value)
 	}
 	if input.IsUndecryptable {
-		return skipList(input, ReasonUndecryptable)
+		return skipList(input, DetailUndecryptable)
 	}
 	if input.IsOversized {
-		return skipList(input, ReasonTooLarge)
+		return skipList(input, DetailTooLarge)
 	}
 	if m.bundle == nil {
-		skipped := skipList(input, ReasonNotBundle)
-		if conflicts := skipped.Ledger.Conflicts; len(conflicts) == 0 || input.Resolutions[conflicts[0]] != TakeSource {
-			return skipped
-		}
-		m.bundle, m.provenance = fhir.NewBundle(), provenance.Provenance{Origin: provenance.Origin{IsImported: true}}
-		m.isReplaced, m.result.IsChanged = true, true
+		return skipList(input, DetailNotBundle)
 	}
 	m.entries = newEntryIndex(m.bundle)
 	m.bases = m.recoverBases()
@@ -198,31 +172,25 @@ func ApplyChanges(input Input) Result {
 	m.adoptLegacyEntries()
 	m.checkFoundEntries()
 	m.checkBlindWrite()
-	m.recoverPersons()
 	m.mayHideDeletions = m.hasUnrecordedImport()
 
 	previousRows, previousBases := maps.Clone(m.rows), maps.Clone(m.bases)
 	m.recordChanges()
 	m.checkLegacyEntries()
 	m.revertSteps()
-	m.restateWithheldChanges()
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
 		if !m.isIncluded(name) {
 			m.mergeRow(name)
 		}
 	}
 	m.mergeMedications()
-	m.checkPatients()
-	m.decideIdentity()
-	if m.isReplaced && !m.hasEntry() { // an undo could not tell whether that write took effect; see findReplacement
-		return skipList(input, ReasonNotBundle)
-	}
+	m.checkMergedPatients()
 	m.checkTruncation()
 	m.recordEdits()
 	m.recordSteps(previousRows, previousBases)
 	m.prepareWrite(recoveredBases)
 	if m.result.Record != nil && len(m.result.Record.Value) > wire.MaxValueBytes {
-		return skipList(input, ReasonTooLarge)
+		return skipList(input, DetailTooLarge)
 	}
 	m.result.EntryChanges = m.listEntryChanges()
 	return m.result
@@ -241,10 +209,6 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	intent := Intent{WriteID: max(m.Now, writeID+1), Slot: Slot{next.Counter, next.Origin, next.Sequence, next.UnixNano}}
 	needsWrite := m.result.IsChanged || len(m.Ledger.Intents) > 0 || mark < m.Ledger.LastWriteID ||
 		m.ConfirmsLedger && m.isAheadOfLedger()
-	replacement := m.findReplacement()
-	if replacement != nil {
-		m.invalidateBases(replacement.RunNumber)
-	}
 	lastBases := m.Ledger.getLastBases()
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
 		if m.bases[name] != lastBases[name] {
@@ -258,10 +222,6 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	record := envelope.Plaintext{Value: m.Record.Value, Deleted: m.Record.Deleted || m.Version.IsZero()}
 	if m.result.IsChanged {
 		record = envelope.Plaintext{Value: m.encodeBundle()}
-		if replacement != nil {
-			record.Value = replacement.ReplacedValue
-			m.reportRestoredValue(record)
-		}
 		m.result.IsChanged = !bytes.Equal(record.Value, m.Record.Value)
 	}
 	m.provenance.SetMark(m.Name, intent.WriteID)

@@ -10,6 +10,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk/provenance"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/protocol/conditional"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -34,10 +35,10 @@ func newChange(id, revision int) Change {
 	if revision == 0 {
 		return Change{
 			Description: fhir.Description{Name: entry.GetDescription().Name},
-			State:       SourceState{Presence: Deleted},
+			State:       order.SourceState{Presence: order.Deleted},
 		}
 	}
-	return Change{Description: entry.GetDescription(), Text: entry.GetResource(), State: SourceState{Presence: Present}}
+	return Change{Description: entry.GetDescription(), Text: entry.GetResource(), State: order.SourceState{Presence: order.Present}}
 }
 
 // applyChanges also checks that the merge is deterministic, leaves its input unchanged, and is idempotent.

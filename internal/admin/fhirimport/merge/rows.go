@@ -1,10 +1,10 @@
 package merge
 
 import (
-	"path"
-	"slices"
+	"cmp"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 )
 
 func (m *merger) updateRow(name fhir.Name, change func(*Row)) {
@@ -13,55 +13,28 @@ func (m *merger) updateRow(name fhir.Name, change func(*Row)) {
 	m.rows[name] = row
 }
 
-// recordTargetCharts adds m.TargetCharts to the withheld moves, whose resources a later patient map may move again.
-func (m *merger) recordTargetCharts() {
-	if !m.HasDisputedTarget && !slices.Contains(m.TargetCharts, path.Dir(m.Key)) {
-		return
-	}
-	for name, row := range m.rows {
-		if row.IsWithheld && len(row.TargetCharts) > 0 {
-			row.TargetCharts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(row.TargetCharts, m.TargetCharts))))
-			m.rows[name] = row
-		}
-	}
-}
-
 // recordChanges puts what the export says into the rows.
 func (m *merger) recordChanges() {
-	m.recordTargetCharts()
-	for _, name := range m.ConfirmedNames {
-		m.updateRow(name, func(row *Row) {
-			row.Unordered = slices.DeleteFunc(slices.Clone(row.Unordered), func(open Statement) bool { return open.IsRemapped })
-		})
-	}
 	for name, change := range m.changes {
 		row := m.rows[name]
-		row.IsLegacy = row.IsLegacy || change.IsLegacy
-		statement := Statement{State: change.State, Text: change.Text, IsRemapped: change.IsRemapped}
+		if change.IsLegacy {
+			row.Status = Legacy
+		}
+		statement := Statement{State: change.State, Text: change.Text}
 		statement.State.Digest = change.Digest
 		switch {
-		case change.State.Presence == NeverSeen:
+		case change.State.Presence == order.NeverSeen:
 			delete(m.changes, name)
 			m.rows[name] = row
 			continue
 		case !change.IsUnordered:
-			statement.HidesOtherPerson = m.hidesOtherPerson(row, change)
-			if IsPatientKey(m.Key) && m.supersedesOtherPerson(row, change) || statement.HidesOtherPerson != row.HidesOtherPerson {
-				row.DisputeRun = m.RunNumber
-			}
-			if m.Identity == IdentityDisputed && change.State.Presence == Moved {
-				statement.TargetCharts = m.TargetCharts
-			}
+			statement.State.Patient = cmp.Or(change.State.Patient, row.State.Patient) // a removal names no patient
 			row.Statement, row.Unordered = statement, nil
 		case row.State.Digest.IsSameVersion(change.Digest): // the order makes no difference
 			row.State.Digest, row.Text = change.Digest, change.Text
 			row.Unordered = contradictStatements(row, change.State.Export)
 		default:
 			delete(m.changes, name)
-			// The merge of a Patient list learns of a disputed target only in a run with its TakeSource.
-			if change.State.Presence == Moved && m.HasDisputedTarget || change.IsRemapped && IsPatientKey(m.Key) {
-				statement.TargetCharts = slices.Clone(m.TargetCharts)
-			}
 			row.Unordered = addStatement(row.Unordered, statement)
 		}
 		// Even an equal version depends on the order once an undo brings back an earlier state.
@@ -92,24 +65,15 @@ func (m *merger) mergeRow(name fhir.Name) {
 	if !isStated {
 		change = newStoredChange(name, row.State.Digest, row.Text)
 	}
-	if m.contradictsRecordedPerson(name, change.Text) && m.bases[name].HasSameContent(change.Digest) {
-		m.bases[name] = unknownBase // a restore has brought back a Patient whose confirmation was undone
-	}
-	if row.HasRejectedMove && row.IsRemovedAtSource() && m.bases[name].IsZero() && m.findEntry(change) != nil {
+	if row.Status == KeptAfterMove && row.IsRemovedAtSource() && m.bases[name].IsZero() && m.findEntry(change) != nil {
 		m.bases[name] = unknownBase // the move and the removal have the same digest
 	}
 	isMerged := m.bases[name] == change.Digest || !isStated && m.bases[name].IsSameVersion(change.Digest)
-	if isMerged = isMerged && !row.HidesOtherPerson; !isMerged {
+	if !isMerged {
 		m.mergeResource(change, isStated)
 	}
-	m.recordPerson(change)
-	isWithheld := !isMerged && m.bases[name] != change.Digest && m.isWithheld(name)
-	m.updateRow(name, func(row *Row) {
-		row.HasEndedDispute = isWithheld && (row.IsWithheld && row.HasEndedDispute || m.Identity == IdentityUndisputed)
-		row.IsWithheld = isWithheld
-	})
 	// A text that only the ledger has must stay until the write has succeeded.
-	if isMerged || !change.isStored && m.bases[name] == change.Digest && !m.rows[name].HidesOtherPerson {
+	if isMerged || (!change.isStored && m.bases[name] == change.Digest) {
 		m.updateRow(name, func(row *Row) { row.Text = nil })
 	}
 	if len(row.Unordered) > 0 {
@@ -132,24 +96,15 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	awaitsText := change.Text == nil && !stored.IsSameVersion(target) && isVersion(stored, base)
 	// A client has made the source's change, but not that of meta.
 	hasSameEdit := change.Text != nil && stored.HasSameContent(target) && stored.Meta == base.Meta && !isVersion(stored, base)
-	isKeptWithheld := m.Identity == IdentityConfirmed && m.Resolutions[m.newConflict(change, stored, ReasonWithheld)] == KeepStored
 	switch {
-	case m.rows[change.Name].HidesOtherPerson:
-		resolution = resolve(ReasonPatientReplaced)
-	case entry != nil && m.contradictsRecordedPerson(change.Name, change.Text): // even if the entry agrees
-		resolution = resolve(ReasonPatientReplaced)
 	case isVersion(stored, target) && !awaitsText && !hasOwnPrecision(entry, base, target), hasSameEdit:
-		m.updateRow(change.Name, func(row *Row) { row.IsRetracted = entry == nil })
+		m.updateRow(change.Name, func(row *Row) { row.setRetracted(entry == nil) })
 		m.applyChange(entry, change)
-	case m.replacesPatient(entry, change):
-		resolution = resolve(ReasonPatientReplaced)
-	case entry == nil && base.IsZero() && m.rows[change.Name].IsRetracted:
+	case entry == nil && base.IsZero() && m.rows[change.Name].Status.isRetracted():
 		resolution = resolve(ReasonBothChanged)
-	case isVersion(stored, base) && (m.isWithheld(change.Name) || isKeptWithheld), entry == nil && m.isWithheldPatient(change):
-		resolution = resolve(ReasonWithheld)
 	case isVersion(stored, base) && !hasOtherEdit(entry, base, target):
 		isKept := m.Resolutions[m.newConflict(change, stored, ReasonOutOfDate)] == KeepStored
-		if isKept || !isStated && (!m.isReplaced || change.Text == nil) {
+		if isKept || !isStated {
 			resolution = resolve(ReasonOutOfDate)
 		} else {
 			m.applyChange(entry, change)
@@ -164,13 +119,15 @@ func (m *merger) mergeResource(change Change, isStated bool) {
 	if resolution == KeepStored {
 		m.provenance.IsImported = false // the entry no longer shows the base
 		m.updateRow(change.Name, func(row *Row) {
-			row.IsRetracted = row.IsRetracted || target.IsZero()
-			row.HasRejectedMove = row.State.Presence == Moved && m.wasWithheld(change.Name)
+			if row.State.Presence == order.Moved {
+				row.Status = KeptAfterMove
+			} else if target.IsZero() {
+				row.Status = Retracted
+			}
 		})
 	}
 	if resolution != Unresolved {
 		m.bases[change.Name] = target
-		m.updateRow(change.Name, func(row *Row) { row.HidesOtherPerson = false })
 	}
 }
 

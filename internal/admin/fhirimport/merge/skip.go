@@ -4,33 +4,33 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 )
 
 // skipList records the source's state for a record that cannot take it.
-func skipList(input Input, reason Reason) Result {
+func skipList(input Input, detail string) Result {
 	m := newMerger(input)
 	m.limitNewRows()
 	m.recordChanges()
 	m.revertSteps()
 	m.recordSteps(input.Ledger.Rows, nil)
-	m.reportSkippedList(reason)
+	m.reportSkippedList(detail)
 	return m.result
 }
 
 // reportSkippedList reports a conflict unless the source neither has nor had an entry in the list.
-func (m *merger) reportSkippedList(reason Reason) {
+func (m *merger) reportSkippedList(detail string) {
 	needsList := len(m.Ledger.Intents) > 0 || m.result.Ledger.Truncated.Sequence != 0
 	for _, row := range m.rows {
-		needsList = needsList || !row.State.Digest.IsZero() || len(row.Unordered) > 0 || !row.GetBase().IsZero() || row.HidesOtherPerson
+		needsList = needsList || !row.State.Digest.IsZero() || len(row.Unordered) > 0 || !row.GetBase().IsZero()
 	}
 	if needsList {
-		m.reportCondition(m.newListConflict(reason))
-		m.decideSkippedIdentity()
+		m.reportCondition(m.newListConflict(detail))
 	} else {
 		for name := range m.rows {
 			m.updateRow(name, func(row *Row) { row.Text = nil })
 		}
-		m.decideIdentity() // the patient map may move a person to this chart
 	}
 	m.result.KeepsEdit = true
 }
@@ -58,9 +58,10 @@ func (m *merger) limitNewRows() {
 func (m *merger) checkTruncation() {
 	switch truncated := m.Ledger.Truncated; {
 	case truncated.Sequence == 0:
-	case m.Complete.Sequence != 0 && m.Complete.OrderOmission(SourceState{Export: truncated}) == Newer:
-		m.result.Ledger.Truncated = Export{}
+	case m.Complete.Sequence != 0 && m.Complete.OrderOmission(order.SourceState{Export: truncated}) == order.Newer:
+		m.result.Ledger.Truncated = order.Export{}
 	default:
-		m.reportCondition(Conflict{Reason: ReasonTooLarge, Digests: strconv.FormatInt(truncated.Sequence, 16)})
+		digests := strconv.FormatInt(truncated.Sequence, 16)
+		m.reportCondition(Conflict{Reason: ReasonUnusableRecord, Digests: digests, Detail: DetailTooLarge})
 	}
 }

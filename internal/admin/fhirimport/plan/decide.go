@@ -6,15 +6,25 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 )
 
 // History places an export among the earlier imports of its source.
 type History struct {
-	Export          merge.Export
-	LastComplete    map[string]merge.Export // the source's newest complete export of each type
+	Export          order.Export
+	LastComplete    map[string]order.Export // the source's newest complete export of each type
 	OwnsLegacyLists bool                    // see merge.Source
 	TakenKeys       map[string]bool         // true for the records in which the run has a merge.TakeSource
+	Blocked         BlockedLists            // may be nil
+}
+
+// BlockedLists are the lists that an import may not change.
+type BlockedLists interface {
+	// HasList reports whether the list with key is one of them.
+	HasList(key string) bool
+	// SkipChange is called for each resource of the export that would otherwise be merged into that list.
+	// patient is the only one whom the change concerns, or 0.
+	SkipChange(key string, patient fhir.SourcePatient)
 }
 
 // Comparison is what the ledgers show about an export, before any list is read.
@@ -46,7 +56,7 @@ func (p *Plan) DecideChanges(ctx context.Context, history History) (Comparison, 
 }
 
 func (p *Plan) decideResource(group *resourceGroup) error {
-	if err := cmp.Or(p.decideLegacyEntries(group), p.decideFormerPersons(group), p.decideWithheldMoves(group)); err != nil {
+	if err := p.decideLegacyEntries(group); err != nil {
 		return err
 	}
 	var decision item
@@ -56,7 +66,7 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 	switch isMedication := group.name.IsMedication(); {
 	case group.hasDeletion():
 		decision = *group.deletion
-		decision.order = group.getOrder(func(other merge.SourceState) merge.Order {
+		decision.order = group.getOrder(func(other order.SourceState) order.Order {
 			return export.OrderDeletion(decision.state.UpdatedAt, other)
 		})
 		if len(group.keys) == 0 {
@@ -70,31 +80,31 @@ func (p *Plan) decideResource(group *resourceGroup) error {
 			group.keys = []string{FormatUnlistedKey(p.Options.Source, group.name)}
 		}
 		decision = *group.resource
-		decision.order = group.getOrder(func(other merge.SourceState) merge.Order {
+		decision.order = group.getOrder(func(other order.SourceState) order.Order {
 			return export.OrderResource(decision.state.UpdatedAt, other, p.history.LastComplete[resourceType])
 		})
 	case isMedication:
 		return p.checkMedicationCopies(group)
-	case known.Presence == merge.NeverSeen && !isSuspected:
+	case known.Presence == order.NeverSeen && !isSuspected:
 		return nil
 	case !p.CompleteTypes[resourceType]:
-		if p.Options.IsComplete && len(p.Options.RequestedTypes) == 0 && known.Presence == merge.Present {
+		if p.Options.IsComplete && len(p.Options.RequestedTypes) == 0 && known.Presence == order.Present {
 			p.comparison.OtherTypes[resourceType]++
 		}
 		return nil
 	default: // also if the resource is known to be absent, because a restore may have brought it back
-		decision.state.Presence, decision.order = merge.Omitted, group.getOrder(export.OrderOmission)
+		decision.state.Presence, decision.order = order.Omitted, group.getOrder(export.OrderOmission)
 		decision.state.Export.ModifiedAt = p.fileTimes[resourceType]
 	}
 	// A file that is older than the rest of its export may be left over from an earlier one.
-	if file := decision.state.Export; decision.order == merge.Newer && export.Sequence != known.Export.Sequence &&
+	if file := decision.state.Export; decision.order == order.Newer && export.Sequence != known.Export.Sequence &&
 		file.IsModifiedBefore(cmp.Or(known.Export.ModifiedAt, p.history.LastComplete[resourceType].ModifiedAt)) {
-		decision.order = merge.Unordered
+		decision.order = order.Unordered
 	}
-	if decision.order == merge.Older {
+	if decision.order == order.Older {
 		p.comparison.OutdatedCount++
 	}
-	if decision.order != merge.Newer && group.name.IsMedication() {
+	if decision.order != order.Newer && group.name.IsMedication() {
 		if err := p.checkMedicationCopies(group); err != nil {
 			return err
 		}
@@ -114,7 +124,7 @@ func (p *Plan) checkMedicationCopies(group *resourceGroup) error {
 	for _, row := range slices.Delete(group.medicationRows, index, index+1) {
 		var err error
 		switch {
-		case own.Presence == merge.NeverSeen && len(group.openStates) == 0: // an undo leaves the copies that are referenced
+		case own.Presence == order.NeverSeen && len(group.openStates) == 0: // an undo leaves the copies that are referenced
 		case p.history.TakenKeys[ownKey]:
 			err = p.AddTakenMedication(row.keys[0], group.name)
 		case !row.state.Digest.IsSameVersion(own.Digest):
@@ -127,41 +137,15 @@ func (p *Plan) checkMedicationCopies(group *resourceGroup) error {
 	return nil
 }
 
-// decideFormerPersons makes a Patient's list compare its former persons, until that list's ledger has its own person for it.
-func (p *Plan) decideFormerPersons(group *resourceGroup) error {
-	for _, former := range group.formerPersons {
-		if slices.Contains(group.personKeys, former.keys[0]) {
-			continue
-		}
-		if err := p.addToList(former.keys[0], "", item{kind: kindIncomingPerson, text: former.text}, 0); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// decideWithheldMoves tells each list with a withheld move where the patient map moves the resource next.
-func (p *Plan) decideWithheldMoves(group *resourceGroup) error {
-	if len(group.targetKeys) == 0 {
-		return nil
-	}
-	for _, key := range group.withheldKeys {
-		if err := p.addToList(key, "", item{kind: kindTargetChart, keys: group.targetKeys}, 0); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // decideLegacyEntries tells each list with a new legacy entry what the source has said about that resource so far.
 func (p *Plan) decideLegacyEntries(group *resourceGroup) error {
 	decision := item{kind: kindDecision, flags: flagLegacy, state: group.known}
 	lastComplete, hasComplete := p.history.LastComplete[group.name.GetType()]
 	switch {
-	case group.known.Presence == merge.Present:
-		decision.state.Presence, decision.state.Digest = merge.Moved, fhir.Digest{}
-	case group.known.Presence == merge.NeverSeen && hasComplete && p.history.OwnsLegacyLists:
-		decision.state = merge.SourceState{Presence: merge.Omitted, Export: lastComplete}
+	case group.known.Presence == order.Present:
+		decision.state.Presence, decision.state.Digest = order.Moved, fhir.Digest{}
+	case group.known.Presence == order.NeverSeen && hasComplete && p.history.OwnsLegacyLists:
+		decision.state = order.SourceState{Presence: order.Omitted, Export: lastComplete}
 	}
 	for _, key := range group.legacyKeys {
 		if err := p.addToList(key, group.name, decision, 0); err != nil {
@@ -179,23 +163,23 @@ func (p *Plan) addDecision(group *resourceGroup, decision item) error {
 		ownKeys = nil // the resource moves out of every list
 	}
 	decision.kind, decision.keys, decision.state.Export = kindDecision, nil, p.history.Export
-	isDefault := decision.order == merge.Newer && group.duplicateCount == 0 && !isMedication
+	isDefault := decision.order == order.Newer && group.duplicateCount == 0 && !isMedication
 	slices.Sort(group.keys)
 	for _, key := range slices.Compact(group.keys) {
+		if p.skipBlockedList(key, group, decision.order, ownKeys) {
+			continue
+		}
 		listed := decision
 		if _, isOwn := slices.BinarySearch(ownKeys, key); isOwn && isDefault {
 			continue
-		} else if !isOwn && !isMedication && listed.state.Presence == merge.Present {
-			listed.state.Presence, listed.state.Digest = merge.Moved, fhir.Digest{}
-			if slices.Contains(group.remappedKeys, key) {
-				listed.keys = ownKeys
-			}
+		} else if !isOwn && !isMedication && listed.state.Presence == order.Present {
+			listed.state.Presence, listed.state.Digest = order.Moved, fhir.Digest{}
 		}
-		isRemoval := listed.state.Presence != merge.Present && listed.order != merge.Older
+		isRemoval := listed.state.Presence != order.Present && listed.order != order.Older
 		// No lost line can cause an exclusion, so the limits on removals do not cover it.
 		if isRemoval && !isExcluded && slices.Contains(group.listedKeys, key) {
 			p.comparison.RemovalCount++
-			if listed.state.Presence == merge.Omitted {
+			if listed.state.Presence == order.Omitted {
 				p.comparison.OmissionCounts[group.name.GetType()]++
 			}
 		}
@@ -204,4 +188,19 @@ func (p *Plan) addDecision(group *resourceGroup, decision item) error {
 		}
 	}
 	return nil
+}
+
+// skipBlockedList reports whether the list with key is blocked. ownKeys are the lists in which the export has the resource.
+func (p *Plan) skipBlockedList(key string, group *resourceGroup, exportOrder order.Order, ownKeys []string) bool {
+	if p.history.Blocked == nil || !p.history.Blocked.HasList(key) {
+		return false
+	}
+	var patient fhir.SourcePatient
+	if slices.Equal(ownKeys, []string{key}) && !slices.Contains(group.listedKeys, key) {
+		patient = group.resource.owner
+	}
+	if exportOrder != order.Older && !group.name.IsMedication() {
+		p.history.Blocked.SkipChange(key, patient)
+	}
+	return true
 }

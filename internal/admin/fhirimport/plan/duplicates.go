@@ -4,13 +4,13 @@ import (
 	"fmt"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 )
 
 // addLine adds a resource or a deletion of the export, and keeps the newest of each.
 func (g *resourceGroup) addLine(next *item, position fhir.Position, problems *fhir.InputError) {
 	switch current := g.resource; {
-	case next.state.Presence == merge.Deleted:
+	case next.state.Presence == order.Deleted:
 		g.deletion = next
 	case current == nil:
 		g.resource, g.position = next, position

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 )
 
 type itemKind uint8
@@ -15,42 +15,36 @@ type itemKind uint8
 const (
 	kindDecision    itemKind = iota // the outcome of a comparison with the ledgers
 	kindResource                    // a line of the export
-	kindRemapped                    // a resource that the patient map no longer puts in its list; keys may have its new list
+	kindDeparture                   // see Plan.AddDeparture
 	kindLedgerRow                   // what earlier imports recorded for one list
 	kindOpenState                   // a state of an earlier export whose order is an open conflict
 	kindLegacyEntry                 // an entry that release 0.1.0 may have imported
 	kindVisit                       // changes nothing, but makes VisitLists visit the list
 	// See merge.Checks for the following.
-	kindConfirmed
 	kindTakenMedication
 	kindStaleMedication
-	kindTargetChart    // keys has the lists to which the patient map moves the resource from another list
-	kindIncomingPerson // its text is from encodePerson
-	kindFormerPerson   // the same for a Patient that has left its list; keys has the list that the patient map gives it
 )
 
 type itemFlags uint8
 
 const (
-	flagLegacy    itemFlags = 1 << iota // see merge.Row
-	flagExcluded                        // see fhir.Resource.IsExcluded
-	flagRemapped                        // see Plan.mayBeRemapped
-	flagVacated                         // see merge.Checks.IsVacated
-	flagListed                          // a removal of this row's resource would remove an entry
-	flagHasPerson                       // the row has a Person or an unmerged version with one, and its Patient has not moved to another list
+	flagLegacy   itemFlags = 1 << iota // see merge.Row
+	flagListed                         // a removal of this row's resource would remove an entry
+	flagExcluded                       // see fhir.Resource.IsExcluded
 )
 
 // item is the value of a sorter's entry. The entry's key has the resource's name.
 type item struct {
 	kind  itemKind
-	order merge.Order
+	order order.Order
 	flags itemFlags
-	state merge.SourceState
+	state order.SourceState
+	owner fhir.SourcePatient // of a line of the export, the hash of the source's ID of its first patient
 	keys  []string
 	text  []byte
 }
 
-const itemHeaderBytes = 4 + 11*8 + 12 + 4 + 4
+const itemHeaderBytes = 4 + 12*8 + 12 + 4 + 4
 
 // encode orders the versions of a resource by time. It relies on keys and names having no whitespace.
 func (i item) encode() []byte {
@@ -58,7 +52,7 @@ func (i item) encode() []byte {
 	encoded := make([]byte, 0, itemHeaderBytes+len(names)+len(i.text))
 	encoded = append(encoded, byte(i.kind), byte(i.order), byte(state.Presence))
 	for _, number := range [...]int64{
-		state.UpdatedAt, int64(state.Patient), int64(state.SameAs),
+		state.UpdatedAt, int64(state.Patient), int64(state.SameAs), int64(i.owner),
 		state.Export.Time, state.Export.MinTime, state.Export.ModifiedAt, state.Export.Sequence,
 		state.Export.RivalModifiedAt, state.Export.RivalDate, state.Export.RivalSequence,
 		state.Export.UndatedRivalModifiedAt,
@@ -70,23 +64,16 @@ func (i item) encode() []byte {
 	return append(append(encoded, names...), i.text...)
 }
 
-func encodePerson(person fhir.Person) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, person[0]), person[1])
-}
-
-func decodePerson(encoded []byte) fhir.Person {
-	return fhir.Person{binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])}
-}
-
 // decodeItem needs no validation, because the temporary files are authenticated.
 func decodeItem(encoded []byte) (i item) {
 	input := bytes.NewBuffer(encoded)
 	readNumber := func() int64 { return int64(binary.BigEndian.Uint64(input.Next(8))) }
 	prefix := input.Next(3)
-	i.kind, i.order, i.state.Presence = itemKind(prefix[0]), merge.Order(prefix[1]), merge.Presence(prefix[2])
+	i.kind, i.order, i.state.Presence = itemKind(prefix[0]), order.Order(prefix[1]), order.Presence(prefix[2])
 	i.state.UpdatedAt, i.state.Patient = readNumber(), fhir.SourcePatient(readNumber())
 	i.state.SameAs = fhir.SourcePatient(readNumber())
-	i.state.Export = merge.Export{
+	i.owner = fhir.SourcePatient(readNumber())
+	i.state.Export = order.Export{
 		Time: readNumber(), MinTime: readNumber(), ModifiedAt: readNumber(), Sequence: readNumber(),
 		RivalModifiedAt: readNumber(), RivalDate: readNumber(), RivalSequence: readNumber(),
 		UndatedRivalModifiedAt: readNumber(),

@@ -8,7 +8,6 @@ import (
 
 	"pickett.example/maskstore/internal/admin/bulk"
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
 )
 
 // FormatUnlistedKey returns the key of the list for one resource that has no patient. It holds
@@ -23,11 +22,21 @@ const ShardCount = 4096
 // GetShard returns the shard that holds the ledger of the list with key.
 func GetShard(key string) int { return int(xxh3.HashString(key) % ShardCount) }
 
+// GetPatientShard returns the shard that holds the binding of patient.
+func GetPatientShard(patient fhir.SourcePatient) int { return int(patient % ShardCount) }
+
 // ShardSet is a set of shards. The zero ShardSet is empty.
 type ShardSet [ShardCount / 8]byte
 
 // AddShard adds shard to s.
 func (s *ShardSet) AddShard(shard int) { s[shard/8] |= 1 << (shard % 8) }
+
+// AddShards adds the shards of other to s.
+func (s *ShardSet) AddShards(other ShardSet) {
+	for index, bits := range other {
+		s[index] |= bits
+	}
+}
 
 // HasShard reports whether shard is in s.
 func (s *ShardSet) HasShard(shard int) bool { return s[shard/8]&(1<<(shard%8)) != 0 }
@@ -38,16 +47,12 @@ const (
 	listPrefixBytes  = 3
 )
 
-// GetPhase orders the lists. A merge needs the results of the earlier phases: the Medications, which are
-// unlisted resources, and then the conflicts of the Patient resources.
+// GetPhase orders the lists. The merge of a patient's list needs the Medications, which are unlisted resources.
 func GetPhase(key string) byte {
-	switch {
-	case bulk.IsStateKey(key):
+	if bulk.IsStateKey(key) {
 		return 0
-	case merge.IsPatientKey(key):
-		return 1
 	}
-	return 2
+	return 1
 }
 
 // formatListSortKey orders the lists by phase, and then by shard.

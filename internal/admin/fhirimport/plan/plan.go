@@ -14,7 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
-	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/admin/fhirimport/spill"
 	"pickett.example/maskstore/internal/progress"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -66,6 +67,8 @@ type Plan struct {
 	// SamplePatients has some Patient resources of the export, by key.
 	SamplePatients map[string][]byte
 	SampleKeys     []string // of some lists of the export
+	// Claims has what the export says about each patient, by GetPatientShard.
+	Claims *ShardQueue[identity.Claim]
 
 	byName, byList *spill.Sorter
 	history        History
@@ -83,6 +86,7 @@ func NewPlan(options Options) *Plan {
 		Summary:        Summary{WithoutPatient: map[string]int64{}, OversizedKeys: []string{}},
 		SamplePatients: map[string][]byte{},
 		CompleteTypes:  map[string]bool{},
+		Claims:         NewShardQueue[identity.Claim](options),
 		byName:         spill.NewSorter(options.TemporaryDirectory, bufferBytes/4),
 		byList:         spill.NewSorter(options.TemporaryDirectory, bufferBytes/4*3),
 	}
@@ -121,11 +125,13 @@ func (p *Plan) HasFiles() bool {
 func (p *Plan) HasExport() bool { return p.HasFiles() || len(p.Options.EmptyTypes) > 0 }
 
 // Close deletes the temporary files.
-func (p *Plan) Close() error { return errors.Join(p.byName.Close(), p.byList.Close()) }
+func (p *Plan) Close() error {
+	return errors.Join(p.Claims.Close(), p.byName.Close(), p.byList.Close())
+}
 
 func (p *Plan) addResource(resource fhir.Resource) error {
-	state := merge.SourceState{
-		Presence:  merge.Present,
+	state := order.SourceState{
+		Presence:  order.Present,
 		Digest:    resource.Digest,
 		UpdatedAt: resource.UpdatedAt,
 	}
@@ -136,7 +142,7 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 	}
 	switch {
 	case resource.Text == nil:
-		named.state.Presence = merge.Deleted
+		named.state.Presence = order.Deleted
 		p.Summary.DeletionCount++
 	case resource.Name.IsMedication():
 		named.keys, named.text = []string{FormatUnlistedKey(p.Options.Source, resource.Name)}, resource.Text
@@ -168,11 +174,17 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 			p.SampleKeys = append(p.SampleKeys, key)
 		}
 		listed := item{kind: kindResource, state: state, text: resource.Text}
-		listed.state.Patient = resource.Patients[index]
+		listed.state.Patient = p.Options.PatientMap.GetSourcePatient(resource.Patients[index])
 		listed.state.SameAs = p.Options.PatientMap.GetSameAs(listed.state.Patient)
 		if err := p.addToList(key, resource.Name, listed, resource.Position); err != nil {
 			return err
 		}
+	}
+	if len(resource.Keys) > 0 {
+		named.owner = fhir.HashPatientID(resource.Patients[0])
+	}
+	if err := p.addClaims(resource); err != nil {
+		return err
 	}
 	return p.byName.Add(
 		spill.Entry{Key: string(resource.Name), Value: named.encode(), Origin: uint64(resource.Position)},

@@ -18,6 +18,7 @@ import (
 
 	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
 	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -62,7 +63,7 @@ func loadContents(t *testing.T, options Options, contents ...string) (map[string
 		return nil, Summary{}, err
 	}
 	defer p.Close()
-	if _, err := p.DecideChanges(t.Context(), History{Export: merge.Export{Sequence: 1}}); err != nil {
+	if _, err := p.DecideChanges(t.Context(), History{Export: order.Export{Sequence: 1}}); err != nil {
 		t.Fatal(err)
 	}
 	records := map[string]string{}

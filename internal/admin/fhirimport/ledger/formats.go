@@ -5,7 +5,7 @@
 // them, so they can change freely.
 package ledger
 
-// The types in this file are those of the formats 2 and 3. Format 2 lacks some fields, which decode as zero.
+// The types in this file serve the formats 2 to 4. A field that a format lacks decodes as zero.
 
 // RunCount is the number of runs whose undo logs a shard keeps.
 const RunCount = 10
@@ -44,13 +44,15 @@ type Source struct {
 	PartialBackupTimes []int64
 	UntimedBefore      int64
 	Coverage           map[string][]Period // since format 4
+	HasCheckedBindings bool
 }
 
 // PastExport identifies an export that a source has imported.
 type PastExport struct {
-	Fingerprint uint64
-	Export      Export
-	RunNumber   int64
+	Fingerprint      uint64
+	InputFingerprint uint64
+	Export           Export
+	RunNumber        int64
 }
 
 // Run is one import of a source.
@@ -66,6 +68,7 @@ type Run struct {
 	Finished        []Problem
 	AwaitsUndo      bool
 	FollowsLostRun  bool
+	ChangesBindings bool
 	UndoneAfter     int64
 	Coverage        map[string][]Period // since format 4
 }
@@ -117,18 +120,21 @@ type Shard struct {
 	RunID    int64
 	Ledgers  map[string]List
 	UndoLogs [RunCount]UndoLog
+	Bindings map[uint64]Binding
 }
 
 // List is the ledger of one list.
 type List struct {
-	Rows            map[string]row
-	LastWriteID     int64
-	Intents         []intent
-	Conflicts       []conflict
-	Accepted        []conflict
-	AcceptingRuns   map[conflict]int64
-	Truncated       Export
-	Closed          []conflict
+	Rows          map[string]row
+	LastWriteID   int64
+	Intents       []intent
+	Conflicts     []conflict
+	Accepted      []conflict
+	AcceptingRuns map[conflict]int64
+	Truncated     Export
+	Closed        []conflict
+
+	// Only the formats 2 and 3 set the following; see upgrade.go.
 	IsDisputed      bool
 	ConfirmingRun   int64
 	ClientPatients  []chartPatient
@@ -142,6 +148,9 @@ type row struct {
 	History         []revision
 	ChangeRunNumber int64
 	Edit            *digest
+	Status          uint8
+
+	// Only the formats 2 and 3 set the following; see upgrade.go.
 	IsRetracted     bool
 	Person          person
 	IsWithheld      bool
@@ -154,10 +163,14 @@ type row struct {
 }
 
 type statement struct {
-	State            resourceState
-	Text             []byte
+	State          resourceState
+	Text           []byte
+	IsContradicted bool
+	Verdict        uint8
+	Person         person
+
+	// Only the formats 2 and 3 set the following; see upgrade.go.
 	IsRemapped       bool
-	IsContradicted   bool
 	HidesOtherPerson bool
 	TargetCharts     []string
 }
@@ -217,6 +230,7 @@ type conflict struct {
 	Reason       string
 	Digests      string
 	Alternatives string
+	Detail       string
 }
 
 // step is an element of an undo log.
@@ -230,7 +244,9 @@ type step struct {
 	IsRewritten    bool
 	Text           []byte
 	RemovedMembers []byte
-	ReplacedValue  []byte
-	HasEmptyValue  bool
-	IsFirstWrite   bool
+
+	// Only the formats 2 and 3 set the following; see upgrade.go.
+	ReplacedValue []byte
+	HasEmptyValue bool
+	IsFirstWrite  bool
 }

@@ -1,4 +1,5 @@
-package merge
+// Package order decides which of two statements of a source about a resource is newer. It performs no I/O.
+package order
 
 import (
 	"cmp"

@@ -1,0 +1,123 @@
+package fhirimport
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+)
+
+const (
+	patientKey     = "Patient/0/Patient"
+	identityReason = merge.ReasonIdentity
+	clientNote     = "allergic to penicillin"
+)
+
+func isGap(conflict merge.Conflict) bool {
+	return conflict.Reason == merge.ReasonOutOfDate && conflict.Digests == ""
+}
+
+// dropBindings leaves the ledgers as a release without bindings and without recorded persons has stored them.
+func (c *testCluster) dropBindings() {
+	store := &bulk.StateStore{Cluster: c.Connection}
+	for _, key := range slices.Sorted(maps.Keys(c.Memory.Records)) {
+		switch source, path := bulk.ParseStateKey(key); {
+		case strings.HasPrefix(key, chartShardPrefix):
+			delete(c.Memory.Records, key)
+		case strings.HasPrefix(key, formatShardPrefix(source)):
+			requireNoError(c.t, bulk.UpdateState(c.t.Context(), store, key, func(shard *ledgerShard) error {
+				shard.Bindings = nil
+				return nil
+			}))
+		case path == bulk.SourceStatePath:
+			requireNoError(c.t, bulk.UpdateState(c.t.Context(), store, key, func(state *sourceState) error {
+				state.HasCheckedBindings = false
+				return nil
+			}))
+		}
+	}
+}
+
+// dropAbsentShards removes the shards that do not exist from the sources' states. A restore names all 4,096,
+// and fencing them would take most of a test's time.
+func (c *testCluster) dropAbsentShards() {
+	store := &bulk.StateStore{Cluster: c.Connection}
+	for _, key := range slices.Sorted(maps.Keys(c.Memory.Records)) {
+		source, path := bulk.ParseStateKey(key)
+		if path != bulk.SourceStatePath {
+			continue
+		}
+		requireNoError(c.t, bulk.UpdateState(c.t.Context(), store, key, func(state *sourceState) error {
+			if slices.Min(state.Shards[:]) != math.MaxUint8 {
+				return bulk.ErrUnchanged
+			}
+			state.Shards = plan.ShardSet{}
+			for shard := range plan.ShardCount {
+				if c.Memory.Records[formatShardKey(source, shard)].Exists() {
+					state.Shards.AddShard(shard)
+				}
+			}
+			return nil
+		}))
+	}
+}
+
+// limitWrites makes every write after the next writeCount fail with errKilled.
+func (c *testCluster) limitWrites(writeCount int) {
+	c.Memory.InterceptWrite = func(_ string, write func() error) error {
+		writeCount--
+		if writeCount < 0 {
+			return errKilled
+		}
+		return write()
+	}
+}
+
+// killAfterWrites runs next for writeCount writes, and reports whether it needed more.
+func (c *testCluster) killAfterWrites(next testImport, writeCount int) bool {
+	c.limitWrites(writeCount)
+	next.Concurrency = 1
+	_, _, err := c.runImport(c.t.Context(), next)
+	c.Memory.InterceptWrite = nil
+	return errors.Is(err, errKilled)
+}
+
+// newChartOfA returns a cluster in which north-1 has given A an allergy to penicillin and a prescription of warfarin.
+func newChartOfA(t *testing.T) *testCluster {
+	c := newMemoryCluster(t)
+	c.checkConflicts(c.newImport("north",
+		formatPatient(0, "A", 1940), formatAllergy("a", 0, "penicillin"), formatRequest("r", 0, "m"), formatMedication("m", "warfarin")))
+	return c
+}
+
+func blankFirstPatient(entries []clientEntry) []clientEntry {
+	delete(entries[0].Resource, "name")
+	delete(entries[0].Resource, "birthDate")
+	return entries
+}
+
+func renamePatients(name, birthDate string) func([]clientEntry) []clientEntry {
+	return func(entries []clientEntry) []clientEntry {
+		for _, entry := range entries {
+			entry.Resource["name"], entry.Resource["birthDate"] = []any{map[string]any{"text": name}}, birthDate
+		}
+		return entries
+	}
+}
+
+func (c *testCluster) newSharedImport(lines ...string) testImport {
+	return c.newImport("north", lines...).sharePatientIDs()
+}
+
+func (c *testCluster) checkCodes(key string, expected ...string) {
+	c.t.Helper()
+	if actual := c.ListCodes(key); !slices.Equal(actual, expected) {
+		c.t.Fatalf("%s has %q, expected %q", key, actual, expected)
+	}
+}

@@ -1,0 +1,85 @@
+package fhirimport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"pickett.example/maskstore/internal/admin/bulk"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+)
+
+// checkInterruptedUndos refuses an import while an undo may have moved only some of a patient's entries back.
+func (r *importRun) checkInterruptedUndos(state *sourceState) error {
+	for _, problem := range state.Problems {
+		undone := state.findRun(problem.RunNumber)
+		if problem.Kind == problemInterruptedUndo && undone != nil && undone.ChangesBindings {
+			return fmt.Errorf("the undo of run %s was interrupted, and that run has confirmed or ended a binding, "+
+				"so no list was written; run that undo again first", formatRunID(r.source.Name, undone.Number))
+		}
+	}
+	return nil
+}
+
+// queueReturns queues the reservation of each chart to which the undo returns a patient,
+// and notes the charts that stay blocked.
+func (s *bindingStage) queueReturns(bindings bindingMap) (err error) {
+	for patient, binding := range bindings {
+		reverted := binding
+		reverted.RevertRuns(s.state.isUndone, nil)
+		if reverted.IsBlocked() {
+			s.blocked.addCharts(reverted.ListCharts(), 0)
+		}
+		for _, chartID := range reverted.ListHeldCharts() {
+			if !slices.Contains(binding.ListHeldCharts(), chartID) {
+				request := chartRequest{Operation: operationReturn, ChartID: chartID, Verdict: verdict{Patient: patient}}
+				err = cmp.Or(err, s.chartUpdates.Add(plan.GetShard(chartID), request))
+			}
+		}
+	}
+	return err
+}
+
+// checkReturns refuses an undo that would put a patient's entries back into a chart that is now another person's.
+func (s *bindingStage) checkReturns(ctx context.Context) error {
+	checkShard := func(ctx context.Context, shard int, items plan.ShardItems[chartRequest]) (int, error) {
+		charts, encodedBytes, err := bulk.ReadState[chartShard](ctx, s.store, formatChartShardKey(shard))
+		requests, decodeErr := items.Decode()
+		for _, request := range requests {
+			chart := charts.Charts[request.ChartID]
+			if !chart.MayReturn(identity.MemberID{Source: s.source.Name, Patient: request.Verdict.Patient}) {
+				return 0, fmt.Errorf("the run cannot be undone, because another source has since bound another person "+
+					"to Patient/%s; unbind that patient first", request.ChartID)
+			}
+		}
+		return encodedBytes, cmp.Or(err, decodeErr)
+	}
+	return visitQueuedShards(ctx, s.options.Options, s.chartUpdates, plan.ShardSet{}, checkShard)
+}
+
+// storeReturns writes the reservations of queueReturns, before any entry returns to those charts.
+func (s *bindingStage) storeReturns(ctx context.Context) error {
+	if s.options.IsDryRun {
+		return s.chartUpdates.Close()
+	}
+	return s.storeCharts(ctx)
+}
+
+// revertBindings takes the undone runs back from the bindings and the charts. The charts come first, because only
+// the stored bindings show a repeated undo which members it must release.
+func (s *bindingStage) revertBindings(ctx context.Context) error {
+	err := s.decideBindings(ctx, func(string, merge.Ledger) error { return nil })
+	if err != nil || s.options.IsDryRun {
+		return err
+	}
+	if err := s.updateSource(ctx, func(*sourceState) error { return nil }); err != nil { // adds the verdicts' shards
+		return err
+	}
+	if err := s.storeCharts(ctx); err != nil {
+		return err
+	}
+	return s.storeVerdicts(ctx)
+}

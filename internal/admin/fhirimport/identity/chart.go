@@ -1,0 +1,336 @@
+package identity
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+)
+
+// Chart lists the patients that are or were bound to one chart. No write of a client changes it.
+// Its methods replace Members and never modify it, so a copy of a Chart stays unchanged.
+type Chart struct {
+	Members []Member
+	// ReassignedAt is when an operator last gave the chart to another person, in Unix microseconds, or 0.
+	// The lists of an earlier backup may be about the former person.
+	ReassignedAt int64
+}
+
+// MemberID identifies a patient among all sources. The zero MemberID stands for the chart's Patient record.
+type MemberID struct {
+	Source  string
+	Patient fhir.SourcePatient
+}
+
+// Member is a patient of a Chart.
+type Member struct {
+	MemberID
+	SameAs fhir.SourcePatient // see State
+	Person *Person            // nil if the source has exported no Patient
+	// Tolerated are the persons that the Patient record had when an operator confirmed the member.
+	Tolerated []Person
+	// IsFormer means that the binding has ended. The chart keeps the person, because clients' entries and backups
+	// may still be about that person.
+	IsFormer bool
+}
+
+// Request asks the claimed chart for a verdict on a binding.
+type Request struct {
+	MemberID
+	State
+	Record       PatientRecord // of the claimed chart
+	WasConfirmed bool          // see ConfirmedVerdict
+	// Confirmations are the digests that the operator confirms in this run for the claimed chart.
+	Confirmations []uint64
+	Now           int64 // Unix microseconds
+}
+
+// Decide returns the State after the chart's verdict, and adds or updates the member if there is no objection.
+func (c *Chart) Decide(request Request) State {
+	digest := c.computeDigest(request)
+	state := &request.State
+	if request.WasConfirmed && state.ConfirmedDigest == 0 {
+		state.ConfirmedDigest = digest
+		state.HasLedgerConfirmation = true
+	}
+	isConfirmed := state.ChartID == state.ClaimedChartID && state.ConfirmedDigest == digest
+	switch {
+	case state.Objection.isDispute():
+	case isConfirmed:
+		state.Objection = NoObjection
+	case state.ChartID != "" && state.ChartID != state.ClaimedChartID:
+		state.Objection = Moved
+	case state.ChartID != "" && c.isBound(request.MemberID):
+		state.Objection = c.checkMember(request)
+	default:
+		state.ChartID = ""
+		if state.Objection = c.checkApplicant(request); !state.IsBlocked() {
+			state.ChartID = state.ClaimedChartID
+		}
+	}
+	state.Digest = 0
+	if state.IsBlocked() {
+		state.Digest = digest
+		c.recordListedPersons(request.Record)
+		if !slices.Contains(request.Confirmations, digest) {
+			return *state
+		}
+		state.confirmClaim()
+	}
+	c.admitMember(request, state.ConfirmedDigest == digest)
+	return *state
+}
+
+// checkApplicant judges a patient that is not bound to the chart.
+func (c *Chart) checkApplicant(request Request) Objection {
+	if request.SameAs != 0 && c.isBound(MemberID{Source: request.Source, Patient: request.SameAs}) {
+		return NoObjection // the patient map says that both are one person
+	}
+	person := *cmp.Or(request.Person, &Person{})
+	bound, former := c.listPersons(request.MemberID)
+	listed := request.listEntries(func(ListedPerson) bool { return true })
+	ownPerson := c.findMember(request.MemberID).Person
+	var isMatch bool
+	switch {
+	case len(bound) > 0:
+		isMatch = slices.ContainsFunc(bound, person.Matches)
+	case len(former) > 0 || ownPerson != nil:
+		isMatch = !slices.ContainsFunc(former, func(other Person) bool { return !person.Matches(other) }) &&
+			(ownPerson == nil || (request.Person != nil && person.matchesOrEquals(*ownPerson)))
+	case request.Record.WasWritten:
+		isMatch = slices.ContainsFunc(listed, person.Matches)
+	case c.hasOtherPatient(request):
+		return OtherPatient
+	default:
+		return NoObjection
+	}
+	switch {
+	case c.hasStranger(person, listed, bound):
+		return OtherPerson
+	case isMatch:
+		return NoObjection
+	case slices.ContainsFunc(slices.Concat(bound, former), person.Contradicts):
+		return OtherPerson
+	}
+	return Unproven
+}
+
+// checkMember judges a patient that is bound to the chart. Only a contradiction blocks it.
+func (c *Chart) checkMember(request Request) Objection {
+	if request.Person == nil {
+		return NoObjection
+	}
+	person := *request.Person
+	bound, former := c.listPersons(request.MemberID)
+	ownPerson := c.findMember(request.MemberID).Person
+	isKnown := ownPerson != nil && person.matchesOrEquals(*ownPerson)
+	// A client's edit of a source's entry changes no person, and each other source has had its own check.
+	listed := request.listEntries(func(entry ListedPerson) bool {
+		return entry.Source == "" || (!isKnown && entry.Source != request.Source)
+	})
+	others := bound
+	if len(bound) == 0 && ownPerson == nil && request.ConfirmedDigest == 0 {
+		others = former
+	} else if ownPerson != nil {
+		others = append(slices.Clip(bound), *ownPerson)
+	}
+	isOutsider := !isKnown && slices.ContainsFunc(others, person.Contradicts) && !slices.ContainsFunc(others, person.Matches)
+	if isOutsider || c.hasStranger(person, listed, bound) {
+		return MixedChart
+	}
+	return NoObjection
+}
+
+// hasStranger reports whether one of listed contradicts person, and is neither one of bound nor tolerated.
+func (c *Chart) hasStranger(person Person, listed, bound []Person) bool {
+	accepted := slices.Clip(bound)
+	for _, member := range c.Members {
+		accepted = append(accepted, member.Tolerated...)
+	}
+	return slices.ContainsFunc(listed, func(other Person) bool {
+		return other.Contradicts(person) && !slices.ContainsFunc(accepted, other.matchesOrEquals)
+	})
+}
+
+// hasOtherPatient reports whether the source has bound a patient that its patient map does not join with the applicant.
+func (c *Chart) hasOtherPatient(request Request) bool {
+	return slices.ContainsFunc(c.Members, func(member Member) bool {
+		isJoined := member.Patient == request.Patient ||
+			cmp.Or(member.SameAs, member.Patient) == cmp.Or(request.SameAs, request.Patient)
+		return member.Source == request.Source && !member.IsFormer && !isJoined
+	})
+}
+
+// listPersons returns the persons of the members other than excluded.
+func (c *Chart) listPersons(excluded MemberID) (bound, former []Person) {
+	for _, member := range c.Members {
+		switch {
+		case member.Person == nil || member.MemberID == excluded:
+		case member.IsFormer:
+			former = append(former, *member.Person)
+		default:
+			bound = append(bound, *member.Person)
+		}
+	}
+	return bound, former
+}
+
+func (r Request) listEntries(isIncluded func(ListedPerson) bool) (persons []Person) {
+	for _, entry := range r.Record.Entries {
+		if isIncluded(entry) {
+			persons = append(persons, entry.Person)
+		}
+	}
+	return persons
+}
+
+func (r Request) listForeignEntries() []Person {
+	return r.listEntries(func(entry ListedPerson) bool { return entry.Source != r.Source })
+}
+
+// computeDigest identifies what an operator confirms. It omits the source's own patients and entries, which
+// change while the confirming run proceeds, so that the run can be repeated after an interruption.
+func (c *Chart) computeDigest(request Request) uint64 {
+	persons := request.listForeignEntries()
+	for _, member := range c.Members {
+		if member.Source != request.Source && !member.IsFormer && member.Person != nil {
+			persons = append(persons, *member.Person)
+		}
+	}
+	var descriptions []string
+	for _, person := range persons {
+		descriptions = append(descriptions, describePerson(&person))
+	}
+	slices.Sort(descriptions)
+	text := fmt.Sprintln(request.ClaimedChartID, uint64(request.Patient), describePerson(request.latestPerson()),
+		slices.Compact(descriptions))
+	return max(xxh3.HashString(text), 1)
+}
+
+func describePerson(person *Person) string {
+	if person == nil {
+		return "none"
+	}
+	return fmt.Sprint(person.NameHashes, person.BirthDateHash)
+}
+
+// recordListedPersons makes the persons of record the chart's, if it has none. A client that then changes the
+// record cannot end an objection.
+func (c *Chart) recordListedPersons(record PatientRecord) {
+	if !record.WasWritten || slices.ContainsFunc(c.Members, func(member Member) bool { return member.Person != nil }) {
+		return
+	}
+	entries := record.Entries
+	if len(entries) == 0 {
+		entries = []ListedPerson{{}}
+	}
+	for _, entry := range entries {
+		c.Members = append(slices.Clip(c.Members), Member{Person: &entry.Person, IsFormer: true})
+	}
+}
+
+func (c *Chart) admitMember(request Request, isConfirmed bool) {
+	previous := c.findMember(request.MemberID)
+	member := Member{
+		MemberID:  request.MemberID,
+		SameAs:    request.SameAs,
+		Person:    cmp.Or(request.Person, previous.Person),
+		Tolerated: previous.Tolerated,
+	}
+	if isConfirmed {
+		member.Person = cmp.Or(request.Person, &Person{}) // the operator may have given the chart to another person
+		member.Tolerated = request.listForeignEntries()
+		if bound, _ := c.listPersons(MemberID{}); len(bound) == 0 && c.hasOtherPerson(*member.Person) {
+			c.ReassignedAt = request.Now
+		}
+	} else if previous.Person != nil && !previous.Person.Contradicts(*member.Person) {
+		member.Person = new(previous.Person.addEvidence(*member.Person))
+	}
+	c.setMember(member)
+}
+
+// hasOtherPerson reports whether a source has or had a patient in the chart that may not be person.
+func (c *Chart) hasOtherPerson(person Person) bool {
+	return slices.ContainsFunc(c.Members, func(member Member) bool {
+		return member.Source != "" && member.Person != nil && !member.Person.Matches(person)
+	})
+}
+
+// Return is Reserve for a former member whose entries an undo puts back. now is in Unix microseconds.
+func (c *Chart) Return(id MemberID, now int64) {
+	if len(c.listSuccessors(id)) > 0 {
+		c.ReassignedAt = now
+	}
+	c.Reserve(id, false)
+}
+
+// Reserve binds a patient that has entries in the chart, without a verdict. Until Decide has admitted the patient,
+// it counts as somebody who cannot be identified if hasPatient, so its person admits no other patient.
+func (c *Chart) Reserve(id MemberID, hasPatient bool) {
+	if c.isBound(id) {
+		return
+	}
+	member := Member{MemberID: id}
+	if hasPatient || c.findMember(id).Person != nil {
+		member.Person = &Person{}
+	}
+	c.setMember(member)
+}
+
+// Release makes a bound patient a former member.
+func (c *Chart) Release(id MemberID) {
+	if !c.isBound(id) {
+		return
+	}
+	former := Member{MemberID: id, Person: c.findMember(id).Person, IsFormer: true}
+	others := slices.DeleteFunc(slices.Clone(c.Members), func(member Member) bool { return member.MemberID == id })
+	c.Members = slices.Concat(others, []Member{former})
+}
+
+// MayReturn reports whether a former member matches each person that another source has bound since its Release.
+func (c *Chart) MayReturn(id MemberID) bool {
+	return !slices.ContainsFunc(c.listSuccessors(id), func(later Member) bool {
+		return later.Source != id.Source && !later.IsFormer
+	})
+}
+
+// listSuccessors returns the members that were bound or released after a former member, and may be other persons.
+func (c *Chart) listSuccessors(id MemberID) []Member {
+	index := slices.IndexFunc(c.Members, func(member Member) bool { return member.MemberID == id && member.IsFormer })
+	if index < 0 || c.Members[index].Person == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(c.Members[index+1:]), func(later Member) bool {
+		return later.Person == nil || later.Person.Matches(*c.Members[index].Person)
+	})
+}
+
+// findMember returns the zero Member if the patient was never bound to the chart.
+func (c *Chart) findMember(id MemberID) Member {
+	for _, member := range c.Members {
+		if member.MemberID == id {
+			return member
+		}
+	}
+	return Member{}
+}
+
+func (c *Chart) isBound(id MemberID) bool {
+	member := c.findMember(id)
+	return member.MemberID == id && !member.IsFormer
+}
+
+// setMember keeps Members in the order in which they were last bound or released.
+func (c *Chart) setMember(next Member) {
+	hasSameID := func(member Member) bool { return member.MemberID == next.MemberID }
+	members := slices.Clone(c.Members)
+	if c.isBound(next.MemberID) {
+		members[slices.IndexFunc(members, hasSameID)] = next
+	} else {
+		members = append(slices.DeleteFunc(members, hasSameID), next)
+	}
+	c.Members = members
+}

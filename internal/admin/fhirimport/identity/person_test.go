@@ -1,0 +1,66 @@
+package identity
+
+import (
+	"fmt"
+	"testing"
+)
+
+func parseNames(names, birthDate string) Person {
+	return ParsePerson(fmt.Appendf(nil, `{"resourceType":"Patient","name":[%s],"birthDate":%q}`, names, birthDate))
+}
+
+func TestSpellingsOfOneNameMatch(t *testing.T) {
+	person := parseNames(`{"family":"Groß-O'Neil","given":["José","Luis"]}`, "1980-05-06")
+	for _, names := range []string{
+		`{"family":"GROSS ONEIL","given":["JOSE"],"prefix":["Mr"]}`,
+		`{"text":"Jose\u0301 Groß-O’Neil"}`,
+		`{"text":"Gross-O'Neil, José"}`,
+		`{"family":"Smith","given":["José"]},{"use":"old","family":"Groß-O'Neil","given":["José"]}`,
+	} {
+		if other := parseNames(names, "1980-05-06"); !person.Matches(other) || person.Contradicts(other) {
+			t.Errorf("%s does not match, expected the same person", names)
+		}
+	}
+}
+
+func TestDifferentPersonsContradictEachOther(t *testing.T) {
+	for _, pair := range [][4]string{
+		{`{"text":"Ann Lee"}`, "1980-05-06", `{"text":"Ann Lee"}`, "1980-06-05"},
+		{`{"text":"Ann Lee"}`, "1980-05-06", `{"text":"Amy Lee"}`, "1980-05-06"},
+		{`{"text":"Ann Lee"},{"family":"Kim"}`, "1980-05-06", `{"text":"Amy Cho"},{"family":"Kim"}`, "1980-05-06"},
+		{`{"text":"रमा"}`, "1980-05-06", `{"text":"राम"}`, "1980-05-06"},
+		{`{"text":"王伟"}`, "1980-05-06", `{"text":"王芳"}`, "1980-05-06"},
+	} {
+		first, second := parseNames(pair[0], pair[1]), parseNames(pair[2], pair[3])
+		if first.Matches(second) || !first.Contradicts(second) {
+			t.Errorf("%q do not contradict each other, expected two persons", pair)
+		}
+	}
+}
+
+func TestPlaceholdersNeitherMatchNorContradict(t *testing.T) {
+	const name, birthDate = `{"family":"Lee","given":["Ann"]}`, "1980-05-06"
+	descriptions := [][2]string{{name, "1900-01-01"}, {name, "1901-01-01"}, {name, "1970-01-01"}, {name, "9999-12-31"}, {name, ""}}
+	for _, placeholder := range []string{
+		``, `7`, `{"family":7,"given":[null]}`, `{"text":"?"}`, `{"text":"N/A"}`, `{"family":"Doe","given":["John"]}`,
+		`{"extension":[{"url":"http://hl7.org/fhir/StructureDefinition/data-absent-reason","valueCode":"unknown"}]}`,
+		`{"family":"UNKNOWN","given":["Female"]}`, `{"family":"Lee","given":["Baby Girl"]},{"family":"Lee"}`,
+		`{"use":"temp","family":"Alpha","given":["Bravo"]}`,
+	} {
+		descriptions = append(descriptions, [2]string{placeholder, birthDate})
+	}
+	for _, description := range descriptions {
+		person := parseNames(description[0], description[1])
+		if person.Matches(parseNames(description[0], description[1])) || person.Contradicts(parseNames(name, birthDate)) {
+			t.Errorf("%q counts as evidence, expected a placeholder", description)
+		}
+	}
+}
+
+// Bindings store the hashes, so another normalization would block every patient.
+func TestHashesOfAPersonAreStable(t *testing.T) {
+	const expected = "[4003666322121564578] 16375662854518300489"
+	if actual := describePerson(new(parseNames(`{"family":"Groß","given":["José"]}`, "1980-05-06"))); actual != expected {
+		t.Errorf("the hashes are %s, expected %s", actual, expected)
+	}
+}

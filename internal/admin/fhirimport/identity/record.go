@@ -1,0 +1,63 @@
+package identity
+
+import (
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+)
+
+// FormatPatientKey returns the key of the Patient record of the chart with chartID.
+func FormatPatientKey(chartID string) string { return "Patient/" + chartID + "/Patient" }
+
+// ParseChartID returns the ID of the chart that the list with key belongs to, or "" if it belongs to none.
+func ParseChartID(key string) string {
+	rest, isChartKey := strings.CutPrefix(key, "Patient/")
+	if !isChartKey {
+		return ""
+	}
+	chartID, _, _ := strings.Cut(rest, "/")
+	return chartID
+}
+
+// PatientRecord is what the Patient record of a chart shows.
+type PatientRecord struct {
+	// WasWritten is true also of a deleted or unreadable record, which may have described somebody.
+	WasWritten bool
+	Entries    []ListedPerson
+}
+
+// ListedPerson is an entry of a PatientRecord that has a name or a birth date.
+type ListedPerson struct {
+	Person Person
+	Source string // the name of the source in the entry's fullUrl; empty for a client's entry
+}
+
+// ParsePatientRecord returns the PatientRecord of a value that was written. A client may have stored a bare Patient.
+func ParsePatientRecord(value []byte) PatientRecord {
+	record := PatientRecord{WasWritten: true}
+	addEntry := func(resource []byte, source string) {
+		if person := ParsePerson(resource); !person.isZero() {
+			record.Entries = append(record.Entries, ListedPerson{Person: person, Source: source})
+		}
+	}
+	if bundle := fhir.ParseBundle(value); bundle != nil {
+		for _, entry := range bundle.Entries {
+			addEntry(entry.GetResource(), entry.GetSourceName())
+		}
+	} else if jsontext.Value(value).IsValid() {
+		addEntry(value, "")
+	}
+	return record
+}
+
+// HasContradictingClientEntry reports whether a client has added a Patient that contradicts person, which may be nil.
+func (r PatientRecord) HasContradictingClientEntry(person *Person) bool {
+	for _, entry := range r.Entries {
+		if entry.Source == "" && person != nil && entry.Person.Contradicts(*person) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,37 @@
+package plan
+
+import (
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
+)
+
+// addClaims adds the claim of each patient of resource to its chart.
+func (p *Plan) addClaims(resource fhir.Resource) error {
+	for index, key := range resource.Keys {
+		patient := fhir.HashPatientID(resource.Patients[index])
+		claim := identity.Claim{
+			SourceID: resource.Patients[index],
+			ChartID:  identity.ParseChartID(key),
+			SameAs:   p.Options.PatientMap.GetSameAs(patient),
+		}
+		if resource.Name.GetType() == "Patient" {
+			claim.Persons = []identity.Person{identity.ParsePerson(resource.Text)}
+		}
+		if err := p.Claims.Add(GetPatientShard(patient), claim); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FindMappedClaim returns what the patient map says about a patient who has no resource in the export. Its ChartID is
+// empty if the map says nothing. sourceID may be empty. It must be called before DecideChanges.
+func (p *Plan) FindMappedClaim(patient fhir.SourcePatient, sourceID string) identity.Claim {
+	switch patientMap := p.Options.PatientMap; {
+	case patientMap != nil:
+		return identity.Claim{ChartID: patientMap.GetPatientID(patient), SameAs: patientMap.GetSameAs(patient)}
+	case p.Summary.ResourceCount > 0:
+		return identity.Claim{ChartID: sourceID}
+	}
+	return identity.Claim{} // a run without resources needs no map, so the absence of one says nothing
+}

@@ -1,0 +1,110 @@
+package fhirimport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"pickett.example/maskstore/internal/admin/fhirimport/fhir"
+	"pickett.example/maskstore/internal/admin/fhirimport/identity"
+	"pickett.example/maskstore/internal/admin/fhirimport/merge"
+	"pickett.example/maskstore/internal/admin/fhirimport/order"
+	"pickett.example/maskstore/internal/admin/fhirimport/plan"
+)
+
+// This file removes a patient's entries from a chart whose binding has ended, by Unbind or by a confirmed move.
+
+// Unbind ends the bindings of the patients with sourceIDs, and removes their entries. It is a run of source, and can
+// be undone. Of options it uses Options, IsDryRun and the callbacks. temporaryDirectory may be empty.
+func (c *Cluster) Unbind(
+	ctx context.Context,
+	source string,
+	sourceIDs []string,
+	temporaryDirectory string,
+	options ImportOptions,
+) (ImportResult, error) {
+	r := c.newImportRun(newEmptyPlan(source, temporaryDirectory), options)
+	defer r.plan.Close()
+	r.unboundIDs = sourceIDs
+	return r.runImport(ctx)
+}
+
+func newEmptyPlan(source, temporaryDirectory string) *plan.Plan {
+	return plan.NewPlan(plan.Options{Options: fhir.Options{Source: source}, TemporaryDirectory: temporaryDirectory})
+}
+
+// takeUnbindRequest reports whether the command unbinds the patient, and notes that the patient exists.
+func (s *bindingStage) takeUnbindRequest(current *patientCase) bool {
+	s.stageMutex.Lock()
+	defer s.stageMutex.Unlock()
+	_, isRequested := s.unbindRequests[current.patient]
+	delete(s.unbindRequests, current.patient)
+	return isRequested
+}
+
+// checkUnbindRequests refuses to unbind a patient that the source has never had.
+func (s *bindingStage) checkUnbindRequests() error {
+	if len(s.unbindRequests) == 0 {
+		return nil
+	}
+	return fmt.Errorf("source %q has no patient with the ID %.80q, so no list was written; expected the source's own ID",
+		s.source.Name, slices.Min(slices.Collect(maps.Values(s.unbindRequests))))
+}
+
+// leaver is a patient whose entries leave its former charts in this run.
+type leaver struct {
+	verdict
+	gaps []identity.Gap // the exports that those entries came from
+}
+
+// planDepartures adds the removal of each leaver's entries to the plan, and finds the gaps that this causes.
+func (s *bindingStage) planDepartures(ctx context.Context) error {
+	if len(s.leavers) == 0 {
+		return nil
+	}
+	leaversByChart := map[string][]*leaver{}
+	for _, patient := range slices.Sorted(maps.Keys(s.leavers)) {
+		for _, chartID := range s.leavers[patient].State.FormerChartIDs {
+			leaversByChart[chartID] = append(leaversByChart[chartID], s.leavers[patient])
+			release := chartRequest{Operation: operationRelease, ChartID: chartID, Verdict: verdict{Patient: patient}}
+			if err := s.chartUpdates.Add(plan.GetShard(chartID), release); err != nil {
+				return err
+			}
+		}
+	}
+	return s.scanLedgers(ctx, func(key string, ledger merge.Ledger) (err error) {
+		for _, leaving := range leaversByChart[identity.ParseChartID(key)] {
+			err = cmp.Or(err, s.planDeparture(leaving, key, ledger))
+		}
+		return err
+	})
+}
+
+func (s *bindingStage) planDeparture(leaving *leaver, key string, ledger merge.Ledger) error {
+	for _, name := range slices.Sorted(maps.Keys(ledger.Rows)) {
+		row := ledger.Rows[name]
+		if name.IsMedication() || !row.MayBelongTo(leaving.Patient, key) { // a Medication leaves with its prescriptions
+			continue
+		}
+		for _, statement := range row.ListStatements() {
+			if state := statement.State; state.Presence == order.Present && state.Export.Sequence != 0 {
+				gap := identity.Gap{Export: state.Export, Type: name.GetType(), Cause: identity.Removed}
+				leaving.gaps = identity.AddGap(leaving.gaps, gap)
+			}
+		}
+		if err := s.plan.AddDeparture(key, name, row.State); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// vacateCharts removes the leavers' entries from all lists, before the export changes any.
+func (s *bindingStage) vacateCharts(ctx context.Context) error {
+	if len(s.leavers) == 0 {
+		return nil
+	}
+	return s.mergeLists(ctx, passDepartures)
+}
