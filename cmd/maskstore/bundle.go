@@ -19,8 +19,9 @@ func newBundleCommand() *cobra.Command {
 		Short: "Create the directory of a new server, repair agent, workstation or gateway",
 		Long: `Create a relocatable directory with the configuration, certificate and map of one host.
 
-A client's or gateway's bundle contains the cluster's secrets. With --request, the
-bundle has no private key: the host keeps the key that "cert request" created.
+A client's or gateway's bundle contains the cluster's secrets, so the servers must be running
+to confirm that those are current. With --request, the bundle has no private key:
+the host keeps the key that "cert request" created.
 A new server stores nothing until "cluster apply" adds it to the map.`,
 		Example: `  maskstore bundle client --id ward-7 --site north --dir ward-7
   maskstore bundle server --id north-5 --site north --address 10.1.0.5:7400 --dir north-5`,
@@ -75,7 +76,7 @@ func openBundleIssuer(command *cobra.Command, kind provision.Kind) (*provision.I
 		return nil, err
 	}
 	if kind.HasSecrets() {
-		return issuer, issuer.ConfirmStateOnceInstalled(command.Context())
+		return issuer, issuer.ConfirmState(command.Context())
 	}
 	return issuer, issuer.RefreshState(command.Context())
 }

@@ -182,6 +182,7 @@ func newCertRevokeCommand() *cobra.Command {
 		Short: "Revoke certificates and send the list to every server",
 		Long: `Revoke certificates, and all others with the same keys, and send the list to every server.
 
+A revoked ID or site is never certified again. To replace a host's key and keep its ID, use --serial.
 A server closes the certificates' open connections and refuses new ones. The exit status is 1
 if a server did not confirm the list. Repeating the command sends the list again.`,
 		RunE: func(command *cobra.Command, ids []string) error {
@@ -206,8 +207,9 @@ if a server did not confirm the list. Repeating the command sends the list again
 	addConfigFlag(command, provision.AdminConfigFileName)
 	addTimeoutFlag(command, defaultTimeout)
 	addJSONFlag(command)
+	command.Flags().BoolVar(&selection.AcceptsOutage, "accept-outage", false, "revoke IDs or sites even if a group permanently loses its write quorum")
 	command.Flags().StringArrayVar(&selection.Serials, "serial", nil, "revoke the certificate with this `SERIAL`; repeatable")
-	command.Flags().StringArrayVar(&selection.Sites, "site", nil, "revoke every certificate issued to this `SITE` so far; repeatable")
+	command.Flags().StringArrayVar(&selection.Sites, "site", nil, "revoke this `SITE` permanently; repeatable")
 	return command
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -62,11 +63,11 @@ func newClusterPlanCommand() *cobra.Command {
 			return err
 		}
 		a.refreshMap()
-		plan, err := membership.MakePlan(a.Store(), target)
+		plan, _, err := a.planChange(target)
 		if err != nil {
 			return err
 		}
-		return printReport(a.command, plan, func() error { return plan.WriteText(a.command.OutOrStdout()) })
+		return printReport(a.command, plan, func() error { return plan.writeText(a.command.OutOrStdout()) })
 	})
 	addInventoryFlag(command, true)
 	addJSONFlag(command)
@@ -82,6 +83,7 @@ func newClusterApplyCommand() *cobra.Command {
 
 The inventory lists every server that the cluster should have. Start the new servers first,
 and keep the removed ones running until the command ends. A repair agent must be running.
+A site that loses its last server is revoked permanently, with its workstations, unless --keep-clients names it.
 After an interruption, run the command again.`,
 		Example: "  maskstore cluster apply --config admin.toml --inventory inventory.csv",
 		Args:    cobra.NoArgs,
@@ -103,6 +105,7 @@ func newClusterQuarantineCommand() *cobra.Command {
 		Short: "Revoke a site's certificates and re-replicate its records",
 		Long: `Revoke every server and client certificate of a site, remove its servers, and
 re-replicate its records from the other sites. The site need not cooperate.
+Its name is never certified again.
 
 If too few sites would remain, pass an inventory that adds one.
 After an interruption, run the command again.`,
@@ -125,19 +128,12 @@ func runQuarantine(a *administration, arguments []string) error {
 		return err
 	}
 	site := arguments[0]
-	var report provision.RevocationReport
-	// A revocation in an outage is repeated at the next step. A final one is not, so it spares the site's later certificates.
-	revokeUnlessFinal := func() (err error) {
-		if report.IsFinal() {
-			return nil
-		}
-		if report, err = issuer.RevokeSite(a.command.Context(), site, getTimeout(a.command)); err != nil {
-			return err
-		}
-		return printRevocationReport(a.command.OutOrStdout(), report)
-	}
 	// The revocation does not wait for the lock, so a running change cannot delay it.
-	if err := revokeUnlessFinal(); err != nil {
+	report, err := issuer.Revoke(a.command.Context(), provision.Selection{Sites: []string{site}}, getTimeout(a.command))
+	if err != nil {
+		return err
+	}
+	if err := printRevocationReport(a.command.OutOrStdout(), report); err != nil {
 		return err
 	}
 	err = a.applyChange(nil, func() ([]cluster.Server, error) {
@@ -148,9 +144,6 @@ func runQuarantine(a *administration, arguments []string) error {
 			}
 			servers = a.Store().Map().Servers
 		}
-		if err := revokeUnlessFinal(); err != nil {
-			return nil, err
-		}
 		return slices.DeleteFunc(slices.Clone(servers), func(server cluster.Server) bool {
 			return cluster.GetSiteKey(server.Site) == cluster.GetSiteKey(site)
 		}), nil
@@ -158,12 +151,9 @@ func runQuarantine(a *administration, arguments []string) error {
 	if err != nil {
 		return fmt.Errorf("the revocation of site %q is signed, but its records are not re-replicated yet: %w", site, err)
 	}
-	if err := revokeUnlessFinal(); err != nil {
-		return err
-	}
 	ctx, cancel := newTimeoutContext(a.command)
 	defer cancel()
-	if err := issuer.CompleteRevocation(ctx, report); err != nil {
+	if err := issuer.ConfirmRevocations(ctx); err != nil {
 		return fmt.Errorf("the revocation of site %q is incomplete; run the command again: %w", site, err)
 	}
 	return checkSiteCoverage(report)
@@ -198,6 +188,7 @@ func addAdministration(command *cobra.Command, run func(a *administration, argum
 func addInventoryFlag(command *cobra.Command, isRequired bool) {
 	command.Flags().String("inventory", "", "CSV `FILE` with the id, site and address of every server that the cluster should have")
 	cobra.CheckErr(command.MarkFlagFilename("inventory", "csv"))
+	command.Flags().StringArray("keep-clients", nil, "do not revoke this `SITE` although the inventory removes its last server; repeatable")
 	if isRequired {
 		requireFlags(command, "inventory")
 	}
@@ -241,18 +232,17 @@ func (a *administration) applyChange(stoppedIDs []string, getTarget func() ([]cl
 	if err != nil {
 		return err
 	}
-	plan, err := membership.MakePlan(a.Store(), target)
-	if err != nil {
-		return err
-	}
-	issuer, err := provision.OpenIssuer(a.configuration)
+	plan, issuer, err := a.planChange(target)
 	if err != nil {
 		return err
 	}
 	if err := issuer.CheckInventory(target); err != nil {
 		return err
 	}
-	if err := plan.WriteText(a.command.OutOrStdout()); err != nil {
+	if err := plan.writeText(a.command.OutOrStdout()); err != nil {
+		return err
+	}
+	if err := issuer.SaveSiteRemoval(plan.RemovedSites); err != nil {
 		return err
 	}
 	printer := membership.ProgressPrinter{Output: a.command.ErrOrStderr()}
@@ -260,13 +250,51 @@ func (a *administration) applyChange(stoppedIDs []string, getTarget func() ([]cl
 		Target: target, SigningKey: authority.Key(), StoppedIDs: stoppedIDs, ReportProgress: printer.Print, SendMapToAgents: a.sendMapToAgents,
 	})
 	printer.Close()
-	if errors.Is(err, membership.ErrFaultyMembers) {
-		return err
-	}
-	if err != nil {
+	if err != nil && !errors.Is(err, membership.ErrFaultyMembers) {
 		return fmt.Errorf("stopped in epoch %d; run the command again to resume: %w", a.Store().Map().Epoch, err)
 	}
+	if err := errors.Join(err, a.revokeRemovedSites(issuer, plan.RemovedSites)); err != nil {
+		return err
+	}
 	return waitUntilServing(a.command, serviceTimeout)
+}
+
+// changePlan is what "cluster plan" prints.
+type changePlan struct {
+	membership.Plan
+	RemovedSites provision.SiteRemoval `json:"removed_sites,omitempty"`
+}
+
+func (p changePlan) writeText(output io.Writer) error {
+	err := p.WriteText(output)
+	p.RemovedSites.WriteText(output)
+	return err
+}
+
+func (a *administration) planChange(target []cluster.Server) (plan changePlan, issuer *provision.Issuer, err error) {
+	if plan.Plan, err = membership.MakePlan(a.Store(), target); err != nil {
+		return plan, nil, err
+	}
+	if issuer, err = provision.OpenIssuer(a.configuration); err != nil {
+		return plan, nil, err
+	}
+	keptSites, err := a.command.Flags().GetStringArray("keep-clients")
+	if err == nil {
+		plan.RemovedSites, err = issuer.PlanSiteRemoval(target, keptSites)
+	}
+	return plan, issuer, err
+}
+
+func (a *administration) revokeRemovedSites(issuer *provision.Issuer, removal provision.SiteRemoval) error {
+	sites := removal.ListSitesToRevoke()
+	if len(sites) == 0 {
+		return nil
+	}
+	report, err := issuer.CompleteSiteRemoval(a.command.Context(), removal, defaultTimeout)
+	if err != nil {
+		return fmt.Errorf("the revocation of the removed sites %q is incomplete; run the command again: %w", sites, err)
+	}
+	return errors.Join(printRevocationReport(a.command.OutOrStdout(), report), checkSiteCoverage(report))
 }
 
 // sendMapToAgents reports a failure but continues, because an agent normally gets the map from the servers too.

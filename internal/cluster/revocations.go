@@ -3,7 +3,6 @@ package cluster
 import (
 	"encoding/hex"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,15 +15,19 @@ import (
 const (
 	keyEntryPrefix  = "key/"
 	idEntryPrefix   = "id/"
-	siteEntryPrefix = "site/"
+	siteEntryPrefix = "site/" // only in stored lists: site/SECONDS/NAME means the same as a SiteRevocation
 )
+
+// PermanentCutoff follows the time of issuance of every certificate, so it revokes an ID or a site for good.
+// Stored lists may have earlier cutoffs, after which the name was certified again.
+var PermanentCutoff = time.Date(9000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Revocations is a signed list of revoked certificates. It is versioned apart from the map, so that
 // a revocation never waits for a migration. A list that SignRevocations, ParseRevocations or Merge
 // returned is immutable. A nil *Revocations is the empty list, with version 0.
 type Revocations struct {
 	Version uint64 `json:"version"` // at least 1; see computeVersion
-	// Serials holds serial numbers, and the results of NewKeyEntry, NewIDEntry and NewSiteEntry.
+	// Serials holds serial numbers, and the results of NewKeyEntry and NewIDEntry.
 	Serials []string         `json:"serials,omitempty"`
 	Sites   []SiteRevocation `json:"sites,omitempty"`
 
@@ -49,11 +52,6 @@ func NewKeyEntry(hash pki.KeyHash) string { return keyEntryPrefix + hex.EncodeTo
 // NewIDEntry returns the entry that revokes every certificate of id that was issued at or before issuedBefore.
 func NewIDEntry(id string, issuedBefore time.Time) string {
 	return fmt.Sprintf("%s%s/%d", idEntryPrefix, id, issuedBefore.Unix())
-}
-
-// NewSiteEntry returns the form of a site's revocation that release 0.3.0 ignores.
-func NewSiteEntry(site string, issuedBefore time.Time) string {
-	return fmt.Sprintf("%s%d/%s", siteEntryPrefix, issuedBefore.Unix(), site)
 }
 
 // indexEntries decodes the key, ID and site entries.
@@ -124,18 +122,6 @@ func (r *Revocations) GetCutoff(identity pki.Identity) time.Time {
 		}
 	}
 	return cutoff
-}
-
-// GetLatestCutoff returns the latest result of GetCutoff for any identity.
-func (r *Revocations) GetLatestCutoff() time.Time {
-	cutoffs := []time.Time{{}}
-	if r != nil {
-		cutoffs = slices.AppendSeq(cutoffs, maps.Values(r.cutoffByID))
-		for _, entry := range r.siteCutoffs {
-			cutoffs = append(cutoffs, entry.IssuedBefore)
-		}
-	}
-	return slices.MaxFunc(cutoffs, time.Time.Compare)
 }
 
 func (r *Revocations) hasEntry(entry string) bool {

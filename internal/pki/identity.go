@@ -75,8 +75,8 @@ type Identity struct {
 	Serial    string    `json:"serial"` // lowercase hexadecimal
 	NotBefore time.Time `json:"not_before"`
 	NotAfter  time.Time `json:"not_after"`
-	KeyHash   KeyHash   `json:"-"` // zero in a cookie of release 0.3.0
-	// PostdatedTo, if set, is the time of issuance for revocations. It follows one that a fast clock has dated, and does not delay NotBefore.
+	KeyHash   KeyHash   `json:"-"` // may be zero in a saved cookie
+	// PostdatedTo, if set, is the time of issuance for revocations. Only stored certificates and their renewals have it.
 	PostdatedTo time.Time `json:"postdated_to,omitzero"`
 	// HoldsAuthorityKey is true for a peer that has called Credentials.UseAuthorityKey.
 	HoldsAuthorityKey bool `json:"-"`

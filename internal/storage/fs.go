@@ -53,7 +53,7 @@ func (d DirectoryFS) Lock() (io.Closer, error) {
 	if err := atomicfile.CreateDirectory(string(d), 0o700); err != nil {
 		return nil, err
 	}
-	locks := lockSet{flock.New(d.getPath("LOCK"), flock.SetFlag(os.O_CREATE|os.O_RDWR))} // NFS locks only a writable file.
+	locks := lockSet{flock.New(d.getPath("LOCK"))}
 	// Except on Windows, LOCK can be removed while it is open, and a second process would then lock a new one.
 	if runtime.GOOS != "windows" {
 		locks = append(locks, flock.New(string(d), flock.SetFlag(os.O_RDONLY)))

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -45,12 +44,6 @@ func (r exchangeResult) getError() error { return r.err }
 
 func (r exchangeResult) getStateError() error { return r.stateErr }
 
-// hasAnswer also counts a TLS alert, with which a running server refuses a revoked certificate.
-func (r exchangeResult) hasAnswer() bool {
-	failure, isNetworkError := errors.AsType[*net.OpError](r.err)
-	return r.err == nil || isNetworkError && failure.Op == "remote error"
-}
-
 // exchangeRound holds a result for each server of clusterMap, in the order of remote.GetServers.
 type exchangeRound struct {
 	clusterMap *cluster.Map
@@ -77,13 +70,6 @@ func (r exchangeRound) requireMembers(expectedCount int, getError func(exchangeR
 // requireCurrentState returns an error unless the answers include a correct member of every write quorum.
 func (r exchangeRound) requireCurrentState() error {
 	return r.requireMembers(r.getIntersectionSize(), exchangeResult.getStateError)
-}
-
-func (r exchangeRound) getCoverage() listCoverage {
-	if r.requireCurrentState() != nil {
-		return coverageNone
-	}
-	return coverageQuorum
 }
 
 func (r exchangeRound) getIntersectionSize() int {
@@ -124,24 +110,6 @@ func (i *Issuer) ConfirmState(ctx context.Context) error {
 	return nil
 }
 
-// ConfirmStateOnceInstalled is ConfirmState, but accepts a directory of epoch 0 if no server answers, as before their installation.
-func (i *Issuer) ConfirmStateOnceInstalled(ctx context.Context) error {
-	if i.store.Map().IsActivated() {
-		return i.ConfirmState(ctx)
-	}
-	_, client, err := i.connect(ctx)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	round, err := i.pullState(ctx, client, pullTimeout)
-	hasAnswer := slices.ContainsFunc(round.results, exchangeResult.hasAnswer)
-	if err != nil || !hasAnswer && !round.clusterMap.IsActivated() {
-		return err
-	}
-	return i.ConfirmState(ctx)
-}
-
 // ConfirmRevocations sends the list again, and fails unless a write quorum of every group has it. A revoked host then reaches no quorum.
 func (i *Issuer) ConfirmRevocations(ctx context.Context) error {
 	_, client, err := i.connect(ctx)
@@ -165,11 +133,11 @@ func (i *Issuer) pullState(ctx context.Context, client *coordinator.Coordinator,
 	return i.exchangeWithAll(ctx, client, false, exchangeRound.requireCurrentState)
 }
 
-// pushRevocations sends the list to all servers. The report omits a server that presents a revoked certificate, or that
-// isSelected accepts. Any other one may have a valid certificate that this directory does not know.
-func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordinator, isSelected func(cluster.Server) bool) (RevocationReport, listCoverage, error) {
+// pushRevocations sends the list to all servers. The report omits a server that presents a revoked certificate, or whose
+// ID or site is revoked. Any other one may have a valid certificate that this directory does not know.
+func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordinator) (RevocationReport, error) {
 	isRevoked := func(result exchangeResult) bool {
-		return isSelected(result.server) || errors.Is(result.err, pki.ErrRevoked)
+		return i.isRevokedPermanently(result.server) || errors.Is(result.err, pki.ErrRevoked)
 	}
 	round, err := i.exchangeWithAll(ctx, client, true, func(round exchangeRound) error {
 		for _, result := range round.results {
@@ -180,7 +148,7 @@ func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordi
 		return nil
 	})
 	if err != nil {
-		return RevocationReport{}, coverageNone, err
+		return RevocationReport{}, err
 	}
 	report := RevocationReport{Version: i.store.Revocations().GetVersion(), Unconfirmed: []ServerFailure{}}
 	for _, result := range slices.DeleteFunc(round.results, isRevoked) {
@@ -190,10 +158,7 @@ func (i *Issuer) pushRevocations(ctx context.Context, client *coordinator.Coordi
 			report.Unconfirmed = append(report.Unconfirmed, ServerFailure{ID: result.server.ID, Error: result.err.Error()})
 		}
 	}
-	if len(report.Unconfirmed) == 0 {
-		return report, coverageAll, nil
-	}
-	return report, round.getCoverage(), nil
+	return report, nil
 }
 
 // exchangeWithAll installs the maps and lists of all servers, and sends them the local list if sendsList is true. It starts again when the map

@@ -51,8 +51,8 @@ func (i *Issuer) checkIdentity(identity pki.Identity, isNewHost bool) error {
 			continue
 		}
 		if isNewHost || other.ID != identity.ID || other.Role != identity.Role {
-			return fmt.Errorf("ID %q already belongs to %s %q, serial %s; choose another ID, or first run: maskstore cert revoke %s",
-				identity.ID, other.Role, other.ID, other.Serial, other.ID)
+			return fmt.Errorf("ID %q already belongs to %s %q, serial %s; choose another ID, or first run: maskstore cert revoke --serial %[4]s",
+				identity.ID, other.Role, other.ID, other.Serial)
 		}
 		isKnownSite = isKnownSite || other.Site == identity.Site
 	}
@@ -72,6 +72,9 @@ func (i *Issuer) CheckInventory(servers []cluster.Server) error {
 					return err
 				}
 			}
+		}
+		if i.isRevokedPermanently(server) {
+			return fmt.Errorf("server %s or its site %q is revoked permanently; create a bundle with a new name", server.ID, server.Site)
 		}
 		issued, err := i.listByPrefix(server.ID)
 		if err != nil {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -48,7 +47,9 @@ func TestBundleChecksSiteAndID(t *testing.T) {
 			f.expectError(err, test.expectedText)
 		}
 	}
-	_, err = f.revokeLocally(Selection{IDs: []string{"ward"}})
+	issued, err := f.listByPrefix("ward")
+	f.check(err)
+	_, err = f.revokeLocally(Selection{Serials: []string{issued[0].Serial}})
 	f.check(err)
 	f.AllowsUnlistedSite = true
 	_, err = f.createBundle(KindClient, "ward", "clinic")
@@ -181,40 +182,33 @@ func TestFutureCutoffPostdatesNoCertificate(t *testing.T) {
 	f.check(f.issueWithNewKey(pki.Identity{ID: "ward", Site: "site-2", Role: pki.RoleClient}).CheckValidity(time.Now()))
 }
 
-func TestSiteWithAFutureCutoffCanBeReadmitted(t *testing.T) {
-	for _, selection := range []Selection{{IDs: []string{"ward"}}, {Sites: []string{"site-1"}}} {
-		f, identity := newFixture(t), pki.Identity{ID: "ward", Site: "site-1", Role: pki.RoleClient}
-		revoked := f.issueWithNewKey(identity)
-		f.revokeSiteWithFastClock("site-1")
-		issued := f.issueWithNewKey(identity)
-		renewed, err := f.Renew(issued, time.Hour)
-		f.check(err)
-		for _, certificate := range []Certificate{issued, renewed} {
-			f.check(certificate.CheckValidity(time.Now()))
-			if certificate.IsRevoked || !f.store.IsRevoked(revoked.Identity) {
-				t.Errorf("the new certificate is revoked: %t, expected that of only the earlier one", certificate.IsRevoked)
-			}
-			f.check(os.Remove(filepath.Join(f.admin.Admin.IssuedDirectory, "ward-"+certificate.Serial+".crt")))
-		}
-		_, err = f.revokeLocally(selection)
-		f.check(err)
-		if !f.store.IsRevoked(issued.Identity) || !f.store.IsRevoked(renewed.Identity) {
-			t.Errorf("the revocation of %+v misses a postdated certificate that the directory lacks", selection)
-		}
+func TestSiteWithAFutureCutoffGetsOnlyRenewals(t *testing.T) {
+	f, identity := newFixture(t), pki.Identity{ID: "ward", Site: "site-1", Role: pki.RoleClient}
+	f.revokeSiteWithFastClock(identity.Site)
+	_, err := f.createBundle(KindClient, identity.ID, identity.Site)
+	f.expectError(err, `site "site-1" is revoked until`)
+
+	identity.PostdatedTo = time.Now().AddDate(0, 0, 31)
+	certificatePEM, err := f.authority.Issue(identity, pki.GenerateKey().Public().(ed25519.PublicKey), time.Now(), time.Hour)
+	f.check(err)
+	stored, err := f.parseCertificate(certificatePEM)
+	f.check(err)
+	renewed, err := f.Renew(stored, time.Hour)
+	f.check(errors.Join(err, renewed.CheckValidity(time.Now())))
+	if renewed.IsRevoked {
+		t.Error("the renewal of a postdated certificate is revoked")
 	}
 }
 
 func TestKeyThatARestoredDirectoryRevokedIsNotCertified(t *testing.T) {
-	knownbug.ExpectFailure(t, "keys-lead-1", "error is <nil>", func(t *testing.T) {
-		f, identity := newFixture(t), pki.Identity{ID: "ward", Site: "site-1", Role: pki.RoleClient}
-		f.issueWithNewKey(identity)
-		forgotten := f.issueWithNewKey(identity)
-		f.check(os.Remove(filepath.Join(f.admin.Admin.IssuedDirectory, "ward-"+forgotten.Serial+".crt")))
-		_, err := f.revokeLocally(Selection{IDs: []string{"ward"}})
-		f.check(err)
-		_, err = f.Issue(identity, forgotten.PublicKey, time.Hour)
-		f.expectError(err, "revoked")
-	})
+	f, identity := newFixture(t), pki.Identity{ID: "ward", Site: "site-1", Role: pki.RoleClient}
+	f.issueWithNewKey(identity)
+	forgotten := f.issueWithNewKey(identity)
+	f.check(os.Remove(filepath.Join(f.admin.Admin.IssuedDirectory, "ward-"+forgotten.Serial+".crt")))
+	_, err := f.revokeLocally(Selection{IDs: []string{"ward"}})
+	f.check(err)
+	_, err = f.Issue(identity, forgotten.PublicKey, time.Hour)
+	f.expectError(err, "revoked")
 }
 
 func TestRenewalDoesNotEscapeARevocation(t *testing.T) {

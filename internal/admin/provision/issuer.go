@@ -17,11 +17,7 @@ import (
 	"pickett.example/maskstore/internal/pki"
 )
 
-const (
-	certificateExtension = ".crt"
-	// maxPostdating is how far the validity may be shifted to follow a revocation, which release 0.3.0 understands too. Hosts accept up to an hour.
-	maxPostdating = 30 * time.Minute
-)
+const certificateExtension = ".crt"
 
 // Issuer issues and revokes certificates, and keeps a copy of each one. It is safe for concurrent use.
 type Issuer struct {
@@ -132,24 +128,31 @@ func (i *Issuer) checkServerID(identity pki.Identity) error {
 	return nil
 }
 
-// getTimeAfter returns the current second, or the first one after cutoff.
-func getTimeAfter(cutoff time.Time) time.Time {
-	now := time.Now().UTC().Truncate(time.Second)
-	if earliest := cutoff.Add(time.Second); earliest.After(now) {
-		return earliest
+// checkNameIsUsable fails if the list would revoke a certificate for the ID and the site of identity that is issued at issuedAt.
+func (i *Issuer) checkNameIsUsable(identity pki.Identity, issuedAt time.Time) error {
+	for _, name := range []struct {
+		field, value string
+		cutoff       time.Time
+	}{
+		{"site", identity.Site, i.store.Revocations().GetCutoff(pki.Identity{Site: identity.Site})},
+		{"ID", identity.ID, i.store.Revocations().GetCutoff(pki.Identity{ID: identity.ID})},
+	} {
+		if name.cutoff.Equal(cluster.PermanentCutoff) {
+			return fmt.Errorf("%s %q is revoked permanently; choose a new %[1]s", name.field, name.value)
+		}
+		if !issuedAt.After(name.cutoff) {
+			return fmt.Errorf("%s %q is revoked until %s; choose a new %[1]s", name.field, name.value, name.cutoff.Format(time.RFC3339))
+		}
 	}
-	return now
+	return nil
 }
 
 func (i *Issuer) signCertificate(identity pki.Identity, publicKey ed25519.PublicKey, validity time.Duration) (Certificate, error) {
-	if err := i.checkServerID(identity); err != nil {
+	issuedAt := time.Now().Truncate(time.Second)
+	if err := cmp.Or(i.checkServerID(identity), i.checkNameIsUsable(identity, issuedAt)); err != nil {
 		return Certificate{}, err
 	}
-	issuedAt := getTimeAfter(i.store.Revocations().GetCutoff(identity))
 	identity.PostdatedTo = time.Time{}
-	if time.Until(issuedAt) > maxPostdating {
-		identity.PostdatedTo, issuedAt = issuedAt, time.Now().Add(time.Second) // after the cutoff that release 0.3.0 sees
-	}
 	certificatePEM, err := i.authority.Issue(identity, publicKey, issuedAt, validity)
 	if err != nil {
 		return Certificate{}, err

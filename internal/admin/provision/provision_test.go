@@ -210,16 +210,16 @@ func TestRevokedKeyIsNeverCertifiedAgain(t *testing.T) {
 	f.expectError(err, "key is that of revoked certificate")
 }
 
-func TestSiteRevocationCoversExactlyTheEarlierCertificates(t *testing.T) {
+func TestSiteRevocationCoversEverySpelling(t *testing.T) {
 	f := newFixture(t)
-	for range 3 { // These rounds normally fall within one second, the resolution of a certificate's times.
-		certificate := f.issueWithNewKey(pki.Identity{ID: "ward", Site: "Site 1", Role: pki.RoleClient})
-		_, err := f.revokeLocally(Selection{Sites: []string{"site-1"}})
-		f.check(err)
-		if certificate.IsRevoked || !f.store.IsRevoked(certificate.Identity) {
-			t.Fatalf("certificate %+v must be valid before the list %s and revoked after it", certificate.Identity, f.store.Revocations().Signed())
-		}
+	certificate := f.issueWithNewKey(pki.Identity{ID: "ward", Site: "Site 1", Role: pki.RoleClient})
+	_, err := f.revokeLocally(Selection{Sites: []string{"site-1"}})
+	f.check(err)
+	if certificate.IsRevoked || !f.store.IsRevoked(certificate.Identity) {
+		t.Fatalf("certificate %+v must be valid before the list %s and revoked after it", certificate.Identity, f.store.Revocations().Signed())
 	}
+	_, err = f.Issue(certificate.Identity, pki.GenerateKey().Public().(ed25519.PublicKey), time.Hour)
+	f.expectError(err, `site "Site 1" is revoked permanently`)
 }
 
 func TestRevokeRefusesMistakes(t *testing.T) {

@@ -3,6 +3,7 @@ package provision_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -25,7 +26,7 @@ func TestQuarantineIsRepeatableWithoutTheSitesCertificates(t *testing.T) {
 	c.expectText(c.runFailingCommand(1, "cluster", "quarantine", "unknown"), "no issued certificate has site")
 }
 
-func TestQuarantineRepeatsARevocationThatItSignedInAnOutage(t *testing.T) {
+func TestQuarantineThatStartsInAnOutageCoversAPostdatedCertificate(t *testing.T) {
 	c := startWithSpareSites(t)
 	backup := c.copyAdminDirectory(c.Directory)
 	issuer, publicKey := c.openIssuerIn(backup), pki.GenerateKey().Public().(ed25519.PublicKey)
@@ -33,9 +34,10 @@ func TestQuarantineRepeatsARevocationThatItSignedInAnOutage(t *testing.T) {
 		_, err := issuer.Issue(pki.Identity{ID: fmt.Sprintf("%064d", index), Site: c.Servers[0].Site, Role: pki.RoleClient}, publicKey, time.Hour)
 		c.check(err)
 	}
+	configPath := c.createWorkstation("ward")
+	c.postdateCertificate(c.getPath("ward/client.crt"), time.Now().AddDate(0, 0, 31))
 	c.sendList(cluster.Revocations{Version: 1, Serials: []string{cluster.NewIDEntry("ward", time.Now().AddDate(0, 0, 30))}})
 	c.runCommand(0, "cert", "revoke", "gateway")
-	configPath := c.createWorkstation("ward") // It is postdated past any cutoff that backup can choose alone.
 	c.expectAccess(configPath, c.Servers[1], true)
 
 	c.killProcesses(c.Servers...)
@@ -57,4 +59,18 @@ func TestQuarantineRepeatsARevocationThatItSignedInAnOutage(t *testing.T) {
 	for _, server := range c.Servers[1:] {
 		c.expectAccess(configPath, server, false)
 	}
+}
+
+func (c liveCluster) postdateCertificate(path string, issuedAt time.Time) {
+	c.Helper()
+	admin, _ := c.openAdminStore()
+	authority, err := admin.LoadAuthority()
+	c.check(err)
+	certificatePEM, err := os.ReadFile(path)
+	c.check(err)
+	identity, publicKey, err := pki.ParseCertificate(certificatePEM)
+	c.check(err)
+	identity.PostdatedTo = issuedAt
+	certificatePEM, err = authority.Issue(identity, publicKey, time.Now(), time.Hour)
+	c.check(errors.Join(err, os.WriteFile(path, certificatePEM, 0o600)))
 }

@@ -11,11 +11,12 @@ import (
 	"time"
 
 	"pickett.example/maskstore"
+	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/envelope"
-	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -144,10 +145,9 @@ func TestRevocationCoversCertificatesThatTheDirectoryLacks(t *testing.T) {
 	renewed, rekeyed := c.createWorkstation("renewed"), c.createWorkstation("rekeyed")
 	serial := c.getSerial(c.getPath("renewed/client.crt"))
 	createClinic("clinic-1")
-	c.runCommand(0, "cert", "revoke", "--site=clinic")
 	backupFlag, otherBackupFlag := getConfigFlag(c.copyAdminDirectory(c.Directory)), getConfigFlag(c.copyAdminDirectory(c.Directory))
 
-	readmitted := createClinic("clinic-2")
+	unknown := createClinic("clinic-2")
 	c.runCommand(0, "cert", "renew", "renewed", "--output=renewed/client.crt")
 	identityFlags := []string{"--id=rekeyed", "--role=client", "--site", c.Servers[0].Site}
 	c.runCommand(0, append([]string{"cert", "request", "--output=new.csr"}, identityFlags...)...)
@@ -156,7 +156,7 @@ func TestRevocationCoversCertificatesThatTheDirectoryLacks(t *testing.T) {
 	c.putRecord("key", "--config", renewed) // This saves cookies.
 
 	c.runCommand(0, "cert", "revoke", "rekeyed", "--serial", serial, "--site=clinic", backupFlag)
-	c.expectRevoked(renewed, rekeyed, readmitted)
+	c.expectRevoked(renewed, rekeyed, unknown)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	if _, err := c.openClient(renewed).Get(ctx, "key"); !errors.Is(err, maskstore.ErrUnavailable) {
@@ -169,7 +169,7 @@ func TestRevocationNeedsAServerWhoseKnownCertificatesAreRevoked(t *testing.T) {
 	c := startCluster(t)
 	server := c.Servers[1]
 	c.createWorkstation("ward")
-	c.runCommand(0, "cert", "revoke", server.ID)
+	c.runCommand(0, "cert", "revoke", "--serial", c.getSerial(filepath.Join(filepath.Dir(server.ConfigPath), "server.crt")))
 	c.expectText(c.runCommand(0, "cert", "revoke", "ward"), "5 of 5") // The server presents its revoked certificate.
 	backupFlag := getConfigFlag(c.copyAdminDirectory(c.Directory))
 	c.killProcesses(server)
@@ -250,14 +250,12 @@ func TestUnactivatedDirectoryBundlesNoOutdatedSecrets(t *testing.T) {
 }
 
 func TestUnactivatedDirectoryBundlesNoOutdatedSecretsInAnOutage(t *testing.T) {
-	knownbug.ExpectFailure(t, "agents3-7", "bundle accepted secrets without the active key", func(t *testing.T) {
-		c := liveCluster{t, clustertest.Open(t, devcluster.Options{Faults: new(1), PartitionCount: 16}), t.TempDir()}
-		backupFlag := c.loseActivatedMap()
-		c.killProcesses(c.Servers[:5]...)
-		if c.newCommand(t.Context(), "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward", backupFlag).Run() == nil {
-			t.Error("bundle accepted secrets without the active key")
-		}
-	})
+	c := liveCluster{t, clustertest.Open(t, devcluster.Options{Faults: new(1), PartitionCount: 16}), t.TempDir()}
+	backupFlag := c.loseActivatedMap()
+	c.killProcesses(c.Servers[:5]...)
+	if c.newCommand(t.Context(), "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward", backupFlag).Run() == nil {
+		t.Error("bundle accepted secrets without the active key")
+	}
 }
 
 func TestServersThatRefuseTheAdministratorCountAsInstalled(t *testing.T) {
@@ -271,8 +269,10 @@ func TestServersThatRefuseTheAdministratorCountAsInstalled(t *testing.T) {
 	c.expectText(c.runFailingCommand(exitUnavailable, "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward", getConfigFlag(backup)), "too few servers")
 }
 
-func TestBundleWorksBeforeTheServersAreInstalled(t *testing.T) {
-	openCluster(t).runCommand(0, "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward")
+func TestOnlyABundleWithoutSecretsWorksBeforeTheServersAreInstalled(t *testing.T) {
+	c := openCluster(t)
+	c.runCommand(0, "bundle", "repair", "--id=agent", "--site=site-1", "--address=127.0.0.1:1", "--dir=agent")
+	c.expectText(c.runFailingCommand(exitUnavailable, "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward"), "too few servers")
 }
 
 func TestStatusReplacesADamagedMapOfTheFirstEpoch(t *testing.T) {
@@ -281,4 +281,30 @@ func TestStatusReplacesADamagedMapOfTheFirstEpoch(t *testing.T) {
 	c.expectText(c.runFailingCommand(1, "cert", "revoke", "client"), "maskstore status")
 	_ = c.newCommand(t.Context(), "status").Run() // Its exit code depends on the agent's progress.
 	c.runCommand(0, "cert", "revoke", "client")
+}
+
+func (c liveCluster) openIssuerIn(adminDirectory string) *provision.Issuer {
+	c.Helper()
+	admin, err := config.LoadClient(filepath.Join(adminDirectory, "admin.toml"))
+	c.check(err)
+	issuer, err := provision.OpenIssuer(admin)
+	c.check(err)
+	return issuer
+}
+
+func TestRevocationDuringAnOutageCoversAnUnknownCertificate(t *testing.T) {
+	c := startCluster(t)
+	createBundle := func(id string) {
+		c.runCommand(0, "bundle", "client", "--id", id, "--site=clinic", "--unlisted-site", "--dir", id)
+	}
+	createBundle("first")
+	issuer := c.openIssuerIn(c.copyAdminDirectory(c.Directory))
+	c.killProcesses(c.Servers...)
+	_, err := issuer.Revoke(t.Context(), provision.Selection{Sites: []string{"clinic"}}, time.Second)
+	c.check(err)
+	c.startProcesses(c.Servers...)
+	c.check(c.WaitUntilActive(t.Context()))
+	createBundle("ward") // The other directory issues it after the revocation was signed.
+	c.check(issuer.ConfirmRevocations(t.Context()))
+	c.runCommand(exitUnavailable, "get", "key", "--timeout=1s", "--config", c.getPath("ward/client.toml"))
 }

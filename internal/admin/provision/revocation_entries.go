@@ -2,7 +2,6 @@ package provision
 
 import (
 	"slices"
-	"time"
 
 	"pickett.example/maskstore/internal/cluster"
 	"pickett.example/maskstore/internal/pki"
@@ -19,18 +18,16 @@ const (
 // signEntries adds the entries that revoke selection, whose known certificates are selected.
 func (i *Issuer) signEntries(selection Selection, selected []Certificate) error {
 	list := i.store.Revocations()
-	// A certificate may be postdated past the cutoff of its ID or of its site.
-	cutoff := getTimeAfter(list.GetLatestCutoff())
-	serials, sites := newCutoffEntries(selection, cutoff)
+	serials, sites := newCutoffEntries(selection)
 	var coveredEntries []string // of the certificates that every host refuses without them
 	for _, certificate := range selected {
 		entries := []string{cluster.NewKeyEntry(certificate.KeyHash), certificate.Serial} // A saved cookie may lack the key hash.
-		issuedAt := certificate.IssuedAt()
-		hasCutoff := selection.coversHost(certificate.ID, certificate.Site) && !issuedAt.After(cutoff) || !issuedAt.After(list.GetCutoff(certificate.Identity))
+		hasCutoff := selection.coversHost(certificate.ID, certificate.Site) ||
+			!certificate.IssuedAt().After(list.GetCutoff(certificate.Identity))
 		if hasCutoff {
 			entries = entries[:1]
 		}
-		if hasCutoff && issuedAt.Before(time.Now()) || list.IsRevoked(pki.Identity{Serial: certificate.Serial}) {
+		if hasCutoff || list.IsRevoked(pki.Identity{Serial: certificate.Serial}) {
 			coveredEntries = append(coveredEntries, entries...)
 		} else {
 			serials = append(serials, entries...)
@@ -53,16 +50,12 @@ func (i *Issuer) signEntries(selection Selection, selected []Certificate) error 
 }
 
 // newCutoffEntries returns the entries for the IDs and the sites of selection.
-func newCutoffEntries(selection Selection, cutoff time.Time) (serials []string, sites []cluster.SiteRevocation) {
+func newCutoffEntries(selection Selection) (serials []string, sites []cluster.SiteRevocation) {
 	for _, id := range selection.IDs {
-		serials = append(serials, cluster.NewIDEntry(id, cutoff))
+		serials = append(serials, cluster.NewIDEntry(id, cluster.PermanentCutoff))
 	}
 	for _, site := range selection.Sites {
-		entry := cluster.SiteRevocation{Site: site, IssuedBefore: cutoff}
-		if time.Until(cutoff) > maxPostdating { // Hosts of release 0.3.0 would refuse the site's new certificates until then.
-			serials, entry.IssuedBefore = append(serials, cluster.NewSiteEntry(site, cutoff)), getTimeAfter(time.Time{})
-		}
-		sites = append(sites, entry)
+		sites = append(sites, cluster.SiteRevocation{Site: site, IssuedBefore: cluster.PermanentCutoff})
 	}
 	return serials, sites
 }

@@ -19,6 +19,8 @@ type Selection struct {
 	IDs     []string
 	Serials []string
 	Sites   []string
+	// AcceptsOutage permits IDs and Sites that leave a group without a write quorum.
+	AcceptsOutage bool
 }
 
 // coversHost reports whether the selection includes every certificate that the host can have.
@@ -37,22 +39,7 @@ type RevocationReport struct {
 	WithoutSite []Certificate `json:"without_site,omitempty"`
 	// UnlistedSites lists, if sites were selected, the sites that have valid certificates but no server. One may be a misspelling.
 	UnlistedSites []string `json:"unlisted_sites,omitempty"`
-
-	// signedAfter says whose lists the directory had when it chose the cutoff.
-	signedAfter listCoverage
 }
-
-// IsFinal reports whether the cutoff follows that of every revocation that a write quorum had confirmed.
-func (r RevocationReport) IsFinal() bool { return r.signedAfter != coverageNone }
-
-// listCoverage says which servers have shown their revocation lists.
-type listCoverage int
-
-const (
-	coverageNone   listCoverage = iota
-	coverageQuorum              // exchangeRound.requireCurrentState has passed
-	coverageAll
-)
 
 // ServerFailure says why a server did not confirm the revocation list.
 type ServerFailure struct {
@@ -60,13 +47,9 @@ type ServerFailure struct {
 	Error string `json:"error"`
 }
 
-// RevokeSite revokes every certificate that was issued to site so far, and sends the list to all servers.
-func (i *Issuer) RevokeSite(ctx context.Context, site string, timeout time.Duration) (RevocationReport, error) {
-	return i.Revoke(ctx, Selection{Sites: []string{site}}, timeout)
-}
-
-// Revoke revokes the selected certificates and all others with the same keys. It persists the list
-// and then sends it to all servers, for up to timeout. That excludes the reading of the issued certificates, which can take seconds.
+// Revoke revokes the selected certificates and all others with the same keys. A selected ID or site is never certified again.
+// It persists the list and then sends it to all servers, for up to timeout. That excludes the reading of the issued
+// certificates, which can take seconds.
 func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.Duration) (RevocationReport, error) {
 	_, client, err := i.connect(ctx)
 	if err != nil {
@@ -75,49 +58,45 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.D
 	defer client.Close()
 
 	// No list replaces another, so the revocation need not wait for any answer.
-	pulled, err := i.pullState(ctx, client, min(pullTimeout, timeout/4))
+	if _, err := i.pullState(ctx, client, min(pullTimeout, timeout/4)); err != nil {
+		return RevocationReport{}, err
+	}
+	revoked, err := i.revokeLocally(selection)
 	if err != nil {
 		return RevocationReport{}, err
 	}
-	report, err := i.signAndSend(selection, pulled.getCoverage(), func() (RevocationReport, listCoverage, error) {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		return i.pushRevocations(ctx, client, func(server cluster.Server) bool { return selection.coversHost(server.ID, server.Site) })
-	})
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	report, err := i.pushRevocations(ctx, client)
+	report.Revoked = revoked
 	if err == nil && len(selection.Sites) > 0 {
 		report.WithoutSite, report.UnlistedSites, err = i.findUnattributed()
 	}
 	return report, err
 }
 
-// signAndSend revokes selection and calls send. A selected certificate may be postdated past a cutoff that only the servers have.
-// So it starts again if send raises the coverage, unless a quorum had already shown every entry. That happens at most twice.
-func (i *Issuer) signAndSend(selection Selection, coverage listCoverage, send func() (RevocationReport, listCoverage, error)) (RevocationReport, error) {
-	allRevoked := []Certificate{}
-	for {
-		revoked, err := i.revokeLocally(selection)
-		if err != nil {
-			return RevocationReport{}, err
-		}
-		allRevoked = append(allRevoked, revoked...)
-		signed := i.store.Revocations()
-		report, nextCoverage, err := send()
-		if err != nil || nextCoverage <= coverage || coverage == coverageQuorum && i.store.Revocations().CountMissing(signed) == 0 {
-			report.Revoked, report.signedAfter = allRevoked, coverage
-			return report, err
-		}
-		coverage = nextCoverage
-	}
+func (i *Issuer) isRevokedPermanently(server cluster.Server) bool {
+	return i.store.Revocations().GetCutoff(pki.Identity{ID: server.ID, Site: server.Site}).Equal(cluster.PermanentCutoff)
 }
 
-// CompleteRevocation is ConfirmRevocations for the Revoke that returned report. It also fails if that chose its cutoff without a quorum's lists.
-// It signs no later cutoff, which would revoke the certificates that were issued since.
-func (i *Issuer) CompleteRevocation(ctx context.Context, report RevocationReport) error {
-	if err := i.ConfirmRevocations(ctx); err != nil {
-		return fmt.Errorf("too few servers have the revocation: %w", err)
+// checkRemainingQuorums fails if selection revokes a further server of a group that then lacks a write quorum.
+// A data directory belongs to one ID, so no new certificate could end that outage.
+func (i *Issuer) checkRemainingQuorums(selection Selection) error {
+	clusterMap := i.store.Map()
+	wasUsable := make([]bool, len(clusterMap.Servers))
+	staysUsable := make([]bool, len(clusterMap.Servers))
+	for index, server := range clusterMap.Servers {
+		wasUsable[index] = !i.isRevokedPermanently(server)
+		staysUsable[index] = wasUsable[index] && !selection.coversHost(server.ID, server.Site)
 	}
-	if !report.IsFinal() {
-		return errors.New("it was signed while too few servers answered, so it may spare a certificate that this directory lacks")
+	writeQuorum := clusterMap.Thresholds().WriteQuorum
+	for partition := range uint32(clusterMap.PartitionCount) {
+		count := clusterMap.CountMembers(partition, staysUsable)
+		if count < writeQuorum && count < clusterMap.CountMembers(partition, wasUsable) {
+			return fmt.Errorf("nothing was revoked, because partition %d would permanently have %d servers, and needs %d; "+
+				"revoke the servers with --serial, which allows new certificates, or run cert revoke with --accept-outage",
+				partition, count, writeQuorum)
+		}
 	}
 	return nil
 }
@@ -148,6 +127,9 @@ func (i *Issuer) isLocalHost(identity pki.Identity) bool {
 // This directory may lack some certificates, so it always lists the selected keys, IDs and sites themselves.
 func (i *Issuer) revokeLocally(selection Selection) ([]Certificate, error) {
 	selected, err := i.selectCertificates(selection)
+	if err == nil && !selection.AcceptsOutage {
+		err = i.checkRemainingQuorums(selection)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +144,7 @@ func (i *Issuer) revokeLocally(selection Selection) ([]Certificate, error) {
 }
 
 // selectCertificates fails if an element of selection matches no certificate, server or revoked site, which is probably a typing error.
-// It also selects the keys of the revoked certificates, which release 0.3.0 did not list.
+// It also selects the keys of the revoked certificates, which a stored or a full list may lack.
 func (i *Issuer) selectCertificates(selection Selection) ([]Certificate, error) {
 	issued, err := i.ListCertificates()
 	if err != nil {

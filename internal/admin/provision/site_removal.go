@@ -1,0 +1,172 @@
+package provision
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
+)
+
+// A site's servers work until a membership change ends, so its revocation follows the change. The map then
+// no longer names the site. This file in the state directory lets an interrupted command still revoke it.
+const (
+	removedSitesFileName      = "removed-sites.json"
+	removedSitesFormatVersion = 1
+)
+
+// storedRemovedSites is the content of removedSitesFileName. Its JSON keys are frozen.
+type storedRemovedSites struct {
+	FormatVersion int      `json:"format_version"`
+	Sites         []string `json:"sites"`
+}
+
+// RemovedSite is a site that loses its last server in a membership change.
+type RemovedSite struct {
+	Site string `json:"site"`
+	// CertificateCount counts the valid certificates of its workstations, gateways and other hosts that are not servers.
+	CertificateCount int  `json:"certificate_count"`
+	WillBeRevoked    bool `json:"will_be_revoked"`
+}
+
+// SiteRemoval says what happens to each site that a membership change removes.
+type SiteRemoval []RemovedSite
+
+// WriteText prints one line for each site.
+func (r SiteRemoval) WriteText(output io.Writer) {
+	for _, site := range r {
+		if site.WillBeRevoked {
+			fmt.Fprintf(output, "Afterwards site %q is revoked permanently, with %d valid certificates of workstations and other hosts. "+
+				"To prevent that, pass --keep-clients %[1]q.\n", site.Site, site.CertificateCount)
+		} else {
+			fmt.Fprintf(output, "Site %q is not revoked, and has %d valid certificates of workstations and other hosts. "+
+				"To revoke it afterwards, run: maskstore cert revoke --site %[1]q\n", site.Site, site.CertificateCount)
+		}
+	}
+}
+
+// ListSitesToRevoke returns the sites with WillBeRevoked.
+func (r SiteRemoval) ListSitesToRevoke() (sites []string) {
+	for _, site := range r {
+		if site.WillBeRevoked {
+			sites = append(sites, site.Site)
+		}
+	}
+	return sites
+}
+
+// PlanSiteRemoval returns the sites that a change to the servers in target removes, and those of an interrupted change.
+// Each will be revoked, unless it is in keptSites or has only servers, which can access no record of another host.
+func (i *Issuer) PlanSiteRemoval(target []cluster.Server, keptSites []string) (SiteRemoval, error) {
+	sites, err := i.loadRemovedSites()
+	if err != nil {
+		return nil, err
+	}
+	sites = slices.Concat(sites, i.store.Map().GetSites())
+	slices.Sort(sites)
+	var targetSites []string
+	for _, server := range target {
+		targetSites = append(targetSites, server.Site)
+	}
+	sites = slices.DeleteFunc(slices.Compact(sites), func(site string) bool {
+		return containsSite(targetSites, site) || i.isRevokedPermanently(cluster.Server{Site: site})
+	})
+	if len(sites) == 0 {
+		return nil, nil
+	}
+	certificates, err := i.ListCurrent()
+	if err != nil {
+		return nil, err
+	}
+	for _, site := range keptSites { // A misspelled name would not prevent the revocation.
+		hasCertificate := slices.ContainsFunc(certificates, func(c Certificate) bool { return containsSite([]string{site}, c.Site) })
+		if containsSite(targetSites, site) || (!containsSite(sites, site) && !hasCertificate) {
+			return nil, fmt.Errorf("--keep-clients is %q, expected one of the removed sites %q", site, sites)
+		}
+	}
+	var removal SiteRemoval
+	for _, site := range sites {
+		removed, err := i.planRemovedSite(site, certificates, containsSite(keptSites, site))
+		if err != nil {
+			return nil, err
+		}
+		removal = append(removal, removed)
+	}
+	return removal, nil
+}
+
+func (i *Issuer) planRemovedSite(site string, certificates []Certificate, isKept bool) (RemovedSite, error) {
+	removed := RemovedSite{Site: site}
+	for _, certificate := range certificates {
+		if certificate.Role == pki.RoleServer || !certificate.isUsable(time.Now()) || !containsSite([]string{site}, certificate.Site) {
+			continue
+		}
+		isListedAgent := slices.ContainsFunc(i.admin.RepairAgents, func(agent cluster.Server) bool { return agent.ID == certificate.ID })
+		if !isKept && (isListedAgent || certificate.Role == pki.RoleAdmin) {
+			return removed, fmt.Errorf("removing site %q would revoke %s %q; first replace that host with one at another site "+
+				"and revoke it, or pass --keep-clients %[1]q", site, certificate.Role, certificate.ID)
+		}
+		removed.CertificateCount++
+	}
+	removed.WillBeRevoked = !isKept && removed.CertificateCount > 0
+	return removed, nil
+}
+
+func (i *Issuer) getRemovedSitesPath() string {
+	return filepath.Join(i.admin.StateDirectory, removedSitesFileName)
+}
+
+func (i *Issuer) loadRemovedSites() ([]string, error) {
+	path := i.getRemovedSitesPath()
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var stored storedRemovedSites
+	if err := json.Unmarshal(encoded, &stored); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if stored.FormatVersion != removedSitesFormatVersion {
+		return nil, fmt.Errorf("%s: format version is %d, expected %d", path, stored.FormatVersion, removedSitesFormatVersion)
+	}
+	return stored.Sites, nil
+}
+
+// SaveSiteRemoval replaces the saved sites with those that removal revokes. It precedes the change, under the membership lock.
+func (i *Issuer) SaveSiteRemoval(removal SiteRemoval) error {
+	sites := removal.ListSitesToRevoke()
+	if len(sites) == 0 && CheckAbsent(i.getRemovedSitesPath()) == nil {
+		return nil
+	}
+	encoded, err := json.Marshal(storedRemovedSites{FormatVersion: removedSitesFormatVersion, Sites: sites})
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(i.getRemovedSitesPath(), encoded, publicFileMode)
+}
+
+// CompleteSiteRemoval follows the change. It revokes the sites of removal, which must name at least one,
+// and fails unless a write quorum of every group has the revocation. Each of these two steps may take timeout.
+func (i *Issuer) CompleteSiteRemoval(ctx context.Context, removal SiteRemoval, timeout time.Duration) (RevocationReport, error) {
+	report, err := i.Revoke(ctx, Selection{Sites: removal.ListSitesToRevoke()}, timeout)
+	if err != nil {
+		return report, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := i.ConfirmRevocations(ctx); err != nil {
+		return report, err
+	}
+	return report, i.SaveSiteRemoval(nil)
+}

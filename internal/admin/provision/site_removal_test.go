@@ -1,0 +1,60 @@
+package provision_test
+
+import (
+	"testing"
+
+	"pickett.example/maskstore/internal/admin/provision"
+)
+
+func TestRemovedSiteLosesAccess(t *testing.T) {
+	c := startWithSpareSites(t)
+	configPath, servers := c.createWorkstation("ward"), c.Map().Servers
+	inventoryFlag := "--inventory=" + c.writeInventory(servers[1:])
+	c.expectText(c.runCommand(0, "cluster", "plan", inventoryFlag), "is revoked permanently, with 1 valid certificates")
+	c.expectText(c.runFailingCommand(1, "cluster", "apply", inventoryFlag, "--keep-clients=stie-1"), "expected one of the removed sites")
+	c.putRecord("key", "--config", configPath)
+
+	c.runCommand(0, "cluster", "apply", inventoryFlag)
+	for _, server := range c.Servers[1:] {
+		c.expectAccess(configPath, server, false)
+	}
+	c.expectRecord("key")
+	c.expectText(c.runFailingCommand(1, "cluster", "apply", "--inventory", c.writeInventory(servers)), "is revoked permanently")
+}
+
+func TestClientsOfARemovedSiteCanStay(t *testing.T) {
+	c := startWithSpareSites(t)
+	configPath := c.createWorkstation("ward")
+	inventoryFlag := "--inventory=" + c.writeInventory(c.Map().Servers[1:])
+	c.runCommand(0, "cluster", "apply", inventoryFlag, "--keep-clients", c.Servers[0].Site)
+	c.runCommand(0, "cluster", "apply", inventoryFlag) // A later change does not revoke them either.
+	c.putRecord("key", "--config", configPath)
+}
+
+func TestInterruptedRemovalStillRevokesTheSite(t *testing.T) {
+	c := startWithSpareSites(t)
+	configPath, site := c.createWorkstation("ward"), c.Servers[0].Site
+	inventoryFlag := "--inventory=" + c.writeInventory(c.Map().Servers[1:])
+	// These two steps leave the state of a command that was killed after its last epoch.
+	c.runCommand(0, "cluster", "apply", inventoryFlag, "--keep-clients", site)
+	c.check(c.openIssuerIn(c.Directory).SaveSiteRemoval(provision.SiteRemoval{{Site: site, WillBeRevoked: true}}))
+
+	c.runCommand(0, "cluster", "apply", inventoryFlag)
+	c.expectAccess(configPath, c.Servers[1], false)
+}
+
+func TestRemovedSiteWithOnlyServersCanReturn(t *testing.T) {
+	c := startWithSpareSites(t)
+	servers := c.Map().Servers
+	c.expectText(c.runCommand(0, "cluster", "apply", "--inventory", c.writeInventory(servers[1:])), "cert revoke --site")
+	c.runCommand(0, "cluster", "apply", "--inventory", c.writeInventory(servers))
+}
+
+func TestRemovalRevokesNoAdministrator(t *testing.T) {
+	c := startWithSpareSites(t)
+	identityFlags := []string{"--id=deputy", "--role=admin", "--site", c.Servers[0].Site}
+	c.runCommand(0, append([]string{"cert", "request"}, identityFlags...)...)
+	c.runCommand(0, append([]string{"cert", "issue", "deputy.csr"}, identityFlags...)...)
+	output := c.runFailingCommand(1, "cluster", "apply", "--inventory", c.writeInventory(c.Map().Servers[1:]))
+	c.expectText(output, `would revoke admin "deputy"`)
+}
