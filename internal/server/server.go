@@ -53,6 +53,7 @@ type server struct {
 	logger         *slog.Logger
 	listener       *transportserver.Listener
 	metrics        *metrics
+	gate           accessGate
 	replicaOptions replica.Options
 	// replica is never nil. Between a storage error and the next successful Open it is a closed replica, which refuses requests.
 	replica      atomic.Pointer[replica.Replica]
@@ -73,6 +74,7 @@ func Run(ctx context.Context, configuration config.Server, options Options) (err
 	if options.Logger != nil {
 		s.logger = options.Logger.With("server", identity.ID)
 	}
+	s.gate.credentials = credentials
 	s.metrics = newMetrics(s, credentials)
 	s.replicaOptions = replica.Options{
 		ServerID:             identity.ID,
@@ -156,25 +158,22 @@ func (s *server) serve(ctx context.Context, configuration config.Server, credent
 
 func (s *server) handleRequest(client transportserver.Responder, request *wire.Request) {
 	current := s.replica.Load()
-	role := getEffectiveRole(current, client.Identity(), request.Kind)
-	if request.Control == nil || len(request.Control.SignedRevocations) == 0 {
+	peer := client.Identity()
+	role := s.gate.getEffectiveRole(current, peer, request.Kind)
+	switch {
+	case request.Kind == wire.KindEndorse || request.Kind == wire.KindAdmit:
+		client.Respond(s.gate.handleRequest(current, peer, request))
+	case request.Kind == wire.KindStatus && peer.Role == pki.RoleRepair && role != peer.Role:
+		current.Handle(clock.Now(), role, request, admissionNotifier{client})
+	case request.Control != nil && len(request.Control.SignedRevocations) > 0:
+		revocations := current.Revocations()
 		current.Handle(clock.Now(), role, request, client)
-		return
+		if current.Revocations() != revocations {
+			s.checkConnections()
+		}
+	default:
+		current.Handle(clock.Now(), role, request, client)
 	}
-	revocations := current.Revocations()
-	current.Handle(clock.Now(), role, request, client)
-	if current.Revocations() != revocations {
-		s.checkConnections()
-	}
-}
-
-// getEffectiveRole treats an administrator as a client until an activation shows that the server has the current revocation list,
-// unless it holds the authority's key. Exchange needs no privilege.
-func getEffectiveRole(current *replica.Replica, peer pki.Identity, kind wire.Kind) pki.Role {
-	if peer.Role == pki.RoleAdmin && !peer.HoldsAuthorityKey && !current.HasBeenActivated() && kind != wire.KindExchange {
-		return pki.RoleClient
-	}
-	return peer.Role
 }
 
 func (s *server) isRevoked(client pki.Identity) bool {

@@ -1,19 +1,28 @@
 package provision_test
 
 import (
+	"slices"
 	"testing"
 
-	"pickett.example/maskstore/internal/knownbug"
+	"pickett.example/maskstore/internal/clustertest"
+	"pickett.example/maskstore/internal/devcluster"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
+// createHostWithRole returns a client's configuration whose certificate has the given ID and role.
+func (c liveCluster) createHostWithRole(id, role string) (configPath string) {
+	directory := id + "-host"
+	configPath = c.createWorkstation(directory)
+	c.runCommand(0, "cert", "request", "--id", id, "--site=site-1", "--role", role)
+	c.runCommand(0, "cert", "issue", id+".csr", "--id", id, "--site=site-1", "--role", role)
+	c.copyFile(c.getPath(id+".key"), c.getPath(directory+"/client.key"))
+	c.copyFile(c.getPath(id+".crt"), c.getPath(directory+"/client.crt"))
+	return configPath
+}
+
 // revokeWhileServerIsDown revokes a new certificate of role, and then starts the first server while no repair agent runs.
 func (c liveCluster) revokeWhileServerIsDown(role string) (revokedConfigPath string) {
-	revokedConfigPath = c.createWorkstation("former")
-	c.runCommand(0, "cert", "request", "--id=stolen", "--site=site-1", "--role", role)
-	c.runCommand(0, "cert", "issue", "stolen.csr", "--id=stolen", "--site=site-1", "--role", role)
-	c.copyFile(c.getPath("stolen.key"), c.getPath("former/client.key"))
-	c.copyFile(c.getPath("stolen.crt"), c.getPath("former/client.crt"))
+	revokedConfigPath = c.createHostWithRole("stolen", role)
 	c.killProcesses(c.RepairAgents...)
 	c.killProcesses(c.Servers[0])
 	c.runCommand(1, "cert", "revoke", "stolen")
@@ -46,9 +55,90 @@ func TestRestartedServerRefusesARevokedClient(t *testing.T) {
 	c.expectRecordsRefused(c.revokeWhileServerIsDown("client"))
 }
 
+func startClusterWithBallots(t *testing.T) liveCluster {
+	t.Parallel()
+	options := devcluster.Options{Faults: new(1), PartitionCount: 16, UsesBallots: true}
+	return liveCluster{t, clustertest.Start(t, options), t.TempDir()}
+}
+
 func TestRestartedServerRefusesARevokedAgent(t *testing.T) {
-	knownbug.ExpectFailure(t, "network-20", "of the revoked certificate", func(t *testing.T) {
-		c := startCluster(t)
-		c.expectRecordsRefused(c.revokeWhileServerIsDown("repair"))
-	})
+	c := startClusterWithBallots(t)
+	configPath := c.revokeWhileServerIsDown("repair")
+	c.expectRecordsRefused(configPath)
+
+	own := c.collectEndorsements(configPath)
+	if len(own) != 1 {
+		t.Fatalf("%d servers endorsed the revoked agent, expected only the restarted one", len(own))
+	}
+	c.expectAdmission("repetitions of one endorsement", configPath, slices.Repeat(own, len(c.Servers)), false)
+	c.expectRecordsRefused(configPath)
+	c.startProcesses(c.RepairAgents...)
+	c.check(c.WaitUntilActive(t.Context()))
+}
+
+// collectEndorsements returns those that the servers sign for the current boot ID of the first server.
+func (c liveCluster) collectEndorsements(configPath string) (endorsements []wire.Endorsement) {
+	c.Helper()
+	bootID := c.callServer(0, wire.Request{Kind: wire.KindStatus}, wire.StatusOK).Control.BootID
+	for index := range c.Servers {
+		request := wire.Request{Kind: wire.KindEndorse, Endorse: &wire.EndorseRequest{BootID: bootID}}
+		if reply, err := c.sendRequest(configPath, index, request); err == nil && reply.Status == wire.StatusOK {
+			endorsements = append(endorsements, *reply.Endorsement)
+		}
+	}
+	return endorsements
+}
+
+func (c liveCluster) expectAdmission(description, configPath string, endorsements []wire.Endorsement, expected bool) {
+	c.Helper()
+	_, err := c.sendRequest(configPath, 0, wire.Request{Kind: wire.KindAdmit, Admit: &wire.AdmitRequest{Endorsements: endorsements}})
+	c.check(err)
+	reply, err := c.sendRequest(configPath, 0, wire.Request{Kind: wire.KindRead, Map: c.Map().ID()})
+	c.check(err)
+	if (reply.Status == wire.StatusOK) != expected {
+		c.Fatalf("after %s, a Read has status %q, expected admission: %t", description, reply.Status, expected)
+	}
+}
+
+func TestEndorsementsCountOnlyForOneAgentAndOneBoot(t *testing.T) {
+	c := startClusterWithBallots(t)
+	agent, other := c.createHostWithRole("agent", "repair"), c.createHostWithRole("other", "repair")
+	c.killProcesses(c.RepairAgents...)
+	restartFirstServer := func() {
+		c.killProcesses(c.Servers[0])
+		c.startProcesses(c.Servers[0])
+	}
+	restartFirstServer()
+	if count := len(c.collectEndorsements(c.ClientConfigPath())); count != 0 {
+		t.Errorf("%d servers endorsed a client", count)
+	}
+	endorsements, requiredCount := c.collectEndorsements(agent), c.Map().Thresholds().Exclusion
+	c.expectAdmission("another agent's endorsements", other, endorsements, false)
+	c.expectAdmission("x endorsements that include a restarted server's", agent, endorsements[:requiredCount], false)
+	endorsements[0].IsCurrent = true
+	c.expectAdmission("an altered endorsement", agent, endorsements[:requiredCount], false)
+	c.expectAdmission("x endorsements of active servers", agent, endorsements[1:requiredCount+1], true)
+	c.expectAdmission("the admission of another agent", other, nil, false)
+	restartFirstServer()
+	c.expectAdmission("endorsements for the previous boot", agent, endorsements, false)
+}
+
+func TestEmptiedServersEndorseNoAgent(t *testing.T) {
+	c := startClusterWithBallots(t)
+	agent := c.createHostWithRole("agent", "repair")
+	c.runCommand(0, "cert", "revoke", "agent")
+	c.runOnlyEmptiedServers(c.Servers)
+	if count := len(c.collectEndorsements(agent)); count != 0 {
+		t.Errorf("%d servers that lost their lists endorsed the revoked agent", count)
+	}
+}
+
+func TestAgentIsAdmittedAfterARestartOfAllServers(t *testing.T) {
+	c := startClusterWithBallots(t)
+	c.killProcesses(c.Servers...)
+	running := c.Servers[:c.Map().Thresholds().WriteQuorum]
+	c.startProcesses(running...)
+	for _, server := range running {
+		c.check(server.WaitUntilReady(t.Context()))
+	}
 }

@@ -26,6 +26,7 @@ const (
 	fieldOnceCommitted
 	fieldHasPage
 	fieldTicket
+	fieldNeedsAdmission
 )
 
 func (s *fieldSet) addIf(isPresent bool, field fieldSet) {
@@ -56,6 +57,7 @@ func (r *Reply) listOptionalFields() (fields fieldSet) {
 	fields.addIf(r.OnceCommitted != 0, fieldOnceCommitted)
 	fields.addIf(r.HasPage, fieldHasPage)
 	fields.addIf(r.Ticket != nil, fieldTicket)
+	fields.addIf(r.NeedsAdmission, fieldNeedsAdmission)
 	return fields
 }
 
@@ -116,6 +118,7 @@ func (c *codec) codeOptionalReplyFields(r *Reply, fields fieldSet) {
 		c.codeTicketReply(getControl(c, &r.Ticket))
 	}
 	if c.isDecoding {
+		r.NeedsAdmission = fields.contains(fieldNeedsAdmission)
 		r.HasPage = fields.contains(fieldHasPage)
 		c.checkOptionalFields(fields, r.listOptionalFields())
 	}

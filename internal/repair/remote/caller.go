@@ -61,7 +61,8 @@ type peer struct {
 	waitingSince     time.Duration
 	batchSize        int // of the next Summarize request, or 0
 
-	announcedVersion uint64 // see DownloadRevocations
+	announcedVersion   uint64 // see DownloadRevocations
+	endorsingPartition uint32 // see selectEndorsers
 }
 
 // getTimeout allows for the value or the revocation list that request or its reply carries.

@@ -31,7 +31,16 @@ func GetServers(clusterMap *cluster.Map) []cluster.Server {
 // PollServer returns server's Status reply, after bringing whichever side
 // is behind up to date on the map and the revocation list. It fails for a server that
 // awaits activation and still lacks a revocation, so that no catch-up starts, and then returns the reply too. control may be nil.
+// It also obtains this agent's admission by a server that has restarted.
 func (c *Caller) PollServer(server cluster.Server, control *wire.ControlRequest) (*wire.Reply, error) {
+	status, err := c.fetchStatusAndExchange(server, control)
+	if err == nil && status.NeedsAdmission && c.env.Store().Map().UsesBallots() {
+		c.requestAdmission(server, status.Control.BootID)
+	}
+	return status, err
+}
+
+func (c *Caller) fetchStatusAndExchange(server cluster.Server, control *wire.ControlRequest) (*wire.Reply, error) {
 	store := c.env.Store()
 	status, err := c.Call(server, &wire.Request{Kind: wire.KindStatus, Map: store.Map().ID(), Control: control})
 	if err != nil || status.Map == store.Map().ID() && status.Control.RevocationVersion == store.Revocations().GetVersion() {

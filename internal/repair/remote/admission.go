@@ -1,0 +1,47 @@
+package remote
+
+import (
+	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// requestAdmission relays the endorsements of one group to a restarted server, which then accepts this agent's role.
+// After a failure, the server's next Status reply asks again, and another group is tried.
+func (c *Caller) requestAdmission(server cluster.Server, bootID uint64) {
+	clusterMap := c.env.Store().Map()
+	thresholds := clusterMap.Thresholds()
+	endorse := &wire.Request{Kind: wire.KindEndorse, Map: clusterMap.ID(), Endorse: &wire.EndorseRequest{BootID: bootID}}
+	admit := &wire.AdmitRequest{}
+	c.RunFanOut(FanOut{
+		Servers:    c.selectEndorsers(clusterMap, c.getPeer(server.ID)),
+		GetRequest: func(int) *wire.Request { return endorse },
+		HandleReply: func(_ int, reply *wire.Reply) {
+			if reply != nil && reply.Endorsement != nil {
+				admit.Endorsements = append(admit.Endorsements, *reply.Endorsement)
+			}
+		},
+		// Only the server verifies the signatures, and those of faulty members may be invalid.
+		IsComplete:   func() bool { return len(admit.Endorsements) >= thresholds.GetRecoveryExclusion()+thresholds.Faults },
+		IsSufficient: func() bool { return len(admit.Endorsements) >= thresholds.Exclusion },
+		GracePeriod:  CallTimeout,
+	})
+	if len(admit.Endorsements) >= thresholds.Exclusion {
+		_, _ = c.Call(server, &wire.Request{Kind: wire.KindAdmit, Map: clusterMap.ID(), Admit: admit})
+	}
+}
+
+// selectEndorsers returns the next group for target in which enough members are not silent, or else just the next group.
+func (c *Caller) selectEndorsers(clusterMap *cluster.Map, target *peer) []cluster.Server {
+	now := c.env.Now()
+	isResponsive := make([]bool, len(clusterMap.Servers))
+	for index, server := range clusterMap.Servers {
+		isResponsive[index] = !c.isSilent(c.getPeer(server.ID), now)
+	}
+	for range clusterMap.PartitionCount + 1 {
+		target.endorsingPartition = (target.endorsingPartition + 1) % uint32(clusterMap.PartitionCount)
+		if clusterMap.CountMembers(target.endorsingPartition, isResponsive) >= clusterMap.Thresholds().Exclusion {
+			break
+		}
+	}
+	return GetMembers(clusterMap, target.endorsingPartition)
+}
