@@ -5,6 +5,6 @@
 - **Symptom:** At b=1 and n=7, which `init` refuses, two disks are lost, one server lies and one is silent. A read still fails 85 s after the faults end.
 - **Cause:** Partly diagnosed. The record's `settle` had failed without a write quorum, and the later runs ended at another ID whose key no copy proves, as in KB22.
 - **Fix:** None.
-- **Test:** The seed had servers without inspections, so it reproduces only up to 26edd99. In its trace, each `settle` after the faults ends with the error of KB22, for which `TestSettleEndsAnUndecidedIDWithoutAKey` is the expected failure.
+- **Test:** `TestSettleByIDEndsAForgeryBesideASilentMember` in internal/harness/simulation is expected to fail. It scripts the state in which the seed ends: only the liar lists a version, and the silent member may hold a write. The seed reproduces at 26edd99.
 - **Cost:** None.
 - **Failed attempts:** No fix was tried.

@@ -5,6 +5,6 @@
 - **Symptom:** At b=1, two disks are lost, one is old and one server lies, during a redirected change of membership. Records are still unavailable 140 s after the faults end.
 - **Cause:** Not fully diagnosed. Four runs of `recover` fail: two ask for a repair agent, and two name the liar as restarted or silent. That resembles simulator-31. Whether a further run succeeds is unknown.
 - **Fix:** None.
-- **Test:** `TestKnownFailingSeeds` in internal/harness/simulation runs the first seed as an expected failure. The second had servers without inspections, so it reproduces only up to 26edd99.
+- **Test:** `TestRecoveryFinishesInTwoMinutesDespiteOneSlowLiar` in internal/harness/simulation is expected to fail. It scripts a slow liar beside restarted survivors, without the change of membership. The seeds reproduce at 26edd99.
 - **Cost:** None.
 - **Failed attempts:** No fix was tried.

@@ -15,7 +15,6 @@ func TestKnownFailingSeeds(t *testing.T) {
 	}{
 		{"simulator-35", "no progress", 131528707, false},
 		{"simulator-35", "no progress", 152791169, true},
-		{"simulator-38", "no progress", 152330527, true},
 	} {
 		t.Run(test.bugID, func(t *testing.T) {
 			knownbug.ExpectFailure(t, test.bugID, test.symptom, func(t *testing.T) {
