@@ -204,6 +204,12 @@ func (m *Map) HasFrozenLogs() bool { return m.BallotEpoch > 1 && !m.HasDeletedRe
 // HasDeletedRegisters reports whether an absent auxiliary register may once have existed.
 func (m *Map) HasDeletedRegisters() bool { return m.RegisterDeletionEpoch != 0 }
 
+// UsesEndorsements reports whether every server signs endorsements and every agent relays them.
+// While this release speaks an earlier revision, only a map with ballots shows that.
+func (m *Map) UsesEndorsements() bool {
+	return wire.OldestRevision >= wire.BallotRevision || m.UsesBallots()
+}
+
 // Thresholds returns the reply counts of every group.
 func (m *Map) Thresholds() quorum.Thresholds { return m.thresholds }
 

@@ -25,9 +25,7 @@ func (g *accessGate) getEffectiveRole(current *replica.Replica, peer pki.Identit
 		return peer.Role
 	}
 	isUnprovenAdmin := peer.Role == pki.RoleAdmin && !peer.HoldsAuthorityKey
-	// Only a map with ballots shows that no server or agent has an earlier revision, which lacks endorsements.
-	hasEndorsements := wire.OldestRevision >= wire.BallotRevision || current.Map().UsesBallots()
-	isUnprovenAgent := peer.Role == pki.RoleRepair && hasEndorsements && !g.hasAdmitted(current, peer)
+	isUnprovenAgent := peer.Role == pki.RoleRepair && current.Map().UsesEndorsements() && !g.hasAdmitted(current, peer)
 	if isUnprovenAdmin || isUnprovenAgent {
 		return pki.RoleClient
 	}

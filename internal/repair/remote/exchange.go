@@ -34,7 +34,7 @@ func GetServers(clusterMap *cluster.Map) []cluster.Server {
 // It also obtains this agent's admission by a server that has restarted.
 func (c *Caller) PollServer(server cluster.Server, control *wire.ControlRequest) (*wire.Reply, error) {
 	status, err := c.fetchStatusAndExchange(server, control)
-	if err == nil && status.NeedsAdmission && c.env.Store().Map().UsesBallots() {
+	if err == nil && status.NeedsAdmission && c.env.Store().Map().UsesEndorsements() {
 		c.requestAdmission(server, status.Control.BootID)
 	}
 	return status, err
