@@ -145,7 +145,7 @@ func runQuarantine(a *administration, arguments []string) error {
 			servers = a.Store().Map().Servers
 		}
 		return slices.DeleteFunc(slices.Clone(servers), func(server cluster.Server) bool {
-			return cluster.GetSiteKey(server.Site) == cluster.GetSiteKey(site)
+			return pki.GetSiteKey(server.Site) == pki.GetSiteKey(site)
 		}), nil
 	})
 	if err != nil {

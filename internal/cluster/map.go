@@ -15,8 +15,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster/signing"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// MaxMapBytes lets one frame carry both a map and a revocation list.
+const MaxMapBytes = 3 << 20
+
+var (
+	mapFormat         = signing.Format{Header: "maskstore-map/2\n", MaxBytes: MaxMapBytes}
+	version1MapFormat = signing.Format{Header: "maskstore-map/1\n", MaxBytes: MaxMapBytes} // lacks only optional fields
 )
 
 // Limits and defaults of a map.
@@ -108,7 +117,7 @@ func SignMap(spec Map, key ed25519.PrivateKey) (*Map, error) {
 	if !reflect.ValueOf(m.Recovery).IsZero() {
 		extensions = append(extensions, mapExtension{mapExtensionFormat, &m.Recovery})
 	}
-	signed, err := signDocument(mapHeader, m, key, extensions...)
+	signed, err := mapFormat.Sign(m, key, extensions...)
 	if err == nil {
 		err = m.initialize(signed, key.Public().(ed25519.PublicKey))
 	}
@@ -130,12 +139,12 @@ func ParseMap(signed []byte, key ed25519.PublicKey) (*Map, error) {
 	if cached := slot.Load(); cached != nil && cached.publicKey.Equal(key) && bytes.Equal(cached.signed, signed) {
 		return cached, nil
 	}
-	m, header := &Map{}, mapHeader
-	if bytes.HasPrefix(signed, []byte(version1MapHeader)) {
-		header = version1MapHeader
+	m, format := &Map{}, mapFormat
+	if bytes.HasPrefix(signed, []byte(version1MapFormat.Header)) {
+		format = version1MapFormat
 	}
 	extension := mapExtension{mapExtensionFormat, &m.Recovery}
-	err := parseDocument(header, signed, key, m, &extension)
+	err := format.Parse(signed, key, m, &extension)
 	if err == nil && extension.Format != mapExtensionFormat {
 		err = fmt.Errorf("extension has format %d, expected %d", extension.Format, mapExtensionFormat)
 	}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"pickett.example/maskstore/internal/cluster/signing"
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -43,11 +46,11 @@ func signMap(t testing.TB, spec Map) *Map {
 // signText signs arbitrary contents, to reach the decoder behind the signature check.
 func signText(header string, contents []byte) []byte {
 	message := append([]byte(header), contents...)
-	return append(signatureEncoding.AppendEncode(message, ed25519.Sign(testKey, message)), '\n')
+	return append(base64.StdEncoding.AppendEncode(message, ed25519.Sign(testKey, message)), '\n')
 }
 
 func getContents(header string, signed []byte) []byte {
-	return signed[len(header) : len(signed)-signatureLineBytes]
+	return signed[len(header) : len(signed)-signing.SignatureLineBytes]
 }
 
 func expectError(t *testing.T, err error, expectedText string) {
@@ -72,7 +75,7 @@ func TestParseMapReturnsWhatWasSignedAndSharesIt(t *testing.T) {
 	if again, err := ParseMap(signed.Signed(), testPublicKey); err != nil || again != parsed {
 		t.Errorf("second ParseMap returned %p and %v, expected %p", again, err, parsed)
 	}
-	if _, err := ParseMap(signed.Signed(), foreignKey.Public().(ed25519.PublicKey)); !errors.Is(err, ErrSignature) {
+	if _, err := ParseMap(signed.Signed(), foreignKey.Public().(ed25519.PublicKey)); !errors.Is(err, signing.ErrSignature) {
 		t.Errorf("error for a cached map under another key is %v, expected ErrSignature", err)
 	}
 }
@@ -109,7 +112,7 @@ func TestInvalidMapsAreRejected(t *testing.T) {
 		change(&spec)
 		_, err := SignMap(spec, testKey)
 		expectError(t, err, expectedText)
-		signed, err := signDocument(mapHeader, spec, testKey)
+		signed, err := mapFormat.Sign(spec, testKey)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -121,7 +124,7 @@ func TestInvalidMapsAreRejected(t *testing.T) {
 func TestMapOfFormat1Loads(t *testing.T) {
 	spec := newSpec(1)
 	spec.Faults, spec.GroupSize = 1, 5 // a size that only an existing cluster can have
-	m, err := ParseMap(signText("maskstore-map/1\n", getContents(mapHeader, signMap(t, spec).Signed())), testPublicKey)
+	m, err := ParseMap(signText("maskstore-map/1\n", getContents(mapFormat.Header, signMap(t, spec).Signed())), testPublicKey)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -141,7 +144,7 @@ func TestSecondActivationIsRefused(t *testing.T) {
 }
 
 func TestSiteKeyKeepsNumbersApart(t *testing.T) {
-	if GetSiteKey("St. Mary's") != GetSiteKey("st marys") || GetSiteKey("zone 1-11") == GetSiteKey("zone 11-1") {
+	if pki.GetSiteKey("St. Mary's") != pki.GetSiteKey("st marys") || pki.GetSiteKey("zone 1-11") == pki.GetSiteKey("zone 11-1") {
 		t.Error("GetSiteKey must ignore punctuation, except between digits")
 	}
 }
@@ -163,19 +166,19 @@ func TestPartitionsAreContiguousRanges(t *testing.T) {
 func FuzzParseMap(f *testing.F) {
 	spec := newSpec(2)
 	spec.PreviousServers = spec.Servers[:11]
-	f.Add(getContents(mapHeader, signMap(f, spec).Signed()))
+	f.Add(getContents(mapFormat.Header, signMap(f, spec).Signed()))
 	f.Add([]byte(`{"cluster_id":"x","epoch":1,"group_size":1,"partition_count":1,"servers":[{"id":"a","site":"b","address":"c:1"}]}`))
 	f.Fuzz(func(t *testing.T, contents []byte) {
 		if _, err := ParseMap(contents, testPublicKey); err == nil {
 			t.Fatal("ParseMap accepted an unsigned document")
 		}
-		m, err := ParseMap(signText(mapHeader, contents), testPublicKey)
+		m, err := ParseMap(signText(mapFormat.Header, contents), testPublicKey)
 		if err != nil {
 			return
 		}
 		partition, sites := uint32(m.PartitionCount-1), map[string]bool{}
 		for _, index := range m.GetGroup(partition) {
-			sites[GetSiteKey(m.Servers[index].Site)] = true
+			sites[pki.GetSiteKey(m.Servers[index].Site)] = true
 		}
 		if joining, leaving := m.GetChange(partition); len(sites) != m.GroupSize || len(joining) != len(leaving) {
 			t.Fatalf("group has %d sites and replaces %v with %v, expected %d sites and equal counts", len(sites), leaving, joining, m.GroupSize)

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster/revocation"
+	"pickett.example/maskstore/internal/cluster/signing"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -38,7 +40,7 @@ type Store struct {
 // storeState is immutable once it is published.
 type storeState struct {
 	clusterMap  *Map
-	revocations *Revocations
+	revocations *revocation.List
 	confirmedAt time.Time
 	isDamaged   bool // only in the result of mergeDirectory
 }
@@ -61,7 +63,7 @@ func (s *Store) CloneInMemory() *Store {
 func (s *Store) Map() *Map { return s.state.Load().clusterMap }
 
 // Revocations returns the current list, which may be nil.
-func (s *Store) Revocations() *Revocations { return s.state.Load().revocations }
+func (s *Store) Revocations() *revocation.List { return s.state.Load().revocations }
 
 // IsRevoked reports whether the current list revokes the certificate.
 func (s *Store) IsRevoked(identity pki.Identity) bool { return s.Revocations().IsRevoked(identity) }
@@ -97,7 +99,7 @@ func (s *Store) InstallMap(signed []byte) (changed bool, err error) {
 
 // InstallRevocations is like InstallMap, but adds the entries of a revocation list of any version.
 func (s *Store) InstallRevocations(signed []byte) (changed bool, err error) {
-	next, err := ParseRevocations(signed, s.publicKey)
+	next, err := revocation.ParseList(signed, s.publicKey)
 	if err != nil {
 		return false, err
 	}
@@ -117,7 +119,7 @@ func (s *Store) InstallRevocations(signed []byte) (changed bool, err error) {
 // epoch has two maps, provided that a map is sent only after PublishMap succeeded.
 func (s *Store) PublishMap(next *Map) error {
 	if !next.publicKey.Equal(s.publicKey) {
-		return ErrSignature
+		return signing.ErrSignature
 	}
 	return s.updateState(true, func(state *storeState) error {
 		if current := state.clusterMap; next.ID() != current.ID() && next.Epoch != current.Epoch+1 {
@@ -194,6 +196,6 @@ func (s *storeState) mergeMap(next *Map) error {
 	return nil
 }
 
-func (s *storeState) mergeRevocations(next *Revocations) {
+func (s *storeState) mergeRevocations(next *revocation.List) {
 	s.revocations = s.revocations.Merge(next)
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -36,9 +37,9 @@ func TestBlockedDirectoryDelaysNoUpdateInMemory(t *testing.T) {
 		f := newStoreFixture(t)
 		store := f.openStore()
 		f.installInMemory(store, 2, true)
-		_, err := f.openStore().InstallRevocations(signRevocations(t, Revocations{Version: 1, Serials: []string{"a"}}).Signed())
+		_, err := f.openStore().InstallRevocations(signRevocations(t, revocation.List{Version: 1, Serials: []string{"a"}}).Signed())
 		f.check(err)
-		reply := newExchangeReply(signMap(t, newSpec(3)).Signed(), signRevocations(t, Revocations{Version: 2, Serials: []string{"b"}}).Signed())
+		reply := newExchangeReply(signMap(t, newSpec(3)).Signed(), signRevocations(t, revocation.List{Version: 2, Serials: []string{"b"}}).Signed())
 		f.check(f.installDuringSave(store, reply, func() error { return save(store) }))
 		f.expectEpoch(store, 3, "in memory after the blocked save")
 		f.check(store.Save())

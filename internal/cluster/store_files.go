@@ -17,6 +17,8 @@ import (
 	"github.com/gofrs/flock"
 
 	"pickett.example/maskstore/internal/atomicfile"
+	"pickett.example/maskstore/internal/cluster/revocation"
+	"pickett.example/maskstore/internal/cluster/signing"
 )
 
 // The files in a store's directory. Each is replaced atomically, so only writers take the lock.
@@ -43,7 +45,7 @@ func openStore(mapFile, directory string, key ed25519.PublicKey, isWritable func
 	if err != nil {
 		return nil, err
 	}
-	revocations, err := loadDocument(filepath.Join(filepath.Dir(mapFile), RevocationsFileName), key, ParseRevocations)
+	revocations, err := loadDocument(filepath.Join(filepath.Dir(mapFile), RevocationsFileName), key, revocation.ParseList)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -109,7 +111,7 @@ func (s *Store) mergeDirectory(state *storeState) (persisted storeState, err err
 		state.confirmedAt = persisted.confirmedAt
 	}
 	for _, name := range []string{unionFileName, RevocationsFileName} { // A writer removes the first after it has replaced the second.
-		list, err := loadDocument(filepath.Join(s.directory, name), s.publicKey, ParseRevocations)
+		list, err := loadDocument(filepath.Join(s.directory, name), s.publicKey, revocation.ParseList)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			if persisted.isDamaged = s.isDamagedFile(name); !persisted.isDamaged {
 				return persisted, err
@@ -137,14 +139,14 @@ func (s *Store) isDamagedFile(name string) bool {
 	if err != nil {
 		return false
 	}
-	if header, _, _ := bytes.Cut(signed, []byte("\n")); parseDocument(string(header), signed, s.publicKey, new(json.RawMessage)) == nil {
-		return false // A map with an extension has more than documentLineCount lines.
+	if s.hasValidSignature(signed) {
+		return false // A map with an extension has more than signing.LineCount lines.
 	}
-	for lines := range slices.Chunk(slices.Collect(bytes.Lines(signed)), documentLineCount) {
-		if len(lines) < documentLineCount {
+	for lines := range slices.Chunk(slices.Collect(bytes.Lines(signed)), signing.LineCount) {
+		if len(lines) < signing.LineCount {
 			return true
 		}
-		if parseDocument(string(lines[0]), slices.Concat(lines...), s.publicKey, new(json.RawMessage)) != nil {
+		if !s.hasValidSignature(slices.Concat(lines...)) {
 			var other Map
 			isForeign := json.Unmarshal(lines[1], &other) == nil && other.ClusterID != "" &&
 				other.ClusterID != s.Map().ClusterID && !bytes.Equal(other.RecordIDCheck, s.Map().RecordIDCheck)
@@ -152,6 +154,13 @@ func (s *Store) isDamagedFile(name string) bool {
 		}
 	}
 	return len(signed) == 0
+}
+
+// hasValidSignature reports whether signed is one document, of any type, from this cluster's authority.
+func (s *Store) hasValidSignature(signed []byte) bool {
+	header, _, _ := bytes.Cut(signed, []byte("\n"))
+	format := signing.Format{Header: string(header), MaxBytes: revocation.MaxListBytes}
+	return format.Parse(signed, s.publicKey, new(json.RawMessage)) == nil
 }
 
 // writeDirectory writes the parts of next that differ from persisted.
@@ -178,7 +187,7 @@ func (s *Store) writeDirectory(persisted, next storeState) error {
 	return s.writeFile(confirmedFileName, formatConfirmation(next.confirmedAt))
 }
 
-func (s *Store) writeRevocations(list *Revocations) error {
+func (s *Store) writeRevocations(list *revocation.List) error {
 	if err := s.writeFile(RevocationsFileName, list.Signed()); err != nil {
 		return err
 	}

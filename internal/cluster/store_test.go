@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster/revocation"
+	"pickett.example/maskstore/internal/cluster/signing"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -57,7 +59,7 @@ func TestStoreNeverGoesBack(t *testing.T) {
 	f.installEpoch(first, 4, false)
 	f.installEpoch(second, 3, true) // This store finds epoch 5 on disk.
 	for _, version := range []uint64{2, 1} {
-		if changed, err := first.InstallRevocations(signRevocations(t, Revocations{Version: version}).Signed()); err != nil || changed != (version == 2) {
+		if changed, err := first.InstallRevocations(signRevocations(t, revocation.List{Version: version}).Signed()); err != nil || changed != (version == 2) {
 			t.Errorf("InstallRevocations of version %d returned %t and %v", version, changed, err)
 		}
 	}
@@ -76,7 +78,7 @@ func TestStoreRejectsForeignAndIncompatibleMaps(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := store.InstallMap(foreign.Signed()); !errors.Is(err, ErrSignature) || !errors.Is(store.PublishMap(foreign), ErrSignature) {
+	if _, err := store.InstallMap(foreign.Signed()); !errors.Is(err, signing.ErrSignature) || !errors.Is(store.PublishMap(foreign), signing.ErrSignature) {
 		t.Errorf("error is %v, expected ErrSignature from InstallMap and PublishMap", err)
 	}
 	for expectedText, change := range map[string]func(*Map){
@@ -187,7 +189,7 @@ func TestDamagedDocumentIsReplaced(t *testing.T) {
 	for _, name := range []string{mapFileName, RevocationsFileName} {
 		f := newStoreFixture(t)
 		installState := func(store *Store) {
-			f.check(store.InstallUpdates(newExchangeReply(signMap(t, newSpec(2)).Signed(), signRevocations(t, Revocations{Version: 1}).Signed())))
+			f.check(store.InstallUpdates(newExchangeReply(signMap(t, newSpec(2)).Signed(), signRevocations(t, revocation.List{Version: 1}).Signed())))
 			f.check(store.MarkConfirmed(time.Now()))
 		}
 		installState(f.openStore())

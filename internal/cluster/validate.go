@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"pickett.example/maskstore/internal/pki"
 )
@@ -44,7 +43,7 @@ func ValidateServers(servers []Server, groupSize int) error {
 		if err := server.Validate(); err != nil {
 			return fmt.Errorf("server %q: %w", server.ID, err)
 		}
-		id, address, siteKey := strings.ToLower(server.ID), strings.ToLower(server.Address), GetSiteKey(server.Site)
+		id, address, siteKey := strings.ToLower(server.ID), strings.ToLower(server.Address), pki.GetSiteKey(server.Site)
 		if ids[id] {
 			return fmt.Errorf("server ID %q appears more than once", server.ID)
 		}
@@ -60,25 +59,6 @@ func ValidateServers(servers []Server, groupSize int) error {
 		return fmt.Errorf("site count is %d, expected at least %d: each member of a group is at a different site", len(siteByKey), groupSize)
 	}
 	return nil
-}
-
-// GetSiteKey returns a string that is equal for spellings of a site that differ only in letter
-// case, spaces or punctuation. Separators after a digit count, so "1-11" and "11-1" stay distinct.
-func GetSiteKey(site string) string {
-	var key strings.Builder
-	var followsDigit, isSeparated bool
-	for _, character := range site {
-		if unicode.IsSpace(character) || unicode.IsPunct(character) {
-			isSeparated = true
-			continue
-		}
-		if followsDigit && isSeparated && unicode.IsDigit(character) {
-			key.WriteByte('-')
-		}
-		key.WriteRune(unicode.ToLower(character))
-		followsDigit, isSeparated = unicode.IsDigit(character), false
-	}
-	return key.String()
 }
 
 // CheckSuccessor returns an error if next changes a parameter that is fixed for the cluster's lifetime.

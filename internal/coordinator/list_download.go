@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 )
@@ -14,7 +15,7 @@ const maxSmallListBytes = 64 << 10
 
 // listDownload is the first exchange with a server whose list is newer than base. confirmation.mutex guards it.
 type listDownload struct {
-	base *cluster.Revocations
+	base *revocation.List
 	done <-chan struct{} // closed when the exchange ends or times out
 }
 
@@ -53,7 +54,7 @@ func (c *Coordinator) askServer(clusterMap *cluster.Map, server cluster.Server, 
 }
 
 // waitForFirstDownload returns at once for the first caller with base, and for the others after its release or its timeout.
-func (c *Coordinator) waitForFirstDownload(ctx context.Context, base *cluster.Revocations, timeout time.Duration) (release func()) {
+func (c *Coordinator) waitForFirstDownload(ctx context.Context, base *revocation.List, timeout time.Duration) (release func()) {
 	f := &c.confirmation
 	f.mutex.Lock()
 	first := f.download

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
-	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -36,12 +36,12 @@ func TestConfirmationRequestsTheRevocationListFromOneSiteAtATime(t *testing.T) {
 	})
 }
 
-func (f *fixture) signLargeList(version uint64) *cluster.Revocations {
-	spec := cluster.Revocations{Version: version}
+func (f *fixture) signLargeList(version uint64) *revocation.List {
+	spec := revocation.List{Version: version}
 	for index := range 3000 + version {
 		spec.Serials = append(spec.Serials, fmt.Sprintf("%024x", index))
 	}
-	list, err := cluster.SignRevocations(spec, signingKey)
+	list, err := revocation.SignList(spec, signingKey)
 	if err != nil {
 		f.t.Fatal(err)
 	}

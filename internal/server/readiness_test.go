@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"testing"
 
-	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -29,7 +29,7 @@ func TestServerThatKnowsOfItsRevocationIsNotReady(t *testing.T) {
 	}
 	waitForReadiness(http.StatusOK, "ok")
 	identity, _ := admin.Identity()
-	list := must(cluster.SignRevocations(cluster.Revocations{Version: 1, Serials: []string{identity.Serial}}, f.authority.Key()))
+	list := must(revocation.SignList(revocation.List{Version: 1, Serials: []string{identity.Serial}}, f.authority.Key()))
 	control := &wire.ControlRequest{SignedRevocations: list.Signed()}
 	f.expectStatus(admin, wire.Request{Kind: wire.KindExchange, Control: control}, wire.StatusOK)
 	waitForReadiness(http.StatusServiceUnavailable, "certificate is revoked")

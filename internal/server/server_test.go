@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/replica"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -66,7 +66,7 @@ func TestRevocationRefusesOpenResumedAndNewConnections(t *testing.T) {
 	credentials, status := f.newCredentials(pki.RoleClient), wire.Request{Kind: wire.KindStatus}
 	revoked, admin := f.newPeer(credentials), f.newPeer(f.newCredentials(pki.RoleAdmin))
 	f.expectStatus(revoked, status, wire.StatusOK)
-	list := must(cluster.SignRevocations(cluster.Revocations{Version: 1, Serials: []string{credentials.Identity().Serial}}, f.authority.Key()))
+	list := must(revocation.SignList(revocation.List{Version: 1, Serials: []string{credentials.Identity().Serial}}, f.authority.Key()))
 	f.expectStatus(admin, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: list.Signed()}}, wire.StatusOK)
 	f.expectStatus(admin, status, wire.StatusOK)
 

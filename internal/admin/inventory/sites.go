@@ -9,9 +9,10 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
 )
 
-// GetStrictSiteKey is like cluster.GetSiteKey, but also ignores symbols, modifier letters and Unicode variants
+// GetStrictSiteKey is like pki.GetSiteKey, but also ignores symbols, modifier letters and Unicode variants
 // of a character. It applies only to new names, because existing maps and lists must keep their meaning.
 func GetStrictSiteKey(site string) string {
 	replaceSeparator := func(character rune) rune {
@@ -22,7 +23,7 @@ func GetStrictSiteKey(site string) string {
 	}
 	// NFKC would turn an accent that stands for an apostrophe into a combining mark.
 	folded := norm.NFKC.String(cases.Fold().String(norm.NFKC.String(strings.Map(replaceSeparator, site))))
-	return cluster.GetSiteKey(strings.Map(replaceSeparator, folded))
+	return pki.GetSiteKey(strings.Map(replaceSeparator, folded))
 }
 
 // CheckSiteSpellings returns an error for two spellings of one site, which would give that site two votes.

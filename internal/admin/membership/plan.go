@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
+	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/repair"
 	"pickett.example/maskstore/internal/repair/remote"
 )
@@ -85,10 +87,10 @@ func validateTarget(current *cluster.Map, target []cluster.Server) error {
 	}
 	siteByID, siteByKey := map[string]string{}, map[string]string{}
 	for _, server := range remote.GetServers(current) {
-		siteByID[server.ID], siteByKey[cluster.GetSiteKey(server.Site)] = server.Site, server.Site
+		siteByID[server.ID], siteByKey[pki.GetSiteKey(server.Site)] = server.Site, server.Site
 	}
 	for _, server := range target {
-		if site, ok := siteByKey[cluster.GetSiteKey(server.Site)]; ok && site != server.Site {
+		if site, ok := siteByKey[pki.GetSiteKey(server.Site)]; ok && site != server.Site {
 			return fmt.Errorf("server %s has site %q, expected the cluster's spelling %q", server.ID, server.Site, site)
 		}
 		if site, ok := siteByID[server.ID]; ok && site != server.Site {
@@ -100,7 +102,7 @@ func validateTarget(current *cluster.Map, target []cluster.Server) error {
 
 // planStep returns a draft of the next map that changes groups, or nil if current has the servers of target.
 // It applies as many sites' changes as leave at most one new member in every group. One site's change always does.
-func planStep(current *cluster.Map, target []cluster.Server, revocations *cluster.Revocations, unwritable ...cluster.Server) (*cluster.Map, error) {
+func planStep(current *cluster.Map, target []cluster.Server, revocations *revocation.List, unwritable ...cluster.Server) (*cluster.Map, error) {
 	previous := updateAddresses(current.Servers, target)
 	sites := findChangedSites(current, target, revocations, unwritable...)
 	if len(sites) == 0 {
@@ -144,7 +146,7 @@ var draftKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 // findChangedSites orders the sites whose servers differ. Servers that may hold no usable data leave first:
 // those of a revoked site, and those that join groups in the current epoch. The unwritable ones follow,
 // because they block the write-backs that new members need. Additions come before other removals.
-func findChangedSites(current *cluster.Map, target []cluster.Server, revocations *cluster.Revocations, unwritable ...cluster.Server) []string {
+func findChangedSites(current *cluster.Map, target []cluster.Server, revocations *revocation.List, unwritable ...cluster.Server) []string {
 	const urgent, unwritableRemoval, addition, removal = 0, 1, 2, 3
 	var sites []string
 	priorities := map[string]int{}
@@ -222,8 +224,8 @@ func indexByID(servers []cluster.Server) map[string]cluster.Server {
 	return byID
 }
 
-func isSiteRevoked(revocations *cluster.Revocations, site string) bool {
-	return revocations != nil && slices.ContainsFunc(revocations.Sites, func(revoked cluster.SiteRevocation) bool {
-		return cluster.GetSiteKey(revoked.Site) == cluster.GetSiteKey(site)
+func isSiteRevoked(revocations *revocation.List, site string) bool {
+	return revocations != nil && slices.ContainsFunc(revocations.Sites, func(revoked revocation.Site) bool {
+		return pki.GetSiteKey(revoked.Site) == pki.GetSiteKey(site)
 	})
 }

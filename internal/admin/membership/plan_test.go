@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 )
 
 var testKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
@@ -96,7 +97,7 @@ Warning: these groups have no spare member. Restart no server during the change:
 
 func TestPlanRemovesRevokedSiteFirst(t *testing.T) {
 	store := newStore(t, newServers("a1", "b1", "c1", "d1", "e1", "f1", "g1"))
-	if _, err := store.PublishRevocations(nil, []cluster.SiteRevocation{{Site: "site g", IssuedBefore: time.Unix(1, 0)}}, testKey); err != nil {
+	if _, err := store.PublishRevocations(nil, []revocation.Site{{Site: "site g", IssuedBefore: time.Unix(1, 0)}}, testKey); err != nil {
 		t.Fatal(err)
 	}
 	plan, err := MakePlan(store, newServers("a1", "b1", "c1", "d1", "e1", "h1", "i1"))

@@ -62,7 +62,7 @@ type Spec struct {
 func (s Spec) CountSites() int {
 	sites := map[string]bool{}
 	for _, server := range s.Servers {
-		sites[cluster.GetSiteKey(server.Site)] = true
+		sites[pki.GetSiteKey(server.Site)] = true
 	}
 	return len(sites)
 }

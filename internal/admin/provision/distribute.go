@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/register"
@@ -33,7 +34,7 @@ var (
 // exchangeResult is one server's durable revocation list, and its map if that is newer.
 type exchangeResult struct {
 	server      cluster.Server
-	revocations *cluster.Revocations
+	revocations *revocation.List
 	signedMap   []byte
 	err         error
 	// stateErr is nil if the server has shown its map and list, and has not lost them with its disk.
@@ -168,7 +169,7 @@ func (i *Issuer) exchangeWithAll(ctx context.Context, client *coordinator.Coordi
 		return exchangeRound{}, err
 	}
 	for {
-		var offered *cluster.Revocations
+		var offered *revocation.List
 		if sendsList {
 			offered = i.store.Revocations()
 		}
@@ -185,11 +186,11 @@ func (i *Issuer) exchangeWithAll(ctx context.Context, client *coordinator.Coordi
 	}
 }
 
-func (i *Issuer) isRoundOutdated(round exchangeRound, offered *cluster.Revocations) bool {
+func (i *Issuer) isRoundOutdated(round exchangeRound, offered *revocation.List) bool {
 	return i.store.Map().ID() != round.clusterMap.ID() || offered != nil && !bytes.Equal(offered.Signed(), i.store.Revocations().Signed())
 }
 
-func (i *Issuer) runRound(ctx context.Context, client *coordinator.Coordinator, offered *cluster.Revocations, checkRound func(exchangeRound) error) (exchangeRound, error) {
+func (i *Issuer) runRound(ctx context.Context, client *coordinator.Coordinator, offered *revocation.List, checkRound func(exchangeRound) error) (exchangeRound, error) {
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -216,7 +217,7 @@ func (i *Issuer) runRound(ctx context.Context, client *coordinator.Coordinator, 
 }
 
 // exchangeWithServer fails unless the server's list has the entries of offered.
-func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coordinator, server cluster.Server, mapID wire.MapID, offered *cluster.Revocations) exchangeResult {
+func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coordinator, server cluster.Server, mapID wire.MapID, offered *revocation.List) exchangeResult {
 	status, err := callServer(ctx, client, server, &wire.Request{Kind: wire.KindStatus, Map: mapID})
 	if err != nil {
 		return exchangeResult{server: server, err: err, stateErr: err}

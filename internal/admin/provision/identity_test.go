@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -172,7 +173,7 @@ func TestNewServerCannotRespellASite(t *testing.T) {
 
 // revokeSiteWithFastClock signs what an administrator's clock that is 30 days ahead would.
 func (f fixture) revokeSiteWithFastClock(site string) {
-	_, err := f.store.PublishRevocations(nil, []cluster.SiteRevocation{{Site: site, IssuedBefore: time.Now().AddDate(0, 0, 30)}}, f.authority.Key())
+	_, err := f.store.PublishRevocations(nil, []revocation.Site{{Site: site, IssuedBefore: time.Now().AddDate(0, 0, 30)}}, f.authority.Key())
 	f.check(err)
 }
 

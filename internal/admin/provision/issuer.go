@@ -13,6 +13,7 @@ import (
 
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/pki"
 )
@@ -137,7 +138,7 @@ func (i *Issuer) checkNameIsUsable(identity pki.Identity, issuedAt time.Time) er
 		{"site", identity.Site, i.store.Revocations().GetCutoff(pki.Identity{Site: identity.Site})},
 		{"ID", identity.ID, i.store.Revocations().GetCutoff(pki.Identity{ID: identity.ID})},
 	} {
-		if name.cutoff.Equal(cluster.PermanentCutoff) {
+		if name.cutoff.Equal(revocation.PermanentCutoff) {
 			return fmt.Errorf("%s %q is revoked permanently; choose a new %[1]s", name.field, name.value)
 		}
 		if !issuedAt.After(name.cutoff) {

@@ -3,7 +3,7 @@ package provision
 import (
 	"context"
 
-	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -11,15 +11,15 @@ import (
 type exchangeFunc func(*wire.ControlRequest) (*wire.Reply, error)
 
 // cacheList makes list available to findCachedList, if its version identifies its entries.
-func (i *Issuer) cacheList(list *cluster.Revocations) {
+func (i *Issuer) cacheList(list *revocation.List) {
 	if list.HasContentVersion() {
 		i.listByVersion.Store(list.GetVersion(), list)
 	}
 }
 
-func (i *Issuer) findCachedList(version uint64) *cluster.Revocations {
+func (i *Issuer) findCachedList(version uint64) *revocation.List {
 	cached, _ := i.listByVersion.Load(version)
-	list, _ := cached.(*cluster.Revocations)
+	list, _ := cached.(*revocation.List)
 	return list
 }
 
@@ -35,7 +35,7 @@ func (i *Issuer) waitForFirstDownload(ctx context.Context, version uint64) (rele
 
 // exchangeLists sends offered, which may be nil, to the sender of status. It returns the last reply, or nil if a call failed,
 // and the server's durable list. All servers share the administrator's link, so a whole list is transferred only if no cached one is the server's.
-func (i *Issuer) exchangeLists(ctx context.Context, exchange exchangeFunc, status *wire.Reply, offered *cluster.Revocations) (*wire.Reply, *cluster.Revocations, error) {
+func (i *Issuer) exchangeLists(ctx context.Context, exchange exchangeFunc, status *wire.Reply, offered *revocation.List) (*wire.Reply, *revocation.List, error) {
 	version := status.Control.RevocationVersion
 	if offered == nil && version > 0 && i.findCachedList(version) == nil {
 		defer i.waitForFirstDownload(ctx, version)()
@@ -55,7 +55,7 @@ func (i *Issuer) exchangeLists(ctx context.Context, exchange exchangeFunc, statu
 }
 
 // fetchList sends update, and returns the server's list, which it downloads unless its version is that of expected or of a cached list.
-func (i *Issuer) fetchList(exchange exchangeFunc, update []byte, expected *cluster.Revocations) (*wire.Reply, *cluster.Revocations, error) {
+func (i *Issuer) fetchList(exchange exchangeFunc, update []byte, expected *revocation.List) (*wire.Reply, *revocation.List, error) {
 	request := wire.ControlRequest{SignedRevocations: update}
 	if expected.HasContentVersion() {
 		request.RevocationVersion = expected.GetVersion()
@@ -65,7 +65,7 @@ func (i *Issuer) fetchList(exchange exchangeFunc, update []byte, expected *clust
 		return nil, nil, err
 	}
 	if signed := reply.Control.SignedRevocations; len(signed) > 0 {
-		list, err := cluster.ParseRevocations(signed, i.store.PublicKey())
+		list, err := revocation.ParseList(signed, i.store.PublicKey())
 		i.cacheList(list)
 		return reply, list, err
 	}

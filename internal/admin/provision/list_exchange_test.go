@@ -8,19 +8,19 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // listServer is the part of a server that exchanges revocation lists.
 type listServer struct {
-	list             *cluster.Revocations
+	list             *revocation.List
 	delay            time.Duration
 	transferredBytes int
 }
 
 // runExchange returns the list that the issuer takes for the server's.
-func (s *listServer) runExchange(f fixture, offered *cluster.Revocations) *cluster.Revocations {
+func (s *listServer) runExchange(f fixture, offered *revocation.List) *revocation.List {
 	f.cacheList(offered)
 	status := &wire.Reply{State: wire.StateRecovering, Control: &wire.ControlReply{RevocationVersion: s.list.GetVersion()}}
 	_, list, err := f.exchangeLists(f.Context(), func(request *wire.ControlRequest) (*wire.Reply, error) {
@@ -45,7 +45,7 @@ func (s *listServer) runExchange(f fixture, offered *cluster.Revocations) *clust
 	return list
 }
 
-func (f fixture) publishEntries(entries []string) *cluster.Revocations {
+func (f fixture) publishEntries(entries []string) *revocation.List {
 	_, err := f.store.PublishRevocations(entries, nil, f.authority.Key())
 	f.check(err)
 	return f.store.Revocations()
@@ -67,8 +67,8 @@ func TestExchangeTransfersOnlyNewEntries(t *testing.T) {
 
 func TestVersionOfThePreviousReleaseIdentifiesNoList(t *testing.T) {
 	f := newFixture(t)
-	signFork := func(index int) *cluster.Revocations {
-		list, err := cluster.SignRevocations(cluster.Revocations{Version: 1 << 50, Serials: newHostEntries(index, index+1, true)}, f.authority.Key())
+	signFork := func(index int) *revocation.List {
+		list, err := revocation.SignList(revocation.List{Version: 1 << 50, Serials: newHostEntries(index, index+1, true)}, f.authority.Key())
 		f.check(err)
 		return list
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -15,15 +16,15 @@ func getListPath(adminDirectory string) string {
 	return filepath.Join(adminDirectory, "admin/state", cluster.RevocationsFileName)
 }
 
-func (c liveCluster) parseList(signed []byte) *cluster.Revocations {
+func (c liveCluster) parseList(signed []byte) *revocation.List {
 	c.Helper()
 	_, store := c.openAdminStore()
-	list, err := cluster.ParseRevocations(signed, store.PublicKey())
+	list, err := revocation.ParseList(signed, store.PublicKey())
 	c.check(err)
 	return list
 }
 
-func (c liveCluster) readServerList(index int) *cluster.Revocations {
+func (c liveCluster) readServerList(index int) *revocation.List {
 	c.Helper()
 	return c.parseList(c.callServer(index, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{}}, wire.StatusOK).Control.SignedRevocations)
 }
@@ -73,8 +74,8 @@ func TestAgentSpreadsARevocationThatOneServerHasStored(t *testing.T) {
 // A membership change saves the union of the directory's list and the servers'. No answer can merge it here, as with servers that refuse it.
 func TestSavedUnionIsSentAsOneDocument(t *testing.T) {
 	c := startCluster(t)
-	c.sendList(cluster.Revocations{Version: 1, Serials: []string{"a"}})
-	c.sendList(cluster.Revocations{Version: 2, Serials: []string{"b"}})
+	c.sendList(revocation.List{Version: 1, Serials: []string{"a"}})
+	c.sendList(revocation.List{Version: 2, Serials: []string{"b"}})
 	c.check(os.WriteFile(getListPath(c.Directory), c.readServerList(0).Signed(), 0o600))
 	c.killProcesses(c.Servers...)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -87,20 +88,20 @@ func TestSavedUnionIsSentAsOneDocument(t *testing.T) {
 }
 
 // sendList signs spec and gives it to the first server.
-func (c liveCluster) sendList(spec cluster.Revocations) {
+func (c liveCluster) sendList(spec revocation.List) {
 	c.Helper()
 	admin, _ := c.openAdminStore()
 	authority, err := admin.LoadAuthority()
 	c.check(err)
-	list, err := cluster.SignRevocations(spec, authority.Key())
+	list, err := revocation.SignList(spec, authority.Key())
 	c.check(err)
 	c.callServer(0, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: list.Signed()}}, wire.StatusOK)
 }
 
 func TestClientGetsForkedListsInOneReply(t *testing.T) {
 	c := startCluster(t)
-	c.sendList(cluster.Revocations{Version: 1, Serials: []string{"a"}})
-	c.sendList(cluster.Revocations{Version: 1, Serials: []string{"b"}})
+	c.sendList(revocation.List{Version: 1, Serials: []string{"a"}})
+	c.sendList(revocation.List{Version: 1, Serials: []string{"b"}})
 	reply, err := c.sendRequest(c.ClientConfigPath(), 0, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{}})
 	c.check(err)
 	if list := c.parseList(reply.Control.SignedRevocations); len(list.Serials) != 2 {

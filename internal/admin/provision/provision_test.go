@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/signing"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
@@ -152,7 +153,7 @@ func TestFilesOfAnotherClusterAreRefused(t *testing.T) {
 	_, err := client.LoadKeyring(f.store.Map())
 	f.expectError(err, "record ID secret does not match")
 	client.MapFile = f.admin.MapFile
-	if _, _, err := client.Open(); !errors.Is(err, cluster.ErrSignature) {
+	if _, _, err := client.Open(); !errors.Is(err, signing.ErrSignature) {
 		t.Errorf("error for another cluster's map is %v, expected ErrSignature", err)
 	}
 }

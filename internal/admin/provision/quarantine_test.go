@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -36,7 +36,7 @@ func TestQuarantineThatStartsInAnOutageCoversAPostdatedCertificate(t *testing.T)
 	}
 	configPath := c.createWorkstation("ward")
 	c.postdateCertificate(c.getPath("ward/client.crt"), time.Now().AddDate(0, 0, 31))
-	c.sendList(cluster.Revocations{Version: 1, Serials: []string{cluster.NewIDEntry("ward", time.Now().AddDate(0, 0, 30))}})
+	c.sendList(revocation.List{Version: 1, Serials: []string{revocation.NewIDEntry("ward", time.Now().AddDate(0, 0, 30))}})
 	c.runCommand(0, "cert", "revoke", "gateway")
 	c.expectAccess(configPath, c.Servers[1], true)
 

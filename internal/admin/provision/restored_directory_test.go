@@ -13,6 +13,7 @@ import (
 	"pickett.example/maskstore"
 	"pickett.example/maskstore/internal/admin/provision"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/clustertest"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/devcluster"
@@ -126,7 +127,7 @@ func TestServerKeepsTheUnionOfForkedLists(t *testing.T) {
 	admin, store := c.openAdminStore()
 	authority, err := admin.LoadAuthority()
 	c.check(err)
-	forked, err := cluster.SignRevocations(cluster.Revocations{Version: store.Revocations().Version + 1, Serials: []string{c.getSerial(c.getPath("second/client.crt"))}}, authority.Key())
+	forked, err := revocation.SignList(revocation.List{Version: store.Revocations().Version + 1, Serials: []string{c.getSerial(c.getPath("second/client.crt"))}}, authority.Key())
 	c.check(err)
 	c.callServer(0, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: forked.Signed()}}, wire.StatusOK)
 	c.killProcesses(server)
@@ -265,7 +266,7 @@ func TestServersThatRefuseTheAdministratorCountAsInstalled(t *testing.T) {
 	backup := c.copyAdminDirectory(c.Directory)
 	serial := c.getSerial(admin.CertificateFile)
 	c.runCommand(0, "cert", "renew", "admin", "--output", admin.CertificateFile)
-	c.sendList(cluster.Revocations{Version: 1, Serials: []string{serial}})
+	c.sendList(revocation.List{Version: 1, Serials: []string{serial}})
 	c.expectText(c.runFailingCommand(exitUnavailable, "bundle", "client", "--id=ward", "--site=site-1", "--dir=ward", getConfigFlag(backup)), "too few servers")
 }
 

@@ -3,7 +3,7 @@ package provision
 import (
 	"slices"
 
-	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -21,7 +21,7 @@ func (i *Issuer) signEntries(selection Selection, selected []Certificate) error 
 	serials, sites := newCutoffEntries(selection)
 	var coveredEntries []string // of the certificates that every host refuses without them
 	for _, certificate := range selected {
-		entries := []string{cluster.NewKeyEntry(certificate.KeyHash), certificate.Serial} // A saved cookie may lack the key hash.
+		entries := []string{revocation.NewKeyEntry(certificate.KeyHash), certificate.Serial} // A saved cookie may lack the key hash.
 		hasCutoff := selection.coversHost(certificate.ID, certificate.Site) ||
 			!certificate.IssuedAt().After(list.GetCutoff(certificate.Identity))
 		if hasCutoff {
@@ -50,12 +50,12 @@ func (i *Issuer) signEntries(selection Selection, selected []Certificate) error 
 }
 
 // newCutoffEntries returns the entries for the IDs and the sites of selection.
-func newCutoffEntries(selection Selection) (serials []string, sites []cluster.SiteRevocation) {
+func newCutoffEntries(selection Selection) (serials []string, sites []revocation.Site) {
 	for _, id := range selection.IDs {
-		serials = append(serials, cluster.NewIDEntry(id, cluster.PermanentCutoff))
+		serials = append(serials, revocation.NewIDEntry(id, revocation.PermanentCutoff))
 	}
 	for _, site := range selection.Sites {
-		sites = append(sites, cluster.SiteRevocation{Site: site, IssuedBefore: cluster.PermanentCutoff})
+		sites = append(sites, revocation.Site{Site: site, IssuedBefore: revocation.PermanentCutoff})
 	}
 	return serials, sites
 }

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -17,7 +17,7 @@ func newHostEntries(firstIndex, endIndex int, hasSerials bool) (entries []string
 	for index := firstIndex; index < endIndex; index++ {
 		id := fmt.Sprintf("north-ws-%05d", index)
 		digest := sha256.Sum256([]byte(id))
-		entries = append(entries, cluster.NewKeyEntry(pki.KeyHash(digest[:])), cluster.NewIDEntry(id, time.Unix(1e9+int64(index)*997, 0)))
+		entries = append(entries, revocation.NewKeyEntry(pki.KeyHash(digest[:])), revocation.NewIDEntry(id, time.Unix(1e9+int64(index)*997, 0)))
 		if hasSerials {
 			entries = append(entries, hex.EncodeToString(digest[len(digest)-pki.SerialBytes:]))
 		}
@@ -27,8 +27,8 @@ func newHostEntries(firstIndex, endIndex int, hasSerials bool) (entries []string
 
 // fillList leaves a little under freeBytes of the list's capacity. The entries of sites are not compressed.
 func (f fixture) fillList(freeBytes int) {
-	filler := cluster.SiteRevocation{Site: strings.Repeat("x", cluster.MaxRevocationsBytes-freeBytes)}
-	_, err := f.store.PublishRevocations(nil, []cluster.SiteRevocation{filler}, f.authority.Key())
+	filler := revocation.Site{Site: strings.Repeat("x", revocation.MaxListBytes-freeBytes)}
+	_, err := f.store.PublishRevocations(nil, []revocation.Site{filler}, f.authority.Key())
 	f.check(err)
 }
 
@@ -42,7 +42,7 @@ func TestFullListStillRevokesSites(t *testing.T) {
 		}
 		f.fillList(freeBytes)
 		_, err := f.revokeLocally(Selection{IDs: []string{"gateway"}})
-		f.expectError(err, cluster.ErrListFull.Error())
+		f.expectError(err, revocation.ErrListFull.Error())
 		_, err = f.revokeLocally(Selection{Sites: []string{issued.Site}})
 		f.check(err)
 		list := f.store.Revocations()

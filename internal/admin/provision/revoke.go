@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/repair/remote"
 )
@@ -76,7 +77,7 @@ func (i *Issuer) Revoke(ctx context.Context, selection Selection, timeout time.D
 }
 
 func (i *Issuer) isRevokedPermanently(server cluster.Server) bool {
-	return i.store.Revocations().GetCutoff(pki.Identity{ID: server.ID, Site: server.Site}).Equal(cluster.PermanentCutoff)
+	return i.store.Revocations().GetCutoff(pki.Identity{ID: server.ID, Site: server.Site}).Equal(revocation.PermanentCutoff)
 }
 
 // checkRemainingQuorums fails if selection revokes a further server of a group that then lacks a write quorum.
@@ -206,5 +207,5 @@ func (i *Issuer) listKnownIdentities() (identities []pki.Identity) {
 }
 
 func containsSite(sites []string, site string) bool {
-	return site != "" && slices.ContainsFunc(sites, func(other string) bool { return cluster.GetSiteKey(other) == cluster.GetSiteKey(site) })
+	return site != "" && slices.ContainsFunc(sites, func(other string) bool { return pki.GetSiteKey(other) == pki.GetSiteKey(site) })
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
 )
 
@@ -60,8 +60,8 @@ func TestRevocationCoversEveryPostdatedCertificate(t *testing.T) {
 func TestNameWithAPastStoredCutoffIsStillCertified(t *testing.T) {
 	f := newFixture(t)
 	cutoff := time.Now().Add(-time.Minute)
-	sites := []cluster.SiteRevocation{{Site: "site-2", IssuedBefore: cutoff}}
-	_, err := f.store.PublishRevocations([]string{cluster.NewIDEntry("ward", cutoff)}, sites, f.authority.Key())
+	sites := []revocation.Site{{Site: "site-2", IssuedBefore: cutoff}}
+	_, err := f.store.PublishRevocations([]string{revocation.NewIDEntry("ward", cutoff)}, sites, f.authority.Key())
 	f.check(err)
 	if f.issueWithNewKey(pki.Identity{ID: "ward", Site: "site-2", Role: pki.RoleClient}).IsRevoked {
 		t.Error("the certificate of a readmitted site is revoked")

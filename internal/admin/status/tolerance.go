@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/pki"
 )
 
 // Tolerance describes the weakest of a set of groups. A member is healthy if it is active and not a suspect.
@@ -39,7 +40,7 @@ func (r *Report) CheckStop(serverIDs, sites []string) error {
 	for _, site := range sites {
 		isKnown := false
 		for index, server := range r.Servers {
-			if cluster.GetSiteKey(server.Site) == cluster.GetSiteKey(site) {
+			if pki.GetSiteKey(server.Site) == pki.GetSiteKey(site) {
 				isStopped[index], isKnown = true, true
 			}
 		}
@@ -60,7 +61,7 @@ func (r *Report) CheckStop(serverIDs, sites []string) error {
 		return slices.ContainsFunc(group, func(index uint16) bool { return isStopped[index] })
 	})
 	remainingAgents := slices.DeleteFunc(slices.Clone(r.RepairAgents), func(agent Agent) bool {
-		return slices.ContainsFunc(sites, func(site string) bool { return cluster.GetSiteKey(site) == cluster.GetSiteKey(agent.Site) })
+		return slices.ContainsFunc(sites, func(site string) bool { return pki.GetSiteKey(site) == pki.GetSiteKey(agent.Site) })
 	})
 	switch err := r.checkAgents(remainingAgents, stopped); {
 	case r.Forked:

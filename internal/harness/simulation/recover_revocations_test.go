@@ -12,6 +12,7 @@ import (
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
@@ -23,7 +24,7 @@ import (
 // lostListScript has a revocation that only the survivors of a group still have.
 type lostListScript struct {
 	*script
-	confirmed          *cluster.Revocations
+	confirmed          *revocation.List
 	emptied, survivors []*server
 }
 

@@ -10,6 +10,7 @@ import (
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
@@ -20,23 +21,23 @@ import (
 const unmergeableEntryCount = 100_000
 
 // signRevocations returns a list of serial and sharedCount further serials.
-func (s *script) signRevocations(version uint64, sharedCount int, serial string) *cluster.Revocations {
-	spec := cluster.Revocations{Version: version, Serials: []string{serial}}
+func (s *script) signRevocations(version uint64, sharedCount int, serial string) *revocation.List {
+	spec := revocation.List{Version: version, Serials: []string{serial}}
 	for index := range sharedCount {
 		spec.Serials = append(spec.Serials, fmt.Sprintf("%024x", index))
 	}
-	list, err := cluster.SignRevocations(spec, signingKey)
+	list, err := revocation.SignList(spec, signingKey)
 	s.require(err == nil, "sign the list: %v", err)
 	return list
 }
 
-func installRevocations(list *cluster.Revocations, servers ...*server) {
+func installRevocations(list *revocation.List, servers ...*server) {
 	for _, server := range servers {
 		server.callDirectly(pki.RoleAdmin, wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: list.Signed()}})
 	}
 }
 
-func (s *script) startAgentWithRevocations(options repair.Options, list *cluster.Revocations) {
+func (s *script) startAgentWithRevocations(options repair.Options, list *revocation.List) {
 	_, err := s.startAgent(options).store.InstallRevocations(list.Signed())
 	s.require(err == nil, "install the agent's list: %v", err)
 }

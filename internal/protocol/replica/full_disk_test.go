@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage/memfs"
@@ -29,7 +29,7 @@ func TestRevocationOnAFullDiskAppliesAndIsSavedLater(t *testing.T) {
 	f.requireWrite(0, 500)
 	requireNoError(t, f.Sync(f.now))
 	freeDisk := f.keepDiskFull()
-	list, err := cluster.SignRevocations(cluster.Revocations{Version: 1, Serials: []string{"1"}}, signingKey)
+	list, err := revocation.SignList(revocation.List{Version: 1, Serials: []string{"1"}}, signingKey)
 	requireNoError(t, err)
 	exchange := wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedRevocations: list.Signed()}}
 	requireEqual(t, "version that an agent sees", f.call(exchange).Control.RevocationVersion, list.Version)

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
@@ -54,7 +55,7 @@ func (r *Replica) installSignedState(control *wire.ControlRequest) error {
 	return r.installMap(next)
 }
 
-func (r *Replica) installRevocations(next *cluster.Revocations) error {
+func (r *Replica) installRevocations(next *revocation.List) error {
 	r.controlMutex.Lock()
 	defer r.controlMutex.Unlock()
 	if next = r.Revocations().Merge(next); next == r.Revocations() {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/storage"
 )
@@ -26,11 +27,11 @@ func (s partitionSet) contains(index int) bool {
 
 // encodeMetadata takes the map and the revocations as parameters, because
 // a new one must be durable before it is visible. The caller holds controlMutex.
-func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *cluster.Revocations) []byte {
+func (r *Replica) encodeMetadata(clusterMap *cluster.Map, revocations *revocation.List) []byte {
 	return r.encodeMetadataWithTerms(clusterMap, revocations, r.listTermReports())
 }
 
-func (r *Replica) encodeMetadataWithTerms(clusterMap *cluster.Map, revocations *cluster.Revocations, terms []wire.TermReport) []byte {
+func (r *Replica) encodeMetadataWithTerms(clusterMap *cluster.Map, revocations *revocation.List, terms []wire.TermReport) []byte {
 	state := metadata{
 		FormatVersion:     formatWithoutBallots,
 		ServerID:          r.options.ServerID,
@@ -86,7 +87,7 @@ func (r *Replica) encodeMetadataWithTerms(clusterMap *cluster.Map, revocations *
 }
 
 // saveMetadata fails the replica unless the metadata is durable.
-func (r *Replica) saveMetadata(clusterMap *cluster.Map, revocations *cluster.Revocations) error {
+func (r *Replica) saveMetadata(clusterMap *cluster.Map, revocations *revocation.List) error {
 	if err := r.saveOrDeferMetadata(clusterMap, revocations); err != nil || !r.isMetadataDeferred {
 		return err
 	}
@@ -95,12 +96,12 @@ func (r *Replica) saveMetadata(clusterMap *cluster.Map, revocations *cluster.Rev
 
 // saveOrDeferMetadata is saveMetadata for a change that a repair agent or a recovery repeats after a restart.
 // On a full disk it leaves the change to saveDeferredMetadata, so that reads continue.
-func (r *Replica) saveOrDeferMetadata(clusterMap *cluster.Map, revocations *cluster.Revocations) error {
+func (r *Replica) saveOrDeferMetadata(clusterMap *cluster.Map, revocations *revocation.List) error {
 	return r.saveOrDeferEncoded(r.encodeMetadata(clusterMap, revocations), revocations)
 }
 
 // saveOrDeferEncoded is saveOrDeferMetadata for encoded metadata that has revocations.
-func (r *Replica) saveOrDeferEncoded(encoded []byte, revocations *cluster.Revocations) error {
+func (r *Replica) saveOrDeferEncoded(encoded []byte, revocations *revocation.List) error {
 	if err := r.Err(); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -93,7 +94,7 @@ func TestOldEpochStoreIsNotAcknowledgedAfterNewMap(t *testing.T) {
 func TestExchangePersistsAndNeverGoesBack(t *testing.T) {
 	f := startFixture(t, newOptions(t))
 	first, next := f.Map(), signMap(t, 2, withServer, nil)
-	revocations, err := cluster.SignRevocations(cluster.Revocations{Version: 3, Serials: []string{"01"}}, signingKey)
+	revocations, err := revocation.SignList(revocation.List{Version: 3, Serials: []string{"01"}}, signingKey)
 	requireNoError(t, err)
 	f.call(wire.Request{Kind: wire.KindExchange, Control: &wire.ControlRequest{SignedMap: next.Signed(), SignedRevocations: revocations.Signed()}})
 	f.reopen()

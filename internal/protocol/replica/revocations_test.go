@@ -3,13 +3,13 @@ package replica
 import (
 	"testing"
 
-	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-func signList(t *testing.T, version uint64, serials ...string) *cluster.Revocations {
-	list, err := cluster.SignRevocations(cluster.Revocations{Version: version, Serials: serials}, signingKey)
+func signList(t *testing.T, version uint64, serials ...string) *revocation.List {
+	list, err := revocation.SignList(revocation.List{Version: version, Serials: serials}, signingKey)
 	requireNoError(t, err)
 	return list
 }
@@ -31,7 +31,7 @@ func TestDeltaReconstructsOnlyTheSignedList(t *testing.T) {
 	delta, err := next.SignDelta(base, signingKey)
 	requireNoError(t, err)
 	fork, later := signList(t, 1, "c"), signList(t, 3, "c")
-	for initial, expected := range map[*cluster.Revocations]*cluster.Revocations{base: next, next: next, fork: fork, later: later} {
+	for initial, expected := range map[*revocation.List]*revocation.List{base: next, next: next, fork: fork, later: later} {
 		f := startFixture(t, newOptions(t))
 		f.sendListUpdate(initial.Signed())
 		requireEqual(t, "refusal", f.sendListUpdate(delta) == wire.StatusInvalid, initial == fork)

@@ -18,7 +18,7 @@ const mapPath = "/v1/map"
 // newMapHandler installs the signed map in a request if it is newer, and responds with the current one.
 func newMapHandler(store *cluster.Store) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		signed, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, cluster.MaxDocumentBytes))
+		signed, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, cluster.MaxMapBytes))
 		if err == nil {
 			_, err = store.InstallMap(signed)
 		}

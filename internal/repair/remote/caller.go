@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/task"
 )
@@ -73,7 +74,7 @@ func (p *peer) getTimeout(request *wire.Request) time.Duration {
 		return GetTransferTimeout(request.GetPayloadBytes())
 	case request.Kind != wire.KindExchange:
 	case p.announcedVersion > request.Control.RevocationVersion:
-		return GetTransferTimeout(cluster.MaxRevocationsBytes)
+		return GetTransferTimeout(revocation.MaxListBytes)
 	case len(request.Control.SignedRevocations) > wire.MaxSmallValueBytes:
 		return GetTransferTimeout(len(request.Control.SignedRevocations))
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -77,7 +78,7 @@ func (c *Caller) ensureRevocations(server cluster.Server, lastReply *wire.Reply)
 	if err != nil {
 		return err
 	}
-	actual, err := cluster.ParseRevocations(reply.Control.SignedRevocations, store.PublicKey())
+	actual, err := revocation.ParseList(reply.Control.SignedRevocations, store.PublicKey())
 	if err != nil {
 		return fmt.Errorf("%w: %w", cluster.ErrInvalidUpdate, err)
 	}
@@ -142,13 +143,13 @@ func (c *Caller) runExchanges(servers []cluster.Server, isRequired func(id strin
 
 // DownloadRevocations merges the list of server into this host's, and returns the former.
 // It fails unless the server supplies a signed list of at least announcedVersion.
-func (c *Caller) DownloadRevocations(server cluster.Server, announcedVersion uint64) (*cluster.Revocations, error) {
+func (c *Caller) DownloadRevocations(server cluster.Server, announcedVersion uint64) (*revocation.List, error) {
 	store := c.env.Store()
 	c.getPeer(server.ID).announcedVersion = announcedVersion
-	var list *cluster.Revocations
+	var list *revocation.List
 	reply, err := c.Call(server, &wire.Request{Kind: wire.KindExchange, Map: store.Map().ID(), Control: &wire.ControlRequest{}})
 	if err == nil {
-		list, err = cluster.ParseRevocations(reply.Control.SignedRevocations, store.PublicKey())
+		list, err = revocation.ParseList(reply.Control.SignedRevocations, store.PublicKey())
 	}
 	if err == nil && list.GetVersion() < announcedVersion {
 		err = fmt.Errorf("version is %d, expected at least %d", list.GetVersion(), announcedVersion)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/task"
 )
@@ -18,7 +19,7 @@ var signingKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 type mockEnvironment struct {
 	Environment
 	store      *cluster.Store
-	serverList *cluster.Revocations
+	serverList *revocation.List
 }
 
 type mockSignal struct{ task.Signal }
@@ -33,7 +34,7 @@ func (*mockEnvironment) NewSignal() task.Signal  { return mockSignal{} }
 func (e *mockEnvironment) Send(_ cluster.Server, request *wire.Request, _ time.Duration, done func(*wire.Reply, error)) {
 	control := &wire.ControlReply{}
 	if request.Kind == wire.KindExchange {
-		if update, err := cluster.ParseRevocations(request.Control.SignedRevocations, e.store.PublicKey()); err == nil {
+		if update, err := revocation.ParseList(request.Control.SignedRevocations, e.store.PublicKey()); err == nil {
 			e.serverList = e.serverList.Merge(update)
 		}
 		if e.serverList.GetVersion() > request.Control.RevocationVersion {
@@ -44,15 +45,15 @@ func (e *mockEnvironment) Send(_ cluster.Server, request *wire.Request, _ time.D
 	done(&wire.Reply{Kind: request.Kind, Map: request.Map, State: wire.StateRecovering, Control: control}, nil)
 }
 
-func signList(t *testing.T, version uint64, sharedCount int, serials ...int) *cluster.Revocations {
-	spec := cluster.Revocations{Version: version}
+func signList(t *testing.T, version uint64, sharedCount int, serials ...int) *revocation.List {
+	spec := revocation.List{Version: version}
 	for index := range sharedCount {
 		serials = append(serials, 100+index)
 	}
 	for _, serial := range serials {
 		spec.Serials = append(spec.Serials, fmt.Sprintf("%024x", serial))
 	}
-	list, err := cluster.SignRevocations(spec, signingKey)
+	list, err := revocation.SignList(spec, signingKey)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,7 +61,7 @@ func signList(t *testing.T, version uint64, sharedCount int, serials ...int) *cl
 }
 
 // checkPoll requires that PollServer succeeds exactly if the server ends up with every entry of agentList.
-func checkPoll(t *testing.T, agentList, serverList *cluster.Revocations, expectedMissingCount int) {
+func checkPoll(t *testing.T, agentList, serverList *revocation.List, expectedMissingCount int) {
 	spec := cluster.Map{ClusterID: "test", Epoch: 1, Faults: 1, GroupSize: 6, PartitionCount: 1, RecordIDCheck: make([]byte, sha256.Size)}
 	for index := range 6 {
 		spec.Servers = append(spec.Servers, cluster.Server{ID: fmt.Sprint("s", index), Site: fmt.Sprint("site", index), Address: fmt.Sprintf("127.0.1.%d:1", index+1)})

@@ -1,4 +1,5 @@
-package cluster
+// Package revocation defines the signed list of revoked certificates, and how two lists merge.
+package revocation
 
 import (
 	"encoding/hex"
@@ -11,37 +12,37 @@ import (
 	"pickett.example/maskstore/internal/pki"
 )
 
-// The prefixes of the elements of Revocations.Serials that are not serial numbers.
+// The prefixes of the elements of List.Serials that are not serial numbers.
 const (
 	keyEntryPrefix  = "key/"
 	idEntryPrefix   = "id/"
-	siteEntryPrefix = "site/" // only in stored lists: site/SECONDS/NAME means the same as a SiteRevocation
+	siteEntryPrefix = "site/" // only in stored lists: site/SECONDS/NAME means the same as a Site
 )
 
 // PermanentCutoff follows the time of issuance of every certificate, so it revokes an ID or a site for good.
 // Stored lists may have earlier cutoffs, after which the name was certified again.
 var PermanentCutoff = time.Date(9000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// Revocations is a signed list of revoked certificates. It is versioned apart from the map, so that
-// a revocation never waits for a migration. A list that SignRevocations, ParseRevocations or Merge
-// returned is immutable. A nil *Revocations is the empty list, with version 0.
-type Revocations struct {
+// List is a signed list of revoked certificates. It is versioned apart from the map, so that
+// a revocation never waits for a migration. A list that SignList, ParseList or Merge
+// returned is immutable. A nil *List is the empty list, with version 0.
+type List struct {
 	Version uint64 `json:"version"` // at least 1; see computeVersion
 	// Serials holds serial numbers, and the results of NewKeyEntry and NewIDEntry.
-	Serials []string         `json:"serials,omitempty"`
-	Sites   []SiteRevocation `json:"sites,omitempty"`
+	Serials []string `json:"serials,omitempty"`
+	Sites   []Site   `json:"sites,omitempty"`
 
 	signed      []byte
-	documents   []*Revocations // the signed documents whose union this list is, in the order of signed
+	documents   []*List // the signed documents whose union this list is, in the order of signed
 	keyHashes   map[pki.KeyHash]bool
 	cutoffByID  map[string]time.Time
-	siteCutoffs []SiteRevocation // Sites and the site entries
+	siteCutoffs []Site // Sites and the site entries
 	// entryVersion is computeVersion(0), or 0 for a list without key and ID entries, whose Version may be a counter.
 	entryVersion uint64
 }
 
-// SiteRevocation revokes every certificate of Site that was issued at or before IssuedBefore.
-type SiteRevocation struct {
+// Site revokes every certificate of Site that was issued at or before IssuedBefore.
+type Site struct {
 	Site         string    `json:"site"`
 	IssuedBefore time.Time `json:"issued_before"`
 }
@@ -55,7 +56,7 @@ func NewIDEntry(id string, issuedBefore time.Time) string {
 }
 
 // indexEntries decodes the key, ID and site entries.
-func (r *Revocations) indexEntries() {
+func (r *List) indexEntries() {
 	r.keyHashes, r.cutoffByID = map[pki.KeyHash]bool{}, map[string]time.Time{}
 	r.siteCutoffs = slices.Clone(r.Sites)
 	for _, entry := range r.Serials {
@@ -66,7 +67,7 @@ func (r *Revocations) indexEntries() {
 		} else if text, isSiteEntry := strings.CutPrefix(entry, siteEntryPrefix); isSiteEntry {
 			secondsText, site, _ := strings.Cut(text, "/")
 			if seconds, err := strconv.ParseInt(secondsText, 10, 64); err == nil {
-				r.siteCutoffs = append(r.siteCutoffs, SiteRevocation{Site: site, IssuedBefore: time.Unix(seconds, 0).UTC()})
+				r.siteCutoffs = append(r.siteCutoffs, Site{Site: site, IssuedBefore: time.Unix(seconds, 0).UTC()})
 			}
 		} else if text, isIDEntry := strings.CutPrefix(entry, idEntryPrefix); isIDEntry {
 			id, secondsText, _ := strings.Cut(text, "/")
@@ -81,7 +82,7 @@ func (r *Revocations) indexEntries() {
 }
 
 // Signed returns the signed documents, or nil for a nil list. The caller must not modify the result.
-func (r *Revocations) Signed() []byte {
+func (r *List) Signed() []byte {
 	if r == nil {
 		return nil
 	}
@@ -90,7 +91,7 @@ func (r *Revocations) Signed() []byte {
 
 // GetVersion returns the version that hosts compare in an exchange, or 0 for a nil list.
 // A stored document may have a Version that is lower than its entries require.
-func (r *Revocations) GetVersion() uint64 {
+func (r *List) GetVersion() uint64 {
 	if r == nil {
 		return 0
 	}
@@ -98,7 +99,7 @@ func (r *Revocations) GetVersion() uint64 {
 }
 
 // IsRevoked reports whether the list revokes the certificate.
-func (r *Revocations) IsRevoked(identity pki.Identity) bool {
+func (r *List) IsRevoked(identity pki.Identity) bool {
 	if r == nil {
 		return false
 	}
@@ -108,10 +109,10 @@ func (r *Revocations) IsRevoked(identity pki.Identity) bool {
 }
 
 // IsKeyRevoked reports whether the list revokes every certificate of the public key.
-func (r *Revocations) IsKeyRevoked(hash pki.KeyHash) bool { return r != nil && r.keyHashes[hash] }
+func (r *List) IsKeyRevoked(hash pki.KeyHash) bool { return r != nil && r.keyHashes[hash] }
 
 // GetCutoff returns the latest time of issuance that the list revokes for the ID or the site of identity, or the zero time.
-func (r *Revocations) GetCutoff(identity pki.Identity) time.Time {
+func (r *List) GetCutoff(identity pki.Identity) time.Time {
 	if r == nil {
 		return time.Time{}
 	}
@@ -124,15 +125,15 @@ func (r *Revocations) GetCutoff(identity pki.Identity) time.Time {
 	return cutoff
 }
 
-func (r *Revocations) hasEntry(entry string) bool {
+func (r *List) hasEntry(entry string) bool {
 	_, isListed := slices.BinarySearch(r.Serials, entry)
 	return isListed
 }
 
-func (r *Revocations) coversSite(site string, issuedAt time.Time) bool {
-	return slices.ContainsFunc(r.siteCutoffs, func(entry SiteRevocation) bool { return entry.coversSite(site, issuedAt) })
+func (r *List) coversSite(site string, issuedAt time.Time) bool {
+	return slices.ContainsFunc(r.siteCutoffs, func(entry Site) bool { return entry.coversSite(site, issuedAt) })
 }
 
-func (s SiteRevocation) coversSite(site string, issuedAt time.Time) bool {
-	return site != "" && !issuedAt.After(s.IssuedBefore) && GetSiteKey(s.Site) == GetSiteKey(site)
+func (s Site) coversSite(site string, issuedAt time.Time) bool {
+	return site != "" && !issuedAt.After(s.IssuedBefore) && pki.GetSiteKey(s.Site) == pki.GetSiteKey(site)
 }

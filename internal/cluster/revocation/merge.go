@@ -1,4 +1,4 @@
-package cluster
+package revocation
 
 import (
 	"bytes"
@@ -9,48 +9,47 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"pickett.example/maskstore/internal/cluster/signing"
 )
 
 // An old copy of the administrator's directory may sign a list that lacks earlier entries. So no list
 // replaces another: a host keeps the union, as the concatenation of the signed documents that contribute to it.
-const (
-	maxMergedDocumentCount = 64
-	documentLineCount      = 3
-)
+const maxMergedDocumentCount = 64
 
-// SignRevocations returns a signed list that aliases no field of spec.
-func SignRevocations(spec Revocations, key ed25519.PrivateKey) (*Revocations, error) {
-	document := Revocations{Version: spec.Version}
+// SignList returns a signed list that aliases no field of spec.
+func SignList(spec List, key ed25519.PrivateKey) (*List, error) {
+	document := List{Version: spec.Version}
 	document.addEntries(spec.Serials, spec.Sites)
 	signed, err := document.encodeMessage()
 	if err == nil {
-		signed, err = appendSignature(signed, key)
+		signed, err = listFormat.AppendSignature(signed, key)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("revocation list: %w", err)
 	}
-	return ParseRevocations(signed, key.Public().(ed25519.PublicKey))
+	return ParseList(signed, key.Public().(ed25519.PublicKey))
 }
 
-// ParseRevocations verifies and decodes one or more signed documents. The result does not alias signed.
-func ParseRevocations(signed []byte, key ed25519.PublicKey) (*Revocations, error) {
-	if len(signed) == 0 || len(signed) > MaxRevocationsBytes {
-		return nil, fmt.Errorf("revocation list has %d bytes, expected 1 to %d", len(signed), MaxRevocationsBytes)
+// ParseList verifies and decodes one or more signed documents. The result does not alias signed.
+func ParseList(signed []byte, key ed25519.PublicKey) (*List, error) {
+	if len(signed) == 0 || len(signed) > MaxListBytes {
+		return nil, fmt.Errorf("revocation list has %d bytes, expected 1 to %d", len(signed), MaxListBytes)
 	}
-	var documents []*Revocations
-	for lines := range slices.Chunk(bytes.SplitAfterN(signed, []byte("\n"), maxMergedDocumentCount*documentLineCount), documentLineCount) {
-		document := &Revocations{signed: slices.Concat(lines...)}
+	var documents []*List
+	for lines := range slices.Chunk(bytes.SplitAfterN(signed, []byte("\n"), maxMergedDocumentCount*signing.LineCount), signing.LineCount) {
+		document := &List{signed: slices.Concat(lines...)}
 		if len(document.signed) == 0 {
 			break
 		}
-		decoded, err := decodeRevocations(document.signed, key)
+		decoded, err := decodeList(document.signed, key)
 		if err != nil {
 			return nil, fmt.Errorf("revocation list: %w", err)
 		}
 		if decoded.Version == 0 {
 			return nil, errors.New("revocation list: version is 0, expected at least 1")
 		}
-		document.Version, document.documents = decoded.Version, []*Revocations{document}
+		document.Version, document.documents = decoded.Version, []*List{document}
 		document.addEntries(decoded.Serials, decoded.Sites)
 		document.indexEntries()
 		documents = append(documents, document)
@@ -60,37 +59,37 @@ func ParseRevocations(signed []byte, key ed25519.PublicKey) (*Revocations, error
 
 // Merge returns the union of both lists, which is r itself if other adds nothing.
 // It also returns r if the documents do not fit in one list; the administrator then signs their union.
-func (r *Revocations) Merge(other *Revocations) *Revocations {
+func (r *List) Merge(other *List) *List {
 	if r == nil || other == nil || bytes.Equal(r.signed, other.signed) {
 		return cmp.Or(r, other)
 	}
 	documents := slices.Clone(r.documents)
 	for _, candidate := range other.documents {
-		if !slices.ContainsFunc(documents, func(held *Revocations) bool { return held.supersedesDocument(candidate) }) {
+		if !slices.ContainsFunc(documents, func(held *List) bool { return held.supersedesDocument(candidate) }) {
 			documents = append(slices.DeleteFunc(documents, candidate.supersedesDocument), candidate)
 		}
 	}
 	if slices.Equal(documents, r.documents) || len(documents) > maxMergedDocumentCount {
 		return r
 	}
-	if union := uniteDocuments(documents); len(union.signed) <= MaxRevocationsBytes {
+	if union := uniteDocuments(documents); len(union.signed) <= MaxListBytes {
 		return union
 	}
 	return r
 }
 
 // IsSingleDocument reports whether r is one signed document, and not the union of several.
-func (r *Revocations) IsSingleDocument() bool { return len(r.documents) == 1 }
+func (r *List) IsSingleDocument() bool { return len(r.documents) == 1 }
 
-func (r *Revocations) supersedesDocument(other *Revocations) bool {
+func (r *List) supersedesDocument(other *List) bool {
 	return r.Version >= other.Version && other.CountMissing(r) == 0
 }
 
-func uniteDocuments(documents []*Revocations) *Revocations {
+func uniteDocuments(documents []*List) *List {
 	if len(documents) == 1 {
 		return documents[0]
 	}
-	union := &Revocations{documents: documents}
+	union := &List{documents: documents}
 	for _, document := range documents {
 		union.addEntries(document.Serials, document.Sites)
 		union.signed = append(union.signed, document.signed...)
@@ -101,9 +100,9 @@ func uniteDocuments(documents []*Revocations) *Revocations {
 	return union
 }
 
-// signUnion returns one signed document with the entries of r and the given ones. That may be r itself.
-func (r *Revocations) signUnion(serials []string, sites []SiteRevocation, key ed25519.PrivateKey) (*Revocations, error) {
-	spec := Revocations{Version: 1}
+// SignUnion returns one signed document with the entries of r and the given ones. That may be r itself.
+func (r *List) SignUnion(serials []string, sites []Site, key ed25519.PrivateKey) (*List, error) {
+	spec := List{Version: 1}
 	spec.addEntries(serials, sites)
 	isSigned := r == nil || (r.IsSingleDocument() && r.Version >= r.computeVersion(0))
 	addsEntries := spec.CountMissing(r) > 0
@@ -112,12 +111,12 @@ func (r *Revocations) signUnion(serials []string, sites []SiteRevocation, key ed
 	}
 	spec.addEntries(r.Subtract(nil))
 	spec.Version = spec.computeVersion(r.GetVersion()) + 1 // above that of the same entries in several documents
-	return SignRevocations(spec, key)
+	return SignList(spec, key)
 }
 
 // computeVersion returns a version above previousVersion: the sum of a 32-bit hash of each entry. Hosts exchange
 // lists only if their versions differ, and a counter would repeat in two copies of the administrator's directory.
-func (r *Revocations) computeVersion(previousVersion uint64) uint64 {
+func (r *List) computeVersion(previousVersion uint64) uint64 {
 	var sum uint64
 	addEntry := func(entry string) {
 		digest := sha256.Sum256([]byte(entry))
@@ -133,32 +132,32 @@ func (r *Revocations) computeVersion(previousVersion uint64) uint64 {
 }
 
 // addEntries keeps the entries sorted and distinct.
-func (r *Revocations) addEntries(serials []string, sites []SiteRevocation) {
+func (r *List) addEntries(serials []string, sites []Site) {
 	r.Serials, r.Sites = append(r.Serials, serials...), append(r.Sites, sites...)
 	slices.Sort(r.Serials)
-	slices.SortFunc(r.Sites, compareSiteRevocations)
+	slices.SortFunc(r.Sites, compareSites)
 	r.Serials = slices.Compact(r.Serials)
-	r.Sites = slices.CompactFunc(r.Sites, func(a, b SiteRevocation) bool { return compareSiteRevocations(a, b) == 0 })
+	r.Sites = slices.CompactFunc(r.Sites, func(a, b Site) bool { return compareSites(a, b) == 0 })
 }
 
-func compareSiteRevocations(a, b SiteRevocation) int {
+func compareSites(a, b Site) int {
 	return cmp.Or(cmp.Compare(a.Site, b.Site), a.IssuedBefore.Compare(b.IssuedBefore))
 }
 
 // Subtract returns the entries of r that other lacks.
-func (r *Revocations) Subtract(other *Revocations) (serials []string, sites []SiteRevocation) {
+func (r *List) Subtract(other *List) (serials []string, sites []Site) {
 	if r == nil || r == other {
 		return nil, nil
 	}
-	other = cmp.Or(other, &Revocations{})
-	return slices.DeleteFunc(slices.Clone(r.Serials), other.hasEntry), slices.DeleteFunc(slices.Clone(r.Sites), func(entry SiteRevocation) bool {
-		_, isListed := slices.BinarySearchFunc(other.Sites, entry, compareSiteRevocations)
+	other = cmp.Or(other, &List{})
+	return slices.DeleteFunc(slices.Clone(r.Serials), other.hasEntry), slices.DeleteFunc(slices.Clone(r.Sites), func(entry Site) bool {
+		_, isListed := slices.BinarySearchFunc(other.Sites, entry, compareSites)
 		return isListed
 	})
 }
 
 // CountMissing returns the number of entries of r that other lacks.
-func (r *Revocations) CountMissing(other *Revocations) int {
+func (r *List) CountMissing(other *List) int {
 	serials, sites := r.Subtract(other)
 	return len(serials) + len(sites)
 }
