@@ -53,6 +53,9 @@ type listHistory struct {
 	// handoverCounts counts, by release, the conditional writes that replaced a write of the other release.
 	handoverCounts              map[string]int
 	conflictCount, unknownCount int
+
+	writeCount atomic.Int64 // of successful writes
+	usesBallots atomic.Bool // the previous release can make no further write
 }
 
 // addCall records a call that has just returned err. Any error but ErrUnavailable leaves its outcome unknown.
@@ -156,7 +159,10 @@ func (f *fixture) runEditors(previousBinary string, runConcurrently func(*listHi
 		editing.Go(func() {
 			for attempt := 0; (writeCount > 0 || !mayStop.Load()) && clock.Sleep(f.ctx, time.Duration(random.Int64N(30e6))); attempt++ {
 				if write(random, fmt.Sprint(name, "-", attempt)) {
+					h.writeCount.Add(1)
 					writeCount--
+				} else if release == "previous" && h.usesBallots.Load() {
+					writeCount = 0
 				}
 			}
 		})
