@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -133,9 +132,14 @@ func (f *importFlags) prepareInput(command *cobra.Command, paths []string) (err 
 	if !f.run.Since.IsZero() && f.manifestPath == "" && f.run.ExportedAt.Before(f.run.Since) {
 		return newUsageError("--since is %s, expected --exported-at with a later time", f.run.Since.Format(time.RFC3339))
 	}
-	for _, resourceType := range slices.Concat(f.input.RequestedTypes, f.input.EmptyTypes) {
+	for _, resourceType := range f.input.RequestedTypes {
+		if !fhir.MayBeListed(resourceType) { // a mistyped one would leave the intended type incomplete
+			return newUsageError("--type has %q, expected only types of patients' lists, such as AllergyIntolerance", resourceType)
+		}
+	}
+	for _, resourceType := range f.input.EmptyTypes {
 		if !fhir.IsValidType(resourceType) {
-			return newUsageError("--type or --empty-type has %q, expected a FHIR type such as AllergyIntolerance", resourceType)
+			return newUsageError("--empty-type is %q, expected a FHIR type such as AllergyIntolerance", resourceType)
 		}
 	}
 	if f.input.ExcludedStatuses, err = fhir.ParseExcludedStatuses(f.excludedStatuses); err != nil {

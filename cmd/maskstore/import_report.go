@@ -115,6 +115,7 @@ func printImportSummary(output io.Writer, summary plan.Summary) {
 	printNonzeroCount(output, "%d deletions\n", summary.DeletionCount)
 	printNonzeroCount(output, "%d Medication resources, for the lists that reference them\n", summary.MedicationCount)
 	printNonzeroCount(output, "not imported: %d with an excluded status\n", summary.ExcludedCount)
+	printNonzeroCount(output, "not imported: %d incomplete resources\n", summary.IncompleteCount)
 	printNonzeroCount(output, "not imported: %d log events\n", summary.LogEventCount)
 	printCountsByType(output, "not imported, no patient: %d %s\n", summary.WithoutPatient)
 	for _, key := range summary.OversizedKeys {

@@ -105,7 +105,10 @@ func (b *batch) storeResults(ctx context.Context) error {
 	if err := b.storeLedgers(ctx, b.shard, ledgers, steps); err != nil {
 		return err
 	}
-	return b.writeLists(ctx, writes)
+	if err := b.writeLists(ctx, writes); err != nil {
+		return err
+	}
+	return b.markIncompleteLists(ctx)
 }
 
 // writeLists requires that the lists' intents are stored.

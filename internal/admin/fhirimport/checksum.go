@@ -9,6 +9,7 @@ import (
 	"pickett.example/maskstore/internal/admin/fhirimport/order"
 	"pickett.example/maskstore/internal/admin/fhirimport/plan"
 	"pickett.example/maskstore/internal/envelope"
+	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // ComputeChecksum returns the Checksum of a cluster into which only source was imported. It uses up source.
@@ -27,6 +28,9 @@ func ComputeChecksum(ctx context.Context, source *plan.Plan) (*bulk.Checksum, er
 				return nil
 			},
 		})
+		if merged.NeedsMark {
+			merged.Record = new(merge.MarkIncomplete(source.Options.Source, wire.Version{}, envelope.Plaintext{}))
+		}
 		if merged.Record != nil && !bulk.IsStateKey(list.Key) {
 			checksum.AddRecord(envelope.Plaintext{Key: list.Key, Value: merged.Record.Value})
 		}

@@ -88,5 +88,6 @@ func TestOmittedListIsAConflictUntilItHasItsChanges(t *testing.T) {
 	c.CheckLists("active moved", "moved")
 	later := c.newImport("north")
 	c.addDeletions(&later, "c", "d")
-	c.checkConflicts(later, merge.ReasonOutOfDate, merge.ReasonOutOfDate)
+	c.checkConflicts(later, merge.ReasonUnusableRecord, merge.ReasonOutOfDate)
+	c.checkMark(formatKey(0), true)
 }

@@ -62,7 +62,7 @@ func (r *importRun) registerSource(ctx context.Context, isCheck bool) error {
 		case declaresPatientIDs:
 		case baseURL != "" && source.BaseURL != "" && baseURL != source.BaseURL:
 			refusal = fmt.Errorf("the export's base URL is %.128q, and that of source %q is %.128q: %w", baseURL, name, source.BaseURL, ErrPatientIDs)
-		case !isNew && r.plan.Summary.ResourceCount == 0:
+		case !isNew && !r.plan.NamesPatients:
 			if isCheck && source.DefinesPatientIDs && r.plan.HasExport() { // this export would end that refusal
 				refusal = r.checkUndoneSource(ctx, state)
 			}

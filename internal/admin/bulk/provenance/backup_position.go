@@ -45,13 +45,14 @@ const (
 	positionMarkCount  = 4
 )
 
-// listEncodedMarks returns p.marks and, if it applies and fits, p.BackupPosition.
+// listEncodedMarks returns both kinds of marks and, if it applies and fits, p.BackupPosition.
 func (p Provenance) listEncodedMarks() []mark {
 	position := p.BackupPosition
-	if p.BackupTime == 0 || position.epoch == 0 || len(p.marks)+positionMarkCount > MaxMarkCount {
-		return p.marks
+	marks := slices.Concat(p.marks, p.incompleteMarks)
+	if p.BackupTime == 0 || position.epoch == 0 || len(marks)+positionMarkCount > MaxMarkCount {
+		return marks
 	}
-	return slices.Concat(p.marks, []mark{
+	return slices.Concat(marks, []mark{
 		{positionSourceHash, p.BackupTime},
 		{position.clusterHash, int64(position.epoch)},
 		{position.slot.Counter, position.slot.UnixNano},

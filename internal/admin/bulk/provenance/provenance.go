@@ -23,8 +23,9 @@ type Provenance struct {
 	// BackupPosition applies only while BackupTime is not 0.
 	BackupPosition BackupPosition
 	// sequence is that of the record's version that Origin describes (see encodeSequence), or 0 in format 1.
-	sequence uint64
-	marks    []mark // oldest first
+	sequence        uint64
+	marks           []mark // oldest first
+	incompleteMarks []mark
 }
 
 // Origin describes one value. Any edit resets it; see resetOrigin.
@@ -88,6 +89,7 @@ func Decode(plaintext envelope.Plaintext) Provenance {
 		p.resetOrigin()
 	}
 	p.extractPosition()
+	p.extractIncompleteMarks()
 	return p
 }
 
@@ -174,7 +176,11 @@ func (p Provenance) GetMark(source string) (writeID int64) {
 func (p *Provenance) SetMark(source string, writeID int64) {
 	hash := xxh3.HashString(source)
 	p.marks = append(slices.DeleteFunc(slices.Clone(p.marks), func(m mark) bool { return m.SourceHash == hash }), mark{hash, writeID})
-	if len(p.marks) > MaxMarkCount {
+	p.limitMarks()
+}
+
+func (p *Provenance) limitMarks() {
+	if len(p.marks) > 0 && len(p.marks)+len(p.incompleteMarks) > MaxMarkCount {
 		p.marks, p.DefaultWriteID = p.marks[1:], 0 // the oldest source is left as after a blind write
 	}
 }

@@ -2,6 +2,7 @@ package fhir
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
@@ -155,15 +156,40 @@ func parseSubjects(name string, texts []string, isRequired bool, baseURL string)
 	return patients, nil
 }
 
+// hasUnresolvedPatient reports whether a reference that decides the resource's lists may name a patient, but
+// has only an identifier or a display. A participant of an unknown type is usually a practitioner, and does not count.
+func hasUnresolvedPatient(resourceType string, members object) bool {
+	isUnresolved := func(element object, isSubject bool) bool {
+		targetType := element.getString("type")
+		mayBePatient := path.Base(targetType) == patientType || (isSubject && targetType == "")
+		return mayBePatient && element.getString("reference") == ""
+	}
+	for _, name := range subjectMembers {
+		if elements := collectElements(members, name); len(elements) > 0 {
+			return slices.ContainsFunc(elements, func(element object) bool { return isUnresolved(element, true) })
+		}
+	}
+	return slices.ContainsFunc(participantPaths[resourceType], func(path string) bool {
+		return slices.ContainsFunc(collectElements(members, path), func(element object) bool { return isUnresolved(element, false) })
+	})
+}
+
 // collectReferences returns the member reference, or "", of each element at path.
 func collectReferences(members object, path string) (texts []string) {
+	for _, element := range collectElements(members, path) {
+		texts = append(texts, element.getString("reference"))
+	}
+	return texts
+}
+
+func collectElements(members object, path string) (elements []object) {
 	name, remainingPath, isNested := strings.Cut(path, ".")
 	for _, element := range splitArray(members.getValue(name)) {
 		if isNested {
-			texts = append(texts, collectReferences(splitObject(element), remainingPath)...)
+			elements = append(elements, collectElements(splitObject(element), remainingPath)...)
 		} else {
-			texts = append(texts, splitObject(element).getString("reference"))
+			elements = append(elements, splitObject(element))
 		}
 	}
-	return texts
+	return elements
 }

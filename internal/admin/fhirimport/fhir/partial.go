@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 var errSubsetted = errors.New(
@@ -20,13 +22,8 @@ func checkCompleteness(resourceType string, members object, isStored bool) error
 	if resourceType == "OperationOutcome" {
 		return checkIssues(members)
 	}
-	meta := splitObject(members.getValue("meta"))
-	for _, name := range []string{"tag", "security"} {
-		for _, coding := range splitArray(meta.getValue(name)) {
-			if isStored && splitObject(coding).getString("code") == "SUBSETTED" {
-				return errSubsetted
-			}
-		}
+	if isStored && hasLabel(members, "SUBSETTED") {
+		return errSubsetted
 	}
 	return nil
 }
@@ -47,4 +44,26 @@ func checkIssues(outcome object) error {
 		}
 	}
 	return nil
+}
+
+// alterationCodes are the security labels of HL7's ObservationValue which say that content was withheld or obscured.
+var alterationCodes = []string{"REDACTED", "MASKED", "ABSTRED", "AGGRED", "ANONYED", "PSEUDED"}
+
+// hasLabel reports whether meta.tag or meta.security has one of codes.
+func hasLabel(members object, codes ...string) bool {
+	meta := splitObject(members.getValue("meta"))
+	isListed := func(coding jsontext.Value) bool { return slices.Contains(codes, splitObject(coding).getString("code")) }
+	return slices.ContainsFunc(splitArray(meta.getValue("tag")), isListed) ||
+		slices.ContainsFunc(splitArray(meta.getValue("security")), isListed)
+}
+
+// lacksContent reports whether a resource is redacted, or has nothing but its name and meta, as the markers
+// do that some servers export for deleted resources.
+func lacksContent(resourceType string, members object) bool {
+	isContent := func(m member) bool { return m.name != "resourceType" && m.name != "id" && m.name != "meta" }
+	isEmpty := members.findMember("id") >= 0 && !slices.ContainsFunc(members, isContent)
+	if isEmpty && resourceType == patientType { // that is also a valid Patient, so only an extension makes it a marker
+		isEmpty = splitObject(members.getValue("meta")).findMember("extension") >= 0
+	}
+	return isEmpty || hasLabel(members, alterationCodes...)
 }

@@ -86,8 +86,10 @@ type Resource struct {
 	UpdatedAt   int64    // meta.lastUpdated in Unix microseconds, or 0
 	ModifiedAt  int64    // of its file; see Export
 	Position    Position
-	IsExcluded  bool     // its status is among Options.ExcludedStatuses, so it leaves the lists of Keys
-	Patients    []string // for each of Keys, the source's ID of the patient that puts the resource there
+	IsExcluded  bool // its status is among Options.ExcludedStatuses, so it leaves the lists of Keys
+	// IsIncomplete means that the resource lacks content or a resolvable patient, so no list may take this version.
+	IsIncomplete bool
+	Patients     []string // for each of Keys, the source's ID of the patient that puts the resource there
 
 	inputHash uint64   // of the content before any reference was rewritten
 	baseURLs  []string // of the references that import follows; empty for a relative one
@@ -97,6 +99,9 @@ type Resource struct {
 func parseObject(line []byte) (object, Digest, error) {
 	if line[0] != '{' {
 		return nil, Digest{}, errors.New("the line is not a JSON object; expected NDJSON with one resource per line")
+	}
+	if len(line) == 1 {
+		return nil, Digest{}, errors.New("the file is indented JSON; expected NDJSON with one resource per line, or --manifest")
 	}
 	members, digest, err := canonicalizeResource(line)
 	if err != nil {
@@ -126,10 +131,13 @@ func parseResource(line []byte, members object, digest Digest, options Options) 
 		return Resource{}, errors.New("the line is a Bundle, expected one resource per line; pass a file of deletions with --deleted")
 	}
 	patients, err := findPatients(resourceType, members, options.BaseURL)
-	if err != nil {
+	resource := Resource{Description: describeResource(members, digest), Text: line}
+	mayBeListed := len(patients) > 0 || MayBeListed(resourceType)
+	resource.IsIncomplete = mayBeListed && lacksContent(resourceType, members)
+	if err != nil && (!resource.IsIncomplete || id == "") { // the missing content may include the subject
 		return Resource{}, err
 	}
-	resource := Resource{Description: describeResource(members, digest), Text: line}
+	resource.IsIncomplete = resource.IsIncomplete || (mayBeListed && hasUnresolvedPatient(resourceType, members))
 	resource.inputHash = binary.BigEndian.Uint64(digest.Content[:])
 	if err := checkCompleteness(resourceType, members, len(patients) > 0 || resource.Name.IsMedication()); err != nil {
 		return Resource{}, err

@@ -31,6 +31,8 @@ const (
 // The values of Conflict.Detail that a merge sets.
 const (
 	DetailMissingMedication = "an entry references this Medication, which the source has not exported"
+	DetailIncomplete        = "the export has it redacted, without content, or without a literal reference to its patient"
+	DetailUnstored          = "the list lacks resources that it could not take earlier; import them again"
 	DetailNotBundle         = "the value is not a FHIR Bundle; correct or delete the record"
 	DetailTooLarge          = "the merged list would exceed 4 MiB"
 	DetailUndecryptable     = "the secrets do not decrypt the record"
@@ -99,7 +101,7 @@ func (m *merger) getResolution(conflict Conflict) Resolution {
 	hasAlternatives := len(m.rows[fhir.Name(conflict.Resource)].Unordered) > 0
 	for _, closed := range m.Ledger.Closed {
 		isSame := closed.Resource == conflict.Resource && closed.Digests == conflict.Digests
-		if isSame && !hasAlternatives && m.Resolutions[closed] == TakeSource {
+		if isSame && !hasAlternatives && m.Resolutions[closed.WithoutDetail()] == TakeSource {
 			return cmp.Or(m.Resolutions[conflict], TakeSource)
 		}
 	}

@@ -11,15 +11,15 @@ import (
 
 // A Medication's own record decides its version, and has its unknown-order conflicts. A patient's list has a copy.
 
-// hasMedications reports whether the list is a patient's, and so includes the Medications that it references.
-func (m *merger) hasMedications() bool { return strings.HasPrefix(m.Key, "Patient/") }
+// isPatientList reports whether the list is a patient's, and so includes the Medications that it references.
+func (m *merger) isPatientList() bool { return strings.HasPrefix(m.Key, "Patient/") }
 
 // isIncluded reports whether name is in the list only for as long as another entry references it.
-func (m *merger) isIncluded(name fhir.Name) bool { return name.IsMedication() && m.hasMedications() }
+func (m *merger) isIncluded(name fhir.Name) bool { return name.IsMedication() && m.isPatientList() }
 
 // mergeMedications includes the Medications that the source's entries reference, and removes the others.
 func (m *merger) mergeMedications() {
-	if !m.hasMedications() {
+	if !m.isPatientList() {
 		return
 	}
 	for _, name := range m.StaleMedications {

@@ -111,6 +111,7 @@ type Result struct {
 	IsChanged       bool      // Record has a new value, and not only a new provenance
 	KeepsEdit       bool      // a client's edit or deletion of a resource of the source stays
 	IsAheadOfLedger bool      // so Ledger must be stored even without rows, for a run with ConfirmsLedger
+	NeedsMark       bool      // the list could not take its changes, so the caller must store the result of MarkIncomplete
 	IsAdopted       bool      // the list had entries of release 0.1.0, which are now the source's
 	HasUnordered    bool      // the outcome of a Change depends on the order of exports
 }
@@ -125,8 +126,9 @@ type merger struct {
 	bases      map[fhir.Name]fhir.Digest
 	rewrites   map[fhir.Name]rewrite
 	// mayHideDeletions means that a client may have removed resources of the source that have no base.
-	mayHideDeletions bool
-	result           Result
+	mayHideDeletions      bool
+	changesIncompleteMark bool
+	result                Result
 }
 
 func newMerger(input Input) *merger {
@@ -186,6 +188,7 @@ func ApplyChanges(input Input) Result {
 	m.mergeMedications()
 	m.checkMergedPatients()
 	m.checkTruncation()
+	m.updateIncompleteMark()
 	m.recordEdits()
 	m.recordSteps(previousRows, previousBases)
 	m.prepareWrite(recoveredBases)
@@ -209,6 +212,7 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 	intent := Intent{WriteID: max(m.Now, writeID+1), Slot: Slot{next.Counter, next.Origin, next.Sequence, next.UnixNano}}
 	needsWrite := m.result.IsChanged || len(m.Ledger.Intents) > 0 || mark < m.Ledger.LastWriteID ||
 		m.ConfirmsLedger && m.isAheadOfLedger()
+	needsWrite = needsWrite || m.changesIncompleteMark
 	lastBases := m.Ledger.getLastBases()
 	for _, name := range slices.Sorted(maps.Keys(m.rows)) {
 		if m.bases[name] != lastBases[name] {
@@ -220,6 +224,9 @@ func (m *merger) prepareWrite(recoveredBases map[fhir.Name]fhir.Digest) {
 		return
 	}
 	record := envelope.Plaintext{Value: m.Record.Value, Deleted: m.Record.Deleted || m.Version.IsZero()}
+	if m.Version.IsZero() && m.changesIncompleteMark {
+		record = newEmptyList()
+	}
 	if m.result.IsChanged {
 		record = envelope.Plaintext{Value: m.encodeBundle()}
 		m.result.IsChanged = !bytes.Equal(record.Value, m.Record.Value)

@@ -16,6 +16,7 @@ func skipList(input Input, detail string) Result {
 	m.revertSteps()
 	m.recordSteps(input.Ledger.Rows, nil)
 	m.reportSkippedList(detail)
+	m.result.NeedsMark = detail == DetailTooLarge && m.isPatientList() && !m.provenance.IsIncomplete(m.Name)
 	return m.result
 }
 

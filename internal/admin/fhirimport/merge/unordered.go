@@ -14,6 +14,9 @@ import (
 // addStatement returns statements with next in place of the one that has the same version.
 func addStatement(statements []Statement, next Statement) []Statement {
 	statements = slices.Clone(statements)
+	if next.isIncomplete() {
+		statements = slices.DeleteFunc(statements, Statement.isIncomplete)
+	}
 	index := slices.IndexFunc(statements, func(other Statement) bool { return other.State.Digest.IsSameVersion(next.State.Digest) })
 	if index >= 0 {
 		known := statements[index]
@@ -60,7 +63,14 @@ func (m *merger) mergeUnordered(name fhir.Name) {
 		change := newStoredChange(name, statement.State.Digest, statement.Text)
 		conflict := m.newConflict(change, getDigest(m.findEntry(change)), ReasonUnknownOrder)
 		conflict.Alternatives = m.rows[name].formatAlternatives(statement)
-		switch m.resolveConflict(conflict, change) {
+		var resolution Resolution
+		if statement.isIncomplete() {
+			change = newRemoval(name)
+			statement, resolution = m.resolveIncomplete(name, statement)
+		} else {
+			resolution = m.resolveConflict(conflict, change)
+		}
+		switch resolution {
 		case Unresolved:
 			remaining = slices.Insert(remaining, 0, statement)
 		case TakeSource:

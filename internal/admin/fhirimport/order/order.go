@@ -18,6 +18,7 @@ const (
 	Deleted            // a file of deletions named it
 	Moved              // it belongs to other patients, or to none
 	Present
+	Incomplete // the export has a version that no list may take; only an unordered state has this value
 )
 
 // SourceState is what an export says about a resource in one list.

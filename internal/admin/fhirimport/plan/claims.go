@@ -30,7 +30,7 @@ func (p *Plan) FindMappedClaim(patient fhir.SourcePatient, sourceID string) iden
 	switch patientMap := p.Options.PatientMap; {
 	case patientMap != nil:
 		return identity.Claim{ChartID: patientMap.GetPatientID(patient), SameAs: patientMap.GetSameAs(patient)}
-	case p.Summary.ResourceCount > 0:
+	case p.NamesPatients:
 		return identity.Claim{ChartID: sourceID}
 	}
 	return identity.Claim{} // a run without resources needs no map, so the absence of one says nothing

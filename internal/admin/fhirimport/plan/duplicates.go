@@ -41,9 +41,13 @@ func (g *resourceGroup) hasDeletion() bool {
 // hasUnorderedDeletion reports whether the export has both the resource and its deletion, without two dates that
 // order them. FHIR Bulk Data forbids both in one export, so the files come from different ones.
 func (g *resourceGroup) hasUnorderedDeletion() bool {
-	if g.resource == nil || g.deletion == nil {
+	// An incomplete resource beside its deletion is the server's marker of that deletion.
+	if g.resource == nil || g.deletion == nil || (g.resource.flags&flagIncomplete != 0 && !g.hasPatient()) {
 		return false
 	}
 	updatedAt, deletedAt := g.resource.state.UpdatedAt, g.deletion.state.UpdatedAt
 	return updatedAt == 0 || deletedAt == 0 || updatedAt == deletedAt
 }
+
+// hasPatient reports whether the export puts the resource in a patient's list.
+func (g *resourceGroup) hasPatient() bool { return len(g.resource.keys) > 0 && !g.name.IsMedication() }

@@ -28,9 +28,10 @@ const (
 type itemFlags uint8
 
 const (
-	flagLegacy   itemFlags = 1 << iota // see merge.Row
-	flagListed                         // a removal of this row's resource would remove an entry
-	flagExcluded                       // see fhir.Resource.IsExcluded
+	flagLegacy     itemFlags = 1 << iota // see merge.Row
+	flagListed                           // a removal of this row's resource would remove an entry
+	flagExcluded                         // see fhir.Resource.IsExcluded
+	flagIncomplete                       // see fhir.Resource.IsIncomplete
 )
 
 // item is the value of a sorter's entry. The entry's key has the resource's name.

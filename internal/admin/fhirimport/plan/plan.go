@@ -44,7 +44,8 @@ type Summary struct {
 	DuplicateCount  int64 `json:"duplicates"` // repeated resources, of which the newest is kept
 	DeletionCount   int64 `json:"deletions"`
 	MedicationCount int64 `json:"medications"`
-	ExcludedCount   int64 `json:"excluded"` // lines with one of Options.ExcludedStatuses
+	ExcludedCount   int64 `json:"excluded"`   // lines with one of Options.ExcludedStatuses
+	IncompleteCount int64 `json:"incomplete"` // see fhir.Resource.IsIncomplete
 	LogEventCount   int64 `json:"logEvents"`
 	// WithoutPatient counts, by type, the resources that belong to no patient and so to no Bundle.
 	WithoutPatient map[string]int64 `json:"withoutPatient"`
@@ -62,6 +63,8 @@ type Plan struct {
 	CompleteTypes map[string]bool
 	// Types are those of which the export may change a resource.
 	Types map[string]bool
+	// NamesPatients means that a resource has a patient, even if no list takes that resource.
+	NamesPatients bool
 	// Shards has the shard of every list that VisitLists visits.
 	Shards ShardSet
 	// SamplePatients has some Patient resources of the export, by key.
@@ -148,7 +151,7 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		named.keys, named.text = []string{FormatUnlistedKey(p.Options.Source, resource.Name)}, resource.Text
 		p.Summary.MedicationCount++
 	default:
-		if len(resource.Keys) == 0 {
+		if len(resource.Keys) == 0 && !resource.IsIncomplete {
 			p.Summary.WithoutPatient[resource.Name.GetType()]++
 		}
 		if p.Options.IsComplete {
@@ -165,6 +168,10 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		named.flags |= flagExcluded
 		p.Summary.ExcludedCount++
 		listKeys = nil // decideResource gives those lists a removal
+	} else if resource.IsIncomplete {
+		named.flags |= flagIncomplete
+		p.Summary.IncompleteCount++
+		listKeys = nil // decideResource gives those lists a conflict
 	}
 	for index, key := range listKeys {
 		if len(p.SamplePatients) < maxSamplePatientCount && resource.Name.GetType() == "Patient" {
@@ -181,6 +188,7 @@ func (p *Plan) addResource(resource fhir.Resource) error {
 		}
 	}
 	if len(resource.Keys) > 0 {
+		p.NamesPatients = true
 		named.owner = fhir.HashPatientID(resource.Patients[0])
 	}
 	if err := p.addClaims(resource); err != nil {

@@ -193,7 +193,7 @@ func TestBadLineIsReportedByFileAndLine(t *testing.T) {
 		`{"resourceType":"Patient"}`:                                              `id is ""`,
 		`{"resourceType":"Patient","id":"p/Observation"}`:                         `id is "p/Observation"`,
 		`{"ResourceType":"Patient","id":"p"}`:                                     `resourceType is ""`,
-		`{"resourceType":"AllergyIntolerance","id":"2"}`:                          "has no patient",
+		`{"resourceType":"AllergyIntolerance","id":"2","code":{}}`:                "has no patient",
 		`{"resourceType":"Condition","subject":{"identifier":{"value":"123"}}}`:   `subject.reference is ""`,
 		`{"resourceType":"Condition","subject":{"reference":"patient/p"}}`:        "expected Patient/<id>",
 		`{"resourceType":"Bundle","type":"transaction"}`:                          "--deleted",

@@ -1,0 +1,43 @@
+package provenance
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"pickett.example/maskstore/internal/envelope"
+)
+
+// The sources whose resources a list lacks are encoded as marks, which every release preserves. Each has the bytes of
+// envelope.IncompleteTag as its SourceHash, so that a reader finds it without decoding, and the source's hash as its WriteID.
+var incompleteSourceHash = binary.BigEndian.Uint64([]byte(envelope.IncompleteTag))
+
+func newIncompleteMark(source string) mark {
+	return mark{SourceHash: incompleteSourceHash, WriteID: int64(xxh3.HashString(source))}
+}
+
+// IsIncomplete reports whether the list lacks resources of source.
+func (p Provenance) IsIncomplete(source string) bool {
+	return slices.Contains(p.incompleteMarks, newIncompleteMark(source))
+}
+
+// SetIncomplete records whether the list lacks resources of source.
+func (p *Provenance) SetIncomplete(source string, isIncomplete bool) {
+	own := newIncompleteMark(source)
+	p.incompleteMarks = slices.DeleteFunc(slices.Clone(p.incompleteMarks), func(other mark) bool { return other == own })
+	if isIncomplete {
+		p.incompleteMarks = append(p.incompleteMarks, own)
+		p.limitMarks()
+	}
+}
+
+// extractIncompleteMarks moves the decoded marks with incompleteSourceHash to p.incompleteMarks.
+func (p *Provenance) extractIncompleteMarks() {
+	p.marks = slices.DeleteFunc(p.marks, func(m mark) bool {
+		if m.SourceHash == incompleteSourceHash {
+			p.incompleteMarks = append(p.incompleteMarks, m)
+		}
+		return m.SourceHash == incompleteSourceHash
+	})
+}
