@@ -9,8 +9,8 @@ import (
 
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/recovery"
+	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/repair"
-	"pickett.example/maskstore/internal/repair/remote"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -79,7 +79,7 @@ func explainRecoveryError(summary repair.RecoverySummary, err error) error {
 		return fmt.Errorf("%w\nrestore a backup into a new cluster, or pass --allow-missing-records", err)
 	case errors.Is(err, repair.ErrUncheckedSurvivors):
 		return fmt.Errorf("%w\nstart a repair agent; only if it cannot activate them, pass --allow-missing-records", err)
-	case errors.Is(err, remote.ErrListUnavailable):
+	case errors.Is(err, distribution.ErrListUnavailable):
 		return fmt.Errorf("%w\nkeep the data of these servers, and pass --ignore only for one that is known to lie: %v", err, summary.BlockingIDs)
 	case len(summary.BlockingIDs) > 0:
 		return fmt.Errorf("%w\nstart or repair these servers, or give up their copies with --ignore: %v", err, summary.BlockingIDs)

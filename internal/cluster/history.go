@@ -9,7 +9,7 @@ const maxHistoryLength = 64
 type Change struct {
 	Epoch   uint64   `json:"epoch"`
 	Added   []string `json:"added,omitempty"`   // server IDs
-	Removed []Server `json:"removed,omitempty"` // without addresses up to release 0.3.0
+	Removed []Server `json:"removed,omitempty"` // stored maps may lack the addresses
 }
 
 // NewSuccessor returns the unsigned map of the next epoch, with the change recorded in its History.
@@ -51,7 +51,7 @@ func findMissingServers(servers, others []Server) (missing []Server) {
 func (c Change) isEmpty() bool { return len(c.Added)+len(c.Removed) == 0 }
 
 // trimHistory returns a copy of history with room for one entry. The first entry shows how far a history reaches,
-// so empty entries after it are dropped first. The newer half has no gaps, at which release 0.3.0 would stop.
+// so empty entries after it are dropped first. The newer half has no gaps.
 func trimHistory(history []Change) []Change {
 	history = slices.Clone(history)
 	for len(history) >= maxHistoryLength {

@@ -131,7 +131,7 @@ func (s *Store) PublishMap(next *Map) error {
 
 // updateState applies change to the newest of the states in memory and on disk, persists the
 // result and publishes it. If requireDurable is false, it publishes the result even if the disk fails,
-// and InstallUpdatesInMemory does not wait for its disk I/O.
+// and UpdateInMemory does not wait for its disk I/O.
 func (s *Store) updateState(requireDurable bool, change func(*storeState) error) error {
 	s.diskMutex.Lock()
 	defer s.diskMutex.Unlock()
@@ -164,7 +164,7 @@ func (s *Store) updateState(requireDurable bool, change func(*storeState) error)
 		defer s.mutex.Unlock()
 	}
 	current := s.state.Load()
-	if current != initial { // InstallUpdatesInMemory ran during the disk I/O.
+	if current != initial { // UpdateInMemory ran during the disk I/O.
 		merged := *current
 		merged.mergeRevocations(next.revocations)
 		if err := merged.mergeMap(next.clusterMap); err != nil {

@@ -10,11 +10,10 @@ import (
 
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/knownbug"
-	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// installDuringSave installs reply in memory while save is blocked in the read of a FIFO, and returns the error of save.
-func (f storeFixture) installDuringSave(store *Store, reply *wire.Reply, save func() error) error {
+// installDuringSave installs update in memory while save is blocked in the read of a FIFO, and returns the error of save.
+func (f storeFixture) installDuringSave(store *Store, update func(*Store) error, save func() error) error {
 	f.Helper()
 	path := filepath.Join(f.directory, confirmedFileName)
 	f.check(syscall.Mkfifo(path, 0o600))
@@ -24,9 +23,9 @@ func (f storeFixture) installDuringSave(store *Store, reply *wire.Reply, save fu
 	f.check(err)
 	f.check(os.Remove(path))
 	timeout := time.AfterFunc(10*time.Second, func() { _ = fifo.Close() })
-	_, err = store.InstallUpdatesInMemory(reply)
+	_, err = store.UpdateInMemory(update)
 	if !timeout.Stop() {
-		f.Fatal("InstallUpdatesInMemory waited for the directory, expected no wait")
+		f.Fatal("UpdateInMemory waited for the directory, expected no wait")
 	}
 	f.check(errors.Join(err, fifo.Close()))
 	return <-result
@@ -39,8 +38,8 @@ func TestBlockedDirectoryDelaysNoUpdateInMemory(t *testing.T) {
 		f.installInMemory(store, 2, true)
 		_, err := f.openStore().InstallRevocations(signRevocations(t, revocation.List{Version: 1, Serials: []string{"a"}}).Signed())
 		f.check(err)
-		reply := newExchangeReply(signMap(t, newSpec(3)).Signed(), signRevocations(t, revocation.List{Version: 2, Serials: []string{"b"}}).Signed())
-		f.check(f.installDuringSave(store, reply, func() error { return save(store) }))
+		update := newUpdate(signMap(t, newSpec(3)).Signed(), signRevocations(t, revocation.List{Version: 2, Serials: []string{"b"}}).Signed())
+		f.check(f.installDuringSave(store, update, func() error { return save(store) }))
 		f.expectEpoch(store, 3, "in memory after the blocked save")
 		f.check(store.Save())
 		f.expectEpoch(f.openStore(), 3, "on disk after the next Save")
@@ -59,7 +58,7 @@ func TestBlockedSaveMergesTheMapOfAnotherProcess(t *testing.T) {
 		_, err := f.openStore().InstallMap(saved.Signed())
 		f.check(err)
 		f.installInMemory(store, 2, true)
-		err = f.installDuringSave(store, newExchangeReply(received.Signed(), nil), store.Save)
+		err = f.installDuringSave(store, newUpdate(received.Signed(), nil), store.Save)
 		expected, isFork := saved, saved.Epoch == received.Epoch
 		if isFork {
 			expected = received

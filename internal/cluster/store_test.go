@@ -13,7 +13,6 @@ import (
 
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/cluster/signing"
-	"pickett.example/maskstore/internal/protocol/wire"
 )
 
 // storeFixture is a host whose map file has epoch 1.
@@ -189,7 +188,7 @@ func TestDamagedDocumentIsReplaced(t *testing.T) {
 	for _, name := range []string{mapFileName, RevocationsFileName} {
 		f := newStoreFixture(t)
 		installState := func(store *Store) {
-			f.check(store.InstallUpdates(newExchangeReply(signMap(t, newSpec(2)).Signed(), signRevocations(t, revocation.List{Version: 1}).Signed())))
+			f.check(newUpdate(signMap(t, newSpec(2)).Signed(), signRevocations(t, revocation.List{Version: 1}).Signed())(store))
 			f.check(store.MarkConfirmed(time.Now()))
 		}
 		installState(f.openStore())
@@ -239,7 +238,7 @@ func TestFailedSaveIsRepeated(t *testing.T) {
 	if err := os.Mkdir(lockPath, 0o700); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := store.InstallUpdatesInMemory(&wire.Reply{Control: &wire.ControlReply{SignedMap: signMap(t, newSpec(2)).Signed()}}); err != nil {
+	if _, err := store.UpdateInMemory(newUpdate(signMap(t, newSpec(2)).Signed(), nil)); err != nil {
 		t.Fatal(err)
 	}
 	if err := store.Save(); !errors.Is(err, ErrNotPersisted) {

@@ -28,8 +28,7 @@ func (m *Map) SetValueKey(keyID []byte, earlierIDs ...[]byte) {
 	}
 }
 
-// encodeValueKeyIDs appends the replaced IDs to ValueKeyID. Release 0.3.0 refuses a map with
-// an unknown field, but encrypts with the first ID of this one, so a rotation does not stop it.
+// encodeValueKeyIDs appends the replaced IDs to ValueKeyID, which is their only field in the signed format.
 func (m *Map) encodeValueKeyIDs() {
 	m.ValueKeyID, m.ReplacedValueKeyIDs = slices.Concat(m.ValueKeyID, slices.Concat(m.ReplacedValueKeyIDs...)), nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/sentinel"
 )
@@ -32,7 +33,7 @@ type confirmation struct {
 	askedAt       map[string]time.Duration // by site: when its latest answered request under clusterMap was sent
 	failures      map[string]error         // by server ID, under clusterMap
 	attempt       *trustAttempt            // the latest one, or nil
-	download      listDownload
+	downloads     distribution.DownloadGate
 	roundSchedule // that of the operations
 }
 

@@ -5,19 +5,12 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 )
 
 // maxSmallListBytes bounds a revocation list whose successor every site may send at once.
 const maxSmallListBytes = 64 << 10
-
-// listDownload is the first exchange with a server whose list is newer than base. confirmation.mutex guards it.
-type listDownload struct {
-	base *revocation.List
-	done <-chan struct{} // closed when the exchange ends or times out
-}
 
 // askServer starts the exchange whose answer counts for server. With a large list it first asks for the server's
 // version. An exchange that would download the list then waits for the first such one, for at most downloadTimeout.
@@ -39,7 +32,7 @@ func (c *Coordinator) askServer(clusterMap *cluster.Map, server cluster.Server, 
 		c.StartTask(func(ctx context.Context) {
 			release := func() {}
 			if version > list.GetVersion() {
-				release = c.waitForFirstDownload(ctx, list, downloadTimeout)
+				release = c.confirmation.downloads.WaitForFirstDownload(ctx, list.GetVersion(), downloadTimeout)
 			}
 			if ctx.Err() != nil {
 				release()
@@ -51,22 +44,6 @@ func (c *Coordinator) askServer(clusterMap *cluster.Map, server cluster.Server, 
 			})
 		})
 	})
-}
-
-// waitForFirstDownload returns at once for the first caller with base, and for the others after its release or its timeout.
-func (c *Coordinator) waitForFirstDownload(ctx context.Context, base *revocation.List, timeout time.Duration) (release func()) {
-	f := &c.confirmation
-	f.mutex.Lock()
-	first := f.download
-	if first.base != base {
-		download, release := context.WithTimeout(ctx, timeout)
-		f.download = listDownload{base, download.Done()}
-		f.mutex.Unlock()
-		return release
-	}
-	f.mutex.Unlock()
-	<-first.done
-	return func() {}
 }
 
 // getDownloadTimeout leaves the other servers half the time of ctx, because the first download may stall.

@@ -2,11 +2,13 @@ package coordinator
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"time"
 
 	"pickett.example/maskstore/internal/clock"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/distribution"
 )
 
 // A map is trusted for confirmationLifetime after it was current, because its retired servers count toward b that long.
@@ -198,4 +200,19 @@ func (c *Coordinator) KeepMapTrusted(ctx context.Context) {
 		c.askUntilConfirmed(ctx, confirmationRequest{needsTrust: true, schedule: new(roundSchedule)})
 		clock.Sleep(ctx, time.Second)
 	}
+}
+
+// ServeConfirmation passes this host's map and the validity of its confirmation on to a client.
+func (c *Coordinator) ServeConfirmation(writer http.ResponseWriter, request *http.Request) {
+	validity := time.Duration(c.confirmation.trustedUntil.Load()) - clock.Now()
+	distribution.WriteConfirmation(writer, request, c.options.Store, validity)
+}
+
+// fetchConfirmation installs the agent's map, and returns the validity of its confirmation.
+func (c *Coordinator) fetchConfirmation(ctx context.Context, agent cluster.Server) (time.Duration, error) {
+	ctx, cancel := applyDefaultTimeout(ctx)
+	defer cancel()
+	client := distribution.AgentClient{Credentials: c.options.Credentials, Store: c.options.Store, Dialer: c.options.Dialer}
+	validity, err := client.FetchConfirmation(ctx, agent)
+	return min(validity, confirmationLifetime), err
 }

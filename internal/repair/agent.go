@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair/detection"
 	"pickett.example/maskstore/internal/repair/remote"
@@ -157,12 +158,12 @@ func (a *Agent) watchServer(server cluster.Server, watch *watch) {
 			}
 			a.pollTerms(server)
 		} else {
-			if (watch.status != nil || errors.Is(err, cluster.ErrInvalidUpdate)) && a.env.Err() == nil {
+			if (watch.status != nil || errors.Is(err, distribution.ErrInvalidUpdate)) && a.env.Err() == nil {
 				a.logger.Warn("server is unreachable", "server", server.ID, "error", err)
 			}
 			watch.status, watch.openProposals = nil, nil
 		}
-		if errors.Is(err, cluster.ErrInvalidUpdate) {
+		if errors.Is(err, distribution.ErrInvalidUpdate) {
 			task.Sleep(a.env, maxRetryDelay) // Verifying a forged document of megabytes delays every other task.
 		}
 		a.waitForPoll(watch.status == nil || watch.catchUp != nil)

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"pickett.example/maskstore/internal/cluster"
-	"pickett.example/maskstore/internal/repair/remote"
+	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/repair/task"
 )
 
@@ -23,7 +23,7 @@ type serverList struct {
 }
 
 // mergeRevocations downloads the announced lists that this host may lack, one at a time, because they share its link.
-// It returns the servers whose lists are still unknown, and the first of their errors. remote.ErrUnmergeableList ends it, and names none.
+// It returns the servers whose lists are still unknown, and the first of their errors. distribution.ErrUnmergeableList ends it, and names none.
 func (s *survey) mergeRevocations() (failedIDs []string, err error) {
 	mergedVersions := map[uint64]bool{0: true, s.env.Store().Revocations().GetVersion(): true}
 	failures := map[string]error{}
@@ -33,7 +33,7 @@ func (s *survey) mergeRevocations() (failedIDs []string, err error) {
 			continue
 		}
 		downloaded, err := s.DownloadRevocations(server, list.version)
-		if errors.Is(err, remote.ErrUnmergeableList) {
+		if errors.Is(err, distribution.ErrUnmergeableList) {
 			return nil, err
 		}
 		list.isMerged, failures[server.ID] = err == nil, err

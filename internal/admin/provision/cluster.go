@@ -152,7 +152,7 @@ func newClusterIssuer(directory string, spec Spec, secrets *envelope.Secrets) (*
 		return nil, err
 	}
 	admin := config.Client{RepairAgents: inventory.GetServers(spec.RepairAgents), Admin: &config.Admin{IssuedDirectory: filepath.Join(directory, issuedDirectoryPath)}}
-	return &Issuer{authority: authority, store: cluster.NewMemoryStore(m), admin: admin}, nil
+	return newIssuer(authority, cluster.NewMemoryStore(m), admin), nil
 }
 
 // getLocalBundles returns the hosts that share the cluster directory. The administrator is last.

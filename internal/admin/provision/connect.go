@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
-	"pickett.example/maskstore/internal/repair/daemon"
 )
 
 // exchangeTimeout bounds how long a silent host delays the delivery of a map.
@@ -44,7 +44,8 @@ func callServer(ctx context.Context, client *coordinator.Coordinator, server clu
 func ExchangeWithAgents(ctx context.Context, credentials *pki.Credentials, store *cluster.Store, agents []cluster.Server) error {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	return forEachHost(agents, func(_ int, agent cluster.Server) error { return daemon.ExchangeMap(ctx, credentials, store, agent) })
+	client := distribution.AgentClient{Credentials: credentials, Store: store}
+	return forEachHost(agents, func(_ int, agent cluster.Server) error { return client.ExchangeMap(ctx, agent) })
 }
 
 // forEachHost calls contact concurrently, and returns the failures with the hosts' IDs.

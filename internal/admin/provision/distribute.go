@@ -195,7 +195,7 @@ func (i *Issuer) runRound(ctx context.Context, client *coordinator.Coordinator, 
 	defer exchanges.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	i.cacheList(cmp.Or(offered, i.store.Revocations()))
+	i.publisher.CacheList(cmp.Or(offered, i.store.Revocations()))
 	round := exchangeRound{clusterMap: i.store.Map()}
 	servers := remote.GetServers(round.clusterMap)
 	finished := make(chan exchangeResult, len(servers))
@@ -218,13 +218,15 @@ func (i *Issuer) runRound(ctx context.Context, client *coordinator.Coordinator, 
 
 // exchangeWithServer fails unless the server's list has the entries of offered.
 func (i *Issuer) exchangeWithServer(ctx context.Context, client *coordinator.Coordinator, server cluster.Server, mapID wire.MapID, offered *revocation.List) exchangeResult {
-	status, err := callServer(ctx, client, server, &wire.Request{Kind: wire.KindStatus, Map: mapID})
+	call := func(request *wire.Request) (*wire.Reply, error) {
+		request.Map = mapID // The store's map may change during the round.
+		return callServer(ctx, client, server, request)
+	}
+	status, err := call(&wire.Request{Kind: wire.KindStatus})
 	if err != nil {
 		return exchangeResult{server: server, err: err, stateErr: err}
 	}
-	reply, revocations, err := i.exchangeLists(ctx, func(control *wire.ControlRequest) (*wire.Reply, error) {
-		return callServer(ctx, client, server, &wire.Request{Kind: wire.KindExchange, Map: mapID, Control: control})
-	}, status, offered)
+	reply, revocations, err := i.publisher.ExchangeLists(ctx, call, status.Control.RevocationVersion, offered)
 	if reply == nil {
 		return exchangeResult{server: server, err: err, stateErr: err}
 	}

@@ -8,11 +8,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"pickett.example/maskstore/internal/atomicfile"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/pki"
@@ -28,9 +28,7 @@ type Issuer struct {
 	authority *pki.Authority
 	store     *cluster.Store
 	admin     config.Client
-
-	listByVersion     sync.Map // see cacheList
-	downloadByVersion sync.Map // see waitForFirstDownload
+	publisher *distribution.Publisher
 }
 
 // Certificate is an issued certificate.
@@ -58,7 +56,12 @@ func OpenIssuer(admin config.Client) (*Issuer, error) {
 	if err := store.CheckFiles(); err != nil {
 		return nil, fmt.Errorf(`%w; run "maskstore status" to get the servers' copy, or restore it from the latest backup`, err)
 	}
-	return &Issuer{authority: authority, store: store, admin: admin}, nil
+	return newIssuer(authority, store, admin), nil
+}
+
+func newIssuer(authority *pki.Authority, store *cluster.Store, admin config.Client) *Issuer {
+	publisher := &distribution.Publisher{Store: store, Key: authority.Key(), DownloadTimeout: pullTimeout / 2}
+	return &Issuer{authority: authority, store: store, admin: admin, publisher: publisher}
 }
 
 // Map returns the administrator's latest map.

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -21,24 +22,20 @@ type listServer struct {
 
 // runExchange returns the list that the issuer takes for the server's.
 func (s *listServer) runExchange(f fixture, offered *revocation.List) *revocation.List {
-	f.cacheList(offered)
-	status := &wire.Reply{State: wire.StateRecovering, Control: &wire.ControlReply{RevocationVersion: s.list.GetVersion()}}
-	_, list, err := f.exchangeLists(f.Context(), func(request *wire.ControlRequest) (*wire.Reply, error) {
+	f.publisher.CacheList(offered)
+	_, list, err := f.publisher.ExchangeLists(f.Context(), func(request *wire.Request) (*wire.Reply, error) {
 		time.Sleep(s.delay)
-		if request.SignedRevocations != nil {
-			update, err := s.list.ParseUpdate(request.SignedRevocations, f.store.PublicKey())
+		if request.Control.SignedRevocations != nil {
+			update, err := s.list.ParseUpdate(request.Control.SignedRevocations, f.store.PublicKey())
 			if err != nil {
 				return nil, err
 			}
 			s.list = s.list.Merge(update)
 		}
-		reply := &wire.ControlReply{RevocationVersion: s.list.GetVersion()}
-		if reply.RevocationVersion > request.RevocationVersion {
-			reply.SignedRevocations = s.list.Signed()
-		}
-		s.transferredBytes += len(request.SignedRevocations) + len(reply.SignedRevocations)
+		reply := distribution.NewReply(request, f.Map(), s.list)
+		s.transferredBytes += len(request.Control.SignedRevocations) + len(reply.SignedRevocations)
 		return &wire.Reply{Control: reply}, nil
-	}, status, offered)
+	}, s.list.GetVersion(), offered)
 	if err != nil {
 		f.Error(err)
 	}
@@ -55,7 +52,7 @@ func TestExchangeTransfersOnlyNewEntries(t *testing.T) {
 	for _, marker := range []string{"id/-/1", "format/compressed"} { // Stored lists have these entries.
 		f := newFixture(t)
 		server := listServer{list: f.publishEntries(append(newHostEntries(0, 1000, true), marker))}
-		f.cacheList(server.list)
+		f.publisher.CacheList(server.list)
 		server.runExchange(f, nil)
 		next := f.publishEntries(newHostEntries(1000, 1001, true))
 		confirmed := server.runExchange(f, next)
@@ -65,7 +62,7 @@ func TestExchangeTransfersOnlyNewEntries(t *testing.T) {
 	}
 }
 
-func TestVersionOfThePreviousReleaseIdentifiesNoList(t *testing.T) {
+func TestVersionThatIsACounterIdentifiesNoList(t *testing.T) {
 	f := newFixture(t)
 	signFork := func(index int) *revocation.List {
 		list, err := revocation.SignList(revocation.List{Version: 1 << 50, Serials: newHostEntries(index, index+1, true)}, f.authority.Key())
@@ -73,7 +70,7 @@ func TestVersionOfThePreviousReleaseIdentifiesNoList(t *testing.T) {
 		return list
 	}
 	server := listServer{list: signFork(0)}
-	f.cacheList(signFork(1))
+	f.publisher.CacheList(signFork(1))
 	if count := server.list.CountMissing(server.runExchange(f, nil)); count > 0 {
 		t.Errorf("the result lacks %d of the server's entries", count)
 	}

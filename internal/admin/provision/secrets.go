@@ -73,7 +73,7 @@ func CheckActivation(secrets *envelope.Secrets, current *cluster.Map, keyID enve
 	if _, err := SelectNewestKey(secrets, current.ListValueKeyIDs()...); err != nil {
 		return err
 	}
-	// The file's order covers the keys that release 0.3.0 replaced.
+	// The file's order covers the replaced keys that a stored map does not name.
 	newest, err := SelectNewestKey(secrets, current.ValueKeyID, keyID[:])
 	if current.IsValueKeyReplaced(keyID[:]) {
 		copy(newest[:], current.ValueKeyID)

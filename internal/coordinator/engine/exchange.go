@@ -3,10 +3,10 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/rpc"
 )
@@ -38,7 +38,7 @@ func (e *Engine) RunExchange(description cluster.Server, stallTime time.Duration
 	send := func(request *wire.Request, done func(*wire.Reply, error)) {
 		e.callWithStallTime(description, request, stallTime, hasReplies, isNeeded, convertRefusal(done))
 	}
-	request, _ := e.options.Store.NewExchangeRequest(nil)
+	request, _ := distribution.NewRequest(e.options.Store, nil)
 	request.Control.Accusations = e.takeAccusations()
 	send(request, func(reply *wire.Reply, err error) {
 		if err != nil {
@@ -46,13 +46,13 @@ func (e *Engine) RunExchange(description cluster.Server, stallTime time.Duration
 			return
 		}
 		e.options.Go(func() {
-			hasChanged, err := e.options.Store.InstallUpdatesInMemory(reply)
+			hasChanged, err := distribution.InstallUpdatesInMemory(e.options.Store, reply.Control)
 			if hasChanged && len(reply.Control.SignedMap) > 0 {
 				e.options.Logger.Info("installed cluster map", "epoch", e.options.Store.Map().Epoch)
 			}
 			if err != nil {
 				done(nil, err)
-			} else if updates, hasUpdates := e.options.Store.NewExchangeRequest(reply); hasUpdates {
+			} else if updates, hasUpdates := distribution.NewRequest(e.options.Store, reply); hasUpdates {
 				send(updates, done)
 			} else {
 				done(reply, nil)
@@ -63,8 +63,7 @@ func (e *Engine) RunExchange(description cluster.Server, stallTime time.Duration
 
 // FetchRevocationVersion calls done once, with the version of the server's list. It transfers no list. The other arguments are those of RunExchange.
 func (e *Engine) FetchRevocationVersion(description cluster.Server, hasReplies bool, isNeeded func() bool, done func(uint64, error)) {
-	request, _ := e.options.Store.NewExchangeRequest(nil)
-	request.Control.RevocationVersion = math.MaxUint64
+	request, _ := distribution.NewMapRequest(e.options.Store, nil)
 	e.callWithStallTime(description, request, rpc.StallTime, hasReplies, isNeeded, convertRefusal(func(reply *wire.Reply, err error) {
 		if err != nil {
 			done(0, err)
@@ -115,7 +114,7 @@ func (e *Engine) exchangeForJob(s *server, j *job) {
 	isNeeded := func() bool { return e.options.Store.Map() == previous }
 	e.Exchange(s.Server, isNeeded, func(_ *wire.Reply, err error) {
 		interval := minExchangeInterval
-		if errors.Is(err, cluster.ErrInvalidUpdate) {
+		if errors.Is(err, distribution.ErrInvalidUpdate) {
 			interval = invalidExchangeInterval
 		}
 		s.nextExchangeAt.Store(int64(e.options.Clock.Now() + interval))

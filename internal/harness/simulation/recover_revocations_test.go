@@ -12,13 +12,13 @@ import (
 	"pickett.example/maskstore/internal/admin/membership"
 	"pickett.example/maskstore/internal/admin/recovery"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/envelope"
 	"pickett.example/maskstore/internal/knownbug"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/protocol/wire"
 	"pickett.example/maskstore/internal/repair"
-	"pickett.example/maskstore/internal/repair/remote"
 )
 
 // lostListScript has a revocation that only the survivors of a group still have.
@@ -128,7 +128,7 @@ func TestSettleCountsNoServerWhoseListItCannotDownload(t *testing.T) {
 		return err
 	}))
 	s.require(err != nil && strings.Contains(err.Error(), "0 members answered"), "settle returned %v, expected no member to count", err)
-	s.require(errors.Is(err, remote.ErrListUnavailable), "settle returned %v, expected it to report the failed download", err)
+	s.require(errors.Is(err, distribution.ErrListUnavailable), "settle returned %v, expected it to report the failed download", err)
 }
 
 func TestRecoverCountsNoPartitionAfterAFailedLateDownload(t *testing.T) {
@@ -144,7 +144,7 @@ func TestRecoverCountsNoPartitionAfterAFailedLateDownload(t *testing.T) {
 		}
 	}
 	summary, err := s.runRecoverForSummary()
-	s.require(errors.Is(err, remote.ErrListUnavailable) && s.emptied[0].replica.Status().ActiveCount == 0, "recover returned %v, expected a failed download and no activation", err)
+	s.require(errors.Is(err, distribution.ErrListUnavailable) && s.emptied[0].replica.Status().ActiveCount == 0, "recover returned %v, expected a failed download and no activation", err)
 	s.require(summary.RecoveredPartitionCount+summary.CurrentCount == 0 && summary.FailedPartitionCount > 0, "summary is %+v, expected only failed partitions", summary)
 }
 

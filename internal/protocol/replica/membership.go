@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/cluster/revocation"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -24,14 +25,9 @@ func (r *Replica) handleExchange(request *wire.Request, reply *wire.Reply) wire.
 	// The boot ID changes before the map does, so it is never older than the map in the reply.
 	clusterMap, revocations := r.Map(), r.Revocations()
 	reply.Map = clusterMap.ID()
-	reply.Control = &wire.ControlReply{BootID: r.bootID.Load(), RevocationVersion: revocations.GetVersion()}
+	reply.Control = distribution.NewReply(request, clusterMap, revocations)
+	reply.Control.BootID = r.bootID.Load()
 	reply.State = wire.StateRecovering // Revision 4 requires this constant in an Exchange reply.
-	if clusterMap.Epoch > request.Map.Epoch {
-		reply.Control.SignedMap = clusterMap.Signed()
-	}
-	if reply.Control.RevocationVersion > request.Control.RevocationVersion {
-		reply.Control.SignedRevocations = revocations.Signed()
-	}
 	return wire.StatusOK
 }
 

@@ -13,8 +13,8 @@ import (
 
 	"pickett.example/maskstore/internal/buildinfo"
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/connectionlimit"
-	"pickett.example/maskstore/internal/coordinator"
 	"pickett.example/maskstore/internal/pki"
 	"pickett.example/maskstore/internal/repair"
 	transportserver "pickett.example/maskstore/internal/transport/server"
@@ -38,8 +38,8 @@ func (d *daemon) serveReport(ctx context.Context, listener net.Listener, logger 
 		report.Release = buildinfo.GetVersion()
 		_ = json.NewEncoder(writer).Encode(report) // The caller sees a truncated body.
 	})
-	mux.Handle("POST "+mapPath, newMapHandler(store))
-	mux.HandleFunc("GET "+coordinator.ConfirmationPath, d.coordinator.ServeConfirmation)
+	mux.Handle("POST "+distribution.MapPath, distribution.NewMapHandler(store))
+	mux.HandleFunc("GET "+distribution.ConfirmationPath, d.coordinator.ServeConfirmation)
 	server := &http.Server{Handler: mux, ReadTimeout: reportTimeout, WriteTimeout: reportTimeout, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
 	maxCount := min(max(transportserver.GetDescriptorLimit()/4, connectionlimit.MaxAuxiliaryCount), maxConnectionCount)
 	server.ConnState = (&connectionlimit.Limit{MaxCount: maxCount}).RecordState
@@ -53,7 +53,8 @@ func (d *daemon) serveReport(ctx context.Context, listener net.Listener, logger 
 
 // FetchReport returns the report of the repair agent with the given ID and address.
 func FetchReport(ctx context.Context, credentials *pki.Credentials, store *cluster.Store, agent cluster.Server) (report repair.Report, err error) {
-	body, err := coordinator.CallAgent(ctx, coordinator.Options{Credentials: credentials, Store: store}, agent, http.MethodGet, reportPath, nil)
+	client := distribution.AgentClient{Credentials: credentials, Store: store}
+	body, err := client.SendRequest(ctx, agent, http.MethodGet, reportPath, nil)
 	if err != nil {
 		return report, err
 	}

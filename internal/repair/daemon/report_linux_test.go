@@ -6,9 +6,9 @@ import (
 	"net/http"
 	"testing"
 
+	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/config"
 	"pickett.example/maskstore/internal/connectionlimit"
-	"pickett.example/maskstore/internal/coordinator"
 )
 
 func TestAgentConfirmsTheMapToManyClientsThatConnectTogether(t *testing.T) {
@@ -20,8 +20,8 @@ func TestAgentConfirmsTheMapToManyClientsThatConnectTogether(t *testing.T) {
 	f.requireSuccess(err)
 	agent := client.RepairAgents[0]
 	confirmMap := func(dial func(context.Context, string, string) (net.Conn, error)) error {
-		options := coordinator.Options{Credentials: credentials, Store: store, Dialer: dial}
-		_, err := coordinator.CallAgent(t.Context(), options, agent, http.MethodGet, coordinator.ConfirmationPath, nil)
+		agentClient := distribution.AgentClient{Credentials: credentials, Store: store, Dialer: dial}
+		_, err := agentClient.SendRequest(t.Context(), agent, http.MethodGet, distribution.ConfirmationPath, nil)
 		return err
 	}
 	f.waitUntil(func() error { return confirmMap(nil) })

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"pickett.example/maskstore/internal/cluster"
+	"pickett.example/maskstore/internal/cluster/distribution"
 	"pickett.example/maskstore/internal/protocol/quorum"
 	"pickett.example/maskstore/internal/protocol/wire"
 )
@@ -32,7 +33,7 @@ func (c *Caller) FencePreviousEpoch(clusterMap *cluster.Map, partitions []uint32
 				if !isNeeded[index] {
 					return nil
 				}
-				request, _ := c.env.Store().NewExchangeRequest(lastReplies[index])
+				request, _ := distribution.NewRequest(c.env.Store(), lastReplies[index])
 				return request
 			},
 			HandleReply: func(index int, reply *wire.Reply) {

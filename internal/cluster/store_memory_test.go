@@ -4,13 +4,7 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"pickett.example/maskstore/internal/protocol/wire"
 )
-
-func newExchangeReply(signedMap, signedRevocations []byte) *wire.Reply {
-	return &wire.Reply{Control: &wire.ControlReply{SignedMap: signedMap, SignedRevocations: signedRevocations}}
-}
 
 func (f storeFixture) expectEpoch(store *Store, expected uint64, situation string) {
 	f.Helper()
@@ -21,9 +15,9 @@ func (f storeFixture) expectEpoch(store *Store, expected uint64, situation strin
 
 func (f storeFixture) installInMemory(store *Store, epoch uint64, expected bool) {
 	f.Helper()
-	hasChanged, err := store.InstallUpdatesInMemory(newExchangeReply(signMap(f.T, newSpec(epoch)).Signed(), nil))
+	hasChanged, err := store.UpdateInMemory(newUpdate(signMap(f.T, newSpec(epoch)).Signed(), nil))
 	if err != nil || hasChanged != expected {
-		f.Errorf("InstallUpdatesInMemory of epoch %d returned %t and %v, expected %t", epoch, hasChanged, err, expected)
+		f.Errorf("UpdateInMemory of epoch %d returned %t and %v, expected %t", epoch, hasChanged, err, expected)
 	}
 }
 
@@ -64,13 +58,13 @@ func TestSaveReplacesNoMapOfAnotherProcess(t *testing.T) {
 	}
 }
 
-func TestInvalidListDoesNotDiscardAValidMap(t *testing.T) {
-	f := newStoreFixture(t)
-	store := f.openStore()
-	_, err := store.InstallUpdatesInMemory(newExchangeReply(signMap(t, newSpec(2)).Signed(), []byte("forged")))
-	if !errors.Is(err, ErrInvalidUpdate) || store.Revocations() != nil {
-		t.Errorf("error is %v and the list %v, expected ErrInvalidUpdate and no list", err, store.Revocations())
+// newUpdate returns a function that installs signedMap, and signedList unless it is nil.
+func newUpdate(signedMap, signedList []byte) func(*Store) error {
+	return func(store *Store) error {
+		_, err := store.InstallMap(signedMap)
+		if err == nil && signedList != nil {
+			_, err = store.InstallRevocations(signedList)
+		}
+		return err
 	}
-	f.check(store.Save())
-	f.expectEpoch(f.openStore(), 2, "after a restart")
 }
