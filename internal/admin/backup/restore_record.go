@@ -77,10 +77,23 @@ func (r *recordRestorer) attemptRestore(ctx context.Context, record bulk.Record,
 		if record.Value, err = r.guard.PrepareWrite(ctx, write); err == nil {
 			err = r.replaceVersion(ctx, current.Version, restored.AttachToSuccessor(record.Plaintext, current.Version))
 		}
-	case mayBePending && !result.IsReplaced:
+	case !mayBePending || result.IsReplaced:
+	case r.Store == nil || !r.Store.Map().UsesBallots():
 		return r.decideProposal(ctx, current, result.Difference, overwrite)
+	case !r.isDryRun:
+		err = r.fenceVersion(ctx, record.Key, current.Version)
 	}
 	return result.Difference, err
+}
+
+// fenceVersion decides every interrupted write of the record, which no read may show.
+// It returns conditional.ErrConflict if one of them, or any other write, has replaced compared.
+func (r *recordRestorer) fenceVersion(ctx context.Context, key string, compared wire.Version) error {
+	fenced, err := r.Records.FenceRecord(ctx, key)
+	if err == nil && fenced != compared {
+		return conditional.ErrConflict
+	}
+	return err
 }
 
 func (r *recordRestorer) newProvenance(record bulk.Record) provenance.Provenance {

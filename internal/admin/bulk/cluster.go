@@ -21,6 +21,7 @@ type RecordStore interface {
 	ReplaceAfterLostWrites(ctx context.Context, base wire.Version, plaintext envelope.Plaintext) (wire.Version, error)
 	Update(ctx context.Context, key string, change func(records.Record) (envelope.Plaintext, error)) (records.Record, error)
 	IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error)
+	FenceRecord(ctx context.Context, key string) (wire.Version, error)
 	IsSlotPromised(ctx context.Context, key string, slot wire.Version) (bool, error)
 	ReadOpenProposal(ctx context.Context, key string, current wire.Version) (records.Record, error)
 	ReadFirstWrite(ctx context.Context, registerID wire.RecordID) (records.FirstWrite, error)

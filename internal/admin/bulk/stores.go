@@ -78,6 +78,13 @@ func (s StorePool) IsSlotUnused(ctx context.Context, key string, slot wire.Versi
 	return RetryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore(ctx).IsSlotUnused(ctx, key, slot) })
 }
 
+// FenceRecord implements RecordStore.
+func (s StorePool) FenceRecord(ctx context.Context, key string) (wire.Version, error) {
+	return RetryWhile(ctx, register.ErrUnavailable, func() (wire.Version, error) {
+		return s.selectStore(ctx).FenceRecord(ctx, key)
+	})
+}
+
 // IsSlotPromised implements RecordStore.
 func (s StorePool) IsSlotPromised(ctx context.Context, key string, slot wire.Version) (bool, error) {
 	return RetryWhile(ctx, register.ErrUnavailable, func() (bool, error) { return s.selectStore(ctx).IsSlotPromised(ctx, key, slot) })

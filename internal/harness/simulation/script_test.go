@@ -127,6 +127,13 @@ func (e *execution) hasSucceeded() bool { return e.isDone && e.err == nil }
 func (s *script) waitForResult(e *execution) wire.Version {
 	s.t.Helper()
 	s.waitUntil("the "+string(e.kind)+" finishes", e.hasSucceeded)
+	if e.plainWrite != nil { // Its result is only an ETag.
+		for _, w := range slices.Backward(e.record.writes) {
+			if w.version.ETag() == e.version {
+				return w.version
+			}
+		}
+	}
 	return e.version
 }
 
@@ -173,7 +180,7 @@ func (s *script) writePartially(to ...*server) wire.Version {
 func (s *script) requireRead(expected wire.Version) {
 	s.t.Helper()
 	actual := s.waitForResult(s.startRead(s.addClient()))
-	s.require(actual == expected, "the read returned %v, expected %v", actual, expected)
+	s.require(actual.ETag() == expected.ETag(), "the read returned %v, expected %v", actual, expected)
 }
 
 // isServing returns a function that reports whether any of servers answers clients for the record.

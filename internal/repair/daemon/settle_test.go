@@ -163,7 +163,8 @@ func TestSettleEndsAnInterruptedCreation(t *testing.T) {
 	if output := f.runAdminCommand("settle", "--key", undecidedKey, "--delete"); !strings.Contains(output, "has version 1-0-") {
 		t.Fatalf("settle printed %q, expected a later slot of the absent record's chain", output)
 	}
-	_, err = client.PutIf(f.Context(), undecidedKey, maskstore.Version{}, []byte("created"))
+	deleted, _ := client.Get(f.Context(), undecidedKey) // It fails with the tombstone's version.
+	_, err = client.PutIf(f.Context(), undecidedKey, deleted.Version, []byte("created"))
 	f.requireSuccess(err)
 	f.requireValue(client, undecidedKey, "created")
 }

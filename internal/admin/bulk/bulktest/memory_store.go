@@ -102,6 +102,12 @@ func (s *MemoryStore) EditValue(key string, isBlind bool, change func(value []by
 	}
 }
 
+// FenceRecord only returns the record's version, because no write of a MemoryStore stays unfinished.
+func (s *MemoryStore) FenceRecord(ctx context.Context, key string) (wire.Version, error) {
+	record, err := s.Read(ctx, key)
+	return record.Version, err
+}
+
 // IsSlotPromised returns false, because a MemoryStore has no auxiliary registers.
 func (s *MemoryStore) IsSlotPromised(context.Context, string, wire.Version) (bool, error) {
 	return false, nil

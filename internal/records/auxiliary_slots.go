@@ -8,12 +8,7 @@ import (
 	"pickett.example/maskstore/internal/protocol/wire"
 )
 
-// IsSlotUnused shows, even after blind writes, that an interrupted Replace was never visible. See conditional.IsSlotUnused.
-func (s *Store) IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error) {
-	env, cancel := s.newEnvironment(ctx)
-	defer cancel()
-	return conditional.IsSlotUnused(env, s.keyring.GetRecordID(key), slot)
-}
+// This file inspects the proposals in auxiliary registers. The activation of ballots drops them all.
 
 // IsSlotPromised reports whether a conditional write may have proposed a value for slot. See conditional.IsSlotPromised.
 func (s *Store) IsSlotPromised(ctx context.Context, key string, slot wire.Version) (bool, error) {
@@ -24,6 +19,9 @@ func (s *Store) IsSlotPromised(ctx context.Context, key string, slot wire.Versio
 
 // ReadOpenProposal returns the zero Record if the version current has no open proposal. See conditional.ReadOpenProposal.
 func (s *Store) ReadOpenProposal(ctx context.Context, key string, current wire.Version) (Record, error) {
+	if s.coordinator.Map().UsesBallots() {
+		return Record{}, nil
+	}
 	env, cancel := s.newEnvironment(ctx)
 	defer cancel()
 	id := s.keyring.GetRecordID(key)
@@ -43,6 +41,9 @@ type FirstWrite struct {
 
 // ReadFirstWrite inspects the first slot of the record to which registerID belongs.
 func (s *Store) ReadFirstWrite(ctx context.Context, registerID wire.RecordID) (write FirstWrite, err error) {
+	if s.coordinator.Map().UsesBallots() {
+		return write, nil
+	}
 	env, cancel := s.newEnvironment(ctx)
 	defer cancel()
 	result, err := env.Read(registerID, register.ReadOptions{IsRegular: true})

@@ -1,0 +1,48 @@
+package records
+
+import (
+	"context"
+	"fmt"
+
+	"pickett.example/maskstore/internal/protocol/conditional"
+	"pickett.example/maskstore/internal/protocol/proposer"
+	"pickett.example/maskstore/internal/protocol/register"
+	"pickett.example/maskstore/internal/protocol/requesttable"
+	"pickett.example/maskstore/internal/protocol/wire"
+)
+
+// This file lets import and restore deal with the writes of an interrupted run.
+
+// FenceRecord returns the record's version after an empty ballot, which keeps its value.
+// Every write that was sent before the call has then taken effect, or never will. It needs a map with ballots.
+func (s *Store) FenceRecord(ctx context.Context, key string) (wire.Version, error) {
+	env, cancel := s.newEnvironment(ctx)
+	defer cancel()
+	fenced, err := proposer.FenceRecord(env, s.keyring.GetRecordID(key))
+	return fenced.Version.ETag(), err
+}
+
+// IsSlotUnused returns true only if no read that ended before the call returned a conditional write's version in slot.
+// It shows that even after unconditional writes have replaced the record.
+func (s *Store) IsSlotUnused(ctx context.Context, key string, slot wire.Version) (bool, error) {
+	env, cancel := s.newEnvironment(ctx)
+	defer cancel()
+	id := s.keyring.GetRecordID(key)
+	current, err := env.Read(id, register.ReadOptions{NeedsTable: true, OmitsValue: true})
+	if err != nil {
+		return false, err
+	}
+	table, err := requesttable.Decode(current.Table)
+	if err != nil {
+		return false, fmt.Errorf("request table of record %s: %w", id, err)
+	}
+	// The table knows nothing of the writes from before the activation of ballots. Only the logs show those.
+	switch clusterMap := s.coordinator.Map(); {
+	case !table.LastConditional.Less(slot.Position()), clusterMap.HasDeletedRegisters():
+		return false, nil
+	case clusterMap.UsesBallots() && !clusterMap.HasFrozenLogs():
+		return true, nil
+	}
+	isUnused, err := conditional.IsSlotUnused(env, id, slot)
+	return isUnused && !s.coordinator.Map().HasDeletedRegisters(), err
+}
